@@ -1,0 +1,3 @@
+module tabletrail
+
+go 1.26
