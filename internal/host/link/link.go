@@ -1,0 +1,184 @@
+// Package link makes an S3 host slow and flaky on purpose. It models a round
+// trip, bandwidth, and the ways in which a request can fail; it does not model
+// packet loss or slow start.
+//
+// Listen puts one laptop's link in front of any host. Shape puts the same
+// behaviour into a server of the caller's own.
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Settings describe a link and the host as seen through it. The zero value has
+// no delay, limit or fault.
+type Settings struct {
+	RTT        time.Duration
+	HostDelay  time.Duration // added to every request
+	SetupTrips int           // round trips to open a connection: 2 for TCP and TLS 1.3
+
+	// Bits a second, shared by all of a client's connections. 0 is no limit.
+	DownBits, UpBits float64
+
+	// Faults is the share of requests that fail, split evenly over an error,
+	// a dropped connection, a cut body and a lost answer.
+	Faults float64
+	// Stalls is the share of requests that are neither applied nor answered.
+	Stalls float64
+	// Late is the share of writes whose connection drops, and which are
+	// applied up to three seconds afterwards.
+	Late float64
+
+	// Seed fixes the sequence of faults.
+	Seed uint64
+}
+
+// Validate reports a setting that is out of range.
+func (s Settings) Validate() error {
+	switch {
+	case s.RTT < 0 || s.HostDelay < 0 || s.SetupTrips < 0:
+		return errors.New("a delay can't be negative")
+	case !(s.DownBits >= 0 && s.UpBits >= 0):
+		return errors.New("a bandwidth can't be negative")
+	case !(s.Faults >= 0 && s.Stalls >= 0 && s.Late >= 0 && s.Faults+s.Stalls+s.Late <= 1):
+		return errors.New("the shares of faults, stalls and late writes must lie between 0 and 1, and so must their sum")
+	}
+	return nil
+}
+
+// Stats count what has crossed a link. Bytes include headers.
+type Stats struct {
+	Requests, BytesUp, BytesDown int64
+	SwapsTried, SwapsWon         int64 // a swap is a PUT with If-Match
+	Faults                       int64 // injected, stalls and late writes included
+	Accidents                    int64 // failures that nobody injected
+}
+
+// A Link carries requests to a host. It is safe for concurrent use.
+type Link struct {
+	settings Settings
+	swapCap  *SwapCap
+	host     http.Handler
+	listener net.Listener
+	server   *http.Server // nil unless made by Listen
+
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	late   sync.WaitGroup // writes still to be applied
+
+	requests, bytesUp, bytesDown atomic.Int64
+	swapsTried, swapsWon         atomic.Int64
+	faults, accidents            atomic.Int64
+
+	mu      sync.Mutex
+	dice    *rand.Rand
+	cut     bool
+	onSwap  func()
+	conns   map[*conn]struct{}
+	clients map[string]*client // by IP address, while it has a connection
+}
+
+// Listen opens a link on a free loopback port. upstream holds the host:port of
+// each of the host's nodes: the seed picks the first to use, and the link moves
+// on to the next when one fails. Every header is kept, Host included, so
+// signatures hold. swapCap may be nil.
+func Listen(upstream []string, s Settings, swapCap *SwapCap) (*Link, error) {
+	if len(upstream) == 0 {
+		return nil, errors.New("a link needs the address of a host")
+	}
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, fmt.Errorf("open a link: %w", err)
+	}
+	p := newProxy(upstream, s.Seed)
+	l := Shape(ln, p, s, swapCap)
+	p.accidents = &l.accidents
+	l.server = &http.Server{Handler: l, ReadHeaderTimeout: time.Hour}
+	go func() { _ = l.server.Serve(l.Listener()) }() // ends at Close
+	return l, nil
+}
+
+// Shape puts a link in front of host. The caller serves the link, which is an
+// http.Handler, on the link's Listener. Each IP address has its own bandwidth.
+func Shape(ln net.Listener, host http.Handler, s Settings, swapCap *SwapCap) *Link {
+	l := &Link{
+		settings: s, swapCap: swapCap, host: host, listener: ln,
+		dice:  rand.New(rand.NewPCG(s.Seed, 1)),
+		conns: map[*conn]struct{}{}, clients: map[string]*client{},
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l
+}
+
+// Listener returns the listener whose connections cross the link.
+func (l *Link) Listener() net.Listener { return listener{l.listener, l} }
+
+// URL returns the endpoint that a client should use.
+func (l *Link) URL() string { return "http://" + l.listener.Addr().String() }
+
+// Stats returns the counts so far.
+func (l *Link) Stats() Stats {
+	return Stats{
+		Requests: l.requests.Load(), BytesUp: l.bytesUp.Load(), BytesDown: l.bytesDown.Load(),
+		SwapsTried: l.swapsTried.Load(), SwapsWon: l.swapsWon.Load(),
+		Faults: l.faults.Load(), Accidents: l.accidents.Load(),
+	}
+}
+
+// Cut takes the link down, or brings it back. While it is down, every
+// connection is closed at once.
+func (l *Link) Cut(cut bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cut = cut
+	if cut {
+		for c := range l.conns {
+			_ = c.Conn.Close() // its server then calls c.Close
+		}
+	}
+}
+
+// OnSwap sets a function to call whenever a swap through this link wins. It
+// runs before the client can hear of the win, and may run concurrently.
+func (l *Link) OnSwap(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.onSwap = f
+}
+
+// Close ends the link. Late writes that are still waiting are never applied.
+func (l *Link) Close() {
+	l.mu.Lock()
+	l.cancel()
+	l.mu.Unlock()
+	if l.server != nil {
+		_ = l.server.Close()
+	}
+	_ = l.listener.Close()
+	l.Cut(true)
+	l.late.Wait()
+}
+
+// sleep waits for d, or until the link is closed.
+func (l *Link) sleep(d time.Duration) {
+	if d <= 0 {
+		return
+	}
+	t := time.NewTimer(d)
+	defer t.Stop()
+	select {
+	case <-t.C:
+	case <-l.ctx.Done():
+	}
+}
