@@ -1,0 +1,169 @@
+// Package survey makes up a freshwater survey of any size, and the work that
+// field staff do on it while offline.
+//
+// Everything follows from a seed, and any row can be made without making the
+// others. So files are written on all cores, and a checker can know what a row
+// should hold without storing the survey.
+package survey
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+)
+
+// MaxScale is the largest survey, at 2.5 billion rows.
+const MaxScale = 100
+
+// A Spec picks one survey. Equal specs give equal bytes.
+type Spec struct {
+	Scale   float64 `json:"scale"` // 1 is 25 million rows
+	Seed    uint64  `json:"seed"`
+	Single  bool    `json:"single,omitempty"`  // one big table in place of the forty
+	Shuffle bool    `json:"shuffle,omitempty"` // files are not in key order
+	Counter bool    `json:"counter,omitempty"` // adds a COUNTER table that every laptop bumps
+}
+
+// String names the spec uniquely, in a form fit for a file name.
+func (s Spec) String() string {
+	name := "survey"
+	if s.Single {
+		name = "single"
+	}
+	name += fmt.Sprintf("-%g-%d", s.Scale, s.Seed)
+	if s.Shuffle {
+		name += "-shuffled"
+	}
+	if s.Counter {
+		name += "-counter"
+	}
+	return name
+}
+
+// A Row has one cell for each column, as text. The empty string is NULL.
+type Row []string
+
+// A Column is one column of a table.
+type Column struct {
+	Name, Type string
+	parent     *Table // set for a foreign key
+	draw       cell
+}
+
+// Same reports whether two cells of this column spell one value.
+func (c Column) Same(a, b string) bool {
+	if a == b || c.Type != double {
+		return a == b
+	}
+	x, errX := strconv.ParseFloat(a, 64)
+	y, errY := strconv.ParseFloat(b, 64)
+	return errX == nil && errY == nil && x == y
+}
+
+// Literal spells a cell of this column in SQL.
+func (c Column) Literal(v string) string {
+	switch {
+	case v == "":
+		return "NULL"
+	case c.Type == bigint || c.Type == double || c.Type == counter:
+		return v
+	}
+	return "'" + strings.ReplaceAll(v, "'", "''") + "'"
+}
+
+// A Table's rows come in families that share their first cell, such as the
+// counts of one sample. Families are numbered in key order.
+type Table struct {
+	Name     string
+	Columns  []Column
+	KeyLen   int // the key is the first KeyLen columns
+	Rows     int
+	Families int
+
+	stream  stream
+	indexed string                          // the column of the secondary index, if any
+	starts  func(f int, r *rand.Rand) []Row // the first cells of each row of a family
+}
+
+// Family returns the rows of family f, in key order.
+func (t *Table) Family(f int) []Row {
+	r := t.stream.at(f)
+	rows := t.starts(f, r)
+	for i, start := range rows {
+		rows[i] = t.complete(r, start...)
+	}
+	return rows
+}
+
+// complete draws the cells that follow start.
+func (t *Table) complete(r *rand.Rand, start ...string) Row {
+	row := make(Row, len(t.Columns))
+	for i := copy(row, start); i < len(row); i++ {
+		row[i] = t.Columns[i].draw(r)
+	}
+	return row
+}
+
+// RowID names a row by table and key.
+func (t *Table) RowID(row Row) string {
+	return t.Name + "(" + strings.Join(row[:t.KeyLen], ",") + ")"
+}
+
+// Names returns the names of the columns.
+func (t *Table) Names() []string {
+	names := make([]string, len(t.Columns))
+	for i, c := range t.Columns {
+		names[i] = c.Name
+	}
+	return names
+}
+
+// A Survey is a set of tables. It is safe for concurrent use.
+type Survey struct {
+	Spec   Spec
+	Tables []*Table // parents before children
+
+	species, visits, samples, counts, readings, tallies *Table
+}
+
+// New returns the survey that spec picks.
+func New(spec Spec) (*Survey, error) {
+	if !(spec.Scale > 0 && spec.Scale <= MaxScale) {
+		return nil, fmt.Errorf("scale %g is not above 0 and at most %d", spec.Scale, MaxScale)
+	}
+	s := &Survey{Spec: spec}
+	if spec.Single {
+		s.addObservations()
+	} else {
+		s.addSurvey()
+	}
+	if spec.Counter {
+		s.addTallies()
+	}
+	return s, nil
+}
+
+// Schema returns the SQL that makes the empty tables.
+func (s *Survey) Schema() string {
+	var sql strings.Builder
+	for _, t := range s.Tables {
+		var lines, references []string
+		for i, c := range t.Columns {
+			line := c.Name + " " + c.Type
+			if i < t.KeyLen || c.parent != nil {
+				line += " NOT NULL"
+			}
+			lines = append(lines, line)
+			if c.parent != nil {
+				references = append(references, fmt.Sprintf("FOREIGN KEY (%s) REFERENCES %s (%[1]s)", c.Name, c.parent.Name))
+			}
+		}
+		lines = append(lines, "PRIMARY KEY ("+strings.Join(t.Names()[:t.KeyLen], ", ")+")")
+		fmt.Fprintf(&sql, "CREATE TABLE %s (\n  %s\n);\n", t.Name, strings.Join(append(lines, references...), ",\n  "))
+		if t.indexed != "" {
+			fmt.Fprintf(&sql, "CREATE INDEX %s_%s ON %[1]s (%[2]s);\n", t.Name, t.indexed)
+		}
+	}
+	return sql.String()
+}
