@@ -1,0 +1,192 @@
+// Package folder is a host's data folder: one process at a time, files that
+// appear whole and durable, and no way to name a path outside it.
+//
+// A published file is never written again, so a stopped host's folder can be
+// copied with hard links.
+package folder
+
+import (
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	formatFile = "FORMAT"
+	draftDir   = "tmp"
+)
+
+// A Folder is an open data folder. Names are relative to it, with slashes.
+type Folder struct {
+	*os.Root
+	lock io.Closer
+}
+
+// Open locks dir, making it if need be. format is a line that names the kind
+// and version of the data: a folder that holds anything else is refused.
+func Open(dir, format string) (*Folder, error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Root: root}
+	if f.lock, err = lock(dir); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), root.Close())
+	}
+	if err := f.prepare(format + "\n"); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), f.Close())
+	}
+	return f, nil
+}
+
+func (f *Folder) prepare(format string) error {
+	found, err := f.ReadFile(formatFile)
+	fresh := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case fresh:
+		if err := f.checkEmpty(); err != nil {
+			return err
+		}
+	case err != nil:
+		return err
+	case string(found) != format:
+		return fmt.Errorf("the folder holds %.60q, and this command reads %q", strings.TrimSpace(string(found)), strings.TrimSpace(format))
+	}
+	if err := f.RemoveAll(draftDir); err != nil {
+		return err
+	}
+	if err := f.Mkdir(draftDir, 0o777); err != nil || !fresh {
+		return err
+	}
+	if err := f.Replace(formatFile, []byte(format)); err != nil {
+		return err
+	}
+	return syncDir(os.Open(filepath.Join(f.Name(), "..")))
+}
+
+// checkEmpty allows only what a crash in prepare leaves, and a file system's own folder.
+func (f *Folder) checkEmpty() error {
+	return fs.WalkDir(f.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
+		switch {
+		case name == "lost+found":
+			return fs.SkipDir
+		case name == "." || name == draftDir || name == "LOCK" || path.Ext(name) == ".draft":
+			return err
+		}
+		return fmt.Errorf("the folder holds %s, and is not a bucket's: name an empty folder", name)
+	})
+}
+
+// Close unlocks the folder.
+func (f *Folder) Close() error { return errors.Join(f.lock.Close(), f.Root.Close()) }
+
+// SyncDir makes the renames and removals in dir durable.
+func (f *Folder) SyncDir(dir string) error { return syncDir(f.Open(dir)) }
+
+// MakeDirs durably makes dir and the given folders inside it, if they are missing.
+func (f *Folder) MakeDirs(dir string, inside []string) error {
+	for _, name := range inside {
+		if err := f.MkdirAll(path.Join(dir, name), 0o777); err != nil {
+			return err
+		}
+	}
+	return errors.Join(f.SyncDir(dir), f.SyncDir("."))
+}
+
+// Replace durably and atomically gives name the contents data.
+func (f *Folder) Replace(name string, data []byte) error {
+	d, err := f.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer d.Discard()
+	if _, err := d.Write(data); err != nil {
+		return err
+	}
+	return d.Publish(name)
+}
+
+// OpenPart opens length bytes of a file, from offset.
+func (f *Folder) OpenPart(name string, offset, length int64) (io.ReadCloser, error) {
+	file, err := f.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+// A Draft is a file that has no name yet. A crash removes it.
+type Draft struct {
+	*os.File
+	folder *Folder
+	name   string
+	sealed bool
+}
+
+// NewDraft starts a file. The caller must call Discard, even after Publish.
+func (f *Folder) NewDraft() (*Draft, error) {
+	name := path.Join(draftDir, rand.Text()+".draft")
+	file, err := f.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{File: file, folder: f, name: name}, nil
+}
+
+// Fill writes all of body, and returns its size and its MD5 in hex.
+func (d *Draft) Fill(body io.Reader) (size int64, etag string, err error) {
+	sum := md5.New()
+	size, err = io.Copy(io.MultiWriter(d, sum), body)
+	return size, hex.EncodeToString(sum.Sum(nil)), err
+}
+
+// Seal makes what was written durable. Calling it first makes Publish quicker.
+func (d *Draft) Seal() (err error) {
+	if !d.sealed {
+		err = d.Sync()
+		d.sealed = err == nil
+	}
+	return err
+}
+
+// Publish durably gives the draft a name, in place of any file that had it.
+// After an error the draft may or may not have the name.
+func (d *Draft) Publish(name string) error {
+	if err := d.Seal(); err != nil {
+		return err
+	}
+	if err := d.folder.Rename(d.name, name); err != nil {
+		return err
+	}
+	d.name = ""
+	return d.folder.SyncDir(path.Dir(name))
+}
+
+// Discard closes the draft, and removes it unless it was published.
+func (d *Draft) Discard() {
+	_ = d.Close()
+	if d.name != "" {
+		_ = d.folder.Remove(d.name) // or the next Open does
+	}
+}
+
+// Named reports whether Publish got as far as renaming the draft.
+func (d *Draft) Named() bool { return d.name == "" }
+
+// Shards returns the names of the folders over which a store spreads its
+// files: the first digit of a name in hex.
+func Shards() []string { return strings.Split("0123456789abcdef", "") }

@@ -1,0 +1,136 @@
+package hostcmd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/host/link"
+	"tabletrail/internal/host/sigv4"
+)
+
+// serverOptions are the flags of every sub-command.
+type serverOptions struct {
+	dir, addr         string
+	certFile, keyFile string
+	link              link.Settings
+	downMbit, upMbit  float64
+	swapsPerSecond    float64
+}
+
+func (o *serverOptions) register(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&o.dir, "dir", "", "the `folder` that holds the data; made if missing")
+	f.StringVar(&o.addr, "listen", "127.0.0.1:9000", "the `address` to listen on; port 0 picks a free one")
+	f.StringVar(&o.certFile, "tls-cert", "", "serve HTTPS with this certificate `file` (PEM)")
+	f.StringVar(&o.keyFile, "tls-key", "", "the certificate's private key `file` (PEM)")
+	f.DurationVar(&o.link.RTT, "rtt", 0, "add this round trip to each request")
+	f.IntVar(&o.link.SetupTrips, "setup-trips", 0, "add this many round trips to opening a connection")
+	f.DurationVar(&o.link.HostDelay, "host-delay", 0, "add this much time inside the host to each request")
+	f.Float64Var(&o.downMbit, "down-mbit", 0, "cap what each client address receives, in Mbit/s")
+	f.Float64Var(&o.upMbit, "up-mbit", 0, "cap what each client address sends, in Mbit/s")
+	f.Float64Var(&o.link.Faults, "faults", 0, "the `share` of requests that get an error, a dropped connection, a cut body or a lost answer")
+	f.Float64Var(&o.link.Stalls, "stalls", 0, "the `share` of requests that are never answered")
+	f.Float64Var(&o.link.Late, "late", 0, "the `share` of writes that are dropped, and applied up to 3 s later")
+	f.Float64Var(&o.swapsPerSecond, "swaps-per-second", 0, "answer 503 SlowDown to swaps of one key beyond this rate")
+	f.Uint64Var(&o.link.Seed, "seed", 0, "fix the sequence of faults")
+	_ = cmd.MarkFlagRequired("dir") // fails only for an unknown flag
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+}
+
+// A server is an open port with its key, certificate and faults.
+type server struct {
+	listener net.Listener
+	key      *sigv4.Key  // nil on an open, loopback-only host
+	tls      *tls.Config // nil for plain HTTP
+	link     link.Settings
+	swapCap  *link.SwapCap
+}
+
+func keyFromEnvironment() (*sigv4.Key, error) {
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if (id == "") != (secret == "") {
+		return nil, errors.New("set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
+	}
+	if id == "" {
+		return nil, nil
+	}
+	return sigv4.NewKey(id, secret), nil
+}
+
+func (o *serverOptions) listen() (s *server, err error) {
+	s = &server{link: o.link, swapCap: link.NewSwapCap(o.swapsPerSecond)}
+	s.link.DownBits, s.link.UpBits = o.downMbit*1e6, o.upMbit*1e6
+	if err := s.link.Validate(); err != nil {
+		return nil, err
+	}
+	if !(o.swapsPerSecond >= 0) {
+		return nil, errors.New("--swaps-per-second can't be negative")
+	}
+	if s.key, err = keyFromEnvironment(); err != nil {
+		return nil, err
+	}
+	if o.certFile != "" {
+		cert, err := tls.LoadX509KeyPair(o.certFile, o.keyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load --tls-cert and --tls-key: %w", err)
+		}
+		s.tls = &tls.Config{Certificates: []tls.Certificate{cert}}
+	}
+	s.listener, err = s.open(o.addr)
+	return s, err
+}
+
+// open listens on addr, which must be on loopback unless there is a key.
+func (s *server) open(addr string) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("can't listen on %s: %w", addr, err)
+	}
+	if s.key == nil && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("won't listen on %s without a key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or listen on 127.0.0.1", addr)
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+func (s *server) announce(w io.Writer) {
+	scheme := "http"
+	if s.tls != nil {
+		scheme = "https"
+	}
+	fmt.Fprintf(w, "%s://%s\n", scheme, s.listener.Addr())
+}
+
+// serve answers requests until ctx ends.
+func (s *server) serve(ctx context.Context, handler http.Handler) error {
+	ln := s.listener
+	if s.link != (link.Settings{Seed: s.link.Seed}) || s.swapCap != nil {
+		l := link.Shape(ln, handler, s.link, s.swapCap)
+		defer l.Close()
+		ln, handler = l.Listener(), l
+	}
+	if s.tls != nil {
+		ln = tls.NewListener(ln, s.tls)
+	}
+	srv := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute, MaxHeaderBytes: 32 << 10}
+	failed := make(chan error, 1)
+	go func() { failed <- srv.Serve(ln) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = srv.Shutdown(grace) // stragglers are cut off next
+	return srv.Close()
+}
