@@ -1,0 +1,133 @@
+package tree
+
+import "bytes"
+
+// A Cursor moves over the entries of a Tree, or of an Editor as it was when the cursor was made.
+// It is for one goroutine at a time, and needs no closing.
+//
+// Every move reports whether the cursor is now on an entry. If it is not, check Err; Next and Prev then
+// return false until a seek succeeds. On a new cursor, Next goes to the first entry and Prev to the last.
+type Cursor struct {
+	stored   walker
+	onStored bool           // stored is on an entry: the cursor's, or the nearest in its direction
+	pending  *pendingCursor // nil if there are no pending edits
+
+	moved, valid, reverse bool
+	key, value            []byte
+	target                []byte // a copy of the key being sought, which may have been the cursor's own
+}
+
+// Cursor returns a cursor that is not yet on any entry.
+func (t Tree) Cursor() *Cursor { return &Cursor{stored: walker{tree: t}} }
+
+// Key returns the entry's key. It is valid until the cursor moves, and must not be changed.
+func (c *Cursor) Key() []byte { return c.key[:len(c.key):len(c.key)] }
+
+// Value returns the entry's value, which is never nil. It is valid until the cursor moves, and must not be changed.
+func (c *Cursor) Value() []byte { return c.value }
+
+// Err returns the error that stopped the cursor, for good.
+func (c *Cursor) Err() error { return c.stored.err }
+
+// Seek moves to the first entry whose key is at least key. It is cheapest a little after the present entry.
+func (c *Cursor) Seek(key []byte) bool {
+	c.target = append(c.target[:0], key...)
+	c.moved, c.reverse, c.onStored = true, false, c.stored.seek(c.target)
+	if c.pending != nil {
+		c.pending.seek(c.target)
+	}
+	return c.settle()
+}
+
+// SeekBefore moves to the last entry whose key is less than key, or to the last of all if key is nil.
+func (c *Cursor) SeekBefore(key []byte) bool {
+	if key != nil {
+		c.target = append(present(c.target)[:0], key...)
+		key = c.target
+	}
+	c.moved, c.reverse, c.onStored = true, true, c.stored.seekBefore(key)
+	if c.pending != nil {
+		c.pending.seekBefore(key)
+	}
+	return c.settle()
+}
+
+// Next moves to the following entry.
+func (c *Cursor) Next() bool {
+	if w := &c.stored; c.valid && !c.reverse && c.pending == nil && w.more() {
+		if w.read(); w.large() {
+			return c.settle()
+		}
+		c.key, c.value = w.key, w.inline
+		return true
+	}
+	switch {
+	case !c.moved:
+		return c.Seek(nil)
+	case !c.valid || c.reverse && !c.Seek(c.key):
+		return false
+	}
+	return c.step()
+}
+
+// Prev moves to the entry before.
+func (c *Cursor) Prev() bool {
+	switch {
+	case !c.moved:
+		return c.SeekBefore(nil)
+	case !c.valid:
+		return false
+	case !c.reverse:
+		return c.SeekBefore(present(c.key))
+	}
+	return c.step()
+}
+
+// step leaves the present entry in the cursor's direction.
+func (c *Cursor) step() bool {
+	if c.pending != nil && c.pending.current {
+		c.pending.step(c.reverse)
+	} else {
+		c.stepStored()
+	}
+	return c.settle()
+}
+
+func (c *Cursor) stepStored() {
+	if c.reverse {
+		c.onStored = c.stored.backward()
+	} else {
+		c.onStored = c.stored.forward()
+	}
+}
+
+// settle takes the nearer of the stored entry and the pending edit, passing over what the edits hide.
+func (c *Cursor) settle() bool {
+	for p := c.pending; p != nil && c.Err() == nil; p.step(c.reverse) {
+		if p.current = p.valid; p.valid && c.onStored {
+			order := bytes.Compare(p.key, c.stored.key)
+			if order == 0 {
+				c.stepStored()
+			} else {
+				p.current = order < 0 != c.reverse
+			}
+		}
+		if !p.current || c.Err() != nil {
+			break
+		}
+		if p.value != nil {
+			c.key, c.value, c.valid = p.key, p.value, true
+			return true
+		}
+	}
+	c.key, c.value, c.valid = nil, nil, false
+	if !c.onStored || c.Err() != nil {
+		return false
+	}
+	value, err := c.stored.tree.store.value(&c.stored.leafReader)
+	if err != nil {
+		return c.stored.fail(err)
+	}
+	c.key, c.value, c.valid = c.stored.key, value, true
+	return true
+}

@@ -1,0 +1,115 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+)
+
+// pendingLimit is how many bytes of edits an Editor holds before it writes them to the store.
+const pendingLimit = 32 << 20
+
+// An Editor is a tree that can be changed in any order. Edits wait in memory until Flush, or until there
+// are too many. Get, Cursor, Count and Clone may run at the same time as each other, but not as other methods.
+type Editor struct {
+	base    Tree
+	pending *pendingEdits // nil if there are none
+	size    int
+	limit   int
+}
+
+// Edit returns an editor that starts with the contents of t.
+func (t Tree) Edit() *Editor { return &Editor{base: t, limit: pendingLimit} }
+
+// Get returns the value under key, which the caller may keep but not change. It is nil only if there is none.
+func (e *Editor) Get(key []byte) (value []byte, ok bool, err error) {
+	if e.pending != nil {
+		if p, ok := e.pending.Get(probe(key)); ok {
+			return p.value(), !p.deleted, nil
+		}
+	}
+	return e.base.Get(key)
+}
+
+// Put sets key to value, and keeps neither slice. If it fails, the contents are as they were.
+func (e *Editor) Put(key, value []byte) error { return e.set(key, value, false) }
+
+// Delete removes key, if it is there. If it fails, the contents are as they were.
+func (e *Editor) Delete(key []byte) error { return e.set(key, nil, true) }
+
+func (e *Editor) set(key, value []byte, deleted bool) error {
+	if err := checkSize(key, value); err != nil {
+		return err
+	}
+	if e.size > e.limit {
+		if _, err := e.Flush(context.Background()); err != nil {
+			return err
+		}
+	}
+	if e.pending == nil {
+		e.pending = newPendingEdits()
+	}
+	p := newPendingEdit(key, value, deleted)
+	if old, replaced := e.pending.Set(p); replaced {
+		e.size -= old.footprint()
+	}
+	e.size += p.footprint()
+	return nil
+}
+
+// Clone returns an independent editor with the same contents, in constant time.
+func (e *Editor) Clone() *Editor {
+	clone := *e
+	if e.pending != nil {
+		clone.pending = e.pending.Copy()
+	}
+	return &clone
+}
+
+// Cursor returns a cursor over the present contents, in constant time. Later edits don't affect it.
+func (e *Editor) Cursor() *Cursor {
+	c := e.base.Cursor()
+	if e.pending != nil {
+		c.pending = &pendingCursor{edits: e.pending.Copy()}
+	}
+	return c
+}
+
+// Count returns the number of entries. It looks up every pending edit.
+func (e *Editor) Count() (int64, error) {
+	count, err := e.base.Count()
+	if err != nil {
+		return 0, err
+	}
+	w := walker{tree: e.base}
+	for edit := range e.edits {
+		if w.seek(edit.Key) && bytes.Equal(w.key, edit.Key) {
+			count--
+		}
+		if w.err != nil {
+			return 0, w.err
+		}
+		if !edit.Delete {
+			count++
+		}
+	}
+	return count, nil
+}
+
+// Flush writes the pending edits and returns the tree. The editor stays usable, and keeps its edits on failure.
+func (e *Editor) Flush(ctx context.Context) (Tree, error) {
+	if e.pending != nil {
+		t, err := e.base.Apply(ctx, e.edits)
+		if err != nil {
+			return Tree{}, err
+		}
+		e.base, e.pending, e.size = t, nil, 0
+	}
+	return e.base, nil
+}
+
+// edits is the pending edits as Edits.
+func (e *Editor) edits(yield func(Edit, error) bool) {
+	if e.pending != nil {
+		e.pending.Scan(func(p pendingEdit) bool { return yield(Edit{p.key(), p.value(), p.deleted}, nil) })
+	}
+}

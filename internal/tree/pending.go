@@ -1,0 +1,86 @@
+package tree
+
+import (
+	"bytes"
+
+	"github.com/tidwall/btree"
+)
+
+// pendingEdits is a copy-on-write B-tree of the edits that an Editor has not written yet.
+type pendingEdits = btree.BTreeG[pendingEdit]
+
+func newPendingEdits() *pendingEdits {
+	less := func(a, b pendingEdit) bool { return bytes.Compare(a.key(), b.key()) < 0 }
+	// Every savepoint and cursor makes the next edit copy a path, so nodes are small.
+	return btree.NewBTreeGOptions(less, btree.Options{Degree: 8})
+}
+
+type pendingEdit struct {
+	data    []byte // the key and then the value
+	keySize int32
+	deleted bool
+}
+
+func newPendingEdit(key, value []byte, deleted bool) pendingEdit {
+	data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	return pendingEdit{data: data, keySize: int32(len(key)), deleted: deleted}
+}
+
+// probe returns something to look key up by.
+func probe(key []byte) pendingEdit { return pendingEdit{data: key, keySize: int32(len(key))} }
+
+func (p pendingEdit) key() []byte { return p.data[:p.keySize:p.keySize] }
+
+// value is nil for a deletion.
+func (p pendingEdit) value() []byte {
+	if p.deleted {
+		return nil
+	}
+	return p.data[p.keySize:]
+}
+
+// footprint estimates the bytes that p takes up in a B-tree.
+func (p pendingEdit) footprint() int { return len(p.data) + 64 }
+
+// A pendingCursor is a position in a private copy of the pending edits.
+type pendingCursor struct {
+	edits      *pendingEdits
+	iter       btree.IterG[pendingEdit]
+	valid      bool
+	current    bool // the Cursor is on this edit, and not on a stored entry
+	key, value []byte
+}
+
+// restart makes a fresh iterator, since one that has run off an end remembers it.
+func (c *pendingCursor) restart() {
+	c.iter.Release()
+	c.iter.Init(c.edits, false)
+}
+
+func (c *pendingCursor) seek(key []byte) {
+	c.restart()
+	c.arrive(c.iter.Seek(probe(key)))
+}
+
+func (c *pendingCursor) seekBefore(key []byte) {
+	if c.restart(); key != nil && c.iter.Seek(probe(key)) {
+		c.arrive(c.iter.Prev())
+	} else {
+		c.arrive(c.iter.Last())
+	}
+}
+
+func (c *pendingCursor) step(reverse bool) {
+	if reverse {
+		c.arrive(c.iter.Prev())
+	} else {
+		c.arrive(c.iter.Next())
+	}
+}
+
+func (c *pendingCursor) arrive(valid bool) {
+	if c.valid = valid; valid {
+		p := c.iter.Item()
+		c.key, c.value = p.key(), p.value()
+	}
+}
