@@ -1,0 +1,133 @@
+package crashfs
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// node is a folder or a file, with enough history to take back what isn't synced.
+type node struct {
+	names   map[string]*node // nil for a file
+	durable map[string]*node
+	changes []change // since the last sync
+
+	data []byte
+	undo []undo // since the last sync
+}
+
+// change is one atomic step in a folder. A nil node removes the name.
+type change map[string]*node
+
+// undo holds what a write or truncation of [off, end) replaced, and the file's length before it.
+type undo struct {
+	off, end, size int
+	old            []byte
+}
+
+func newDir() *node { return &node{names: map[string]*node{}, durable: map[string]*node{}} }
+
+func (c change) applyTo(names map[string]*node) {
+	for name, n := range c {
+		if n == nil {
+			delete(names, name)
+		} else {
+			names[name] = n
+		}
+	}
+}
+
+func (n *node) change(c change) {
+	c.applyTo(n.names)
+	n.changes = append(n.changes, c)
+}
+
+func (n *node) sync() {
+	for _, c := range n.changes {
+		c.applyTo(n.durable)
+	}
+	n.changes, n.undo = nil, nil
+}
+
+func (n *node) remember(off, end int) {
+	size := len(n.data)
+	n.undo = append(n.undo, undo{off, end, size, bytes.Clone(n.data[min(off, size):min(end, size)])})
+}
+
+func (n *node) write(p []byte, off int) {
+	if len(p) == 0 {
+		return
+	}
+	n.remember(off, off+len(p))
+	n.data = grown(n.data, off+len(p))
+	copy(n.data[off:], p)
+}
+
+func grown(data []byte, size int) []byte {
+	return append(data, make([]byte, max(0, size-len(data)))...)
+}
+
+func (n *node) used() int64 {
+	total := int64(len(n.data))
+	for _, child := range n.names {
+		total += child.used()
+	}
+	return total
+}
+
+// powerCut decides what survives. Without chance, nothing unsynced does.
+type powerCut struct {
+	chance *rand.Rand
+	copies map[*node]*node // keeps hard links together
+}
+
+func (c powerCut) lucky() bool { return c.chance != nil && c.chance.IntN(2) == 0 }
+
+func (c powerCut) survivor(n *node) *node {
+	if c.copies[n] != nil {
+		return c.copies[n]
+	}
+	if n.names == nil {
+		c.copies[n] = &node{data: c.content(n)}
+		return c.copies[n]
+	}
+	names := maps.Clone(n.durable)
+	for _, step := range n.changes {
+		if c.lucky() {
+			step.applyTo(names)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		names[name] = c.survivor(names[name])
+	}
+	c.copies[n] = &node{names: names, durable: maps.Clone(names)}
+	return c.copies[n]
+}
+
+func (c powerCut) content(n *node) []byte {
+	const sector = 512
+	data := bytes.Clone(n.data)
+	if len(n.undo) == 0 {
+		return data
+	}
+	for _, u := range slices.Backward(n.undo) {
+		if c.lucky() {
+			continue
+		}
+		data = grown(data, u.end)
+		old, torn := grown(bytes.Clone(u.old), u.end-u.off), c.lucky()
+		for at := u.off; at < u.end; at += sector - at%sector {
+			if !torn || c.lucky() {
+				copy(data[at:min(u.end, at+sector-at%sector)], old[at-u.off:])
+			}
+		}
+	}
+	size := n.undo[0].size
+	if c.lucky() {
+		size = len(n.data)
+	} else if c.lucky() && len(n.data) > size {
+		size += c.chance.IntN(len(n.data) - size)
+	}
+	return grown(data, size)[:size]
+}

@@ -1,0 +1,143 @@
+// Package disk is the narrow way to local files, so that tests can swap in a disk that fails or loses power.
+//
+// Nothing is durable until it is synced: a file's bytes by File.Sync, and its name by FS.SyncDir.
+package disk
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// ErrLocked is what TryLock returns when someone else holds the lock.
+var ErrLocked = errors.New("locked by another user of the folder")
+
+// FS is a file system. It is safe for concurrent use. Errors wrap fs.ErrNotExist and fs.ErrExist as the os package's do.
+// An open file stays readable after it is renamed or removed, though Windows may refuse the removal.
+type FS interface {
+	// Open opens a file for reading.
+	Open(path string) (File, error)
+	// Edit opens a file that exists for reading and writing.
+	Edit(path string) (File, error)
+	// Create makes a file, which must not exist, and opens it for reading and writing.
+	Create(path string) (File, error)
+	// Rename moves a file, and replaces any file at the new path in the same step.
+	Rename(from, to string) error
+	// Link gives a file a second name. Many file systems can't.
+	Link(from, to string) error
+	// RemoveAll removes a file, or a folder and its contents. A path that isn't there is no error.
+	RemoveAll(path string) error
+	// Mkdir makes a folder, which must not exist, in one that does.
+	Mkdir(path string) error
+	// ReadDir returns the names in a folder, sorted.
+	ReadDir(path string) ([]string, error)
+	// SyncDir makes the names in a folder durable.
+	SyncDir(path string) error
+	// Lock waits for an exclusive lock on the file at path, which it makes if need be. The lock holds against other
+	// goroutines and other processes, and ends with the process. Only its holder may remove the file.
+	Lock(ctx context.Context, path string) (unlock func(), err error)
+	// TryLock is Lock, but returns ErrLocked instead of waiting.
+	TryLock(path string) (unlock func(), err error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Size returns the file's present length.
+	Size() (int64, error)
+	// Truncate shortens the file.
+	Truncate(size int64) error
+	// Sync makes the file's bytes durable.
+	Sync() error
+	// Map returns n > 0 bytes at off without reading them. They must never change, and are valid until unmap.
+	Map(off int64, n int) (data []byte, unmap func(), err error)
+}
+
+// Lock is OS.Lock.
+func Lock(ctx context.Context, path string) (unlock func(), err error) { return OS.Lock(ctx, path) }
+
+// TryLock is OS.TryLock.
+func TryLock(path string) (unlock func(), err error) { return OS.TryLock(path) }
+
+// ReadFile returns a file's bytes.
+func ReadFile(fsys FS, path string) ([]byte, error) {
+	f, err := fsys.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if n, err := f.ReadAt(data, 0); n < len(data) {
+		return nil, &fs.PathError{Op: "read", Path: path, Err: err}
+	}
+	return data, nil
+}
+
+// WriteNew makes a file, lets fill write it, and syncs its bytes but not its name. On failure it removes the file.
+func WriteNew(fsys FS, path string, fill func(io.Writer) error) error {
+	f, err := fsys.Create(path)
+	if err != nil {
+		return err
+	}
+	if err = fill(io.NewOffsetWriter(f, 0)); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		_ = fsys.RemoveAll(path)
+	}
+	return err
+}
+
+// Bytes returns a fill function for WriteNew that writes data.
+func Bytes(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
+
+// WriteAtomic durably replaces or makes the file at path. A reader or a crash sees the old bytes or the new.
+// A crash may leave a file beside it whose name ends in ".tmp".
+func WriteAtomic(fsys FS, path string, data []byte) error {
+	temp := path + "." + rand.Text() + ".tmp"
+	if err := WriteNew(fsys, temp, Bytes(data)); err != nil {
+		return err
+	}
+	if err := fsys.Rename(temp, path); err != nil {
+		_ = fsys.RemoveAll(temp)
+		return err
+	}
+	return fsys.SyncDir(filepath.Dir(path))
+}
+
+// MkdirAll durably makes a folder and any that are missing above it.
+func MkdirAll(fsys FS, path string) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	err := fsys.Mkdir(path)
+	if errors.Is(err, fs.ErrNotExist) && parent != path {
+		if err = MkdirAll(fsys, parent); err == nil {
+			err = fsys.Mkdir(path)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		// Whoever made it may have died before syncing. The parent need not be ours to open, though.
+		if err = fsys.SyncDir(parent); errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.SyncDir(parent)
+}

@@ -1,0 +1,112 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/edsrzf/mmap-go"
+)
+
+// OS is the machine's own file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+type osFile struct{ *os.File }
+
+func wrap(f *os.File, err error) (File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (osFS) Open(path string) (File, error) { return wrap(openFile(path, os.O_RDONLY)) }
+func (osFS) Edit(path string) (File, error) { return wrap(openFile(path, os.O_RDWR)) }
+func (osFS) Create(path string) (File, error) {
+	return wrap(openFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL))
+}
+func (osFS) Rename(from, to string) error { return rename(from, to) }
+func (osFS) Link(from, to string) error   { return os.Link(from, to) }
+func (osFS) RemoveAll(path string) error  { return os.RemoveAll(path) }
+func (osFS) Mkdir(path string) error      { return os.Mkdir(path, 0o777) }
+func (osFS) SyncDir(path string) error    { return syncDir(path) }
+
+func (osFS) ReadDir(path string) ([]string, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	names, err := f.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+func (osFS) TryLock(path string) (func(), error) { return lock(path, false) }
+
+func (osFS) Lock(ctx context.Context, path string) (func(), error) {
+	if ctx.Done() == nil {
+		return lock(path, true)
+	}
+	// A wait in the kernel can't be called off, so poll.
+	for pause := 200 * time.Microsecond; ; pause = min(2*pause, 10*time.Millisecond) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if unlock, err := lock(path, false); !errors.Is(err, ErrLocked) {
+			return unlock, err
+		}
+		time.Sleep(pause)
+	}
+}
+
+func lock(path string, wait bool) (func(), error) {
+	for {
+		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+		if err != nil {
+			return nil, err
+		}
+		if err := lockFile(f, wait); err != nil {
+			_ = f.Close()
+			return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
+		}
+		unlock := sync.OnceFunc(func() {
+			unlockFile(f)
+			_ = f.Close()
+		})
+		// The last holder may have removed the file, and a lock on a nameless file keeps nobody out.
+		held, heldErr := f.Stat()
+		named, err := os.Stat(path)
+		if heldErr == nil && err == nil && os.SameFile(held, named) {
+			return unlock, nil
+		}
+		unlock()
+		if err = errors.Join(heldErr, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) Map(off int64, n int) ([]byte, func(), error) {
+	const granularity = 64 << 10 // Windows's, and a multiple of every page size
+	skip := int(off % granularity)
+	m, err := mmap.MapRegion(f.File, skip+n, mmap.RDONLY, 0, off-int64(skip))
+	if err != nil {
+		return nil, nil, &fs.PathError{Op: "map", Path: f.Name(), Err: err}
+	}
+	return m[skip:], func() { _ = m.Unmap() }, nil
+}

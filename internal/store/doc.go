@@ -1,0 +1,23 @@
+// Package store keeps chunks on a laptop's disk, under one root hash that changes atomically.
+//
+// A store is a folder that any number of processes may use at once:
+//
+//	journal-N   names the packs; small updates are appended to it. The highest N is the current one.
+//	ID.pack     chunks and their index. It never changes, so it may be hard-linked.
+//	ID.mask     which chunks of a pack cleanup found dead. It never changes either.
+//	write.lock  held while publishing
+//	tidy.lock   held while joining packs or collecting
+//	tmp/        a folder for each open Store that needed one, and the lock that shows it is alive
+//
+// Four rules keep it safe:
+//
+//  1. A journal only grows, and one with a torn tail never grows again. A new journal gets its name only once it and
+//     all that it names are durable. Files are removed only once that name is durable too.
+//  2. Files enter and leave the folder only under write.lock, so whatever the journal doesn't name then is rubbish.
+//  3. A Store keeps open the files that a collection took from under it. So it can read whatever it ever could, and
+//     whatever it publishes takes back from those files the chunks that it refers to.
+//  4. A collection hides every dead chunk, even in a pack that it keeps. So a chunk that was stored with all its
+//     descendants is never found without them.
+//
+// docs/format.md has the bytes.
+package store

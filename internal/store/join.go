@@ -1,0 +1,116 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"slices"
+
+	"tabletrail/internal/chunk"
+)
+
+const (
+	joinFrom  = 4  // fewer packs than this aren't worth joining
+	manyPacks = 24 // past this, large packs are joined too
+)
+
+// toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
+// So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic.
+func (l *limits) toJoin(packs []*pack) []*pack {
+	most := l.join
+	if len(packs) > manyPacks {
+		most = l.packBytes
+	}
+	packs = slices.SortedStableFunc(slices.Values(packs), func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
+	var total int64
+	var n int
+	for i, p := range packs {
+		if total+p.size() > most {
+			break
+		}
+		if p.size() <= total {
+			n = i + 1
+		}
+		total += p.size()
+	}
+	if n < joinFrom {
+		return nil
+	}
+	return packs[:n]
+}
+
+// join joins small packs if that is due, and nobody else is tidying. Writers wait only while it switches journals.
+func (s *Store) join() error {
+	if v := s.current().view; v == nil || s.limits.toJoin(v.packs) == nil {
+		return nil
+	}
+	unlock, err := s.fs.TryLock(filepath.Join(s.dir, tidyLock))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return s.tidy(func(t *Store) error {
+		start := t.current().view
+		old := t.limits.toJoin(start.packs)
+		if slices.ContainsFunc(old, func(p *pack) bool { return p.check() != nil }) {
+			old = t.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), func(p *pack) bool { return p.check() != nil }))
+		}
+		if old == nil {
+			return nil
+		}
+		joined := &copier{store: t}
+		defer joined.close()
+		all := asSources(start.packs)
+		added, err := joined.rewrite(context.Background(), old, func(p *pack, h chunk.Hash) (bool, error) {
+			src, _, err := all.best(h)
+			return src == source(p), err
+		})
+		if err != nil {
+			return err
+		}
+		return t.locked(func(v *view) error {
+			next := v.journal.header
+			kept := slices.DeleteFunc(slices.Clone(start.journal.packs), func(info packInfo) bool {
+				return slices.Contains(old, start.pack(info))
+			})
+			next.packs = slices.Concat(v.since(start), added, kept)
+			_, err := t.rotate(v, next, nil, fileNames(added))
+			return err
+		})
+	})
+}
+
+// since returns the packs that were added after an earlier view. Nobody may have tidied in between.
+func (v *view) since(earlier *view) []packInfo {
+	return v.journal.packs[:len(v.packs)-len(earlier.packs)]
+}
+
+// tidy calls fn with a Store of its own, whose view changes only when fn says, and then catches up with the result.
+// The tidy lock must be held.
+func (s *Store) tidy(fn func(*Store) error) error {
+	t, err := open(s.fs, s.dir, s.limits)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = t.Close() }()
+	if err := fn(t); err != nil {
+		return err
+	}
+	return s.Refresh()
+}
+
+// rewrite copies the chunks of some packs that keep accepts, and seals the copies.
+func (c *copier) rewrite(ctx context.Context, packs []*pack, keep func(*pack, chunk.Hash) (bool, error)) ([]packInfo, error) {
+	for _, p := range packs {
+		for _, e := range inFileOrder(p) {
+			ok, err := keep(p, e.hash)
+			if ok && err == nil {
+				err = c.copy(p, e)
+			}
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return sealAll(c.drafts)
+}
