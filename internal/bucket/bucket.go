@@ -29,7 +29,8 @@ type Bucket interface {
 
 	// Get fetches a file or a range of it. It returns ErrNotFound for a missing
 	// file. If opt.IfNot is still the file's version it returns ErrNotModified,
-	// with the Object's Version and Now set.
+	// with the Object's Version and Now set. A back end whose download is cut
+	// may return the bytes that arrived, with Version and Size, beside the error.
 	Get(ctx context.Context, name string, opt GetOptions) (Object, error)
 
 	// List returns every file whose name starts with prefix, sorted by name.

@@ -17,6 +17,9 @@ var (
 	ErrThrottled = errors.New("the host asks for fewer requests")
 	// ErrNotSent means that the request certainly never left this machine.
 	ErrNotSent = errors.New("can't connect to the host")
+	// ErrStalled means that an attempt was abandoned because the host fell silent.
+	// It may have been applied, or be still on its way.
+	ErrStalled = errors.New("no answer from the host")
 	// ErrUnreachable means that retries were given up.
 	ErrUnreachable = errors.New("host unreachable")
 	// ErrDenied is a refusal that repeating won't change, such as a wrong key or

@@ -1,0 +1,237 @@
+package bucket
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	firstPatience = time.Second            // before anything has been measured
+	leastPatience = 200 * time.Millisecond // below this, silence is scheduling noise
+	leastLatency  = 50 * time.Millisecond  // a nearer host says nothing about bandwidth
+
+	// TCP starts with about this much in flight, so nearly any link carries it
+	// in a round trip. It stands in for a rate that hasn't been measured.
+	bytesPerTrip = 16 << 10
+	// A live connection gets its turn before each of the others has moved this much.
+	fairShare = 64 << 10
+	// So much of an upload can sit in socket buffers, where its progress can't be seen.
+	hiddenUpload = 4 << 20
+	// A request with a larger body is not worth sending twice at once.
+	smallUpload = 64 << 10
+	headerBytes = 512
+)
+
+// A link is what one Retry has learnt about the way to its host. It judges how
+// long an attempt may stay silent, given everything else in flight.
+type link struct {
+	mu         sync.Mutex
+	read       latency // small requests on an open connection
+	write      latency // the same for those that wait for the host's disks
+	cold       latency // small requests that had to connect first
+	uploadRate float64 // bytes a second, as last seen by a large upload
+	reached    bool    // the host has answered something
+
+	flying, hedges int
+	uploading      int64 // unanswered request bytes that may be hidden in buffers
+	queued         int64 // the part of those that can be ahead of a small request
+
+	moved    int64   // bytes received, ever
+	recent   float64 // bytes received, fading by e every round trip
+	recentAt time.Time
+}
+
+// attemptState is the link's record of one attempt.
+type attemptState struct {
+	write, hedge   bool
+	upload         int64
+	cold, answered bool
+	done           bool
+	began, heard   time.Time // heard: its last sign of life
+	movedThen      int64     // link.moved at that time
+	mostUploading  int64     // link.uploading at its highest since it began
+}
+
+// A latency is a smoothed time to the first byte, kept as TCP keeps its own.
+type latency struct{ mean, spread time.Duration }
+
+func (e *latency) add(d time.Duration) {
+	d = max(d, 1)
+	if e.mean == 0 {
+		e.mean, e.spread = d, d/4
+		return
+	}
+	e.spread += ((d - e.mean).Abs() - e.spread) / 4
+	e.mean += (d - e.mean) / 8
+}
+
+// limit is the time within which nearly every answer has begun, or 0 if unknown.
+func (e latency) limit() time.Duration { return max(2*e.mean, e.mean+4*e.spread) }
+
+// begin records a new attempt. It returns nil for a hedge if too many are out.
+func (l *link) begin(s attemptState, detour int) *Trace {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.hedge {
+		if l.hedges >= 4+l.flying/16 {
+			return nil
+		}
+		l.hedges++
+	}
+	l.flying++
+	l.enqueue(s.upload, 1)
+	s.began = time.Now()
+	s.heard, s.movedThen, s.mostUploading = s.began, l.moved, l.uploading
+	return &Trace{link: l, detour: detour, state: s}
+}
+
+func (l *link) enqueue(upload, sign int64) {
+	l.uploading += sign * (headerBytes + min(upload, hiddenUpload))
+	l.queued += sign * (headerBytes + min(upload, fairShare))
+}
+
+// end records that an attempt is over. A back end that doesn't trace is first
+// heard from here, if the host answered.
+func (l *link) end(t *Trace, answered bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &t.state
+	if answered {
+		l.answer(s)
+	}
+	if !s.answered {
+		l.enqueue(s.upload, -1)
+	}
+	if s.hedge {
+		l.hedges--
+	}
+	l.flying--
+	s.done = true
+}
+
+func (l *link) dialing(t *Trace) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.state.cold = true
+}
+
+func (l *link) sent(t *Trace) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.state.upload > smallUpload { // a small body vanishes into a buffer at once
+		t.state.heard, t.state.movedThen = time.Now(), l.moved
+	}
+}
+
+func (l *link) received(t *Trace, n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.state.done {
+		return
+	}
+	l.answer(&t.state)
+	now := time.Now()
+	l.recent, l.recentAt = l.recentBytes(now)+float64(n), now
+	l.moved += int64(n)
+	t.state.heard, t.state.movedThen = now, l.moved
+}
+
+// answer learns from the first byte of an answer.
+func (l *link) answer(s *attemptState) {
+	if s.answered {
+		return
+	}
+	s.answered, l.reached = true, true
+	l.enqueue(s.upload, -1)
+	switch took := time.Since(s.began); {
+	case s.upload > smallUpload:
+		l.uploadRate = float64(s.upload) / max(took, time.Millisecond).Seconds()
+	case s.cold:
+		l.cold.add(took)
+	case s.write:
+		l.write.add(took)
+	default:
+		l.read.add(took)
+	}
+}
+
+// trip is the best guess at a round trip.
+func (l *link) trip() time.Duration {
+	for _, d := range []time.Duration{l.read.mean, l.write.mean, l.cold.mean / 2} {
+		if d > 0 {
+			return max(d, leastLatency)
+		}
+	}
+	return firstPatience / 2
+}
+
+func (l *link) recentBytes(now time.Time) float64 {
+	return l.recent * math.Exp(-now.Sub(l.recentAt).Seconds()/l.trip().Seconds())
+}
+
+// patience is how long the attempt may be silent on an idle link.
+func (l *link) patience(s *attemptState) time.Duration {
+	d := l.read.limit()
+	if s.write {
+		d = max(d, l.write.limit())
+	}
+	switch {
+	case s.cold && !s.answered && l.cold.mean == 0:
+		d *= 3
+	case s.cold && !s.answered, d == 0:
+		d = max(d, l.cold.limit())
+	}
+	if d == 0 {
+		return firstPatience
+	}
+	return max(d, leastPatience)
+}
+
+// sendTime is a generous guess at how long n bytes take to go up.
+func (l *link) sendTime(n int64) time.Duration {
+	rate := bytesPerTrip / l.trip().Seconds()
+	if n > fairShare {
+		if rate /= 2; l.uploadRate > 0 {
+			rate = min(l.uploadRate/3, hiddenUpload)
+		}
+	}
+	return time.Duration(float64(n) / rate * float64(time.Second))
+}
+
+// overdue returns how much longer to wait before the attempt counts as stalled,
+// or 0 if it does now. It is allowed its patience times scale, and at least
+// floor, plus the time for the uploads ahead of it. While the downlink is busy
+// it may merely be queued, and is given until the others have had their turns.
+func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s, now := &t.state, time.Now()
+	patience := l.patience(s)
+	allowed := max(patience*time.Duration(scale), floor)
+	if s.upload > smallUpload && !s.answered {
+		s.mostUploading = max(s.mostUploading, l.uploading)
+		allowed += l.sendTime(s.mostUploading) * time.Duration(max(scale/stallScale, 1))
+	} else if !s.answered {
+		allowed += l.sendTime(l.queued)
+	}
+	if left := s.heard.Add(allowed).Sub(now); left > 0 {
+		return min(left, patience) // look again, since the estimates may fall
+	}
+	if l.recentBytes(now) > bytesPerTrip/4 && l.moved-s.movedThen < int64(l.flying*scale)*fairShare {
+		return l.trip() / 2
+	}
+	return 0
+}
+
+func (l *link) hasAnswer(t *Trace) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return t.state.answered
+}
+
+func (l *link) wasReached() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reached
+}

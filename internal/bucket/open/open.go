@@ -1,0 +1,86 @@
+// Package open turns a remote's URL into a bucket that is ready to use.
+package open
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/bucket/folder"
+	"tabletrail/internal/bucket/rest"
+	"tabletrail/internal/bucket/s3"
+)
+
+// Options go with a URL. The zero value is usable.
+type Options struct {
+	// Endpoint is the host's address, or several with commas between, in place of
+	// the vendor's own. One in the environment wins over it.
+	Endpoint string
+	// Stats, if not nil, counts the traffic.
+	Stats *bucket.Stats
+	// Existing says that the remote is known to have been written to. A missing or
+	// empty folder is then an unplugged drive for certain, and never a new remote.
+	Existing bool
+	// Retry tunes the retries.
+	Retry bucket.RetryOptions
+}
+
+// Open returns the remote at s3://BUCKET/PREFIX, gs://BUCKET/PREFIX,
+// az://CONTAINER/PREFIX or a folder's path, wrapped in bucket.Retry. It sends no
+// request and creates nothing, so it also serves to check a URL.
+func Open(ctx context.Context, url string, o Options) (bucket.Bucket, error) {
+	b, err := backEnd(ctx, url, o)
+	if err != nil {
+		return nil, err
+	}
+	o.Retry.Local = IsFolder(url)
+	return bucket.Retry(b, o.Retry), nil
+}
+
+// IsFolder reports whether url is a folder's path, which a caller that stores it
+// should make absolute.
+func IsFolder(url string) bool { return !strings.Contains(url, "://") }
+
+func backEnd(ctx context.Context, url string, o Options) (bucket.Bucket, error) {
+	if IsFolder(url) {
+		return folder.Open(url, folder.Options{Existing: o.Existing, Stats: o.Stats})
+	}
+	p, err := parse(url)
+	if err != nil {
+		return nil, err
+	}
+	p.Endpoint, p.Stats = o.Endpoint, o.Stats
+	if p.Scheme != "s3" {
+		return nil, fmt.Errorf("%w: no back end for %s://", bucket.ErrInvalid, p.Scheme)
+	}
+	return s3.Open(ctx, p)
+}
+
+const maxPrefix = 700
+
+// parse splits a URL. Its errors don't quote it, in case it holds a password.
+func parse(url string) (rest.Place, error) {
+	scheme, path, _ := strings.Cut(url, "://")
+	name, prefix, _ := strings.Cut(path, "/")
+	p := rest.Place{Scheme: strings.ToLower(scheme), Bucket: name}
+	if p.Scheme != "s3" && p.Scheme != "gs" && p.Scheme != "az" {
+		return p, fmt.Errorf("%w: a remote is s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or a folder's path; "+
+			"a host's own address goes in --endpoint", bucket.ErrInvalid)
+	}
+	if bucket.CheckName(name) != nil || strings.ContainsAny(name, "+=") {
+		return p, fmt.Errorf("%w: after %s:// comes a bucket's name, of letters, digits, dots and dashes; "+
+			"the address goes in --endpoint, and credentials in the environment", bucket.ErrInvalid, p.Scheme)
+	}
+	for part := range strings.SplitSeq(prefix, "/") {
+		if part == "." || part == ".." || strings.ContainsAny(part, `?#\`+"\uFFFD") || strings.ContainsFunc(part, unicode.IsControl) || len(prefix) > maxPrefix {
+			return p, fmt.Errorf(`%w: a remote's prefix is up to %d bytes of UTF-8, without "?", "#", "\", control characters or a part that is "." or ".."`,
+				bucket.ErrInvalid, maxPrefix)
+		}
+		if part != "" {
+			p.Prefix += part + "/"
+		}
+	}
+	return p, nil
+}

@@ -1,0 +1,148 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// An attempt is hedged after its patience, and abandoned after this many times that.
+	stallScale = 4
+	// Abandoning an attempt throws its work away, so it is never done sooner than this.
+	leastStall = 2 * time.Second
+	// At most this many attempts at one call are out at once.
+	mostRivals = 3
+)
+
+// A call is one request, which may be attempted many times.
+type call[T any] struct {
+	what   string
+	write  bool
+	upload int64
+	do     func(context.Context) (T, error)
+}
+
+// A plan says how to watch one round of attempts at a call.
+type plan struct {
+	hedge  bool
+	detour int
+	scale  int           // abandon an attempt after this many times its patience,
+	floor  time.Duration // but no sooner than this
+}
+
+type attempt[T any] struct {
+	trace     *Trace
+	cancel    context.CancelCauseFunc
+	abandoned bool
+	value     T
+	err       error
+}
+
+// A race is one attempt at a call, and the hedges sent after it.
+type race[T any] struct {
+	call[T]
+	plan
+	link    *link
+	live    []*attempt[T]
+	started int
+	ended   chan *attempt[T]
+}
+
+// run returns the first settled result, or else the most telling failure. Its
+// error wraps ErrNotSent only if that is true of every attempt.
+func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
+	if r.opt.Local {
+		return c.do(ctx)
+	}
+	rc := &race[T]{call: c, plan: p, link: &r.link, ended: make(chan *attempt[T], mostRivals)}
+	defer rc.cancelAllBut(nil)
+	rc.start(ctx)
+	timer := time.NewTimer(rc.watch(ctx))
+	defer timer.Stop()
+	var failed *attempt[T]
+	for len(rc.live) > 0 {
+		select {
+		case a := <-rc.ended:
+			if settled(a.err) {
+				return a.value, a.err
+			}
+			rc.live = slices.DeleteFunc(rc.live, func(b *attempt[T]) bool { return a == b })
+			if failed == nil || errors.Is(failed.err, ErrNotSent) || rc.link.hasAnswer(a.trace) {
+				failed = a
+			}
+		case <-timer.C:
+			timer.Reset(rc.watch(ctx))
+		}
+	}
+	return failed.value, failed.err
+}
+
+// start sends another attempt, unless the link has too many hedges out.
+func (rc *race[T]) start(ctx context.Context) {
+	trace := rc.link.begin(attemptState{write: rc.write, upload: rc.upload, hedge: rc.started > 0}, rc.detour+rc.started)
+	if trace == nil {
+		return
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, traceKey{}, trace))
+	a := &attempt[T]{trace: trace, cancel: cancel}
+	rc.live = append(rc.live, a)
+	rc.started++
+	go func() {
+		defer cancel(nil)
+		a.value, a.err = rc.do(ctx)
+		if !settled(a.err) && errors.Is(context.Cause(ctx), ErrStalled) && !NotApplied(a.err) {
+			a.err = fmt.Errorf("%s: %w", rc.what, ErrStalled)
+		}
+		rc.link.end(trace, a.err == nil || isAny(a.err, ErrNotFound, ErrNotModified, ErrConflict))
+		rc.ended <- a
+	}()
+}
+
+// watch abandons stalled attempts, hedges a slow one, and says when to look again.
+func (rc *race[T]) watch(ctx context.Context) time.Duration {
+	next, answered := firstPatience, false
+	for _, a := range rc.live {
+		if a.abandoned {
+			continue
+		}
+		if !answered && rc.link.hasAnswer(a.trace) {
+			answered = true
+			rc.cancelAllBut(a) // don't download it twice
+		}
+		if wait := rc.link.overdue(a.trace, rc.scale, rc.floor); wait > 0 {
+			next = min(next, wait)
+		} else {
+			a.abandoned = true
+			a.cancel(ErrStalled)
+		}
+	}
+	last := rc.live[len(rc.live)-1]
+	if !rc.hedge || answered || last.abandoned || rc.started == mostRivals || ctx.Err() != nil {
+		return next
+	}
+	wait := rc.link.overdue(last.trace, rc.started, 0)
+	if wait == 0 {
+		rc.start(ctx)
+	}
+	if wait == 0 || rc.started > 1 {
+		wait = leastPatience / 2
+	}
+	return min(next, wait)
+}
+
+func (rc *race[T]) cancelAllBut(keep *attempt[T]) {
+	for _, a := range rc.live {
+		if a != keep {
+			a.abandoned = true
+			a.cancel(nil)
+		}
+	}
+}
+
+// settled reports whether another attempt would only get the same result.
+func settled(err error) bool {
+	return err == nil || isAny(err, ErrNotFound, ErrNotModified, ErrConflict, ErrDenied, ErrTooLarge, ErrInvalid)
+}

@@ -1,0 +1,212 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// RetryOptions tunes Retry. The zero value suits any network host.
+type RetryOptions struct {
+	// Patience is how long a call may go on failing without progress. The
+	// default is a minute. A host that has answered before and now accepts no
+	// connection, as in a restart, gets a third of it.
+	Patience time.Duration
+	// ConnectPatience replaces it while nothing has ever connected. The default
+	// is three seconds.
+	ConnectPatience time.Duration
+	// Local turns off hedging and the watch for stalls, for a disk: a second
+	// attempt would only wait behind the first.
+	Local bool
+	// Seed, if not zero, makes the backoff's jitter repeatable.
+	Seed uint64
+}
+
+// Retry returns b with host faults hidden. A failed request is repeated, at once
+// and then with backoff; a cut download goes on from where it stopped; and a
+// small request that is overdue is hedged with a second one.
+//
+// When it gives up, the error wraps ErrUnreachable. Any error wraps ErrNotSent
+// only if no attempt left this machine; otherwise a Put or Delete that failed
+// may yet be applied.
+//
+// Swap is attempted exactly once, and ends with ErrStalled if it is overdue.
+// Every call of b must return promptly once its context is done.
+func Retry(b Bucket, opt RetryOptions) Bucket {
+	opt.Patience = cmp.Or(opt.Patience, time.Minute)
+	opt.ConnectPatience = min(cmp.Or(opt.ConnectPatience, 3*time.Second), opt.Patience)
+	opt.Seed = cmp.Or(opt.Seed, rand.Uint64())
+	return &retrier{inner: b, opt: opt}
+}
+
+type retrier struct {
+	inner      Bucket
+	opt        RetryOptions
+	link       link
+	draws      atomic.Uint64
+	swapStalls atomic.Int32 // in a row
+}
+
+// tries is the history of one call since it last made progress.
+type tries struct {
+	since            time.Time
+	failures, stalls int
+	sent             bool // some attempt may have reached the host
+}
+
+// repeat runs c until it is settled or must be given up. progress, if not nil,
+// sees each failed attempt's value, and says whether it brought the call nearer.
+func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) bool) (T, error) {
+	t := tries{since: time.Now()}
+	for {
+		value, err := c.run(ctx, r, plan{
+			hedge:  c.upload <= smallUpload,
+			detour: max(t.failures-1, 0) + t.stalls,
+			scale:  stallScale << min(t.stalls, 2),
+			floor:  leastStall << min(t.stalls, 3),
+		})
+		if settled(err) {
+			return value, err
+		}
+		if progress != nil && progress(value) && ctx.Err() == nil {
+			t = tries{since: time.Now(), sent: true}
+			continue
+		}
+		if err := r.backOff(ctx, &t, err); err != nil {
+			var none T
+			return none, err
+		}
+	}
+}
+
+// backOff waits before the next attempt, or returns the error to end the call with.
+func (r *retrier) backOff(ctx context.Context, t *tries, cause error) error {
+	notSent := errors.Is(cause, ErrNotSent)
+	t.sent = t.sent || !notSent
+	t.failures++
+	if errors.Is(cause, ErrStalled) {
+		t.stalls++
+	}
+	// Three attempts at least, since one large upload can outlast any patience.
+	patience, least := r.opt.Patience, 3
+	if notSent && (t.sent || r.link.wasReached()) {
+		patience = max(patience/3, r.opt.ConnectPatience)
+	} else if notSent {
+		patience, least = r.opt.ConnectPatience, 1
+	}
+	if t.sent {
+		cause = errors.New(cause.Error()) // it speaks for the last attempt only
+	}
+	left := patience - time.Since(t.since)
+	if ctx.Err() == nil && left <= 0 && t.failures >= least {
+		return fmt.Errorf("%w: %w", ErrUnreachable, cause)
+	}
+	var pause time.Duration
+	if t.failures > 1 {
+		pause = min(r.jitter(min(25*time.Millisecond<<min(t.failures, 10), 2*time.Second)), left)
+	}
+	if err := sleep(ctx, pause); err != nil {
+		return fmt.Errorf("%w (%w)", err, cause)
+	}
+	return nil
+}
+
+// jitter returns a time between half of d and d.
+func (r *retrier) jitter(d time.Duration) time.Duration {
+	return d/2 + time.Duration(rand.NewPCG(r.opt.Seed, r.draws.Add(1)).Uint64()%uint64(d/2))
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *retrier) change(ctx context.Context, what string, upload int, do func(context.Context) error) error {
+	_, err := repeat(ctx, r, call[struct{}]{what: what, write: true, upload: int64(upload),
+		do: func(ctx context.Context) (struct{}, error) { return struct{}{}, do(ctx) }}, nil)
+	return err
+}
+
+func (r *retrier) Put(ctx context.Context, name string, data []byte) error {
+	return r.change(ctx, "store "+name, len(data), func(ctx context.Context) error { return r.inner.Put(ctx, name, data) })
+}
+
+func (r *retrier) Delete(ctx context.Context, name string) error {
+	return r.change(ctx, "delete "+name, 0, func(ctx context.Context) error { return r.inner.Delete(ctx, name) })
+}
+
+func (r *retrier) List(ctx context.Context, prefix string) (Listing, error) {
+	return ListPages(func(token string) (Page, error) {
+		return repeat(ctx, r, call[Page]{what: "list " + prefix, do: func(ctx context.Context) (Page, error) {
+			if pager, ok := r.inner.(Pager); ok {
+				return pager.ListPage(ctx, prefix, token)
+			}
+			all, err := r.inner.List(ctx, prefix)
+			return Page{Listing: all}, err
+		}}, nil)
+	})
+}
+
+func (r *retrier) Get(ctx context.Context, name string, opt GetOptions) (Object, error) {
+	// kept is what cut downloads have brought so far. An attempt asks for the rest.
+	var kept atomic.Pointer[Object]
+	kept.Store(&Object{})
+	furthest := 0
+	return repeat(ctx, r, call[Object]{what: "fetch " + name, do: func(ctx context.Context) (Object, error) {
+		return r.resume(ctx, name, opt, *kept.Load())
+	}}, func(part Object) bool {
+		if part.Version != "" {
+			kept.Store(&part)
+		}
+		further := part.Version != "" && len(part.Data) > furthest
+		furthest = max(furthest, len(part.Data))
+		return further
+	})
+}
+
+// resume fetches what is missing from have, and returns the two joined. If the
+// file has changed meanwhile it starts again.
+func (r *retrier) resume(ctx context.Context, name string, opt GetOptions, have Object) (Object, error) {
+	n := int64(len(have.Data))
+	if start, end := opt.Clip(have.Size); n == 0 || n >= end-start {
+		return r.inner.Get(ctx, name, opt)
+	}
+	rest, err := r.inner.Get(ctx, name, GetOptions{Offset: opt.Offset + n, Length: max(opt.Length-n, 0)})
+	if rest.Version == have.Version {
+		rest.Data = append(have.Data[:n:n], rest.Data...)
+		return rest, err
+	}
+	if err != nil && len(rest.Data) == 0 {
+		return Object{}, err
+	}
+	return r.inner.Get(ctx, name, opt)
+}
+
+func (r *retrier) Swap(ctx context.Context, name string, expect Version, data []byte) (Version, error) {
+	// Each stall in a row doubles the wait, so a host that is merely slow to swap gets its time.
+	doubling := min(r.swapStalls.Load(), 5)
+	floor := leastStall / 2
+	if !r.link.wasReached() {
+		floor = stallScale * firstPatience
+	}
+	v, err := call[Version]{what: "swap " + name, write: true, upload: int64(len(data)),
+		do: func(ctx context.Context) (Version, error) { return r.inner.Swap(ctx, name, expect, data) },
+	}.run(ctx, r, plan{scale: stallScale / 2 << doubling, floor: floor << doubling})
+	if errors.Is(err, ErrStalled) {
+		r.swapStalls.Add(1)
+	} else if settled(err) {
+		r.swapStalls.Store(0)
+	}
+	return v, err
+}

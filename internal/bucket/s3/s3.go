@@ -1,0 +1,76 @@
+// Package s3 is the back end for Amazon S3 and hosts that speak its API. The AWS
+// SDK finds the settings and credentials and signs; package rest sends.
+package s3
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/bucket/rest"
+)
+
+// A Bucket is a remote on an S3 host.
+type Bucket struct {
+	*rest.Client
+	dialect *dialect
+}
+
+// Open reads the usual AWS variables and files, and sends no request. An endpoint
+// in the environment wins over the place's, which wins over the profile's.
+func Open(ctx context.Context, p rest.Place) (*Bucket, error) {
+	s, err := loadSettings(ctx, &p)
+	if err != nil {
+		return nil, err
+	}
+	d := newDialect(p.Bucket, s)
+	return &Bucket{rest.New(d, p, s.addresses), d}, nil
+}
+
+// spelling is what is known of how a host wants the ETag in If-Match. The
+// standard quotes it, and Ceph refuses a true condition unless it is bare.
+type spelling struct{ quoted, bare atomic.Bool }
+
+// noteHost trusts the standard spelling on hosts known to take it.
+func (s *spelling) noteHost(h http.Header) {
+	server := strings.ToLower(h.Get("Server"))
+	for _, known := range [...]string{"amazons3", "minio", "cloudflare", "tabletrail"} {
+		if strings.HasPrefix(server, known) {
+			s.quoted.Store(true)
+		}
+	}
+}
+
+// Swap implements bucket.Bucket. Until a host has taken a quoted ETag, a refusal
+// is checked: if the file still has the expected version, the bare one is tried.
+// It is never tried on a changed file, since a host might ignore it as malformed.
+func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, data []byte) (bucket.Version, error) {
+	known, bare := &b.dialect.spelling, bucket.Version(strings.Trim(string(expect), `"`))
+	if bare == expect || bare == "" {
+		return b.Client.Swap(ctx, name, expect, data)
+	}
+	if known.bare.Load() {
+		return b.Client.Swap(ctx, name, bare, data)
+	}
+	v, refusal := b.Client.Swap(ctx, name, expect, data)
+	if refusal == nil {
+		known.quoted.Store(true)
+	}
+	if !errors.Is(refusal, bucket.ErrConflict) || known.quoted.Load() {
+		return v, refusal
+	}
+	if now, err := b.Get(ctx, name, bucket.GetOptions{Length: 1}); err != nil || now.Version != expect || known.quoted.Load() {
+		return "", refusal
+	}
+	v, err := b.Client.Swap(ctx, name, bare, data)
+	if err == nil {
+		known.bare.Store(true)
+	} else if errors.Is(err, bucket.ErrDenied) { // the host takes no bare ETags
+		known.quoted.Store(true)
+		return "", refusal
+	}
+	return v, err
+}
