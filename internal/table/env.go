@@ -1,0 +1,105 @@
+package table
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A CheckCompiler prepares a table's CHECK constraints. SQL is a higher layer, so it is passed in.
+// It and the function that it returns are safe for concurrent use.
+type CheckCompiler func(*Layout) (CheckFunc, error)
+
+// A CheckFunc returns the positions in Schema.Checks of the constraints that a row breaks.
+type CheckFunc func(row []value.Value) (broken []int, err error)
+
+// An Env is what the tables of one open database share. It is safe for concurrent use.
+type Env struct {
+	Trees   *tree.Store
+	Indexes *Indexes
+	// TempDir is where sorts spill.
+	TempDir string
+
+	compileChecks CheckCompiler
+	catalogs      sync.Map // chunk.Hash to *Catalog
+	checks        sync.Map // *Layout to CheckFunc
+	carried       sync.Map // what Carry has made
+
+	mu        sync.Mutex
+	hiddenKey [16]byte
+	integer   int64
+}
+
+// NewEnv returns an Env with no indexes built yet. Without checks, a table that has a CHECK can't be written to.
+func NewEnv(chunks chunk.Store, tempDir string, checks CheckCompiler) *Env {
+	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, compileChecks: checks}
+	env.Indexes = &Indexes{env: env, built: map[string]*builtIndex{}}
+	return env
+}
+
+// LoadCatalog reads a catalog. Loading one again returns the same pointer.
+func (env *Env) LoadCatalog(h chunk.Hash) (*Catalog, error) {
+	if c, ok := env.catalogs.Load(h); ok {
+		return c.(*Catalog), nil
+	}
+	_, payload, err := chunk.Load(env.Trees.Chunks(), h, chunk.KindCatalog)
+	if err != nil {
+		return nil, err
+	}
+	c, err := decodeCatalog(payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: catalog %s: %w", chunk.ErrCorrupt, h, err)
+	}
+	first, _ := env.catalogs.LoadOrStore(h, c)
+	return first.(*Catalog), nil
+}
+
+func (env *Env) checksOf(l *Layout) (CheckFunc, error) {
+	if check, ok := env.checks.Load(l); ok {
+		return check.(CheckFunc), nil
+	}
+	if env.compileChecks == nil {
+		return nil, fmt.Errorf("table %s has CHECK constraints, and nothing here can evaluate them", l.Name)
+	}
+	check, err := env.compileChecks(l)
+	if err == nil {
+		env.checks.Store(l, check)
+	}
+	return check, err
+}
+
+// NewHiddenKey returns the encoded key for a new row of a table without a key. It is the time, 48 random bits drawn
+// by this process and a count, so rows keep the order in which they were added, and no stored identity is involved.
+func (env *Env) NewHiddenKey() []byte {
+	env.mu.Lock()
+	defer env.mu.Unlock()
+	key := env.hiddenKey[:]
+	count := binary.BigEndian.Uint32(key[12:])
+	if count == 0 {
+		binary.BigEndian.PutUint64(key, uint64(time.Now().UnixMilli())<<16)
+		rand.Read(key[6:12])
+	}
+	binary.BigEndian.PutUint32(key[12:], count+1)
+	return value.AppendKey(nil, value.Blob(key))
+}
+
+// NewInteger makes up an integer key of 15 digits, all that a spreadsheet keeps. Each process counts up from a random
+// start, so its rows stay together and in order. The caller asks again if the key is taken.
+func (env *Env) NewInteger() int64 {
+	const least, span = 100_000_000_000_000, 899_000_000_000_000
+	env.mu.Lock()
+	defer env.mu.Unlock()
+	if env.integer == 0 {
+		var seed [8]byte
+		rand.Read(seed[:])
+		env.integer = least + int64(binary.LittleEndian.Uint64(seed[:])%span)
+	}
+	env.integer++
+	return env.integer
+}
