@@ -116,7 +116,7 @@ func (w *rewriter) push(c Change) error {
 		if err := w.ctx.Err(); err != nil {
 			return err
 		}
-		if err := w.build.out.err(); err != nil {
+		if err := w.build.out.failure.get(); err != nil {
 			return err
 		}
 	}

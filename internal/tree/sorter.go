@@ -1,49 +1,164 @@
 package tree
 
 import (
-	"bytes"
+	"errors"
+	"runtime"
 	"slices"
 	"sync"
 )
 
-// A Sorter puts entries in key order. This first version holds them all in memory.
+const (
+	minSortMemory = 1 << 20
+	maxSorters    = 12       // more than one reader of the result can keep up with
+	sorterMemory  = 16 << 20 // with less than this for each, more sorters would only make more and shorter runs
+	minBatch      = 64 << 10
+	maxBatch      = 64 << 20
+)
+
+var errSorterClosed = errors.New("the sorter is closed")
+
+// A Sorter puts entries in key order, on all cores and in bounded memory.
+//
+// Entries are gathered in batches, and each batch is sorted and packed into a run. Half the memory is for
+// batches and half for runs; later runs go to one temporary file. Beyond that it needs an index of about 1% of
+// the packed size. To read the result, the keys are cut into ranges, which are sorted side by side.
 type Sorter struct {
-	mu    sync.Mutex
-	edits []Edit
+	working int // bytes for batches
+	sorters int
+	spill   spill
+	own     *SortWriter
+	turns   chan struct{} // holds a token for each batch being sorted in the background
+	running sync.WaitGroup
+	failure firstError
+
+	mu      sync.Mutex
+	writers []*SortWriter
+	spare   []*batch
+	runs    []*run
 }
 
-// NewSorter returns a sorter that uses about memory bytes, and spills to a file in tempDir beyond that.
-func NewSorter(tempDir string, memory int) *Sorter { return &Sorter{} }
+// NewSorter returns a sorter that uses about memory bytes, and a file in tempDir (or the system's, if that is
+// empty) once they are used up. The caller must Close it.
+func NewSorter(tempDir string, memory int) *Sorter {
+	memory = max(memory, minSortMemory)
+	s := &Sorter{working: memory / 2, spill: spill{dir: tempDir, room: memory / 2}}
+	s.sorters = max(1, min(runtime.GOMAXPROCS(0), maxSorters, memory/sorterMemory))
+	s.turns = make(chan struct{}, s.sorters)
+	s.own = s.Writer()
+	return s
+}
 
 // Add copies an entry in. It is for one goroutine at a time; see Writer.
-func (s *Sorter) Add(key, value []byte) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	p := newPendingEdit(key, value, false)
-	s.edits = append(s.edits, Edit{Key: p.key(), Value: p.value()})
-	return nil
-}
+func (s *Sorter) Add(key, value []byte) error { return s.own.Add(key, value) }
 
 // A SortWriter adds entries to a Sorter from one goroutine. It needs no closing.
-type SortWriter struct{ s *Sorter }
+type SortWriter struct {
+	sorter *Sorter
+	batch  *batch
+	limit  int
+}
 
-// Writer returns a new writer. Different writers may add at the same time; all must stop before Sorted.
-func (s *Sorter) Writer() *SortWriter { return &SortWriter{s} }
+// Writer returns a new writer. Different writers may add at the same time, and all must stop before Sorted
+// or Close. They share the memory until then, so make one for each goroutine and not for each piece of work.
+func (s *Sorter) Writer() *SortWriter {
+	w := &SortWriter{sorter: s}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writers = append(s.writers, w)
+	return w
+}
 
-// Add copies an entry in.
-func (w *SortWriter) Add(key, value []byte) error { return w.s.Add(key, value) }
+// Add copies an entry in. It refuses a key or value that a tree would.
+func (w *SortWriter) Add(key, value []byte) error {
+	if err := checkSize(key, value); err != nil {
+		return err
+	}
+	if w.batch == nil {
+		w.batch, w.limit = w.sorter.newBatch()
+	}
+	if w.batch.add(key, value); w.batch.footprint() < w.limit {
+		return nil
+	}
+	w.flush()
+	return w.sorter.failure.get()
+}
 
-// Sorted returns the entries by key, equal keys in the order added. It may be read more than once.
+// newBatch returns an empty batch and the footprint at which it is full.
+func (s *Sorter) newBatch() (b *batch, limit int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	limit = min(max(s.working/(len(s.writers)+s.sorters), minBatch), maxBatch)
+	if len(s.spare) == 0 {
+		return &batch{}, limit
+	}
+	b, s.spare = s.spare[len(s.spare)-1], s.spare[:len(s.spare)-1]
+	return b, limit
+}
+
+// flush turns the writer's batch into a run, in the background.
+func (w *SortWriter) flush() {
+	s, b := w.sorter, w.batch
+	w.batch = nil
+	r := &run{}
+	s.mu.Lock()
+	s.runs = append(s.runs, r) // now, so that runs are in the order of their entries
+	s.mu.Unlock()
+	s.turns <- struct{}{}
+	s.running.Go(func() {
+		b.sort()
+		s.failure.set(r.write(&s.spill, b.entries))
+		b.reset()
+		s.mu.Lock()
+		s.spare = append(s.spare, b)
+		s.mu.Unlock()
+		<-s.turns
+	})
+}
+
+// Sorted returns the entries by key. Equal keys all come out, in the order in which their writer added them.
+// Values are never nil. The stream may be read more than once, but not by two goroutines at a time.
 func (s *Sorter) Sorted() Edits {
 	return func(yield func(Edit, error) bool) {
-		slices.SortStableFunc(s.edits, func(a, b Edit) int { return bytes.Compare(a.Key, b.Key) })
-		for _, e := range s.edits {
-			if !yield(e, nil) {
-				return
+		for _, w := range s.writers {
+			if w.batch != nil {
+				w.flush()
 			}
 		}
+		s.running.Wait()
+		s.spare = nil
+		m := merger{spill: &s.spill, sorters: s.sorters, limit: min(s.working/(s.sorters+1), maxBatch)}
+		for len(s.runs) > m.fanIn() && s.failure.get() == nil {
+			s.joinRuns(m)
+		}
+		if err := s.failure.get(); err != nil {
+			yield(Edit{}, err)
+			return
+		}
+		m.merge(s.runs)(yield)
 	}
 }
 
-// Close frees the sorter's memory and file.
-func (s *Sorter) Close() error { s.edits = nil; return nil }
+// joinRuns makes fewer and longer runs.
+func (s *Sorter) joinRuns(m merger) {
+	var joined []*run
+	for group := range slices.Chunk(s.runs, m.fanIn()) {
+		r := &run{}
+		if err := r.write(&s.spill, m.merge(group)); err != nil {
+			s.failure.set(err)
+			return
+		}
+		joined = append(joined, r)
+	}
+	s.runs = joined
+}
+
+// Close frees the sorter's memory and removes its file. It may be called more than once.
+func (s *Sorter) Close() error {
+	s.running.Wait()
+	s.failure.set(errSorterClosed)
+	for _, w := range s.writers {
+		w.batch = nil
+	}
+	s.spare, s.runs = nil, nil
+	return s.spill.close()
+}

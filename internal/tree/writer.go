@@ -52,7 +52,7 @@ type writer struct {
 	batch   []*draft
 	turns   chan struct{} // holds a token for each batch under way
 	running sync.WaitGroup
-	failure atomic.Pointer[error]
+	failure firstError
 }
 
 // helpers is how many goroutines may work beside the one that feeds them, which can't keep more than this busy.
@@ -83,9 +83,9 @@ func (w *writer) close(d *draft) {
 
 func (w *writer) write(batch []*draft) {
 	for _, d := range batch {
-		for ready := true; ready && w.err() == nil; ready = d.waiting.Add(-1) == 0 {
+		for ready := true; ready && w.failure.get() == nil; ready = d.waiting.Add(-1) == 0 {
 			if err := w.put(d); err != nil {
-				w.fail(err)
+				w.failure.set(err)
 				return
 			}
 			d = d.parent
@@ -116,19 +116,9 @@ func (w *writer) put(d *draft) (err error) {
 	return nil
 }
 
-func (w *writer) fail(err error) { w.failure.CompareAndSwap(nil, &err) }
-
-// err returns the first failure so far.
-func (w *writer) err() error {
-	if err := w.failure.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
 // finish stores every draft that has been closed.
 func (w *writer) finish() error {
 	w.write(w.batch)
 	w.running.Wait()
-	return w.err()
+	return w.failure.get()
 }

@@ -1,0 +1,174 @@
+package tree
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A merger reads runs as one sorted stream. A heap of runs would use one core, so it cuts the keys into
+// ranges that fit a batch, and has several goroutines each gather a range from all the runs and sort it.
+type merger struct {
+	spill   *spill
+	sorters int
+	limit   int // the footprint of a range
+}
+
+// fanIn is the most runs to merge at once. Each range reads up to one block of each run that it shares with
+// the range before, and those must not swamp it.
+func (m merger) fanIn() int { return max(m.limit/blockSize, 8) }
+
+// A mark is the start of a block. Entries are ordered by key, run and block, so a range can end among equal keys.
+type mark struct {
+	key        string
+	run, block int32
+}
+
+func (a mark) compare(b mark) int {
+	if order := strings.Compare(a.key, b.key); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.run, b.run), cmp.Compare(a.block, b.block))
+}
+
+// reachedBy reports whether an entry with the given key, in the block that starts at in, is at or after a.
+func (a *mark) reachedBy(key []byte, in mark) bool {
+	if string(key) != a.key {
+		return string(key) > a.key
+	}
+	in.key = a.key
+	return in.compare(*a) >= 0
+}
+
+// A keyRange is the entries from one mark up to another. A nil mark is no bound.
+type keyRange struct {
+	from, to *mark
+	spans    []span
+}
+
+// A span is the blocks of one run that may have entries in a range. Only its first and last can have others.
+type span struct{ run, from, to int32 }
+
+func (m merger) ranges(runs []*run) iter.Seq[keyRange] {
+	return func(yield func(keyRange) bool) {
+		var marks []mark
+		for i, r := range runs {
+			for j := range r.blocks {
+				marks = append(marks, mark{r.blocks[j].first, int32(i), int32(j)})
+			}
+		}
+		slices.SortFunc(marks, mark.compare)
+		starts, ends := make([]int32, len(runs)), make([]int32, len(runs))
+		for next := 0; next < len(marks); {
+			r := keyRange{from: &marks[next]}
+			for size := 0; next < len(marks) && size < m.limit; next++ {
+				size += int(runs[marks[next].run].blocks[marks[next].block].footprint)
+				ends[marks[next].run]++
+			}
+			if next < len(marks) {
+				r.to = &marks[next]
+			}
+			for i, run := range runs {
+				s := span{int32(i), starts[i], ends[i]}
+				if s.from > 0 && !run.blocks[s.from-1].single && string(run.last) >= r.from.key {
+					s.from--
+				}
+				if s.from < s.to {
+					r.spans = append(r.spans, s)
+				}
+			}
+			if copy(starts, ends); !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// A gatherer collects and sorts one range at a time.
+type gatherer struct {
+	batch
+	buffer, key []byte
+	err         error
+	done        sync.WaitGroup
+}
+
+func (g *gatherer) gather(from *spill, runs []*run, r keyRange) error {
+	g.reset()
+	for _, s := range r.spans {
+		for i := s.from; i < s.to; i++ {
+			data, err := from.get(&runs[s.run].blocks[i], &g.buffer)
+			if err != nil {
+				return err
+			}
+			var bounds keyRange
+			if i == s.from {
+				bounds.from = r.from
+			}
+			if i == s.to-1 {
+				bounds.to = r.to
+			}
+			g.unpack(data, mark{run: s.run, block: i}, bounds)
+		}
+	}
+	g.sort()
+	return nil
+}
+
+// unpack adds the entries of a block that are within bounds.
+func (g *gatherer) unpack(data []byte, block mark, bounds keyRange) {
+	for at := 0; at < len(data); {
+		shared, length, size, from := int(data[at]), int(data[at+1]), int(data[at+2]), at+3
+		if shared|length|size >= 0x80 {
+			shared, length, size, from = longHead(data, at)
+		}
+		g.key = append(g.key[:shared], data[from:from+length]...)
+		at = from + length + size
+		if bounds.from != nil && !bounds.from.reachedBy(g.key, block) {
+			continue
+		}
+		if bounds.from = nil; bounds.to != nil && bounds.to.reachedBy(g.key, block) {
+			return
+		}
+		g.add(g.key, data[at-size:at])
+	}
+}
+
+func (m merger) merge(runs []*run) Edits {
+	return func(yield func(Edit, error) bool) {
+		var running sync.WaitGroup
+		defer running.Wait()
+		var queue []*gatherer
+		// deliver yields the oldest range, and returns its gatherer unless the stream is over.
+		deliver := func() *gatherer {
+			g := queue[0]
+			queue = queue[1:]
+			if g.done.Wait(); g.err != nil {
+				yield(Edit{}, g.err)
+			} else if g.yieldAll(yield) {
+				return g
+			}
+			return nil
+		}
+		for r := range m.ranges(runs) {
+			g := &gatherer{}
+			if len(queue) > m.sorters {
+				if g = deliver(); g == nil {
+					return
+				}
+			}
+			queue = append(queue, g)
+			g.done.Add(1)
+			running.Go(func() {
+				defer g.done.Done()
+				g.err = g.gather(m.spill, runs, r)
+			})
+		}
+		for len(queue) > 0 {
+			if deliver() == nil {
+				return
+			}
+		}
+	}
+}
