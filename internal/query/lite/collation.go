@@ -1,0 +1,93 @@
+package lite
+
+import (
+	"bytes"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A Collation is the name, in upper case, of a way to compare texts. Each has a normal form for any text, and
+// compares the bytes of those. Dates, instants and UUIDs have their own, in which all spellings of a value are equal.
+type Collation string
+
+// SQLite's collations, and those of the types.
+const (
+	Binary Collation = "BINARY"
+	NoCase Collation = "NOCASE"
+	RTrim  Collation = "RTRIM"
+
+	dateOrder      Collation = "TRAIL_DATE"
+	timestampOrder Collation = "TRAIL_TIMESTAMP"
+	uuidOrder      Collation = "TRAIL_UUID"
+)
+
+// CollationOf returns how a column's values are compared.
+func CollationOf(c table.Column) Collation {
+	switch {
+	case c.Type.Kind == value.KindDate:
+		return dateOrder
+	case c.Type.Kind == value.KindTimestamp:
+		return timestampOrder
+	case c.Type.Kind == value.KindUUID:
+		return uuidOrder
+	case c.Collate != table.Binary && c.Type.Class() == value.ClassText:
+		return Collation(c.Collate)
+	default:
+		return Binary
+	}
+}
+
+// Affinity returns the SQLite type whose affinity suits the values of t. The zero Type has none.
+func Affinity(t value.Type) string {
+	if t.Kind == 0 {
+		return ""
+	}
+	return [...]string{value.ClassInt: "INTEGER", value.ClassReal: "REAL", value.ClassText: "TEXT", value.ClassBlob: "BLOB"}[t.Class()]
+}
+
+// Compare orders two texts.
+func (c Collation) Compare(a, b []byte) int {
+	if bytes.Equal(a, b) {
+		return 0
+	}
+	return bytes.Compare(c.Normal(a), c.Normal(b))
+}
+
+// Normal returns the one text that stands for all that are equal to this one. It may be the same slice.
+func (c Collation) Normal(text []byte) []byte {
+	switch c {
+	case NoCase:
+		lower := bytes.Clone(text)
+		for i, b := range lower {
+			if b-'A' < 26 {
+				lower[i] |= 0x20
+			}
+		}
+		return lower
+	case RTrim:
+		return bytes.TrimRight(text, " ")
+	case dateOrder:
+		if len(text) == len("2024-03-01") {
+			return text
+		}
+		return bytes.TrimSuffix(timestampOrder.Normal(text), []byte(" 00:00:00"))
+	case timestampOrder:
+		if len(text) == len("2024-03-01 14:30:00") && text[10] == ' ' && text[13] == ':' && text[16] == ':' && text[0] != ' ' {
+			return text
+		}
+		return spell(value.KindTimestamp, text)
+	case uuidOrder:
+		return spell(value.KindUUID, text)
+	default:
+		return text
+	}
+}
+
+// spell returns text as a column of this kind would store it, or as it is if it doesn't fit.
+func spell(kind value.Kind, text []byte) []byte {
+	if v, err := (value.Type{Kind: kind}).Coerce(value.TextBytes(text)); err == nil {
+		return v.Bytes()
+	}
+	return text
+}

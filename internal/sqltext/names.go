@@ -1,0 +1,71 @@
+package sqltext
+
+import "strings"
+
+// Quote returns a name in double quotes.
+func Quote(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// QuoteIfNeeded returns a name bare if it can't be taken for anything else, and otherwise as Quote does.
+func QuoteIfNeeded(name string) string {
+	if name == "" || name[0] == '$' || isDigit(name[0]) || wordSize(name) < len(name) || strings.HasPrefix(name, "\ufeff") ||
+		listed(reserved, name) || listed(contextual, name) {
+		return Quote(name)
+	}
+	return name
+}
+
+// Reserved words are never names unless quoted. Contextual ones are names only where an operand is due.
+const (
+	reserved = " ADD ALL ALTER AND AS AUTOINCREMENT BETWEEN CASE CHECK COLLATE COMMIT CONSTRAINT CREATE CURRENT_DATE" +
+		" CURRENT_TIME CURRENT_TIMESTAMP DEFAULT DEFERRABLE DELETE DISTINCT DROP ELSE ESCAPE EXCEPT EXISTS FOREIGN FROM GROUP" +
+		" HAVING IN INDEX INSERT INTERSECT INTO IS ISNULL JOIN LIMIT NOT NOTHING NOTNULL NULL ON OR ORDER PRIMARY REFERENCES" +
+		" RETURNING SELECT SET TABLE THEN TO TRANSACTION UNION UNIQUE UPDATE USING VALUES WHEN WHERE "
+	contextual = " ASC BY CAST CROSS DESC END FALSE FILTER FULL GLOB IF INDEXED INNER LEFT LIKE MATCH NATURAL NULLS OFFSET OUTER" +
+		" OVER PARTITION RAISE RECURSIVE REGEXP RIGHT TRUE VIEW WINDOW WITH "
+)
+
+func listed(list, word string) bool { return strings.Contains(list, " "+strings.ToUpper(word)+" ") }
+
+// Identifiers returns the tokens of an expression or a query that may name a table, a column or an alias.
+// Keywords and the names of functions, collations and the types in casts are left out.
+func Identifiers(sql string) (names []Token) {
+	tokens := append(Tokens(sql), Token{})
+	var casts []bool // for each open bracket, whether it is a CAST's
+	var last Token
+	operandDue, inType := true, false
+	for i, t := range tokens[:len(tokens)-1] {
+		switch {
+		case t.Is("("):
+			casts, operandDue = append(casts, last.Is("CAST")), true
+		case t.Is(")"):
+			casts, operandDue, inType = casts[:max(len(casts)-1, 0)], false, false
+		case t.Is("AS") && len(casts) > 0 && casts[len(casts)-1]:
+			inType = true
+		case t.Is("NOT"): // as in "a NOT LIKE b" and "NOT a", what is due stays due
+		case t.Kind == Word && (listed(reserved, t.Text) || listed(contextual, t.Text) && !operandDue) || t.Is("BY", "VIEW") && last.Is("GROUP", "ORDER", "CREATE"):
+			operandDue = !t.Is("NULL", "END", "ISNULL", "NOTNULL", "ASC", "DESC", "NATURAL", "LEFT", "RIGHT", "FULL")
+		default:
+			if t.IsName() && !inType && !last.Is("COLLATE") && !tokens[i+1].Is("(") {
+				names = append(names, t)
+			}
+			operandDue = t.Kind == Symbol
+		}
+		last = t
+	}
+	return names
+}
+
+// RenameIdentifiers replaces each of Identifiers with what rename returns for it, given without quotes. All are
+// renamed at once, so two names can swap. Whatever keeps its name keeps its spelling.
+func RenameIdentifiers(sql string, rename func(name string) string) string {
+	var out strings.Builder
+	copied := 0
+	for _, t := range Identifiers(sql) {
+		if name := rename(t.Unquoted()); name != t.Unquoted() {
+			out.WriteString(sql[copied:t.Pos])
+			out.WriteString(QuoteIfNeeded(name))
+			copied = t.End()
+		}
+	}
+	return out.String() + sql[copied:]
+}
