@@ -47,7 +47,7 @@ type attemptState struct {
 	write, hedge   bool
 	upload         int64
 	cold, answered bool
-	done           bool
+	paused, done   bool
 	began, heard   time.Time // heard: its last sign of life
 	movedThen      int64     // link.moved at that time
 	mostUploading  int64     // link.uploading at its highest since it began
@@ -108,6 +108,13 @@ func (l *link) end(t *Trace, answered bool) {
 	}
 	l.flying--
 	s.done = true
+}
+
+func (l *link) pause(t *Trace, paused bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	t.state.paused, t.state.began, t.state.heard = paused, now, now
 }
 
 func (l *link) dialing(t *Trace) {
@@ -208,6 +215,9 @@ func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
 	defer l.mu.Unlock()
 	s, now := &t.state, time.Now()
 	patience := l.patience(s)
+	if s.paused {
+		return patience
+	}
 	allowed := max(patience*time.Duration(scale), floor)
 	if s.upload > smallUpload && !s.answered {
 		s.mostUploading = max(s.mostUploading, l.uploading)

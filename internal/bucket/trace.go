@@ -27,6 +27,16 @@ func (t *Trace) Detour() int {
 	return t.detour
 }
 
+// Pause stops the watch until resume is called. It is for work before the request
+// is sent, such as a credential helper that waits for the user.
+func (t *Trace) Pause() (resume func()) {
+	if t == nil {
+		return func() {}
+	}
+	t.link.pause(t, true)
+	return func() { t.link.pause(t, false) }
+}
+
 // Dialing reports that the attempt needs a new connection.
 func (t *Trace) Dialing() {
 	if t != nil {

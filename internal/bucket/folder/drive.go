@@ -36,7 +36,7 @@ func hasEntries(dir string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	defer f.Close()
+	defer func() { _ = f.Close() }()
 	names, err := f.Readdirnames(1)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/disk"
 )
 
 // Options go with a folder's path.
@@ -38,6 +39,7 @@ type Options struct {
 // that is not there gives bucket.ErrNotSent. The host's clock is this machine's.
 type Bucket struct {
 	dir      string
+	fs       disk.FS
 	stats    *bucket.Stats
 	existing atomic.Bool
 	swept    sync.Once
@@ -53,7 +55,7 @@ func Open(dir string, o Options) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bucket{dir: dir, stats: cmp.Or(o.Stats, new(bucket.Stats))}
+	b := &Bucket{dir: dir, fs: disk.OS, stats: cmp.Or(o.Stats, new(bucket.Stats))}
 	b.existing.Store(o.Existing)
 	return b, nil
 }
@@ -95,7 +97,7 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 	if !strings.Contains(name, "/") {
 		// The manifest's writer may not have synced its rename yet, and nobody
 		// may act on a manifest that pulling the stick would take back.
-		_ = syncDir(b.dir) // a drive that can't be written has nothing pending
+		_ = b.fs.SyncDir(b.dir) // a drive that can't be written has nothing pending
 	}
 	obj.Size = int64(len(data))
 	start, end := opt.Clip(obj.Size)
@@ -108,7 +110,7 @@ func (b *Bucket) read(name string) ([]byte, error) {
 	info, err := os.Stat(b.path(name))
 	var data []byte
 	if err == nil && info.Mode().IsRegular() {
-		data, err = readFile(b.path(name))
+		data, err = b.readFile(b.path(name))
 	} else if err == nil {
 		err = fs.ErrNotExist
 	}
@@ -124,22 +126,21 @@ func (b *Bucket) read(name string) ([]byte, error) {
 	return nil, failure(err)
 }
 
-// readFile opens through os.Root, which on Windows lets others replace the file.
-func readFile(file string) ([]byte, error) {
-	f, err := os.OpenInRoot(filepath.Dir(file), filepath.Base(file))
+func (b *Bucket) readFile(file string) ([]byte, error) {
+	f, err := b.fs.Open(file)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	info, err := f.Stat()
+	defer func() { _ = f.Close() }()
+	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
-	if err := bucket.CheckSize(file, info.Size()); err != nil {
+	if err := bucket.CheckSize(file, size); err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size())
-	_, err = io.ReadFull(f, data)
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(f, 0, size), data)
 	return data, err
 }
 

@@ -8,14 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/disk"
 )
 
 const (
@@ -31,7 +28,7 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(temp)
+	defer b.discard(temp)
 	return b.publish(temp, name)
 }
 
@@ -45,7 +42,7 @@ func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, d
 	if err != nil {
 		return "", err
 	}
-	defer os.Remove(temp)
+	defer b.discard(temp)
 	unlock, err := b.lock(ctx)
 	if err != nil {
 		return "", err
@@ -69,13 +66,13 @@ func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, d
 func (b *Bucket) lock(ctx context.Context) (unlock func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, lockPatience)
 	defer cancel()
-	l := flock.New(b.path(workDir+"/lock"), flock.SetPermissions(0o666), flock.SetFlag(os.O_CREATE|os.O_RDWR))
-	if _, err := l.TryLockContext(ctx, 2*time.Millisecond); ctx.Err() != nil && err != nil {
-		return nil, fmt.Errorf("%w: another program holds %s", bucket.ErrThrottled, l.Path())
+	file := b.path(workDir + "/lock")
+	if unlock, err = b.fs.Lock(ctx, file); errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("%w: another program holds %s", bucket.ErrThrottled, file)
 	} else if err != nil {
-		return nil, failure(fmt.Errorf("locking %s: %w", l.Path(), err))
+		return nil, failure(err)
 	}
-	return func() { _ = l.Close() }, nil
+	return unlock, nil
 }
 
 // stage writes data durably under a temporary name, and makes name's folder.
@@ -89,10 +86,9 @@ func (b *Bucket) stage(ctx context.Context, name string, data []byte) (temp stri
 	b.swept.Do(b.sweep)
 	temp = b.path(workDir + "/" + tempPrefix + rand.Text())
 	if err = errors.Join(b.makeFolders(workDir+"/"), b.makeFolders(name)); err == nil {
-		err = writeFile(temp, data)
+		err = disk.WriteNew(b.fs, temp, disk.Bytes(data))
 	}
 	if err != nil {
-		_ = os.Remove(temp)
 		return "", failure(err)
 	}
 	b.existing.Store(true)
@@ -100,20 +96,13 @@ func (b *Bucket) stage(ctx context.Context, name string, data []byte) (temp stri
 	return temp, nil
 }
 
-// makeFolders makes the remote's folder, but never its parent, and those above
-// name. It syncs each entry once, even if another process made it.
+// makeFolders makes the folders above name, and syncs each one's entry once, even
+// if another process made it.
 func (b *Bucket) makeFolders(name string) error {
 	dir := b.dir
 	for part := range strings.SplitSeq(name, "/") {
-		if _, done := b.made.Load(dir); !done || !isDir(dir) {
-			if dir == b.dir && b.existing.Load() {
-				dir = filepath.Join(dir, part)
-				continue
-			}
-			if err := os.Mkdir(dir, 0o777); err != nil && !errors.Is(err, fs.ErrExist) && !isDir(dir) {
-				return err
-			}
-			if err := syncDir(filepath.Dir(dir)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if _, durable := b.made.Load(dir); !durable || !isDir(dir) {
+			if err := b.makeFolder(dir); err != nil {
 				return err
 			}
 			b.made.Store(dir, true)
@@ -123,20 +112,23 @@ func (b *Bucket) makeFolders(name string) error {
 	return nil
 }
 
+func (b *Bucket) makeFolder(dir string) error {
+	if dir != b.dir || !b.existing.Load() { // or else it would stand in for a drive that has just gone
+		if err := b.fs.Mkdir(dir); err != nil && !isDir(dir) {
+			return err
+		}
+	}
+	if err := b.fs.SyncDir(filepath.Dir(dir)); !errors.Is(err, fs.ErrPermission) { // the parent may be private
+		return err
+	}
+	return nil
+}
+
+func (b *Bucket) discard(temp string) { _ = b.fs.RemoveAll(temp) }
+
 func isDir(dir string) bool {
 	info, err := os.Stat(dir)
 	return err == nil && info.IsDir()
-}
-
-func writeFile(file string, data []byte) error {
-	f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	if _, err = f.Write(data); err == nil {
-		err = f.Sync()
-	}
-	return errors.Join(err, f.Close())
 }
 
 // publish renames temp to name, durably. Most errors leave the outcome open,
@@ -146,31 +138,10 @@ func (b *Bucket) publish(temp, name string) error {
 	if isDir(file) {
 		return fmt.Errorf("%w: %s is a folder", bucket.ErrDenied, file)
 	}
-	if err := os.Rename(temp, file); err != nil {
+	if err := b.fs.Rename(temp, file); err != nil {
 		return err
 	}
-	// FAT keeps a file's size in its folder entry, and Windows can't sync a folder.
-	if f, err := os.OpenFile(file, os.O_WRONLY, 0); err == nil && runtime.GOOS == "windows" {
-		return errors.Join(f.Sync(), f.Close())
-	} else if err == nil {
-		_ = f.Close()
-	}
-	return syncDir(filepath.Dir(file))
-}
-
-func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if err := f.Sync(); !errors.Is(err, syscall.ENOTTY) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
-		return err
-	}
-	return nil
+	return b.fs.SyncDir(filepath.Dir(file))
 }
 
 // sweep removes what killed writers left over a day ago. If the clock is wrong it
@@ -179,7 +150,7 @@ func (b *Bucket) sweep() {
 	entries, _ := os.ReadDir(b.path(workDir))
 	for _, e := range entries {
 		if info, err := e.Info(); err == nil && strings.HasPrefix(e.Name(), tempPrefix) && time.Since(info.ModTime()) > 24*time.Hour {
-			_ = os.Remove(b.path(workDir + "/" + e.Name()))
+			b.discard(b.path(workDir + "/" + e.Name()))
 		}
 	}
 }

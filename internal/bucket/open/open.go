@@ -8,7 +8,9 @@ import (
 	"unicode"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/bucket/azure"
 	"tabletrail/internal/bucket/folder"
+	"tabletrail/internal/bucket/gcs"
 	"tabletrail/internal/bucket/rest"
 	"tabletrail/internal/bucket/s3"
 )
@@ -52,8 +54,11 @@ func backEnd(ctx context.Context, url string, o Options) (bucket.Bucket, error) 
 		return nil, err
 	}
 	p.Endpoint, p.Stats = o.Endpoint, o.Stats
-	if p.Scheme != "s3" {
-		return nil, fmt.Errorf("%w: no back end for %s://", bucket.ErrInvalid, p.Scheme)
+	switch p.Scheme {
+	case "gs":
+		return gcs.Open(p)
+	case "az":
+		return azure.Open(p)
 	}
 	return s3.Open(ctx, p)
 }

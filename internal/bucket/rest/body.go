@@ -44,7 +44,7 @@ func setBody(req *http.Request, body []byte, trace *bucket.Trace) {
 // readBody reads a response to its end, which keeps the connection. If it is cut
 // it returns what came, beside the error.
 func readBody(resp *http.Response, c Call, trace *bucket.Trace) ([]byte, error) {
-	defer resp.Body.Close()
+	defer func() { _ = resp.Body.Close() }()
 	trace.Received(256) // about the size of the headers
 	var body io.Reader = watched{resp.Body, trace.Received}
 	size := resp.ContentLength

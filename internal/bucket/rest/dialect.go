@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"tabletrail/internal/bucket"
@@ -106,6 +107,11 @@ func AddPath(u *url.URL, path string) {
 		}
 	}
 	u.Path, u.RawPath = u.Path+path, string(raw)
+}
+
+// SetQuery sets u's query, with spaces in the form that every host reads alike.
+func SetQuery(u *url.URL, query url.Values) {
+	u.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
 }
 
 // SetConditions adds the standard conditional headers for c, where versions are ETags.

@@ -82,7 +82,7 @@ func (b *Client) send(ctx context.Context, endpoint *url.URL, c Call, byteRange 
 	setBody(req, c.Body, trace)
 	b.dialect.Spell(req, c)
 	skew := time.Duration(b.skew.Load())
-	if err := b.dialect.Sign(ctx, req, c, time.Now().Add(skew)); err != nil {
+	if err := b.sign(ctx, req, c, time.Now().Add(skew)); err != nil {
 		return Answer{}, err
 	}
 	req.Header["User-Agent"] = nil
@@ -117,6 +117,14 @@ func (b *Client) send(ctx context.Context, endpoint *url.URL, c Call, byteRange 
 		return a, fmt.Errorf("%w: this machine's clock is off", errMended)
 	}
 	return a, explain(c, a, b.dialect.Refusal(c, a))
+}
+
+// sign may have to get credentials first, from a server or from the user.
+func (b *Client) sign(ctx context.Context, req *http.Request, c Call, now time.Time) error {
+	defer bucket.TraceOf(ctx).Pause()()
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return b.dialect.Sign(ctx, req, c, now)
 }
 
 // hostTime reads the host's clock from an answer, and keeps its lead on ours for

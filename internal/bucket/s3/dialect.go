@@ -50,7 +50,7 @@ func (d *dialect) Spell(req *http.Request, c rest.Call) {
 		if c.Token != "" {
 			query.Set("continuation-token", c.Token)
 		}
-		req.URL.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
+		rest.SetQuery(req.URL, query)
 		rest.AddPath(req.URL, cmp.Or(path, "/"))
 		return
 	}

@@ -5,9 +5,12 @@ package s3
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/bucket/rest"
@@ -17,6 +20,7 @@ import (
 type Bucket struct {
 	*rest.Client
 	dialect *dialect
+	seen    sync.Map // when a file that may be swapped was last known to exist, by name
 }
 
 // Open reads the usual AWS variables and files, and sends no request. An endpoint
@@ -27,7 +31,7 @@ func Open(ctx context.Context, p rest.Place) (*Bucket, error) {
 		return nil, err
 	}
 	d := newDialect(p.Bucket, s)
-	return &Bucket{rest.New(d, p, s.addresses), d}, nil
+	return &Bucket{Client: rest.New(d, p, s.addresses), dialect: d}, nil
 }
 
 // spelling is what is known of how a host wants the ETag in If-Match. The
@@ -44,10 +48,43 @@ func (s *spelling) noteHost(h http.Header) {
 	}
 }
 
-// Swap implements bucket.Bucket. Until a host has taken a quoted ETag, a refusal
-// is checked: if the file still has the expected version, the bare one is tried.
-// It is never tried on a changed file, since a host might ignore it as malformed.
+// Get implements bucket.Bucket.
+func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (bucket.Object, error) {
+	obj, err := b.Client.Get(ctx, name, opt)
+	if errors.Is(err, bucket.ErrNotFound) {
+		b.seen.Delete(name)
+	} else if obj.Version != "" && !strings.Contains(name, "/") { // the manifest, and not every pack
+		b.seen.Store(name, time.Now().Round(0))
+	}
+	return obj, err
+}
+
+// Swap implements bucket.Bucket. Older MinIO takes If-Match on a missing file for
+// true, which would put a manifest into a remote that was wiped. So unless this
+// client has just seen the file, as it has in a sync, it looks first.
 func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, data []byte) (bucket.Version, error) {
+	seen, _ := b.seen.Load(name)
+	if when, _ := seen.(time.Time); expect != "" && !b.dialect.amazon && time.Since(when) > time.Minute {
+		switch _, err := b.Get(ctx, name, bucket.GetOptions{Length: 1}); {
+		case errors.Is(err, bucket.ErrNotFound):
+			return "", fmt.Errorf("swap %s: %w (it is gone)", name, bucket.ErrConflict)
+		case bucket.NotApplied(err):
+			return "", err
+		case err != nil:
+			return "", fmt.Errorf("swap %s: %w: %w", name, bucket.ErrNotSent, err)
+		}
+	}
+	v, err := b.swapSpelt(ctx, name, expect, data)
+	if err == nil {
+		b.seen.Store(name, time.Now().Round(0))
+	}
+	return v, err
+}
+
+// swapSpelt finds the host's spelling. Until a host has taken a quoted ETag, a
+// refusal is checked: if the file still has the expected version, the bare one is
+// tried. It is never tried on a changed file: a host might ignore it as malformed.
+func (b *Bucket) swapSpelt(ctx context.Context, name string, expect bucket.Version, data []byte) (bucket.Version, error) {
 	known, bare := &b.dialect.spelling, bucket.Version(strings.Trim(string(expect), `"`))
 	if bare == expect || bare == "" {
 		return b.Client.Swap(ctx, name, expect, data)
