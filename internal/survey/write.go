@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -27,6 +28,19 @@ func (s *Survey) Write(ctx context.Context, dir string) error {
 		}
 	}
 	return os.WriteFile(filepath.Join(dir, "schema.sql"), []byte(s.Schema()), 0o666)
+}
+
+// Write fills dir with the SQL of each commit, in files whose names sort in order.
+func (b *Backlog) Write(dir string) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	for i, script := range b.Scripts() {
+		if err := os.WriteFile(filepath.Join(dir, fmt.Sprintf("commit-%06d.sql", i+1)), []byte(script), 0o666); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeCSV makes one block of rows on each core, writes them in order, and repeats.
