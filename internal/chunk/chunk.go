@@ -36,6 +36,8 @@ const (
 	KindCommit   Kind = 5
 	KindState    Kind = 6 // one laptop's branches and working set
 	KindMerge    Kind = 7 // an open merge
+	KindRefs     Kind = 8 // names for commits
+	KindRecord   Kind = 9 // something small that a laptop remembers
 )
 
 // A Reader finds chunks by name. It is safe for concurrent use.

@@ -138,7 +138,7 @@ func (env *Env) Convert(ctx context.Context, c *Converter, rows tree.Tree) (tree
 		}
 	})
 	if !c.SameKeys() {
-		sorter := tree.NewSorter(env.TempDir, sortMemory)
+		sorter := tree.NewSorter(env.TempDir(), sortMemory)
 		defer sorter.Close()
 		for e, err := range converted {
 			if err == nil {

@@ -23,8 +23,8 @@ type CheckFunc func(row []value.Value) (broken []int, err error)
 type Env struct {
 	Trees   *tree.Store
 	Indexes *Indexes
-	// TempDir is where sorts spill.
-	TempDir string
+	// TempDir returns the folder where sorts spill.
+	TempDir func() string
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog
@@ -37,7 +37,7 @@ type Env struct {
 }
 
 // NewEnv returns an Env with no indexes built yet. Without checks, a table that has a CHECK can't be written to.
-func NewEnv(chunks chunk.Store, tempDir string, checks CheckCompiler) *Env {
+func NewEnv(chunks chunk.Store, tempDir func() string, checks CheckCompiler) *Env {
 	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, compileChecks: checks}
 	env.Indexes = &Indexes{env: env, built: map[string]*builtIndex{}}
 	return env

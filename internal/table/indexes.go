@@ -94,7 +94,7 @@ func (x *Indexes) Tree(ctx context.Context, p *Path, rows tree.Tree) (tree.Tree,
 	if b.stamp.Rows == rows.Root() {
 		return index, nil
 	}
-	sorter := tree.NewSorter(x.env.TempDir, sortMemory)
+	sorter := tree.NewSorter(x.env.TempDir(), sortMemory)
 	defer sorter.Close()
 	var err error
 	if b.stamp.Rows.IsZero() {

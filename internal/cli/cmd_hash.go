@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/repo"
+)
+
+func (a *app) hashCommand() *cobra.Command {
+	var at, name string
+	cmd := &cobra.Command{
+		Use:     "hash [--at REV] [--table T]",
+		Short:   "Print the hash of the data",
+		Long:    "Print the hash of the data. Equal tables, columns, keys and rows give an equal hash, whatever their history.",
+		Example: "  tabletrail hash\n  tabletrail hash --at origin/main --table samples",
+		Args:    cobra.NoArgs,
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, _ []string) error {
+			w, err := r.View()
+			if err != nil {
+				return err
+			}
+			data, err := w.DataAt(ctx, at)
+			if err != nil {
+				return err
+			}
+			sum := data.ContentHash
+			if name != "" {
+				t, err := data.Table(name)
+				if err != nil {
+					return err
+				}
+				sum = t.ContentHash
+			}
+			h, err := sum()
+			if err != nil {
+				return err
+			}
+			return a.report(map[string]any{"hash": h}, "%s", h)
+		}),
+	}
+	cmd.Flags().StringVar(&at, "at", "", "hash this `revision`, not the working set")
+	cmd.Flags().StringVar(&name, "table", "", "hash one `table`")
+	return cmd
+}

@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/host/hostcmd"
+)
+
+// commands returns every command.
+func (a *app) commands() []*cobra.Command {
+	return []*cobra.Command{
+		a.initCommand(),
+		a.commitCommand(),
+		a.branchCommand(),
+		a.switchCommand(),
+		a.hashCommand(),
+		hostcmd.Command(),
+	}
+}

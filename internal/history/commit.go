@@ -1,0 +1,141 @@
+// Package history is the graph of commits.
+//
+// A commit names its snapshot by hash, but refers only to the row edits that make that snapshot from one parent's.
+// Trees are history-independent, so whoever has the edits rebuilds the very same chunks, and the hash proves it.
+// Edits keep old values too, so they can be played backwards. A snapshot is therefore a cache: it is built when
+// something asks for it, from the nearest one at hand, and cleanup may drop it again.
+package history
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/wire"
+)
+
+// A Commit is one version of the database. It must not be changed.
+type Commit struct {
+	Hash    chunk.Hash
+	Parents []chunk.Hash
+	// Height is 1 more than the highest parent's, so a walk from high to low meets children before parents.
+	Height  uint64
+	Author  string
+	Time    time.Time
+	Message string
+	// Snapshot is the hash of the commit's table.Snapshot, which need not be in the store: see Graph.Snapshot.
+	Snapshot chunk.Hash
+	Catalog  chunk.Hash
+	// Notes is the root of a tree that higher layers keep with the commit, such as the clashes that it settled.
+	Notes chunk.Hash
+	// Weight is about how many rows the commit itself changed or rewrote. What a merge takes over doesn't count.
+	Weight uint64
+
+	nonce    [nonceSize]byte
+	against  int      // the parent whose snapshot the edits start from
+	borrowed []run    // edits of other commits that are applied first
+	tables   []change // in order of position
+}
+
+const nonceSize = 12
+
+// A run is count commits, each the only parent of the next, that end at tip.
+type run struct {
+	tip   chunk.Hash
+	count int
+}
+
+// A change is what a commit holds for the table at one position in its catalog: a tree of edits or, if whole, the rows.
+type change struct {
+	position int
+	whole    bool
+	root     chunk.Hash
+}
+
+// Against returns the parent from whose snapshot the commit's edits start, or zero if it has no parents.
+func (c *Commit) Against() chunk.Hash {
+	if len(c.Parents) == 0 {
+		return chunk.Hash{}
+	}
+	return c.Parents[c.against]
+}
+
+// Trees returns the roots of the trees that the commit refers to. With its catalog, they are all that it adds to its parents.
+func (c *Commit) Trees() []chunk.Hash {
+	roots := []chunk.Hash{c.Notes}
+	for _, t := range c.tables {
+		roots = append(roots, t.root)
+	}
+	return roots
+}
+
+// Borrows returns the commits, all of them ancestors, whose edits this one takes over along with their parents'.
+func (c *Commit) Borrows() []chunk.Hash {
+	tips := make([]chunk.Hash, len(c.borrowed))
+	for i, r := range c.borrowed {
+		tips[i] = r.tip
+	}
+	return tips
+}
+
+// encode writes the chunk. Its references are the parents, the catalog, the notes, the tips of the borrowed runs and
+// the tables' trees. docs/format.md has the payload.
+func (c *Commit) encode() []byte {
+	refs := append(append([]chunk.Hash{}, c.Parents...), c.Catalog, c.Notes)
+	refs = append(append(refs, c.Borrows()...), c.Trees()[1:]...)
+	w := wire.Writer(chunk.AppendHeader(nil, chunk.KindCommit, refs...))
+	_, offset := c.Time.Zone()
+	w.Count(len(c.Parents))
+	w.Count(c.against)
+	w.Uint(c.Height)
+	w.Uint(c.Weight)
+	w.Hash(c.Snapshot)
+	w.Raw(c.nonce[:])
+	w.Int(c.Time.Unix())
+	w.Int(int64(offset / 60))
+	w.Text(c.Author)
+	w.Text(c.Message)
+	w.Count(len(c.borrowed))
+	for _, r := range c.borrowed {
+		w.Count(r.count)
+	}
+	for _, t := range c.tables {
+		if t.whole {
+			w.Count(t.position<<1 | 1)
+		} else {
+			w.Count(t.position << 1)
+		}
+	}
+	return w
+}
+
+func decodeCommit(h chunk.Hash, refs chunk.Refs, payload []byte) (*Commit, error) {
+	r, next := wire.NewReader(payload), 0
+	ref := func() chunk.Hash {
+		if next++; next > refs.Len() {
+			r.Require(false)
+			return chunk.Hash{}
+		}
+		return refs.At(next - 1)
+	}
+	c := &Commit{Hash: h}
+	for range r.Below(refs.Len()) {
+		c.Parents = append(c.Parents, ref())
+	}
+	c.Catalog, c.Notes = ref(), ref()
+	c.against, c.Height, c.Weight, c.Snapshot = r.Below(max(1, len(c.Parents))), r.Uint(), r.Uint(), r.Hash()
+	copy(c.nonce[:], r.Raw(nonceSize))
+	c.Time = time.Unix(r.Int(), 0).In(time.FixedZone("", int(r.Int())*60))
+	c.Author, c.Message = r.Text(), r.Text()
+	for range r.Count() {
+		c.borrowed = append(c.borrowed, run{ref(), r.Below(math.MaxInt32)})
+	}
+	for last := -1; r.More(); {
+		n := r.Below(math.MaxInt32)
+		r.Require(n>>1 > last)
+		last, c.tables = n>>1, append(c.tables, change{n >> 1, n&1 == 1, ref()})
+	}
+	r.Require(next == refs.Len() && c.Height > 0)
+	return c, r.End(fmt.Sprint("commit ", h))
+}

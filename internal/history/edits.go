@@ -1,0 +1,221 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// foldMemory bounds the sort that folds one table's edits; the rest spills to disk.
+const foldMemory = 16 << 20
+
+// An edit tree maps a row's key to its old and its new cells: each a uvarint, 0 for no row or else 1 more than the
+// length, followed by the bytes.
+func appendEdit(dst []byte, c tree.Change) []byte {
+	for _, cells := range [2][]byte{c.Old, c.New} {
+		if cells == nil {
+			dst = append(dst, 0)
+		} else {
+			dst = append(binary.AppendUvarint(dst, uint64(len(cells))+1), cells...)
+		}
+	}
+	return dst
+}
+
+func decodeEdit(key, edit []byte) (tree.Change, error) {
+	var sides [2][]byte
+	for i := range sides {
+		size, n := binary.Uvarint(edit)
+		if n <= 0 || size > uint64(len(edit)-n)+1 {
+			return tree.Change{}, fmt.Errorf("%w: the edit of row %.40x is malformed", chunk.ErrCorrupt, key)
+		}
+		if edit = edit[n:]; size > 0 {
+			sides[i], edit = edit[:size-1], edit[size-1:]
+		}
+	}
+	return tree.Change{Key: key, Old: sides[0], New: sides[1]}, nil
+}
+
+// same reports whether two states of a row are equal; nil, for no row, differs from a row with no cells.
+func same(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
+
+// A source is one edit tree in a list of those that are applied in turn.
+type source struct {
+	root chunk.Hash
+	// overrides is how many sources just before this one don't count for a row that this one has.
+	overrides int
+}
+
+// sources appends the edit trees that commit c applies to one of its tables: what it borrows, then its own.
+func (g *Graph) sources(list []source, c *Commit, l *table.Layout) ([]source, error) {
+	start := len(list)
+	for _, r := range c.borrowed {
+		first := len(list)
+		for h, n := r.tip, 0; n < r.count; n++ {
+			lender, err := g.Load(h)
+			if err != nil {
+				return nil, err
+			}
+			own, err := g.changeOf(lender, l)
+			if err != nil {
+				return nil, err
+			}
+			if !own.whole && !own.root.IsZero() {
+				list = append(list, source{root: own.root})
+			}
+			h = lender.Against()
+		}
+		slices.Reverse(list[first:])
+	}
+	own, err := g.changeOf(c, l)
+	if !own.whole && !own.root.IsZero() {
+		list = append(list, source{own.root, len(list) - start})
+	}
+	return list, err
+}
+
+// changeOf returns what c itself holds for a table, or nothing unless c declares that table alike.
+func (g *Graph) changeOf(c *Commit, l *table.Layout) (change, error) {
+	if len(c.tables) == 0 {
+		return change{}, nil
+	}
+	catalog, err := g.Catalog(c)
+	if err != nil {
+		return change{}, err
+	}
+	at := catalog.Position(l.Name)
+	i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == at })
+	if i < 0 || !table.SameSchema(catalog.Tables[at], l) {
+		return change{}, nil
+	}
+	return c.tables[i], nil
+}
+
+// A step is one row's edit in one source.
+type step struct {
+	source int
+	tree.Change
+}
+
+// steps yields, for each row that the sources edit and in key order, its edits that count. They are valid only
+// during the yield.
+func (g *Graph) steps(sources []source) iter.Seq2[[]step, error] {
+	return func(yield func([]step, error) bool) {
+		var row []step
+		var held []byte
+		for e, err := range g.entries(sources) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if len(row) > 0 && !bytes.Equal(row[0].Key, e.Key) {
+				if !yield(row, nil) {
+					return
+				}
+				row, held = row[:0], held[:0]
+			}
+			from, n := binary.Uvarint(e.Value)
+			start := len(held)
+			held = append(append(held, e.Key...), e.Value[n:]...)
+			s := step{source: int(from)}
+			if s.Change, err = decodeEdit(held[start:start+len(e.Key)], held[start+len(e.Key):]); err != nil {
+				yield(nil, err)
+				return
+			}
+			for len(row) > 0 && row[len(row)-1].source >= s.source-sources[s.source].overrides {
+				row = row[:len(row)-1]
+			}
+			row = append(row, s)
+		}
+		if len(row) > 0 {
+			yield(row, nil)
+		}
+	}
+}
+
+// entries yields the entries of all sources by key and then by source, each value led by its source's number.
+func (g *Graph) entries(sources []source) tree.Edits {
+	inTurn := func(yield func(tree.Edit, error) bool) {
+		var value []byte
+		for i, s := range sources {
+			cursor := g.Env.Trees.Open(s.root).Cursor()
+			for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
+				value = append(binary.AppendUvarint(value[:0], uint64(i)), cursor.Value()...)
+				if !yield(tree.Edit{Key: cursor.Key(), Value: value}, nil) {
+					return
+				}
+			}
+			if cursor.Err() != nil {
+				yield(tree.Edit{}, cursor.Err())
+				return
+			}
+		}
+	}
+	if len(sources) <= 1 {
+		return inTurn
+	}
+	return func(yield func(tree.Edit, error) bool) {
+		sorter := tree.NewSorter(g.Env.TempDir(), foldMemory)
+		defer sorter.Close()
+		for e, err := range inTurn {
+			if err == nil {
+				err = sorter.Add(e.Key, e.Value)
+			}
+			if err != nil {
+				yield(tree.Edit{}, err)
+				return
+			}
+		}
+		sorter.Sorted()(yield)
+	}
+}
+
+// net returns the effect of a row's edits, and whether each starts from what the one before left. The edits of the
+// first undone sources are played backwards, last first.
+func net(row []step, undone int) (c tree.Change, chained bool) {
+	back := 0
+	for back < len(row) && row[back].source < undone {
+		back++
+	}
+	c, chained = row[0].Change, true
+	for i := 1; i < len(row); i++ {
+		left := row[i-1].New
+		if i == back {
+			left = row[0].Old // both directions start from the same state
+		}
+		chained = chained && same(left, row[i].Old)
+	}
+	if c.New = row[len(row)-1].New; back == len(row) {
+		c.New = row[0].Old
+	}
+	if back > 0 {
+		c.Old = row[back-1].New
+	}
+	return c, chained
+}
+
+// fold returns the net changes of undoing the first undone sources and then applying the rest.
+func (g *Graph) fold(sources []source, undone int) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for row, err := range g.steps(sources) {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			}
+			c, chained := net(row, undone)
+			if !chained {
+				yield(tree.Change{}, fmt.Errorf("%w: the edits of row %.40x don't follow from each other", chunk.ErrCorrupt, c.Key))
+				return
+			}
+			if !same(c.Old, c.New) && !yield(c, nil) {
+				return
+			}
+		}
+	}
+}

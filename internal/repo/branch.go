@@ -1,0 +1,85 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/history"
+)
+
+// checkNewName refuses a name that is malformed, or that already stands for something.
+func (w *Work) checkNewName(name string) error {
+	_, branch := w.Branches[name]
+	_, tag := w.Tags[name]
+	first, _, _ := strings.Cut(name, "/")
+	_, remote := w.Notes.Remotes[first]
+	switch {
+	case branch || tag:
+		return fmt.Errorf("there is already a branch or tag named %s", name)
+	case remote:
+		return fmt.Errorf("%s can't be a name here, since %s is a remote", name, first)
+	}
+	return history.CheckName(name)
+}
+
+// AddBranch makes a branch at c.
+func (w *Work) AddBranch(name string, c *history.Commit) error {
+	if err := w.checkNewName(name); err != nil {
+		return err
+	}
+	w.Branches[name] = c.Hash
+	return nil
+}
+
+// DeleteBranch removes a branch. Unless forced, it refuses one with commits that nothing else has.
+func (w *Work) DeleteBranch(name string, force bool) error {
+	h, ok := w.Branches[name]
+	if !ok {
+		return fmt.Errorf("there is no branch %s", name)
+	}
+	if name == w.Branch {
+		return fmt.Errorf("%s is the current branch: switch to another first", name)
+	}
+	if delete(w.Branches, name); force {
+		return nil
+	}
+	c, err := w.Repo.Graph.Load(h)
+	if err != nil {
+		return err
+	}
+	heads, err := w.Heads()
+	if err != nil {
+		return err
+	}
+	if kept, err := w.Repo.Graph.Ancestry(heads...).Contains(c); kept || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s has commits that are on no other branch: merge or push it first, or use -D to drop them", name)
+}
+
+// Switch makes another branch the current one. A branch that only origin has is made here first. Uncommitted changes
+// come along if both branches have the same tables, and are otherwise in the way.
+func (w *Work) Switch(ctx context.Context, name string) error {
+	if name == w.Branch {
+		return nil
+	}
+	revision := name
+	if _, ok := w.Branches[name]; !ok {
+		revision = "origin/" + name
+	}
+	c, err := w.named(revision)
+	if err != nil {
+		return fmt.Errorf("there is no branch %s; switch -c makes one: %w", name, err)
+	}
+	w.Branches[w.Branch] = w.Head.Hash
+	if w.Merge.IsZero() && c.Snapshot == w.Head.Snapshot {
+		w.Branch, w.Head = name, c
+		return nil
+	}
+	if err := w.RequireClean(); err != nil {
+		return err
+	}
+	w.Branch = name
+	return w.MoveTo(ctx, c)
+}

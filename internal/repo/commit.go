@@ -1,0 +1,86 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/user"
+	"strings"
+	"time"
+
+	"tabletrail/internal/history"
+)
+
+var (
+	// ErrNothingToCommit means that the working set equals the head.
+	ErrNothingToCommit = errors.New("nothing to commit")
+	// ErrConflicts means that conflict rows remain.
+	ErrConflicts = errors.New("conflict rows remain")
+	// ErrDirty means that there are uncommitted changes, or an open merge, in the way.
+	ErrDirty = errors.New("there are uncommitted changes")
+)
+
+// A Signature says who makes a commit, and when.
+type Signature struct {
+	Author string
+	Time   time.Time
+}
+
+// Sign returns the signature for a commit made now: from TABLETRAIL_AUTHOR and TABLETRAIL_DATE, else from the
+// settings user.name and user.email, else the login name.
+func Sign(config map[string]string) (Signature, error) {
+	who := Signature{Author: os.Getenv("TABLETRAIL_AUTHOR"), Time: time.Now()}
+	if date := os.Getenv("TABLETRAIL_DATE"); date != "" {
+		var err error
+		if who.Time, err = time.Parse(time.RFC3339, date); err != nil {
+			return who, fmt.Errorf("TABLETRAIL_DATE is %q, which is not a time like 2024-03-01T14:30:00Z", date)
+		}
+	}
+	if who.Author != "" {
+		return who, nil
+	}
+	if who.Author = config["user.name"]; who.Author == "" {
+		if login, err := user.Current(); err == nil {
+			who.Author = login.Username
+		}
+	}
+	if mail := config["user.email"]; mail != "" {
+		who.Author = strings.TrimSpace(who.Author + " <" + mail + ">")
+	}
+	who.Author = cmp.Or(who.Author, "unknown")
+	return who, nil
+}
+
+// Commit makes the working set the branch's new head.
+func (w *Work) Commit(ctx context.Context, who Signature, message string) error {
+	if !w.Dirty() {
+		return ErrNothingToCommit
+	}
+	head, err := w.Repo.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{w.Head}, Data: w.Data, Author: who.Author, Time: who.Time, Message: message})
+	if err == nil {
+		w.Head = head
+	}
+	return err
+}
+
+// RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.
+func (w *Work) RequireClean() error {
+	switch {
+	case !w.Merge.IsZero():
+		return fmt.Errorf("%w: a merge is open; finish it with commit, or drop it with merge --abort", ErrDirty)
+	case w.Dirty():
+		return fmt.Errorf("%w: commit them first, or drop them with restore", ErrDirty)
+	}
+	return nil
+}
+
+// MoveTo makes c the branch's head, and its tables the working set.
+func (w *Work) MoveTo(ctx context.Context, c *history.Commit) error {
+	data, err := w.Repo.Graph.Snapshot(ctx, c)
+	if err == nil {
+		w.Head, w.Data = c, data
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+// Package repo is one laptop's database: its branches, its working set, and what it knows of its remotes.
+//
+// All of that hangs from the store's one root, so every change to it is atomic and durable. Readers take a View and
+// wait for nobody. Writers take turns in Edit. Note changes only bookkeeping, and doesn't wait for a writer.
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/disk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/store"
+	"tabletrail/internal/table"
+)
+
+// Folder is the name of the folder that holds a database.
+const Folder = ".tabletrail"
+
+// MainBranch is the first branch.
+const MainBranch = "main"
+
+// ErrNotFound means that a folder holds no database.
+var ErrNotFound = errors.New("not in a tabletrail database")
+
+// Options are what a database takes from its surroundings. The zero value has no way to evaluate a CHECK.
+type Options struct {
+	Checks table.CheckCompiler
+	// FS and Random are the machine's own unless they are set.
+	FS     disk.FS
+	Random io.Reader
+}
+
+// A Repo is an open database. It is safe for concurrent use, and any number of processes may open one at once.
+type Repo struct {
+	// Dir is the folder that holds Folder.
+	Dir   string
+	FS    disk.FS
+	Store *store.Store
+	Env   *table.Env
+	Graph *history.Graph
+
+	indexes stampCache
+}
+
+func (o Options) fs() disk.FS {
+	if o.FS == nil {
+		return disk.OS
+	}
+	return o.FS
+}
+
+// StoreDir returns where the database in dir keeps its chunks.
+func StoreDir(dir string) string { return filepath.Join(dir, Folder, "store") }
+
+// Init makes an empty database in dir, with one commit on main, and opens it.
+func Init(ctx context.Context, dir string, who Signature, o Options) (*Repo, error) {
+	r, err := Create(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	head, err := r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Author: who.Author, Time: who.Time, Message: "Create the database"})
+	if err == nil {
+		err = r.Begin(ctx, head)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Create opens a database in dir that has no branch yet, making it unless an earlier try left one. Begin completes it.
+func Create(dir string, o Options) (*Repo, error) {
+	if err := store.Create(o.fs(), StoreDir(dir)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	r, err := open(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	if s, err := r.state(); err != nil || s.Branch != "" {
+		return nil, errors.Join(fmt.Errorf("%s already holds a database", dir), err, r.Close())
+	}
+	return r, nil
+}
+
+// Begin gives a database that Create opened its main branch.
+func (r *Repo) Begin(ctx context.Context, head *history.Commit) error {
+	data, err := r.Graph.Snapshot(ctx, head)
+	if err != nil {
+		return err
+	}
+	if err := r.Env.Indexes.Refresh(ctx, data); err != nil {
+		return err
+	}
+	return r.update(func(s *State) error {
+		if s.Branch != "" {
+			return fmt.Errorf("%s already holds a database", r.Dir)
+		}
+		return r.record(s, &Work{Branch: MainBranch, Head: head, Data: data, Branches: history.Refs{}})
+	})
+}
+
+// Open opens the database in dir. The error wraps ErrNotFound if there is none.
+func Open(dir string, o Options) (*Repo, error) {
+	r, err := open(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	s, err := r.state()
+	if err == nil && s.Branch == "" {
+		err = fmt.Errorf("the database in %s was never finished: run the same init or clone again", dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Find opens the database in dir, or else in the nearest folder above it that has one.
+func Find(dir string, o Options) (*Repo, error) {
+	at, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := o.fs().ReadDir(at); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: there is no folder %s", ErrNotFound, dir)
+	}
+	for start := at; ; at = filepath.Dir(at) {
+		r, err := Open(at, o)
+		if !errors.Is(err, ErrNotFound) {
+			return r, err
+		}
+		if filepath.Dir(at) == at {
+			return nil, fmt.Errorf("%w: neither %s nor a folder above it has %s", ErrNotFound, start, Folder)
+		}
+	}
+}
+
+func open(dir string, o Options) (*Repo, error) {
+	chunks, err := store.Open(o.fs(), StoreDir(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, missing := o.fs().ReadDir(filepath.Join(dir, Folder)); missing != nil {
+			return nil, fmt.Errorf("%w: %s", ErrNotFound, dir)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &Repo{Dir: dir, FS: o.fs(), Store: chunks, Env: table.NewEnv(chunks, chunks.TempDir, o.Checks)}
+	if r.Graph = history.New(r.Env); o.Random != nil {
+		r.Graph.Random = o.Random
+	}
+	return r, nil
+}
+
+// Close drops whatever was not saved.
+func (r *Repo) Close() error { return r.Store.Close() }
+
+// Path returns the path of a file in the database's own folder.
+func (r *Repo) Path(name string) string { return filepath.Join(r.Dir, Folder, name) }
+
+// state reads the state as it is on disk now.
+func (r *Repo) state() (*State, error) {
+	if err := r.Store.Refresh(); err != nil {
+		return nil, err
+	}
+	return loadState(r.Store, r.Store.Root())
+}
+
+// update changes the state in one durable step. change must be quick.
+func (r *Repo) update(change func(*State) error) error {
+	return r.Store.Update(func(root chunk.Hash) (chunk.Hash, error) {
+		s, err := loadState(r.Store, root)
+		if err == nil {
+			err = change(s)
+		}
+		if err != nil {
+			return root, err
+		}
+		return s.save()
+	})
+}
+
+// Notes returns the bookkeeping as it is on disk now. It works before Begin too.
+func (r *Repo) Notes() (*Notes, error) {
+	s, err := r.state()
+	if err != nil {
+		return nil, err
+	}
+	return &s.Notes, nil
+}
+
+// Note changes the bookkeeping in one durable step, which also saves every chunk put so far. change must be quick.
+func (r *Repo) Note(change func(*Notes) error) error {
+	return r.update(func(s *State) error { return change(&s.Notes) })
+}

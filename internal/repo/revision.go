@@ -1,0 +1,135 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/table"
+)
+
+// ErrUnknownRevision means that a name stands for no commit.
+var ErrUnknownRevision = errors.New("unknown revision")
+
+// Resolve returns the commit that a revision stands for: HEAD, a branch, a tag, REMOTE/BRANCH or four or more digits
+// of a hash, followed by any of ~N (N first parents back) and ^N (parent N).
+func (w *Work) Resolve(revision string) (*history.Commit, error) {
+	name, steps := revision, ""
+	if at := strings.IndexAny(revision, "~^"); at >= 0 {
+		name, steps = revision[:at], revision[at:]
+	}
+	c, err := w.named(name)
+	for err == nil && steps != "" {
+		end := 1 + strings.IndexAny(steps[1:]+"~", "~^")
+		n := 1
+		if end > 1 {
+			if n, err = strconv.Atoi(steps[1:end]); err != nil || n < 0 {
+				return nil, fmt.Errorf("%w %q: a number must follow %c", ErrUnknownRevision, revision, steps[0])
+			}
+		}
+		times, parent := n, 0
+		if steps[0] == '^' {
+			times, parent = min(n, 1), n-1
+		}
+		for ; err == nil && times > 0; times-- {
+			if parent >= len(c.Parents) {
+				return nil, fmt.Errorf("%w %q: commit %s has %d parents", ErrUnknownRevision, revision, c.Hash.Short(), len(c.Parents))
+			}
+			c, err = w.Repo.Graph.Load(c.Parents[parent])
+		}
+		steps = steps[end:]
+	}
+	return c, err
+}
+
+func (w *Work) named(name string) (*history.Commit, error) {
+	if name == "HEAD" || name == w.Branch {
+		return w.Head, nil
+	}
+	h, ok := w.Branches[name]
+	if !ok {
+		h, ok = w.Tags[name]
+	}
+	if remote, branch, cut := strings.Cut(name, "/"); !ok && cut {
+		branches, err := w.Notes.RemoteBranches(remote)
+		if err != nil {
+			return nil, err
+		}
+		h, ok = branches[branch]
+	}
+	if ok {
+		return w.Repo.Graph.Load(h)
+	}
+	return w.byHash(strings.ToLower(name))
+}
+
+func (w *Work) byHash(prefix string) (found *history.Commit, err error) {
+	unknown := fmt.Errorf("%w %q", ErrUnknownRevision, prefix)
+	if len(prefix) < 4 || strings.Trim(prefix, "0123456789abcdef") != "" {
+		return nil, unknown
+	}
+	if h := (chunk.Hash{}); h.UnmarshalText([]byte(prefix)) == nil {
+		if c, err := w.Repo.Graph.Load(h); err == nil {
+			return c, nil
+		}
+	}
+	heads, err := w.Heads()
+	if err != nil {
+		return nil, err
+	}
+	for c, err := range w.Repo.Graph.Log(heads...) {
+		switch {
+		case err != nil:
+			return nil, err
+		case !strings.HasPrefix(c.Hash.String(), prefix):
+		case found != nil:
+			return nil, fmt.Errorf("%w: it starts both %s and %s", unknown, found.Hash.Short(), c.Hash.Short())
+		case len(prefix) >= len(c.Hash.Short()):
+			return c, nil // too long to be shared by chance, so the rest of history need not be read
+		default:
+			found = c
+		}
+	}
+	if found == nil {
+		return nil, unknown
+	}
+	return found, nil
+}
+
+// Heads returns the commits of every branch, tag and remote branch.
+func (w *Work) Heads() ([]*history.Commit, error) {
+	heads, lists := []*history.Commit{w.Head}, []history.Refs{w.Branches, w.Tags}
+	for remote := range w.Notes.Remotes {
+		branches, err := w.Notes.RemoteBranches(remote)
+		if err != nil {
+			return nil, err
+		}
+		lists = append(lists, branches)
+	}
+	for _, refs := range lists {
+		for _, h := range refs {
+			c, err := w.Repo.Graph.Load(h)
+			if err != nil {
+				return nil, err
+			}
+			heads = append(heads, c)
+		}
+	}
+	return heads, nil
+}
+
+// DataAt returns the tables at a revision, or the working set if revision is empty.
+func (w *Work) DataAt(ctx context.Context, revision string) (table.Snapshot, error) {
+	if revision == "" {
+		return w.Data, nil
+	}
+	c, err := w.Resolve(revision)
+	if err != nil {
+		return table.Snapshot{}, err
+	}
+	return w.Repo.Graph.Snapshot(ctx, c)
+}

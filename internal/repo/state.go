@@ -1,0 +1,123 @@
+package repo
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/table"
+)
+
+const stateFormat = 1
+
+// State is the chunk at the store's root. Its payload is this as JSON, and its header repeats every hash in it, so
+// that cleanup keeps them.
+type State struct {
+	Format int    `json:"format"`
+	Branch string `json:"branch"`
+	// Committed is the snapshot of the branch's head, which is thereby always built.
+	Committed chunk.Hash    `json:"committed"`
+	Working   chunk.Hash    `json:"working"`
+	Merge     chunk.Hash    `json:"merge,omitzero"`
+	Branches  chunk.Hash    `json:"branches"`
+	Tags      chunk.Hash    `json:"tags,omitzero"`
+	Indexes   []table.Stamp `json:"indexes,omitempty"`
+	Notes
+}
+
+// Notes are a laptop's bookkeeping: everything but its branches and its working set.
+type Notes struct {
+	Config  map[string]string `json:"config,omitempty"`
+	Remotes map[string]Remote `json:"remotes,omitempty"`
+	// Records holds the chunks that Remember wrote, by name.
+	Records map[string]chunk.Hash `json:"records,omitempty"`
+
+	store chunk.Store
+}
+
+// A Remote is a host that the database is shared through.
+type Remote struct {
+	URL      string `json:"url"`
+	Endpoint string `json:"endpoint,omitempty"`
+	// Branches and Tags are the history.Refs that the host had when it was last fetched from.
+	Branches chunk.Hash `json:"branches,omitzero"`
+	Tags     chunk.Hash `json:"tags,omitzero"`
+	// Seen is a chunk in which the remote layer keeps what else it knew of the host then.
+	Seen chunk.Hash `json:"seen,omitzero"`
+}
+
+func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
+	s := &State{Format: stateFormat, Notes: Notes{map[string]string{}, map[string]Remote{}, map[string]chunk.Hash{}, store}}
+	if root.IsZero() {
+		return s, nil
+	}
+	_, payload, err := chunk.Load(store, root, chunk.KindState)
+	if err != nil {
+		return nil, err
+	}
+	if err = json.Unmarshal(payload, s); s.Format > stateFormat {
+		return nil, fmt.Errorf("the database is in format %d: %w", s.Format, chunk.ErrNewerFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the database's state: %w", chunk.ErrCorrupt, err)
+	}
+	return s, nil
+}
+
+func (s *State) save() (chunk.Hash, error) {
+	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Branches, s.Tags}
+	for _, stamp := range s.Indexes {
+		refs = append(refs, stamp.Rows, stamp.Index)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
+		refs = append(refs, s.Remotes[name].Branches, s.Remotes[name].Tags, s.Remotes[name].Seen)
+	}
+	for _, name := range s.Recorded("") {
+		refs = append(refs, s.Records[name])
+	}
+	payload, err := json.Marshal(s)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	return s.store.Put(append(chunk.AppendHeader(nil, chunk.KindState, refs...), payload...))
+}
+
+// RemoteBranches returns the branches that a remote had when it was last fetched from.
+func (n *Notes) RemoteBranches(remote string) (history.Refs, error) {
+	return history.LoadRefs(n.store, n.Remotes[remote].Branches)
+}
+
+// Remember keeps v, as JSON, under a name, and keeps these chunks from cleanup until Forget.
+func (n *Notes) Remember(name string, v any, keep ...chunk.Hash) error {
+	payload, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	n.Records[name], err = n.store.Put(append(chunk.AppendHeader(nil, chunk.KindRecord, keep...), payload...))
+	return err
+}
+
+// Recall reads into v what Remember kept under a name, and reports whether there was anything.
+func (n *Notes) Recall(name string, v any) (bool, error) {
+	h, ok := n.Records[name]
+	if !ok {
+		return false, nil
+	}
+	_, payload, err := chunk.Load(n.store, h, chunk.KindRecord)
+	if err != nil {
+		return false, err
+	}
+	return true, json.Unmarshal(payload, v)
+}
+
+// Forget drops a record.
+func (n *Notes) Forget(name string) { delete(n.Records, name) }
+
+// Recorded returns the names of the records that start with prefix, in order.
+func (n *Notes) Recorded(prefix string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Records)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
