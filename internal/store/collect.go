@@ -39,7 +39,9 @@ func (s *Store) Collect(ctx context.Context) (freed Freed, err error) {
 	}
 	defer unlock()
 	err = s.tidy(func(t *Store) (err error) {
-		freed, err = t.collect(ctx)
+		if freed, err = t.collect(ctx); err == nil && t.Refresh() == nil {
+			_ = t.joinSmall(ctx) // the collection is done, and the next update to make a pack tries again
+		}
 		return err
 	})
 	return freed, err

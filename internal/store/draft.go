@@ -10,83 +10,68 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tabletrail/internal/chunk"
-	"tabletrail/internal/disk"
 )
 
 var errDraftFull = errors.New("the draft is full")
 
-// A draft is a pack that is being written, which no other process sees. It stays in memory while it is small.
+// A draft is a pack that is being written, which no other process sees.
 type draft struct {
-	scratch *scratch
-	limits  *limits
-	id      fileID
-
-	mu      sync.RWMutex
-	index   map[chunk.Hash]span
-	file    disk.File
-	written int64  // bytes in file
-	buf     []byte // what follows them
-	sealed  *pack  // takes over from all the above
+	id     fileID
+	limits *limits
+	spool  spool
+	count  atomic.Int64
+	shards [32]shard // by the hash's first bits, so that they are in hash order
+	// sealed takes over from the shards and the spool. It is set while every shard is locked.
+	sealed atomic.Pointer[pack]
 
 	sealing sync.Mutex
-	lost    error // a sync failed, so the file can never be trusted
+	lost    error // why it can never be sealed: it was closed, or a sync failed
+}
+
+type shard struct {
+	sync.RWMutex
+	index map[chunk.Hash]span
+	_     [32]byte // a cache line each
 }
 
 func (s *Store) newDraft() *draft {
-	return &draft{scratch: s.scratch, limits: s.limits, id: newID(), index: map[chunk.Hash]span{}, buf: []byte(packMagic)}
+	d := &draft{id: newID(), limits: s.limits}
+	d.spool = spool{scratch: s.scratch, name: d.id.String() + packSuffix, filling: []byte(packMagic)}
+	return d
 }
 
-func (d *draft) name() string { return d.id.String() + packSuffix }
+func (d *draft) path() string { return filepath.Join(d.spool.scratch.dir, d.spool.name) }
 
-func (d *draft) path() string { return filepath.Join(d.scratch.dir, d.name()) }
+func (d *draft) shard(h chunk.Hash) *shard { return &d.shards[int(h[0])*len(d.shards)/256] }
 
 // add stores a record, unless the draft has the chunk. On failure the draft is as it was.
 func (d *draft) add(h chunk.Hash, record []byte, hasRefs bool) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if _, ok := d.index[h]; ok {
-		return nil
-	}
-	if d.written >= d.limits.packBytes || len(d.index) >= d.limits.packChunks {
+	if d.spool.size.Load() >= d.limits.packBytes || d.count.Load() >= d.limits.packChunks {
 		return errDraftFull
 	}
-	if len(d.buf) >= d.limits.buffer {
-		if err := d.flush(); err != nil {
-			return err
-		}
-	}
-	d.index[h] = span{d.written + int64(len(d.buf)), uint32(len(record)), hasRefs}
-	d.buf = append(d.buf, record...)
-	return nil
-}
-
-func (d *draft) flush() (err error) {
-	if d.file == nil {
-		if err := d.scratch.claim(); err != nil {
-			return err
-		}
-		if d.file, err = d.scratch.fs.Create(d.path()); err != nil {
-			return err
-		}
-	}
-	if _, err := d.file.WriteAt(d.buf, d.written); err != nil {
+	if err := d.spool.flush(d.limits.buffer); err != nil {
 		return err
 	}
-	d.written += int64(len(d.buf))
-	d.buf = d.buf[:0]
+	sh := d.shard(h)
+	sh.Lock()
+	defer sh.Unlock()
+	if _, ok := sh.index[h]; ok {
+		return nil
+	}
+	if sh.index == nil {
+		sh.index = map[chunk.Hash]span{}
+	}
+	sh.index[h] = span{d.spool.append(record), uint32(len(record)), hasRefs}
+	d.count.Add(1)
 	return nil
 }
 
-// weight returns how many bytes the draft would add to a journal, and whether it is too large for memory.
+// weight returns how many bytes the draft would add to a journal, and whether it has gone to disk.
 func (d *draft) weight() (size int64, spilled bool) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.sealed != nil {
-		return d.sealed.size(), true
-	}
-	return d.written + int64(len(d.buf)-len(packMagic)+len(d.index)*entrySize), d.written > 0
+	return d.spool.size.Load() + d.count.Load()*entrySize, d.spool.started.Load() > 0
 }
 
 // seal turns a draft that has chunks, and takes no more, into a durable pack. Reading goes on meanwhile.
@@ -96,140 +81,115 @@ func (d *draft) seal() (packInfo, error) {
 	if d.lost != nil {
 		return packInfo{}, d.lost
 	}
-	if d.sealed != nil {
-		return d.sealed.packInfo, nil
+	if p := d.sealed.Load(); p != nil {
+		return p.packInfo, nil
 	}
-	d.mu.Lock()
-	err := d.flush()
-	d.mu.Unlock()
-	if err != nil {
+	if err := d.spool.flush(0); err != nil {
 		return packInfo{}, err
 	}
 	info, err := d.writeIndex()
 	if err != nil {
 		return packInfo{}, err
 	}
-	if d.lost = d.file.Sync(); d.lost != nil {
+	if d.lost = d.spool.file.Sync(); d.lost != nil {
 		return packInfo{}, d.lost
 	}
-	p, err := openPack(d.scratch.fs, d.scratch.dir, info)
+	p, err := openPack(d.spool.scratch.fs, d.spool.scratch.dir, info)
 	if err != nil {
 		return packInfo{}, err
 	}
 	if p.broken != nil {
 		return packInfo{}, p.broken
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	_ = d.file.Close() // it is synced
-	d.sealed, d.file, d.index, d.buf = p, nil, nil, nil
+	for i := range d.shards {
+		d.shards[i].Lock()
+		defer d.shards[i].Unlock()
+		d.shards[i].index = nil
+	}
+	d.sealed.Store(p)
+	d.spool.close()
 	return info, nil
 }
 
 func (d *draft) writeIndex() (packInfo, error) {
-	entries := slices.AppendSeq(make([]entry, 0, len(d.index)), d.entries())
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+	info := packInfo{ID: d.id, IndexAt: d.spool.written, Count: uint32(d.count.Load())}
 	sum := crc32.NewIEEE()
-	w := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(d.file, d.written), sum), min(len(entries), 4096)*entrySize)
-	for _, e := range entries {
+	w := bufio.NewWriterSize(io.MultiWriter(io.NewOffsetWriter(d.spool.file, info.IndexAt), sum), int(min(info.Count, 4096))*entrySize)
+	for e := range d.inHashOrder() {
 		_, _ = w.Write(e.appendTo(w.AvailableBuffer())) // Flush reports a failure
 	}
 	err := w.Flush()
-	return packInfo{ID: d.id, IndexAt: d.written, Count: uint32(len(entries)), IndexCRC: sum.Sum32()}, err
+	info.IndexCRC = sum.Sum32()
+	return info, err
 }
 
 // close lets go of the draft's file, and removes it unless it was published.
 func (d *draft) close() {
 	d.sealing.Lock()
 	defer d.sealing.Unlock()
-	if d.sealed == nil && d.file == nil {
+	d.lost = ErrClosed
+	if p := d.sealed.Load(); p != nil {
+		p.close()
+	} else if !d.spool.close() {
 		return
 	}
-	if d.sealed != nil {
-		d.sealed.close()
-	} else {
-		_ = d.file.Close()
-	}
-	_ = d.scratch.fs.RemoveAll(d.path()) // or else it goes with the folder
+	_ = d.spool.scratch.fs.RemoveAll(d.path()) // or else it goes with the folder
 }
 
 func (d *draft) find(h chunk.Hash) (span, bool) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.sealed != nil {
-		return d.sealed.find(h)
+	if d.count.Load() == 0 {
+		return span{}, false
 	}
-	at, ok := d.index[h]
+	sh := d.shard(h)
+	sh.RLock()
+	defer sh.RUnlock()
+	if p := d.sealed.Load(); p != nil {
+		return p.find(h)
+	}
+	at, ok := sh.index[h]
 	return at, ok
 }
 
-func (d *draft) record(at span, buf *[]byte) ([]byte, error) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	switch {
-	case d.sealed != nil:
-		return d.sealed.record(at, buf)
-	case at.off < d.written:
-		return readSpan(d, d.file, at, buf)
+func (d *draft) record(e entry, buf *[]byte) ([]byte, error) {
+	sh := d.shard(e.hash)
+	sh.RLock()
+	defer sh.RUnlock()
+	if p := d.sealed.Load(); p != nil {
+		return p.record(e, buf)
 	}
-	*buf = append((*buf)[:0], d.buf[at.off-d.written:][:at.size]...)
-	return *buf, nil
+	if d.spool.copyUnwritten(e.span, buf) {
+		return *buf, nil
+	}
+	return readSpan(d, d.spool.file, e.span, buf)
 }
 
 // entries is for a draft that takes no more chunks.
 func (d *draft) entries() iter.Seq[entry] {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if d.sealed != nil {
-		return d.sealed.entries()
+	return func(yield func(entry) bool) {
+		d.sealing.Lock()
+		defer d.sealing.Unlock()
+		if p := d.sealed.Load(); p != nil {
+			p.entries()(yield)
+		} else {
+			d.inHashOrder()(yield)
+		}
 	}
-	return entriesOf(d.index)
 }
 
-func entriesOf(index map[chunk.Hash]span) iter.Seq[entry] {
+func (d *draft) inHashOrder() iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for h, at := range index {
-			if !yield(entry{h, at}) {
-				return
+		var part []entry
+		for i := range d.shards {
+			part = part[:0]
+			for h, at := range d.shards[i].index {
+				part = append(part, entry{h, at})
+			}
+			slices.SortFunc(part, func(a, b entry) int { return bytes.Compare(a.hash[:], b.hash[:]) })
+			for _, e := range part {
+				if !yield(e) {
+					return
+				}
 			}
 		}
 	}
-}
-
-// A copier gathers records from elsewhere into drafts, for one goroutine. Damage is copied as it is, and stays known.
-type copier struct {
-	store  *Store
-	drafts []*draft
-	buf    []byte
-}
-
-func (c *copier) copy(src source, e entry) error {
-	record, err := src.record(e.span, &c.buf)
-	if err != nil {
-		return err
-	}
-	if len(c.drafts) > 0 {
-		if err := c.drafts[0].add(e.hash, record, e.hasRefs); !errors.Is(err, errDraftFull) {
-			return err
-		}
-		if _, err := c.drafts[0].seal(); err != nil {
-			return err
-		}
-	}
-	c.drafts = slices.Insert(c.drafts, 0, c.store.newDraft())
-	return c.drafts[0].add(e.hash, record, e.hasRefs)
-}
-
-func (c *copier) close() {
-	for _, d := range c.drafts {
-		d.close()
-	}
-}
-
-func asSources[S source](list []S) sources {
-	all := make(sources, len(list))
-	for i, src := range list {
-		all[i] = src
-	}
-	return all
 }

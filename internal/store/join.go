@@ -49,34 +49,37 @@ func (s *Store) join() error {
 		return err
 	}
 	defer unlock()
-	return s.tidy(func(t *Store) error {
-		start := t.current().view
-		old := t.limits.toJoin(start.packs)
-		if slices.ContainsFunc(old, func(p *pack) bool { return p.check() != nil }) {
-			old = t.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), func(p *pack) bool { return p.check() != nil }))
-		}
-		if old == nil {
-			return nil
-		}
-		joined := &copier{store: t}
-		defer joined.close()
-		all := asSources(start.packs)
-		added, err := joined.rewrite(context.Background(), old, func(p *pack, h chunk.Hash) (bool, error) {
-			src, _, err := all.best(h)
-			return src == source(p), err
-		})
-		if err != nil {
-			return err
-		}
-		return t.locked(func(v *view) error {
-			next := v.journal.header
-			kept := slices.DeleteFunc(slices.Clone(start.journal.packs), func(info packInfo) bool {
-				return slices.Contains(old, start.pack(info))
-			})
-			next.packs = slices.Concat(v.since(start), added, kept)
-			_, err := t.rotate(v, next, nil, fileNames(added))
-			return err
-		})
+	return s.tidy(func(t *Store) error { return t.joinSmall(context.Background()) })
+}
+
+// joinSmall is for a Store that tidy made. It leaves packs with a damaged index to Collect.
+func (s *Store) joinSmall(ctx context.Context) error {
+	start := s.current().view
+	old := s.limits.toJoin(start.packs)
+	if unsound := func(p *pack) bool { return p.check() != nil }; slices.ContainsFunc(old, unsound) {
+		old = s.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), unsound))
+	}
+	if old == nil {
+		return nil
+	}
+	joined := &copier{store: s}
+	defer joined.close()
+	all := asSources(start.packs)
+	added, err := joined.rewrite(ctx, old, func(p *pack, h chunk.Hash) (bool, error) {
+		src, _, err := all.best(h)
+		return src == source(p), err
+	})
+	if err != nil {
+		return err
+	}
+	kept := slices.DeleteFunc(slices.Clone(start.journal.packs), func(info packInfo) bool {
+		return slices.Contains(old, start.pack(info))
+	})
+	return s.locked(func(v *view) error {
+		next := v.journal.header
+		next.packs = slices.Concat(v.since(start), added, kept)
+		_, err := s.rotate(v, next, nil, fileNames(added))
+		return err
 	})
 }
 
@@ -97,20 +100,4 @@ func (s *Store) tidy(fn func(*Store) error) error {
 		return err
 	}
 	return s.Refresh()
-}
-
-// rewrite copies the chunks of some packs that keep accepts, and seals the copies.
-func (c *copier) rewrite(ctx context.Context, packs []*pack, keep func(*pack, chunk.Hash) (bool, error)) ([]packInfo, error) {
-	for _, p := range packs {
-		for _, e := range inFileOrder(p) {
-			ok, err := keep(p, e.hash)
-			if ok && err == nil {
-				err = c.copy(p, e)
-			}
-			if err = cmp.Or(err, ctx.Err()); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return sealAll(c.drafts)
 }

@@ -18,8 +18,8 @@ import (
 //	batch:   count (4) | length of the records (4) | root (32) | entries | CRC-32 | records
 //	receipt: 0xFFFFFFFF | salt (12) | CRC-32
 //
-// A receipt is written after a sync, and proves that all before it was durable. So a bad batch with a receipt after it
-// is damage, and one without is a torn tail. The CRC of a batch or receipt also covers the salt and its own offset.
+// A receipt is written after a sync, and proves that the file's name and all before it were durable. So a bad batch with
+// a receipt after it is damage, and one without is a torn tail. The CRC of a batch or receipt also covers the salt and its own offset.
 const (
 	journalMagic  = "ttjournl"
 	formatVersion = 1
@@ -88,6 +88,12 @@ type journal struct {
 	index  map[chunk.Hash]span
 	// torn is set if the file goes on after data, and proven if it has a receipt.
 	torn, proven bool
+}
+
+// newJournal returns a journal with a salt of its own, ready to be written.
+func newJournal(h header) *journal {
+	h.Salt = newID()
+	return &journal{header: h, data: h.encode()}
 }
 
 func parseJournal(path string, data []byte) (*journal, error) {
@@ -177,7 +183,7 @@ func (j *journal) encodeBatch(root chunk.Hash, from sources) ([]byte, error) {
 	var records, buf []byte
 	for _, src := range slices.Backward(from) { // the last copy wins
 		for _, e := range inFileOrder(src) {
-			record, err := src.record(e.span, &buf)
+			record, err := src.record(e, &buf)
 			if err != nil {
 				return nil, err
 			}
@@ -202,6 +208,14 @@ func (j *journal) find(h chunk.Hash) (span, bool) {
 	return at, ok
 }
 
-func (j *journal) record(at span, _ *[]byte) ([]byte, error) { return j.data[at.off:][:at.size], nil }
+func (j *journal) record(e entry, _ *[]byte) ([]byte, error) { return j.data[e.off:][:e.size], nil }
 
-func (j *journal) entries() iter.Seq[entry] { return entriesOf(j.index) }
+func (j *journal) entries() iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for h, at := range j.index {
+			if !yield(entry{h, at}) {
+				return
+			}
+		}
+	}
+}

@@ -170,11 +170,11 @@ func (p *pack) find(h chunk.Hash) (span, bool) {
 	return p.entry(i).span, true
 }
 
-func (p *pack) record(at span, buf *[]byte) ([]byte, error) {
-	if !at.within(0, p.IndexAt) {
+func (p *pack) record(e entry, buf *[]byte) ([]byte, error) {
+	if !e.within(0, p.IndexAt) {
 		return nil, damaged(p.path(), p.IndexAt, "the index points outside the file")
 	}
-	return readSpan(p, p.opened[0], at, buf)
+	return readSpan(p, p.opened[0], e.span, buf)
 }
 
 func (p *pack) entries() iter.Seq[entry] {

@@ -38,11 +38,11 @@ func (s *Store) rotate(v *view, next header, fresh []*draft, bring []string) (sh
 	if err != nil {
 		return false, err
 	}
-	next.Salt, next.packs = newID(), slices.Concat(added, next.packs)
+	next.packs = slices.Concat(added, next.packs)
 	if v.journal.torn {
 		next.Epoch++ // someone may have read the tail before a failed sync took it back
 	}
-	return s.switchTo(v.number+1, next, slices.Concat(fileNames(added), bring))
+	return s.switchTo(v.number+1, newJournal(next), slices.Concat(fileNames(added), bring))
 }
 
 func sealAll(drafts []*draft) (packs []packInfo, err error) {
@@ -63,8 +63,9 @@ func fileNames(packs []packInfo) (names []string) {
 }
 
 // switchTo moves durable files in from the scratch folder, and starts a journal that names them.
-func (s *Store) switchTo(number uint64, next header, bring []string) (shown bool, err error) {
+func (s *Store) switchTo(number uint64, next *journal, bring []string) (shown bool, err error) {
 	temp := filepath.Join(s.dir, journalPrefix+next.Salt.String()+tempSuffix)
+	path := filepath.Join(s.dir, journalName(number))
 	var moved []string
 	defer func() {
 		if !shown { // so that the drafts can be published later
@@ -74,7 +75,7 @@ func (s *Store) switchTo(number uint64, next header, bring []string) (shown bool
 			_ = s.fs.RemoveAll(temp)
 		}
 	}()
-	if err := disk.WriteNew(s.fs, temp, disk.Bytes(next.encode())); err != nil {
+	if err := disk.WriteNew(s.fs, temp, disk.Bytes(next.data)); err != nil {
 		return false, err
 	}
 	for _, name := range bring {
@@ -86,7 +87,7 @@ func (s *Store) switchTo(number uint64, next header, bring []string) (shown bool
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return false, err
 	}
-	if err := s.fs.Rename(temp, filepath.Join(s.dir, journalName(number))); err != nil {
+	if err := s.fs.Rename(temp, path); err != nil {
 		// A network file system may report failure for a rename that it made.
 		newest, listErr := newestJournal(s.fs, s.dir)
 		return listErr != nil || newest == number, err
@@ -94,8 +95,17 @@ func (s *Store) switchTo(number uint64, next header, bring []string) (shown bool
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return true, err
 	}
+	prove(s.fs, path, next)
 	s.remove(s.rubbish(number, next.packs))
 	return true, nil
+}
+
+// prove adds a receipt to a new journal whose name is durable. If that fails, the first append syncs the folder again.
+func prove(fsys disk.FS, path string, j *journal) {
+	if f, err := fsys.Edit(path); err == nil {
+		_, _ = f.WriteAt(j.receipt(len(j.data)), int64(len(j.data)))
+		_ = f.Close()
+	}
 }
 
 // sweep removes what dead processes left behind. The write lock must be held.

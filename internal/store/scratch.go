@@ -23,11 +23,15 @@ type scratch struct {
 
 	mu     sync.Mutex
 	unlock func()
+	closed bool
 }
 
 func (t *scratch) claim() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.closed {
+		return ErrClosed
+	}
 	if t.unlock != nil {
 		return nil
 	}
@@ -49,7 +53,7 @@ func (t *scratch) claim() error {
 func (t *scratch) release() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.unlock == nil {
+	if t.closed = true; t.unlock == nil {
 		return nil
 	}
 	defer func() { t.unlock = nil }()

@@ -17,7 +17,7 @@ func Seed(fsys disk.FS, from, to string) error {
 	}
 	defer func() { _ = src.Close() }()
 	v := src.current().view
-	return create(fsys, to, func() ([]byte, error) {
+	return create(fsys, to, func() (*journal, error) {
 		for _, p := range v.packs {
 			if err := p.linkInto(fsys, to); err != nil {
 				return nil, err
@@ -26,11 +26,10 @@ func Seed(fsys disk.FS, from, to string) error {
 		if err := fsys.SyncDir(to); err != nil {
 			return nil, err
 		}
-		j := &journal{header: header{head{Salt: newID(), Settled: v.size()}, v.journal.packs}}
-		j.data = j.encode()
+		j := newJournal(header{head{Settled: v.size()}, v.journal.packs})
 		batch, err := j.encodeBatch(chunk.Hash{}, sources{v.journal})
-		data := append(j.data, batch...)
-		return append(data, j.receipt(len(data))...), err
+		j.data = append(j.data, batch...)
+		return j, err
 	})
 }
 

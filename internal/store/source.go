@@ -15,14 +15,22 @@ import (
 type source interface {
 	path() string
 	find(h chunk.Hash) (span, bool)
-	// record returns the bytes at a span, unchecked, and may use buf for them.
-	record(at span, buf *[]byte) ([]byte, error)
+	// record returns the bytes at an entry, unchecked, and may use buf for them.
+	record(e entry, buf *[]byte) ([]byte, error)
 	// entries yields what find finds.
 	entries() iter.Seq[entry]
 }
 
 // sources are searched in order, newest first.
 type sources []source
+
+func asSources[S source](list []S) sources {
+	all := make(sources, len(list))
+	for i, src := range list {
+		all[i] = src
+	}
+	return all
+}
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -73,7 +81,7 @@ func (list sources) best(h chunk.Hash) (best source, where entry, err error) {
 func read(src source, e entry) ([]byte, error) {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	record, err := src.record(e.span, buf)
+	record, err := src.record(e, buf)
 	if err != nil {
 		return nil, err
 	}

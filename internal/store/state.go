@@ -13,7 +13,8 @@ type state struct {
 	view    *view    // nil once closed
 	drafts  []*draft // unpublished chunks; the first takes new ones
 	retired sources  // what may hold chunks that were once visible and no longer are
-	all     sources  // all three
+	held    sources  // the drafts and the view
+	all     sources  // those and the retired
 }
 
 // gate is a read-write lock whose readers on different cores seldom touch the same cache line.
@@ -47,6 +48,7 @@ func (s *Store) change(edit func(*state)) {
 	var after sources
 	if st := &s.state; st.view != nil {
 		after = slices.Concat(asSources(st.drafts), st.view.sources())
+		st.held = after
 		for _, src := range st.retired {
 			if !slices.Contains(after, src) {
 				after = append(after, src)

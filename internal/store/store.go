@@ -24,9 +24,9 @@ const (
 // limits are the sizes at which a store changes its ways. Tests make them small.
 type limits struct {
 	journal    int64 // a journal is sealed into a pack before it passes this
-	buffer     int   // a draft goes to disk in pieces of this size
+	buffer     int64 // a draft goes to disk in pieces of this size
 	packBytes  int64 // a draft is full at this size, well within what FAT32 allows,
-	packChunks int   // or with this many chunks, which bounds its memory
+	packChunks int64 // or with this many chunks, which bounds its memory
 	join       int64 // an update joins at most this many bytes of packs, unless there are very many
 	collect    int64 // less growth than this is never worth a collection
 }
@@ -55,11 +55,11 @@ var _ chunk.Store = (*Store)(nil)
 
 // Create makes an empty store in dir, and dir itself if need be. If there is a store, the error wraps fs.ErrExist.
 func Create(fsys disk.FS, dir string) error {
-	return create(fsys, dir, func() ([]byte, error) { return header{head: head{Salt: newID()}}.encode(), nil })
+	return create(fsys, dir, func() (*journal, error) { return newJournal(header{}), nil })
 }
 
 // create makes a store whose first journal comes from fill.
-func create(fsys disk.FS, dir string, fill func() ([]byte, error)) error {
+func create(fsys disk.FS, dir string, fill func() (*journal, error)) error {
 	if err := disk.MkdirAll(fsys, dir); err != nil {
 		return err
 	}
@@ -73,11 +73,16 @@ func create(fsys disk.FS, dir string, fill func() ([]byte, error)) error {
 	} else if number != 0 {
 		return fmt.Errorf("make a chunk store in %s: %w", dir, fs.ErrExist)
 	}
-	data, err := fill()
+	j, err := fill()
 	if err != nil {
 		return err
 	}
-	return disk.WriteAtomic(fsys, filepath.Join(dir, journalName(1)), data)
+	path := filepath.Join(dir, journalName(1))
+	if err := disk.WriteAtomic(fsys, path, j.data); err != nil {
+		return err
+	}
+	prove(fsys, path, j)
+	return nil
 }
 
 func waitForLock(fsys disk.FS, path string) (unlock func(), err error) {
@@ -165,17 +170,23 @@ func (s *Store) Has(h chunk.Hash) bool {
 // Put implements chunk.Store. Others see the chunk, and it is durable, after the next Update.
 func (s *Store) Put(data []byte) (chunk.Hash, error) {
 	h := chunk.Sum(data)
-	if s.Has(h) {
+	if s.holds(h) {
 		return h, nil
 	}
 	return h, s.add(h, data)
+}
+
+// holds is Has without the chunks that were collected.
+func (s *Store) holds(h chunk.Hash) bool {
+	defer s.gate.enter(h).RUnlock()
+	return s.state.held.has(h)
 }
 
 // Replace is Put, but checks any copy that the store has, and stores a good one that wins over it if it is damaged.
 // The repair lasts after the next Update.
 func (s *Store) Replace(data []byte) (chunk.Hash, error) {
 	h := chunk.Sum(data)
-	if _, err := s.getVerified(h); err == nil {
+	if _, err := s.getVerified(h); err == nil && s.holds(h) {
 		return h, nil
 	}
 	if st := s.current(); st.view != nil {
@@ -223,7 +234,9 @@ func (s *Store) roll(full *draft) (err error) {
 		}
 	})
 	if first {
-		_, err = full.seal()
+		if _, err = full.seal(); errors.Is(err, ErrClosed) {
+			return nil // an Update has published it meanwhile
+		}
 	}
 	return err
 }

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
+	"tabletrail/internal/disk/crashfs"
 )
 
 // tiny makes a few kilobytes enough to spill, roll, seal and join.
-var tiny = limits{journal: 4 << 10, buffer: 2 << 10, packBytes: 24 << 10, packChunks: 150, join: 16 << 10, collect: 1 << 10}
+var tiny = limits{journal: 4 << 10, buffer: 2 << 10, packBytes: 24 << 10, packChunks: 150, join: 32 << 10, collect: 1 << 10}
 
 func must[T any](v T, err error) T {
 	check(err)
@@ -130,4 +133,108 @@ func TestChunksLastThroughReopeningAndCollection(t *testing.T) {
 	check(Seed(disk.OS, dir, seeded))
 	check(setRoot(wantWhole(t, disk.OS, seeded, chunk.Hash{}), root))
 	wantWhole(t, disk.OS, seeded, root)
+}
+
+func TestUnpublishedChunksArePrivateAndDropped(t *testing.T) {
+	fsys := crashfs.New()
+	s := newTiny(t, fsys, dir)
+	empty := fsys.Used()
+	root := must(putTree(s, 0, 300))
+	check(disk.WriteAtomic(fsys, s.TempDir()+"/spill", []byte("rows")))
+	refusal := errors.New("no")
+	if err := s.Update(func(chunk.Hash) (chunk.Hash, error) { return root, refusal }); !errors.Is(err, refusal) {
+		t.Fatal(err)
+	}
+	other := openTiny(t, fsys.Process(), dir)
+	if err := setRoot(other, root); !errors.Is(err, chunk.ErrMissing) {
+		t.Errorf("a root that only another store has: %v", err)
+	}
+	must(disk.ReadFile(fsys, s.TempDir()+"/spill")) // the other writer left it alone
+	must(s.Get(chunk.Sum(leaf(0))))
+	check(s.Close())
+	if fsys.Used() != empty {
+		t.Errorf("%d bytes are left", fsys.Used()-empty)
+	}
+	_, getErr := s.Get(root)
+	_, putErr := s.Put(nil)
+	_, collectErr := s.Collect(t.Context())
+	for _, err := range []error{getErr, putErr, collectErr, s.Refresh(), setRoot(s, root)} {
+		if !errors.Is(err, ErrClosed) {
+			t.Errorf("after Close: %v", err)
+		}
+	}
+}
+
+func TestChunkSizes(t *testing.T) {
+	fsys := crashfs.New()
+	s := newTiny(t, fsys, dir)
+	huge := make([]byte, chunk.MaxSize+1)
+	if _, err := s.Put(huge); err == nil {
+		t.Error("a chunk over the limit was taken")
+	}
+	for _, data := range [][]byte{{}, {7}, huge[1:]} {
+		h := must(s.Put(data))
+		check(setRoot(s, h))
+		if got := must(openTiny(t, fsys, dir).Get(h)); !bytes.Equal(got, data) {
+			t.Errorf("a chunk of %d bytes came back changed", len(data))
+		}
+	}
+}
+
+func TestReadingWritesNothing(t *testing.T) {
+	fsys := prepare(t, growths(5, 9))
+	s := must(Open(fsys, dir))
+	count, damage, err := s.Verify(t.Context())
+	check(errors.Join(err, s.Refresh(), s.Close()))
+	if count != 5*(9+2+1) || damage != nil || fsys.Points() != 0 {
+		t.Errorf("%d chunks, damage %v, %d writes", count, damage, fsys.Points())
+	}
+	if _, err := Open(fsys, "/laptop"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a folder without a store: %v", err)
+	}
+}
+
+type noLinks struct{ disk.FS }
+
+func (noLinks) Link(string, string) error { return errors.ErrUnsupported }
+
+func TestSeededAndCopiedStoresGoTheirOwnWays(t *testing.T) {
+	for name, duplicate := range map[string]func(from, to string) error{
+		"links":    func(from, to string) error { return Seed(disk.OS, from, to) },
+		"no links": func(from, to string) error { return Seed(noLinks{disk.OS}, from, to) },
+		"cp -r":    func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) },
+	} {
+		from, to := t.TempDir(), t.TempDir()
+		first := newTiny(t, disk.OS, from)
+		shared := publishTree(first, 100, 101, publishTree(first, 0, 50))
+		check(duplicate(from, to))
+		for _, file := range []string{first.current().view.packs[0].files()[0], journalName(first.current().view.number)} {
+			copied, _ := os.Stat(filepath.Join(to, file))
+			linked := os.SameFile(must(os.Stat(filepath.Join(from, file))), copied)
+			if linked != (name == "links" && filepath.Ext(file) == packSuffix) {
+				t.Errorf("%s: %s is linked: %t", name, file, linked)
+			}
+		}
+		ours, theirs := publishTree(first, 200, 201), publishTree(openTiny(t, disk.OS, to), 300, 301, shared)
+		must(first.Collect(t.Context()))
+		wantWhole(t, disk.OS, from, ours)
+		wantWhole(t, disk.OS, to, theirs)
+	}
+}
+
+func TestSearchCopesWithUnevenHashes(t *testing.T) {
+	p := &pack{}
+	name := func(i int) (h chunk.Hash) {
+		order.PutUint64(h[:], uint64(i/8)<<(i/40)) // runs of equal prefixes, far from evenly spread
+		order.PutUint64(h[8:], uint64(i))
+		return h
+	}
+	for i := 0; i < 2000; i += 2 {
+		p.index = entry{hash: name(i)}.appendTo(p.index)
+	}
+	for i := range 2000 {
+		if at, ok := p.search(name(i)); ok != (i%2 == 0) || ok && at != i/2 {
+			t.Fatalf("search %d: %d, %t", i, at, ok)
+		}
+	}
 }

@@ -13,7 +13,8 @@ import (
 // returns, and every chunk put so far, durable and visible to others in one step.
 //
 // fn may read and put, but not call Update, Collect or Close. If it fails, nothing is published. If the disk fails, the
-// store has the old root or the new, whole. Either way the chunks stay readable here, for a later Update.
+// store has the old root or the new, whole. Either way the chunks stay readable here, and a later Update tries
+// them again, unless the disk failed to sync a pack of them: then only a newly opened Store can write.
 func (s *Store) Update(fn func(current chunk.Hash) (chunk.Hash, error)) error {
 	rotated, err := s.update(fn)
 	if err == nil && rotated {
@@ -133,45 +134,5 @@ func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 	}
 	end += len(batch)
 	_, _ = f.WriteAt(j.receipt(end), int64(end)) // the update is saved without it
-	return nil
-}
-
-// rescue copies from lost every chunk that present lacks, and that root or a chunk of fresh leads to.
-// A reference that neither has was dangling already, and stays so.
-func (c *copier) rescue(root chunk.Hash, fresh, present, lost sources) error {
-	todo := []chunk.Hash{root}
-	follow := func(from sources, e entry) error {
-		if !e.hasRefs {
-			return nil
-		}
-		data, _, err := from.get(e.hash)
-		for _, h := range refsOf(data) {
-			if !present.has(h) {
-				todo = append(todo, h)
-			}
-		}
-		return err
-	}
-	for _, src := range fresh {
-		for _, e := range inFileOrder(src) {
-			if err := follow(fresh, e); err != nil {
-				return err
-			}
-		}
-	}
-	for len(todo) > 0 {
-		h := todo[len(todo)-1]
-		todo = todo[:len(todo)-1]
-		if present.has(h) || asSources(c.drafts).has(h) {
-			continue
-		}
-		src, e, err := lost.best(h)
-		if src != nil {
-			err = errors.Join(c.copy(src, e), follow(lost, e))
-		}
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }

@@ -50,7 +50,7 @@ func newestJournal(fsys disk.FS, dir string) (newest uint64, err error) {
 }
 
 // look returns the current view, reusing what it can of the last, which may be nil. It takes no lock, so a writer may
-// remove files as it goes: it believes that one is missing only if the same journal is still the newest afterwards.
+// remove files as it goes: it believes a failure only if the same journal is still the newest afterwards.
 func (s *Store) look(last *view) (*view, error) {
 	const tries = 4 // a listing that overlaps a change of journal can miss both
 	var tried uint64
@@ -68,7 +68,7 @@ func (s *Store) look(last *view) (*view, error) {
 			return v, nil
 		case err == nil:
 			closePacks(v.packs, last)
-		case !errors.Is(err, fs.ErrNotExist) || same == tries:
+		case same == tries:
 			return nil, err
 		}
 	}

@@ -24,6 +24,7 @@ var (
 type volume struct {
 	mu       sync.Mutex
 	root     *node
+	births   int
 	capacity int64 // negative for no limit
 	locks    map[*node]*lock
 }
@@ -37,10 +38,10 @@ type FS struct {
 }
 
 // New returns an empty disk.
-func New() *FS { return mount(newDir()) }
+func New() *FS { return mount(newDir(), 0) }
 
-func mount(root *node) *FS {
-	return &FS{volume: &volume{root: root, capacity: -1, locks: map[*node]*lock{}}}
+func mount(root *node, births int) *FS {
+	return &FS{volume: &volume{root: root, births: births, capacity: -1, locks: map[*node]*lock{}}}
 }
 
 // Process returns a new process on the same disk. It sees what others wrote, synced or not.
@@ -112,7 +113,7 @@ func (f *FS) PowerCut(seed uint64) *FS {
 	if seed != 0 {
 		cut.chance = rand.New(rand.NewPCG(seed, 0))
 	}
-	return mount(cut.survivor(f.root))
+	return mount(cut.survivor(f.root), f.births)
 }
 
 func (f *FS) die() {

@@ -77,6 +77,10 @@ func (f *FS) add(name string, n *node) error {
 	if err := f.point(); err != nil {
 		return err
 	}
+	if n.born == 0 {
+		f.births++
+		n.born = f.births
+	}
 	p.dir.change(change{p.name: n})
 	return nil
 }

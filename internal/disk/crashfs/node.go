@@ -2,6 +2,7 @@ package crashfs
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 // node is a folder or a file, with enough history to take back what isn't synced.
 type node struct {
+	born int // orders the draws of a power cut, which must not depend on random file names
+
 	names   map[string]*node // nil for a file
 	durable map[string]*node
 	changes []change // since the last sync
@@ -89,7 +92,7 @@ func (c powerCut) survivor(n *node) *node {
 		return c.copies[n]
 	}
 	if n.names == nil {
-		c.copies[n] = &node{data: c.content(n)}
+		c.copies[n] = &node{born: n.born, data: c.content(n)}
 		return c.copies[n]
 	}
 	names := maps.Clone(n.durable)
@@ -98,10 +101,11 @@ func (c powerCut) survivor(n *node) *node {
 			step.applyTo(names)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(names)) {
+	byAge := func(a, b string) int { return cmp.Compare(names[a].born, names[b].born) }
+	for _, name := range slices.SortedFunc(maps.Keys(names), byAge) {
 		names[name] = c.survivor(names[name])
 	}
-	c.copies[n] = &node{names: names, durable: maps.Clone(names)}
+	c.copies[n] = &node{born: n.born, names: names, durable: maps.Clone(names)}
 	return c.copies[n]
 }
 
