@@ -2,9 +2,11 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 )
 
 // An Edit sets or deletes one key. An empty value is a value, and deleting an absent key does nothing.
@@ -28,14 +30,14 @@ type Changes = iter.Seq2[Change, error]
 // It needs little memory however many edits there are, works on all cores, and reuses untouched subtrees
 // without reading them. An error from the stream is returned as it is. A failure leaves only unreferenced chunks.
 func (t Tree) Apply(ctx context.Context, edits Edits) (Tree, error) {
-	return t.rewrite(ctx, false, func(w *rewriter) error {
+	return t.rewrite(ctx, false, func(b *batcher) error {
 		for e, err := range edits {
-			c := Change{Key: e.Key}
+			var value []byte
 			if !e.Delete {
-				c.New = present(e.Value)
+				value = present(e.Value)
 			}
 			if err == nil {
-				err = w.push(c)
+				err = b.push(e.Key, nil, value)
 			}
 			if err != nil {
 				return err
@@ -47,10 +49,10 @@ func (t Tree) Apply(ctx context.Context, edits Edits) (Tree, error) {
 
 // Patch is like Apply, but fails with ErrMismatch unless each key's present value is its Old.
 func (t Tree) Patch(ctx context.Context, changes Changes) (Tree, error) {
-	return t.rewrite(ctx, true, func(w *rewriter) error {
+	return t.rewrite(ctx, true, func(b *batcher) error {
 		for c, err := range changes {
 			if err == nil {
-				err = w.push(c)
+				err = b.push(c.Key, c.Old, c.New)
 			}
 			if err != nil {
 				return err
@@ -68,147 +70,108 @@ func present(value []byte) []byte {
 	return value
 }
 
-// A rewriter merges changes with an old tree, and gives the result to a builder.
-type rewriter struct {
-	ctx      context.Context
-	checkOld bool
-	pushed   int
-	previous []byte // the key that was pushed last
+const (
+	maxWorkers   = 16 // more than one goroutine can feed
+	segmentBytes = 512 << 10
+	minSegment   = 48 // changes; segments start this short, so that a small scattered batch spreads over the cores
+)
 
-	ahead readAhead
-	leaf  oldLeaf  // what is left of the old tree: the rest of this leaf,
-	rest  frontier // and then these subtrees
-	build *builder
+// workers is how many goroutines may work beside the one that feeds them.
+func workers() int {
+	if n := runtime.GOMAXPROCS(0); n > 1 {
+		return min(n, maxWorkers)
+	}
+	return 0
 }
 
-func (t Tree) rewrite(ctx context.Context, checkOld bool, feed func(*rewriter) error) (Tree, error) {
-	rest, err := newFrontier(t)
+// A batcher checks a stream of changes and deals it out in segments.
+type batcher struct {
+	ctx      context.Context
+	main     *rewriter
+	start    frontier // before the old tree's root
+	workers  int
+	filling  *segment
+	queue    []*segment
+	queued   int // bytes
+	pushed   int
+	flushAt  int    // the value of pushed that fills the segment
+	previous []byte // the key that was pushed last
+}
+
+func (t Tree) rewrite(ctx context.Context, checkOld bool, feed func(*batcher) error) (Tree, error) {
+	start, err := newFrontier(t)
 	if err != nil {
 		return Tree{}, err
 	}
-	out := newWriter(t.store)
-	defer out.running.Wait()
-	w := &rewriter{ctx: ctx, checkOld: checkOld, rest: rest, build: newBuilder(out)}
-	w.ahead = readAhead{tree: t, depth: helpers(), apply: w.apply}
-	defer w.ahead.running.Wait()
-
-	if err := feed(w); err != nil {
+	b := &batcher{ctx: ctx, start: start, workers: workers(), flushAt: minSegment}
+	b.main = newRewriter(start, checkOld, newWriter(t.store, b.workers))
+	defer b.wait()
+	if err := feed(b); err != nil {
 		return Tree{}, err
 	}
-	if w.pushed == 0 {
+	if b.pushed == 0 {
 		return t, nil
 	}
-	if err := w.ahead.drain(); err != nil {
+	if err := b.flush(true); err != nil {
 		return Tree{}, err
 	}
-	if err := w.advance(nil, true); err != nil {
-		return Tree{}, err
-	}
-	root, err := w.build.finish()
+	root, err := b.main.finish()
 	if err != nil {
 		return Tree{}, err
 	}
 	return t.store.Open(root), nil
 }
 
-func (w *rewriter) push(c Change) error {
-	if w.pushed%256 == 0 {
-		if err := w.ctx.Err(); err != nil {
-			return err
-		}
-		if err := w.build.out.failure.get(); err != nil {
-			return err
-		}
+// wait returns once nothing more will be written to the store.
+func (b *batcher) wait() {
+	for _, s := range b.queue {
+		s.done.Wait()
 	}
-	if err := checkSize(c.Key, c.New); err != nil {
-		return err
-	}
-	if w.pushed > 0 && bytes.Compare(w.previous, c.Key) >= 0 {
-		return fmt.Errorf("%w: %.64x comes after %.64x", ErrOrder, c.Key, w.previous)
-	}
-	w.pushed++
-	w.previous = append(w.previous[:0], c.Key...)
-	switch {
-	case w.ahead.depth == 0:
-		return w.apply(c)
-	case w.rest.done(): // nothing is left to read
-		if err := w.ahead.drain(); err != nil {
-			return err
-		}
-		w.ahead.depth = 0
-		return w.apply(c)
-	}
-	return w.ahead.push(c)
+	b.main.build.out.running.Wait()
 }
 
-func (w *rewriter) apply(c Change) error {
-	if err := w.advance(c.Key, false); err != nil {
-		return err
+func (b *batcher) push(key, old, value []byte) error {
+	if len(key) > MaxKeySize || len(old) > MaxValueSize || len(value) > MaxValueSize {
+		return sizeError(len(key), max(len(old), len(value)))
 	}
-	found := false
-	if w.leaf.more() {
-		var p place
-		p, found = w.leaf.find(c.Key)
-		if w.build.carry(&w.leaf, p.at); found {
-			w.leaf.pass()
-		}
+	if bytes.Compare(b.previous, key) >= 0 && b.pushed > 0 {
+		return fmt.Errorf("%w: %.64x comes after %.64x", ErrOrder, key, b.previous)
 	}
-	if w.checkOld {
-		if err := w.check(c, found); err != nil {
-			return err
-		}
+	if b.filling == nil {
+		b.filling = &segment{}
+		b.filling.reset(b.previous)
 	}
-	if c.New == nil {
+	b.previous = b.filling.add(key, old, value)
+	// In an empty tree the changes are side by side, and a short segment would not reach a cut.
+	if b.pushed++; b.filling.footprint() < segmentBytes && (b.pushed < b.flushAt || b.start.done()) {
 		return nil
 	}
-	return w.build.add(c.Key, c.New)
+	b.flushAt = b.pushed + max(minSegment, b.pushed/16)
+	return b.flush(false)
 }
 
-func (w *rewriter) check(c Change, found bool) (err error) {
-	var value []byte
-	if found {
-		if value, err = w.rest.store.value(&w.leaf.leafReader); err != nil {
+// flush queues the segment that was being filled, and finishes old ones to make room, or all at the end.
+func (b *batcher) flush(end bool) error {
+	if s := b.filling; s != nil && len(s.sizes) > 0 {
+		if b.workers > 0 && (!end || len(b.queue) > 0) {
+			s.workAhead(newRewriter(b.start, b.main.checkOld, b.main.build.out))
+		}
+		b.queue, b.queued = append(b.queue, s), b.queued+s.footprint()
+	}
+	b.filling = nil
+	for len(b.queue) > 0 && (end || len(b.queue) > 2*b.workers || b.queued > 2*b.workers*segmentBytes) {
+		if err := cmp.Or(b.ctx.Err(), b.main.build.out.failure.get()); err != nil {
 			return err
 		}
-	}
-	if found != (c.Old != nil) || !bytes.Equal(value, c.Old) {
-		return fmt.Errorf("%w: key %.64x", ErrMismatch, c.Key)
-	}
-	return nil
-}
-
-// advance carries over the old tree until the leaf whose range holds key is open, or else all of it.
-func (w *rewriter) advance(key []byte, all bool) error {
-	for {
-		if w.leaf.more() {
-			if !all && bytes.Compare(key, w.leaf.leaf.last) <= 0 {
-				return nil
-			}
-			w.build.carry(&w.leaf, len(w.leaf.data))
-		}
-		if w.rest.done() {
-			return nil
-		}
-		// A subtree is cut as before if it starts at a cut. But the tree's last nodes ended only because
-		// the entries ran out, so nothing may follow them.
-		next := w.rest.peek()
-		if w.build.atCut(next.level) && (all || !w.rest.final() && bytes.Compare(next.last, key) < 0) {
-			w.build.addLink(next, nil)
-			w.rest.skip()
-		} else if err := w.enter(next); err != nil {
+		s := b.queue[0]
+		if err := s.finish(b.main); err != nil {
 			return err
 		}
+		b.queue, b.queued, b.filling = b.queue[1:], b.queued-s.footprint(), s
 	}
-}
-
-func (w *rewriter) enter(next link) (err error) {
-	leaf := w.ahead.take(next)
-	if leaf != nil {
-		w.rest.skip()
-	} else if leaf, err = w.rest.enter(); leaf == nil {
-		return err
+	if b.filling != nil {
+		b.filling.reset(b.previous)
+		b.previous = b.filling.after
 	}
-	w.leaf.reset(leaf)
-	w.leaf.weight = 0
 	return nil
 }

@@ -12,13 +12,13 @@ type rule struct {
 const (
 	leafBits  = 12
 	innerBits = 11
-)
 
-var leafRule = rule{bits: leafBits}
+	maxLeafWeight = 1 << leafBits / 8 // of one entry
+)
 
 func ruleFor(level int) rule {
 	if level == 0 {
-		return leafRule
+		return rule{bits: leafBits}
 	}
 	return rule{level: uint8(level), bits: innerBits}
 }

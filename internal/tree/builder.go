@@ -1,14 +1,14 @@
 package tree
 
-import (
-	"tabletrail/internal/chunk"
-)
+import "tabletrail/internal/chunk"
 
 // A builder turns entries and whole subtrees, given in key order, into nodes. Every node is made here.
 type builder struct {
 	out    *writer
 	leaves level
 	inner  []*level // inner[i] is level i+1
+
+	segment *segment // if set, there are no inner levels, and this takes what they would
 }
 
 // A level holds the one node of its height that has not ended yet.
@@ -19,8 +19,6 @@ type level struct {
 	weight int
 	rows   int64
 }
-
-func newBuilder(out *writer) *builder { return &builder{out: out, leaves: level{rule: leafRule}} }
 
 func (b *builder) level(i int) *level {
 	if i == 0 {
@@ -75,8 +73,38 @@ func (b *builder) addStored(key []byte, size int, inline []byte, ref chunk.Hash)
 	}
 }
 
-// addLink appends a subtree: a stored one, or else one whose root is the draft child.
-// The levels of the subtree must all be at a cut.
+// addSubtree appends a stored subtree that ends at a cut, whole if it also starts at one. The leaves must be at a cut.
+func (b *builder) addSubtree(top link) error {
+	if b.atCut(top.level) {
+		b.addStoredLink(top)
+		return nil
+	}
+	n, err := b.out.store.child(top, passing)
+	for i := 0; err == nil && i < len(n.slots); i++ {
+		err = b.addSubtree(n.link(i))
+	}
+	return err
+}
+
+// addStoredLink appends a stored subtree, whose levels must all be at a cut.
+func (b *builder) addStoredLink(to link) {
+	if b.segment != nil {
+		b.segment.record(to, nil)
+		return
+	}
+	b.addLink(to, nil)
+}
+
+// addDraft appends a node that has just ended.
+func (b *builder) addDraft(to link, d *draft) {
+	if b.segment != nil {
+		b.segment.record(to, d)
+		return
+	}
+	b.addLink(to, d)
+	b.out.close(d)
+}
+
 func (b *builder) addLink(to link, child *draft) {
 	l := b.level(to.level + 1)
 	d := l.start(to.last, to.rows)
@@ -100,10 +128,18 @@ func (b *builder) atCut(level int) bool {
 }
 
 func (b *builder) cut(l *level) {
-	d := l.open
-	b.addLink(link{level: int(l.level), last: l.last, rows: l.rows}, d)
+	b.addDraft(link{level: int(l.level), last: l.last, rows: l.rows}, l.open)
 	l.open, l.last, l.weight, l.rows = nil, l.last[:0], 0, 0
-	b.out.close(d)
+}
+
+// lastCut returns the last key before the open leaf, if there is one.
+func (b *builder) lastCut() (key []byte, ok bool) {
+	for _, l := range b.inner {
+		if l.open != nil {
+			return l.last, true
+		}
+	}
+	return nil, false
 }
 
 // An oldLeaf is a leaf whose entries are being carried over into a new tree.
@@ -115,7 +151,7 @@ type oldLeaf struct {
 // pass reads an entry, and returns its weight.
 func (o *oldLeaf) pass() int {
 	o.read()
-	w := leafRule.weigh(len(o.key) + o.size)
+	w := min(len(o.key)+o.size, maxLeafWeight)
 	o.weight += w
 	return w
 }
@@ -139,7 +175,7 @@ func (b *builder) carry(o *oldLeaf, end int) {
 			before := l.weight
 			l.weight += o.pass()
 			l.rows++
-			cut = (heavier || !o.more()) && leafRule.cuts(o.key, before, l.weight)
+			cut = (heavier || !o.more()) && l.cuts(o.key, before, l.weight)
 		}
 		l.last = append(l.last[:0], o.key...)
 		l.open.payload = append(l.open.payload, o.data[from.at:o.next.at]...)

@@ -7,6 +7,9 @@ import (
 	"tabletrail/internal/chunk"
 )
 
+// keyRoom is the capacity that a key buffer starts with: a usual key, and room for extendKey.
+const keyRoom = 64
+
 // A place is where an entry starts in a leaf.
 type place struct {
 	at  int // offset in node.entries
@@ -26,6 +29,9 @@ type leafReader struct {
 }
 
 func (r *leafReader) reset(leaf *node) {
+	if r.key == nil {
+		r.key = make([]byte, 0, keyRoom)
+	}
 	r.leaf, r.data, r.next, r.key = leaf, leaf.entries, place{}, r.key[:0]
 }
 
@@ -42,6 +48,16 @@ func longHead(data []byte, at int) (shared, length, size, suffixAt int) {
 	return int(a), int(b), int(c), next
 }
 
+// extendKey appends the first n bytes of from to key. It may write past the result, within its capacity:
+// one move of a fixed size is much faster than a call to copy.
+func extendKey(key, from []byte, n int) []byte {
+	if spare := key[len(key):cap(key)]; n <= 16 && len(spare) >= 16 && len(from) >= 16 {
+		*(*[16]byte)(spare) = [16]byte(from)
+		return key[:len(key)+n]
+	}
+	return append(key, from[:n]...)
+}
+
 // read moves to the next entry.
 func (r *leafReader) read() {
 	data, at := r.data, r.next.at
@@ -50,7 +66,7 @@ func (r *leafReader) read() {
 		shared, length, size, from = longHead(data, at)
 	}
 	at = from + length
-	r.key = append(r.key[:shared], data[from:at]...)
+	r.key = extendKey(r.key[:shared], data[from:], length)
 	r.size = size
 	if size > maxInline {
 		r.next.ref++

@@ -121,60 +121,60 @@ func (n *node) decode(payload []byte) error {
 		return errors.New("no entries, or an impossible level")
 	}
 	n.level = int(payload[0])
-	data, rule := payload[1:], ruleFor(n.level)
-	if n.level == 0 {
-		n.entries = data
-	} else {
-		n.slots = make([]slot, 0, min(n.refs.Len(), rule.limit()/chunk.HashSize))
-	}
-	key := make([]byte, 0, 48)
-	weight, refs := 0, 0
-	for at := 0; at < len(data); {
+	data, limit := payload[1:], ruleFor(n.level).limit()
+	key := make([]byte, 0, keyRoom)
+	weight, count, large := 0, int64(0), 0
+	for at := 0; at < len(data); count++ {
 		var shared, length, size int64
 		if at+2 < len(data) && data[at]|data[at+1]|data[at+2] < 0x80 {
 			shared, length, size, at = int64(data[at]), int64(data[at+1]), int64(data[at+2]), at+3
 		} else if shared, length, size, at = readHead(data, at); at < 0 {
 			return errors.New("an entry has a malformed length")
 		}
-		if shared > int64(len(key)) || length > int64(len(data)-at) || shared+length > MaxKeySize {
+		switch {
+		case shared > int64(len(key)) || length > int64(len(data)-at) || shared+length > MaxKeySize:
 			return errors.New("a key is too long")
-		}
-		if n.rows > 0 && (length == 0 || shared < int64(len(key)) && data[at] <= key[shared]) {
+		case count > 0 && (length == 0 || shared < int64(len(key)) && data[at] <= key[shared]):
 			return errors.New("keys are out of order")
-		}
-		if weight >= rule.limit() {
+		case weight >= limit:
 			return errors.New("too many entries")
 		}
-		key = append(key[:shared], data[at:at+int(length)]...)
+		key = extendKey(key[:shared], data[at:], int(length))
 		at += int(length)
-		if n.level > 0 {
+		switch {
+		case n.level > 0:
 			if size == 0 || size > math.MaxInt64-n.rows {
 				return errors.New("an impossible row count")
 			}
-			if n.keys == nil {
-				n.keys = make([]byte, 0, cap(n.slots)*min(len(key), 64))
-			}
-			n.slots = append(n.slots, slot{uint32(len(n.keys)), uint32(len(n.keys) + len(key)), size})
-			n.keys = append(n.keys, key...)
-			n.rows += size
-			weight += rule.weigh(len(key) + chunk.HashSize)
-			refs++
+			weight += n.addChild(key, size)
 			continue
-		}
-		switch {
 		case size <= maxInline && size <= int64(len(data)-at):
 			at += int(size)
 		case size > maxInline && size <= MaxValueSize:
-			refs++
+			large++
 		default:
 			return errors.New("a value is too long")
 		}
-		n.rows++
-		weight += leafRule.weigh(len(key) + int(size))
+		weight += min(len(key)+int(size), maxLeafWeight)
 	}
-	if refs != n.refs.Len() {
-		return fmt.Errorf("%d references where %d are needed", n.refs.Len(), refs)
+	if want := large + len(n.slots); want != n.refs.Len() {
+		return fmt.Errorf("%d references where %d are needed", n.refs.Len(), want)
 	}
-	n.last = key
+	if n.last = key; n.level == 0 {
+		n.entries, n.rows = data, count
+	}
 	return nil
+}
+
+// addChild adds an entry to an inner node that is being decoded, and returns its weight.
+func (n *node) addChild(key []byte, rows int64) int {
+	rule := ruleFor(n.level)
+	if n.slots == nil {
+		n.slots = make([]slot, 0, min(n.refs.Len(), rule.limit()/chunk.HashSize))
+		n.keys = make([]byte, 0, cap(n.slots)*min(len(key), keyRoom))
+	}
+	n.slots = append(n.slots, slot{uint32(len(n.keys)), uint32(len(n.keys) + len(key)), rows})
+	n.keys = append(n.keys, key...)
+	n.rows += rows
+	return rule.weigh(len(key) + chunk.HashSize)
 }

@@ -77,7 +77,7 @@ func (t Tree) locate(key []byte) (r leafReader, ok bool, err error) {
 	if leaf == nil {
 		return r, false, err
 	}
-	r.reset(leaf)
+	r = leafReader{leaf: leaf, data: leaf.entries}
 	p, ok := r.find(key)
 	if ok {
 		r.valueAt(p)

@@ -2,7 +2,6 @@ package tree
 
 import (
 	"bytes"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -55,10 +54,9 @@ type writer struct {
 	failure firstError
 }
 
-// helpers is how many goroutines may work beside the one that feeds them, which can't keep more than this busy.
-func helpers() int { return min(runtime.GOMAXPROCS(0)-1, 12) }
-
-func newWriter(s *Store) *writer { return &writer{store: s, turns: make(chan struct{}, 2*helpers())} }
+func newWriter(s *Store, workers int) *writer {
+	return &writer{store: s, turns: make(chan struct{}, 2*workers)}
+}
 
 // close says that d has all its entries.
 func (w *writer) close(d *draft) {
