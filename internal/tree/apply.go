@@ -1,10 +1,8 @@
 package tree
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"runtime"
 )
@@ -86,16 +84,15 @@ func workers() int {
 
 // A batcher checks a stream of changes and deals it out in segments.
 type batcher struct {
-	ctx      context.Context
-	main     *rewriter
-	start    frontier // before the old tree's root
-	workers  int
-	filling  *segment
-	queue    []*segment
-	queued   int // bytes
-	pushed   int
-	flushAt  int    // the value of pushed that fills the segment
-	previous []byte // the key that was pushed last
+	ctx     context.Context
+	main    *rewriter
+	start   frontier // before the old tree's root
+	workers int
+	filling *segment
+	queue   []*segment
+	queued  int // bytes
+	pushed  int
+	flushAt int // the value of pushed that fills the segment
 }
 
 func (t Tree) rewrite(ctx context.Context, checkOld bool, feed func(*batcher) error) (Tree, error) {
@@ -103,7 +100,7 @@ func (t Tree) rewrite(ctx context.Context, checkOld bool, feed func(*batcher) er
 	if err != nil {
 		return Tree{}, err
 	}
-	b := &batcher{ctx: ctx, start: start, workers: workers(), flushAt: minSegment}
+	b := &batcher{ctx: ctx, start: start, workers: workers(), filling: &segment{first: true}, flushAt: minSegment}
 	b.main = newRewriter(start, checkOld, newWriter(t.store, b.workers))
 	defer b.wait()
 	if err := feed(b); err != nil {
@@ -134,14 +131,7 @@ func (b *batcher) push(key, old, value []byte) error {
 	if len(key) > MaxKeySize || len(old) > MaxValueSize || len(value) > MaxValueSize {
 		return sizeError(len(key), max(len(old), len(value)))
 	}
-	if bytes.Compare(b.previous, key) >= 0 && b.pushed > 0 {
-		return fmt.Errorf("%w: %.64x comes after %.64x", ErrOrder, key, b.previous)
-	}
-	if b.filling == nil {
-		b.filling = &segment{}
-		b.filling.reset(b.previous)
-	}
-	b.previous = b.filling.add(key, old, value)
+	b.filling.add(key, old, value)
 	// In an empty tree the changes are side by side, and a short segment would not reach a cut.
 	if b.pushed++; b.filling.footprint() < segmentBytes && (b.pushed < b.flushAt || b.start.done()) {
 		return nil
@@ -152,26 +142,24 @@ func (b *batcher) push(key, old, value []byte) error {
 
 // flush queues the segment that was being filled, and finishes old ones to make room, or all at the end.
 func (b *batcher) flush(end bool) error {
-	if s := b.filling; s != nil && len(s.sizes) > 0 {
-		if b.workers > 0 && (!end || len(b.queue) > 0) {
-			s.workAhead(newRewriter(b.start, b.main.checkOld, b.main.build.out))
-		}
-		b.queue, b.queued = append(b.queue, s), b.queued+s.footprint()
+	full, next := b.filling, &segment{}
+	if b.workers > 0 && len(full.sizes) > 0 && (!end || len(b.queue) > 0) {
+		full.workAhead(newRewriter(b.start, b.main.checkOld, b.main.build.out))
 	}
-	b.filling = nil
+	b.queue, b.queued = append(b.queue, full), b.queued+full.footprint()
 	for len(b.queue) > 0 && (end || len(b.queue) > 2*b.workers || b.queued > 2*b.workers*segmentBytes) {
 		if err := cmp.Or(b.ctx.Err(), b.main.build.out.failure.get()); err != nil {
 			return err
 		}
-		s := b.queue[0]
-		if err := s.finish(b.main); err != nil {
+		next = b.queue[0]
+		if err := next.finish(b.main); err != nil {
 			return err
 		}
-		b.queue, b.queued, b.filling = b.queue[1:], b.queued-s.footprint(), s
+		b.queue, b.queued = b.queue[1:], b.queued-next.footprint()
 	}
-	if b.filling != nil {
-		b.filling.reset(b.previous)
-		b.previous = b.filling.after
+	if !end {
+		next.reset(full.lastKey())
+		b.filling = next
 	}
 	return nil
 }

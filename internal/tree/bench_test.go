@@ -218,3 +218,16 @@ func BenchmarkSort(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkDecodeLeaf(b *testing.B) {
+	leaf, err := countsTree(b).nodeAt(0, countKey(nil, 5000))
+	check(b, err)
+	payload := append([]byte{0}, leaf.entries...)
+	for b.Loop() {
+		_, err := decodeNode(leaf.hash, leaf.refs, payload)
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/float64(leaf.rows), "ns/row")
+}

@@ -42,8 +42,11 @@ func (r *leafReader) large() bool { return r.size > maxInline }
 
 func (r *leafReader) valueRef() chunk.Hash { return r.leaf.refs.At(r.next.ref - 1) }
 
-// longHead is readHead for the entries of a checked leaf.
-func longHead(data []byte, at int) (shared, length, size, suffixAt int) {
+// head is readHead for entries that have been checked. The hottest loops repeat its first case, to save the call.
+func head(data []byte, at int) (shared, length, size, suffixAt int) {
+	if data[at]|data[at+1]|data[at+2] < 0x80 {
+		return int(data[at]), int(data[at+1]), int(data[at+2]), at + 3
+	}
 	a, b, c, next := readHead(data, at)
 	return int(a), int(b), int(c), next
 }
@@ -63,7 +66,7 @@ func (r *leafReader) read() {
 	data, at := r.data, r.next.at
 	shared, length, size, from := int(data[at]), int(data[at+1]), int(data[at+2]), at+3
 	if shared|length|size >= 0x80 {
-		shared, length, size, from = longHead(data, at)
+		shared, length, size, from = head(data, at)
 	}
 	at = from + length
 	r.key = extendKey(r.key[:shared], data[from:], length)
@@ -86,7 +89,7 @@ func (r *leafReader) find(target []byte) (p place, exact bool) {
 	for p = r.next; p.at < len(data); {
 		shared, length, size, from := int(data[p.at]), int(data[p.at+1]), int(data[p.at+2]), p.at+3
 		if shared|length|size >= 0x80 {
-			shared, length, size, from = longHead(data, p.at)
+			shared, length, size, from = head(data, p.at)
 		}
 		if shared < matched {
 			return p, false
@@ -117,7 +120,7 @@ func (r *leafReader) readAt(p place, target []byte) {
 
 // valueAt points r at the value of the entry at p, and leaves its key unset.
 func (r *leafReader) valueAt(p place) {
-	_, length, size, from := longHead(r.data, p.at)
+	_, length, size, from := head(r.data, p.at)
 	r.size, r.next = size, p
 	if from += length; size > maxInline {
 		r.next.ref++
@@ -138,14 +141,14 @@ func (r *leafReader) places(dst []place) []place {
 // readBack moves from the last of places, where r stands, to the one before it.
 func (r *leafReader) readBack(places []place) {
 	i := len(places) - 2
-	known, _, _, _ := longHead(r.data, places[i+1].at) // this much of r.key is right already
-	missing, _, _, _ := longHead(r.data, places[i].at)
+	known, _, _, _ := head(r.data, places[i+1].at) // this much of r.key is right already
+	missing, _, _, _ := head(r.data, places[i].at)
 	if missing > cap(r.key) {
 		r.key = append(r.key, make([]byte, missing-len(r.key))...)
 	}
 	r.key = r.key[:max(missing, known)]
 	for j := i - 1; missing > known; j-- {
-		if shared, _, _, from := longHead(r.data, places[j].at); shared < missing {
+		if shared, _, _, from := head(r.data, places[j].at); shared < missing {
 			copy(r.key[shared:missing], r.data[from:])
 			missing = shared
 		}

@@ -122,9 +122,15 @@ func (n *node) decode(payload []byte) error {
 	}
 	n.level = int(payload[0])
 	data, limit := payload[1:], ruleFor(n.level).limit()
-	key := make([]byte, 0, keyRoom)
+	var short shortKey
+	key := short[:0]
 	weight, count, large := 0, int64(0), 0
 	for at := 0; at < len(data); count++ {
+		if n.level == 0 && count > 0 && cap(key) == len(short) {
+			var passed, length int
+			at, length, weight, passed = short.passPlain(data, at, len(key), weight)
+			key, count = short[:length], count+int64(passed)
+		}
 		var shared, length, size int64
 		if at+2 < len(data) && data[at]|data[at+1]|data[at+2] < 0x80 {
 			shared, length, size, at = int64(data[at]), int64(data[at+1]), int64(data[at+2]), at+3
@@ -160,10 +166,31 @@ func (n *node) decode(payload []byte) error {
 	if want := large + len(n.slots); want != n.refs.Len() {
 		return fmt.Errorf("%d references where %d are needed", n.refs.Len(), want)
 	}
-	if n.last = key; n.level == 0 {
+	if n.last = append(make([]byte, 0, len(key)), key...); n.level == 0 {
 		n.entries, n.rows = data, count
 	}
 	return nil
+}
+
+// A shortKey has room for any key whose entry has one-byte lengths, and for a move of 32 bytes at its end.
+type shortKey [0x100 + 32]byte
+
+// passPlain is decode's loop for the usual entries of a leaf, which it passes much faster. It stops before any
+// that is unusual or wrong, and always before the last. The key before has keySize bytes, and is in k.
+func (k *shortKey) passPlain(data []byte, at, keySize, weight int) (newAt, newKeySize, newWeight, passed int) {
+	for ; at+3+32 < len(data) && weight < 4<<leafBits; passed++ {
+		entry := (*[3 + 32]byte)(data[at:])
+		shared, length, size := int(entry[0]), int(entry[1]), int(entry[2])
+		next := at + 3 + length + size
+		if shared|size >= 0x80 || uint(length-1) >= 32 || next >= len(data) ||
+			shared > keySize || shared < keySize && entry[3] <= k[shared] {
+			break
+		}
+		*(*[16]byte)(k[shared:]) = [16]byte(entry[3:])
+		*(*[16]byte)(k[shared+16:]) = [16]byte(entry[3+16:])
+		at, keySize, weight = next, shared+length, weight+shared+length+size
+	}
+	return at, keySize, weight, passed
 }
 
 // addChild adds an entry to an inner node that is being decoded, and returns its weight.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"fmt"
 	"sync"
 )
 
@@ -14,7 +15,8 @@ import (
 type segment struct {
 	data  []byte // each change's key, old value and new value, end to end
 	sizes []changeSize
-	after []byte // the last key of the segment before
+	after []byte // the last key of the segment before,
+	first bool   // unless there is none
 
 	ahead   *rewriter // nil if nobody works ahead
 	done    sync.WaitGroup
@@ -42,12 +44,12 @@ const unsureLeaves = 12
 func (s *segment) reset(after []byte) {
 	s.data, s.sizes, s.pieces, s.keys = s.data[:0], s.sizes[:0], s.pieces[:0], s.keys[:0]
 	s.after = append(s.after[:0], after...)
-	s.ahead, s.applied, s.unsure = nil, 0, unsureLeaves
+	s.first, s.ahead, s.applied = false, nil, 0
 }
 
-// add copies a change in, and returns its copy of the key.
-func (s *segment) add(key, old, value []byte) []byte {
-	at, size := len(s.data), changeSize{int32(len(key)), -1, -1}
+// add copies a change in.
+func (s *segment) add(key, old, value []byte) {
+	size := changeSize{int32(len(key)), -1, -1}
 	data := append(s.data, key...)
 	if old != nil {
 		data, size.old = append(data, old...), int32(len(old))
@@ -56,7 +58,12 @@ func (s *segment) add(key, old, value []byte) []byte {
 		data, size.new = append(data, value...), int32(len(value))
 	}
 	s.data, s.sizes = data, append(s.sizes, size)
-	return data[at : at+len(key)]
+}
+
+func (s *segment) lastKey() []byte {
+	size := s.sizes[len(s.sizes)-1]
+	end := len(s.data) - int(max(size.old, 0)+max(size.new, 0))
+	return s.data[end-int(size.key) : end]
 }
 
 // footprint returns the bytes that the changes take up.
@@ -64,10 +71,14 @@ func (s *segment) footprint() int { return len(s.data) + 12*len(s.sizes) }
 
 // applyTo applies the changes to w, until stop is true after one of them.
 func (s *segment) applyTo(w *rewriter, stop func(applied int) bool) error {
-	data := present(s.data)
+	data, previous := present(s.data), s.after
 	for i, size := range s.sizes {
 		var key, old, value []byte
 		key, data = data[:size.key], data[size.key:]
+		if bytes.Compare(previous, key) >= 0 && (i > 0 || !s.first) {
+			return fmt.Errorf("%w: %.64x comes after %.64x", ErrOrder, key, previous)
+		}
+		previous = key
 		if size.old >= 0 {
 			old, data = data[:size.old], data[size.old:]
 		}
@@ -83,7 +94,7 @@ func (s *segment) applyTo(w *rewriter, stop func(applied int) bool) error {
 
 // workAhead starts to make the segment's leaves, with a rewriter that stands at the start of the old tree.
 func (s *segment) workAhead(w *rewriter) {
-	s.ahead, w.build.segment = w, s
+	s.ahead, s.unsure, w.build.segment = w, unsureLeaves, s
 	s.done.Go(func() {
 		s.err = s.applyTo(w, func(applied int) bool {
 			s.applied = applied

@@ -121,7 +121,7 @@ func (g *gatherer) unpack(data []byte, block mark, bounds keyRange) {
 	for at := 0; at < len(data); {
 		shared, length, size, from := int(data[at]), int(data[at+1]), int(data[at+2]), at+3
 		if shared|length|size >= 0x80 {
-			shared, length, size, from = longHead(data, at)
+			shared, length, size, from = head(data, at)
 		}
 		g.key = extendKey(g.key[:shared], data[from:], length)
 		at = from + length + size
