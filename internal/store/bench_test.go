@@ -118,9 +118,11 @@ func BenchmarkLarge(b *testing.B) {
 		})
 	}
 	repeat("Has", func(*testing.B) { s.Has(hashes[rand.IntN(leaves)]) })
-	repeat("OpenGetClose", func(*testing.B) {
+	repeat("OpenAndGetFour", func(*testing.B) {
 		opened := must(Open(disk.OS, s.dir))
-		must(opened.Get(root))
+		for range 4 { // a path down a tree
+			must(opened.Get(hashes[rand.IntN(leaves)]))
+		}
 		check(opened.Close())
 	})
 	repeat("Refresh", func(*testing.B) { check(s.Refresh()) })

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/disk"
 	"tabletrail/internal/disk/crashfs"
 )
 
@@ -115,8 +116,8 @@ func TestCrashAtEveryWritePoint(t *testing.T) {
 			t.Parallel()
 			start := prepare(t, sc.setup)
 			for n, crashed := 1, true; crashed; n++ {
+				crashed = false
 				t.Run(fmt.Sprint("point ", n), func(t *testing.T) {
-					crashed = false
 					fsys := start.PowerCut(0)
 					s := openTiny(t, fsys, dir)
 					fsys.CrashAt(n)
@@ -131,6 +132,10 @@ func TestCrashAtEveryWritePoint(t *testing.T) {
 					// The process died but the power stayed on. The next writer builds on what may not be synced.
 					next := fsys.Process()
 					after := wantWhole(t, next, dir, saved, trying)
+					_ = after.Update(func(chunk.Hash) (chunk.Hash, error) { return saved, errors.New("only sweep") })
+					for seed := range 16 {
+						wantWhole(t, next.PowerCut(uint64(seed*n)), dir, saved, trying)
+					}
 					if n%2 == 0 {
 						check(setRoot(after, after.Root()))
 						wantWhole(t, next.PowerCut(0), dir, after.Root())
@@ -250,5 +255,45 @@ func TestSmallUpdateSyncsOnce(t *testing.T) {
 	publishTree(openTiny(t, fsys, dir), 0, 2)
 	if fsys.Syncs() != 1 {
 		t.Errorf("%d syncs", fsys.Syncs())
+	}
+}
+
+// failingSync makes the sync of an edited file call before, then fail.
+type failingSync struct {
+	disk.FS
+	before func()
+}
+
+type failingSyncFile struct {
+	disk.File
+	before func()
+}
+
+func (f failingSync) Edit(path string) (disk.File, error) {
+	file, err := f.FS.Edit(path)
+	return failingSyncFile{file, f.before}, err
+}
+
+func (f failingSyncFile) Sync() error {
+	f.before()
+	return crashfs.ErrFailed
+}
+
+func TestBuildingOnAnUpdateThatWasTakenBack(t *testing.T) {
+	for _, looksBetween := range []bool{false, true} {
+		fsys := prepare(t, growths(1, 1))
+		reader := openTiny(t, fsys, dir)
+		before := reader.Root()
+		unlucky := openTiny(t, failingSync{fsys, func() { check(reader.Refresh()) }}, dir)
+		root := must(putTree(unlucky, 0, 1))
+		if err := setRoot(unlucky, root); err == nil || reader.Root() != root {
+			t.Fatalf("the reader didn't see the update before it failed: %v", err)
+		}
+		if looksBetween {
+			check(reader.Refresh())
+		}
+		publishTree(wantWhole(t, fsys, dir, before), 10, 13)
+		check(setRoot(reader, root))
+		wantWhole(t, fsys.PowerCut(0), dir, root)
 	}
 }

@@ -181,6 +181,9 @@ func (f *FS) SyncDir(name string) error {
 
 func (f *FS) sync(n *node) error {
 	if err := f.point(); err != nil {
+		if errors.Is(err, ErrFailed) {
+			n.lost, n.undo = append(n.lost, n.undo...), nil
+		}
 		return err
 	}
 	f.syncs++

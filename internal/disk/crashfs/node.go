@@ -18,6 +18,7 @@ type node struct {
 
 	data []byte
 	undo []undo // since the last sync
+	lost []undo // what a failed sync gave up on: it can be read, but no later sync saves it
 }
 
 // change is one atomic step in a folder. A nil node removes the name.
@@ -55,6 +56,7 @@ func (n *node) sync() {
 
 func (n *node) remember(off, end int) {
 	size := len(n.data)
+	n.lost = slices.DeleteFunc(n.lost, func(u undo) bool { return off < u.end && u.off < end })
 	n.undo = append(n.undo, undo{off, end, size, bytes.Clone(n.data[min(off, size):min(end, size)])})
 }
 
@@ -112,6 +114,9 @@ func (c powerCut) survivor(n *node) *node {
 func (c powerCut) content(n *node) []byte {
 	const sector = 512
 	data := bytes.Clone(n.data)
+	for _, u := range slices.Backward(n.lost) {
+		copy(data[min(u.off, len(data)):], grown(bytes.Clone(u.old), u.end-u.off))
+	}
 	if len(n.undo) == 0 {
 		return data
 	}
