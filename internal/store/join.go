@@ -11,7 +11,7 @@ import (
 
 const (
 	joinFrom  = 4  // fewer packs than this aren't worth joining
-	manyPacks = 24 // past this, large packs are joined too
+	manyPacks = 12 // past this, large packs are joined too
 )
 
 // toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
