@@ -41,6 +41,15 @@ func (c *Catalog) Get(name string) (Object, bool) {
 	return c.tree.Get(Object{Name: name})
 }
 
+// Stat is Get, but returns ErrNotFound for a missing name.
+func (c *Catalog) Stat(name string) (Object, error) {
+	o, exists := c.Get(name)
+	if !exists {
+		return o, ErrNotFound
+	}
+	return o, nil
+}
+
 // Set adds o, in place of any object of the same name.
 func (c *Catalog) Set(o Object) {
 	c.mu.Lock()
@@ -57,11 +66,11 @@ func (c *Catalog) Remove(name string) {
 	c.bytes -= old.Size
 }
 
-// Totals returns the number of objects and the sum of their sizes.
-func (c *Catalog) Totals() (objects int, bytes int64) {
+// Gauges returns the number of objects and the sum of their sizes.
+func (c *Catalog) Gauges() []Gauge {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.tree.Len(), c.bytes
+	return []Gauge{{"objects", "objects stored", int64(c.tree.Len())}, {"object_bytes", "the sum of their sizes", c.bytes}}
 }
 
 // List returns one page. It costs a seek for the page and one for each rolled-up

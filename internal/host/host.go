@@ -12,6 +12,9 @@ import (
 	"io"
 )
 
+// MaxObjectSize is the largest body that a host takes. It is S3's limit too.
+const MaxObjectSize = 5 << 30
+
 // Errors that a Store returns.
 var (
 	ErrNotFound     = errors.New("no such key")
@@ -66,4 +69,14 @@ type Store interface {
 	Open(ctx context.Context, o Object, offset, length int64) (io.ReadCloser, error)
 	// List returns one page of names, as they were at one moment.
 	List(ctx context.Context, q Query) (Page, error)
+	// Gauges returns the store's lines of the status page, without waiting.
+	Gauges() []Gauge
+}
+
+// A Gauge is one figure that a store reports about itself. It is served
+// unsigned, so it must reveal no key's name.
+type Gauge struct {
+	Name  string // in Prometheus's style, without a prefix
+	Help  string
+	Value int64
 }

@@ -58,7 +58,7 @@ func remotesUnder(url, endpoint string) func(*testing.T) func() bucket.Bucket {
 // standIn starts the project's own host, and returns its address.
 func standIn(t testing.TB) string {
 	store := must(single.Open(t.TempDir()))
-	server := httptest.NewServer(s3api.New(store, sigv4.NewKey(keyID, secret), func() []s3api.Gauge { return nil }))
+	server := httptest.NewServer(s3api.New(store, sigv4.NewKey(keyID, secret)))
 	t.Cleanup(func() { server.Close(); _ = store.Close() })
 	return server.Listener.Addr().String()
 }

@@ -117,18 +117,6 @@ func (f *Folder) Replace(name string, data []byte) error {
 	return d.Publish(name)
 }
 
-// OpenPart opens length bytes of a file, from offset.
-func (f *Folder) OpenPart(name string, offset, length int64) (io.ReadCloser, error) {
-	file, err := f.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, nil
-}
-
 // A Draft is a file that has no name yet. A crash removes it.
 type Draft struct {
 	*os.File

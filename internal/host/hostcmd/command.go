@@ -4,14 +4,12 @@ package hostcmd
 import (
 	"context"
 	"errors"
-	"net/http"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"tabletrail/internal/host/s3api"
 	"tabletrail/internal/host/single"
 )
 
@@ -26,11 +24,12 @@ what it acknowledges on disk, and can be made slow and flaky on purpose.
 Requests must be signed with the key in AWS_ACCESS_KEY_ID and
 AWS_SECRET_ACCESS_KEY. With no key set, it listens on loopback only and
 accepts any request. A bucket is made at its first write.`,
-		Example: `  tabletrail bucket serve --dir data --listen 127.0.0.1:9000`,
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		Example: `  tabletrail bucket serve --dir data --listen 127.0.0.1:9000
+  tabletrail bucket cluster --nodes 3 --dir data --listen 127.0.0.1:9000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(serveCommand())
+	cmd.AddCommand(serveCommand(), clusterCommand(), nodeCommand())
 	return cmd
 }
 
@@ -58,9 +57,8 @@ output. /_status and /_metrics show what it is doing.`,
 			if err != nil {
 				return err
 			}
-			var handler http.Handler = s3api.New(store, server.key, func() []s3api.Gauge { return s3api.Totals(store.Totals()) })
 			server.announce(cmd.OutOrStdout())
-			return errors.Join(server.serve(ctx, handler), store.Close())
+			return errors.Join(server.serveClients(ctx, store), store.Close())
 		},
 	}
 	opts.register(cmd)

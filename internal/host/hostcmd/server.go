@@ -8,12 +8,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tabletrail/internal/host"
 	"tabletrail/internal/host/link"
+	"tabletrail/internal/host/s3api"
 	"tabletrail/internal/host/sigv4"
 )
 
@@ -56,18 +57,16 @@ type server struct {
 	swapCap  *link.SwapCap
 }
 
-func keyFromEnvironment() (*sigv4.Key, error) {
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if (id == "") != (secret == "") {
-		return nil, errors.New("set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
+func (o *serverOptions) listen() (*server, error) {
+	s, err := o.check()
+	if err == nil {
+		s.listener, err = s.open(o.addr)
 	}
-	if id == "" {
-		return nil, nil
-	}
-	return sigv4.NewKey(id, secret), nil
+	return s, err
 }
 
-func (o *serverOptions) listen() (s *server, err error) {
+// check returns a server that has no port yet.
+func (o *serverOptions) check() (s *server, err error) {
 	s = &server{link: o.link, swapCap: link.NewSwapCap(o.swapsPerSecond)}
 	s.link.DownBits, s.link.UpBits = o.downMbit*1e6, o.upMbit*1e6
 	if err := s.link.Validate(); err != nil {
@@ -76,7 +75,7 @@ func (o *serverOptions) listen() (s *server, err error) {
 	if !(o.swapsPerSecond >= 0) {
 		return nil, errors.New("--swaps-per-second can't be negative")
 	}
-	if s.key, err = keyFromEnvironment(); err != nil {
+	if s.key, err = sigv4.FromEnvironment(); err != nil {
 		return nil, err
 	}
 	if o.certFile != "" {
@@ -86,8 +85,7 @@ func (o *serverOptions) listen() (s *server, err error) {
 		}
 		s.tls = &tls.Config{Certificates: []tls.Certificate{cert}}
 	}
-	s.listener, err = s.open(o.addr)
-	return s, err
+	return s, nil
 }
 
 // open listens on addr, which must be on loopback unless there is a key.
@@ -110,14 +108,18 @@ func (s *server) announce(w io.Writer) {
 	fmt.Fprintf(w, "%s://%s\n", scheme, s.listener.Addr())
 }
 
-// serve answers requests until ctx ends.
-func (s *server) serve(ctx context.Context, handler http.Handler) error {
-	ln := s.listener
+// serveClients answers S3 requests, with the faults that were asked for, until ctx ends.
+func (s *server) serveClients(ctx context.Context, store host.Store) error {
+	ln, handler := s.listener, http.Handler(s3api.New(store, s.key))
 	if s.link != (link.Settings{Seed: s.link.Seed}) || s.swapCap != nil {
 		l := link.Shape(ln, handler, s.link, s.swapCap)
 		defer l.Close()
 		ln, handler = l.Listener(), l
 	}
+	return s.serve(ctx, ln, handler)
+}
+
+func (s *server) serve(ctx context.Context, ln net.Listener, handler http.Handler) error {
 	if s.tls != nil {
 		ln = tls.NewListener(ln, s.tls)
 	}

@@ -20,8 +20,7 @@ import (
 
 // Limits, which are S3's own.
 const (
-	MaxObjectSize = 5 << 30
-	MaxKeyLength  = 1024
+	maxKeyLength  = 1024
 	maxMetaSize   = 2 << 10
 	maxPageLength = 1000
 )
@@ -30,14 +29,12 @@ const (
 type Handler struct {
 	store   host.Store
 	key     *sigv4.Key
-	gauges  func() []Gauge
 	metrics metrics
 }
 
 // New serves store to requests signed with key, or to all if key is nil.
-// gauges gives the store's own lines of the status page and the metrics.
-func New(store host.Store, key *sigv4.Key, gauges func() []Gauge) *Handler {
-	return &Handler{store: store, key: key, gauges: gauges, metrics: metrics{started: time.Now()}}
+func New(store host.Store, key *sigv4.Key) *Handler {
+	return &Handler{store: store, key: key, metrics: metrics{started: time.Now()}}
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -116,7 +113,7 @@ func checkName(bucket, key string) error {
 	switch {
 	case bucket == "" || len(bucket) > 63 || strings.Trim(bucket, letters+".-") != "" || !strings.Contains(letters, bucket[:1]):
 		return invalid("InvalidBucketName", "a bucket's name is 1 to 63 lower-case letters, digits, dots and hyphens, and starts with a letter or digit")
-	case len(key) > MaxKeyLength:
+	case len(key) > maxKeyLength:
 		return invalid("KeyTooLongError", "a key is at most 1,024 bytes")
 	case !utf8.ValidString(key) || strings.ContainsFunc(key, unfitForXML):
 		return invalid("InvalidArgument", "a key is UTF-8 without control characters")

@@ -4,18 +4,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"text/tabwriter"
 	"time"
-)
 
-// A Gauge is one figure that a store reports about itself. It is served
-// unsigned, so it must reveal no key's name.
-type Gauge struct {
-	Name  string // in Prometheus's style, without a prefix
-	Help  string
-	Value int64
-}
+	"tabletrail/internal/host"
+)
 
 type operation int
 
@@ -47,10 +42,12 @@ func (m *metrics) observe(op operation, status int, took time.Duration) {
 func (h *Handler) report(w http.ResponseWriter, prometheus bool) {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	m := &h.metrics
-	gauges := append(h.gauges(),
-		Gauge{"received_bytes", "bytes of bodies stored through this node", m.bytesIn.Load()},
-		Gauge{"sent_bytes", "bytes of bodies served by this node", m.bytesOut.Load()},
-		Gauge{"uptime_seconds", "seconds since the start", int64(time.Since(m.started).Seconds())})
+	gauges := append(h.store.Gauges(), []host.Gauge{
+		{Name: "received_bytes", Help: "bytes of bodies stored through this node", Value: m.bytesIn.Load()},
+		{Name: "sent_bytes", Help: "bytes of bodies served by this node", Value: m.bytesOut.Load()},
+		{Name: "uptime_seconds", Help: "seconds since the start", Value: int64(time.Since(m.started).Seconds())},
+		{Name: "pid", Help: "the process's ID", Value: int64(os.Getpid())},
+	}...)
 	if prometheus {
 		m.writePrometheus(w, gauges)
 	} else {
@@ -58,7 +55,7 @@ func (h *Handler) report(w http.ResponseWriter, prometheus bool) {
 	}
 }
 
-func (m *metrics) writePrometheus(w io.Writer, gauges []Gauge) {
+func (m *metrics) writePrometheus(w io.Writer, gauges []host.Gauge) {
 	for _, g := range gauges {
 		fmt.Fprintf(w, "# HELP bucket_%[1]s %s\n# TYPE bucket_%[1]s gauge\nbucket_%[1]s %[3]d\n", g.Name, g.Help, g.Value)
 	}
@@ -74,7 +71,7 @@ func (m *metrics) writePrometheus(w io.Writer, gauges []Gauge) {
 	}
 }
 
-func (m *metrics) writeStatus(w io.Writer, gauges []Gauge) {
+func (m *metrics) writeStatus(w io.Writer, gauges []host.Gauge) {
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 	for _, g := range gauges {
 		fmt.Fprintf(table, "%s\t%d\t%s\n", g.Name, g.Value, g.Help)
@@ -86,9 +83,4 @@ func (m *metrics) writeStatus(w io.Writer, gauges []Gauge) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", op, ok, refused, failed, mean.Round(time.Microsecond))
 	}
 	_ = table.Flush() // if this fails, the client has gone
-}
-
-// Totals returns the gauges that every store has.
-func Totals(objects int, bytes int64) []Gauge {
-	return []Gauge{{"objects", "objects stored", int64(objects)}, {"object_bytes", "the sum of their sizes", bytes}}
 }

@@ -26,7 +26,7 @@ func (h *Handler) put(w http.ResponseWriter, r *http.Request, name string) error
 		return notImplemented("aws-chunked bodies: set AWS_REQUEST_CHECKSUM_CALCULATION=when_required")
 	case r.ContentLength < 0:
 		return &refusal{status: http.StatusLengthRequired, Code: "MissingContentLength", Message: "a PUT needs a Content-Length"}
-	case r.ContentLength > MaxObjectSize:
+	case r.ContentLength > host.MaxObjectSize:
 		return invalid("EntityTooLarge", "an object is at most 5 GiB")
 	}
 	cond, err := condition(r)
@@ -37,7 +37,7 @@ func (h *Handler) put(w http.ResponseWriter, r *http.Request, name string) error
 	if err != nil {
 		return err
 	}
-	body, err := CheckedBody(r)
+	body, err := checkBody(r)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func condition(r *http.Request) (host.Condition, error) {
 	match, noneMatch := r.Header["If-Match"], r.Header["If-None-Match"]
 	cond := host.Condition{IfMatch: unquote(r.Header.Get("If-Match")), IfAbsent: noneMatch != nil}
 	switch {
-	case match != nil && (cond.IfMatch == "" || len(match) > 1 || len(cond.IfMatch) > MaxKeyLength):
+	case match != nil && (cond.IfMatch == "" || len(match) > 1 || len(cond.IfMatch) > maxKeyLength):
 		return cond, invalid("InvalidArgument", "If-Match takes one ETag")
 	case noneMatch != nil && noneMatch[0] != "*":
 		return cond, notImplemented("a write with an If-None-Match other than *")
@@ -90,9 +90,9 @@ func metadata(header http.Header) (string, error) {
 	return meta.Encode(), nil
 }
 
-// CheckedBody returns a reader of r's body that ends in an error, in place of
+// checkBody returns a reader of r's body that ends in an error, in place of
 // io.EOF, unless the body has every checksum that r's headers claim.
-func CheckedBody(r *http.Request) (io.Reader, error) {
+func checkBody(r *http.Request) (io.Reader, error) {
 	body := &checkedBody{body: r.Body}
 	for _, kind := range []struct {
 		header string

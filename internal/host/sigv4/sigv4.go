@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,18 @@ type derived struct {
 
 // NewKey returns the key with the given ID and secret.
 func NewKey(id, secret string) *Key { return &Key{id: id, secret: secret} }
+
+// FromEnvironment returns the key in the AWS variables, or nil if they are unset.
+func FromEnvironment() (*Key, error) {
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if (id == "") != (secret == "") {
+		return nil, errors.New("set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither")
+	}
+	if id == "" {
+		return nil, nil
+	}
+	return NewKey(id, secret), nil
+}
 
 // Sign signs r, whose body has the given hash, and all the headers it has.
 func (k *Key) Sign(r *http.Request, payloadHash string, now time.Time) {
@@ -190,4 +203,13 @@ func mac(key []byte, text string) []byte {
 	h := hmac.New(sha256.New, key)
 	h.Write([]byte(text))
 	return h.Sum(nil)
+}
+
+// Proof returns a code for text that only a holder of k can make. It is not
+// part of SigV4, which has no way to sign an answer.
+func (k *Key) Proof(text string) string {
+	if k == nil {
+		return ""
+	}
+	return hex.EncodeToString(mac([]byte("proof "+k.secret), text))
 }

@@ -79,8 +79,8 @@ func (s *Store) loadShard(dir string) error {
 // Close releases the folder.
 func (s *Store) Close() error { return s.folder.Close() }
 
-// Totals returns the number of objects and the sum of their sizes.
-func (s *Store) Totals() (objects int, bytes int64) { return s.catalog.Totals() }
+// Gauges implements host.Store.
+func (s *Store) Gauges() []host.Gauge { return s.catalog.Gauges() }
 
 // locate names a file by the hash of its object's name, so no name is ever a path.
 func (s *Store) locate(name string) (file string, lock *sync.RWMutex) {
@@ -141,11 +141,7 @@ func (s *Store) Delete(_ context.Context, name string, cond host.Condition) erro
 
 // Stat implements host.Store.
 func (s *Store) Stat(_ context.Context, name string) (host.Object, error) {
-	o, exists := s.catalog.Get(name)
-	if !exists {
-		return o, host.ErrNotFound
-	}
-	return o, nil
+	return s.catalog.Stat(name)
 }
 
 // Open implements host.Store.
@@ -156,7 +152,14 @@ func (s *Store) Open(_ context.Context, o host.Object, offset, length int64) (io
 	if current, _ := s.catalog.Get(o.Name); current != o {
 		return nil, host.ErrReplaced
 	}
-	return s.folder.OpenPart(file, offset, length)
+	f, err := s.folder.Open(file)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(f, offset, length), f}, nil
 }
 
 // List implements host.Store.

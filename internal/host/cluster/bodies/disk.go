@@ -1,0 +1,154 @@
+package bodies
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"tabletrail/internal/host"
+	"tabletrail/internal/host/folder"
+)
+
+const randomDigits = 32
+
+var (
+	errNotHeld = errors.New("it has no copy of that body")
+	errDamaged = errors.New("the copy is damaged")
+)
+
+// NewID returns a name for a body that no other will ever have. born is the
+// index that this node's log has reached.
+func NewID(born uint64) string {
+	var random [randomDigits / 2]byte
+	_, _ = rand.Read(random[:]) // never fails
+	return hex.EncodeToString(random[:]) + "-" + strconv.FormatUint(born, 10)
+}
+
+// Born returns what was given to NewID, and false if id is not one of its names.
+func Born(id string) (uint64, bool) {
+	random, number, _ := strings.Cut(id, "-")
+	born, err := strconv.ParseUint(number, 10, 64)
+	return born, err == nil && len(random) == randomDigits && strings.Trim(random, "0123456789abcdef") == ""
+}
+
+// A disk holds this node's copies, one file each.
+type disk struct {
+	folder *folder.Folder
+
+	mu   sync.RWMutex
+	held map[string]struct{}
+}
+
+func pathOf(id string) string { return "bodies/" + id[:1] + "/" + id }
+
+func openDisk(f *folder.Folder) (*disk, error) {
+	d := &disk{folder: f, held: map[string]struct{}{}}
+	if err := f.MakeDirs("bodies", folder.Shards()); err != nil {
+		return nil, err
+	}
+	for _, shard := range folder.Shards() {
+		files, err := fs.ReadDir(f.FS(), "bodies/"+shard)
+		// A process that was killed may have left a rename that is not yet durable.
+		if err = errors.Join(err, f.SyncDir("bodies/"+shard)); err != nil {
+			return nil, err
+		}
+		for _, file := range files {
+			if _, ok := Born(file.Name()); ok {
+				d.held[file.Name()] = struct{}{}
+			}
+		}
+	}
+	return d, nil
+}
+
+func (d *disk) has(id string) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, ok := d.held[id]
+	return ok
+}
+
+func (d *disk) count() int {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return len(d.held)
+}
+
+func (d *disk) list() []string {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.Collect(maps.Keys(d.held))
+}
+
+// keep durably makes a draft this node's copy.
+func (d *disk) keep(id string, size int64, draft *folder.Draft) error {
+	if err := appendSums(draft.File, size); err != nil {
+		return err
+	}
+	if err := draft.Publish(pathOf(id)); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.held[id] = struct{}{}
+	return nil
+}
+
+// store keeps body, if it has the given MD5.
+func (d *disk) store(id, etag string, body io.Reader) error {
+	if _, ok := Born(id); !ok {
+		return fmt.Errorf("%q is not a body's name", id)
+	}
+	draft, err := d.folder.NewDraft()
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	size, got, err := draft.Fill(io.LimitReader(body, host.MaxObjectSize))
+	if err != nil {
+		return err
+	} else if got != etag {
+		return errDamaged
+	}
+	return d.keep(id, size, draft)
+}
+
+// open reads part of this node's copy. A copy that proves to be gone or
+// damaged is dropped, so that Tidy makes it again.
+func (d *disk) open(s span) (io.ReadCloser, error) {
+	if !d.has(s.id) {
+		return nil, errNotHeld
+	}
+	damaged := func() {
+		slog.Warn("dropped a damaged copy", "file", pathOf(s.id))
+		d.drop(s.id)
+	}
+	file, err := d.folder.Open(pathOf(s.id))
+	if errors.Is(err, fs.ErrNotExist) && d.has(s.id) {
+		damaged()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if size, err := file.Seek(0, io.SeekEnd); err != nil || size != fileSize(s.size) {
+		damaged()
+		return nil, errors.Join(errDamaged, err, file.Close())
+	}
+	return &blockReader{span: s, file: file, damaged: damaged}, nil
+}
+
+func (d *disk) drop(id string) {
+	d.mu.Lock()
+	delete(d.held, id)
+	d.mu.Unlock()
+	_ = d.folder.Remove(pathOf(id)) // or it is found again at the next start
+}

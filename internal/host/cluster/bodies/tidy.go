@@ -1,0 +1,106 @@
+package bodies
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tabletrail/internal/host"
+	"tabletrail/internal/host/cluster/peer"
+)
+
+const (
+	// goneAfter is how long a node may be silent before others stand in for it.
+	goneAfter      = 5 * time.Second
+	parallelCopies = 8
+)
+
+// Tidy brings this node's disk into line with the catalog. It fetches the
+// bodies that this node should hold, drops its stand-in copies once all the
+// owners have theirs, and drops bodies that no object names.
+//
+// The caller promises that a body born before horizon which is not among
+// objects will never be named again. Tidy returns how long it spent on
+// looking, as opposed to copying.
+func (s *Store) Tidy(ctx context.Context, objects iter.Seq[host.Object], horizon uint64) time.Duration {
+	began := time.Now()
+	garbage := map[string]struct{}{}
+	for _, id := range s.disk.list() {
+		if born, _ := Born(id); born < horizon {
+			garbage[id] = struct{}{}
+		}
+	}
+	var missing, spare []host.Object
+	for o := range objects {
+		delete(garbage, o.Body)
+		keeper := slices.Contains(s.demote(s.rank(o.Body), goneAfter)[:copiesAtRest], s.net.Self())
+		if held := s.disk.has(o.Body); keeper && !held {
+			missing = append(missing, o)
+		} else if held && !keeper {
+			spare = append(spare, o)
+		}
+	}
+	s.missing.Store(int64(len(missing)))
+	looking := time.Since(began)
+
+	for id := range garbage {
+		s.disk.drop(id)
+	}
+	s.each(ctx, missing, s.repair)
+	s.each(ctx, spare, s.retire)
+	return looking
+}
+
+// each stops early on a node that is cut off, since its plan is then worthless.
+func (s *Store) each(ctx context.Context, objects []host.Object, f func(context.Context, host.Object)) {
+	var group errgroup.Group
+	group.SetLimit(parallelCopies)
+	for _, o := range objects {
+		if ctx.Err() != nil || s.net.Reachable() < s.net.Majority() {
+			break
+		}
+		group.Go(func() error { f(ctx, o); return nil })
+	}
+	_ = group.Wait()
+}
+
+// repair leaves a body that it can't fetch for the next Tidy.
+func (s *Store) repair(ctx context.Context, o host.Object) {
+	err := s.fromAny(o.Body, func(node peer.ID) error {
+		if s.disk.has(o.Body) {
+			return nil // it was still on its way
+		} else if s.net.Silence(node) > 0 {
+			return errNotHeld
+		}
+		body, err := s.openOn(ctx, node, whole(o))
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		if err = s.disk.store(o.Body, o.ETag, body); err == nil {
+			s.repaired.Add(1)
+		}
+		return err
+	})
+	if err == nil {
+		s.missing.Add(-1)
+	}
+}
+
+// retire drops a stand-in copy if every owner has its own. An owner never
+// retires one, so two nodes can't each count on the other.
+func (s *Store) retire(ctx context.Context, o host.Object) {
+	for _, owner := range s.rank(o.Body)[:copiesAtRest] {
+		if owner == s.net.Self() || s.net.Silence(owner) > 0 {
+			return
+		}
+		nothing, err := s.openOn(ctx, owner, span{id: o.Body, size: o.Size})
+		if err != nil || nothing.Close() != nil {
+			return
+		}
+	}
+	s.disk.drop(o.Body)
+}

@@ -1,0 +1,246 @@
+//go:build unix
+
+package hostcmd
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tabletrail/internal/host/load"
+)
+
+var (
+	rounds = flag.Int("rounds", 1, "how many times TestFaultsUnderLoad goes through its faults")
+	seed   = flag.Uint64("seed", 1, "the seed of TestFaultsUnderLoad")
+)
+
+type fault struct {
+	name string
+	// run breaks a node, calls outage, and mends the node.
+	run func(r *rig, node int, outage func())
+}
+
+var faults = []fault{
+	{"kill", func(r *rig, i int, outage func()) {
+		r.nodes[i].kill()
+		outage()
+		r.restart(i)
+	}},
+	{"pause", func(r *rig, i int, outage func()) {
+		r.check(r.nodes[i].Process.Signal(syscall.SIGSTOP))
+		outage()
+		r.check(r.nodes[i].Process.Signal(syscall.SIGCONT))
+	}},
+	{"cut off", func(r *rig, i int, outage func()) {
+		r.cut[i].Store(true)
+		outage()
+		r.cut[i].Store(false)
+	}},
+	{"wipe", func(r *rig, i int, _ func()) {
+		r.nodes[i].kill()
+		r.wipe(i)
+		r.restart(i)
+	}},
+	{"roll back", func(r *rig, i int, outage func()) {
+		r.nodes[i].kill()
+		rollBack := r.backUp(i)
+		r.restart(i)
+		outage()
+		r.nodes[i].kill()
+		rollBack()
+		r.restart(i)
+	}},
+	{"kill all, and roll one back", func(r *rig, i int, outage func()) {
+		r.nodes[i].kill()
+		rollBack := r.backUp(i)
+		r.restart(i)
+		outage()
+		r.killAll()
+		rollBack()
+		r.restartAll()
+	}},
+}
+
+// The first round hits the leader with every fault. Later rounds shuffle the
+// faults, and hit any node half of the time.
+func TestFaultsUnderLoad(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			r, dice := newRig(t, size), rand.New(rand.NewPCG(*seed, uint64(size)))
+			recorder := &load.Recorder{Client: newClient(2 * time.Second), Nodes: r.urls, Prefix: "test/load", Workers: 8, Pause: 15 * time.Millisecond, Seed: *seed}
+			ctx, stop := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { recorder.Record(ctx) })
+			defer running.Wait()
+			defer stop()
+
+			for round := range *rounds {
+				for n, pick := range dice.Perm(len(faults)) {
+					node := r.leader()
+					if round == 0 {
+						pick = n
+					} else if dice.IntN(2) == 0 {
+						node = dice.IntN(size)
+					}
+					t.Logf("%s: node %d", faults[pick].name, node+1)
+					faults[pick].run(r, node, func() { r.serveWithout(node) })
+					r.healed()
+				}
+			}
+			stop()
+			running.Wait()
+			t.Logf("%+v", load.Summarize(recorder.History()))
+
+			ctx, cancel := context.WithTimeout(t.Context(), eventually)
+			defer cancel()
+			r.check(recorder.Audit(ctx))
+			r.check(load.Check(recorder.History(), eventually))
+			r.settled(dice.Perm(size)...)
+		})
+	}
+}
+
+// serveWithout demands that every other node takes writes, and lets the load run on.
+func (r *rig) serveWithout(broken int) {
+	for i, url := range r.urls {
+		if i != broken {
+			put(r.t, r.client, url+"/test/alive", []byte(url))
+		}
+	}
+	time.Sleep(500 * time.Millisecond)
+}
+
+// healed waits until the last fault is over, since the promise is for one at a time.
+func (r *rig) healed() {
+	for i, url := range r.urls {
+		put(r.t, r.client, url+"/test/alive", []byte(url))
+		waitFor(r.t, "lost copies are made again", func() bool { return r.gauge(i, "bodies_missing") == 0 })
+	}
+}
+
+func (r *rig) refuses(node int) {
+	r.t.Helper()
+	for _, request := range [][2]string{{"GET", "/test/key"}, {"GET", "/test?list-type=2"}, {"PUT", "/test/other"}} {
+		reply, err := r.client.Do(r.t.Context(), request[0], r.urls[node]+request[1], nil)
+		if err != nil || reply.Status != http.StatusServiceUnavailable {
+			r.t.Fatalf("node %d, %v: status %d, %q, %v; want 503", node+1, request, reply.Status, reply.Body, err)
+		}
+	}
+}
+
+// A write is on a bare majority. Then one of its holders forgets it and the others
+// go down, which leaves a majority that has never heard of it.
+func TestForgetfulMajorityRefuses(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name  string
+		size  int
+		empty bool
+	}{{"old disk", 3, false}, {"empty disk", 3, true}, {"old disk among five", 5, false}} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r, majority := newRig(t, c.size), c.size/2+1
+			put(t, r.client, r.urls[0]+"/test/key", []byte("old"))
+			r.nodes[0].kill()
+			forget := r.backUp(0)
+			if c.empty {
+				forget = func() { r.wipe(0) }
+			}
+			r.restart(0)
+			for i := majority; i < c.size; i++ {
+				r.nodes[i].kill()
+			}
+			put(t, r.client, r.urls[0]+"/test/key", []byte("new"))
+
+			r.killAll()
+			forget()
+			r.start(0)
+			for i := majority; i < c.size; i++ {
+				r.start(i)
+			}
+			time.Sleep(3 * time.Second) // long enough to elect a leader
+			r.refuses(0)
+			r.refuses(c.size - 1)
+
+			r.restart(1) // one holder is enough, even if others stay down
+			expect(t, r.client, r.urls[0]+"/test/key", []byte("new"))
+			expect(t, r.client, r.urls[c.size-1]+"/test/key", []byte("new"))
+		})
+	}
+}
+
+func TestCutOffLeaderRefuses(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	old := r.leader()
+	put(t, r.client, r.urls[old]+"/test/key", []byte("old"))
+	expect(t, r.client, r.urls[old]+"/test/key", []byte("old"))
+	r.cut[old].Store(true)
+	r.refuses(old) // while it still believes that it leads
+	put(t, r.client, r.urls[(old+1)%3]+"/test/key", []byte("new"))
+	r.refuses(old)
+	r.cut[old].Store(false)
+	expect(t, r.client, r.urls[old]+"/test/key", []byte("new"))
+}
+
+func TestLostCopiesAreMadeAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 5)
+	body := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i*400) }
+	const objects = 30
+	for i := range objects {
+		put(t, r.client, fmt.Sprint(r.urls[i%5], "/test/", i), body(i))
+	}
+	r.settled(0, 1, 2, 3, 4)
+	for i := range r.nodes {
+		if held := r.gauge(i, "bodies_held"); held == 0 || held == objects {
+			t.Errorf("node %d holds %d of %d bodies: they are not spread", i+1, held, objects)
+		}
+	}
+
+	r.nodes[4].kill()
+	r.wipe(4)
+	r.settled(0, 1, 2, 3) // others stand in
+	r.restart(4)
+	r.settled(0, 1, 2, 3, 4) // and hand back
+
+	// Damage that a read meets is mended.
+	files := must(filepath.Glob(filepath.Join(r.folder(0), "bodies", "*", "*")))
+	for i, file := range files {
+		if data := must(os.ReadFile(file)); i%2 == 0 {
+			r.check(os.Remove(file))
+		} else if len(data) > 0 {
+			data[len(data)/2]++
+			r.check(os.WriteFile(file, data, 0o666))
+		}
+	}
+	for i := range objects {
+		expect(t, r.client, fmt.Sprint(r.urls[0], "/test/", i), body(i))
+	}
+	r.settled(0, 1, 2, 3, 4)
+}
+
+func TestDamagedLogIsMended(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	put(t, r.client, r.urls[0]+"/test/key", []byte("kept"))
+	r.killAll()
+	log := filepath.Join(r.folder(0), "raft.log")
+	data := must(os.ReadFile(log))
+	data[len(data)/2] ^= 0xff
+	r.check(os.WriteFile(log, data, 0o666))
+	r.restartAll()
+	expect(t, r.client, r.urls[0]+"/test/key", []byte("kept"))
+}
