@@ -51,23 +51,40 @@ type disk struct {
 func pathOf(id string) string { return "bodies/" + id[:1] + "/" + id }
 
 func openDisk(f *folder.Folder) (*disk, error) {
-	d := &disk{folder: f, held: map[string]struct{}{}}
+	d := &disk{folder: f}
 	if err := f.MakeDirs("bodies", folder.Shards()); err != nil {
 		return nil, err
 	}
+	// A process that was killed may have left a rename that is not yet durable.
 	for _, shard := range folder.Shards() {
-		files, err := fs.ReadDir(f.FS(), "bodies/"+shard)
-		// A process that was killed may have left a rename that is not yet durable.
-		if err = errors.Join(err, f.SyncDir("bodies/"+shard)); err != nil {
+		if err := f.SyncDir("bodies/" + shard); err != nil {
 			return nil, err
 		}
-		for _, file := range files {
-			if _, ok := Born(file.Name()); ok {
-				d.held[file.Name()] = struct{}{}
+	}
+	var err error
+	d.held, err = d.scan()
+	return d, err
+}
+
+// scan returns the copies whose files are there.
+func (d *disk) scan() (map[string]struct{}, error) {
+	found := map[string]struct{}{}
+	for _, shard := range folder.Shards() {
+		dir, err := d.folder.Open("bodies/" + shard)
+		if err != nil {
+			return nil, err
+		}
+		names, err := dir.Readdirnames(0)
+		if err = errors.Join(err, dir.Close()); err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if _, ok := Born(name); ok {
+				found[name] = struct{}{}
 			}
 		}
 	}
-	return d, nil
+	return found, nil
 }
 
 func (d *disk) has(id string) bool {
@@ -83,10 +100,25 @@ func (d *disk) count() int {
 	return len(d.held)
 }
 
-func (d *disk) list() []string {
+// inventory returns the copies that this node believed it held, and forgets
+// those whose files have gone.
+func (d *disk) inventory() []string {
 	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return slices.Collect(maps.Keys(d.held))
+	held := slices.Collect(maps.Keys(d.held))
+	d.mu.RUnlock()
+	found, err := d.scan()
+	if err != nil {
+		slog.Error("can't list the bodies", "err", err)
+		return held
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, id := range held {
+		if _, ok := found[id]; !ok {
+			delete(d.held, id)
+		}
+	}
+	return held
 }
 
 // keep durably makes a draft this node's copy.

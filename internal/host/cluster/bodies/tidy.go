@@ -28,7 +28,7 @@ const (
 func (s *Store) Tidy(ctx context.Context, objects iter.Seq[host.Object], horizon uint64) time.Duration {
 	began := time.Now()
 	garbage := map[string]struct{}{}
-	for _, id := range s.disk.list() {
+	for _, id := range s.disk.inventory() {
 		if born, _ := Born(id); born < horizon {
 			garbage[id] = struct{}{}
 		}
