@@ -10,6 +10,8 @@ import (
 func (a *app) commands() []*cobra.Command {
 	return []*cobra.Command{
 		a.initCommand(),
+		a.importCommand(),
+		a.exportCommand(),
 		a.commitCommand(),
 		a.branchCommand(),
 		a.switchCommand(),

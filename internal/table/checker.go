@@ -55,6 +55,8 @@ type Checker struct {
 	checks   CheckFunc
 	old, new *Row
 	values   []value.Value
+
+	entry, scratch []byte // for Audit
 }
 
 // Report receives a violation, which it may keep.

@@ -1,11 +1,9 @@
 package table
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/tree"
@@ -31,14 +29,13 @@ type Env struct {
 	checks        sync.Map // *Layout to CheckFunc
 	carried       sync.Map // what Carry has made
 
-	mu        sync.Mutex
-	hiddenKey [16]byte
-	integer   int64
+	series               func() Series
+	hiddenKeys, integers atomic.Int64
 }
 
 // NewEnv returns an Env with no indexes built yet. Without checks, a table that has a CHECK can't be written to.
 func NewEnv(chunks chunk.Store, tempDir func() string, checks CheckCompiler) *Env {
-	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, compileChecks: checks}
+	env := &Env{Trees: tree.NewStore(chunks), TempDir: tempDir, compileChecks: checks, series: sync.OnceValue(NewSeries)}
 	env.Indexes = &Indexes{env: env, built: map[string]*builtIndex{}}
 	return env
 }
@@ -74,32 +71,9 @@ func (env *Env) checksOf(l *Layout) (CheckFunc, error) {
 	return check, err
 }
 
-// NewHiddenKey returns the encoded key for a new row of a table without a key. It is the time, 48 random bits drawn
-// by this process and a count, so rows keep the order in which they were added, and no stored identity is involved.
-func (env *Env) NewHiddenKey() []byte {
-	env.mu.Lock()
-	defer env.mu.Unlock()
-	key := env.hiddenKey[:]
-	count := binary.BigEndian.Uint32(key[12:])
-	if count == 0 {
-		binary.BigEndian.PutUint64(key, uint64(time.Now().UnixMilli())<<16)
-		rand.Read(key[6:12])
-	}
-	binary.BigEndian.PutUint32(key[12:], count+1)
-	return value.AppendKey(nil, value.Blob(key))
-}
+// NewHiddenKey returns the encoded key for a new row of a table without a key. Rows keep the order in which they were added.
+func (env *Env) NewHiddenKey() []byte { return env.series().AppendHiddenKey(nil, env.hiddenKeys.Add(1)) }
 
-// NewInteger makes up an integer key of 15 digits, all that a spreadsheet keeps. Each process counts up from a random
-// start, so its rows stay together and in order. The caller asks again if the key is taken.
-func (env *Env) NewInteger() int64 {
-	const least, span = 100_000_000_000_000, 899_000_000_000_000
-	env.mu.Lock()
-	defer env.mu.Unlock()
-	if env.integer == 0 {
-		var seed [8]byte
-		rand.Read(seed[:])
-		env.integer = least + int64(binary.LittleEndian.Uint64(seed[:])%span)
-	}
-	env.integer++
-	return env.integer
-}
+// NewInteger makes up an integer key. Each process counts up from a random start, so its rows stay together and in
+// order. The caller asks again if the key is taken.
+func (env *Env) NewInteger() int64 { return env.series().Integer(env.integers.Add(1)) }

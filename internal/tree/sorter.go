@@ -116,7 +116,8 @@ func (w *SortWriter) flush() {
 }
 
 // Sorted returns the entries by key. Equal keys all come out, in the order in which their writer added them.
-// Values are never nil. The stream may be read more than once, but not by two goroutines at a time.
+// Values are never nil. The stream may be read more than once, but not by two goroutines at a time,
+// and more entries may be added between readings.
 func (s *Sorter) Sorted() Edits {
 	return func(yield func(Edit, error) bool) {
 		for _, w := range s.writers {

@@ -11,19 +11,40 @@ import (
 	"tabletrail/internal/value"
 )
 
-// AppendText appends text as one field, in quotes if it needs them. Text that holds any common separator is
-// quoted, whichever is in use, so that a reader can't take one for another.
-func AppendText(dst, text []byte) []byte {
-	bare := len(text) > 0 && text[0] != ' ' && text[len(text)-1] != ' ' && text[0] != byteOrderMark[0] && text[0] != '\\'
+// needsQuotes reports whether text can't stand bare. Every common separator counts, whichever is in use, so that a
+// reader can't take one for another.
+func needsQuotes(text []byte) bool {
+	if len(text) == 0 || text[0] == ' ' || text[len(text)-1] == ' ' || text[0] == '\\' {
+		return true
+	}
+	var seen byte
 	for _, c := range text {
-		if c <= '"' && c != ' ' && c != '!' || c == ',' || c == ';' || c == '|' {
-			bare = false
-			break
+		seen |= special[c]
+	}
+	if seen&beyondASCII != 0 {
+		return seen&divides != 0 || len(bytes.TrimSpace(text)) < len(text) || bytes.HasPrefix(text, []byte("\ufeff"))
+	}
+	return seen != 0
+}
+
+const (
+	divides = 1 << iota
+	beyondASCII
+)
+
+var special = func() (table [256]byte) {
+	for c := range table {
+		switch {
+		case c < ' ' || c == '"' || c == ',' || c == ';' || c == '|':
+			table[c] = divides
+		case c >= 0x80:
+			table[c] = beyondASCII
 		}
 	}
-	if bare {
-		return append(dst, text...)
-	}
+	return table
+}()
+
+func appendQuoted(dst, text []byte) []byte {
 	dst = append(dst, '"')
 	for part := range bytes.SplitAfterSeq(text, []byte{'"'}) {
 		dst = append(append(dst, part...), '"') // doubles a quote, or closes the field
@@ -31,12 +52,10 @@ func AppendText(dst, text []byte) []byte {
 	return dst
 }
 
-const byteOrderMark = "\xef\xbb\xbf"
-
-// AppendValue appends v as one field. NULL is nothing at all, and a blob is hexadecimal.
-func AppendValue(dst []byte, v value.Value) []byte {
-	if v.Class() == value.ClassText || v.Class() == value.ClassBlob && len(v.Bytes()) == 0 {
-		return AppendText(dst, v.Bytes())
+// appendValue appends v as one field. NULL is nothing at all, and a blob is hexadecimal.
+func appendValue(dst []byte, v value.Value) []byte {
+	if v.Class() == value.ClassText && needsQuotes(v.Bytes()) || v.Class() == value.ClassBlob && len(v.Bytes()) == 0 {
+		return appendQuoted(dst, v.Bytes())
 	}
 	return v.AppendText(dst)
 }
@@ -47,7 +66,7 @@ func AppendRow(dst []byte, separator byte, row []value.Value) []byte {
 		if i > 0 {
 			dst = append(dst, separator)
 		}
-		dst = AppendValue(dst, v)
+		dst = appendValue(dst, v)
 	}
 	return append(dst, '\n')
 }

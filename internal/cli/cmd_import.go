@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/files"
+	"tabletrail/internal/repo"
+)
+
+type importFlags struct {
+	files.ImportOptions
+	update, replace bool
+	separator       string
+	types           []string
+}
+
+func (a *app) importCommand() *cobra.Command {
+	var f importFlags
+	cmd := &cobra.Command{
+		Use:   "import TABLE FILE",
+		Short: "Load a file into a table",
+		Long: `Load a CSV, TSV, xlsx, JSON Lines, Parquet or SQLite file, all or nothing, and make the table if need be.
+A FILE of - is standard input. A key that is already in the table is an error, unless you give --update or --replace.
+
+With either, a file that began as an export is merged against the rows as they were then, so it doesn't undo newer
+work. Cells that both changed become conflict rows, and the exit code is 3.
+
+Nothing is guessed silently: where a file can be read two ways, the error names the flag that settles it.`,
+		Example: `  tabletrail import sites sites.csv --key site_id
+  tabletrail import samples edited.xlsx --update --dry-run
+  tabletrail import counts from-r.csv --null NA --dates dmy`,
+		Args: cobra.ExactArgs(2),
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error { return a.runImport(ctx, r, args[0], args[1], &f) }),
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&f.Key, "key", nil, "the key's `columns`, for a new table")
+	flags.StringArrayVar(&f.types, "type", nil, "a new table's column type, as `COLUMN=TYPE`, in place of a guess")
+	flags.BoolVar(&f.update, "update", false, "overwrite the file's columns in rows that have its keys")
+	flags.BoolVar(&f.replace, "replace", false, "make the table what the file is")
+	flags.StringVar(&f.Base, "base", "", "merge against this `revision`, which the file began as; \"now\" overwrites")
+	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
+	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
+	flags.StringSliceVar(&f.Ignore, "ignore", nil, "leave out these `columns` of the file, by heading or number")
+	flags.StringVar(&f.Dates, "dates", "", "the `order` of dates such as 03/04/2026: dmy, mdy or ymd")
+	flags.StringVar(&f.Decimal, "decimal", "", "the decimal `mark`: point or comma")
+	flags.StringVar(&f.Encoding, "encoding", "", "the `name` of the text's encoding, such as windows-1252, if it is not UTF-8")
+	flags.StringVar(&f.separator, "separator", "", "the `character` between fields, or tab")
+	flags.Int64Var(&f.HeaderLine, "header-line", 0, "the `number` of the line or row that has the columns' names")
+	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
+	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
+	flags.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, keep an apostrophe that stands before a formula")
+	cmd.MarkFlagsMutuallyExclusive("update", "replace")
+	return cmd
+}
+
+func (f *importFlags) options() (files.ImportOptions, error) {
+	o := f.ImportOptions
+	switch {
+	case f.update:
+		o.Mode = files.Update
+	case f.replace:
+		o.Mode = files.Replace
+	}
+	switch s := f.separator; {
+	case s == "tab" || s == `\t`:
+		o.Separator = '\t'
+	case len(s) == 1 && !strings.Contains("\"\r\n", s):
+		o.Separator = s[0]
+	case s != "":
+		return o, fmt.Errorf("--separator is one character or tab, not %q", s)
+	}
+	o.Types = map[string]string{}
+	for _, pair := range f.types {
+		at := strings.LastIndexByte(pair, '=')
+		if at < 0 {
+			return o, fmt.Errorf("--type is written as in --type plot=TEXT, not %q", pair)
+		}
+		o.Types[pair[:at]] = pair[at+1:]
+	}
+	return o, o.Check()
+}
+
+func (a *app) runImport(ctx context.Context, r *repo.Repo, table, path string, f *importFlags) error {
+	o, err := f.options()
+	if err != nil {
+		return usageError{err}
+	}
+	var done *files.Imported
+	if path == "-" {
+		done, err = files.Import(ctx, r, table, a.stdin, o)
+	} else {
+		done, err = files.ImportFile(ctx, r, table, path, o)
+	}
+	if err != nil {
+		return err
+	}
+	a.tellNotes(done.Notes)
+	summary := fmt.Sprintf("%s: %d added, %d changed, %d deleted", done.Table, done.Added, done.Changed, done.Deleted)
+	if done.Columns != nil {
+		summary = fmt.Sprintf("new table %s (%s)\n%s", done.Table, strings.Join(done.Columns, ", "), summary)
+	}
+	if done.DryRun {
+		summary += " (a dry run: nothing was saved)"
+	}
+	if err := a.report(done, "%s", summary); err != nil || done.Conflicts == 0 {
+		return err
+	}
+	if done.DryRun {
+		return fmt.Errorf("%d would be left, and %w", done.Conflicts, repo.ErrConflicts)
+	}
+	return fmt.Errorf("%d %w: see them with 'tabletrail conflicts', where \"theirs\" is the file", done.Conflicts, repo.ErrConflicts)
+}

@@ -1,0 +1,244 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/progress"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// Counts say what an import does to a table's rows.
+type Counts struct {
+	// Rows is the number in the file.
+	Rows    int64 `json:"rows"`
+	Added   int64 `json:"added"`
+	Changed int64 `json:"changed"`
+	Deleted int64 `json:"deleted"`
+
+	madeUp int64
+}
+
+func (c Counts) edits() int64 { return c.Added + c.Changed + c.Deleted }
+
+// A pair is what the file and the table hold under one key. Its line is zero if the file has no such row, and old
+// is nil if the table has none.
+type pair struct {
+	entry
+	key, old []byte
+}
+
+// pairs yields the file's rows in key order and, if all is set, the old rows that it lacks too.
+func (b *batch) pairs(old tree.Tree, all bool) iter.Seq2[*pair, error] {
+	return func(yield func(*pair, error) bool) {
+		var p pair
+		cursor := old.Cursor()
+		more, matched := cursor.Seek(nil), false
+		// passTo moves the cursor to the first row that is not before key, or with nil to the end.
+		passTo := func(key []byte) bool {
+			for ; more && all && (key == nil || bytes.Compare(cursor.Key(), key) < 0); more, matched = cursor.Next(), false {
+				if p = (pair{key: cursor.Key(), old: cursor.Value()}); !matched && !yield(&p, nil) {
+					return false
+				}
+			}
+			if more && key != nil && bytes.Compare(cursor.Key(), key) < 0 {
+				more = cursor.Seek(key)
+			}
+			if cursor.Err() != nil {
+				yield(nil, cursor.Err())
+			}
+			return cursor.Err() == nil
+		}
+		for e, err := range b.sorter.Sorted() {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !passTo(e.Key) {
+				return
+			}
+			p = pair{entry: decodeEntry(e.Value), key: e.Key}
+			if matched = more && bytes.Equal(cursor.Key(), e.Key); matched {
+				p.old = cursor.Value()
+			}
+			if !yield(&p, nil) {
+				return
+			}
+		}
+		passTo(nil)
+	}
+}
+
+var errKeyTaken = errors.New("a key is taken")
+
+// apply lays the file over the old rows. With keep, rows keep their cells in the columns that the file lacks.
+func (b *batch) apply(ctx context.Context, old tree.Tree, mode Mode, keep bool) (rows tree.Tree, n Counts, err error) {
+	task := progress.Start(ctx, "writing "+b.layout.Name, progress.Rows, 0)
+	defer task.End()
+	overlay := newOverlay(b.sheet, keep)
+	rows, err = old.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		var last []byte
+		seen := 0
+		for p, err := range b.pairs(old, mode == Replace) {
+			if seen++; seen%4096 == 0 {
+				task.Add(4096)
+			}
+			var e tree.Edit
+			switch {
+			case err != nil:
+			case bytes.Equal(p.key, last), p.old != nil && (mode == Insert || p.madeUp):
+				err = errKeyTaken
+			default:
+				last, e.Key = append(last[:0], p.key...), p.key
+				if e.Value, e.Delete, err = overlay.cells(p); err == nil && !n.count(p, e.Value) {
+					continue
+				}
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+	})
+	if errors.Is(err, errKeyTaken) {
+		err = b.firstTakenKey(old, mode)
+	}
+	return rows, n, err
+}
+
+// count counts a pair whose row will have these cells, and reports whether that is a change.
+func (c *Counts) count(p *pair, cells []byte) bool {
+	if p.line == 0 {
+		c.Deleted++
+		return true
+	}
+	if c.Rows++; p.madeUp {
+		c.madeUp++
+	}
+	if p.old == nil {
+		c.Added++
+	} else if !bytes.Equal(p.old, cells) {
+		c.Changed++
+	} else {
+		return false
+	}
+	return true
+}
+
+// firstTakenKey describes the file's first row whose key is in the table, or in an earlier row.
+func (b *batch) firstTakenKey(old tree.Tree, mode Mode) error {
+	var key, firstKey []byte
+	var lowest, line, other, found int64 // the lowest line with this key so far; then what to report
+	for p, err := range b.pairs(old, false) {
+		if err != nil {
+			return err
+		}
+		at, with := p.line, int64(0)
+		if !bytes.Equal(p.key, key) {
+			key, lowest = append(key[:0], p.key...), p.line
+			if p.old == nil || mode != Insert && !p.madeUp {
+				continue
+			}
+		} else {
+			at, with = max(lowest, p.line), min(lowest, p.line)
+			lowest = with
+		}
+		if found++; line == 0 || at < line {
+			line, other, firstKey = at, with, bytes.Clone(key)
+		}
+	}
+	err := fmt.Errorf("%s %d: %s is already in %s: use --update to overwrite such rows, or --replace", b.Unit, line, b.layout.DescribeKey(firstKey), b.layout.Name)
+	if other > 0 {
+		err = fmt.Errorf("%ss %d and %d have the same key, %s", b.Unit, other, line, b.layout.DescribeKey(firstKey))
+	}
+	if found > 1 {
+		err = fmt.Errorf("%w (%d %ss in all have a key that is taken)", err, found, b.Unit)
+	}
+	return err
+}
+
+// lineOf returns the line of the file's row with this key, or zero.
+func (b *batch) lineOf(key []byte) int64 {
+	for e, err := range b.sorter.Sorted() {
+		if err != nil || key == nil {
+			break
+		}
+		if bytes.Equal(e.Key, key) {
+			return decodeEntry(e.Value).line
+		}
+	}
+	return 0
+}
+
+// locate adds to a broken constraint the lines that break it.
+func (b *batch) locate(err error) error {
+	v := new(table.Violation)
+	if !errors.As(err, &v) || v.Table.ID != b.layout.ID {
+		return err
+	}
+	line, other := b.lineOf(v.Key), b.lineOf(v.Other)
+	switch {
+	case line > 0 && other > 0:
+		return fmt.Errorf("%ss %d and %d: %w", b.Unit, min(line, other), max(line, other), err)
+	case line+other > 0:
+		return fmt.Errorf("%s %d: %w", b.Unit, line+other, err)
+	}
+	return err
+}
+
+// An overlay works out the cells of a row that the file and the table may both have.
+type overlay struct {
+	layout   *table.Layout
+	given    []int // nil if the file's rows stand as they are
+	old, new *table.Row
+	values   []value.Value
+	buffer   []byte
+}
+
+func newOverlay(s *sheet, keep bool) *overlay {
+	o := &overlay{layout: s.layout, old: s.layout.NewRow(), new: s.layout.NewRow()}
+	if keep && len(s.given()) < len(s.layout.Columns) {
+		o.given = s.given()
+	}
+	return o
+}
+
+func (o *overlay) cells(p *pair) (cells []byte, deleted bool, err error) {
+	if p.line == 0 || p.old == nil || o.given == nil {
+		return p.cells, p.line == 0, nil
+	}
+	if err := errors.Join(o.old.Reset(p.key, p.old), o.new.Reset(p.key, p.cells)); err != nil {
+		return nil, false, err
+	}
+	o.values = o.old.AppendValues(o.values[:0])
+	for _, i := range o.given {
+		o.values[i] = o.new.Column(i)
+	}
+	o.buffer = o.layout.AppendCells(o.buffer[:0], o.values)
+	return o.buffer, false, o.layout.CheckSize(p.key, o.buffer)
+}
+
+// remark adds notes on what the user may not expect. reset says that rows lost their cells in the columns that the
+// file lacks.
+func (b *batch) remark(n Counts, reset bool) {
+	var absent []string
+	for i, c := range b.layout.Columns {
+		if reset && !slices.Contains(b.places, i) && !b.layout.InKey(i) {
+			absent = append(absent, c.Name)
+		}
+	}
+	if len(absent) > 0 {
+		b.Notes = append(b.Notes, fmt.Sprintf("the file has no %s, so --replace empties that or sets its default; --update would keep it", some(absent)))
+	}
+	if n.madeUp > 0 && !b.layout.Keyless() {
+		b.Notes = append(b.Notes, fmt.Sprintf("made up keys for %d rows: export the table again before you edit those", n.madeUp))
+	}
+	if line := b.totals.Load(); line > 0 {
+		b.Notes = append(b.Notes, fmt.Sprintf("%s %d looks like a row of totals, and was read as any other row", b.Unit, line))
+	}
+}

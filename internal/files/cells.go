@@ -1,0 +1,153 @@
+package files
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/spelling"
+	"tabletrail/internal/value"
+)
+
+// conventions are how one file spells its values.
+type conventions struct {
+	nulls      []string
+	mark       spelling.Mark  // zero until it is known; a point is then read as programs write it
+	order      spelling.Order // likewise; then only dates that need none are read
+	shortYears bool
+	// settled means that mark and order are all that the user and a survey of the file can say.
+	settled bool
+}
+
+// errUnsettled stops a load that has met a spelling which only a survey of the whole file can settle.
+var errUnsettled = errors.New("the file's spellings have not been surveyed")
+
+// isNull reports whether a cell has no value in a column that takes text, or in one that doesn't.
+func (c *conventions) isNull(cell *grid.Cell, inText bool) bool {
+	if cell.IsNull() {
+		return true
+	}
+	if cell.Form > grid.Broken && cell.Class() != value.ClassText {
+		return len(c.nulls) > 0 && c.marksNull(cell.AppendText(nil)) // such as -999
+	}
+	text := cell.Bytes()
+	if !inText && (len(text) == 0 || text[0] <= ' ' || text[0] >= 0x80) && len(bytes.TrimSpace(text)) == 0 {
+		return true
+	}
+	return len(c.nulls) > 0 && (cell.Form != grid.Quoted || !inText) && c.marksNull(bytes.TrimSpace(text))
+}
+
+func (c *conventions) marksNull(text []byte) bool {
+	for _, null := range c.nulls {
+		if string(text) == null {
+			return true
+		}
+	}
+	return false
+}
+
+// read returns a cell as a value of type t, which may share memory with the cell.
+func (c *conventions) read(cell *grid.Cell, t value.Type) (value.Value, error) {
+	if c.isNull(cell, t.Kind == value.KindText || t.Kind == value.KindBlob) {
+		return value.Value{}, nil
+	}
+	switch cell.Form {
+	case grid.Broken:
+		return value.Value{}, fmt.Errorf("the spreadsheet has the error %s here: mend it, or read it as no value with --null", grid.Show(cell.Bytes()))
+	case grid.Number:
+		return t.Parse(cell.Bytes())
+	case grid.Boolean:
+		if t.Class() == value.ClassText {
+			return t.Coerce(value.Text([]string{"false", "true"}[cell.Int()]))
+		}
+	case grid.Bare, grid.Quoted, grid.String:
+		return c.readText(cell.Bytes(), t)
+	}
+	return t.Coerce(cell.Value)
+}
+
+func (c *conventions) readText(text []byte, t value.Type) (value.Value, error) {
+	switch t.Kind {
+	case value.KindInteger, value.KindCounter, value.KindReal, value.KindDecimal:
+		return c.readNumber(text, t)
+	case value.KindDate, value.KindTimestamp:
+		return c.readDate(text, t)
+	default:
+		return t.Parse(text)
+	}
+}
+
+func (c *conventions) readNumber(text []byte, t value.Type) (v value.Value, err error) {
+	if len(text) > 4 && text[len(text)-3] == '+' && t.Class() == value.ClassInt && spelling.Rounded(text) {
+		return v, fmt.Errorf("%s is a long number whose last digits a spreadsheet has dropped: start again from a file that has them, such as an .xlsx export", grid.Show(text))
+	}
+	if c.mark != spelling.Comma {
+		if v, err = t.Parse(text); err == nil {
+			return v, nil
+		}
+	}
+	if !c.settled && spelling.Classify(text)&spelling.Numbers != 0 {
+		return v, errUnsettled
+	}
+	if number, ok := spelling.AppendNumber(make([]byte, 0, 32), text, c.markOrPoint()); ok {
+		if v, err = t.Parse(number); err != nil && !bytes.Equal(number, text) {
+			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)
+		}
+		return v, err
+	}
+	if spelling.Classify(text)&spelling.Numbers != 0 {
+		return v, fmt.Errorf("%s is no number in a file whose decimal mark is %q (see --decimal)", grid.Show(text), c.markOrPoint())
+	}
+	if _, err = t.Parse(text); err == nil {
+		err = fmt.Errorf("%s is not a number", grid.Show(text))
+	}
+	return v, withNullHint(err, text)
+}
+
+func (c *conventions) markOrPoint() spelling.Mark {
+	if c.mark == 0 {
+		return spelling.Point
+	}
+	return c.mark
+}
+
+func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
+	v, err := t.Parse(text)
+	if err == nil {
+		return v, nil
+	}
+	if iso, ok := spelling.AppendDate(make([]byte, 0, 40), text, c.order, c.shortYears); ok {
+		if v, err = t.Parse(iso); err != nil && !bytes.Equal(iso, text) {
+			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)
+		}
+		return v, err
+	}
+	switch shape := spelling.Classify(text); {
+	case shape&spelling.ShortYear != 0 && !c.shortYears:
+		return v, fmt.Errorf("%s has a year of two digits: say its order with --dates dmy, mdy or ymd, and it is read as one of 1969 to 2068", grid.Show(text))
+	case shape&spelling.Dates != 0 && !c.settled:
+		return v, errUnsettled
+	case shape&spelling.Dates != 0:
+		return v, fmt.Errorf("%s is no date in the order %s (see --dates)", grid.Show(text), c.order)
+	case shape&spelling.Numbers != 0:
+		return v, fmt.Errorf("%w; if it is a spreadsheet's count of days, give the column a date format there", err)
+	}
+	return v, withNullHint(err, text)
+}
+
+// looksNull reports whether text is a common way to write that there is no value.
+func looksNull(text []byte) bool {
+	switch string(bytes.ToUpper(bytes.TrimSpace(text))) {
+	case "NA", "N/A", "#N/A", "NAN", "NULL", "NONE", "-", ".", "?":
+		return true
+	}
+	return false
+}
+
+func withNullHint(err error, text []byte) error {
+	if looksNull(text) {
+		return fmt.Errorf("%w; if it means that there is no value, add --null '%s'", err, bytes.TrimSpace(text))
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package csv
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"sync/atomic"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/spelling"
+	"tabletrail/internal/value"
+)
+
+// isFormula reports whether a spreadsheet would run text, once any apostrophes before it are gone. Text such as
+// "-5 to 10" or "@home" can call nothing, and is left alone.
+func isFormula(text []byte) bool {
+	if len(text) < 2 || text[0] > '@' || text[0]-'0' <= 9 {
+		return false
+	}
+	text = bytes.TrimLeft(text, "' \t\r\n")
+	return len(text) > 1 && (text[0] == '=' || bytes.ContainsAny(text[:1], "+-@") && bytes.ContainsAny(text, "(|!"))
+}
+
+// mistakable reports whether bare text would be taken for a number or a date.
+func mistakable(text []byte) bool {
+	shape := spelling.Classify(text)
+	return shape != 0 && shape&(spelling.Code|spelling.ShortYear) == 0
+}
+
+// An exporter writes text so that it reads back as it is, even into a table that has yet to be made.
+type exporter struct {
+	types     []value.Type
+	separator byte
+	verbatim  bool
+	guarded   atomic.Int64
+}
+
+// Write writes a whole table. Unless verbatim is set, it puts an apostrophe before text that a spreadsheet would run
+// as a formula, which Open takes off again, and returns how often it did.
+func Write(w io.Writer, t grid.Table, separator byte, verbatim bool) (guarded int64, err error) {
+	e := &exporter{types: t.Types, separator: separator, verbatim: verbatim}
+	var header []byte
+	for i, name := range t.Names {
+		if i > 0 {
+			header = append(header, separator)
+		}
+		header = e.appendText(header, []byte(name), name[0] == '#' || strings.Contains(name, "=") || spelling.Classify([]byte(name)) != 0)
+	}
+	if _, err := w.Write(append(header, '\n')); err != nil {
+		return 0, err
+	}
+	err = t.Print(w, e.appendRow)
+	return e.guarded.Load(), err
+}
+
+func (e *exporter) appendRow(dst []byte, row []value.Value) []byte {
+	if grid.AllNull(row) {
+		dst = append(dst, grid.NullRow...)
+	}
+	for i, v := range row {
+		if kind := e.types[i].Kind; v.Class() == value.ClassText && (kind == value.KindText || kind == value.KindJSON) {
+			dst = e.appendText(dst, v.Bytes(), false)
+		} else {
+			dst = appendValue(dst, v)
+		}
+		dst = append(dst, e.separator)
+	}
+	dst[len(dst)-1] = '\n'
+	return dst
+}
+
+func (e *exporter) appendText(dst, text []byte, quote bool) []byte {
+	if isFormula(text) && !e.verbatim {
+		e.guarded.Add(1)
+		return appendQuoted(dst, append([]byte{'\''}, text...))
+	}
+	if quote || needsQuotes(text) || mistakable(text) {
+		return appendQuoted(dst, text)
+	}
+	return append(dst, text...)
+}

@@ -1,0 +1,169 @@
+package csv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A dialect is how one file's fields are written. A line ends with LF, CRLF or CR.
+type dialect struct {
+	separator byte
+	padded    bool // spaces follow each separator
+	allQuoted bool // so quotes say nothing of a field's type
+	verbatim  bool
+}
+
+// maxFields leaves room for the empty columns that a spreadsheet may save to the right of a table.
+const maxFields = 10 * table.MaxColumns
+
+var errOpenQuote = errors.New("a quote opens here and never closes")
+
+// A parser reads the records of a block, which it changes as it takes quotes out.
+type parser struct {
+	dialect
+	data  []byte
+	at    int
+	line  int64 // at p.at
+	cells []grid.Cell
+}
+
+func (p *parser) more() bool { return p.at < len(p.data) }
+
+// next reads one record into p.cells, and returns the line on which it began.
+func (p *parser) next() (line int64, err error) {
+	line, p.cells = p.line, p.cells[:0]
+	data, at, separator := p.data, p.at, p.separator
+	for {
+		var cell grid.Cell
+		if at < len(data) && data[at] == '"' {
+			if cell, at, err = p.quoted(at); err != nil {
+				return line, fmt.Errorf("line %d, field %d: %w", p.line, len(p.cells)+1, err)
+			}
+		} else {
+			start := at
+			for at < len(data) && data[at] != separator && data[at] != '\n' && data[at] != '\r' {
+				at++
+			}
+			if at > start {
+				cell.Value = value.TextBytes(p.unguard(data[start:at:at]))
+			}
+		}
+		if p.cells = append(p.cells, cell); at == len(data) || data[at] != separator {
+			break
+		}
+		if len(p.cells) == maxFields {
+			return line, fmt.Errorf("line %d has more than %d fields", line, maxFields)
+		}
+		for at++; p.padded && at < len(data) && data[at] == ' '; {
+			at++
+		}
+	}
+	if at+1 < len(data) && data[at] == '\r' && data[at+1] == '\n' {
+		at++
+	}
+	p.at = at + 1
+	p.line++
+	return line, nil
+}
+
+// quoted reads the field whose opening quote is at data[at], and returns where it ends.
+func (p *parser) quoted(at int) (cell grid.Cell, end int, err error) {
+	closing := closingQuote(p.data, at)
+	if closing < 0 {
+		return cell, 0, errOpenQuote
+	}
+	text := p.data[at+1 : closing : closing]
+	for end = closing + 1; end < len(p.data) && p.data[end] == ' '; {
+		end++
+	}
+	if end < len(p.data) && p.data[end] != p.separator && p.data[end] != '\n' && p.data[end] != '\r' {
+		return cell, 0, fmt.Errorf("more follows the closing quote of %s: a quote inside a field is written twice", grid.Show(text))
+	}
+	p.line += countLines(text)
+	if first := bytes.IndexByte(text, '"'); first >= 0 {
+		kept := text[:first]
+		for i := first; i < len(text); i++ {
+			if kept = append(kept, text[i]); text[i] == '"' {
+				i++
+			}
+		}
+		text = kept
+	}
+	if cell.Value = value.TextBytes(p.unguard(text)); !p.allQuoted {
+		cell.Form = grid.Quoted
+	}
+	return cell, end, nil
+}
+
+func (d dialect) unguard(text []byte) []byte {
+	if len(text) > 0 && text[0] == '\'' && !d.verbatim && isFormula(text) {
+		return text[1:]
+	}
+	return text
+}
+
+// closingQuote returns the place of the quote that closes the one at data[at], or -1.
+func closingQuote(data []byte, at int) int {
+	for {
+		n := bytes.IndexByte(data[at+1:], '"')
+		if n < 0 {
+			return -1
+		}
+		if at += 1 + n; at+1 == len(data) || data[at+1] != '"' {
+			return at
+		}
+		at++
+	}
+}
+
+func countLines(data []byte) int64 {
+	n := bytes.Count(data, []byte("\n"))
+	if returns := bytes.Count(data, []byte("\r")); returns > 0 {
+		n += returns - bytes.Count(data, []byte("\r\n"))
+	}
+	return int64(n)
+}
+
+// wholeRecords returns the length of the whole records at the start of data, which more data follows.
+// It visits only the quotes, so it runs far ahead of the parsers.
+func (d dialect) wholeRecords(data []byte) int {
+	data = bytes.TrimSuffix(data, []byte("\r")) // it may be half of a CRLF
+	whole := 0
+	for at := 0; ; {
+		quote := len(data)
+		if n := bytes.IndexByte(data[at:], '"'); n >= 0 {
+			quote = at + n
+		}
+		for end := quote; end > at; end-- {
+			if data[end-1] == '\n' || data[end-1] == '\r' {
+				whole = end
+				break
+			}
+		}
+		if quote == len(data) {
+			return whole
+		}
+		if d.startsField(data[:quote]) {
+			if quote = closingQuote(data, quote); quote < 0 {
+				return whole
+			}
+		}
+		at = quote + 1
+	}
+}
+
+// startsField reports whether a field starts just after the given bytes.
+func (d dialect) startsField(before []byte) bool {
+	if len(before) == 0 || before[len(before)-1] == '\n' || before[len(before)-1] == '\r' {
+		return true
+	}
+	if d.padded {
+		before = bytes.TrimRight(before, " ")
+	}
+	return len(before) > 0 && before[len(before)-1] == d.separator
+}

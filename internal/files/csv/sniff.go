@@ -1,0 +1,147 @@
+package csv
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"unicode/utf8"
+
+	"tabletrail/internal/files/grid"
+)
+
+const sampleSize = 1 << 20
+
+// Open reads the header of delimited text in UTF-8, and works out its dialect. usual is the separator that the
+// file's name suggests.
+func Open(in grid.Input, usual byte) (*grid.File, error) {
+	sample := make([]byte, min(in.Data.Size(), sampleSize))
+	if _, err := io.ReadFull(io.NewSectionReader(in.Data, 0, sampleSize), sample); err != nil {
+		return nil, err
+	}
+	start := parser{data: sample, line: 1}
+	if len(sample) > 5 && bytes.EqualFold(sample[:4], []byte("sep=")) && (sample[5] == '\r' || sample[5] == '\n') {
+		in.Separator, start.separator = cmp.Or(in.Separator, sample[4]), '\x00'
+		if _, err := start.next(); err != nil {
+			return nil, err
+		}
+	}
+	best, err := choose(in, start, usual)
+	if err != nil {
+		return nil, err
+	}
+	if head := sample[:min(best.ends[best.header].at, len(sample))]; !utf8.Valid(head) || bytes.IndexByte(head, 0) >= 0 && len(head) > 1 && (head[0] == 0 || head[1] == 0) {
+		return nil, grid.EncodingError(head, func(before []byte) int64 { return 1 + countLines(before) })
+	}
+	best.noteQuoting()
+	names, end := best.rows[best.header].Names(), best.ends[best.header]
+	r := &reader{dialect: best.dialect, data: in.Data, label: "reading " + in.Table, start: int64(end.at), line: end.line, width: len(names), blockSize: blockSize}
+	for i, name := range names {
+		if name != "" {
+			r.named = i + 1
+		}
+	}
+	return &grid.File{Names: names, Unit: "line", Separator: r.separator, Notes: grid.SkippedNote(best.rows, best.header, "line"), Scan: r.scan}, nil
+}
+
+// A trial is the start of a file as one dialect reads it.
+type trial struct {
+	dialect
+	rows   []grid.Row
+	ends   []position // of each row
+	header int
+	err    error
+
+	matches int // headings that name columns of the table
+	regular int // rows as wide as a header of several fields, itself included
+}
+
+type position struct {
+	at   int
+	line int64
+}
+
+// choose returns the trial whose header best matches the table, and then the rows.
+func choose(in grid.Input, start parser, usual byte) (*trial, error) {
+	separators := slices.Insert(slices.DeleteFunc([]byte(",;\t|"), func(c byte) bool { return c == usual }), 0, usual)
+	if in.Separator != 0 {
+		separators = []byte{in.Separator}
+	}
+	var trials []*trial
+	for _, separator := range separators {
+		t := try(in, start, dialect{separator: separator, padded: true, verbatim: in.Verbatim})
+		if t.err != nil || !t.paddedHeader(start) {
+			t = try(in, start, dialect{separator: separator, verbatim: in.Verbatim})
+		}
+		trials = append(trials, t)
+	}
+	better := func(a, b *trial) int { return cmp.Or(b.matches-a.matches, b.regular-a.regular) }
+	slices.SortStableFunc(trials, better)
+	best := trials[0]
+	if len(trials) > 1 && best.regular > 0 && better(best, trials[1]) == 0 && best.separator != '\t' && trials[1].separator != '|' {
+		return nil, fmt.Errorf("both %q and %q divide the first lines evenly: say which is the separator with --separator", best.separator, trials[1].separator)
+	}
+	return best, best.err
+}
+
+func try(in grid.Input, p parser, d dialect) *trial {
+	t := &trial{dialect: d}
+	p.dialect, p.data, p.cells = d, bytes.Clone(p.data), nil
+	if in.Data.Size() > int64(len(p.data)) {
+		p.data = p.data[:d.wholeRecords(p.data)]
+		if !p.more() {
+			t.err = fmt.Errorf("the first line is longer than %d MB, so it is no header: is a closing quote missing?", sampleSize>>20)
+			return t
+		}
+	}
+	var malformed error
+	for p.more() && malformed == nil && len(t.rows) < grid.SampleRows {
+		var line int64
+		if line, malformed = p.next(); malformed == nil && line >= in.HeaderLine && !grid.BlankRow(p.cells) {
+			t.rows, t.ends = append(t.rows, grid.Row{Line: line, Cells: slices.Clone(p.cells)}), append(t.ends, position{p.at, p.line})
+		}
+	}
+	if t.header, t.err = in.FindHeader(t.rows, "line"); errors.Is(t.err, grid.ErrEmpty) {
+		t.err = cmp.Or(malformed, t.err)
+	}
+	if len(t.rows) == 0 {
+		return t
+	}
+	header := t.rows[t.header]
+	t.matches = in.Matches(header)
+	for _, r := range t.rows[t.header:] {
+		if len(header.Cells) > 1 && len(r.Cells) == len(header.Cells) {
+			t.regular++
+		}
+	}
+	return t
+}
+
+// paddedHeader reports whether a space follows every separator in the header's line.
+func (t *trial) paddedHeader(start parser) bool {
+	from := start.at
+	if t.header > 0 {
+		from = t.ends[t.header-1].at
+	}
+	line := start.data[from:min(t.ends[t.header].at, len(start.data))]
+	bare := bytes.Count(line, []byte{t.separator}) - bytes.Count(line, []byte{t.separator, ' '})
+	return bare == 0 && len(t.rows[t.header].Cells) > 1
+}
+
+// noteQuoting finds out whether the writer put quotes around everything, a plain word in the header included.
+func (t *trial) noteQuoting() {
+	header := t.rows[t.header].Cells
+	t.allQuoted = slices.ContainsFunc(header, func(c grid.Cell) bool { return !needsQuotes(c.Bytes()) && !mistakable(c.Bytes()) })
+	for _, r := range t.rows[t.header:] {
+		if slices.ContainsFunc(r.Cells, func(c grid.Cell) bool { return c.Form == grid.Bare && !c.IsNull() }) {
+			t.allQuoted = false
+		}
+	}
+	for i := range header {
+		if t.allQuoted {
+			header[i].Form = grid.Bare
+		}
+	}
+}

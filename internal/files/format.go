@@ -1,0 +1,115 @@
+package files
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"tabletrail/internal/files/csv"
+	"tabletrail/internal/files/grid"
+)
+
+// A Format is a kind of file.
+type Format string
+
+// The formats.
+const (
+	CSV     Format = "csv"
+	TSV     Format = "tsv"
+	XLSX    Format = "xlsx"
+	JSONL   Format = "jsonl"
+	Parquet Format = "parquet"
+	SQLite  Format = "sqlite"
+)
+
+const formatList = "csv, tsv, xlsx, jsonl, parquet or sqlite"
+
+// formatNamed returns the format that a name or an extension stands for, or "".
+func formatNamed(name string) Format {
+	switch name = strings.ToLower(strings.TrimPrefix(name, ".")); name {
+	case "csv", "tsv", "xlsx", "jsonl", "parquet", "sqlite":
+		return Format(name)
+	case "txt":
+		return CSV
+	case "tab":
+		return TSV
+	case "ndjson":
+		return JSONL
+	case "sqlite3", "db":
+		return SQLite
+	}
+	return ""
+}
+
+// formatToWrite returns the format that was asked for, or else that of the name's extension. No name means CSV.
+func formatToWrite(asked Format, name string) (Format, error) {
+	if asked == "" && filepath.Ext(name) == "" {
+		return CSV, nil
+	}
+	if asked == "" {
+		asked = Format(filepath.Ext(name))
+	}
+	if f := formatNamed(string(asked)); f != "" {
+		return f, nil
+	}
+	return "", fmt.Errorf("%q is not a format: end the name with one of %s, or give one with --format", asked, formatList)
+}
+
+// formatToRead trusts a file's first bytes over its name.
+func formatToRead(asked Format, name string, data io.ReaderAt) (Format, error) {
+	if asked != "" {
+		return formatToWrite(asked, "")
+	}
+	head := make([]byte, 64)
+	n, _ := data.ReadAt(head, 0) // an error will come up again when the file is read
+	head = bytes.TrimPrefix(head[:n], []byte("\ufeff"))
+	ext := strings.ToLower(filepath.Ext(name))
+	switch has := func(mark string) bool { return bytes.HasPrefix(head, []byte(mark)) }; {
+	case has("PK\x03\x04"):
+		return XLSX, nil
+	case has("PAR1\x15"):
+		return Parquet, nil
+	case has("SQLite format 3\x00"):
+		return SQLite, nil
+	case has("\xd0\xcf\x11\xe0"):
+		return "", fmt.Errorf("this is an old .xls workbook, or one with a password: save it as a plain .xlsx")
+	case has("\x1f\x8b"):
+		return "", fmt.Errorf("this file is compressed: unpack it first")
+	case formatNamed(ext) != "":
+		return formatNamed(ext), nil
+	case ext == ".json", has(`{"`):
+		return JSONL, nil
+	default:
+		return CSV, nil
+	}
+}
+
+func (f Format) separator() byte {
+	if f == TSV {
+		return '\t'
+	}
+	return ','
+}
+
+// open reads a file's header. The caller calls done when it has finished with the file.
+func (f Format) open(in grid.Input) (file *grid.File, done func(), err error) {
+	if in.Data, done, err = in.Text(); err != nil {
+		return nil, nil, err
+	}
+	if file, err = csv.Open(in, f.separator()); err != nil {
+		done()
+	}
+	return file, done, err
+}
+
+// write writes a table, and returns any notes for the user.
+func (f Format) write(w io.Writer, t grid.Table, verbatim bool) (notes []string, err error) {
+	guarded, err := csv.Write(w, t, f.separator(), verbatim)
+	if guarded > 0 {
+		notes = append(notes, fmt.Sprintf("put an apostrophe before %d texts that a spreadsheet would run as formulas; "+
+			"import takes it off again, and --verbatim leaves it out", guarded))
+	}
+	return notes, err
+}

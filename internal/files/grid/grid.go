@@ -1,0 +1,143 @@
+// Package grid is what all file formats have in common: named columns, and rows of cells that remember how they
+// were written. Each format reads into a File and writes from a Table, and knows nothing of the database.
+package grid
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"tabletrail/internal/value"
+)
+
+// Form says how a cell was written, and so how much is known of its type.
+type Form uint8
+
+// The forms. A cell of the first five holds text.
+const (
+	Bare      Form = iota // a field of delimited text, which may spell anything
+	Quoted                // a field that its writer put in quotes, while leaving others bare
+	String                // text in a format that has numbers too
+	Number                // a number with a decimal point, as its digits
+	Broken                // a spreadsheet's error, such as #DIV/0!
+	Native                // a value of its own class
+	Boolean               // 0 or 1
+	Date                  // in ISO 8601
+	Timestamp             // likewise
+	JSON                  // an object or an array
+)
+
+// A Cell is one value in a file. The zero Cell is empty, which is NULL.
+type Cell struct {
+	value.Value
+	Form Form
+}
+
+// Blank reports whether a person would see nothing in the cell, and its writer did not insist that it is text.
+func (c *Cell) Blank() bool {
+	return c.IsNull() || c.Form == Bare && len(bytes.TrimSpace(c.Bytes())) == 0
+}
+
+// BlankRow reports whether every cell is blank.
+func BlankRow(cells []Cell) bool {
+	for i := range cells {
+		if !cells[i].Blank() {
+			return false
+		}
+	}
+	return true
+}
+
+// NullRow, alone in a row's first cell, stands for a row of NULLs in the formats where an empty row is no row.
+const NullRow = `\N`
+
+// A Visitor receives rows with one cell for each of the file's columns. They are valid only during the call.
+// Lines rise through the file, and no two rows share one.
+type Visitor func(line int64, cells []Cell) error
+
+// A File is an open file whose header has been read.
+type File struct {
+	// Names has one name for each column; it is empty for a column without a heading.
+	Names []string
+	// Types are the columns' types, where the format declares them. A zero Type is not known.
+	Types []value.Type
+	// Key is the table's key, where the format declares it.
+	Key []string
+	// Unit is what an error calls a row's place, "line" or "row".
+	Unit string
+	// Separator is what divides the fields of delimited text, and otherwise zero.
+	Separator byte
+	Origin    Origin
+	// Notes tell of anything that was passed over.
+	Notes []string
+	// Scan passes every row to a visitor, and returns the first error in the file's order. It may use several
+	// goroutines, and calls start for each. It can be called again.
+	Scan func(ctx context.Context, start func() Visitor) error
+}
+
+// An Origin says which export a file began as, in the formats that can carry that.
+type Origin struct {
+	Export string `json:"export"`
+	Table  string `json:"table"`
+	// Commit is empty if the exported rows were not committed.
+	Commit string `json:"commit,omitempty"`
+}
+
+// Input is a file's bytes, and what the user has said about them.
+type Input struct {
+	Data *io.SectionReader
+	// TempDir takes any copy that is needed.
+	TempDir string
+	// Table is the name of the table to be loaded, and Known reports whether a heading names one of its columns.
+	// For a new table, none does.
+	Table string
+	Known func(heading string) bool
+	Hints
+}
+
+// Hints settle what a file leaves open. Each is worked out from the file if it is zero.
+type Hints struct {
+	Encoding  string
+	Separator byte
+	// HeaderLine is the line or row that holds the columns' names.
+	HeaderLine int64
+	// Sheet is the sheet of a workbook, or the table of an SQLite file.
+	Sheet string
+	// Verbatim keeps the apostrophe before a formula in delimited text.
+	Verbatim bool
+}
+
+// A Table is what a format writes.
+type Table struct {
+	Name  string
+	Names []string
+	Types []value.Type
+	Key   []string
+	Count int64
+	// Origin is for the formats that can carry it.
+	Origin Origin
+	// Rows passes every row to visit, in order. A row is valid only during the call.
+	Rows func(visit func(row []value.Value) error) error
+	// Print writes every row to w in order, as appendRow spells it. That is called on all cores.
+	Print func(w io.Writer, appendRow func(dst []byte, row []value.Value) []byte) error
+}
+
+// AllNull reports whether a row holds nothing.
+func AllNull(row []value.Value) bool {
+	for i := range row {
+		if !row[i].IsNull() {
+			return false
+		}
+	}
+	return true
+}
+
+// Show writes a cell's text for a message: in quotes, cut short if long, and with control characters escaped.
+func Show(text []byte) string {
+	const most = 60
+	if len(text) > most {
+		return fmt.Sprintf("%q...", bytes.ToValidUTF8(text[:most], nil))
+	}
+	return fmt.Sprintf("%q", text)
+}

@@ -1,0 +1,218 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// sortMemory bounds the memory in which a file's rows are sorted; the rest goes to disk.
+const sortMemory = 192 << 20
+
+// A sheet is a file together with the table that it is for.
+type sheet struct {
+	*grid.File
+	conventions
+	places []int // for each of the file's columns, its position in the table, or ignored or unnamed
+	layout *table.Layout
+	fresh  bool // the table is being made from the file, so no key is made up
+}
+
+// given returns the positions of the columns that the file has, in the table's order.
+func (s *sheet) given() []int {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(s.places)), func(i int) bool { return i < 0 })
+}
+
+func (s *sheet) at(line int64, column string, err error) error {
+	return fmt.Errorf("%s %d, column %s: %w", s.Unit, line, column, err)
+}
+
+// A rowVisitor receives a row with a value for each of the table's columns, NULL where the file has none. It may
+// change those, and the row is valid only during the call.
+type rowVisitor func(line int64, row []value.Value) error
+
+// each passes the file's rows to visitors, as File.Scan does. It may have to start again, and calls restart first.
+func (s *sheet) each(ctx context.Context, restart func(), start func() rowVisitor) (err error) {
+	// Where semicolons divide the fields, 1.234 is as likely a thousand as not, and would raise no error.
+	if s.settled || s.Separator != ';' || s.mark != 0 {
+		restart()
+		if err = s.scanRows(ctx, start); !errors.Is(err, errUnsettled) {
+			return err
+		}
+	}
+	types := make([]value.Type, len(s.places))
+	for at, i := range s.places {
+		if i >= 0 {
+			types[at] = s.layout.Columns[i].Type
+		}
+	}
+	if _, err := s.survey(ctx, types); err != nil {
+		return err
+	}
+	restart()
+	return s.scanRows(ctx, start)
+}
+
+func (s *sheet) scanRows(ctx context.Context, start func() rowVisitor) error {
+	columns := s.layout.Columns
+	return s.Scan(ctx, func() grid.Visitor {
+		visit, row := start(), make([]value.Value, len(columns))
+		return func(line int64, cells []grid.Cell) (err error) {
+			clear(row)
+			for at, i := range s.places {
+				if i >= 0 {
+					if row[i], err = s.read(&cells[at], columns[i].Type); err != nil {
+						return s.at(line, columns[i].Name, err)
+					}
+				} else if i == unnamed && !cells[at].Blank() {
+					return fmt.Errorf("%s %d has %s in column %d, which has no heading: give it one, leave it out with --ignore %d, "+
+						"or say where the header is with --header-line", s.Unit, line, grid.Show(cells[at].AppendText(nil)), at+1, at+1)
+				}
+			}
+			return visit(line, row)
+		}
+	})
+}
+
+// An entry is a row of the file as the sorter holds it, under its key: a uvarint of line<<1 | madeUp, then the cells.
+type entry struct {
+	line   int64
+	madeUp bool
+	cells  []byte
+}
+
+func appendEntryHead(dst []byte, line int64, madeUp bool) []byte {
+	if line <<= 1; madeUp {
+		line++
+	}
+	return binary.AppendUvarint(dst, uint64(line))
+}
+
+func decodeEntry(data []byte) entry {
+	head, n := binary.Uvarint(data)
+	return entry{line: int64(head >> 1), madeUp: head&1 != 0, cells: data[n:]}
+}
+
+// A batch is a file's rows, encoded and sorted.
+type batch struct {
+	*sheet
+	env    *table.Env
+	sorter *tree.Sorter
+	// unkeyed holds the rows without a key, if they are to be matched by content (see match.go).
+	unkeyed *tree.Sorter
+	series  table.Series
+	totals  atomic.Int64 // a line that looks like a row of totals
+}
+
+func (b *batch) close() {
+	for _, sorter := range []*tree.Sorter{b.sorter, b.unkeyed} {
+		if sorter != nil {
+			_ = sorter.Close() // its file is in a folder that goes with the store
+		}
+	}
+}
+
+// load reads the file. With byContent, its rows without a key wait for batch.match. The caller closes the batch.
+func (s *sheet) load(ctx context.Context, env *table.Env, byContent bool) (*batch, error) {
+	b := &batch{sheet: s, env: env, series: table.NewSeries()}
+	defaults, err := newDefaults(s)
+	if err != nil {
+		return nil, err
+	}
+	err = s.each(ctx, func() {
+		b.close()
+		if b.sorter = tree.NewSorter(env.TempDir(), sortMemory); byContent {
+			b.unkeyed = tree.NewSorter(env.TempDir(), sortMemory/2)
+		}
+	}, func() rowVisitor {
+		e := &encoder{batch: b, defaults: defaults, keyed: b.sorter.Writer(), content: s.contentColumns()}
+		if byContent {
+			e.waiting = b.unkeyed.Writer()
+		}
+		return e.add
+	})
+	if err != nil {
+		b.close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// An encoder adds one goroutine's rows to a batch.
+type encoder struct {
+	*batch
+	defaults       defaults
+	keyed, waiting *tree.SortWriter
+	content        []int
+	key, data, sum []byte
+}
+
+func (e *encoder) add(line int64, row []value.Value) (err error) {
+	l := e.layout
+	if text := row[0].Bytes(); len(text) > 4 && text[0]|0x20 == 't' && isTotal(text) {
+		e.totals.Store(line)
+	}
+	if err := e.defaults.fill(row); err != nil {
+		return fmt.Errorf("%s %d: %w", e.Unit, line, err)
+	}
+	madeUp, err := e.completeKey(line, row)
+	if err != nil {
+		return err
+	}
+	if l.Keyless() {
+		e.key = e.series.AppendHiddenKey(e.key[:0], line)
+	} else {
+		e.key, _ = l.AppendKey(e.key[:0], row) // completeKey has left no NULL
+	}
+	e.data = appendEntryHead(e.data[:0], line, madeUp)
+	head := len(e.data)
+	e.data = l.AppendCells(e.data, row)
+	switch err = l.CheckSize(e.key, e.data[head:]); {
+	case err != nil:
+	case madeUp && e.waiting != nil:
+		e.sum = appendContentSum(e.sum[:0], row, e.content)
+		err = e.waiting.Add(append(binary.BigEndian.AppendUint64(e.sum, uint64(line)), e.key...), e.data)
+	default:
+		err = e.keyed.Add(e.key, e.data)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %d: %w", e.Unit, line, err)
+	}
+	return nil
+}
+
+func isTotal(text []byte) bool {
+	text = bytes.TrimRight(text, "sS: ")
+	return bytes.EqualFold(text, []byte("total"))
+}
+
+// completeKey fills in the parts of a key that the file left empty, and reports whether that makes it a new key.
+func (e *encoder) completeKey(line int64, row []value.Value) (madeUp bool, err error) {
+	l := e.layout
+	for _, i := range l.KeyColumns {
+		switch column := &l.Columns[i]; {
+		case !row[i].IsNull():
+		case i == l.MadeUpKey() && !e.fresh:
+			row[i], madeUp = value.Int(e.series.Integer(line)), true
+		case column.Default != "":
+			if row[i], err = e.defaults.of[i](); err != nil {
+				return false, e.at(line, column.Name, err)
+			}
+			madeUp = madeUp || invented(l, i)
+		}
+		if row[i].IsNull() {
+			return false, e.at(line, l.Columns[i].Name, errors.New("it is part of the key, so it needs a value"))
+		}
+	}
+	return madeUp || l.Keyless(), nil
+}
+

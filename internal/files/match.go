@@ -1,0 +1,93 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+const (
+	sumSize  = 16
+	lineSize = 8
+)
+
+// contentColumns returns the columns by which a row without a key is matched: those of the file, but for any part
+// of the key that the database makes up.
+func (s *sheet) contentColumns() []int {
+	return slices.DeleteFunc(s.given(), func(i int) bool { return invented(s.layout, i) })
+}
+
+// appendContentSum appends a hash of a row's values in some columns.
+func appendContentSum(dst []byte, row []value.Value, columns []int) []byte {
+	start := len(dst)
+	for _, i := range columns {
+		dst = value.AppendCell(dst, row[i])
+	}
+	sum := sha256.Sum256(dst[start:])
+	return append(dst[:start], sum[:sumSize]...)
+}
+
+// match gives each of the file's rows without a key the key of an old row with the same content, if there is one
+// that no other row has claimed. The rest keep the keys that were made up for them.
+func (b *batch) match(ctx context.Context, old tree.Tree) error {
+	if b.unkeyed == nil {
+		return nil
+	}
+	spare := tree.NewSorter(b.env.TempDir(), sortMemory/2)
+	defer spare.Close()
+	next, stop := iter.Pull2(spare.Sorted())
+	defer stop()
+	var candidate tree.Edit
+	var data []byte
+	started, more := false, false
+	for e, err := range b.unkeyed.Sorted() {
+		if err == nil && !started {
+			if started, err = true, b.sortUnclaimed(ctx, old, spare); err == nil {
+				candidate, err, more = next()
+			}
+		}
+		for err == nil && more && bytes.Compare(candidate.Key[:sumSize], e.Key[:sumSize]) < 0 {
+			candidate, err, more = next()
+		}
+		switch {
+		case err != nil:
+		case more && bytes.Equal(candidate.Key[:sumSize], e.Key[:sumSize]):
+			row := decodeEntry(e.Value)
+			data = append(appendEntryHead(data[:0], row.line, false), candidate.Value...)
+			if err = b.sorter.Add(candidate.Key[sumSize:], data); err == nil {
+				candidate, err, more = next()
+			}
+		default:
+			err = b.sorter.Add(e.Key[sumSize+lineSize:], e.Value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return b.unkeyed.Close()
+}
+
+// sortUnclaimed sorts by content the old rows whose keys are not in the file.
+func (b *batch) sortUnclaimed(ctx context.Context, old tree.Tree, spare *tree.Sorter) error {
+	var values []value.Value
+	var sum []byte
+	row, content := b.layout.NewRow(), b.contentColumns()
+	for p, err := range b.pairs(old, true) {
+		if err == nil && p.line == 0 {
+			if err = row.Reset(p.key, p.old); err == nil {
+				values = row.AppendValues(values[:0])
+				sum = append(appendContentSum(sum[:0], values, content), p.key...)
+				err = spare.Add(sum, p.old)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,170 @@
+package files
+
+import (
+	"bytes"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/spelling"
+	"tabletrail/internal/value"
+)
+
+// What a cell may be evidence of.
+const (
+	pointMark = iota
+	commaMark
+	eitherPoint // 1.234
+	eitherComma // 1,234
+	dayFirst
+	monthFirst
+	eitherOrder
+	notNumber
+	evidenceKinds
+)
+
+// A witness is the first cell that showed something. Its line is zero if none did.
+type witness struct {
+	line   int64
+	column string
+	text   string // for a message
+	null   bool   // it is a common way to write no value
+}
+
+func (w witness) found() bool { return w.line > 0 }
+
+func earlier(a, b witness) witness {
+	if !a.found() || b.found() && b.line < a.line {
+		return b
+	}
+	return a
+}
+
+// A profile sums up the values in one column of a file.
+type profile struct {
+	filled, numbers int64
+	kinds           uint16         // a bit for the value.Kind of each cell that is no number
+	some, lacking   spelling.Shape // what some cell has, and what some cell has not
+	evidence        [evidenceKinds]witness
+}
+
+func (p *profile) join(q *profile) {
+	p.filled, p.numbers = p.filled+q.filled, p.numbers+q.numbers
+	p.kinds, p.some, p.lacking = p.kinds|q.kinds, p.some|q.some, p.lacking|q.lacking
+	for i, w := range q.evidence {
+		p.evidence[i] = earlier(p.evidence[i], w)
+	}
+}
+
+// all reports whether every value has all of a shape.
+func (p *profile) all(shape spelling.Shape) bool { return p.filled > 0 && p.lacking&shape == 0 }
+
+func (p *profile) only(kinds ...value.Kind) bool {
+	rest := p.kinds
+	for _, kind := range kinds {
+		rest &^= 1 << kind
+	}
+	return rest == 0 && p.numbers == 0 && p.filled > 0
+}
+
+func (p *profile) witness(of int, line int64, cell *grid.Cell) {
+	if !p.evidence[of].found() {
+		text := cell.AppendText(nil)
+		p.evidence[of] = witness{line: line, text: grid.Show(text), null: looksNull(text)}
+	}
+}
+
+// add counts a cell that has a value, which can be read in the ways that shape says.
+func (p *profile) add(line int64, cell *grid.Cell, shape spelling.Shape, kind value.Kind) {
+	p.filled, p.some, p.lacking = p.filled+1, p.some|shape, p.lacking|^shape
+	if shape&spelling.Numbers != 0 && shape&spelling.Code == 0 {
+		p.numbers++
+	} else {
+		p.kinds |= 1 << kind
+		p.witness(notNumber, line, cell)
+	}
+	if shape&(spelling.Marked|spelling.Dates) == 0 || shape&spelling.ShortYear != 0 {
+		return
+	}
+	switch ways := shape & (spelling.Numbers | spelling.ByDay | spelling.ByMonth); {
+	case ways == spelling.UnderPoint:
+		p.witness(pointMark, line, cell)
+	case ways == spelling.UnderComma:
+		p.witness(commaMark, line, cell)
+	case ways == spelling.Numbers && bytes.IndexByte(cell.Bytes(), ',') >= 0:
+		p.witness(eitherComma, line, cell)
+	case ways == spelling.Numbers:
+		p.witness(eitherPoint, line, cell)
+	case ways == spelling.ByDay:
+		p.witness(dayFirst, line, cell)
+	case ways == spelling.ByMonth:
+		p.witness(monthFirst, line, cell)
+	case shape&spelling.Ordered != 0:
+		p.witness(eitherOrder, line, cell)
+	}
+}
+
+// typedShape returns the shape and kind of a cell in a format that knows its type.
+func typedShape(cell *grid.Cell) (spelling.Shape, value.Kind) {
+	const fraction = spelling.PointFraction | spelling.CommaFraction
+	switch {
+	case cell.Form == grid.Number:
+		shape := spelling.Classify(bytes.Replace(bytes.ToLower(cell.Bytes()), []byte("e"), []byte("e+"), 1))
+		if shape == 0 {
+			shape = spelling.Classify(cell.Bytes())
+		}
+		if shape&spelling.PointFraction != 0 {
+			shape |= fraction
+		}
+		return shape&(spelling.Long|spelling.Code|fraction) | spelling.Numbers, value.KindText
+	case cell.Form == grid.Boolean:
+		return 0, value.KindBoolean
+	case cell.Form == grid.Date:
+		return spelling.Dates, value.KindDate
+	case cell.Form == grid.Timestamp:
+		return spelling.Dates | spelling.Clock, value.KindTimestamp
+	case cell.Form == grid.JSON:
+		return 0, value.KindJSON
+	case cell.Class() == value.ClassBlob:
+		return 0, value.KindBlob
+	case cell.Class() == value.ClassReal:
+		return spelling.Numbers | fraction, value.KindReal
+	case cell.Class() == value.ClassInt && (cell.Int() > 1<<53 || cell.Int() < -1<<53):
+		return spelling.Numbers | spelling.Long, value.KindInteger
+	case cell.Class() == value.ClassInt:
+		return spelling.Numbers, value.KindInteger
+	default:
+		return 0, value.KindText
+	}
+}
+
+func (p *profile) numeric() bool {
+	return p.numbers == p.filled && (p.all(spelling.UnderPoint) || p.all(spelling.UnderComma))
+}
+
+func (p *profile) dated() bool {
+	return p.some&spelling.Code == 0 && (p.all(spelling.ByDay) || p.all(spelling.ByMonth) || p.all(spelling.ByYear))
+}
+
+// guess returns the narrowest type that holds every value unchanged.
+func (p *profile) guess(c *conventions) value.Kind {
+	under, fraction := spelling.UnderPoint, spelling.PointFraction
+	if c.mark == spelling.Comma {
+		under, fraction = spelling.UnderComma, spelling.CommaFraction
+	}
+	by := map[spelling.Order]spelling.Shape{"": spelling.ByDay, spelling.DayFirst: spelling.ByDay, spelling.MonthFirst: spelling.ByMonth, spelling.YearFirst: spelling.ByYear}
+	switch numeric, dated := p.numeric() && p.all(under), p.dated() && p.all(by[c.order]); {
+	case numeric && p.some&fraction == 0:
+		return value.KindInteger
+	case numeric && p.some&spelling.Long == 0:
+		return value.KindReal
+	case dated && p.some&spelling.Clock == 0:
+		return value.KindDate
+	case dated && (p.all(spelling.Clock) || p.only(value.KindDate, value.KindTimestamp)):
+		return value.KindTimestamp
+	}
+	for _, kind := range []value.Kind{value.KindBoolean, value.KindJSON, value.KindBlob} {
+		if p.only(kind) {
+			return kind
+		}
+	}
+	return value.KindText
+}

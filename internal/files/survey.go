@@ -1,0 +1,197 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/spelling"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// survey reads the whole file, settles how it spells numbers and dates, and returns a profile of each column.
+// types has the type of each of the file's columns, or zero where it is to be guessed.
+func (s *sheet) survey(ctx context.Context, types []value.Type) ([]profile, error) {
+	var parts [][]profile
+	err := s.Scan(ctx, func() grid.Visitor {
+		profiles := make([]profile, len(types))
+		parts = append(parts, profiles)
+		return func(line int64, cells []grid.Cell) error {
+			for at := range cells {
+				if s.places[at] >= 0 {
+					s.observe(&profiles[at], line, &cells[at], types[at].Kind)
+				}
+			}
+			return nil
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	profiles := make([]profile, len(types))
+	var numbers, dates profile
+	for at := range profiles {
+		p := &profiles[at]
+		for _, part := range parts {
+			p.join(&part[at])
+		}
+		for i := range p.evidence {
+			p.evidence[i].column = s.Names[at]
+		}
+		if kind := types[at].Kind; isNumeric(kind) || kind == 0 && p.numeric() {
+			numbers.join(p)
+		} else if isDated(kind) || kind == 0 && p.dated() {
+			dates.join(p)
+		}
+	}
+	s.settled = true
+	if err := s.settleMark(numbers.evidence); err != nil {
+		return nil, err
+	}
+	return profiles, s.settleOrder(dates.evidence)
+}
+
+func isNumeric(kind value.Kind) bool {
+	return kind == value.KindInteger || kind == value.KindCounter || kind == value.KindReal || kind == value.KindDecimal
+}
+
+func isDated(kind value.Kind) bool { return kind == value.KindDate || kind == value.KindTimestamp }
+
+func (s *sheet) observe(p *profile, line int64, cell *grid.Cell, kind value.Kind) {
+	switch {
+	case kind != 0 && !isNumeric(kind) && !isDated(kind), s.isNull(cell, kind == 0), cell.Blank():
+	case cell.Form > grid.String:
+		shape, kind := typedShape(cell)
+		p.add(line, cell, shape, kind)
+	case kind != 0:
+		p.add(line, cell, spelling.Classify(cell.Bytes()), value.KindText)
+	default:
+		p.add(line, cell, s.guessable(cell), value.KindText)
+	}
+}
+
+// guessable returns those readings of a text that a guess may take: fewer than a column of a known type allows.
+func (s *sheet) guessable(cell *grid.Cell) spelling.Shape {
+	text := cell.Bytes()
+	shape, marked := spelling.Classify(text), cell.Form != grid.Bare
+	switch {
+	case shape&spelling.ShortYear != 0 && !s.shortYears:
+		return 0
+	case shape&spelling.Dates != 0 && marked && s.order == "":
+		t := value.Type{Kind: value.KindDate}
+		if shape&spelling.Clock != 0 {
+			t.Kind = value.KindTimestamp
+		}
+		if v, err := t.Parse(text); err != nil || !bytes.Equal(v.Bytes(), text) {
+			return 0
+		}
+	case shape&spelling.Marked != 0 && bytes.IndexByte(text, ',') >= 0:
+		if s.mark == 0 && (marked || s.Separator == ',') {
+			return 0 // "1,2" may as well be a list
+		}
+	case shape&spelling.Numbers != 0 && marked:
+		return 0
+	}
+	return shape
+}
+
+func (s *sheet) cite(w witness) string {
+	return fmt.Sprintf("%s %d, column %s has %s", s.Unit, w.line, w.column, w.text)
+}
+
+func (s *sheet) settleMark(e [evidenceKinds]witness) error {
+	const fix = "say which mark comes before a fraction, with --decimal point or --decimal comma"
+	doubtful := e[eitherComma]
+	if s.Separator == ';' {
+		doubtful = earlier(doubtful, e[eitherPoint])
+	}
+	switch point, comma := e[pointMark], e[commaMark]; {
+	case s.mark != 0:
+	case point.found() && comma.found():
+		return fmt.Errorf("%s, but %s: %s", s.cite(point), s.cite(comma), fix)
+	case comma.found() && e[eitherPoint].found() && s.Separator != ';': // one slip must not multiply a column by 1000
+		return fmt.Errorf("%s, but %s: %s", s.cite(e[eitherPoint]), s.cite(comma), fix)
+	case comma.found():
+		s.mark = spelling.Comma
+		s.Notes = append(s.Notes, "read commas as decimal marks, since "+s.cite(comma))
+	case doubtful.found() && !point.found():
+		return fmt.Errorf("%s, which may be a fraction or a thousand times as much: %s", s.cite(doubtful), fix)
+	}
+	return nil
+}
+
+func (s *sheet) settleOrder(e [evidenceKinds]witness) error {
+	const fix = "say which comes first, with --dates dmy or --dates mdy"
+	switch day, month := e[dayFirst], e[monthFirst]; {
+	case s.order != "":
+	case day.found() && month.found():
+		return fmt.Errorf("%s, with the day first, but %s: %s", s.cite(day), s.cite(month), fix)
+	case day.found():
+		s.order = spelling.DayFirst
+		s.Notes = append(s.Notes, "read dates with the day first, since "+s.cite(day))
+	case month.found():
+		s.order = spelling.MonthFirst
+		s.Notes = append(s.Notes, "read dates with the month first, since "+s.cite(month))
+	case e[eitherOrder].found():
+		return fmt.Errorf("%s, in which either number may be the day: %s", s.cite(e[eitherOrder]), fix)
+	}
+	return nil
+}
+
+// design returns a table for the file's columns. Their types are those that the user or the file gives, or a guess.
+func (s *sheet) design(ctx context.Context, name string, o *ImportOptions) (*table.Layout, error) {
+	types := make([]value.Type, len(s.Names))
+	copy(types, s.Types)
+	for heading, declared := range o.Types {
+		at := findHeading(s.Names, heading)
+		if at < 0 {
+			return nil, fmt.Errorf("--type: the file has no column %q", heading)
+		}
+		var err error
+		if types[at], err = value.ParseType(declared); err != nil {
+			return nil, fmt.Errorf("--type: %w", err)
+		}
+	}
+	schema := table.Schema{Name: name}
+	if len(o.Key) == 0 && !slices.ContainsFunc(s.Key, func(k string) bool { return findHeading(s.Names, k) < 0 }) {
+		o.Key = s.Key
+	}
+	for _, heading := range o.Key {
+		at := findHeading(s.Names, heading)
+		if at < 0 {
+			return nil, fmt.Errorf("--key: the file has no column %q; it has %s", heading, some(s.Names))
+		}
+		schema.Key = append(schema.Key, s.Names[at])
+	}
+	profiles, err := s.survey(ctx, types)
+	if err != nil {
+		return nil, err
+	}
+	for at, t := range types {
+		if s.places[at] < 0 {
+			continue
+		}
+		if t.Kind == 0 {
+			t.Kind = profiles[at].guess(&s.conventions)
+			s.explainText(t.Kind, &profiles[at])
+		}
+		s.places[at] = len(schema.Columns)
+		schema.Columns = append(schema.Columns, table.Column{Name: s.Names[at], Type: t})
+	}
+	return table.Compile(schema)
+}
+
+// explainText says why a column that is mostly numbers has been made text.
+func (s *sheet) explainText(kind value.Kind, p *profile) {
+	word := p.evidence[notNumber]
+	switch {
+	case kind != value.KindText || !word.found() || p.numbers == 0:
+	case word.null:
+		s.Notes = append(s.Notes, fmt.Sprintf("%s, so the column is TEXT; if that means no value, use --null %s", s.cite(word), word.text))
+	case 2*p.numbers > p.filled:
+		s.Notes = append(s.Notes, fmt.Sprintf("%s, so the column is TEXT, though most of it is numbers", s.cite(word)))
+	}
+}
