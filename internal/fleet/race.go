@@ -53,8 +53,9 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	debug.FreeOSMemory() // the plan is large, and collecting it later would delay the links
 	if zero.IsZero() {
 		zero = time.Now()
-	} else if late := time.Since(zero); late > 0 {
-		return report, fmt.Errorf("the start time passed %v ago", late.Round(time.Millisecond))
+	} else if late := time.Since(zero); late > 0 { // the other parts may be under way, so giving up would spoil the run
+		c.logf("the start time passed %v ago, so this part's window opens now", late.Round(time.Millisecond))
+		zero = time.Now()
 	}
 	c.logf("starting %d laptops at %s", len(r.members), zero.Format(time.TimeOnly))
 	sleep(ctx, time.Until(zero))
