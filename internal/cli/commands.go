@@ -12,6 +12,7 @@ func (a *app) commands() []*cobra.Command {
 		a.initCommand(),
 		a.importCommand(),
 		a.exportCommand(),
+		a.sqlCommand(),
 		a.commitCommand(),
 		a.branchCommand(),
 		a.switchCommand(),

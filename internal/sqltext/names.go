@@ -58,14 +58,11 @@ func Identifiers(sql string) (names []Token) {
 // RenameIdentifiers replaces each of Identifiers with what rename returns for it, given without quotes. All are
 // renamed at once, so two names can swap. Whatever keeps its name keeps its spelling.
 func RenameIdentifiers(sql string, rename func(name string) string) string {
-	var out strings.Builder
-	copied := 0
+	var edits []Edit
 	for _, t := range Identifiers(sql) {
 		if name := rename(t.Unquoted()); name != t.Unquoted() {
-			out.WriteString(sql[copied:t.Pos])
-			out.WriteString(QuoteIfNeeded(name))
-			copied = t.End()
+			edits = append(edits, Edit{t.Pos, t.End(), QuoteIfNeeded(name)})
 		}
 	}
-	return out.String() + sql[copied:]
+	return Splice(sql, edits)
 }

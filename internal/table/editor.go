@@ -150,6 +150,15 @@ func (r *Rows) reindex(key, cells []byte) error {
 // Cursor returns a cursor over one of the table's Paths, which later writes don't affect. The entries of the
 // first path are the rows; for the others see Path.AppendRowKey.
 func (r *Rows) Cursor(ctx context.Context, p *Path) (*tree.Cursor, error) {
+	entries, err := r.Entries(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return entries.Cursor(), nil
+}
+
+// Entries returns the entries of one of the table's Paths, to be read or flushed but not changed.
+func (r *Rows) Entries(ctx context.Context, p *Path) (*tree.Editor, error) {
 	n := slices.Index(r.Paths, p)
 	if r.trees[n] == nil {
 		rows, err := r.trees[0].Flush(ctx)
@@ -162,7 +171,7 @@ func (r *Rows) Cursor(ctx context.Context, p *Path) (*tree.Cursor, error) {
 		}
 		r.trees[n] = index.Edit()
 	}
-	return r.trees[n].Cursor(), nil
+	return r.trees[n], nil
 }
 
 // Find yields the keys of the rows that hold these values in these columns, which must be served by a path (see

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tabletrail/internal/value"
 )
@@ -38,13 +39,23 @@ func Compile(s Schema) (*Layout, error) {
 	return l, nil
 }
 
-func (l *Layout) compile() (err error) {
+// CheckName refuses a name that no table, view or index may have.
+func CheckName(name string) error {
 	switch {
-	case l.Name == "" || strings.ContainsRune(l.Name, 0):
-		return fmt.Errorf("%q can't be a table's name", l.Name)
-	case strings.HasPrefix(Fold(l.Name), "trail_") || strings.HasPrefix(Fold(l.Name), "sqlite_"):
+	case name == "" || strings.ContainsRune(name, 0) || !utf8.ValidString(name):
+		return fmt.Errorf("%q can't be a name", name)
+	case strings.HasPrefix(Fold(name), "trail_") || strings.HasPrefix(Fold(name), "sqlite_"):
 		return fmt.Errorf("names that start with trail_ or sqlite_ are reserved")
-	case len(l.Columns) == 0 || len(l.Columns) > MaxColumns:
+	default:
+		return nil
+	}
+}
+
+func (l *Layout) compile() (err error) {
+	if err := CheckName(l.Name); err != nil {
+		return err
+	}
+	if len(l.Columns) == 0 || len(l.Columns) > MaxColumns {
 		return fmt.Errorf("a table has 1 to %d columns, not %d", MaxColumns, len(l.Columns))
 	}
 	if l.ID == "" {
@@ -80,7 +91,7 @@ func (l *Layout) addColumn(i int) error {
 	c := &l.Columns[i]
 	_, taken := l.positions[Fold(c.Name)]
 	switch {
-	case c.Name == "" || strings.ContainsRune(c.Name, 0):
+	case c.Name == "" || strings.ContainsRune(c.Name, 0) || strings.HasPrefix(Fold(c.Name), "trail:"): // SQL's hidden columns
 		return fmt.Errorf("column %d: %q can't be a column's name", i+1, c.Name)
 	case taken:
 		return fmt.Errorf("two columns are named %s", c.Name)

@@ -128,6 +128,32 @@ func (p *Path) AppendRowKey(dst, entry []byte) ([]byte, error) {
 	return dst, nil
 }
 
+// Nullable reports whether the path's column n can be NULL.
+func (p *Path) Nullable(n int) bool { return !p.layout.InKey(p.Columns[n]) }
+
+// Holds reports whether the value in column i can be read from the path's entries alone.
+func (p *Path) Holds(i int) bool {
+	n := slices.Index(p.Columns, i)
+	return p.Primary() || p.layout.InKey(i) || n >= 0 && p.folds[n] == Binary
+}
+
+// DecodeEntry sets the indexed columns of row from an entry that AppendRowKey has accepted. Texts come as they are
+// compared, and share memory as value.DecodeKey's do.
+func (p *Path) DecodeEntry(row []value.Value, entry []byte, scratch *[]byte) {
+	for n, i := range p.Columns {
+		if p.Nullable(n) {
+			null := entry[0] == 0
+			if entry = entry[1:]; null {
+				row[i] = value.Value{}
+				continue
+			}
+		}
+		class := p.layout.Columns[i].Type.Class()
+		size := value.KeySize(entry, class)
+		row[i], entry = value.DecodeKey(entry[:size], class, scratch), entry[size:]
+	}
+}
+
 // PrefixEnd returns the least key that is greater than all keys with this prefix, or nil if there is none.
 func PrefixEnd(prefix []byte) []byte {
 	for i, b := range slices.Backward(prefix) {

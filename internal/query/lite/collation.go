@@ -3,6 +3,7 @@ package lite
 import (
 	"bytes"
 
+	"tabletrail/internal/sqltext"
 	"tabletrail/internal/table"
 	"tabletrail/internal/value"
 )
@@ -45,6 +46,17 @@ func Affinity(t value.Type) string {
 	}
 	return [...]string{value.ClassInt: "INTEGER", value.ClassReal: "REAL", value.ClassText: "TEXT", value.ClassBlob: "BLOB"}[t.Class()]
 }
+
+// Typed returns a result column that has the name of c, and whose value, given by expr, compares as those of c do.
+func Typed(expr string, c table.Column) string {
+	if c.Type.Kind != 0 {
+		expr = "CAST(" + expr + " AS " + Affinity(c.Type) + ") COLLATE " + string(CollationOf(c))
+	}
+	return expr + " AS " + sqltext.Quote(c.Name)
+}
+
+// OfType reports whether c belongs to a type, whose columns hold only texts in normal form.
+func (c Collation) OfType() bool { return c == dateOrder || c == timestampOrder || c == uuidOrder }
 
 // Compare orders two texts.
 func (c Collation) Compare(a, b []byte) int {

@@ -2,11 +2,14 @@
 package lite
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -16,18 +19,31 @@ import (
 // MaxMemory is the most that one connection holds: 2 GB, or 256 MB on a 32-bit machine. Sorts spill long before.
 const MaxMemory = 256 << 20 << (bits.UintSize / 64 * 3)
 
-// Open returns a connection to an empty database in memory, which knows the collations of Collation.
+// Open returns a connection to an empty database in memory, which knows uuid() and every Collation.
 func Open() (*sqlite3.Conn, error) {
 	conn, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), MaxMemory), ":memory:")
 	if err != nil {
 		return nil, err
 	}
+	err = conn.CreateFunction("uuid", 0, sqlite3.INNOCUOUS, newUUID)
+	conn.Limit(sqlite3.LIMIT_ATTACHED, 0) // no SQL may reach a file
 	for _, c := range [...]Collation{dateOrder, timestampOrder, uuidOrder} {
-		if err := conn.CreateCollation(string(c), c.Compare); err != nil {
-			return nil, errors.Join(err, conn.Close())
-		}
+		err = errors.Join(err, conn.CreateCollation(string(c), c.Compare))
+	}
+	if err != nil {
+		Close(conn)
+		return nil, err
 	}
 	return conn, nil
+}
+
+// newUUID returns a random UUID (version 4).
+func newUUID(ctx sqlite3.Context, _ ...sqlite3.Value) {
+	var id [16]byte
+	rand.Read(id[:])
+	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
+	text, _ := value.Type{Kind: value.KindUUID}.Coerce(value.Blob(id[:])) // any 16 bytes fit
+	Return(ctx, text)
 }
 
 // Message returns what SQLite said, without the name of the error's code in front.
@@ -73,7 +89,7 @@ func Return(ctx sqlite3.Context, v value.Value) {
 	case value.ClassReal:
 		ctx.ResultFloat(v.Real())
 	case value.ClassText:
-		ctx.ResultRawText(notNil(v.Bytes()))
+		ctx.ResultText(unsafe.String(unsafe.SliceData(v.Bytes()), len(v.Bytes()))) // SQLite copies it
 	case value.ClassBlob:
 		ctx.ResultBlob(notNil(v.Bytes()))
 	default:
@@ -105,11 +121,53 @@ func Close(conn *sqlite3.Conn) {
 	_ = conn.Close()
 }
 
+// Prepare compiles SQL that must be exactly one statement. Stored SQL may have come from anyone.
+func Prepare(conn *sqlite3.Conn, sql string) (*sqlite3.Stmt, error) {
+	if strings.IndexByte(sql, 0) >= 0 {
+		return nil, errors.New("SQL can't contain a NUL character: write char(0), or use a parameter")
+	}
+	stmt, tail, err := conn.Prepare(sql)
+	if err == nil && (stmt == nil || tail != "") {
+		return nil, errors.Join(errors.New("it is not one statement"), stmt.Close())
+	}
+	return stmt, err
+}
+
 // Try compiles one statement without running it.
 func Try(conn *sqlite3.Conn, sql string) error {
-	stmt, tail, err := conn.Prepare(sql)
-	if err == nil && tail != "" {
-		err = errors.New("there is more than one statement")
+	stmt, err := Prepare(conn, sql)
+	return cmp.Or(err, stmt.Close())
+}
+
+// Run runs one statement.
+func Run(conn *sqlite3.Conn, sql string) error {
+	stmt, err := Prepare(conn, sql)
+	if err != nil {
+		return err
 	}
-	return errors.Join(err, stmt.Close())
+	return cmp.Or(stmt.Exec(), stmt.Close())
+}
+
+// Column returns a value of a statement's present row. It lasts until the statement moves on.
+func Column(stmt *sqlite3.Stmt, i int) value.Value {
+	switch stmt.ColumnType(i) {
+	case sqlite3.INTEGER:
+		return value.Int(stmt.ColumnInt64(i))
+	case sqlite3.FLOAT:
+		return value.Real(stmt.ColumnFloat(i))
+	case sqlite3.TEXT:
+		return value.TextBytes(stmt.ColumnRawText(i))
+	case sqlite3.BLOB:
+		return value.Blob(stmt.ColumnRawBlob(i))
+	default:
+		return value.Value{}
+	}
+}
+
+// AppendRow appends every value of a statement's present row, as Column returns them.
+func AppendRow(dst []value.Value, stmt *sqlite3.Stmt) []value.Value {
+	for i := range stmt.ColumnCount() {
+		dst = append(dst, Column(stmt, i))
+	}
+	return dst
 }

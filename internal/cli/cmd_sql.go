@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tabletrail/internal/query"
+	"tabletrail/internal/query/render"
+	"tabletrail/internal/repo"
+)
+
+// maxScript is the most SQL that is read from standard input.
+const maxScript = 1 << 30
+
+func (a *app) sqlCommand() *cobra.Command {
+	var at, formatName string
+	cmd := &cobra.Command{
+		Use:   "sql [QUERY] [--at REV] [--format table|csv|json]",
+		Short: "Run SQL: the argument, else standard input, else a shell",
+		Long: "Run SQL in SQLite's dialect: the argument, else standard input, else a shell.\n" +
+			"A script is all or nothing. Its changes go to the working set; commit them afterwards.",
+		Example: `  tabletrail sql "SELECT gear, count(*) FROM samples GROUP BY gear"
+  tabletrail sql "UPDATE samples SET lab_status = 'sorted' WHERE jar = 'J17'"
+  tabletrail sql --at HEAD~3 --format csv "SELECT * FROM sites" > sites.csv
+  tabletrail sql < schema.sql`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+			format, err := render.ParseFormat(formatName)
+			if err != nil {
+				return usageError{err}
+			}
+			session := query.NewSession(r, query.Options{At: at})
+			defer session.Close()
+			if len(args) > 0 {
+				return a.runScript(ctx, session, args[0], format)
+			}
+			if isTerminal(a.stdin) {
+				return a.shell(ctx, r, session, format)
+			}
+			script, err := io.ReadAll(io.LimitReader(a.stdin, maxScript+1))
+			if err != nil {
+				return err
+			}
+			if len(script) > maxScript {
+				return fmt.Errorf("the script is longer than %d MB: load that much with tabletrail import", maxScript>>20)
+			}
+			return a.runScript(ctx, session, string(script), format)
+		}),
+	}
+	cmd.Flags().StringVar(&at, "at", "", "read this `revision`, not the working set")
+	cmd.Flags().StringVar(&formatName, "format", string(render.Table), "print rows as table, csv or json")
+	return cmd
+}
+
+func isTerminal(stream any) bool {
+	file, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}
+
+// runScript runs SQL and prints its rows. Under --json they are wrapped in one object.
+func (a *app) runScript(ctx context.Context, session *query.Session, script string, format render.Format) error {
+	if query.LeavesOpen(script) {
+		return errors.New("the script begins a transaction and doesn't end it: add COMMIT")
+	}
+	out := a.stdout
+	if a.json {
+		format, out = render.JSON, &prefixed{out, `{"rows":`}
+	}
+	result, err := printScript(ctx, session, script, render.New(out, format, isTerminal(a.stdout)))
+	if err == nil && a.json {
+		_, err = fmt.Fprintf(a.stdout, `,"changed":%d}`+"\n", result.Changed)
+	}
+	return err
+}
+
+func printScript(ctx context.Context, session *query.Session, script string, printer *render.Printer) (query.Result, error) {
+	result, err := session.Run(ctx, script, func(rows *query.Rows) error { return printer.Print(rows) })
+	if err != nil {
+		return result, err
+	}
+	return result, printer.End()
+}
+
+// prefixed puts some text before the first thing that is written.
+type prefixed struct {
+	out    io.Writer
+	prefix string
+}
+
+func (p *prefixed) Write(b []byte) (int, error) {
+	if _, err := io.WriteString(p.out, p.prefix); err != nil {
+		return 0, err
+	}
+	p.prefix = ""
+	return p.out.Write(b)
+}

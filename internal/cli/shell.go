@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+
+	"golang.org/x/term"
+
+	"tabletrail/internal/query"
+	"tabletrail/internal/query/render"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/sqltext"
+)
+
+const shellHelp = `End a statement with a semicolon. Ctrl-C stops it, and the arrow keys bring earlier lines back.
+.tables          list the tables and views
+.schema [NAME]   show how they are defined
+.mode FORMAT     print rows as table, csv or json
+.quit            leave, as does Ctrl-D`
+
+// A shell is the interactive form of the sql command.
+type shell struct {
+	*app
+	session  *query.Session
+	format   render.Format
+	terminal *term.Terminal
+	keys     *keyboard
+}
+
+func (a *app) shell(ctx context.Context, r *repo.Repo, session *query.Session, format render.Format) error {
+	s := &shell{app: a, session: session, format: format, keys: &keyboard{Reader: a.stdin, Writer: a.stderr}}
+	s.terminal = term.NewTerminal(s.keys, "")
+	s.terminal.History = loadShellHistory(r.Path("sql-history"))
+	a.tell("Type .help for help. Changes go to the working set; commit them afterwards.")
+	for {
+		input, err := s.read()
+		if errors.Is(err, io.EOF) || slices.Contains([]string{".quit", ".exit"}, strings.TrimSpace(input)) {
+			if session.InTransaction() {
+				a.tell("The open transaction was rolled back.")
+			}
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		running, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt)
+		if err := s.run(running, input); errors.Is(err, context.Canceled) {
+			a.tell("interrupted")
+		} else if err != nil {
+			a.tell("error: %v", err)
+		}
+		stop()
+	}
+}
+
+// read returns whole statements, or one line that starts with a dot.
+func (s *shell) read() (input string, err error) {
+	fd := int(s.stdin.(*os.File).Fd())
+	cooked, err := term.MakeRaw(fd)
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, term.Restore(fd, cooked)) }()
+	if columns, lines, err := term.GetSize(fd); err == nil && columns > 0 {
+		_ = s.terminal.SetSize(columns, lines) // it fails only if writing does, as the prompt then will
+	}
+	s.terminal.SetPrompt("sql> ")
+	if s.session.InTransaction() {
+		s.terminal.SetPrompt("sql*> ")
+	}
+	for {
+		line, err := s.terminal.ReadLine()
+		if s.keys.interrupted || err != nil {
+			s.keys.interrupted = false
+			return "", err
+		}
+		if input += line + "\n"; strings.HasPrefix(input, ".") || sqltext.Complete(input) {
+			return input, nil
+		}
+		s.terminal.SetPrompt("...> ")
+	}
+}
+
+func (s *shell) run(ctx context.Context, input string) (err error) {
+	if !strings.HasPrefix(input, ".") {
+		result, err := printScript(ctx, s.session, input, render.New(s.stdout, s.format, true))
+		if result.Changed > 0 {
+			s.tell("rows changed: %d", result.Changed)
+		}
+		return err
+	}
+	command, argument, _ := strings.Cut(strings.TrimSpace(input), " ")
+	switch argument = strings.Trim(argument, " ;"); command {
+	case ".help":
+		s.tell("%s", shellHelp)
+	case ".tables":
+		return s.list(ctx, "SELECT name FROM sqlite_schema WHERE type <> 'index' ORDER BY name")
+	case ".schema":
+		return s.list(ctx, "SELECT sql || ';' FROM sqlite_schema WHERE ?1 = '' OR tbl_name = ?1 COLLATE NOCASE", argument)
+	case ".mode":
+		format, err := render.ParseFormat(argument)
+		if err == nil {
+			s.format = format
+		}
+		return err
+	default:
+		return fmt.Errorf("unknown command %s: .help lists them", command)
+	}
+	return nil
+}
+
+// list prints the text in each row of a query.
+func (s *shell) list(ctx context.Context, sql string, args ...any) error {
+	_, err := s.session.Run(ctx, sql, func(rows *query.Rows) (err error) {
+		for err == nil && rows.Next() {
+			_, err = fmt.Fprintln(s.stdout, printable(string(rows.Values()[0].Bytes())))
+		}
+		return err
+	}, args...)
+	return err
+}
+
+// A keyboard is the terminal, where Ctrl-C drops what has been typed rather than end the shell.
+type keyboard struct {
+	io.Reader
+	io.Writer
+	interrupted bool
+}
+
+func (k *keyboard) Read(p []byte) (int, error) {
+	n, err := k.Reader.Read(p)
+	if i := bytes.IndexByte(p[:n], 'C'&0x1f); i >= 0 {
+		k.interrupted = true
+		return copy(p, "\r"), err
+	}
+	return n, err
+}
+
+// shellHistory is the lines that were typed, kept in a file between runs. Losing them is no error.
+type shellHistory struct {
+	path  string
+	lines []string
+}
+
+const shellHistoryLines = 1000
+
+func loadShellHistory(path string) *shellHistory {
+	data, _ := os.ReadFile(path)
+	return &shellHistory{path, strings.FieldsFunc(printable(string(data)), func(r rune) bool { return r == '\n' })}
+}
+
+func (h *shellHistory) Add(line string) {
+	if strings.TrimSpace(line) == "" || h.Len() > 0 && h.At(0) == line {
+		return
+	}
+	h.lines = append(h.lines[max(len(h.lines)+1-shellHistoryLines, 0):], line)
+	_ = os.WriteFile(h.path, []byte(strings.Join(h.lines, "\n")+"\n"), 0o600)
+}
+
+func (h *shellHistory) Len() int { return len(h.lines) }
+
+func (h *shellHistory) At(age int) string { return h.lines[len(h.lines)-1-age] }

@@ -1,0 +1,78 @@
+package ddl
+
+import (
+	"strings"
+
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+)
+
+// An Object is a table, an index or a view, with the statement that would make it.
+type Object struct {
+	Kind        string // "table", "index" or "view"
+	Name, Table string
+	SQL         string
+}
+
+// Objects returns a catalog as statements, in an order in which they can be run.
+func Objects(c *table.Catalog) (objects []Object) {
+	for _, l := range c.Tables {
+		objects = append(objects, TableObjects(l.Schema)...)
+	}
+	for _, v := range c.Views {
+		objects = append(objects, Object{"view", v.Name, v.Name, v.SQL})
+	}
+	return objects
+}
+
+// TableObjects returns a table, and then its indexes.
+func TableObjects(s table.Schema) []Object {
+	name := sqltext.QuoteIfNeeded(s.Name)
+	objects, lines := []Object{{Kind: "table", Name: s.Name, Table: s.Name}}, []string(nil)
+	for _, c := range s.Columns {
+		lines = append(lines, sqltext.QuoteIfNeeded(c.Name)+" "+c.Type.String()+when(c.NotNull, " NOT NULL")+
+			clause(" DEFAULT ", c.Default)+clause(" COLLATE ", string(c.Collate)))
+	}
+	if len(s.Key) > 0 {
+		lines = append(lines, "PRIMARY KEY "+list(s.Key))
+	}
+	for _, index := range s.Indexes {
+		if index.Constraint {
+			lines = append(lines, named(index.Name)+"UNIQUE "+list(index.Columns))
+			continue
+		}
+		sql := "CREATE " + when(index.Unique, "UNIQUE ") + "INDEX " + sqltext.QuoteIfNeeded(index.Name) + " ON " + name + " " + list(index.Columns)
+		objects = append(objects, Object{"index", index.Name, s.Name, sql})
+	}
+	for _, c := range s.Checks {
+		lines = append(lines, named(c.Name)+"CHECK ("+c.Expr+")")
+	}
+	for _, fk := range s.ForeignKeys {
+		lines = append(lines, named(fk.Name)+"FOREIGN KEY "+list(fk.Columns)+" REFERENCES "+sqltext.QuoteIfNeeded(fk.Parent)+
+			when(len(fk.ParentColumns) > 0, " "+list(fk.ParentColumns))+clause(" ON DELETE ", fk.OnDelete)+clause(" ON UPDATE ", fk.OnUpdate)+
+			when(fk.Deferred, " DEFERRABLE INITIALLY DEFERRED"))
+	}
+	objects[0].SQL = "CREATE TABLE " + name + " (\n  " + strings.Join(lines, ",\n  ") + "\n)"
+	return objects
+}
+
+func when(condition bool, text string) string {
+	if condition {
+		return text
+	}
+	return ""
+}
+
+func clause(words, text string) string { return when(text != "", words+text) }
+
+func named(name string) string {
+	return when(name != "", "CONSTRAINT "+sqltext.QuoteIfNeeded(name)+" ")
+}
+
+func list(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = sqltext.QuoteIfNeeded(name)
+	}
+	return "(" + strings.Join(quoted, ", ") + ")"
+}

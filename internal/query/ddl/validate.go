@@ -1,0 +1,133 @@
+package ddl
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// A constraint's signature is all that decides which rows meet it, without any name. So one whose signature the
+// old schema has too need not be checked, and a rename checks nothing.
+
+func columnsSignature(l *table.Layout, columns []int) (signature string) {
+	for _, i := range columns {
+		signature += fmt.Sprint(l.Columns[i].ID, " ", l.Columns[i].Type, " ", l.Columns[i].Collate, ";")
+	}
+	return signature
+}
+
+func checkSignature(l *table.Layout, c *table.Check) string {
+	return sqltext.RenameIdentifiers(c.Expr, func(name string) string {
+		if i := l.Position(name); i >= 0 {
+			return columnsSignature(l, []int{i})
+		}
+		return name
+	})
+}
+
+func linkSignature(link *table.Link) string {
+	return columnsSignature(link.Child, link.ChildColumns) + " -> " + columnsSignature(link.Target, link.TargetColumns)
+}
+
+func violationSignature(v *table.Violation) string {
+	if v.Check != nil {
+		return checkSignature(v.Table, v.Check)
+	}
+	return string(v.Kind) + columnsSignature(v.Table, v.Columns)
+}
+
+// constraints returns a table's constraints other than foreign keys, each as a violation by no row.
+func constraints(l *table.Layout) (all []*table.Violation) {
+	for i, c := range l.Columns {
+		if c.NotNull {
+			all = append(all, &table.Violation{Kind: table.NotNullViolation, Table: l, Columns: []int{i}})
+		}
+	}
+	for i := range l.Checks {
+		all = append(all, &table.Violation{Kind: table.CheckViolation, Table: l, Check: &l.Checks[i]})
+	}
+	for _, p := range l.Paths[1:] {
+		if p.Unique {
+			all = append(all, &table.Violation{Kind: table.UniqueViolation, Table: l, Columns: p.Columns})
+		}
+	}
+	return all
+}
+
+// suspects returns the tables that have a foreign key that is new, or whose ends have changed.
+func suspects(before, after *table.Catalog) (ids []table.ID) {
+	known := map[string]bool{}
+	for _, link := range before.Links() {
+		known[linkSignature(link)] = true
+	}
+	for _, link := range after.Links() {
+		if !known[linkSignature(link)] && !slices.Contains(ids, link.Child.ID) {
+			ids = append(ids, link.Child.ID)
+		}
+	}
+	return ids
+}
+
+// validate builds the indexes of the tables that have changed, and unless checked checks their new constraints.
+func validate(ctx context.Context, before *table.Catalog, after table.Snapshot, checked bool) error {
+	for n, source := range table.MatchTables(before, after.Catalog) {
+		t := after.At(n)
+		if source < 0 || before.Tables[source] == t.Layout || t.Rows.Root().IsZero() || checked {
+			continue
+		}
+		for _, p := range t.Paths[1:] {
+			if _, err := after.Env.Indexes.Tree(ctx, p, t.Rows); err != nil {
+				return err
+			}
+		}
+		fresh := map[string]bool{}
+		for _, c := range constraints(t.Layout) {
+			fresh[violationSignature(c)] = true
+		}
+		for _, c := range constraints(before.Tables[source]) {
+			delete(fresh, violationSignature(c))
+		}
+		if len(fresh) > 0 {
+			if err := checkRows(ctx, after, t, fresh); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkRows checks every row against the constraints with these signatures, on all cores.
+func checkRows(ctx context.Context, data table.Snapshot, t table.Table, signatures map[string]bool) error {
+	cuts, err := t.Rows.Split(runtime.GOMAXPROCS(0))
+	if err != nil {
+		return err
+	}
+	cuts = append(append([][]byte{nil}, cuts...), nil)
+	unique := slices.ContainsFunc(constraints(t.Layout), func(c *table.Violation) bool {
+		return c.Kind == table.UniqueViolation && signatures[violationSignature(c)]
+	})
+	report := func(v *table.Violation) error {
+		if signatures[violationSignature(v)] {
+			return v
+		}
+		return nil
+	}
+	return table.Each(ctx, len(cuts)-1, func(ctx context.Context, i int) error {
+		checker, err := data.Edit().Checker(t.Name)
+		cursor, end := t.Rows.Cursor(), cuts[i+1]
+		for ok := cursor.Seek(cuts[i]); ok && err == nil && (end == nil || bytes.Compare(cursor.Key(), end) < 0); ok = cursor.Next() {
+			row := tree.Change{Key: cursor.Key(), New: cursor.Value()}
+			if err = cmp.Or(ctx.Err(), checker.Row(row, report)); err == nil && unique {
+				err = checker.Unique(ctx, row, report)
+			}
+		}
+		return cmp.Or(err, cursor.Err())
+	})
+}

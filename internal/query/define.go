@@ -1,0 +1,126 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/ddl"
+	"tabletrail/internal/query/dml"
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/query/write"
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// define carries out CREATE, ALTER or DROP.
+func (s *Session) define(ctx context.Context, sql string) error {
+	outcome, err := s.reshape(ctx, sql)
+	if err != nil {
+		return err
+	}
+	next := s.txn.state.clone()
+	next.Editor = outcome.Data.Edit()
+	if outcome.Then != "" {
+		s.txn.state = next
+		if _, err := s.modify(ctx, outcome.Then, sqltext.Tokens(outcome.Then), nil); err != nil {
+			return err
+		}
+		next = s.txn.state
+	}
+	w := write.New(ctx, next.Editor, s.rules())
+	for _, id := range outcome.Suspects {
+		w.Suspect(id)
+	}
+	return s.advance(ctx, next, w)
+}
+
+func (s *Session) reshape(ctx context.Context, sql string) (outcome ddl.Outcome, err error) {
+	data, err := s.txn.state.Editor.Snapshot(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	e, err := s.engine(ctx)
+	if err != nil {
+		return outcome, err
+	}
+	defer e.release()
+	defer e.guard(&err)
+	return ddl.Apply(ctx, e, data, sql)
+}
+
+// Try implements ddl.Engine.
+func (e *engine) Try(query string) error {
+	_, err := e.prepare(query, nil)
+	return err
+}
+
+// Declare implements ddl.Engine.
+func (e *engine) Declare(conn *sqlite3.Conn, sql string) error {
+	for _, t := range sqltext.Tokens(sql) {
+		name := table.Fold(t.Unquoted())
+		if v := e.virtual(name); v != nil && t.IsName() {
+			if err := e.host.RegisterSource(conn, name, e.source(v)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Describe implements ddl.Engine. A column keeps the type of the one that it shows if its values fit that, and
+// otherwise gets the plainest type that holds them.
+func (e *engine) Describe(query string) ([]table.Column, error) {
+	stmt, err := e.prepare(query, nil)
+	if err != nil {
+		return nil, err
+	}
+	shown := e.columns(stmt)
+	classes := make([]value.Class, len(shown))
+	for stmt.Step() {
+		for i := range shown {
+			v := lite.Column(stmt, i)
+			if classes[i] = max(classes[i], v.Class()); shown[i].Type.Kind == 0 {
+				continue
+			}
+			if fitted, err := shown[i].Type.Coerce(v); err != nil || !fitted.Equal(v) {
+				shown[i].Type = value.Type{}
+			}
+		}
+	}
+	var columns []table.Column
+	for i, c := range shown {
+		if c.Type.Kind == 0 {
+			c.Type.Kind = [...]value.Kind{value.KindText, value.KindInteger, value.KindReal, value.KindText, value.KindBlob}[classes[i]]
+		}
+		name := c.Name
+		for n := 1; slices.ContainsFunc(columns, func(other table.Column) bool { return table.Fold(other.Name) == table.Fold(name) }); n++ {
+			name = fmt.Sprintf("%s:%d", c.Name, n)
+		}
+		columns = append(columns, table.Column{Name: name, Type: c.Type})
+	}
+	return columns, stmt.Err()
+}
+
+// explained returns a query as it is, but for EXPLAIN of a statement that writes, EXPLAIN of the query behind that.
+func explained(sql string) (string, error) {
+	if len(sql) < len("EXPLAIN") || table.Fold(sql[:len("EXPLAIN")]) != "explain" {
+		return sql, nil
+	}
+	r := sqltext.NewReader(sql, sqltext.Tokens(sql)[1:])
+	r.Accept("QUERY", "PLAN")
+	explain, inner := sql[:r.Peek(0).Pos], r.Until()
+	if k := classify(inner); k == reads {
+		return sql, nil
+	} else if k != writes {
+		return "", fmt.Errorf("EXPLAIN is for SELECT, INSERT, UPDATE and DELETE")
+	}
+	statement, err := dml.Parse(inner, sqltext.Tokens(inner))
+	if statement.Verb == dml.Insert {
+		return explain + statement.SourceQuery(), err
+	}
+	return explain + statement.TargetQuery(), err
+}

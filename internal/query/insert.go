@@ -1,0 +1,144 @@
+package query
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/dml"
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/query/write"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+func (m *modification) insert() error {
+	t := m.table
+	source, err := m.engine.prepare(m.SourceQuery(), m.params)
+	if err != nil {
+		return err
+	}
+	sources, err := m.sources(source.ColumnCount())
+	if err != nil {
+		return err
+	}
+	row := make([]value.Value, len(t.Columns))
+	upsert, upserted, err := m.upserts(row)
+	if err != nil {
+		return err
+	}
+	for source.Step() {
+		for i, n := range sources {
+			if n >= 0 {
+				row[i] = lite.Column(source, n)
+			} else if row[i], err = t.Default(i); err != nil {
+				return err
+			}
+		}
+		*upserted = false
+		written, err := t.Insert(row, m.Mode, upsert)
+		if err := m.wrote(written, err); err != nil {
+			return err
+		}
+		if i := t.MadeUpKey(); i >= 0 && written.Key != nil && !*upserted {
+			m.engine.session.lastID = row[i].Int()
+		}
+	}
+	return source.Err()
+}
+
+// sources returns, for each column of the table, which of so many values it is given, or -1.
+func (m *modification) sources(given int) ([]int, error) {
+	t := m.table
+	sources := slices.Repeat([]int{-1}, len(t.Columns))
+	switch {
+	case m.Source == "":
+	case m.Columns == nil && given != len(t.Columns):
+		return nil, fmt.Errorf("table %s has %d columns but %d values were supplied", t.Name, len(t.Columns), given)
+	case m.Columns == nil:
+		for i := range sources {
+			sources[i] = i
+		}
+	case given != len(m.Columns):
+		return nil, fmt.Errorf("%d values for %d columns", given, len(m.Columns))
+	default:
+		columns, err := t.Positions(m.Columns)
+		if err != nil {
+			return nil, fmt.Errorf("table %s: %w", t.Name, err)
+		}
+		for n, i := range columns {
+			sources[i] = n
+		}
+	}
+	return sources, nil
+}
+
+// An upsertClause is a compiled ON CONFLICT clause.
+type upsertClause struct {
+	target []int // sorted; nil for any clash
+	set    *setter
+	query  *sqlite3.Stmt // nil for DO NOTHING
+}
+
+func sameColumns(sorted, other []int) bool {
+	return slices.Equal(sorted, slices.Sorted(slices.Values(other)))
+}
+
+func (m *modification) compileUpsert(u dml.Upsert) (c upsertClause, err error) {
+	t := m.table
+	if c.target, err = t.Positions(u.Target); err != nil {
+		return c, fmt.Errorf("table %s: %w", t.Name, err)
+	}
+	slices.Sort(c.target)
+	if c.target != nil && !slices.ContainsFunc(t.Paths, func(p *table.Path) bool { return p.Unique && sameColumns(c.target, p.Columns) }) {
+		return c, errors.New("ON CONFLICT clause does not match any PRIMARY KEY or UNIQUE constraint")
+	}
+	if u.Set != nil {
+		if c.set, err = newSetter(u.Set, t.Position); err == nil {
+			c.query, err = m.engine.prepare(m.UpsertQuery(u, t.Layout), m.params)
+		}
+	}
+	return c, err
+}
+
+// upserts returns what deals with a clash of the row that is being inserted, and a flag that it sets when it does.
+func (m *modification) upserts(row []value.Value) (write.Upsert, *bool, error) {
+	clauses, used := make([]upsertClause, len(m.Upserts)), new(bool)
+	for n, u := range m.Upserts {
+		var err error
+		if clauses[n], err = m.compileUpsert(u); err != nil {
+			return nil, nil, err
+		}
+	}
+	m.engine.new = row
+	return func(clashes []*table.Violation) (write.Row, bool, error) {
+		for _, clause := range clauses {
+			for _, clash := range clashes {
+				if *used = clause.target == nil || sameColumns(clause.target, clash.Columns); *used {
+					written, err := m.upsert(clause, clash.Other)
+					return written, true, err
+				}
+			}
+		}
+		return write.Row{}, false, nil
+	}, used, nil
+}
+
+// upsert applies a clause to the row that is in the way.
+func (m *modification) upsert(clause upsertClause, key []byte) (written write.Row, err error) {
+	if clause.query == nil {
+		return written, nil
+	}
+	old := write.Row{Key: bytes.Clone(key)}
+	if old.Cells, err = m.table.Get(key); err != nil {
+		return written, err
+	}
+	err = m.evaluate(clause.query, old, func() (err error) {
+		written, err = m.table.Update(old, clause.set.columns, clause.set.read(clause.query, 0), write.Abort)
+		return err
+	})
+	return written, err
+}

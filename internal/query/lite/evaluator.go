@@ -1,0 +1,88 @@
+package lite
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// An Evaluator is a connection without tables, for working out expressions.
+type Evaluator struct {
+	Conn     *sqlite3.Conn
+	prepared map[string]*sqlite3.Stmt
+}
+
+var evaluators sync.Pool
+
+// Borrow returns an Evaluator that is the caller's alone until Return.
+func Borrow() (*Evaluator, error) {
+	if e, ok := evaluators.Get().(*Evaluator); ok {
+		return e, nil
+	}
+	conn, err := Open()
+	if err != nil {
+		return nil, err
+	}
+	e := &Evaluator{conn, map[string]*sqlite3.Stmt{}}
+	runtime.AddCleanup(e, Close, conn)
+	return e, nil
+}
+
+// Return gives the evaluator back.
+func (e *Evaluator) Return() { evaluators.Put(e) }
+
+// Prepared returns a statement that the evaluator keeps. The caller resets it after use.
+func (e *Evaluator) Prepared(sql string) (stmt *sqlite3.Stmt, err error) {
+	if stmt = e.prepared[sql]; stmt == nil {
+		if stmt, err = Prepare(e.Conn, sql); err == nil {
+			e.prepared[sql] = stmt
+		}
+	}
+	return stmt, err
+}
+
+// Default returns a function that gives a column's default for one more row, coerced to its type. It is safe for
+// concurrent use. Without a default, that is NULL.
+func Default(c table.Column) (func() (value.Value, error), error) {
+	if c.Default == "" || len(c.Fill) > 0 {
+		var fill value.Value
+		if len(c.Fill) > 0 {
+			fill = value.DecodeCell(c.Fill, new([]byte))
+		}
+		return func() (value.Value, error) { return fill, nil }, nil
+	}
+	query := "SELECT " + c.Default
+	next := func() (value.Value, error) {
+		v, err := evaluate(query)
+		if err == nil {
+			v, err = c.Type.Coerce(v)
+		}
+		if err != nil {
+			return v, fmt.Errorf("the default of column %s: %s", c.Name, Message(err))
+		}
+		return v, nil
+	}
+	_, err := next()
+	return next, err
+}
+
+func evaluate(query string) (v value.Value, err error) {
+	e, err := Borrow()
+	if err != nil {
+		return v, err
+	}
+	defer e.Return()
+	stmt, err := e.Prepared(query)
+	if err != nil {
+		return v, err
+	}
+	if stmt.Step() {
+		v = Column(stmt, 0).Clone()
+	}
+	return v, stmt.Reset()
+}

@@ -1,0 +1,247 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/dml"
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/query/write"
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A modification is an INSERT, UPDATE or DELETE under way. Its engine reads the state before it.
+type modification struct {
+	*dml.Statement
+	engine *engine
+	params []value.Value
+	table  *write.Table
+	row    *table.Row
+
+	changed   int64
+	returning *sqlite3.Stmt
+	returned  *Rows
+}
+
+// rules returns how the transaction's next statement treats constraints.
+func (s *Session) rules() write.Rules {
+	return write.Rules{Merging: !s.txn.state.Work.Merge.IsZero(), Deferring: s.txn.deferring || s.passive, Passive: s.passive}
+}
+
+// advance ends a statement that has written next, and makes that the transaction's state.
+func (s *Session) advance(ctx context.Context, next *State, w *write.Writer) error {
+	debts, err := w.Finish(s.txn.debts)
+	if err == nil {
+		err = next.eachPart(ctx, Part.EndStatement)
+	}
+	if err == nil {
+		s.txn.state, s.txn.debts = next, debts
+	}
+	return err
+}
+
+// openIndexes opens in the transaction's state the indexes that earlier statements read. Otherwise each statement
+// of a script would open them in the state that it reads and drops, and they would catch up from the start each time.
+func (s *Session) openIndexes(ctx context.Context) error {
+	editor := s.txn.state.Editor
+	for path, l := range s.indexes {
+		if s.txn.state == s.txn.first || editor.Catalog().Table(l.Name) != l {
+			continue
+		}
+		rows, err := editor.Table(l.Name)
+		if err == nil {
+			_, err = rows.Entries(ctx, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token, params []value.Value) (*Rows, error) {
+	statement, err := dml.Parse(sql, tokens)
+	if err == nil {
+		err = s.openIndexes(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e, err := s.engine(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer e.release()
+	next := s.txn.state.clone()
+	m, w := &modification{Statement: statement, engine: e, params: params, returned: &Rows{}}, write.New(ctx, next.Editor, s.rules())
+	if err := m.run(next, w); err != nil {
+		return nil, err
+	}
+	if err := s.advance(ctx, next, w); err != nil {
+		return nil, err
+	}
+	s.changes, s.totalChanges = m.changed, s.totalChanges+m.changed
+	return m.returned, nil
+}
+
+func (m *modification) run(next *State, w *write.Writer) (err error) {
+	e := m.engine
+	defer e.guard(&err)
+	switch v, err := e.lookUp(table.Fold(m.Table)); {
+	case err != nil:
+		return err
+	case v != nil:
+		return m.updateVirtual(v, next)
+	case e.view(table.Fold(m.Table)) >= 0:
+		return fmt.Errorf("cannot modify %s because it is a view", m.Table)
+	}
+	if m.table, err = w.Table(m.Table); err != nil {
+		return err
+	}
+	if m.row = m.table.NewRow(); m.Returning != "" {
+		if m.returning, err = e.prepare(m.ReturningQuery(m.table.Columns), m.params); err != nil {
+			return err
+		}
+		m.returned.columns = e.columns(m.returning)
+	}
+	if m.Verb == dml.Insert {
+		return m.insert()
+	}
+	return m.change()
+}
+
+// wrote counts a row, if there is one, and adds it to what the statement returns.
+func (m *modification) wrote(row write.Row, err error) error {
+	if row.Key == nil || err != nil {
+		return err
+	}
+	if m.changed++; m.returning == nil {
+		return nil
+	}
+	return m.evaluate(m.returning, row, func() error {
+		for i := range m.returning.ColumnCount() {
+			m.returned.cells = value.AppendCell(m.returned.cells, lite.Column(m.returning, i))
+		}
+		return nil
+	})
+}
+
+// evaluate runs a query on one row, and calls use if it yields anything.
+func (m *modification) evaluate(query *sqlite3.Stmt, row write.Row, use func() error) (err error) {
+	if err := m.row.Reset(row.Key, row.Cells); err != nil {
+		return err
+	}
+	if m.engine.old = m.row.AppendValues(m.engine.old[:0]); query.Step() {
+		err = use()
+	}
+	return cmp.Or(err, query.Reset())
+}
+
+// A setter turns the results of a statement's assignments into one value for each column that they set.
+type setter struct {
+	set     []dml.Assignment
+	places  []int // for each name in set, its place in columns
+	columns []int
+	values  []value.Value
+	packed  []value.Value
+	scratch []byte
+}
+
+func newSetter(set []dml.Assignment, position func(string) int) (*setter, error) {
+	s := &setter{set: set}
+	for _, a := range set {
+		for _, name := range a.Columns {
+			i := position(name)
+			if i < 0 {
+				return nil, fmt.Errorf("no such column: %s", name)
+			}
+			if !slices.Contains(s.columns, i) {
+				s.columns = append(s.columns, i)
+			}
+			s.places = append(s.places, slices.Index(s.columns, i))
+		}
+	}
+	s.values = make([]value.Value, len(s.columns))
+	return s, nil
+}
+
+// read takes the values from a query's present row, from its column number first on.
+func (s *setter) read(query *sqlite3.Stmt, first int) []value.Value {
+	places := s.places
+	s.scratch = s.scratch[:0]
+	for n, a := range s.set {
+		if s.packed = append(s.packed[:0], lite.Column(query, first+n)); len(a.Columns) > 1 {
+			s.packed, _ = value.DecodeCells(s.packed[:0], s.packed[0].Bytes(), len(a.Columns), &s.scratch)
+		}
+		for _, v := range s.packed {
+			s.values[places[0]], places = v, places[1:]
+		}
+	}
+	return s.values
+}
+
+// eachTarget calls visit for each row that an UPDATE or DELETE matches, with the values to set.
+func (m *modification) eachTarget(set *setter, visit func(write.Row, []value.Value) error) error {
+	query, err := m.engine.prepare(m.TargetQuery(), m.params)
+	if probe := m.AggregateProbe(); err == nil && probe != "" {
+		_, err = m.engine.prepare(probe, nil)
+	}
+	for err == nil && query.Step() {
+		err = visit(write.Row{Key: query.ColumnRawBlob(0), Cells: query.ColumnRawBlob(1)}, set.read(query, 2))
+	}
+	if err != nil {
+		return err
+	}
+	return query.Err()
+}
+
+// change carries out an UPDATE or DELETE.
+func (m *modification) change() error {
+	set, err := newSetter(m.Set, m.table.Position)
+	if err != nil {
+		return err
+	}
+	isolated := m.table.Isolated(m.Mode)
+	return m.eachTarget(set, func(row write.Row, values []value.Value) (err error) {
+		if !isolated {
+			if row.Cells, err = m.table.Get(row.Key); row.Cells == nil {
+				return err
+			}
+		}
+		if m.Verb == dml.Delete {
+			return m.wrote(row, m.table.Delete(row))
+		}
+		return m.wrote(m.table.Update(row, set.columns, values, m.Mode))
+	})
+}
+
+func (m *modification) updateVirtual(v *Virtual, next *State) error {
+	switch {
+	case m.Verb != dml.Update && v.Refusal != "":
+		return fmt.Errorf("can't %s in %s: %s", m.Verb, m.Table, v.Refusal)
+	case m.Verb != dml.Update || v.Update == nil:
+		return fmt.Errorf("can't %s in %s: %w", m.Verb, m.Table, ErrReadOnly)
+	case m.Returning != "":
+		return fmt.Errorf("RETURNING is not supported on %s", m.Table)
+	}
+	set, err := newSetter(m.Set, func(name string) int {
+		return slices.IndexFunc(v.Columns, func(c VirtualColumn) bool { return table.Fold(c.Name) == table.Fold(name) })
+	})
+	if err != nil {
+		return err
+	}
+	byColumn := map[int]value.Value{}
+	return m.eachTarget(set, func(row write.Row, values []value.Value) error {
+		for n, i := range set.columns {
+			byColumn[i] = values[n]
+		}
+		m.changed++
+		return v.Update(m.engine.ctx, next, row.Key, byColumn)
+	})
+}

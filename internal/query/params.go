@@ -1,0 +1,97 @@
+package query
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/value"
+)
+
+// Named is the argument for a parameter that is written :Name, @Name or $Name.
+type Named struct {
+	Name  string
+	Value any
+}
+
+// arguments hands a call's arguments out to its statements: those with names to all, and the others in turn.
+type arguments struct {
+	rest  []any
+	named []Named
+}
+
+func newArguments(args []any) *arguments {
+	a := &arguments{}
+	for _, arg := range args {
+		if named, ok := arg.(Named); ok {
+			a.named = append(a.named, named)
+		} else {
+			a.rest = append(a.rest, arg)
+		}
+	}
+	return a
+}
+
+// take returns the values of a statement's parameters, and the edits that number them. After the last statement
+// no argument may be left.
+func (a *arguments) take(tokens []sqltext.Token, last bool) ([]value.Value, []sqltext.Edit, error) {
+	names, edits := sqltext.NumberParams(tokens)
+	values := make([]value.Value, len(names))
+	for n, name := range names {
+		var arg any
+		label := cmp.Or(name, fmt.Sprint("?", n+1))
+		if i := slices.IndexFunc(a.named, func(x Named) bool { return name != "" && x.Name == name[1:] }); i >= 0 {
+			arg = a.named[i].Value
+		} else if len(a.rest) > 0 {
+			arg, a.rest = a.rest[0], a.rest[1:]
+		} else {
+			return nil, nil, fmt.Errorf("there is no value for parameter %s", label)
+		}
+		var err error
+		if values[n], err = ValueOf(arg); err != nil {
+			return nil, nil, fmt.Errorf("parameter %s: %w", label, err)
+		}
+	}
+	if last && len(a.rest) > 0 {
+		return nil, nil, fmt.Errorf("there are %d more arguments than parameters", len(a.rest))
+	}
+	return values, edits, nil
+}
+
+// ValueOf converts nil, a value.Value, a number, a bool, a string, a []byte or a time.Time, or a pointer to one.
+func ValueOf(arg any) (value.Value, error) {
+	switch arg := arg.(type) {
+	case nil:
+		return value.Value{}, nil
+	case value.Value:
+		return arg, nil
+	case time.Time:
+		return value.Type{Kind: value.KindTimestamp}.Coerce(value.Text(arg.UTC().Format(time.RFC3339Nano)))
+	}
+	switch v := reflect.ValueOf(arg); {
+	case v.Kind() == reflect.String:
+		return value.Text(v.String()), nil
+	case v.Kind() == reflect.Bool && v.Bool():
+		return value.Int(1), nil
+	case v.Kind() == reflect.Bool:
+		return value.Int(0), nil
+	case v.CanInt():
+		return value.Int(v.Int()), nil
+	case v.CanUint() && v.Uint() <= math.MaxInt64:
+		return value.Int(int64(v.Uint())), nil
+	case v.CanFloat() && !math.IsNaN(v.Float()):
+		return value.Real(v.Float()), nil
+	case (v.Kind() == reflect.Pointer || v.Type() == reflect.TypeFor[[]byte]()) && v.IsNil():
+		return value.Value{}, nil
+	case v.Kind() == reflect.Pointer:
+		return ValueOf(v.Elem().Interface())
+	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
+		return value.Blob(v.Bytes()), nil
+	default:
+		return value.Value{}, fmt.Errorf("SQL has no value for the %T %.40v", arg, fmt.Sprint(arg))
+	}
+}

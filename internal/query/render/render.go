@@ -1,0 +1,125 @@
+// Package render prints the results of queries as a table, as CSV or as JSON.
+package render
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"tabletrail/internal/files/csv"
+	"tabletrail/internal/value"
+)
+
+// A Format is one of "table", "csv" and "json".
+type Format string
+
+// The formats.
+const (
+	Table Format = "table"
+	CSV   Format = "csv"
+	JSON  Format = "json"
+)
+
+// ParseFormat checks a format's name.
+func ParseFormat(name string) (Format, error) {
+	if f := Format(name); f == Table || f == CSV || f == JSON {
+		return f, nil
+	}
+	return "", fmt.Errorf("unknown format %q: use table, csv or json", name)
+}
+
+// Rows is a result, as query.Rows gives it.
+type Rows interface {
+	Names() []string
+	Next() bool
+	Values() []value.Value
+	Err() error
+}
+
+// A Printer prints results one after another. In JSON they all go into one array, which End closes.
+type Printer struct {
+	format   Format
+	out      *bufio.Writer
+	terminal bool
+	objects  int
+}
+
+// New returns a printer. Only CSV that is not for a terminal has stored control characters as they are.
+func New(out io.Writer, format Format, terminal bool) *Printer {
+	return &Printer{format: format, out: bufio.NewWriterSize(out, 32<<10), terminal: terminal}
+}
+
+// Print prints one result. If it fails before its first row, nothing is printed.
+func (p *Printer) Print(rows Rows) (err error) {
+	more := rows.Next()
+	switch {
+	case rows.Err() != nil:
+	case p.format == CSV:
+		err = p.csv(rows, more)
+	case p.format == JSON:
+		err = p.json(rows, more)
+	default:
+		err = p.table(rows, more)
+	}
+	if err == nil {
+		err = p.out.Flush()
+	}
+	if err == nil {
+		err = rows.Err()
+	}
+	return err
+}
+
+// End follows the last result.
+func (p *Printer) End() error {
+	if p.format == JSON {
+		closer := "\n]\n"
+		if p.objects == 0 {
+			closer = "[]\n"
+		}
+		if _, err := p.out.WriteString(closer); err != nil {
+			return err
+		}
+	}
+	p.objects = 0
+	return p.out.Flush()
+}
+
+func (p *Printer) csv(rows Rows, more bool) error {
+	write := func(row []value.Value) error {
+		line := csv.AppendRow(p.out.AvailableBuffer(), ',', row)
+		if p.terminal {
+			line = []byte(escape(line, "\n\t"))
+		}
+		_, err := p.out.Write(line)
+		return err
+	}
+	err := write(csv.Header(rows.Names()))
+	for ; more && err == nil; more = rows.Next() {
+		err = write(rows.Values())
+	}
+	return err
+}
+
+// unsafe reports whether a character can drive a terminal, or change how the text around it reads.
+func unsafe(r rune) bool {
+	return unicode.IsControl(r) || r >= 0x600 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
+
+// escape spells out unsafe characters, but for those to keep, and bytes that are not UTF-8.
+func escape(text []byte, keep string) string {
+	var out strings.Builder
+	for size := 0; len(text) > 0; text = text[size:] {
+		var r rune
+		if r, size = utf8.DecodeRune(text); r == utf8.RuneError && size == 1 || unsafe(r) && !strings.ContainsRune(keep, r) {
+			out.WriteString(strings.Trim(strconv.QuoteToASCII(string(text[:size])), `"`))
+		} else {
+			out.Write(text[:size])
+		}
+	}
+	return out.String()
+}

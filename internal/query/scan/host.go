@@ -1,0 +1,81 @@
+// Package scan shows tables to SQLite as read-only virtual tables. It picks the key or index that serves a query,
+// applies filters before rows cross to SQLite, joins through hash tables, and reads long ranges on all cores.
+package scan
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+)
+
+// Two hidden columns follow a table's own, and hold each row as it is encoded. This is how SQL spells them.
+const (
+	KeyColumn   = `"trail:key"`
+	CellsColumn = `"trail:cells"`
+)
+
+// A Host is what the tables of one connection read. Call Begin before a statement is prepared, and End after it is reset.
+type Host struct {
+	// OnIndex is told of each secondary index that a statement opens.
+	OnIndex func(*table.Layout, *table.Path)
+
+	ctx    context.Context
+	editor *table.Editor
+	err    error
+	joins  map[joinID]*hashJoin
+}
+
+// Begin points the tables at an editor, which must not change until End.
+func (h *Host) Begin(ctx context.Context, editor *table.Editor) {
+	h.ctx, h.editor, h.err, h.joins = ctx, editor, nil, map[joinID]*hashJoin{}
+}
+
+// End frees what the statement built.
+func (h *Host) End() {
+	for _, join := range h.joins {
+		join.close()
+	}
+	h.ctx, h.editor, h.joins = nil, nil, nil
+}
+
+// Err returns the error that a table last gave to SQLite, which keeps only its text.
+func (h *Host) Err() error { return h.err }
+
+func (h *Host) fail(err error) error {
+	if err != nil {
+		h.err = err
+	}
+	return err
+}
+
+// register makes a table known to conn. Those of its columns for which hidden is true are left out of *.
+func register(conn *sqlite3.Conn, name string, columns []table.Column, hidden func(int) bool, t sqlite3.VTab) error {
+	//nolint:staticcheck // its replacement needs a newer Go
+	return sqlite3.CreateModule(conn, name, nil, func(conn *sqlite3.Conn, _, _, _ string, _ ...string) (sqlite3.VTab, error) {
+		var sql strings.Builder
+		sql.WriteString("CREATE TABLE x(")
+		for i, c := range columns {
+			sql.WriteString(sqltext.Quote(c.Name) + " " + lite.Affinity(c.Type))
+			if hidden(i) {
+				sql.WriteString(" HIDDEN")
+			}
+			sql.WriteString(" COLLATE " + string(lite.CollationOf(c)) + ",")
+		}
+		sql.WriteString(KeyColumn + " BLOB HIDDEN PRIMARY KEY," + CellsColumn + " BLOB HIDDEN) WITHOUT ROWID")
+		if err := conn.DeclareVTab(sql.String()); err != nil {
+			return nil, err
+		}
+		return t, conn.VTabConfig(sqlite3.VTAB_INNOCUOUS)
+	})
+}
+
+// noRowID completes a cursor. SQLite asks a table WITHOUT ROWID for none.
+type noRowID struct{}
+
+func (noRowID) RowID() (int64, error) { return 0, errors.New("there is no rowid") }

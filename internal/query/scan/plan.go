@@ -1,0 +1,211 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A plan is one way to scan a table.
+type plan struct {
+	path int // its place in Layout.Paths
+	// terms are in the order of Filter's arguments. The first few fix the path's leading columns, one each, and
+	// the next few bound the column after those.
+	terms         []term
+	fixed, bounds int
+	ordered       bool // SQLite relies on the order of the rows
+	reverse       bool
+	used          uint64 // the columns that the query reads, as SQLite marks them
+}
+
+func (p *plan) uses(column int) bool { return p.used>>min(column, 63)&1 != 0 }
+
+// plans numbers a table's plans, since SQLite passes only a number from planning to scanning.
+type plans struct {
+	list    []*plan
+	numbers map[string]int
+}
+
+// propose tells SQLite of a plan that takes these offers.
+func (ps *plans) propose(info *sqlite3.IndexInfo, p plan, taken []offer) {
+	for i, o := range taken {
+		p.terms = append(p.terms, o.term)
+		info.ConstraintUsage[o.at] = sqlite3.IndexConstraintUsage{ArgvIndex: i + 1, Omit: o.certain}
+	}
+	p.used, info.OrderByConsumed = info.ColumnsUsed, p.ordered
+	name := fmt.Sprint(p)
+	if _, ok := ps.numbers[name]; !ok {
+		if ps.numbers == nil {
+			ps.numbers = map[string]int{}
+		}
+		ps.numbers[name], ps.list = len(ps.list), append(ps.list, &p)
+	}
+	info.IdxNum = ps.numbers[name]
+}
+
+// Costs, where handing one row to SQLite costs 1.
+const (
+	seekCost  = 8
+	fetchCost = 4 // finding the row for an index's entry
+	hashCost  = 25
+	// hashShare is the part of building a hash table that each probe is charged, since SQLite knows no cost of
+	// setting up. It keeps a large table from being hashed where the other side of the join has a key.
+	hashShare = 0.01
+)
+
+// A candidate is a plan with its offers and price.
+type candidate struct {
+	plan
+	taken      []offer
+	rows, cost float64
+}
+
+// BestIndex picks the cheapest path for what SQLite offers.
+func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
+	size, err := t.size()
+	if err != nil {
+		return t.host.fail(err)
+	}
+	offered := offers(info, t.Columns)
+	var best candidate
+	lowest := math.Inf(1)
+	for n := range t.Paths {
+		c := t.consider(n, offered, info.OrderBy, size)
+		total := c.cost
+		if len(info.OrderBy) > 0 && !c.ordered {
+			total += c.rows * math.Log2(c.rows+1) / 2
+		}
+		if total < lowest && (n == 0 || c.fixed+c.bounds > 0 || c.ordered) {
+			best, lowest = c, total
+		}
+	}
+	t.plans.propose(info, best.plan, best.taken)
+	info.EstimatedRows, info.EstimatedCost = int64(math.Ceil(best.rows)), best.cost
+	info.IdxStr = t.describe(best)
+	return nil
+}
+
+// describe names a plan for EXPLAIN QUERY PLAN.
+func (t *stored) describe(c candidate) string {
+	p := t.Paths[c.path]
+	switch columns := strings.Join(t.Names(p.Columns), ","); {
+	case c.path > 0:
+		return "index(" + columns + ")"
+	case c.fixed+c.bounds > 0:
+		return "key"
+	case slices.ContainsFunc(c.taken, joins):
+		return "hash"
+	default:
+		return "all"
+	}
+}
+
+// joins reports whether an offer looks like the condition of a join.
+func joins(o offer) bool { return o.equality() && !o.literal }
+
+func (t *stored) consider(n int, offered []offer, order []sqlite3.IndexOrderBy, size float64) candidate {
+	p, c := t.Paths[n], candidate{plan: plan{path: n}}
+	rest := slices.Clone(offered)
+	take := func(part int, wanted func(term) bool) bool {
+		i := slices.IndexFunc(rest, func(o offer) bool {
+			return o.column == p.Columns[part] && wanted(o.term) && serves(t.Layout, p, part, o.collation)
+		})
+		if i >= 0 {
+			c.taken = append(c.taken, rest[i])
+			rest = slices.Delete(rest, i, i+1)
+		}
+		return i >= 0
+	}
+	for c.fixed < len(p.Columns) && take(c.fixed, term.equality) {
+		c.fixed++
+	}
+	if c.fixed < len(p.Columns) {
+		take(c.fixed, term.lower)
+		take(c.fixed, term.upper)
+		c.bounds = len(c.taken) - c.fixed
+	}
+	c.rows = size / math.Pow(4, float64(c.bounds))
+	switch {
+	case c.fixed > 0 && c.fixed == len(p.Columns) && p.Unique:
+		c.rows = 1
+	case c.fixed > 0:
+		c.rows = 1 + min(c.rows/2, math.Pow(c.rows, 0.3/float64(c.fixed)))
+	}
+	if c.cost = seekCost + c.rows; n > 0 {
+		c.cost += c.rows * fetchCost
+	}
+	c.filterBy(rest)
+	if !slices.ContainsFunc(c.taken, func(o offer) bool { return o.list }) {
+		c.ordered, c.reverse = t.follows(p, c.taken[:c.fixed], order)
+	}
+	return c
+}
+
+// filterBy takes the offers that no path serves. They thin the rows, and those of a join allow a hash table.
+func (c *candidate) filterBy(offered []offer) {
+	whole, all := c.fixed+c.bounds == 0, c.rows
+	for _, o := range offered {
+		if o.list {
+			continue
+		}
+		if c.taken = append(c.taken, o); o.equality() {
+			c.rows /= 4
+		}
+		if c.rows = max(c.rows/2, 1); whole && joins(o) {
+			c.rows = min(c.rows, 10)
+			c.cost = min(c.cost-1, hashCost+all*hashShare)
+		}
+	}
+}
+
+// serves reports whether a path's order of its column number part is that of a collation.
+func serves(l *table.Layout, p *table.Path, part int, collation lite.Collation) bool {
+	if folded := p.Collation(part); folded != table.Binary {
+		return collation == lite.Collation(folded)
+	}
+	return inByteOrder(l.Columns[p.Columns[part]], collation)
+}
+
+// inByteOrder reports whether a collation orders a column's values as their bytes do.
+func inByteOrder(c table.Column, collation lite.Collation) bool {
+	return c.Type.Class() != value.ClassText || collation == lite.Binary || collation.OfType() && collation == lite.CollationOf(c)
+}
+
+// follows reports whether the path, with its leading columns fixed, yields rows in the order asked for.
+func (t *stored) follows(p *table.Path, fixed []offer, order []sqlite3.IndexOrderBy) (ordered, reverse bool) {
+	var settled, ahead []int // the columns that order no more, and those that order the rest
+	for part, i := range append(slices.Clone(p.Columns), t.KeyColumns...) {
+		own := lite.CollationOf(t.Columns[i])
+		if part < len(fixed) {
+			if fixed[part].collation == own || inByteOrder(t.Columns[i], fixed[part].collation) {
+				settled = append(settled, i)
+			}
+			continue
+		}
+		if slices.Contains(settled, i) || slices.Contains(ahead, i) {
+			continue
+		}
+		if part < len(p.Columns) && !serves(t.Layout, p, part, own) || part >= len(p.Columns) && !inByteOrder(t.Columns[i], own) {
+			break
+		}
+		ahead = append(ahead, i)
+	}
+	first := true
+	for _, by := range order {
+		if slices.Contains(settled, by.Column) {
+			continue
+		}
+		if len(ahead) == 0 || ahead[0] != by.Column || !first && by.Desc != reverse {
+			return false, false
+		}
+		settled, ahead, reverse, first = append(settled, by.Column), ahead[1:], by.Desc, false
+	}
+	return len(order) > 0, reverse
+}

@@ -1,0 +1,92 @@
+package scan
+
+import (
+	"bytes"
+	"fmt"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A reader turns a path's entries into rows.
+type reader struct {
+	*table.Row
+	layout *table.Layout
+	rows   *tree.Cursor // finds the row for an index's entry; nil if the query needs only what the entries hold
+	key    []byte
+	cells  []byte
+	held   []value.Value
+	spare  []byte
+}
+
+func newReader(l *table.Layout, rows *tree.Cursor) *reader {
+	return &reader{Row: l.NewRow(), layout: l, rows: rows}
+}
+
+// load turns to the row for the entry that a cursor is on, and reports whether it passes the span's tests.
+func (r *reader) load(s *span, entry *tree.Cursor) (ok bool, err error) {
+	key := entry.Key()
+	if s.path.Primary() {
+		r.cells = entry.Value()
+	} else if key, err = r.follow(s.path, key); err != nil {
+		return false, err
+	}
+	if err := r.Reset(key, r.cells); err != nil {
+		return false, err
+	}
+	return passesAll(s.tests, r.Row), nil
+}
+
+// follow sets r.cells for an index's entry, and returns the row's key.
+func (r *reader) follow(p *table.Path, entry []byte) (key []byte, err error) {
+	if r.key, err = p.AppendRowKey(r.key[:0], entry); err != nil {
+		return nil, err
+	}
+	if r.rows == nil {
+		r.held, r.spare = append(r.held[:0], make([]value.Value, len(r.layout.Columns))...), r.spare[:0]
+		p.DecodeEntry(r.held, entry, &r.spare)
+		r.cells = r.layout.AppendCells(r.cells[:0], r.held)
+		return r.key, nil
+	}
+	if r.rows.Seek(r.key) && bytes.Equal(r.rows.Key(), r.key) {
+		r.cells = r.rows.Value()
+		return r.key, nil
+	}
+	if r.rows.Err() != nil {
+		return nil, r.rows.Err()
+	}
+	return nil, fmt.Errorf("%w: an index of %s lists %s, which is not there", chunk.ErrCorrupt, r.layout.Name, r.layout.DescribeKey(r.key))
+}
+
+func passesAll(tests []test, row *table.Row) bool {
+	for i := range tests {
+		if !tests[i].passes(row.Column(tests[i].column)) {
+			return false
+		}
+	}
+	return true
+}
+
+// needsRows reports whether a plan reads a column that the entries of its index don't hold.
+func needsRows(l *table.Layout, p *plan) bool {
+	for i := range l.Columns {
+		if p.uses(i) && !l.Paths[p.path].Holds(i) {
+			return true
+		}
+	}
+	return p.uses(len(l.Columns) + 1)
+}
+
+// column returns one of the row's columns, or one of the two hidden ones.
+func (r *reader) column(i int) value.Value {
+	switch hidden := i - len(r.layout.Columns); {
+	case hidden < 0:
+		return r.Column(i)
+	case hidden == 0:
+		return value.Blob(r.Key())
+	default:
+		return value.Blob(r.cells)
+	}
+}

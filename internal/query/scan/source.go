@@ -1,0 +1,193 @@
+package scan
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A Source is a table, or a table-valued function, whose rows a Go function yields.
+type Source struct {
+	// Columns of the zero Type hold values of any class.
+	Columns []table.Column
+	// Arguments and Searchable are the columns whose wanted values Rows is given. The others' are NULL.
+	Arguments, Searchable []int
+	Rows                  func(ctx context.Context, given []value.Value) iter.Seq2[Row, error]
+}
+
+// A Row is a row of a Source.
+type Row struct {
+	// Key tells the row from all others. If it is nil, the values do.
+	Key []byte
+	// Values may be short of NULLs at the end.
+	Values []value.Value
+}
+
+func (r *Row) column(i int) value.Value {
+	if i < len(r.Values) {
+		return r.Values[i]
+	}
+	return value.Value{}
+}
+
+// RegisterSource shows a Source to conn.
+func (h *Host) RegisterSource(conn *sqlite3.Conn, name string, s Source) error {
+	return register(conn, name, s.Columns, func(i int) bool { return slices.Contains(s.Arguments, i) }, &generated{Source: s, host: h})
+}
+
+// generated is the virtual table for a Source. The fixed terms of its plans are those that Rows is given.
+type generated struct {
+	Source
+	host  *Host
+	plans plans
+}
+
+func (t *generated) BestIndex(info *sqlite3.IndexInfo) error {
+	const guess = 10_000
+	c := candidate{rows: guess, cost: guess}
+	var filters []offer
+	for _, o := range offers(info, t.Columns) {
+		argument := slices.Contains(t.Arguments, o.column)
+		searchable := slices.Contains(t.Searchable, o.column) && (o.collation == lite.Binary || o.collation.OfType())
+		switch {
+		case o.op == opEq && (argument || searchable) && !slices.ContainsFunc(c.taken, func(u offer) bool { return u.column == o.column }):
+			if o.certain = o.certain || argument; !argument {
+				c.rows, c.cost = max(c.rows/10, 1), max(c.cost/10, 1)
+			}
+			c.taken = append(c.taken, o)
+		case !argument:
+			filters = append(filters, o)
+		}
+	}
+	for _, offered := range info.Constraint {
+		if offered.Op == opEq && slices.Contains(t.Arguments, offered.Column) &&
+			!slices.ContainsFunc(c.taken, func(o offer) bool { return o.column == offered.Column }) {
+			return sqlite3.CONSTRAINT // an argument comes from a table that must be read first
+		}
+	}
+	given := len(c.taken)
+	c.filterBy(filters)
+	c.fixed = given
+	t.plans.propose(info, c.plan, c.taken)
+	info.EstimatedRows, info.EstimatedCost = int64(c.rows), c.cost
+	return nil
+}
+
+func (t *generated) Open() (sqlite3.VTabCursor, error) { return &sourceCursor{table: t}, nil }
+
+type sourceCursor struct {
+	noRowID
+	table *generated
+	tests []test
+	kept  []byte
+	given []value.Value
+
+	pull    func() (Row, error, bool)
+	stop    func()
+	matches matches
+	row     Row
+	decoded []value.Value
+	scratch []byte
+	done    bool
+}
+
+func (c *sourceCursor) Filter(number int, _ string, args ...sqlite3.Value) error {
+	_ = c.Close()
+	t, p := c.table, c.table.plans.list[number]
+	c.tests, c.kept = bindAll(c.tests[:0], c.kept[:0], p.terms, args)
+	given, same := make([]value.Value, len(t.Columns)), c.given != nil
+	for n := range c.tests[:p.fixed] {
+		test := &c.tests[n]
+		switch column := t.Columns[test.column]; {
+		case slices.Contains(t.Arguments, test.column):
+			given[test.column], test.unsure = test.operand.Clone(), true
+		case test.unsure:
+		case column.Type.Kind != 0:
+			given[test.column], _ = column.Type.Coerce(test.operand.Clone()) // for a misfit, NULL: the test rejects every row
+		default:
+			given[test.column] = test.operand.Clone()
+		}
+		same = same && given[test.column].Equal(c.given[test.column])
+	}
+	c.given, c.matches.join = given, nil
+	if same || p.fixed == 0 {
+		join, err := c.join(p)
+		if err != nil {
+			return t.host.fail(err)
+		}
+		if join != nil {
+			c.matches.find(join, c.tests[p.fixed:])
+			return c.Next()
+		}
+	}
+	c.pull, c.stop = iter.Pull2(t.Rows(t.host.ctx, given))
+	return c.Next()
+}
+
+// join returns the hash table for the plan, if there is one for what the cursor was given.
+func (c *sourceCursor) join(p *plan) (*hashJoin, error) {
+	return c.table.host.joinFor(joinID{p, string(value.AppendCells(nil, c.given))}, p.terms[p.fixed:], func(join *hashJoin) error {
+		for row, err := range c.table.Rows(c.table.host.ctx, c.given) {
+			if c.scratch = value.AppendCells(c.scratch[:0], row.Values); err == nil {
+				err = join.add(c.table.host.ctx, row.column, row.Key, c.scratch)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *sourceCursor) Next() error {
+	for {
+		if err := c.advance(); err != nil || c.done {
+			return c.table.host.fail(err)
+		}
+		if !slices.ContainsFunc(c.tests, func(t test) bool { return !t.passes(c.row.column(t.column)) }) {
+			return nil
+		}
+	}
+}
+
+func (c *sourceCursor) advance() error {
+	if c.matches.join == nil {
+		row, err, ok := c.pull()
+		c.row, c.done = row, !ok
+		return err
+	}
+	key, cells, err := c.matches.next()
+	c.scratch, c.done = c.scratch[:0], key == nil
+	c.decoded, _ = value.DecodeCells(c.decoded[:0], cells, len(c.table.Columns), &c.scratch)
+	c.row = Row{key, c.decoded}
+	return err
+}
+
+func (c *sourceCursor) EOF() bool { return c.done }
+
+func (c *sourceCursor) Column(ctx sqlite3.Context, i int) error {
+	switch {
+	case slices.Contains(c.table.Arguments, i):
+		lite.Return(ctx, c.given[i])
+	case i < len(c.table.Columns):
+		lite.Return(ctx, c.row.column(i))
+	case len(c.row.Key) > 0:
+		ctx.ResultBlob(c.row.Key)
+	default:
+		ctx.ResultBlob(value.AppendCells([]byte{}, c.row.Values))
+	}
+	return nil
+}
+
+func (c *sourceCursor) Close() error {
+	if c.stop != nil {
+		c.stop()
+	}
+	return nil
+}

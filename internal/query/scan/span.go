@@ -1,0 +1,90 @@
+package scan
+
+import (
+	"bytes"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A span is the entries of a path that a scan visits, and the tests that their rows must still pass.
+type span struct {
+	path *table.Path
+	// An entry is in the span if it starts with prefix, is at least from, and is less than to unless that is nil.
+	prefix, from, to []byte
+	tests            []test
+	empty            bool
+	single           bool // it holds one entry at most
+}
+
+// whole reports whether the span is the whole path.
+func (s *span) whole() bool { return len(s.from) == 0 && s.to == nil && !s.empty }
+
+// narrow sets the span from a plan's terms with their operands.
+func (s *span) narrow(l *table.Layout, p *plan, tests []test) {
+	*s = span{path: l.Paths[p.path], prefix: s.prefix[:0], from: s.from[:0], tests: s.tests[:0]}
+	part := 0
+	for ; part < p.fixed && !tests[part].unsure; part++ {
+		t := &tests[part]
+		v, ok := nearest(t.operand, t.class)
+		if t.operand.IsNull() {
+			ok = t.op != opEq && !l.InKey(t.column)
+		}
+		if s.empty = !ok || compare(v, t.operand) != 0; s.empty {
+			return
+		}
+		s.prefix = s.path.AppendPart(s.prefix, part, v)
+	}
+	s.single = s.path.Primary() && part > 0 && part == len(s.path.Columns)
+	s.from = append(s.from, s.prefix...)
+	for i := part; i < len(tests); i++ {
+		if part < p.fixed || i >= p.fixed+p.bounds || !s.bound(part, &tests[i]) {
+			s.tests = append(s.tests, tests[i])
+		}
+	}
+}
+
+// bound narrows the span by a test of the column after the prefix, and reports whether that settles the test.
+func (s *span) bound(part int, t *test) bool {
+	v, ok := nearest(t.operand, t.class)
+	if !ok || t.unsure {
+		s.empty = s.empty || t.operand.IsNull()
+		return false
+	}
+	edge, side := s.path.AppendPart(bytes.Clone(s.prefix), part, v), compare(v, t.operand)
+	if side < 0 || side == 0 && (t.op == opGt || t.op == opLe) {
+		edge = table.PrefixEnd(edge)
+	}
+	if t.lower() {
+		s.from, s.empty = edge, s.empty || edge == nil
+		return true
+	}
+	if s.to = edge; len(s.from) == len(s.prefix) && s.path.Nullable(part) {
+		s.from = table.PrefixEnd(s.path.AppendPart(s.from, part, value.Value{}))
+	}
+	return true
+}
+
+func (s *span) holds(entry []byte) bool {
+	return bytes.HasPrefix(entry, s.prefix) && (s.to == nil || bytes.Compare(entry, s.to) < 0) && bytes.Compare(entry, s.from) >= 0
+}
+
+// end returns the key before which the span ends, or nil if it runs to the end of the path.
+func (s *span) end() []byte {
+	if s.to != nil {
+		return s.to
+	}
+	return table.PrefixEnd(s.prefix)
+}
+
+// ranks returns where in t the span starts and ends.
+func (s *span) ranks(t tree.Tree) (from, to int64, err error) {
+	if len(s.from) > 0 {
+		if from, err = t.Rank(s.from); err != nil {
+			return 0, 0, err
+		}
+	}
+	to, err = t.Rank(s.end())
+	return from, max(from, to), err
+}

@@ -1,0 +1,189 @@
+package scan
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// SQLite's operators that a scan applies.
+const (
+	opEq      = sqlite3.INDEX_CONSTRAINT_EQ
+	opNe      = sqlite3.INDEX_CONSTRAINT_NE
+	opGt      = sqlite3.INDEX_CONSTRAINT_GT
+	opGe      = sqlite3.INDEX_CONSTRAINT_GE
+	opLt      = sqlite3.INDEX_CONSTRAINT_LT
+	opLe      = sqlite3.INDEX_CONSTRAINT_LE
+	opIs      = sqlite3.INDEX_CONSTRAINT_IS
+	opIsNull  = sqlite3.INDEX_CONSTRAINT_ISNULL
+	opNotNull = sqlite3.INDEX_CONSTRAINT_ISNOTNULL
+)
+
+// A term compares a column with an operand, which is known only when the scan starts.
+type term struct {
+	column    int
+	op        sqlite3.IndexConstraintOp
+	collation lite.Collation
+	class     value.Class // of the column, or ClassNull if it holds any
+}
+
+func (t term) equality() bool { return t.op == opEq || t.op == opIs || t.op == opIsNull }
+func (t term) lower() bool    { return t.op == opGt || t.op == opGe }
+func (t term) upper() bool    { return t.op == opLt || t.op == opLe }
+
+// An offer is a term that SQLite could leave to the scan.
+type offer struct {
+	term
+	at      int  // its place among SQLite's constraints
+	literal bool // its operand is written in the query
+	list    bool // it is an IN, for which SQLite would start a scan for each value
+	certain bool // the scan will decide it just as SQLite would
+}
+
+// offers returns the usable constraints that a scan understands.
+func offers(info *sqlite3.IndexInfo, columns []table.Column) (found []offer) {
+	for at, c := range info.Constraint {
+		if !c.Usable || c.Column < 0 || c.Column >= len(columns) {
+			continue
+		}
+		o := offer{term: term{column: c.Column, op: c.Op, collation: lite.Binary}, at: at}
+		if t := columns[c.Column].Type; t.Kind != 0 {
+			o.class = t.Class()
+		}
+		textual := o.class == value.ClassText || o.class == value.ClassNull
+		switch {
+		case o.op == opIsNull || o.op == opNotNull:
+			o.literal, o.certain = true, true
+			o.collation = lite.CollationOf(columns[c.Column])
+		case o.equality() || o.lower() || o.upper() || o.op == opNe && !textual: // SQLite misreports the collation of <>
+			operand, err := info.RHSValue(at)
+			o.literal, o.list = err == nil, info.In(at, -1)
+			o.certain = !textual || o.class == value.ClassText && o.literal && operand.Type() == sqlite3.TEXT
+			if textual {
+				o.collation = lite.Collation(strings.ToUpper(info.Collation(at)))
+			}
+		default:
+			continue
+		}
+		found = append(found, o)
+	}
+	return found
+}
+
+// A test is a term with its operand.
+type test struct {
+	term
+	operand value.Value
+	// unsure marks an operand that SQLite may convert, or convert the column for, depending on where it came from:
+	// the text '07' equals an integer column that holds 7, but not the literal 7. SQLite checks such a term itself.
+	unsure bool
+}
+
+// bind gives a term its operand, which shares SQLite's memory.
+func (t term) bind(arg sqlite3.Value) test {
+	if t.op == opIsNull || t.op == opNotNull {
+		return test{term: t}
+	}
+	if t.class == value.ClassInt || t.class == value.ClassReal {
+		arg.NumericType() // converts text that looks like a number
+	}
+	v := lite.Read(arg)
+	if t.class != value.ClassText && t.class != value.ClassNull {
+		return test{term: t, operand: v}
+	}
+	if v.Class() == value.ClassText {
+		v = value.TextBytes(t.collation.Normal(v.Bytes()))
+	}
+	return test{t, v, rank(v) == rankNumber || t.class == value.ClassNull && rank(v) == rankText && looksNumeric(v.Bytes())}
+}
+
+// passes reports whether a row with v in the term's column may match.
+func (t *test) passes(v value.Value) bool {
+	switch {
+	case t.unsure:
+		return true
+	case v.IsNull() || t.operand.IsNull():
+		return t.op == opNotNull && !v.IsNull() || (t.op == opIs || t.op == opIsNull) && v.IsNull() && t.operand.IsNull()
+	}
+	if t.collation != lite.Binary && v.Class() == value.ClassText {
+		v = value.TextBytes(t.collation.Normal(v.Bytes()))
+	}
+	switch order := compare(v, t.operand); {
+	case order < 0:
+		return t.upper() || t.op == opNe
+	case order > 0:
+		return t.lower() || t.op == opNe
+	default:
+		return t.op != opLt && t.op != opGt && t.op != opNe
+	}
+}
+
+// SQLite sorts values of different classes in this order.
+const (
+	rankNull = iota
+	rankNumber
+	rankText
+	rankBlob
+)
+
+func rank(v value.Value) int {
+	return [...]int{rankNull, rankNumber, rankNumber, rankText, rankBlob}[v.Class()]
+}
+
+// compare orders two values as SQLite does, texts by their bytes.
+func compare(a, b value.Value) int {
+	switch {
+	case a.Class() == value.ClassInt && b.Class() == value.ClassInt:
+		return cmp.Compare(a.Int(), b.Int())
+	case rank(a) != rank(b):
+		return cmp.Compare(rank(a), rank(b))
+	case rank(a) != rankNumber:
+		return bytes.Compare(a.Bytes(), b.Bytes())
+	case a.Class() == b.Class():
+		return cmp.Compare(a.Real(), b.Real())
+	case a.Class() == value.ClassReal:
+		return -compare(b, a)
+	case b.Real() >= 1<<63:
+		return -1
+	default:
+		return cmp.Or(cmp.Compare(float64(a.Int()), b.Real()), cmp.Compare(a.Int(), truncate(b.Real())))
+	}
+}
+
+// truncate returns the integer that is nearest to f on the side of zero.
+func truncate(f float64) int64 {
+	if f >= 1<<63 {
+		return math.MaxInt64
+	}
+	return int64(max(f, -1<<63))
+}
+
+// nearest returns the value of a class that has no other between it and v, which must be of the same rank.
+func nearest(v value.Value, class value.Class) (near value.Value, ok bool) {
+	switch {
+	case v.Class() == value.ClassInt && class == value.ClassReal:
+		return value.Real(float64(v.Int())), true
+	case v.Class() == value.ClassReal && class == value.ClassInt:
+		return value.Int(truncate(v.Real())), true
+	default:
+		return v, v.Class() == class
+	}
+}
+
+// looksNumeric reports whether SQLite might read text as a number.
+func looksNumeric(text []byte) bool {
+	for i, c := range text {
+		sign := (c == '-' || c == '+') && (i == 0 || text[i-1]-'0' > 9)
+		if c-'0' > 9 && c != '.' && c|0x20 != 'e' && c > ' ' && !sign {
+			return false
+		}
+	}
+	return len(text) > 0
+}

@@ -1,0 +1,175 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"tabletrail/internal/repo"
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+)
+
+// Options say what a Session may do. The zero value reads and writes the working set.
+type Options struct {
+	// At is a revision to read in place of the working set. It makes the session read-only.
+	At       string
+	ReadOnly bool
+}
+
+// A Session runs statements one after another. It is not safe for concurrent use, but any number may share a Repo.
+//
+// Outside a transaction, each call sees the database as it then is, and what it changes is on disk when it returns.
+// A call that only reads waits for nobody. One that writes, and a transaction that may, hold the writer's lock.
+type Session struct {
+	repo    *repo.Repo
+	options Options
+	txn     *transaction // nil between calls, unless a transaction is open
+	idle    []*engine
+	open    map[*Rows]bool
+	// indexes are those that statements have read. A writer keeps them in step rather than have them catch up.
+	indexes map[*table.Path]*table.Layout
+
+	passive                       bool // PRAGMA foreign_keys is off
+	changes, totalChanges, lastID int64
+}
+
+// NewSession returns a session, which costs nothing until it is used. Close it afterwards.
+func NewSession(r *repo.Repo, o Options) *Session {
+	return &Session{repo: r, options: o, open: map[*Rows]bool{}, indexes: map[*table.Path]*table.Layout{}}
+}
+
+// Close closes any Rows that are open, and rolls back any transaction.
+func (s *Session) Close() {
+	for rows := range s.open {
+		_ = rows.Close() // nobody is left to hear of it
+	}
+	s.Rollback()
+	for _, e := range s.idle {
+		e.close()
+	}
+	s.idle = nil
+}
+
+// A Result says what a call did.
+type Result struct {
+	// Changed counts the rows that it inserted, updated or deleted, apart from the actions of foreign keys.
+	Changed int64
+	// LastInsertID is the integer key of the session's last new row that has one.
+	LastInsertID int64
+}
+
+// Exec runs one statement or several, all or nothing, and drops any rows that they return. The arguments, which
+// ValueOf must accept, go to the parameters in turn unless they are Named.
+func (s *Session) Exec(ctx context.Context, sql string, args ...any) (Result, error) {
+	return s.Run(ctx, sql, func(*Rows) error { return nil }, args...)
+}
+
+// Run is Exec, but passes the rows of each statement that returns any columns to read, which must not use the session.
+func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, args ...any) (Result, error) {
+	before := s.totalChanges
+	_, err := s.run(ctx, parseScript(sql), args, func(rows *Rows, _ bool) (*Rows, error) {
+		var err error
+		if len(rows.Columns()) > 0 {
+			err = read(rows)
+		}
+		return nil, cmp.Or(err, rows.drain())
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{s.totalChanges - before, s.lastID}, nil
+}
+
+// Query is Exec, but returns the rows of the last statement. Those of a query are worked out as they are read,
+// under ctx, from the database as it was at the call. The session may be used meanwhile. The caller closes them.
+func (s *Session) Query(ctx context.Context, sql string, args ...any) (*Rows, error) {
+	rows, err := s.run(ctx, parseScript(sql), args, func(rows *Rows, last bool) (*Rows, error) {
+		if last {
+			return rows, nil
+		}
+		return nil, rows.drain()
+	})
+	if rows == nil && err == nil {
+		rows = &Rows{}
+	}
+	return rows, err
+}
+
+// run passes each statement's rows to use, and returns those that use returned last. It closes all others.
+func (s *Session) run(ctx context.Context, sc script, args []any, use func(rows *Rows, last bool) (*Rows, error)) (kept *Rows, err error) {
+	if len(sc.statements) == 0 {
+		return nil, nil
+	}
+	outer := s.txn
+	if outer == nil {
+		if s.txn, err = s.start(ctx, sc.locks); err != nil {
+			return nil, err
+		}
+	} else {
+		s.txn = outer.copy()
+	}
+	arguments := newArguments(args)
+	for n, statement := range sc.statements {
+		last := n == len(sc.statements)-1
+		rows, failure := s.statement(ctx, statement.Text, arguments, last)
+		if err = failure; err == nil {
+			if kept, err = use(rows, last); kept == nil {
+				err = cmp.Or(err, rows.Close())
+			}
+		}
+		if err != nil {
+			if len(sc.statements) > 1 {
+				err = &Error{statement.Line, err}
+			}
+			break
+		}
+	}
+	if err == nil && len(s.txn.marks) == 0 {
+		err = s.txn.save(ctx)
+	}
+	if err != nil && outer != nil {
+		s.txn = outer
+	} else if err != nil || len(s.txn.marks) == 0 {
+		s.Rollback()
+	}
+	if err != nil && kept != nil {
+		return nil, errors.Join(err, kept.Close())
+	}
+	return kept, err
+}
+
+// statement runs one statement in the session's transaction.
+func (s *Session) statement(ctx context.Context, sql string, arguments *arguments, last bool) (*Rows, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	tokens := sqltext.Tokens(sql)
+	params, numbering, err := arguments.take(tokens, last)
+	if err != nil {
+		return nil, err
+	}
+	switch k := classify(sql); {
+	case k == opens || k == closes:
+		return &Rows{}, s.txn.control(ctx, sqltext.NewReader(sql, tokens))
+	case k == setting:
+		return s.setting(ctx, sqltext.NewReader(sql, tokens))
+	case k == reads:
+		return s.read(ctx, sql, params)
+	case s.options.At != "":
+		return nil, fmt.Errorf("%w: a commit can't be changed, so leave out the revision to write", ErrReadOnly)
+	case s.txn.release == nil:
+		return nil, ErrReadOnly
+	case k == defines && len(params) > 0:
+		return nil, errors.New("CREATE, ALTER and DROP take no parameters")
+	case k == defines:
+		return &Rows{}, s.define(ctx, sql)
+	default:
+		if len(numbering) > 0 {
+			sql = sqltext.Splice(sql, numbering)
+			tokens = sqltext.Tokens(sql)
+		}
+		return s.modify(ctx, sql, tokens, params)
+	}
+}

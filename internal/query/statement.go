@@ -1,0 +1,106 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/query/dml"
+	"tabletrail/internal/sqltext"
+)
+
+// kind says how a statement is run.
+type kind uint8
+
+const (
+	reads   kind = iota // SELECT, VALUES, EXPLAIN, and whatever SQLite is left to refuse
+	writes              // INSERT, UPDATE and DELETE
+	defines             // CREATE, ALTER and DROP
+	opens               // BEGIN and SAVEPOINT
+	closes              // COMMIT, END, ROLLBACK and RELEASE
+	setting             // PRAGMA, and upkeep that SQLite has and we don't
+)
+
+// classify looks at as little of a statement as it can, since a script is classified whole before any of it runs.
+func classify(sql string) kind {
+	var first sqltext.Token
+	for first = range sqltext.Scan(sql) {
+		break
+	}
+	if first.Is("WITH") {
+		r := sqltext.NewReader(sql, sqltext.Tokens(sql))
+		dml.SkipWith(r)
+		first = r.Peek(0)
+	}
+	switch {
+	case first.Is("INSERT", "REPLACE", "UPDATE", "DELETE"):
+		return writes
+	case first.Is("CREATE", "ALTER", "DROP"):
+		return defines
+	case first.Is("BEGIN", "SAVEPOINT"):
+		return opens
+	case first.Is("COMMIT", "END", "ROLLBACK", "RELEASE"):
+		return closes
+	case first.Is("PRAGMA", "ANALYZE", "REINDEX", "VACUUM", "ATTACH", "DETACH"):
+		return setting
+	default:
+		return reads
+	}
+}
+
+// A script is statements that succeed or fail together.
+type script struct {
+	statements []sqltext.Statement
+	open       bool // it leaves a transaction open
+	locks      bool // it does that, or writes
+}
+
+func parseScript(sql string) (s script) {
+	var marks []mark
+	for statement := range sqltext.Split(sql) {
+		s.statements = append(s.statements, statement)
+		switch classify(statement.Text) {
+		case writes, defines:
+			s.locks = true
+		case opens, closes:
+			dry := transaction{marks: marks}
+			if dry.control(context.Background(), sqltext.NewReader(statement.Text, sqltext.Tokens(statement.Text))) == nil {
+				marks = dry.marks
+			}
+		}
+	}
+	s.open = len(marks) > 0
+	s.locks = s.locks || s.open
+	return s
+}
+
+// LeavesOpen reports whether a script begins a transaction that it doesn't end.
+func LeavesOpen(sql string) bool { return parseScript(sql).open }
+
+// An Error says which statement of several failed.
+type Error struct {
+	Line int
+	Err  error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+
+// Unwrap returns the cause.
+func (e *Error) Unwrap() error { return e.Err }
+
+// ErrReadOnly marks a write where there can be none.
+var ErrReadOnly = errors.New("this is read-only")
+
+// withHint adds to what SQLite said what to do about it here.
+func withHint(message string) string {
+	for _, name := range [...]string{"rowid", "_rowid_", "oid"} {
+		if strings.HasPrefix(message, "no such column: ") && (strings.HasSuffix(message, " "+name) || strings.HasSuffix(message, "."+name)) {
+			return message + " (tables have no rowid: use the primary key)"
+		}
+	}
+	if strings.HasPrefix(message, "no such index: ") {
+		return "INDEXED BY is not supported"
+	}
+	return message
+}

@@ -1,0 +1,152 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/query/write"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
+)
+
+// A transaction is all that a session has done and not yet saved. Every call runs in one.
+type transaction struct {
+	first, state *State
+	debts        *write.Debts
+	// marks are BEGIN and the savepoints. While there is any, the transaction outlives the call.
+	marks     []mark
+	deferring bool   // PRAGMA defer_foreign_keys is on
+	release   func() // gives up the writer's lock; nil if it is not held
+}
+
+// A mark is a place to roll back to. That of BEGIN has no name.
+type mark struct {
+	name  string
+	state *State
+	debts *write.Debts
+}
+
+func (s *Session) start(ctx context.Context, lock bool) (t *transaction, err error) {
+	t = &transaction{}
+	var work *repo.Work
+	if lock && !s.options.ReadOnly && s.options.At == "" {
+		work, t.release, err = s.repo.Lock(ctx)
+	} else {
+		work, err = s.repo.View()
+	}
+	if err == nil && s.options.At != "" {
+		if work.Head, err = work.Resolve(s.options.At); err == nil {
+			work.Merge = chunk.Hash{}
+			work.Data, err = s.repo.Graph.Snapshot(ctx, work.Head)
+		}
+	}
+	if err == nil {
+		t.first, err = newState(ctx, work)
+	}
+	if t.state = t.first; err != nil {
+		t.unlock()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *transaction) unlock() {
+	if t.release != nil {
+		t.release()
+	}
+}
+
+func (t *transaction) copy() *transaction {
+	other := *t
+	other.marks = slices.Clone(t.marks)
+	return &other
+}
+
+// save stores what the transaction changed.
+func (t *transaction) save(ctx context.Context) (err error) {
+	if t.state == t.first {
+		return nil
+	}
+	if err := t.debts.Settle(ctx, t.state.Editor); err != nil {
+		return err
+	}
+	final := t.state.clone() // open Rows may still be reading the state itself
+	if final.Work.Data, err = final.Editor.Snapshot(ctx); err != nil {
+		return err
+	}
+	if err := final.eachPart(ctx, Part.Save); err != nil {
+		return err
+	}
+	return final.Work.Save(ctx)
+}
+
+// control carries out BEGIN, COMMIT, ROLLBACK, SAVEPOINT or RELEASE. Saving waits for the end of the call.
+func (t *transaction) control(ctx context.Context, r *sqltext.Reader) error {
+	verb, name := r.Next(), ""
+	if verb.Is("BEGIN") {
+		_ = r.Accept("DEFERRED") || r.Accept("IMMEDIATE") || r.Accept("EXCLUSIVE")
+	}
+	r.Accept("TRANSACTION")
+	if verb.Is("SAVEPOINT", "RELEASE") || verb.Is("ROLLBACK") && r.Accept("TO") {
+		r.Accept("SAVEPOINT")
+		name = " " + table.Fold(r.Name())
+	}
+	if err := r.End(); err != nil {
+		return err
+	}
+	at := len(t.marks) - 1
+	for at >= 0 && (name == "" && at > 0 || name != "" && t.marks[at].name != name) {
+		at--
+	}
+	switch {
+	case verb.Is("BEGIN") && at >= 0:
+		return errors.New("cannot start a transaction within a transaction")
+	case verb.Is("BEGIN", "SAVEPOINT"):
+		t.marks = append(t.marks, mark{name, t.state, t.debts})
+		return nil
+	case at < 0 && name != "":
+		return fmt.Errorf("no such savepoint:%s", name)
+	case at < 0:
+		return errors.New("no transaction is active")
+	case verb.Is("ROLLBACK"):
+		if t.state, t.debts = t.marks[at].state, t.marks[at].debts; name != "" {
+			at++ // the savepoint itself stays
+		}
+	case at == 0 && t.debts != nil:
+		if err := t.debts.Settle(ctx, t.state.Editor); err != nil {
+			return err
+		}
+		t.debts = nil
+	}
+	t.marks, t.deferring = t.marks[:at], t.deferring && at > 0
+	return nil
+}
+
+// Begin opens a transaction, as BEGIN does. A read-only one takes no lock, and sees the database as it is now.
+func (s *Session) Begin(ctx context.Context, readOnly bool) error {
+	begin := parseScript("BEGIN")
+	begin.locks = !readOnly
+	_, err := s.run(ctx, begin, nil, func(*Rows, bool) (*Rows, error) { return nil, nil })
+	return err
+}
+
+// Commit saves the open transaction. If that fails, as for a deferred foreign key, the transaction stays open.
+func (s *Session) Commit(ctx context.Context) error {
+	_, err := s.Exec(ctx, "COMMIT")
+	return err
+}
+
+// Rollback drops the open transaction, if there is one.
+func (s *Session) Rollback() {
+	if s.txn != nil {
+		s.txn.unlock()
+		s.txn = nil
+	}
+}
+
+// InTransaction reports whether a transaction is open.
+func (s *Session) InTransaction() bool { return s.txn != nil }

@@ -1,0 +1,216 @@
+package write
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+const (
+	// maxDepth is how many times one change may cascade.
+	maxDepth = 100_000
+	// maxDebts is how many suspect rows a statement lists, before it suspects their whole tables instead.
+	maxDebts = 100_000
+)
+
+func overlap(a, b []int) bool {
+	return slices.ContainsFunc(a, func(i int) bool { return slices.Contains(b, i) })
+}
+
+// follow sees to the foreign keys at both ends of a row that has been stored. before are the cells that it had
+// under the same key, if any.
+func (t *Table) follow(old, row Row, before []byte, columns []int) error {
+	if len(t.referring) > 0 && (before == nil || overlap(columns, t.referring)) {
+		err := t.checker.ForeignKeys(t.writer.ctx, tree.Change{Key: row.Key, Old: before, New: row.Cells}, t.writer.owe)
+		if err != nil {
+			return err
+		}
+	}
+	if old.Key == nil || !overlap(columns, t.referred) {
+		return nil
+	}
+	return t.tendChildren(old, row)
+}
+
+// tendChildren acts on the rows that lost their parent when old became row, which has no Key if it was deleted.
+func (t *Table) tendChildren(old, row Row) error {
+	t.broken = nil
+	if err := t.checker.ForeignKeys(t.writer.ctx, tree.Change{Key: old.Key, Old: old.Cells}, t.collect); err != nil {
+		return err
+	}
+	w := t.writer
+	if w.depth++; w.depth > maxDepth {
+		return fmt.Errorf("a change to %s cascades through more than %d levels", t.Name, maxDepth)
+	}
+	defer func() { w.depth-- }()
+	for _, orphan := range t.broken {
+		action := orphan.Link.OnUpdate
+		if row.Key == nil {
+			action = orphan.Link.OnDelete
+		}
+		var err error
+		switch {
+		case action == "" || w.rules.Passive || action == "RESTRICT" && w.rules.Deferring:
+			err = w.owe(orphan)
+		case action == "RESTRICT":
+			err = orphan
+		default:
+			err = t.act(action, orphan, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.ctx.Err()
+}
+
+// act carries out CASCADE, SET NULL or SET DEFAULT on a child whose parent has become row.
+func (t *Table) act(action string, orphan *table.Violation, row Row) error {
+	link := orphan.Link
+	child, err := t.writer.Table(link.Child.Name)
+	if err != nil {
+		return err
+	}
+	cells, err := child.Get(orphan.Key)
+	if cells == nil {
+		return err
+	}
+	values := make([]value.Value, len(link.ChildColumns))
+	switch {
+	case action == "CASCADE" && row.Key == nil:
+		return child.Delete(Row{orphan.Key, cells})
+	case action == "CASCADE":
+		parent := t.NewRow()
+		if err := parent.Reset(row.Key, row.Cells); err != nil {
+			return err
+		}
+		for n, i := range link.TargetColumns {
+			values[n] = parent.Column(i)
+		}
+	case action == "SET DEFAULT":
+		for n, i := range link.ChildColumns {
+			if values[n], err = child.Default(i); err != nil {
+				return err
+			}
+		}
+		_ = t.writer.owe(orphan) // its default may be the very parent that went
+	}
+	_, err = child.Update(Row{orphan.Key, cells}, link.ChildColumns, values, Abort)
+	return err
+}
+
+// A debt is a row that lacked its parent when last seen, or with a nil key any row of the table.
+type debt struct {
+	table table.ID
+	key   []byte
+	link  *table.Link // nil for all of the table's
+}
+
+// Debts are the rows that broke a deferred foreign key. The list never changes, and nil is an empty one.
+type Debts struct {
+	debts   []debt
+	earlier *Debts
+}
+
+// owe notes an orphan, which the rest of the statement may yet give a parent. It never fails.
+func (w *Writer) owe(v *table.Violation) error {
+	if len(w.debts) < maxDebts || w.rules.Merging {
+		w.debts = append(w.debts, debt{v.Table.ID, v.Key, v.Link})
+	} else if !slices.ContainsFunc(w.debts[maxDebts:], func(d debt) bool { return d.link == v.Link }) {
+		w.debts = append(w.debts, debt{table: v.Table.ID, link: v.Link})
+	}
+	return nil
+}
+
+// Suspect has every row of a table checked for its parents, as is needed after some changes of schema.
+func (w *Writer) Suspect(id table.ID) { w.debts = append(w.debts, debt{table: id}) }
+
+// Finish ends the statement. It fails if a row lacks its parent, unless the foreign key is deferred: then the row
+// is added to the debts.
+func (w *Writer) Finish(earlier *Debts) (*Debts, error) {
+	var deferred []debt
+	for _, d := range w.debts {
+		unpaid := w.rules.Deferring
+		if !unpaid {
+			err := w.audit(d, func(v *table.Violation) error {
+				if unpaid = true; v.Link.Deferred {
+					return nil
+				}
+				return v
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		if unpaid {
+			deferred = append(deferred, d)
+		}
+	}
+	if len(deferred) == 0 {
+		return earlier, nil
+	}
+	return &Debts{deferred, earlier}, nil
+}
+
+// Settle fails if one of the rows still lacks its parent.
+func (d *Debts) Settle(ctx context.Context, editor *table.Editor) error {
+	w := New(ctx, editor, Rules{})
+	for ; d != nil; d = d.earlier {
+		for _, owed := range d.debts {
+			if err := w.audit(owed, table.Refuse); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// audit reports what is left of a debt.
+func (w *Writer) audit(d debt, report table.Report) error {
+	catalog := w.editor.Catalog()
+	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == d.table })
+	if at < 0 {
+		return nil
+	}
+	t, err := w.Table(catalog.Tables[at].Name)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(catalog.Links(), d.link) {
+		d.link = nil // the schema has changed since
+	}
+	check := func(key, cells []byte) error {
+		return t.checker.ForeignKeys(w.ctx, tree.Change{Key: key, New: cells}, func(v *table.Violation) error {
+			if d.link != nil && v.Link != d.link {
+				return nil
+			}
+			return report(v)
+		})
+	}
+	if d.key == nil {
+		return t.each(check)
+	}
+	cells, err := t.Get(d.key)
+	if cells == nil {
+		return err
+	}
+	return check(d.key, cells)
+}
+
+// each visits every row.
+func (t *Table) each(visit func(key, cells []byte) error) error {
+	cursor, err := t.Cursor(t.writer.ctx, t.Paths[0])
+	for err == nil && cursor.Next() {
+		if err = visit(cursor.Key(), cursor.Value()); err == nil {
+			err = t.writer.ctx.Err()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return cursor.Err()
+}

@@ -1,0 +1,252 @@
+package write
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A Mode says what becomes of a row that breaks a constraint other than a foreign key.
+type Mode uint8
+
+// The modes, as SQL's OR ABORT, OR IGNORE and OR REPLACE.
+const (
+	Abort Mode = iota
+	Ignore
+	Replace
+)
+
+// A Row is an encoded row. One that a Table returns lasts until its next call, and has no Key if nothing was written.
+type Row struct{ Key, Cells []byte }
+
+// A Table is one table of a Writer.
+type Table struct {
+	*table.Rows
+	writer  *Writer
+	checker *table.Checker
+	// referring are its columns that refer to a parent, and referred those that children refer to.
+	referring, referred []int
+	acts                bool // a foreign key that refers to it has an action
+
+	defaults   []func() (value.Value, error)
+	row        *table.Row
+	key, cells []byte
+	broken     []*table.Violation
+}
+
+// Default returns the default of column i for one more row.
+func (t *Table) Default(i int) (v value.Value, err error) {
+	if t.defaults == nil {
+		t.defaults = make([]func() (value.Value, error), len(t.Columns))
+	}
+	if t.defaults[i] == nil {
+		next, err := lite.Default(t.Columns[i])
+		if err != nil {
+			return v, err
+		}
+		t.defaults[i] = next
+	}
+	return t.defaults[i]()
+}
+
+// Isolated reports whether changing one row leaves every other row of the table as it is.
+func (t *Table) Isolated(mode Mode) bool { return mode != Replace && !t.acts }
+
+// fit coerces the value for column i.
+func (t *Table) fit(i int, v value.Value, mode Mode) (value.Value, error) {
+	if v.IsNull() && mode == Replace && t.Columns[i].NotNull {
+		return t.Default(i)
+	}
+	v, err := t.Columns[i].Type.Coerce(v)
+	if err != nil {
+		err = fmt.Errorf("%s.%s: %w", t.Name, t.Columns[i].Name, err)
+	}
+	return v, err
+}
+
+// refuse returns the outcome for a row that breaks a constraint.
+func refuse(v *table.Violation, mode Mode) (Row, error) {
+	if mode == Ignore {
+		return Row{}, nil
+	}
+	return Row{}, v
+}
+
+// An Upsert may deal with a new row that clashes with others, in place of its being inserted.
+type Upsert func(clashes []*table.Violation) (written Row, handled bool, err error)
+
+// Insert adds a row, given a value for each column, which it coerces in place. It makes up a key where the table
+// lets it. upsert may be nil.
+func (t *Table) Insert(row []value.Value, mode Mode, upsert Upsert) (written Row, err error) {
+	for i := range row {
+		if row[i], err = t.fit(i, row[i], mode); err != nil {
+			return Row{}, err
+		}
+	}
+	if i := t.MadeUpKey(); i >= 0 && row[i].IsNull() {
+		if row[i], err = t.makeUpKey(); err != nil {
+			return Row{}, err
+		}
+	}
+	if n := slices.IndexFunc(t.KeyColumns, func(i int) bool { return row[i].IsNull() }); n >= 0 {
+		return refuse(t.NullInKey(t.KeyColumns[n]), mode)
+	}
+	if t.Keyless() {
+		t.key = t.writer.editor.Env().NewHiddenKey()
+	} else if t.key, err = t.AppendKey(t.key[:0], row); err != nil {
+		return Row{}, err
+	}
+	t.cells = t.AppendCells(t.cells[:0], row)
+	return t.store(Row{}, Row{t.key, t.cells}, nil, mode, upsert)
+}
+
+func (t *Table) makeUpKey() (value.Value, error) {
+	for {
+		v := value.Int(t.writer.editor.Env().NewInteger())
+		if taken, err := t.Get(value.AppendKey(t.key[:0], v)); taken == nil {
+			return v, err
+		}
+	}
+}
+
+// Update gives a row, as it now stands, other values in some columns. It coerces those in place.
+func (t *Table) Update(old Row, columns []int, values []value.Value, mode Mode) (written Row, err error) {
+	for n, i := range columns {
+		if values[n], err = t.fit(i, values[n], mode); err != nil {
+			return Row{}, err
+		}
+		if values[n].IsNull() && t.InKey(i) {
+			return refuse(t.NullInKey(i), mode)
+		}
+	}
+	if old.Cells == nil {
+		old.Cells = []byte{}
+	}
+	if err := t.row.Reset(old.Key, old.Cells); err != nil {
+		return Row{}, err
+	}
+	t.key, t.cells = t.row.AppendChanged(t.key[:0], t.cells[:0], columns, values)
+	if bytes.Equal(t.key, old.Key) && bytes.Equal(t.cells, old.Cells) {
+		return old, nil
+	}
+	return t.store(old, Row{t.key, t.cells}, columns, mode, nil)
+}
+
+// Delete removes a row, as it now stands.
+func (t *Table) Delete(old Row) error {
+	if old.Cells == nil {
+		old.Cells = []byte{}
+	}
+	if err := t.Set(old.Key, nil); err != nil || len(t.referred) == 0 {
+		return err
+	}
+	return t.tendChildren(old, Row{})
+}
+
+// store puts a row in the place of old, which has no Key for a new row. columns are those that differ from old's.
+func (t *Table) store(old, row Row, columns []int, mode Mode, upsert Upsert) (Row, error) {
+	change := tree.Change{Key: row.Key, New: row.Cells}
+	if bytes.Equal(old.Key, row.Key) {
+		change.Old = old.Cells
+	}
+	if v, err := t.checkAlone(change); err != nil {
+		return Row{}, err
+	} else if v != nil {
+		return refuse(v, mode)
+	}
+	moved := old.Key != nil && change.Old == nil
+	if moved {
+		if err := t.Set(old.Key, nil); err != nil {
+			return Row{}, err
+		}
+	}
+	clashes, err := t.clashes(change)
+	if err != nil {
+		return Row{}, err
+	}
+	if len(clashes) > 0 && upsert != nil {
+		if written, handled, err := upsert(clashes); handled || err != nil {
+			return written, err
+		}
+	}
+	if len(clashes) > 0 && mode != Replace {
+		if moved {
+			if err := t.Set(old.Key, old.Cells); err != nil {
+				return Row{}, err
+			}
+		}
+		return refuse(clashes[0], mode)
+	}
+	if len(clashes) > 0 || t.acts {
+		row = Row{bytes.Clone(row.Key), bytes.Clone(row.Cells)} // actions may use the table's buffers
+	}
+	if err := t.displace(clashes); err != nil {
+		return Row{}, err
+	}
+	if err := t.Set(row.Key, row.Cells); err != nil {
+		return Row{}, err
+	}
+	if len(clashes) > 0 {
+		change.Old = nil // its parent may have been displaced
+	}
+	return row, t.follow(old, row, change.Old, columns)
+}
+
+func (t *Table) collect(v *table.Violation) error {
+	t.broken = append(t.broken, v)
+	return nil
+}
+
+// checkAlone returns a NOT NULL or CHECK constraint that a change breaks.
+func (t *Table) checkAlone(change tree.Change) (*table.Violation, error) {
+	t.broken = nil
+	if err := t.checker.Row(change, t.collect); err != nil || len(t.broken) == 0 {
+		return nil, err
+	}
+	if t.writer.rules.Merging && change.Old != nil {
+		err := t.checker.Row(tree.Change{Key: change.Key, New: change.Old}, func(before *table.Violation) error {
+			t.broken = slices.DeleteFunc(t.broken, func(v *table.Violation) bool {
+				return v.Check == before.Check && slices.Equal(v.Columns, before.Columns)
+			})
+			return nil
+		})
+		if err != nil || len(t.broken) == 0 {
+			return nil, err
+		}
+	}
+	return t.broken[0], nil
+}
+
+// clashes returns a violation for the key and for each unique index in which another row is in the way.
+func (t *Table) clashes(change tree.Change) ([]*table.Violation, error) {
+	if t.broken = nil; change.Old == nil && !t.Keyless() {
+		holder, err := t.Get(change.Key)
+		if err != nil {
+			return nil, err
+		}
+		if holder != nil {
+			t.broken = append(t.broken, t.KeyTaken(change.Key))
+		}
+	}
+	err := t.checker.Unique(t.writer.ctx, change, t.collect)
+	return t.broken, err
+}
+
+// displace deletes the rows that are in the way of a new one.
+func (t *Table) displace(clashes []*table.Violation) error {
+	for _, v := range clashes {
+		cells, err := t.Get(v.Other)
+		if cells != nil {
+			err = t.Delete(Row{v.Other, cells})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+// Package write changes rows as SQL does: it coerces values, enforces every constraint, and carries out the actions
+// of foreign keys. It leaves undoing to its caller, who drops the editor after an error.
+package write
+
+import (
+	"context"
+
+	"tabletrail/internal/table"
+)
+
+// Rules say how strictly a Writer treats constraints.
+type Rules struct {
+	// Merging lets a row go on breaking a constraint that it broke before, so that it can be mended step by step.
+	Merging bool
+	// Deferring treats every foreign key as deferred.
+	Deferring bool
+	// Passive carries out no action of a foreign key.
+	Passive bool
+}
+
+// A Writer makes the changes of one statement. It is not safe for concurrent use.
+type Writer struct {
+	ctx    context.Context
+	editor *table.Editor
+	rules  Rules
+	tables map[string]*Table
+	debts  []debt
+	depth  int // of actions within actions
+}
+
+// New returns a writer for a statement that runs under ctx.
+func New(ctx context.Context, editor *table.Editor, rules Rules) *Writer {
+	return &Writer{ctx: ctx, editor: editor, rules: rules, tables: map[string]*Table{}}
+}
+
+// Table returns the named table.
+func (w *Writer) Table(name string) (*Table, error) {
+	if t := w.tables[name]; t != nil {
+		return t, nil
+	}
+	rows, err := w.editor.Table(name)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{Rows: rows, writer: w, row: rows.NewRow()}
+	if t.checker, err = w.editor.Checker(name); err != nil {
+		return nil, err
+	}
+	for _, link := range w.editor.Catalog().Links() {
+		if link.Child == rows.Layout {
+			t.referring = append(t.referring, link.ChildColumns...)
+		}
+		if link.Target == rows.Layout {
+			t.referred = append(t.referred, link.TargetColumns...)
+			t.acts = t.acts || !w.rules.Passive && link.OnDelete+link.OnUpdate != ""
+		}
+	}
+	w.tables[name] = t
+	return t, nil
+}
