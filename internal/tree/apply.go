@@ -72,6 +72,7 @@ const (
 	maxWorkers   = 16 // more than one goroutine can feed
 	segmentBytes = 512 << 10
 	minSegment   = 48 // changes; segments start this short, so that a small scattered batch spreads over the cores
+	maxSegment   = 4096
 )
 
 // workers is how many goroutines may work beside the one that feeds them.
@@ -136,7 +137,7 @@ func (b *batcher) push(key, old, value []byte) error {
 	if b.pushed++; b.filling.footprint() < segmentBytes && (b.pushed < b.flushAt || b.start.done()) {
 		return nil
 	}
-	b.flushAt = b.pushed + max(minSegment, b.pushed/16)
+	b.flushAt = b.pushed + min(max(minSegment, b.pushed/16), maxSegment)
 	return b.flush(false)
 }
 
@@ -147,7 +148,8 @@ func (b *batcher) flush(end bool) error {
 		full.workAhead(newRewriter(b.start, b.main.checkOld, b.main.build.out))
 	}
 	b.queue, b.queued = append(b.queue, full), b.queued+full.footprint()
-	for len(b.queue) > 0 && (end || len(b.queue) > 2*b.workers || b.queued > 2*b.workers*segmentBytes) {
+	depth := b.workers * 3 / 2
+	for len(b.queue) > 0 && (end || len(b.queue) > depth || b.queued > depth*segmentBytes) {
 		if err := cmp.Or(b.ctx.Err(), b.main.build.out.failure.get()); err != nil {
 			return err
 		}

@@ -81,16 +81,17 @@ func (e *Editor) Count() (int64, error) {
 		return 0, err
 	}
 	w := walker{tree: e.base}
-	for edit := range e.edits {
+	e.edits(func(edit Edit, _ error) bool {
 		if w.seek(edit.Key) && bytes.Equal(w.key, edit.Key) {
 			count--
-		}
-		if w.err != nil {
-			return 0, w.err
 		}
 		if !edit.Delete {
 			count++
 		}
+		return w.err == nil
+	})
+	if w.err != nil {
+		return 0, w.err
 	}
 	return count, nil
 }

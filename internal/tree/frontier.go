@@ -2,8 +2,9 @@ package tree
 
 // A frontier goes through a tree from left to right by whole subtrees, and reads only those that it enters.
 type frontier struct {
-	store *Store
-	path  []step // the next subtree is the last step's child; no step is past its node's end
+	store  *Store
+	path   []step // the next subtree is the last step's child; no step is past its node's end
+	passed []byte // the last key that is behind, or nil
 }
 
 // A step is a child of an inner node.
@@ -43,6 +44,12 @@ func (f *frontier) final() bool {
 
 // skip moves past the next subtree.
 func (f *frontier) skip() {
+	s := f.path[len(f.path)-1]
+	f.passed = s.node.key(s.child)
+	f.drop()
+}
+
+func (f *frontier) drop() {
 	s := &f.path[len(f.path)-1]
 	if s.child++; s.child == len(s.node.slots) {
 		f.path = f.path[:len(f.path)-1]
@@ -55,9 +62,16 @@ func (f *frontier) enter() (leaf *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.skip(); n.level == 0 {
-		return n, nil
+	if n.level > 0 {
+		f.drop()
+		f.path = append(f.path, step{node: n})
+		return nil, nil
 	}
-	f.path = append(f.path, step{node: n})
-	return nil, nil
+	if f.passed != nil {
+		if err := n.follows(f.passed); err != nil {
+			return nil, err
+		}
+	}
+	f.skip()
+	return n, nil
 }

@@ -74,6 +74,14 @@ func (n *node) search(key []byte) int {
 	return lo
 }
 
+// follows checks that a leaf starts after the key at which its neighbour ends, which no parent can vouch for.
+func (n *node) follows(key []byte) error {
+	if _, length, _, from := head(n.entries, 0); bytes.Compare(n.entries[from:from+length], key) <= 0 {
+		return fmt.Errorf("%w: tree node %s overlaps the one before it", chunk.ErrCorrupt, n.hash)
+	}
+	return nil
+}
+
 // footprint estimates the bytes that n keeps alive.
 func (n *node) footprint() int {
 	return 256 + cap(n.refs) + cap(n.keys) + cap(n.last) + 16*cap(n.slots)

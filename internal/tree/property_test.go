@@ -14,7 +14,7 @@ func TestAnyHistoryGivesTheRootOfAFreshBuild(t *testing.T) {
 		for round := range 60 {
 			batch := s.batch(r, m)
 			next, want := apply(t, tree, batch), m.with(batch)
-			if fresh := apply(t, emptyTree(), want); next.Root() != fresh.Root() {
+			if next.Root() != referenceRoot(want) {
 				t.Fatalf("round %d: %d edits gave another root than a fresh build", round, len(batch))
 			}
 			checkDiff(t, tree, next, m, want)
@@ -119,7 +119,7 @@ func TestEditorAgreesWithAMap(t *testing.T) {
 			}
 			if r.IntN(4) == 0 {
 				tree, err := e.Flush(t.Context())
-				if err != nil || tree.Root() != apply(t, emptyTree(), m).Root() {
+				if err != nil || tree.Root() != referenceRoot(m) {
 					t.Fatalf("Flush gave another root than a fresh build (%v)", err)
 				}
 			}

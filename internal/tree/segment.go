@@ -141,7 +141,11 @@ func (s *segment) finish(w *rewriter) error {
 	if err != nil || !met {
 		return err
 	}
-	w.build.leaves.open = nil // the pieces, or the open leaf ahead, start with the same entries
+	w.build.leaves.open.recycle() // the pieces, or the open leaf ahead, start with the same entries
+	w.build.leaves.open = nil
+	for _, p := range s.pieces[:next] {
+		p.draft.recycle()
+	}
 	for _, p := range s.pieces[next:] {
 		if p.draft != nil {
 			w.build.addDraft(p.link, p.draft)

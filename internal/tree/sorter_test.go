@@ -62,7 +62,8 @@ func TestSorterIsAStableSort(t *testing.T) {
 				for _, e := range test.input {
 					check(t, s.Add(e.Key, e.Value))
 				}
-				for range s.Sorted() {
+				for _, err := range s.Sorted() {
+					check(t, err)
 					break
 				}
 				checkSorted(t, s, want)

@@ -87,6 +87,7 @@ func (w *walker) sibling(by int) bool {
 		if s.child += by; s.child < 0 || s.child == len(s.node.slots) {
 			continue
 		}
+		from := w.leaf
 		w.path = w.path[:depth]
 		return w.descend(s.node, passing, func(n *node) int {
 			switch {
@@ -96,9 +97,20 @@ func (w *walker) sibling(by int) bool {
 				return 0
 			}
 			return len(n.slots) - 1
-		})
+		}) && w.checkNeighbour(from, by)
 	}
 	return false
+}
+
+func (w *walker) checkNeighbour(from *node, by int) bool {
+	left, right := from, w.leaf
+	if by < 0 {
+		left, right = right, left
+	}
+	if err := right.follows(left.last); err != nil {
+		return w.fail(err)
+	}
+	return true
 }
 
 func (w *walker) forward() bool {

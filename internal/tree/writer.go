@@ -35,6 +35,14 @@ func newDraft(level uint8) *draft {
 	return d
 }
 
+// recycle gives up the body of d, which may be nil.
+func (d *draft) recycle() {
+	if d != nil {
+		bodies.Put(d.body)
+		d.body = nil
+	}
+}
+
 // adopt makes the last of d's references stand for child.
 func (d *draft) adopt(child *draft) {
 	child.parent, child.index = d, len(d.refs)-1
@@ -109,8 +117,7 @@ func (w *writer) put(d *draft) (err error) {
 		}
 		w.store.inner.put(n)
 	}
-	bodies.Put(d.body)
-	d.body = nil
+	d.recycle()
 	return nil
 }
 
