@@ -38,7 +38,7 @@ type Sorter struct {
 }
 
 // NewSorter returns a sorter that uses about memory bytes, and a file in tempDir (or the system's, if that is
-// empty) once they are used up. The caller must Close it.
+// empty) once they are used up. That is live memory: the collector's slack comes on top. The caller must Close it.
 func NewSorter(tempDir string, memory int) *Sorter {
 	memory = max(memory, minSortMemory)
 	s := &Sorter{working: memory / 2, spill: spill{dir: tempDir, room: memory / 2}}
