@@ -14,6 +14,8 @@ const (
 	// TCP starts with about this much in flight, so nearly any link carries it
 	// in a round trip. It stands in for a rate that hasn't been measured.
 	bytesPerTrip = 16 << 10
+	// No uplink is taken for stalled while it may be doing this many bytes a second.
+	slowestUplink = 20_000
 	// A live connection gets its turn before each of the others has moved this much.
 	fairShare = 64 << 10
 	// So much of an upload can sit in socket buffers, where its progress can't be seen.
@@ -30,12 +32,11 @@ type link struct {
 	read       latency // small requests on an open connection
 	write      latency // the same for those that wait for the host's disks
 	cold       latency // small requests that had to connect first
-	uploadRate float64 // bytes a second, as last seen by a large upload
+	uploadRate float64 // bytes a second that the last upload achieved
 	reached    bool    // the host has answered something
 
 	flying, hedges int
-	uploading      int64 // unanswered request bytes that may be hidden in buffers
-	queued         int64 // the part of those that can be ahead of a small request
+	uploads        map[*attemptState]bool // unanswered attempts that have a body
 
 	moved    int64   // bytes received, ever
 	recent   float64 // bytes received, fading by e every round trip
@@ -50,7 +51,7 @@ type attemptState struct {
 	paused, done   bool
 	began, heard   time.Time // heard: its last sign of life
 	movedThen      int64     // link.moved at that time
-	mostUploading  int64     // link.uploading at its highest since it began
+	ahead          int64     // the most that others have had to send before it
 }
 
 // A latency is a smoothed time to the first byte, kept as TCP keeps its own.
@@ -80,15 +81,13 @@ func (l *link) begin(s attemptState, detour int) *Trace {
 		l.hedges++
 	}
 	l.flying++
-	l.enqueue(s.upload, 1)
 	s.began = time.Now()
-	s.heard, s.movedThen, s.mostUploading = s.began, l.moved, l.uploading
-	return &Trace{link: l, detour: detour, state: s}
-}
-
-func (l *link) enqueue(upload, sign int64) {
-	l.uploading += sign * (headerBytes + min(upload, hiddenUpload))
-	l.queued += sign * (headerBytes + min(upload, fairShare))
+	s.heard, s.movedThen = s.began, l.moved
+	t := &Trace{link: l, detour: detour, state: s}
+	if s.upload > 0 {
+		l.uploads[&t.state] = true
+	}
+	return t
 }
 
 // end records that an attempt is over. A back end that doesn't trace is first
@@ -100,9 +99,7 @@ func (l *link) end(t *Trace, answered bool) {
 	if answered {
 		l.answer(s)
 	}
-	if !s.answered {
-		l.enqueue(s.upload, -1)
-	}
+	delete(l.uploads, s)
 	if s.hedge {
 		l.hedges--
 	}
@@ -150,10 +147,13 @@ func (l *link) answer(s *attemptState) {
 		return
 	}
 	s.answered, l.reached = true, true
-	l.enqueue(s.upload, -1)
-	switch took := time.Since(s.began); {
-	case s.upload > smallUpload:
+	delete(l.uploads, s)
+	took := time.Since(s.began)
+	if s.upload > bytesPerTrip/4 {
 		l.uploadRate = float64(s.upload) / max(took, time.Millisecond).Seconds()
+	}
+	switch {
+	case s.upload > smallUpload:
 	case s.cold:
 		l.cold.add(took)
 	case s.write:
@@ -195,21 +195,34 @@ func (l *link) patience(s *attemptState) time.Duration {
 	return max(d, leastPatience)
 }
 
-// sendTime is a generous guess at how long n bytes take to go up.
-func (l *link) sendTime(n int64) time.Duration {
-	rate := bytesPerTrip / l.trip().Seconds()
-	if n > fairShare {
-		if rate /= 2; l.uploadRate > 0 {
-			rate = min(l.uploadRate/3, hiddenUpload)
+// sendTime is how long the attempt's request may take to go up. Small uploads
+// show no progress, and an uplink that is wrongly taken for stalled only gets
+// fuller, so it counts on the worst rate for all but a lone small request.
+func (l *link) sendTime(s *attemptState, hedging bool) time.Duration {
+	own, ahead := min(s.upload, hiddenUpload), int64(0)
+	for other := range l.uploads {
+		if other != s { // connections take turns, so a long upload is only partly ahead
+			ahead += min(other.upload, own+bytesPerTrip)
 		}
 	}
-	return time.Duration(float64(n) / rate * float64(time.Second))
+	s.ahead = max(s.ahead, ahead)
+	likely, worst := int64(l.flying)*headerBytes, s.ahead
+	if hedging {
+		likely += own
+	} else {
+		worst += own
+	}
+	worstRate := max(slowestUplink, min(l.uploadRate/3, hiddenUpload))
+	if l.read.mean > 0 { // a host in the same building is not behind a modem
+		worstRate = max(worstRate, min(headerBytes/l.read.mean.Seconds(), hiddenUpload))
+	}
+	return time.Duration((float64(likely)/bytesPerTrip*l.trip().Seconds() + float64(worst)/worstRate) * float64(time.Second))
 }
 
 // overdue returns how much longer to wait before the attempt counts as stalled,
 // or 0 if it does now. It is allowed its patience times scale, and at least
-// floor, plus the time for the uploads ahead of it. While the downlink is busy
-// it may merely be queued, and is given until the others have had their turns.
+// floor, which is 0 for hedging, plus the time to send it. While the downlink is
+// busy it may merely be queued, and is given until the others have had their turns.
 func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -219,11 +232,8 @@ func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
 		return patience
 	}
 	allowed := max(patience*time.Duration(scale), floor)
-	if s.upload > smallUpload && !s.answered {
-		s.mostUploading = max(s.mostUploading, l.uploading)
-		allowed += l.sendTime(s.mostUploading) * time.Duration(max(scale/stallScale, 1))
-	} else if !s.answered {
-		allowed += l.sendTime(l.queued)
+	if !s.answered {
+		allowed += l.sendTime(s, floor == 0) * time.Duration(max(scale/stallScale, 1))
 	}
 	if left := s.heard.Add(allowed).Sub(now); left > 0 {
 		return min(left, patience) // look again, since the estimates may fall

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ func Retry(b Bucket, opt RetryOptions) Bucket {
 	opt.Patience = cmp.Or(opt.Patience, time.Minute)
 	opt.ConnectPatience = min(cmp.Or(opt.ConnectPatience, 3*time.Second), opt.Patience)
 	opt.Seed = cmp.Or(opt.Seed, rand.Uint64())
-	return &retrier{inner: b, opt: opt}
+	return &retrier{inner: b, opt: opt, link: link{uploads: map[*attemptState]bool{}}}
 }
 
 type retrier struct {
@@ -48,7 +49,7 @@ type retrier struct {
 	opt        RetryOptions
 	link       link
 	draws      atomic.Uint64
-	swapStalls atomic.Int32 // in a row
+	swapStalls atomic.Int32 // that no quick answer has made up for
 }
 
 // tries is the history of one call since it last made progress.
@@ -194,19 +195,21 @@ func (r *retrier) resume(ctx context.Context, name string, opt GetOptions, have 
 }
 
 func (r *retrier) Swap(ctx context.Context, name string, expect Version, data []byte) (Version, error) {
-	// Each stall in a row doubles the wait, so a host that is merely slow to swap gets its time.
+	// Each stall doubles the wait until answers are quick again, so that a host
+	// which is merely slow to swap gets its time.
 	doubling := min(r.swapStalls.Load(), 5)
 	floor := leastStall / 2
 	if !r.link.wasReached() {
 		floor = stallScale * firstPatience
 	}
+	began := time.Now()
 	v, err := call[Version]{what: "swap " + name, write: true, upload: int64(len(data)),
 		do: func(ctx context.Context) (Version, error) { return r.inner.Swap(ctx, name, expect, data) },
 	}.run(ctx, r, plan{scale: stallScale / 2 << doubling, floor: floor << doubling})
 	if errors.Is(err, ErrStalled) {
 		r.swapStalls.Add(1)
-	} else if settled(err) {
-		r.swapStalls.Store(0)
+	} else if settled(err) && doubling > 0 {
+		r.swapStalls.Store(int32(bits.Len64(uint64(time.Since(began) * 5 / 4 / floor)))) // just enough for this one
 	}
 	return v, err
 }

@@ -3,6 +3,7 @@
 package gcs
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -131,7 +132,7 @@ func (d *dialect) Refusal(c rest.Call, a rest.Answer) (r rest.Refusal) {
 		r.Code = body.Error.Errors[0].Reason
 	}
 	switch notFound := a.Status == http.StatusNotFound; {
-	case notFound && (c.Op == rest.Get || c.Op == rest.Delete): // a download's errors are plain text
+	case notFound && (c.Op == rest.Get || c.Op == rest.Delete) && !bytes.Contains(a.Body, []byte("<html")): // plain text, for a download
 		r.Kind = rest.NoFile
 	case notFound && body.Error.Code == http.StatusNotFound:
 		r.Kind = rest.NoBucket

@@ -55,10 +55,12 @@ func remotesUnder(url, endpoint string) func(*testing.T) func() bucket.Bucket {
 	}
 }
 
-// standIn starts the project's own host, and returns its address.
-func standIn(t testing.TB) string {
+func signedStandIn(t testing.TB) string { return standIn(t, sigv4.NewKey(keyID, secret)) }
+
+// standIn starts the project's own host, and returns its address. key may be nil.
+func standIn(t testing.TB, key *sigv4.Key) string {
 	store := must(single.Open(t.TempDir()))
-	server := httptest.NewServer(s3api.New(store, sigv4.NewKey(keyID, secret)))
+	server := httptest.NewServer(s3api.New(store, key))
 	t.Cleanup(func() { server.Close(); _ = store.Close() })
 	return server.Listener.Addr().String()
 }
@@ -85,12 +87,12 @@ func TestFolder(t *testing.T) {
 
 func TestStandIn(t *testing.T) {
 	awsEnv(t)
-	buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", standIn(t)), Files: 1100})
+	buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", signedStandIn(t)), Files: 1100})
 }
 
 func TestStandInWithFaults(t *testing.T) {
 	awsEnv(t)
-	l := behindLink(t, standIn(t), link.Settings{Faults: 0.15, Stalls: 0.01, Late: 0.03, Seed: 1})
+	l := behindLink(t, signedStandIn(t), link.Settings{Faults: 0.15, Stalls: 0.01, Late: 0.03, Seed: 1})
 	buckettest.Run(t, buckettest.Host{New: remotesUnder("s3://survey", l.URL()), Faulty: true, Files: 200})
 	if l.Stats().Faults < 50 {
 		t.Errorf("only %d faults were injected", l.Stats().Faults)

@@ -38,7 +38,7 @@ func program(t *testing.T, variable string) string {
 
 func freePort() string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
+	defer func() { _ = l.Close() }()
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	return port
 }
@@ -46,7 +46,7 @@ func freePort() string {
 // serve starts a server, and waits until ready is true.
 func serve(t *testing.T, cmd *exec.Cmd, ready func() bool) {
 	log := must(os.Create(filepath.Join(t.TempDir(), "log")))
-	defer log.Close()
+	defer func() { _ = log.Close() }()
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ import (
 
 var (
 	errMended   = errors.New("the host asked for the request in another form")
-	errNoBucket = fmt.Errorf("%w: there is no such bucket", bucket.ErrDenied)
+	errNoBucket = errors.New("there is no such bucket")
 )
 
 // do makes one attempt at a call. It sends the request again only where the last
@@ -158,7 +158,7 @@ func explain(c Call, a Answer, r Refusal) error {
 	case missing && (c.Op == Get || c.Op == Delete):
 		return bucket.ErrNotFound
 	case r.Kind == NoBucket:
-		kind = errNoBucket
+		kind = fmt.Errorf("%w: %w", bucket.ErrDenied, errNoBucket)
 	case r.Kind == Throttled || a.Status == http.StatusTooManyRequests:
 		kind = bucket.ErrThrottled
 	case r.Kind == Passing || r.Kind == Conflict || a.Status == http.StatusRequestTimeout || a.Status == 499,

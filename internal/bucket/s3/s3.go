@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/bucket/rest"
 )
@@ -30,8 +32,22 @@ func Open(ctx context.Context, p rest.Place) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newBucket(p, s), nil
+}
+
+// OpenWithKey opens the remote at the place's endpoint with the given key. It
+// reads no variable or file, so no setting of the user's can redirect it.
+func OpenWithKey(p rest.Place, region, id, secret string) (*Bucket, error) {
+	addresses, err := rest.ParseEndpoints(p.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return newBucket(p, settings{region: region, addresses: addresses, credentials: credentials.NewStaticCredentialsProvider(id, secret, "")}), nil
+}
+
+func newBucket(p rest.Place, s settings) *Bucket {
 	d := newDialect(p.Bucket, s)
-	return &Bucket{Client: rest.New(d, p, s.addresses), dialect: d}, nil
+	return &Bucket{Client: rest.New(d, p, s.addresses), dialect: d}
 }
 
 // spelling is what is known of how a host wants the ETag in If-Match. The

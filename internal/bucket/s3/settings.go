@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/smithy-go/logging"
@@ -28,25 +31,13 @@ type settings struct {
 
 // loadSettings also sets p.Roots, if the AWS settings name certificates.
 func loadSettings(ctx context.Context, p *rest.Place) (settings, error) {
-	// Off EC2 the metadata address is a stranger's, and asking it takes seconds.
-	askEC2, metadata := strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "false"), imds.ClientDisabled
-	if askEC2 {
-		metadata = imds.ClientEnabled
-	}
-	cfg, err := config.LoadDefaultConfig(ctx, config.WithEC2IMDSClientEnableState(metadata),
-		config.WithDefaultRegion("us-east-1"), config.WithLogger(logging.Nop{}))
+	env, profile, err := readConfig(ctx)
 	if err != nil {
 		return settings{}, fmt.Errorf("reading the AWS settings: %w", err)
 	}
-	s := settings{region: cfg.Region, credentials: cfg.Credentials}
-	if !askEC2 && aws.IsCredentialsProvider(s.credentials, (*ec2rolecreds.Provider)(nil)) { // the SDK's last resort
-		s.credentials = nil
-	}
-	var profile config.SharedConfig
-	for _, source := range cfg.ConfigSources {
-		if shared, ok := source.(config.SharedConfig); ok {
-			profile = shared
-		}
+	s := settings{region: cmp.Or(env.Region, profile.Region, "us-east-1")}
+	if s.credentials, err = findCredentials(ctx, env); err != nil {
+		return s, fmt.Errorf("reading the AWS settings: %w", err)
 	}
 	inProfile, _, _ := profile.GetServiceBaseEndpoint(ctx, "S3") // a map look-up, which can't fail
 	endpoint := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), p.Endpoint, inProfile, profile.BaseEndpoint)
@@ -63,15 +54,47 @@ func loadSettings(ctx context.Context, p *rest.Place) (settings, error) {
 	if s.addresses, err = rest.ParseEndpoints(endpoint); err != nil {
 		return s, err
 	}
-	if file := cmp.Or(os.Getenv("AWS_CA_BUNDLE"), profile.CustomCABundle); file != "" {
-		pem, err := os.ReadFile(file)
-		if err != nil {
-			return s, fmt.Errorf("reading AWS_CA_BUNDLE: %w", err)
-		}
+	secure := slices.ContainsFunc(s.addresses, func(u *url.URL) bool { return u.Scheme == "https" })
+	if file := cmp.Or(env.CustomCABundle, profile.CustomCABundle); file != "" && secure {
 		p.Roots = x509.NewCertPool()
-		p.Roots.AppendCertsFromPEM(pem) // the SDK has checked that there are some
+		if pem, err := os.ReadFile(file); err != nil || !p.Roots.AppendCertsFromPEM(pem) {
+			return s, fmt.Errorf("reading AWS_CA_BUNDLE: %w", cmp.Or(err, errors.New("no certificates in "+file)))
+		}
 	}
 	return s, nil
+}
+
+func readConfig(ctx context.Context) (config.EnvConfig, config.SharedConfig, error) {
+	env, err := config.NewEnvConfig()
+	if err != nil {
+		return env, config.SharedConfig{}, err
+	}
+	profile, err := config.LoadSharedConfigProfile(ctx, cmp.Or(env.SharedConfigProfile, "default"), func(o *config.LoadSharedConfigOptions) {
+		o.ConfigFiles = []string{cmp.Or(env.SharedConfigFile, config.DefaultSharedConfigFilename())}
+		o.CredentialsFiles = []string{cmp.Or(env.SharedCredentialsFile, config.DefaultSharedCredentialsFilename())}
+	})
+	if env.SharedConfigProfile == "" && errors.As(err, new(config.SharedConfigProfileNotExistError)) {
+		err = nil
+	}
+	return env, profile, err
+}
+
+// findCredentials returns nil if there are none.
+func findCredentials(ctx context.Context, env config.EnvConfig) (aws.CredentialsProvider, error) {
+	if env.Credentials.HasKeys() { // the SDK's first choice too, but it would parse every certificate first
+		return credentials.StaticCredentialsProvider{Value: env.Credentials}, nil
+	}
+	// Off EC2 the metadata address is a stranger's, and asking it takes seconds.
+	metadata := imds.ClientDisabled
+	if env.EC2IMDSClientEnableState == imds.ClientEnabled {
+		metadata = imds.ClientEnabled
+	}
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithEC2IMDSClientEnableState(metadata),
+		config.WithDefaultRegion("us-east-1"), config.WithLogger(logging.Nop{}))
+	if err != nil || metadata == imds.ClientDisabled && aws.IsCredentialsProvider(cfg.Credentials, (*ec2rolecreds.Provider)(nil)) {
+		return nil, err
+	}
+	return cfg.Credentials, nil
 }
 
 // isLabel reports whether s can stand between two dots of a host name.
