@@ -211,3 +211,6 @@ func (r *Rows) Find(ctx context.Context, columns []int, values []value.Value) it
 		}
 	}
 }
+
+// Tree builds the table's rows as they now stand.
+func (r *Rows) Tree(ctx context.Context) (tree.Tree, error) { return r.trees[0].Flush(ctx) }

@@ -115,9 +115,9 @@ func (s Schema) Clone() Schema {
 	return s
 }
 
-// match pairs things by ID, and what is left by name, since a table or column that was made again under its old
+// Match pairs things by ID, and what is left by name, since a table or column that was made again under its old
 // name is the same one. For each of to, it returns the position in from, or -1.
-func match[T any](from, to []T, identify func(T) (ID, string)) []int {
+func Match[T any](from, to []T, identify func(T) (ID, string)) []int {
 	byID, byName := make(map[ID]int, len(from)), make(map[string]int, len(from))
 	for i, item := range from {
 		id, name := identify(item)
@@ -143,10 +143,10 @@ func match[T any](from, to []T, identify func(T) (ID, string)) []int {
 
 // MatchColumns returns, for each column of to, the position of the same column in from, or -1 if it is new.
 func MatchColumns(from, to *Layout) []int {
-	return match(from.Columns, to.Columns, func(c Column) (ID, string) { return c.ID, c.Name })
+	return Match(from.Columns, to.Columns, func(c Column) (ID, string) { return c.ID, c.Name })
 }
 
 // MatchTables returns, for each table of to, the position of the same table in from, or -1 if it is new.
 func MatchTables(from, to *Catalog) []int {
-	return match(from.Tables, to.Tables, func(l *Layout) (ID, string) { return l.ID, l.Name })
+	return Match(from.Tables, to.Tables, func(l *Layout) (ID, string) { return l.ID, l.Name })
 }

@@ -1,0 +1,114 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tabletrail/internal/history"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// disputedText marks a cell of a virtual base on which the real bases disagree. No real cell equals it, so both
+// sides count as having changed that cell. It is never written to real tables.
+const disputedText = "\xfftabletrail: the bases disagree\x00\x9c\x51\xe2\x07"
+
+func disputed() value.Value { return value.Blob([]byte(disputedText)) }
+
+func isDisputed(v value.Value) bool {
+	return v.Class() == value.ClassBlob && string(v.Bytes()) == disputedText
+}
+
+// hasDisputed reports whether an encoded cell or row holds a disputed cell.
+func hasDisputed(cells []byte) bool { return bytes.Contains(cells, []byte(disputedText)) }
+
+// baseOf returns the base of a merge with these nearest ancestors. Several are first merged into a virtual one.
+func (m *Merger) baseOf(ctx context.Context, bases []*history.Commit) (Version, error) {
+	switch len(bases) {
+	case 0:
+		return Version{}, nil
+	case 1:
+		return Version{Commit: bases[0]}, nil
+	}
+	var name []byte
+	for _, c := range bases {
+		name = append(name, c.Hash[:]...)
+	}
+	if base, ok := m.virtual[string(name)]; ok {
+		return base, nil
+	}
+	inner, err := Start(ctx, m.graph, bases[0])
+	if err != nil {
+		return Version{}, err
+	}
+	inner.virtual = m.virtual
+	for _, c := range bases[1:] {
+		if _, err := inner.Add(ctx, c, ""); err != nil {
+			return Version{}, err
+		}
+	}
+	base, err := inner.asBase(ctx)
+	if err == nil {
+		m.virtual[string(name)] = base
+	}
+	return base, err
+}
+
+// asBase returns the merged tables, in which whatever clashed equals nothing.
+func (m *Merger) asBase(ctx context.Context) (Version, error) {
+	base, home := Version{unsure: map[table.ID]bool{}}, newMover(m.editor.Catalog())
+	for c, err := range m.conflicts.all(nil) {
+		if err != nil {
+			return Version{}, err
+		}
+		switch c, ok := home.conflict(c); {
+		case c.key == nil:
+			base.unsure[c.object()] = true
+		case ok:
+			if err := m.dispute(c); err != nil {
+				return Version{}, err
+			}
+		}
+	}
+	data, err := m.editor.Snapshot(ctx)
+	base.Data = &data
+	return base, err
+}
+
+// dispute marks the cells that a conflict row is about.
+func (m *Merger) dispute(c *conflict) error {
+	l := c.table
+	rows, err := m.editor.Table(l.Name)
+	if err != nil {
+		return err
+	}
+	cells := cellColumns(l)
+	if c.kind == Delete {
+		for side, held := range c.sides {
+			// A row that is all key has no cell to mark. As the old base had it, it is in dispute again.
+			var marked []byte
+			if len(cells) > 0 || Side(side) == Base {
+				marked = l.AppendCells(nil, slices.Repeat([]value.Value{disputed()}, len(l.Columns)))
+			}
+			if held.key != nil && (Side(side) == Base || !bytes.Equal(held.key, c.key)) {
+				if err := rows.Set(held.key, marked); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	row, err := readRow(rows, c.key)
+	if row == nil {
+		return err
+	}
+	involved := slices.DeleteFunc(c.columns(), l.InKey)
+	if len(involved) == 0 {
+		involved = cells[:min(1, len(cells))]
+	}
+	for _, i := range involved {
+		row[i] = disputed()
+	}
+	return rows.Set(c.key, l.AppendCells(nil, row))
+}

@@ -1,0 +1,298 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// A tablePlan says what becomes of one table.
+type tablePlan struct {
+	// sides are nil where the table isn't.
+	sides [3]*table.Layout
+	// only is the side whose table is taken as it is, or Base if the two are merged.
+	only Side
+	// columns are those of the merged table, if it is merged.
+	columns []*columnPlan
+	schema  table.Schema
+	layout  *table.Layout
+	// disputes are what the sides disagree on about the table as a whole.
+	disputes aspect
+
+	// unfold asks for all three versions of the rows, which are then in unfolded.
+	unfold   bool
+	unfolded [3]tree.Tree
+
+	// before holds the table as it was before their rows were merged in.
+	before *table.Editor
+	// written are the changes made since, unless rewritten says that they are incomplete.
+	written   []tree.Change
+	rewritten bool
+}
+
+func (p *tablePlan) column(i int) *columnPlan { return p.columns[i] }
+
+// converter returns a lenient converter from a side's layout to the merged one.
+func (p *tablePlan) converter(side Side) *table.Converter {
+	c := table.NewConverter(p.sides[side], p.layout)
+	for i, column := range p.columns {
+		if c.Sources[i] = -1; column.sides[side] != nil {
+			c.Sources[i] = p.sides[side].Position(column.sides[side].Name)
+		}
+	}
+	c.Lenient = true
+	return c
+}
+
+// align lines up the three sides' tables or columns: the base's in their order, then our new ones, then theirs.
+// It returns positions, with -1 where a side lacks one.
+func align[T any](sides [3][]T, identify func(T) (table.ID, string)) [][3]int {
+	lines := make([][3]int, len(sides[Base]))
+	for i := range lines {
+		lines[i] = [3]int{i, -1, -1}
+	}
+	var added [3][]T
+	var positions [3][]int
+	for _, side := range [...]Side{Ours, Theirs} {
+		for i, source := range table.Match(sides[Base], sides[side], identify) {
+			if source >= 0 {
+				lines[source][side] = i
+			} else {
+				added[side], positions[side] = append(added[side], sides[side][i]), append(positions[side], i)
+			}
+		}
+	}
+	for _, i := range positions[Ours] {
+		lines = append(lines, [3]int{-1, i, -1})
+	}
+	for n, twin := range table.Match(added[Ours], added[Theirs], identify) {
+		if twin >= 0 {
+			lines[len(sides[Base])+twin][Theirs] = positions[Theirs][n]
+		} else {
+			lines = append(lines, [3]int{-1, -1, positions[Theirs][n]})
+		}
+	}
+	return lines
+}
+
+// choose merges one attribute: it returns the side whose value to keep, and whether both changed it differently.
+// Without a base the sides must agree.
+func choose[T comparable](base *T, ours, theirs T) (keep Side, clash bool) {
+	switch {
+	case ours == theirs || base != nil && theirs == *base:
+		return Ours, false
+	case base != nil && ours == *base:
+		return Theirs, false
+	default:
+		return Ours, true
+	}
+}
+
+// chooseID merges identities, which differ only where a side made the thing again.
+func chooseID(base, ours, theirs table.ID) table.ID {
+	keep, clash := choose(&base, ours, theirs)
+	if clash {
+		return min(ours, theirs)
+	}
+	return [3]table.ID{Ours: ours, Theirs: theirs}[keep]
+}
+
+// plan merges the catalogs. It fills in s.plans with the tables that remain, and returns the views.
+func (s *step) plan(ctx context.Context) ([]table.View, error) {
+	var sides [3][]*table.Layout
+	for side, catalog := range s.catalogs {
+		sides[side] = catalog.Tables
+	}
+	onlyRows := s.catalogs[Base].Hash() == s.catalogs[Theirs].Hash() && len(s.base.unsure) == 0
+	steady := onlyRows
+	for _, line := range align(sides, identifyTable) {
+		p := &tablePlan{}
+		for side, i := range line {
+			if i >= 0 {
+				p.sides[side] = sides[side][i]
+			}
+		}
+		changes, err := s.changesOf(ctx, p, Theirs)
+		kept := p.sides[Ours] != nil
+		if idle := onlyRows && changes.rows == nil; idle && kept {
+			p.only, p.schema = Ours, p.sides[Ours].Schema
+		} else if err == nil && !idle {
+			kept, err = s.planTable(ctx, p)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if kept {
+			s.plans = append(s.plans, p)
+			steady = steady && p.disputes == 0 && !p.unfold && p.only != Theirs
+		}
+	}
+	if steady { // their catalog is the base's, and ours needs no change to take their rows
+		for _, p := range s.plans {
+			p.layout = p.sides[Ours]
+		}
+		return s.catalogs[Ours].Views, s.repeatDisputes(ctx)
+	}
+	return s.finishPlans(ctx)
+}
+
+// planTable decides what becomes of a table, but not yet of its indexes and constraints.
+func (s *step) planTable(ctx context.Context, p *tablePlan) (kept bool, err error) {
+	ours, theirs := p.sides[Ours], p.sides[Theirs]
+	switch {
+	case ours == nil && theirs == nil:
+		return false, nil
+	case ours == nil:
+		return s.planLoneTable(ctx, p, Theirs)
+	case theirs == nil:
+		return s.planLoneTable(ctx, p, Ours)
+	}
+	if mergeable, err := s.planColumns(ctx, p); err != nil {
+		return false, err
+	} else if !mergeable {
+		return true, s.planWholeTable(ctx, p)
+	}
+	var base table.Schema
+	var baseName *string
+	if p.sides[Base] != nil {
+		if base = p.sides[Base].Schema; !s.base.unsure[base.ID] {
+			baseName = &base.Name
+		}
+	}
+	keep, clash := choose(baseName, ours.Name, theirs.Name)
+	if p.schema.Name, p.schema.ID = p.sides[keep].Name, chooseID(base.ID, ours.ID, theirs.ID); clash {
+		p.disputes |= ofName
+	}
+	if ours.Keyless() && p.sides[Base] != nil && (ours.ID != base.ID || theirs.ID != base.ID) {
+		return true, s.planRealignment(ctx, p)
+	}
+	return true, nil
+}
+
+// planRealignment is for a table without a key that a side rebuilt, which gave every row a new hidden key.
+func (s *step) planRealignment(ctx context.Context, p *tablePlan) error {
+	for _, side := range [...]Side{Theirs, Ours} {
+		if changed, err := s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true }); !changed {
+			return err
+		}
+	}
+	// The merged rows have the base's keys. An identity that no side has makes later merges line them up too.
+	ids := slices.Sorted(slices.Values([]table.ID{p.sides[Ours].ID, p.sides[Theirs].ID}))
+	p.unfold, p.schema.ID = true, table.ID(chunk.Sum(fmt.Append(nil, ids)).Short())
+	return nil
+}
+
+// planLoneTable is for a table that only one side has. If the other dropped it, it stays only while that is in dispute.
+func (s *step) planLoneTable(ctx context.Context, p *tablePlan, side Side) (kept bool, err error) {
+	p.only, p.schema = side, p.sides[side].Schema
+	base := p.sides[Base]
+	if base == nil {
+		return true, nil
+	}
+	p.disputes = ofExistence
+	if base.Name != p.sides[side].Name || s.base.unsure[base.ID] || side == Ours && s.inDispute(p.sides[Ours]) {
+		return true, nil
+	}
+	return s.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil })
+}
+
+// inDispute reports whether an earlier source has conflicts in one of our tables.
+func (s *step) inDispute(l *table.Layout) bool {
+	return slices.Contains(table.Match([]*table.Layout{l}, s.conflicts.layouts, identifyTable), 0)
+}
+
+// planWholeTable is for a table whose rows can't be matched across the sides, as when their keys differ.
+func (s *step) planWholeTable(ctx context.Context, p *tablePlan) error {
+	p.columns, p.unfold, p.only, p.schema = nil, false, Ours, p.sides[Ours].Schema
+	for _, side := range [...]Side{Theirs, Ours} {
+		base := p.sides[Base]
+		if !table.SameSchema(base, p.sides[side]) || s.base.unsure[base.ID] || side == Ours && s.inDispute(p.sides[Ours]) {
+			continue
+		}
+		changed, err := s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
+		if !changed {
+			p.only, p.schema = side.other(), p.sides[side.other()].Schema
+			return err
+		}
+	}
+	if p.disputes = ofWhole; describeTable(p.sides[Ours]) != describeTable(p.sides[Theirs]) || p.sides[Ours].HasCounter() {
+		return nil
+	}
+	var hashes [3]chunk.Hash
+	for _, side := range [...]Side{Ours, Theirs} {
+		rows, err := s.treeOf(ctx, p, side)
+		if err == nil {
+			hashes[side], err = table.Table{Layout: p.sides[side], Rows: rows}.ContentHash()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if hashes[Ours] == hashes[Theirs] { // both sides made the same change
+		if p.disputes = 0; p.sides[Theirs].ID < p.sides[Ours].ID {
+			p.only, p.schema = Theirs, p.sides[Theirs].Schema
+		}
+	}
+	return nil
+}
+
+// finishPlans settles what spans tables: names, constraints and views. It compiles the layouts and records the disputes.
+func (s *step) finishPlans(ctx context.Context) ([]table.View, error) {
+	names := make([]*string, len(s.plans))
+	for i, p := range s.plans {
+		names[i] = &p.schema.Name
+	}
+	for _, i := range separate(names, func(i int) bool { return s.plans[i].sides[Ours] != nil && s.plans[i].sides[Ours].Name == *names[i] }) {
+		s.plans[i].disputes |= ofName
+	}
+	schemas := make([]table.Schema, len(s.plans))
+	for i, p := range s.plans {
+		schemas[i] = p.schema
+	}
+	var renamings [3]*renaming
+	for side, catalog := range s.catalogs {
+		renamings[side] = newRenaming(catalog, schemas)
+	}
+	views, err := s.mergeViews(renamings)
+	if err != nil {
+		return nil, err
+	}
+	rivals := s.mergeRules(renamings, views)
+	for _, p := range s.plans {
+		if ours := p.sides[Ours]; ours != nil && reflect.DeepEqual(p.schema, ours.Schema) {
+			p.layout = ours
+		} else if p.layout, err = table.Compile(p.schema); err != nil {
+			return nil, err
+		}
+		s.rebuilt = s.rebuilt || p.unfold || p.only == Theirs
+	}
+	if err := s.recordDisputes(rivals); err != nil {
+		return nil, err
+	}
+	return views, s.repeatDisputes(ctx)
+}
+
+// separate makes names differ, and returns the positions of those that it changed. Of equal ones, ours is kept.
+func separate(names []*string, ours func(int) bool) (changed []int) {
+	holders := map[string]int{}
+	for i, name := range names {
+		if _, taken := holders[table.Fold(*name)]; !taken || ours(i) {
+			holders[table.Fold(*name)] = i
+		}
+	}
+	for i, name := range names {
+		if holders[table.Fold(*name)] == i {
+			continue
+		}
+		for taken := true; taken; _, taken = holders[table.Fold(*name)] {
+			*name += "_theirs"
+		}
+		holders[table.Fold(*name)], changed = i, append(changed, i)
+	}
+	return changed
+}

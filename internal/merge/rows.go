@@ -1,0 +1,153 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"math/big"
+	"slices"
+
+	"tabletrail/internal/progress"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A rowMerger makes their changes to one table in ours.
+type rowMerger struct {
+	*step
+	plan *tablePlan
+	rows *table.Rows
+	// cells are the columns outside the key.
+	cells  []int
+	reader changeReader
+	ourRow *table.Row
+	values []value.Value
+	// removals is set once a row turns up that one side removed and the other changed or removed too.
+	removals bool
+}
+
+func (s *step) mergeTable(ctx context.Context, p *tablePlan) error {
+	if p.only != Base {
+		return nil
+	}
+	changes, err := s.mergedChanges(ctx, p, Theirs)
+	if err != nil {
+		return err
+	}
+	rows, err := s.merged.Table(p.layout.Name)
+	if err != nil {
+		return err
+	}
+	p.before = s.merged.Clone()
+	r := &rowMerger{step: s, plan: p, rows: rows, cells: cellColumns(p.layout), reader: newChangeReader(p.layout), ourRow: rows.NewRow()}
+	task := progress.Start(ctx, "merging "+p.layout.Name, progress.Rows, 0)
+	defer task.End()
+	for change, err := range changes {
+		task.Add(1)
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err == nil {
+			err = r.merge(change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if r.removals {
+		if err := r.settleRemovals(ctx, changes); err != nil {
+			return err
+		}
+	}
+	return r.holdBackMisfits(ctx)
+}
+
+// merge takes in one of their changes.
+func (r *rowMerger) merge(c tree.Change) error {
+	was, now, err := r.reader.read(c, nil)
+	if err != nil || same(c.Old, c.New) {
+		return err
+	}
+	ours, err := r.rows.Get(c.Key)
+	switch {
+	case err != nil:
+		return err
+	case same(ours, c.Old):
+		return r.write(c.Key, ours, c.New)
+	case ours == nil || now == nil:
+		r.removals = true
+		return nil
+	}
+	if err := r.ourRow.Reset(c.Key, ours); err != nil {
+		return err
+	}
+	r.values = r.ourRow.AppendValues(r.values[:0])
+	for _, i := range r.cells {
+		if err := r.mergeCell(i, was, now); err != nil {
+			return err
+		}
+	}
+	return r.write(c.Key, ours, r.rows.AppendCells(nil, r.values))
+}
+
+// mergeCell decides one cell of a row that both sides changed, or that both inserted if was is nil.
+func (r *rowMerger) mergeCell(i int, was, now *table.Row) error {
+	ours, theirs, base := r.ourRow.Raw(i), now.Raw(i), []byte(nil)
+	column := r.plan.column(i)
+	if was != nil {
+		base = was.Raw(i)
+	} else if column.sides[Ours] == nil || column.sides[Theirs] == nil {
+		base = encodeCell(decodeCell(column.merged.Fill)) // the side without the column wrote nothing in it
+	}
+	switch counters := column.counters(); {
+	case bytes.Equal(theirs, base):
+		return nil
+	case bytes.Equal(ours, base):
+		r.values[i] = now.Column(i)
+		return nil
+	case bytes.Equal(ours, theirs) && (counters == 0 || r.values[i].IsNull()):
+		return nil
+	case counters == 2:
+		if sum, ok := addCounts(decodeCell(base), r.values[i], now.Column(i)); ok {
+			r.values[i] = sum
+			return nil
+		}
+	}
+	c := &conflict{kind: Cell, table: r.rows.Layout, key: now.Key(), column: i, sides: [3]held{{data: base}, {data: ours}, {data: theirs}}}
+	if column.disputes&(ofType|ofDefault) != 0 {
+		c.kind = Schema
+	}
+	return r.clash(c)
+}
+
+// addCounts returns ours + theirs - base, unless one is not a number or the result overflows.
+func addCounts(base, ours, theirs value.Value) (value.Value, bool) {
+	if base.Class() != value.ClassInt || ours.Class() != value.ClassInt || theirs.Class() != value.ClassInt {
+		return value.Value{}, false
+	}
+	sum := big.NewInt(ours.Int())
+	sum.Add(sum, big.NewInt(theirs.Int())).Sub(sum, big.NewInt(base.Int()))
+	return value.Int(sum.Int64()), sum.IsInt64()
+}
+
+// journalLimit is the most writes to one table that are remembered for checking. More are found again by a diff.
+const journalLimit = 1 << 16
+
+// write changes a row from old to cells, and notes it for the check of constraints.
+func (r *rowMerger) write(key, old, cells []byte) error {
+	if same(old, cells) {
+		return nil
+	}
+	if p := r.plan; len(p.written) < journalLimit && !p.rewritten {
+		p.written = append(p.written, tree.Change{Key: slices.Clone(key), Old: old, New: slices.Clone(cells)})
+	} else {
+		p.rewritten = true
+	}
+	return r.rows.Set(key, cells)
+}
+
+// rewrite changes a row that this step may have written already.
+func (r *rowMerger) rewrite(key, cells []byte) error {
+	r.plan.rewritten = true
+	return r.rows.Set(key, cells)
+}

@@ -1,0 +1,120 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// A step merges one source into copies of a Merger's tables and conflicts. The Merger's own stand for ours.
+type step struct {
+	*Merger
+	source
+	// trying says that the step is thrown away if anything clashes, so conflicts need only be counted.
+	trying bool
+
+	merged *table.Editor
+	found  *ledger
+	// needsBefore is set by a conflict that is settled by looking at whole tables.
+	needsBefore bool
+
+	catalogs [3]*table.Catalog
+	// deltas lead from the base to each side. Ours is nil until something needs it.
+	deltas [3]*table.Delta
+	plans  []*tablePlan
+	// rebuilt is set if some table's rows don't start as ours.
+	rebuilt bool
+}
+
+func (s *step) run(ctx context.Context) error {
+	delta, err := s.base.changesTo(ctx, s.graph, s.theirs)
+	if err != nil {
+		return err
+	}
+	s.deltas[Theirs], s.catalogs = &delta, [3]*table.Catalog{delta.From, s.editor.Catalog(), delta.To}
+	views, err := s.plan(ctx)
+	if err != nil || s.trying && s.found.count > s.conflicts.count {
+		return err
+	}
+	if err := s.reshape(ctx, views); err != nil {
+		return err
+	}
+	for _, p := range s.plans {
+		if err := s.mergeTable(ctx, p); err != nil {
+			return fmt.Errorf("merging %s: %w", p.schema.Name, err)
+		}
+	}
+	return s.checkConstraints(ctx)
+}
+
+// clash records a conflict with this source.
+func (s *step) clash(c *conflict) error {
+	c.source = len(s.sources)
+	s.needsBefore = s.needsBefore || c.kind.constraint() || c.kind == Schema
+	return s.found.add(c)
+}
+
+// reshape gives our tables their merged layouts.
+func (s *step) reshape(ctx context.Context, views []table.View) error {
+	ours := s.catalogs[Ours]
+	if !s.rebuilt && len(s.plans) == len(ours.Tables) && slices.Equal(views, ours.Views) &&
+		!slices.ContainsFunc(s.plans, func(p *tablePlan) bool { return p.layout != p.sides[Ours] }) {
+		return nil
+	}
+	tables := make([]table.Table, len(s.plans))
+	for i, p := range s.plans {
+		rows, err := s.startingRows(ctx, p)
+		if err != nil {
+			return fmt.Errorf("merging %s: %w", p.schema.Name, err)
+		}
+		tables[i] = table.Table{Layout: p.layout, Rows: rows}
+	}
+	data, err := s.graph.Env.Assemble(tables, views)
+	if err == nil {
+		s.merged = data.Edit()
+	}
+	return err
+}
+
+// startingRows returns the rows, in the merged layout, to which their changes are made.
+func (s *step) startingRows(ctx context.Context, p *tablePlan) (tree.Tree, error) {
+	switch {
+	case p.only == Theirs:
+		return s.rowsOf(ctx, p, Theirs)
+	case p.unfold:
+		return s.unfold(ctx, p)
+	default:
+		return s.rowsOf(ctx, p, Ours)
+	}
+}
+
+// rowsOf returns all of one side's rows, in the merged layout. For the base and theirs it may have to build them.
+func (s *step) rowsOf(ctx context.Context, p *tablePlan, side Side) (rows tree.Tree, err error) {
+	if rows, err = s.treeOf(ctx, p, side); err != nil || p.sides[side] == nil {
+		return rows, err
+	}
+	return s.graph.Env.Convert(ctx, p.converter(side), rows)
+}
+
+// treeOf returns all of one side's rows, in its own layout.
+func (s *step) treeOf(ctx context.Context, p *tablePlan, side Side) (tree.Tree, error) {
+	if p.sides[side] == nil {
+		return emptyTree(s.graph.Env), nil
+	}
+	if side == Ours {
+		rows, err := s.editor.Table(p.sides[Ours].Name)
+		if err != nil {
+			return tree.Tree{}, err
+		}
+		return rows.Tree(ctx)
+	}
+	data, err := [3]Version{Base: s.base, Theirs: s.theirs}[side].snapshot(ctx, s.graph)
+	if err != nil {
+		return tree.Tree{}, err
+	}
+	t, err := data.Table(p.sides[side].Name)
+	return t.Rows, err
+}

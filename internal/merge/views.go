@@ -1,0 +1,49 @@
+package merge
+
+import (
+	"maps"
+	"slices"
+
+	"tabletrail/internal/table"
+)
+
+// mergeViews merges the views, each as a whole, after following every renamed table and column through them.
+func (s *step) mergeViews(renamings [3]*renaming) (merged []table.View, err error) {
+	byName := map[string][3]table.View{}
+	for side, catalog := range s.catalogs {
+		for _, v := range catalog.Views {
+			sides := byName[table.Fold(v.Name)]
+			sides[side].Name = v.Name
+			sides[side].SQL, _ = renamings[side].sql(v.SQL)
+			byName[table.Fold(v.Name)] = sides
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		sides := byName[name]
+		base, ours, theirs := new(normalSQL(sides[Base].SQL)), normalSQL(sides[Ours].SQL), normalSQL(sides[Theirs].SQL)
+		if s.base.unsure[namedID(name)] {
+			base = nil
+		}
+		keep, clash := choose(base, ours, theirs)
+		if ours == theirs && chooseSpelling(sides[Base].SQL, sides[Ours].SQL, sides[Theirs].SQL) != sides[Ours].SQL {
+			keep = Theirs
+		}
+		shadowed := slices.ContainsFunc(s.plans, func(p *tablePlan) bool { return table.Fold(p.schema.Name) == name })
+		if sides[keep].SQL != "" && !shadowed {
+			merged = append(merged, sides[keep])
+		}
+		if !clash && (!shadowed || sides[keep].SQL == "") {
+			continue
+		}
+		c := &conflict{kind: Schema, column: -1, aspects: ofView, subject: name}
+		for side, v := range sides {
+			if v.SQL != "" {
+				c.sides[side] = define(v, v.SQL)
+			}
+		}
+		if err := s.clash(c); err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
+}
