@@ -15,6 +15,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"tabletrail/internal/host/load"
@@ -86,6 +87,7 @@ func history(r *load.Recorder, length time.Duration, out string) error {
 }
 
 func reads(r load.Reads, length time.Duration) error {
+	defer runtime.KeepAlive(make([]byte, 256<<20)) // or this side's collector is what gets measured
 	if err := r.Fill(context.Background()); err != nil {
 		return err
 	}

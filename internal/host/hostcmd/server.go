@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -110,6 +111,10 @@ func (s *server) announce(w io.Writer) {
 
 // serveClients answers S3 requests, with the faults that were asked for, until ctx ends.
 func (s *server) serveClients(ctx context.Context, store host.Store) error {
+	// A host's live heap is so small that the collector would otherwise run
+	// hundreds of times a second. These pages are never touched.
+	defer runtime.KeepAlive(make([]byte, 64<<20))
+
 	ln, handler := s.listener, http.Handler(s3api.New(store, s.key))
 	if s.link != (link.Settings{Seed: s.link.Seed}) || s.swapCap != nil {
 		l := link.Shape(ln, handler, s.link, s.swapCap)
