@@ -53,6 +53,13 @@ func CheckSize(nodes int) error {
 	return nil
 }
 
+func format(self, nodes int) string {
+	return fmt.Sprintf("tabletrail bucket node 1: node %d of %d", self, nodes)
+}
+
+// CheckFolder returns an error if dir holds another node's data. It changes nothing.
+func CheckFolder(dir string, self, nodes int) error { return folder.Check(dir, format(self, nodes)) }
+
 // A Node is one member of a cluster.
 type Node struct {
 	folder *folder.Folder
@@ -69,7 +76,7 @@ func Open(c Config) (*Node, error) {
 	if err := CheckSize(len(c.Peers)); err != nil {
 		return nil, err
 	}
-	f, err := folder.Open(c.Dir, fmt.Sprintf("tabletrail bucket node 1: node %d of %d", c.Self, len(c.Peers)))
+	f, err := folder.Open(c.Dir, format(c.Self, len(c.Peers)))
 	if err != nil {
 		return nil, err
 	}

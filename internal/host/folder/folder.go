@@ -44,48 +44,48 @@ func Open(dir, format string) (*Folder, error) {
 	if f.lock, err = lock(dir); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", dir, err), root.Close())
 	}
-	if err := f.prepare(format + "\n"); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), f.Close())
+	if err = Check(dir, format); err == nil {
+		err = f.prepare(format)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
-func (f *Folder) prepare(format string) error {
-	found, err := f.ReadFile(formatFile)
-	fresh := errors.Is(err, fs.ErrNotExist)
-	switch {
-	case fresh:
-		if err := f.checkEmpty(); err != nil {
-			return err
-		}
-	case err != nil:
+// Check returns an error unless dir is missing, empty, or has the given format.
+func Check(dir, format string) error {
+	found, err := os.ReadFile(filepath.Join(dir, formatFile))
+	if err == nil && string(found) != format+"\n" {
+		return fmt.Errorf("%s holds %.60q, and this command needs %q", dir, strings.TrimSpace(string(found)), format)
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
-	case string(found) != format:
-		return fmt.Errorf("the folder holds %.60q, and this command reads %q", strings.TrimSpace(string(found)), strings.TrimSpace(format))
 	}
+	// Allow only what a crash in the first Open leaves, and a file system's own folder.
+	entries, _ := os.ReadDir(dir)
+	drafts, _ := os.ReadDir(filepath.Join(dir, draftDir))
+	for _, entry := range append(entries, drafts...) {
+		if name := entry.Name(); name != draftDir && name != "LOCK" && name != "lost+found" && path.Ext(name) != ".draft" {
+			return fmt.Errorf("%s holds %s, and is not a bucket's folder: name an empty one", dir, name)
+		}
+	}
+	return nil
+}
+
+func (f *Folder) prepare(format string) error {
 	if err := f.RemoveAll(draftDir); err != nil {
 		return err
 	}
-	if err := f.Mkdir(draftDir, 0o777); err != nil || !fresh {
+	if err := f.Mkdir(draftDir, 0o777); err != nil {
 		return err
 	}
-	if err := f.Replace(formatFile, []byte(format)); err != nil {
+	if _, err := f.Stat(formatFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.Replace(formatFile, []byte(format+"\n")); err != nil {
 		return err
 	}
 	return syncDir(os.Open(filepath.Join(f.Name(), "..")))
-}
-
-// checkEmpty allows only what a crash in prepare leaves, and a file system's own folder.
-func (f *Folder) checkEmpty() error {
-	return fs.WalkDir(f.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		switch {
-		case name == "lost+found":
-			return fs.SkipDir
-		case name == "." || name == draftDir || name == "LOCK" || path.Ext(name) == ".draft":
-			return err
-		}
-		return fmt.Errorf("the folder holds %s, and is not a bucket's: name an empty folder", name)
-	})
 }
 
 // Close unlocks the folder.

@@ -81,8 +81,12 @@ func planNodes(cmd *cobra.Command, opts *serverOptions, nodes int) ([][]string, 
 	commands := make([][]string, nodes)
 	for i := range commands {
 		id := strconv.Itoa(i + 1)
+		dir := filepath.Join(opts.dir, "node"+id)
+		if err := cluster.CheckFolder(dir, i+1, nodes); err != nil {
+			return nil, err
+		}
 		commands[i] = append(common[:len(common):len(common)], "--id="+id, "--listen="+addrs[i],
-			"--dir="+filepath.Join(opts.dir, "node"+id), "--seed="+strconv.FormatUint(opts.link.Seed+uint64(i), 10))
+			"--dir="+dir, "--seed="+strconv.FormatUint(opts.link.Seed+uint64(i), 10))
 	}
 	return commands, nil
 }

@@ -95,7 +95,7 @@ func TestClusterOverTLS(t *testing.T) {
 	}
 
 	p := launch(t, withKey, append(args, "--nodes", "5")...)
-	if <-p.ended; !strings.Contains(p.log(), "of 3") {
+	if <-p.ended; !strings.Contains(p.log(), "of 3") || len(must(os.ReadDir(filepath.Join(dir, "data")))) != 3 {
 		t.Errorf("a cluster changed its size: %s", p.log())
 	}
 }

@@ -244,3 +244,19 @@ func TestDamagedLogIsMended(t *testing.T) {
 	r.restartAll()
 	expect(t, r.client, r.urls[0]+"/test/key", []byte("kept"))
 }
+
+func TestWriteNeedsTwoDisks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3)
+	// Without its folder for drafts, a node still votes but can take no body.
+	r.check(os.Remove(filepath.Join(r.folder(1), "tmp")))
+	r.check(os.Remove(filepath.Join(r.folder(2), "tmp")))
+	reply := must(r.client.Do(t.Context(), http.MethodPut, r.urls[0]+"/test/key", []byte("refused")))
+	if reply.Status != http.StatusServiceUnavailable || r.gauge(0, "objects") != 0 {
+		t.Fatalf("a write with one good disk: status %d, %s", reply.Status, reply.Body)
+	}
+	r.check(os.Mkdir(filepath.Join(r.folder(1), "tmp"), 0o777))
+	put(t, r.client, r.urls[0]+"/test/key", []byte("kept"))
+	r.nodes[0].kill()
+	expect(t, r.client, r.urls[2]+"/test/key", []byte("kept"))
+}
