@@ -96,6 +96,14 @@ func (e *Editor) Count() (int64, error) {
 	return count, nil
 }
 
+// Stored returns the tree as it was last flushed, and the number of edits that wait to be.
+func (e *Editor) Stored() (t Tree, waiting int) {
+	if e.pending != nil {
+		waiting = e.pending.Len()
+	}
+	return e.base, waiting
+}
+
 // Flush writes the pending edits and returns the tree. The editor stays usable, and keeps its edits on failure.
 func (e *Editor) Flush(ctx context.Context) (Tree, error) {
 	if e.pending != nil {

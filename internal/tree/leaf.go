@@ -7,7 +7,7 @@ import (
 	"tabletrail/internal/chunk"
 )
 
-// keyRoom is the capacity that a key buffer starts with: a usual key, and room for extendKey.
+// keyRoom is the capacity that a key buffer starts with, which suits most keys.
 const keyRoom = 64
 
 // A place is where an entry starts in a leaf.
@@ -51,16 +51,6 @@ func head(data []byte, at int) (shared, length, size, suffixAt int) {
 	return int(a), int(b), int(c), next
 }
 
-// extendKey appends the first n bytes of from to key. It may write past the result, within its capacity:
-// one move of a fixed size is much faster than a call to copy.
-func extendKey(key, from []byte, n int) []byte {
-	if spare := key[len(key):cap(key)]; n <= 16 && len(spare) >= 16 && len(from) >= 16 {
-		*(*[16]byte)(spare) = [16]byte(from)
-		return key[:len(key)+n]
-	}
-	return append(key, from[:n]...)
-}
-
 // read moves to the next entry.
 func (r *leafReader) read() {
 	data, at := r.data, r.next.at
@@ -69,7 +59,7 @@ func (r *leafReader) read() {
 		shared, length, size, from = head(data, at)
 	}
 	at = from + length
-	r.key = extendKey(r.key[:shared], data[from:], length)
+	r.key = append(r.key[:shared], data[from:at]...)
 	r.size = size
 	if size > maxInline {
 		r.next.ref++

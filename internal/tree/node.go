@@ -153,7 +153,7 @@ func (n *node) decode(payload []byte) error {
 		case weight >= limit:
 			return errors.New("too many entries")
 		}
-		key = extendKey(key[:shared], data[at:], int(length))
+		key = append(key[:shared], data[at:at+int(length)]...)
 		at += int(length)
 		switch {
 		case n.level > 0:

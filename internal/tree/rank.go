@@ -1,6 +1,10 @@
 package tree
 
-import "bytes"
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+)
 
 // Rank returns how many entries have keys less than key. A nil key is beyond them all.
 func (t Tree) Rank(key []byte) (rank int64, err error) {
@@ -27,13 +31,25 @@ func (t Tree) Rank(key []byte) (rank int64, err error) {
 	return rank, nil
 }
 
-// KeyAt returns the key that has rank entries before it. rank must be less than Count.
-func (t Tree) KeyAt(rank int64) ([]byte, error) { return t.keyAt(rank) }
-
-// Stored returns the tree as it was last flushed, and the number of edits that wait to be.
-func (e *Editor) Stored() (t Tree, waiting int) {
-	if e.pending != nil {
-		waiting = e.pending.Len()
+// KeyAt returns the key that has rank entries before it, and fails if there is none.
+func (t Tree) KeyAt(rank int64) ([]byte, error) {
+	if rows, err := t.Count(); err != nil || rank < 0 || rank >= rows {
+		return nil, cmp.Or(err, fmt.Errorf("a tree of %d entries has none at rank %d", rows, rank))
 	}
-	return e.base, waiting
+	n, err := t.store.root(t.root)
+	for err == nil && n.level > 0 {
+		i := 0
+		for ; rank >= n.slots[i].rows; i++ {
+			rank -= n.slots[i].rows
+		}
+		n, err = t.store.child(n.link(i), lookup)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var r leafReader
+	for r.reset(n); rank >= 0; rank-- {
+		r.read()
+	}
+	return bytes.Clone(r.key), nil
 }

@@ -123,7 +123,7 @@ func (g *gatherer) unpack(data []byte, block mark, bounds keyRange) {
 		if shared|length|size >= 0x80 {
 			shared, length, size, from = head(data, at)
 		}
-		g.key = extendKey(g.key[:shared], data[from:], length)
+		g.key = append(g.key[:shared], data[from:from+length]...)
 		at = from + length + size
 		if bounds.from != nil && !bounds.from.reachedBy(g.key, block) {
 			continue
@@ -152,7 +152,7 @@ func (m merger) merge(runs []*run) Edits {
 			return nil
 		}
 		for r := range m.ranges(runs) {
-			g := &gatherer{key: make([]byte, 0, keyRoom)}
+			g := &gatherer{}
 			if len(queue) > m.sorters {
 				if g = deliver(); g == nil {
 					return

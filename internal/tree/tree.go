@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -110,31 +109,11 @@ func (t Tree) Split(n int) ([][]byte, error) {
 	var keys [][]byte
 	parts := min(int64(n), rows)
 	for i := int64(1); i < parts; i++ {
-		key, err := t.keyAt(rows/parts*i + min(i, rows%parts))
+		key, err := t.KeyAt(rows/parts*i + min(i, rows%parts))
 		if err != nil {
 			return nil, err
 		}
 		keys = append(keys, key)
 	}
 	return keys, nil
-}
-
-// keyAt returns the key that has rank entries before it.
-func (t Tree) keyAt(rank int64) ([]byte, error) {
-	n, err := t.store.root(t.root)
-	for err == nil && n.level > 0 {
-		i := 0
-		for ; rank >= n.slots[i].rows; i++ {
-			rank -= n.slots[i].rows
-		}
-		n, err = t.store.child(n.link(i), lookup)
-	}
-	if err != nil {
-		return nil, err
-	}
-	var r leafReader
-	for r.reset(n); rank >= 0; rank-- {
-		r.read()
-	}
-	return bytes.Clone(r.key), nil
 }
