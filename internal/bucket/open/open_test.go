@@ -133,5 +133,9 @@ func TestGoogleTokensAreRenewedWhenRefused(t *testing.T) {
 		if err := errors.Join(b.Put(t.Context(), "a", nil), b.Put(t.Context(), "b", nil)); err != nil || asked.Load() != 3 {
 			t.Errorf("%s: %d tokens, %v", kind, asked.Load(), err)
 		}
+		revoked := mock(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+		if err := impatient(t, "gs://b", revoked).Put(t.Context(), "a", nil); !errors.Is(err, bucket.ErrDenied) {
+			t.Errorf("%s, with every token refused: %v", kind, err)
+		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	errMended   = errors.New("the host asked for the request in another form")
+	errMended   = errors.New("the request's credentials, time or region were not accepted")
 	errNoBucket = errors.New("there is no such bucket")
 )
 
@@ -44,6 +44,8 @@ func (b *Client) do(ctx context.Context, c Call, byteRange string) (Answer, erro
 			skipped, at = skipped+1, (at+1)%len(b.endpoints.urls)
 		case errors.Is(err, errMended) && mended < 2:
 			mended++
+		case errors.Is(err, errMended):
+			return a, fmt.Errorf("%s %s%s: %w: %w", c.Op, b.label, c.Key, bucket.ErrDenied, err)
 		default:
 			return a, fmt.Errorf("%s %s%s: %w", c.Op, b.label, c.Key, err)
 		}
