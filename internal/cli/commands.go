@@ -17,6 +17,12 @@ func (a *app) commands() []*cobra.Command {
 		a.branchCommand(),
 		a.switchCommand(),
 		a.hashCommand(),
+		a.cloneCommand(),
+		a.remoteCommand(),
+		a.fetchCommand(),
+		a.pullCommand(),
+		a.pushCommand(),
+		a.syncCommand(),
 		hostcmd.Command(),
 	}
 }

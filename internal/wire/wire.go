@@ -20,6 +20,15 @@ func (w *Writer) Int(n int64) { *w = binary.AppendVarint(*w, n) }
 // Count appends a length or a position, which is never negative.
 func (w *Writer) Count(n int) { w.Uint(uint64(n)) }
 
+// Bool appends 1 or 0.
+func (w *Writer) Bool(b bool) {
+	if b {
+		w.Uint(1)
+	} else {
+		w.Uint(0)
+	}
+}
+
 // Raw appends bytes whose length the reader knows.
 func (w *Writer) Raw(b []byte) { *w = append(*w, b...) }
 
@@ -71,8 +80,14 @@ func (r *Reader) Below(limit int) int {
 	return int(v)
 }
 
+// Bool reads 1 or 0.
+func (r *Reader) Bool() bool { return r.Below(2) == 1 }
+
 // Count reads the number of items that follow. Each takes a byte or more, so it is safe to allocate by.
-func (r *Reader) Count() int { return r.Below(len(r.rest)) }
+func (r *Reader) Count() int { return r.Items(1) }
+
+// Items is Count for items that each take least bytes or more.
+func (r *Reader) Items(least int) int { return r.Below((len(r.rest)-1)/least + 1) }
 
 // Raw reads n bytes without copying them. After a fault it returns nil.
 func (r *Reader) Raw(n int) []byte {

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/history"
+	"tabletrail/internal/repo"
+)
+
+func (a *app) remoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remote",
+		Short:   "List, add or remove the hosts that the database is shared through",
+		Example: "  tabletrail remote add origin s3://surveys/rivers\n  tabletrail remote add stick /media/usb/rivers",
+		Args:    cobra.NoArgs,
+		RunE:    a.inRepo(a.listRemotes),
+	}
+	cmd.AddCommand(a.remoteAddCommand(), a.remoteRemoveCommand())
+	return cmd
+}
+
+func (a *app) listRemotes(_ context.Context, r *repo.Repo, _ []string) error {
+	notes, err := r.Notes()
+	if err != nil {
+		return err
+	}
+	var lines []string
+	urls := map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(notes.Remotes)) {
+		urls[name], lines = notes.Remotes[name].URL, append(lines, name+"\t"+notes.Remotes[name].URL)
+	}
+	if len(lines) == 0 {
+		lines = []string{"no remotes"}
+	}
+	return a.report(map[string]any{"remotes": urls}, "%s", strings.Join(lines, "\n"))
+}
+
+func (a *app) remoteAddCommand() *cobra.Command {
+	var endpoint string
+	cmd := &cobra.Command{
+		Use:     "add NAME URL",
+		Short:   "Add a host: s3://BUCKET/PREFIX, gs://, az:// or a folder",
+		Example: "  tabletrail remote add origin s3://surveys/rivers --endpoint https://s3.example.org",
+		Args:    cobra.ExactArgs(2),
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+			name := args[0]
+			if history.CheckName(name) != nil || strings.Contains(name, "/") {
+				return fmt.Errorf("%q can't be a remote's name: use one word, such as %s", name, defaultRemote)
+			}
+			stored, err := newRemote(ctx, args[1], endpoint)
+			if err != nil {
+				return err
+			}
+			return r.Note(func(n *repo.Notes) error {
+				if _, taken := n.Remotes[name]; taken {
+					return fmt.Errorf("there is already a remote %s", name)
+				}
+				n.Remotes[name] = stored
+				return nil
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&endpoint, "endpoint", "", "the `URL` of an S3 host other than AWS, or several with commas between")
+	return cmd
+}
+
+func (a *app) remoteRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Forget a host, which itself is left as it is",
+		Example: "  tabletrail remote remove stick",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.inRepo(func(_ context.Context, r *repo.Repo, args []string) error {
+			return r.Note(func(n *repo.Notes) error {
+				if _, ok := n.Remotes[args[0]]; !ok {
+					return fmt.Errorf("there is no remote %s", args[0])
+				}
+				delete(n.Remotes, args[0])
+				return nil
+			})
+		}),
+	}
+}

@@ -1,0 +1,23 @@
+package remote
+
+import (
+	"errors"
+
+	"tabletrail/internal/bucket"
+)
+
+var (
+	// ErrNotFastForward means that a push was refused because the host's branch has commits that it lacks.
+	// Nothing changed, and nothing will.
+	ErrNotFastForward = errors.New("refused: not a fast-forward")
+	// ErrUnreachable means that the host could not be reached, or not in time. The call saved nothing there, and never will.
+	ErrUnreachable = bucket.ErrUnreachable
+	// ErrUnknown means that a call ended before it learnt its outcome. The work is on the host whole or not at all.
+	ErrUnknown = errors.New("the work may or may not be saved; the next sync or push will say which")
+	// ErrRewound means that the host no longer has a state that this laptop saw, as after a restore from a backup.
+	ErrRewound = errors.New("the host has lost changes that this laptop saw there")
+	// ErrOtherDatabase means that the host holds a database that this one is no copy of.
+	ErrOtherDatabase = errors.New("the host holds a different database")
+	// ErrEmpty means that nothing has been pushed to the host.
+	ErrEmpty = errors.New("the host holds no database")
+)

@@ -1,0 +1,127 @@
+package remote
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/wire"
+)
+
+const (
+	manifestName  = "manifest"
+	manifestMagic = "TTMF"
+	// format pins all that laptops must agree on: the host's files, the chunker, the row encoding and the merge rules.
+	format = 1
+	// maxManifest is far above any manifest that is written, and bounds what is read.
+	maxManifest = 1 << 20
+)
+
+// An id is 80 random bits. It names a database, a file, a swap or a request.
+type id [10]byte
+
+func (i id) String() string { return fmt.Sprintf("%x", i[:]) }
+
+func readID(r *wire.Reader) (i id) {
+	copy(i[:], r.Raw(len(i)))
+	return i
+}
+
+// A manifest is the one file on the host that changes. It is the end of a log that has a record for every swap,
+// from which the branches, the packs and the outcome of every request follow. Older records are in index files.
+type manifest struct {
+	identity id
+	// former are the identities that the database had before it was recovered from a backup.
+	former []id
+	// generation is the number of the last record. The first is 1.
+	generation uint64
+	// A new file's name carries the epoch that its writer read, and no swap begins to name a file below the floor.
+	epoch, floor uint64
+	// rewrites counts the swaps that replaced index files, and so stopped naming some files.
+	rewrites uint64
+	lander   lander
+	index    []span
+	// tail holds the records after the index: at least the last.
+	tail []*record
+}
+
+// A lander is the laptop that is landing everyone's tickets. It is a hint, for speed alone.
+type lander struct {
+	id id // zero if there is none
+	// beat is the generation of its last swap, and time is when that was by the host's clock, in Unix seconds.
+	beat uint64
+	time int64
+	// leaving asks for a successor.
+	leaving bool
+}
+
+// firstInTail returns the generation of the tail's first record.
+func (m *manifest) firstInTail() uint64 { return m.generation + 1 - uint64(len(m.tail)) }
+
+// followedBy returns the manifest that adds a record to m.
+func (m *manifest) followedBy(rec *record) *manifest {
+	next := *m
+	next.generation++
+	rec.generation = next.generation
+	next.tail = append(slices.Clone(m.tail), rec)
+	return &next
+}
+
+func (m *manifest) encode() []byte {
+	w := header(manifestMagic)
+	w.Raw(m.identity[:])
+	w.Count(len(m.former))
+	for _, former := range m.former {
+		w.Raw(former[:])
+	}
+	for _, n := range []uint64{m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat} {
+		w.Uint(n)
+	}
+	w.Raw(m.lander.id[:])
+	w.Int(m.lander.time)
+	w.Bool(m.lander.leaving)
+	writeLog(&w, m.index, m.tail)
+	sum := checksum(w)
+	return append(w, sum[:]...)
+}
+
+func decodeManifest(data []byte) (*manifest, error) {
+	end := max(0, len(data)-len(digest{}))
+	body, err := afterHeader(data[:end], manifestMagic, "the manifest")
+	if err != nil {
+		return nil, err
+	}
+	if sum := checksum(data[:end]); !bytes.Equal(sum[:], data[end:]) {
+		return nil, fmt.Errorf("%w: the manifest does not match its checksum", chunk.ErrCorrupt)
+	}
+	r := wire.NewReader(body)
+	m := &manifest{identity: readID(r)}
+	for range r.Items(len(id{})) {
+		m.former = append(m.former, readID(r))
+	}
+	m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	m.lander.id, m.lander.time, m.lander.leaving = readID(r), r.Int(), r.Bool()
+	m.index, m.tail = readLog(r, 1, m.generation)
+	r.Require(len(m.tail) > 0 && m.floor <= m.epoch && m.generation < math.MaxInt64)
+	return m, r.End("the manifest")
+}
+
+// header starts a file of the host's.
+func header(magic string) wire.Writer {
+	w := wire.Writer(magic)
+	w.Uint(format)
+	return w
+}
+
+func afterHeader(data []byte, magic, what string) ([]byte, error) {
+	rest, ok := bytes.CutPrefix(data, []byte(magic))
+	switch {
+	case !ok || len(rest) == 0 || rest[0] == 0:
+		return nil, fmt.Errorf("%w: %s is not a file of tabletrail's", chunk.ErrCorrupt, what)
+	case rest[0] > format:
+		return nil, fmt.Errorf("%s was %w", what, chunk.ErrNewerFormat)
+	}
+	return rest[1:], nil
+}

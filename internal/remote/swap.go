@@ -1,0 +1,157 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tabletrail/internal/bucket"
+)
+
+// swapPatience is how long a swap may go on failing before the host counts as unreachable.
+const swapPatience = 45 * time.Second
+
+// A request is one push or sync, as the log knows it. It learns its outcome from the log alone, since a swap that
+// failed or went unanswered may have been applied, or be still on its way.
+type request struct {
+	id id
+	// searched is the generation up to which the log has no verdict on it.
+	searched uint64
+	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
+	inFlight uint64
+	// posted is set once a ticket for it may be on the host. Nothing but a verdict then settles it.
+	posted bool
+}
+
+func (h *Host) newRequest(v *view) *request { return &request{id: h.newID(), searched: v.generation} }
+
+// verdictOn returns the verdict on a request, if the log has one by the end of v.
+func (h *Host) verdictOn(ctx context.Context, q *request, v *view) (found *verdict, err error) {
+	if v.generation <= q.searched {
+		return nil, nil
+	}
+	_, err = h.again(ctx, v, func(v *view) error {
+		records, err := h.records(ctx, v, q.searched+1)
+		if err != nil {
+			return err
+		}
+		for _, rec := range records {
+			for i := range rec.verdicts {
+				if rec.verdicts[i].request == q.id {
+					found = &rec.verdicts[i]
+					return nil
+				}
+			}
+		}
+		q.searched = v.generation
+		return nil
+	})
+	return found, err
+}
+
+// giveUp returns the error with which a request that has no verdict ends. It says "not saved" only if the request
+// can no longer land.
+func (q *request) giveUp(cause error) error {
+	if q != nil && (q.posted || q.inFlight > q.searched) {
+		return fmt.Errorf("%w: %v", ErrUnknown, cause) //nolint:errorlint // the cause must not pass for the outcome
+	}
+	if errors.Is(cause, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: time ran out, and nothing was saved", ErrUnreachable)
+	}
+	return cause
+}
+
+// successor returns the manifest that adds a record to v, with a long tail moved to an index file first. For an
+// empty host it is the first manifest, and the host is probed for whether its swaps can be trusted.
+func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, error) {
+	rec.id = h.newID()
+	next := v.followedBy(rec)
+	if v.generation == 0 {
+		next.identity = h.newID()
+		return next, bucket.Probe(ctx, h.bucket, fileName{0, h.newID()}.String())
+	}
+	if tailSize(v.manifest) < foldAt {
+		return next, nil
+	}
+	f, err := h.uploadFold(ctx, v.manifest)
+	if err == nil {
+		next.shorten(f)
+	}
+	return next, err
+}
+
+// swap tries to replace v's manifest, and returns a view that is newer than v: the swap's own, or a rival's. If
+// the host wants fewer swaps, and this one is certainly not applied, the error wraps bucket.ErrThrottled.
+func (h *Host) swap(ctx context.Context, q *request, v *view, next *manifest) (*view, error) {
+	data, began, doubtful := next.encode(), time.Now(), false
+	for attempt := 0; ; attempt++ {
+		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.
+		// It may also be what makes this one fail, so the manifest is read alongside.
+		var looked func() (*view, error)
+		if doubtful {
+			looked = start(func() (*view, error) { return h.look(ctx) })
+		}
+		before := q.inFlight
+		q.inFlight = next.generation
+		h.countSwap()
+		version, err := h.bucket.Swap(ctx, manifestName, v.version, data)
+		h.options.Trace("swap to generation %d, %d bytes: %v", next.generation, len(data), err)
+		if err == nil {
+			return h.accept(&view{next, version, v.now(), time.Now()}, 0)
+		}
+		if bucket.NotApplied(err) {
+			q.inFlight = before
+		} else {
+			doubtful = true
+		}
+		newer, lookErr := v, error(nil)
+		if looked != nil {
+			newer, lookErr = looked()
+		}
+		if lookErr == nil && newer.generation == v.generation && errors.Is(err, bucket.ErrConflict) {
+			newer, lookErr = h.look(ctx)
+		}
+		switch {
+		case lookErr != nil || newer.generation > v.generation:
+			return newer, lookErr
+		case errors.Is(err, bucket.ErrDenied) || errors.Is(err, bucket.ErrThrottled) && !doubtful:
+			return nil, err
+		case time.Since(began) > swapPatience:
+			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
+		}
+		v = newer // a host may give the same manifest a new version, as when it is copied back from a backup
+		if err := sleep(ctx, h.backoff(attempt, 0, 2*time.Second)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// backoff returns how long to wait after this many failures: at first up to least, then up to most.
+func (h *Host) backoff(failures int, least, most time.Duration) time.Duration {
+	if failures == 0 && least == 0 {
+		return 0
+	}
+	return h.upTo(min(most, max(least, 50*time.Millisecond)<<min(failures, 16)))
+}
+
+func (h *Host) countSwap() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.swaps++
+}
+
+// start runs do on another goroutine, and returns a function that waits for its result.
+func start[T any](do func() (T, error)) func() (T, error) {
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = do()
+	}()
+	return func() (T, error) {
+		<-done
+		return result, err
+	}
+}

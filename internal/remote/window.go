@@ -1,0 +1,59 @@
+package remote
+
+import (
+	"context"
+	"sync"
+)
+
+const (
+	// mostRequests is how many downloads may be on their way at once: enough to fill a field link with small packs.
+	mostRequests = 48
+	// mostBytes bounds what is on its way or waiting its turn, and so what a killed fetch loses.
+	mostBytes = 16 << 20
+)
+
+// A window admits downloads. It has one waiter at a time.
+type window struct {
+	mu              sync.Mutex
+	limit, requests int
+	bytes           int64
+	changed         chan struct{}
+}
+
+func newWindow() *window { return &window{limit: mostRequests, changed: make(chan struct{}, 1)} }
+
+// admit waits until there is room for one more request of this size.
+func (w *window) admit(ctx context.Context, size int64) error {
+	for {
+		w.mu.Lock()
+		room := w.requests < w.limit && (w.bytes == 0 || w.bytes+size <= mostBytes)
+		if room {
+			w.requests, w.bytes = w.requests+1, w.bytes+size
+		}
+		w.mu.Unlock()
+		if room {
+			return nil
+		}
+		select {
+		case <-w.changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// change gives back requests or bytes, or sets the limit, under the lock.
+func (w *window) change(do func()) {
+	w.mu.Lock()
+	do()
+	w.mu.Unlock()
+	signal(w.changed)
+}
+
+// signal wakes whoever waits, or next waits, on a channel with room for one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
