@@ -175,6 +175,7 @@ func (e *engine) declare(sql string) (string, error) {
 	var last sqltext.Token
 	zoned := false
 	for t := range sqltext.Scan(sql) {
+		e.host.Limited = e.host.Limited || t.Is("LIMIT", "min", "max")
 		zoned = zoned || t.Kind == sqltext.String && len(t.Text) <= len("'localtime'") && lite.Unsteady(t.Unquoted())
 		if t.IsName() || t.Kind == sqltext.String && last.Is("FROM", "JOIN") {
 			name := table.Fold(t.Unquoted())

@@ -17,6 +17,9 @@ func (e *engine) shortcut(stmt *sqlite3.Stmt, sql string, params []value.Value) 
 		return stmt, nil // a name may not be the table's
 	}
 	edits, err := e.counts(sql, tokens)
+	if err == nil && len(edits) == 0 {
+		edits, err = e.summarized(sql, tokens)
+	}
 	if err != nil || len(edits) == 0 {
 		return stmt, err
 	}

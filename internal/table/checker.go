@@ -162,6 +162,15 @@ func (c *Checker) Row(change tree.Change, report Report) error {
 
 // Unique reports each unique index in which another row has the new row's values. The change need not have been made yet.
 func (c *Checker) Unique(ctx context.Context, change tree.Change, report Report) error {
+	return c.unique(ctx, change, change.Key, report)
+}
+
+// Rivals is Unique for a new row whose key is taken, so that the row that holds the key counts as another.
+func (c *Checker) Rivals(ctx context.Context, change tree.Change, report Report) error {
+	return c.unique(ctx, change, nil, report)
+}
+
+func (c *Checker) unique(ctx context.Context, change tree.Change, self []byte, report Report) error {
 	l := c.rows.Layout
 	for _, p := range l.Paths[1:] {
 		if !p.Unique || change.New == nil {
@@ -175,7 +184,7 @@ func (c *Checker) Unique(ctx context.Context, change tree.Change, report Report)
 			continue
 		}
 		for key, err := range c.rows.Find(ctx, p.Columns, values) {
-			if err == nil && bytes.Equal(key, change.Key) {
+			if err == nil && bytes.Equal(key, self) {
 				continue
 			}
 			if err == nil {

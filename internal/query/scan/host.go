@@ -5,6 +5,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -18,12 +19,16 @@ import (
 const (
 	KeyColumn   = `"trail:key"`
 	CellsColumn = `"trail:cells"`
+
+	hiddenColumns = 2
 )
 
 // A Host is what the tables of one connection read. Call Begin before a statement is prepared, and End after it is reset.
 type Host struct {
 	// OnIndex is told of each secondary index that a statement opens.
 	OnIndex func(*table.Layout, *table.Path)
+	// Limited says that the statement being prepared has a LIMIT, min or max, and so may want only the first rows of an order.
+	Limited bool
 
 	ctx    context.Context
 	editor *table.Editor
@@ -41,7 +46,7 @@ func (h *Host) End() {
 	for _, join := range h.joins {
 		join.close()
 	}
-	h.ctx, h.editor, h.joins = nil, nil, nil
+	h.ctx, h.editor, h.joins, h.Limited = nil, nil, nil, false
 }
 
 // Err returns the error that a table last gave to SQLite, which keeps only its text.
@@ -54,20 +59,24 @@ func (h *Host) fail(err error) error {
 	return err
 }
 
-// register makes a table known to conn. Those of its columns for which hidden is true are left out of *.
-func register(conn *sqlite3.Conn, name string, columns []table.Column, hidden func(int) bool, t sqlite3.VTab) error {
+// register makes a table known to conn. Its arguments are hidden, as are so many partials after all other columns.
+func register(conn *sqlite3.Conn, name string, columns []table.Column, arguments []int, partials int, t sqlite3.VTab) error {
 	//nolint:staticcheck // its replacement needs a newer Go
 	return sqlite3.CreateModule(conn, name, nil, func(conn *sqlite3.Conn, _, _, _ string, _ ...string) (sqlite3.VTab, error) {
 		var sql strings.Builder
 		sql.WriteString("CREATE TABLE x(")
 		for i, c := range columns {
 			sql.WriteString(sqltext.Quote(c.Name) + " " + lite.Affinity(c.Type))
-			if hidden(i) {
+			if slices.Contains(arguments, i) {
 				sql.WriteString(" HIDDEN")
 			}
 			sql.WriteString(" COLLATE " + string(lite.CollationOf(c)) + ",")
 		}
-		sql.WriteString(KeyColumn + " BLOB HIDDEN PRIMARY KEY," + CellsColumn + " BLOB HIDDEN) WITHOUT ROWID")
+		sql.WriteString(KeyColumn + " BLOB HIDDEN PRIMARY KEY," + CellsColumn + " BLOB HIDDEN")
+		for n := range partials {
+			sql.WriteString("," + sqltext.Quote(PartialColumn(n)) + " HIDDEN")
+		}
+		sql.WriteString(") WITHOUT ROWID")
 		if err := conn.DeclareVTab(sql.String()); err != nil {
 			return nil, err
 		}

@@ -54,7 +54,11 @@ func (ps *plans) propose(info *sqlite3.IndexInfo, p plan, taken []offer) {
 const (
 	seekCost  = 8
 	fetchCost = 4 // finding the row for an index's entry
-	hashCost  = 25
+	// scatterCost comes on top where a whole index is read for its order, and each row is in a leaf that has left the
+	// cache, as happens beyond cachedRows. Sorting is then faster.
+	scatterCost = 30
+	cachedRows  = 200_000
+	hashCost    = 25
 	// hashShare is the part of building a hash table that each probe is charged, since SQLite knows no cost of
 	// setting up. It keeps a large table from being hashed where the other side of the join has a key.
 	hashShare = 0.01
@@ -77,7 +81,7 @@ func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 	var best candidate
 	lowest := math.Inf(1)
 	for n := range t.Paths {
-		c := t.consider(n, offered, info.OrderBy, size)
+		c := t.consider(n, offered, info, size)
 		total := c.cost
 		if len(info.OrderBy) > 0 && !c.ordered {
 			total += c.rows * math.Log2(c.rows+1) / 2
@@ -85,6 +89,9 @@ func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 		if total < lowest && (n == 0 || c.fixed+c.bounds > 0 || c.ordered) {
 			best, lowest = c, total
 		}
+	}
+	for i, o := range best.taken {
+		best.taken[i].many = o.list && o.class == value.ClassText && info.In(o.at, 1)
 	}
 	t.plans.propose(info, best.plan, best.taken)
 	info.EstimatedRows, info.EstimatedCost = int64(math.Ceil(best.rows)), best.cost
@@ -110,8 +117,8 @@ func (t *stored) describe(c candidate) string {
 // joins reports whether an offer looks like the condition of a join.
 func joins(o offer) bool { return o.equality() && !o.literal }
 
-func (t *stored) consider(n int, offered []offer, order []sqlite3.IndexOrderBy, size float64) candidate {
-	p, c := t.Paths[n], candidate{plan: plan{path: n}}
+func (t *stored) consider(n int, offered []offer, info *sqlite3.IndexInfo, size float64) candidate {
+	p, c := t.Paths[n], candidate{plan: plan{path: n, used: info.ColumnsUsed}}
 	rest := slices.Clone(offered)
 	take := func(part int, wanted func(term) bool) bool {
 		i := slices.IndexFunc(rest, func(o offer) bool {
@@ -138,12 +145,15 @@ func (t *stored) consider(n int, offered []offer, order []sqlite3.IndexOrderBy, 
 	case c.fixed > 0:
 		c.rows = 1 + min(c.rows/2, math.Pow(c.rows, 0.3/float64(c.fixed)))
 	}
-	if c.cost = seekCost + c.rows; n > 0 {
+	if c.cost = seekCost + c.rows; t.needsRows(&c.plan) {
 		c.cost += c.rows * fetchCost
+		if c.fixed+c.bounds == 0 && size > cachedRows && (!t.host.Limited || t.summary != nil || info.Distinct() == 1) {
+			c.cost += c.rows * scatterCost
+		}
 	}
 	c.filterBy(rest)
 	if !slices.ContainsFunc(c.taken, func(o offer) bool { return o.list }) {
-		c.ordered, c.reverse = t.follows(p, c.taken[:c.fixed], order)
+		c.ordered, c.reverse = t.follows(p, c.taken[:c.fixed], info.OrderBy)
 	}
 	return c
 }

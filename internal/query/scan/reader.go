@@ -3,6 +3,7 @@ package scan
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/table"
@@ -70,13 +71,14 @@ func passesAll(tests []test, row *table.Row) bool {
 }
 
 // needsRows reports whether a plan reads a column that the entries of its index don't hold.
-func needsRows(l *table.Layout, p *plan) bool {
-	for i := range l.Columns {
-		if p.uses(i) && !l.Paths[p.path].Holds(i) {
+func (t *stored) needsRows(p *plan) bool {
+	for i := range t.Columns {
+		folded := t.summary != nil && slices.ContainsFunc(t.summary.Partials, func(x Partial) bool { return x.Column == i })
+		if (folded || p.uses(i)) && !t.Paths[p.path].Holds(i) {
 			return true
 		}
 	}
-	return p.uses(len(l.Columns) + 1)
+	return p.path > 0 && p.uses(len(t.Columns)+1)
 }
 
 // column returns one of the row's columns, or one of the two hidden ones.

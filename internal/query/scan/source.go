@@ -38,7 +38,7 @@ func (r *Row) column(i int) value.Value {
 
 // RegisterSource shows a Source to conn.
 func (h *Host) RegisterSource(conn *sqlite3.Conn, name string, s Source) error {
-	return register(conn, name, s.Columns, func(i int) bool { return slices.Contains(s.Arguments, i) }, &generated{Source: s, host: h})
+	return register(conn, name, s.Columns, s.Arguments, 0, &generated{Source: s, host: h})
 }
 
 // generated is the virtual table for a Source. The fixed terms of its plans are those that Rows is given.

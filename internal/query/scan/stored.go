@@ -13,14 +13,15 @@ import (
 
 // Register shows a table of the host's editor to conn.
 func (h *Host) Register(conn *sqlite3.Conn, l *table.Layout) error {
-	return register(conn, l.Name, l.Columns, func(int) bool { return false }, &stored{Layout: l, host: h})
+	return register(conn, l.Name, l.Columns, nil, 0, &stored{Layout: l, host: h})
 }
 
 // stored is the virtual table for one of the database's own.
 type stored struct {
 	*table.Layout
-	host  *Host
-	plans plans
+	host    *Host
+	plans   plans
+	summary *Summary // nil for the table as it is
 }
 
 // entries returns the entries of the table's path number n.
@@ -55,6 +56,7 @@ type cursor struct {
 	plan  *plan
 	tests []test
 	kept  []byte // the operands' bytes
+	lists lists
 	span  span
 
 	walked  *table.Path // the path that walk and reader are for
@@ -63,7 +65,7 @@ type cursor struct {
 	visited int
 
 	matches matches
-	ahead   *readAhead
+	ahead   ahead
 	done    bool
 }
 
@@ -73,18 +75,31 @@ func (c *cursor) Filter(number int, _ string, args ...sqlite3.Value) error {
 		c.plan, c.walked = p, nil
 	}
 	c.tests, c.kept = bindAll(c.tests[:0], c.kept[:0], c.plan.terms, args)
-	c.span.narrow(c.table.Layout, c.plan, c.tests)
-	c.done, c.visited, c.matches.join = c.span.empty, 0, nil
-	if c.done {
-		return nil
+	var err error
+	if c.lists, err = bindLists(c.tests, args); err == nil {
+		err = c.start()
 	}
-	return c.table.host.fail(c.start())
+	return c.goOn(err)
+}
+
+// goOn starts on the next values of the lists for as long as the cursor has no row.
+func (c *cursor) goOn(err error) error {
+	for err == nil && c.done && c.lists != nil {
+		if c.stopAhead(); !c.lists.advance() {
+			break
+		}
+		err = c.start()
+	}
+	return c.table.host.fail(err)
 }
 
 // bindAll gives terms their operands, which it copies to kept.
 func bindAll(tests []test, kept []byte, terms []term, args []sqlite3.Value) ([]test, []byte) {
 	for i, term := range terms {
-		t := term.bind(args[i])
+		t := test{term: term}
+		if !term.many {
+			t = term.bind(args[i])
+		}
 		t.operand, kept = keep(t.operand, kept)
 		tests = append(tests, t)
 	}
@@ -106,12 +121,16 @@ func keep(v value.Value, store []byte) (value.Value, []byte) {
 }
 
 func (c *cursor) start() error {
+	c.span.narrow(c.table.Layout, c.plan, c.tests)
+	if c.done, c.visited, c.matches.join = c.span.empty, 0, nil; c.done {
+		return nil
+	}
 	if c.walked != c.span.path {
 		if err := c.open(); err != nil {
 			return err
 		}
 	}
-	if c.span.whole() && !c.plan.ordered {
+	if c.span.whole() && !c.plan.ordered && c.lists == nil {
 		join, err := c.table.host.joinFor(joinID{plan: c.plan}, c.plan.terms, c.hashRows)
 		if err != nil {
 			return err
@@ -133,7 +152,7 @@ func (c *cursor) open() error {
 	if err != nil {
 		return err
 	}
-	if c.plan.path > 0 && c.walk == nil && !c.plan.ordered {
+	if c.plan.path > 0 && c.walk == nil && !c.plan.ordered && c.lists == nil {
 		if err := c.avoidWideIndex(rows); err != nil {
 			return err
 		}
@@ -143,7 +162,7 @@ func (c *cursor) open() error {
 		return err
 	}
 	c.walked, c.walk, c.reader = c.span.path, entries.Cursor(), newReader(c.table.Layout, nil)
-	if !c.span.path.Primary() && needsRows(c.table.Layout, c.plan) {
+	if !c.span.path.Primary() && c.table.needsRows(c.plan) {
 		c.reader.rows = rows.Cursor()
 	}
 	return nil
@@ -155,7 +174,7 @@ func (c *cursor) avoidWideIndex(rows *tree.Editor) error {
 	table, _ := rows.Stored()
 	count, err := table.Count()
 	// With all of an index's columns fixed, its entries are in the table's order.
-	if err != nil || count < leastRows || c.plan.fixed == len(c.span.path.Columns) || !needsRows(c.table.Layout, c.plan) {
+	if err != nil || count < leastRows || c.plan.fixed == len(c.span.path.Columns) || !c.table.needsRows(c.plan) {
 		return err
 	}
 	entries, err := c.table.entries(c.plan.path)
@@ -204,7 +223,7 @@ func (c *cursor) Next() (err error) {
 	default:
 		err = c.settle(c.step())
 	}
-	return c.table.host.fail(err)
+	return c.goOn(err)
 }
 
 // hashRows adds every row to a hash table.
@@ -241,9 +260,12 @@ func (c *cursor) nextMatch() error {
 func (c *cursor) EOF() bool { return c.done }
 
 func (c *cursor) Column(ctx sqlite3.Context, i int) error {
-	if c.ahead != nil {
+	switch partial := i - len(c.table.Columns) - hiddenColumns; {
+	case c.ahead != nil:
 		lite.Return(ctx, c.ahead.column(i))
-	} else {
+	case partial >= 0:
+		lite.Return(ctx, c.table.summary.Partials[partial].of(c.reader.Row))
+	default:
 		lite.Return(ctx, c.reader.column(i))
 	}
 	return nil

@@ -32,6 +32,9 @@ type term struct {
 	op        sqlite3.IndexConstraintOp
 	collation lite.Collation
 	class     value.Class // of the column, or ClassNull if it holds any
+	// many marks an IN whose values come all at once. For a text column SQLite's own loop over them won't do, since
+	// it checks each row against the value without regard to the affinity of the IN.
+	many bool
 }
 
 func (t term) equality() bool { return t.op == opEq || t.op == opIs || t.op == opIsNull }

@@ -231,6 +231,8 @@ func (t *Table) clashes(change tree.Change) ([]*table.Violation, error) {
 		}
 		if holder != nil {
 			t.broken = append(t.broken, t.KeyTaken(change.Key))
+			err = t.checker.Rivals(t.writer.ctx, change, t.collect)
+			return t.broken, err
 		}
 	}
 	err := t.checker.Unique(t.writer.ctx, change, t.collect)

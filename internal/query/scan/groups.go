@@ -1,0 +1,91 @@
+package scan
+
+import (
+	"math"
+
+	"tabletrail/internal/value"
+)
+
+// A tally is the value of a Partial so far.
+type tally struct {
+	value.Value
+	lost float64 // what rounding has taken from a sum of reals, as in SQLite's own
+}
+
+func (t tally) rounded() bool { return t.lost != 0 && !math.IsNaN(t.lost) && !math.IsInf(t.lost, 0) }
+
+// overflows reports whether two tallies are integers, or reals, that have no sum.
+func (t *tally) overflows(other *tally) bool {
+	if t.Class() == value.ClassReal {
+		return math.IsInf(t.Real()+other.Real(), 0)
+	}
+	sum := t.Int() + other.Int()
+	return (t.Int()^sum)&(other.Int()^sum) < 0
+}
+
+// add folds another tally in, and returns how many bytes it had to copy.
+func (t *tally) add(fold Fold, other *tally) int {
+	switch {
+	case other.IsNull():
+	case t.IsNull() || fold == Min && compare(other.Value, t.Value) < 0 || fold == Max && compare(other.Value, t.Value) > 0:
+		grown := len(other.Bytes()) - len(t.Bytes())
+		*t = tally{other.Clone(), other.lost}
+		return grown
+	case fold > Sum:
+	case t.Class() == value.ClassInt:
+		t.Value = value.Int(t.Int() + other.Int())
+	default:
+		large, small := t.Real(), other.Real()
+		if math.Abs(large) < math.Abs(small) {
+			large, small = small, large
+		}
+		sum := large + small
+		t.Value, t.lost = value.Real(sum), t.lost+other.lost+(large-sum+small)
+	}
+	return 0
+}
+
+// groups holds one row for each set of rows that have been folded together, in the order of their first rows.
+type groups struct {
+	partials []Partial
+	latest   map[string]int // by identity: the values in which the rows agree
+	rows     []groupRow
+	data     []byte
+	tallies  []tally
+	copied   int
+}
+
+// A groupRow says where a group's identity, and the key and cells of its first row, lie in the data.
+type groupRow struct{ identity, key, cells, end int }
+
+func newGroups(partials []Partial) *groups {
+	return &groups{partials: partials, latest: map[string]int{}}
+}
+
+// size estimates the bytes that the groups take.
+func (g *groups) size() int { return 2*len(g.data) + 80*len(g.rows) + 48*len(g.tallies) + g.copied }
+
+func (g *groups) row(i int) (identity, key, cells []byte) {
+	r := g.rows[i]
+	return g.data[r.identity:r.key], g.data[r.key:r.cells], g.data[r.cells:r.end]
+}
+
+func (g *groups) talliesOf(i int) []tally { return g.tallies[i*len(g.partials):][:len(g.partials)] }
+
+// add folds a row or a group into the one with its identity. Where a sum would overflow it starts another, and
+// leaves it to SQLite to complain.
+func (g *groups) add(identity, key, cells []byte, tallies []tally) {
+	i, found := g.latest[string(identity)]
+	for k := 0; found && k < len(tallies); k++ {
+		found = g.partials[k].Fold != Sum || !g.talliesOf(i)[k].overflows(&tallies[k])
+	}
+	if !found {
+		start := len(g.data)
+		g.data = append(append(append(g.data, identity...), key...), cells...)
+		i, g.rows = len(g.rows), append(g.rows, groupRow{start, start + len(identity), len(g.data) - len(cells), len(g.data)})
+		g.latest[string(identity)], g.tallies = i, append(g.tallies, make([]tally, len(tallies))...)
+	}
+	for k, own := 0, g.talliesOf(i); k < len(own); k++ {
+		g.copied += own[k].add(g.partials[k].Fold, &tallies[k])
+	}
+}

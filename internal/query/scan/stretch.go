@@ -1,0 +1,78 @@
+package scan
+
+import (
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// A stretch is the part of a span that lies between two ranks of a flushed tree. Many goroutines can read it.
+type stretch struct {
+	layout        *table.Layout
+	span          *span
+	entries, rows tree.Tree
+	fetch         bool // an index's entries don't hold all that is needed
+	reverse       bool
+	from, to      int64
+}
+
+// stretch returns the rest of the cursor's span, from the entry that it is on.
+func (c *cursor) stretch() (*stretch, error) {
+	s := &stretch{layout: c.table.Layout, span: &c.span, fetch: c.reader.rows != nil, reverse: c.plan.reverse}
+	flush := func(path int) (tree.Tree, error) {
+		entries, err := c.table.entries(path)
+		if err != nil {
+			return tree.Tree{}, err
+		}
+		return entries.Flush(c.table.host.ctx)
+	}
+	var err error
+	if s.rows, err = flush(0); err == nil {
+		s.entries, err = flush(slices.Index(c.table.Paths, c.span.path))
+	}
+	if err == nil {
+		s.from, s.to, err = c.span.ranks(s.entries)
+	}
+	if s.reverse {
+		s.to -= int64(c.visited - 1)
+	} else {
+		s.from += int64(c.visited - 1)
+	}
+	return s, err
+}
+
+// pieces returns into how many pieces of this size the stretch divides.
+func (s *stretch) pieces(size int64) int { return int((s.to - s.from + size - 1) / size) }
+
+// read calls visit for the rows of piece number n that pass the span's tests, in order.
+func (s *stretch) read(n int, size int64, visit func(*reader) error) error {
+	skipped := int64(n) * size
+	first, walk, r := s.from+skipped, s.entries.Cursor(), newReader(s.layout, nil)
+	if s.reverse {
+		first = s.to - 1 - skipped
+	}
+	if s.fetch {
+		r.rows = s.rows.Cursor()
+	}
+	key, err := s.entries.KeyAt(first)
+	if err != nil {
+		return err
+	}
+	on := walk.Seek(key)
+	for left := min(size, s.to-s.from-skipped); on; {
+		ok, err := r.load(s.span, walk)
+		if ok {
+			err = visit(r)
+		}
+		if left--; err != nil || left == 0 {
+			return err
+		}
+		if s.reverse {
+			on = walk.Prev()
+		} else {
+			on = walk.Next()
+		}
+	}
+	return walk.Err()
+}

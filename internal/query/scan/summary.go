@@ -1,0 +1,175 @@
+package scan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A Summary is a table in which one row may stand for many that agree in all the columns that a query reads. Hidden
+// columns hold partial aggregates of those rows, which the query adds up. That takes the place of SQLite's GROUP BY,
+// which sorts every row on one core. Which rows are folded together is the same on any number of cores.
+type Summary struct {
+	Partials []Partial
+	// Filtered gives, for each column that the query reads only to compare it with constants, in how many terms.
+	// If the scan applies that many itself, rows need not agree in the column.
+	Filtered map[int]int
+}
+
+// A Partial is one aggregate of a column, over the rows that one row of a Summary stands for.
+type Partial struct {
+	Fold   Fold
+	Column int // -1 to count rows
+}
+
+// A Fold is an aggregate that can be worked out in parts.
+type Fold uint8
+
+// The folds. Sum needs a column of numbers, and Min and Max one without a COLLATE.
+const (
+	Count Fold = iota
+	Sum
+	Min
+	Max
+)
+
+// PartialColumn returns the name of the column for Partials[n].
+func PartialColumn(n int) string { return fmt.Sprint("trail:", n) }
+
+// RegisterSummary shows a summary of a table to conn. No query on it may have an OR in its WHERE clause, for which
+// SQLite might scan twice and drop the rows whose keys it has seen.
+func (h *Host) RegisterSummary(conn *sqlite3.Conn, name string, l *table.Layout, s Summary) error {
+	return register(conn, name, l.Columns, nil, len(s.Partials), &stored{Layout: l, host: h, summary: &s})
+}
+
+// of returns the partial of one row.
+func (p Partial) of(row *table.Row) value.Value {
+	if p.Column < 0 {
+		return value.Int(1)
+	}
+	v := row.Column(p.Column)
+	switch {
+	case p.Fold != Count:
+		return v
+	case v.IsNull():
+		return value.Int(0)
+	default:
+		return value.Int(1)
+	}
+}
+
+// agreeing returns the columns in which rows must agree to be folded together.
+func (c *cursor) agreeing() (columns []int) {
+	for i := range c.table.Columns {
+		applied := 0
+		for _, t := range c.tests {
+			if t.column == i && !t.unsure {
+				applied++
+			}
+		}
+		if wanted := c.table.summary.Filtered[i]; c.plan.uses(i) && (wanted == 0 || applied != wanted) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+const (
+	summaryPiece = 1 << 16  // entries that one goroutine folds at a go
+	summaryBytes = 32 << 20 // of groups, beyond which they are handed to SQLite
+)
+
+// A summarizer is the ahead that folds rows: each piece by itself, and then the pieces in order.
+type summarizer struct {
+	*pipeline[*groups]
+	partials []Partial
+	ordered  bool // each piece is handed over by itself, since no later one has much in common with it
+	row      *reader
+
+	groups *groups
+	at     int
+	// residue says that the present row stands for no rows, but for what rounding took from its group's sums.
+	residue bool
+}
+
+func (c *cursor) summarize(s *stretch) *summarizer {
+	partials, columns := c.table.summary.Partials, c.agreeing()
+	work := func(n int, yield func(*groups) error) error {
+		g, values := newGroups(partials), make([]tally, len(partials))
+		var identity []byte
+		err := s.read(n, summaryPiece, func(row *reader) error {
+			identity = identity[:0]
+			for _, i := range columns {
+				identity = append(identity, row.Raw(i)...)
+			}
+			for k, p := range partials {
+				values[k].Value = p.of(row.Row)
+			}
+			if g.add(identity, row.Key(), row.cells, values); g.size() < summaryBytes/4 {
+				return nil
+			}
+			full := g
+			g = newGroups(partials)
+			return yield(full)
+		})
+		if err != nil {
+			return err
+		}
+		return yield(g)
+	}
+	return &summarizer{pipeline: startPipeline(c.table.host.ctx, s.pieces(summaryPiece), work),
+		partials: partials, ordered: c.plan.ordered, row: newReader(s.layout, nil), groups: newGroups(partials)}
+}
+
+func (s *summarizer) next() (done bool, err error) {
+	if !s.residue && s.at < len(s.groups.rows) && slices.ContainsFunc(s.groups.talliesOf(s.at), tally.rounded) {
+		s.residue = true
+		return false, nil
+	}
+	if s.at, s.residue = s.at+1, false; s.at >= len(s.groups.rows) {
+		if err := s.refill(); err != nil || len(s.groups.rows) == 0 {
+			return true, err
+		}
+	}
+	_, key, cells := s.groups.row(s.at)
+	s.row.cells = cells
+	return false, s.row.Reset(key, cells)
+}
+
+func (s *summarizer) refill() error {
+	s.groups, s.at = newGroups(s.partials), 0
+	for len(s.groups.rows) == 0 || !s.ordered && s.groups.size() < summaryBytes {
+		piece, ok, err := s.pipeline.next()
+		if !ok {
+			return err
+		}
+		if len(s.groups.rows) == 0 {
+			s.groups = piece
+			continue
+		}
+		for i := range piece.rows {
+			identity, key, cells := piece.row(i)
+			s.groups.add(identity, key, cells, piece.talliesOf(i))
+		}
+	}
+	return nil
+}
+
+func (s *summarizer) column(i int) value.Value {
+	k := i - len(s.row.layout.Columns) - hiddenColumns
+	if k < 0 {
+		return s.row.column(i)
+	}
+	switch t := s.groups.talliesOf(s.at)[k]; {
+	case !s.residue:
+		return t.Value
+	case t.rounded():
+		return value.Real(t.lost)
+	default:
+		return value.Value{}
+	}
+}
