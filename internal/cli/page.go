@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/query/render"
+	"tabletrail/internal/value"
+)
+
+// A page is standard output for a report that may be long. Its first error stays, and Flush returns it.
+type page struct{ *bufio.Writer }
+
+func (a *app) page() page { return page{bufio.NewWriterSize(a.stdout, 32<<10)} }
+
+// line prints one line, whatever line ends or control characters its arguments hold.
+func (p page) line(format string, args ...any) {
+	p.raw(strings.ReplaceAll(printable(fmt.Sprintf(format, args...)), "\n", `\n`) + "\n")
+}
+
+func (p page) raw(text string) { _, _ = p.WriteString(text) }
+
+// err returns the first error so far, so that a long report can stop.
+func (p page) err() error {
+	_, err := p.Write(nil)
+	return err
+}
+
+func (p page) value(v value.Value) { _, _ = p.Write(render.AppendJSON(p.AvailableBuffer(), v)) }
+
+// json prints a value of a type that always has a JSON form.
+func (p page) json(v any) { p.raw(toJSON(v)) }
+
+// open prints a struct as a JSON object, but leaves it open at a further field.
+func (p page) open(v any, field string) {
+	p.raw(strings.TrimSuffix(toJSON(v), "}") + `,"` + field + `":`)
+}
+
+// comma separates item i of a JSON list from the one before.
+func (p page) comma(i int) {
+	if i > 0 {
+		p.raw(",")
+	}
+}
+
+func toJSON(v any) string {
+	var text strings.Builder
+	out := json.NewEncoder(&text)
+	out.SetEscapeHTML(false)
+	if err := out.Encode(v); err != nil {
+		panic(err)
+	}
+	return strings.TrimSuffix(text.String(), "\n")
+}
+
+// plural writes a count of something whose plural ends in s.
+func plural[N int | int64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
