@@ -34,6 +34,7 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f := cmd.Flags()
 	f.DurationVar(&sc.Window, "window", sc.Window, "laptops start at random moments within this time")
 	f.DurationVar(&sc.Deadline, "deadline", sc.Deadline, "stop a laptop this long after its own start")
+	f.IntVar(&sc.Cores, "cores", 0, "cores that each laptop may use while it syncs (default: all)")
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.IntVar(&sc.EdgeEvery, "edge-every", sc.EdgeEvery, "put one laptop in this many on EDGE")
 	f.Float64Var(&sc.SwapsPerSecond, "swaps-per-second", sc.SwapsPerSecond, "the host's cap on swaps; 0 is none")

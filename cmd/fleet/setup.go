@@ -94,8 +94,7 @@ func build(ctx context.Context, dir string) (string, error) {
 	if runtime.GOOS == "windows" {
 		path += ".exe"
 	}
-	cmd := exec.CommandContext(ctx, "go", "build", "-trimpath", "-buildvcs=false", "-o", path, "tabletrail/cmd/tabletrail")
-	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	cmd := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "tabletrail/cmd/tabletrail")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tabletrail (or give --program): %w: %s", err, out)
 	}

@@ -113,7 +113,7 @@ func (r *race) enrol() error {
 		if m.wire, err = link.Listen(r.site.addrs, settings, swapCap); err != nil {
 			return err
 		}
-		m.laptop.Endpoint, m.sample.Start = m.wire.URL(), Seconds(m.start.Seconds())
+		m.laptop.Endpoint, m.laptop.Cores, m.sample.Start = m.wire.URL(), r.Cores, Seconds(m.start.Seconds())
 		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
 		r.members = append(r.members, m)
 	}

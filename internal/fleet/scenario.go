@@ -16,6 +16,7 @@ type Scenario struct {
 	Survey survey.Spec   `json:"survey"`
 	Shape  survey.Shape  `json:"shape"`
 	Link   link.Settings `json:"link"`
+	Cores  int           `json:"cores,omitempty"` // of each laptop that syncs; 0 is all of the machine's
 
 	Window   time.Duration `json:"window_ns"`         // laptops start at random moments within it
 	InTurn   bool          `json:"in_turn,omitempty"` // instead, each starts when the one before has ended
@@ -80,8 +81,8 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || sc.EdgeEvery < 0 || !(sc.SwapsPerSecond >= 0):
-		return nil, errors.New("a window, grace, period or rate can't be negative")
+	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || min(sc.EdgeEvery, sc.Cores) < 0 || !(sc.SwapsPerSecond >= 0):
+		return nil, errors.New("a window, grace, period, rate or number of cores can't be negative")
 	case sc.Deadline <= 0:
 		return nil, fmt.Errorf("the deadline %v is not in the future", sc.Deadline)
 	case sc.Stale && sc.Shape.Earlier == 0:

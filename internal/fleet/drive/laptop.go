@@ -32,6 +32,7 @@ type Laptop struct {
 	Dir      string
 	Endpoint string // the host's URL, as this laptop reaches it
 	Key      Key
+	Cores    int       // the most that a command uses at once; 0 is all
 	Trace    io.Writer // if set, gets every command and its stderr, with times
 
 	mu    sync.Mutex
@@ -97,6 +98,9 @@ func (l *Laptop) Run(ctx context.Context, c Command) (Exit, error) {
 	cmd.Env = append(cmd.Env, "AWS_ENDPOINT_URL="+l.Endpoint, fmt.Sprintf("TABLETRAIL_AUTHOR=%s <%[1]s@example.invalid>", l.Name))
 	if l.Trace != nil {
 		cmd.Env = append(cmd.Env, "TABLETRAIL_TRACE=1")
+	}
+	if l.Cores > 0 {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", l.Cores))
 	}
 	if !c.Outside {
 		cmd.Dir = l.Dir
