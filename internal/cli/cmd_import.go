@@ -34,7 +34,9 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
   tabletrail import samples edited.xlsx --update --dry-run
   tabletrail import counts from-r.csv --null NA --dates dmy`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error { return a.runImport(ctx, r, args[0], args[1], &f) }),
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+			return a.runImport(ctx, r, args[0], args[1], &f)
+		}),
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false

@@ -31,11 +31,7 @@ func (m *Merger) baseOf(ctx context.Context, bases []*history.Commit) (Version, 
 	case 1:
 		return Version{Commit: bases[0]}, nil
 	}
-	var name []byte
-	for _, c := range bases {
-		name = append(name, c.Hash[:]...)
-	}
-	if base, ok := m.virtual[string(name)]; ok {
+	if base, ok := m.virtual[nameOf(bases)]; ok {
 		return base, nil
 	}
 	inner, err := Start(ctx, m.graph, bases[0])
@@ -50,9 +46,18 @@ func (m *Merger) baseOf(ctx context.Context, bases []*history.Commit) (Version, 
 	}
 	base, err := inner.asBase(ctx)
 	if err == nil {
-		m.virtual[string(name)] = base
+		m.virtual[nameOf(bases)] = base
 	}
 	return base, err
+}
+
+// nameOf returns a map key for a list of commits.
+func nameOf(commits []*history.Commit) string {
+	var name []byte
+	for _, c := range commits {
+		name = append(name, c.Hash[:]...)
+	}
+	return string(name)
 }
 
 // asBase returns the merged tables, in which whatever clashed equals nothing.

@@ -14,6 +14,14 @@ func define(definition any, sql string) held {
 	return held{key: data, data: []byte(sql)}
 }
 
+// A tableDefinition is the definition in a conflict over a table. Side and Source say where its rows are; Ours
+// stands for those that the merge began with.
+type tableDefinition struct {
+	Name   string `json:"name"`
+	Side   Side   `json:"side"`
+	Source int    `json:"source"`
+}
+
 // A tableRule is the definition in a conflict over a rule's name.
 type tableRule struct {
 	Table table.ID `json:"table"`
@@ -25,7 +33,7 @@ func (s *step) recordDisputes(rivals [][3]*placedRule) error {
 	var conflicts []*conflict
 	for _, p := range s.plans {
 		if p.disputes != 0 {
-			conflicts = append(conflicts, p.dispute(p.disputes))
+			conflicts = append(conflicts, p.dispute(len(s.sources)))
 		}
 		for i, column := range p.columns {
 			if column.disputes == 0 {
@@ -57,12 +65,17 @@ func (s *step) recordDisputes(rivals [][3]*placedRule) error {
 	return nil
 }
 
-func (p *tablePlan) dispute(aspects aspect) *conflict {
-	c := &conflict{kind: Schema, table: p.layout, column: -1, aspects: aspects}
+func (p *tablePlan) dispute(source int) *conflict {
+	c := &conflict{kind: Schema, table: p.layout, column: -1, aspects: p.disputes}
 	for side, l := range p.sides {
-		if l != nil {
-			c.sides[side] = define(l.Name, describeTable(l))
+		if l == nil {
+			continue
 		}
+		definition := tableDefinition{Name: l.Name, Side: Ours}
+		if Side(side) == Base && p.disputes != ofName || Side(side) == Theirs && p.disputes&ofWhole != 0 {
+			definition.Side, definition.Source = Side(side), source
+		}
+		c.sides[side] = define(definition, describeTable(l))
 	}
 	return c
 }

@@ -16,7 +16,8 @@ type ledger struct {
 	rows *tree.Editor
 	// layouts are those that the conflicts refer to.
 	layouts []*table.Layout
-	count   int
+	// count is the number of conflicts, and broken of those over a constraint.
+	count, broken int
 	// sources is one more than the highest source of any conflict.
 	sources int
 }
@@ -26,7 +27,15 @@ func newLedger(env *table.Env) *ledger { return &ledger{rows: emptyTree(env).Edi
 func emptyTree(env *table.Env) tree.Tree { return env.Trees.Open(chunk.Hash{}) }
 
 func (l *ledger) clone() *ledger {
-	return &ledger{rows: l.rows.Clone(), layouts: slices.Clip(l.layouts), count: l.count, sources: l.sources}
+	clone := *l
+	clone.rows, clone.layouts = l.rows.Clone(), slices.Clip(l.layouts)
+	return &clone
+}
+
+func (l *ledger) tally(c *conflict, n int) {
+	if l.count += n; c.kind.constraint() {
+		l.broken += n
+	}
 }
 
 // add stores a new conflict and gives it its id. If one has that id already, that one stays.
@@ -35,7 +44,8 @@ func (l *ledger) add(c *conflict) error {
 	if _, ok, err := l.rows.Get(c.id); ok || err != nil {
 		return err
 	}
-	l.count, l.sources = l.count+1, max(l.sources, c.source+1)
+	l.tally(c, 1)
+	l.sources = max(l.sources, c.source+1)
 	return l.update(c)
 }
 
@@ -116,7 +126,7 @@ func (l *ledger) get(id []byte) (*conflict, error) {
 
 // remove drops a conflict that is in the ledger.
 func (l *ledger) remove(c *conflict) error {
-	l.count--
+	l.tally(c, -1)
 	return l.rows.Delete(c.id)
 }
 

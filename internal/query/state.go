@@ -34,7 +34,7 @@ type Part interface {
 // partMakers makes each kind of Part, by name. A maker returns nil if the working set has no need of one.
 func partMakers() map[string]func(context.Context, *State) (Part, error) {
 	return map[string]func(context.Context, *State) (Part, error){
-		// none yet
+		mergePartName: newMergePart,
 	}
 }
 

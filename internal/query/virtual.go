@@ -18,6 +18,8 @@ type Provider func(name string, catalog *table.Catalog) *Virtual
 func providers() []Provider {
 	return []Provider{
 		schemaTables,
+		conflictTables,
+		resolutionTable,
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 )
 
@@ -53,14 +54,42 @@ func Sign(config map[string]string) (Signature, error) {
 	return who, nil
 }
 
-// Commit makes the working set the branch's new head.
+// Commit makes the working set the branch's new head, and ends an open merge. While that has conflict rows, the
+// error wraps ErrConflicts.
 func (w *Work) Commit(ctx context.Context, who Signature, message string) error {
-	if !w.Dirty() {
-		return ErrNothingToCommit
+	draft := history.Draft{Parents: []*history.Commit{w.Head}, Message: message}
+	if w.Merge.IsZero() {
+		if !w.Dirty() {
+			return ErrNothingToCommit
+		}
+		return w.write(ctx, draft, who)
 	}
-	head, err := w.Repo.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{w.Head}, Data: w.Data, Author: who.Author, Time: who.Time, Message: message})
+	open, err := w.OpenMerge(ctx)
+	if err != nil {
+		return err
+	}
+	if open.Count() > 0 {
+		return MergeOutcome{Conflicts: open.Count()}.Err()
+	}
+	for _, h := range open.Parents[min(1, len(open.Parents)):] {
+		parent, err := w.Repo.Graph.Load(h)
+		if err != nil {
+			return err
+		}
+		draft.Parents = append(draft.Parents, parent)
+	}
+	if draft.Notes, err = open.Notes(ctx); err != nil {
+		return err
+	}
+	return w.write(ctx, draft, who)
+}
+
+// write commits the working set.
+func (w *Work) write(ctx context.Context, draft history.Draft, who Signature) error {
+	draft.Data, draft.Author, draft.Time = w.Data, who.Author, who.Time
+	head, err := w.Repo.Graph.Write(ctx, draft)
 	if err == nil {
-		w.Head = head
+		w.Head, w.Merge = head, chunk.Hash{}
 	}
 	return err
 }

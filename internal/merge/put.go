@@ -1,0 +1,178 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// putRow settles a delete conflict: of the old row and each side's correction of it, only the chosen one stays.
+func (o *Open) putRow(ctx context.Context, c *conflict, chosen choice) error {
+	now, ok := o.home.conflict(c)
+	if !ok {
+		return nil
+	}
+	row, err := moveRow(o.home.converter(c.table), chosen.held)
+	if err != nil {
+		return err
+	}
+	rows, err := o.editor.Table(now.table.Name)
+	if err != nil {
+		return err
+	}
+	for _, key := range [...][]byte{now.key, now.sides[Ours].key, now.sides[Theirs].key} {
+		if key != nil && !bytes.Equal(key, row.key) {
+			if err := rows.Set(key, nil); err != nil {
+				return err
+			}
+		}
+	}
+	values, err := decodeRow(now.table, row.key, row.data)
+	if values == nil {
+		return err
+	}
+	if chosen.how == byValue {
+		if err := o.refuseValue(now, row); err != nil {
+			return err
+		}
+	}
+	from, err := o.lazySide(ctx, c.source, chosen.side, now.table, values)
+	if err != nil {
+		return err
+	}
+	return o.write(ctx, now.table, row.key, values, from)
+}
+
+// lazySide returns a reader of a side if a row of its needs that side's types, and otherwise nil.
+func (o *Open) lazySide(ctx context.Context, source int, side Side, l *table.Layout, row []value.Value) (*versionReader, error) {
+	for i, v := range row {
+		if _, err := l.Columns[i].Type.Coerce(v); err != nil {
+			return o.side(ctx, source, side)
+		}
+	}
+	return nil, nil
+}
+
+// write puts a row. A column that can't hold its value first gets the type that it has in from.
+func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []value.Value, from *versionReader) error {
+	for i, v := range row {
+		fitted, err := l.Columns[i].Type.Coerce(v)
+		if err != nil && from != nil && from.column(l, i) != nil {
+			if l, err = o.retype(ctx, l, i, from.column(l, i).Type, from, false); err == nil {
+				fitted, err = l.Columns[i].Type.Coerce(v)
+			}
+		}
+		if row[i] = fitted; err != nil {
+			return fmt.Errorf("%s, %s, column %s: %w", l.Name, l.DescribeKey(key), l.Columns[i].Name, err)
+		}
+	}
+	rows, err := o.editor.Table(l.Name)
+	if err != nil {
+		return err
+	}
+	return rows.Set(key, l.AppendCells(nil, row))
+}
+
+// putCell settles a conflict in one cell, and touches no other.
+func (o *Open) putCell(ctx context.Context, stored *conflict, chosen choice) error {
+	c, ok := o.home.conflict(stored)
+	if !ok {
+		return nil
+	}
+	v, l := decodeCell(chosen.data), c.table
+	if _, err := l.Columns[c.column].Type.Coerce(v); chosen.how != byValue && (err != nil || c.kind == Schema) {
+		from, err := o.side(ctx, c.source, chosen.side)
+		if err != nil {
+			return err
+		}
+		if own := from.column(l, c.column); own != nil && !fits(v, own.Type, l.Columns[c.column].Type, false) {
+			if l, err = o.retype(ctx, l, c.column, own.Type, from, false); err != nil {
+				return err
+			}
+		}
+	}
+	rows, err := o.editor.Table(l.Name)
+	if err != nil {
+		return err
+	}
+	row, err := readRow(rows, c.key)
+	if err != nil || row == nil && chosen.side == Ours || row != nil && row[c.column].Equal(v) && chosen.how != byValue {
+		return err
+	}
+	whole := &conflict{kind: Delete, table: l, key: c.key, column: -1, source: c.source}
+	if row == nil {
+		var revived bool
+		if row, revived, err = o.revive(ctx, whole, c, v); err != nil || !revived {
+			return err
+		}
+	}
+	row[c.column] = v
+	if err := o.write(ctx, l, c.key, row, nil); err != nil {
+		return err
+	}
+	now := held{c.key, l.AppendCells(nil, row)}
+	if chosen.how == byValue {
+		if err := o.refuseValue(c, now); err != nil {
+			return err
+		}
+	}
+	return o.decide(whole.place(), now, "", c.source)
+}
+
+// revive is for a cell that was given a value after its row had gone. It returns the row to put back. If another
+// decision removed the row, the two are in conflict instead.
+func (o *Open) revive(ctx context.Context, whole, cell *conflict, v value.Value) (row []value.Value, revived bool, err error) {
+	opened, err := o.reader(ctx, storedVersion{Data: o.Opened})
+	if err != nil {
+		return nil, false, err
+	}
+	if whole.sides[Base], err = opened.row(whole.table, whole.key); err != nil {
+		return nil, false, err
+	}
+	whole.sides[Theirs] = whole.sides[Base]
+	if earlier, err := o.conflicts.get(whole.newID()); err != nil {
+		return nil, false, err
+	} else if earlier != nil && earlier.table == whole.table && earlier.sides[Theirs].data != nil {
+		whole.sides[Theirs] = earlier.sides[Theirs]
+	}
+	last, err := o.decision(whole.place())
+	if err == nil {
+		row, err = decodeRow(whole.table, whole.key, whole.sides[Theirs].data)
+	}
+	if row == nil || last.count == 0 {
+		return row, row != nil, err
+	}
+	row[cell.column] = v
+	whole.sides[Ours], whole.sides[Theirs].data = last.chosen, whole.table.AppendCells(nil, row)
+	whole.seen, whole.authors = last.count, [3]string{Ours: last.author, Theirs: cell.authors[Theirs]}
+	if err := o.conflicts.add(whole); err != nil {
+		return nil, false, err
+	}
+	return nil, false, o.conflicts.update(whole)
+}
+
+// refuseValue returns an error if a value that was set makes its row break NOT NULL, or a CHECK that no other cell
+// in conflict can mend.
+func (o *Open) refuseValue(c *conflict, row held) error {
+	checker, err := o.editor.Checker(c.table.Name)
+	if err != nil {
+		return err
+	}
+	return checker.Row(tree.Change{Key: row.key, New: row.data}, func(v *table.Violation) error {
+		columns := involved(v)
+		if c.column >= 0 && !slices.Contains(columns, c.column) {
+			return nil
+		}
+		for other, err := range o.conflicts.all(rowPlace(c.table.Name, c.key)) {
+			if err != nil || other.inCell() && other.column != c.column && slices.Contains(columns, other.column) {
+				return err
+			}
+		}
+		return v
+	})
+}

@@ -1,0 +1,199 @@
+package merge
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// Refresh brings the conflict rows in step with the working set. A constraint that the tables no longer break loses
+// its rows, and one that a decision broke gets some. So the tables are valid whenever none remains.
+func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
+	if !o.stale && data.Hash() == o.checked.Hash() {
+		return nil
+	}
+	o.use(data.Edit())
+	delta, err := table.Diff(ctx, o.checked, data)
+	if err != nil {
+		return err
+	}
+	if o.conflicts.broken > 0 || delta.From.Hash() != delta.To.Hash() {
+		if err := o.recheckAll(ctx, true); err != nil {
+			return err
+		}
+	}
+	var cause []byte
+	var causeTable string
+	report := conflictsOver(func(c *conflict) error { return o.addBroken(ctx, c, causeTable, cause) })
+	doubtful := stricter(delta.From, delta.To)
+	for _, t := range delta.Tables {
+		if t.To == nil {
+			continue
+		}
+		causeTable = t.To.Name
+		changes := func(yield func(tree.Change, error) bool) {
+			t.Rows(func(c tree.Change, err error) bool { cause = c.Key; return yield(c, err) })
+		}
+		if err := checkChanges(ctx, o.editor, t.To.Name, changes, report); err != nil {
+			return err
+		}
+	}
+	cause = nil
+	for _, l := range doubtful {
+		if err := checkTable(ctx, o.editor, l.Name, report); err != nil {
+			return err
+		}
+	}
+	o.checked, o.stale = data, false
+	return nil
+}
+
+// addBroken records a constraint that the change to some row broke. Its source is that of the last decision there.
+func (o *Open) addBroken(ctx context.Context, c *conflict, causeTable string, cause []byte) error {
+	c.source = len(o.Sources) - 1
+	last, err := o.decision((&conflict{kind: Delete, table: o.editor.Catalog().Table(causeTable), key: cause, column: -1}).place())
+	if err != nil {
+		return err
+	}
+	if last.count > 0 {
+		c.source = last.source
+	}
+	if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
+		return err
+	}
+	return o.conflicts.add(c)
+}
+
+// recheckAll drops the conflicts that have lost their ground: a constraint that holds, or a cell that is gone with
+// its column. If log is set, they count as settled by an edit.
+func (o *Open) recheckAll(ctx context.Context, log bool) error {
+	checkers := map[*table.Layout]*table.Checker{}
+	for stored, err := range o.conflicts.all(nil) {
+		if err != nil {
+			return err
+		}
+		c, ok := o.home.conflict(stored)
+		if ok && c.kind.constraint() {
+			if checkers[c.table] == nil {
+				if checkers[c.table], err = o.editor.Checker(c.table.Name); err != nil {
+					return err
+				}
+			}
+			if ok, err = o.restate(ctx, checkers[c.table], c); err != nil {
+				return err
+			}
+		}
+		if !ok && c.key != nil {
+			if err := o.dismiss(c, log, byEdit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// restate reports whether a conflict over a constraint still stands. If definitions have changed it is recorded
+// afresh, since they are part of its id.
+func (o *Open) restate(ctx context.Context, checker *table.Checker, c *conflict) (stands bool, err error) {
+	v, err := o.violation(ctx, checker, c)
+	if v == nil {
+		return false, err
+	}
+	now := conflictOver(v)
+	if slices.Equal(now.newID(), c.id) {
+		return true, nil
+	}
+	now.sides, now.authors, now.source, now.awaits = c.sides, c.authors, c.source, c.awaits
+	if err := o.conflicts.remove(c); err != nil {
+		return false, err
+	}
+	return true, o.conflicts.add(now)
+}
+
+// dismiss drops a conflict without changing the tables, and may log its row as it now is.
+func (o *Open) dismiss(c *conflict, log bool, how string) error {
+	if err := o.conflicts.remove(c); err != nil || !log {
+		return err
+	}
+	var result held
+	if rows, err := o.editor.Table(c.table.Name); err == nil && rows.Layout == c.table && !c.inCell() {
+		if result.data, err = rows.Get(c.key); err != nil {
+			return err
+		}
+		result.key = c.key
+	}
+	return o.record(c, how, result)
+}
+
+// violation returns how a conflict's row breaks its constraint now, or nil. A CHECK may have been reworded and
+// columns made again since, so failing the very constraint, any other of its kind that has no conflict row will do.
+func (o *Open) violation(ctx context.Context, checker *table.Checker, c *conflict) (found *table.Violation, err error) {
+	rows, err := o.editor.Table(c.table.Name)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := rows.Get(c.key)
+	if cells == nil {
+		return nil, err
+	}
+	var unlisted *table.Violation
+	err = checker.All(ctx, tree.Change{Key: c.key, New: cells}, func(v *table.Violation) error {
+		now := conflictOver(v)
+		if now.kind != c.kind {
+			return nil
+		}
+		if now.subject == c.subject {
+			found = v
+		}
+		other, err := o.conflicts.get(now.newID())
+		if other == nil && unlisted == nil {
+			unlisted = v
+		}
+		return err
+	})
+	switch {
+	case err != nil || found != nil:
+		return found, err
+	case unlisted != nil || c.awaits == nil:
+		return unlisted, nil
+	default:
+		return o.threat(ctx, c, cells)
+	}
+}
+
+// threat returns the violation that a row would have if its parent lost its delete conflict, or nil if that is
+// settled or the row has another parent by now.
+func (o *Open) threat(ctx context.Context, c *conflict, cells []byte) (*table.Violation, error) {
+	parent, err := o.conflicts.get(c.awaits)
+	link := linkOf(o.editor.Catalog(), c)
+	if parent == nil || link == nil || link.Broken != nil {
+		return nil, err
+	}
+	parent, _ = o.home.conflict(parent)
+	row, err := decodeRow(c.table, c.key, cells)
+	if err != nil {
+		return nil, err
+	}
+	parents, err := o.editor.Table(link.Target.Name)
+	if err != nil {
+		return nil, err
+	}
+	for key, err := range parents.Find(ctx, link.TargetColumns, pick(row, link.ChildColumns)) {
+		if err != nil || same(key, parent.sides[Ours].key) {
+			return orphan(link, c.key), err
+		}
+	}
+	return nil, nil
+}
+
+// linkOf returns the foreign key that a conflict is over, or nil.
+func linkOf(catalog *table.Catalog, c *conflict) *table.Link {
+	for _, link := range catalog.Links() {
+		if link.Child == c.table && conflictOver(orphan(link, nil)).subject == c.subject {
+			return link
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package merge
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// rearrange makes the working set what change makes of its tables and views. It checks no rows; Refresh does.
+func (o *Open) rearrange(ctx context.Context, change func(tables *[]table.Table, views *[]table.View) error) error {
+	data, err := o.editor.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	tables, views := data.Tables(), slices.Clone(data.Catalog.Views)
+	if err := change(&tables, &views); err != nil {
+		return err
+	}
+	if data, err = data.Env.Assemble(tables, views); err == nil {
+		o.use(data.Edit())
+	}
+	return err
+}
+
+// reschema gives the table of that name another schema, which must lay its rows out alike.
+func (o *Open) reschema(ctx context.Context, schema table.Schema) error {
+	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
+		(*tables)[o.editor.Catalog().Position(schema.Name)].Layout, err = table.Compile(schema)
+		return err
+	})
+}
+
+// alter changes a table's name or columns, and follows that through keys, rules and views. A value that doesn't fit
+// its new type stays as it is. It returns the table's new layout.
+func (o *Open) alter(ctx context.Context, l *table.Layout, change func(*table.Schema)) (altered *table.Layout, err error) {
+	catalog := o.editor.Catalog()
+	schemas, at := schemasOf(catalog), catalog.Position(l.Name)
+	schemas[at] = l.Clone()
+	change(&schemas[at])
+	renamed := newRenaming(catalog, schemas)
+	err = o.rearrange(ctx, func(tables *[]table.Table, views *[]table.View) error {
+		for i, t := range *tables {
+			schema := schemas[i]
+			schema.Key, _ = renamed.columns(t.Name, t.Key)
+			setRules(&schema, renamed.rules(t.Layout))
+			now, err := table.Compile(schema)
+			if err != nil {
+				return err
+			}
+			if !table.SameSchema(now, t.Layout) {
+				if (*tables)[i].Rows, err = o.graph.Env.Carry(ctx, t, now); err != nil {
+					return err
+				}
+				(*tables)[i].Layout = now
+			}
+		}
+		for i, v := range *views {
+			(*views)[i].SQL, _ = renamed.sql(v.SQL)
+		}
+		altered = (*tables)[at].Layout
+		return nil
+	})
+	return altered, err
+}
+
+// retype gives a column another type. A cell whose value doesn't fit it is put as from has it, and the log keeps that value.
+func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type, from *versionReader, exact bool) (*table.Layout, error) {
+	old, err := treeIn(ctx, o.editor, l.Name)
+	if err != nil || l.Columns[i].Type == to {
+		return l, err
+	}
+	now, err := o.alter(ctx, l, func(s *table.Schema) { s.Columns[i].Type, s.Columns[i].Fill = to, fillFor(s.Columns[i].Fill, to) })
+	if err != nil || l.InKey(i) {
+		return now, err
+	}
+	cursor, row := old.Cursor(), l.NewRow()
+	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
+		err := row.Reset(cursor.Key(), cursor.Value())
+		if err == nil && !fits(row.Column(i), l.Columns[i].Type, to, exact) {
+			c := &conflict{kind: Schema, table: now, key: cursor.Key(), column: i, source: len(o.Sources) - 1}
+			c.sides[Ours].data = row.Raw(i)
+			err = o.replaceMisfit(c, from)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return now, cursor.Err()
+}
+
+func (o *Open) replaceMisfit(c *conflict, from *versionReader) error {
+	rows, err := o.editor.Table(c.table.Name)
+	if err != nil {
+		return err
+	}
+	row, err := readRow(rows, c.key)
+	if err != nil {
+		return err
+	}
+	there, err := from.row(c.table, c.key)
+	if err != nil {
+		return err
+	}
+	other, err := decodeRow(c.table, c.key, there.data)
+	if err != nil {
+		return err
+	}
+	if row[c.column] = (value.Value{}); other != nil {
+		row[c.column], _ = c.table.Columns[c.column].Type.Coerce(undisputed(other[c.column])) // a misfit is NULL
+	}
+	c.sides[Theirs].data = encodeCell(row[c.column])
+	if err := o.record(c, byEdit, c.sides[Theirs]); err != nil {
+		return err
+	}
+	return rows.Set(c.key, c.table.AppendCells(nil, row))
+}
+
+// copyColumn gives every row the value that from has in column i. If only is set, it says which values to replace.
+func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *versionReader, only func(value.Value) bool) error {
+	others := emptyTree(o.graph.Env)
+	if rows, back := from.table(l); rows != nil {
+		own, err := rows.Tree(ctx)
+		if err == nil {
+			others, err = o.graph.Env.Convert(ctx, back, own)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
+		t := &(*tables)[o.editor.Catalog().Position(l.Name)]
+		t.Rows, err = refill(ctx, *t, others, []int{i}, only)
+		return err
+	})
+}
+
+// dropTable removes a table.
+func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
+	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {
+		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == l })
+		return nil
+	})
+}
+
+// putTable copies a table from another version, in place of old and under its name, or else as a new table.
+func (o *Open) putTable(ctx context.Context, from table.Snapshot, name string, old *table.Layout) error {
+	t, err := from.Table(name)
+	if err != nil {
+		return err
+	}
+	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
+		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == old })
+		schemas := []table.Schema{t.Clone()}
+		if old != nil {
+			schemas[0].Name = old.Name
+		}
+		for _, other := range *tables {
+			schemas = append(schemas, other.Schema)
+		}
+		setRules(&schemas[0], newRenaming(from.Catalog, schemas).rules(t.Layout))
+		t.Layout, err = table.Compile(schemas[0])
+		*tables = append(*tables, t)
+		return err
+	})
+}

@@ -1,0 +1,161 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/merge"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// mergePart is the open merge. Its conflict rows catch up with the tables only when they are read or saved, so a
+// script of many small edits pays for that once.
+type mergePart struct {
+	open *merge.Open
+	// fresh says that no statement has written since it caught up.
+	fresh bool
+}
+
+const mergePartName = "merge"
+
+func newMergePart(_ context.Context, s *State) (Part, error) {
+	if s.Work.Merge.IsZero() {
+		return nil, nil
+	}
+	open, err := merge.Load(s.Work.Repo.Graph, s.Work.Merge)
+	return &mergePart{open: open}, err
+}
+
+func (p *mergePart) Clone() Part { return &mergePart{p.open.Clone(), p.fresh} }
+
+func (p *mergePart) EndStatement(context.Context, *State) error {
+	p.fresh = false
+	return nil
+}
+
+func (p *mergePart) Save(ctx context.Context, s *State) (err error) {
+	if err = p.open.Refresh(ctx, s.Work.Data); err == nil {
+		s.Work.Merge, err = p.open.Save(ctx)
+	}
+	return err
+}
+
+// openMerge returns the state's open merge, or nil.
+func openMerge(ctx context.Context, s *State) (*merge.Open, error) {
+	p, ok := s.Part(mergePartName).(*mergePart)
+	if !ok {
+		return nil, nil
+	}
+	if !p.fresh {
+		data, err := s.Editor.Snapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		open := p.open.Clone()
+		if err := open.Refresh(ctx, data); err != nil {
+			return nil, err
+		}
+		p.open, p.fresh = open, true
+	}
+	return p.open, nil
+}
+
+// conflictTables provides trail_conflicts, and trail_conflicts_TABLE, which has that table's key columns first.
+func conflictTables(name string, catalog *table.Catalog) *Virtual {
+	var of *table.Layout
+	if tableName, ok := strings.CutPrefix(name, "trail_conflicts_"); ok {
+		if of = catalog.Table(tableName); of == nil {
+			return nil
+		}
+	} else if name != "trail_conflicts" {
+		return nil
+	}
+	t := &conflictTable{of: of}
+	own := append(merge.Columns(), "take", "value")
+	var columns []VirtualColumn
+	if of != nil {
+		t.keys = of.KeyColumns
+	}
+	for _, i := range t.keys {
+		c := of.Columns[i]
+		for slices.Contains(own, table.Fold(c.Name)) || c.Name != of.Columns[i].Name && of.Position(c.Name) >= 0 {
+			c.Name = "key_" + c.Name
+		}
+		columns = append(columns, VirtualColumn{Name: c.Name, Type: c.Type, Collate: c.Collate, Searchable: len(t.keys) == 1 && c.Collate == table.Binary})
+	}
+	for _, name := range own {
+		columns = append(columns, VirtualColumn{Name: name})
+	}
+	t.take = len(columns) - 2
+	return &Virtual{Columns: columns, Rows: t.rows, Update: t.update,
+		Refusal: "a conflict row goes when it is settled: set take to 'ours', 'theirs' or 'base', or set value"}
+}
+
+type conflictTable struct {
+	// of is the one table whose conflicts it holds, or nil, and keys are its key columns.
+	of   *table.Layout
+	keys []int
+	// take is the position of that column; value follows it.
+	take int
+}
+
+func (t *conflictTable) rows(ctx context.Context, s *State, given []value.Value) iter.Seq2[VirtualRow, error] {
+	return func(yield func(VirtualRow, error) bool) {
+		open, err := openMerge(ctx, s)
+		if err != nil {
+			yield(VirtualRow{}, err)
+		}
+		if open == nil {
+			return
+		}
+		var name string
+		var key []byte
+		if t.of != nil {
+			name = t.of.Name
+		}
+		if len(t.keys) == 1 && !given[0].IsNull() {
+			key = value.AppendKey(nil, given[0])
+		}
+		var values []value.Value
+		for row, err := range open.Rows(s.Editor.Catalog(), name, key) {
+			values = append(values[:0], make([]value.Value, len(t.keys))...)
+			copy(values, row.Key)
+			values = append(values, row.Values...)
+			if !yield(VirtualRow{Key: row.ID, Values: values}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (t *conflictTable) update(ctx context.Context, s *State, id []byte, set map[int]value.Value) error {
+	open, err := openMerge(ctx, s)
+	if err != nil {
+		return err
+	}
+	take, taking := set[t.take]
+	v, setting := set[t.take+1]
+	switch {
+	case len(set) > 2 || len(set) == 2 && taking != setting || !taking && !setting:
+		return errors.New("only take and value can be set in a conflict row")
+	case setting && !take.IsNull() && !v.IsNull():
+		return errors.New("set take or value in a conflict row, not both")
+	case setting && take.IsNull():
+		s.Editor, err = open.Set(ctx, s.Editor, id, v.Clone())
+		return err
+	case take.IsNull():
+		return nil // as from a CASE that has no answer for this row
+	}
+	for _, side := range [...]merge.Side{merge.Ours, merge.Theirs, merge.Base} {
+		if table.Fold(string(take.Bytes())) == side.String() {
+			s.Editor, err = open.Take(ctx, s.Editor, id, side)
+			return err
+		}
+	}
+	return fmt.Errorf("take is 'ours', 'theirs' or 'base', not %s", take)
+}

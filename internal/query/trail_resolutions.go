@@ -1,0 +1,45 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"tabletrail/internal/merge"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// resolutionTable provides trail_resolutions: each clash that was settled in the branch's history, newest commit first.
+func resolutionTable(name string, _ *table.Catalog) *Virtual {
+	if name != "trail_resolutions" {
+		return nil
+	}
+	v := &Virtual{Rows: resolutionRows}
+	for _, name := range append(merge.ResolutionColumns(), "decided_by", "decided_at", "commit_hash") {
+		v.Columns = append(v.Columns, VirtualColumn{Name: name})
+	}
+	return v
+}
+
+func resolutionRows(ctx context.Context, s *State, _ []value.Value) iter.Seq2[VirtualRow, error] {
+	return func(yield func(VirtualRow, error) bool) {
+		g := s.Work.Repo.Graph
+		for c, err := range g.Log(s.Work.Head) {
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				yield(VirtualRow{}, err)
+				return
+			}
+			if c.Notes.IsZero() {
+				continue
+			}
+			decided := []value.Value{value.Text(c.Author), value.Text(c.Time.UTC().Format(time.DateTime)), value.Text(c.Hash.String())}
+			for r, err := range merge.Resolutions(g, c) {
+				if !yield(VirtualRow{Values: append(r.Values, decided...)}, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
