@@ -81,6 +81,8 @@ func (a *app) sync(ctx context.Context, r *repo.Repo, name, message string) erro
 	report, err := host.Sync(ctx, remote.SyncOptions{Who: who, Saved: func(report remote.Report) {
 		saved = time.Since(began)
 		a.tell("%s", savedLine(report))
+	}, Leading: func() {
+		a.tell("this laptop is now landing others' work, which speeds them up; it may be closed at any time")
 	}})
 	if errors.Is(err, repo.ErrDirty) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"crypto/rand"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -75,4 +76,29 @@ func (g *Graph) parent(c *Commit) (*Commit, error) {
 		return nil, nil
 	}
 	return g.Load(c.Against())
+}
+
+// Check returns an error unless a commit from elsewhere fits into the graph: walks rely on its height, and on the
+// commits that it borrows from being below it.
+func (g *Graph) Check(c *Commit) error {
+	var highest uint64
+	for _, h := range c.Parents {
+		parent, err := g.Load(h)
+		if err != nil {
+			return err
+		}
+		highest = max(highest, parent.Height)
+	}
+	sound := c.Height == highest+1
+	for _, r := range c.borrowed {
+		lender, err := g.Load(r.tip)
+		if err != nil {
+			return err
+		}
+		sound = sound && lender.Height < c.Height && uint64(r.count) < lender.Height
+	}
+	if !sound {
+		return fmt.Errorf("%w: commit %s is out of place among its ancestors", chunk.ErrCorrupt, c.Hash.Short())
+	}
+	return nil
 }

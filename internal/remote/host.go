@@ -50,9 +50,9 @@ type Host struct {
 	// witnessed holds the id of each record that this laptop has seen, and newest the highest generation among them.
 	witnessed map[uint64]id
 	newest    uint64
-	// roundTrip is the least time that reading the manifest has taken.
-	roundTrip time.Duration
-	swaps     int
+	// quickest is the least time that reading the manifest has taken.
+	quickest time.Duration
+	swaps    int
 }
 
 // A view is the manifest as it was read. An empty host has one of generation 0.
@@ -111,6 +111,13 @@ func (h *Host) current() *view {
 	return h.latest
 }
 
+// roundTrip returns about how long a small request takes on an idle link.
+func (h *Host) roundTrip() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.quickest
+}
+
 // look reads the manifest, and returns a view that is at least as new as any swap that ended before the call.
 func (h *Host) look(ctx context.Context) (*view, error) {
 	h.mu.Lock()
@@ -137,8 +144,10 @@ func (h *Host) look(ctx context.Context) (*view, error) {
 		}
 	}
 	h.mu.Lock()
-	if took := v.readAt.Sub(began); h.roundTrip == 0 || took < h.roundTrip {
-		h.roundTrip = took
+	if took := v.readAt.Sub(began); known == nil {
+		h.quickest = took / 2 // the first request also opens a connection
+	} else {
+		h.quickest = min(h.quickest, took)
 	}
 	h.mu.Unlock()
 	return h.accept(v, least)

@@ -21,6 +21,8 @@ const (
 	maxLevel   = 16
 	// foldAt is the size of the tail, in bytes, from which it is moved to an index file.
 	foldAt = 3 << 10
+	// longTail is the size from which no record is added until it has been.
+	longTail = 7 << 10
 )
 
 // A span is an index file, and the generations for which it is named. The file may also hold earlier ones, which

@@ -22,6 +22,8 @@ type mirror struct {
 	begun int
 	// newest is the last record that the laptop has seen.
 	newest mark
+	// epoch is the last that the laptop has read, with which a sync names its pack before it has read the manifest.
+	epoch uint64
 	// lost are the refs that the host had before it was recovered from a backup, until they have been put back.
 	lost history.Refs
 }
@@ -51,6 +53,7 @@ func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 	}
 	r := wire.NewReader(payload)
 	m.identity, m.fetched, m.newest, m.begun = readID(r), mark{r.Uint(), readID(r)}, mark{r.Uint(), readID(r)}, r.Below(math.MaxInt32)
+	m.epoch = r.Uint()
 	r.Require(lists.Len() == 2)
 	if err := r.End("what this laptop knows of the host"); err != nil {
 		return nil, err
@@ -93,6 +96,7 @@ func (m *mirror) save(store chunk.Store, stored *repo.Remote) error {
 		w.Raw(at.id[:])
 	}
 	w.Count(m.begun)
+	w.Uint(m.epoch)
 	stored.Branches, stored.Tags = lists[2], lists[3]
 	stored.Seen, err = store.Put(w)
 	return err
@@ -108,7 +112,7 @@ func (h *Host) remember() error {
 func (h *Host) saveMirror() error {
 	m := h.mirror
 	h.mu.Lock()
-	m.identity, m.newest = h.identity, mark{h.newest, h.witnessed[h.newest]}
+	m.identity, m.newest, m.epoch = h.identity, mark{h.newest, h.witnessed[h.newest]}, h.latest.epoch
 	h.mu.Unlock()
 	return h.repo.Note(func(n *repo.Notes) error {
 		stored, ok := n.Remotes[h.name]

@@ -11,7 +11,6 @@ import (
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
-	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/wire"
 )
@@ -105,8 +104,8 @@ func putClosed(store chunk.Store, data []byte) error {
 }
 
 // contentsOf lists the chunks that commits add to their parents, each after those that it refers to. The commits
-// must be in that order too.
-func contentsOf(g *history.Graph, commits []*history.Commit) iter.Seq2[chunk.Hash, error] {
+// must be in that order too. Last come any extra chunks.
+func contentsOf(g *history.Graph, commits []*history.Commit, extra ...chunk.Hash) iter.Seq2[chunk.Hash, error] {
 	return func(yield func(chunk.Hash, error) bool) {
 		listed := map[chunk.Hash]bool{}
 		list := func(h chunk.Hash, err error) bool {
@@ -118,7 +117,6 @@ func contentsOf(g *history.Graph, commits []*history.Commit) iter.Seq2[chunk.Has
 		}
 		for _, c := range commits {
 			inherited := false
-			var olds []table.Snapshot
 			for _, h := range c.Parents {
 				parent, err := g.Load(h)
 				if err != nil {
@@ -126,11 +124,6 @@ func contentsOf(g *history.Graph, commits []*history.Commit) iter.Seq2[chunk.Has
 					return
 				}
 				inherited = inherited || parent.Catalog == c.Catalog
-				old, err := g.Env.Load(parent.Snapshot)
-				if olds = append(olds, old); err != nil {
-					yield(h, err)
-					return
-				}
 			}
 			if !inherited && !list(c.Catalog, nil) {
 				return
@@ -142,39 +135,14 @@ func contentsOf(g *history.Graph, commits []*history.Commit) iter.Seq2[chunk.Has
 					}
 				}
 			}
-			for h, err := range snapshotChunks(g, c, olds) {
-				if !list(h, err) {
-					return
-				}
-			}
 			if !list(c.Hash, nil) {
 				return
 			}
 		}
-	}
-}
-
-// snapshotChunks lists the chunks of a commit's tables that its parents' tables lack.
-func snapshotChunks(g *history.Graph, c *history.Commit, olds []table.Snapshot) iter.Seq2[chunk.Hash, error] {
-	return func(yield func(chunk.Hash, error) bool) {
-		data, err := g.Env.Load(c.Snapshot)
-		if err != nil {
-			yield(c.Snapshot, err)
-			return
-		}
-		for _, t := range data.Tables() {
-			var before []tree.Tree
-			for _, old := range olds {
-				if was, err := old.Table(t.Name); err == nil {
-					before = append(before, was.Rows)
-				}
-			}
-			for h, err := range tree.NewChunks(t.Rows, before...) {
-				if !yield(h, err) {
-					return
-				}
+		for _, h := range extra {
+			if !list(h, nil) {
+				return
 			}
 		}
-		yield(c.Snapshot, nil)
 	}
 }

@@ -143,7 +143,7 @@ func (h *Host) change(ctx context.Context, plan func(*view, history.Refs) (*reco
 
 // amend is change for a plan that returns the whole next manifest, as successor makes it.
 func (h *Host) amend(ctx context.Context, plan func(*view, history.Refs) (*manifest, error)) (moved bool, err error) {
-	v, err := h.look(ctx)
+	v, err := h.awaitTurn(ctx)
 	if err != nil {
 		return false, h.finish(nil, err)
 	}
@@ -154,13 +154,11 @@ func (h *Host) amend(ctx context.Context, plan func(*view, history.Refs) (*manif
 		if v, refs, err = h.refsAt(ctx, v); err != nil {
 			break
 		}
-		planned := time.Now()
 		if next, err = plan(v, refs); next == nil || err != nil {
 			break
 		}
 		rec := next.tail[len(next.tail)-1]
 		rec.verdicts = []verdict{{request: q.id}}
-		h.options.Trace("planned in %v", time.Since(planned))
 		if _, err = h.swap(ctx, q, v, next); errors.Is(err, bucket.ErrThrottled) {
 			err = nil
 		}
@@ -173,18 +171,34 @@ func (h *Host) amend(ctx context.Context, plan func(*view, history.Refs) (*manif
 			return true, nil
 		}
 		if err == nil {
-			v, err = h.awaitTurn(ctx, losses)
+			err = sleep(ctx, h.backoff(losses, 200*time.Millisecond, 8*time.Second))
+		}
+		if err == nil {
+			v, err = h.awaitTurn(ctx)
 		}
 	}
 	return false, h.finish(q, err)
 }
 
-// awaitTurn waits after a lost swap, and returns the view on which to try again.
-func (h *Host) awaitTurn(ctx context.Context, losses int) (*view, error) {
-	if err := sleep(ctx, h.backoff(losses, 200*time.Millisecond, 10*time.Second)); err != nil {
-		return nil, err
+// awaitTurn returns a view on which to try a swap. While a lander is at work, that is one which the lander made, so
+// that however many others write, it loses at most every second swap.
+func (h *Host) awaitTurn(ctx context.Context) (*view, error) {
+	var unchanged uint64
+	var since time.Time
+	for {
+		v, err := h.look(ctx)
+		if err != nil || !v.hasLander() || v.lander.beat == v.generation {
+			return v, err
+		}
+		if v.generation != unchanged {
+			unchanged, since = v.generation, time.Now()
+		} else if time.Since(since) > h.patience() {
+			return v, nil
+		}
+		if err := sleep(ctx, h.upTo(leastPoll+2*h.roundTrip())); err != nil {
+			return nil, err
+		}
 	}
-	return h.look(ctx)
 }
 
 // refsAt returns the host's refs without fetching their commits, and the view that they are of: v, or a newer one.

@@ -71,7 +71,7 @@ func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, 
 		next.identity = h.newID()
 		return next, bucket.Probe(ctx, h.bucket, fileName{0, h.newID()}.String())
 	}
-	if tailSize(v.manifest) < foldAt {
+	if size := tailSize(v.manifest); size < foldAt || size < longTail && v.hasLander() { // a lander folds as it goes
 		return next, nil
 	}
 	f, err := h.uploadFold(ctx, v.manifest)
@@ -88,7 +88,7 @@ func (h *Host) swap(ctx context.Context, q *request, v *view, next *manifest) (*
 	for attempt := 0; ; attempt++ {
 		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.
 		// It may also be what makes this one fail, so the manifest is read alongside.
-		var looked func() (*view, error)
+		var looked *task[*view]
 		if doubtful {
 			looked = start(func() (*view, error) { return h.look(ctx) })
 		}
@@ -107,7 +107,7 @@ func (h *Host) swap(ctx context.Context, q *request, v *view, next *manifest) (*
 		}
 		newer, lookErr := v, error(nil)
 		if looked != nil {
-			newer, lookErr = looked()
+			newer, lookErr = looked.wait()
 		}
 		if lookErr == nil && newer.generation == v.generation && errors.Is(err, bucket.ErrConflict) {
 			newer, lookErr = h.look(ctx)
@@ -139,19 +139,4 @@ func (h *Host) countSwap() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.swaps++
-}
-
-// start runs do on another goroutine, and returns a function that waits for its result.
-func start[T any](do func() (T, error)) func() (T, error) {
-	var result T
-	var err error
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		result, err = do()
-	}()
-	return func() (T, error) {
-		<-done
-		return result, err
-	}
 }

@@ -2,10 +2,12 @@ package remote
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/progress"
 )
@@ -14,7 +16,7 @@ const (
 	// uploads is how many packs are compressed and sent at once.
 	uploads = 4
 	// maxInline is the largest pack that goes in a record instead of a file.
-	maxInline = 3 << 10
+	maxInline = 4 << 10
 )
 
 // A parcel is commits packed for the host.
@@ -35,14 +37,14 @@ func (h *Host) newFile(epoch uint64, data []byte) file {
 	return file{fileName: fileName{epoch, h.newID()}, size: int64(len(data)), sum: checksum(data)}
 }
 
-// pack packs commits, whose parents must be among them or reachable on the host. It uploads all packs but the last.
-func (h *Host) pack(ctx context.Context, commits []*history.Commit, epoch uint64) (p parcel, err error) {
+// pack packs chunks, and uploads all packs but the last.
+func (h *Host) pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], epoch uint64) (p parcel, err error) {
 	var sent []*file
 	var contents []byte
 	var task *progress.Task
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(uploads)
-	for name, err := range contentsOf(h.repo.Graph, commits) {
+	for name, err := range chunks {
 		var data []byte
 		if err == nil {
 			data, err = h.repo.Store.Get(name)
@@ -87,9 +89,10 @@ func (h *Host) send(ctx context.Context, p parcel, epoch uint64, keep int) (parc
 	return parcel{files: append(slices.Clip(p.files), f)}, h.bucket.Put(ctx, f.String(), p.rest)
 }
 
-// ship makes commits ready for a record to name: what is not small enough to go inline is uploaded.
+// ship makes commits ready for a record to name: what is not small enough to go inline is uploaded. Their parents
+// must be among them, or reachable on the host.
 func (h *Host) ship(ctx context.Context, commits []*history.Commit, epoch uint64) (parcel, error) {
-	p, err := h.pack(ctx, commits, epoch)
+	p, err := h.pack(ctx, contentsOf(h.repo.Graph, commits), epoch)
 	if err != nil {
 		return p, err
 	}

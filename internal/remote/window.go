@@ -50,6 +50,11 @@ func (w *window) change(do func()) {
 	signal(w.changed)
 }
 
+// throttle sets how many requests may be on their way, as a function of the present limit.
+func (w *window) throttle(limit func(int) int) {
+	w.change(func() { w.limit = max(1, min(mostRequests, limit(w.limit))) })
+}
+
 // signal wakes whoever waits, or next waits, on a channel with room for one.
 func signal(c chan<- struct{}) {
 	select {
