@@ -41,8 +41,10 @@ type manifest struct {
 	epoch, floor uint64
 	// rewrites counts the swaps that replaced index files, and so stopped naming some files.
 	rewrites uint64
-	lander   lander
-	index    []span
+	// time is when the last swap was made, by the host's clock, in Unix seconds. Like the lander, it is only a hint.
+	time   int64
+	lander lander
+	index  []span
 	// tail holds the records after the index: at least the last.
 	tail []*record
 }
@@ -80,6 +82,7 @@ func (m *manifest) encode() []byte {
 		w.Uint(n)
 	}
 	w.Raw(m.lander.id[:])
+	w.Int(m.time)
 	w.Int(m.lander.time)
 	w.Bool(m.lander.leaving)
 	writeLog(&w, m.index, m.tail)
@@ -102,7 +105,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 		m.former = append(m.former, readID(r))
 	}
 	m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
-	m.lander.id, m.lander.time, m.lander.leaving = readID(r), r.Int(), r.Bool()
+	m.lander.id, m.time, m.lander.time, m.lander.leaving = readID(r), r.Int(), r.Int(), r.Bool()
 	m.index, m.tail = readLog(r, 1, m.generation)
 	r.Require(len(m.tail) > 0 && m.floor <= m.epoch && m.generation < math.MaxInt64)
 	return m, r.End("the manifest")

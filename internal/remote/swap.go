@@ -71,7 +71,8 @@ func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, 
 		next.identity = h.newID()
 		return next, bucket.Probe(ctx, h.bucket, fileName{0, h.newID()}.String())
 	}
-	if size := tailSize(v.manifest); size < foldAt || size < longTail && v.hasLander() { // a lander folds as it goes
+	// A lander folds as it goes. Others each pick a size at which to, so that rivals are not all held up at once.
+	if size := tailSize(v.manifest); size < foldAt+int(h.upTo(longTail-foldAt)) || size < longTail && v.hasLander() {
 		return next, nil
 	}
 	f, err := h.uploadFold(ctx, v.manifest)
@@ -84,6 +85,7 @@ func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, 
 // swap tries to replace v's manifest, and returns a view that is newer than v: the swap's own, or a rival's. If
 // the host wants fewer swaps, and this one is certainly not applied, the error wraps bucket.ErrThrottled.
 func (h *Host) swap(ctx context.Context, q *request, v *view, next *manifest) (*view, error) {
+	next.time = v.now().Unix()
 	data, began, doubtful := next.encode(), time.Now(), false
 	for attempt := 0; ; attempt++ {
 		// The same bytes on the same condition can be applied only once, so an attempt in doubt is simply repeated.

@@ -10,8 +10,10 @@ import (
 const (
 	// leastPoll is the shortest time between two reads of the manifest or of the inbox.
 	leastPoll = 40 * time.Millisecond
-	// soloWait is how long a laptop on a quiet host catches up before it also asks others to land its work.
-	soloWait = 400 * time.Millisecond
+	// soloWait is how long a laptop catches up before it also asks others to land its work. A host is quiet if it has
+	// had no swap for quietAfter; on any other the laptop waits no longer than catching up takes without the network.
+	quietAfter = 4 * time.Second
+	soloWait   = 400 * time.Millisecond
 	// neglect is how long a ticket may go undecided, while a lander swaps, before its owner asks for the lead.
 	neglect = 20 * time.Second
 	// quickPass is a pass of catching up so short that the laptop counts as caught up.
@@ -59,13 +61,28 @@ func (s *syncer) pursue(ctx context.Context, own *submission, v *view, waited ti
 		return err
 	}
 	lead := !s.ledByAnother(v, own.postedAt, s.offeredAt)
-	wantLead := lead || own.alone || waited > neglect
+	wantLead, ticketed := lead || own.alone || waited > neglect, !own.alone && v.generation > 0 && v.lander.id != s.me
+	if !lead && ticketed {
+		// The first ticket goes out before any download can take the open connections.
+		first := own.postedAt.IsZero()
+		if err := s.post(ctx, own, v.manifest); err != nil {
+			return err
+		}
+		if first {
+			own.notice.writing.join()
+		}
+	}
 	ready, err := s.prepare(ctx, v, own.branch, wantLead)
 	if err != nil {
 		return err
 	}
-	busy := s.contended || !lead || s.othersWait() || waited > soloWait && !ready
-	if busy && !own.alone && v.generation > 0 && v.lander.id != s.me {
+	solo := soloWait
+	if v.now().Sub(time.Unix(v.time, 0)) < quietAfter {
+		solo = leastPoll
+		s.contended = s.contended || waited > solo && !ready && !own.alone
+	}
+	busy := s.contended || !lead || s.othersWait() || waited > solo && !ready
+	if busy && ticketed {
 		if err := s.post(ctx, own, v.manifest); err != nil {
 			return err
 		}
@@ -81,7 +98,7 @@ func (s *syncer) pursue(ctx context.Context, own *submission, v *view, waited ti
 	case wantLead && ready:
 		s.keepOffer(ctx)
 	case !busy:
-		return s.await(ctx, soloWait-waited)
+		return s.await(ctx, solo-waited)
 	}
 	return s.poll(ctx, !wantLead)
 }
