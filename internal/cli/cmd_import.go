@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/files"
+	"tabletrail/internal/inspect"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/table"
 )
 
 type importFlags struct {
@@ -87,16 +89,21 @@ func (f *importFlags) options() (files.ImportOptions, error) {
 	return o, o.Check()
 }
 
-func (a *app) runImport(ctx context.Context, r *repo.Repo, table, path string, f *importFlags) error {
+func (a *app) runImport(ctx context.Context, r *repo.Repo, name, path string, f *importFlags) error {
 	o, err := f.options()
 	if err != nil {
 		return usageError{err}
 	}
+	if o.DryRun {
+		o.Preview = func(result *files.Imported, before, after table.Snapshot) error {
+			return a.preview(ctx, result, before, after)
+		}
+	}
 	var done *files.Imported
 	if path == "-" {
-		done, err = files.Import(ctx, r, table, a.stdin, o)
+		done, err = files.Import(ctx, r, name, a.stdin, o)
 	} else {
-		done, err = files.ImportFile(ctx, r, table, path, o)
+		done, err = files.ImportFile(ctx, r, name, path, o)
 	}
 	if err != nil {
 		return err
@@ -106,14 +113,28 @@ func (a *app) runImport(ctx context.Context, r *repo.Repo, table, path string, f
 	if done.Columns != nil {
 		summary = fmt.Sprintf("new table %s (%s)\n%s", done.Table, strings.Join(done.Columns, ", "), summary)
 	}
+	next := "see them with 'tabletrail conflicts', where \"theirs\" is the file"
 	if done.DryRun {
-		summary += " (a dry run: nothing was saved)"
+		summary, next = summary+" (a dry run: nothing was saved)", "so it would be, without --dry-run"
 	}
-	if err := a.report(done, "%s", summary); err != nil || done.Conflicts == 0 {
+	if !done.DryRun || !a.json {
+		err = a.report(done, "%s", summary)
+	}
+	if err != nil || done.Conflicts == 0 {
 		return err
 	}
-	if done.DryRun {
-		return fmt.Errorf("%d would be left, and %w", done.Conflicts, repo.ErrConflicts)
+	return fmt.Errorf("%w (%d): %s", repo.ErrConflicts, done.Conflicts, next)
+}
+
+// preview prints what an import would change, as diff would afterwards. The rows of a new table are only counted.
+func (a *app) preview(ctx context.Context, result *files.Imported, before, after table.Snapshot) error {
+	d, err := inspect.Snapshots(ctx, before, after)
+	switch isNew := result.Columns != nil; {
+	case err != nil || isNew && !a.json:
+		return err
+	case a.json:
+		return a.page().diffJSON(ctx, result, d, isNew)
+	default:
+		return a.page().diff(ctx, d, false)
 	}
-	return fmt.Errorf("%d %w: see them with 'tabletrail conflicts', where \"theirs\" is the file", done.Conflicts, repo.ErrConflicts)
 }

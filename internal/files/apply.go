@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/progress"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
-	"tabletrail/internal/value"
 )
 
 // Counts say what an import does to a table's rows.
@@ -113,19 +112,25 @@ func (b *batch) apply(ctx context.Context, old tree.Tree, mode Mode, keep bool) 
 
 // count counts a pair whose row will have these cells, and reports whether that is a change.
 func (c *Counts) count(p *pair, cells []byte) bool {
-	if p.line == 0 {
-		c.Deleted++
-		return true
+	if p.line > 0 {
+		c.Rows++
 	}
-	if c.Rows++; p.madeUp {
+	if p.madeUp {
 		c.madeUp++
 	}
-	if p.old == nil {
+	return c.countChange(p.old, cells)
+}
+
+func (c *Counts) countChange(was, is []byte) bool {
+	switch {
+	case is == nil:
+		c.Deleted++
+	case was == nil:
 		c.Added++
-	} else if !bytes.Equal(p.old, cells) {
-		c.Changed++
-	} else {
+	case bytes.Equal(was, is):
 		return false
+	default:
+		c.Changed++
 	}
 	return true
 }
@@ -189,38 +194,6 @@ func (b *batch) locate(err error) error {
 		return fmt.Errorf("%s %d: %w", b.Unit, line+other, err)
 	}
 	return err
-}
-
-// An overlay works out the cells of a row that the file and the table may both have.
-type overlay struct {
-	layout   *table.Layout
-	given    []int // nil if the file's rows stand as they are
-	old, new *table.Row
-	values   []value.Value
-	buffer   []byte
-}
-
-func newOverlay(s *sheet, keep bool) *overlay {
-	o := &overlay{layout: s.layout, old: s.layout.NewRow(), new: s.layout.NewRow()}
-	if keep && len(s.given()) < len(s.layout.Columns) {
-		o.given = s.given()
-	}
-	return o
-}
-
-func (o *overlay) cells(p *pair) (cells []byte, deleted bool, err error) {
-	if p.line == 0 || p.old == nil || o.given == nil {
-		return p.cells, p.line == 0, nil
-	}
-	if err := errors.Join(o.old.Reset(p.key, p.old), o.new.Reset(p.key, p.cells)); err != nil {
-		return nil, false, err
-	}
-	o.values = o.old.AppendValues(o.values[:0])
-	for _, i := range o.given {
-		o.values[i] = o.new.Column(i)
-	}
-	o.buffer = o.layout.AppendCells(o.buffer[:0], o.values)
-	return o.buffer, false, o.layout.CheckSize(p.key, o.buffer)
 }
 
 // remark adds notes on what the user may not expect. reset says that rows lost their cells in the columns that the

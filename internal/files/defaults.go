@@ -1,9 +1,9 @@
 package files
 
 import (
-	"fmt"
 	"slices"
 
+	"tabletrail/internal/query/lite"
 	"tabletrail/internal/table"
 	"tabletrail/internal/value"
 )
@@ -24,7 +24,7 @@ func newDefaults(s *sheet) (d defaults, err error) {
 		if !l.InKey(i) {
 			d.absent = append(d.absent, i)
 		}
-		if d.of[i], err = constantDefault(c); err != nil {
+		if d.of[i], err = lite.Default(c); err != nil {
 			return d, err
 		}
 	}
@@ -43,13 +43,4 @@ func (d defaults) fill(row []value.Value) (err error) {
 // invented reports whether the database makes up column i of the key where it is left out.
 func invented(l *table.Layout, i int) bool {
 	return l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "" && len(l.Columns[i].Fill) == 0)
-}
-
-func constantDefault(c table.Column) (func() (value.Value, error), error) {
-	return func() (value.Value, error) {
-		if len(c.Fill) == 0 {
-			return value.Value{}, fmt.Errorf("the file must give %s, whose default is an expression", c.Name)
-		}
-		return value.DecodeCell(c.Fill, new([]byte)), nil
-	}, nil
 }

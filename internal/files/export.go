@@ -1,14 +1,16 @@
 package files
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/repo"
 )
 
@@ -35,19 +37,31 @@ type Exported struct {
 
 // Export writes a table to w in key order, and remembers that it did, so that Import can later tell what was edited.
 func Export(ctx context.Context, r *repo.Repo, name string, w io.Writer, o ExportOptions) (*Exported, error) {
+	return export(ctx, r, name, o, func(f Format, t grid.Table) ([]string, error) { return f.write(w, t, o.Verbatim, r.Env.TempDir) })
+}
+
+func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, write func(Format, grid.Table) ([]string, error)) (*Exported, error) {
 	format, err := formatToWrite(o.Format, o.Name)
 	if err != nil {
 		return nil, err
 	}
-	work, err := r.View()
+	w, err := r.View()
 	if err != nil {
 		return nil, err
 	}
-	data, err := work.DataAt(ctx, o.At)
+	commit, err := w.Resolve(cmp.Or(o.At, "HEAD"))
+	if err != nil {
+		return nil, err
+	}
+	data, err := w.DataAt(ctx, o.At)
 	if err != nil {
 		return nil, err
 	}
 	t, err := data.Table(name)
+	if err != nil {
+		return nil, err
+	}
+	record, err := newRecord(ctx, w, commit, data, t)
 	if err != nil {
 		return nil, err
 	}
@@ -56,38 +70,66 @@ func Export(ctx context.Context, r *repo.Repo, name string, w io.Writer, o Expor
 		return nil, err
 	}
 	defer end()
+	rows.Origin, record.Path = record.origin(), fullPath(o.Name)
 	done := &Exported{Table: t.Name, Rows: rows.Count, Format: format}
-	if done.Notes, err = format.write(w, rows, o.Verbatim); err != nil {
+	if done.Notes, err = write(format, rows); err != nil {
 		return nil, err
+	}
+	if o.Passing {
+		return done, nil
+	}
+	if err := r.Note(record.remember); err != nil { // as in a database on a locked stick
+		done.Notes = append(done.Notes, fmt.Sprintf("the export could not be remembered (%v), so import it with --base %s", err, commit.Hash.Short()))
 	}
 	return done, nil
 }
 
-// ExportFile is Export to a file. If it fails, a file that was there stays as it was.
-func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOptions) (done *Exported, err error) {
-	o.Name = path
+// ExportFile is Export to a file. If it fails, a file that was there stays as it was. An SQLite file that is there
+// keeps its other tables.
+func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOptions) (*Exported, error) {
+	old, err := os.Stat(path)
+	there, special := err == nil, err == nil && !old.Mode().IsRegular() // a pipe or a device
+	o.Name, o.Passing = path, o.Passing || special
+	return export(ctx, r, name, o, func(f Format, t grid.Table) (notes []string, err error) {
+		if f == SQLite && there && !special {
+			return nil, sqlitefile.Write(path, t)
+		}
+		write := func(w io.Writer) (err error) {
+			notes, err = f.write(w, t, o.Verbatim, r.Env.TempDir)
+			return err
+		}
+		switch {
+		case special:
+			err = writeTo(path, 0, 0, write)
+		case there:
+			err = replaceFile(path, old.Mode().Perm(), write)
+		default:
+			err = replaceFile(path, 0o666, write)
+		}
+		return notes, err
+	})
+}
+
+func writeTo(path string, flags int, mode os.FileMode, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, mode)
+	if err != nil {
+		return fmt.Errorf("can't write in %s: %w", filepath.Dir(path), errors.Unwrap(err))
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+// replaceFile writes a file under another name, and then gives it its own.
+func replaceFile(path string, mode os.FileMode, write func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	draft, flags, mode := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()[:10]+".tmp"), os.O_CREATE|os.O_EXCL, os.FileMode(0o666)
-	if old, err := os.Stat(o.Name); err == nil && old.Mode().IsRegular() {
-		mode = old.Mode().Perm()
-	} else if err == nil { // a pipe or a device
-		draft, flags, o.Passing = o.Name, 0, true
+	draft := filepath.Join(filepath.Dir(path), ".tabletrail-"+newID()+".tmp")
+	defer os.Remove(draft)
+	if err := writeTo(draft, os.O_CREATE|os.O_EXCL, mode, write); err != nil {
+		return err
 	}
-	file, err := os.OpenFile(draft, os.O_WRONLY|flags, mode)
-	if err != nil {
-		return nil, fmt.Errorf("can't write %s: %w", o.Name, errors.Unwrap(err))
+	if err := os.Rename(draft, path); err != nil {
+		return fmt.Errorf("can't replace %s (is it open in another program?): %w", path, errors.Unwrap(err))
 	}
-	done, err = Export(ctx, r, name, file, o)
-	if err = errors.Join(err, file.Close()); flags == 0 {
-		return done, err
-	}
-	if err == nil {
-		if err = os.Rename(draft, path); err == nil {
-			return done, nil
-		}
-		err = fmt.Errorf("can't replace %s (is it open in another program?): %w", o.Name, errors.Unwrap(err))
-	}
-	return nil, errors.Join(err, os.Remove(draft))
+	return nil
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -9,6 +10,10 @@ import (
 
 	"tabletrail/internal/files/csv"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/jsonl"
+	"tabletrail/internal/files/parquet"
+	"tabletrail/internal/files/sqlitefile"
+	"tabletrail/internal/files/xlsx"
 )
 
 // A Format is a kind of file.
@@ -94,18 +99,43 @@ func (f Format) separator() byte {
 }
 
 // open reads a file's header. The caller calls done when it has finished with the file.
-func (f Format) open(in grid.Input) (file *grid.File, done func(), err error) {
+func (f Format) open(ctx context.Context, in grid.Input) (file *grid.File, done func(), err error) {
+	switch done = func() {}; f {
+	case SQLite:
+		return sqlitefile.Open(ctx, in)
+	case XLSX:
+		file, err = xlsx.Open(in)
+		return file, done, err
+	case Parquet:
+		file, err = parquet.Open(in)
+		return file, done, err
+	}
 	if in.Data, done, err = in.Text(); err != nil {
 		return nil, nil, err
 	}
-	if file, err = csv.Open(in, f.separator()); err != nil {
+	if f == JSONL {
+		file, err = jsonl.Open(ctx, in)
+	} else {
+		file, err = csv.Open(in, f.separator())
+	}
+	if err != nil {
 		done()
 	}
 	return file, done, err
 }
 
 // write writes a table, and returns any notes for the user.
-func (f Format) write(w io.Writer, t grid.Table, verbatim bool) (notes []string, err error) {
+func (f Format) write(w io.Writer, t grid.Table, verbatim bool, tempDir func() string) (notes []string, err error) {
+	switch f {
+	case XLSX:
+		return nil, xlsx.Write(w, t)
+	case JSONL:
+		return nil, jsonl.Write(w, t)
+	case Parquet:
+		return nil, parquet.Write(w, t)
+	case SQLite:
+		return nil, sqlitefile.Stream(w, t, tempDir())
+	}
 	guarded, err := csv.Write(w, t, f.separator(), verbatim)
 	if guarded > 0 {
 		notes = append(notes, fmt.Sprintf("put an apostrophe before %d texts that a spreadsheet would run as formulas; "+

@@ -7,9 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 
-	"tabletrail/internal/chunk"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/spelling"
 	"tabletrail/internal/repo"
@@ -32,13 +30,13 @@ type ImportOptions struct {
 	// Key names the key's columns, and Types maps headings to SQL types, for a table that has yet to be made.
 	Key   []string
 	Types map[string]string
-	// Base is the revision that the file began as, for Update and Replace. If it is empty, the database's own exports
-	// are recognised.
+	// Base is what the file began as, for Update and Replace: a revision, an export as an error has named it, or
+	// BaseNow. If it is empty, exports are recognised.
 	Base string
 	// DryRun does everything but save.
 	DryRun bool
-	// Preview, if it is set, sees the working set before and after the import.
-	Preview func(before, after table.Snapshot) error
+	// Preview, if it is set, sees the result, and the working set before and after, just before that would be saved.
+	Preview func(result *Imported, before, after table.Snapshot) error
 
 	// Name is what the file is called. ImportFile sets it.
 	Name   string
@@ -117,7 +115,10 @@ func Import(ctx context.Context, r *repo.Repo, name string, from io.Reader, o Im
 		return nil, w.RequireClean()
 	}
 	before := w.Data
-	job := &importer{ImportOptions: o, work: w, result: Imported{Table: name, DryRun: o.DryRun}}
+	job := &importer{ImportOptions: o, work: w, path: fullPath(o.Name), result: Imported{Table: name, DryRun: o.DryRun}}
+	if job.who, err = repo.Sign(w.Notes.Config); err != nil {
+		return nil, err
+	}
 	if err := job.run(ctx, data); err != nil {
 		if o.Name != "" {
 			err = fmt.Errorf("%s: %w", o.Name, err)
@@ -125,7 +126,7 @@ func Import(ctx context.Context, r *repo.Repo, name string, from io.Reader, o Im
 		return nil, err
 	}
 	if o.Preview != nil {
-		err = o.Preview(before, w.Data)
+		err = o.Preview(&job.result, before, w.Data)
 	}
 	if err == nil && !o.DryRun {
 		if err = r.Env.Indexes.Refresh(ctx, w.Data); err == nil {
@@ -148,120 +149,4 @@ func seekable(r *repo.Repo, from io.Reader) (data *io.SectionReader, done func()
 		}
 	}
 	return grid.Spool(r.Env.TempDir(), from)
-}
-
-// An importer is one import. It changes its Work, and saves nothing.
-type importer struct {
-	ImportOptions
-	work   *repo.Work
-	sheet  *sheet
-	table  table.Table // as it was before
-	result Imported
-}
-
-func (im *importer) run(ctx context.Context, data *io.SectionReader) (err error) {
-	s := &sheet{conventions: conventions{nulls: im.Null, mark: im.mark(), order: spelling.Order(im.Dates), shortYears: im.Dates != ""}}
-	format, err := formatToRead(im.Format, im.Name, data)
-	if err != nil {
-		return err
-	}
-	var names dictionary
-	if im.table, err = im.work.Data.Table(im.result.Table); err == nil {
-		im.result.Table, names = im.table.Name, newDictionary(im.table.Layout, []*table.Layout{im.table.Layout})
-	}
-	s.fresh = errors.Is(err, table.ErrNoTable)
-	in := grid.Input{Data: data, TempDir: im.work.Repo.Env.TempDir(), Table: im.result.Table, Hints: im.Hints,
-		Known: func(heading string) bool { return names.find(heading) >= 0 }}
-	file, done, err := format.open(in)
-	if err != nil {
-		return err
-	}
-	defer done()
-	s.File, im.sheet = file, s
-	if s.places, err = wanted(s.Names, im.Ignore); err != nil {
-		return err
-	}
-	if s.fresh {
-		err = im.create(ctx)
-	} else {
-		err = im.fit(names)
-	}
-	if err == nil {
-		err = im.overwrite(ctx)
-	}
-	im.result.Notes = s.Notes
-	return err
-}
-
-// create makes an empty table for the file.
-func (im *importer) create(ctx context.Context) (err error) {
-	if im.Base != "" {
-		return fmt.Errorf("--base: %w: %s", table.ErrNoTable, im.result.Table)
-	}
-	s := im.sheet
-	if s.layout, err = s.design(ctx, im.result.Table, &im.ImportOptions); err != nil {
-		return err
-	}
-	for _, c := range s.layout.Columns {
-		im.result.Columns = append(im.result.Columns, c.Name+" "+c.Type.String())
-	}
-	im.table, im.Mode = table.Table{Layout: s.layout, Rows: im.work.Repo.Env.Trees.Open(chunk.Hash{})}, Insert
-	return nil
-}
-
-// fit pairs the file's columns with the table's, and refuses options that can't apply.
-func (im *importer) fit(names dictionary) error {
-	s, l := im.sheet, im.table.Layout
-	s.layout = l
-	if err := names.place(s.places, s.Names, l); err != nil {
-		return err
-	}
-	var key []int
-	for _, heading := range im.Key {
-		key = append(key, names.find(heading))
-	}
-	for heading, declared := range im.Types {
-		if i := names.find(heading); i < 0 || !sameType(declared, l.Columns[i].Type) {
-			return fmt.Errorf("--type %s=%s: table %s is there already, and ALTER TABLE changes its columns", heading, declared, l.Name)
-		}
-	}
-	switch {
-	case len(key) > 0 && l.Keyless():
-		return fmt.Errorf("--key: table %s is there already, without a key", l.Name)
-	case len(key) > 0 && !slices.Equal(slices.Sorted(slices.Values(key)), slices.Sorted(slices.Values(l.KeyColumns))):
-		return fmt.Errorf("--key: table %s is there already, and its key is %s", l.Name, strings.Join(l.Key, ","))
-	case im.Mode == Update && l.Keyless():
-		return fmt.Errorf("table %s has no key by which --update could find its rows: use --replace", l.Name)
-	case len(s.Names) > 0 && len(s.given()) == 0:
-		return fmt.Errorf("the file has none of the columns of %s", l.Name)
-	}
-	for _, i := range l.KeyColumns {
-		if c := l.Columns[i]; len(s.Names) > 0 && !slices.Contains(s.places, i) && (im.Mode == Update || c.Default == "" && i != l.MadeUpKey()) {
-			return fmt.Errorf("the file has no column %s, which is part of the key of %s", c.Name, l.Name)
-		}
-	}
-	return nil
-}
-
-// overwrite lays the file over the table as it is now.
-func (im *importer) overwrite(ctx context.Context) error {
-	s, old := im.sheet, im.table
-	b, err := s.load(ctx, im.work.Repo.Env, im.Mode == Replace)
-	if err != nil {
-		return err
-	}
-	defer b.close()
-	if err := b.match(ctx, old.Rows); err != nil {
-		return err
-	}
-	rows, n, err := b.apply(ctx, old.Rows, im.Mode, im.Mode == Update)
-	if err != nil {
-		return err
-	}
-	if im.work.Data, err = im.work.Data.With(table.Table{Layout: old.Layout, Rows: rows}); err != nil {
-		return err
-	}
-	im.result.Counts = n
-	b.remark(n, im.Mode == Replace && n.Changed > 0)
-	return b.locate(im.work.Data.Audit(ctx, old.Name, old.Rows, n.edits()))
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // sortMemory bounds the memory in which a file's rows are sorted; the rest goes to disk.
-const sortMemory = 192 << 20
+const sortMemory = 144 << 20
 
 // A sheet is a file together with the table that it is for.
 type sheet struct {
@@ -215,4 +215,3 @@ func (e *encoder) completeKey(line int64, row []value.Value) (madeUp bool, err e
 	}
 	return madeUp || l.Keyless(), nil
 }
-

@@ -89,11 +89,16 @@ func Between(ctx context.Context, w *repo.Work, from, to string) (*Diff, error) 
 	if err != nil {
 		return nil, err
 	}
-	delta, err := table.Diff(ctx, was, now)
+	return Snapshots(ctx, was, now)
+}
+
+// Snapshots compares two snapshots.
+func Snapshots(ctx context.Context, from, to table.Snapshot) (*Diff, error) {
+	delta, err := table.Diff(ctx, from, to)
 	if err != nil {
 		return nil, err
 	}
-	return newDiff(delta, sides[0], sides[1])
+	return newDiff(delta, func() (table.Snapshot, error) { return from, nil }, func() (table.Snapshot, error) { return to, nil })
 }
 
 // Commits compares two commits; a nil from stands for no tables at all.

@@ -16,7 +16,7 @@ import (
 )
 
 // sortMemory bounds one sort's memory; the rest spills to disk.
-const sortMemory = 256 << 20
+const sortMemory = 144 << 20
 
 // Indexes is a laptop's cache of secondary indexes. Each is stamped with the rows that it was built from, and
 // catches up from the difference when it is asked for with other rows. So an index can be behind, but never wrong,

@@ -57,7 +57,8 @@ func (r *reader) scan(ctx context.Context, start func() grid.Visitor) error {
 		workers.Go(func() {
 			p := &parser{dialect: r.dialect}
 			for s.take(ctx, p) {
-				if line, err := p.line, r.visitAll(p, visit); err != nil {
+				line := p.line
+				if err := r.visitAll(p, visit); err != nil {
 					s.mu.Lock()
 					s.fail(line, err)
 					s.mu.Unlock()

@@ -68,7 +68,9 @@ type File struct {
 	Unit string
 	// Separator is what divides the fields of delimited text, and otherwise zero.
 	Separator byte
-	Origin    Origin
+	// RoundsReals says that the program which saved the file may have cut reals to 15 digits.
+	RoundsReals bool
+	Origin      Origin
 	// Notes tell of anything that was passed over.
 	Notes []string
 	// Scan passes every row to a visitor, and returns the first error in the file's order. It may use several

@@ -2,6 +2,7 @@ package grid
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -105,7 +106,7 @@ func afterTitles(rows []Row) int {
 	}
 	wide := 0
 	for _, r := range rows[at+1:] {
-		if r.filled() > 1 {
+		if !BlankRow(r.Cells[1:]) {
 			wide++
 		}
 	}
@@ -138,5 +139,23 @@ func Clone(line int64, cells []Cell) Row {
 func ClearNullRow(cells []Cell) {
 	if c := &cells[0]; c.Form != Quoted && string(c.Bytes()) == NullRow && BlankRow(cells[1:]) {
 		c.Value = value.Value{}
+	}
+}
+
+// NamedSheet returns the place among names of the sheet that the user named, or else of the one named like the
+// table. It is -1 if there is none.
+func (in Input) NamedSheet(names []string) int {
+	return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, cmp.Or(in.Sheet, in.Table)) })
+}
+
+// WhichSheet is the error when none of a file's sheets, or tables, stands out.
+func (in Input) WhichSheet(what string, names []string) error {
+	switch {
+	case len(names) == 0:
+		return ErrEmpty
+	case in.Sheet != "":
+		return fmt.Errorf("--sheet: %q is not among the file's %s, which are %q", in.Sheet, what, names)
+	default:
+		return fmt.Errorf("the file has the %s %q: choose one with --sheet", what, names)
 	}
 }

@@ -1,0 +1,142 @@
+package files
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/query"
+	"tabletrail/internal/query/check"
+	"tabletrail/internal/repo"
+)
+
+// A db is a database, and a folder for files.
+type db struct {
+	*testing.T
+	repo *repo.Repo
+	dir  string
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func newDB(t *testing.T, sql string) *db {
+	t.Helper()
+	d := &db{T: t, dir: t.TempDir()}
+	d.repo = must(repo.Init(t.Context(), d.dir, repo.Signature{Author: "first", Time: time.Now()}, repo.Options{Checks: check.Compile}))
+	t.Cleanup(func() { d.ok(d.repo.Close()) })
+	d.sql(sql)
+	return d
+}
+
+func (d *db) ok(err error) {
+	d.Helper()
+	if err != nil {
+		d.Fatal(err)
+	}
+}
+
+// sql returns the rows as literals, with commas between cells and spaces between rows.
+func (d *db) sql(sql string) string {
+	d.Helper()
+	s := query.NewSession(d.repo, query.Options{})
+	defer s.Close()
+	var lines []string
+	_, err := s.Run(d.Context(), sql, func(rows *query.Rows) error {
+		for rows.Next() {
+			var cells []string
+			for _, v := range rows.Values() {
+				cells = append(cells, v.String())
+			}
+			lines = append(lines, strings.Join(cells, ","))
+		}
+		return rows.Err()
+	})
+	d.ok(err)
+	return strings.Join(lines, " ")
+}
+
+func (d *db) expect(sql, want string) {
+	d.Helper()
+	if got := d.sql(sql); got != want {
+		d.Fatalf("%s\n got %s\nwant %s", sql, got, want)
+	}
+}
+
+func (d *db) edit(change func(*repo.Work) error) { d.Helper(); d.ok(d.repo.Edit(d.Context(), change)) }
+
+func (d *db) commit() {
+	d.Helper()
+	d.edit(func(w *repo.Work) error { return w.Commit(d.Context(), must(repo.Sign(nil)), "work") })
+}
+
+// colleague commits someone else's change.
+func (d *db) colleague(sql string) {
+	d.Helper()
+	d.sql(sql)
+	d.edit(func(w *repo.Work) error {
+		return w.Commit(d.Context(), repo.Signature{Author: "colleague", Time: time.Now()}, "work")
+	})
+}
+
+func (d *db) hash(name string) chunk.Hash {
+	return must(must(must(d.repo.View()).Data.Table(name)).ContentHash())
+}
+
+func (d *db) path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(d.dir, name)
+}
+
+func (d *db) write(name, text string) string {
+	d.ok(os.WriteFile(d.path(name), []byte(text), 0o600))
+	return name
+}
+
+func (d *db) read(name string) string { return string(must(os.ReadFile(d.path(name)))) }
+
+func (d *db) export(table, name string) {
+	d.Helper()
+	_, err := ExportFile(d.Context(), d.repo, table, d.path(name), ExportOptions{})
+	d.ok(err)
+}
+
+func (d *db) load(table, name string, o ImportOptions) *Imported {
+	d.Helper()
+	done, err := ImportFile(d.Context(), d.repo, table, d.path(name), o)
+	d.ok(err)
+	return done
+}
+
+// refuse checks that an import fails with all these words, and changes nothing. It returns the message.
+func (d *db) refuse(table, name string, o ImportOptions, words ...string) string {
+	d.Helper()
+	before := d.repo.Store.Root()
+	_, err := ImportFile(d.Context(), d.repo, table, d.path(name), o)
+	if err == nil {
+		d.Fatalf("importing %s worked", name)
+	}
+	for _, word := range words {
+		if !strings.Contains(err.Error(), word) {
+			d.Fatalf("%q is not in: %v", word, err)
+		}
+	}
+	if must(d.repo.View()); d.repo.Store.Root() != before {
+		d.Fatal("a refused import changed the database")
+	}
+	return err.Error()
+}
+
+var (
+	update  = ImportOptions{Mode: Update}
+	replace = ImportOptions{Mode: Replace}
+)

@@ -1,0 +1,128 @@
+package xlsx
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/value"
+)
+
+// A style is what a number format says that a cell's number is.
+type style struct {
+	date, clock bool
+	digits      int // for a code such as 007, the digits that it is padded to
+}
+
+func (w *workbook) readStyles(part string) error {
+	var sheet struct {
+		Formats []struct {
+			ID   int    `xml:"numFmtId,attr"`
+			Code string `xml:"formatCode,attr"`
+		} `xml:"numFmts>numFmt"`
+		Cells []struct {
+			ID int `xml:"numFmtId,attr"`
+		} `xml:"cellXfs>xf"`
+	}
+	err := w.decode(part, &sheet)
+	custom := map[int]style{}
+	for _, f := range sheet.Formats {
+		custom[f.ID] = styleOf(f.Code)
+	}
+	for _, c := range sheet.Cells {
+		s, ok := custom[c.ID]
+		if !ok {
+			s = builtInStyle(c.ID)
+		}
+		w.styles = append(w.styles, s)
+	}
+	return err
+}
+
+// builtInStyle knows the formats that ECMA-376 gives numbers to, the East Asian and Thai ones included.
+func builtInStyle(id int) style {
+	within := func(from, to int) bool { return from <= id && id <= to }
+	return style{
+		date:  within(14, 17) || id == 22 || within(27, 31) || within(34, 36) || within(50, 58) || within(71, 74) || id == 77 || id == 81,
+		clock: within(18, 22) || within(32, 33) || within(45, 47) || within(75, 80),
+	}
+}
+
+func styleOf(code string) style {
+	if len(code) > 1 && len(code) <= 20 && strings.Trim(code, "0") == "" {
+		return style{digits: len(code)}
+	}
+	var letters []byte
+	code = strings.ReplaceAll(strings.ToLower(code), "general", "")
+	for at := 0; at < len(code) && code[at] != ';'; at++ {
+		switch c := code[at]; c {
+		case '\\', '_', '*':
+			at++
+		case '"':
+			at += 1 + strings.IndexByte(code[at+1:]+`"`, '"')
+		case '[': // a colour, a locale or elapsed time
+			inside, _, _ := strings.Cut(code[at+1:], "]")
+			if at += len(inside) + 1; inside != "" && strings.Trim(inside, "hms") == "" {
+				letters = append(letters, 'h')
+			}
+		default:
+			letters = append(letters, c)
+		}
+	}
+	has := func(any string) bool { return strings.ContainsAny(string(letters), any) }
+	return style{date: has("yd") || has("m") && !has("hs"), clock: has("hs")}
+}
+
+const (
+	day = 24 * 60 * 60 * 1000 // in milliseconds, the finest time that a workbook keeps
+	// A date is a count of days from 30 December 1899, once past the 29 February 1900 that never was.
+	unixEpoch    = 25569
+	firstTrueDay = 61
+	lastDay      = 2958465
+	daysTo1904   = 1462
+
+	clockLayout = "15:04:05.999"
+)
+
+// cell returns a number as its style shows it.
+func (s style) cell(number value.Value, from1904 bool) grid.Cell {
+	days := number.Real()
+	if number.Class() == value.ClassInt {
+		days = float64(number.Int())
+	}
+	switch {
+	case s.digits > 0 && number.Class() == value.ClassInt && days >= 0 && days < math.Pow10(s.digits-1):
+		return grid.Cell{Value: value.Text(fmt.Sprintf("%0*d", s.digits, number.Int())), Form: grid.String}
+	case !s.date && !s.clock:
+		return grid.Cell{Value: number, Form: grid.Native}
+	case days < 0 || days >= lastDay+1-daysTo1904 && from1904 || days >= lastDay+1 || s.date && !from1904 && (days < 1 || int(days) == firstTrueDay-1):
+		return grid.Cell{Value: value.Text("a date that can't be: " + number.String()), Form: grid.Broken}
+	case !s.date:
+		elapsed := int64(math.Round(days * day))
+		text := fmt.Sprintf("%02d%s", elapsed/(day/24), time.UnixMilli(elapsed).UTC().Format(clockLayout)[2:])
+		return grid.Cell{Value: value.Text(text), Form: grid.String}
+	case from1904:
+		days += daysTo1904
+	case days < firstTrueDay:
+		days++
+	}
+	milliseconds := int64(math.Round((days - unixEpoch) * day))
+	instant := time.UnixMilli(milliseconds).UTC()
+	if !s.clock && milliseconds%day == 0 {
+		return grid.Cell{Value: value.Text(instant.Format(time.DateOnly)), Form: grid.Date}
+	}
+	return grid.Cell{Value: value.Text(instant.Format(time.DateOnly + " " + clockLayout)), Form: grid.Timestamp}
+}
+
+// serial returns a date or timestamp as a count of days, unless that could not be read back exactly.
+func serial(text []byte) (days float64, ok bool) {
+	layout := time.DateOnly
+	if len(text) > len(layout) {
+		layout = time.DateTime
+	}
+	instant, err := time.Parse(layout, string(text))
+	days = float64(instant.Unix()*1000+unixEpoch*day) / day
+	return days, err == nil && instant.Nanosecond() == 0 && days >= firstTrueDay
+}

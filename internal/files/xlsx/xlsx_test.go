@@ -1,0 +1,111 @@
+package xlsx
+
+import (
+	"archive/zip"
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"tabletrail/internal/files/grid"
+)
+
+// book makes a workbook as other programs write one, with shared strings. Style i+1 has formats[i].
+func book(t *testing.T, settings string, formats []string, sheets ...string) grid.Input {
+	var codes, styles, names, links string
+	for i, code := range formats {
+		codes += fmt.Sprintf(`<numFmt numFmtId="%d" formatCode="%s"/>`, 200+i, appendXML(nil, code))
+		styles += fmt.Sprintf(`<xf numFmtId="%d"/>`, 200+i)
+	}
+	parts := map[string]string{
+		"_rels/.rels":          `<Relationships><Relationship Type="x/officeDocument" Target="/xl/workbook.xml"/></Relationships>`,
+		"xl/styles.xml":        `<styleSheet><numFmts>` + codes + `</numFmts><cellXfs><xf numFmtId="0"/>` + styles + `<xf numFmtId="14"/></cellXfs></styleSheet>`,
+		"xl/sharedStrings.xml": `<sst><si><t>a</t></si><si><t>b</t></si><si><r><t>ri</t></r><r><t>ch_x000D_</t></r><rPh><t>no</t></rPh></si></sst>`,
+	}
+	for i, sheet := range sheets {
+		names += fmt.Sprintf(`<sheet name="S%d" r:id="r%[1]d"/>`, i)
+		links += fmt.Sprintf(`<Relationship Id="r%d" Type="x/worksheet" Target="s%[1]d.xml"/>`, i)
+		parts[fmt.Sprintf("xl/s%d.xml", i)] = "<worksheet>" + sheet + "</worksheet>"
+	}
+	parts["xl/workbook.xml"] = `<workbook>` + settings + `<sheets>` + names + `</sheets></workbook>`
+	parts["xl/_rels/workbook.xml.rels"] = `<Relationships>` + links +
+		`<Relationship Type="x/styles" Target="styles.xml"/><Relationship Type="x/sharedStrings" Target="sharedStrings.xml"/></Relationships>`
+	var data bytes.Buffer
+	archive := zip.NewWriter(&data)
+	for name, text := range parts {
+		w, _ := archive.Create(name)
+		_, _ = io.WriteString(w, text)
+	}
+	if err := archive.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return grid.Input{Data: io.NewSectionReader(bytes.NewReader(data.Bytes()), 0, int64(data.Len())), Known: func(string) bool { return false }}
+}
+
+const header = `<row r="3"><c t="s"><v>0</v></c><c t="s"><v>1</v></c></row>`
+
+func read(t *testing.T, in grid.Input) string {
+	var out []string
+	f, err := Open(in)
+	if err == nil {
+		err = f.Scan(t.Context(), func() grid.Visitor {
+			return func(line int64, cells []grid.Cell) error {
+				if out = append(out, fmt.Sprint(line, ":", cells[1].Value)); cells[1].Form == grid.Broken {
+					out = append(out, "broken")
+				}
+				return nil
+			}
+		})
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return strings.Join(out, " ")
+}
+
+func TestCells(t *testing.T) {
+	formats := []string{`dd/mm/yyyy`, `[$-409]m/d/yy h:mm AM/PM`, `[h]:mm`, `000`, `0.0 "days";[Red]0\d`, `General`}
+	for cell, want := range map[string]string{
+		`t="s"><v>2</v>`:                  "'rich\r'",
+		`><v>1.1000000000000001</v>`:      "1.1",
+		`s="1"><v>45322</v>`:              "'2024-01-31'",
+		`s="7"><v>59</v>`:                 "'1900-02-28'",
+		`s="1"><v>60</v>`:                 "'a date that can''t be: 60' broken",
+		`s="1"><v>45322.5</v>`:            "'2024-01-31 12:00:00'",
+		`s="2"><v>45322.6041666667</v>`:   "'2024-01-31 14:30:00'",
+		`s="3"><v>1.0625</v>`:             "'25:30:00'",
+		`s="4"><v>7</v>`:                  "'007'",
+		`s="5"><v>7</v>`:                  "7",
+		`s="6"><f>3+4</f><v>7</v>`:        "7",
+		`><f>3+4</f>`:                     "'a formula that was never worked out' broken",
+		`t="e"><f>1/0</f><v>#DIV/0!</v>`:  "'#DIV/0!' broken",
+		`t="b"><v>1</v>`:                  "1",
+		`t="inlineStr"><is><t>1</t></is>`: "'1'",
+	} {
+		sheet := `<row><c t="str"><v>Title</v></c></row>` + header + `<row/><row r="9"><c r="B9" ` + cell + `</c></row>`
+		if got := read(t, book(t, "", formats, sheet)); got != "9:"+want {
+			t.Errorf("%s: got %s, want %s", cell, got, want)
+		}
+	}
+	if got := read(t, book(t, `<workbookPr date1904="1"/>`, formats, header+`<row><c/><c s="1"><v>43860</v></c></row>`)); got != "4:'2024-01-31'" {
+		t.Errorf("from 1904: %s", got)
+	}
+}
+
+func TestSheets(t *testing.T) {
+	notes, table := `<row><c t="s"><v>0</v></c></row>`, header+`<row><c><v>1</v></c><c><v>2</v></c></row>`
+	for want, sheets := range map[string][]string{
+		"4:2":          {notes, "", table, notes},
+		"--sheet":      {table, table},
+		"empty":        {""},
+		"A4:A5":        {table + `<mergeCells><mergeCell ref="A1:B2"/><mergeCell ref="A4:A5"/></mergeCells>`},
+		"out of order": {table + `<row r="2"/>`},
+		"lacks":        {header + `<row><c t="s"><v>9</v></c></row>`},
+		"can't be":     {table + `<row>`},
+	} {
+		if got := read(t, book(t, "", nil, sheets...)); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
