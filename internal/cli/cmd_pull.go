@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tabletrail/internal/history"
 	"tabletrail/internal/repo"
 )
 
@@ -30,31 +31,33 @@ Exits 3 if that leaves conflict rows, and 5 if the host can't be reached.`,
 			if err != nil {
 				return err
 			}
-			if _, ok := branches[branch]; !ok {
-				return fmt.Errorf("%s has no branch %s", from, branch)
-			}
-			theirs, err := r.Graph.Load(branches[branch])
-			if err != nil {
-				return err
-			}
-			var outcome repo.MergeOutcome
-			err = r.Edit(ctx, func(w *repo.Work) error {
-				if w.Branch != before.Branch {
-					return fmt.Errorf("the current branch was switched to %s during the download: run pull again", w.Branch)
+			var signed repo.Signature
+			err = a.merging(ctx, r, func(w *repo.Work, who repo.Signature) (repo.MergeOutcome, error) {
+				if signed = who; w.Branch != before.Branch {
+					return repo.MergeOutcome{}, errSwitched(w)
 				}
-				who, err := repo.Sign(w.Notes.Config)
-				if err == nil {
-					outcome, err = w.MergeIn(ctx, theirs, from+"/"+branch, who)
-				}
-				return err
+				return pullInto(ctx, w, who, from, branch, branches)
 			})
-			if err == nil && outcome.Conflicts > 0 {
-				err = fmt.Errorf("%d %w", outcome.Conflicts, repo.ErrConflicts)
+			if err == nil {
+				a.tellVerdicts(r, before.Head, signed)
 			}
-			if err != nil {
-				return err
-			}
-			return a.report(map[string]any{"head": theirs.Hash}, "merged %s/%s", from, branch)
+			return err
 		}),
 	}
+}
+
+func errSwitched(w *repo.Work) error {
+	return fmt.Errorf("the current branch was switched to %s during the download: run the command again", w.Branch)
+}
+
+// pullInto merges one of the branches that were fetched from a remote.
+func pullInto(ctx context.Context, w *repo.Work, who repo.Signature, from, branch string, branches history.Refs) (repo.MergeOutcome, error) {
+	if _, ok := branches[branch]; !ok {
+		return repo.MergeOutcome{}, fmt.Errorf("%s has no branch %s", from, branch)
+	}
+	theirs, err := w.Repo.Graph.Load(branches[branch])
+	if err != nil {
+		return repo.MergeOutcome{}, err
+	}
+	return w.MergeIn(ctx, theirs, from+"/"+branch, who)
 }

@@ -30,6 +30,8 @@ type syncJSON struct {
 	BytesUp      int64          `json:"bytes_up"`
 	BytesDown    int64          `json:"bytes_down"`
 	SwapsTried   int            `json:"swaps_tried"`
+	// Decided counts the decisions about this person's work that arrived with this sync.
+	Decided int `json:"decided"`
 }
 
 func (a *app) syncCommand() *cobra.Command {
@@ -66,13 +68,16 @@ func (a *app) sync(ctx context.Context, r *repo.Repo, name, message string) erro
 	if err != nil {
 		return err
 	}
-	notes, err := r.Notes()
+	before, err := r.View()
 	if err != nil {
 		return err
 	}
-	who, err := repo.Sign(notes.Config)
+	who, err := repo.Sign(before.Notes.Config)
 	if err == nil && message != "" {
-		err = r.Edit(ctx, func(w *repo.Work) error { return w.Commit(ctx, who, message) })
+		err = r.Edit(ctx, func(w *repo.Work) error {
+			before = w
+			return w.Commit(ctx, who, message)
+		})
 	}
 	if err != nil && !errors.Is(err, repo.ErrNothingToCommit) {
 		return err
@@ -93,6 +98,7 @@ func (a *app) sync(ctx context.Context, r *repo.Repo, name, message string) erro
 	out := syncJSON{Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts, UpToDate: report.Behind == nil,
 		SavedMS: saved.Milliseconds(), TotalMS: time.Since(began).Milliseconds(), SwapsTried: report.SwapsTried,
 		Requests: stats.Requests.Load(), BytesUp: stats.BytesUp.Load(), BytesDown: stats.BytesDown.Load()}
+	out.Decided = a.tellVerdicts(r, before.Head, who)
 	line := "up to date"
 	if report.Behind != nil {
 		line = fmt.Sprint("not up to date yet: ", report.Behind)

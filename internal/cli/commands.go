@@ -20,6 +20,7 @@ func (a *app) commands() []*cobra.Command {
 		a.conflictsCommand(),
 		a.resolveCommand(),
 		a.revertCommand(),
+		a.reviewCommand(),
 		a.statusCommand(),
 		a.diffCommand(),
 		a.logCommand(),

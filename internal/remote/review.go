@@ -7,11 +7,12 @@ import (
 	"unicode"
 
 	"tabletrail/internal/history"
+	"tabletrail/internal/merge"
 	"tabletrail/internal/repo"
 )
 
 // ReviewPrefix starts the name of every branch that sync saved for review.
-const ReviewPrefix = "review/"
+const ReviewPrefix = merge.ReviewPrefix
 
 // reviewFolder is where clashes with a shared branch are saved.
 func reviewFolder(shared string) string {

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"tabletrail/internal/history"
+	"tabletrail/internal/merge"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/value"
+)
+
+// verdictsShown is the most decisions that are spelled out after a sync.
+const verdictsShown = 20
+
+// tellVerdicts says what others decided about this person's work in the commits that the branch gained since was,
+// and returns how many decisions there were. The work is done by then, so a failure is only mentioned.
+func (a *app) tellVerdicts(r *repo.Repo, was *history.Commit, who repo.Signature) (count int) {
+	w, err := r.View()
+	if err == nil {
+		var v merge.Verdict
+		for v, err = range merge.Verdicts(r.Graph, was, w.Head, who.Author) {
+			if err != nil {
+				break
+			}
+			if count++; count <= verdictsShown {
+				a.tell("%s", verdictLine(v))
+			}
+		}
+	}
+	if count > verdictsShown {
+		a.tell("...and %d more decisions about your work, which the table trail_resolutions holds", count-verdictsShown)
+	}
+	if err != nil {
+		a.tell("can't tell what was decided about your work: %v", err)
+	}
+	return count
+}
+
+func verdictLine(v merge.Verdict) string {
+	place := string(v.Get("table_name").Bytes())
+	for _, part := range [...]value.Value{v.Get("row_key"), v.Get("column_name")} {
+		if !part.IsNull() {
+			place += " " + string(part.Bytes())
+		}
+	}
+	show := func(held value.Value) string {
+		switch cell := !v.Get("row_key").IsNull() && !v.Get("column_name").IsNull(); {
+		case cell:
+			return held.String()
+		case held.IsNull():
+			return "removed"
+		default:
+			return string(held.Bytes())
+		}
+	}
+	own, result := v.Get(v.Side.String()), v.Get("result")
+	if own.Equal(result) {
+		return "decided: " + place + ": " + v.Commit.Author + " kept yours, " + show(own)
+	}
+	return "decided: " + place + ": " + v.Commit.Author + " chose " + show(result) + "; yours was " + show(own)
+}
