@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+func (a *app) gcCommand() *cobra.Command {
+	var onHost bool
+	var o remote.CleanOptions
+	cmd := &cobra.Command{
+		Use:   "gc [--remote [NAME]] [--grace D] [--dry-run]",
+		Short: "Remove what nothing refers to, here or on the host",
+		Long: `Remove what nothing refers to. It is safe beside any other command, with any grace, and may be killed at any time.
+
+On a laptop it also runs by itself. With --remote it removes what abandoned pushes left and expired tickets, and
+joins small files. The grace spares slow uploads from being sent again; no commit depends on it.`,
+		Example: "  tabletrail gc\n  tabletrail gc --remote --dry-run\n  tabletrail gc --remote --grace 10m",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+			switch {
+			case o.Grace < 0:
+				return usageError{fmt.Errorf("a grace of %v is below zero", o.Grace)}
+			case onHost:
+				return a.cleanHost(ctx, r, argOr(args, 0, defaultRemote), o)
+			case len(args) > 0 || o.DryRun:
+				return usageError{errors.New("a remote's name and --dry-run go with --remote")}
+			}
+			freed, err := r.Collect(ctx)
+			if err != nil {
+				return err
+			}
+			freed.Bytes = max(freed.Bytes, 0)
+			return a.report(map[string]any{"chunks": freed.Chunks, "freed_bytes": freed.Bytes}, "freed %s", megabytes(freed.Bytes))
+		}),
+	}
+	cmd.Flags().BoolVar(&onHost, "remote", false, "clean the host instead of this laptop")
+	cmd.Flags().DurationVar(&o.Grace, "grace", remote.DefaultGrace, "leave alone the host's files that are younger than this")
+	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only say what would go from the host")
+	return cmd
+}
+
+func (a *app) cleanHost(ctx context.Context, r *repo.Repo, name string, o remote.CleanOptions) error {
+	host, err := a.connect(ctx, r, name, nil)
+	if err != nil {
+		return err
+	}
+	c, err := host.Clean(ctx, o)
+	if err != nil {
+		return err
+	}
+	out := struct {
+		remote.Cleaned
+		Freed  int64 `json:"freed_bytes"`
+		DryRun bool  `json:"dry_run"`
+	}{c, max(c.Removed.Bytes-c.Written.Bytes, 0), o.DryRun}
+	line := "freed"
+	if o.DryRun {
+		line = "would free"
+	}
+	line = fmt.Sprintf("%s %s on %s (files removed: %d, small files joined: %d, expired tickets: %d)",
+		line, megabytes(out.Freed), name, c.Removed.Files, c.Joined, c.Tickets)
+	if c.Spared.Files > 0 {
+		line += fmt.Sprintf("\n%s must wait until uploads that may still be going on are %v old", megabytes(c.Spared.Bytes), o.Grace.Round(time.Second))
+	}
+	return a.report(out, "%s", line)
+}
+
+func megabytes(n int64) string {
+	if n < 1e6 {
+		return fmt.Sprintf("%.1f KB", float64(n)/1e3)
+	}
+	return fmt.Sprintf("%.1f MB", float64(n)/1e6)
+}

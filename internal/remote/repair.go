@@ -1,0 +1,140 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+)
+
+// mend takes from the donor what a record with faults adds to those before, and reports whether the donor had it.
+func (a *audit) mend(rec *record, faults []error) (bool, error) {
+	if len(faults) == 0 || a.donor == nil || a.broken > 0 || !a.donor.holds(rec) {
+		return false, nil
+	}
+	from := a.donor.repo
+	onHost, err := a.donor.onHost(a.refs)
+	if err != nil {
+		return false, err
+	}
+	var heads []*history.Commit
+	for _, m := range rec.moves {
+		if m.head.IsZero() {
+			continue
+		}
+		head, err := from.Graph.Load(m.head)
+		if err != nil {
+			return false, err
+		}
+		heads = append(heads, head)
+	}
+	commits, err := onHost.Missing(heads...)
+	if err != nil {
+		return false, err
+	}
+	for name, err := range contentsOf(from.Graph, commits) {
+		var data []byte
+		if err == nil {
+			data, err = from.Store.Get(name)
+		}
+		if err == nil {
+			err = putClosed(a.repo.Store, data)
+		}
+		if err != nil {
+			return false, fmt.Errorf("this laptop's own copy: %w", err)
+		}
+	}
+	if !a.holds(rec) {
+		return false, nil
+	}
+	a.mended[rec.generation] = commits
+	return true, nil
+}
+
+// replacePacks rewrites the log so that each of these records names new packs, which hold the commits given for it.
+// A file's name is never used twice, so the damaged files are simply left to cleanup.
+func (h *Host) replacePacks(ctx context.Context, commits map[uint64][]*history.Commit) error {
+	var change *rewrite
+	parcels := map[uint64]parcel{}
+	_, err := h.amend(ctx, func(v *view, _ history.Refs) (next *manifest, err error) {
+		_, err = h.again(ctx, v, func(v *view) (err error) {
+			if next, err = h.successor(ctx, v, &record{}); err != nil {
+				return err
+			}
+			if spliced, err := h.splice(ctx, next, change); spliced || err != nil {
+				return err
+			}
+			for _, generation := range slices.Sorted(maps.Keys(commits)) {
+				if parcels[generation], err = h.ship(ctx, commits[generation], v.epoch); err != nil {
+					return err
+				}
+			}
+			if change, err = h.rewriteWith(ctx, v.manifest, parcels); err == nil {
+				_, err = h.splice(ctx, next, change)
+			}
+			return err
+		})
+		return next, err
+	})
+	return err
+}
+
+func (h *Host) rewriteWith(ctx context.Context, m *manifest, parcels map[uint64]parcel) (*rewrite, error) {
+	log, err := h.readWholeLog(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	leaves := append(log.leaves, leafOf(m.tail))
+	for i, l := range leaves {
+		records := slices.Clone(l.records)
+		for n, rec := range records {
+			if p, ok := parcels[rec.generation]; ok {
+				changed := *rec
+				changed.packs, changed.inline = p.files, p.rest
+				records[n] = &changed
+				leaves[i] = leafOf(records)
+			}
+		}
+	}
+	change := newRewrite(m)
+	return change, h.writeLeaves(ctx, change, leaves)
+}
+
+// Supply gives put every chunk in the host's packs, each after those that it refers to, so that a damaged laptop can
+// take what it needs. It passes over packs that are damaged too.
+func (h *Host) Supply(ctx context.Context, put func(data []byte) error) error {
+	v, err := h.lookAtDatabase(ctx)
+	if err != nil {
+		return err
+	}
+	supply := func(pack []byte) error {
+		return eachChunk(pack, maxPack, "a pack", func(data []byte, _ chunk.Refs) error { return put(data) })
+	}
+	done := uint64(0)
+	_, err = h.again(ctx, v, func(v *view) error {
+		records, err := h.records(ctx, v, done+1)
+		for _, rec := range records {
+			for _, f := range rec.packs {
+				packs, err := h.download(ctx, []file{f})
+				if err == nil {
+					err = supply(packs[0])
+				}
+				if errors.Is(err, bucket.ErrNotFound) || err != nil && !damaged(err) {
+					return err
+				}
+			}
+			if done = rec.generation; len(rec.inline) > 0 {
+				if err := supply(rec.inline); err != nil {
+					return err
+				}
+			}
+		}
+		return err
+	})
+	return err
+}

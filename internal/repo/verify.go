@@ -1,0 +1,168 @@
+package repo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/table"
+)
+
+// Verified is what Verify found.
+type Verified struct {
+	// Chunks and Indexes count those that are sound.
+	Chunks, Indexes int
+	// Damage names what is wrong.
+	Damage []error
+}
+
+// Verify reads every chunk that any root leads to and checks its hash, which proves the history and the head's
+// tables. An index has no hash to vouch for it, so each is built afresh and compared. It changes nothing.
+func (r *Repo) Verify(ctx context.Context) (v Verified, err error) {
+	s, err := r.state()
+	if err != nil {
+		return v, err
+	}
+	count, damaged, err := r.Store.Verify(ctx)
+	for _, d := range damaged {
+		v.Damage = append(v.Damage, d.Err)
+	}
+	if v.Chunks = count; err != nil || len(damaged) > 0 {
+		return v, err
+	}
+	head, err := r.headOf(s, r.Graph)
+	if err == nil && head.Snapshot != s.Committed {
+		err = fmt.Errorf("%w: the tables that are kept for %s are not those of its commit %s", chunk.ErrCorrupt, s.Branch, head.Hash.Short())
+	}
+	if err == nil {
+		err = r.verifyIndexes(ctx, s, &v)
+	}
+	if isDamage(err) {
+		v.Damage, err = append(v.Damage, err), nil
+	}
+	return v, err
+}
+
+func (r *Repo) headOf(s *State, g *history.Graph) (*history.Commit, error) {
+	branches, err := history.LoadRefs(r.Store, s.Branches)
+	if err != nil {
+		return nil, err
+	}
+	return g.Load(branches[s.Branch])
+}
+
+func (r *Repo) verifyIndexes(ctx context.Context, s *State, v *Verified) error {
+	stored, fresh := table.NewEnv(r.Store, r.Store.TempDir, nil), table.NewEnv(r.Store, r.Store.TempDir, nil)
+	stored.Indexes.Restore(s.Indexes)
+	data, err := stored.Load(s.Working)
+	if err != nil {
+		return err
+	}
+	for _, t := range data.Tables() {
+		for _, p := range t.Paths[1:] {
+			if !slices.ContainsFunc(s.Indexes, func(stamp table.Stamp) bool { return stamp.ID == p.ID() }) {
+				continue
+			}
+			got, err := stored.Indexes.Tree(ctx, p, t.Rows)
+			if err != nil {
+				return err
+			}
+			want, err := fresh.Indexes.Tree(ctx, p, t.Rows)
+			if err != nil {
+				return err
+			}
+			if got.Root() == want.Root() {
+				v.Indexes++
+			} else {
+				v.Damage = append(v.Damage, fmt.Errorf("%w: the index of %s by %v doesn't match its rows", chunk.ErrCorrupt, t.Name, t.Names(p.Columns)))
+			}
+		}
+	}
+	return nil
+}
+
+// A Supplier gives put chunks that a damaged database may need, each after those that it refers to.
+type Supplier func(ctx context.Context, put func(data []byte) error) error
+
+// A healingStore trusts nothing that the store has: all is built anew, and replaces any copy that is damaged.
+type healingStore struct{ *Repo }
+
+func (h healingStore) Get(name chunk.Hash) ([]byte, error) { return h.Store.Get(name) }
+func (h healingStore) Has(chunk.Hash) bool                 { return false }
+func (h healingStore) Put(data []byte) (chunk.Hash, error) { return h.Store.Replace(data) }
+
+// Repair mends what Verify found, and verifies again. It builds the head's tables and the indexes anew, and only if
+// that is not enough asks supply, which may be nil, for the history. It drops nothing that is not a cache.
+func (r *Repo) Repair(ctx context.Context, supply Supplier) (Verified, error) {
+	v, err := r.rebuild(ctx)
+	if err != nil || len(v.Damage) == 0 || supply == nil {
+		return v, err
+	}
+	err = supply(ctx, func(data []byte) error {
+		_, refs, _, err := chunk.Split(data)
+		for i := range refs.Len() {
+			if h := refs.At(i); !h.IsZero() && !r.Store.Has(h) {
+				return nil
+			}
+		}
+		if err == nil {
+			_, err = r.Store.Replace(data)
+		}
+		return err
+	})
+	if err != nil {
+		return v, err
+	}
+	return r.rebuild(ctx)
+}
+
+func (r *Repo) rebuild(ctx context.Context) (Verified, error) {
+	release, err := r.FS.Lock(ctx, r.Path(editLock))
+	if err != nil {
+		return Verified{}, err
+	}
+	defer release()
+	s, err := r.state()
+	if err != nil {
+		return Verified{}, err
+	}
+	env := table.NewEnv(healingStore{r}, r.Store.TempDir, nil)
+	committed, stamps, err := r.rebuildCaches(ctx, s, history.New(env))
+	if err != nil && !isDamage(err) { // Verify names the damage
+		return Verified{}, err
+	}
+	err = r.update(func(s *State) error {
+		if s.Indexes = stamps; !committed.IsZero() {
+			s.Committed = committed
+		}
+		return nil
+	})
+	if err != nil {
+		return Verified{}, err
+	}
+	// This drops the damaged copies, and damaged snapshots that nothing keeps.
+	if _, err := r.Store.Collect(ctx); err != nil && !isDamage(err) {
+		return Verified{}, err
+	}
+	return r.Verify(ctx)
+}
+
+func (r *Repo) rebuildCaches(ctx context.Context, s *State, g *history.Graph) (committed chunk.Hash, stamps []table.Stamp, err error) {
+	head, err := r.headOf(s, g)
+	if err == nil {
+		_, err = g.Snapshot(ctx, head)
+	}
+	if err != nil {
+		return committed, nil, err
+	}
+	data, err := g.Env.Load(s.Working)
+	if err == nil {
+		err = g.Env.Indexes.Refresh(ctx, data)
+	}
+	if err != nil {
+		return head.Snapshot, nil, err
+	}
+	return head.Snapshot, g.Env.Indexes.Stamps(data.Catalog), nil
+}
