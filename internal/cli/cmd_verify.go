@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/repo"
 )
 
@@ -45,12 +46,12 @@ func (a *app) verifyLaptop(ctx context.Context, r *repo.Repo, name string, repai
 	if err == nil && repair && len(v.Damage) > 0 {
 		found := v.Damage
 		advice = "what is left was never saved on the host, or is damaged there too"
-		v, err = r.Repair(ctx, func(ctx context.Context, put func([]byte) error) error {
+		v, err = r.Repair(ctx, func(ctx context.Context, into chunk.Store) error {
 			host, err := a.connect(ctx, r, name, nil)
 			if err != nil {
 				return fmt.Errorf("the repair needs a host: %w", err)
 			}
-			return host.Supply(ctx, put)
+			return host.Supply(ctx, into)
 		})
 		if len(v.Damage) == 0 {
 			repaired = found

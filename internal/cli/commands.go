@@ -32,6 +32,8 @@ func (a *app) commands() []*cobra.Command {
 		a.pullCommand(),
 		a.pushCommand(),
 		a.syncCommand(),
+		a.verifyCommand(),
+		a.gcCommand(),
 		hostcmd.Command(),
 	}
 }

@@ -105,15 +105,14 @@ func (h *Host) rewriteWith(ctx context.Context, m *manifest, parcels map[uint64]
 	return change, h.writeLeaves(ctx, change, leaves)
 }
 
-// Supply gives put every chunk in the host's packs, each after those that it refers to, so that a damaged laptop can
-// take what it needs. It passes over packs that are damaged too.
-func (h *Host) Supply(ctx context.Context, put func(data []byte) error) error {
+// Supply puts in a damaged laptop's store every chunk of the host's packs. It passes over packs that are damaged too.
+func (h *Host) Supply(ctx context.Context, into chunk.Store) error {
 	v, err := h.lookAtDatabase(ctx)
 	if err != nil {
 		return err
 	}
 	supply := func(pack []byte) error {
-		return eachChunk(pack, maxPack, "a pack", func(data []byte, _ chunk.Refs) error { return put(data) })
+		return eachChunk(pack, maxPack, "a pack", func(data []byte, _ chunk.Refs) error { return putClosed(into, data) })
 	}
 	done := uint64(0)
 	_, err = h.again(ctx, v, func(v *view) error {
@@ -121,10 +120,10 @@ func (h *Host) Supply(ctx context.Context, put func(data []byte) error) error {
 		for _, rec := range records {
 			for _, f := range rec.packs {
 				packs, err := h.download(ctx, []file{f})
-				if err == nil {
+				if err = h.unlessMoved(ctx, v.manifest, f, err); err == nil {
 					err = supply(packs[0])
 				}
-				if errors.Is(err, bucket.ErrNotFound) || err != nil && !damaged(err) {
+				if err != nil && !damaged(err) {
 					return err
 				}
 			}
@@ -137,4 +136,16 @@ func (h *Host) Supply(ctx context.Context, put func(data []byte) error) error {
 		return err
 	})
 	return err
+}
+
+// unlessMoved turns the error for a file that m names and the host lacks into damage, unless cleanup may have moved it.
+func (h *Host) unlessMoved(ctx context.Context, m *manifest, f file, err error) error {
+	if !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	v, lookErr := h.look(ctx)
+	if lookErr != nil || v.rewrites != m.rewrites {
+		return firstError(lookErr, err)
+	}
+	return fmt.Errorf("%w: %s is not on the host", chunk.ErrMissing, f.fileName)
 }

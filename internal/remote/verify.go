@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"tabletrail/internal/bucket"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/repo"
@@ -91,14 +90,7 @@ func (a *audit) readAll(ctx context.Context, h *Host, log *wholeLog) error {
 	for _, rec := range records {
 		var faults []error
 		for _, f := range rec.packs {
-			err := a.readPack(ctx, f, next)
-			if errors.Is(err, bucket.ErrNotFound) {
-				v, lookErr := h.look(ctx)
-				if lookErr != nil || v.rewrites != log.rewrites {
-					return firstError(lookErr, err)
-				}
-				err = fmt.Errorf("%w: %s is not on the host", chunk.ErrMissing, f.fileName)
-			}
+			err := h.unlessMoved(ctx, log.manifest, f, a.readPack(ctx, f, next))
 			if damaged(err) {
 				faults = append(faults, fmt.Errorf("record %d: %w", rec.generation, err))
 			} else if err != nil {

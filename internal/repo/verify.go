@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
+	"tabletrail/internal/store"
 	"tabletrail/internal/table"
 )
 
@@ -83,15 +84,18 @@ func (r *Repo) verifyIndexes(ctx context.Context, s *State, v *Verified) error {
 	return nil
 }
 
-// A Supplier gives put chunks that a damaged database may need, each after those that it refers to.
-type Supplier func(ctx context.Context, put func(data []byte) error) error
+// A Supplier puts in a store the chunks that a damaged database may need.
+type Supplier func(ctx context.Context, into chunk.Store) error
 
-// A healingStore trusts nothing that the store has: all is built anew, and replaces any copy that is damaged.
-type healingStore struct{ *Repo }
+// A healingStore's Put replaces a copy that is damaged.
+type healingStore struct{ *store.Store }
 
-func (h healingStore) Get(name chunk.Hash) ([]byte, error) { return h.Store.Get(name) }
-func (h healingStore) Has(chunk.Hash) bool                 { return false }
-func (h healingStore) Put(data []byte) (chunk.Hash, error) { return h.Store.Replace(data) }
+func (h healingStore) Put(data []byte) (chunk.Hash, error) { return h.Replace(data) }
+
+// A forgetfulStore admits to having nothing, so that all is built anew.
+type forgetfulStore struct{ chunk.Store }
+
+func (forgetfulStore) Has(chunk.Hash) bool { return false }
 
 // Repair mends what Verify found, and verifies again. It builds the head's tables and the indexes anew, and only if
 // that is not enough asks supply, which may be nil, for the history. It drops nothing that is not a cache.
@@ -100,19 +104,7 @@ func (r *Repo) Repair(ctx context.Context, supply Supplier) (Verified, error) {
 	if err != nil || len(v.Damage) == 0 || supply == nil {
 		return v, err
 	}
-	err = supply(ctx, func(data []byte) error {
-		_, refs, _, err := chunk.Split(data)
-		for i := range refs.Len() {
-			if h := refs.At(i); !h.IsZero() && !r.Store.Has(h) {
-				return nil
-			}
-		}
-		if err == nil {
-			_, err = r.Store.Replace(data)
-		}
-		return err
-	})
-	if err != nil {
+	if err := supply(ctx, healingStore{r.Store}); err != nil {
 		return v, err
 	}
 	return r.rebuild(ctx)
@@ -128,7 +120,7 @@ func (r *Repo) rebuild(ctx context.Context) (Verified, error) {
 	if err != nil {
 		return Verified{}, err
 	}
-	env := table.NewEnv(healingStore{r}, r.Store.TempDir, nil)
+	env := table.NewEnv(forgetfulStore{healingStore{r.Store}}, r.Store.TempDir, nil)
 	committed, stamps, err := r.rebuildCaches(ctx, s, history.New(env))
 	if err != nil && !isDamage(err) { // Verify names the damage
 		return Verified{}, err

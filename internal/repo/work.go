@@ -13,6 +13,9 @@ import (
 	"tabletrail/internal/table"
 )
 
+// editLock is held by the one writer of the branches and the working set.
+const editLock = "edit.lock"
+
 // Work is the database at one moment. Inside Edit its fields may be changed, and are then saved together.
 type Work struct {
 	Repo *Repo
@@ -70,7 +73,7 @@ func (r *Repo) Edit(ctx context.Context, change func(*Work) error) error {
 
 // Lock is Edit for a writer that can't be put in one function. Until it calls release it may Save the Work.
 func (r *Repo) Lock(ctx context.Context) (w *Work, release func(), err error) {
-	path := r.Path("edit.lock")
+	path := r.Path(editLock)
 	if release, err = r.FS.TryLock(path); errors.Is(err, disk.ErrLocked) {
 		task := progress.Start(ctx, "waiting for another command that is changing the database", progress.Rows, 0)
 		release, err = r.FS.Lock(ctx, path)
