@@ -50,6 +50,7 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "leave out these `columns` of the file, by heading or number")
+	flags.Int64SliceVar(&f.Skip, "skip", nil, "leave out these `lines` or rows of the file, such as units or totals")
 	flags.StringVar(&f.Dates, "dates", "", "the `order` of dates such as 03/04/2026: dmy, mdy or ymd")
 	flags.StringVar(&f.Decimal, "decimal", "", "the decimal `mark`: point or comma")
 	flags.StringVar(&f.Encoding, "encoding", "", "the `name` of the text's encoding, such as windows-1252, if it is not UTF-8")
@@ -57,7 +58,7 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
 	flags.Int64Var(&f.HeaderLine, "header-line", 0, "the `number` of the line or row that has the columns' names")
 	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
 	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
-	flags.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, keep an apostrophe that stands before a formula")
+	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep an apostrophe before a formula, and take 7 for 007 as an edit")
 	cmd.MarkFlagsMutuallyExclusive("update", "replace")
 	return cmd
 }
@@ -73,7 +74,7 @@ func (f *importFlags) options() (files.ImportOptions, error) {
 	switch s := f.separator; {
 	case s == "tab" || s == `\t`:
 		o.Separator = '\t'
-	case len(s) == 1 && !strings.Contains("\"\r\n", s):
+	case len(s) == 1 && !strings.ContainsAny(s, "\"\r\n"):
 		o.Separator = s[0]
 	case s != "":
 		return o, fmt.Errorf("--separator is one character or tab, not %q", s)
@@ -115,7 +116,7 @@ func (a *app) runImport(ctx context.Context, r *repo.Repo, name, path string, f 
 	}
 	next := "see them with 'tabletrail conflicts', where \"theirs\" is the file"
 	if done.DryRun {
-		summary, next = summary+" (a dry run: nothing was saved)", "so it would be, without --dry-run"
+		summary, next = summary+" (a dry run: nothing was saved)", "that is, they would if this were not a dry run"
 	}
 	if !done.DryRun || !a.json {
 		err = a.report(done, "%s", summary)

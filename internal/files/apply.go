@@ -76,11 +76,10 @@ func (b *batch) pairs(old tree.Tree, all bool) iter.Seq2[*pair, error] {
 
 var errKeyTaken = errors.New("a key is taken")
 
-// apply lays the file over the old rows. With keep, rows keep their cells in the columns that the file lacks.
-func (b *batch) apply(ctx context.Context, old tree.Tree, mode Mode, keep bool) (rows tree.Tree, n Counts, err error) {
+// apply lays the file over the old rows.
+func (b *batch) apply(ctx context.Context, old tree.Tree, mode Mode, overlay *overlay) (rows tree.Tree, n Counts, err error) {
 	task := progress.Start(ctx, "writing "+b.layout.Name, progress.Rows, 0)
 	defer task.End()
-	overlay := newOverlay(b.sheet, keep)
 	rows, err = old.Apply(ctx, func(yield func(tree.Edit, error) bool) {
 		var last []byte
 		seen := 0
@@ -212,6 +211,6 @@ func (b *batch) remark(n Counts, reset bool) {
 		b.Notes = append(b.Notes, fmt.Sprintf("made up keys for %d rows: export the table again before you edit those", n.madeUp))
 	}
 	if line := b.totals.Load(); line > 0 {
-		b.Notes = append(b.Notes, fmt.Sprintf("%s %d looks like a row of totals, and was read as any other row", b.Unit, line))
+		b.Notes = append(b.Notes, fmt.Sprintf("%s %d looks like a row of totals, and was read as any other; --skip %[2]d leaves it out", b.Unit, line))
 	}
 }

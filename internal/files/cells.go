@@ -23,6 +23,8 @@ type conventions struct {
 // errUnsettled stops a load that has met a spelling which only a survey of the whole file can settle.
 var errUnsettled = errors.New("the file's spellings have not been surveyed")
 
+const serialHint = "if it is a spreadsheet's count of days, give the column a date format there"
+
 // isNull reports whether a cell has no value in a column that takes text, or in one that doesn't.
 func (c *conventions) isNull(cell *grid.Cell, inText bool) bool {
 	if cell.IsNull() {
@@ -64,7 +66,11 @@ func (c *conventions) read(cell *grid.Cell, t value.Type) (value.Value, error) {
 	case grid.Bare, grid.Quoted, grid.String:
 		return c.readText(cell.Bytes(), t)
 	}
-	return t.Coerce(cell.Value)
+	v, err := t.Coerce(cell.Value)
+	if err != nil && isDated(t.Kind) && cell.Class() < value.ClassText {
+		err = fmt.Errorf("%w; %s", err, serialHint)
+	}
+	return v, err
 }
 
 func (c *conventions) readText(text []byte, t value.Type) (value.Value, error) {
@@ -131,7 +137,7 @@ func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
 	case shape&spelling.Dates != 0:
 		return v, fmt.Errorf("%s is no date in the order %s (see --dates)", grid.Show(text), c.order)
 	case shape&spelling.Numbers != 0:
-		return v, fmt.Errorf("%w; if it is a spreadsheet's count of days, give the column a date format there", err)
+		return v, fmt.Errorf("%w; %s", err, serialHint)
 	}
 	return v, withNullHint(err, text)
 }

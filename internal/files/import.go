@@ -45,6 +45,8 @@ type ImportOptions struct {
 	Null []string
 	// Ignore lists the file's columns that are to be left out, by heading or by number from 1.
 	Ignore []string
+	// Skip lists lines or rows that are to be left out, such as units or totals.
+	Skip []int64
 	// Decimal is "point" or "comma", and Dates is "dmy", "mdy" or "ymd".
 	Decimal, Dates string
 	grid.Hints

@@ -34,7 +34,7 @@ type importer struct {
 func (im *importer) source() string { return filepath.Base(cmp.Or(im.Name, "the file")) }
 
 func (im *importer) run(ctx context.Context, data *io.SectionReader) (err error) {
-	s := &sheet{conventions: conventions{nulls: im.Null, mark: im.mark(), order: spelling.Order(im.Dates), shortYears: im.Dates != ""}}
+	s := &sheet{skip: im.Skip, conventions: conventions{nulls: im.Null, mark: im.mark(), order: spelling.Order(im.Dates), shortYears: im.Dates != ""}}
 	var names dictionary
 	im.table, err = im.work.Data.Table(im.result.Table)
 	if im.sheet, s.fresh = s, errors.Is(err, table.ErrNoTable); !s.fresh {
@@ -69,6 +69,7 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	if err != nil {
 		return nil, err
 	}
+	im.sheet.format = format
 	im.sheet.File, done, err = format.open(ctx, grid.Input{Data: data, TempDir: im.work.Repo.Env.TempDir(), Table: im.result.Table, Hints: im.Hints,
 		Known: func(heading string) bool { return names.find(heading) >= 0 }})
 	if err != nil {
@@ -107,7 +108,10 @@ func (im *importer) findBase(ctx context.Context) (base *suspect, err error) {
 
 // create makes an empty table for the file.
 func (im *importer) create(ctx context.Context) (err error) {
-	if im.Base != "" {
+	if len(im.sheet.Names) == 0 {
+		return grid.ErrEmpty
+	}
+	if im.Base != "" && im.Base != BaseNow {
 		return fmt.Errorf("--base: %w: %s", table.ErrNoTable, im.result.Table)
 	}
 	s := im.sheet
@@ -144,6 +148,8 @@ func (im *importer) fit(names dictionary) error {
 		return fmt.Errorf("--key: table %s is there already, and its key is %s", l.Name, strings.Join(l.Key, ","))
 	case im.Mode == Update && l.Keyless():
 		return fmt.Errorf("table %s has no key by which --update could find its rows: use --replace", l.Name)
+	case len(s.Names) == 0 && !im.table.Rows.Root().IsZero(): // as a failed export leaves it
+		return errors.New("the file is empty")
 	case len(s.Names) > 0 && len(s.given()) == 0:
 		return fmt.Errorf("the file has none of the columns of %s", l.Name)
 	}
@@ -169,12 +175,14 @@ func (im *importer) lay(ctx context.Context, base *suspect) error {
 	if err := b.match(ctx, old); err != nil {
 		return err
 	}
-	keep := im.Mode == Update || base != nil && im.Base != BaseNow // an export may be older than a column
-	rows, n, err := b.apply(ctx, old, im.Mode, keep)
+	exported := base != nil && im.Base != BaseNow
+	keep := im.Mode == Update || exported // an export may be older than a column
+	overlay := newOverlay(im.sheet, old, keep, exported && !im.Verbatim)
+	rows, n, err := b.apply(ctx, old, im.Mode, overlay)
 	if err != nil {
 		return err
 	}
-	im.result.Counts = n
+	im.result.Counts, b.Notes = n, append(b.Notes, overlay.notes()...)
 	if b.remark(n, !keep && n.Changed > 0); base != nil {
 		if err := im.rememberImport(ctx, base, rows); err != nil {
 			return err

@@ -22,7 +22,9 @@ const sortMemory = 144 << 20
 type sheet struct {
 	*grid.File
 	conventions
-	places []int // for each of the file's columns, its position in the table, or ignored or unnamed
+	format Format
+	skip   []int64 // lines to leave out
+	places []int   // for each of the file's columns, its position in the table, or ignored or unnamed
 	layout *table.Layout
 	fresh  bool // the table is being made from the file, so no key is made up
 }
@@ -62,15 +64,34 @@ func (s *sheet) each(ctx context.Context, restart func(), start func() rowVisito
 	return s.scanRows(ctx, start)
 }
 
+// scan is File.Scan without the lines that are to be left out.
+func (s *sheet) scan(ctx context.Context, start func() grid.Visitor) error {
+	if len(s.skip) == 0 {
+		return s.Scan(ctx, start)
+	}
+	return s.Scan(ctx, func() grid.Visitor {
+		visit := start()
+		return func(line int64, cells []grid.Cell) error {
+			if slices.Contains(s.skip, line) {
+				return nil
+			}
+			return visit(line, cells)
+		}
+	})
+}
+
 func (s *sheet) scanRows(ctx context.Context, start func() rowVisitor) error {
 	columns := s.layout.Columns
-	return s.Scan(ctx, func() grid.Visitor {
+	return s.scan(ctx, func() grid.Visitor {
 		visit, row := start(), make([]value.Value, len(columns))
 		return func(line int64, cells []grid.Cell) (err error) {
 			clear(row)
 			for at, i := range s.places {
 				if i >= 0 {
 					if row[i], err = s.read(&cells[at], columns[i].Type); err != nil {
+						if isTotal(cells[0].Bytes()) {
+							err = fmt.Errorf("%w; --skip %d leaves out a row of totals", err, line)
+						}
 						return s.at(line, columns[i].Name, err)
 					}
 				} else if i == unnamed && !cells[at].Blank() {

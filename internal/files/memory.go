@@ -103,6 +103,14 @@ func (r *record) origin() grid.Origin {
 	return o
 }
 
+// name returns what --base calls the record.
+func (r *record) name() string {
+	if r.Time.IsZero() {
+		return r.Commit.Short()
+	}
+	return recordPrefix + r.ID
+}
+
 func (r *record) String() string {
 	what, when := "the export", r.Time.Local().Format("2006-01-02 15:04")
 	switch {

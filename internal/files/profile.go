@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"time"
 
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/spelling"
@@ -17,6 +18,8 @@ const (
 	dayFirst
 	monthFirst
 	eitherOrder
+	earlyDay // a spreadsheet's own date, whose day could be another month
+	lateDay  // one whose day could not
 	notNumber
 	evidenceKinds
 )
@@ -41,13 +44,14 @@ func earlier(a, b witness) witness {
 // A profile sums up the values in one column of a file.
 type profile struct {
 	filled, numbers int64
+	lookalikes      int64          // texts that only look like numbers or dates
 	kinds           uint16         // a bit for the value.Kind of each cell that is no number
 	some, lacking   spelling.Shape // what some cell has, and what some cell has not
 	evidence        [evidenceKinds]witness
 }
 
 func (p *profile) join(q *profile) {
-	p.filled, p.numbers = p.filled+q.filled, p.numbers+q.numbers
+	p.filled, p.numbers, p.lookalikes = p.filled+q.filled, p.numbers+q.numbers, p.lookalikes+q.lookalikes
 	p.kinds, p.some, p.lacking = p.kinds|q.kinds, p.some|q.some, p.lacking|q.lacking
 	for i, w := range q.evidence {
 		p.evidence[i] = earlier(p.evidence[i], w)
@@ -80,6 +84,13 @@ func (p *profile) add(line int64, cell *grid.Cell, shape spelling.Shape, kind va
 	} else {
 		p.kinds |= 1 << kind
 		p.witness(notNumber, line, cell)
+	}
+	if date := cell.Bytes(); isDated(kind) && len(date) >= len(time.DateOnly) {
+		if month, day := string(date[5:7]), string(date[8:10]); day > "12" {
+			p.witness(lateDay, line, cell)
+		} else if day != month {
+			p.witness(earlyDay, line, cell)
+		}
 	}
 	if shape&(spelling.Marked|spelling.Dates) == 0 || shape&spelling.ShortYear != 0 {
 		return

@@ -192,12 +192,16 @@ func (im *importer) isCopy(s *suspect) (bool, error) {
 		return i >= 0 && !slices.Contains(im.sheet.places, i)
 	})
 	mostRows := s.shared > 0 && 2*s.shared >= s.sampled
-	switch alike := allColumns && mostRows; {
+	sameName := im.path != "" && filepath.Base(s.Path) == filepath.Base(im.path)
+	switch alike := allColumns && mostRows || sameName && s.shared > 0; {
 	case alike && s.stale >= 4*s.fresh:
 		return true, nil
 	case alike && (s.stale > 0 || im.hasCounter()):
 	case s.stale > s.fresh && s.shared > 0 && (allColumns || mostRows || s.stale > 1):
 	default:
+		if s.rows.Root() != im.table.Rows.Root() && s.fresh == 0 {
+			im.sheet.Notes = append(im.sheet.Notes, fmt.Sprintf("overwrote the table as it is, since the file is not like %s; --base %s would merge against that", s.record, s.name()))
+		}
 		return false, nil
 	}
 	return false, undecided("it may be a copy of an export, and would then undo newer work", s)
@@ -210,11 +214,7 @@ func (im *importer) hasCounter() bool {
 func undecided(why string, suspects ...*suspect) error {
 	var choices strings.Builder
 	for _, s := range slices.Compact(suspects) {
-		name := recordPrefix + s.ID
-		if s.Time.IsZero() {
-			name = s.Commit.Short()
-		}
-		fmt.Fprintf(&choices, "\n  --base %-18s if it began as %s", name, s.record)
+		fmt.Fprintf(&choices, "\n  --base %-18s if it began as %s", s.name(), s.record)
 	}
 	return fmt.Errorf("%s. Say which is so:%s\n  --base %-18s to overwrite the table as it is", why, choices.String(), BaseNow)
 }

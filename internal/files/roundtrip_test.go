@@ -163,6 +163,7 @@ func TestJSONAsProgramsWriteIt(t *testing.T) {
 		"{\"a\":1}\n7":                {"line 2", "not an object"},
 		"{\"b\":\"\\\"\\ud800\\\"\"}": {"half of a character"},
 		"[{\"a\":1}":                  {"JSON"},
+		"":                            {"empty"},
 		"{\"a\":1}]":                  {"follows"},
 	} {
 		d.refuse("t0", d.write("f.jsonl", text), ImportOptions{}, words...)

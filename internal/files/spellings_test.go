@@ -1,12 +1,16 @@
 package files
 
 import (
+	"bytes"
+	"errors"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/xlsx"
+	"tabletrail/internal/value"
 )
 
 func TestFilesAsPeopleSaveThem(t *testing.T) {
@@ -40,6 +44,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"last column":   {text: with("\n", ",\n")},
 		"all quoted":    {text: `"` + strings.TrimSuffix(with(",", `","`, "\n", "\"\n\""), `"`)},
 		"row names":     {`"",` + with("\n1", "\n\"1\",1", "\n2", "\n\"2\",2"), ImportOptions{Ignore: []string{"1"}}},
+		"units, totals": {with("\n1", "\n,,m,\n1") + "Total,,1234.25,\n", ImportOptions{Skip: []int64{2, 5}}},
 		"day first":     {text: dates("31/01/2024", "03/02/2024")},
 		"month first":   {text: dates("1/31/2024", "2/3/2024")},
 		"dots":          {text: dates("31.01.2024", "3.2.2024")},
@@ -124,4 +129,17 @@ func TestAGuessedTypeChangesNoValue(t *testing.T) {
 	}
 	d.load("t", d.write("f.csv", "\"code\",\"n\"\n\"NA\",NA\nNA,2\n"), ImportOptions{Null: []string{"NA"}, Types: map[string]string{"n": "decimal(4,1)"}})
 	d.expect("SELECT * FROM t", "'NA',NULL NULL,2.0")
+}
+
+// A spreadsheet that expects months first turns 03/04 into 4 March, and leaves 13/04 as text.
+func TestHalfConvertedDatesAreRefused(t *testing.T) {
+	var book bytes.Buffer
+	days := grid.Table{Name: "days", Names: []string{"day"}, Types: []value.Type{{Kind: value.KindDate}}, Rows: func(visit func([]value.Value) error) error {
+		return errors.Join(visit([]value.Value{value.Text("2026-03-04")}), visit([]value.Value{value.Text("13/04/2026")}))
+	}}
+	d := newDB(t, "CREATE TABLE t (day DATE)")
+	d.ok(xlsx.Write(&book, days))
+	d.refuse("t", d.write("f.xlsx", book.String()), ImportOptions{}, "row 3", "row 2", "swapped", "--dates")
+	d.load("t", "f.xlsx", ImportOptions{Dates: "dmy"})
+	d.expect("SELECT * FROM t", "'2026-03-04' '2026-04-13'")
 }

@@ -16,7 +16,7 @@ import (
 // types has the type of each of the file's columns, or zero where it is to be guessed.
 func (s *sheet) survey(ctx context.Context, types []value.Type) ([]profile, error) {
 	var parts [][]profile
-	err := s.Scan(ctx, func() grid.Visitor {
+	err := s.scan(ctx, func() grid.Visitor {
 		profiles := make([]profile, len(types))
 		parts = append(parts, profiles)
 		return func(line int64, cells []grid.Cell) error {
@@ -69,18 +69,21 @@ func (s *sheet) observe(p *profile, line int64, cell *grid.Cell, kind value.Kind
 	case kind != 0:
 		p.add(line, cell, spelling.Classify(cell.Bytes()), value.KindText)
 	default:
-		p.add(line, cell, s.guessable(cell), value.KindText)
+		shape := spelling.Classify(cell.Bytes())
+		guessable := s.guessable(cell, shape)
+		if p.add(line, cell, guessable, value.KindText); guessable == 0 && shape != 0 && shape&spelling.Code == 0 {
+			p.lookalikes++
+		}
 	}
 }
 
 // guessable returns those readings of a text that a guess may take: fewer than a column of a known type allows.
-func (s *sheet) guessable(cell *grid.Cell) spelling.Shape {
-	text := cell.Bytes()
-	shape, marked := spelling.Classify(text), cell.Form != grid.Bare
+func (s *sheet) guessable(cell *grid.Cell, shape spelling.Shape) spelling.Shape {
+	text, marked := cell.Bytes(), cell.Form != grid.Bare
 	switch {
 	case shape&spelling.ShortYear != 0 && !s.shortYears:
 		return 0
-	case shape&spelling.Dates != 0 && marked && s.order == "":
+	case shape&spelling.Dates != 0 && marked && s.order == "" && s.format != XLSX:
 		t := value.Type{Kind: value.KindDate}
 		if shape&spelling.Clock != 0 {
 			t.Kind = value.KindTimestamp
@@ -129,6 +132,9 @@ func (s *sheet) settleOrder(e [evidenceKinds]witness) error {
 	case s.order != "":
 	case day.found() && month.found():
 		return fmt.Errorf("%s, with the day first, but %s: %s", s.cite(day), s.cite(month), fix)
+	case earlier(day, month).found() && e[earlyDay].found() && !e[lateDay].found():
+		return fmt.Errorf("%s as text, while %s as a date. A spreadsheet does that when it has swapped days and months: "+
+			"if its dates are right, say how the text is to be read with --dates dmy or --dates mdy", s.cite(earlier(day, month)), s.cite(e[earlyDay]))
 	case day.found():
 		s.order = spelling.DayFirst
 		s.Notes = append(s.Notes, "read dates with the day first, since "+s.cite(day))
@@ -188,7 +194,10 @@ func (s *sheet) design(ctx context.Context, name string, o *ImportOptions) (*tab
 func (s *sheet) explainText(kind value.Kind, p *profile) {
 	word := p.evidence[notNumber]
 	switch {
-	case kind != value.KindText || !word.found() || p.numbers == 0:
+	case kind != value.KindText || !word.found():
+	case p.numbers+p.lookalikes == p.filled:
+		s.Notes = append(s.Notes, fmt.Sprintf("%s, which is kept as TEXT; if the column holds numbers or dates, say so with --type", s.cite(word)))
+	case p.numbers == 0:
 	case word.null:
 		s.Notes = append(s.Notes, fmt.Sprintf("%s, so the column is TEXT; if that means no value, use --null %s", s.cite(word), word.text))
 	case 2*p.numbers > p.filled:

@@ -203,3 +203,25 @@ func TestForeignKeysOfAnOldSheet(t *testing.T) {
 	d.expect("SELECT kind, row_key FROM trail_conflicts", "'foreign_key','[2]'")
 	d.expect("SELECT code FROM t WHERE id = 1", "'new'")
 }
+
+func TestWhatASpreadsheetDropsIsNoEdit(t *testing.T) {
+	d := exported(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT, x REAL, at TIMESTAMP, note TEXT);
+		INSERT INTO t VALUES (1, '007', 1.0/3, '2024-01-31 10:00:30', ''), (2, '007', 1.0/3, '2024-01-31 10:00:30', 'a')`)
+	d.write("t.csv", "id,code,x,at,note\r\n1,7,0.333333333,1/31/2024 10:00,\r\n2,8,0.33,1/31/2024 10:01,\r\n")
+	if done := d.load("t", "t.csv", ImportOptions{Mode: Update, DryRun: true}); !strings.Contains(strings.Join(done.Notes, " "), "kept 4 cells") {
+		t.Fatal(done.Notes)
+	}
+	d.load("t", "t.csv", update)
+	d.expect(sheetRows, "1,'007',0.3333333333333333,'2024-01-31 10:00:30','' 2,'8',0.33,'2024-01-31 10:01:00',NULL")
+	o := update
+	o.Verbatim = true
+	d.load("t", "t.csv", o)
+	d.expect(sheetRows+" WHERE id = 1", "1,'7',0.333333333,'2024-01-31 10:00:00',NULL")
+}
+
+func TestACodeThatLostItsZerosIsNoNewKey(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (year INTEGER, plot TEXT, n INTEGER, PRIMARY KEY (year, plot)); INSERT INTO t VALUES (2024, '007', 1), (2024, '12', 2)")
+	d.refuse("t", d.save("t.csv", "t.csv", "007", "7"), update, "line 2", "'007'", "--verbatim")
+	d.load("t", d.save("t.csv", "t.csv", "2024,7,1", "2024,007,1\n2024,8,3"), update)
+	d.expect("SELECT plot FROM t", "'007' '12' '8'")
+}

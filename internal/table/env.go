@@ -72,7 +72,9 @@ func (env *Env) checksOf(l *Layout) (CheckFunc, error) {
 }
 
 // NewHiddenKey returns the encoded key for a new row of a table without a key. Rows keep the order in which they were added.
-func (env *Env) NewHiddenKey() []byte { return env.series().AppendHiddenKey(nil, env.hiddenKeys.Add(1)) }
+func (env *Env) NewHiddenKey() []byte {
+	return env.series().AppendHiddenKey(nil, env.hiddenKeys.Add(1))
+}
 
 // NewInteger makes up an integer key. Each process counts up from a random start, so its rows stay together and in
 // order. The caller asks again if the key is taken.

@@ -49,7 +49,7 @@ func BlankRow(cells []Cell) bool {
 	return true
 }
 
-// NullRow, alone in a row's first cell, stands for a row of NULLs in the formats where an empty row is no row.
+// NullRow stands for a row of NULLs, alone in its first cell, in the formats where an empty row is no row.
 const NullRow = `\N`
 
 // A Visitor receives rows with one cell for each of the file's columns. They are valid only during the call.
@@ -68,9 +68,7 @@ type File struct {
 	Unit string
 	// Separator is what divides the fields of delimited text, and otherwise zero.
 	Separator byte
-	// RoundsReals says that the program which saved the file may have cut reals to 15 digits.
-	RoundsReals bool
-	Origin      Origin
+	Origin    Origin
 	// Notes tell of anything that was passed over.
 	Notes []string
 	// Scan passes every row to a visitor, and returns the first error in the file's order. It may use several
@@ -106,7 +104,7 @@ type Hints struct {
 	HeaderLine int64
 	// Sheet is the sheet of a workbook, or the table of an SQLite file.
 	Sheet string
-	// Verbatim keeps the apostrophe before a formula in delimited text.
+	// Verbatim takes every cell as it stands: with any apostrophe before a formula, and without what a spreadsheet dropped.
 	Verbatim bool
 }
 

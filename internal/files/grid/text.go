@@ -8,7 +8,6 @@ import (
 	"os"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/encoding/unicode/utf32"
@@ -39,7 +38,7 @@ func (in Input) Text() (data *io.SectionReader, done func(), err error) {
 	if _, err := in.Data.ReadAt(head, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
 	}
-	var from encoding.Encoding = unicode.UTF8
+	from := unicode.UTF8
 	switch has := func(mark string) bool { return bytes.HasPrefix(head, []byte(mark)) }; {
 	case has("\xef\xbb\xbf"):
 		return io.NewSectionReader(in.Data, 3, in.Data.Size()-3), func() {}, nil

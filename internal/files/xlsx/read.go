@@ -35,7 +35,7 @@ func Open(in grid.Input) (*grid.File, error) {
 		return nil, err
 	}
 	header := c.rows[c.header]
-	f := &grid.File{Names: header.Names(), Unit: "row", Notes: grid.SkippedNote(c.rows, c.header, "row"), RoundsReals: w.label != ""}
+	f := &grid.File{Names: header.Names(), Unit: "row", Notes: grid.SkippedNote(c.rows, c.header, "row")}
 	if w.label != "" { // in an export, the spaces around a name are part of it
 		for i, cell := range header.Cells {
 			f.Names[i] = string(cell.AppendText(nil))
