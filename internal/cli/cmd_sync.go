@@ -53,6 +53,7 @@ saved), and 6 if it went away or time ran out before the answer came (sync again
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
+			useLittleMemory(r)
 			return a.sync(ctx, r, argOr(args, 0, defaultRemote), message)
 		}),
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // foldMemory bounds the sort that folds one table's edits; the rest spills to disk.
-const foldMemory = 16 << 20
+const foldMemory = 6 << 20
 
 // An edit tree maps a row's key to its old and its new cells: each a uvarint, 0 for no row or else 1 more than the
 // length, followed by the bytes.

@@ -16,12 +16,12 @@ const (
 // A cache keeps nodes up to a budget of bytes, and drops those not used lately (the CLOCK policy).
 // Lookups take no lock and, once a node is marked as used, write nothing, so cores don't contend for a root.
 type cache struct {
-	slots  [cacheSlots]atomic.Pointer[node]
-	budget int
+	slots [cacheSlots]atomic.Pointer[node]
 
-	mu   sync.Mutex
-	size int
-	hand int
+	mu     sync.Mutex
+	budget int
+	size   int
+	hand   int
 }
 
 func (c *cache) ways(h chunk.Hash) []atomic.Pointer[node] {
@@ -64,6 +64,12 @@ func (c *cache) put(n *node) {
 			c.replace(&c.slots[c.hand], nil)
 		}
 	}
+}
+
+func (c *cache) limit(budget int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget = budget
 }
 
 func (c *cache) replace(slot *atomic.Pointer[node], n *node) {

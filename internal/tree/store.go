@@ -24,6 +24,12 @@ func NewStore(chunks chunk.Store) *Store {
 	return &Store{chunks: chunks, inner: cache{budget: innerBudget}, leaves: cache{budget: leafBudget}}
 }
 
+// LimitCache shrinks the cache to about this many bytes, for work that sweeps through trees and seldom comes back.
+func (s *Store) LimitCache(bytes int) {
+	s.inner.limit(bytes * 2 / 3)
+	s.leaves.limit(bytes / 3)
+}
+
 // Chunks returns the chunk store underneath.
 func (s *Store) Chunks() chunk.Store { return s.chunks }
 

@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"tabletrail/internal/repo"
+)
+
+// useLittleMemory suits the process to a sync, which runs beside people's other programs and mostly waits for the
+// link. Catching up sweeps the tables once, so it gains little from a large cache or from more than four cores.
+func useLittleMemory(r *repo.Repo) {
+	r.Env.Trees.LimitCache(6 << 20)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(60)
+	}
+}
