@@ -73,7 +73,10 @@ func (a *app) inRepo(run runner) func(*cobra.Command, []string) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(run(cmd.Context(), r, args), r.Close())
+		if err = run(cmd.Context(), r, args); err == nil {
+			_ = r.Tidy(cmd.Context()) // the command is done, and the next one tries again
+		}
+		return errors.Join(err, r.Close())
 	}
 }
 

@@ -21,7 +21,7 @@ func (a *app) remoteCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    a.inRepo(a.listRemotes),
 	}
-	cmd.AddCommand(a.remoteAddCommand(), a.remoteRemoveCommand())
+	cmd.AddCommand(a.remoteAddCommand(), a.remoteRemoveCommand(), a.remoteRecoverCommand())
 	return cmd
 }
 

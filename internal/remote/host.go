@@ -74,20 +74,22 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Host, error) {
 	if o.Trace == nil {
 		o.Trace = func(string, ...any) {}
 	}
-	h := &Host{repo: r, name: name, bucket: b, options: o, indexReads: semaphore.NewWeighted(2 * fanout), window: newWindow(),
-		fetching: make(chan struct{}, 1), witnessed: map[uint64]id{}}
 	notes, err := r.Notes()
 	if err != nil {
 		return nil, err
 	}
-	if h.mirror, err = loadMirror(r.Store, notes.Remotes[name]); err != nil {
+	m, err := loadMirror(r.Store, notes.Remotes[name])
+	if err != nil {
 		return nil, err
 	}
-	h.identity, h.newest = h.mirror.identity, h.mirror.newest.generation
-	for _, m := range []mark{h.mirror.fetched, h.mirror.newest} {
-		h.witnessed[m.generation] = m.id
-	}
-	return h, nil
+	r.GoOnline()
+	return newHost(r, name, b, o, m), nil
+}
+
+func newHost(r *repo.Repo, name string, b bucket.Bucket, o Options, m *mirror) *Host {
+	return &Host{repo: r, name: name, bucket: b, options: o, indexReads: semaphore.NewWeighted(2 * fanout), window: newWindow(),
+		fetching: make(chan struct{}, 1), mirror: m, identity: m.identity, newest: m.newest.generation,
+		witnessed: map[uint64]id{m.fetched.generation: m.fetched.id, m.newest.generation: m.newest.id}}
 }
 
 func (h *Host) newID() (i id) {
@@ -169,7 +171,7 @@ func (h *Host) accept(v *view, least uint64) (*view, error) {
 		return nil, fmt.Errorf("%w, and has just been recovered: run the command again", ErrRewound)
 	default:
 		h.mu.Unlock()
-		return nil, fmt.Errorf("%w than it did before", ErrOtherDatabase)
+		return nil, fmt.Errorf("%w than it did before. If it was restored from an old backup, run 'tabletrail remote recover %s'", ErrOtherDatabase, h.name)
 	}
 	h.mu.Unlock()
 	if v.generation < least {

@@ -28,6 +28,8 @@ type mirror struct {
 	lost history.Refs
 }
 
+func newMirror() *mirror { return &mirror{refs: history.Refs{}, lost: history.Refs{}} }
+
 // A mark is a place in the log.
 type mark struct {
 	generation uint64
@@ -43,7 +45,7 @@ func (m *mirror) startOver(identity id) {
 // The mirror's own chunk refers to the hidden refs and the lost ones. Branches and tags are apart, where the
 // layers below can read them.
 func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
-	m := &mirror{refs: history.Refs{}, lost: history.Refs{}}
+	m := newMirror()
 	if stored.Seen.IsZero() {
 		return m, nil
 	}

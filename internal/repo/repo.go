@@ -46,6 +46,7 @@ type Repo struct {
 	Graph *history.Graph
 
 	indexes stampCache
+	session session
 }
 
 func (o Options) fs() disk.FS {
@@ -98,12 +99,16 @@ func (r *Repo) Begin(ctx context.Context, head *history.Commit) error {
 	if err := r.Env.Indexes.Refresh(ctx, data); err != nil {
 		return err
 	}
-	return r.update(func(s *State) error {
+	err = r.update(func(s *State) error {
 		if s.Branch != "" {
 			return fmt.Errorf("%s already holds a database", r.Dir)
 		}
 		return r.record(s, &Work{Branch: MainBranch, Head: head, Data: data, Branches: history.Refs{}})
 	})
+	if err == nil && r.Store.Grown(0) {
+		_ = r.Store.Settle() // at worst, the first cleanup comes early
+	}
+	return err
 }
 
 // Open opens the database in dir. The error wraps ErrNotFound if there is none.

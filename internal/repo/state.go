@@ -26,6 +26,8 @@ type State struct {
 	Branches  chunk.Hash    `json:"branches"`
 	Tags      chunk.Hash    `json:"tags,omitzero"`
 	Indexes   []table.Stamp `json:"indexes,omitempty"`
+	// Synced is set once work from a host has been saved, a clone aside.
+	Synced bool `json:"synced,omitempty"`
 	Notes
 }
 

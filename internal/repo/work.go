@@ -95,7 +95,10 @@ func (w *Work) Save(ctx context.Context) error {
 		return err
 	}
 	defer func() { w.notes = nil }()
-	return w.Repo.update(func(s *State) error { return w.Repo.record(s, w) })
+	return w.Repo.update(func(s *State) error {
+		w.Repo.session.saved(s)
+		return w.Repo.record(s, w)
+	})
 }
 
 // Note changes the bookkeeping in the same step that saves the work. change must be quick.

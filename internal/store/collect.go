@@ -20,10 +20,23 @@ type Freed struct {
 	Bytes int64
 }
 
-// NeedsCollect reports whether a quarter of the store was written after the last collection. It reads nothing.
-func (s *Store) NeedsCollect() bool {
+// Grown reports whether the store has grown by this many percent since the last Collect or Settle, and by enough to
+// be worth a collection. It reads nothing.
+func (s *Store) Grown(percent int) bool {
 	v := s.current().view
-	return v != nil && v.size()-v.journal.Settled > max(v.size()/4, s.limits.collect)
+	return v != nil && v.size()-v.journal.Settled > max(v.journal.Settled*int64(percent)/100, s.limits.collect)
+}
+
+// Settle makes Grown count from the store's present size. It is for one that has just been filled.
+func (s *Store) Settle() error {
+	return s.locked(func(v *view) error {
+		next := v.journal.header
+		next.Settled = v.size()
+		if _, err := s.rotate(v, next, nil, nil); err != nil {
+			return err
+		}
+		return s.Refresh()
+	})
 }
 
 // Collect drops the chunks that the root doesn't lead to. If a chunk that it leads to is missing, or its references

@@ -162,16 +162,16 @@ func TestCollectLeavesMostlyLivePacksButHidesTheirDead(t *testing.T) {
 	dead := must(s.Put(leaf(999)))
 	root := publishTree(s, 0, 60)
 	before := s.current().view.journal.packs[0].ID
-	if !s.NeedsCollect() {
+	if !s.Grown(33) {
 		t.Error("no collection is due after a large update")
 	}
-	if freed := must(s.Collect(t.Context())); freed != (Freed{Chunks: 1}) || s.NeedsCollect() {
-		t.Errorf("freed %+v; due again: %t", freed, s.NeedsCollect())
+	if freed := must(s.Collect(t.Context())); freed != (Freed{Chunks: 1}) || s.Grown(33) {
+		t.Errorf("freed %+v; due again: %t", freed, s.Grown(33))
 	}
 	check(Seed(fsys, dir, "/seeded"))
 	for _, s := range []*Store{wantWhole(t, fsys, dir, root), openTiny(t, fsys, "/seeded")} {
-		if s.Has(dead) || s.NeedsCollect() || s.current().view.packs[0].ID != before {
-			t.Errorf("%s: has the dead chunk: %t; due: %t", s.dir, s.Has(dead), s.NeedsCollect())
+		if s.Has(dead) || s.Grown(33) || s.current().view.packs[0].ID != before {
+			t.Errorf("%s: has the dead chunk: %t; due: %t", s.dir, s.Has(dead), s.Grown(33))
 		}
 	}
 }
