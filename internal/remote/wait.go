@@ -36,6 +36,9 @@ func (s *syncer) save(ctx context.Context, own *submission) (verdict, error) {
 		s.inbox.close(own.id)
 		v := s.observe()
 		found, err := s.verdictOn(ctx, own.request, v)
+		if found == nil && err == nil {
+			found, err = s.landedBefore(own)
+		}
 		switch {
 		case err != nil:
 			return verdict{}, err
@@ -53,6 +56,19 @@ func (s *syncer) save(ctx context.Context, own *submission) (verdict, error) {
 			return verdict{}, err
 		}
 	}
+}
+
+// landedBefore stands in for a verdict if a pass has just shown that the shared branch holds the work, though not by
+// this request: an earlier sync landed it, and was cut off before it heard.
+func (s *syncer) landedBefore(own *submission) (*verdict, error) {
+	if s.passing == nil || s.passing.running() || s.passing.err != nil || s.mirror.fetched.generation > own.searched {
+		return nil, nil
+	}
+	held, err := s.reaches(history.Refs{own.branch: s.mirror.refs[own.branch]}, own.asked.Hash)
+	if !held {
+		return nil, err
+	}
+	return &verdict{request: own.id, outcome: already}, err
 }
 
 // pursue takes the next step for a submission that has no verdict by v.
