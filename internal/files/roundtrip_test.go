@@ -13,7 +13,7 @@ import (
 
 var formats = []Format{CSV, TSV, XLSX, JSONL, Parquet, SQLite}
 
-const everyType = `(id INTEGER %s, n COUNTER, r REAL, d DECIMAL(15,3), "a, ""b"" " TEXT, b BLOB, ok BOOLEAN, day DATE, at TIMESTAMP, fine TIMESTAMP, j JSON, u UUID)`
+const everyType = `(id INTEGER %s, n COUNTER, r REAL, d DECIMAL(15,3), small DECIMAL(4,2), "a, ""b"" " TEXT, b BLOB, ok BOOLEAN, day DATE, at TIMESTAMP, fine TIMESTAMP, j JSON, u UUID)`
 
 func fill(d *db, name string, random *rand.Rand, keyed bool) {
 	texts := []any{"", " ", "007", "1.0", "NA", "=1+1", "'=1+1", "-2+3+cmd|' /C calc'!A0", "@SUM(A1)", "a\r\nb", "\r", "\x1b[2J\x00", `"`, `\N`,
@@ -22,6 +22,7 @@ func fill(d *db, name string, random *rand.Rand, keyed bool) {
 		{0, -1, int64(1<<63 - 1), int64(-1 << 63), int64(999_999_999_999_999), int64(1_000_000_000_000_001)},
 		{1.0, 0.30000000000000004, 1.234, -1e-300, 1.7976931348623157e308, 1e16, 5e-324},
 		{"999999999999.999", "-0.001", "3"},
+		{"-99.99", "0.07"},
 		texts,
 		{[]byte{}, []byte{0}, []byte{0x12}, []byte{0x1e, 0x10}},
 		{0, 1},

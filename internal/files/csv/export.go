@@ -3,6 +3,7 @@ package csv
 import (
 	"bytes"
 	"io"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -57,11 +58,15 @@ func (e *exporter) appendRow(dst []byte, row []value.Value) []byte {
 	if grid.AllNull(row) {
 		dst = append(dst, grid.NullRow...)
 	}
-	for i, v := range row {
-		if kind := e.types[i].Kind; v.Class() == value.ClassText && (kind == value.KindText || kind == value.KindJSON) {
+	for i := range row {
+		switch v, kind := &row[i], e.types[i].Kind; {
+		case v.IsNull():
+		case v.Class() == value.ClassInt:
+			dst = strconv.AppendInt(dst, v.Int(), 10)
+		case v.Class() == value.ClassText && (kind == value.KindText || kind == value.KindJSON):
 			dst = e.appendText(dst, v.Bytes(), false)
-		} else {
-			dst = appendValue(dst, v)
+		default:
+			dst = appendValue(dst, *v)
 		}
 		dst = append(dst, e.separator)
 	}

@@ -14,7 +14,10 @@ import (
 	"tabletrail/internal/value"
 )
 
-const secondsInDay = 24 * 60 * 60
+const (
+	secondsInDay = 24 * 60 * 60
+	int32Digits  = 9
+)
 
 // ordered is a group that keeps its fields in the table's order, where pq.Group sorts them.
 type ordered struct {
@@ -83,6 +86,9 @@ func nodeOf(t value.Type) pq.Node {
 	case value.KindReal:
 		return pq.Leaf(pq.DoubleType)
 	case value.KindDecimal:
+		if t.Size <= int32Digits {
+			return pq.Decimal(t.Scale, t.Size, pq.Int32Type)
+		}
 		return pq.Decimal(t.Scale, t.Size, pq.Int64Type)
 	case value.KindBlob:
 		return pq.Leaf(pq.ByteArrayType)
@@ -104,7 +110,11 @@ func valueOf(t value.Type, v value.Value) pq.Value {
 	case value.KindReal:
 		return pq.DoubleValue(v.Real())
 	case value.KindDecimal:
-		return pq.Int64Value(int64(math.Round(v.Real() * math.Pow10(t.Scale))))
+		scaled := math.Round(v.Real() * math.Pow10(t.Scale))
+		if t.Size <= int32Digits {
+			return pq.Int32Value(int32(scaled))
+		}
+		return pq.Int64Value(int64(scaled))
 	case value.KindBoolean:
 		return pq.BooleanValue(v.Int() != 0)
 	case value.KindDate:

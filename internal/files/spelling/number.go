@@ -21,7 +21,7 @@ var thousands = [...]string{"\u00a0", "\u202f", "\u2009", " ", "'", "\u2019"}
 
 func digitsAt(text []byte) int {
 	n := 0
-	for n < len(text) && text[n]-'0' <= 9 {
+	for n < len(text) && isDigit(text[n]) {
 		n++
 	}
 	return n

@@ -2,6 +2,7 @@ package spelling
 
 import (
 	"bytes"
+	"slices"
 
 	"tabletrail/internal/value"
 )
@@ -32,14 +33,15 @@ const (
 
 // Classify returns the readings of a text.
 func Classify(text []byte) Shape {
-	const longest = 64
-	if text = bytes.TrimSpace(text); len(text) == 0 || len(text) > longest {
+	const longest, longestMonth = 64, len("September, ")
+	if len(text) == 36 && text[8] == '-' && text[13] == '-' && text[23] == '-' { // the quick way out for a UUID
+		return 0
+	}
+	if text = bytes.TrimSpace(text); len(text) > longest || !slices.ContainsFunc(text[:min(len(text), longestMonth+1)], isDigit) {
 		return 0
 	}
 	if n := digitsAt(text); n == len(text) && n <= 15 && (n == 1 || text[0] != '0') {
 		return Numbers
-	} else if len(text) == 36 && text[8] == '-' && text[13] == '-' { // the quick way out for a UUID
-		return 0
 	}
 	if lettersAt(text) == 0 {
 		if shape := numberShape(text, Point, UnderPoint, PointFraction) | numberShape(text, Comma, UnderComma, CommaFraction); shape != 0 {
@@ -48,6 +50,8 @@ func Classify(text []byte) Shape {
 	}
 	return dateShape(text)
 }
+
+func isDigit(c byte) bool { return c-'0' <= 9 }
 
 func numberShape(text []byte, mark Mark, under, fraction Shape) Shape {
 	var buffer [72]byte
