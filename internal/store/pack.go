@@ -11,6 +11,7 @@ import (
 	"iter"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
@@ -65,6 +66,9 @@ type pack struct {
 	broken error
 	// check reads the whole index, once, and returns any damage.
 	check func() error
+	// searches counts up to where a directory repays its making.
+	searches  atomic.Int64
+	directory atomic.Pointer[directory]
 }
 
 func openPack(fsys disk.FS, dir string, info packInfo) (*pack, error) {
@@ -142,6 +146,12 @@ func (p *pack) search(h chunk.Hash) (int, bool) {
 	want := order.Uint64(h[:])
 	lo, hi := 0, len(p.index)/entrySize
 	below, above := 0.0, float64(1<<64)
+	if d := p.directory.Load(); d != nil {
+		lo, hi = d.span(want)
+		below = above
+	} else if p.searches.Add(1) == int64(64+hi/entriesPerSearch) {
+		p.directory.Store(newDirectory(p.index))
+	}
 	for step := 0; lo < hi; step++ {
 		i := (lo + hi) / 2
 		if step < 8 && above > below {

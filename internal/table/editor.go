@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
 )
@@ -38,7 +39,7 @@ func (e *Editor) Table(name string) (*Rows, error) {
 	if e.opened[i] == nil {
 		t := e.base.At(i)
 		e.opened[i] = newRows(t.Layout, e.base.Env)
-		e.opened[i].trees[0] = t.Rows.Edit()
+		e.opened[i].trees[0], e.opened[i].since = t.Rows.Edit(), t.Rows.Root()
 	}
 	return e.opened[i], nil
 }
@@ -51,6 +52,8 @@ func (e *Editor) Clone() *Editor {
 			continue
 		}
 		clone.opened[i] = newRows(r.Layout, r.env)
+		clone.opened[i].since = r.since
+		copy(clone.opened[i].moved, r.moved)
 		for n, t := range r.trees {
 			if t != nil {
 				clone.opened[i].trees[n] = t.Clone()
@@ -68,7 +71,7 @@ func (e *Editor) Snapshot(ctx context.Context) (Snapshot, error) {
 		if e.opened[i] == nil {
 			return nil
 		}
-		rows, err := e.opened[i].trees[0].Flush(ctx)
+		rows, err := e.opened[i].flush(ctx)
 		s.roots[i] = rows.Root()
 		return err
 	})
@@ -83,10 +86,30 @@ type Rows struct {
 	trees  []*tree.Editor // by position in Paths; nil for an index that is not open
 	probes []*tree.Cursor // likewise; dropped by each write
 	writes int
+	// moved says, for each path, whether its entries may differ from those for the rows whose root is since.
+	moved []bool
+	since chunk.Hash
 }
 
 func newRows(l *Layout, env *Env) *Rows {
-	return &Rows{Layout: l, env: env, trees: make([]*tree.Editor, len(l.Paths)), probes: make([]*tree.Cursor, len(l.Paths))}
+	return &Rows{Layout: l, env: env, trees: make([]*tree.Editor, len(l.Paths)), probes: make([]*tree.Cursor, len(l.Paths)),
+		moved: make([]bool, len(l.Paths))}
+}
+
+// flush builds the tree of rows. An index that no write has moved holds for it as it is, and is spared catching up.
+func (r *Rows) flush(ctx context.Context) (tree.Tree, error) {
+	rows, err := r.trees[0].Flush(ctx)
+	if err != nil {
+		return rows, err
+	}
+	for n, p := range r.Paths[1:] {
+		if !r.moved[1+n] && r.since != rows.Root() {
+			r.env.Indexes.restamp(p, r.since, rows.Root())
+		}
+	}
+	r.since = rows.Root()
+	clear(r.moved)
+	return rows, nil
 }
 
 // Get returns the cells of the row with this key, or nil if there is none.
@@ -106,13 +129,22 @@ func (r *Rows) Get(key []byte) ([]byte, error) {
 func (r *Rows) Count() (int64, error) { return r.trees[0].Count() }
 
 // Set writes the row with this key, or deletes it if cells is nil.
-func (r *Rows) Set(key, cells []byte) error {
+func (r *Rows) Set(key, cells []byte) error { return r.Amend(key, cells, nil) }
+
+// Amend is Set for a row that is there, and changes only in these columns. With nil columns it is Set.
+func (r *Rows) Amend(key, cells []byte, columns []int) error {
 	if err := r.CheckSize(key, cells); err != nil {
 		return err
 	}
 	clear(r.probes)
 	r.writes++
-	if slices.ContainsFunc(r.trees[1:], func(t *tree.Editor) bool { return t != nil }) {
+	open := false
+	for n := 1; n < len(r.Paths); n++ {
+		if columns == nil || slices.ContainsFunc(columns, func(i int) bool { return !r.InKey(i) && slices.Contains(r.Paths[n].Columns, i) }) {
+			r.moved[n], open = true, open || r.trees[n] != nil
+		}
+	}
+	if open {
 		if err := r.reindex(key, cells); err != nil {
 			return err
 		}
@@ -161,7 +193,7 @@ func (r *Rows) Cursor(ctx context.Context, p *Path) (*tree.Cursor, error) {
 func (r *Rows) Entries(ctx context.Context, p *Path) (*tree.Editor, error) {
 	n := slices.Index(r.Paths, p)
 	if r.trees[n] == nil {
-		rows, err := r.trees[0].Flush(ctx)
+		rows, err := r.flush(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -213,4 +245,4 @@ func (r *Rows) Find(ctx context.Context, columns []int, values []value.Value) it
 }
 
 // Tree builds the table's rows as they now stand.
-func (r *Rows) Tree(ctx context.Context) (tree.Tree, error) { return r.trees[0].Flush(ctx) }
+func (r *Rows) Tree(ctx context.Context) (tree.Tree, error) { return r.flush(ctx) }

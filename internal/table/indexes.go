@@ -57,6 +57,16 @@ func (x *Indexes) Restore(stamps []Stamp) {
 	}
 }
 
+// restamp records that two trees of rows have the same entries in p.
+func (x *Indexes) restamp(p *Path, from, to chunk.Hash) {
+	b := x.entry(p.id)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.stamp.Rows == from {
+		b.stamp.Rows = to
+	}
+}
+
 // Stamps returns the indexes that are worth storing, in order: those of the catalog's tables that hold anything.
 func (x *Indexes) Stamps(c *Catalog) (stamps []Stamp) {
 	for _, l := range c.Tables {

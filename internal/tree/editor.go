@@ -11,10 +11,11 @@ const pendingLimit = 32 << 20
 // An Editor is a tree that can be changed in any order. Edits wait in memory until Flush, or until there
 // are too many. Get, Cursor, Count and Clone may run at the same time as each other, but not as other methods.
 type Editor struct {
-	base    Tree
-	pending *pendingEdits // nil if there are none
-	size    int
-	limit   int
+	base     Tree
+	pending  *pendingEdits // nil if there are none
+	size     int
+	greatest []byte // of the pending keys
+	limit    int
 }
 
 // Edit returns an editor that starts with the contents of t.
@@ -49,7 +50,11 @@ func (e *Editor) set(key, value []byte, deleted bool) error {
 		e.pending = newPendingEdits()
 	}
 	p := newPendingEdit(key, value, deleted)
-	if old, replaced := e.pending.Set(p); replaced {
+	set := e.pending.Set
+	if bytes.Compare(key, e.greatest) > 0 {
+		set, e.greatest = e.pending.Load, p.key() // quick for a key beyond all others, and right for any
+	}
+	if old, replaced := set(p); replaced {
 		e.size -= old.footprint()
 	}
 	e.size += p.footprint()
@@ -111,7 +116,7 @@ func (e *Editor) Flush(ctx context.Context) (Tree, error) {
 		if err != nil {
 			return Tree{}, err
 		}
-		e.base, e.pending, e.size = t, nil, 0
+		e.base, e.pending, e.size, e.greatest = t, nil, 0, nil
 	}
 	return e.base, nil
 }

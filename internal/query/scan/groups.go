@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"math"
 
 	"tabletrail/internal/value"
@@ -26,14 +27,14 @@ func (t *tally) overflows(other *tally) bool {
 // add folds another tally in, and returns how many bytes it had to copy.
 func (t *tally) add(fold Fold, other *tally) int {
 	switch {
+	case fold <= Sum && t.Class() == value.ClassInt:
+		t.Value = value.Int(t.Int() + other.Int())
 	case other.IsNull():
 	case t.IsNull() || fold == Min && compare(other.Value, t.Value) < 0 || fold == Max && compare(other.Value, t.Value) > 0:
 		grown := len(other.Bytes()) - len(t.Bytes())
 		*t = tally{other.Clone(), other.lost}
 		return grown
 	case fold > Sum:
-	case t.Class() == value.ClassInt:
-		t.Value = value.Int(t.Int() + other.Int())
 	default:
 		large, small := t.Real(), other.Real()
 		if math.Abs(large) < math.Abs(small) {
@@ -48,22 +49,32 @@ func (t *tally) add(fold Fold, other *tally) int {
 // groups holds one row for each set of rows that have been folded together, in the order of their first rows.
 type groups struct {
 	partials []Partial
-	latest   map[string]int // by identity: the values in which the rows agree
-	rows     []groupRow
-	data     []byte
-	tallies  []tally
-	copied   int
+	// latest finds a group by its identity: the values in which its rows agree. Without it, only neighbours are folded.
+	latest  map[string]int
+	rows    []groupRow
+	data    []byte
+	tallies []tally
+	copied  int
 }
 
 // A groupRow says where a group's identity, and the key and cells of its first row, lie in the data.
 type groupRow struct{ identity, key, cells, end int }
 
-func newGroups(partials []Partial) *groups {
+func newGroups(partials []Partial, ordered bool) *groups {
+	if ordered {
+		return &groups{partials: partials}
+	}
 	return &groups{partials: partials, latest: map[string]int{}}
 }
 
 // size estimates the bytes that the groups take.
 func (g *groups) size() int { return 2*len(g.data) + 80*len(g.rows) + 48*len(g.tallies) + g.copied }
+
+// reset empties the groups, and keeps their memory.
+func (g *groups) reset() {
+	clear(g.latest)
+	g.rows, g.data, g.tallies, g.copied = g.rows[:0], g.data[:0], g.tallies[:0], 0
+}
 
 func (g *groups) row(i int) (identity, key, cells []byte) {
 	r := g.rows[i]
@@ -75,15 +86,22 @@ func (g *groups) talliesOf(i int) []tally { return g.tallies[i*len(g.partials):]
 // add folds a row or a group into the one with its identity. Where a sum would overflow it starts another, and
 // leaves it to SQLite to complain.
 func (g *groups) add(identity, key, cells []byte, tallies []tally) {
-	i, found := g.latest[string(identity)]
+	i, found := len(g.rows)-1, false
+	if g.latest != nil {
+		i, found = g.latest[string(identity)]
+	} else if i >= 0 {
+		found = bytes.Equal(g.data[g.rows[i].identity:g.rows[i].key], identity)
+	}
 	for k := 0; found && k < len(tallies); k++ {
-		found = g.partials[k].Fold != Sum || !g.talliesOf(i)[k].overflows(&tallies[k])
+		found = g.partials[k].Fold != Sum || !g.tallies[i*len(tallies)+k].overflows(&tallies[k])
 	}
 	if !found {
 		start := len(g.data)
 		g.data = append(append(append(g.data, identity...), key...), cells...)
 		i, g.rows = len(g.rows), append(g.rows, groupRow{start, start + len(identity), len(g.data) - len(cells), len(g.data)})
-		g.latest[string(identity)], g.tallies = i, append(g.tallies, make([]tally, len(tallies))...)
+		if g.tallies = append(g.tallies, make([]tally, len(tallies))...); g.latest != nil {
+			g.latest[string(identity)] = i
+		}
 	}
 	for k, own := 0, g.talliesOf(i); k < len(own); k++ {
 		g.copied += own[k].add(g.partials[k].Fold, &tallies[k])

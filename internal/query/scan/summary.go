@@ -3,6 +3,7 @@ package scan
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -86,9 +87,9 @@ const (
 // A summarizer is the ahead that folds rows: each piece by itself, and then the pieces in order.
 type summarizer struct {
 	*pipeline[*groups]
-	partials []Partial
-	ordered  bool // each piece is handed over by itself, since no later one has much in common with it
-	row      *reader
+	spare   sync.Pool
+	ordered bool // each piece is handed over by itself, since no later one has much in common with it
+	row     *reader
 
 	groups *groups
 	at     int
@@ -98,8 +99,14 @@ type summarizer struct {
 
 func (c *cursor) summarize(s *stretch) *summarizer {
 	partials, columns := c.table.summary.Partials, c.agreeing()
-	work := func(n int, yield func(*groups) error) error {
-		g, values := newGroups(partials), make([]tally, len(partials))
+	z := &summarizer{ordered: c.plan.ordered, row: newReader(s.layout, nil)}
+	z.spare.New = func() any { return newGroups(partials, z.ordered) }
+	z.groups = z.newGroups()
+	z.pipeline = startPipeline(c.table.host.ctx, s.pieces(summaryPiece), func(n int, yield func(*groups) error) error {
+		g, values := z.newGroups(), make([]tally, len(partials))
+		for k := range values {
+			values[k].Value = value.Int(1)
+		}
 		var identity []byte
 		err := s.read(n, summaryPiece, func(row *reader) error {
 			identity = identity[:0]
@@ -107,22 +114,29 @@ func (c *cursor) summarize(s *stretch) *summarizer {
 				identity = append(identity, row.Raw(i)...)
 			}
 			for k, p := range partials {
-				values[k].Value = p.of(row.Row)
+				if p.Column >= 0 {
+					values[k].Value = p.of(row.Row)
+				}
 			}
 			if g.add(identity, row.Key(), row.cells, values); g.size() < summaryBytes/4 {
 				return nil
 			}
 			full := g
-			g = newGroups(partials)
+			g = z.newGroups()
 			return yield(full)
 		})
 		if err != nil {
 			return err
 		}
 		return yield(g)
-	}
-	return &summarizer{pipeline: startPipeline(c.table.host.ctx, s.pieces(summaryPiece), work),
-		partials: partials, ordered: c.plan.ordered, row: newReader(s.layout, nil), groups: newGroups(partials)}
+	})
+	return z
+}
+
+func (s *summarizer) newGroups() *groups {
+	g := s.spare.Get().(*groups)
+	g.reset()
+	return g
 }
 
 func (s *summarizer) next() (done bool, err error) {
@@ -141,20 +155,21 @@ func (s *summarizer) next() (done bool, err error) {
 }
 
 func (s *summarizer) refill() error {
-	s.groups, s.at = newGroups(s.partials), 0
+	s.groups.reset()
+	s.at = 0
 	for len(s.groups.rows) == 0 || !s.ordered && s.groups.size() < summaryBytes {
 		piece, ok, err := s.pipeline.next()
 		if !ok {
 			return err
 		}
 		if len(s.groups.rows) == 0 {
-			s.groups = piece
-			continue
+			s.groups, piece = piece, s.groups
 		}
 		for i := range piece.rows {
 			identity, key, cells := piece.row(i)
 			s.groups.add(identity, key, cells, piece.talliesOf(i))
 		}
+		s.spare.Put(piece)
 	}
 	return nil
 }

@@ -188,11 +188,12 @@ func (t *Table) store(old, row Row, columns []int, mode Mode, upsert Upsert) (Ro
 	if err := t.displace(clashes); err != nil {
 		return Row{}, err
 	}
-	if err := t.Set(row.Key, row.Cells); err != nil {
-		return Row{}, err
+	amended := columns
+	if len(clashes) > 0 || change.Old == nil {
+		change.Old, amended = nil, nil // it counts as new, since an action may have changed it or its parent
 	}
-	if len(clashes) > 0 {
-		change.Old = nil // its parent may have been displaced
+	if err := t.Amend(row.Key, row.Cells, amended); err != nil {
+		return Row{}, err
 	}
 	return row, t.follow(old, row, change.Old, columns)
 }
