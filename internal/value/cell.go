@@ -47,9 +47,9 @@ func AppendCell(dst []byte, v Value) []byte {
 	case ClassReal:
 		return appendReal(dst, v.Real())
 	case ClassText:
-		return appendText(dst, v.b)
+		return appendText(dst, v.Bytes())
 	case ClassBlob:
-		return append(binary.AppendUvarint(append(dst, tagBlob), uint64(len(v.b))), v.b...)
+		return append(binary.AppendUvarint(append(dst, tagBlob), uint64(len(v.b))), v.Bytes()...)
 	default:
 		return append(dst, tagNull)
 	}

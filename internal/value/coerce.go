@@ -52,7 +52,7 @@ func (t Type) Coerce(v Value) (Value, error) {
 	case KindText, KindJSON:
 		out, why = t.toText(v)
 	case KindBlob:
-		if out = Blob(v.b); v.class < ClassText {
+		if out = Blob(v.Bytes()); v.class < ClassText {
 			why = "it is a number"
 		}
 	case KindBoolean:
@@ -73,7 +73,7 @@ func (t Type) Coerce(v Value) (Value, error) {
 func (t Type) misfit(v Value, why string) error {
 	const most = 60
 	if len(v.b) > most {
-		v.b = append(bytes.ToValidUTF8(v.b[:most], nil), "..."...)
+		v.b = strings.ToValidUTF8(v.b[:most], "") + "..."
 	}
 	return &MisfitError{Value: v.String(), Type: t, Why: why}
 }
@@ -81,7 +81,7 @@ func (t Type) misfit(v Value, why string) error {
 // toNumber reads text as an integer or a finite real. It passes numbers through.
 func toNumber(v Value) (Value, string) {
 	if v.class == ClassText {
-		text := bytes.TrimSpace(v.b)
+		text := bytes.TrimSpace(v.Bytes())
 		if n, ok := plainNumber(text); ok {
 			return n, ""
 		}
@@ -175,11 +175,11 @@ func (t Type) toText(v Value) (Value, string) {
 	switch {
 	case v.class == ClassBlob:
 		return v, "it is a blob"
-	case !utf8.Valid(v.b):
+	case !utf8.Valid(v.Bytes()):
 		return v, "it is not UTF-8"
-	case t.Size > 0 && len(v.b) > t.Size && utf8.RuneCount(v.b) > t.Size:
-		return v, fmt.Sprintf("it has %d characters", utf8.RuneCount(v.b))
-	case t.Kind == KindJSON && !json.Valid(v.b):
+	case t.Size > 0 && len(v.b) > t.Size && utf8.RuneCount(v.Bytes()) > t.Size:
+		return v, fmt.Sprintf("it has %d characters", utf8.RuneCount(v.Bytes()))
+	case t.Kind == KindJSON && !json.Valid(v.Bytes()):
 		return v, "it is not valid JSON"
 	default:
 		return v, ""
@@ -187,7 +187,7 @@ func (t Type) toText(v Value) (Value, string) {
 }
 
 func toBoolean(v Value) (Value, string) {
-	switch strings.ToLower(string(bytes.TrimSpace(v.b))) {
+	switch strings.ToLower(string(bytes.TrimSpace(v.Bytes()))) {
 	case "true", "t", "yes", "y":
 		return Int(1), ""
 	case "false", "f", "no", "n":
@@ -200,14 +200,14 @@ func toBoolean(v Value) (Value, string) {
 }
 
 func toDate(v Value) (Value, string) {
-	if year, month, day, ok := splitDate(v.b); ok && v.class == ClassText {
+	if year, month, day, ok := splitDate(v.Bytes()); ok && v.class == ClassText {
 		if month < 1 || month > 12 || day < 1 || day > 28 && time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC).Day() != day {
 			return v, "there is no such day"
 		}
 		return v, ""
 	}
 	if instant, why := toTimestamp(v); why == "" {
-		if day, ok := bytes.CutSuffix(instant.b, []byte(" 00:00:00")); ok {
+		if day, ok := bytes.CutSuffix(instant.Bytes(), []byte(" 00:00:00")); ok {
 			return TextBytes(day), ""
 		}
 		return v, "it has a time of day"
@@ -217,7 +217,7 @@ func toDate(v Value) (Value, string) {
 
 // toTimestamp stores an instant in UTC, as SQLite's date functions write it. Text without an offset is taken as UTC.
 func toTimestamp(v Value) (Value, string) {
-	text := strings.TrimSuffix(strings.ToUpper(string(bytes.TrimSpace(v.b))), " UTC")
+	text := strings.TrimSuffix(strings.ToUpper(string(bytes.TrimSpace(v.Bytes()))), " UTC")
 	text = strings.Replace(text, "T", " ", 1)
 	for _, clock := range [...]string{" 15:04:05.999999999", " 15:04", ""} {
 		for _, zone := range [...]string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700"} {
@@ -232,12 +232,12 @@ func toTimestamp(v Value) (Value, string) {
 
 func toUUID(v Value) (Value, string) {
 	if v.class == ClassBlob && len(v.b) == 16 {
-		return TextBytes(appendUUID(nil, [16]byte(v.b))), ""
+		return TextBytes(appendUUID(nil, [16]byte(v.Bytes()))), ""
 	}
-	if _, ok := packUUID(v.b); ok {
-		return TextBytes(v.b), ""
+	if _, ok := packUUID(v.Bytes()); ok {
+		return TextBytes(v.Bytes()), ""
 	}
-	if id, ok := parseUUID(bytes.TrimSpace(v.b)); ok {
+	if id, ok := parseUUID(bytes.TrimSpace(v.Bytes())); ok {
 		return TextBytes(appendUUID(nil, id)), ""
 	}
 	return v, "a UUID has 32 hexadecimal digits"

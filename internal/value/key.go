@@ -41,18 +41,18 @@ func AppendKey(dst []byte, v Value) []byte {
 	case ClassReal:
 		return binary.BigEndian.AppendUint64(dst, v.n^(uint64(int64(v.n)>>63)|1<<63))
 	default:
-		if v.class == ClassBlob || !startsLikeUUID(v.b) {
-			return appendEscaped(dst, v.b)
+		if v.class == ClassBlob || !startsLikeUUID(v.Bytes()) {
+			return appendEscaped(dst, v.Bytes())
 		}
-		id, place := nearestUUID(v.b)
-		dst = append(dst, v.b[:uuidLead]...)
+		id, place := nearestUUID(v.Bytes())
+		dst = append(dst, v.Bytes()[:uuidLead]...)
 		for i := uuidLead / 2; i < len(id)-1; i++ {
 			dst = append(dst, id[i]<<4|id[i+1]>>4)
 		}
 		if dst = append(dst, id[15]<<4|place); place == isUUID {
 			return dst
 		}
-		return appendEscaped(dst, v.b[uuidLead:])
+		return appendEscaped(dst, v.Bytes()[uuidLead:])
 	}
 }
 
@@ -147,7 +147,7 @@ func DecodeKey(part []byte, class Class, scratch *[]byte) Value {
 		n := binary.BigEndian.Uint64(part)
 		return Real(math.Float64frombits(n ^ (uint64(int64(^n)>>63) | 1<<63)))
 	default:
-		return Value{class: class, b: decodeKeyBytes(part, class, scratch)}
+		return Value{class: class, b: share(decodeKeyBytes(part, class, scratch))}
 	}
 }
 

@@ -5,11 +5,11 @@
 package value
 
 import (
-	"bytes"
 	"encoding/hex"
 	"math"
 	"strconv"
 	"strings"
+	"unsafe"
 )
 
 // Class is one of SQLite's five storage classes.
@@ -28,8 +28,12 @@ const (
 type Value struct {
 	class Class
 	n     uint64
-	b     []byte
+	// b shares bytes that may change, so it must never leave as a string. A slice would make a Value five words,
+	// one more than the compiler keeps in registers.
+	b string
 }
+
+func share(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // Int returns an integer value.
 func Int(i int64) Value { return Value{class: ClassInt, n: uint64(i)} }
@@ -43,13 +47,13 @@ func Real(f float64) Value {
 }
 
 // Text returns a text value.
-func Text(s string) Value { return Value{class: ClassText, b: []byte(s)} }
+func Text(s string) Value { return Value{class: ClassText, b: s} }
 
 // TextBytes returns a text value that shares b.
-func TextBytes(b []byte) Value { return Value{class: ClassText, b: b} }
+func TextBytes(b []byte) Value { return Value{class: ClassText, b: share(b)} }
 
 // Blob returns a blob value that shares b.
-func Blob(b []byte) Value { return Value{class: ClassBlob, b: b} }
+func Blob(b []byte) Value { return Value{class: ClassBlob, b: share(b)} }
 
 // Class returns the value's class.
 func (v Value) Class() Class { return v.class }
@@ -64,16 +68,16 @@ func (v Value) Int() int64 { return int64(v.n) }
 func (v Value) Real() float64 { return math.Float64frombits(v.n) }
 
 // Bytes returns the bytes of a text or a blob, which the caller must not change.
-func (v Value) Bytes() []byte { return v.b }
+func (v Value) Bytes() []byte { return unsafe.Slice(unsafe.StringData(v.b), len(v.b)) }
 
 // Clone returns a value that shares no memory with v.
 func (v Value) Clone() Value {
-	v.b = bytes.Clone(v.b)
+	v.b = strings.Clone(v.b)
 	return v
 }
 
 // Equal reports whether two values have the same class and content. NULL equals NULL.
-func (v Value) Equal(w Value) bool { return v.class == w.class && v.n == w.n && bytes.Equal(v.b, w.b) }
+func (v Value) Equal(w Value) bool { return v == w }
 
 // Any returns nil, an int64, a float64, a string or a []byte of its own.
 func (v Value) Any() any {
@@ -83,9 +87,9 @@ func (v Value) Any() any {
 	case ClassReal:
 		return v.Real()
 	case ClassText:
-		return string(v.b)
+		return string(v.Bytes())
 	case ClassBlob:
-		return append([]byte{}, v.b...)
+		return append([]byte{}, v.Bytes()...)
 	default:
 		return nil
 	}
@@ -108,9 +112,9 @@ func (v Value) AppendText(dst []byte) []byte {
 		}
 		return dst
 	case ClassBlob:
-		return hex.AppendEncode(dst, v.b)
+		return hex.AppendEncode(dst, v.Bytes())
 	default:
-		return append(dst, v.b...)
+		return append(dst, v.Bytes()...)
 	}
 }
 

@@ -49,7 +49,7 @@ func randomValue(r *rand.Rand, class Class) Value {
 		}
 		return nearUUID(r)
 	default:
-		return Blob(nearUUID(r).b)
+		return Blob(nearUUID(r).Bytes())
 	}
 }
 
@@ -66,7 +66,7 @@ func TestEncodingsRoundTripAndKeysSort(t *testing.T) {
 		if KeySize(append(key, 'a', 0), class) != len(key) || !DecodeKey(key, class, &scratch).Equal(a) {
 			t.Fatalf("key %x does not give back %v", key, a)
 		}
-		want := bytes.Compare(a.b, b.b)
+		want := bytes.Compare(a.Bytes(), b.Bytes())
 		switch class {
 		case ClassInt:
 			want = cmp.Compare(a.Int(), b.Int())
