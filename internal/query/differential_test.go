@@ -91,7 +91,7 @@ func TestRandomSQLAgreesWithSQLite(t *testing.T) {
 					p.both(g.alter(), false)
 					p.both("BEGIN", false)
 				case n < 75:
-					p.both(g.singleQuery())
+					p.both(g.singleQuery(pick(g, g.tables...)))
 				default:
 					p.both(g.joinQuery(), false)
 				}
@@ -115,13 +115,18 @@ func TestRandomQueriesOnLargeTablesAgreeWithSQLite(t *testing.T) {
 			p.both(p.log[0], false)
 			p.both(g.createIndex(), false)
 			p.both(g.createIndex(), false)
-			p.both("INSERT OR IGNORE INTO "+table.name+" "+g.values(table.columns, 20_000), false)
+			p.both("INSERT OR IGNORE"+table.into(g, table.columns, 20_000), false)
 			p.log = p.log[1:4]
+			p.both(g.createTable(false), false)
+			p.both("INSERT OR IGNORE"+g.tables[1].into(g, g.tables[1].columns, 20), false)
 			for n := range 60 {
 				if n%20 == 19 {
 					p.both(g.write(), false)
 				}
-				p.both(g.singleQuery())
+				if n%4 == 0 {
+					p.both(g.summedJoin(), false)
+				}
+				p.both(g.singleQuery(table))
 			}
 		})
 	}

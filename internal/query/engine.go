@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail/internal/query/dml"
+	"tabletrail/internal/query/fold"
 	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/scan"
 	"tabletrail/internal/sqltext"
@@ -92,7 +93,7 @@ func (e *engine) addFunctions() (err error) {
 		}
 		return value.Blob(cells)
 	})
-	return err
+	return errors.Join(err, fold.Register(e.conn))
 }
 
 // release ends the statement, and keeps the engine for another.

@@ -176,6 +176,8 @@ func (g *generator) where(columns []madeColumn) string {
 func (g *generator) aggregate(columns []madeColumn) string {
 	c := pick(g, columns...)
 	switch {
+	case g.IntN(4) == 0:
+		return pick(g, "count", "sum", "total", "avg") + "(" + pick(g, c.name, c.name+" * 0.1", "length("+c.name+")", g.comparison(columns)) + ")"
 	case c.kind == "INTEGER" || c.kind == "REAL":
 		return pick(g, "count", "sum", "sum", "total", "avg", "min", "max") + "(" + g.maybe(8, "DISTINCT ") + c.name + ")"
 	case c.collate == "":
@@ -186,8 +188,7 @@ func (g *generator) aggregate(columns []madeColumn) string {
 }
 
 // singleQuery returns a query on one table, and whether the order of its rows counts.
-func (g *generator) singleQuery() (sql string, ordered bool) {
-	t := pick(g, g.tables...)
+func (g *generator) singleQuery(t *madeTable) (sql string, ordered bool) {
 	columns, from := g.some(t.columns, 3), " FROM "+t.name+g.where(t.columns)
 	if len(t.key) > 0 && g.IntN(3) == 0 {
 		columns = t.key
@@ -239,8 +240,27 @@ func (g *generator) joinQuery() string {
 	}
 }
 
-func (g *generator) values(columns []madeColumn, rows int) string {
-	return "VALUES " + joined(make([]int, rows), ", ", func(int) string { return "(" + joined(columns, ", ", g.value) + ")" })
+// summedJoin returns a query that groups the first table joined to the second.
+func (g *generator) summedJoin() string {
+	left, right := aliased("a", g.tables[0].columns), aliased("b", g.tables[1].columns)
+	all, sides := append(left, right...), []string{g.tables[0].name + " a", g.tables[1].name + " AS b"}
+	g.Shuffle(2, func(i, j int) { sides[i], sides[j] = sides[j], sides[i] })
+	by := pick(g, all...)
+	return "SELECT " + by.plain() + ", count(*), " + g.aggregate(all) + " FROM " + strings.Join(sides, g.maybe(3, " LEFT")+" JOIN ") +
+		" ON " + pick(g, left...).name + " = " + pick(g, right...).name + g.where(all) + " GROUP BY " + by.name
+}
+
+// into returns an INSERT from INTO on.
+func (t *madeTable) into(g *generator, columns []madeColumn, rows int) string {
+	value := func(c madeColumn) string {
+		v := g.value(c)
+		if v == "NULL" && c.kind == "INTEGER" && len(t.key) == 1 && t.key[0].name == c.name {
+			return "0" // we would make the key up
+		}
+		return v
+	}
+	row := func(int) string { return "(" + joined(columns, ", ", value) + ")" }
+	return " INTO " + t.name + " (" + names(columns) + ") VALUES " + joined(make([]int, rows), ", ", row)
 }
 
 func (g *generator) assignments(columns []madeColumn, source string) string {
@@ -259,11 +279,7 @@ func (g *generator) insert(t *madeTable) string {
 	if len(columns) == 0 {
 		return "INSERT INTO " + t.name + " DEFAULT VALUES"
 	}
-	values := g.values(columns, 1+g.IntN(4))
-	if len(t.key) == 1 && t.key[0].kind == "INTEGER" {
-		values = strings.ReplaceAll(values, "(NULL", "(0") // we would make the key up
-	}
-	into := " INTO " + t.name + " (" + names(columns) + ") " + values
+	into := t.into(g, columns, 1+g.IntN(4))
 	if len(t.uniques) > 0 && g.IntN(3) == 0 {
 		return "INSERT" + into + " ON CONFLICT (" + names(pick(g, t.uniques...)) + ") DO " +
 			pick(g, "NOTHING", "UPDATE"+g.assignments(t.columns, "excluded.")+g.where(t.columns))

@@ -1,12 +1,16 @@
 package query
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/query/fold"
+	"tabletrail/internal/query/scan"
 	"tabletrail/internal/sqltext"
+	"tabletrail/internal/table"
 	"tabletrail/internal/value"
 )
 
@@ -59,4 +63,33 @@ func (e *engine) counts(sql string, tokens []sqltext.Token) (edits []sqltext.Edi
 		edits = append(edits, sqltext.Edit{From: t.End(), To: name.End(), Text: " " + strconv.FormatInt(count, 10) + " AS " + sqltext.Quote(alias)})
 	}
 	return edits, nil
+}
+
+// summarized returns the edits that make an aggregate query read a summary of its largest table, or none.
+func (e *engine) summarized(sql string, tokens []sqltext.Token) ([]sqltext.Edit, error) {
+	q := fold.Parse(sql, tokens, e.catalog)
+	if q == nil {
+		return nil, nil
+	}
+	var sizes []int64
+	for _, l := range q.Candidates() {
+		size, err := e.host.Size(l)
+		if err != nil {
+			return nil, err
+		}
+		sizes = append(sizes, size)
+	}
+	largest := slices.Index(sizes, slices.Max(sizes))
+	if sizes[largest] < scan.SummaryRows {
+		return nil, nil
+	}
+	l := q.Candidates()[largest]
+	return q.Restate(largest, func(summary scan.Summary) (string, error) {
+		name := table.Fold(fmt.Sprintf("trail_summary %x %v", l.ID, summary))
+		if _, known := e.looked[name]; known {
+			return name, nil
+		}
+		e.looked[name] = nil
+		return name, e.host.RegisterSummary(e.conn, name, l, summary)
+	})
 }

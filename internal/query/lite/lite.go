@@ -171,14 +171,3 @@ func AppendRow(dst []value.Value, stmt *sqlite3.Stmt) []value.Value {
 	}
 	return dst
 }
-
-// IsAggregate reports whether SQLite has an aggregate function with this name, which is in lower case.
-func IsAggregate(name string) bool {
-	switch name {
-	case "avg", "count", "group_concat", "json_group_array", "json_group_object", "jsonb_group_array", "jsonb_group_object", "max",
-		"min", "string_agg", "sum", "total", "decimal_sum":
-		return true
-	default:
-		return false
-	}
-}

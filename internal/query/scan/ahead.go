@@ -26,8 +26,8 @@ func (c *cursor) startAhead() error {
 	if err != nil {
 		return err
 	}
-	if c.table.summary != nil {
-		c.ahead = c.summarize(s)
+	if columns, can := c.agreeing(); can {
+		c.ahead = c.summarize(s, columns)
 	} else {
 		c.ahead = c.decode(s)
 	}
@@ -61,14 +61,18 @@ type decoder struct {
 
 func (c *cursor) decode(s *stretch) *decoder {
 	d := &decoder{spare: sync.Pool{New: func() any { return &batch{} }}}
-	for i := range len(c.table.Columns) + hiddenColumns {
+	count := len(c.table.Columns) + hiddenColumns
+	if c.table.summary != nil {
+		count += len(c.table.summary.Partials)
+	}
+	for i := range count {
 		if d.places = append(d.places, len(d.columns)); c.plan.uses(i) || i == len(c.table.Columns) {
 			d.columns = append(d.columns, i)
 		}
 	}
-	d.pipeline = startPipeline(c.table.host.ctx, s.pieces(pieceSize), func(n int, yield func(*batch) error) error {
+	d.pipeline = startPipeline(c.table.host.ctx, s.divide(pieceSize), func(n int, yield func(*batch) error) error {
 		b := d.spare.Get().(*batch)
-		err := s.read(n, pieceSize, func(row *reader) error {
+		err := s.read(n, func(row *reader) error {
 			for _, i := range d.columns {
 				var v value.Value
 				v, b.texts = keep(row.column(i), b.texts)

@@ -36,14 +36,19 @@ func (t *tally) add(fold Fold, other *tally) int {
 		return grown
 	case fold > Sum:
 	default:
-		large, small := t.Real(), other.Real()
-		if math.Abs(large) < math.Abs(small) {
-			large, small = small, large
-		}
-		sum := large + small
-		t.Value, t.lost = value.Real(sum), t.lost+other.lost+(large-sum+small)
+		sum, lost := Add(t.Real(), other.Real())
+		t.Value, t.lost = value.Real(sum), t.lost+other.lost+lost
 	}
 	return 0
+}
+
+// Add returns the sum of two reals, and what rounding took from it.
+func Add(a, b float64) (sum, lost float64) {
+	if math.Abs(a) < math.Abs(b) {
+		a, b = b, a
+	}
+	sum = a + b
+	return sum, a - sum + b
 }
 
 // groups holds one row for each set of rows that have been folded together, in the order of their first rows.

@@ -54,11 +54,12 @@ func (ps *plans) propose(info *sqlite3.IndexInfo, p plan, taken []offer) {
 const (
 	seekCost  = 8
 	fetchCost = 4 // finding the row for an index's entry
-	// scatterCost comes on top where a whole index is read for its order, and each row is in a leaf that has left the
-	// cache, as happens beyond cachedRows. Sorting is then faster.
+	// scatterCost comes on top beyond cachedRows, where each row that an index leads to costs a leaf of its own.
 	scatterCost = 30
 	cachedRows  = 200_000
-	hashCost    = 25
+	// leastSize is the fewest rows that a table counts as having, since a plan may outlive its being empty.
+	leastSize = 100
+	hashCost  = 25
 	// hashShare is the part of building a hash table that each probe is charged, since SQLite knows no cost of
 	// setting up. It keeps a large table from being hashed where the other side of the join has a key.
 	hashShare = 0.01
@@ -73,7 +74,7 @@ type candidate struct {
 
 // BestIndex picks the cheapest path for what SQLite offers.
 func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
-	size, err := t.size()
+	size, err := t.host.Size(t.Layout)
 	if err != nil {
 		return t.host.fail(err)
 	}
@@ -81,7 +82,7 @@ func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 	var best candidate
 	lowest := math.Inf(1)
 	for n := range t.Paths {
-		c := t.consider(n, offered, info, size)
+		c := t.consider(n, offered, info, float64(max(size, leastSize)))
 		total := c.cost
 		if len(info.OrderBy) > 0 && !c.ordered {
 			total += c.rows * math.Log2(c.rows+1) / 2
@@ -139,15 +140,18 @@ func (t *stored) consider(n int, offered []offer, info *sqlite3.IndexInfo, size 
 		c.bounds = len(c.taken) - c.fixed
 	}
 	c.rows = size / math.Pow(4, float64(c.bounds))
-	switch {
+	switch parents := t.parents(p.Columns[:c.fixed]); {
 	case c.fixed > 0 && c.fixed == len(p.Columns) && p.Unique:
 		c.rows = 1
+	case parents > 0:
+		c.rows = 1 + c.rows/parents
 	case c.fixed > 0:
 		c.rows = 1 + min(c.rows/2, math.Pow(c.rows, 0.3/float64(c.fixed)))
 	}
 	if c.cost = seekCost + c.rows; t.needsRows(&c.plan) {
 		c.cost += c.rows * fetchCost
-		if c.fixed+c.bounds == 0 && size > cachedRows && (!t.host.Limited || t.summary != nil || info.Distinct() == 1) {
+		first := c.fixed+c.bounds == 0 && t.host.Limited && t.summary == nil && info.Distinct() != 1
+		if size > cachedRows && !first && c.bounds == 0 { // a range turns to the table by itself, if it proves wide
 			c.cost += c.rows * scatterCost
 		}
 	}
@@ -156,6 +160,20 @@ func (t *stored) consider(n int, offered []offer, info *sqlite3.IndexInfo, size 
 		c.ordered, c.reverse = t.follows(p, c.taken[:c.fixed], info.OrderBy)
 	}
 	return c
+}
+
+// parents returns the size of the table that these columns refer to, and so about how many values they have, or 0.
+func (t *stored) parents(columns []int) float64 {
+	if len(columns) == 0 || len(t.ForeignKeys) == 0 {
+		return 0
+	}
+	for _, link := range t.host.editor.Catalog().Links() {
+		if link.Child == t.Layout && link.Broken == nil && slices.Equal(link.ChildColumns, columns) {
+			size, _ := t.host.Size(link.Target) // a table that can't be read spoils only the estimate
+			return float64(size)
+		}
+	}
+	return 0
 }
 
 // filterBy takes the offers that no path serves. They thin the rows, and those of a join allow a hash table.

@@ -14,16 +14,18 @@ import (
 // A reader turns a path's entries into rows.
 type reader struct {
 	*table.Row
-	layout *table.Layout
-	rows   *tree.Cursor // finds the row for an index's entry; nil if the query needs only what the entries hold
-	key    []byte
-	cells  []byte
-	held   []value.Value
-	spare  []byte
+	layout  *table.Layout
+	summary *Summary
+	rows    *tree.Cursor // finds the row for an index's entry; nil if the query needs only what the entries hold
+	key     []byte
+	cells   []byte // never written to, since they may be a tree's or a hash table's
+	built   []byte
+	held    []value.Value
+	spare   []byte
 }
 
-func newReader(l *table.Layout, rows *tree.Cursor) *reader {
-	return &reader{Row: l.NewRow(), layout: l, rows: rows}
+func (t *stored) newReader() *reader {
+	return &reader{Row: t.NewRow(), layout: t.Layout, summary: t.summary}
 }
 
 // load turns to the row for the entry that a cursor is on, and reports whether it passes the span's tests.
@@ -48,7 +50,8 @@ func (r *reader) follow(p *table.Path, entry []byte) (key []byte, err error) {
 	if r.rows == nil {
 		r.held, r.spare = append(r.held[:0], make([]value.Value, len(r.layout.Columns))...), r.spare[:0]
 		p.DecodeEntry(r.held, entry, &r.spare)
-		r.cells = r.layout.AppendCells(r.cells[:0], r.held)
+		r.built = r.layout.AppendCells(r.built[:0], r.held)
+		r.cells = r.built
 		return r.key, nil
 	}
 	if r.rows.Seek(r.key) && bytes.Equal(r.rows.Key(), r.key) {
@@ -81,14 +84,16 @@ func (t *stored) needsRows(p *plan) bool {
 	return p.path > 0 && p.uses(len(t.Columns)+1)
 }
 
-// column returns one of the row's columns, or one of the two hidden ones.
+// column returns one of the row's columns, or a hidden one.
 func (r *reader) column(i int) value.Value {
 	switch hidden := i - len(r.layout.Columns); {
 	case hidden < 0:
 		return r.Column(i)
 	case hidden == 0:
 		return value.Blob(r.Key())
-	default:
+	case hidden == 1:
 		return value.Blob(r.cells)
+	default:
+		return r.summary.Partials[hidden-hiddenColumns].of(r.Row)
 	}
 }

@@ -19,9 +19,10 @@ func (h *Host) Register(conn *sqlite3.Conn, l *table.Layout) error {
 // stored is the virtual table for one of the database's own.
 type stored struct {
 	*table.Layout
-	host    *Host
-	plans   plans
-	summary *Summary // nil for the table as it is
+	host  *Host
+	plans plans
+	// summary is nil for the table as it is.
+	summary *Summary
 }
 
 // entries returns the entries of the table's path number n.
@@ -36,15 +37,15 @@ func (t *stored) entries(n int) (*tree.Editor, error) {
 	return rows.Entries(t.host.ctx, t.Paths[n])
 }
 
-// size estimates the number of rows. A table counts as having some, since its plans may outlive its being empty.
-func (t *stored) size() (float64, error) {
-	rows, err := t.entries(0)
+// Size estimates the number of a table's rows.
+func (h *Host) Size(l *table.Layout) (int64, error) {
+	rows, err := (&stored{Layout: l, host: h}).entries(0)
 	if err != nil {
 		return 0, err
 	}
 	flushed, waiting := rows.Stored()
 	count, err := flushed.Count()
-	return float64(max(count+int64(waiting), 100)), err
+	return count + int64(waiting), err
 }
 
 func (t *stored) Open() (sqlite3.VTabCursor, error) { return &cursor{table: t}, nil }
@@ -161,7 +162,7 @@ func (c *cursor) open() error {
 	if err != nil {
 		return err
 	}
-	c.walked, c.walk, c.reader = c.span.path, entries.Cursor(), newReader(c.table.Layout, nil)
+	c.walked, c.walk, c.reader = c.span.path, entries.Cursor(), c.table.newReader()
 	if !c.span.path.Primary() && c.table.needsRows(c.plan) {
 		c.reader.rows = rows.Cursor()
 	}
@@ -260,12 +261,9 @@ func (c *cursor) nextMatch() error {
 func (c *cursor) EOF() bool { return c.done }
 
 func (c *cursor) Column(ctx sqlite3.Context, i int) error {
-	switch partial := i - len(c.table.Columns) - hiddenColumns; {
-	case c.ahead != nil:
+	if c.ahead != nil {
 		lite.Return(ctx, c.ahead.column(i))
-	case partial >= 0:
-		lite.Return(ctx, c.table.summary.Partials[partial].of(c.reader.Row))
-	default:
+	} else {
 		lite.Return(ctx, c.reader.column(i))
 	}
 	return nil

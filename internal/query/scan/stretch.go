@@ -3,23 +3,23 @@ package scan
 import (
 	"slices"
 
-	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 )
 
 // A stretch is the part of a span that lies between two ranks of a flushed tree. Many goroutines can read it.
 type stretch struct {
-	layout        *table.Layout
+	table         *stored
 	span          *span
 	entries, rows tree.Tree
 	fetch         bool // an index's entries don't hold all that is needed
 	reverse       bool
 	from, to      int64
+	size          int64 // of a piece
 }
 
 // stretch returns the rest of the cursor's span, from the entry that it is on.
 func (c *cursor) stretch() (*stretch, error) {
-	s := &stretch{layout: c.table.Layout, span: &c.span, fetch: c.reader.rows != nil, reverse: c.plan.reverse}
+	s := &stretch{table: c.table, span: &c.span, fetch: c.reader.rows != nil, reverse: c.plan.reverse}
 	flush := func(path int) (tree.Tree, error) {
 		entries, err := c.table.entries(path)
 		if err != nil {
@@ -42,13 +42,18 @@ func (c *cursor) stretch() (*stretch, error) {
 	return s, err
 }
 
-// pieces returns into how many pieces of this size the stretch divides.
-func (s *stretch) pieces(size int64) int { return int((s.to - s.from + size - 1) / size) }
+// divide returns into how many pieces the stretch divides, each about as much work as scanning so many rows.
+func (s *stretch) divide(rows int64) int {
+	if s.size = rows; s.fetch {
+		s.size /= 16
+	}
+	return int((s.to - s.from + s.size - 1) / s.size)
+}
 
 // read calls visit for the rows of piece number n that pass the span's tests, in order.
-func (s *stretch) read(n int, size int64, visit func(*reader) error) error {
-	skipped := int64(n) * size
-	first, walk, r := s.from+skipped, s.entries.Cursor(), newReader(s.layout, nil)
+func (s *stretch) read(n int, visit func(*reader) error) error {
+	skipped := int64(n) * s.size
+	first, walk, r := s.from+skipped, s.entries.Cursor(), s.table.newReader()
 	if s.reverse {
 		first = s.to - 1 - skipped
 	}
@@ -60,7 +65,7 @@ func (s *stretch) read(n int, size int64, visit func(*reader) error) error {
 		return err
 	}
 	on := walk.Seek(key)
-	for left := min(size, s.to-s.from-skipped); on; {
+	for left := min(s.size, s.to-s.from-skipped); on; {
 		ok, err := r.load(s.span, walk)
 		if ok {
 			err = visit(r)

@@ -38,6 +38,9 @@ const (
 	Max
 )
 
+// SummaryRows is the fewest rows for which a summary differs from its table.
+const SummaryRows = aheadAfter
+
 // PartialColumn returns the name of the column for Partials[n].
 func PartialColumn(n int) string { return fmt.Sprint("trail:", n) }
 
@@ -63,8 +66,11 @@ func (p Partial) of(row *table.Row) value.Value {
 	}
 }
 
-// agreeing returns the columns in which rows must agree to be folded together.
-func (c *cursor) agreeing() (columns []int) {
+// agreeing returns the columns in which rows must agree to be folded together, and whether any two rows can.
+func (c *cursor) agreeing() (columns []int, can bool) {
+	if c.table.summary == nil {
+		return nil, false
+	}
 	for i := range c.table.Columns {
 		applied := 0
 		for _, t := range c.tests {
@@ -76,7 +82,7 @@ func (c *cursor) agreeing() (columns []int) {
 			columns = append(columns, i)
 		}
 	}
-	return columns
+	return columns, c.table.Keyless() || slices.ContainsFunc(c.table.KeyColumns, func(i int) bool { return !slices.Contains(columns, i) })
 }
 
 const (
@@ -97,18 +103,18 @@ type summarizer struct {
 	residue bool
 }
 
-func (c *cursor) summarize(s *stretch) *summarizer {
-	partials, columns := c.table.summary.Partials, c.agreeing()
-	z := &summarizer{ordered: c.plan.ordered, row: newReader(s.layout, nil)}
+func (c *cursor) summarize(s *stretch, columns []int) *summarizer {
+	partials := c.table.summary.Partials
+	z := &summarizer{ordered: c.plan.ordered, row: s.table.newReader()}
 	z.spare.New = func() any { return newGroups(partials, z.ordered) }
 	z.groups = z.newGroups()
-	z.pipeline = startPipeline(c.table.host.ctx, s.pieces(summaryPiece), func(n int, yield func(*groups) error) error {
+	z.pipeline = startPipeline(c.table.host.ctx, s.divide(summaryPiece), func(n int, yield func(*groups) error) error {
 		g, values := z.newGroups(), make([]tally, len(partials))
 		for k := range values {
 			values[k].Value = value.Int(1)
 		}
 		var identity []byte
-		err := s.read(n, summaryPiece, func(row *reader) error {
+		err := s.read(n, func(row *reader) error {
 			identity = identity[:0]
 			for _, i := range columns {
 				identity = append(identity, row.Raw(i)...)
