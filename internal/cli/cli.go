@@ -10,10 +10,13 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
+
+	"tabletrail"
 
 	"github.com/spf13/cobra"
 
-	"tabletrail/internal/query/check"
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/repo"
 )
 
@@ -34,53 +37,69 @@ func Main(args []string) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // so that a second interrupt kills
 	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
-	root := &cobra.Command{
-		Use:           "tabletrail",
-		Short:         "A versioned table database that people edit offline and share through a bucket",
-		SilenceErrors: true,
-		SilenceUsage:  true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-			a.started = err == nil
-			return err
-		},
+	ctx, detach := a.attach(ctx)
+	defer detach()
+	root := a.rootCommand()
+	if len(args) > 0 && strings.HasPrefix(args[0], cobra.ShellCompRequestCmd) {
+		a.addCompletions(root)
 	}
-	root.PersistentFlags().StringVarP(&a.dir, "directory", "C", ".", "run in the database in this `folder`")
-	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object")
-	root.AddCommand(a.commands()...)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err != nil && !a.started {
 		err = usageError{err}
 	}
 	code := exitCode(err)
-	if err != nil {
-		fmt.Fprintln(a.stderr, "tabletrail:", printable(err.Error()))
+	switch {
+	case code == exitError && ctx.Err() != nil && errors.Is(err, context.Canceled):
+		a.tell("tabletrail: interrupted")
+	case err != nil && code != exitClosedPipe:
+		a.tell("tabletrail: %s", strings.TrimSpace(err.Error()))
 	}
 	if code == exitUsage {
-		fmt.Fprintf(a.stderr, "Run '%s --help' for examples.\n", cmd.CommandPath())
+		a.tell("Run '%s --help' for examples.", cmd.CommandPath())
 	}
 	return code
 }
 
-// A runner is the body of a command that works on an open database.
-type runner func(ctx context.Context, r *repo.Repo, args []string) error
-
-// inRepo opens the database for the length of a command.
-func (a *app) inRepo(run runner) func(*cobra.Command, []string) error {
+// inDB opens the database for the length of a command.
+func (a *app) inDB(run func(context.Context, *tabletrail.DB, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		r, err := repo.Find(a.dir, a.options())
+		db, err := tabletrail.Open(a.dir)
 		if err != nil {
 			return err
 		}
-		if err = run(cmd.Context(), r, args); err == nil {
-			_ = r.Tidy(cmd.Context()) // the command is done, and the next one tries again
-		}
-		return errors.Join(err, r.Close())
+		return errors.Join(run(cmd.Context(), db, args), db.CloseContext(cmd.Context()))
 	}
 }
 
-func (a *app) options() repo.Options { return repo.Options{Checks: check.Compile} }
+// inRepo is inDB for a command that the public package doesn't cover.
+func (a *app) inRepo(run func(context.Context, *repo.Repo, []string) error) func(*cobra.Command, []string) error {
+	return a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+		return run(ctx, db.Internal(), args)
+	})
+}
+
+// viewing runs a command that only reads, on the database as it is when the command starts.
+func (a *app) viewing(run func(context.Context, *repo.Work, []string) error) func(*cobra.Command, []string) error {
+	return a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+		w, err := r.View()
+		if err != nil {
+			return err
+		}
+		return run(ctx, w, args)
+	})
+}
+
+// argOr returns argument i, or a default if there are fewer.
+func argOr(args []string, i int, otherwise string) string {
+	if i < len(args) {
+		return args[i]
+	}
+	return otherwise
+}
+
+// short returns as much of a commit's hash as people are shown.
+func short(hash string) string { return hash[:len(chunk.Hash{}.Short())] }
 
 // path returns a folder named on the command line of init or clone, which is relative to -C.
 func (a *app) path(name string) string {
@@ -107,4 +126,10 @@ func (a *app) report(v any, format string, args ...any) error {
 // tell prints a line for the person, apart from the command's result.
 func (a *app) tell(format string, args ...any) {
 	fmt.Fprintln(a.stderr, printable(fmt.Sprintf(format, args...)))
+}
+
+func (a *app) tellAll(lines []string) {
+	for _, line := range lines {
+		a.tell("%s", oneLine(line))
+	}
 }

@@ -23,17 +23,13 @@ func (a *app) branchCommand() *cobra.Command {
 				return usageError{errors.New("name one branch to delete")}
 			case len(args) == 0:
 				return a.listBranches(r)
+			case !remove && !force:
+				return a.addName(ctx, r, "branch", (*repo.Work).AddBranch, args)
 			}
-			return r.Edit(ctx, func(w *repo.Work) error {
-				if remove || force {
-					return w.DeleteBranch(args[0], force)
-				}
-				c, err := w.Resolve(append(args, "HEAD")[1])
-				if err != nil {
-					return err
-				}
-				return w.AddBranch(args[0], c)
-			})
+			if err := r.Edit(ctx, func(w *repo.Work) error { return w.DeleteBranch(args[0], force) }); err != nil {
+				return err
+			}
+			return a.report(map[string]any{"deleted": args[0]}, "deleted branch %s", args[0])
 		}),
 	}
 	cmd.Flags().BoolVarP(&remove, "delete", "d", false, "delete the branch")

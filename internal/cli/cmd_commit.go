@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 
-	"github.com/spf13/cobra"
+	"tabletrail"
 
-	"tabletrail/internal/repo"
+	"github.com/spf13/cobra"
 )
 
 func (a *app) commitCommand() *cobra.Command {
@@ -16,19 +16,12 @@ func (a *app) commitCommand() *cobra.Command {
 		Long:    "Commit every change. The commit is on disk when it is reported. Exits 3 while conflict rows remain.",
 		Example: `  tabletrail commit -m "Counts from the weir"`,
 		Args:    cobra.NoArgs,
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, _ []string) error {
-			var done *repo.Work
-			err := r.Edit(ctx, func(w *repo.Work) error {
-				who, err := repo.Sign(w.Notes.Config)
-				if done = w; err != nil {
-					return err
-				}
-				return w.Commit(ctx, who, message)
-			})
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
+			done, err := db.Commit(ctx, message)
 			if err != nil {
 				return err
 			}
-			return a.report(map[string]any{"commit": done.Head.Hash, "branch": done.Branch}, "committed %s on %s", done.Head.Hash.Short(), done.Branch)
+			return a.report(done, "committed %s on %s", short(done.Commit), done.Branch)
 		}),
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "what changed, and why")

@@ -20,7 +20,14 @@ func (a *app) demoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return demo.Run(cmd.Context(), program, a.stdout)
+			story := a.stdout
+			if a.json {
+				story = a.stderr
+			}
+			if err := demo.Run(cmd.Context(), program, story); err != nil {
+				return err
+			}
+			return a.report(map[string]any{"ok": true}, "")
 		},
 	}
 }

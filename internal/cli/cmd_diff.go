@@ -40,7 +40,7 @@ func (a *app) diffCommand() *cobra.Command {
 			ends := struct {
 				From string `json:"from"`
 				To   string `json:"to"`
-			}{argument(args, 0, "HEAD"), argument(args, 1, inspect.Working)}
+			}{argOr(args, 0, "HEAD"), argOr(args, 1, inspect.Working)}
 			d, err := inspect.Between(ctx, w, ends.From, ends.To)
 			if err != nil {
 				return err
@@ -56,23 +56,4 @@ func (a *app) diffCommand() *cobra.Command {
 	}
 	f.addTo(cmd)
 	return cmd
-}
-
-// viewing runs a command that only reads, on the database as it is when the command starts.
-func (a *app) viewing(run func(context.Context, *repo.Work, []string) error) func(*cobra.Command, []string) error {
-	return a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-		w, err := r.View()
-		if err != nil {
-			return err
-		}
-		return run(ctx, w, args)
-	})
-}
-
-// argument returns args[i], or the fallback if there are too few.
-func argument(args []string, i int, fallback string) string {
-	if i < len(args) {
-		return args[i]
-	}
-	return fallback
 }

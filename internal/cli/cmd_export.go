@@ -5,10 +5,11 @@ import (
 	"errors"
 	"os"
 
+	"tabletrail"
+
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/files"
-	"tabletrail/internal/repo"
 )
 
 func (a *app) exportCommand() *cobra.Command {
@@ -25,11 +26,11 @@ edited in it is applied, so it can't undo newer work.`,
   tabletrail export samples last-year.csv --at season-2025
   tabletrail export samples - | head`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			if args[1] == "-" {
-				return a.exportToStdout(ctx, r, args[0], o)
+				return a.exportToStdout(ctx, db, args[0], o)
 			}
-			done, err := files.ExportFile(ctx, r, args[0], args[1], o)
+			done, err := db.Export(ctx, args[0], args[1], o)
 			if err != nil {
 				return err
 			}
@@ -43,7 +44,7 @@ edited in it is applied, so it can't undo newer work.`,
 	return cmd
 }
 
-func (a *app) exportToStdout(ctx context.Context, r *repo.Repo, table string, o files.ExportOptions) error {
+func (a *app) exportToStdout(ctx context.Context, db *tabletrail.DB, table string, o files.ExportOptions) error {
 	if a.json {
 		return usageError{errors.New("--json and a FILE of - both want standard output: use --format jsonl for rows as JSON")}
 	}
@@ -52,7 +53,7 @@ func (a *app) exportToStdout(ctx context.Context, r *repo.Repo, table string, o 
 		info, err := file.Stat()
 		o.Passing = err != nil || !info.Mode().IsRegular()
 	}
-	done, err := files.Export(ctx, r, table, a.stdout, o)
+	done, err := db.ExportTo(ctx, table, a.stdout, o)
 	if err == nil {
 		a.tellNotes(done.Notes)
 	}

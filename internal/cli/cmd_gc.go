@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
 
@@ -29,7 +30,7 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 			case o.Grace < 0:
 				return usageError{fmt.Errorf("a grace of %v is below zero", o.Grace)}
 			case onHost:
-				return a.cleanHost(ctx, r, argOr(args, 0, defaultRemote), o)
+				return a.cleanHost(ctx, r, argOr(args, 0, repo.Origin), o)
 			case len(args) > 0 || o.DryRun:
 				return usageError{errors.New("a remote's name and --dry-run go with --remote")}
 			}
@@ -48,7 +49,7 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 }
 
 func (a *app) cleanHost(ctx context.Context, r *repo.Repo, name string, o remote.CleanOptions) error {
-	host, err := a.connect(ctx, r, name, nil)
+	host, err := dial.Host(ctx, r, name, nil)
 	if err != nil {
 		return err
 	}

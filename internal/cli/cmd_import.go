@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"tabletrail"
+
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/files"
@@ -36,8 +38,8 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
   tabletrail import samples edited.xlsx --update --dry-run
   tabletrail import counts from-r.csv --null NA --dates dmy`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			return a.runImport(ctx, r, args[0], args[1], &f)
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			return a.runImport(ctx, db, args[0], args[1], &f)
 		}),
 	}
 	flags := cmd.Flags()
@@ -90,7 +92,7 @@ func (f *importFlags) options() (files.ImportOptions, error) {
 	return o, o.Check()
 }
 
-func (a *app) runImport(ctx context.Context, r *repo.Repo, name, path string, f *importFlags) error {
+func (a *app) runImport(ctx context.Context, db *tabletrail.DB, name, path string, f *importFlags) error {
 	o, err := f.options()
 	if err != nil {
 		return usageError{err}
@@ -102,9 +104,9 @@ func (a *app) runImport(ctx context.Context, r *repo.Repo, name, path string, f 
 	}
 	var done *files.Imported
 	if path == "-" {
-		done, err = files.Import(ctx, r, name, a.stdin, o)
+		done, err = db.ImportFrom(ctx, name, a.stdin, o)
 	} else {
-		done, err = files.ImportFile(ctx, r, name, path, o)
+		done, err = db.Import(ctx, name, path, o)
 	}
 	if err != nil {
 		return err

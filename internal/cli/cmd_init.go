@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tabletrail/internal/repo"
+	"tabletrail"
 )
 
 func (a *app) initCommand() *cobra.Command {
@@ -13,16 +13,12 @@ func (a *app) initCommand() *cobra.Command {
 		Example: "  tabletrail init survey",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			dir := a.path(append(args, ".")[0])
-			who, err := repo.Sign(nil)
-			if err != nil {
-				return err
+			dir := a.path(argOr(args, 0, "."))
+			db, err := tabletrail.Init(cmd.Context(), dir)
+			if err == nil {
+				err = db.Close()
 			}
-			r, err := repo.Init(cmd.Context(), dir, who, a.options())
 			if err != nil {
-				return err
-			}
-			if err := r.Close(); err != nil {
 				return err
 			}
 			return a.report(map[string]string{"folder": dir}, "made an empty database in %s", dir)

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
+
+	"tabletrail"
 
 	"github.com/spf13/cobra"
-
-	"tabletrail/internal/chunk"
-	"tabletrail/internal/repo"
 )
 
 func (a *app) mergeCommand() *cobra.Command {
@@ -29,23 +27,14 @@ func (a *app) mergeCommand() *cobra.Command {
 			}
 			return nil
 		},
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			if abort {
-				if err := r.Edit(ctx, func(w *repo.Work) error { return w.AbortMerge(ctx) }); err != nil {
-					return err
-				}
-				return a.report(map[string]any{"outcome": "aborted"}, "dropped the merge")
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if !abort {
+				return a.reportMerge(db.Merge(ctx, message, args...))
 			}
-			return a.merging(ctx, r, func(w *repo.Work, who repo.Signature) (repo.MergeOutcome, error) {
-				sources := make([]repo.Source, len(args))
-				for i, name := range args {
-					c, err := w.Resolve(name)
-					if sources[i] = (repo.Source{Name: name, Commit: c}); err != nil {
-						return repo.MergeOutcome{}, err
-					}
-				}
-				return w.MergeAll(ctx, sources, who, cmp.Or(message, "Merge "+strings.Join(args, ", ")))
-			})
+			if err := db.AbortMerge(ctx); err != nil {
+				return err
+			}
+			return a.report(map[string]any{"outcome": "aborted"}, "dropped the merge")
 		}),
 	}
 	cmd.Flags().BoolVar(&abort, "abort", false, "drop the open merge, and put the tables back as they were")
@@ -53,27 +42,16 @@ func (a *app) mergeCommand() *cobra.Command {
 	return cmd
 }
 
-// merging runs a command that merges, saves what it did, and reports how it ended.
-func (a *app) merging(ctx context.Context, r *repo.Repo, run func(*repo.Work, repo.Signature) (repo.MergeOutcome, error)) error {
-	var done struct {
-		repo.MergeOutcome
-		Head chunk.Hash `json:"head"`
-	}
-	err := r.Edit(ctx, func(w *repo.Work) error {
-		who, err := repo.Sign(w.Notes.Config)
-		if err == nil {
-			done.MergeOutcome, err = run(w, who)
-		}
-		done.Head = w.Head.Hash
-		return err
-	})
+// reportMerge tells how a command that merges ended.
+func (a *app) reportMerge(result tabletrail.MergeResult, err error) error {
 	if err != nil {
 		return err
 	}
-	line := map[repo.MergeKind]string{
-		repo.UpToDate:    "nothing to change; still at %s",
-		repo.FastForward: "fast-forwarded to %s",
-		repo.Merged:      "committed %s",
-	}[done.Kind]
-	return cmp.Or(a.report(done, line, done.Head.Short()), done.Err())
+	a.tellAll(result.Notes)
+	line := map[tabletrail.MergeOutcome]string{
+		tabletrail.UpToDate:    "nothing to change; still at %s",
+		tabletrail.FastForward: "fast-forwarded to %s",
+		tabletrail.Merged:      "committed %s",
+	}[result.Outcome]
+	return cmp.Or(a.report(result, line, short(result.Head)), result.Err())
 }

@@ -3,11 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
+
+	"tabletrail"
 
 	"github.com/spf13/cobra"
 
-	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
 
@@ -22,55 +23,42 @@ Exit codes: 4 if the host's branch has commits that this one lacks, 5 if the hos
 (nothing was saved), and 6 if it went away before answering (push again to learn the outcome).`,
 		Example: "  tabletrail push\n  tabletrail push origin recode\n  tabletrail push --delete recode",
 		Args:    cobra.MaximumNArgs(2),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			if remove && len(args) == 0 {
-				return usageError{errors.New("name the branch to delete")}
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if remove {
+				return a.deleteFromHost(ctx, db.Internal(), args)
 			}
-			if remove && len(args) == 1 {
-				args = []string{defaultRemote, args[0]}
-			}
-			w, err := r.View()
+			done, err := db.Push(ctx, argOr(args, 0, ""), argOr(args, 1, ""))
 			if err != nil {
 				return err
 			}
-			to, name := argOr(args, 0, defaultRemote), argOr(args, 1, w.Branch)
-			host, err := a.connect(ctx, r, to, nil)
-			if err != nil {
-				return err
+			format := "saved %s on %s/%s"
+			if !done.Moved {
+				format = "%s is on %s/%s already"
 			}
-			if !remove {
-				return a.push(ctx, w, host, to, name)
-			}
-			moved, err := host.Delete(ctx, name)
-			if err != nil {
-				return err
-			}
-			return a.report(map[string]any{"remote": to, "branch": name, "moved": moved}, "deleted %s from %s", name, to)
+			return a.report(done, format, short(done.Commit), done.Remote, done.Branch)
 		}),
 	}
 	cmd.Flags().BoolVarP(&remove, "delete", "d", false, "delete the branch from the host; its commits stay readable")
 	return cmd
 }
 
-func (a *app) push(ctx context.Context, w *repo.Work, host *remote.Host, to, name string) error {
-	push := host.Push
-	if _, isBranch := w.Branches[name]; !isBranch {
-		if _, isTag := w.Tags[name]; !isTag {
-			return fmt.Errorf("there is no branch or tag %s", name)
-		}
-		push = host.PushTag
+// deleteFromHost takes the arguments [REMOTE] BRANCH.
+func (a *app) deleteFromHost(ctx context.Context, r *repo.Repo, args []string) error {
+	if len(args) == 0 {
+		return usageError{errors.New("name the branch to delete")}
 	}
-	tip, err := w.Resolve(name)
+	from, name := argOr(args[:len(args)-1], 0, repo.Origin), args[len(args)-1]
+	host, err := dial.Host(ctx, r, from, nil)
 	if err != nil {
 		return err
 	}
-	moved, err := push(ctx, name, tip)
+	moved, err := host.Delete(ctx, name)
 	if err != nil {
 		return err
 	}
-	format := "saved %s on %s/%s"
+	format := "deleted %s from %s"
 	if !moved {
-		format = "%s is on %s/%s already"
+		format = "%s is not on %s"
 	}
-	return a.report(map[string]any{"remote": to, "branch": name, "commit": tip.Hash, "moved": moved}, format, tip.Hash.Short(), to, name)
+	return a.report(map[string]any{"remote": from, "branch": name, "moved": moved}, format, name, from)
 }

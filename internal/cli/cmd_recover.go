@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
 
@@ -18,8 +19,8 @@ Run it once, on a laptop that was told to. A host that has lost nothing which th
 		Example: "  tabletrail remote recover origin && tabletrail sync",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			name := argOr(args, 0, defaultRemote)
-			host, err := a.connect(ctx, r, name, nil)
+			name := argOr(args, 0, repo.Origin)
+			host, err := dial.Host(ctx, r, name, nil)
 			if err != nil {
 				return err
 			}

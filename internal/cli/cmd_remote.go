@@ -7,9 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail"
+
 	"github.com/spf13/cobra"
 
-	"tabletrail/internal/history"
 	"tabletrail/internal/repo"
 )
 
@@ -48,22 +49,11 @@ func (a *app) remoteAddCommand() *cobra.Command {
 		Short:   "Add a host: s3://BUCKET/PREFIX, gs://, az:// or a folder",
 		Example: "  tabletrail remote add origin s3://surveys/rivers --endpoint https://s3.example.org",
 		Args:    cobra.ExactArgs(2),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			name := args[0]
-			if history.CheckName(name) != nil || strings.Contains(name, "/") {
-				return fmt.Errorf("%q can't be a remote's name: use one word, such as %s", name, defaultRemote)
-			}
-			stored, err := newRemote(ctx, args[1], endpoint)
-			if err != nil {
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if err := db.AddRemote(ctx, args[0], args[1], endpoint); err != nil {
 				return err
 			}
-			return r.Note(func(n *repo.Notes) error {
-				if _, taken := n.Remotes[name]; taken {
-					return fmt.Errorf("there is already a remote %s", name)
-				}
-				n.Remotes[name] = stored
-				return nil
-			})
+			return a.report(map[string]any{"remote": args[0]}, "added remote %s", args[0])
 		}),
 	}
 	cmd.Flags().StringVar(&endpoint, "endpoint", "", "the `URL` of an S3 host other than AWS, or several with commas between")
@@ -77,13 +67,17 @@ func (a *app) remoteRemoveCommand() *cobra.Command {
 		Example: "  tabletrail remote remove stick",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.inRepo(func(_ context.Context, r *repo.Repo, args []string) error {
-			return r.Note(func(n *repo.Notes) error {
+			err := r.Note(func(n *repo.Notes) error {
 				if _, ok := n.Remotes[args[0]]; !ok {
 					return fmt.Errorf("there is no remote %s", args[0])
 				}
 				delete(n.Remotes, args[0])
 				return nil
 			})
+			if err != nil {
+				return err
+			}
+			return a.report(map[string]any{"deleted": args[0]}, "removed remote %s", args[0])
 		}),
 	}
 }

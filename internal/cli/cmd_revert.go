@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 
-	"github.com/spf13/cobra"
+	"tabletrail"
 
-	"tabletrail/internal/repo"
+	"github.com/spf13/cobra"
 )
 
 func (a *app) revertCommand() *cobra.Command {
@@ -18,14 +18,8 @@ func (a *app) revertCommand() *cobra.Command {
 		Example: `  tabletrail revert HEAD
   tabletrail revert --mainline 1 3fa9c2`,
 		Args: cobra.ExactArgs(1),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			return a.merging(ctx, r, func(w *repo.Work, who repo.Signature) (repo.MergeOutcome, error) {
-				c, err := w.Resolve(args[0])
-				if err != nil {
-					return repo.MergeOutcome{}, err
-				}
-				return w.Revert(ctx, c, mainline, who)
-			})
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			return a.reportMerge(db.Revert(ctx, args[0], mainline))
 		}),
 	}
 	cmd.Flags().IntVarP(&mainline, "mainline", "m", 0, "for a merge, the `number` of the parent to go back to, from 1")

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/render"
@@ -56,11 +54,6 @@ func (a *app) sqlCommand() *cobra.Command {
 	cmd.Flags().StringVar(&at, "at", "", "read this `revision`, not the working set")
 	cmd.Flags().StringVar(&formatName, "format", string(render.Table), "print rows as table, csv or json")
 	return cmd
-}
-
-func isTerminal(stream any) bool {
-	file, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(file.Fd()))
 }
 
 // runScript runs SQL and prints its rows. Under --json they are wrapped in one object.

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"strings"
+
+	"tabletrail"
 
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/inspect"
-	"tabletrail/internal/repo"
 )
 
 func (a *app) statusCommand() *cobra.Command {
@@ -17,8 +19,8 @@ func (a *app) statusCommand() *cobra.Command {
 			"for review. It needs no network: what it says of the host is as of the last sync or fetch.",
 		Example: "  tabletrail status\n  tabletrail status --json",
 		Args:    cobra.NoArgs,
-		RunE: a.viewing(func(ctx context.Context, w *repo.Work, _ []string) error {
-			s, err := inspect.StatusOf(ctx, w)
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
+			s, err := db.Status(ctx)
 			if err != nil {
 				return err
 			}
@@ -32,20 +34,25 @@ func (a *app) statusCommand() *cobra.Command {
 
 func (p page) status(s *inspect.Status) error {
 	p.line("on branch %s, at %s", s.Branch, s.Head.Short())
-	if s.Ahead > 0 {
-		p.line("ahead of %s by %s: 'tabletrail sync' saves your work on the host", s.Upstream, plural(s.Ahead, "commit"))
-	}
-	if s.Behind > 0 {
-		p.line("behind %s by %s: 'tabletrail sync' catches up", s.Upstream, plural(s.Behind, "commit"))
-	}
-	if s.Upstream != "" && s.Ahead+s.Behind == 0 {
+	switch {
+	case s.Upstream == "":
+	case s.Ahead+s.Behind == 0:
 		p.line("level with %s, as last fetched", s.Upstream)
+	default:
+		p.line("%s ahead of %s and %d behind, as last fetched", plural(s.Ahead, "commit"), s.Upstream, s.Behind)
+	}
+	if s.Unsaved > 0 {
+		p.line("%s only on this laptop: 'tabletrail sync' saves work on the host", plural(s.Unsaved, "commit"))
+	} else if s.Ahead > 0 {
+		p.line("all commits are saved on the host, some of them on another branch")
 	}
 	if len(s.Reviews) > 0 {
 		p.line("%d waiting for review: see 'tabletrail review --list'", len(s.Reviews))
 	}
-	if s.Merging {
-		p.line("a merge is open: see 'tabletrail conflicts'")
+	if s.Conflicts > 0 {
+		p.line("merging %s, with %s: see 'tabletrail conflicts'", some(s.Merging), plural(s.Conflicts, "conflict row"))
+	} else if len(s.Merging) > 0 {
+		p.line("merging %s, and all is settled: 'tabletrail commit' finishes it", some(s.Merging))
 	}
 	if len(s.Tables)+len(s.Views) > 0 {
 		p.line("uncommitted changes:")
@@ -54,4 +61,13 @@ func (p page) status(s *inspect.Status) error {
 		p.line("nothing to commit")
 	}
 	return p.Flush()
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const few = 3
+	if len(names) <= few {
+		return strings.Join(names, ", ")
+	}
+	return strings.Join(names[:few], ", ") + " and " + plural(len(names)-few, "other")
 }

@@ -3,9 +3,9 @@ package cli
 import (
 	"context"
 
-	"github.com/spf13/cobra"
+	"tabletrail"
 
-	"tabletrail/internal/repo"
+	"github.com/spf13/cobra"
 )
 
 func (a *app) switchCommand() *cobra.Command {
@@ -15,15 +15,11 @@ func (a *app) switchCommand() *cobra.Command {
 		Short:   "Go to another branch",
 		Example: "  tabletrail switch -c recode\n  tabletrail switch main",
 		Args:    cobra.ExactArgs(1),
-		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
-			return r.Edit(ctx, func(w *repo.Work) error {
-				if create {
-					if err := w.AddBranch(args[0], w.Head); err != nil {
-						return err
-					}
-				}
-				return w.Switch(ctx, args[0])
-			})
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if err := db.Switch(ctx, args[0], create); err != nil {
+				return err
+			}
+			return a.report(map[string]any{"branch": args[0]}, "on branch %s", args[0])
 		}),
 	}
 	cmd.Flags().BoolVarP(&create, "create", "c", false, "make the branch first, at HEAD")

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
 
@@ -26,12 +27,12 @@ It exits 1 if damage remains.`,
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inRepo(func(ctx context.Context, r *repo.Repo, args []string) error {
 			if onHost {
-				return a.verifyHost(ctx, r, argOr(args, 0, defaultRemote), repair)
+				return a.verifyHost(ctx, r, argOr(args, 0, repo.Origin), repair)
 			}
 			if len(args) > 0 && !repair {
 				return usageError{errors.New("a remote's name goes with --remote or --repair")}
 			}
-			return a.verifyLaptop(ctx, r, argOr(args, 0, defaultRemote), repair)
+			return a.verifyLaptop(ctx, r, argOr(args, 0, repo.Origin), repair)
 		}),
 	}
 	cmd.Flags().BoolVar(&onHost, "remote", false, "check the host instead of this laptop")
@@ -47,7 +48,7 @@ func (a *app) verifyLaptop(ctx context.Context, r *repo.Repo, name string, repai
 		found := v.Damage
 		advice = "what is left was never saved on the host, or is damaged there too"
 		v, err = r.Repair(ctx, func(ctx context.Context, into chunk.Store) error {
-			host, err := a.connect(ctx, r, name, nil)
+			host, err := dial.Host(ctx, r, name, nil)
 			if err != nil {
 				return fmt.Errorf("the repair needs a host: %w", err)
 			}
@@ -65,7 +66,7 @@ func (a *app) verifyLaptop(ctx context.Context, r *repo.Repo, name string, repai
 }
 
 func (a *app) verifyHost(ctx context.Context, r *repo.Repo, name string, repair bool) error {
-	host, err := a.connect(ctx, r, name, nil)
+	host, err := dial.Host(ctx, r, name, nil)
 	if err != nil {
 		return err
 	}

@@ -1,39 +1,103 @@
 package cli
 
 import (
+	"errors"
+	"runtime"
+	"runtime/debug"
+
 	"github.com/spf13/cobra"
 
+	"tabletrail"
 	"tabletrail/internal/host/hostcmd"
 )
 
-// commands returns every command.
-func (a *app) commands() []*cobra.Command {
-	return []*cobra.Command{
-		a.initCommand(),
-		a.importCommand(),
-		a.exportCommand(),
-		a.sqlCommand(),
-		a.commitCommand(),
-		a.branchCommand(),
-		a.switchCommand(),
-		a.mergeCommand(),
-		a.conflictsCommand(),
-		a.resolveCommand(),
-		a.revertCommand(),
-		a.reviewCommand(),
-		a.statusCommand(),
-		a.diffCommand(),
-		a.logCommand(),
-		a.demoCommand(),
-		a.hashCommand(),
-		a.cloneCommand(),
-		a.remoteCommand(),
-		a.fetchCommand(),
-		a.pullCommand(),
-		a.pushCommand(),
-		a.syncCommand(),
-		a.verifyCommand(),
-		a.gcCommand(),
-		hostcmd.Command(),
+// A group is some commands that help lists together.
+type group struct {
+	title    string
+	commands []*cobra.Command
+}
+
+// groups returns every command, in the order of help.
+func (a *app) groups() []group {
+	type list = []*cobra.Command
+	return []group{
+		{"Start", list{
+			a.demoCommand(), a.initCommand(), a.cloneCommand(), a.configCommand(),
+		}},
+		{"Every day", list{
+			a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),
+		}},
+		{"Look", list{
+			a.tablesCommand(), a.schemaCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),
+		}},
+		{"Settle clashes", list{
+			a.reviewCommand(), a.conflictsCommand(), a.resolveCommand(),
+		}},
+		{"Branch and undo", list{
+			a.branchCommand(), a.switchCommand(), a.mergeCommand(), a.tagCommand(), a.restoreCommand(), a.revertCommand(),
+		}},
+		{"Hosts and upkeep", list{
+			a.remoteCommand(), a.fetchCommand(), a.pullCommand(), a.pushCommand(), a.verifyCommand(), a.gcCommand(), hostcmd.Command(),
+		}},
 	}
+}
+
+const about = `A versioned table database that people edit offline and share through a bucket.
+
+Exit codes:
+  0  done
+  1  error; nothing changed
+  2  wrong usage
+  3  conflict rows remain, or sync saved the work for review
+  4  push refused: not a fast-forward
+  5  host unreachable; this call saved nothing there
+  6  no answer came: the work is on the host whole or not at all, and the next sync says which`
+
+func (a *app) rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	var version bool
+	root := &cobra.Command{
+		Use:  "tabletrail",
+		Long: about,
+		Example: `  tabletrail clone s3://surveys/rivers rivers && cd rivers
+  tabletrail import samples today.xlsx --update
+  tabletrail sync -m "Samples from the weir"`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+			a.started = err == nil
+			return err
+		},
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if version {
+				return a.printVersion()
+			}
+			return cmd.Help()
+		},
+	}
+	root.Flags().BoolVar(&version, "version", false, "print the version")
+	root.PersistentFlags().StringVarP(&a.dir, "directory", "C", ".", "run in the database in this `folder`")
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object")
+	for _, g := range a.groups() {
+		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
+		for _, cmd := range g.commands {
+			cmd.GroupID = g.title
+			root.AddCommand(cmd)
+		}
+	}
+	return root
+}
+
+func (a *app) printVersion() error {
+	source, platform := "unknown", runtime.GOOS+"/"+runtime.GOARCH
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				source = s.Value
+			}
+		}
+	}
+	return a.report(map[string]string{"version": tabletrail.Version, "source": source, "go": runtime.Version(), "platform": platform},
+		"tabletrail %s (source %.12s, %s, %s)", tabletrail.Version, source, runtime.Version(), platform)
 }

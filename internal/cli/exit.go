@@ -2,6 +2,10 @@ package cli
 
 import (
 	"errors"
+	"io/fs"
+	"os"
+	"runtime"
+	"syscall"
 
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
@@ -15,6 +19,8 @@ const (
 	exitRefused     = 4
 	exitUnreachable = 5
 	exitUnknown     = 6
+	// exitClosedPipe is what a shell reports of a program that was ended because its reader had left.
+	exitClosedPipe = 141
 )
 
 // A usageError is a mistake in the command's arguments.
@@ -35,7 +41,19 @@ func exitCode(err error) int {
 		return exitRefused
 	case errors.Is(err, remote.ErrUnreachable):
 		return exitUnreachable
+	case closedPipe(err):
+		return exitClosedPipe
 	default:
 		return exitError
 	}
+}
+
+// closedPipe reports whether err says that the reader of standard output has left, as head does.
+func closedPipe(err error) bool {
+	const windowsBrokenPipe, windowsNoData = syscall.Errno(109), syscall.Errno(232)
+	failure, ok := errors.AsType[*fs.PathError](err)
+	if !ok || failure.Path != os.Stdout.Name() {
+		return false
+	}
+	return errors.Is(failure, syscall.EPIPE) || runtime.GOOS == "windows" && (errors.Is(failure, windowsBrokenPipe) || errors.Is(failure, windowsNoData))
 }

@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
-
-	"tabletrail/internal/query/render"
-	"tabletrail/internal/value"
+	"text/tabwriter"
 )
 
 // A page is standard output for a report that may be long. Its first error stays, and Flush returns it.
@@ -17,7 +15,7 @@ func (a *app) page() page { return page{bufio.NewWriterSize(a.stdout, 32<<10)} }
 
 // line prints one line, whatever line ends or control characters its arguments hold.
 func (p page) line(format string, args ...any) {
-	p.raw(strings.ReplaceAll(printable(fmt.Sprintf(format, args...)), "\n", `\n`) + "\n")
+	p.raw(oneLine(fmt.Sprintf(format, args...)) + "\n")
 }
 
 func (p page) raw(text string) { _, _ = p.WriteString(text) }
@@ -27,8 +25,6 @@ func (p page) err() error {
 	_, err := p.Write(nil)
 	return err
 }
-
-func (p page) value(v value.Value) { _, _ = p.Write(render.AppendJSON(p.AvailableBuffer(), v)) }
 
 // json prints a value of a type that always has a JSON form.
 func (p page) json(v any) { p.raw(toJSON(v)) }
@@ -61,4 +57,16 @@ func plural[N int | int64](n N, noun string) string {
 		return "1 " + noun
 	}
 	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// columns prints lines whose cells stand under each other.
+func (p page) columns(lines [][]string) {
+	out := tabwriter.NewWriter(p, 0, 0, 2, ' ', 0)
+	for _, cells := range lines {
+		for i, cell := range cells {
+			cells[i] = oneLine(cell)
+		}
+		fmt.Fprintln(out, strings.Join(cells, "\t"))
+	}
+	_ = out.Flush() // the page keeps the error
 }

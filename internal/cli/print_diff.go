@@ -32,7 +32,7 @@ func (p page) diff(ctx context.Context, d *inspect.Diff, stat bool) error {
 			if err != nil {
 				return err
 			}
-			p.row(t.Layout(), row)
+			p.row(row)
 		}
 	}
 	p.summaries("", nil, d.Views)
@@ -66,8 +66,8 @@ func (p page) summaries(indent string, tables []inspect.Summary, views []inspect
 }
 
 // row prints an added or deleted row on one line, and a changed one with a line for each cell.
-func (p page) row(l *table.Layout, row inspect.RowDiff) {
-	switch row.Kind() {
+func (p page) row(row *inspect.RowDiff) {
+	switch l := row.Layout; row.Kind() {
 	case inspect.Added:
 		p.line("  + %s", assignments(l, row.New, true))
 	case inspect.Deleted:
@@ -75,19 +75,19 @@ func (p page) row(l *table.Layout, row inspect.RowDiff) {
 	case inspect.Changed:
 		p.line("  ~ %s", assignments(l, row.Old, l.Keyless()))
 		for _, i := range row.Columns {
-			p.line("      %s: %s -> %s", l.Columns[i].Name, row.Old.Column(i), row.New.Column(i))
+			p.line("      %s: %s -> %s", l.Columns[i].Name, row.Old[i], row.New[i])
 		}
 	}
 }
 
 // assignments writes a row's key as in a=1 b='x', and then, if whole, its other cells that are not NULL.
-func assignments(l *table.Layout, row *table.Row, whole bool) string {
+func assignments(l *table.Layout, row []value.Value, whole bool) string {
 	var parts []string
 	for _, i := range l.KeyColumns {
-		parts = append(parts, l.Columns[i].Name+"="+row.Column(i).String())
+		parts = append(parts, l.Columns[i].Name+"="+row[i].String())
 	}
-	for i := 0; whole && i < len(l.Columns); i++ {
-		if v := row.Column(i); !v.IsNull() && !l.InKey(i) {
+	for i, v := range row {
+		if whole && !v.IsNull() && !l.InKey(i) {
 			parts = append(parts, l.Columns[i].Name+"="+v.String())
 		}
 	}
@@ -130,7 +130,7 @@ func (p page) tableJSON(ctx context.Context, t inspect.TableDiff) error {
 		}
 		p.comma(n)
 		p.raw("\n")
-		p.rowJSON(t.Layout(), row)
+		p.rowJSON(row)
 		summary.Count(row)
 		n++
 	}
@@ -138,38 +138,10 @@ func (p page) tableJSON(ctx context.Context, t inspect.TableDiff) error {
 	return nil
 }
 
-// rowJSON prints a row's key and its old and new cells: all of them if it was added or deleted, else those that differ.
-func (p page) rowJSON(l *table.Layout, row inspect.RowDiff) {
-	p.raw(`{"change":"` + string(row.Kind()) + `","key":[`)
-	for i, v := range row.Row().KeyValues() {
-		p.comma(i)
-		p.value(v)
-	}
-	p.raw(`],"old":`)
-	p.cellsJSON(l, row.Old, row.Columns)
-	p.raw(`,"new":`)
-	p.cellsJSON(l, row.New, row.Columns)
-	p.raw("}")
-}
-
-// cellsJSON prints these columns of a row as an object, or all of them if none is given.
-func (p page) cellsJSON(l *table.Layout, row *table.Row, columns []int) {
-	if row == nil {
-		p.raw("null")
-		return
-	}
-	cell := func(n, i int) {
-		p.comma(n)
-		p.value(value.Text(l.Columns[i].Name))
-		p.raw(":")
-		p.value(row.Column(i))
-	}
-	p.raw("{")
-	for n, i := range columns {
-		cell(n, i)
-	}
-	for i := 0; len(columns) == 0 && i < len(l.Columns); i++ {
-		cell(i, i)
-	}
-	p.raw("}")
+func (p page) rowJSON(row *inspect.RowDiff) {
+	text := append(append(p.AvailableBuffer(), `{"change":"`...), row.Kind()...)
+	text = value.AppendJSONArray(append(text, `","key":`...), row.Key)
+	text = row.AppendJSON(append(text, `,"old":`...), row.Old)
+	text = row.AppendJSON(append(text, `,"new":`...), row.New)
+	_, _ = p.Write(append(text, '}'))
 }

@@ -3,16 +3,13 @@
 package inspect
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 
 	"tabletrail/internal/history"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/table"
-	"tabletrail/internal/tree"
 )
 
 // Working is the revision that stands for the working set, as does the empty one.
@@ -191,70 +188,3 @@ func (d *Diff) Only(name string) error {
 // Kind says whether the table as a whole was added, deleted or changed.
 func (t TableDiff) Kind() Kind { return kindOf(t.From != nil, t.To != nil) }
 
-// A RowDiff is one row before and after, both in its table's Layout. Old or New is nil where there is no row.
-type RowDiff struct {
-	Old, New *table.Row
-	// Columns are the positions of the cells that differ, if there are both.
-	Columns []int
-}
-
-// Kind says what happened to the row.
-func (r RowDiff) Kind() Kind { return kindOf(r.Old != nil, r.New != nil) }
-
-// Row returns the row as it is, or as it was if it was deleted.
-func (r RowDiff) Row() *table.Row {
-	if r.New == nil {
-		return r.Old
-	}
-	return r.New
-}
-
-// A comparer turns changes into RowDiffs, each valid until the next.
-type comparer struct {
-	layout        *table.Layout
-	before, after *table.Row
-	columns       []int
-}
-
-func newComparer(l *table.Layout) *comparer {
-	return &comparer{layout: l, before: l.NewRow(), after: l.NewRow()}
-}
-
-func (c *comparer) compare(change tree.Change) (r RowDiff, err error) {
-	if change.Old != nil {
-		r.Old, err = c.before, c.before.Reset(change.Key, change.Old)
-	}
-	if change.New != nil && err == nil {
-		r.New, err = c.after, c.after.Reset(change.Key, change.New)
-	}
-	if err != nil || r.Kind() != Changed {
-		return r, err
-	}
-	c.columns = c.columns[:0]
-	for i := range c.layout.Columns {
-		if !bytes.Equal(r.Old.Raw(i), r.New.Raw(i)) {
-			c.columns = append(c.columns, i)
-		}
-	}
-	r.Columns = c.columns
-	return r, nil
-}
-
-// Each yields the changed rows in key order. They are valid only during the yield.
-func (t TableDiff) Each(ctx context.Context) iter.Seq2[RowDiff, error] {
-	return func(yield func(RowDiff, error) bool) {
-		c := newComparer(t.Layout())
-		for change, err := range t.Rows {
-			var row RowDiff
-			if err == nil {
-				err = ctx.Err()
-			}
-			if err == nil {
-				row, err = c.compare(change)
-			}
-			if !yield(row, err) || err != nil {
-				return
-			}
-		}
-	}
-}

@@ -2,9 +2,11 @@ package inspect
 
 import (
 	"context"
-	"strings"
+	"errors"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -21,16 +23,25 @@ type Status struct {
 	// Ahead counts the commits that Upstream lacks, and Behind those that only it has.
 	Ahead  int `json:"ahead"`
 	Behind int `json:"behind"`
-	// Merging means that a merge is open.
-	Merging bool `json:"merging"`
+	// Unsaved counts the commits that are on no branch of the host, not even one that waits for review. It is 0
+	// unless Shared, which means that there is a remote named origin.
+	Unsaved int  `json:"unsaved"`
+	Shared  bool `json:"shared"`
+	// Merging names what an open merge brings in, and Conflicts counts its conflict rows.
+	Merging   []string `json:"merging"`
+	Conflicts int      `json:"conflicts"`
 	// Reviews are the host's branches that wait for a curator.
 	Reviews []string `json:"reviews"`
 }
 
 // StatusOf returns the status of a database.
 func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
-	s := &Status{Branch: w.Branch, Head: w.Head.Hash, Merging: !w.Merge.IsZero(), Reviews: []string{}}
-	s.Clean = !w.Dirty() && !s.Merging
+	s := &Status{Branch: w.Branch, Head: w.Head.Hash, Clean: w.RequireClean() == nil, Merging: []string{}, Reviews: []string{}}
+	if open, err := w.OpenMerge(ctx); err == nil {
+		s.Merging, s.Conflicts = append(s.Merging, open.Names()...), open.Count()
+	} else if !errors.Is(err, repo.ErrNoMerge) {
+		return nil, err
+	}
 	diff, err := Between(ctx, w, "HEAD", Working)
 	if err != nil {
 		return nil, err
@@ -39,34 +50,41 @@ func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
 		return nil, err
 	}
 	s.Views = diff.Views
+	if _, s.Shared = w.Notes.Remotes[repo.Origin]; !s.Shared {
+		return s, nil
+	}
 	return s, s.compareWithHost(w)
 }
 
 func (s *Status) compareWithHost(w *repo.Work) error {
-	const remote = "origin"
-	branches, err := w.Notes.RemoteBranches(remote)
+	g := w.Repo.Graph
+	branches, err := w.Notes.RemoteBranches(repo.Origin)
 	if err != nil {
 		return err
 	}
-	for _, name := range branches.Names() {
-		if strings.HasPrefix(name, "review/") {
-			s.Reviews = append(s.Reviews, name)
+	s.Reviews = append(s.Reviews, remote.Reviews(branches, w.Branch)...)
+	saved := g.Ancestry()
+	for name, h := range branches {
+		theirs, err := g.Load(h)
+		if err != nil {
+			return err
+		}
+		if saved.Add(theirs); name != w.Branch {
+			continue
+		}
+		s.Upstream = repo.Origin + "/" + name
+		if s.Ahead, err = lacking(g.Ancestry(theirs), w.Head); err != nil {
+			return err
+		}
+		if s.Behind, err = lacking(g.Ancestry(w.Head), theirs); err != nil {
+			return err
 		}
 	}
-	h, ok := branches[w.Branch]
-	if !ok {
-		return nil
-	}
-	g := w.Repo.Graph
-	theirs, err := g.Load(h)
-	if err != nil {
-		return err
-	}
-	ahead, err := g.Ancestry(theirs).Missing(w.Head)
-	if err != nil {
-		return err
-	}
-	behind, err := g.Ancestry(w.Head).Missing(theirs)
-	s.Upstream, s.Ahead, s.Behind = remote+"/"+w.Branch, len(ahead), len(behind)
+	s.Unsaved, err = lacking(saved, w.Head)
 	return err
+}
+
+func lacking(set *history.Ancestry, head *history.Commit) (int, error) {
+	commits, err := set.Missing(head)
+	return len(commits), err
 }

@@ -28,7 +28,7 @@ type Counts struct {
 }
 
 // Count adds one row.
-func (c *Counts) Count(row RowDiff) {
+func (c *Counts) Count(row *RowDiff) {
 	switch row.Kind() {
 	case Added:
 		c.Added++

@@ -18,6 +18,7 @@ type Provider func(name string, catalog *table.Catalog) *Virtual
 func providers() []Provider {
 	return []Provider{
 		schemaTables,
+		historyTables,
 		conflictTables,
 		resolutionTable,
 	}

@@ -10,8 +10,12 @@ import (
 
 // checkNewName refuses a name that is malformed, or that already stands for something.
 func (w *Work) checkNewName(name string) error {
+	tags, err := w.AllTags()
+	if err != nil {
+		return err
+	}
 	_, branch := w.Branches[name]
-	_, tag := w.Tags[name]
+	_, tag := tags[name]
 	first, _, _ := strings.Cut(name, "/")
 	_, remote := w.Notes.Remotes[first]
 	switch {

@@ -25,6 +25,9 @@ const Folder = ".tabletrail"
 // MainBranch is the first branch.
 const MainBranch = "main"
 
+// Origin is the remote that a clone is made from, and that commands use unless they are told of another.
+const Origin = "origin"
+
 // ErrNotFound means that a folder holds no database.
 var ErrNotFound = errors.New("not in a tabletrail database")
 

@@ -52,7 +52,11 @@ func (w *Work) named(name string) (*history.Commit, error) {
 	}
 	h, ok := w.Branches[name]
 	if !ok {
-		h, ok = w.Tags[name]
+		tags, err := w.AllTags()
+		if err != nil {
+			return nil, err
+		}
+		h, ok = tags[name]
 	}
 	if remote, branch, cut := strings.Cut(name, "/"); !ok && cut {
 		branches, err := w.Notes.RemoteBranches(remote)
@@ -64,11 +68,11 @@ func (w *Work) named(name string) (*history.Commit, error) {
 	if ok {
 		return w.Repo.Graph.Load(h)
 	}
-	return w.byHash(strings.ToLower(name))
+	return w.byHash(name)
 }
 
-func (w *Work) byHash(prefix string) (found *history.Commit, err error) {
-	unknown := fmt.Errorf("%w %q", ErrUnknownRevision, prefix)
+func (w *Work) byHash(name string) (found *history.Commit, err error) {
+	prefix, unknown := strings.ToLower(name), fmt.Errorf("%w %q", ErrUnknownRevision, name)
 	if len(prefix) < 4 || strings.Trim(prefix, "0123456789abcdef") != "" {
 		return nil, unknown
 	}
@@ -102,7 +106,11 @@ func (w *Work) byHash(prefix string) (found *history.Commit, err error) {
 
 // Heads returns the commits of every branch, tag and remote branch.
 func (w *Work) Heads() ([]*history.Commit, error) {
-	heads, lists := []*history.Commit{w.Head}, []history.Refs{w.Branches, w.Tags}
+	tags, err := w.AllTags()
+	if err != nil {
+		return nil, err
+	}
+	heads, lists := []*history.Commit{w.Head}, []history.Refs{w.Branches, tags}
 	for remote := range w.Notes.Remotes {
 		branches, err := w.Notes.RemoteBranches(remote)
 		if err != nil {

@@ -40,3 +40,15 @@ func appendString(dst, text []byte) []byte {
 	}
 	return append(dst, '"')
 }
+
+// AppendJSONArray appends values as a JSON array.
+func AppendJSONArray(dst []byte, values []Value) []byte {
+	dst = append(dst, '[')
+	for i, v := range values {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = v.AppendJSON(dst)
+	}
+	return append(dst, ']')
+}

@@ -1,6 +1,8 @@
-package cli
+package tabletrail
 
 import (
+	"fmt"
+
 	"tabletrail/internal/history"
 	"tabletrail/internal/merge"
 	"tabletrail/internal/repo"
@@ -10,28 +12,28 @@ import (
 // verdictsShown is the most decisions that are spelled out after a sync.
 const verdictsShown = 20
 
-// tellVerdicts says what others decided about this person's work in the commits that the branch gained since was,
-// and returns how many decisions there were. The work is done by then, so a failure is only mentioned.
-func (a *app) tellVerdicts(r *repo.Repo, was *history.Commit, who repo.Signature) (count int) {
-	w, err := r.View()
+// verdicts says what others decided about this person's work in the commits that the branch gained since was, and
+// how many decisions there were. The work is done by then, so a failure is only mentioned.
+func (db *DB) verdicts(was *history.Commit, who repo.Signature) (lines []string, count int) {
+	w, err := db.repo.View()
 	if err == nil {
 		var v merge.Verdict
-		for v, err = range merge.Verdicts(r.Graph, was, w.Head, who.Author) {
+		for v, err = range merge.Verdicts(db.repo.Graph, was, w.Head, who.Author) {
 			if err != nil {
 				break
 			}
 			if count++; count <= verdictsShown {
-				a.tell("%s", verdictLine(v))
+				lines = append(lines, verdictLine(v))
 			}
 		}
 	}
 	if count > verdictsShown {
-		a.tell("...and %d more decisions about your work, which the table trail_resolutions holds", count-verdictsShown)
+		lines = append(lines, fmt.Sprintf("...and %d more decisions about your work, which the table trail_resolutions holds", count-verdictsShown))
 	}
 	if err != nil {
-		a.tell("can't tell what was decided about your work: %v", err)
+		lines = append(lines, fmt.Sprint("can't tell what was decided about your work: ", err))
 	}
-	return count
+	return lines, count
 }
 
 func verdictLine(v merge.Verdict) string {

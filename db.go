@@ -1,0 +1,91 @@
+package tabletrail
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"sync"
+
+	"tabletrail/internal/query/check"
+	"tabletrail/internal/repo"
+)
+
+// Version is the version of this module, and of the program.
+const Version = "0.1.0"
+
+// A DB is one laptop's copy of a database. It is safe for concurrent use, and any number of programs may have one
+// folder open at once. Readers wait for nobody; writers take turns.
+type DB struct {
+	// Author, if it is set before first use, signs commits in place of TABLETRAIL_AUTHOR and the settings.
+	Author string
+
+	repo *repo.Repo
+
+	mu    sync.Mutex
+	pools map[string]*sql.DB // by revision
+}
+
+func repoOptions() repo.Options { return repo.Options{Checks: check.Compile} }
+
+func opened(r *repo.Repo, err error) (*DB, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &DB{repo: r, pools: map[string]*sql.DB{}}, nil
+}
+
+// Init makes an empty database in dir, which is made too if need be, and opens it.
+func Init(ctx context.Context, dir string) (*DB, error) {
+	who, err := repo.Sign(nil)
+	if err != nil {
+		return nil, err
+	}
+	return opened(repo.Init(ctx, dir, who, repoOptions()))
+}
+
+// Open opens the database in dir, or else in the nearest folder above it that has one. The error wraps ErrNotFound
+// if there is none. A program that runs for days should reopen it now and then, so that old files can be removed.
+func Open(dir string) (*DB, error) { return opened(repo.Find(dir, repoOptions())) }
+
+// Close closes the database, and the pools that SQL and At returned. Close their rows and transactions first.
+// If what this DB saved has left much garbage, Close first cleans up, which may take a while.
+func (db *DB) Close() error { return db.CloseContext(context.Background()) }
+
+// CloseContext is Close, but leaves the cleanup to a later writer once ctx is done.
+func (db *DB) CloseContext(ctx context.Context) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	var errs []error
+	for _, pool := range db.pools {
+		errs = append(errs, pool.Close())
+	}
+	if ctx.Err() == nil {
+		_ = db.repo.Tidy(ctx) // nothing is lost, and the next writer tries again
+	}
+	return errors.Join(append(errs, db.repo.Close())...)
+}
+
+// Dir returns the database's folder.
+func (db *DB) Dir() string { return db.repo.Dir }
+
+// Internal returns the layer below, for this module's own command line and web page. It is no part of the API.
+func (db *DB) Internal() *repo.Repo { return db.repo }
+
+func (db *DB) sign(w *repo.Work) (repo.Signature, error) {
+	who, err := repo.Sign(w.Notes.Config)
+	if db.Author != "" {
+		who.Author = db.Author
+	}
+	return who, err
+}
+
+// edit changes the database in one durable step, as whoever signs its commits.
+func (db *DB) edit(ctx context.Context, change func(*repo.Work, repo.Signature) error) error {
+	return db.repo.Edit(ctx, func(w *repo.Work) error {
+		who, err := db.sign(w)
+		if err != nil {
+			return err
+		}
+		return change(w, who)
+	})
+}

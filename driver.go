@@ -1,0 +1,179 @@
+package tabletrail
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"tabletrail/internal/query"
+	"tabletrail/internal/value"
+)
+
+//nolint:gochecknoinits // this is how database/sql finds a driver
+func init() { sql.Register("tabletrail", sqlDriver{}) }
+
+type sqlDriver struct{}
+
+// OpenConnector opens the database once, for all of a pool's connections.
+func (sqlDriver) OpenConnector(source string) (driver.Connector, error) {
+	dir, at, _ := strings.Cut(source, "?at=")
+	db, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return &connector{db: db, at: at, owns: true}, nil
+}
+
+func (sqlDriver) Open(string) (driver.Conn, error) {
+	return nil, errors.New("tabletrail: open connections through sql.Open or OpenConnector")
+}
+
+type connector struct {
+	db *DB
+	at string
+	// owns says that db was opened for this connector, and is closed with it.
+	owns bool
+}
+
+func (c *connector) Driver() driver.Driver { return sqlDriver{} }
+
+func (c *connector) Connect(context.Context) (driver.Conn, error) {
+	return conn{query.NewSession(c.db.repo, query.Options{At: c.at})}, nil
+}
+
+func (c *connector) Close() error {
+	if !c.owns {
+		return nil
+	}
+	return c.db.Close()
+}
+
+// A conn is a session. It is its own driver.Tx, since it has one transaction at a time.
+type conn struct{ session *query.Session }
+
+func (c conn) Close() error {
+	c.session.Close()
+	return nil
+}
+
+// IsValid keeps a connection out of the pool if a bare BEGIN has left it holding the writer's lock.
+func (c conn) IsValid() bool { return !c.session.InTransaction() }
+
+func (c conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }
+
+// BeginTx gives every isolation level as serializable: writers take turns, and a reader sees one moment.
+func (c conn) BeginTx(ctx context.Context, o driver.TxOptions) (driver.Tx, error) {
+	return c, c.session.Begin(ctx, o.ReadOnly)
+}
+
+// Commit ends the transaction even if it fails, as database/sql expects.
+func (c conn) Commit() error {
+	defer c.session.Rollback()
+	return c.session.Commit(context.Background())
+}
+
+func (c conn) Rollback() error {
+	c.session.Rollback()
+	return nil
+}
+
+func (c conn) ExecContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Result, error) {
+	done, err := c.session.Exec(ctx, text, arguments(args)...)
+	return result{done}, err
+}
+
+func (c conn) QueryContext(ctx context.Context, text string, args []driver.NamedValue) (driver.Rows, error) {
+	found, err := c.session.Query(ctx, text, arguments(args)...)
+	if err != nil {
+		return nil, err
+	}
+	return rows{found}, nil
+}
+
+func arguments(args []driver.NamedValue) []any {
+	list := make([]any, len(args))
+	for i, arg := range args {
+		if list[i] = arg.Value; arg.Name != "" {
+			list[i] = query.Named{Name: arg.Name, Value: arg.Value}
+		}
+	}
+	return list
+}
+
+// Prepare only keeps the text, so a mistake in it shows when the statement is run.
+func (c conn) Prepare(text string) (driver.Stmt, error) { return statement{c, text}, nil }
+
+type statement struct {
+	conn conn
+	text string
+}
+
+var errNoContext = errors.New("tabletrail: statements are run with a context")
+
+func (s statement) Close() error                               { return nil }
+func (s statement) NumInput() int                              { return -1 }
+func (s statement) Exec([]driver.Value) (driver.Result, error) { return nil, errNoContext }
+func (s statement) Query([]driver.Value) (driver.Rows, error)  { return nil, errNoContext }
+
+func (s statement) ExecContext(ctx context.Context, args []driver.NamedValue) (driver.Result, error) {
+	return s.conn.ExecContext(ctx, s.text, args)
+}
+
+func (s statement) QueryContext(ctx context.Context, args []driver.NamedValue) (driver.Rows, error) {
+	return s.conn.QueryContext(ctx, s.text, args)
+}
+
+type result struct{ done query.Result }
+
+func (r result) LastInsertId() (int64, error) { return r.done.LastInsertID, nil }
+func (r result) RowsAffected() (int64, error) { return r.done.Changed, nil }
+
+type rows struct{ found *query.Rows }
+
+func (r rows) Columns() []string { return r.found.Names() }
+func (r rows) Close() error      { return r.found.Close() }
+
+func (r rows) ColumnTypeDatabaseTypeName(i int) string {
+	t := r.found.Columns()[i].Type
+	if t.Kind == 0 {
+		return ""
+	}
+	name, _, _ := strings.Cut(t.String(), "(")
+	return name
+}
+
+func (r rows) Next(into []driver.Value) error {
+	if !r.found.Next() {
+		if err := r.found.Err(); err != nil {
+			return err
+		}
+		return io.EOF
+	}
+	for i, v := range r.found.Values() {
+		into[i] = goValue(v, r.found.Columns()[i].Type.Kind)
+	}
+	return nil
+}
+
+// goValue converts a value from a column of this kind. One that doesn't fit, as in a UNION, stays as SQL has it.
+func goValue(v value.Value, kind value.Kind) driver.Value {
+	layout := time.DateTime
+	switch {
+	case kind == value.KindBoolean && v.Class() == value.ClassInt && uint64(v.Int()) <= 1:
+		return v.Int() == 1
+	case kind == value.KindDate:
+		layout = time.DateOnly
+	case kind != value.KindTimestamp:
+		return v.Any()
+	}
+	if v.Class() == value.ClassText {
+		if t, err := time.Parse(layout, string(v.Bytes())); err == nil {
+			return t
+		}
+	}
+	return v.Any()
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/repo"
+)
+
+func settings() []string { return []string{"user.name", "user.email"} }
+
+func (a *app) configCommand() *cobra.Command {
+	var unset bool
+	cmd := &cobra.Command{
+		Use:   "config [NAME [VALUE]] [--unset]",
+		Short: "Show or set who signs this laptop's commits",
+		Long: "Show or set user.name and user.email, which sign this database's commits. They stay on this laptop.\n" +
+			"TABLETRAIL_AUTHOR overrides them, and without them the login name is used.",
+		Example: "  tabletrail config user.name \"Ana Silva\"\n  tabletrail config user.email ana@example.org\n  tabletrail config",
+		Args:    cobra.MaximumNArgs(2),
+		RunE: a.inRepo(func(_ context.Context, r *repo.Repo, args []string) error {
+			switch {
+			case len(args) > 0 && !slices.Contains(settings(), args[0]):
+				return usageError{fmt.Errorf("there is no setting %s, only %s", args[0], strings.Join(settings(), " and "))}
+			case unset && len(args) != 1:
+				return usageError{errors.New("name one setting to unset")}
+			case unset || len(args) == 2:
+				return a.setConfig(r, args[0], strings.TrimSpace(argOr(args, 1, "")))
+			}
+			return a.showConfig(r, args)
+		}),
+	}
+	cmd.Flags().BoolVar(&unset, "unset", false, "remove the setting")
+	return cmd
+}
+
+func (a *app) setConfig(r *repo.Repo, name, text string) error {
+	if oneLine(text) != text || strings.ContainsAny(text, "<>") {
+		return fmt.Errorf("%s can't hold a control character, < or >; the name and the address are set apart", name)
+	}
+	err := r.Note(func(n *repo.Notes) error {
+		if n.Config[name] = text; text == "" {
+			delete(n.Config, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.report(map[string]string{name: text}, "")
+}
+
+func (a *app) showConfig(r *repo.Repo, args []string) error {
+	notes, err := r.Notes()
+	if err != nil {
+		return err
+	}
+	if len(args) > 0 {
+		text, ok := notes.Config[args[0]]
+		if !ok {
+			return fmt.Errorf("%s is not set", args[0])
+		}
+		return a.report(map[string]string{args[0]: text}, "%s", text)
+	}
+	if a.json {
+		return a.report(notes.Config, "")
+	}
+	p := a.page()
+	for _, name := range slices.Sorted(maps.Keys(notes.Config)) {
+		p.line("%s=%s", name, notes.Config[name])
+	}
+	return p.Flush()
+}

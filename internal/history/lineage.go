@@ -1,0 +1,151 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A Lineage is one table followed back through a commit's ancestors, across renames and merges. It answers questions
+// about rows from the commits' own edit trees, so their cost grows with the number of commits and not with the table.
+// It is safe for concurrent use.
+type Lineage struct {
+	// Layout is the table as the newest commit has it.
+	Layout *table.Layout
+
+	graph *Graph
+	// stages has every commit, each after its parents, and places says where.
+	stages []stage
+	places map[chunk.Hash]int32
+}
+
+// A stage is the table in one commit.
+type stage struct {
+	*Commit
+	*era
+	own change
+}
+
+// An era is the table in all the commits that have one catalog.
+type era struct {
+	catalog *table.Catalog
+	// layout is nil if the table is not in the catalog.
+	layout   *table.Layout
+	position int
+	// sources holds, for each column of the newest layout, its position in this one or -1.
+	sources []int
+	// sameKeys says that keys are encoded as in the newest layout.
+	sameKeys bool
+}
+
+// Lineage follows the table that has this name in head. The error wraps table.ErrNoTable.
+func (g *Graph) Lineage(ctx context.Context, head *Commit, name string) (*Lineage, error) {
+	catalog, err := g.Catalog(head)
+	if err != nil {
+		return nil, err
+	}
+	l := &Lineage{Layout: catalog.Table(name), graph: g}
+	if l.Layout == nil {
+		return nil, fmt.Errorf("%w in commit %s: %s", table.ErrNoTable, head.Hash.Short(), name)
+	}
+	eras := map[chunk.Hash]*era{head.Catalog: l.newEra(catalog, catalog.Position(name))}
+	waiting := map[chunk.Hash]*era{head.Hash: eras[head.Catalog]} // for each commit to come, a child's era
+	for c, err := range g.Log(head) {
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err == nil && eras[c.Catalog] == nil {
+			eras[c.Catalog], err = l.eraBefore(c, waiting[c.Hash])
+		}
+		if err != nil {
+			return nil, err
+		}
+		s := stage{Commit: c, era: eras[c.Catalog]}
+		if i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == s.position }); i >= 0 {
+			s.own = c.tables[i]
+		}
+		delete(waiting, c.Hash)
+		for _, p := range c.Parents {
+			if other := waiting[p]; other == nil || other.layout == nil {
+				waiting[p] = s.era
+			}
+		}
+		l.stages = append(l.stages, s)
+	}
+	slices.Reverse(l.stages)
+	l.places = make(map[chunk.Hash]int32, len(l.stages))
+	for i, s := range l.stages {
+		l.places[s.Hash] = int32(i)
+	}
+	return l, nil
+}
+
+// eraBefore finds the table in c, given where a child has it. If the child lacks it, only its identity counts.
+func (l *Lineage) eraBefore(c *Commit, child *era) (*era, error) {
+	catalog, err := l.graph.Catalog(c)
+	if err != nil {
+		return nil, err
+	}
+	if child.layout != nil {
+		return l.newEra(catalog, table.MatchTables(catalog, child.catalog)[child.position]), nil
+	}
+	return l.newEra(catalog, slices.IndexFunc(catalog.Tables, func(t *table.Layout) bool { return t.ID == l.Layout.ID })), nil
+}
+
+func (l *Lineage) newEra(catalog *table.Catalog, position int) *era {
+	e := &era{catalog: catalog, position: position}
+	if position >= 0 {
+		e.layout = catalog.Tables[position]
+		c := table.NewConverter(e.layout, l.Layout)
+		e.sources, e.sameKeys = c.Sources, c.SameKeys()
+	}
+	return e
+}
+
+func (l *Lineage) stage(h chunk.Hash) *stage { return &l.stages[l.places[h]] }
+
+// encodeKey returns the start of the keys, in era e, of rows whose first key columns hold these values. It returns
+// false if the era has other key columns, or types that can't hold the values.
+func (l *Lineage) encodeKey(e *era, values []value.Value) (key []byte, ok bool) {
+	if e.layout == nil || len(e.layout.KeyColumns) != len(l.Layout.KeyColumns) {
+		return nil, false
+	}
+	for n, v := range values {
+		i := e.layout.KeyColumns[n]
+		v, err := e.layout.Columns[i].Type.Coerce(v)
+		if err != nil || v.IsNull() || e.sources[l.Layout.KeyColumns[n]] != i {
+			return nil, false
+		}
+		key = value.AppendKey(key, v)
+	}
+	return key, true
+}
+
+// present returns a row of era e with a value for each of the newest layout's columns, in that column's type if it
+// fits. A column that the era lacks is NULL. No cells give no row.
+func (l *Lineage) present(e *era, key, cells []byte) ([]value.Value, error) {
+	if cells == nil {
+		return nil, nil
+	}
+	row := e.layout.NewRow()
+	if err := row.Reset(key, cells); err != nil {
+		return nil, err
+	}
+	values := make([]value.Value, len(e.sources))
+	for i, source := range e.sources {
+		if source < 0 {
+			continue
+		}
+		values[i] = row.Column(source).Clone()
+		if to := l.Layout.Columns[i].Type; to != e.layout.Columns[source].Type {
+			if fitted, err := to.Coerce(values[i]); err == nil {
+				values[i] = fitted
+			}
+		}
+	}
+	return values, nil
+}

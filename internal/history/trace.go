@@ -1,0 +1,161 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A trace is one row in every stage of a lineage.
+type trace struct {
+	*Lineage
+	// keys has the row's key in the eras where it can be told.
+	keys  map[*era][]byte
+	marks []mark
+}
+
+// A mark is what a trace knows of one stage.
+type mark struct {
+	// edit is what the commit's own tree says of the row, if anything. A whole table gives no Old.
+	edit *tree.Change
+	// edited is the nearest stage with an edit among this one and those that it is built on, or -1.
+	edited int32
+	// cells is the row, or nil if there is none.
+	cells []byte
+}
+
+// trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
+func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
+	t := &trace{Lineage: l, keys: map[*era][]byte{}, marks: make([]mark, len(l.stages))}
+	for _, s := range l.stages {
+		if _, known := t.keys[s.era]; !known {
+			t.keys[s.era], _ = l.encodeKey(s.era, key)
+		}
+	}
+	const batch = 512
+	err := table.Each(ctx, (len(l.stages)+batch-1)/batch, func(_ context.Context, n int) (err error) {
+		for i := n * batch; i < min((n+1)*batch, len(l.stages)) && err == nil; i++ {
+			t.marks[i].edit, err = t.lookUp(&l.stages[i])
+		}
+		return err
+	})
+	for i := 0; i < len(l.stages) && err == nil; i++ {
+		err = t.step(ctx, i)
+	}
+	return t, err
+}
+
+func (t *trace) lookUp(s *stage) (*tree.Change, error) {
+	key := t.keys[s.era]
+	if key == nil || !s.own.whole && s.own.root.IsZero() {
+		return nil, nil
+	}
+	found, ok, err := t.graph.Env.Trees.Open(s.own.root).Get(key)
+	switch {
+	case err != nil || !ok && !s.own.whole:
+		return nil, err
+	case s.own.whole:
+		return &tree.Change{Key: key, New: found}, nil
+	}
+	edit, err := decodeEdit(key, found)
+	return &edit, err
+}
+
+func (t *trace) step(ctx context.Context, i int) (err error) {
+	s, m := &t.stages[i], &t.marks[i]
+	if m.edit != nil {
+		m.edited, m.cells = int32(i), m.edit.New
+		return nil
+	}
+	if m.edited = -1; len(s.Parents) == 0 {
+		return nil
+	}
+	parent := t.places[s.Against()]
+	if m.edited = t.marks[parent].edited; t.keys[s.era] == nil {
+		return nil
+	}
+	if lent := t.lastBorrowed(s); lent != nil {
+		m.cells = lent.New
+		return nil
+	}
+	m.cells, err = t.inherited(ctx, s, parent)
+	return err
+}
+
+// lastBorrowed returns the last edit of the row among those that a merge takes over, or nil.
+func (t *trace) lastBorrowed(s *stage) *tree.Change {
+	for _, r := range slices.Backward(s.borrowed) {
+		tip := t.places[r.tip]
+		for at := t.marks[tip].edited; at >= 0 && t.stages[at].Height+uint64(r.count) > t.stages[tip].Height; {
+			lender := &t.stages[at]
+			if !lender.own.whole && table.SameSchema(lender.layout, s.layout) {
+				return t.marks[at].edit
+			}
+			at = t.marks[t.places[lender.Against()]].edited
+		}
+	}
+	return nil
+}
+
+// inherited returns the row as s has it from the parent that it is built on, before any edit. Where keys were
+// rewritten, any row might have become this one, and only the parent's snapshot can tell.
+func (t *trace) inherited(ctx context.Context, s *stage, parent int32) ([]byte, error) {
+	from := &t.stages[parent]
+	if from.era == s.era {
+		return t.marks[parent].cells, nil
+	}
+	source := table.MatchTables(from.catalog, s.catalog)[s.position]
+	if source < 0 {
+		return nil, nil
+	}
+	if source == from.position && t.keys[from.era] != nil && table.NewConverter(from.layout, s.layout).SameKeys() {
+		return t.carried(parent, s)
+	}
+	rows, err := t.startOf(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	cells, _, err := rows.Get(t.keys[s.era])
+	return cells, err
+}
+
+// carried returns the row of one stage in the layout of a later one, or nil if it is not the same row there.
+func (t *trace) carried(from int32, to *stage) ([]byte, error) {
+	e, cells := t.stages[from].era, t.marks[from].cells
+	if cells == nil || e == to.era {
+		return cells, nil
+	}
+	c := table.NewConverter(e.layout, to.layout)
+	c.Lenient = true
+	key, cells, err := c.Row(t.keys[e], cells)
+	if errors.Is(err, table.ErrRekey) || err == nil && !bytes.Equal(key, t.keys[to.era]) {
+		return nil, nil
+	}
+	return append([]byte{}, cells...), err
+}
+
+// startOf returns the rows that a stage's edits start from. It builds the parent's snapshot, if that has the table.
+func (l *Lineage) startOf(ctx context.Context, s *stage) (rows tree.Tree, err error) {
+	none := l.graph.Env.Trees.Open(change{}.root)
+	if len(s.Parents) == 0 {
+		return none, nil
+	}
+	parent := l.stage(s.Against())
+	source := table.MatchTables(parent.catalog, s.catalog)[s.position]
+	if source < 0 {
+		return none, nil
+	}
+	data, err := l.graph.Snapshot(ctx, parent.Commit)
+	if err == nil {
+		rows, err = l.graph.Env.Carry(ctx, data.At(source), s.layout)
+	}
+	if errors.Is(err, table.ErrRekey) {
+		return none, nil
+	}
+	return rows, err
+}

@@ -1,0 +1,141 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/inspect"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+const diffColumns = "table_name row_key column_name change old_value new_value"
+
+// diffRows lists a row for each changed cell, each added or deleted row, and each change of a schema.
+func diffRows(ctx context.Context, s *State, given []value.Value, emit emitter) (err error) {
+	args, work := given[len(given)-3:], *s.Work
+	if work.Data, err = s.Editor.Clone().Snapshot(ctx); err != nil {
+		return err
+	}
+	diff, err := inspect.Between(ctx, &work, textArgument(args[0], "HEAD"), textArgument(args[1], inspect.Working))
+	if err == nil && !args[2].IsNull() {
+		err = diff.Only(textArgument(args[2], ""))
+	}
+	for i := 0; err == nil && i < len(diff.Tables); i++ {
+		err = tableDiffRows(ctx, diff.Tables[i], emit)
+	}
+	return err
+}
+
+func tableDiffRows(ctx context.Context, t inspect.TableDiff, emit emitter) error {
+	name, null, changes := value.Text(t.Layout().Name), value.Value{}, t.SchemaChanges()
+	if t.Kind() != inspect.Changed {
+		changes = append(changes, string(t.Kind())+" table")
+	}
+	for _, change := range changes {
+		if err := emit(name, null, null, value.Text("schema"), null, value.Text(change)); err != nil {
+			return err
+		}
+	}
+	for row, err := range t.Each(ctx) {
+		if err != nil {
+			return err
+		}
+		key, kind := value.TextBytes(value.AppendJSONArray(nil, row.Key)), value.Text(string(row.Kind()))
+		switch row.Kind() {
+		case inspect.Added:
+			err = emit(name, key, null, kind, null, value.TextBytes(row.AppendJSON(nil, row.New)))
+		case inspect.Deleted:
+			err = emit(name, key, null, kind, value.TextBytes(row.AppendJSON(nil, row.Old)))
+		case inspect.Changed:
+			for n := 0; err == nil && n < len(row.Columns); n++ {
+				i := row.Columns[n]
+				err = emit(name, key, value.Text(row.Layout.Columns[i].Name), kind, row.Old[i], row.New[i])
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowHistory returns trail_history_TABLE: the table's columns, and then what each commit did to the row.
+func rowHistory(l *table.Layout) *Virtual {
+	var columns []VirtualColumn
+	for i, c := range l.Columns {
+		columns = append(columns, VirtualColumn{Name: c.Name, Type: c.Type, Collate: c.Collate, Searchable: l.InKey(i)})
+	}
+	for _, c := range slices.Concat(untyped("commit_change"), commitColumns("commit_")) {
+		for l.Position(c.Name) >= 0 {
+			c.Name += "_"
+		}
+		columns = append(columns, c)
+	}
+	return listing(columns, (&past{layout: l}).rows)
+}
+
+// A past keeps a table's lineage from one reading to the next, since a join reads once for each key.
+type past struct {
+	layout  *table.Layout
+	head    chunk.Hash
+	lineage *history.Lineage
+}
+
+func (p *past) rows(ctx context.Context, s *State, given []value.Value, emit emitter) error {
+	lineage, err := p.follow(ctx, s)
+	if lineage == nil {
+		return err
+	}
+	sources, key := table.MatchColumns(lineage.Layout, p.layout), []value.Value(nil)
+	if table.NewConverter(lineage.Layout, p.layout).SameKeys() {
+		for _, i := range p.layout.KeyColumns {
+			if given[i].IsNull() {
+				break
+			}
+			key = append(key, given[i])
+		}
+	}
+	var row []value.Value
+	for v, err := range lineage.Versions(ctx, key) {
+		if err != nil {
+			return err
+		}
+		row = row[:0]
+		for _, source := range sources {
+			if row = append(row, value.Value{}); source >= 0 {
+				row[len(row)-1] = v.Row()[source]
+			}
+		}
+		kind := (&inspect.RowDiff{Old: v.Old, New: v.New}).Kind()
+		row = commitValues(append(row, value.Text(string(kind))), v.Commit)
+		if err := emit(row...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow returns the lineage of the table, or nil if no commit has it yet.
+func (p *past) follow(ctx context.Context, s *State) (*history.Lineage, error) {
+	g, head := s.Work.Repo.Graph, s.Work.Head
+	if p.head == head.Hash {
+		return p.lineage, nil
+	}
+	committed, err := g.Catalog(head)
+	if err != nil {
+		return nil, err
+	}
+	now := s.Editor.Catalog()
+	source := table.MatchTables(committed, now)[now.Position(p.layout.Name)]
+	if source < 0 {
+		return nil, nil
+	}
+	lineage, err := g.Lineage(ctx, head, committed.Tables[source].Name)
+	if err == nil {
+		p.head, p.lineage = head.Hash, lineage
+	}
+	return lineage, err
+}

@@ -1,0 +1,91 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+)
+
+// Restore makes the named tables of the working set as they are in from, or all of it if none is named. A table
+// that from lacks is dropped. It refuses to leave a foreign key broken, and to run during a merge, where it would
+// pick a side without a record.
+func (w *Work) Restore(ctx context.Context, from table.Snapshot, names ...string) error {
+	if !w.Merge.IsZero() {
+		return errors.New("a merge is open: take a side with resolve, or drop the merge with merge --abort")
+	}
+	if len(names) == 0 {
+		w.Data = from
+		return nil
+	}
+	tables, err := restored(w.Data, from, names)
+	if err != nil {
+		return err
+	}
+	data, err := w.Repo.Env.Assemble(tables, w.Data.Catalog.Views)
+	if err != nil {
+		return err
+	}
+	if err := auditLinks(ctx, w.Data, data); err != nil {
+		return fmt.Errorf("%w; restore the tables that belong together in one command", err)
+	}
+	w.Data = data
+	return nil
+}
+
+// restored returns the tables of now, with the named ones as from has them. A table that was renamed answers to both names.
+func restored(now, from table.Snapshot, names []string) ([]table.Table, error) {
+	sources := table.MatchTables(from.Catalog, now.Catalog)
+	taken, replaced := map[int]bool{}, map[int]bool{}
+	for _, name := range names {
+		old, present := from.Catalog.Position(name), now.Catalog.Position(name)
+		switch {
+		case old >= 0:
+			taken[old], replaced[present], replaced[slices.Index(sources, old)] = true, true, true
+		case present >= 0:
+			taken[sources[present]], replaced[present] = true, true
+		default:
+			return nil, fmt.Errorf("%w: %s", table.ErrNoTable, name)
+		}
+	}
+	var tables []table.Table
+	for i, t := range now.Tables() {
+		if !replaced[i] {
+			tables = append(tables, t)
+		}
+	}
+	for i, t := range from.Tables() {
+		if taken[i] {
+			tables = append(tables, t)
+		}
+	}
+	return tables, nil
+}
+
+// auditLinks checks the foreign keys of now, whose tables are each sound by themselves, given that before was sound.
+func auditLinks(ctx context.Context, before, now table.Snapshot) error {
+	alike := func(name string) bool { return table.SameSchema(before.Catalog.Table(name), now.Catalog.Table(name)) }
+	for _, t := range now.Tables() {
+		start := now.Env.Trees.Open(chunk.Hash{})
+		if alike(t.Name) && !slices.ContainsFunc(t.ForeignKeys, func(fk table.ForeignKey) bool { return !alike(fk.Parent) }) {
+			start = before.At(before.Catalog.Position(t.Name)).Rows
+		}
+		edits := int64(0)
+		for _, err := range tree.Diff(start, t.Rows) {
+			if edits++; err != nil {
+				return err
+			}
+		}
+		if edits == 0 {
+			continue
+		}
+		if err := now.Audit(ctx, t.Name, start, edits); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package tabletrail
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"tabletrail/internal/repo"
+)
+
+// A MergeOutcome says how a merge ended.
+type MergeOutcome = repo.MergeKind
+
+// The ways in which a merge ends.
+const (
+	UpToDate    = repo.UpToDate    // there was nothing to bring in
+	FastForward = repo.FastForward // the branch moved on to the other's commit
+	Merged      = repo.Merged      // a commit was made
+	Conflicted  = repo.Conflicted  // the merge is open, with conflict rows
+)
+
+// A MergeResult is what a merge did.
+type MergeResult struct {
+	Outcome MergeOutcome `json:"outcome"`
+	// Conflicts counts the rows of trail_conflicts. Settle them with SQL and then Commit, or call AbortMerge.
+	Conflicts int `json:"conflicts"`
+	// Head is the branch's commit afterwards.
+	Head string `json:"head"`
+	// Notes are lines for the person, such as what to do next.
+	Notes []string `json:"-"`
+}
+
+// Err returns an error that wraps ErrConflicts if the merge left conflict rows, for callers to whom that is a failure.
+func (r MergeResult) Err() error { return repo.MergeOutcome{Conflicts: r.Conflicts}.Err() }
+
+// Merge merges revisions into the current branch, cell by cell and as one merge, and commits unless something clashes.
+// With an empty message, the commit's names the revisions.
+func (db *DB) Merge(ctx context.Context, message string, revisions ...string) (MergeResult, error) {
+	return db.merging(ctx, func(w *repo.Work, who repo.Signature) (repo.MergeOutcome, error) {
+		sources := make([]repo.Source, len(revisions))
+		for i, name := range revisions {
+			c, err := w.Resolve(name)
+			if sources[i] = (repo.Source{Name: name, Commit: c}); err != nil {
+				return repo.MergeOutcome{}, err
+			}
+		}
+		return w.MergeAll(ctx, sources, who, cmp.Or(message, "Merge "+strings.Join(revisions, ", ")))
+	})
+}
+
+// AbortMerge drops the open merge, and puts the tables back as they were before it.
+func (db *DB) AbortMerge(ctx context.Context) error {
+	return db.repo.Edit(ctx, func(w *repo.Work) error { return w.AbortMerge(ctx) })
+}
+
+// Revert undoes one commit with a new one, and keeps all later work. For a merge, parent is the number of the parent
+// to go back to, from 1; otherwise it is 0.
+func (db *DB) Revert(ctx context.Context, revision string, parent int) (MergeResult, error) {
+	return db.merging(ctx, func(w *repo.Work, who repo.Signature) (repo.MergeOutcome, error) {
+		c, err := w.Resolve(revision)
+		if err != nil {
+			return repo.MergeOutcome{}, err
+		}
+		return w.Revert(ctx, c, parent, who)
+	})
+}
+
+// merging runs something that merges, and saves what it did.
+func (db *DB) merging(ctx context.Context, run func(*repo.Work, repo.Signature) (repo.MergeOutcome, error)) (result MergeResult, err error) {
+	err = db.edit(ctx, func(w *repo.Work, who repo.Signature) error {
+		outcome, err := run(w, who)
+		result = MergeResult{Outcome: outcome.Kind, Conflicts: outcome.Conflicts, Head: w.Head.Hash.String()}
+		return err
+	})
+	if err != nil {
+		return MergeResult{}, err
+	}
+	return result, nil
+}
