@@ -149,7 +149,7 @@ func (p *pack) search(h chunk.Hash) (int, bool) {
 	if d := p.directory.Load(); d != nil {
 		lo, hi = d.span(want)
 		below = above
-	} else if p.searches.Add(1) == int64(64+hi/entriesPerSearch) {
+	} else if p.searches.Add(1) == int64(64+hi/entriesPerSearch) && p.check() == nil { // one damaged entry would misplace many
 		p.directory.Store(newDirectory(p.index))
 	}
 	for step := 0; lo < hi; step++ {
