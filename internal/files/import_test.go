@@ -140,3 +140,19 @@ func TestAStoppedImportChangesNothing(t *testing.T) {
 	}
 	d.expect("SELECT count(*) FROM counts", "2")
 }
+
+func TestOptionsThatCantApply(t *testing.T) {
+	d := newDB(t, counts)
+	d.write("f.csv", "id,species\n3,NA\n")
+	for word, o := range map[string]ImportOptions{
+		"its key is id": {Key: []string{"species"}},
+		"ALTER TABLE":   {Types: map[string]string{"id": "TEXT"}},
+		"--ignore":      {Ignore: []string{"3"}},
+		"--decimal":     {Decimal: "dot"},
+		"--dates":       {Dates: "dm"},
+		"not a format":  {Format: "xls"},
+	} {
+		d.refuse("counts", "f.csv", o, word)
+	}
+	d.load("counts", "f.csv", ImportOptions{Key: []string{"ID"}, Types: map[string]string{"id": "BIGINT"}})
+}
