@@ -128,7 +128,8 @@ func randomBody(dice *rand.Rand) []byte {
 }
 
 // Audit lists every group that was written and reads its keys, through one
-// node after another. It fails if a read is still unanswered when ctx ends.
+// node after another. A node that gives no answer at all is left out while others
+// remain. It fails if a read is still unanswered when ctx ends.
 func (r *Recorder) Audit(ctx context.Context) error {
 	var groups []int
 	for _, op := range r.History() {
@@ -137,7 +138,7 @@ func (r *Recorder) Audit(ctx context.Context) error {
 		}
 	}
 	slices.Sort(groups)
-	turn := 0
+	turn, silent := 0, map[int]bool{}
 	for _, group := range slices.Compact(groups) {
 		for key := range keysInGroup + 1 {
 			op := Op{Worker: r.Workers, Kind: Get, Group: group, Key: key}
@@ -148,8 +149,13 @@ func (r *Recorder) Audit(ctx context.Context) error {
 				if ctx.Err() != nil {
 					return fmt.Errorf("key %d of group %d can't be read: %w", key, group, ctx.Err())
 				}
-				op.Node = turn % len(r.Nodes)
-				done = r.send(op, nil).answered()
+				if op.Node = turn % len(r.Nodes); silent[op.Node] && len(silent) < len(r.Nodes) {
+					continue
+				}
+				result := r.send(op, nil)
+				if done = result.answered(); result.Status <= 0 {
+					silent[op.Node] = true
+				}
 			}
 		}
 	}
