@@ -71,7 +71,7 @@ func (n *Node) Stat(ctx context.Context, name string) (host.Object, error) {
 func (n *Node) Open(ctx context.Context, o host.Object, offset, length int64) (io.ReadCloser, error) {
 	part, err := n.bodies.Read(ctx, o, offset, length)
 	if err == nil {
-		return part, nil
+		return io.NopCloser(part), nil
 	}
 	if catalog, stale := n.current(ctx); stale == nil {
 		if now, _ := catalog.Get(o.Name); now != o {

@@ -260,3 +260,19 @@ func TestWriteNeedsTwoDisks(t *testing.T) {
 	r.nodes[0].kill()
 	expect(t, r.client, r.urls[2]+"/test/key", []byte("kept"))
 }
+
+func TestRangesAcrossPieces(t *testing.T) {
+	t.Parallel()
+	const piece = 256 << 10
+	r, body := newRig(t, 5), make([]byte, 3*piece)
+	must(rand.NewChaCha8([32]byte{}).Read(body))
+	put(t, r.client, r.urls[0]+"/test/key", body)
+	for _, url := range r.urls { // two of them hold no copy
+		for _, span := range [][2]int{{piece - 1, piece}, {piece, 2*piece - 1}, {5, 3*piece - 1}, {3*piece - 1, 3*piece - 1}} {
+			reply := must(r.client.Do(t.Context(), http.MethodGet, url+"/test/key", nil, "Range", fmt.Sprintf("bytes=%d-%d", span[0], span[1])))
+			if !bytes.Equal(reply.Body, body[span[0]:span[1]+1]) {
+				t.Errorf("%s, bytes %v: status %d and %d wrong bytes", url, span, reply.Status, len(reply.Body))
+			}
+		}
+	}
+}

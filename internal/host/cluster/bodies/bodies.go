@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,16 +45,16 @@ func Open(f *folder.Folder, net *peer.Net) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	net.HandleStream("/store", func(argument string, body io.Reader) (io.ReadCloser, error) {
+	net.HandleUpload("/store", func(argument string, body io.Reader) error {
 		id, etag, _ := strings.Cut(argument, " ")
-		return http.NoBody, d.store(id, etag, body)
+		return d.store(id, etag, body)
 	})
-	net.HandleStream("/fetch", func(argument string, _ io.Reader) (io.ReadCloser, error) {
-		var s span
-		if _, err := fmt.Sscan(argument, &s.id, &s.size, &s.offset, &s.length); err != nil {
+	net.Handle("/piece", func(_ context.Context, request []byte) ([]byte, error) {
+		p, err := parsePiece(request)
+		if err != nil {
 			return nil, err
 		}
-		return d.open(s)
+		return d.read(p)
 	})
 	return &Store{net: net, disk: d}, nil
 }
@@ -140,9 +139,5 @@ func (s *Store) copyTo(ctx context.Context, node peer.ID, o host.Object, draft *
 	if node == s.net.Self() {
 		return s.disk.keep(o.Body, o.Size, draft)
 	}
-	answer, err := s.net.Stream(ctx, node, "/store", o.Body+" "+o.ETag, io.NewSectionReader(draft, 0, o.Size))
-	if err != nil {
-		return err
-	}
-	return answer.Close()
+	return s.net.Upload(ctx, node, "/store", o.Body+" "+o.ETag, io.NewSectionReader(draft, 0, o.Size))
 }

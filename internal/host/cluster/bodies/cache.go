@@ -2,34 +2,34 @@ package bodies
 
 import "sync"
 
-const cacheSize = 128 << 20
+const cacheSize = 256 << 20
 
-// A cache keeps two generations of bodies, and drops the older when the newer is full.
+// A cache keeps two generations of pieces, and drops the older when the newer is full.
 type cache struct {
 	mu           sync.RWMutex
-	newer, older map[string][]byte
+	newer, older map[piece][]byte
 	size         int // of newer
 }
 
-func (c *cache) get(id string) ([]byte, bool) {
+func (c *cache) get(p piece) ([]byte, bool) {
 	c.mu.RLock()
-	data, isNew := c.newer[id]
-	old, isOld := c.older[id]
+	data, isNew := c.newer[p]
+	old, isOld := c.older[p]
 	c.mu.RUnlock()
 	if isNew || !isOld {
 		return data, isNew
 	}
-	c.put(id, old)
+	c.put(p, old)
 	return old, true
 }
 
-func (c *cache) put(id string, data []byte) {
+func (c *cache) put(p piece, data []byte) {
 	const overhead = 128
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.newer == nil || c.size > cacheSize/2 {
-		c.newer, c.older, c.size = map[string][]byte{}, c.newer, 0
+		c.newer, c.older, c.size = map[piece][]byte{}, c.newer, 0
 	}
-	c.newer[id] = data
-	c.size += len(data) + overhead
+	c.newer[p] = data
+	c.size += cap(data) + overhead
 }

@@ -154,28 +154,22 @@ func (d *disk) store(id, etag string, body io.Reader) error {
 	return d.keep(id, size, draft)
 }
 
-// open reads part of this node's copy. A copy that proves to be gone or
+// read returns a piece of this node's copy. A copy that proves to be gone or
 // damaged is dropped, so that Tidy makes it again.
-func (d *disk) open(s span) (io.ReadCloser, error) {
-	if !d.has(s.id) {
+func (d *disk) read(p piece) (data []byte, err error) {
+	if !d.has(p.id) {
 		return nil, errNotHeld
 	}
-	damaged := func() {
-		slog.Warn("dropped a damaged copy", "file", pathOf(s.id))
-		d.drop(s.id)
+	file, err := d.folder.Open(pathOf(p.id))
+	if err == nil {
+		data, err = readPiece(file, p)
+		_ = file.Close()
 	}
-	file, err := d.folder.Open(pathOf(s.id))
-	if errors.Is(err, fs.ErrNotExist) && d.has(s.id) {
-		damaged()
+	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) && d.has(p.id) {
+		slog.Warn("dropped a damaged copy", "file", pathOf(p.id))
+		d.drop(p.id)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if size, err := file.Seek(0, io.SeekEnd); err != nil || size != fileSize(s.size) {
-		damaged()
-		return nil, errors.Join(errDamaged, err, file.Close())
-	}
-	return &blockReader{span: s, file: file, damaged: damaged}, nil
+	return data, err
 }
 
 func (d *disk) drop(id string) {

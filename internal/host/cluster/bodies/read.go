@@ -1,10 +1,7 @@
 package bodies
 
 import (
-	"bytes"
 	"context"
-	"crypto/md5"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -17,138 +14,105 @@ import (
 )
 
 const (
-	// A body up to this size is read whole, checked, and kept in memory. So
-	// every node serves the newest manifest and packs, whoever owns them.
-	smallBody = 256 << 10
-
-	// firstByte is how long a node that answers pings may take to open a copy.
-	firstByte = 3 * time.Second
+	// Bodies are read, sent between nodes and cached in pieces of this size.
+	// So every node serves what is in demand, whoever owns it.
+	pieceSize = 256 << 10
+	// pieceTime is how long a node that answers pings may take over a piece.
+	pieceTime = 3 * time.Second
 )
 
-// A span is part of a body.
-type span struct {
-	id                   string
-	size, offset, length int64 // size is the whole body's
+// A piece is part of a body.
+type piece struct {
+	id          string
+	size, index int64 // size is the whole body's
 }
 
-func (s *span) skip(n int) { s.offset, s.length = s.offset+int64(n), s.length-int64(n) }
+func (p piece) String() string { return fmt.Sprintf("%s %d %d", p.id, p.size, p.index) }
 
-func whole(o host.Object) span { return span{o.Body, o.Size, 0, o.Size} }
-
-// Read returns part of o's bytes, from whichever nodes have them.
-func (s *Store) Read(ctx context.Context, o host.Object, offset, length int64) (io.ReadCloser, error) {
-	if o.Size > smallBody {
-		r := &relay{ctx: ctx, store: s, span: span{o.Body, o.Size, offset, length}}
-		return r, r.open()
+func parsePiece(text []byte) (p piece, err error) {
+	if _, err := fmt.Sscan(string(text), &p.id, &p.size, &p.index); err != nil {
+		return p, err
 	}
-	data, ok := s.cache.get(o.Body)
-	if !ok {
-		loaded, err, _ := s.loading.Do(o.Body, func() (any, error) { return s.load(context.WithoutCancel(ctx), o) })
-		if err != nil {
-			return nil, err
-		}
-		data = loaded.([]byte)
+	if p.index < 0 || p.size < 0 || p.index > p.size/pieceSize {
+		return p, fmt.Errorf("there is no piece %s", p)
 	}
-	return io.NopCloser(bytes.NewReader(data[offset : offset+length])), nil
+	return p, nil
 }
 
-func (s *Store) load(ctx context.Context, o host.Object) ([]byte, error) {
-	data := make([]byte, o.Size)
-	err := s.fromAny(o.Body, func(node peer.ID) error {
-		body, err := s.openOn(ctx, node, whole(o))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		if _, err := io.ReadFull(body, data); err != nil {
-			return err
-		}
-		_, _ = io.Copy(io.Discard, body) // reaching the end frees the connection
-		if sum := md5.Sum(data); hex.EncodeToString(sum[:]) != o.ETag {
-			return fmt.Errorf("node %d: %w", node, errDamaged)
-		}
+// Read returns part of o's bytes, from whichever nodes have them. If a copy
+// fails midway, it carries on from another.
+func (s *Store) Read(ctx context.Context, o host.Object, offset, length int64) (io.Reader, error) {
+	r := &reader{o: o, offset: offset, load: func(p piece) ([]byte, error) { return s.cached(ctx, p) }}
+	return io.LimitReader(r, length), r.fill()
+}
+
+// A reader reads a body from offset to its end.
+type reader struct {
+	o      host.Object
+	offset int64
+	load   func(piece) ([]byte, error)
+	next   []byte // loaded, from offset on
+}
+
+func (r *reader) fill() error {
+	if len(r.next) > 0 || r.offset >= r.o.Size {
 		return nil
-	})
+	}
+	data, err := r.load(piece{r.o.Body, r.o.Size, r.offset / pieceSize})
 	if err == nil {
-		s.cache.put(o.Body, data)
+		r.next = data[r.offset%pieceSize:]
 	}
-	return data, err
+	return err
 }
 
-// A relay reads a span from one copy, and carries on from another if that fails.
-type relay struct {
-	ctx   context.Context
-	store *Store
-	span  // what is left
-	from  io.ReadCloser
-	opens int
+func (r *reader) Read(p []byte) (int, error) {
+	if r.offset >= r.o.Size {
+		return 0, io.EOF
+	}
+	err := r.fill()
+	n := copy(p, r.next)
+	r.next, r.offset = r.next[n:], r.offset+int64(n)
+	return n, err
 }
 
-func (r *relay) open() error {
-	r.opens++
-	return r.store.fromAny(r.id, func(node peer.ID) error {
-		from, err := r.store.openOn(r.ctx, node, r.span)
+func (s *Store) cached(ctx context.Context, p piece) ([]byte, error) {
+	if data, ok := s.cache.get(p); ok {
+		return data, nil
+	}
+	data, err, _ := s.loading.Do(p.String(), func() (any, error) {
+		data, err := s.load(context.WithoutCancel(ctx), p) // others may be waiting for it
 		if err == nil {
-			r.from = from
+			s.cache.put(p, data)
 		}
-		return err
+		return data, err
 	})
+	return data.([]byte), err
 }
 
-func (r *relay) Read(p []byte) (int, error) {
-	for {
-		n, err := r.from.Read(p)
-		r.skip(n)
-		switch {
-		case err == nil, r.length == 0 && errors.Is(err, io.EOF):
-			return n, err
-		case n > 0:
-			return n, nil // the next call meets the error again
-		case r.opens > copiesAtRest:
-			return 0, fmt.Errorf("%w: %v", host.ErrUnavailable, err) //nolint:errorlint // it must not pass for io.EOF
-		}
-		_ = r.from.Close()
-		if err := r.open(); err != nil {
-			return 0, err
-		}
+// load tries this node, the owners in a random order, the rest, and last the silent.
+func (s *Store) load(ctx context.Context, p piece) ([]byte, error) {
+	if data, err := s.disk.read(p); err == nil {
+		return data, nil
 	}
-}
-
-func (r *relay) Close() error { return r.from.Close() }
-
-// fromAny calls try for one node after another until it succeeds: this node if
-// it has a copy, the owners in a random order, the rest, and last the silent.
-func (s *Store) fromAny(id string, try func(peer.ID) error) error {
-	nodes := s.rank(id)
+	nodes := s.rank(p.id)
 	rand.Shuffle(copiesAtRest, func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	nodes = slices.DeleteFunc(nodes, func(node peer.ID) bool { return node == s.net.Self() })
-	nodes = s.demote(nodes, 0)
-	if s.disk.has(id) {
-		nodes = slices.Insert(nodes, 0, s.net.Self())
-	} else {
-		nodes = append(nodes, s.net.Self()) // a copy may arrive meanwhile
-	}
+	nodes = s.demote(slices.DeleteFunc(nodes, func(node peer.ID) bool { return node == s.net.Self() }), 0)
 	var failures []error
 	for _, node := range nodes {
-		err := try(node)
+		data, err := s.fetch(ctx, node, p)
 		if err == nil {
-			return nil
+			return data, nil
 		}
 		failures = append(failures, err)
 	}
-	return fmt.Errorf("%w: no node gave the body: %w", host.ErrUnavailable, errors.Join(failures...))
+	if data, err := s.disk.read(p); err == nil {
+		return data, nil // a copy arrived meanwhile
+	}
+	return nil, fmt.Errorf("%w: no node gave the body: %v", host.ErrUnavailable, errors.Join(failures...)) //nolint:errorlint // a peer's io.EOF must not pass for the body's
 }
 
-func (s *Store) openOn(ctx context.Context, node peer.ID, part span) (io.ReadCloser, error) {
-	if node == s.net.Self() {
-		return s.disk.open(part)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(firstByte, cancel).Stop()
-	body, err := s.net.Stream(ctx, node, "/fetch", fmt.Sprintf("%s %d %d %d", part.id, part.size, part.offset, part.length), nil)
-	if err != nil {
-		cancel()
-		return nil, err
-	}
-	return peer.OnClose(body, cancel), nil
+func (s *Store) fetch(ctx context.Context, node peer.ID, p piece) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, pieceTime)
+	defer cancel()
+	return s.net.Call(ctx, node, "/piece", []byte(p.String()))
 }

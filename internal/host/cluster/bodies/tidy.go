@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/host"
-	"tabletrail/internal/host/cluster/peer"
 )
 
 const (
@@ -69,25 +68,14 @@ func (s *Store) each(ctx context.Context, objects []host.Object, f func(context.
 
 // repair leaves a body that it can't fetch for the next Tidy.
 func (s *Store) repair(ctx context.Context, o host.Object) {
-	err := s.fromAny(o.Body, func(node peer.ID) error {
-		if s.disk.has(o.Body) {
-			return nil // it was still on its way
-		} else if s.net.Silence(node) > 0 {
-			return errNotHeld
+	if !s.disk.has(o.Body) { // or it was still on its way
+		body := &reader{o: o, load: func(p piece) ([]byte, error) { return s.load(ctx, p) }}
+		if body.fill() != nil || s.disk.store(o.Body, o.ETag, body) != nil {
+			return
 		}
-		body, err := s.openOn(ctx, node, whole(o))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		if err = s.disk.store(o.Body, o.ETag, body); err == nil {
-			s.repaired.Add(1)
-		}
-		return err
-	})
-	if err == nil {
-		s.missing.Add(-1)
+		s.repaired.Add(1)
 	}
+	s.missing.Add(-1)
 }
 
 // retire drops a stand-in copy if every owner has its own. An owner never
@@ -97,8 +85,7 @@ func (s *Store) retire(ctx context.Context, o host.Object) {
 		if owner == s.net.Self() || s.net.Silence(owner) > 0 {
 			return
 		}
-		nothing, err := s.openOn(ctx, owner, span{id: o.Body, size: o.Size})
-		if err != nil || nothing.Close() != nil {
+		if _, err := s.fetch(ctx, owner, piece{o.Body, o.Size, o.Size / pieceSize}); err != nil {
 			return
 		}
 	}

@@ -31,106 +31,96 @@ const (
 
 var errAltered = errors.New("the message does not match its signature")
 
-// A handler returns its answer's body, and that body's hash or sigv4.Unsigned.
-type handler func(r *http.Request) (io.ReadCloser, string, error)
+type handler func(r *http.Request) ([]byte, error)
 
 // Handle sets what answers Call for a path. It must be called before serving.
 func (n *Net) Handle(path string, f func(ctx context.Context, in []byte) ([]byte, error)) {
-	n.handlers[path] = func(r *http.Request) (io.ReadCloser, string, error) {
-		in, err := readSigned(r.Body, r.Header)
+	n.handlers[path] = func(r *http.Request) ([]byte, error) {
+		in, err := readSigned(r.Body, r.ContentLength, r.Header)
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
-		out, err := f(r.Context(), in)
-		return io.NopCloser(bytes.NewReader(out)), digest(out), err
+		return f(r.Context(), in)
 	}
 }
 
-// HandleStream sets what answers Stream for a path. It must be called before serving.
-func (n *Net) HandleStream(path string, f func(argument string, in io.Reader) (io.ReadCloser, error)) {
-	n.handlers[path] = func(r *http.Request) (io.ReadCloser, string, error) {
-		out, err := f(r.Header.Get(argumentHeader), r.Body)
-		return out, sigv4.Unsigned, err
-	}
+// HandleUpload sets what answers Upload for a path. It must be called before serving.
+func (n *Net) HandleUpload(path string, f func(argument string, body io.Reader) error) {
+	n.handlers[path] = func(r *http.Request) ([]byte, error) { return nil, f(r.Header.Get(argumentHeader), r.Body) }
 }
 
 // Call sends a message to another node, at most once, and returns the answer.
 // Both are signed whole.
 func (n *Net) Call(ctx context.Context, to ID, path string, in []byte) ([]byte, error) {
-	resp, err := n.send(ctx, to, path, "", bytes.NewReader(in), digest(in))
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	return readSigned(resp.Body, resp.Header)
+	return n.send(ctx, to, path, "", bytes.NewReader(in), digest(in))
 }
 
-// Stream is Call for bodies of any size. The argument and the outcome are
-// signed and the bodies are not, so the caller checks them by other means.
-func (n *Net) Stream(ctx context.Context, to ID, path, argument string, in io.Reader) (io.ReadCloser, error) {
-	resp, err := n.send(ctx, to, path, argument, in, sigv4.Unsigned) //nolint:bodyclose // the caller closes it
-	if err != nil {
-		return nil, err
-	}
-	return resp.Body, nil
+// Upload sends a body of any size. The argument is signed and the body is not,
+// so the argument should hold the body's hash.
+func (n *Net) Upload(ctx context.Context, to ID, path, argument string, body io.Reader) error {
+	_, err := n.send(ctx, to, path, argument, body, sigv4.Unsigned)
+	return err
 }
 
-func (n *Net) send(ctx context.Context, to ID, path, argument string, body io.Reader, hash string) (*http.Response, error) {
+func (n *Net) send(ctx context.Context, to ID, path, argument string, body io.Reader, hash string) ([]byte, error) {
 	p := n.peers[to]
 	ctx, release := p.guard(ctx)
+	defer release()
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url+path, body)
 	if err != nil {
-		release()
 		return nil, err
 	}
 	r.Header.Set(targetHeader, n.describe(to))
 	r.Header.Set(argumentHeader, argument)
 	r.Header.Set(nonceHeader, rand.Text())
 	n.key.Sign(r, hash, time.Now())
-	resp, err := n.transport.RoundTrip(r)
+	out, err := n.exchange(r)
 	if err != nil {
-		release()
 		return nil, fmt.Errorf("node %d: %w", to, err)
 	}
-	resp.Body = OnClose(resp.Body, release)
-	proved := hmac.Equal([]byte(resp.Header.Get(proofHeader)), []byte(n.proof(r, resp.Header)))
-	if proved && resp.StatusCode == http.StatusOK {
-		p.answered()
-		return resp, nil
+	p.answered()
+	return out, nil
+}
+
+func (n *Net) exchange(r *http.Request) ([]byte, error) {
+	resp, err := n.transport.RoundTrip(r)
+	if err != nil {
+		return nil, err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode == http.StatusOK {
-		return nil, fmt.Errorf("node %d: %w", to, errAltered)
+	if resp.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
+		return nil, errors.New(strings.TrimSpace(string(reason)))
 	}
-	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
-	return nil, fmt.Errorf("node %d: %s", to, strings.TrimSpace(string(reason)))
+	if !hmac.Equal([]byte(resp.Header.Get(proofHeader)), []byte(n.proof(r, resp.Header))) {
+		return nil, errAltered
+	}
+	return readSigned(resp.Body, resp.ContentLength, resp.Header)
 }
 
 func (n *Net) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	out, hash, err := n.dispatch(r)
+	out, err := n.dispatch(r)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	defer out.Close()
-	w.Header().Set(sigv4.PayloadHeader, hash)
+	w.Header().Set(sigv4.PayloadHeader, digest(out))
 	w.Header().Set(proofHeader, n.proof(r, w.Header()))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if _, err := io.Copy(w, out); err != nil {
-		panic(http.ErrAbortHandler) // or the answer would look whole
-	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(out)))
+	_, _ = w.Write(out) // if this fails, the caller has gone
 }
 
-func (n *Net) dispatch(r *http.Request) (io.ReadCloser, string, error) {
+func (n *Net) dispatch(r *http.Request) ([]byte, error) {
 	if err := n.key.Verify(r, time.Now()); err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	handle := n.handlers[r.URL.Path]
 	if handle == nil {
-		return nil, "", errors.New("this port is for the cluster's own traffic")
+		return nil, errors.New("this port is for the cluster's own traffic")
 	}
 	if target := r.Header.Get(targetHeader); target != n.describe(n.self) {
-		return nil, "", fmt.Errorf("this is node %s, not %s: every node needs the same list of peers", n.describe(n.self), target)
+		return nil, fmt.Errorf("this is node %s, not %s: every node needs the same list of peers", n.describe(n.self), target)
 	}
 	return handle(r)
 }
@@ -148,23 +138,14 @@ func digest(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func readSigned(body io.Reader, header http.Header) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(body, maxMessage))
-	if err == nil && digest(data) != header.Get(sigv4.PayloadHeader) {
+func readSigned(body io.Reader, length int64, header http.Header) ([]byte, error) {
+	var data bytes.Buffer
+	data.Grow(int(min(max(length, 0), 1<<20)) + bytes.MinRead)
+	if _, err := data.ReadFrom(io.LimitReader(body, maxMessage)); err != nil {
+		return nil, err
+	}
+	if digest(data.Bytes()) != header.Get(sigv4.PayloadHeader) {
 		return nil, errAltered
 	}
-	return data, err
-}
-
-// OnClose returns r, but calls release after closing it.
-func OnClose(r io.ReadCloser, release func()) io.ReadCloser { return releasing{r, release} }
-
-type releasing struct {
-	io.ReadCloser
-	release func()
-}
-
-func (r releasing) Close() error {
-	defer r.release()
-	return r.ReadCloser.Close()
+	return data.Bytes(), nil
 }

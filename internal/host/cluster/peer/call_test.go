@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -30,8 +31,12 @@ func TestCallsAreSignedBothWays(t *testing.T) {
 		callee := New(c.calleeID, make([]string, 3), c.callee, nil)
 		callee.Handle("/echo", func(_ context.Context, in []byte) ([]byte, error) { return in, nil })
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			callee.ServeHTTP(w, r)
-			_, _ = w.Write([]byte(c.suffix))
+			answer := httptest.NewRecorder()
+			callee.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			w.Header().Del("Content-Length")
+			w.WriteHeader(answer.Code)
+			_, _ = w.Write(append(answer.Body.Bytes(), c.suffix...))
 		}))
 		out, err := New(1, []string{"", server.Listener.Addr().String(), ""}, c.caller, nil).Call(t.Context(), 2, "/echo", []byte("hello"))
 		if err == nil {
