@@ -32,8 +32,8 @@ func (s *Session) define(ctx context.Context, sql string) error {
 		next = s.txn.state
 	}
 	w := write.New(ctx, next.Editor, s.rules())
-	for _, id := range outcome.Suspects {
-		w.Suspect(id)
+	for _, link := range outcome.Suspects {
+		w.Suspect(link)
 	}
 	return s.advance(ctx, next, w)
 }

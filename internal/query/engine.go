@@ -179,9 +179,9 @@ func (e *engine) declare(sql string) (string, error) {
 		e.host.Limited = e.host.Limited || t.Is("LIMIT", "min", "max")
 		zoned = zoned || t.Kind == sqltext.String && len(t.Text) <= len("'localtime'") && lite.Unsteady(t.Unquoted())
 		if t.IsName() || t.Kind == sqltext.String && last.Is("FROM", "JOIN") {
-			name := table.Fold(t.Unquoted())
-			if name == "sqlite_schema" || name == "sqlite_master" {
-				name, edits = schemaTable, append(edits, sqltext.Edit{From: t.Pos, To: t.End(), Text: schemaTable})
+			name := canonical(t.Unquoted())
+			if name == schemaTable {
+				edits = append(edits, sqltext.Edit{From: t.Pos, To: t.End(), Text: schemaTable})
 			}
 			if _, err := e.lookUp(name); err != nil {
 				return "", err

@@ -98,7 +98,7 @@ func (m *modification) compileUpsert(u dml.Upsert) (c upsertClause, err error) {
 	}
 	if u.Set != nil {
 		if c.set, err = newSetter(u.Set, t.Position); err == nil {
-			c.query, err = m.engine.prepare(m.UpsertQuery(u, t.Layout), m.params)
+			c.query, err = m.prepareForRow(m.UpsertQuery(u, t.Layout))
 		}
 	}
 	return c, err

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -93,7 +94,7 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 func (m *modification) run(next *State, w *write.Writer) (err error) {
 	e := m.engine
 	defer e.guard(&err)
-	switch v, err := e.lookUp(table.Fold(m.Table)); {
+	switch v, err := e.lookUp(canonical(m.Table)); {
 	case err != nil:
 		return err
 	case v != nil:
@@ -105,7 +106,7 @@ func (m *modification) run(next *State, w *write.Writer) (err error) {
 		return err
 	}
 	if m.row = m.table.NewRow(); m.Returning != "" {
-		if m.returning, err = e.prepare(m.ReturningQuery(m.table.Columns), m.params); err != nil {
+		if m.returning, err = m.prepareForRow(m.ReturningQuery(m.table.Columns), ""); err != nil {
 			return err
 		}
 		m.returned.columns = e.columns(m.returning)
@@ -130,6 +131,18 @@ func (m *modification) wrote(row write.Row, err error) error {
 		}
 		return nil
 	})
+}
+
+// prepareForRow compiles a query for evaluate. It refuses an aggregate, which would yield a row even of none.
+func (m *modification) prepareForRow(query, where string) (*sqlite3.Stmt, error) {
+	probe, err := m.engine.prepare(query+" WHERE 0", m.params)
+	if err == nil && probe.Step() {
+		err = errors.New("misuse of aggregate function")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.engine.prepare(query+where, m.params)
 }
 
 // evaluate runs a query on one row, and calls use if it yields anything.

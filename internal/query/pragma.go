@@ -17,6 +17,14 @@ import (
 // schemaTable lists the tables, indexes and views. SQL may also call it sqlite_schema or sqlite_master.
 const schemaTable = "trail_schema"
 
+// canonical returns the name by which a table is looked up.
+func canonical(name string) string {
+	if name = table.Fold(name); name == "sqlite_schema" || name == "sqlite_master" {
+		return schemaTable
+	}
+	return name
+}
+
 // setting carries out a PRAGMA, or one of SQLite's statements of upkeep.
 func (s *Session) setting(ctx context.Context, r *sqltext.Reader) (*Rows, error) {
 	switch verb := r.Next(); {

@@ -28,7 +28,7 @@ func (s Snapshot) Audit(ctx context.Context, name string, before tree.Tree, edit
 	if err != nil {
 		return err
 	}
-	if edits*scansPerLookup > count && s.scannable(t.Layout) {
+	if edits*scansPerLookup > count {
 		return s.auditAll(ctx, t, before)
 	}
 	checker, err := s.Edit().Checker(name)
@@ -46,44 +46,64 @@ func (s Snapshot) Audit(ctx context.Context, name string, before tree.Tree, edit
 	return nil
 }
 
-// scannable reports whether the values of every foreign key from or to a table can be read from an index's entries.
-func (s Snapshot) scannable(l *Layout) bool {
-	return !slices.ContainsFunc(s.Catalog.Links(), func(link *Link) bool {
-		return (link.Child == l || link.Target == l) && link.Child.PathOn(link.ChildColumns).Folded()
-	})
-}
-
 func (s Snapshot) auditAll(ctx context.Context, t Table, before tree.Tree) error {
 	if len(t.Checks) > 0 || slices.ContainsFunc(t.cells, func(i int) bool { return t.Columns[i].NotNull }) {
-		err := s.inRanges(ctx, t, t.Paths[0], func(c *Checker, cursor *tree.Cursor) (bool, error) {
-			err := c.Row(tree.Change{Key: cursor.Key(), New: cursor.Value()}, Refuse)
-			return cursor.Next(), err
-		})
-		if err != nil {
+		if err := s.AuditRows(ctx, t, Refuse); err != nil {
 			return err
 		}
 	}
 	for _, p := range t.Paths[1:] {
-		if !p.Unique {
-			continue
-		}
-		if err := s.inRanges(ctx, t, p, func(c *Checker, cursor *tree.Cursor) (bool, error) { return c.uniqueAt(ctx, p, cursor) }); err != nil {
+		if err := s.AuditUnique(ctx, t, p); err != nil {
 			return err
 		}
 	}
 	for _, link := range s.Catalog.Links() {
-		if link.Child != t.Layout && (link.Target != t.Layout || before.Root().IsZero()) {
-			continue
-		}
-		p := link.Child.PathOn(link.ChildColumns)
-		err := s.inRanges(ctx, s.At(s.Catalog.Position(link.Child.Name)), p, func(c *Checker, cursor *tree.Cursor) (bool, error) {
-			return c.parentAt(ctx, link, p, cursor)
-		})
-		if err != nil {
-			return err
+		if link.Child == t.Layout || link.Target == t.Layout && !before.Root().IsZero() {
+			if err := s.AuditLink(ctx, link); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// AuditRows is Checker.Row for every row of a table, on all cores. report must be safe for concurrent use.
+func (s Snapshot) AuditRows(ctx context.Context, t Table, report Report) error {
+	return s.inRanges(ctx, t, t.Paths[0], func(c *Checker, cursor *tree.Cursor) (bool, error) {
+		err := c.Row(tree.Change{Key: cursor.Key(), New: cursor.Value()}, report)
+		return cursor.Next(), err
+	})
+}
+
+// AuditUnique returns the first *Violation of one of a table's indexes, if that is unique.
+func (s Snapshot) AuditUnique(ctx context.Context, t Table, p *Path) error {
+	if !p.Unique {
+		return nil
+	}
+	return s.inRanges(ctx, t, p, func(c *Checker, cursor *tree.Cursor) (bool, error) { return c.uniqueAt(ctx, p, cursor) })
+}
+
+// AuditLink returns the first *Violation of a foreign key.
+func (s Snapshot) AuditLink(ctx context.Context, link *Link) error {
+	child, p := s.At(s.Catalog.Position(link.Child.Name)), link.Child.PathOn(link.ChildColumns)
+	if !p.Folded() {
+		return s.inRanges(ctx, child, p, func(c *Checker, cursor *tree.Cursor) (bool, error) { return c.parentAt(ctx, link, p, cursor) })
+	}
+	// The index doesn't hold the values as they are spelled.
+	return s.inRanges(ctx, child, child.Paths[0], func(c *Checker, cursor *tree.Cursor) (bool, error) {
+		err := c.ForeignKeys(ctx, tree.Change{Key: cursor.Key(), New: cursor.Value()}, link.Only(Refuse))
+		return cursor.Next(), err
+	})
+}
+
+// Only returns a Report that passes on the violations of this link alone.
+func (link *Link) Only(report Report) Report {
+	return func(v *Violation) error {
+		if v.Link != link {
+			return nil
+		}
+		return report(v)
+	}
 }
 
 // inRanges cuts a path into ranges and walks them on all cores. step checks the cursor's entry and moves it on.

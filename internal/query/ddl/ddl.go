@@ -29,8 +29,8 @@ type Engine interface {
 // An Outcome is a changed snapshot, and what its caller has left to do.
 type Outcome struct {
 	Data table.Snapshot
-	// Suspects are the tables whose rows must be checked against their foreign keys.
-	Suspects []table.ID
+	// Suspects are the foreign keys that every row must be checked against.
+	Suspects []*table.Link
 	// Then is an INSERT or UPDATE that completes the change, if one is needed.
 	Then string
 }

@@ -1,16 +1,11 @@
 package ddl
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"runtime"
-	"slices"
 
 	"tabletrail/internal/sqltext"
 	"tabletrail/internal/table"
-	"tabletrail/internal/tree"
 )
 
 // A constraint's signature is all that decides which rows meet it, without any name. So one whose signature the
@@ -61,18 +56,18 @@ func constraints(l *table.Layout) (all []*table.Violation) {
 	return all
 }
 
-// suspects returns the tables that have a foreign key that is new, or whose ends have changed.
-func suspects(before, after *table.Catalog) (ids []table.ID) {
+// suspects returns the foreign keys that are new, or whose ends have changed.
+func suspects(before, after *table.Catalog) (links []*table.Link) {
 	known := map[string]bool{}
 	for _, link := range before.Links() {
 		known[linkSignature(link)] = true
 	}
 	for _, link := range after.Links() {
-		if !known[linkSignature(link)] && !slices.Contains(ids, link.Child.ID) {
-			ids = append(ids, link.Child.ID)
+		if !known[linkSignature(link)] {
+			links = append(links, link)
 		}
 	}
-	return ids
+	return links
 }
 
 // validate builds the indexes of the tables that have changed, and unless checked checks their new constraints.
@@ -94,40 +89,30 @@ func validate(ctx context.Context, before *table.Catalog, after table.Snapshot, 
 		for _, c := range constraints(before.Tables[source]) {
 			delete(fresh, violationSignature(c))
 		}
-		if len(fresh) > 0 {
-			if err := checkRows(ctx, after, t, fresh); err != nil {
-				return err
-			}
+		if err := audit(ctx, after, t, fresh); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// checkRows checks every row against the constraints with these signatures, on all cores.
-func checkRows(ctx context.Context, data table.Snapshot, t table.Table, signatures map[string]bool) error {
-	cuts, err := t.Rows.Split(runtime.GOMAXPROCS(0))
-	if err != nil {
-		return err
+// audit checks every row against the constraints with these signatures.
+func audit(ctx context.Context, data table.Snapshot, t table.Table, signatures map[string]bool) error {
+	for _, p := range t.Paths[1:] {
+		if signature := string(table.UniqueViolation) + columnsSignature(t.Layout, p.Columns); p.Unique && signatures[signature] {
+			if err := data.AuditUnique(ctx, t, p); err != nil {
+				return err
+			}
+			delete(signatures, signature)
+		}
 	}
-	cuts = append(append([][]byte{nil}, cuts...), nil)
-	unique := slices.ContainsFunc(constraints(t.Layout), func(c *table.Violation) bool {
-		return c.Kind == table.UniqueViolation && signatures[violationSignature(c)]
-	})
-	report := func(v *table.Violation) error {
+	if len(signatures) == 0 {
+		return nil
+	}
+	return data.AuditRows(ctx, t, func(v *table.Violation) error {
 		if signatures[violationSignature(v)] {
 			return v
 		}
 		return nil
-	}
-	return table.Each(ctx, len(cuts)-1, func(ctx context.Context, i int) error {
-		checker, err := data.Edit().Checker(t.Name)
-		cursor, end := t.Rows.Cursor(), cuts[i+1]
-		for ok := cursor.Seek(cuts[i]); ok && err == nil && (end == nil || bytes.Compare(cursor.Key(), end) < 0); ok = cursor.Next() {
-			row := tree.Change{Key: cursor.Key(), New: cursor.Value()}
-			if err = cmp.Or(ctx.Err(), checker.Row(row, report)); err == nil && unique {
-				err = checker.Unique(ctx, row, report)
-			}
-		}
-		return cmp.Or(err, cursor.Err())
 	})
 }

@@ -88,10 +88,13 @@ func (s *Statement) ReturningQuery(columns []table.Column) string {
 	return s.With + " SELECT " + s.Returning + oneRow(columns, s.Table)
 }
 
-// UpsertQuery returns the query that yields a value for each of an upsert's assignments, or no row if its
-// condition fails.
-func (s *Statement) UpsertQuery(u Upsert, l *table.Layout) string {
-	query := s.With + " SELECT " + strings.Join(results(u.Set), ", ") + oneRow(l.Columns, s.Alias) + where(u.Where)
+// UpsertQuery returns the query that yields a value for each of an upsert's assignments, and its WHERE clause.
+func (s *Statement) UpsertQuery(u Upsert, l *table.Layout) (query, condition string) {
+	return readExcluded(s.With+" SELECT "+strings.Join(results(u.Set), ", ")+oneRow(l.Columns, s.Alias), l), readExcluded(where(u.Where), l)
+}
+
+// readExcluded puts a call of NewFunction for each excluded.COLUMN.
+func readExcluded(query string, l *table.Layout) string {
 	var edits []sqltext.Edit
 	tokens := sqltext.Tokens(query)
 	for n := 2; n < len(tokens); n++ {

@@ -23,13 +23,10 @@ func (p *Printer) json(rows Rows, more bool) (err error) {
 			line[0] = '['
 		}
 		for i, v := range rows.Values() {
-			line = append(AppendJSON(append(line, keys[i]...), v), ',')
+			line = append(v.AppendJSON(append(line, keys[i]...)), ',')
 		}
 		line[len(line)-1] = '}'
 		_, err = p.out.Write(line)
 	}
 	return err
 }
-
-// AppendJSON appends a value as JSON.
-func AppendJSON(dst []byte, v value.Value) []byte { return v.AppendJSON(dst) }

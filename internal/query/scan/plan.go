@@ -86,6 +86,8 @@ func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 		total := c.cost
 		if len(info.OrderBy) > 0 && !c.ordered {
 			total += c.rows * math.Log2(c.rows+1) / 2
+		} else if c.ordered && t.mayStopEarly(info) {
+			total /= 4
 		}
 		if total < lowest && (n == 0 || c.fixed+c.bounds > 0 || c.ordered) {
 			best, lowest = c, total
@@ -98,6 +100,11 @@ func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 	info.EstimatedRows, info.EstimatedCost = int64(math.Ceil(best.rows)), best.cost
 	info.IdxStr = t.describe(best)
 	return nil
+}
+
+// mayStopEarly reports whether the query may want only the first rows of the order that it asks for.
+func (t *stored) mayStopEarly(info *sqlite3.IndexInfo) bool {
+	return t.host.Limited && t.summary == nil && info.Distinct() != 1
 }
 
 // describe names a plan for EXPLAIN QUERY PLAN.
@@ -150,7 +157,7 @@ func (t *stored) consider(n int, offered []offer, info *sqlite3.IndexInfo, size 
 	}
 	if c.cost = seekCost + c.rows; t.needsRows(&c.plan) {
 		c.cost += c.rows * fetchCost
-		first := c.fixed+c.bounds == 0 && t.host.Limited && t.summary == nil && info.Distinct() != 1
+		first := c.fixed+c.bounds == 0 && t.mayStopEarly(info)
 		if size > cachedRows && !first && c.bounds == 0 { // a range turns to the table by itself, if it proves wide
 			c.cost += c.rows * scatterCost
 		}

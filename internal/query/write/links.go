@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -107,7 +108,7 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 type debt struct {
 	table table.ID
 	key   []byte
-	link  *table.Link // nil for all of the table's
+	link  *table.Link
 }
 
 // Debts are the rows that broke a deferred foreign key. The list never changes, and nil is an empty one.
@@ -121,13 +122,15 @@ func (w *Writer) owe(v *table.Violation) error {
 	if len(w.debts) < maxDebts || w.rules.Merging {
 		w.debts = append(w.debts, debt{v.Table.ID, v.Key, v.Link})
 	} else if !slices.ContainsFunc(w.debts[maxDebts:], func(d debt) bool { return d.link == v.Link }) {
-		w.debts = append(w.debts, debt{table: v.Table.ID, link: v.Link})
+		w.Suspect(v.Link)
 	}
 	return nil
 }
 
-// Suspect has every row of a table checked for its parents, as is needed after some changes of schema.
-func (w *Writer) Suspect(id table.ID) { w.debts = append(w.debts, debt{table: id}) }
+// Suspect has every row checked against a foreign key, as is needed after some changes of schema.
+func (w *Writer) Suspect(link *table.Link) {
+	w.debts = append(w.debts, debt{table: link.Child.ID, link: link})
+}
 
 // Finish ends the statement. It fails if a row lacks its parent, unless the foreign key is deferred: then the row
 // is added to the debts.
@@ -176,41 +179,35 @@ func (w *Writer) audit(d debt, report table.Report) error {
 	if at < 0 {
 		return nil
 	}
-	t, err := w.Table(catalog.Tables[at].Name)
+	for _, link := range catalog.Links() {
+		if link.Child == catalog.Tables[at] && (link == d.link || !slices.Contains(catalog.Links(), d.link)) { // or the schema has changed since
+			if err := w.auditLink(link, d.key, report); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// auditLink checks the row with this key against one foreign key. With a nil key it reports the first of all rows.
+func (w *Writer) auditLink(link *table.Link, key []byte, report table.Report) error {
+	if key == nil {
+		data, err := w.editor.Snapshot(w.ctx)
+		if err == nil {
+			err = data.AuditLink(w.ctx, link)
+		}
+		if v, broken := errors.AsType[*table.Violation](err); broken {
+			return report(v)
+		}
+		return err
+	}
+	t, err := w.Table(link.Child.Name)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(catalog.Links(), d.link) {
-		d.link = nil // the schema has changed since
-	}
-	check := func(key, cells []byte) error {
-		return t.checker.ForeignKeys(w.ctx, tree.Change{Key: key, New: cells}, func(v *table.Violation) error {
-			if d.link != nil && v.Link != d.link {
-				return nil
-			}
-			return report(v)
-		})
-	}
-	if d.key == nil {
-		return t.each(check)
-	}
-	cells, err := t.Get(d.key)
+	cells, err := t.Get(key)
 	if cells == nil {
 		return err
 	}
-	return check(d.key, cells)
-}
-
-// each visits every row.
-func (t *Table) each(visit func(key, cells []byte) error) error {
-	cursor, err := t.Cursor(t.writer.ctx, t.Paths[0])
-	for err == nil && cursor.Next() {
-		if err = visit(cursor.Key(), cursor.Value()); err == nil {
-			err = t.writer.ctx.Err()
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return cursor.Err()
+	return t.checker.ForeignKeys(w.ctx, tree.Change{Key: key, New: cells}, link.Only(report))
 }
