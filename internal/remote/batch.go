@@ -223,6 +223,21 @@ func (b *batch) seal(ctx context.Context, who repo.Signature) error {
 	return nil
 }
 
+// standsAfter reports whether the sealed record, made for the manifest of generation since, is as good for m: the
+// records between are in m's tail, and moved none of the refs and decided none of the requests that it is about.
+func (b *batch) standsAfter(m *manifest, since uint64) bool {
+	if m.firstInTail() > since+1 || !(parcel{files: b.record.packs}).nameable(m) {
+		return false
+	}
+	ours := func(theirs verdict) bool {
+		return slices.ContainsFunc(b.record.verdicts, func(v verdict) bool { return v.request == theirs.request })
+	}
+	touches := func(m move) bool { return b.lanes[m.ref] != nil || strings.HasPrefix(m.ref, ReviewPrefix) }
+	return !slices.ContainsFunc(m.tail[since+1-m.firstInTail():], func(rec *record) bool {
+		return slices.ContainsFunc(rec.verdicts, ours) || slices.ContainsFunc(rec.moves, touches)
+	})
+}
+
 func (h *Host) commitMerge(ctx context.Context, m *merge.Merger, who repo.Signature, message string) (*history.Commit, error) {
 	result, err := m.Result(ctx)
 	if err != nil {

@@ -75,7 +75,8 @@ func (s *syncer) round(ctx context.Context, v *view) error {
 	if err != nil {
 		return err
 	}
-	rec, err := s.decideAll(ctx, v, refs, tickets)
+	b := s.newBatch(refs)
+	err = s.decideAll(ctx, v, b, tickets)
 	if errors.Is(err, errBatch) {
 		s.inbox.reject(tickets)
 		return nil
@@ -83,8 +84,20 @@ func (s *syncer) round(ctx context.Context, v *view) error {
 	if err != nil {
 		return err
 	}
-	s.options.Trace("decided %d requests in %v", len(rec.verdicts), time.Since(began))
-	return s.publish(ctx, v, rec, s.nextLander(v, len(tickets) > 0))
+	s.options.Trace("decided %d requests in %v", len(b.record.verdicts), time.Since(began))
+	// Whoever merges again after each lost swap never wins against writers who don't, so the record is kept for as
+	// long as the winners leave alone what it rests on.
+	for {
+		rec, wins := b.record, s.wins
+		if err := s.publish(ctx, v, &rec, s.nextLander(v, len(tickets) > 0)); err != nil {
+			return err
+		}
+		newer := s.current()
+		if s.wins > wins || newer.generation == v.generation || newer.lander != v.lander || !b.standsAfter(newer.manifest, v.generation) {
+			return nil
+		}
+		v = newer
+	}
 }
 
 // undecided returns the tickets that have been read and have no verdict by v, one for each request.
@@ -113,21 +126,21 @@ func (s *syncer) undecided(ctx context.Context, v *view) ([]entry, error) {
 
 var errBatch = errors.New("the tickets can't be merged")
 
-func (s *syncer) decideAll(ctx context.Context, v *view, refs history.Refs, tickets []entry) (*record, error) {
-	b := s.newBatch(refs)
+func (s *syncer) decideAll(ctx context.Context, v *view, b *batch, tickets []entry) error {
+	refs := b.before
 	if own := s.own; own != nil {
 		if own.alone {
 			if err := s.absorb(ctx, own, refs, v.epoch); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		if err := b.addOwn(ctx, own); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if len(tickets) > 0 {
 		if err := s.trackHost(refs); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, e := range tickets {
@@ -136,13 +149,13 @@ func (s *syncer) decideAll(ctx context.Context, v *view, refs history.Refs, tick
 	if err := firstError(context.Cause(ctx), b.seal(ctx, s.sign())); err != nil {
 		if ctx.Err() == nil && slices.ContainsFunc(tickets, func(e entry) bool { return !e.unfit }) {
 			s.options.Trace("merging a batch: %v", err)
-			return nil, errBatch
+			return errBatch
 		}
-		return nil, err
+		return err
 	}
 	p, err := s.ship(ctx, b.fresh, v.epoch)
 	b.record.packs, b.record.inline = append(b.record.packs, p.files...), p.rest
-	return &b.record, err
+	return err
 }
 
 // trackHost keeps one set of all that is reachable on the host, so that each commit is walked once in a shift.
@@ -216,6 +229,7 @@ func (s *syncer) publish(ctx context.Context, v *view, rec *record, next lander)
 		s.inbox.close(decided.request)
 	}
 	s.inbox.close(next.id)
+	s.wins++
 	s.wonAt, s.pace, s.decided = sentAt, s.pace*99/100, s.decided+len(rec.verdicts)
 	if next.id == s.me && s.folding == nil && tailSize(newer.manifest) >= foldAt {
 		s.folding = start(func() (*fold, error) { return s.uploadFold(ctx, newer.manifest) })

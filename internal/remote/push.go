@@ -192,7 +192,7 @@ func (h *Host) awaitTurn(ctx context.Context) (*view, error) {
 		}
 		if v.generation != unchanged {
 			unchanged, since = v.generation, time.Now()
-		} else if time.Since(since) > h.patience() {
+		} else if time.Since(since) > landerLife {
 			return v, nil
 		}
 		if err := sleep(ctx, h.upTo(leastPoll+2*h.roundTrip())); err != nil {

@@ -78,7 +78,7 @@ type syncer struct {
 	folding         *task[*fold]
 	ledSince, wonAt time.Time
 	pace            time.Duration // between swaps, for a host that allows only so many
-	decided         int
+	wins, decided   int           // swaps, and the requests in them
 
 	// chores tidy the inbox.
 	chores []*task[struct{}]
@@ -302,17 +302,16 @@ func (s *syncer) follow(ctx context.Context, branch string, build bool) (*histor
 	if _, err := s.passing.wait(); err != nil {
 		return nil, err
 	}
-	fetched := maps.Clone(s.mirror.refs)
 	if !build {
 		return nil, nil
 	}
-	decided := s.decided
-	if s.note(s.standBy(ctx, branch)); s.decided > decided && ctx.Err() == nil {
-		if refs, err := s.catchUp(ctx, s.current()); err == nil {
-			fetched = refs
-		}
+	wins := s.wins
+	s.note(s.standBy(ctx, branch))
+	if s.passing.join(); s.wins > wins {
+		_, err := s.catchUp(ctx, s.current())
+		s.note(err)
 	}
-	return s.build(ctx, fetched, branch)
+	return s.build(ctx, s.mirror.refs, branch)
 }
 
 // note records a failure to land others' work, which is no failure of this sync: another laptop takes over.
