@@ -1,0 +1,320 @@
+package remote_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/rig"
+)
+
+// An office is a host, the laptop that founded it, and all that has been saved on main.
+type office struct {
+	*rig.Laptop
+	saved []rig.Rows
+}
+
+func inOffice(t *testing.T, test func(*testing.T, *office)) {
+	t.Helper()
+	rig.Bubble(t, func(t *testing.T) {
+		rows := rig.Noise(1, 0, 100, 100)
+		test(t, &office{rig.Found(t, bucket.NewMemory(), rows), []rig.Rows{rows}})
+	})
+}
+
+// Changes of these many rows go in a record, and in a pack of their own.
+const (
+	inlineRows = 20
+	packRows   = 80
+)
+
+// change returns new rows, which the caller must save on main.
+func (o *office) change(rows int) rig.Rows {
+	o.saved = append(o.saved, rig.Noise(1, int64(len(o.saved))*1000, rows, 100))
+	return o.saved[len(o.saved)-1]
+}
+
+// work makes syncs that put their changes in packs and in records by turns.
+func (o *office) work(syncs int) {
+	for i := range syncs {
+		o.Save(o.change([]int{packRows, inlineRows}[i%2]))
+	}
+}
+
+func (o *office) check() {
+	o.T.Helper()
+	o.ExpectHost(o.saved...)
+}
+
+func (o *office) clean(grace time.Duration) remote.Cleaned {
+	o.T.Helper()
+	c, err := o.Clean(remote.CleanOptions{Grace: grace})
+	o.Must(err)
+	return c
+}
+
+func (o *office) files() rig.Files { return rig.Backup(o.T, o.Host) }
+
+// abandon leaves the pack of a push that never swapped.
+func (o *office) abandon() {
+	l := o.Copy()
+	o.Must(l.Commit(rig.Noise(2, -1000, packRows, 100)))
+	link := &rig.Link{Bucket: o.Host, Before: func(kind, _ string) error {
+		if kind == "swap" {
+			return bucket.ErrDenied
+		}
+		return nil
+	}}
+	if err := pushBranch(l.Via(link), "main"); !errors.Is(err, bucket.ErrDenied) {
+		o.T.Fatal(err)
+	}
+}
+
+func pushBranch(l *rig.Laptop, branch string) error {
+	return l.Online(func(ctx context.Context, r *repo.Repo, h *remote.Host) error {
+		w, err := r.View()
+		if err == nil {
+			_, err = h.Push(ctx, branch, w.Head)
+		}
+		return err
+	})
+}
+
+func TestCleanRemovesAbandonedFilesAfterTheGrace(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.Must(o.Host.Put(t.Context(), "packs/README", []byte("not ours")))
+		kept := len(o.files())
+		o.abandon()
+		o.Must(o.Host.Put(t.Context(), "inbox/1-"+strings.Repeat("a", 20)+"-0-"+strings.Repeat("b", 20), nil))
+		before := o.files()
+		if c := o.clean(time.Hour); c.Removed.Files+c.Tickets != 0 || c.Spared.Files != 1 || string(o.files()["manifest"]) != string(before["manifest"]) {
+			t.Fatalf("within the grace: %+v, or a swap with nothing to free", c)
+		}
+		time.Sleep(time.Hour)
+		foreseen, err := o.Clean(remote.CleanOptions{Grace: time.Hour, DryRun: true})
+		if err != nil || !maps.EqualFunc(o.files(), before, func(a, b []byte) bool { return string(a) == string(b) }) {
+			t.Fatal("a dry run changed the host, or: ", err)
+		}
+		if c := o.clean(time.Hour); c != foreseen || c.Removed.Files != 1 || c.Tickets != 1 || len(o.files()) != kept {
+			t.Fatalf("did %+v, foresaw %+v; %d files are left of %d", c, foreseen, len(o.files()), kept)
+		}
+		o.work(2)
+		o.check()
+	})
+}
+
+// On a host that is never idle, old and young files share an epoch until cleanup starts a new one.
+func TestCleanGetsOnWhenThereIsAlwaysAYoungFile(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		for hour := range 6 {
+			o.abandon()
+			if c := o.clean(time.Hour); c.Spared.Files > 2 {
+				t.Fatalf("hour %d: %+v", hour, c)
+			}
+			time.Sleep(time.Hour)
+		}
+		o.check()
+	})
+}
+
+func TestPausedPushUploadsAgainAfterCleanup(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		l := o.Copy()
+		o.Must(l.Commit(o.change(packRows)))
+		o.Must(pushBranch(l.Via(rig.Pausing(o.Host, "swap", "manifest", func() {
+			if c := o.clean(0); c.Removed.Files != 1 {
+				t.Errorf("the paused push's pack stayed: %+v", c)
+			}
+		})), "main"))
+		o.check()
+	})
+}
+
+func TestPushBetweenListingAndFenceIsKept(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		l, uploaded, fencing := o.Copy(), make(chan struct{}), make(chan struct{})
+		o.Must(l.Commit(o.change(packRows)))
+		pushed := make(chan error)
+		go func() {
+			pushed <- pushBranch(l.Via(rig.Pausing(o.Host, "swap", "manifest", func() { close(uploaded); <-fencing })), "main")
+		}()
+		<-uploaded
+		time.Sleep(2 * time.Hour)
+		c, err := o.Via(rig.Pausing(o.Host, "swap", "manifest", func() { close(fencing); o.Must(<-pushed) })).Clean(remote.CleanOptions{Grace: time.Hour})
+		if err != nil || c.Removed.Files != 0 {
+			t.Fatal(c, err)
+		}
+		o.check()
+	})
+}
+
+func TestCleanupInALoopLetsASlowPushThrough(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		l := o.Copy().Via(&rig.Link{Bucket: o.Host, Before: func(string, string) error { time.Sleep(time.Second); return nil }})
+		o.Must(l.Commit(o.change(packRows)))
+		pushed := make(chan error, 1)
+		go func() { pushed <- pushBranch(l, "main") }()
+		for began := time.Now(); len(pushed) == 0 && time.Since(began) < time.Minute; time.Sleep(100 * time.Millisecond) {
+			o.clean(0)
+		}
+		starved := len(pushed) == 0
+		if o.Must(<-pushed); starved {
+			t.Fatal("the push got through only once cleanup had stopped")
+		}
+		o.check()
+	})
+}
+
+func TestCleanJoinsSmallFilesOnce(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(60)
+		away := o.Copy()
+		o.work(12)
+		lacked := &rig.Link{Bucket: o.Host}
+		o.Must(away.Copy().Via(lacked).Fetch())
+		before := o.files()
+		if c := o.clean(time.Hour); c.Joined != 0 {
+			t.Fatalf("joined young files: %+v", c)
+		}
+		time.Sleep(time.Hour)
+		c := o.clean(time.Hour)
+		if after := o.files(); c.Joined < 40 || len(after) > 8 || c.Removed.Files-c.Written.Files != len(before)-len(after) {
+			t.Fatalf("%+v: from %d files to %d", c, len(before), len(after))
+		}
+		o.check()
+
+		link := &rig.Link{Bucket: o.Host}
+		o.Must(away.Via(link).Fetch())
+		if link.Down.Load() > lacked.Down.Load()+80<<10 || link.Requests.Load() >= lacked.Requests.Load() {
+			t.Errorf("a laptop that was away fetched %d bytes in %d requests; before cleanup, %d in %d",
+				link.Down.Load(), link.Requests.Load(), lacked.Down.Load(), lacked.Requests.Load())
+		}
+		away.Expect("origin/main", o.saved...)
+
+		time.Sleep(time.Hour)
+		if c := o.clean(time.Hour); c != (remote.Cleaned{}) {
+			t.Errorf("a second cleanup did %+v", c)
+		}
+		o.work(12)
+		time.Sleep(time.Hour)
+		if c := o.clean(time.Hour); c.Joined == 0 || c.Written.Bytes > before.Size()/3 {
+			t.Errorf("the next cleanup did %+v, on a host of %d bytes", c, before.Size())
+		}
+		o.check()
+	})
+}
+
+func TestCleanMayBeCutOffAnywhere(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(12)
+		o.abandon()
+		before := o.files()
+		for requests := 0; ; requests++ {
+			before.Restore(t, o.Host)
+			_, err := o.Copy().Via(rig.Dying(o.Host, requests)).Clean(remote.CleanOptions{})
+			o.check()
+			if _, err := o.Copy().Clean(remote.CleanOptions{}); err != nil || len(o.files()) > 5 {
+				t.Fatalf("after %d requests, the next cleanup left %d files: %v", requests, len(o.files()), err)
+			}
+			if err == nil {
+				return
+			}
+		}
+	})
+}
+
+// Each of these is paused at each of its requests in turn, while more work is saved and another cleanup runs whole.
+func TestAnythingMayBePausedForAWholeCleanup(t *testing.T) {
+	for name, run := range map[string]func(*rig.Laptop) error{
+		"clean":  func(l *rig.Laptop) error { _, err := l.Clean(remote.CleanOptions{}); return err },
+		"fetch":  (*rig.Laptop).Fetch,
+		"verify": func(l *rig.Laptop) error { return errors.Join(l.Audit(false).Damage...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(t *testing.T, o *office) {
+				behind := o.Copy()
+				o.work(10)
+				o.abandon()
+				before := o.files()
+				for at, met := 1, true; met; at++ {
+					before.Restore(t, o.Host)
+					rival, turn, seen := &office{o.Copy(), o.saved[:len(o.saved):len(o.saved)]}, make(chan struct{}, 1), 0
+					link := &rig.Link{Bucket: o.Host, Before: func(string, string) error {
+						turn <- struct{}{}
+						if seen++; seen == at {
+							rival.work(2)
+							rival.clean(0)
+						}
+						<-turn
+						return nil
+					}}
+					o.Must(run(behind.Copy().Via(link)))
+					met = seen >= at
+					rival.check()
+				}
+			})
+		})
+	}
+}
+
+func TestCleanupsAndSyncsAtOnce(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		slow := func(d time.Duration) *rig.Laptop {
+			return o.Copy().Via(&rig.Link{Bucket: o.Host, Before: func(string, string) error { time.Sleep(d); return nil }})
+		}
+		var syncing, cleaning sync.WaitGroup
+		for i := range 6 {
+			l := slow(time.Duration(50+30*i) * time.Millisecond)
+			changes := []rig.Rows{o.change(packRows), o.change(inlineRows), o.change(packRows), o.change(inlineRows), o.change(packRows)}
+			syncing.Go(func() {
+				for _, change := range changes {
+					l.Save(change)
+				}
+			})
+		}
+		done := make(chan struct{})
+		for i := range 2 {
+			l := slow(time.Duration(20+15*i) * time.Millisecond)
+			cleaning.Go(func() {
+				for {
+					if _, err := l.Clean(remote.CleanOptions{}); err != nil {
+						t.Error(err)
+					}
+					select {
+					case <-done:
+						return
+					case <-time.After(200 * time.Millisecond):
+					}
+				}
+			})
+		}
+		syncing.Wait()
+		close(done)
+		cleaning.Wait()
+		o.check()
+	})
+}
+
+func TestCleanDeletesNothingWithoutAWholeLog(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(8)
+		whole := o.files()
+		for name, data := range whole {
+			if name != "manifest" && !strings.HasPrefix(string(data), "TTIX") {
+				continue
+			}
+			whole.Restore(t, o.Host)
+			o.Must(o.Host.Delete(t.Context(), name))
+			if _, err := o.Copy().Clean(remote.CleanOptions{}); err == nil || len(o.files()) != len(whole)-1 {
+				t.Errorf("without %s: %d of %d files are left: %v", name, len(o.files()), len(whole), err)
+			}
+		}
+	})
+}

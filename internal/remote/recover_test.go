@@ -1,0 +1,251 @@
+package remote_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/rig"
+)
+
+func recoverHost(l *rig.Laptop) (recovered bool, err error) {
+	err = l.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Host) error {
+		recovered, err = h.Recover(ctx)
+		return err
+	})
+	return recovered, err
+}
+
+func mustRecover(l *rig.Laptop, want bool) {
+	l.T.Helper()
+	if recovered, err := recoverHost(l); err != nil || recovered != want {
+		l.T.Fatalf("recovered: %t, want %t: %v", recovered, want, err)
+	}
+}
+
+// mustStop checks that a laptop refuses to go on with the host, says what to do, and changes nothing there.
+func mustStop(l *rig.Laptop) {
+	l.T.Helper()
+	before := rig.Backup(l.T, l.Host)["manifest"]
+	_, syncErr := l.Sync()
+	for _, err := range []error{l.Fetch(), syncErr, pushBranch(l, "other")} {
+		if err == nil || !strings.Contains(err.Error(), "remote recover origin") {
+			l.T.Fatal("the laptop went on: ", err)
+		}
+	}
+	if string(before) != string(rig.Backup(l.T, l.Host)["manifest"]) {
+		l.T.Fatal("the manifest has changed")
+	}
+}
+
+func hostBranches(l *rig.Laptop) (names []string) {
+	l.Must(l.Clone().Run(func(_ context.Context, r *repo.Repo) error {
+		notes, err := r.Notes()
+		if err != nil {
+			return err
+		}
+		branches, err := notes.RemoteBranches("origin")
+		names = branches.Names()
+		return err
+	}))
+	return names
+}
+
+func pushTag(l *rig.Laptop, tag string) {
+	l.Must(l.Online(func(ctx context.Context, r *repo.Repo, h *remote.Host) error {
+		w, err := r.View()
+		if err == nil {
+			_, err = h.PushTag(ctx, tag, w.Head)
+		}
+		return err
+	}))
+}
+
+func TestRestoredHostGetsEverythingBack(t *testing.T) {
+	for name, restore := range map[string]func(rig.Files) rig.Files{
+		"backup":  func(backup rig.Files) rig.Files { return backup },
+		"emptied": func(rig.Files) rig.Files { return nil },
+		"damaged": func(backup rig.Files) rig.Files { return rig.Files{"manifest": backup["manifest"][:40]} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(t *testing.T, o *office) {
+				backup, clasher, aside := o.files(), o.Copy(), o.Copy()
+				o.saved = append(o.saved, rig.Rows{1: "ours"})
+				o.Save(o.saved[1])
+				pushTag(o.Laptop, "v1")
+				review := clasher.Save(rig.Rows{1: "theirs"}).ReviewBranch
+				o.Must(aside.Commit(rig.Rows{-1: "kept"}))
+				o.Must(pushBranch(aside, "kept"))
+				o.Must(aside.Commit(rig.Rows{-2: "deleted"}))
+				o.Must(pushBranch(aside, "deleted"))
+				o.Must(aside.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Host) error {
+					_, err := h.Delete(ctx, "deleted")
+					return err
+				}))
+				o.work(3)
+				early := o.Copy()
+				o.work(2)
+				commits := o.Audit(false).Commits
+				mustRecover(o.Laptop, false)
+
+				restore(backup).Restore(t, o.Host)
+				if name != "damaged" {
+					mustStop(early)
+				}
+				mustRecover(early, true)
+				mustRecover(o.Laptop, false)
+				early.Save(nil)
+				o.ExpectHost(o.saved[:len(o.saved)-2]...)
+				o.Save(nil)
+				clasher.Save(nil)
+				o.check()
+				clone := o.Clone()
+				clone.Expect("v1", o.saved[:2]...)
+				clone.Expect("origin/"+review, o.saved[0], rig.Rows{1: "theirs"})
+				if got := hostBranches(clone); !slices.Equal(got, []string{"kept", "main", review}) || clone.Audit(false).Commits != commits {
+					t.Errorf("the host has %v, and %d of %d commits", got, clone.Audit(false).Commits, commits)
+				}
+			})
+		})
+	}
+}
+
+func TestStaleLaptopsWroteToTheRestoredHost(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup, stale := o.files(), o.Copy()
+		o.work(2)
+		backup.Restore(t, o.Host)
+		for range 8 { // so that the generation which the other laptop saw is in an index file
+			stale.Save(o.change(inlineRows))
+		}
+		o.Must(o.Commit(o.change(packRows)))
+		mustStop(o.Laptop)
+		mustRecover(o.Laptop, true)
+		stale.Save(o.change(inlineRows))
+		o.Save(nil)
+		stale.Save(nil)
+		o.check()
+		stale.Expect("", o.saved...)
+	})
+}
+
+func TestLostWorkThatClashesWithStaleWorkGoesToReview(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup, stale := o.files(), o.Copy()
+		o.Save(rig.Rows{1: "lost"})
+		backup.Restore(t, o.Host)
+		stale.Save(rig.Rows{1: "stale"})
+		mustRecover(o.Laptop, true)
+		report := o.Save(nil)
+		if got := hostBranches(o.Laptop); !slices.Equal(got, []string{"main", report.ReviewBranch}) {
+			t.Fatal(got, report)
+		}
+		o.ExpectHost(o.saved[0], rig.Rows{1: "stale"})
+		o.Clone().Expect("origin/"+report.ReviewBranch, o.saved[0], rig.Rows{1: "lost"})
+	})
+}
+
+func TestLostTagWhoseNameWasTakenStaysReadable(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup, stale, tagger := o.files(), o.Copy(), o.Copy()
+		o.Must(tagger.Commit(rig.Rows{-1: "tagged"}))
+		pushTag(tagger, "v1")
+		o.Must(o.Fetch())
+		backup.Restore(t, o.Host)
+		pushTag(stale, "v1")
+		mustRecover(o.Laptop, true)
+		o.Save(nil)
+		if v := o.Audit(false); v.Commits != 3 {
+			t.Fatalf("%+v", v)
+		}
+	})
+}
+
+// A laptop that has pushed without fetching knows of its push only by the last record that it saw. A call that reads
+// a newer manifest, and then fails, must not make it forget that record.
+func TestFailedFetchDoesNotHideARestore(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		l := o.Copy()
+		o.work(1)
+		backup := o.files()
+		o.Must(l.Commit(rig.Rows{-1: "pushed"}))
+		o.Must(pushBranch(l, "mine"))
+		backup.Restore(t, o.Host)
+		o.work(12)
+		if err := l.Via(rig.Dying(o.Host, 1)).Fetch(); !errors.Is(err, remote.ErrUnreachable) {
+			t.Fatal(err)
+		}
+		mustStop(l)
+	})
+}
+
+func TestBackupFromBeforeARecovery(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup, away := o.files(), o.Copy()
+		for range 2 {
+			o.work(2)
+			backup.Restore(t, o.Host)
+			mustStop(o.Laptop)
+			mustRecover(o.Laptop, true)
+			o.Save(nil)
+			o.check()
+		}
+		away.Save(o.change(inlineRows))
+		o.check()
+	})
+}
+
+func TestRecoverReplacesALogThatCannotBeRead(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(6)
+		o.eachSpoilt("TTIX", func(name string) {
+			l := o.Copy()
+			if found := errors.Join(l.Audit(true).Damage...); found == nil || !strings.Contains(found.Error(), name) || !strings.Contains(found.Error(), "recover") {
+				t.Fatalf("%s is damaged, and verify says: %v", name, found)
+			}
+			mustRecover(l, true)
+			l.Save(nil)
+			o.check()
+		})
+	})
+}
+
+func TestRecoverRefusesAnotherDatabase(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		other := rig.Found(t, bucket.NewMemory(), rig.Rows{1: "other"})
+		if _, err := recoverHost(o.Via(other.Host)); !errors.Is(err, remote.ErrOtherDatabase) {
+			t.Fatal(err)
+		}
+	})
+}
+
+// A carelessHost applies every swap.
+type carelessHost struct{ bucket.Bucket }
+
+func (h carelessHost) Swap(ctx context.Context, name string, _ bucket.Version, data []byte) (bucket.Version, error) {
+	return bucket.ContentVersion(data), h.Put(ctx, name, data)
+}
+
+func TestHostThatIgnoresConditionsIsRefused(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		host := carelessHost{bucket.NewMemory()}
+		_, recoverErr := recoverHost(o.Via(host))
+		o.Must(o.Run(func(_ context.Context, r *repo.Repo) error {
+			return r.Note(func(n *repo.Notes) error { n.Remotes["origin"] = repo.Remote{URL: "careless"}; return nil })
+		}))
+		_, syncErr := o.Via(host).Sync()
+		for _, err := range []error{recoverErr, syncErr, pushBranch(o.Via(host), "main")} {
+			if !errors.Is(err, bucket.ErrUnsafeHost) {
+				t.Error(err)
+			}
+		}
+		if rig.Backup(t, host)["manifest"] != nil {
+			t.Error("the host got a manifest")
+		}
+	})
+}
