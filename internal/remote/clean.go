@@ -169,12 +169,17 @@ func (c *cleaner) fence(ctx context.Context, v *view, change *rewrite) error {
 // raise makes one swap that spares uploads younger than spare, and reports whether the grace allows a higher floor.
 func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duration) (more bool, err error) {
 	var rewritten bool
+	var folded Tally
 	moved, err := c.amend(ctx, func(v *view, _ history.Refs) (next *manifest, err error) {
 		var log *wholeLog
 		more = false
 		// Whatever is planned on an older view than again ends with loses its swap, and is planned anew.
 		if _, err := c.again(ctx, v, func(v *view) (err error) {
 			if next, err = c.successor(ctx, v, &record{}); err != nil {
+				return err
+			}
+			folded = Tally{}
+			if _, err = c.spansAfter(ctx, next.index, v.firstInTail()-1, func(s span) bool { folded.add(s.size); return true }); err != nil {
 				return err
 			}
 			if rewritten, err = c.splice(ctx, next, change); err == nil {
@@ -196,6 +201,9 @@ func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duratio
 	})
 	if moved && rewritten {
 		c.Joined, c.Written = change.joined, change.written
+	}
+	if moved {
+		c.Written = Tally{c.Written.Files + folded.Files, c.Written.Bytes + folded.Bytes}
 	}
 	return more, err
 }

@@ -202,7 +202,7 @@ func TestCleanJoinsSmallFilesOnce(t *testing.T) {
 		if c := o.clean(time.Hour); c != (remote.Cleaned{}) {
 			t.Errorf("a second cleanup did %+v", c)
 		}
-		o.work(12)
+		o.work(16) // up to half of these may stay in the manifest's tail
 		time.Sleep(time.Hour)
 		if c := o.clean(time.Hour); c.Joined == 0 || c.Written.Bytes > before.Size()/3 {
 			t.Errorf("the next cleanup did %+v, on a host of %d bytes", c, before.Size())

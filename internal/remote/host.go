@@ -50,6 +50,9 @@ type Host struct {
 	// witnessed holds the id of each record that this laptop has seen, and newest the highest generation among them.
 	witnessed map[uint64]id
 	newest    uint64
+	// unconfirmed is the generation of the last record that an earlier command saw, until this one has seen it too.
+	// So long it stays the laptop's mark, since no later record proves that the log is still the same one.
+	unconfirmed uint64
 	// quickest is the least time that reading the manifest has taken.
 	quickest time.Duration
 	swaps    int
@@ -88,7 +91,7 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Host, error) {
 
 func newHost(r *repo.Repo, name string, b bucket.Bucket, o Options, m *mirror) *Host {
 	return &Host{repo: r, name: name, bucket: b, options: o, indexReads: semaphore.NewWeighted(2 * fanout), window: newWindow(),
-		fetching: make(chan struct{}, 1), mirror: m, identity: m.identity, newest: m.newest.generation,
+		fetching: make(chan struct{}, 1), mirror: m, identity: m.identity, newest: m.newest.generation, unconfirmed: m.newest.generation,
 		witnessed: map[uint64]id{m.fetched.generation: m.fetched.id, m.newest.generation: m.newest.id}}
 }
 
@@ -164,7 +167,7 @@ func (h *Host) accept(v *view, least uint64) (*view, error) {
 	case h.identity == id{}:
 		h.identity = v.identity
 	case slices.Contains(v.former, h.identity) && h.latest == nil:
-		h.identity, h.witnessed, h.newest, least = v.identity, map[uint64]id{}, 0, 0
+		h.identity, h.witnessed, h.newest, h.unconfirmed, least = v.identity, map[uint64]id{}, 0, 0, 0
 		h.mirror.startOver(v.identity)
 	case slices.Contains(v.former, h.identity):
 		h.mu.Unlock()
@@ -199,6 +202,9 @@ func (h *Host) witness(records []*record) error {
 	}
 	for _, rec := range records {
 		h.witnessed[rec.generation], h.newest = rec.id, max(h.newest, rec.generation)
+		if rec.generation == h.unconfirmed {
+			h.unconfirmed = 0
+		}
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"maps"
 	"math"
 	"strings"
 
@@ -25,6 +24,7 @@ type mirror struct {
 	// epoch is the last that the laptop has read, with which a sync names its pack before it has read the manifest.
 	epoch uint64
 	// lost are the refs that the host had before it was recovered from a backup, until they have been put back.
+	// Each name is followed by a space and its head, since a host may be recovered again before then.
 	lost history.Refs
 }
 
@@ -38,7 +38,9 @@ type mark struct {
 
 // startOver follows a host that has been recovered. The log is read again, but no pack whose commits are here.
 func (m *mirror) startOver(identity id) {
-	maps.Copy(m.lost, m.refs)
+	for ref, head := range m.refs {
+		m.lost[ref+" "+head.String()] = head
+	}
 	*m = mirror{identity: identity, refs: history.Refs{}, lost: m.lost}
 }
 
@@ -114,7 +116,9 @@ func (h *Host) remember() error {
 func (h *Host) saveMirror() error {
 	m := h.mirror
 	h.mu.Lock()
-	m.identity, m.newest, m.epoch = h.identity, mark{h.newest, h.witnessed[h.newest]}, h.latest.epoch
+	if m.identity, m.epoch = h.identity, h.latest.epoch; h.unconfirmed == 0 {
+		m.newest = mark{h.newest, h.witnessed[h.newest]}
+	}
 	h.mu.Unlock()
 	return h.repo.Note(func(n *repo.Notes) error {
 		stored, ok := n.Remotes[h.name]

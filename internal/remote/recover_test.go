@@ -200,6 +200,21 @@ func TestBackupFromBeforeARecovery(t *testing.T) {
 	})
 }
 
+func TestLaptopThatOnlyFetchedBetweenTwoRecoveries(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		backup, witness := o.files(), o.Copy()
+		o.work(2)
+		o.Must(witness.Fetch())
+		for range 2 {
+			backup.Restore(t, o.Host)
+			mustRecover(witness, true)
+			o.Must(witness.Fetch())
+		}
+		witness.Save(nil)
+		o.check()
+	})
+}
+
 func TestRecoverReplacesALogThatCannotBeRead(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		o.work(6)

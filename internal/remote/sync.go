@@ -241,8 +241,9 @@ func (s *syncer) firstContact(refs history.Refs, tip *history.Commit) (empty boo
 // putBack lands the refs that the host lost before it was recovered, and returns its refs afterwards.
 func (s *syncer) putBack(ctx context.Context, refs history.Refs) (history.Refs, error) {
 	lost := s.mirror.lost
-	for _, ref := range lost.Names() {
-		c, err := s.repo.Graph.Load(lost[ref])
+	for _, entry := range lost.Names() {
+		ref, _, _ := strings.Cut(entry, " ")
+		c, err := s.repo.Graph.Load(lost[entry])
 		if err != nil {
 			return nil, err
 		}
@@ -253,6 +254,8 @@ func (s *syncer) putBack(ctx context.Context, refs history.Refs) (history.Refs, 
 		case strings.HasPrefix(ref, tagPrefix) || strings.HasPrefix(ref, hiddenPrefix):
 			if !exists {
 				_, err = s.pushRef(ctx, ref, c)
+			} else if !held { // its name has gone to another commit meanwhile
+				_, err = s.pushRef(ctx, hiddenPrefix+c.Hash.String(), c)
 			}
 		case exists || !held || !strings.HasPrefix(ref, ReviewPrefix):
 			err = s.saveAlone(ctx, refs, ref, c)
@@ -264,7 +267,7 @@ func (s *syncer) putBack(ctx context.Context, refs history.Refs) (history.Refs, 
 		if err != nil {
 			return nil, fmt.Errorf("putting back %s, which the host had lost: %w", ref, err)
 		}
-		delete(lost, ref)
+		delete(lost, entry)
 	}
 	return refs, nil
 }

@@ -135,14 +135,9 @@ func TestHostRepairsTheLaptop(t *testing.T) {
 		o.Save(o.change(600))
 		o.work(2)
 		o.Must(o.Run(func(ctx context.Context, r *repo.Repo) error {
-			w, err := r.View()
-			if err == nil {
-				err = errors.Join(r.Env.Indexes.Refresh(ctx, w.Data), w.KeepIndexes())
-			}
-			if err == nil {
-				_, err = r.Collect(ctx)
-			}
-			return err
+			indexErr := rig.Index(ctx, r)
+			_, err := r.Collect(ctx)
+			return errors.Join(indexErr, err)
 		}))
 		alone, helped := 0, 0
 		// These texts are in a commit's edits, in the head's table and in its index: each copy is damaged in turn.

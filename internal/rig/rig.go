@@ -338,3 +338,12 @@ func Bubble(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
 	synctest.Test(t, test)
 }
+
+// Index is a command that brings the index up to date, as a query does.
+func Index(ctx context.Context, r *repo.Repo) error {
+	w, err := r.View()
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.Env.Indexes.Refresh(ctx, w.Data), w.KeepIndexes())
+}

@@ -1,0 +1,164 @@
+package rig
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/repo"
+)
+
+const tableRows = 2000
+
+// scattered returns a change to rows all over the table, which rewrites much of it.
+func scattered(seed uint64) Rows {
+	random, change := rand.New(rand.NewPCG(seed, 0)), Rows{}
+	for range 20 {
+		maps.Copy(change, Noise(seed, random.Int64N(tableRows), 1, 900))
+	}
+	return change
+}
+
+func TestFolderStaysNearAFreshClone(t *testing.T) {
+	Bubble(t, func(t *testing.T) {
+		writer := Found(t, bucket.NewMemory(), Noise(1, 0, tableRows, 900))
+		reader := writer.Clone()
+		for round := range uint64(30) {
+			writer.Save(scattered(round))
+			reader.Save(nil)
+			reader.Must(reader.Run(Index))
+		}
+		fresh := writer.Clone()
+		for _, l := range []*Laptop{writer, reader} {
+			if l.Verify(); l.Disk.Used() > fresh.Disk.Used()*3/2 {
+				t.Errorf("%d bytes, where a fresh clone has %d", l.Disk.Used(), fresh.Disk.Used())
+			}
+		}
+		reader.Expect("HEAD~30", Noise(1, 0, tableRows, 900))
+	})
+}
+
+func TestFirstSyncAfterACloneDoesNotCollect(t *testing.T) {
+	Bubble(t, func(t *testing.T) {
+		writer := Found(t, bucket.NewMemory(), Noise(1, 0, tableRows, 900))
+		l := writer.Clone()
+		grown := func() (grown bool) {
+			l.Must(l.Run(func(_ context.Context, r *repo.Repo) error { grown = r.Store.Grown(35); return nil }))
+			return grown
+		}
+		if grown() {
+			t.Fatal("a new clone counts as grown")
+		}
+		writer.Save(Noise(2, 0, tableRows, 900))
+		if l.Save(nil); !grown() {
+			t.Fatal("the first sync collected")
+		}
+		writer.Save(scattered(3))
+		if l.Save(nil); grown() {
+			t.Fatal("the second sync did not collect")
+		}
+	})
+}
+
+func TestCollectBesideReadersAndWriters(t *testing.T) {
+	t.Parallel()
+	changes := []Rows{Noise(1, 0, tableRows, 50)}
+	l := Found(t, bucket.NewMemory(), changes[0])
+	process := func() *Laptop { return &Laptop{t, l.Disk.Process(), l.Host} }
+	done := make(chan struct{})
+	var others sync.WaitGroup
+	for _, command := range []func(context.Context, *repo.Repo) error{Index, readPast, func(ctx context.Context, r *repo.Repo) error {
+		_, err := r.Collect(ctx)
+		return err
+	}} {
+		others.Go(func() {
+			for p := process(); ; {
+				if err := p.Run(command); err != nil {
+					t.Error(err)
+				}
+				select {
+				case <-done:
+					return
+				default:
+				}
+			}
+		})
+	}
+	for round := range uint64(20) {
+		changes = append(changes, scattered(round))
+		if err := process().Commit(changes[round+1]); err != nil {
+			t.Error(err)
+		}
+	}
+	close(done)
+	others.Wait()
+	process().Verify()
+	process().Expect("main", changes...)
+	process().Expect("main~10", changes[:11]...)
+}
+
+// readPast builds the tables of the commit before the head, and publishes them without keeping them.
+func readPast(ctx context.Context, r *repo.Repo) error {
+	w, err := r.View()
+	if err == nil {
+		_, err = w.DataAt(ctx, "HEAD~1")
+	}
+	if err != nil {
+		return err
+	}
+	return r.Note(addOrigin)
+}
+
+// A cut-off download goes on from the last pack that it had, whether it ended by itself or was killed.
+func TestCloneAndSyncResume(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		t.Run(map[bool]string{false: "cut off", true: "killed"}[killed], func(t *testing.T) {
+			Bubble(t, func(t *testing.T) {
+				changes := []Rows{Noise(1, 0, 10, 100)}
+				writer := Found(t, bucket.NewMemory(), changes[0])
+				behind := writer.Copy()
+				for i := range int64(40) {
+					changes = append(changes, Noise(1, 1000*(i+1), 10, 900))
+					writer.Save(changes[i+1])
+				}
+				size := Backup(t, writer.Host).Size()
+				for l, command := range map[*Laptop]func(*Laptop) error{
+					{t, crashfs.New(), writer.Host}: (*Laptop).RunClone,
+					behind:                          func(l *Laptop) error { _, err := l.Sync(); return err },
+				} {
+					if err := command(l.Via(narrow(l, size*3/4, killed))); err == nil {
+						t.Fatal("it was not cut off")
+					}
+					link := &Link{Bucket: l.Host}
+					l = &Laptop{t, l.Disk.PowerCut(0), link}
+					if l.Must(command(l)); link.Down.Load() > size/2 {
+						t.Errorf("it fetched %d more bytes of %d", link.Down.Load(), size)
+					}
+					l.Expect("main", changes...)
+				}
+			})
+		})
+	}
+}
+
+// narrow returns a link that carries a request a second, and dies after this many bytes, with the process if asked.
+func narrow(l *Laptop, bytes int64, kill bool) *Link {
+	link, turn := &Link{Bucket: l.Host}, make(chan struct{}, 1)
+	link.Before = func(string, string) error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		if time.Sleep(time.Second); link.Down.Load() < bytes {
+			return nil
+		}
+		if kill {
+			l.Disk.Kill()
+		}
+		return bucket.ErrUnreachable
+	}
+	return link
+}
