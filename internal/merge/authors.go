@@ -208,7 +208,11 @@ func (cr *creditor) readChange(l *table.Layout, key []byte, was, now *table.Row)
 
 func (cr *creditor) readResolutions() error {
 	for r, err := range Resolutions(cr.graph, cr.commit) {
-		if err == nil && string(r.Values[takeColumn].Bytes()) == byValue {
+		switch {
+		case err != nil || string(r.Values[takeColumn].Bytes()) != byValue:
+		case string(r.Values[kindColumn].Bytes()) == Delete.String():
+			err = cr.award(r.place[:max(0, len(r.place)-deleteSuffix)], func(*conflict, Side) (bool, bool) { return true, false })
+		default:
 			err = cr.award(r.place, func(c *conflict, side Side) (bool, bool) {
 				stands := c.inCell() && bytes.Equal(c.sides[side].data, encodeCell(r.Values[resultColumn]))
 				return stands, stands
@@ -234,7 +238,7 @@ func (cr *creditor) award(place []byte, judge func(*conflict, Side) (wrote, sure
 		}
 		// A later source changed ours only if its value stands.
 		wrote, sure := judge(c, side)
-		if later := cr.source > c.source; wrote && (sure && !(later && c.kind != Cell) || !later && !c.sure[side]) {
+		if later := cr.source > c.source; wrote && (sure && (!later || c.kind == Cell || c.kind == Delete) || !later && !c.sure[side]) {
 			c.authors[side], c.sure[side] = cr.commit.Author, sure
 			if err := cr.conflicts.update(c); err != nil {
 				return err

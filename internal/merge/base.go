@@ -62,18 +62,15 @@ func nameOf(commits []*history.Commit) string {
 
 // asBase returns the merged tables, in which whatever clashed equals nothing.
 func (m *Merger) asBase(ctx context.Context) (Version, error) {
-	base, home := Version{unsure: map[table.ID]bool{}}, newMover(m.editor.Catalog())
+	base := Version{unsure: map[table.ID]aspect{}}
 	for c, err := range m.conflicts.all(nil) {
+		if err == nil && c.key != nil {
+			err = m.dispute(c)
+		} else if err == nil {
+			base.unsure[c.object()] |= c.aspects
+		}
 		if err != nil {
 			return Version{}, err
-		}
-		switch c, ok := home.conflict(c); {
-		case c.key == nil:
-			base.unsure[c.object()] = true
-		case ok:
-			if err := m.dispute(c); err != nil {
-				return Version{}, err
-			}
 		}
 	}
 	data, err := m.editor.Snapshot(ctx)

@@ -72,7 +72,10 @@ func (s *step) planColumns(ctx context.Context, p *tablePlan) (mergeable bool, e
 		return false, nil
 	}
 	p.nameColumns(keys[Ours])
-	return s.keysFit(ctx, p, keys[Ours], p.sides[Base] != nil && !slices.Equal(keys[Base], keys[Ours]))
+	rekeyed := p.sides[Base] != nil && !slices.EqualFunc(keys[Base], keys[Ours], func(was, now *columnPlan) bool {
+		return was == now && now.sides[Base].Type == now.sides[Ours].Type
+	})
+	return s.keysFit(ctx, p, keys[Ours], rekeyed)
 }
 
 func pickPlans(columns []*columnPlan, positions []int) (picked []*columnPlan) {
@@ -106,7 +109,7 @@ func (s *step) planColumn(ctx context.Context, p *tablePlan, c *columnPlan) (kep
 	case ours == nil && theirs == nil:
 		return false, nil
 	case ours != nil && theirs != nil:
-		if base != nil && s.base.unsure[base.ID] {
+		if base != nil && s.base.doubts(base.ID) {
 			base = nil
 		}
 		c.mergeDefinitions(base, ours, theirs)
@@ -128,17 +131,16 @@ func (s *step) planColumn(ctx context.Context, p *tablePlan, c *columnPlan) (kep
 // needsColumn reports whether dropping a column, as the other side did, would undo something that this side did.
 func (s *step) needsColumn(ctx context.Context, p *tablePlan, c *columnPlan, side Side) (bool, error) {
 	base, own := c.sides[Base], c.sides[side]
-	if base.Name != own.Name || s.base.unsure[base.ID] || constraintsOn(p.sides[side], own) > constraintsOn(p.sides[Base], base) {
+	if base.Name != own.Name || s.base.doubts(base.ID) || constraintsOn(p.sides[side], own) > constraintsOn(p.sides[Base], base) {
 		return true, nil
 	}
 	i := p.sides[side].Position(own.Name)
 	if side == Ours && s.inDispute(p.sides[Ours]) {
-		home := newMover(s.catalogs[Ours])
 		for open, err := range s.conflicts.all(nil) {
 			if err != nil {
 				return false, err
 			}
-			if open, _ = home.conflict(open); open.table == p.sides[Ours] && (open.column == i || open.kind == Delete) {
+			if open.table == p.sides[Ours] && (open.column == i || open.kind == Delete) {
 				return true, nil
 			}
 		}

@@ -61,7 +61,8 @@ type conflict struct {
 	// awaits is the id of the delete conflict that may yet take this row's parent.
 	awaits []byte
 	source int
-	// seen is how many decisions about its place had been made when it arose.
+	// seen is how many decisions about its place had been made when it arose. For a constraint it is 1 if
+	// it arose from settling another.
 	seen int
 	// authors wrote ours and theirs. A sure one wrote the very value; see credit.
 	authors [3]string
@@ -71,6 +72,8 @@ type conflict struct {
 // held is what one side has: a cell; a row with its key; or a definition, as JSON in key and as SQL in data.
 // Nil data means that the side has nothing there.
 type held struct{ key, data []byte }
+
+func (h held) equal(other held) bool { return same(h.key, other.key) && same(h.data, other.data) }
 
 // inCell reports whether the sides are single cells: it is a cell conflict, or a value that doesn't fit a new type.
 func (c *conflict) inCell() bool { return c.kind == Cell || c.kind == Schema && c.key != nil }
@@ -129,6 +132,9 @@ func rowPlace(name string, key []byte) []byte {
 		return append(append(append(place, 1), key[:longestKey]...), sum[:]...)
 	}
 }
+
+// deleteSuffix is the length of what the place of a delete conflict adds to that of its row.
+const deleteSuffix = 3
 
 // place is equal for the conflicts that different sources have over one thing.
 func (c *conflict) place() []byte {

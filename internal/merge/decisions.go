@@ -1,8 +1,6 @@
 package merge
 
 import (
-	"bytes"
-
 	"tabletrail/internal/wire"
 )
 
@@ -32,7 +30,7 @@ func (o *Open) decide(place []byte, chosen held, author string, source int) erro
 		return nil
 	}
 	last, err := o.decision(place)
-	if err != nil {
+	if err != nil || last.count > 0 && last.chosen.equal(chosen) {
 		return err
 	}
 	var w wire.Writer
@@ -51,7 +49,7 @@ func storedPlace(c *conflict) []byte { return c.id[:len(c.id)-4] }
 // have seen. If so, the conflict becomes one between the two.
 func (o *Open) contest(c *conflict, choice choice) (bool, error) {
 	last, err := o.decision(storedPlace(c))
-	agrees := bytes.Equal(last.chosen.key, choice.key) && (c.key == nil || same(last.chosen.data, choice.data))
+	agrees := last.chosen.equal(choice.held)
 	if err != nil || last.count <= c.seen || agrees {
 		return false, err
 	}

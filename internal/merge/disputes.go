@@ -24,8 +24,8 @@ type tableDefinition struct {
 
 // A tableRule is the definition in a conflict over a rule's name.
 type tableRule struct {
-	Table table.ID `json:"table"`
-	Rule  rule     `json:"rule"`
+	Table table.Schema `json:"table"`
+	Rule  rule         `json:"rule"`
 }
 
 // recordDisputes makes a schema conflict of each disagreement that the plans have met.
@@ -52,7 +52,7 @@ func (s *step) recordDisputes(rivals [][3]*placedRule) error {
 		c := &conflict{kind: Schema, table: pair[Theirs].plan.layout, column: -1, aspects: ofRule, subject: pair[Theirs].name()}
 		for side, r := range pair {
 			if r != nil {
-				c.sides[side] = define(tableRule{r.plan.layout.ID, r.rule}, r.String()+flag(r.global(), " ON "+r.plan.layout.Name))
+				c.sides[side] = define(tableRule{r.plan.layout.Schema, r.rule}, r.String()+flag(r.global(), " ON "+r.plan.layout.Name))
 			}
 		}
 		conflicts = append(conflicts, c)
@@ -83,16 +83,13 @@ func (p *tablePlan) dispute(source int) *conflict {
 // repeatDisputes is for a table or column that ours dropped, and that is only there because an earlier source
 // disputes that. If this source wrote in it too, it gets a conflict row of its own, so that its work isn't dropped unseen.
 func (s *step) repeatDisputes(ctx context.Context) error {
-	home := newMover(s.catalogs[Ours])
-	for _, l := range s.conflicts.layouts {
+	for _, l := range s.conflicts.layouts { // an id has the name that its table had at the time
 		for c, err := range s.conflicts.all(rowPlace(l.Name, nil)) {
+			if err == nil && c.aspects&ofExistence != 0 && c.sides[Ours].data == nil {
+				err = s.repeatDispute(ctx, *c)
+			}
 			if err != nil {
 				return err
-			}
-			if c, ok := home.conflict(c); ok && c.aspects&ofExistence != 0 && c.sides[Ours].data == nil {
-				if err := s.repeatDispute(ctx, *c); err != nil {
-					return err
-				}
 			}
 		}
 	}

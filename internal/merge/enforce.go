@@ -26,7 +26,11 @@ type pendingChange struct {
 
 // enforce settles a conflict over a constraint by taking a side.
 func (o *Open) enforce(ctx context.Context, stored *conflict, side Side) error {
-	from, err := o.side(ctx, stored.source, side)
+	source := stored.source
+	if side == Ours && stored.seen > 0 {
+		source = 0 // the sources have different ideas of ours, and this could go round in circles
+	}
+	from, err := o.side(ctx, source, side)
 	if err != nil {
 		return err
 	}
@@ -37,7 +41,7 @@ func (o *Open) enforce(ctx context.Context, stored *conflict, side Side) error {
 			return err
 		}
 		if v == nil {
-			return o.dismiss(c, true, side.String())
+			return o.close(c, side.String())
 		}
 		moves := e.moves
 		if err := e.move(ctx, v); err != nil {
@@ -49,16 +53,29 @@ func (o *Open) enforce(ctx context.Context, stored *conflict, side Side) error {
 		switch {
 		case e.moves > moves:
 		case c.awaits != nil && o.awaited(c):
-			return o.dismiss(c, true, side.String()) // that side has both the row and its parent
+			return o.close(c, side.String()) // that side has both the row and its parent
 		case side == Ours && e.from != o.versions[o.Ours]:
 			// Ours with the earlier sources in it breaks the constraint too.
 			if e.from, err = o.reader(ctx, o.Ours); err != nil {
 				return err
 			}
+		case side == Base:
+			return nil // a virtual base need not be valid
 		default:
-			return nil
+			if err := e.lastResort(ctx, v); err != nil || e.moves == moves {
+				return err
+			}
 		}
 	}
+}
+
+// close ends a conflict over a constraint that a decision has mended.
+func (o *Open) close(c *conflict, how string) error {
+	if err := o.dismiss(c, true, how); err != nil {
+		return err
+	}
+	c.awaits, c.seen = nil, 1
+	return o.mended.add(c)
 }
 
 func (o *Open) awaited(c *conflict) bool {
@@ -93,7 +110,7 @@ func (o *Open) mend(ctx context.Context, stored *conflict, v value.Value) error 
 	if err != nil || broken != nil {
 		return err
 	}
-	return o.dismiss(c, true, byValue)
+	return o.close(c, byValue)
 }
 
 // follow deals with the violations that the pending changes have caused, but for those that have conflict rows.

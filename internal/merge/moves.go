@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/table"
@@ -26,11 +27,26 @@ func (e *enforcer) move(ctx context.Context, v *table.Violation) error {
 	if v.Link != nil && v.Link.Broken != nil {
 		return e.repairLink(ctx, v)
 	}
-	// The rows are as the version has them, so it must compare their values in another way.
-	if err := e.putComparisons(ctx, l, columns); err != nil || v.Link == nil {
+	return nil
+}
+
+// lastResort is for rows that are as a valid version has them, and still break a constraint that it has too. It must
+// compare their values in another way, or with another parent.
+func (e *enforcer) lastResort(ctx context.Context, v *table.Violation) error {
+	moves := e.moves
+	if err := e.putComparisons(ctx, v.Table, involved(v)); err != nil || v.Link == nil || e.moves > moves {
 		return err
 	}
-	return e.putComparisons(ctx, e.home.converter(v.Link.Target).To, v.Link.TargetColumns)
+	parent := v.Link.Target
+	if err := e.putComparisons(ctx, parent, v.Link.TargetColumns); err != nil || e.moves > moves {
+		return err
+	}
+	if parents, back := e.from.table(parent); parents != nil && !back.SameKeys() {
+		e.moves++
+		_, err := e.putTable(ctx, e.from.data, parents.Name, parent)
+		return err
+	}
+	return e.lift(ctx, v)
 }
 
 // demands reports whether the version has the constraint.
@@ -117,6 +133,9 @@ func (e *enforcer) parentThere(ctx context.Context, v *table.Violation) ([]byte,
 		if err == nil {
 			parent, err = moveRow(back, held{key, []byte{}})
 		}
+		if errors.Is(err, table.ErrRekey) {
+			return nil, nil
+		}
 		return parent.key, err
 	}
 	return nil, nil
@@ -191,9 +210,13 @@ func (e *enforcer) putComparisons(ctx context.Context, l *table.Layout, columns 
 // another shape, the foreign key goes.
 func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 	parent := e.editor.Catalog().Table(v.Link.Parent)
-	if parent == nil && e.from.data.Catalog.Table(v.Link.Parent) != nil {
+	if there := e.from.data.Catalog.Table(v.Link.Parent); parent == nil && there != nil && e.currentTable(there) == nil {
 		e.moves++
-		return e.putTable(ctx, e.from.data, v.Link.Parent, nil)
+		parent, err := e.putTable(ctx, e.from.data, there.Name, nil)
+		if err != nil {
+			return err
+		}
+		return e.nameTable(ctx, parent, there.Name, 0, Ours) // no table has the name
 	}
 	if rows, _ := e.from.table(parent); rows != nil {
 		own := rulesOf(parent.Schema)

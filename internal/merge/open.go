@@ -23,7 +23,9 @@ type Open struct {
 	// opened is the merged tables before anything was settled, and checked those for which the conflicts are right.
 	opened, checked table.Snapshot
 	// stale is set by a decision, and cleared by Refresh.
-	stale     bool
+	stale bool
+	// mended holds the constraint conflicts that were settled since then, in case a later decision undid that.
+	mended    *ledger
 	conflicts *ledger
 	// decisions holds the last decision about each place, if there are several sources. log holds all of them.
 	decisions, log *tree.Editor
@@ -86,6 +88,7 @@ func (o *Open) Notes(ctx context.Context) (chunk.Hash, error) {
 func (o *Open) Clone() *Open {
 	clone := *o
 	clone.conflicts, clone.decisions, clone.log = o.conflicts.clone(), o.decisions.Clone(), o.log.Clone()
+	clone.mended = o.mended.clone()
 	return &clone
 }
 
@@ -126,7 +129,7 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Open{graph: g, versions: map[storedVersion]*versionReader{}}
+	o := &Open{graph: g, mended: newLedger(g.Env), versions: map[storedVersion]*versionReader{}}
 	if err = json.Unmarshal(payload, &o.header); o.Format > format {
 		return nil, fmt.Errorf("the open merge is in format %d: %w", o.Format, chunk.ErrNewerFormat)
 	}

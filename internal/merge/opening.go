@@ -3,7 +3,6 @@ package merge
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/history"
@@ -35,7 +34,7 @@ func (m *Merger) open(ctx context.Context, data table.Snapshot, parents []*histo
 
 func (m *Merger) newOpen(data table.Snapshot, parents []*history.Commit) (o *Open, err error) {
 	env := m.graph.Env
-	o = &Open{graph: m.graph, opened: data, checked: data, conflicts: newLedger(env),
+	o = &Open{graph: m.graph, opened: data, checked: data, conflicts: newLedger(env), mended: newLedger(env),
 		decisions: emptyTree(env).Edit(), log: emptyTree(env).Edit(), versions: map[storedVersion]*versionReader{}}
 	o.use(data.Edit())
 	for _, c := range parents {
@@ -54,13 +53,9 @@ func (m *Merger) newOpen(data table.Snapshot, parents []*history.Commit) (o *Ope
 }
 
 // adopt takes over one of the Merger's conflicts.
-func (o *Open) adopt(ctx context.Context, found *conflict) (err error) {
-	c, ok := o.home.conflict(found)
+func (o *Open) adopt(ctx context.Context, c *conflict) (err error) {
 	switch {
 	case c.key == nil:
-	case !ok:
-		return fmt.Errorf("%s changes the key of %s, where %s has a conflict: merge them one at a time",
-			o.Sources[len(o.Sources)-1].Name, c.table.Name, c.table.DescribeKey(c.key))
 	case c.kind.constraint():
 		err = o.fillSides(ctx, c, Base, Ours, Theirs)
 	case c.source < len(o.Sources)-1:

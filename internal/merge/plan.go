@@ -40,13 +40,29 @@ func (p *tablePlan) column(i int) *columnPlan { return p.columns[i] }
 // converter returns a lenient converter from a side's layout to the merged one.
 func (p *tablePlan) converter(side Side) *table.Converter {
 	c := table.NewConverter(p.sides[side], p.layout)
+	if c.Lenient = true; p.only == Base {
+		c.Sources = p.sources(side)
+	}
+	return c
+}
+
+// sources returns where each merged column is in a side's layout, or -1.
+func (p *tablePlan) sources(side Side) []int {
+	positions := slices.Repeat([]int{-1}, len(p.columns))
 	for i, column := range p.columns {
-		if c.Sources[i] = -1; column.sides[side] != nil {
-			c.Sources[i] = p.sides[side].Position(column.sides[side].Name)
+		if column.sides[side] != nil {
+			positions[i] = p.sides[side].Position(column.sides[side].Name)
 		}
 	}
-	c.Lenient = true
-	return c
+	return positions
+}
+
+// regular reports whether each merged row is one that a side has, unless ours changed it or the merge wrote it.
+func (p *tablePlan) regular() bool {
+	return p.only == Base && !p.unfold && !slices.ContainsFunc(p.columns, func(c *columnPlan) bool {
+		ours, theirs := c.sides[Ours], c.sides[Theirs]
+		return c.disputes != 0 || ours != nil && theirs != nil && (c.sides[Base] == nil || ours.Type != theirs.Type)
+	})
 }
 
 // align lines up the three sides' tables or columns: the base's in their order, then our new ones, then theirs.
@@ -152,6 +168,9 @@ func (s *step) planTable(ctx context.Context, p *tablePlan) (kept bool, err erro
 	case theirs == nil:
 		return s.planLoneTable(ctx, p, Ours)
 	}
+	if base := p.sides[Base]; base != nil && s.base.unsure[base.ID]&ofWhole != 0 {
+		return true, s.planWholeTable(ctx, p)
+	}
 	if mergeable, err := s.planColumns(ctx, p); err != nil {
 		return false, err
 	} else if !mergeable {
@@ -160,7 +179,7 @@ func (s *step) planTable(ctx context.Context, p *tablePlan) (kept bool, err erro
 	var base table.Schema
 	var baseName *string
 	if p.sides[Base] != nil {
-		if base = p.sides[Base].Schema; !s.base.unsure[base.ID] {
+		if base = p.sides[Base].Schema; !s.base.doubts(base.ID) {
 			baseName = &base.Name
 		}
 	}
@@ -195,7 +214,7 @@ func (s *step) planLoneTable(ctx context.Context, p *tablePlan, side Side) (kept
 		return true, nil
 	}
 	p.disputes = ofExistence
-	if base.Name != p.sides[side].Name || s.base.unsure[base.ID] || side == Ours && s.inDispute(p.sides[Ours]) {
+	if base.Name != p.sides[side].Name || s.base.doubts(base.ID) || side == Ours && s.inDispute(p.sides[Ours]) {
 		return true, nil
 	}
 	return s.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil })
@@ -203,7 +222,7 @@ func (s *step) planLoneTable(ctx context.Context, p *tablePlan, side Side) (kept
 
 // inDispute reports whether an earlier source has conflicts in one of our tables.
 func (s *step) inDispute(l *table.Layout) bool {
-	return slices.Contains(table.Match([]*table.Layout{l}, s.conflicts.layouts, identifyTable), 0)
+	return slices.Contains(s.conflicts.layouts, l)
 }
 
 // planWholeTable is for a table whose rows can't be matched across the sides, as when their keys differ.
@@ -211,7 +230,7 @@ func (s *step) planWholeTable(ctx context.Context, p *tablePlan) error {
 	p.columns, p.unfold, p.only, p.schema = nil, false, Ours, p.sides[Ours].Schema
 	for _, side := range [...]Side{Theirs, Ours} {
 		base := p.sides[Base]
-		if !table.SameSchema(base, p.sides[side]) || s.base.unsure[base.ID] || side == Ours && s.inDispute(p.sides[Ours]) {
+		if !table.SameSchema(base, p.sides[side]) || s.base.doubts(base.ID) || side == Ours && s.inDispute(p.sides[Ours]) {
 			continue
 		}
 		changed, err := s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
@@ -250,13 +269,9 @@ func (s *step) finishPlans(ctx context.Context) ([]table.View, error) {
 	for _, i := range separate(names, func(i int) bool { return s.plans[i].sides[Ours] != nil && s.plans[i].sides[Ours].Name == *names[i] }) {
 		s.plans[i].disputes |= ofName
 	}
-	schemas := make([]table.Schema, len(s.plans))
-	for i, p := range s.plans {
-		schemas[i] = p.schema
-	}
 	var renamings [3]*renaming
 	for side, catalog := range s.catalogs {
-		renamings[side] = newRenaming(catalog, schemas)
+		renamings[side] = plannedRenaming(catalog, Side(side), s.plans)
 	}
 	views, err := s.mergeViews(renamings)
 	if err != nil {

@@ -90,6 +90,9 @@ func (o *Open) putCell(ctx context.Context, stored *conflict, chosen choice) err
 		if err != nil {
 			return err
 		}
+		if there, err := from.row(l, c.key); there.data == nil && c.sides[Base].data != nil {
+			return err // that side deleted the row, which is another conflict's business
+		}
 		if own := from.column(l, c.column); own != nil && !fits(v, own.Type, l.Columns[c.column].Type, false) {
 			if l, err = o.retype(ctx, l, c.column, own.Type, from, false); err != nil {
 				return err

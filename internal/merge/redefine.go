@@ -42,16 +42,22 @@ func (o *Open) currentTable(l *table.Layout) *table.Layout {
 }
 
 func (o *Open) putView(ctx context.Context, c *conflict, side Side, v *table.View) error {
-	if v != nil {
-		v.SQL, _ = newRenaming(o.opened.Catalog, schemasOf(o.editor.Catalog())).sql(v.SQL)
-		if err := o.vacateTable(ctx, v.Name, c.source, side); err != nil {
-			return err
-		}
+	if v == nil {
+		return o.dropView(ctx, c.subject)
 	}
+	if err := o.vacateTable(ctx, v.Name, c.source, side); err != nil {
+		return err
+	}
+	v.SQL, _ = newRenaming(o.opened.Catalog, schemasOf(o.editor.Catalog())).sql(v.SQL)
 	return o.rearrange(ctx, func(_ *[]table.Table, views *[]table.View) error {
-		if *views = slices.DeleteFunc(*views, func(v table.View) bool { return table.Fold(v.Name) == c.subject }); v != nil {
-			*views = append(*views, *v)
-		}
+		*views = append(*views, *v)
+		return nil
+	})
+}
+
+func (o *Open) dropView(ctx context.Context, name string) error {
+	return o.rearrange(ctx, func(_ *[]table.Table, views *[]table.View) error {
+		*views = slices.DeleteFunc(*views, func(v table.View) bool { return table.Fold(v.Name) == table.Fold(name) })
 		return nil
 	})
 }
@@ -75,16 +81,22 @@ func (o *Open) putRule(ctx context.Context, c *conflict, wanted *tableRule) erro
 
 // changeRules changes the rules of the table that r is on. change is also given r, under today's names.
 func (o *Open) changeRules(ctx context.Context, r *tableRule, change func([]rule, rule) []rule) error {
-	opened := o.opened.Catalog
-	at := slices.IndexFunc(opened.Tables, func(l *table.Layout) bool { return r != nil && l.ID == r.Table })
-	if at < 0 || o.currentTable(opened.Tables[at]) == nil {
+	if r == nil {
 		return nil
 	}
-	renamed, ok := newRenaming(opened, schemasOf(o.editor.Catalog())).rule(opened.Tables[at].Name, r.Rule)
+	was, err := table.Compile(r.Table)
+	if err != nil || o.currentTable(was) == nil {
+		return err
+	}
+	catalog, err := table.NewCatalog([]*table.Layout{was}, nil)
+	if err != nil {
+		return err
+	}
+	schema := o.currentTable(was).Clone()
+	renamed, ok := newRenaming(catalog, []table.Schema{schema}).rule(was.Name, r.Rule)
 	if !ok {
 		return nil
 	}
-	schema := o.currentTable(opened.Tables[at]).Clone()
 	setRules(&schema, change(rulesOf(schema), renamed))
 	return o.reschema(ctx, schema)
 }
@@ -107,12 +119,9 @@ func (o *Open) defineTable(ctx context.Context, c *conflict, side Side, wanted *
 			}
 		}
 		if err == nil {
-			err = o.putTable(ctx, from, name, l)
+			l, err = o.putTable(ctx, from, name, l)
 		}
-		if l != nil {
-			name = l.Name
-		}
-		if l = o.editor.Catalog().Table(name); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -138,10 +147,11 @@ func (o *Open) nameTable(ctx context.Context, l *table.Layout, name string, sour
 }
 
 // vacateTable frees a name: the table that has it gets the name that the side has for it, or goes if the side lacks it.
+// A view of that name goes.
 func (o *Open) vacateTable(ctx context.Context, name string, source int, side Side) error {
 	holder := o.editor.Catalog().Position(name)
 	if holder < 0 {
-		return nil
+		return o.dropView(ctx, name)
 	}
 	from, err := o.side(ctx, source, side)
 	if err != nil {

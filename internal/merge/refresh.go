@@ -24,6 +24,9 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 			return err
 		}
 	}
+	if err := o.recheckMended(ctx); err != nil {
+		return err
+	}
 	var cause []byte
 	var causeTable string
 	report := conflictsOver(func(c *conflict) error { return o.addBroken(ctx, c, causeTable, cause) })
@@ -46,13 +49,38 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 			return err
 		}
 	}
-	o.checked, o.stale = data, false
+	o.checked, o.stale, o.mended = data, false, newLedger(o.graph.Env)
 	return nil
+}
+
+// recheckMended brings back the conflicts whose rows are broken again. Such a row may be just as it was when it was
+// last checked, and then no diff shows it.
+func (o *Open) recheckMended(ctx context.Context) error {
+	for stored, err := range o.mended.all(nil) {
+		if err != nil {
+			return err
+		}
+		c, v, err := o.current(ctx, stored)
+		if v != nil && err == nil {
+			err = o.conflicts.add(c.over(v))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// over returns the conflict for a violation of c's row, with the sides and authors of c.
+func (c *conflict) over(v *table.Violation) *conflict {
+	now := conflictOver(v)
+	now.sides, now.authors, now.source, now.awaits, now.seen = c.sides, c.authors, c.source, c.awaits, c.seen
+	return now
 }
 
 // addBroken records a constraint that the change to some row broke. Its source is that of the last decision there.
 func (o *Open) addBroken(ctx context.Context, c *conflict, causeTable string, cause []byte) error {
-	c.source = len(o.Sources) - 1
+	c.source, c.seen = len(o.Sources)-1, min(o.mended.count, 1)
 	last, err := o.decision((&conflict{kind: Delete, table: o.editor.Catalog().Table(causeTable), key: cause, column: -1}).place())
 	if err != nil {
 		return err
@@ -101,11 +129,10 @@ func (o *Open) restate(ctx context.Context, checker *table.Checker, c *conflict)
 	if v == nil {
 		return false, err
 	}
-	now := conflictOver(v)
+	now := c.over(v)
 	if slices.Equal(now.newID(), c.id) {
 		return true, nil
 	}
-	now.sides, now.authors, now.source, now.awaits = c.sides, c.authors, c.source, c.awaits
 	if err := o.conflicts.remove(c); err != nil {
 		return false, err
 	}

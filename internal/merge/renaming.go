@@ -13,10 +13,26 @@ type renaming struct {
 	from *table.Catalog
 	// to holds what each table of from has become, or nil.
 	to []*table.Schema
+	// sources holds for each of those where its columns are in the table of from. Nil is as table.Match has it.
+	sources [][]int
+}
+
+// plannedRenaming leads from one side's catalog to the plans, which know best what became of what.
+func plannedRenaming(from *table.Catalog, side Side, plans []*tablePlan) *renaming {
+	r := &renaming{from: from, to: make([]*table.Schema, len(from.Tables)), sources: make([][]int, len(from.Tables))}
+	for _, p := range plans {
+		if l := p.sides[side]; l != nil {
+			i := from.Position(l.Name)
+			if r.to[i] = &p.schema; p.only == Base {
+				r.sources[i] = p.sources(side)
+			}
+		}
+	}
+	return r
 }
 
 func newRenaming(from *table.Catalog, to []table.Schema) *renaming {
-	r := &renaming{from: from, to: make([]*table.Schema, len(from.Tables))}
+	r := plannedRenaming(from, Base, nil)
 	for i, source := range table.Match(schemasOf(from), to, func(s table.Schema) (table.ID, string) { return s.ID, s.Name }) {
 		if source >= 0 {
 			r.to[source] = &to[i]
@@ -48,7 +64,10 @@ func (r *renaming) column(tableName, name string) (string, bool) {
 		return name, true
 	}
 	from := r.from.Tables[t]
-	i := slices.Index(table.Match(from.Columns, r.to[t].Columns, identifyColumn), from.Position(name))
+	if r.sources[t] == nil {
+		r.sources[t] = table.Match(from.Columns, r.to[t].Columns, identifyColumn)
+	}
+	i := slices.Index(r.sources[t], from.Position(name))
 	if i < 0 || r.to[t].Columns[i].Name == from.Columns[from.Position(name)].Name {
 		return name, i >= 0
 	}

@@ -18,10 +18,36 @@ func (o *Open) rearrange(ctx context.Context, change func(tables *[]table.Table,
 	if err := change(&tables, &views); err != nil {
 		return err
 	}
+	if err := yieldIndexNames(tables, views); err != nil {
+		return err
+	}
 	if data, err = data.Env.Assemble(tables, views); err == nil {
 		o.use(data.Edit())
 	}
 	return err
+}
+
+// yieldIndexNames renames each index whose name is taken.
+func yieldIndexNames(tables []table.Table, views []table.View) (err error) {
+	taken := takenNames{}
+	for _, t := range tables {
+		taken.add(t.Name)
+	}
+	for _, v := range views {
+		taken.add(v.Name)
+	}
+	for i, t := range tables {
+		schema, rules := t.Schema, rulesOf(t.Schema)
+		for n, r := range rules {
+			rules[n] = taken.admit(r)
+		}
+		if setRules(&schema, rules); !slices.EqualFunc(schema.Indexes, t.Indexes, func(a, b table.Index) bool { return a.Name == b.Name }) {
+			if tables[i].Layout, err = table.Compile(schema); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // reschema gives the table of that name another schema, which must lay its rows out alike.
@@ -144,18 +170,20 @@ func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
 	})
 }
 
-// putTable copies a table from another version, in place of old and under its name, or else as a new table.
-func (o *Open) putTable(ctx context.Context, from table.Snapshot, name string, old *table.Layout) error {
+// putTable copies a table from another version, in place of old and under its name, or else as a new table with a
+// spare name.
+func (o *Open) putTable(ctx context.Context, from table.Snapshot, name string, old *table.Layout) (*table.Layout, error) {
 	t, err := from.Table(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
+	if name = spareName(t.ID); old != nil {
+		name = old.Name
+	}
+	err = o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
 		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == old })
 		schemas := []table.Schema{t.Clone()}
-		if old != nil {
-			schemas[0].Name = old.Name
-		}
+		schemas[0].Name = name
 		for _, other := range *tables {
 			schemas = append(schemas, other.Schema)
 		}
@@ -164,4 +192,5 @@ func (o *Open) putTable(ctx context.Context, from table.Snapshot, name string, o
 		*tables = append(*tables, t)
 		return err
 	})
+	return o.editor.Catalog().Table(name), err
 }

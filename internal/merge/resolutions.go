@@ -19,6 +19,7 @@ func ResolutionColumns() []string { return append(Columns(), "take", "result") }
 // Positions among a Resolution's Values.
 const (
 	sourceColumn      = 0
+	kindColumn        = 4
 	ourAuthorColumn   = 8
 	theirAuthorColumn = 9
 	takeColumn        = 10

@@ -92,6 +92,22 @@ func constraintsOn(l *table.Layout, c *table.Column) (n int) {
 	return n
 }
 
+// takenNames are those of tables, views and indexes.
+type takenNames map[string]bool
+
+func (t takenNames) add(name string) { t[table.Fold(name)] = true }
+
+// admit returns a rule under a name that is free. An index gives way, since nothing refers to it by name.
+func (t takenNames) admit(r rule) rule {
+	if r.global() {
+		for r.Index = new(*r.Index); t[table.Fold(r.Index.Name)]; {
+			r.Index.Name += "_index"
+		}
+		t.add(r.Index.Name)
+	}
+	return r
+}
+
 // A placedRule is a rule with its table, and the sides that have it.
 type placedRule struct {
 	rule
@@ -103,12 +119,12 @@ type placedRule struct {
 // each at the places of its sides.
 func (s *step) mergeRules(renamings [3]*renaming, views []table.View) (rivals [][3]*placedRule) {
 	var all []*placedRule
-	taken := map[string]bool{}
+	taken := takenNames{}
 	for _, v := range views {
-		taken[table.Fold(v.Name)] = true
+		taken.add(v.Name)
 	}
 	for _, p := range s.plans {
-		taken[table.Fold(p.schema.Name)] = true
+		taken.add(p.schema.Name)
 		var sides [3][]rule
 		for side, l := range p.sides {
 			if p.only == Base || p.only == Side(side) {
@@ -135,13 +151,7 @@ func (s *step) mergeRules(renamings [3]*renaming, views []table.View) (rivals []
 			rivals = append(rivals, [3]*placedRule{Ours: rival, Theirs: r})
 			continue
 		}
-		if r.global() {
-			for r.Index = new(*r.Index); taken[table.Fold(r.Index.Name)]; {
-				r.Index.Name += "_index" // it gives way to a table or a view, since nothing refers to it
-			}
-			taken[table.Fold(r.Index.Name)] = true
-		}
-		kept[r.plan] = append(kept[r.plan], r.rule)
+		kept[r.plan] = append(kept[r.plan], taken.admit(r.rule))
 	}
 	for _, p := range s.plans {
 		setRules(&p.schema, kept[p])
@@ -174,7 +184,7 @@ func (s *step) mergeRuleLists(p *tablePlan, sides [3][]rule) (merged []*placedRu
 			for other := range sides {
 				placed.has[other] = slices.Contains(meanings[other], meanings[side][i])
 			}
-			added := !placed.has[Base] || s.base.unsure[namedID(cmp.Or(r.name(), "\x00"))]
+			added := !placed.has[Base] || s.base.doubts(namedID(cmp.Or(r.name(), "\x00")))
 			if both := placed.has[side.other()]; both && side == lead || !both && added {
 				merged = append(merged, placed)
 			}

@@ -73,10 +73,34 @@ func (s *step) reshape(ctx context.Context, views []table.View) error {
 		tables[i] = table.Table{Layout: p.layout, Rows: rows}
 	}
 	data, err := s.graph.Env.Assemble(tables, views)
-	if err == nil {
-		s.merged = data.Edit()
+	if err != nil {
+		return err
 	}
-	return err
+	s.merged = data.Edit()
+	return s.moveConflicts()
+}
+
+// moveConflicts restates the conflicts of earlier sources in the merged layouts. Their ids stay.
+func (s *step) moveConflicts() error {
+	home := newMover(s.merged.Catalog())
+	for _, p := range s.plans {
+		if ours := p.sides[Ours]; ours != nil {
+			home.converters[ours] = p.converter(Ours)
+		}
+	}
+	for old, err := range s.conflicts.all(nil) {
+		if err != nil {
+			return err
+		}
+		c, ok := home.conflict(old)
+		if !ok && c.key != nil {
+			return fmt.Errorf("it changes the key of %s, where %s has a conflict: merge these one at a time", c.table.Name, c.table.DescribeKey(c.key))
+		}
+		if err := s.found.update(c); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // startingRows returns the rows, in the merged layout, to which their changes are made.

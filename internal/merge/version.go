@@ -31,8 +31,10 @@ type Version struct {
 	Author string
 
 	// unsure holds the tables, columns and views of a virtual base whose definition equals nothing.
-	unsure map[table.ID]bool
+	unsure map[table.ID]aspect
 }
+
+func (v Version) doubts(id table.ID) bool { return v.unsure[id] != 0 }
 
 func (v Version) snapshot(ctx context.Context, g *history.Graph) (table.Snapshot, error) {
 	if v.Data != nil {

@@ -21,7 +21,7 @@ func (s *step) mergeViews(renamings [3]*renaming) (merged []table.View, err erro
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		sides := byName[name]
 		base, ours, theirs := new(normalSQL(sides[Base].SQL)), normalSQL(sides[Ours].SQL), normalSQL(sides[Theirs].SQL)
-		if s.base.unsure[namedID(name)] {
+		if s.base.doubts(namedID(name)) {
 			base = nil
 		}
 		keep, clash := choose(base, ours, theirs)

@@ -173,14 +173,22 @@ func (s *step) checkConstraints(ctx context.Context) error {
 		}
 	}
 	doubtful := stricter(s.catalogs[Ours], s.merged.Catalog())
-	for _, link := range s.merged.Catalog().Links() {
-		if link.Target != nil && s.rebuilt && s.planOf(link.Target).only == Theirs && !slices.Contains(doubtful, link.Child) {
-			doubtful = append(doubtful, link.Child)
+	for _, p := range s.plans {
+		if p.only == Theirs || p.unfold { // its rows didn't start as ours
+			l := s.merged.Catalog().Table(p.layout.Name)
+			doubtful = append(doubtful, l)
+			for _, link := range s.merged.Catalog().Links() {
+				if link.Target == l {
+					doubtful = append(doubtful, link.Child)
+				}
+			}
 		}
 	}
-	for _, l := range doubtful {
-		if err := s.checkOurs(ctx, s.planOf(l), report); err != nil {
-			return err
+	for i, l := range doubtful {
+		if slices.Index(doubtful, l) == i {
+			if err := s.checkOurs(ctx, s.planOf(l), report); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -209,12 +217,12 @@ func (s *step) writes(ctx context.Context, p *tablePlan) (tree.Changes, error) {
 // checkOurs checks a table whose constraints ours didn't have: the rows that ours changed in it, and in its parents.
 // Where a table wasn't merged row by row there are no such changes to go by, and all its rows are checked.
 func (s *step) checkOurs(ctx context.Context, p *tablePlan, report table.Report) error {
-	plans, whole := []*tablePlan{p}, p.only != Base
+	plans, whole := []*tablePlan{p}, !p.regular()
 	for _, link := range s.merged.Catalog().Links() {
 		if link.Child.Name != p.layout.Name {
 			continue
 		}
-		if whole = whole || link.Broken != nil || s.planOf(link.Target).only != Base; !whole {
+		if whole = whole || link.Broken != nil || !s.planOf(link.Target).regular(); !whole {
 			plans = append(plans, s.planOf(link.Target))
 		}
 	}

@@ -8,7 +8,6 @@ package table
 
 import (
 	"crypto/rand"
-	"slices"
 	"strings"
 
 	"tabletrail/internal/value"
@@ -101,19 +100,25 @@ func Fold(name string) string {
 	}, name)
 }
 
-// Clone returns a schema that can be changed without changing s.
+// Clone returns a schema that can be changed without changing s. Its empty lists are nil, as in a stored schema, so
+// that SameSchema gives one answer before and after storing.
 func (s Schema) Clone() Schema {
-	s.Columns, s.Key, s.Checks = slices.Clone(s.Columns), slices.Clone(s.Key), slices.Clone(s.Checks)
-	s.Indexes, s.ForeignKeys = slices.Clone(s.Indexes), slices.Clone(s.ForeignKeys)
+	s.Columns, s.Key, s.Checks = cloneList(s.Columns), cloneList(s.Key), cloneList(s.Checks)
+	s.Indexes, s.ForeignKeys = cloneList(s.Indexes), cloneList(s.ForeignKeys)
+	for i := range s.Columns {
+		s.Columns[i].Fill = cloneList(s.Columns[i].Fill)
+	}
 	for i := range s.Indexes {
-		s.Indexes[i].Columns = slices.Clone(s.Indexes[i].Columns)
+		s.Indexes[i].Columns = cloneList(s.Indexes[i].Columns)
 	}
 	for i := range s.ForeignKeys {
 		fk := &s.ForeignKeys[i]
-		fk.Columns, fk.ParentColumns = slices.Clone(fk.Columns), slices.Clone(fk.ParentColumns)
+		fk.Columns, fk.ParentColumns = cloneList(fk.Columns), cloneList(fk.ParentColumns)
 	}
 	return s
 }
+
+func cloneList[T any](list []T) []T { return append([]T(nil), list...) }
 
 // Match pairs things by ID, and what is left by name, since a table or column that was made again under its old
 // name is the same one. For each of to, it returns the position in from, or -1.

@@ -1,0 +1,88 @@
+== a clash that was settled two ways clashes again
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 0)
+ours: UPDATE t SET a = 1
+theirs: UPDATE t SET a = 2
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET take = 'ours'
+theirs merges first: UPDATE trail_conflicts_t SET take = iif(id = 1, 'ours', 'theirs')
+conflicts: cell,t,[1],a
+want: SELECT base, {ours}, {theirs} FROM trail_conflicts => -,1,2
+refuse: UPDATE trail_conflicts SET take = 'base'
+
+== settling with the old value is a decision too
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0)
+ours: UPDATE t SET a = 1
+theirs: UPDATE t SET a = 2
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET take = 'base'
+theirs merges first: UPDATE trail_conflicts SET take = 'ours'
+conflicts: cell,t,[1],a
+
+== a delete that was settled two ways
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 5), (3, 7)
+ours: DELETE FROM t
+theirs: UPDATE t SET a = a + 2
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts_t SET take = iif(id = 2, 'theirs', 'ours')
+theirs merges first: UPDATE trail_conflicts_t SET take = iif(id = 3, 'theirs', 'ours')
+conflicts: delete,t,[1],-
+
+== a corrected key that was settled two ways
+main: CREATE TABLE t (a TEXT, b TEXT, n INT, PRIMARY KEY (a, b)); INSERT INTO t VALUES ('S', 'x', 1);
+  CREATE TABLE k (a TEXT, b TEXT, PRIMARY KEY (a, b)); INSERT INTO k VALUES ('S', 'x')
+ours: UPDATE t SET b = 'y'; UPDATE k SET b = 'y'
+theirs: UPDATE t SET b = 'z'; UPDATE k SET b = 'z'
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET take = 'ours'
+theirs merges first: UPDATE trail_conflicts SET take = 'ours'
+conflicts: delete,k,["S","x"],- / delete,t,["S","y"],- / delete,t,["S","z"],-
+
+== two curators each remove the other's duplicate
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT UNIQUE)
+ours: INSERT INTO t VALUES (1, 'K')
+theirs: INSERT INTO t VALUES (2, 'K')
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET take = 'ours'
+theirs merges first: UPDATE trail_conflicts SET take = 'ours'
+conflicts: delete,t,[1],- / delete,t,[2],-
+
+== a dropped column that was settled two ways
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ours: ALTER TABLE t DROP COLUMN a; ALTER TABLE u RENAME TO v
+theirs: UPDATE t SET a = 2; ALTER TABLE u RENAME TO w
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET take = 'ours'
+theirs merges first: UPDATE trail_conflicts SET take = 'ours'
+conflicts: schema,t,-,a / schema,{v|w},-,-
+
+== three nearest ancestors each count once
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 0)
+a: UPDATE t SET n = n + 1
+b: UPDATE t SET n = n + 10
+c: UPDATE t SET n = n + 100
+ours merges a:
+ours merges b:
+ours merges c:
+theirs merges c:
+theirs merges b:
+theirs merges a:
+ours: UPDATE t SET n = n + 1000
+theirs: UPDATE t SET n = n + 1000
+conflicts:
+want: SELECT n FROM t => 2111
+
+== criss-cross twice, with a rename in between
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 0)
+ours: UPDATE t SET n = n + 1; ALTER TABLE t RENAME COLUMN n TO m
+theirs: UPDATE t SET n = n + 1
+first marks ours:
+ours merges theirs:
+theirs merges first:
+ours: UPDATE t SET m = m + 1
+theirs: UPDATE t SET m = m + 1
+second marks ours:
+ours merges theirs:
+theirs merges second:
+theirs: UPDATE t SET m = m + 1
+conflicts:
+want: SELECT m FROM t => 5

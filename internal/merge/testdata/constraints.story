@@ -1,0 +1,138 @@
+== a unique value is put back without the row's other edits
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT UNIQUE, g INT); INSERT INTO t VALUES (1, 'a', 0), (2, 'b', 0)
+ours: UPDATE t SET ring = 'k', g = 1 WHERE id = 1
+theirs: UPDATE t SET ring = 'k', g = 2 WHERE id = 2
+conflicts: unique,t,[1],ring / unique,t,[2],ring
+want: SELECT base, {ours}, {theirs} FROM trail_conflicts => a,k,a / b,b,k
+do: UPDATE trail_conflicts_t SET take = '{ours}' WHERE id = 1
+done:
+want: SELECT * FROM t => 1,k,1 / 2,b,2
+
+== a unique pair made of one cell from each side, and NULLs that never clash
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, UNIQUE (a, b)); INSERT INTO t VALUES (1, 1, 1), (2, 2, 2)
+ours: UPDATE t SET a = 2 WHERE id = 1; INSERT INTO t VALUES (3, NULL, 1)
+theirs: UPDATE t SET b = 2 WHERE id = 1; INSERT INTO t VALUES (4, NULL, 1)
+conflicts: unique,t,[1],- / unique,t,[2],-
+refuse: UPDATE trail_conflicts SET value = 1
+do: DELETE FROM t WHERE id = 2
+done:
+want: SELECT DISTINCT take FROM trail_resolutions => edit
+
+== keys that differ only in case
+main: CREATE TABLE t (code TEXT COLLATE NOCASE PRIMARY KEY, n INT)
+ours: INSERT INTO t VALUES ('a', 1)
+theirs: INSERT INTO t VALUES ('A', 2)
+conflicts: unique,t,["A"],code / unique,t,["a"],code
+
+== a decision that breaks a constraint leaves a new conflict row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT UNIQUE); INSERT INTO t VALUES (1, 'a'), (2, 'b')
+ours: UPDATE t SET ring = 'x' WHERE id = 1
+theirs: UPDATE t SET ring = 'y' WHERE id = 1
+conflicts: cell,t,[1],ring
+do: UPDATE trail_conflicts SET value = 'b'
+want: SELECT kind, row_key FROM trail_conflicts => unique,[1] / unique,[2]
+do: UPDATE trail_conflicts_t SET value = 'b' WHERE id = 2
+want: SELECT count(*) FROM trail_conflicts => 2
+do: UPDATE trail_conflicts_t SET value = 'c' WHERE id = 2
+done:
+
+== constraints that one side adds hold for the other's rows
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a'), ('b');
+  CREATE TABLE t (id INTEGER PRIMARY KEY, p TEXT, n INT, ring TEXT); INSERT INTO t VALUES (1, 'a', 1, 'k'), (2, 'b', 1, 'l')
+ours: CREATE UNIQUE INDEX rings ON t (ring); ALTER TABLE t ADD CONSTRAINT small CHECK (n < 9);
+  ALTER TABLE t ADD CONSTRAINT known FOREIGN KEY (p) REFERENCES p
+theirs: INSERT INTO t VALUES (3, 'a', 10, 'm'), (4, 'z', 1, 'n'), (5, 'a', 1, 'k'); DELETE FROM p WHERE code = 'b'
+conflicts: unique,t,[1],ring / foreign_key,t,[2],p / check,t,[3],n / foreign_key,t,[4],p / unique,t,[5],ring
+do: UPDATE trail_conflicts SET take = iif(kind = 'check', '{theirs}', '{ours}')
+done:
+want: SELECT id FROM t => 1 / 2 / 3
+want: SELECT * FROM p => a / b
+do: UPDATE t SET n = 50
+refuse: UPDATE t SET ring = 'k'
+
+== a column that became NOT NULL in a rebuild
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1)
+ours: CREATE TABLE u (id INTEGER PRIMARY KEY, n INT NOT NULL, who TEXT NOT NULL); INSERT INTO u SELECT *, 'ana' FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
+theirs: UPDATE t SET n = NULL; INSERT INTO t VALUES (2, 2)
+conflicts: not_null,t,[1],n / not_null,t,[2],who
+do: UPDATE trail_conflicts SET value = 0
+done:
+want: SELECT * FROM t => 1,0,ana / 2,2,0
+
+== a constraint that one side dropped stays dropped
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT); CREATE UNIQUE INDEX rings ON t (ring)
+ours: DROP INDEX rings; INSERT INTO t VALUES (1, 'k')
+theirs: INSERT INTO t VALUES (2, 'k')
+conflicts:
+
+== taking a side follows foreign keys down
+main: CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('fen');
+  CREATE TABLE visits (code TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE);
+  CREATE TABLE samples (code TEXT PRIMARY KEY, visit TEXT REFERENCES visits ON DELETE CASCADE)
+ours: DELETE FROM sites
+theirs: INSERT INTO visits VALUES ('V', 'fen'); INSERT INTO samples VALUES ('S', 'V')
+conflicts: foreign_key,visits,["V"],site
+want: SELECT {our_author}, {their_author} FROM trail_conflicts => ours,theirs
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT count(*) FROM samples => 0
+
+== taking a side follows foreign keys up
+main: CREATE TABLE sites (code TEXT PRIMARY KEY); INSERT INTO sites VALUES ('fen');
+  CREATE TABLE visits (code TEXT PRIMARY KEY, site TEXT REFERENCES sites ON DELETE CASCADE); INSERT INTO visits VALUES ('V', 'fen'), ('W', 'fen');
+  CREATE TABLE samples (code TEXT PRIMARY KEY, visit TEXT REFERENCES visits ON DELETE CASCADE)
+ours: DELETE FROM sites
+theirs: INSERT INTO samples VALUES ('S', 'V'), ('T', 'V')
+conflicts: foreign_key,samples,["S"],visit / foreign_key,samples,["T"],visit
+do: UPDATE trail_conflicts_samples SET take = '{theirs}' WHERE code = 'S'
+done:
+want: SELECT * FROM visits, sites => V,fen,fen
+
+== the new children of a row in a delete conflict are listed in both directions
+main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1);
+  CREATE TABLE c (code TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES ('old', 'V')
+ours: DELETE FROM p
+theirs: UPDATE p SET n = 2; INSERT INTO c VALUES ('new', 'V')
+conflicts: foreign_key,c,["new"],p / delete,p,["V"],-
+do: SAVEPOINT a; UPDATE trail_conflicts SET take = '{ours}' WHERE kind = 'delete'
+want: SELECT kind FROM trail_conflicts => foreign_key
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT (SELECT count(*) FROM trail_conflicts), count(*) FROM c => 0,0
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'delete'; RELEASE a
+done:
+want: SELECT * FROM c => new,V
+
+== a parent's key is corrected while a child is added
+main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1);
+  CREATE TABLE c (code TEXT PRIMARY KEY, p TEXT REFERENCES p ON UPDATE CASCADE); INSERT INTO c VALUES ('old', 'V')
+ours: UPDATE p SET code = 'W'
+theirs: INSERT INTO c VALUES ('new', 'V')
+conflicts: foreign_key,c,["new"],p
+do: UPDATE trail_conflicts SET value = 'W'
+done:
+want: SELECT * FROM c => new,W / old,W
+
+== rows of one table that refer to each other
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, up INT REFERENCES t); INSERT INTO t VALUES (1, NULL), (2, 1)
+ours: DELETE FROM t WHERE id = 2
+theirs: INSERT INTO t VALUES (3, 2), (4, 3)
+conflicts: foreign_key,t,[3],up
+
+== a new table refers to one that the other side dropped
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a')
+ours: DROP TABLE p
+theirs: CREATE TABLE c (id INTEGER PRIMARY KEY, p TEXT REFERENCES p); INSERT INTO c VALUES (1, 'a')
+conflicts: foreign_key,c,[1],p
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM c, p => 1,a,a
+
+== dropping the constraint settles its conflict rows
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT); CREATE UNIQUE INDEX rings ON t (ring)
+ours: INSERT INTO t VALUES (1, 'k')
+theirs: INSERT INTO t VALUES (2, 'k')
+conflicts: unique,t,[1],ring / unique,t,[2],ring
+do: ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME COLUMN ring TO tag
+want: SELECT table_name, column_name FROM trail_conflicts => u,tag / u,tag
+do: DROP INDEX rings
+done:

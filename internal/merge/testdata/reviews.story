@@ -1,0 +1,92 @@
+== three laptops on one cell
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+ben: UPDATE t SET n = 15
+caz: UPDATE t SET n = 16
+conflicts of ana ben caz: cell,t,[1],n / cell,t,[1],n / cell,t,[1],n
+want: SELECT source, ours, theirs, our_author, their_author FROM trail_conflicts => ana,12,14,ours,ana / ben,12,15,ours,ben / caz,12,16,ours,caz
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, ours, theirs, our_author FROM trail_conflicts => ben,14,15,ana / caz,14,16,ana
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, ours, theirs FROM trail_conflicts => caz,15,16
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT n FROM t => 15
+
+== decisions that agree leave nothing
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+ben: UPDATE t SET n = 15
+conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET value = (SELECT max(theirs) FROM trail_conflicts)
+done:
+want: SELECT n FROM t => 15
+
+== two waiting branches clash with each other
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, ring TEXT UNIQUE); INSERT INTO t VALUES (1, 9, NULL)
+ours: INSERT INTO t VALUES (9, 0, NULL)
+ana: UPDATE t SET n = 14; INSERT INTO t VALUES (2, 0, 'k')
+ben: UPDATE t SET n = 15; INSERT INTO t VALUES (3, 0, 'k')
+conflicts of ana ben: cell,t,[1],n / unique,t,[2],ring / unique,t,[3],ring
+want: SELECT source, our_author, their_author FROM trail_conflicts => ben,ana,ben / ben,ana,- / ben,-,ben
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT id, n FROM t => 1,14 / 2,0 / 9,0
+
+== ours is what later branches made of the cell
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9), (2, 8)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+ben marks ours:
+ben: UPDATE t SET n = 13 WHERE id = 1; DELETE FROM t WHERE id = 2
+conflicts of ana ben: cell,t,[1],n / delete,t,[2],-
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 13,14,ben / -,{"id":2,"n":14},ben
+
+== one branch edits a cell and another deletes its row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9), (2, 8), (3, 7)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+ben: DELETE FROM t
+conflicts of ana ben: delete,t,[1],- / cell,t,[1],n / delete,t,[2],- / cell,t,[2],n / delete,t,[3],- / cell,t,[3],n
+do: UPDATE trail_conflicts_t SET take = 'theirs' WHERE id = 1
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE kind = 'cell'
+do: UPDATE trail_conflicts_t SET take = iif(id = 2, 'theirs', 'ours') WHERE id > 1
+want: SELECT id, kind, ours ->> 'n', theirs ->> 'n' FROM trail_conflicts_t => 1,delete,-,14 / 2,delete,14,-
+do: UPDATE trail_conflicts_t SET take = iif(id = 1, 'theirs', 'ours')
+done:
+want: SELECT n FROM t => 14 / 14 / 14
+
+== each branch that wrote in a dropped column or table is asked about
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ours: ALTER TABLE t DROP a; DROP TABLE u
+ana: UPDATE t SET a = 1 WHERE id = 1; INSERT INTO u VALUES (1)
+ben: UPDATE t SET a = 2 WHERE id = 2; INSERT INTO u VALUES (2)
+caz: UPDATE t SET b = 3
+conflicts of ana ben caz: schema,t,-,a / schema,t,-,a / schema,u,-,- / schema,u,-,-
+do: UPDATE trail_conflicts SET take = iif(source = 'ana', 'ours', 'theirs')
+want: SELECT source, table_name FROM trail_conflicts => ben,t / ben,u
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t JOIN u USING (id) => 1,1,3 / 2,2,3
+
+== a later branch renames what is in conflict, and may not drop it
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0)
+ours: UPDATE t SET a = 1, b = 1
+ana: UPDATE t SET a = 2, b = 2
+ben marks ours:
+ben: ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO c; ALTER TABLE t RENAME TO u
+conflicts of ana ben: schema,u,-,a / cell,u,[1],a / cell,u,[1],c
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM u => 1,2
+
+== a later branch mends a constraint, and branches share commits
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO p VALUES (1, 0), (2, 0); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p)
+ours: DELETE FROM p WHERE id = 2
+ana: INSERT INTO c VALUES (1, 2); UPDATE p SET n = n + 1 WHERE id = 1
+ben marks ana:
+ben: UPDATE c SET p = 1; UPDATE p SET n = n + 1 WHERE id = 1
+conflicts of ana ben ana:
+want: SELECT * FROM p, c => 1,2,1,1
