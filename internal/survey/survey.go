@@ -72,7 +72,7 @@ func (c Column) Literal(v string) string {
 	return "'" + strings.ReplaceAll(v, "'", "''") + "'"
 }
 
-// A Table's rows come in families that share their first cell, such as the
+// A Table has families of rows that share their first cell, such as the
 // counts of one sample. Families are numbered in key order.
 type Table struct {
 	Name     string
