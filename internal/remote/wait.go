@@ -76,6 +76,10 @@ func (s *syncer) pursue(ctx context.Context, own *submission, v *view, waited ti
 	if err := s.refresh(ctx, own, v.manifest); err != nil {
 		return err
 	}
+	if time.Since(v.readAt) > s.patience()/2 { // after a long upload or merge, v says nothing of who is landing
+		_, err := s.look(ctx)
+		return err
+	}
 	lead := !s.ledByAnother(v, own.postedAt, s.offeredAt)
 	wantLead, ticketed := lead || own.alone || waited > neglect, !own.alone && v.generation > 0 && v.lander.id != s.me
 	if !lead && ticketed {
