@@ -118,7 +118,7 @@ func (a *app) runImport(ctx context.Context, db *tabletrail.DB, name, path strin
 	}
 	next := "see them with 'tabletrail conflicts', where \"theirs\" is the file"
 	if done.DryRun {
-		summary, next = summary+" (a dry run: nothing was saved)", "that is, they would if this were not a dry run"
+		summary, next = summary+" (a dry run: nothing was saved)", "the import would leave them, but nothing was saved"
 	}
 	if !done.DryRun || !a.json {
 		err = a.report(done, "%s", summary)

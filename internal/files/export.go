@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/sqlitefile"
@@ -88,7 +89,9 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 // keeps its other tables.
 func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOptions) (*Exported, error) {
 	old, err := os.Stat(path)
-	there, special := err == nil, err == nil && !old.Mode().IsRegular() // a pipe or a device
+	there := err == nil
+	// A pipe or a device is written in place. So is /dev/stdout, even if it leads to a file.
+	special := there && (!old.Mode().IsRegular() || slices.Contains([]string{"/dev", "/dev/fd", "/proc/self/fd"}, filepath.Dir(path)))
 	o.Name, o.Passing = path, o.Passing || special
 	return export(ctx, r, name, o, func(f Format, t grid.Table) (notes []string, err error) {
 		if f == SQLite && there && !special {
@@ -100,7 +103,7 @@ func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOp
 		}
 		switch {
 		case special:
-			err = writeTo(path, 0, 0, write)
+			err = writeTo(path, os.O_APPEND, 0, write)
 		case there:
 			err = replaceFile(path, old.Mode().Perm(), write)
 		default:
@@ -113,7 +116,7 @@ func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOp
 func writeTo(path string, flags int, mode os.FileMode, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|flags, mode)
 	if err != nil {
-		return fmt.Errorf("can't write in %s: %w", filepath.Dir(path), errors.Unwrap(err))
+		return fmt.Errorf("can't write the file in %s: %w", filepath.Dir(path), errors.Unwrap(err))
 	}
 	return errors.Join(write(file), file.Close())
 }

@@ -144,7 +144,9 @@ func Import(ctx context.Context, r *repo.Repo, name string, from io.Reader, o Im
 // seekable returns what is left of a reader, in a form that can be read again.
 func seekable(r *repo.Repo, from io.Reader) (data *io.SectionReader, done func(), err error) {
 	if file, ok := from.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		if info, err := file.Stat(); err == nil && info.IsDir() {
+			return nil, nil, fmt.Errorf("%s is a folder: import its files one by one", file.Name())
+		} else if err == nil && info.Mode().IsRegular() {
 			if at, err := file.Seek(0, io.SeekCurrent); err == nil {
 				return io.NewSectionReader(file, at, info.Size()-at), func() {}, nil
 			}
