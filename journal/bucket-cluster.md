@@ -50,7 +50,7 @@ nodes to serve more. Three nodes hold everything locally, though, and a relay co
 | cached in pieces, 1,000 objects, which don't fit | 785 | 664 | 772 |
 
 Laptops all want the same newest packs, so the cache is the case that matters. Pieces also replaced the relay's resume logic, and let
-every answer between nodes be signed whole. Uncached reads still don't gain: that needs redirects, which S3 clients don't follow.
+every answer between nodes be signed whole. Uncached reads still don't gain: the client would have to go to an owner itself.
 Small reads grow by 1.7 times from three nodes to nine, not by 3. We did not find out whether the leader's checks or the clients' tunnels are the limit.
 
 ## What the tests found
