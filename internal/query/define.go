@@ -79,6 +79,9 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 		return nil, err
 	}
 	shown := e.columns(stmt)
+	if stmt, err = e.shortcut(stmt, query, nil); err != nil {
+		return nil, err
+	}
 	classes := make([]value.Class, len(shown))
 	for stmt.Step() {
 		for i := range shown {
@@ -107,7 +110,7 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 
 // explained returns a query as it is, but for EXPLAIN of a statement that writes, EXPLAIN of the query behind that.
 func explained(sql string) (string, error) {
-	if len(sql) < len("EXPLAIN") || table.Fold(sql[:len("EXPLAIN")]) != "explain" {
+	if !sqltext.First(sql).Is("EXPLAIN") {
 		return sql, nil
 	}
 	r := sqltext.NewReader(sql, sqltext.Tokens(sql)[1:])

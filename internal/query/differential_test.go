@@ -12,6 +12,7 @@ import (
 
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/sqltext"
 )
 
 var seeds = flag.Int("seeds", 40, "how many random databases to compare with SQLite's own tables")
@@ -59,7 +60,7 @@ func (p *pair) both(sql string, ordered bool) (ok bool) {
 	if (err == nil) != (wantErr == nil) || err == nil && !slices.Equal(got, want) {
 		p.Fatalf("after\n%.9000s;\n%s;\ngot  %.600s (%v)\nwant %.600s (%v)", strings.Join(p.log, ";\n"), sql, strings.Join(got, " "), err, strings.Join(want, " "), wantErr)
 	}
-	if err == nil && !strings.HasPrefix(sql, "SELECT") {
+	if err == nil && !sqltext.First(sql).Is("SELECT", "WITH") {
 		p.log = append(p.log, sql)
 	}
 	return err == nil

@@ -17,7 +17,11 @@ import (
 
 func (m *modification) insert() error {
 	t := m.table
-	source, err := m.engine.prepare(m.SourceQuery(), m.params)
+	query := m.SourceQuery()
+	source, err := m.engine.prepare(query, m.params)
+	if err == nil {
+		source, err = m.engine.shortcut(source, query, m.params)
+	}
 	if err != nil {
 		return err
 	}

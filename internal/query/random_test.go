@@ -195,7 +195,7 @@ func (g *generator) singleQuery(t *madeTable) (sql string, ordered bool) {
 	}
 	plain, direction := joined(columns, ", ", madeColumn.plain), pick(g, "", " DESC")
 	order := " ORDER BY " + joined(columns, ", ", func(c madeColumn) string { return c.name + pick(g, direction, direction, direction, "") })
-	switch g.IntN(7) {
+	switch g.IntN(8) {
 	case 0:
 		return "SELECT " + pick(g, "*", names(columns)) + from, false
 	case 1:
@@ -206,6 +206,8 @@ func (g *generator) singleQuery(t *madeTable) (sql string, ordered bool) {
 		return "SELECT " + plain + ", count(*) AS n, " + g.aggregate(t.columns) + from + " GROUP BY " + names(columns) + g.maybe(4, " HAVING "+pick(g, "n", "count(*)")+" > 1") + order, true
 	case 5:
 		return "SELECT count(*) FROM (SELECT DISTINCT " + names(columns) + from + ")", false
+	case 6:
+		return "WITH w AS (SELECT " + names(columns) + ", count(*) AS n" + from + " GROUP BY " + names(columns) + ") SELECT sum(n), max(n) FROM w" + g.where(columns), false
 	default:
 		return "SELECT " + plain + from + order + g.maybe(2, " LIMIT 3"+g.maybe(2, " OFFSET 2")), true
 	}

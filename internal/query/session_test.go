@@ -245,3 +245,47 @@ func TestSummariesAddUpAsSQLiteDoes(t *testing.T) {
 		p.both(fmt.Sprintf("SELECT %s FROM t WHERE id > 100 AND f <= 5", list), true)
 	}
 }
+
+func TestJoinsThatFetchParentsAhead(t *testing.T) {
+	p := newPair(t)
+	p.both("CREATE TABLE p (id TEXT PRIMARY KEY, n INTEGER)", false)
+	p.both("CREATE TABLE c (id INTEGER PRIMARY KEY, p TEXT REFERENCES p, other TEXT)", false)
+	p.both("INSERT INTO p SELECT 'k' || value, nullif(value % 9, 0) FROM generate_series(0, 11000)", false)
+	p.both("INSERT INTO c SELECT value, iif(value % 10, 'k' || (value * 7919 % 11000), NULL), 'k' || (value * 2) FROM generate_series(1, 12000)", false)
+	p.both("SELECT * FROM c LEFT JOIN p ON p.id = c.p AND p.n > 2", false)
+	p.both("SELECT c.id, a.n, b.n FROM c CROSS JOIN p a ON a.id = c.other LEFT JOIN p b ON b.id = c.p ORDER BY c.id DESC", true)
+}
+
+func TestBrokenRowsCanBeMendedStepByStep(t *testing.T) {
+	r := newRepo(t)
+	s, ann := newSession(t, r), repo.Signature{Author: "Ann", Time: time.Unix(2e9, 0)}
+	edit := func(change func(*repo.Work) error) {
+		t.Helper()
+		if err := r.Edit(t.Context(), change); err != nil {
+			t.Fatal(err)
+		}
+	}
+	commit := func(sql string) {
+		expect(t, s, sql, "")
+		edit(func(w *repo.Work) error { return w.Commit(t.Context(), ann, "change") })
+	}
+	commit("CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, c INTEGER, d INTEGER)")
+	edit(func(w *repo.Work) error { return w.AddBranch("away", w.Head) })
+	commit("ALTER TABLE t ALTER a SET NOT NULL; ALTER TABLE t ADD CHECK (b > 0); ALTER TABLE t ADD UNIQUE (c); ALTER TABLE t ADD FOREIGN KEY (d) REFERENCES t")
+	strict := view(t, r).Head
+	edit(func(w *repo.Work) error { return w.Switch(t.Context(), "away") })
+	commit("INSERT INTO t VALUES (1, NULL, 0, 5, 9), (2, 1, 1, 5, NULL)")
+	edit(func(w *repo.Work) error {
+		_, err := w.MergeIn(t.Context(), strict, "main", ann)
+		return err
+	})
+	for _, sql := range []string{"UPDATE t SET b = 0", "UPDATE t SET a = NULL", "UPDATE t SET d = 8", "INSERT INTO t VALUES (3, 1, 1, 5, NULL)"} {
+		if _, err := s.Exec(t.Context(), sql); !errors.As(err, new(*table.Violation)) {
+			t.Errorf("%s breaks more, and got %v", sql, err)
+		}
+	}
+	for _, step := range [][2]string{{"b = -1", "'check' 'foreign_key' 'not_null' 'unique'"}, {"a = 1", "'check' 'foreign_key' 'unique'"},
+		{"d = 2", "'check' 'unique'"}, {"c = 6", "'check'"}, {"b = 1", ""}} {
+		expect(t, s, "UPDATE t SET "+step[0]+" WHERE id = 1; SELECT DISTINCT kind FROM trail_conflicts ORDER BY 1", step[1])
+	}
+}

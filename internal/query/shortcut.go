@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,13 +17,19 @@ import (
 
 // shortcut returns a statement with the same rows as stmt, which is compiled from sql, but that is faster if it can be.
 func (e *engine) shortcut(stmt *sqlite3.Stmt, sql string, params []value.Value) (*sqlite3.Stmt, error) {
+	if !sqltext.First(sql).Is("SELECT", "WITH") {
+		return stmt, nil
+	}
 	tokens := sqltext.Tokens(sql)
-	if slices.ContainsFunc(tokens, func(t sqltext.Token) bool { return t.Is("WITH", "EXPLAIN") }) {
-		return stmt, nil // a name may not be the table's
+	if e.shadows(tokens) {
+		return stmt, nil
 	}
 	edits, err := e.counts(sql, tokens)
 	if err == nil && len(edits) == 0 {
-		edits, err = e.summarized(sql, tokens)
+		for _, q := range fold.Find(sql, tokens, e.catalog) {
+			more, failure := e.summarized(q)
+			edits, err = append(edits, more...), cmp.Or(err, failure)
+		}
 	}
 	if err != nil || len(edits) == 0 {
 		return stmt, err
@@ -31,6 +38,17 @@ func (e *engine) shortcut(stmt *sqlite3.Stmt, sql string, params []value.Value) 
 		return faster, nil
 	}
 	return stmt, nil // an ORDER BY repeats what was replaced
+}
+
+// shadows reports whether a WITH clause may be using the name of a table for something else.
+func (e *engine) shadows(tokens []sqltext.Token) bool {
+	for i := 1; i+2 < len(tokens); i++ {
+		defined := tokens[i+1].Is("(") || tokens[i+1].Is("AS") && tokens[i+2].Is("(", "NOT", "MATERIALIZED")
+		if defined && tokens[i-1].Is("WITH", "RECURSIVE", ",") && e.catalog.Table(tokens[i].Unquoted()) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // counts returns edits that put a number, which the root of the table's tree has, for each SELECT count(*) FROM table.
@@ -66,11 +84,7 @@ func (e *engine) counts(sql string, tokens []sqltext.Token) (edits []sqltext.Edi
 }
 
 // summarized returns the edits that make an aggregate query read a summary of its largest table, or none.
-func (e *engine) summarized(sql string, tokens []sqltext.Token) ([]sqltext.Edit, error) {
-	q := fold.Parse(sql, tokens, e.catalog)
-	if q == nil {
-		return nil, nil
-	}
+func (e *engine) summarized(q *fold.Query) ([]sqltext.Edit, error) {
 	var sizes []int64
 	for _, l := range q.Candidates() {
 		size, err := e.host.Size(l)

@@ -24,10 +24,7 @@ const (
 
 // classify looks at as little of a statement as it can, since a script is classified whole before any of it runs.
 func classify(sql string) kind {
-	var first sqltext.Token
-	for first = range sqltext.Scan(sql) {
-		break
-	}
+	first := sqltext.First(sql)
 	if first.Is("WITH") {
 		r := sqltext.NewReader(sql, sqltext.Tokens(sql))
 		dml.SkipWith(r)

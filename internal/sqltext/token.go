@@ -69,6 +69,14 @@ func Scan(sql string) iter.Seq[Token] {
 // Tokens returns all that Scan yields.
 func Tokens(sql string) []Token { return slices.Collect(Scan(sql)) }
 
+// First returns the first token, or the zero Token.
+func First(sql string) Token {
+	for t := range Scan(sql) {
+		return t
+	}
+	return Token{}
+}
+
 // measure returns the kind and length of what s starts with. Spaces and comments have kind 0.
 func measure(s string) (Kind, int) {
 	switch c := s[0]; {

@@ -82,8 +82,7 @@ func renameInChecks(s *table.Schema, from, to string, qualifier bool) {
 	for i, check := range s.Checks {
 		var edits []sqltext.Edit
 		for _, t := range sqltext.Identifiers(check.Expr) {
-			after := sqltext.NewReader("", sqltext.Tokens(check.Expr[t.End():]))
-			if same(t.Unquoted(), from) && after.Accept(".") == qualifier {
+			if same(t.Unquoted(), from) && sqltext.First(check.Expr[t.End():]).Is(".") == qualifier {
 				edits = append(edits, sqltext.Edit{From: t.Pos, To: t.End(), Text: sqltext.QuoteIfNeeded(to)})
 			}
 		}

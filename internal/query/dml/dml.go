@@ -4,7 +4,6 @@ package dml
 
 import (
 	"errors"
-	"strings"
 
 	"tabletrail/internal/query/write"
 	"tabletrail/internal/sqltext"
@@ -184,7 +183,7 @@ func (s *Statement) SourceQuery() string {
 		return "SELECT NULL"
 	case s.With == "":
 		return s.Source
-	case len(s.Source) > len("WITH") && strings.EqualFold(s.Source[:len("WITH")], "WITH"):
+	case sqltext.First(s.Source).Is("WITH"):
 		return s.With + " SELECT * FROM (" + s.Source + ")"
 	default:
 		return s.With + " " + s.Source

@@ -36,8 +36,34 @@ func has(tokens []sqltext.Token, words ...string) bool {
 	return slices.ContainsFunc(tokens, func(t sqltext.Token) bool { return t.Is(words...) })
 }
 
-// Parse reads a query that SQLite has accepted. It returns nil unless that may be restated.
-func Parse(sql string, tokens []sqltext.Token, catalog *table.Catalog) *Query {
+// Find returns the parts that may be restated of a statement that SQLite has accepted: its main query, or else its
+// subqueries in WITH and FROM. Those within an expression are left alone, since they can refer to outer columns.
+func Find(sql string, tokens []sqltext.Token, catalog *table.Catalog) (found []*Query) {
+	if q := parse(sql, tokens, catalog); q != nil {
+		return []*Query{q}
+	}
+	if has(tokens, "OR") { // SQLite may move an outer condition into a subquery
+		return nil
+	}
+	for i := 1; i < len(tokens); i++ {
+		if !tokens[i].Is("(") {
+			continue
+		}
+		end := i + 1
+		for depth := 1; end < len(tokens); end++ {
+			if depth += tokens[end].Nesting(); depth == 0 {
+				break
+			}
+		}
+		if tokens[i-1].Is("FROM", "JOIN", "AS", "MATERIALIZED") && !tokens[max(i-2, 0)].Is("DISTINCT") {
+			found = append(found, Find(sql, tokens[i+1:end], catalog)...)
+		}
+		i = end
+	}
+	return found
+}
+
+func parse(sql string, tokens []sqltext.Token, catalog *table.Catalog) *Query {
 	from := slices.IndexFunc(tokens, func(t sqltext.Token) bool { return t.Is("FROM") })
 	if from < 1 || !tokens[0].Is("SELECT") || tokens[from-1].Is("DISTINCT") || has(tokens[from:], "OR", "RIGHT", "FULL") ||
 		has(tokens[1:], "SELECT", "VALUES", "OVER", "FILTER", "WINDOW", "random", "randomblob", "uuid", "main") {

@@ -1,8 +1,10 @@
 package scan
 
 import (
+	"slices"
 	"sync"
 
+	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
 )
 
@@ -28,8 +30,10 @@ func (c *cursor) startAhead() error {
 	}
 	if columns, can := c.agreeing(); can {
 		c.ahead = c.summarize(s, columns)
+	} else if parents, err := c.joinedParents(); err != nil {
+		return err
 	} else {
-		c.ahead = c.decode(s)
+		c.ahead = c.decode(s, parents)
 	}
 	c.done, err = c.ahead.next()
 	return err
@@ -38,6 +42,7 @@ func (c *cursor) startAhead() error {
 func (c *cursor) stopAhead() {
 	if c.ahead != nil {
 		c.ahead.stop()
+		c.table.host.fetching = slices.DeleteFunc(c.table.host.fetching, func(d *decoder) bool { return d == c.ahead })
 		c.ahead = nil
 	}
 }
@@ -51,16 +56,17 @@ type batch struct {
 // A decoder is the ahead that filters and decodes rows.
 type decoder struct {
 	*pipeline[*batch]
-	columns []int // those that are read, and always the hidden key
-	places  []int // for each column of the table, its place among those
+	columns []int    // those that are read, and always the hidden key
+	places  []int    // for each column of the table, its place among those
+	parents []parent // two more values follow each row for each of these
 	spare   sync.Pool
 
 	batch *batch
 	rest  []value.Value // of the batch, from the present row on
 }
 
-func (c *cursor) decode(s *stretch) *decoder {
-	d := &decoder{spare: sync.Pool{New: func() any { return &batch{} }}}
+func (c *cursor) decode(s *stretch, parents []parent) *decoder {
+	d := &decoder{parents: parents, spare: sync.Pool{New: func() any { return &batch{} }}}
 	count := len(c.table.Columns) + hiddenColumns
 	if c.table.summary != nil {
 		count += len(c.table.summary.Partials)
@@ -71,14 +77,20 @@ func (c *cursor) decode(s *stretch) *decoder {
 		}
 	}
 	d.pipeline = startPipeline(c.table.host.ctx, s.divide(pieceSize), func(n int, yield func(*batch) error) error {
-		b := d.spare.Get().(*batch)
+		b, finders := d.spare.Get().(*batch), make([]*tree.Cursor, len(parents))
+		for i, p := range parents {
+			finders[i] = p.rows.Cursor()
+		}
 		err := s.read(n, func(row *reader) error {
 			for _, i := range d.columns {
 				var v value.Value
 				v, b.texts = keep(row.column(i), b.texts)
 				b.values = append(b.values, v)
 			}
-			if len(b.texts)+40*len(b.values) < batchBytes {
+			for i, p := range parents {
+				p.fetch(b, row, finders[i])
+			}
+			if len(b.texts)+32*len(b.values) < batchBytes {
 				return nil
 			}
 			full := b
@@ -90,11 +102,14 @@ func (c *cursor) decode(s *stretch) *decoder {
 		}
 		return yield(b)
 	})
+	if len(parents) > 0 {
+		c.table.host.fetching = append(c.table.host.fetching, d)
+	}
 	return d
 }
 
 func (d *decoder) next() (done bool, err error) {
-	for d.rest = d.rest[min(len(d.columns), len(d.rest)):]; len(d.rest) == 0; d.rest = d.batch.values {
+	for d.rest = d.rest[min(len(d.columns)+2*len(d.parents), len(d.rest)):]; len(d.rest) == 0; d.rest = d.batch.values {
 		if b := d.batch; b != nil {
 			b.values, b.texts = b.values[:0], b.texts[:0]
 			d.spare.Put(b)

@@ -34,11 +34,16 @@ type Host struct {
 	editor *table.Editor
 	err    error
 	joins  map[joinID]*hashJoin
+	// lookups counts how often the statement has sought one row of each table, and fetching are the decoders that
+	// find such rows beforehand.
+	lookups  map[*table.Layout]int
+	fetching []*decoder
 }
 
 // Begin points the tables at an editor, which must not change until End.
 func (h *Host) Begin(ctx context.Context, editor *table.Editor) {
 	h.ctx, h.editor, h.err, h.joins = ctx, editor, nil, map[joinID]*hashJoin{}
+	h.lookups, h.fetching = map[*table.Layout]int{}, nil
 }
 
 // End frees what the statement built.

@@ -36,10 +36,21 @@ func (r *reader) load(s *span, entry *tree.Cursor) (ok bool, err error) {
 	} else if key, err = r.follow(s.path, key); err != nil {
 		return false, err
 	}
-	if err := r.Reset(key, r.cells); err != nil {
+	return r.turn(key, r.cells, s.tests)
+}
+
+// turn turns to a row, and reports whether it passes some tests.
+func (r *reader) turn(key, cells []byte, tests []test) (ok bool, err error) {
+	r.cells = cells
+	if err := r.Reset(key, cells); err != nil {
 		return false, err
 	}
-	return passesAll(s.tests, r.Row), nil
+	for i := range tests {
+		if !tests[i].passes(r.Column(tests[i].column)) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // follow sets r.cells for an index's entry, and returns the row's key.
@@ -62,15 +73,6 @@ func (r *reader) follow(p *table.Path, entry []byte) (key []byte, err error) {
 		return nil, r.rows.Err()
 	}
 	return nil, fmt.Errorf("%w: an index of %s lists %s, which is not there", chunk.ErrCorrupt, r.layout.Name, r.layout.DescribeKey(r.key))
-}
-
-func passesAll(tests []test, row *table.Row) bool {
-	for i := range tests {
-		if !tests[i].passes(row.Column(tests[i].column)) {
-			return false
-		}
-	}
-	return true
 }
 
 // needsRows reports whether a plan reads a column that the entries of its index don't hold.

@@ -141,6 +141,14 @@ func (c *cursor) start() error {
 			return c.nextMatch()
 		}
 	}
+	if c.span.single {
+		if cells, ok := c.table.host.fetched(c.table.Layout, c.span.prefix); ok {
+			c.reader.built = append(c.reader.built[:0], cells...)
+			ok, err := c.reader.turn(c.span.prefix, c.reader.built, c.span.tests)
+			c.done = !ok
+			return err
+		}
+	}
 	if c.plan.reverse {
 		return c.settle(c.walk.SeekBefore(c.span.end()))
 	}
@@ -251,8 +259,7 @@ func (c *cursor) nextMatch() error {
 		if c.done = key == nil; c.done {
 			return err
 		}
-		c.reader.cells = cells
-		if err := c.reader.Reset(key, cells); err != nil || passesAll(c.tests, c.reader.Row) {
+		if ok, err := c.reader.turn(key, cells, c.tests); ok || err != nil {
 			return err
 		}
 	}

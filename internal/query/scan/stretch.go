@@ -20,16 +20,9 @@ type stretch struct {
 // stretch returns the rest of the cursor's span, from the entry that it is on.
 func (c *cursor) stretch() (*stretch, error) {
 	s := &stretch{table: c.table, span: &c.span, fetch: c.reader.rows != nil, reverse: c.plan.reverse}
-	flush := func(path int) (tree.Tree, error) {
-		entries, err := c.table.entries(path)
-		if err != nil {
-			return tree.Tree{}, err
-		}
-		return entries.Flush(c.table.host.ctx)
-	}
 	var err error
-	if s.rows, err = flush(0); err == nil {
-		s.entries, err = flush(slices.Index(c.table.Paths, c.span.path))
+	if s.rows, err = c.table.flushed(0); err == nil {
+		s.entries, err = c.table.flushed(slices.Index(c.table.Paths, c.span.path))
 	}
 	if err == nil {
 		s.from, s.to, err = c.span.ranks(s.entries)
@@ -80,4 +73,13 @@ func (s *stretch) read(n int, visit func(*reader) error) error {
 		}
 	}
 	return walk.Err()
+}
+
+// flushed returns the entries of the table's path number n as a tree, which other goroutines can read.
+func (t *stored) flushed(n int) (tree.Tree, error) {
+	entries, err := t.entries(n)
+	if err != nil {
+		return tree.Tree{}, err
+	}
+	return entries.Flush(t.host.ctx)
 }

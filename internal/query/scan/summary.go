@@ -156,8 +156,8 @@ func (s *summarizer) next() (done bool, err error) {
 		}
 	}
 	_, key, cells := s.groups.row(s.at)
-	s.row.cells = cells
-	return false, s.row.Reset(key, cells)
+	_, err = s.row.turn(key, cells, nil)
+	return false, err
 }
 
 func (s *summarizer) refill() error {

@@ -1,0 +1,74 @@
+package scan
+
+import (
+	"bytes"
+	"slices"
+
+	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
+	"tabletrail/internal/value"
+)
+
+// A join looks up each row's parent on SQLite's one core, and in a large table each lookup costs a leaf. So once a
+// statement has shown that it does that, the goroutines that read the children ahead fetch the parents too.
+
+// A parent is a table whose rows a decoder fetches along with its own.
+type parent struct {
+	link *table.Link
+	rows tree.Tree
+}
+
+// joinedParents returns the large tables that the statement has been looking up about as often as the cursor moved.
+func (c *cursor) joinedParents() (parents []parent, err error) {
+	h := c.table.host
+	for _, link := range h.editor.Catalog().Links() {
+		if link.Child != c.table.Layout || h.lookups[link.Target] < c.visited/2 || !slices.Equal(link.TargetColumns, link.Target.KeyColumns) ||
+			slices.ContainsFunc(link.ChildColumns, func(i int) bool { return !c.plan.uses(i) }) {
+			continue
+		}
+		if size, err := h.Size(link.Target); err != nil {
+			return nil, err
+		} else if size < fetchParentsFrom {
+			continue
+		}
+		rows, err := (&stored{Layout: link.Target, host: h}).flushed(0)
+		if err != nil {
+			return nil, err
+		}
+		parents = append(parents, parent{link, rows})
+	}
+	return parents, nil
+}
+
+// fetchParentsFrom is the size of a table below which its leaves stay in the cache.
+const fetchParentsFrom = 10_000
+
+// fetch adds the key and the cells of a row's parent to a batch, or two NULLs if it finds none. An error is left
+// for the join's own lookup to meet.
+func (p parent) fetch(b *batch, row *reader, finder *tree.Cursor) {
+	start := len(b.texts)
+	for _, i := range p.link.ChildColumns {
+		if v := row.Column(i); !v.IsNull() {
+			b.texts = value.AppendKey(b.texts, v)
+		}
+	}
+	var key, cells value.Value
+	if wanted := b.texts[start:]; finder.Seek(wanted) && bytes.Equal(finder.Key(), wanted) {
+		key = value.Blob(wanted)
+		cells, b.texts = keep(value.Blob(finder.Value()), b.texts)
+	}
+	b.values = append(b.values, key, cells)
+}
+
+// fetched returns the cells of a row, if it is the parent of a row that a decoder is on.
+func (h *Host) fetched(l *table.Layout, key []byte) (cells []byte, ok bool) {
+	h.lookups[l]++
+	for _, d := range h.fetching {
+		for n, p := range d.parents {
+			if at := len(d.columns) + 2*n; p.link.Target == l && at < len(d.rest) && bytes.Equal(d.rest[at].Bytes(), key) {
+				return d.rest[at+1].Bytes(), true
+			}
+		}
+	}
+	return nil, false
+}
