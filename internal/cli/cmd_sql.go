@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -92,4 +94,15 @@ func (p *prefixed) Write(b []byte) (int, error) {
 	}
 	p.prefix = ""
 	return p.out.Write(b)
+}
+
+// shieldComments keeps SQL that starts with a comment from being taken for a flag.
+func shieldComments(args []string) []string {
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if name, _, _ := strings.Cut(arg, "="); strings.HasPrefix(name, "--") && strings.ContainsAny(name, " \n") && slices.Contains(args[:i], "sql") {
+			args[i] = " " + arg
+		}
+	}
+	return args
 }

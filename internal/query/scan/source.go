@@ -101,7 +101,7 @@ func (c *sourceCursor) Filter(number int, _ string, args ...sqlite3.Value) error
 	_ = c.Close()
 	t, p := c.table, c.table.plans.list[number]
 	c.tests, c.kept = bindAll(c.tests[:0], c.kept[:0], p.terms, args)
-	given, same := make([]value.Value, len(t.Columns)), c.given != nil
+	given, same := make([]value.Value, len(t.Columns)), true
 	for n := range c.tests[:p.fixed] {
 		test := &c.tests[n]
 		switch column := t.Columns[test.column]; {
@@ -113,10 +113,10 @@ func (c *sourceCursor) Filter(number int, _ string, args ...sqlite3.Value) error
 		default:
 			given[test.column] = test.operand.Clone()
 		}
-		same = same && given[test.column].Equal(c.given[test.column])
+		same = same && (c.given == nil || given[test.column].Equal(c.given[test.column]))
 	}
 	c.given, c.matches.join = given, nil
-	if same || p.fixed == 0 {
+	if same {
 		join, err := c.join(p)
 		if err != nil {
 			return t.host.fail(err)

@@ -55,7 +55,7 @@ func TestSource(t *testing.T) {
 		}
 		var host Host
 		dir, yielded := t.TempDir(), 0
-		host.Begin(t.Context(), table.NewEnv(chunk.NewMemory(), func() string { return dir }, nil).Empty().Edit())
+		host.Begin(t.Context(), table.NewEnv(&chunk.Memory{}, func() string { return dir }, nil).Empty().Edit())
 		if err := host.RegisterSource(conn, "squares", squares(&yielded, c.padding)); err != nil {
 			t.Fatal(err)
 		}
