@@ -20,17 +20,34 @@ type sqlDriver struct{}
 
 // OpenConnector opens the database once, for all of a pool's connections.
 func (sqlDriver) OpenConnector(source string) (driver.Connector, error) {
-	dir, at, _ := strings.Cut(source, "?at=")
-	db, err := Open(dir)
+	c, err := openSource(source)
 	if err != nil {
 		return nil, err
 	}
-	return &connector{db: db, at: at, owns: true}, nil
+	return c, nil
 }
 
-func (sqlDriver) Open(string) (driver.Conn, error) {
-	return nil, errors.New("tabletrail: open connections through sql.Open or OpenConnector")
+// Open opens the database for one connection. database/sql doesn't call it, but some wrappers of drivers do.
+func (sqlDriver) Open(source string) (driver.Conn, error) {
+	c, err := openSource(source)
+	if err != nil {
+		return nil, err
+	}
+	return loneConn{c.connect(), c}, nil
 }
+
+func openSource(source string) (*connector, error) {
+	dir, at, _ := strings.Cut(source, "?at=")
+	db, err := Open(dir)
+	return &connector{db: db, at: at, owns: true}, err
+}
+
+type loneConn struct {
+	conn
+	source *connector
+}
+
+func (c loneConn) Close() error { return errors.Join(c.conn.Close(), c.source.Close()) }
 
 type connector struct {
 	db *DB
@@ -41,9 +58,9 @@ type connector struct {
 
 func (c *connector) Driver() driver.Driver { return sqlDriver{} }
 
-func (c *connector) Connect(context.Context) (driver.Conn, error) {
-	return conn{query.NewSession(c.db.repo, query.Options{At: c.at})}, nil
-}
+func (c *connector) Connect(context.Context) (driver.Conn, error) { return c.connect(), nil }
+
+func (c *connector) connect() conn { return conn{query.NewSession(c.db.repo, query.Options{At: c.at})} }
 
 func (c *connector) Close() error {
 	if !c.owns {

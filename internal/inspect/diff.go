@@ -187,4 +187,3 @@ func (d *Diff) Only(name string) error {
 
 // Kind says whether the table as a whole was added, deleted or changed.
 func (t TableDiff) Kind() Kind { return kindOf(t.From != nil, t.To != nil) }
-
