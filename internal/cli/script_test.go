@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"tabletrail": func() { os.Exit(Main(os.Args[1:])) }})
+}
+
+// testEnv is what the program under test is given beside PATH. It names no host, and keeps the race detector from
+// idling for a second at each exit.
+func testEnv() []string {
+	return []string{"TABLETRAIL_DATE=2026-05-04T09:30:00+01:00", "GORACE=atexit_sleep_ms=0"}
+}
+
+// TestScripts runs the terminal sessions in testdata. Beyond testscript's own commands they have:
+//
+//	exits CODE ARGS...   run tabletrail, which must end with this exit code
+//	field NAME [VAR]     standard output must be one JSON object with this field; its value goes to $VAR
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:           "testdata",
+		UpdateScripts: os.Getenv("UPDATE_SCRIPTS") != "",
+		Setup: func(env *testscript.Env) error {
+			env.Vars = append(append(env.Vars, testEnv()...), "TABLETRAIL_AUTHOR=Ana")
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "field": field},
+	})
+}
+
+func exitCodeOf(err error) (int, error) {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		return exit.ExitCode(), nil
+	}
+	return 0, err
+}
+
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	code, err := exitCodeOf(ts.Exec("tabletrail", args[1:]...))
+	if ts.Check(err); strconv.Itoa(code) != args[0] {
+		ts.Fatalf("the exit code is %d", code)
+	}
+}
+
+func field(ts *testscript.TestScript, _ bool, args []string) {
+	var object map[string]json.RawMessage
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), &object))
+	text, ok := object[args[0]]
+	if !ok {
+		ts.Fatalf("there is no field %s", args[0])
+	}
+	if len(args) > 1 {
+		ts.Setenv(args[1], strings.Trim(string(text), `"`))
+	}
+}
