@@ -31,7 +31,7 @@ func TestScripts(t *testing.T) {
 		Dir:           "testdata",
 		UpdateScripts: os.Getenv("UPDATE_SCRIPTS") != "",
 		Setup: func(env *testscript.Env) error {
-			env.Vars = append(append(env.Vars, testEnv()...), "TABLETRAIL_AUTHOR=Ana")
+			env.Vars = append(append(env.Vars, testEnv()...), "TABLETRAIL_AUTHOR=Ana", "ESC=\x1b")
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "field": field},

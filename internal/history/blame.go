@@ -33,7 +33,7 @@ func (l *Lineage) Blame(ctx context.Context, key []value.Value) ([]*Commit, erro
 
 // writers returns who wrote each cell of the row in stage i, given the same for all earlier stages.
 func (t *trace) writers(i int, earlier [][]*Commit) ([]*Commit, error) {
-	s, cells := &t.stages[i], t.marks[i].cells
+	s, cells := t.stages[i], t.marks[i].cells
 	if shared := t.sharedWriters(s, cells, earlier); shared != nil {
 		return shared, nil
 	}
@@ -42,8 +42,7 @@ func (t *trace) writers(i int, earlier [][]*Commit) ([]*Commit, error) {
 		return nil, err
 	}
 	list := make([]*Commit, len(s.layout.Columns))
-	for _, h := range s.Parents {
-		parent := t.places[h]
+	for _, parent := range s.parents {
 		before, err := t.carried(parent, s)
 		if before == nil && err == nil {
 			continue
@@ -54,11 +53,11 @@ func (t *trace) writers(i int, earlier [][]*Commit) ([]*Commit, error) {
 		if err != nil {
 			return nil, err
 		}
-		for column, source := range table.MatchColumns(t.stages[parent].layout, s.layout) {
+		for column, source := range table.MatchColumns(parent.layout, s.layout) {
 			if source < 0 || !bytes.Equal(was.Raw(column), now.Raw(column)) {
 				continue
 			}
-			if writer := earlier[parent][source]; list[column] == nil || newestFirst(writer, list[column]) < 0 {
+			if writer := earlier[parent.place][source]; list[column] == nil || newestFirst(writer, list[column]) < 0 {
 				list[column] = writer
 			}
 		}
@@ -73,12 +72,11 @@ func (t *trace) writers(i int, earlier [][]*Commit) ([]*Commit, error) {
 
 // sharedWriters returns the writers of the row in the parents of s, if they and s all agree. Most stages end here.
 func (t *trace) sharedWriters(s *stage, cells []byte, earlier [][]*Commit) (shared []*Commit) {
-	for _, h := range s.Parents {
-		parent := t.places[h]
-		if t.stages[parent].era != s.era || !same(t.marks[parent].cells, cells) || shared != nil && !slices.Equal(shared, earlier[parent]) {
+	for _, parent := range s.parents {
+		if parent.era != s.era || !same(t.marks[parent.place].cells, cells) || shared != nil && !slices.Equal(shared, earlier[parent.place]) {
 			return nil
 		}
-		shared = earlier[parent]
+		shared = earlier[parent.place]
 	}
 	return shared
 }

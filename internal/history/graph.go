@@ -38,11 +38,8 @@ func (g *Graph) Load(h chunk.Hash) (*Commit, error) {
 	if c != nil {
 		return c, nil
 	}
-	refs, payload, err := chunk.Load(g.Env.Trees.Chunks(), h, chunk.KindCommit)
+	c, err := g.read(h)
 	if err != nil {
-		return nil, err
-	}
-	if c, err = decodeCommit(h, refs, payload); err != nil {
 		return nil, err
 	}
 	g.mu.Lock()
@@ -52,6 +49,15 @@ func (g *Graph) Load(h chunk.Hash) (*Commit, error) {
 	}
 	g.commits[h] = c
 	return c, nil
+}
+
+// read is Load without the cache.
+func (g *Graph) read(h chunk.Hash) (*Commit, error) {
+	refs, payload, err := chunk.Load(g.Env.Trees.Chunks(), h, chunk.KindCommit)
+	if err != nil {
+		return nil, err
+	}
+	return decodeCommit(h, refs, payload)
 }
 
 // Catalog returns a commit's schemas, without building any table.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,16 +19,27 @@ type Lineage struct {
 	Layout *table.Layout
 
 	graph *Graph
-	// stages has every commit, each after its parents, and places says where.
-	stages []stage
-	places map[chunk.Hash]int32
+	// stages has every commit, each after its parents. byHash finds them.
+	stages []*stage
+	byHash map[chunk.Hash]*stage
 }
 
 // A stage is the table in one commit.
 type stage struct {
 	*Commit
 	*era
-	own change
+	own     change
+	parents []*stage
+	// place is its position in the lineage.
+	place int
+}
+
+// base returns the stage that this one's edits start from, or nil.
+func (s *stage) base() *stage {
+	if len(s.parents) == 0 {
+		return nil
+	}
+	return s.parents[s.against]
 }
 
 // An era is the table in all the commits that have one catalog.
@@ -53,35 +65,54 @@ func (g *Graph) Lineage(ctx context.Context, head *Commit, name string) (*Lineag
 		return nil, fmt.Errorf("%w in commit %s: %s", table.ErrNoTable, head.Hash.Short(), name)
 	}
 	eras := map[chunk.Hash]*era{head.Catalog: l.newEra(catalog, catalog.Position(name))}
-	waiting := map[chunk.Hash]*era{head.Hash: eras[head.Catalog]} // for each commit to come, a child's era
-	for c, err := range g.Log(head) {
-		if err == nil {
-			err = ctx.Err()
-		}
-		if err == nil && eras[c.Catalog] == nil {
-			eras[c.Catalog], err = l.eraBefore(c, waiting[c.Hash])
-		}
-		if err != nil {
+	l.byHash = make(map[chunk.Hash]*stage, min(head.Height, 1<<20))
+	l.add(head, eras[head.Catalog])
+	for i := 0; i < len(l.stages); i++ {
+		if err := cmp.Or(ctx.Err(), l.addParents(l.stages[i], eras)); err != nil {
 			return nil, err
 		}
-		s := stage{Commit: c, era: eras[c.Catalog]}
-		if i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == s.position }); i >= 0 {
-			s.own = c.tables[i]
-		}
-		delete(waiting, c.Hash)
-		for _, p := range c.Parents {
-			if other := waiting[p]; other == nil || other.layout == nil {
-				waiting[p] = s.era
-			}
-		}
-		l.stages = append(l.stages, s)
 	}
-	slices.Reverse(l.stages)
-	l.places = make(map[chunk.Hash]int32, len(l.stages))
+	slices.Reverse(l.stages) // nearly in order already
+	slices.SortFunc(l.stages, func(a, b *stage) int {
+		if a.Height != b.Height {
+			return cmp.Compare(a.Height, b.Height)
+		}
+		return newestFirst(b.Commit, a.Commit)
+	})
 	for i, s := range l.stages {
-		l.places[s.Hash] = int32(i)
+		s.place = i
 	}
 	return l, nil
+}
+
+func (l *Lineage) add(c *Commit, e *era) *stage {
+	s := &stage{Commit: c, era: e}
+	if i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == e.position }); i >= 0 {
+		s.own = c.tables[i]
+	}
+	l.stages, l.byHash[c.Hash] = append(l.stages, s), s
+	return s
+}
+
+func (l *Lineage) addParents(s *stage, eras map[chunk.Hash]*era) error {
+	for _, h := range s.Parents {
+		parent := l.byHash[h]
+		if parent == nil {
+			c, err := l.graph.read(h)
+			if err == nil && eras[c.Catalog] == nil {
+				eras[c.Catalog], err = l.eraBefore(c, s.era)
+			}
+			if err != nil {
+				return err
+			}
+			parent = l.add(c, eras[c.Catalog])
+		}
+		if parent.Height >= s.Height {
+			return fmt.Errorf("%w: commit %s is no higher than its parent", chunk.ErrCorrupt, s.Hash.Short())
+		}
+		s.parents = append(s.parents, parent)
+	}
+	return nil
 }
 
 // eraBefore finds the table in c, given where a child has it. If the child lacks it, only its identity counts.
@@ -105,8 +136,6 @@ func (l *Lineage) newEra(catalog *table.Catalog, position int) *era {
 	}
 	return e
 }
-
-func (l *Lineage) stage(h chunk.Hash) *stage { return &l.stages[l.places[h]] }
 
 // encodeKey returns the start of the keys, in era e, of rows whose first key columns hold these values. It returns
 // false if the era has other key columns, or types that can't hold the values.

@@ -79,10 +79,10 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 		all := randomHistory(t, rand.New(rand.NewPCG(seed, 3)), g)
 		head := all[len(all)-1]
 		lineage := must(g.Lineage(t.Context(), head.commit, "t"))
-		list := func(k int64, key ...value.Value) (lines []string, commits []*Commit) {
+		list := func(k int64, key ...value.Value) (lines []string, commits []chunk.Hash) {
 			for v, err := range lineage.Versions(t.Context(), key) {
 				if must(v, err).Row()[0].Int() == k {
-					lines, commits = append(lines, fmt.Sprint(v.Commit.Time.Unix(), v.Old, v.New)), append(commits, v.Commit)
+					lines, commits = append(lines, fmt.Sprint(v.Commit.Time.Unix(), v.Old, v.New)), append(commits, v.Commit.Hash)
 				}
 			}
 			return lines, commits
@@ -103,7 +103,7 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 						edited = edited || slices.Equal(must(c, err).Key, value.AppendKey(nil, value.Int(k)))
 					}
 				}
-				if edited != slices.Contains(commits, v.commit) {
+				if edited != slices.Contains(commits, v.commit.Hash) {
 					t.Fatalf("seed %d, row %d: commit %d edited it is %v, but the versions are %q", seed, k, v.commit.Time.Unix(), edited, scanned)
 				}
 			}

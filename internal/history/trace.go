@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
@@ -23,8 +25,8 @@ type trace struct {
 type mark struct {
 	// edit is what the commit's own tree says of the row, if anything. A whole table gives no Old.
 	edit *tree.Change
-	// edited is the nearest stage with an edit among this one and those that it is built on, or -1.
-	edited int32
+	// edited is the nearest stage with an edit among this one and those that it is built on, if there is one.
+	edited *stage
 	// cells is the row, or nil if there is none.
 	cells []byte
 }
@@ -40,12 +42,12 @@ func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) 
 	const batch = 512
 	err := table.Each(ctx, (len(l.stages)+batch-1)/batch, func(_ context.Context, n int) (err error) {
 		for i := n * batch; i < min((n+1)*batch, len(l.stages)) && err == nil; i++ {
-			t.marks[i].edit, err = t.lookUp(&l.stages[i])
+			t.marks[i].edit, err = t.lookUp(l.stages[i])
 		}
 		return err
 	})
 	for i := 0; i < len(l.stages) && err == nil; i++ {
-		err = t.step(ctx, i)
+		err = t.step(ctx, l.stages[i])
 	}
 	return t, err
 }
@@ -66,55 +68,63 @@ func (t *trace) lookUp(s *stage) (*tree.Change, error) {
 	return &edit, err
 }
 
-func (t *trace) step(ctx context.Context, i int) (err error) {
-	s, m := &t.stages[i], &t.marks[i]
+func (t *trace) step(ctx context.Context, s *stage) (err error) {
+	m := &t.marks[s.place]
 	if m.edit != nil {
-		m.edited, m.cells = int32(i), m.edit.New
+		m.edited, m.cells = s, m.edit.New
 		return nil
 	}
-	if m.edited = -1; len(s.Parents) == 0 {
+	if m.edited = t.lastEdited(s.base()); t.keys[s.era] == nil {
 		return nil
 	}
-	parent := t.places[s.Against()]
-	if m.edited = t.marks[parent].edited; t.keys[s.era] == nil {
-		return nil
-	}
-	if lent := t.lastBorrowed(s); lent != nil {
+	lent, err := t.lastBorrowed(s)
+	if lent != nil {
 		m.cells = lent.New
-		return nil
+	} else if err == nil {
+		m.cells, err = t.inherited(ctx, s)
 	}
-	m.cells, err = t.inherited(ctx, s, parent)
 	return err
 }
 
+func (t *trace) lastEdited(s *stage) *stage {
+	if s == nil {
+		return nil
+	}
+	return t.marks[s.place].edited
+}
+
 // lastBorrowed returns the last edit of the row among those that a merge takes over, or nil.
-func (t *trace) lastBorrowed(s *stage) *tree.Change {
+func (t *trace) lastBorrowed(s *stage) (*tree.Change, error) {
 	for _, r := range slices.Backward(s.borrowed) {
-		tip := t.places[r.tip]
-		for at := t.marks[tip].edited; at >= 0 && t.stages[at].Height+uint64(r.count) > t.stages[tip].Height; {
-			lender := &t.stages[at]
+		tip := t.byHash[r.tip]
+		if tip == nil {
+			return nil, fmt.Errorf("%w: commit %s borrows from one that is no ancestor", chunk.ErrCorrupt, s.Hash.Short())
+		}
+		for lender := t.lastEdited(tip); lender != nil && lender.Height+uint64(r.count) > tip.Height; lender = t.lastEdited(lender.base()) {
 			if !lender.own.whole && table.SameSchema(lender.layout, s.layout) {
-				return t.marks[at].edit
+				return t.marks[lender.place].edit, nil
 			}
-			at = t.marks[t.places[lender.Against()]].edited
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // inherited returns the row as s has it from the parent that it is built on, before any edit. Where keys were
 // rewritten, any row might have become this one, and only the parent's snapshot can tell.
-func (t *trace) inherited(ctx context.Context, s *stage, parent int32) ([]byte, error) {
-	from := &t.stages[parent]
+func (t *trace) inherited(ctx context.Context, s *stage) ([]byte, error) {
+	from := s.base()
+	if from == nil {
+		return nil, nil
+	}
 	if from.era == s.era {
-		return t.marks[parent].cells, nil
+		return t.marks[from.place].cells, nil
 	}
 	source := table.MatchTables(from.catalog, s.catalog)[s.position]
 	if source < 0 {
 		return nil, nil
 	}
 	if source == from.position && t.keys[from.era] != nil && table.NewConverter(from.layout, s.layout).SameKeys() {
-		return t.carried(parent, s)
+		return t.carried(from, s)
 	}
 	rows, err := t.startOf(ctx, s)
 	if err != nil {
@@ -125,8 +135,8 @@ func (t *trace) inherited(ctx context.Context, s *stage, parent int32) ([]byte, 
 }
 
 // carried returns the row of one stage in the layout of a later one, or nil if it is not the same row there.
-func (t *trace) carried(from int32, to *stage) ([]byte, error) {
-	e, cells := t.stages[from].era, t.marks[from].cells
+func (t *trace) carried(from, to *stage) ([]byte, error) {
+	e, cells := from.era, t.marks[from.place].cells
 	if cells == nil || e == to.era {
 		return cells, nil
 	}
@@ -141,11 +151,10 @@ func (t *trace) carried(from int32, to *stage) ([]byte, error) {
 
 // startOf returns the rows that a stage's edits start from. It builds the parent's snapshot, if that has the table.
 func (l *Lineage) startOf(ctx context.Context, s *stage) (rows tree.Tree, err error) {
-	none := l.graph.Env.Trees.Open(change{}.root)
-	if len(s.Parents) == 0 {
+	none, parent := l.graph.Env.Trees.Open(chunk.Hash{}), s.base()
+	if parent == nil {
 		return none, nil
 	}
-	parent := l.stage(s.Against())
 	source := table.MatchTables(parent.catalog, s.catalog)[s.position]
 	if source < 0 {
 		return none, nil

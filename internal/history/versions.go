@@ -29,7 +29,7 @@ func (l *Lineage) Versions(ctx context.Context, key []value.Value) iter.Seq2[Ver
 			v.row, err = l.trace(ctx, key)
 		}
 		for i, more := 0, true; i < len(l.stages) && more && err == nil; i++ {
-			if s := &l.stages[i]; s.own.whole || !s.own.root.IsZero() {
+			if s := l.stages[i]; s.own.whole || !s.own.root.IsZero() {
 				more, err = v.visit(ctx, i, yield)
 			}
 		}
@@ -49,7 +49,7 @@ type versions struct {
 }
 
 func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) bool) (more bool, err error) {
-	s := &v.stages[i]
+	s := v.stages[i]
 	if v.row != nil && s.sameKeys && v.row.marks[i].edit == nil {
 		return true, nil
 	}
@@ -83,7 +83,7 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 
 // changes returns what stage i itself did to the wanted rows, and perhaps to others.
 func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
-	s := &v.stages[i]
+	s := v.stages[i]
 	if v.row != nil && s.sameKeys {
 		return v.row.change(ctx, i), nil
 	}
@@ -102,10 +102,10 @@ func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
 // change yields what stage i, which has an edit, did to the row.
 func (t *trace) change(ctx context.Context, i int) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		s, c := &t.stages[i], *t.marks[i].edit
+		s, c := t.stages[i], *t.marks[i].edit
 		var err error
-		if s.own.whole && len(s.Parents) > 0 {
-			c.Old, err = t.inherited(ctx, s, t.places[s.Against()])
+		if s.own.whole {
+			c.Old, err = t.inherited(ctx, s)
 		}
 		if err != nil || !s.own.whole || !same(c.Old, c.New) {
 			yield(c, err)
