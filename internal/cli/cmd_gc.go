@@ -31,8 +31,8 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 				return usageError{fmt.Errorf("a grace of %v is below zero", o.Grace)}
 			case onHost:
 				return a.cleanHost(ctx, r, argOr(args, 0, repo.Origin), o)
-			case len(args) > 0 || o.DryRun:
-				return usageError{errors.New("a remote's name and --dry-run go with --remote")}
+			case len(args) > 0 || o.DryRun || o.Snapshot:
+				return usageError{errors.New("a remote's name, --dry-run and --snapshot go with --remote")}
 			}
 			freed, err := r.Collect(ctx)
 			if err != nil {
@@ -45,6 +45,7 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 	cmd.Flags().BoolVar(&onHost, "remote", false, "clean the host instead of this laptop")
 	cmd.Flags().DurationVar(&o.Grace, "grace", remote.DefaultGrace, "leave alone the host's files that are younger than this")
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only say what would go from the host")
+	cmd.Flags().BoolVar(&o.Snapshot, "snapshot", false, "write a snapshot for new clones now, not only once it saves them time on a field link")
 	return cmd
 }
 
@@ -68,6 +69,9 @@ func (a *app) cleanHost(ctx context.Context, r *repo.Repo, name string, o remote
 	}
 	line = fmt.Sprintf("%s %s on %s (files removed: %d, small files joined: %d, expired tickets: %d)",
 		line, megabytes(out.Freed), name, c.Removed.Files, c.Joined, c.Tickets)
+	if c.Snapshot {
+		line += "\nnew clones get a snapshot of main"
+	}
 	if c.Spared.Files > 0 {
 		line += fmt.Sprintf("\n%s must wait until uploads that may still be going on are %v old", megabytes(c.Spared.Bytes), o.Grace.Round(time.Second))
 	}

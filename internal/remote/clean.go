@@ -32,6 +32,8 @@ type CleanOptions struct {
 	Grace time.Duration
 	// DryRun only reports.
 	DryRun bool
+	// Snapshot writes a snapshot for new clones even if one on a field link would gain nothing.
+	Snapshot bool
 }
 
 // A Tally counts files.
@@ -49,6 +51,8 @@ type Cleaned struct {
 	Written Tally `json:"written"`
 	// Joined counts the small packs and index files that were joined into larger ones.
 	Joined int `json:"joined"`
+	// Snapshot is set if a snapshot for new clones was written.
+	Snapshot bool `json:"snapshot"`
 	// Tickets counts the expired files that were deleted from the inbox.
 	Tickets int `json:"tickets"`
 	// Spared are the files that nothing names, but that a later cleanup must take.
@@ -59,7 +63,7 @@ type Cleaned struct {
 type cleaner struct {
 	*Host
 	Cleaned
-	grace time.Duration
+	o CleanOptions
 	// listed are the host's packs and index files at the time listedAt, by its own clock.
 	listed   map[fileName]bucket.File
 	listedAt time.Time
@@ -67,17 +71,17 @@ type cleaner struct {
 	read map[fileName]bool
 }
 
-// Clean removes from the host what abandoned pushes left and expired tickets, and joins small files. It is safe
-// beside any other call, itself included, and may be cut short anywhere.
+// Clean removes from the host what abandoned pushes left and expired tickets, joins small files, and may write a snapshot.
+// It is safe beside any other call, itself included, and may be cut short anywhere.
 func (h *Host) Clean(ctx context.Context, o CleanOptions) (Cleaned, error) {
-	c := &cleaner{Host: h, grace: o.Grace}
+	c := &cleaner{Host: h, o: o}
 	v, err := h.lookAtDatabase(ctx)
 	if err != nil {
 		return Cleaned{}, err
 	}
 	var change *rewrite
 	v, err = h.again(ctx, v, func(v *view) (err error) {
-		change, err = c.survey(ctx, v, o.DryRun)
+		change, err = c.survey(ctx, v)
 		return err
 	})
 	if err == nil && o.DryRun {
@@ -88,7 +92,7 @@ func (h *Host) Clean(ctx context.Context, o CleanOptions) (Cleaned, error) {
 		}
 	}
 	if err == nil {
-		err = c.sweepInbox(ctx, o.DryRun)
+		err = c.sweepInbox(ctx)
 	}
 	return c.Cleaned, err
 }
@@ -102,8 +106,8 @@ func (h *Host) lookAtDatabase(ctx context.Context) (*view, error) {
 	return v, err
 }
 
-// survey lists the host's files, and prepares the rewrite that joins the small ones, if that is worth it.
-func (c *cleaner) survey(ctx context.Context, v *view, dryRun bool) (*rewrite, error) {
+// survey lists the host's files, and prepares a rewrite if there is anything to join or a snapshot is due.
+func (c *cleaner) survey(ctx context.Context, v *view) (*rewrite, error) {
 	log, err := c.readWholeLog(ctx, v.manifest)
 	if err != nil {
 		return nil, err
@@ -118,7 +122,14 @@ func (c *cleaner) survey(ctx context.Context, v *view, dryRun bool) (*rewrite, e
 			c.listed[name] = f
 		}
 	}
-	return c.join(ctx, log, dryRun)
+	w := newRewrite(v.manifest)
+	if err = c.join(ctx, log, w); err == nil {
+		err = c.addSnapshot(ctx, v.manifest, w)
+	}
+	if err != nil || w.joined == 0 && w.snapshot == nil {
+		return nil, err
+	}
+	return w, nil
 }
 
 // older reports whether a listed file is at least this old.
@@ -154,13 +165,13 @@ func (c *cleaner) floorFor(m *manifest, names map[fileName]bool, grace time.Dura
 
 // fence swaps in the rewrite, if there is one, and the floor that the grace allows. With nothing to gain it makes no swap.
 func (c *cleaner) fence(ctx context.Context, v *view, change *rewrite) error {
-	if floor, blocked := c.floorFor(v.manifest, c.read, c.grace); change == nil && floor == v.floor && !blocked {
+	if floor, blocked := c.floorFor(v.manifest, c.read, c.o.Grace); change == nil && floor == v.floor && !blocked {
 		return nil
 	}
-	more, err := c.raise(ctx, change, max(c.grace, courtesy))
+	more, err := c.raise(ctx, change, max(c.o.Grace, courtesy))
 	if more && err == nil {
 		if err = sleep(ctx, courtesy); err == nil {
-			_, err = c.raise(ctx, nil, c.grace)
+			_, err = c.raise(ctx, nil, c.o.Grace)
 		}
 	}
 	return err
@@ -190,7 +201,7 @@ func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duratio
 			return nil, err
 		}
 		floor, _ := c.floorFor(next, log.names, spare)
-		wanted, blocked := c.floorFor(next, log.names, c.grace)
+		wanted, blocked := c.floorFor(next, log.names, c.o.Grace)
 		if more = wanted > floor; blocked || wanted > next.epoch {
 			next.epoch++
 		} else if floor == next.floor && !rewritten {
@@ -200,12 +211,16 @@ func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duratio
 		return next, nil
 	})
 	if moved && rewritten {
-		c.Joined, c.Written = change.joined, change.written
+		c.count(change)
 	}
 	if moved {
 		c.Written = Tally{c.Written.Files + folded.Files, c.Written.Bytes + folded.Bytes}
 	}
 	return more, err
+}
+
+func (c *cleaner) count(w *rewrite) {
+	c.Joined, c.Written, c.Snapshot = w.joined, w.written, w.snapshot != nil
 }
 
 // sweep deletes the listed files that are below the floor of the newest manifest, and that it doesn't name.
@@ -241,14 +256,14 @@ func (c *cleaner) doomed(names map[fileName]bool, floor uint64) (doomed []string
 func (c *cleaner) foresee(v *view, change *rewrite) {
 	names := maps.Clone(c.read)
 	if change != nil {
-		c.Joined, c.Written = change.joined, change.written
+		c.count(change)
 		maps.DeleteFunc(names, func(name fileName, _ bool) bool { return change.retired[name] })
 	}
-	floor, _ := c.floorFor(v.manifest, names, c.grace)
+	floor, _ := c.floorFor(v.manifest, names, c.o.Grace)
 	c.doomed(names, floor)
 }
 
-func (c *cleaner) sweepInbox(ctx context.Context, dryRun bool) error {
+func (c *cleaner) sweepInbox(ctx context.Context) error {
 	listing, err := c.bucket.List(ctx, inboxFolder)
 	if err != nil {
 		return err
@@ -260,7 +275,7 @@ func (c *cleaner) sweepInbox(ctx context.Context, dryRun bool) error {
 			expired = append(expired, f.Name)
 		}
 	}
-	if c.Tickets = len(expired); dryRun {
+	if c.Tickets = len(expired); c.o.DryRun {
 		return nil
 	}
 	return c.deleteAll(ctx, expired)

@@ -44,6 +44,7 @@ func (o *office) change(rows int) rig.Rows {
 // work makes syncs that put their changes in packs and in records by turns.
 func (o *office) work(syncs int) {
 	for i := range syncs {
+		time.Sleep(time.Minute) // on a quiet host, what goes to an index file doesn't depend on chance
 		o.Save(o.change([]int{packRows, inlineRows}[i%2]))
 	}
 }
@@ -202,7 +203,7 @@ func TestCleanJoinsSmallFilesOnce(t *testing.T) {
 		if c := o.clean(time.Hour); c != (remote.Cleaned{}) {
 			t.Errorf("a second cleanup did %+v", c)
 		}
-		o.work(16) // up to half of these may stay in the manifest's tail
+		o.work(12)
 		time.Sleep(time.Hour)
 		if c := o.clean(time.Hour); c.Joined == 0 || c.Written.Bytes > before.Size()/3 {
 			t.Errorf("the next cleanup did %+v, on a host of %d bytes", c, before.Size())

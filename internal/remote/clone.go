@@ -21,5 +21,8 @@ func (h *Host) Clone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := h.fetchSnapshot(ctx, h.current().snapshot); err != nil {
+		return err
+	}
 	return h.repo.Begin(ctx, head)
 }

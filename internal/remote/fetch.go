@@ -141,6 +141,12 @@ func (h *Host) enter(rec *record) error {
 
 // putLeaves stores the chunks of a pack that refer to nothing, and returns the rest, which must wait for earlier packs.
 func (h *Host) putLeaves(pack []byte, what string) (linked [][]byte, err error) {
+	size, _, err := packHeader(pack, maxPack, what)
+	if err != nil {
+		return nil, err
+	}
+	_ = h.unpacking.Acquire(context.Background(), int64(size)) // it can't fail, and its holders wait for nobody
+	defer h.unpacking.Release(int64(size))
 	err = eachChunk(pack, maxPack, what, func(data []byte, refs chunk.Refs) error {
 		if refs.Len() > 0 {
 			linked = append(linked, bytes.Clone(data))

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/repo"
 )
 
@@ -40,6 +41,8 @@ type Host struct {
 	indexes    sync.Map // fileName to index
 	indexReads *semaphore.Weighted
 	window     *window
+	// unpacking counts the bytes of the packs that are unpacked at the moment.
+	unpacking *semaphore.Weighted
 	// fetching is held while the mirror is used.
 	fetching chan struct{}
 	mirror   *mirror
@@ -91,7 +94,8 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Host, error) {
 
 func newHost(r *repo.Repo, name string, b bucket.Bucket, o Options, m *mirror) *Host {
 	return &Host{repo: r, name: name, bucket: b, options: o, indexReads: semaphore.NewWeighted(2 * fanout), window: newWindow(),
-		fetching: make(chan struct{}, 1), mirror: m, identity: m.identity, newest: m.newest.generation, unconfirmed: m.newest.generation,
+		unpacking: semaphore.NewWeighted(maxPack),
+		fetching:  make(chan struct{}, 1), mirror: m, identity: m.identity, newest: m.newest.generation, unconfirmed: m.newest.generation,
 		witnessed: map[uint64]id{m.fetched.generation: m.fetched.id, m.newest.generation: m.newest.id}}
 }
 
@@ -128,7 +132,7 @@ func (h *Host) look(ctx context.Context) (*view, error) {
 	h.mu.Lock()
 	known, least, began := h.latest, h.newest, time.Now()
 	h.mu.Unlock()
-	options := bucket.GetOptions{}
+	options := bucket.GetOptions{Length: maxManifest + 1}
 	if known != nil {
 		options.IfNot = known.version
 	}
@@ -142,7 +146,7 @@ func (h *Host) look(ctx context.Context) (*view, error) {
 	case err != nil:
 		return nil, err
 	case len(got.Data) > maxManifest:
-		return nil, fmt.Errorf("the manifest is %w: %d bytes", bucket.ErrTooLarge, len(got.Data))
+		return nil, fmt.Errorf("%w: the manifest is %w: %d bytes", chunk.ErrCorrupt, bucket.ErrTooLarge, got.Size)
 	default:
 		if v.manifest, err = decodeManifest(got.Data); err != nil {
 			return nil, err

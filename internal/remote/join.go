@@ -31,24 +31,23 @@ func worthJoining[T any](files []T, size func(T) int64) []T {
 	return nil
 }
 
-// join uploads the rewrite that joins small packs and small index files, or returns nil if there are too few. It
+// join uploads, for w, the files that join small packs and small index files, unless there are too few. It
 // takes only records in index files that are older than the grace: laptops may be reading the rest right now.
-func (c *cleaner) join(ctx context.Context, log *wholeLog, dryRun bool) (*rewrite, error) {
+func (c *cleaner) join(ctx context.Context, log *wholeLog, w *rewrite) error {
 	old := len(log.leaves)
-	for old > 0 && !c.older(log.leaves[old-1].fileName, c.grace) {
+	for old > 0 && !c.older(log.leaves[old-1].fileName, c.o.Grace) {
 		old--
 	}
 	small := old
 	for small > 0 && log.leaves[small-1].size < leafTarget {
 		small--
 	}
-	w := newRewrite(log.manifest)
 	for _, l := range worthJoining(log.leaves[small:old], func(l leaf) int64 { return l.size }) {
 		w.retired[l.fileName] = true
 	}
 	groups := c.groupPacks(log.leaves[:old], w)
 	if w.joined = len(w.retired); w.joined == 0 {
-		return nil, nil
+		return nil
 	}
 	leaves := slices.Clone(log.leaves)
 	for i, l := range leaves {
@@ -56,19 +55,19 @@ func (c *cleaner) join(ctx context.Context, log *wholeLog, dryRun bool) (*rewrit
 			w.retired[l.fileName], leaves[i] = true, leafOf(l.records)
 		}
 	}
-	if dryRun {
-		return w, nil
+	if c.o.DryRun {
+		return nil
 	}
 	moved, err := c.joinPacks(ctx, w, groups)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for i, l := range leaves {
 		if l.size == 0 {
 			leaves[i].records = relocate(l.records, moved)
 		}
 	}
-	return w, c.writeLeaves(ctx, w, leaves)
+	return c.writeLeaves(ctx, w, leaves)
 }
 
 func packsOf(records []*record) (packs []file) {

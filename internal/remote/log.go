@@ -23,6 +23,8 @@ const (
 	foldAt = 3 << 10
 	// longTail is the size from which no record is added until it has been.
 	longTail = 7 << 10
+	// maxIndex is far above any index file that is written, and bounds what is read.
+	maxIndex = 2 * maxManifest
 )
 
 // A span is an index file, and the generations for which it is named. The file may also hold earlier ones, which
@@ -57,7 +59,7 @@ func readLog(r *wire.Reader, first, last uint64) (spans []span, records []*recor
 	for range r.Items(len(id{}) + len(digest{})) {
 		s := span{file: readFile(r), level: r.Below(maxLevel), first: first}
 		s.last = first + r.Uint()
-		r.Require(s.first <= s.last && s.last <= last)
+		r.Require(s.first <= s.last && s.last <= last && s.size <= maxIndex)
 		spans, first = append(spans, s), s.last+1
 	}
 	for range r.Items(len(id{})) {
@@ -86,8 +88,17 @@ func decodeIndex(data []byte, s span) (x index, err error) {
 	r := wire.NewReader(body)
 	first, last := r.Uint(), r.Uint()
 	x.spans, x.records = readLog(r, first, last)
-	r.Require(first <= s.first && last == s.last && !slices.ContainsFunc(x.spans, func(child span) bool { return child.level >= s.level }))
+	r.Require(x.fits(s))
 	return x, r.End(what)
+}
+
+// fits reports whether s can be the name of an index file that holds x.
+func (x index) fits(s span) bool {
+	if s.level == 0 {
+		return len(x.spans) == 0 && len(x.records) > 0 && x.records[0].generation <= s.first && x.records[len(x.records)-1].generation == s.last
+	}
+	return len(x.records) == 0 && len(x.spans) > 0 && x.spans[0].first <= s.first && x.spans[len(x.spans)-1].last == s.last &&
+		!slices.ContainsFunc(x.spans, func(child span) bool { return child.level >= s.level })
 }
 
 // records returns the log from one generation to the end of v. If cleanup has meanwhile removed an index file, the
@@ -124,7 +135,7 @@ func (h *Host) collect(ctx context.Context, x index, from uint64) ([]*record, er
 }
 
 func (h *Host) readIndex(ctx context.Context, s span) (index, error) {
-	if x, ok := h.indexes.Load(s.fileName); ok {
+	if x, ok := h.indexes.Load(s.fileName); ok && x.(index).fits(s) {
 		return x.(index), nil
 	}
 	if err := h.indexReads.Acquire(ctx, 1); err != nil {

@@ -39,12 +39,13 @@ type manifest struct {
 	generation uint64
 	// A new file's name carries the epoch that its writer read, and no swap begins to name a file below the floor.
 	epoch, floor uint64
-	// rewrites counts the swaps that replaced index files, and so stopped naming some files.
+	// rewrites counts the swaps that replaced index files or the snapshot, and so stopped naming some files.
 	rewrites uint64
 	// time is when the last swap was made, by the host's clock, in Unix seconds. Like the lander, it is only a hint.
-	time   int64
-	lander lander
-	index  []span
+	time     int64
+	lander   lander
+	snapshot snapshot
+	index    []span
 	// tail holds the records after the index: at least the last.
 	tail []*record
 }
@@ -85,6 +86,7 @@ func (m *manifest) encode() []byte {
 	w.Int(m.time)
 	w.Int(m.lander.time)
 	w.Bool(m.lander.leaving)
+	m.snapshot.write(&w)
 	writeLog(&w, m.index, m.tail)
 	sum := checksum(w)
 	return append(w, sum[:]...)
@@ -106,6 +108,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 	}
 	m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	m.lander.id, m.time, m.lander.time, m.lander.leaving = readID(r), r.Int(), r.Int(), r.Bool()
+	m.snapshot = readSnapshot(r)
 	m.index, m.tail = readLog(r, 1, m.generation)
 	r.Require(len(m.tail) > 0 && m.floor <= m.epoch && m.generation < math.MaxInt64)
 	return m, r.End("the manifest")

@@ -52,16 +52,25 @@ func encodePack(contents []byte) ([]byte, error) {
 	return pack, err
 }
 
-func unpack(pack []byte, limit int, what string) ([]byte, error) {
+// packHeader returns the size of a pack's contents, and their frame.
+func packHeader(pack []byte, limit int, what string) (int, []byte, error) {
 	body, err := afterHeader(pack, packMagic, what)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	size, n := binary.Uvarint(body)
 	if n <= 0 || size > uint64(limit) {
-		return nil, fmt.Errorf("%w: %s claims to hold more than %d bytes", chunk.ErrCorrupt, what, limit)
+		return 0, nil, fmt.Errorf("%w: %s claims to hold more than %d bytes", chunk.ErrCorrupt, what, limit)
 	}
-	contents, err := decompressor().DecodeAll(body[n:], make([]byte, 0, size))
+	return int(size), body[n:], nil
+}
+
+func unpack(pack []byte, limit int, what string) ([]byte, error) {
+	size, frame, err := packHeader(pack, limit, what)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := decompressor().DecodeAll(frame, make([]byte, 0, size))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", chunk.ErrCorrupt, what, err)
 	}

@@ -111,7 +111,7 @@ func (h *Host) reborn(ctx context.Context, v *view, keepLog bool, epoch uint64) 
 	if err != nil {
 		return nil, err
 	}
-	next.epoch, next.floor, next.lander = epoch+epochLeap, epoch+epochLeap, lander{}
+	next.epoch, next.floor, next.lander, next.snapshot = epoch+epochLeap, epoch+epochLeap, lander{}, snapshot{}
 	return next, nil
 }
 

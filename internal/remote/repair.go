@@ -57,7 +57,7 @@ func (a *audit) mend(rec *record, faults []error) (bool, error) {
 }
 
 // replacePacks rewrites the log so that each of these records names new packs, which hold the commits given for it.
-// A file's name is never used twice, so the damaged files are simply left to cleanup.
+// A file's name is never used twice, so the damaged files are simply left to cleanup. So is the snapshot.
 func (h *Host) replacePacks(ctx context.Context, commits map[uint64][]*history.Commit) error {
 	var change *rewrite
 	parcels := map[uint64]parcel{}
@@ -102,6 +102,7 @@ func (h *Host) rewriteWith(ctx context.Context, m *manifest, parcels map[uint64]
 		}
 	}
 	change := newRewrite(m)
+	change.snapshot = &snapshot{}
 	return change, h.writeLeaves(ctx, change, leaves)
 }
 

@@ -48,10 +48,8 @@ func (h *Host) readWholeLog(ctx context.Context, m *manifest) (*wholeLog, error)
 		return nil, err
 	}
 	log := &wholeLog{manifest: m, names: map[fileName]bool{}}
-	for _, rec := range slices.Concat(records, m.tail) {
-		for _, f := range rec.packs {
-			log.names[f.fileName] = true
-		}
+	for _, f := range slices.Concat(packsOf(records), packsOf(m.tail), m.snapshot.packs) {
+		log.names[f.fileName] = true
 	}
 	_, err = h.spansAfter(ctx, m.index, 0, func(s span) bool {
 		if log.names[s.fileName] = true; s.level == 0 {
@@ -91,7 +89,9 @@ func (h *Host) spansAfter(ctx context.Context, spans []span, cut uint64, open fu
 type rewrite struct {
 	// rewrites and epoch are those of the manifest that was read.
 	rewrites, epoch uint64
-	spans           []span
+	// spans, if there are any, start the new index, and snapshot, if set, replaces the old one.
+	spans    []span
+	snapshot *snapshot
 
 	// retired are the files that it leaves unnamed, of which joined counts the small ones.
 	retired map[fileName]bool
@@ -157,13 +157,14 @@ func (h *Host) splice(ctx context.Context, m *manifest, w *rewrite) (bool, error
 	if w == nil || w.rewrites != m.rewrites || w.epoch < m.floor {
 		return false, nil
 	}
+	if m.rewrites++; w.snapshot != nil {
+		m.snapshot = *w.snapshot
+	}
+	if len(w.spans) == 0 {
+		return true, nil
+	}
 	cut := w.spans[len(w.spans)-1].last
 	later, err := h.spansAfter(ctx, m.index, cut, func(s span) bool { return s.first == cut+1 })
-	if err != nil {
-		return false, err
-	}
-	m.tail = m.tail[max(cut+1, m.firstInTail())-m.firstInTail():]
-	m.index = slices.Concat(w.spans, later)
-	m.rewrites++
-	return true, nil
+	m.index, m.tail = slices.Concat(w.spans, later), m.tail[max(cut+1, m.firstInTail())-m.firstInTail():]
+	return true, err
 }

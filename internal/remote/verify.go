@@ -62,7 +62,10 @@ func (h *Host) Verify(ctx context.Context, repair bool) (Verified, error) {
 			return err
 		}
 		a.Records, a.Files = int(v.generation), len(log.names)
-		return a.readAll(ctx, h, log)
+		if err := a.readAll(ctx, h, log); err != nil {
+			return err
+		}
+		return a.checkSnapshot(ctx, h, v.manifest)
 	})
 	if damaged(err) {
 		a.Damage = append(a.Damage, fmt.Errorf("the log can't be read: %w", err), fmt.Errorf("'tabletrail remote recover %s' starts a new log, "+
@@ -72,7 +75,7 @@ func (h *Host) Verify(ctx context.Context, repair bool) (Verified, error) {
 	if err == nil {
 		err = a.replay(ctx, scratch)
 	}
-	if err == nil && len(a.mended) > 0 {
+	if err == nil && len(a.Repaired) > 0 {
 		err = h.replacePacks(ctx, a.mended)
 	}
 	return a.Verified, err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/rig"
@@ -167,5 +168,16 @@ func TestHostRepairsTheLaptop(t *testing.T) {
 		if alone != 6 || helped != 3 {
 			t.Errorf("%d repairs needed no host, and %d did", alone, helped)
 		}
+	})
+}
+
+func TestOversizedManifestIsNotDownloaded(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.Must(o.Host.Put(t.Context(), "manifest", make([]byte, 8<<20)))
+		link := &rig.Link{Bucket: o.Host}
+		if err := o.Via(link).Fetch(); !errors.Is(err, bucket.ErrTooLarge) || link.Down.Load() > 2<<20 {
+			t.Fatalf("after %d bytes: %v", link.Down.Load(), err)
+		}
+		o.Verify()
 	})
 }

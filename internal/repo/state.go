@@ -67,6 +67,9 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the database's state: %w", chunk.ErrCorrupt, err)
 	}
+	if s.Config == nil || s.Remotes == nil || s.Records == nil {
+		return nil, fmt.Errorf("%w: the database's state has a null", chunk.ErrCorrupt)
+	}
 	return s, nil
 }
 

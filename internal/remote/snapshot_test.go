@@ -1,0 +1,137 @@
+package remote_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/rig"
+)
+
+// snapshot has cleanup write a snapshot, and returns the files that it added.
+func (o *office) snapshot() rig.Files {
+	o.clean(0)
+	before := o.files()
+	if c, err := o.Clean(remote.CleanOptions{Snapshot: true}); err != nil || !c.Snapshot {
+		o.T.Fatal(c, err)
+	}
+	added := o.files()
+	maps.DeleteFunc(added, func(name string, data []byte) bool { return before[name] != nil || string(data[:4]) != "TTPK" })
+	return added
+}
+
+// built reports whether a laptop has the tables of a revision without building them.
+func built(l *rig.Laptop, revision string) (built bool) {
+	l.Must(l.Run(func(_ context.Context, r *repo.Repo) error {
+		w, err := r.View()
+		if err != nil {
+			return err
+		}
+		c, err := w.Resolve(revision)
+		built = err == nil && r.Graph.Built(c)
+		return err
+	}))
+	return built
+}
+
+func TestOnlyNewClonesReadTheSnapshot(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		behind := o.Copy()
+		bulk := rig.Noise(1, 1<<30, history.Bulk+1, 4)
+		o.saved = append(o.saved, bulk)
+		o.Save(bulk)
+		o.work(2)
+		if o.clean(0).Snapshot {
+			t.Fatal("a short history got a snapshot")
+		}
+		first := o.snapshot()
+		if first.Size() > 30<<10 {
+			t.Errorf("the snapshot has %d bytes, so it repeats the bulk load", first.Size())
+		}
+		if c, err := o.Clean(remote.CleanOptions{Snapshot: true}); err != nil || c.Snapshot {
+			t.Fatal("the same snapshot again: ", c, err)
+		}
+		o.work(1)
+		if clone := o.Clone(); !built(clone, "main~1") || built(clone, "main~2") {
+			t.Error("the clone did not start from the snapshot")
+		}
+		behind.Via(&rig.Link{Bucket: o.Host, Before: func(_, name string) error {
+			if first[name] != nil {
+				t.Error("an existing copy read the snapshot")
+			}
+			return nil
+		}}).Save(nil)
+		o.snapshot()
+		for name := range o.files() {
+			if first[name] != nil {
+				t.Error("the snapshot that was replaced is still there")
+			}
+		}
+		o.check()
+	})
+}
+
+func TestCloneDoesWithoutADamagedSnapshot(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(2)
+		packs := o.snapshot()
+		o.eachSpoilt("TTPK", func(name string) {
+			if packs[name] == nil {
+				return
+			}
+			l := o.Clone()
+			l.Expect("main", o.saved...)
+			if found := errors.Join(l.Audit(false).Damage...); found == nil || !strings.Contains(found.Error(), name) {
+				t.Fatal("verify says: ", found)
+			}
+			l.Audit(true)
+			o.check()
+		})
+	})
+}
+
+// BenchmarkClone measures a clone of a long history, on a link that costs nothing, without a snapshot and with one.
+func BenchmarkClone(b *testing.B) {
+	for _, size := range []struct{ rows, commits, edits int }{{25_000, 20_000, 1}, {25_000, 2000, 100}, {25_000, 1000, 1000}, {1_000_000, 100, 10_000}} {
+		b.Run(fmt.Sprintf("%d rows/%d commits of %d", size.rows, size.commits, size.edits), func(b *testing.B) {
+			l, random := rig.Found(b, bucket.NewMemory(), rig.Noise(1, 0, size.rows, 12)), rand.New(rand.NewPCG(1, 1))
+			for range 20 {
+				l.Must(l.Edit(func(ctx context.Context, w *repo.Work) error {
+					for range size.commits / 20 {
+						change := rig.Rows{}
+						for range size.edits {
+							maps.Copy(change, rig.Noise(random.Uint64(), random.Int64N(int64(size.rows)), 1, 12))
+						}
+						if err := errors.Join(rig.Write(ctx, w, change), w.Commit(ctx, rig.Who(), "Edit")); err != nil {
+							return err
+						}
+					}
+					return nil
+				}))
+			}
+			l.Save(nil)
+			clone := func(b *testing.B) {
+				link := &rig.Link{Bucket: l.Host}
+				for b.Loop() {
+					l.Must((&rig.Laptop{T: b, Disk: crashfs.New(), Host: link}).RunClone())
+				}
+				b.ReportMetric(float64(link.Down.Load())/float64(b.N)/1e6, "MB")
+			}
+			b.Run("replay", clone)
+			foreseen, err := l.Clean(remote.CleanOptions{DryRun: true})
+			l.Must(err)
+			_, err = l.Clean(remote.CleanOptions{Snapshot: true})
+			l.Must(err)
+			b.Run(fmt.Sprint("snapshot, due=", foreseen.Snapshot), clone)
+		})
+	}
+}
