@@ -68,20 +68,32 @@ func (o *Open) record(c *conflict, how string, result held) error {
 	return o.log.Put(binary.BigEndian.AppendUint32(c.place(), uint32(o.Logged)), entry)
 }
 
-// Resolutions yields the clashes that a commit settled, in order of table and key.
+// Resolutions yields the clashes that a commit settled, in order of table and key. Where several were about one
+// place, each has the result that stood in the end.
 func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
 	return func(yield func(Resolution, error) bool) {
+		var group []Resolution
+		flush := func() bool {
+			for _, r := range group {
+				if r.Values[resultColumn] = group[len(group)-1].Values[resultColumn]; !yield(r, nil) {
+					return false
+				}
+			}
+			group = group[:0]
+			return true
+		}
 		log := g.Env.Trees.Open(c.Notes).Cursor()
 		for ok := log.Seek(nil); ok; ok = log.Next() {
 			r, ok := decodeResolution(bytes.Clone(log.Key()), bytes.Clone(log.Value()))
 			if !ok {
 				yield(r, fmt.Errorf("%w: a resolution in commit %s", chunk.ErrCorrupt, c.Hash.Short()))
 			}
-			if !ok || !yield(r, nil) {
+			if !ok || len(group) > 0 && !bytes.Equal(group[0].place, r.place) && !flush() {
 				return
 			}
+			group = append(group, r)
 		}
-		if log.Err() != nil {
+		if flush() && log.Err() != nil {
 			yield(Resolution{}, log.Err())
 		}
 	}
@@ -112,7 +124,7 @@ type Verdict struct {
 }
 
 // Verdicts yields what others decided about someone's work, oldest first, in the commits that now has and was
-// lacks. It is theirs if they wrote a side, or if was contains the review branch that it came from.
+// lacks, once for each place. It is theirs if they wrote a side, or if was contains the review branch that it came from.
 func Verdicts(g *history.Graph, was, now *history.Commit, author string) iter.Seq2[Verdict, error] {
 	return func(yield func(Verdict, error) bool) {
 		known := g.Ancestry(was)
@@ -121,10 +133,14 @@ func Verdicts(g *history.Graph, was, now *history.Commit, author string) iter.Se
 			yield(Verdict{}, err)
 		}
 		for _, c := range commits {
+			var told []byte
 			for r, err := range Resolutions(g, c) {
 				v := Verdict{Resolution: r, Commit: c}
-				if err == nil {
+				if err == nil && !bytes.Equal(r.place, told) {
 					v.Side, err = r.sideOf(g, known, author)
+				}
+				if v.Side != Base {
+					told = r.place
 				}
 				if (err != nil || v.Side != Base) && (!yield(v, err) || err != nil) {
 					return
