@@ -27,6 +27,12 @@ const (
 	mostTickets = 64
 	// yieldEvery is how many swaps a lander makes on end before it leaves a gap for other writers.
 	yieldEvery = 24
+	// landersShare is how many swaps other writers let a lander make before they try one.
+	landersShare = 3
+	// roundTime is how long a lander goes on adding tickets to one swap, so that waiters don't take it for stalled.
+	roundTime = 600 * time.Millisecond
+	// leastShift is how long a busy lander works before it accepts an offer, so that handing over never starves the tickets.
+	leastShift = 5 * time.Second
 	// keepEvery is how often a lander saves what it has fetched and built.
 	keepEvery = 10 * time.Second
 )
@@ -39,11 +45,12 @@ func (v *view) hasLander() bool {
 // patience is how long a lander may go without a swap, while work waits, before it counts as stalled.
 func (h *Host) patience() time.Duration { return 1500*time.Millisecond + 4*h.roundTrip() }
 
-// observe returns the newest view, and notes when its lander was last seen to swap.
+// observe returns the newest view, and notes when its lander was last seen to swap, or to be passed by the one swap
+// that it must allow for.
 func (s *syncer) observe() *view {
 	v := s.current()
-	if v.lander.beat != s.beat || s.beatAt.IsZero() {
-		s.beat, s.beatAt = v.lander.beat, v.readAt
+	if passed := v.generation > v.lander.beat; v.lander.beat != s.beat || passed != s.passed || s.beatAt.IsZero() {
+		s.beat, s.passed, s.beatAt = v.lander.beat, passed, v.readAt
 	}
 	return v
 }
@@ -143,8 +150,11 @@ func (s *syncer) decideAll(ctx context.Context, v *view, b *batch, tickets []ent
 			return err
 		}
 	}
+	began := time.Now()
 	for _, e := range tickets {
-		b.addTicket(ctx, e, s.reachable)
+		if b.addTicket(ctx, e, s.reachable); time.Since(began) > roundTime {
+			break
+		}
 	}
 	if err := firstError(context.Cause(ctx), b.seal(ctx, s.sign())); err != nil {
 		if ctx.Err() == nil && slices.ContainsFunc(tickets, func(e entry) bool { return !e.unfit }) {
@@ -179,10 +189,10 @@ func (s *syncer) trackHost(refs history.Refs) error {
 // nextLander returns whom this laptop's next swap should name.
 func (s *syncer) nextLander(v *view, others bool) lander {
 	leading := v.lander.id == s.me
-	if !leading {
+	if !leading || s.own != nil {
 		s.ledSince = time.Now()
 	}
-	if offer := s.inbox.offer(); leading && offer != (id{}) {
+	if offer := s.inbox.offer(); leading && offer != (id{}) && (!others || time.Since(s.ledSince) > leastShift) {
 		return lander{id: offer}
 	}
 	if s.roundTrip() > poorLink || !leading && !others && !s.contended && !s.inbox.expecting() {
@@ -205,6 +215,9 @@ func (s *syncer) publish(ctx context.Context, v *view, rec *record, next lander)
 	}
 	if m.lander = next; next.id != (id{}) {
 		m.lander.beat, m.lander.time = m.generation, v.now().Unix()
+		if m.lander.streak = 1; v.lander.id == next.id && v.lander.beat == v.generation {
+			m.lander.streak += v.lander.streak
+		}
 	}
 	q := &request{}
 	if s.own != nil {
@@ -261,6 +274,7 @@ func (s *syncer) lead(ctx context.Context) error {
 		return nil
 	}
 	s.o.Leading()
+	s.ledSince = time.Now()
 	s.inbox.watch(ctx)
 	defer s.inbox.unwatch()
 	var keeping *task[struct{}]
@@ -344,6 +358,5 @@ func (s *syncer) standBy(ctx context.Context, branch string) error {
 		}
 	}
 	s.passing.join()
-	s.ledSince = time.Now()
 	return s.lead(ctx)
 }

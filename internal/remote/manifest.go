@@ -56,6 +56,8 @@ type lander struct {
 	// beat is the generation of its last swap, and time is when that was by the host's clock, in Unix seconds.
 	beat uint64
 	time int64
+	// streak counts its swaps since anyone else's.
+	streak uint64
 	// leaving asks for a successor.
 	leaving bool
 }
@@ -79,7 +81,7 @@ func (m *manifest) encode() []byte {
 	for _, former := range m.former {
 		w.Raw(former[:])
 	}
-	for _, n := range []uint64{m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat} {
+	for _, n := range []uint64{m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat, m.lander.streak} {
 		w.Uint(n)
 	}
 	w.Raw(m.lander.id[:])
@@ -106,7 +108,7 @@ func decodeManifest(data []byte) (*manifest, error) {
 	for range r.Items(len(id{})) {
 		m.former = append(m.former, readID(r))
 	}
-	m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	m.generation, m.epoch, m.floor, m.rewrites, m.lander.beat, m.lander.streak = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	m.lander.id, m.time, m.lander.time, m.lander.leaving = readID(r), r.Int(), r.Int(), r.Bool()
 	m.snapshot = readSnapshot(r)
 	m.index, m.tail = readLog(r, 1, m.generation)

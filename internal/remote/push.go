@@ -180,14 +180,14 @@ func (h *Host) amend(ctx context.Context, plan func(*view, history.Refs) (*manif
 	return false, h.finish(q, err)
 }
 
-// awaitTurn returns a view on which to try a swap. While a lander is at work, that is one which the lander made, so
-// that however many others write, it loses at most every second swap.
+// awaitTurn returns a view on which to try a swap. While a lander is at work, that is one which follows a few of its
+// swaps, so that however many others write, they get only a share of what the host allows.
 func (h *Host) awaitTurn(ctx context.Context) (*view, error) {
 	var unchanged uint64
 	var since time.Time
 	for {
 		v, err := h.look(ctx)
-		if err != nil || !v.hasLander() || v.lander.beat == v.generation {
+		if err != nil || !v.hasLander() || v.lander.beat == v.generation && v.lander.streak >= landersShare {
 			return v, err
 		}
 		if v.generation != unchanged {

@@ -68,6 +68,7 @@ type syncer struct {
 	last       pass
 	slowPasses int
 	beat       uint64
+	passed     bool
 	beatAt     time.Time
 	offer      notice
 	offeredAt  time.Time

@@ -15,7 +15,7 @@ const (
 	quietAfter = 4 * time.Second
 	soloWait   = 400 * time.Millisecond
 	// neglect is how long a ticket may go undecided, while a lander swaps, before its owner asks for the lead.
-	neglect = 20 * time.Second
+	neglect = time.Minute
 	// quickPass is a pass of catching up so short that the laptop counts as caught up.
 	quickPass = 1500 * time.Millisecond
 )
@@ -81,7 +81,7 @@ func (s *syncer) pursue(ctx context.Context, own *submission, v *view, waited ti
 		return err
 	}
 	lead := !s.ledByAnother(v, own.postedAt, s.offeredAt)
-	wantLead, ticketed := lead || own.alone || waited > neglect, !own.alone && v.generation > 0 && v.lander.id != s.me
+	wantLead, ticketed := lead || own.alone || waited > neglect+60*s.turn, !own.alone && v.generation > 0 && v.lander.id != s.me
 	if !lead && ticketed {
 		// The first ticket goes out before any download can take the open connections.
 		first := own.postedAt.IsZero()
