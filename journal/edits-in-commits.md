@@ -40,4 +40,3 @@ Because a bad recipe would be permanent, every commit is replayed when it is wri
 
 ## What it costs elsewhere
 
-@COSTS@
