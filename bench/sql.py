@@ -26,7 +26,8 @@ def load():
         subprocess.run([*ours, "import", table, survey / f"{table}.csv"], check=True)
     subprocess.run([*ours, "commit", "-m", "Load the survey"], check=True)
     imports = "".join(f".import --csv --skip 1 '{survey / table}.csv' {table}\n" for table in tables)
-    subprocess.run(theirs, input="PRAGMA cache_size = -1000000;\n" + schema + imports, text=True, check=True)
+    indexes = "".join(line for line in schema.splitlines(True) if line.startswith("CREATE INDEX"))
+    subprocess.run(theirs, input="PRAGMA cache_size = -1000000;\n" + schema.replace(indexes, "") + imports + indexes, text=True, check=True)
 
 
 def run(cpus, command):
@@ -49,9 +50,9 @@ QUERIES = [  # name, runs, SQL
     ("filter, 18M rows", 3, "SELECT sample_id, species_id FROM species_counts WHERE life_stage = 'adult' AND certainty > 'z'"),
     ("GROUP BY, 18M rows into 7", 3, "SELECT life_stage, count(*), sum(individuals) FROM species_counts GROUP BY life_stage ORDER BY 1"),
     ("GROUP BY, 18M rows into 2.4M", 3, "SELECT sample_id, count(*), sum(individuals) FROM species_counts GROUP BY sample_id"),
-    ("GROUP BY, left to SQLite", 1, "SELECT life_stage, count(*) FROM species_counts WHERE individuals >= 0 OR certainty > '' GROUP BY 1"),
+    ("GROUP BY, left to SQLite", 1, "SELECT life_stage, count(*) FILTER (WHERE species_id > 9) FROM species_counts GROUP BY 1"),
     ("indexed join", 7, "SELECT s.gear, count(*), sum(c.individuals) FROM species_counts c JOIN samples s ON s.sample_id = c.sample_id"
-                        " WHERE c.species_id = 5611 GROUP BY s.gear ORDER BY 1"),
+                        " WHERE c.species_id = 9611 GROUP BY s.gear ORDER BY 1"),
     ("unindexed join", 3, "SELECT count(*) FROM visits v JOIN sites s ON s.opened_on = v.visited_on"),
     ("UPDATE 1M neighbours", 3, "UPDATE species_counts SET individuals = individuals + 1 WHERE sample_id < '0e38e'"),
     ("UPDATE 1M all over", 3, "UPDATE species_counts SET individuals = individuals + 1 WHERE species_id % 18 = 3"),

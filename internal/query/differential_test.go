@@ -38,7 +38,8 @@ func newPair(t *testing.T) *pair {
 }
 
 func (p *pair) reference(sql string) (rows []string, err error) {
-	stmt, err := lite.Prepare(p.theirs, sql)
+	// This version of SQLite loses the unmatched rows of an outer join if it turns a LIKE into a range of an index.
+	stmt, err := lite.Prepare(p.theirs, strings.ReplaceAll(sql, " LIKE ", " || '' LIKE "))
 	if err != nil {
 		p.Fatalf("SQLite refuses %s: %v", sql, err)
 	}

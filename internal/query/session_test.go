@@ -244,6 +244,17 @@ func TestSummariesAddUpAsSQLiteDoes(t *testing.T) {
 		p.both(fmt.Sprintf("SELECT %s FROM t GROUP BY g", list), true)
 		p.both(fmt.Sprintf("SELECT %s FROM t WHERE id > 100 AND f <= 5", list), true)
 	}
+	p.both("CREATE INDEX by_f ON t (f)", false)
+	p.both("CREATE VIEW v AS SELECT g, count(*) AS n FROM t WHERE f < 9 GROUP BY g", false)
+	for _, sql := range []string{
+		"SELECT g, count(*) FROM t WHERE f BETWEEN 0 AND 3 OR f BETWEEN 2 AND 5 GROUP BY g",
+		"SELECT g, count(*) FROM t WHERE f > 3 AND big = 0 OR g = 1 GROUP BY g",
+		"SELECT g, count(*) FROM t WHERE g IN (SELECT count(*) - 2 FROM v) AND EXISTS (SELECT * FROM t u WHERE u.id = t.big + 1) GROUP BY g",
+		"SELECT count(*) FROM t WHERE g = 1 UNION ALL SELECT count(*) FROM t WHERE g > 0",
+		"SELECT v.g, w.n FROM v JOIN v w USING (g) WHERE v.g = 0 OR v.g = 2",
+	} {
+		p.both(sql, false)
+	}
 }
 
 func TestJoinsThatFetchParentsAhead(t *testing.T) {

@@ -25,7 +25,12 @@ func (e *engine) shortcut(stmt *sqlite3.Stmt, sql string, params []value.Value) 
 		return stmt, nil
 	}
 	edits, err := e.counts(sql, tokens)
-	if err == nil && len(edits) == 0 {
+	folding := err == nil && len(edits) == 0
+	if folding {
+		if views := fold.InlineViews(tokens, e.catalog); views != nil {
+			sql = sqltext.Splice(sql, views)
+			tokens = sqltext.Tokens(sql)
+		}
 		for _, q := range fold.Find(sql, tokens, e.catalog) {
 			more, failure := e.summarized(q)
 			edits, err = append(edits, more...), cmp.Or(err, failure)
@@ -34,10 +39,24 @@ func (e *engine) shortcut(stmt *sqlite3.Stmt, sql string, params []value.Value) 
 	if err != nil || len(edits) == 0 {
 		return stmt, err
 	}
-	if faster, err := e.prepare(sqltext.Splice(sql, edits), params); err == nil {
+	sql = sqltext.Splice(sql, edits)
+	if faster, err := e.prepare(sql, params); err == nil && (!folding || e.scansOnce(sql, params)) {
 		return faster, nil
 	}
-	return stmt, nil // an ORDER BY repeats what was replaced
+	return stmt, nil // as when an ORDER BY repeats what was replaced
+}
+
+// scansOnce reports whether SQLite's plan for a query is free of what a summary can't take: a scan for each side of
+// an OR, with the rows whose keys it has seen before dropped.
+func (e *engine) scansOnce(sql string, params []value.Value) bool {
+	const detail = 3
+	plan, err := e.prepare("EXPLAIN QUERY PLAN "+sql, params)
+	for err == nil && plan.Step() {
+		if plan.ColumnText(detail) == "MULTI-INDEX OR" {
+			return false
+		}
+	}
+	return err == nil && plan.Err() == nil
 }
 
 // shadows reports whether a WITH clause may be using the name of a table for something else.

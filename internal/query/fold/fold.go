@@ -13,7 +13,7 @@ import (
 	"tabletrail/internal/table"
 )
 
-// A Query is one SELECT, without subqueries, on the database's own tables.
+// A Query is one SELECT on the database's own tables, with no subquery outside its WHERE clause.
 type Query struct {
 	tokens  []sqltext.Token
 	sources []source
@@ -29,6 +29,7 @@ type source struct {
 
 var (
 	afterTables = []string{"WHERE", "GROUP", "HAVING", "ORDER", "LIMIT"}
+	afterWhere  = append([]string{"UNION", "EXCEPT", "INTERSECT"}, afterTables...)
 	afterTable  = append([]string{",", "JOIN", "INNER", "CROSS", "LEFT", "NATURAL"}, afterTables...)
 )
 
@@ -41,9 +42,6 @@ func has(tokens []sqltext.Token, words ...string) bool {
 func Find(sql string, tokens []sqltext.Token, catalog *table.Catalog) (found []*Query) {
 	if q := parse(sql, tokens, catalog); q != nil {
 		return []*Query{q}
-	}
-	if has(tokens, "OR") { // SQLite may move an outer condition into a subquery
-		return nil
 	}
 	for i := 1; i < len(tokens); i++ {
 		if !tokens[i].Is("(") {
@@ -63,10 +61,38 @@ func Find(sql string, tokens []sqltext.Token, catalog *table.Catalog) (found []*
 	return found
 }
 
+// InlineViews returns edits that put its query in the place of each view that can be restated.
+func InlineViews(tokens []sqltext.Token, catalog *table.Catalog) (edits []sqltext.Edit) {
+	if has(tokens, "WITH") { // its names would capture those in the view
+		return nil
+	}
+	for i := 1; i < len(tokens); i++ {
+		if !tokens[i-1].Is("FROM", "JOIN") || tokens[max(i-2, 0)].Is("DISTINCT") {
+			continue
+		}
+		t := tokens[i]
+		at := slices.IndexFunc(catalog.Views, func(v table.View) bool { return table.Fold(v.Name) == table.Fold(t.Unquoted()) })
+		if at < 0 {
+			continue
+		}
+		sql := catalog.Views[at].SQL
+		view := sqltext.Tokens(sql) // CREATE VIEW name AS SELECT
+		if len(view) < 5 || !view[3].Is("AS") || parse(sql, view[4:], catalog) == nil {
+			continue
+		}
+		text := "(" + sql[view[4].Pos:view[len(view)-1].End()] + ")"
+		if i+1 == len(tokens) || tokens[i+1].Is(afterTable...) || tokens[i+1].Is(")", "ON", "USING") {
+			text += " AS " + t.Text
+		}
+		edits = append(edits, sqltext.Edit{From: t.Pos, To: t.End(), Text: text})
+	}
+	return edits
+}
+
 func parse(sql string, tokens []sqltext.Token, catalog *table.Catalog) *Query {
 	from := slices.IndexFunc(tokens, func(t sqltext.Token) bool { return t.Is("FROM") })
-	if from < 1 || !tokens[0].Is("SELECT") || tokens[from-1].Is("DISTINCT") || has(tokens[from:], "OR", "RIGHT", "FULL") ||
-		has(tokens[1:], "SELECT", "VALUES", "OVER", "FILTER", "WINDOW", "random", "randomblob", "uuid", "main") {
+	if from < 1 || !tokens[0].Is("SELECT") || tokens[from-1].Is("DISTINCT") ||
+		has(tokens, "RIGHT", "FULL", "OVER", "FILTER", "WINDOW", "random", "randomblob", "uuid", "main") {
 		return nil
 	}
 	q, r := &Query{tokens: tokens}, sqltext.NewReader(sql, tokens[from+1:])
@@ -91,10 +117,18 @@ func parse(sql string, tokens []sqltext.Token, catalog *table.Catalog) *Query {
 	if r.More() && !r.Peek(0).Is(afterTables...) {
 		return nil
 	}
-	if r.Accept("WHERE") {
-		q.where = sqltext.Tokens(r.Until(afterTables...))
+	if start := slices.Index(tokens, r.Peek(1)); r.Accept("WHERE") {
+		q.where = tokens[start:][:len(sqltext.Tokens(r.Until(afterWhere...)))]
+	}
+	if slices.ContainsFunc(tokens[1:], func(t sqltext.Token) bool { return t.Is("SELECT", "VALUES") && !q.inWhere(t) }) {
+		return nil
 	}
 	return q
+}
+
+// inWhere reports whether a token is in the WHERE clause, where no aggregate is the query's own.
+func (q *Query) inWhere(t sqltext.Token) bool {
+	return len(q.where) > 0 && q.where[0].Pos <= t.Pos && t.Pos <= q.where[len(q.where)-1].Pos
 }
 
 func (q *Query) candidates() []source {

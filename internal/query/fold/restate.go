@@ -45,11 +45,14 @@ func (q *Query) Restate(candidate int, declare func(scan.Summary) (string, error
 func (r *restatement) aggregates() bool {
 	for i := 0; i < len(r.tokens); i++ {
 		t := r.tokens[i]
-		if t.Is("*") && r.tokens[i-1].Is("SELECT", "DISTINCT", "ALL", ",", ".") {
-			return false
-		}
 		if column := r.source.Position(t.Unquoted()); column >= 0 {
 			r.mentions[column]++
+		}
+		if r.inWhere(t) {
+			continue
+		}
+		if t.Is("*") && r.tokens[i-1].Is("SELECT", "DISTINCT", "ALL", ",", ".") {
+			return false
 		}
 		if !t.IsName() || i+1 == len(r.tokens) || !r.tokens[i+1].Is("(") {
 			continue
@@ -135,7 +138,7 @@ func (r *restatement) combine(function string, column int) string {
 
 // countFilters finds the columns that are named only in partials and in terms such as "depth > 2".
 func (r *restatement) countFilters() {
-	if has(r.where, "CASE", "BETWEEN", "(") {
+	if has(r.where, "CASE", "BETWEEN", "(", "OR") {
 		return // an AND may not join two terms
 	}
 	terms := map[int]int{}

@@ -44,8 +44,7 @@ const SummaryRows = aheadAfter
 // PartialColumn returns the name of the column for Partials[n].
 func PartialColumn(n int) string { return fmt.Sprint("trail:", n) }
 
-// RegisterSummary shows a summary of a table to conn. No query on it may have an OR in its WHERE clause, for which
-// SQLite might scan twice and drop the rows whose keys it has seen.
+// RegisterSummary shows a summary of a table to conn. Its keys tell nothing, so no plan may rest on them.
 func (h *Host) RegisterSummary(conn *sqlite3.Conn, name string, l *table.Layout, s Summary) error {
 	return register(conn, name, l.Columns, nil, len(s.Partials), &stored{Layout: l, host: h, summary: &s})
 }
