@@ -20,8 +20,10 @@ const (
 	// DefaultGrace is how old a file must be before cleanup takes it for abandoned.
 	DefaultGrace = time.Hour
 	// courtesy is the time between starting an epoch and raising the floor to it, when uploads are going on. Without
-	// it, cleanup in a loop with no grace would void every upload before its swap.
-	courtesy = 5 * time.Second
+	// it, cleanup in a loop with no grace would void every upload before its swap. In a storm, uploads wait longer and
+	// swaps are scarce.
+	courtesy      = 5 * time.Second
+	stormCourtesy = 20 * time.Second
 	// deletes is how many files are deleted at once.
 	deletes = 16
 )
@@ -69,6 +71,10 @@ type cleaner struct {
 	listedAt time.Time
 	// read are the files that were named before the listing. If they no longer are, no writer is waiting to name them.
 	read map[fileName]bool
+	// asked are the packs of live tickets, which are not abandoned however old they are.
+	asked map[fileName]bool
+	// expired are the inbox's other files.
+	expired []string
 }
 
 // Clean removes from the host what abandoned pushes left and expired tickets, joins small files, and may write a snapshot.
@@ -92,7 +98,9 @@ func (h *Host) Clean(ctx context.Context, o CleanOptions) (Cleaned, error) {
 		}
 	}
 	if err == nil {
-		err = c.sweepInbox(ctx)
+		if c.Tickets = len(c.expired); !o.DryRun {
+			err = c.deleteAll(ctx, c.expired)
+		}
 	}
 	return c.Cleaned, err
 }
@@ -113,6 +121,9 @@ func (c *cleaner) survey(ctx context.Context, v *view) (*rewrite, error) {
 		return nil, err
 	}
 	listing, err := c.bucket.List(ctx, filesFolder)
+	if err == nil {
+		err = c.listInbox(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +157,7 @@ func (c *cleaner) floorFor(m *manifest, names map[fileName]bool, grace time.Dura
 	for name := range c.listed {
 		switch {
 		case names[name] || name.epoch < m.floor:
-		case c.read[name] || c.older(name, grace):
+		case c.read[name] || c.older(name, grace) && !c.asked[name]:
 			abandoned = append(abandoned, name.epoch)
 		default:
 			limit = min(limit, name.epoch)
@@ -156,7 +167,7 @@ func (c *cleaner) floorFor(m *manifest, names map[fileName]bool, grace time.Dura
 	for _, epoch := range abandoned {
 		if epoch < limit {
 			floor = max(floor, epoch+1)
-		} else if epoch == m.epoch {
+		} else if epoch == m.epoch && limit == m.epoch {
 			blocked = true
 		}
 	}
@@ -168,16 +179,24 @@ func (c *cleaner) fence(ctx context.Context, v *view, change *rewrite) error {
 	if floor, blocked := c.floorFor(v.manifest, c.read, c.o.Grace); change == nil && floor == v.floor && !blocked {
 		return nil
 	}
-	more, err := c.raise(ctx, change, max(c.o.Grace, courtesy))
-	if more && err == nil {
-		if err = sleep(ctx, courtesy); err == nil {
-			_, err = c.raise(ctx, nil, c.o.Grace)
-		}
+	wait := courtesy
+	if v.hasLander() {
+		wait = stormCourtesy
+	}
+	more, err := c.raise(ctx, change, max(c.o.Grace, wait))
+	if !more || err != nil {
+		return err
+	}
+	if err = sleep(ctx, wait); err == nil {
+		err = c.listInbox(ctx)
+	}
+	if err == nil {
+		_, err = c.raise(ctx, nil, c.o.Grace)
 	}
 	return err
 }
 
-// raise makes one swap that spares uploads younger than spare, and reports whether the grace allows a higher floor.
+// raise makes one swap that spares uploads younger than spare, and reports whether the grace would free more.
 func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duration) (more bool, err error) {
 	var rewritten bool
 	var folded Tally
@@ -202,7 +221,7 @@ func (c *cleaner) raise(ctx context.Context, change *rewrite, spare time.Duratio
 		}
 		floor, _ := c.floorFor(next, log.names, spare)
 		wanted, blocked := c.floorFor(next, log.names, c.o.Grace)
-		if more = wanted > floor; blocked || wanted > next.epoch {
+		if more = wanted > floor || blocked && c.o.Grace < spare; blocked || wanted > next.epoch {
 			next.epoch++
 		} else if floor == next.floor && !rewritten {
 			return nil, nil
@@ -263,22 +282,18 @@ func (c *cleaner) foresee(v *view, change *rewrite) {
 	c.doomed(names, floor)
 }
 
-func (c *cleaner) sweepInbox(ctx context.Context) error {
+func (c *cleaner) listInbox(ctx context.Context) error {
 	listing, err := c.bucket.List(ctx, inboxFolder)
-	if err != nil {
-		return err
-	}
-	var expired []string
+	c.asked, c.expired = map[fileName]bool{}, nil
 	for _, f := range listing.Files {
-		_, isTicket := parseTicket(f.Name)
-		if (isTicket || isOffer(f.Name)) && !live(f, listing) {
-			expired = append(expired, f.Name)
+		switch t, isTicket := parseTicket(f.Name); {
+		case isTicket && live(f, listing):
+			c.asked[t.pack] = true
+		case (isTicket || isOffer(f.Name)) && !live(f, listing):
+			c.expired = append(c.expired, f.Name)
 		}
 	}
-	if c.Tickets = len(expired); c.o.DryRun {
-		return nil
-	}
-	return c.deleteAll(ctx, expired)
+	return err
 }
 
 func isOffer(name string) bool {

@@ -29,9 +29,10 @@ func inOffice(t *testing.T, test func(*testing.T, *office)) {
 	})
 }
 
-// Changes of these many rows go in a record, and in a pack of their own.
+// Changes of these many rows go in a record, and in a pack of their own. Two such records
+// are sure to send the manifest's tail to an index file.
 const (
-	inlineRows = 20
+	inlineRows = 38
 	packRows   = 80
 )
 
@@ -44,7 +45,6 @@ func (o *office) change(rows int) rig.Rows {
 // work makes syncs that put their changes in packs and in records by turns.
 func (o *office) work(syncs int) {
 	for i := range syncs {
-		time.Sleep(time.Minute) // on a quiet host, what goes to an index file doesn't depend on chance
 		o.Save(o.change([]int{packRows, inlineRows}[i%2]))
 	}
 }
@@ -173,6 +173,22 @@ func TestCleanupInALoopLetsASlowPushThrough(t *testing.T) {
 	})
 }
 
+func TestCleanSparesThePackOfALiveTicket(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		pack := "0-" + strings.Repeat("b", 20)
+		o.Must(o.Host.Put(t.Context(), "packs/"+pack, []byte("a pack")))
+		link := &rig.Link{Bucket: o.Host, Before: func(string, string) error {
+			return o.Host.Put(t.Context(), "inbox/1-"+strings.Repeat("a", 20)+"-"+pack, nil)
+		}}
+		if c, err := o.Via(link).Clean(remote.CleanOptions{}); err != nil || c.Spared.Files != 1 {
+			t.Fatal(c, err)
+		}
+		if time.Sleep(time.Minute); o.clean(0).Removed.Files != 1 {
+			t.Fatal("the pack stayed once its ticket had expired")
+		}
+	})
+}
+
 func TestCleanJoinsSmallFilesOnce(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		o.work(60)
@@ -221,7 +237,7 @@ func TestCleanMayBeCutOffAnywhere(t *testing.T) {
 			before.Restore(t, o.Host)
 			_, err := o.Copy().Via(rig.Dying(o.Host, requests)).Clean(remote.CleanOptions{})
 			o.check()
-			if _, err := o.Copy().Clean(remote.CleanOptions{}); err != nil || len(o.files()) > 5 {
+			if _, err := o.Copy().Clean(remote.CleanOptions{}); err != nil || len(o.files()) != o.Copy().Audit(false).Files+1 || len(o.files()) > 9 {
 				t.Fatalf("after %d requests, the next cleanup left %d files: %v", requests, len(o.files()), err)
 			}
 			if err == nil {

@@ -68,7 +68,7 @@ func TestLaptopRepairsTheHost(t *testing.T) {
 		t.Run(fmt.Sprint("joined=", joined), func(t *testing.T) {
 			inOffice(t, func(t *testing.T, o *office) {
 				behind := o.Copy()
-				o.work(9)
+				o.work(12)
 				if joined && o.clean(0).Joined == 0 {
 					t.Fatal("nothing was joined")
 				}

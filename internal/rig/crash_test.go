@@ -57,13 +57,12 @@ func scenes(count int) map[string]func(*testing.T) scene {
 			return scene{l, func(l *Laptop) error { return l.Commit(ours) }, "main", first, Join(first, ours), nil}
 		},
 		"import": func(t *testing.T) scene {
-			text, temp := []string{"id,text"}, t.TempDir()
+			text := []string{"id,text"}
 			for id, note := range ours {
 				text = append(text, fmt.Sprintf("%d,%s", id, note))
 			}
 			return scene{Found(t, bucket.NewMemory(), first), func(l *Laptop) error {
 				return l.Run(func(ctx context.Context, r *repo.Repo) error {
-					r.Env.TempDir = func() string { return temp } // the file is spooled to the real disk
 					_, err := files.Import(ctx, r, Table, strings.NewReader(strings.Join(text, "\n")), files.ImportOptions{Name: "notes.csv"})
 					return err
 				})

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -107,6 +108,7 @@ func (l *Laptop) RunClone() error {
 	if err != nil {
 		return err
 	}
+	r.Env.TempDir = os.TempDir
 	var h *remote.Host
 	if err = r.Note(addOrigin); err == nil {
 		h, err = remote.New(r, "origin", l.Host, remote.Options{})
@@ -129,6 +131,7 @@ func (l *Laptop) Run(command func(context.Context, *repo.Repo) error) error {
 	if err != nil {
 		return err
 	}
+	r.Env.TempDir = os.TempDir // sorts and imports spill to the real disk
 	if err = command(l.T.Context(), r); err == nil {
 		_ = r.Tidy(l.T.Context()) // as the program does
 	}
