@@ -38,7 +38,7 @@ func newPair(t *testing.T) *pair {
 }
 
 func (p *pair) reference(sql string) (rows []string, err error) {
-	// This version of SQLite loses the unmatched rows of an outer join if it turns a LIKE into a range of an index.
+	// SQLite loses the unmatched rows of an outer join if it turns a LIKE into a range of an index.
 	stmt, err := lite.Prepare(p.theirs, strings.ReplaceAll(sql, " LIKE ", " || '' LIKE "))
 	if err != nil {
 		p.Fatalf("SQLite refuses %s: %v", sql, err)
@@ -59,7 +59,10 @@ func (p *pair) both(sql string, ordered bool) (ok bool) {
 		slices.Sort(want)
 	}
 	if (err == nil) != (wantErr == nil) || err == nil && !slices.Equal(got, want) {
-		p.Fatalf("after\n%.9000s;\n%s;\ngot  %.600s (%v)\nwant %.600s (%v)", strings.Join(p.log, ";\n"), sql, strings.Join(got, " "), err, strings.Join(want, " "), wantErr)
+		for len(got) > 0 && len(want) > 0 && got[0] == want[0] {
+			got, want = got[1:], want[1:]
+		}
+		p.Fatalf("after\n%.9000s;\n%s;\nfrom the first row that differs,\ngot  %.600s (%v)\nwant %.600s (%v)", strings.Join(p.log, ";\n"), sql, strings.Join(got, " "), err, strings.Join(want, " "), wantErr)
 	}
 	if err == nil && !sqltext.First(sql).Is("SELECT", "WITH") {
 		p.log = append(p.log, sql)

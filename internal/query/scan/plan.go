@@ -224,13 +224,13 @@ func (t *stored) follows(p *table.Path, fixed []offer, order []sqlite3.IndexOrde
 			}
 			continue
 		}
-		if slices.Contains(settled, i) || slices.Contains(ahead, i) {
-			continue
-		}
+		// The key that ends an index's entry is in byte order, even in a column that the index has already folded.
 		if part < len(p.Columns) && !serves(t.Layout, p, part, own) || part >= len(p.Columns) && !inByteOrder(t.Columns[i], own) {
 			break
 		}
-		ahead = append(ahead, i)
+		if !slices.Contains(settled, i) && !slices.Contains(ahead, i) {
+			ahead = append(ahead, i)
+		}
 	}
 	first := true
 	for _, by := range order {
