@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"tabletrail/internal/host/s3api"
+	"tabletrail/internal/host/sigv4"
+	"tabletrail/internal/host/single"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// TestGuides runs the console blocks of the guides, which tell one story, on a stand-in bucket.
+func TestGuides(t *testing.T) {
+	store, top := must(single.Open(t.TempDir())), t.TempDir()
+	defer store.Close()
+	server := httptest.NewServer(s3api.New(store, sigv4.NewKey("guide", "secret")))
+	defer server.Close()
+	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=guide", "AWS_SECRET_ACCESS_KEY=secret", "HOME="+top)
+	for _, name := range []string{"setup", "field-day", "review"} {
+		text := string(must(os.ReadFile(filepath.Join("..", "..", "docs", "guides", name+".md"))))
+		blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)
+		if len(blocks) == 0 {
+			t.Fatalf("%s has no commands", name)
+		}
+		reader := &guideReader{t, top, env}
+		for _, block := range blocks {
+			for _, step := range strings.Split(block[1], "\n$ ")[1:] {
+				command, output, _ := strings.Cut(step+"\n", "\n")
+				reader.follow(command, output)
+			}
+		}
+	}
+}
+
+// A guideReader types what a guide shows. What cat shows is what the reader has saved in that file.
+type guideReader struct {
+	*testing.T
+	dir string
+	env []string
+}
+
+func (r *guideReader) follow(command, output string) {
+	command, wantCode, _ := strings.Cut(command, "  # exits ")
+	words := regexp.MustCompile(`"[^"]*"|\S+`).FindAllString(command, -1)
+	for i := range words {
+		words[i] = strings.Trim(words[i], `"`)
+	}
+	switch words[0] {
+	case "cd":
+		r.dir = filepath.Join(r.dir, words[1])
+	case "cat":
+		must(0, os.WriteFile(filepath.Join(r.dir, words[1]), []byte(output), 0o600))
+	case "tabletrail":
+		cmd := exec.CommandContext(r.Context(), words[0], words[1:]...)
+		cmd.Dir, cmd.Env = r.dir, r.env
+		got, err := cmd.CombinedOutput()
+		if want, _ := strconv.Atoi(wantCode); must(exitCodeOf(err)) != want || !shownAs(output).Match(got) {
+			r.Fatalf("$ %s\n%s(%v)\nbut the guide shows\n%s", command, got, err, output)
+		}
+	default:
+		r.Fatalf("a guide's reader can't run %s", words[0])
+	}
+}
+
+// shownAs matches output as a guide shows it: any hash stands for any other, and three dots for some text or lines.
+func shownAs(output string) *regexp.Regexp {
+	pattern := regexp.MustCompile(`[0-9a-f]{12}`).ReplaceAllLiteralString(regexp.QuoteMeta(output), `[0-9a-f]+`)
+	return regexp.MustCompile(`\A` + strings.NewReplacer(` \.\.\.`, ` (?s:.*)`, `\.\.\.`+"\n", `(?:.*\n)*`).Replace(pattern) + `\z`)
+}
