@@ -63,10 +63,14 @@ func (h *Host) catchUp(ctx context.Context, v *view) (history.Refs, error) {
 		if err != nil {
 			return err
 		}
-		resumed := m.begun > 0
+		resumed := m.begun > 0 || m.early.count() > 0
 		err = h.fetchRecords(ctx, records)
 		if errors.Is(err, errIncomplete) && resumed { // local cleanup may have dropped what an earlier fetch left half done
+			m.early.clear()
 			err = h.fetchRecords(ctx, records)
+		}
+		if err == nil {
+			m.early.clear()
 		}
 		return err
 	})
@@ -93,24 +97,30 @@ func (h *Host) fetchRecords(ctx context.Context, records []*record) error {
 	if len(records) > 0 {
 		wanted[0] = wanted[0][min(m.begun, len(wanted[0])):]
 	}
-	packs, stop := h.downloadAll(ctx, slices.Concat(wanted...))
+	had, err := m.early.save(h.repo.Store)
+	if err != nil {
+		return err
+	}
+	files := slices.DeleteFunc(slices.Concat(wanted...), func(f file) bool { return !had[f.key()].IsZero() })
+	packs, stop := h.downloadAll(ctx, files, m.early.add)
 	defer stop()
 	saved := time.Now()
 	for i, rec := range records {
-		for range wanted[i] {
-			linked, err := packs()
+		for _, f := range wanted[i] {
+			var linked [][]byte
+			if kept := had[f.key()]; kept.IsZero() {
+				linked, err = h.awaitPack(packs, &saved)
+			} else {
+				linked, err = loadEarly(h.repo.Store, kept)
+			}
 			if err == nil {
 				err = h.putAll(linked)
 			}
 			if err != nil {
 				return err
 			}
-			if m.begun++; time.Since(saved) > checkpointEvery {
-				if err := h.saveMirror(); err != nil {
-					return err
-				}
-				saved = time.Now()
-			}
+			m.early.drop(f)
+			m.begun++
 		}
 		if err := h.enter(rec); err != nil {
 			return err
@@ -168,7 +178,8 @@ func (h *Host) putAll(chunks [][]byte) error {
 }
 
 // downloadAll reads packs ahead, as far as the window allows. Each call of next returns what putLeaves left of one.
-func (h *Host) downloadAll(ctx context.Context, files []file) (next func() ([][]byte, error), stop func()) {
+// arrived, if set, is shown the same as soon as it is there.
+func (h *Host) downloadAll(ctx context.Context, files []file, arrived func(file, [][]byte)) (next func() ([][]byte, error), stop func()) {
 	type result struct {
 		linked [][]byte
 		err    error
@@ -200,6 +211,9 @@ func (h *Host) downloadAll(ctx context.Context, files []file) (next func() ([][]
 					r := result{err: err}
 					if err == nil {
 						r.linked, r.err = h.putLeaves(packs[i], "pack "+f.String())
+					}
+					if r.err == nil && arrived != nil {
+						arrived(f, r.linked)
 					}
 					results[first+i] <- r
 				}

@@ -127,7 +127,8 @@ func FuzzTicket(f *testing.F) {
 func FuzzMirror(f *testing.F) {
 	var store chunk.Memory
 	var stored repo.Remote
-	m := &mirror{fetched: mark{3, id{1}}, refs: history.Refs{"main": {1}, "~v1": {2}, "^old": {3}}, lost: history.Refs{"main x": {4}}}
+	m := newMirror()
+	m.fetched, m.refs, m.lost = mark{3, id{1}}, history.Refs{"main": {1}, "~v1": {2}, "^old": {3}}, history.Refs{"main x": {4}}
 	if err := m.save(&store, &stored); err != nil {
 		f.Fatal(err)
 	}

@@ -19,6 +19,7 @@ type mirror struct {
 	refs    history.Refs
 	// begun counts the packs of the next record that have been read.
 	begun int
+	early *earlyPacks
 	// newest is the last record that the laptop has seen.
 	newest mark
 	// epoch is the last that the laptop has read, with which a sync names its pack before it has read the manifest.
@@ -28,7 +29,9 @@ type mirror struct {
 	lost history.Refs
 }
 
-func newMirror() *mirror { return &mirror{refs: history.Refs{}, lost: history.Refs{}} }
+func newMirror() *mirror {
+	return &mirror{refs: history.Refs{}, lost: history.Refs{}, early: newEarlyPacks(history.Refs{})}
+}
 
 // A mark is a place in the log.
 type mark struct {
@@ -41,10 +44,10 @@ func (m *mirror) startOver(identity id) {
 	for ref, head := range m.refs {
 		m.lost[ref+" "+head.String()] = head
 	}
-	*m = mirror{identity: identity, refs: history.Refs{}, lost: m.lost}
+	*m = mirror{identity: identity, refs: history.Refs{}, lost: m.lost, early: m.early}
 }
 
-// The mirror's own chunk refers to the hidden refs and the lost ones. Branches and tags are apart, where the
+// The mirror's own chunk refers to the hidden refs, the lost ones and the early packs. Branches and tags are apart, where the
 // layers below can read them.
 func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 	m := newMirror()
@@ -58,7 +61,7 @@ func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 	r := wire.NewReader(payload)
 	m.identity, m.fetched, m.newest, m.begun = readID(r), mark{r.Uint(), readID(r)}, mark{r.Uint(), readID(r)}, r.Below(math.MaxInt32)
 	m.epoch = r.Uint()
-	r.Require(lists.Len() == 2)
+	r.Require(lists.Len() == 3)
 	if err := r.End("what this laptop knows of the host"); err != nil {
 		return nil, err
 	}
@@ -71,7 +74,10 @@ func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 			m.refs[prefix+name] = head
 		}
 	}
-	m.lost, err = history.LoadRefs(store, lists.At(1))
+	if m.lost, err = history.LoadRefs(store, lists.At(1)); err != nil {
+		return nil, err
+	}
+	m.early.stored, err = history.LoadRefs(store, lists.At(2))
 	return m, err
 }
 
@@ -86,14 +92,17 @@ func (m *mirror) save(store chunk.Store, stored *repo.Remote) error {
 			branches[ref] = head
 		}
 	}
-	var lists [4]chunk.Hash
-	var err error
-	for i, refs := range []history.Refs{hidden, m.lost, branches, tags} {
+	early, err := m.early.save(store)
+	if err != nil {
+		return err
+	}
+	var lists [5]chunk.Hash
+	for i, refs := range []history.Refs{hidden, m.lost, early, branches, tags} {
 		if lists[i], err = refs.Save(store); err != nil {
 			return err
 		}
 	}
-	w := wire.Writer(chunk.AppendHeader(nil, chunk.KindRecord, lists[:2]...))
+	w := wire.Writer(chunk.AppendHeader(nil, chunk.KindRecord, lists[:3]...))
 	w.Raw(m.identity[:])
 	for _, at := range []mark{m.fetched, m.newest} {
 		w.Uint(at.generation)
@@ -101,7 +110,7 @@ func (m *mirror) save(store chunk.Store, stored *repo.Remote) error {
 	}
 	w.Count(m.begun)
 	w.Uint(m.epoch)
-	stored.Branches, stored.Tags = lists[2], lists[3]
+	stored.Branches, stored.Tags = lists[3], lists[4]
 	stored.Seen, err = store.Put(w)
 	return err
 }

@@ -18,8 +18,8 @@ import (
 // A clone downloads the whole history in any case, so a snapshot adds bytes and saves only replay. It is written when
 // the replay that it saves takes longer than its download on a field link. BenchmarkClone measures the costs.
 const (
-	replayPerCommit = 20 * time.Microsecond
-	replayPerRow    = 1000 * time.Nanosecond
+	replayPerCommit = 7 * time.Microsecond
+	replayPerRow    = 400 * time.Nanosecond
 	// downloadPerByte is for chunks that compress to half, at 10 Mbit/s.
 	downloadPerByte = 400 * time.Nanosecond
 	leastSaving     = time.Second
@@ -178,7 +178,7 @@ func (h *Host) fetchSnapshot(ctx context.Context, s snapshot) error {
 	if had.Commit != s.commit || had.Packs > len(s.packs) {
 		had = snapshotProgress{Commit: s.commit}
 	}
-	next, stop := h.downloadAll(ctx, s.packs[had.Packs:])
+	next, stop := h.downloadAll(ctx, s.packs[had.Packs:], nil)
 	defer stop()
 	for had.Packs < len(s.packs) {
 		linked, err := next()
@@ -204,7 +204,7 @@ func (a *audit) checkSnapshot(ctx context.Context, h *Host, m *manifest) error {
 	if len(m.snapshot.packs) == 0 || a.broken > 0 {
 		return nil
 	}
-	next, stop := a.downloadAll(ctx, m.snapshot.packs)
+	next, stop := a.downloadAll(ctx, m.snapshot.packs, nil)
 	defer stop()
 	var err error
 	for _, f := range m.snapshot.packs {

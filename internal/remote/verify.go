@@ -88,7 +88,7 @@ func damaged(err error) bool {
 // readAll checks the records that have not been yet. The error wraps bucket.ErrNotFound if cleanup has moved their packs.
 func (a *audit) readAll(ctx context.Context, h *Host, log *wholeLog) error {
 	records := log.records()[a.done:]
-	next, stop := a.downloadAll(ctx, packsOf(records))
+	next, stop := a.downloadAll(ctx, packsOf(records), nil)
 	defer stop()
 	for _, rec := range records {
 		var faults []error

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -141,6 +142,43 @@ func TestCloneAndSyncResume(t *testing.T) {
 					}
 					l.Expect("main", changes...)
 				}
+			})
+		})
+	}
+}
+
+func TestFetchKeepsPacksThatCameBeforeASlowOne(t *testing.T) {
+	for _, collect := range []bool{false, true} {
+		t.Run(fmt.Sprint("collect=", collect), func(t *testing.T) {
+			Bubble(t, func(t *testing.T) {
+				changes := []Rows{Noise(1, 0, 10, 100)}
+				writer := Found(t, bucket.NewMemory(), changes[0])
+				l, before := writer.Copy(), Backup(t, writer.Host)
+				var first Files
+				for i := range int64(10) {
+					changes = append(changes, Noise(1, 1000*(i+1), 10, 900))
+					if writer.Save(changes[i+1]); i == 0 {
+						first = Backup(t, writer.Host)
+					}
+				}
+				if l.Via(&Link{Bucket: l.Host, Before: func(_, name string) error {
+					if first[name] != nil && before[name] == nil {
+						time.Sleep(time.Minute)
+						l.Disk.Kill()
+					}
+					return nil
+				}}).Fetch() == nil {
+					t.Fatal("it was not killed")
+				}
+				link := &Link{Bucket: l.Host}
+				l = &Laptop{t, l.Disk.PowerCut(0), link}
+				if collect { // which drops the leaves that nothing refers to yet
+					l.Must(l.Run(func(ctx context.Context, r *repo.Repo) error { _, err := r.Collect(ctx); return err }))
+				}
+				if l.Must(l.Fetch()); !collect && link.Requests.Load() != 2 {
+					t.Errorf("%d requests, for the manifest and one pack", link.Requests.Load())
+				}
+				l.Expect("origin/main", changes...)
 			})
 		})
 	}

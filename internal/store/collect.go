@@ -175,7 +175,7 @@ func (c *collection) keep(p *pack, dead []byte, changed bool) error {
 		c.bring = append(c.bring, name)
 	}
 	c.packs = append(c.packs, info)
-	c.kept = append(c.kept, &pack{packInfo: info, index: p.index, dead: dead}) // good for find alone
+	c.kept = append(c.kept, &pack{packInfo: info, index: p.index, dead: dead, check: p.check}) // good for find alone
 	return nil
 }
 
