@@ -223,7 +223,7 @@ func TestSeededAndCopiedStoresGoTheirOwnWays(t *testing.T) {
 }
 
 func TestSearchCopesWithUnevenHashes(t *testing.T) {
-	p := &pack{}
+	p := &pack{check: func() error { return nil }}
 	name := func(i int) (h chunk.Hash) {
 		order.PutUint64(h[:], uint64(i/8)<<(i/40)) // runs of equal prefixes, far from evenly spread
 		order.PutUint64(h[8:], uint64(i))
