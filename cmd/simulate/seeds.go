@@ -1,0 +1,136 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+)
+
+const chaosTest = "^TestPromisesHoldUnderFaults$"
+
+var (
+	countLine   = regexp.MustCompile(`count\t(.*)\t(\d+)`)
+	traceLine   = regexp.MustCompile(`trace\t(\d+)\t(\w+)`)
+	failureLine = regexp.MustCompile(`: seed (\d+): (.*)`)
+)
+
+// played is what some seeds came to.
+type played struct {
+	counts           map[string]int64
+	traces, failures map[uint64]string
+}
+
+// play shares the seeds out among processes, a batch at a time, until enough of them have failed.
+func (o options) play(enough int) (played, error) {
+	all := played{map[string]int64{}, map[uint64]string{}, map[uint64]string{}}
+	batch := max(1, min(100, o.seeds/uint64(8*o.jobs)))
+	var next atomic.Uint64
+	var mu sync.Mutex
+	var jobs sync.WaitGroup
+	var crashes error
+	for range o.jobs {
+		jobs.Go(func() {
+			for done := false; !done; {
+				at := next.Add(batch) - batch
+				if at >= o.seeds {
+					return
+				}
+				args := []string{"-test.run", chaosTest, "-test.v", "-traces", "-failures", fmt.Sprint(enough),
+					"-first", fmt.Sprint(o.first + at), "-seeds", fmt.Sprint(min(batch, o.seeds-at))}
+				out, err := exec.Command(o.program, args...).CombinedOutput()
+				mu.Lock()
+				if all.add(out); !countLine.Match(out) {
+					crashes = errors.Join(crashes, fmt.Errorf("the seeds from %d crashed: %w\n%s", o.first+at, err, out))
+				}
+				done = len(all.failures) >= enough || crashes != nil
+				mu.Unlock()
+			}
+		})
+	}
+	jobs.Wait()
+	return all, crashes
+}
+
+func (p played) add(out []byte) {
+	for _, m := range countLine.FindAllSubmatch(out, -1) {
+		n, _ := strconv.ParseInt(string(m[2]), 10, 64) // it is digits
+		p.counts[string(m[1])] += n
+	}
+	for line, into := range map[*regexp.Regexp]map[uint64]string{traceLine: p.traces, failureLine: p.failures} {
+		for _, m := range line.FindAllSubmatch(out, -1) {
+			seed, _ := strconv.ParseUint(string(m[1]), 10, 64) // likewise
+			into[seed] = string(m[2])
+		}
+	}
+}
+
+const mostFailures = 30
+
+func (o options) count() error {
+	all, err := o.play(mostFailures)
+	for _, kind := range slices.Sorted(maps.Keys(all.counts)) {
+		fmt.Printf("%15d  %s\n", all.counts[kind], kind)
+	}
+	return errors.Join(err, all.failed())
+}
+
+func (p played) failed() (err error) {
+	for _, seed := range slices.Sorted(maps.Keys(p.failures)) {
+		err = errors.Join(err, fmt.Errorf("seed %d: %s", seed, p.failures[seed]))
+	}
+	return err
+}
+
+func (o options) replay() error {
+	first, err := o.play(mostFailures)
+	o.jobs++ // so that a seed doesn't follow the same ones in its process
+	second, again := o.play(mostFailures)
+	if err := errors.Join(err, again, first.failed(), second.failed()); err != nil {
+		return err
+	}
+	differ := slices.DeleteFunc(slices.Sorted(maps.Keys(first.traces)), func(seed uint64) bool { return first.traces[seed] == second.traces[seed] })
+	if fmt.Printf("%d of %d seeds gave the same trace twice\n", len(first.traces)-len(differ), len(first.traces)); len(differ) > 0 {
+		return fmt.Errorf("these seeds went two ways: %v", differ)
+	}
+	return nil
+}
+
+// takeOut fails unless the simulation notices that each of these rules, or of all, is gone.
+func (o options) takeOut(dir string, names []string) (missed error) {
+	if len(names) == 0 {
+		for _, r := range rules {
+			names = append(names, r.name)
+		}
+	}
+	whole := o
+	var err error
+	if whole.program, err = build(dir, ""); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if o.program, err = build(dir, name); err != nil {
+			return err
+		}
+		all, err := o.play(1)
+		_ = os.Remove(o.program) // to save room; the folder goes in the end
+		if len(all.failures) == 0 {
+			fmt.Printf("%-20s NOT CAUGHT in %d seeds\n", name, all.counts["seeds"])
+			missed = errors.Join(missed, fmt.Errorf("no seed needs the rule %s", name), err)
+			continue
+		}
+		seed := slices.Min(slices.Collect(maps.Keys(all.failures)))
+		whole.first, whole.seeds = seed, 1
+		if control, err := whole.play(1); err != nil || control.failed() != nil {
+			return fmt.Errorf("with every rule in place: %w", errors.Join(err, control.failed()))
+		}
+		fmt.Printf("%-20s seed %-6d %s\n", name, seed, all.failures[seed])
+	}
+	return missed
+}

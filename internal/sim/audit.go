@@ -1,0 +1,312 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"strings"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/table"
+)
+
+const maxManifest = 16 << 10
+
+// An auditor follows the host's files, and nothing else of the laptops'. The world's lock guards it.
+type auditor struct {
+	world    *World
+	manifest manifest
+	log      []record
+	// named is what the manifest names, by file, and indexes holds the index files among that.
+	named   map[string][]extent
+	indexes map[extent]stretch
+
+	refs history.Refs
+	// reachable has only the chunks that refs lead to. Tables are built apart from it.
+	reachable *chunk.Memory
+	graph     *history.Graph
+	// held is all that each ref has ever held, and deletedAt the generation that last deleted it.
+	held      map[string]*history.Ancestry
+	deletedAt map[string]int
+	decided   map[id]bool
+	// syncs counts, for each generation, the requests that have been decided by then.
+	syncs  []int
+	tables map[chunk.Hash]*contents
+}
+
+func newAuditor(w *World) *auditor {
+	reachable := &chunk.Memory{}
+	return &auditor{world: w, indexes: map[extent]stretch{}, refs: history.Refs{}, reachable: reachable,
+		graph: history.New(table.NewEnv(&chunk.Memory{Under: reachable}, os.TempDir, nil)),
+		held:  map[string]*history.Ancestry{}, deletedAt: map[string]int{}, decided: map[id]bool{}, syncs: []int{0}, tables: map[chunk.Hash]*contents{}}
+}
+
+func (a *auditor) read(e extent) ([]byte, error) {
+	got, err := a.world.host.rest.Get(context.Background(), e.name, bucket.GetOptions{Offset: e.offset, Length: e.size})
+	if err != nil {
+		return nil, fmt.Errorf("the manifest names %s, which the host lacks", e.name)
+	}
+	if sum := chunk.Sum(got.Data); !bytes.HasPrefix(sum[:], e.sum[:]) {
+		return nil, fmt.Errorf("the manifest names %s, which holds something else", e.name)
+	}
+	return got.Data, nil
+}
+
+// changed checks that a file which was stored or deleted is still as the manifest needs it.
+func (a *auditor) changed(name string) error {
+	for _, e := range a.named[name] {
+		if _, err := a.read(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// swapped checks a new manifest: it must be the old one's log with one more record, and name only what is there.
+func (a *auditor) swapped(by *process, data []byte) (err error) {
+	if len(data) > maxManifest {
+		return fmt.Errorf("the manifest has %d bytes", len(data))
+	}
+	if a.manifest, err = readManifest(data); err != nil {
+		return err
+	}
+	before := a.named
+	a.named = make(map[string][]extent, len(before))
+	log, err := a.walk(a.manifest.stretch, a.manifest.generation, before)
+	if err == nil {
+		err = a.name(before, a.manifest.snapshot...)
+	}
+	if err != nil {
+		return err
+	}
+	if len(log) != len(a.log)+1 {
+		return fmt.Errorf("a log of %d records replaced one of %d", len(log), len(a.log))
+	}
+	for i, rec := range a.log {
+		if !rec.says(log[i]) {
+			return fmt.Errorf("record %d was changed", i+1)
+		}
+	}
+	for name := range before {
+		if a.named[name] == nil {
+			a.world.result.Counts["files joined or rewritten"]++
+		}
+	}
+	a.log = log
+	rec := log[len(log)-1]
+	a.world.logf("host", "generation %d, epoch %d, lander %s: %d packs, moves %v, verdicts %x", len(log), a.manifest.epoch,
+		a.world.drawers[a.manifest.lander], len(rec.packs), rec.moves, rec.verdicts)
+	if err := a.enterMoves(by, rec); err != nil {
+		return err
+	}
+	return a.enterVerdicts(by, rec)
+}
+
+// name notes that the manifest names these ranges, and checks those in files that were not named before.
+func (a *auditor) name(before map[string][]extent, extents ...extent) error {
+	for _, e := range extents {
+		if a.named[e.name] = append(a.named[e.name], e); before[e.name] == nil {
+			if _, err := a.read(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// walk returns the last count records of a stretch, and names its files.
+func (a *auditor) walk(s stretch, count uint64, before map[string][]extent) (log []record, err error) {
+	own := s.records[len(s.records)-int(min(count, uint64(len(s.records)))):]
+	count -= uint64(len(own))
+	for i := len(s.spans) - 1; i >= 0 && count > 0; i-- {
+		at, wanted := s.spans[i].extent, min(count, s.spans[i].count)
+		if err := a.name(before, at); err != nil {
+			return nil, err
+		}
+		if _, known := a.indexes[at]; !known {
+			if a.indexes[at], err = readIndex(must(a.read(at))); err != nil {
+				return nil, err
+			}
+		}
+		part, err := a.walk(a.indexes[at], wanted, before)
+		if err != nil {
+			return nil, err
+		}
+		log, count = append(part, log...), count-wanted
+	}
+	for _, rec := range own {
+		if err := a.name(before, rec.packs...); err != nil {
+			return nil, err
+		}
+	}
+	return append(log, own...), nil
+}
+
+// unpack returns the chunks in a record's own packs.
+func (a *auditor) unpack(rec record) (map[chunk.Hash][]byte, error) {
+	packs, packed := [][]byte{}, map[chunk.Hash][]byte{}
+	for _, e := range rec.packs {
+		pack, err := a.read(e)
+		if err != nil {
+			return nil, err
+		}
+		packs = append(packs, pack)
+	}
+	if len(rec.inline) > 0 {
+		packs = append(packs, rec.inline)
+	}
+	for _, pack := range packs {
+		chunks, err := readPack(pack)
+		if err != nil {
+			return nil, err
+		}
+		for _, data := range chunks {
+			packed[chunk.Sum(data)] = data
+		}
+	}
+	return packed, nil
+}
+
+// reach makes a chunk and all that it refers to reachable, and checks the tables of each commit among that.
+func (a *auditor) reach(h chunk.Hash, packed map[chunk.Hash][]byte) error {
+	if h.IsZero() || a.reachable.Has(h) {
+		return nil
+	}
+	kind, refs, _, err := chunk.Split(packed[h])
+	if err != nil {
+		return fmt.Errorf("chunk %s is neither in the record's packs nor reachable", h.Short())
+	}
+	for i := range refs.Len() {
+		if err := a.reach(refs.At(i), packed); err != nil {
+			return err
+		}
+	}
+	if must(a.reachable.Put(packed[h])); kind != chunk.KindCommit || a.world.Large {
+		return nil
+	}
+	return a.checkCommit(must(a.graph.Load(h)))
+}
+
+func (a *auditor) enterMoves(by *process, rec record) error {
+	packed, err := a.unpack(rec)
+	if err != nil {
+		return err
+	}
+	before := map[string]chunk.Hash{}
+	for _, m := range rec.moves {
+		if err := a.reach(m.head, packed); err != nil {
+			return err
+		}
+		if before[m.ref] = a.refs[m.ref]; m.head.IsZero() {
+			a.deletedAt[m.ref] = len(a.log)
+			delete(a.refs, m.ref)
+			continue
+		}
+		if a.refs[m.ref] = m.head; a.held[m.ref] == nil {
+			a.held[m.ref] = a.graph.Ancestry()
+		}
+		a.held[m.ref].Add(must(a.graph.Load(m.head)))
+	}
+	for _, m := range rec.moves {
+		if old := before[m.ref]; !old.IsZero() {
+			if err := a.checkMove(by, m, old); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkMove checks that a ref which was at old lost nothing.
+func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
+	folder, _ := path.Split(m.ref)
+	shared, review := strings.CutPrefix(folder, remote.ReviewPrefix)
+	if shared = strings.TrimSuffix(shared, "/"); shared == "" {
+		shared = repo.MainBranch
+	}
+	switch {
+	case strings.HasPrefix(m.ref, "~"):
+		return fmt.Errorf("tag %s was moved", m.ref)
+	case !m.head.IsZero():
+		if !a.descends(m.head, old) {
+			return fmt.Errorf("%s moved from %s to %s, which is no fast-forward", m.ref, old.Short(), m.head.Short())
+		}
+	case m.ref == repo.MainBranch:
+		return fmt.Errorf("%s was deleted", m.ref)
+	case review:
+		if !a.descends(a.refs[shared], old) && (by.deleting != move{m.ref, old} || !a.descends(a.refs[repo.MainBranch], old)) {
+			return fmt.Errorf("%s was removed with work that %s lacks", m.ref, shared)
+		}
+	case by.deleting != move{m.ref, old}:
+		return fmt.Errorf("%s was deleted at %s, a head that its deleter never saw", m.ref, old.Short())
+	default:
+		for head := range maps.Values(a.refs) {
+			if a.descends(head, old) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the commits of the deleted %s are out of reach", m.ref)
+	}
+	return nil
+}
+
+func (a *auditor) descends(head, old chunk.Hash) bool {
+	return a.reachable.Has(head) && a.reachable.Has(old) && must(a.graph.IsAncestor(must(a.graph.Load(old)), must(a.graph.Load(head))))
+}
+
+// everHeld reports whether a ref has at some time held a commit.
+func (a *auditor) everHeld(ref string, commit chunk.Hash) bool {
+	return a.held[ref] != nil && a.reachable.Has(commit) && must(a.held[ref].Contains(must(a.graph.Load(commit))))
+}
+
+func (a *auditor) enterVerdicts(by *process, rec record) error {
+	w := a.world
+	a.syncs = append(a.syncs, a.syncs[len(a.syncs)-1]+len(rec.verdicts))
+	for _, v := range rec.verdicts {
+		if a.decided[v.request] {
+			return fmt.Errorf("request %x got a second verdict", v.request)
+		}
+		a.decided[v.request] = true
+		w.result.Counts["verdicts: "+outcomeNames[v.outcome]]++
+		owner := w.drawers[v.request]
+		if owner != by {
+			w.result.Counts["verdicts given by another laptop"]++
+		}
+		if owner == nil || v.outcome == declined || v.outcome == already {
+			continue
+		}
+		if owner.ended {
+			w.result.Counts["landed after its sender had gone"]++
+		}
+		switch owner.landed = true; {
+		case owner.notSaved != nil:
+			return fmt.Errorf("%s landed, after it had said: %w", owner, owner.notSaved)
+		case owner != by && owner.verb != "sync":
+			return fmt.Errorf("%s was landed by another laptop", owner)
+		}
+	}
+	return nil
+}
+
+// Refs returns the host's branches, its tags (each after a "~") and the heads of deleted branches (after a "^").
+func (w *World) Refs() (refs history.Refs) {
+	w.locked(func() { refs = maps.Clone(w.audit.refs) })
+	return refs
+}
+
+// Lander returns the laptop that the manifest names as its lander, or nil.
+func (w *World) Lander() (l *Laptop) {
+	w.locked(func() {
+		if p := w.drawers[w.audit.manifest.lander]; p != nil {
+			l = p.laptop
+		}
+	})
+	return l
+}

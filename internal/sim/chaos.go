@@ -1,0 +1,313 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+const (
+	// longestChaos is when faults stop, if the laptops are still at work.
+	longestChaos = 3 * time.Minute
+	// longestCalmSync is the most that a sync may take once faults have stopped.
+	longestCalmSync = 5 * time.Minute
+)
+
+// A chaos is one seed's mix of people and faults. Each seed leaves out many kinds of both, since a fault that is
+// always there hides those that need calm to show.
+type chaos struct {
+	*World
+	// deeds holds what people do, each as often as it is likely.
+	deeds []deed
+	// pace is the longest wait between two deeds, and steps how many each laptop does.
+	pace     time.Duration
+	steps    int
+	clashing float64
+	// heavy is the chance that a visit is too large for a record, or for a ticket.
+	heavy, huge float64
+}
+
+type deed func(c *chaos, l *Laptop, r *rand.Rand)
+
+// Chaos plays one seed: laptops work and sync under faults, the faults stop, and all must then agree.
+func Chaos(t *testing.T, seed uint64, log io.Writer) Result {
+	r := rand.New(rand.NewPCG(seed, 0))
+	config := Config{Seed: seed, Log: log, Sites: 1 + r.IntN(4), SwapGap: pick(r, 0, 0, 0, time.Second),
+		MergeCost: pick(r, 0, 15*time.Millisecond, 500*time.Millisecond), BuildCost: pick(r, 0, 0, 5*time.Millisecond, 300*time.Millisecond)}
+	for fault := range config.Faults {
+		if config.Faults[fault] = pick(r, 0, 0, 0.01, 0.04); Fault(fault) >= Paused {
+			config.Faults[fault] /= 4
+		}
+	}
+	return Run(t, config, func(w *World) {
+		c := &chaos{World: w, pace: pick(r, time.Second/4, 2*time.Second, 8*time.Second), steps: 2 + r.IntN(3),
+			clashing: pick(r, 0, 0.2, 0.7), heavy: pick(r, 0, 0.3, 0.9)}
+		if r.IntN(50) == 0 {
+			c.huge = 0.15
+		}
+		c.chooseDeeds(r)
+		c.start(r)
+		calm := time.AfterFunc(longestChaos, w.Calm)
+		w.actors.Wait()
+		calm.Stop()
+		w.Calm()
+		c.converge(r)
+	})
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func (c *chaos) chooseDeeds(r *rand.Rand) {
+	c.deeds = slices.Repeat([]deed{(*chaos).workAndSync}, 3)
+	for _, d := range []deed{(*chaos).push, (*chaos).deleteBranch, (*chaos).pull, (*chaos).editDuringSync, (*chaos).syncTwice,
+		(*chaos).copyFolder, (*chaos).clean, (*chaos).losePower, (*chaos).disturbHost} {
+		c.deeds = append(c.deeds, slices.Repeat([]deed{d}, pick(r, 0, 0, 1, 3))...)
+	}
+}
+
+// start sets up the laptops, and sets them to work. Now and then they race to be the first on an empty host.
+func (c *chaos) start(r *rand.Rand) {
+	first := c.Init("a")
+	if c.host.skew = pick(r, 0, -48*time.Hour, 20*time.Minute); r.IntN(10) > 0 {
+		first.Sabotage = func(string, string) (Fault, bool) { return none, false }
+		c.Check(first.Push(repo.MainBranch))
+		first.Sabotage = nil
+	}
+	laptops := []*Laptop{first}
+	for i := range pick(r, 1, 1, 2, 2, 3, 5) {
+		laptops = append(laptops, first.Copy(string(rune('b'+i))))
+	}
+	north, crashes := pick(r, 0, 0, 0.5), pick(r, 0, 0, 0.1)
+	for _, l := range laptops {
+		if r.Float64() < north {
+			c.Check(l.Switch("north"))
+		}
+		l.Link, l.skew = pick(r, Field, Field, Field, Field, Edge, Office), pick(r, 0, 0, -400*24*time.Hour, time.Hour)
+		l.crashes, l.unhedged = crashes, r.IntN(2) == 0
+		c.employ(l, c.steps)
+	}
+	for i := range pick(r, 0, 0, 1, 2) {
+		l := first.Copy(fmt.Sprint("gc", i))
+		l.branch, l.unhedged = "", true
+		r := c.Random(l.Name)
+		c.Go(c.wait(r), func() {
+			for range 2 * c.steps {
+				c.clean(l, r)
+				sleep(c.ctx, c.wait(r))
+			}
+		})
+	}
+}
+
+func (c *chaos) wait(r *rand.Rand) time.Duration { return 1 + time.Duration(r.Int64N(int64(c.pace))) }
+
+func (c *chaos) employ(l *Laptop, steps int) {
+	r := c.Random(l.Name)
+	c.Go(c.wait(r), func() {
+		for range steps {
+			timeout := pick(r, 0, 0, 0, 0, 0, dice(r.Uint64()).between(200*time.Millisecond, 20*time.Second))
+			c.locked(func() { l.Timeout = timeout })
+			pick(r, c.deeds...)(c, l, r)
+			sleep(c.ctx, c.wait(r))
+		}
+		c.locked(func() { l.Timeout = 0 })
+	})
+}
+
+// meanwhile does something beside the caller's next command.
+func (c *chaos) meanwhile(r *rand.Rand, act func(*rand.Rand)) {
+	own := rand.New(rand.NewPCG(r.Uint64(), 0))
+	c.Go(dice(r.Uint64()).between(50*time.Millisecond, 5*time.Second), func() { act(own) })
+}
+
+func (c *chaos) visit(r *rand.Rand) Visit {
+	v := Visit{Site: r.Int64N(int64(c.Sites)), Count: 1 + r.Int64N(5), SetStatus: r.Float64() < c.clashing}
+	if r.Float64() < c.heavy {
+		v.Bytes = pick(r, 1500, 5000)
+	}
+	return v
+}
+
+// The deeds ignore their commands' errors: every command checks for itself that what it says is true.
+
+func (c *chaos) work(l *Laptop, r *rand.Rand) {
+	switch {
+	case r.Float64() < c.huge && r.IntN(2) == 0:
+		_ = l.Load(history.Bulk + 1)
+	case r.Float64() < c.huge:
+		_ = l.Commit(Visit{Bytes: 530 << 10})
+	case r.IntN(25) == 0:
+		_ = l.Load(3)
+	case r.IntN(4) == 0:
+		_ = l.bump()
+	default:
+		_ = l.Commit(c.visit(r))
+	}
+}
+
+func (c *chaos) workAndSync(l *Laptop, r *rand.Rand) {
+	for range pick(r, 0, 1, 1, 1, 1, 2) {
+		c.work(l, r)
+	}
+	_, _ = l.Sync()
+}
+
+func (c *chaos) push(l *Laptop, r *rand.Rand) {
+	c.work(l, r)
+	_ = l.Push(pick(r, l.branch, l.branch, "side", "side", "side", "~v1"))
+}
+
+func (c *chaos) deleteBranch(l *Laptop, r *rand.Rand) {
+	if c.Refs()["side"].IsZero() {
+		c.work(l, r)
+		_ = l.Push("side")
+	} else {
+		_ = l.Fetch()
+	}
+	sleep(c.ctx, c.wait(r))
+	_ = l.Delete(pick(r, append(c.Refs().Names(), "side", "side", "side")...))
+}
+
+// pull merges the laptop's own branch, what waits for review, or everything. The last makes criss-cross histories.
+func (c *chaos) pull(l *Laptop, r *rand.Rand) {
+	_ = l.Fetch()
+	_ = l.Merge(pick(r,
+		func(branch string) bool { return branch == l.branch },
+		func(branch string) bool { return strings.HasPrefix(branch, remote.ReviewPrefix) },
+		func(string) bool { return true }))
+	c.workAndSync(l, r)
+}
+
+func (c *chaos) editDuringSync(l *Laptop, r *rand.Rand) {
+	c.meanwhile(r, func(r *rand.Rand) { _ = pick(r, l.Edit, l.Commit)(c.visit(r)) })
+	if r.IntN(3) == 0 {
+		c.meanwhile(r, func(*rand.Rand) { _ = l.collect() })
+	}
+	c.workAndSync(l, r)
+}
+
+func (c *chaos) syncTwice(l *Laptop, r *rand.Rand) {
+	c.meanwhile(r, func(r *rand.Rand) { c.workAndSync(l, r) })
+	c.workAndSync(l, r)
+}
+
+// copyFolder sets up another laptop: from this one's folder in the middle of a sync, or by a clone.
+func (c *chaos) copyFolder(l *Laptop, r *rand.Rand) {
+	name := fmt.Sprintf("%s%04x", l.Name, r.Uint32()>>16)
+	c.meanwhile(r, func(r *rand.Rand) {
+		if r.IntN(4) > 0 {
+			c.employ(l.Copy(name), 1)
+			return
+		}
+		fresh := c.newLaptop(name, crashfs.New())
+		for range 2 {
+			if fresh.clone() == nil {
+				c.employ(fresh, 1)
+				return
+			}
+		}
+		fresh.branch = ""
+	})
+	c.workAndSync(l, r)
+}
+
+func (c *chaos) clean(l *Laptop, r *rand.Rand) {
+	if _, _ = l.Clean(); r.IntN(10) == 0 {
+		_ = l.Verify()
+	}
+}
+
+func (c *chaos) losePower(l *Laptop, r *rand.Rand) {
+	c.meanwhile(r, func(r *rand.Rand) { l.powerCut(r.Uint64N(3)) })
+	c.workAndSync(l, r)
+}
+
+// disturbHost sets the host's clock back or forward, or leaves a bad ticket.
+func (c *chaos) disturbHost(l *Laptop, r *rand.Rand) {
+	c.meanwhile(r, func(r *rand.Rand) {
+		if r.IntN(3) > 0 {
+			c.postBadTicket(dice(r.Uint64()))
+			return
+		}
+		c.locked(func() {
+			jump := dice(r.Uint64()).between(time.Second, 24*time.Hour)
+			c.host.skew += pick(r, jump, -jump)
+			c.note("jumps of the host's clock", dice(c.host.skew))
+		})
+	})
+	c.workAndSync(l, r)
+}
+
+// converge has every laptop sync and settle its clashes. All must then be at the host's head, with all their work in it.
+func (c *chaos) converge(r *rand.Rand) {
+	teams := map[string][]*Laptop{}
+	for _, l := range c.laptops {
+		teams[l.branch] = append(teams[l.branch], l)
+		if l.branch != "" {
+			c.Go(c.wait(r), func() {
+				c.Check(l.Commit())
+				c.calmSync(l)
+			})
+		}
+	}
+	c.Wait()
+	for _, branch := range []string{"north", repo.MainBranch} {
+		if team := teams[branch]; len(team) > 0 {
+			c.agree(branch, team)
+		}
+	}
+	if r.IntN(4) == 0 {
+		c.checkCleanup()
+	}
+}
+
+func (c *chaos) calmSync(l *Laptop) Synced {
+	s, err := l.Sync()
+	if err != nil || s.Behind != nil || s.Took > longestCalmSync {
+		c.Failf("with no faults, %s's sync took %v and ended with: %v, %v", l.Name, s.Took, err, s.Behind)
+	}
+	return s
+}
+
+func (c *chaos) agree(branch string, team []*Laptop) {
+	if curator := team[0]; len(remote.Reviews(c.Refs(), branch)) > 0 {
+		reviews := remote.Reviews(c.Refs(), branch)
+		c.Check(curator.Fetch())
+		c.Check(curator.Merge(func(name string) bool { return name == branch || slices.Contains(reviews, name) }))
+		c.calmSync(curator)
+	}
+	for _, l := range team {
+		if l.Head() != c.Refs()[branch] {
+			c.calmSync(l)
+		}
+	}
+	refs := c.Refs()
+	for _, l := range team {
+		if head := l.Head(); head != refs[branch] {
+			c.Failf("%s ends at %s, and the host's %s at %s", l.Name, head.Short(), branch, refs[branch].Short())
+		}
+	}
+	if left := remote.Reviews(refs, branch); len(left) > 0 {
+		c.Failf("after a review, %v are left", left)
+	}
+	c.Audit(branch, team...)
+}
+
+// checkCleanup checks that cleanup works, and leaves all that a new laptop needs.
+func (c *chaos) checkCleanup() {
+	_, err := c.laptops[0].Clean()
+	c.Check(err)
+	if _, ok := c.Refs()[repo.MainBranch]; ok {
+		_, err = c.Clone("new")
+		c.Check(err)
+	}
+}

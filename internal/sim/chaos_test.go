@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"time"
+)
+
+// Command simulate sets these flags, and reads what is logged.
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to play")
+	failures  = flag.Int("failures", 3, "stop after this many seeds have failed")
+	traces    = flag.Bool("traces", false, "print the hash of each seed's trace")
+	logAll    = flag.Bool("log", false, "print everything that happens")
+)
+
+func logTo() io.Writer {
+	if *logAll {
+		return os.Stdout
+	}
+	return nil
+}
+
+func logCounts(t *testing.T, counts map[string]int) {
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("count\t%s\t%d", kind, counts[kind])
+	}
+}
+
+// play runs one seed on one core, with no garbage collection in the middle, since either would reorder goroutines.
+func play(t *testing.T, seed uint64) Result {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 << 30))
+	defer runtime.GC()
+	defer time.AfterFunc(5*time.Minute, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprint("seed ", seed, ": it spins, and no time passes"))
+	}).Stop()
+	return Chaos(t, seed, logTo())
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	counts, failed := map[string]int{}, 0
+	for seed := *firstSeed; seed < *firstSeed+*seeds && failed < *failures; seed++ {
+		result := play(t, seed)
+		if *traces {
+			t.Logf("trace\t%d\t%016x", seed, result.Trace)
+		}
+		if counts["seeds"]++; result.Err != nil {
+			failed++
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		for kind, n := range result.Counts {
+			counts[kind] += n
+		}
+	}
+	logCounts(t, counts)
+}

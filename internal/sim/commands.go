@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"strings"
+	"time"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
+)
+
+// A moment is what the host held as a command began.
+type moment struct {
+	generation int
+	refs       history.Refs
+}
+
+// online is run for a command that needs the host.
+func (l *Laptop) online(verb string, do func(context.Context, *process, *remote.Host, moment) error) error {
+	return l.run(verb, func(ctx context.Context, p *process) error {
+		var began moment
+		l.world.locked(func() { began = moment{len(l.world.audit.log), maps.Clone(l.world.audit.refs)} })
+		h, err := p.connect(ctx)
+		if err != nil {
+			return err
+		}
+		return do(ctx, p, h, began)
+	})
+}
+
+// Fetch checks that the laptop then has all that was saved before, and sees nothing that was not saved.
+func (l *Laptop) Fetch() error {
+	return l.online("fetch", func(ctx context.Context, p *process, h *remote.Host, began moment) error {
+		if err := h.Fetch(ctx); err != nil {
+			return err
+		}
+		return p.checkFetched(began)
+	})
+}
+
+func (p *process) fetched() (history.Refs, error) {
+	notes, err := p.repo.Notes()
+	if err != nil {
+		return nil, err
+	}
+	return notes.RemoteBranches(origin)
+}
+
+func (p *process) checkFetched(began moment) error {
+	seen, err := p.fetched()
+	if err != nil {
+		return err
+	}
+	for ref, head := range seen {
+		p.expect(func(a *auditor) bool { return a.everHeld(ref, head) }, "sees on %s a commit that was never there", ref)
+	}
+	for ref, head := range began.refs {
+		p.expect(func(a *auditor) bool {
+			branch := !strings.ContainsAny(ref, "~^") && a.deletedAt[ref] <= began.generation
+			return p.repo.Store.Has(head) && (!branch || a.descends(seen[ref], head))
+		}, "has not seen %s on %s, which was saved before it began", head.Short(), ref)
+	}
+	return nil
+}
+
+// Clone returns a laptop that has its database from the host.
+func (w *World) Clone(name string) (*Laptop, error) {
+	l := w.newLaptop(name, crashfs.New())
+	return l, l.clone()
+}
+
+func (l *Laptop) clone() error {
+	return l.online("clone", func(ctx context.Context, p *process, h *remote.Host, began moment) error {
+		if err := addOrigin(p.repo); err != nil {
+			return err
+		}
+		if err := h.Clone(ctx); err != nil {
+			return err
+		}
+		return p.checkFetched(began)
+	})
+}
+
+// Push pushes the laptop's head to a branch or, if ref starts with "~", to a tag.
+func (l *Laptop) Push(ref string) error {
+	return l.online("push", func(ctx context.Context, p *process, h *remote.Host, _ moment) error {
+		w, err := p.repo.View()
+		if err != nil {
+			return err
+		}
+		push := h.Push
+		if strings.HasPrefix(ref, "~") {
+			push = h.PushTag
+		}
+		moved, err := push(ctx, strings.TrimPrefix(ref, "~"), w.Head)
+		if err == nil {
+			p.expect(func(a *auditor) bool { return a.everHeld(ref, w.Head.Hash) }, "said saved, and %s never held its commit", ref)
+			p.expect(func(*auditor) bool { return moved == p.landed }, "said that it moved %s: %v, and the log says otherwise", ref, moved)
+		}
+		return p.answered(err)
+	})
+}
+
+// Delete deletes a branch on the host.
+func (l *Laptop) Delete(branch string) error {
+	return l.online("delete", func(ctx context.Context, p *process, h *remote.Host, _ moment) error {
+		seen, err := p.fetched()
+		if err != nil {
+			return err
+		}
+		l.world.locked(func() { p.deleting = move{branch, seen[branch]} })
+		moved, err := h.Delete(ctx, branch)
+		if err == nil {
+			p.expect(func(*auditor) bool { return moved == p.landed }, "said that it deleted %s: %v, and the log says otherwise", branch, moved)
+		}
+		return p.answered(err)
+	})
+}
+
+// Synced is a sync's report, and how long it took.
+type Synced struct {
+	remote.Report
+	// Saved is zero if the work was not reported as saved.
+	Saved, Took time.Duration
+	Led         bool
+}
+
+// Sync syncs the laptop's branch.
+func (l *Laptop) Sync() (Synced, error) { return l.sync(func() {}) }
+
+func (l *Laptop) sync(saved func()) (s Synced, err error) {
+	start := time.Now()
+	err = l.online("sync", func(ctx context.Context, p *process, h *remote.Host, began moment) error {
+		report, err := h.Sync(ctx, remote.SyncOptions{Who: p.sign(), Leading: func() { s.Led = true }, Saved: func(r remote.Report) {
+			ref := l.branch
+			if r.Outcome == remote.InReview {
+				ref = r.ReviewBranch
+			}
+			p.expect(func(a *auditor) bool {
+				s.Report, s.Saved = r, time.Since(start)
+				return a.everHeld(ref, r.Commit)
+			}, "said %s, and %s never held its commit", r.Outcome, ref)
+			saved()
+		}})
+		if err != nil {
+			return p.answered(err)
+		}
+		s.Report = report
+		p.expect(func(*auditor) bool { p.refuseDamage(report.Behind); return s.Saved > 0 }, "never said that its work was saved")
+		if report.Behind != nil {
+			return nil
+		}
+		if report.Outcome != remote.InReview {
+			err = p.checkUpToDate(began, report.Commit)
+		}
+		return errors.Join(err, p.checkFetched(began))
+	})
+	s.Took = time.Since(start)
+	return s, err
+}
+
+func (p *process) checkUpToDate(began moment, own chunk.Hash) error {
+	w, err := p.repo.View()
+	if err != nil {
+		return err
+	}
+	for _, h := range []chunk.Hash{own, began.refs[w.Branch]} {
+		held := h.IsZero()
+		if c, err := p.repo.Graph.Load(h); err == nil {
+			if held, err = p.repo.Graph.IsAncestor(c, w.Head); err != nil {
+				return err
+			}
+		}
+		p.expect(func(a *auditor) bool { return held || h != own && a.deletedAt[w.Branch] > began.generation }, "said up to date, and lacks %s", h.Short())
+	}
+	return nil
+}
+
+// Clean cleans the host, with no grace. One time in four it writes a snapshot.
+func (l *Laptop) Clean() (cleaned remote.Cleaned, err error) {
+	err = l.online("gc", func(ctx context.Context, p *process, h *remote.Host, _ moment) (err error) {
+		cleaned, err = h.Clean(ctx, remote.CleanOptions{Snapshot: p.dice.with("snapshot")%4 == 0})
+		l.world.locked(func() { l.world.result.Counts["files cleaned"] += cleaned.Removed.Files })
+		return err
+	})
+	return cleaned, err
+}
+
+// Verify has the laptop verify the host, which must be sound.
+func (l *Laptop) Verify() error {
+	return l.online("verify", func(ctx context.Context, p *process, h *remote.Host, _ moment) error {
+		found, err := h.Verify(ctx, false)
+		p.expect(func(*auditor) bool { return len(found.Damage) == 0 }, "found damage: %v", found.Damage)
+		return err
+	})
+}

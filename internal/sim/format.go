@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/wire"
+)
+
+// The auditor reads the host's files with these decoders, so that a fault in package remote can't vouch for itself.
+
+const (
+	packsFolder = "packs/"
+	// headerSize covers a file's four letters and its format number.
+	headerSize = 5
+)
+
+var (
+	encoder = sync.OnceValue(func() *zstd.Encoder { return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))) })
+	decoder = sync.OnceValue(func() *zstd.Decoder { return must(zstd.NewReader(nil)) })
+)
+
+type id [10]byte
+
+type manifest struct {
+	generation, epoch uint64
+	lander            id
+	snapshot          []extent
+	stretch
+}
+
+// A stretch is a part of the log: index files, and then records.
+type stretch struct {
+	spans   []span
+	records []record
+}
+
+type span struct {
+	extent
+	count uint64
+}
+
+// An extent is a range of a file, and half of its SHA-256.
+type extent struct {
+	name         string
+	offset, size int64
+	sum          [16]byte
+}
+
+type record struct {
+	id       id
+	packs    []extent
+	inline   []byte
+	moves    []move
+	verdicts []verdict
+}
+
+type move struct {
+	ref  string
+	head chunk.Hash
+}
+
+func (m move) String() string { return m.ref + "=" + m.head.Short() }
+
+type verdict struct {
+	request id
+	outcome int
+	branch  string
+}
+
+const (
+	landed = iota
+	already
+	inReview
+	declined
+)
+
+var outcomeNames = [...]string{"landed", "already there", "in review", "declined"}
+
+func readID(r *wire.Reader) (i id) {
+	copy(i[:], r.Raw(len(i)))
+	return i
+}
+
+func readManifest(data []byte) (m manifest, err error) {
+	r := wire.NewReader(data[headerSize : len(data)-len(extent{}.sum)])
+	readID(r)
+	for range r.Count() {
+		readID(r)
+	}
+	m.generation, m.epoch = r.Uint(), r.Uint()
+	_, _, _, _ = r.Uint(), r.Uint(), r.Uint(), r.Uint() // the floor, the rewrites, and the lander's beat and streak
+	m.lander, _, _, _ = readID(r), r.Int(), r.Int(), r.Bool()
+	for range r.Count() {
+		m.snapshot = append(m.snapshot, readExtent(r))
+	}
+	if len(m.snapshot) > 0 {
+		r.Hash()
+	}
+	m.stretch = readStretch(r)
+	return m, r.End("the manifest")
+}
+
+func readIndex(data []byte) (stretch, error) {
+	r := wire.NewReader(data[headerSize:])
+	_, _ = r.Uint(), r.Uint()
+	s := readStretch(r)
+	return s, r.End("an index file")
+}
+
+func readStretch(r *wire.Reader) (s stretch) {
+	for range r.Count() {
+		at, _ := readExtent(r), r.Count()
+		s.spans = append(s.spans, span{at, r.Uint() + 1})
+	}
+	for range r.Count() {
+		rec := record{id: readID(r)}
+		for range r.Count() {
+			rec.packs = append(rec.packs, readExtent(r))
+		}
+		rec.inline = r.Raw(r.Count())
+		for range r.Count() {
+			rec.moves = append(rec.moves, move{r.Text(), r.Hash()})
+		}
+		for range r.Count() {
+			v := verdict{request: readID(r), outcome: r.Below(len(outcomeNames))}
+			if v.outcome == inReview {
+				v.branch, _ = r.Text(), r.Uint()
+			}
+			rec.verdicts = append(rec.verdicts, v)
+		}
+		s.records = append(s.records, rec)
+	}
+	return s
+}
+
+func readExtent(r *wire.Reader) extent {
+	e := extent{name: fmt.Sprintf("%s%d-%x", packsFolder, r.Uint(), readID(r)), offset: int64(r.Uint()), size: int64(r.Uint())}
+	copy(e.sum[:], r.Raw(len(e.sum)))
+	return e
+}
+
+// says reports whether two records are the same but for where their packs are kept.
+func (rec record) says(other record) bool {
+	return rec.id == other.id && bytes.Equal(rec.inline, other.inline) && slices.Equal(rec.moves, other.moves) &&
+		slices.Equal(rec.verdicts, other.verdicts) && slices.EqualFunc(rec.packs, other.packs, func(a, b extent) bool { return a.sum == b.sum })
+}
+
+func readPack(pack []byte) (chunks [][]byte, err error) {
+	_, n := binary.Uvarint(pack[min(headerSize, len(pack)):])
+	if !bytes.HasPrefix(pack, []byte("TTPK")) || n <= 0 {
+		return nil, fmt.Errorf("%.20q is no pack", pack)
+	}
+	contents, err := decoder().DecodeAll(pack[headerSize+n:], nil)
+	if err != nil {
+		return nil, err
+	}
+	r := wire.NewReader(contents)
+	for r.More() {
+		chunks = append(chunks, r.Raw(r.Count()))
+	}
+	return chunks, r.End("a pack")
+}
+
+// withoutChunk returns a pack that is sound but for one chunk that is left out. Anything else it returns as it is.
+func withoutChunk(pack []byte, which dice) []byte {
+	chunks, err := readPack(pack)
+	if err != nil || len(chunks) == 0 {
+		return pack
+	}
+	var contents wire.Writer
+	for i, data := range chunks {
+		if i != int(which%dice(len(chunks))) {
+			contents.Text(string(data))
+		}
+	}
+	return encoder().EncodeAll(contents, binary.AppendUvarint(slices.Clone(pack[:headerSize]), uint64(len(contents))))
+}

@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"tabletrail/internal/bucket"
+)
+
+const (
+	manifestName = "manifest"
+	inboxFolder  = "inbox/"
+)
+
+// A host is a bucket that does exactly as it is asked, whenever a request arrives. Only its clock may be wrong.
+type host struct {
+	// The inbox is kept apart, so that listing it doesn't cost a look at every pack.
+	inbox, rest *bucket.Memory
+	skew        time.Duration
+	swappedAt   time.Time
+}
+
+func newHost() *host {
+	h := &host{inbox: bucket.NewMemory(), rest: bucket.NewMemory()}
+	now := func() time.Time { return time.Now().Add(h.skew).Truncate(time.Second) }
+	h.inbox.SetClock(now)
+	h.rest.SetClock(now)
+	return h
+}
+
+func (h *host) folder(name string) *bucket.Memory {
+	if strings.HasPrefix(name, inboxFolder) {
+		return h.inbox
+	}
+	return h.rest
+}
+
+// A request is one attempt at one of the five calls.
+type request struct {
+	verb, name string
+	options    bucket.GetOptions
+	expect     bucket.Version
+	data       []byte
+}
+
+func (q request) writes() bool { return q.verb != "get" && q.verb != "list" }
+
+// An answer has the part that its request's verb calls for.
+type answer struct {
+	object  bucket.Object
+	listing bucket.Listing
+	err     error
+}
+
+// serve applies a request from a process, or from nobody, and has the auditor look at what it changed.
+func (w *World) serve(from *process, q request) (a answer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	ctx, files := context.Background(), w.host.folder(q.name)
+	switch q.verb {
+	case "get":
+		a.object, a.err = files.Get(ctx, q.name, q.options)
+	case "list":
+		a.listing, a.err = files.List(ctx, q.name)
+	case "put":
+		a.err = files.Put(ctx, q.name, q.data)
+	case "delete":
+		a.err = files.Delete(ctx, q.name)
+	case "swap":
+		if q.name == manifestName && !w.calm && time.Since(w.host.swappedAt) < w.SwapGap {
+			a.err = bucket.ErrThrottled
+		} else {
+			a.object.Version, a.err = files.Swap(ctx, q.name, q.expect, q.data)
+		}
+	}
+	w.note(q.verb+" requests", dice(len(q.data)+len(a.object.Data)+len(a.listing.Files)).with(q.name))
+	if w.Log != nil {
+		w.logf(from.String(), "%s %s, %d bytes up, %d down, %d listed: %v", q.verb, q.name, len(q.data), len(a.object.Data), len(a.listing.Files), a.err)
+	}
+	if !q.writes() || a.err != nil || w.result.Err != nil {
+		return a
+	}
+	var err error
+	if q.name == manifestName {
+		w.host.swappedAt = time.Now()
+		w.note("swaps applied", dice(0).with(string(a.object.Version)))
+		err = w.audit.swapped(from, q.data)
+	} else {
+		err = w.audit.changed(q.name)
+	}
+	if err != nil {
+		w.failf("after %s's %s of %s: %v", from, q.verb, q.name, err)
+	}
+	return a
+}
+
+// Files returns the names of the host's files under a folder.
+func (w *World) Files(folder string) (names []string) {
+	w.locked(func() {
+		for _, f := range must(w.host.folder(folder).List(context.Background(), folder)).Files {
+			names = append(names, f.Name)
+		}
+	})
+	return names
+}
+
+// postBadTicket leaves in the inbox what a faulty laptop might: a ticket whose pack is missing, empty, cut short,
+// too large or lacks a chunk, or a name that is no ticket's.
+func (w *World) postBadTicket(d dice) {
+	var pack []byte
+	if packs := w.Files(packsFolder); len(packs) > 0 {
+		pack = w.serve(nil, request{verb: "get", name: packs[uint64(d.with("which"))%uint64(len(packs))]}).object.Data
+	}
+	var generation, epoch uint64
+	w.locked(func() {
+		generation, epoch = w.audit.manifest.generation, w.audit.manifest.epoch
+		w.note("bad tickets", d)
+	})
+	name := fmt.Sprintf("%d-%020x", epoch, uint64(d.with("pack")))
+	ticket := fmt.Sprintf("%s%d-%020x-%s", inboxFolder, generation, uint64(d.with("request")), name)
+	switch d.with("kind") % 8 {
+	case 0:
+		name += "0"
+	case 1:
+		pack = nil
+	case 2:
+		pack = pack[:len(pack)/2]
+	case 3:
+		pack = make([]byte, 600<<10)
+	case 4:
+		ticket += "-what"
+	default:
+		pack = withoutChunk(pack, d.with("chunk"))
+	}
+	w.serve(nil, request{verb: "put", name: packsFolder + name, data: pack})
+	w.serve(nil, request{verb: "put", name: ticket})
+}

@@ -1,0 +1,294 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/history"
+	"tabletrail/internal/merge"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// A Laptop is a disk with a database, and a link. Each method is one command, in a process of its own, and several
+// may run at once. The exported fields are read as a command starts, or as it makes a request.
+type Laptop struct {
+	Name string
+	Link Link
+	// Timeout, if set, limits each command.
+	Timeout time.Duration
+	// Sabotage, if set, chooses each request's fault in place of the world's dice.
+	Sabotage func(verb, name string) (Fault, bool)
+
+	world  *World
+	number int64
+	// branch is the one that it works on, or empty if it does no work, and skew how wrong its clock is.
+	branch string
+	skew   time.Duration
+	// crashes is the chance that a command dies in the middle of a write to disk.
+	crashes  float64
+	unhedged bool
+
+	// The world's lock guards the rest.
+	disk                           *crashfs.FS
+	running                        []*process
+	commands                       int
+	keys                           int64
+	upFree, downFree, offlineUntil time.Time
+	// visits are those that it has reported as stored.
+	visits map[int64]bool
+}
+
+func (w *World) newLaptop(name string, disk *crashfs.FS) *Laptop {
+	l := &Laptop{Name: name, Link: Field, world: w, branch: repo.MainBranch, disk: disk, visits: map[int64]bool{}}
+	w.locked(func() { w.laptops, l.number = append(w.laptops, l), int64(len(w.laptops)+1) })
+	return l
+}
+
+// Init returns a laptop with a new database, which has not been pushed.
+func (w *World) Init(name string) *Laptop {
+	l := w.newLaptop(name, crashfs.New())
+	w.Check(l.run("init", func(ctx context.Context, p *process) error {
+		r, who := p.repo, p.sign()
+		first := must(r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Time: who.Time}))
+		head := must(r.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{first}, Data: firstTables(ctx, r.Env.Empty(), w.Sites), Time: who.Time}))
+		return errors.Join(addOrigin(r), r.Begin(ctx, head))
+	}))
+	return l
+}
+
+func addOrigin(r *repo.Repo) error {
+	return r.Note(func(n *repo.Notes) error {
+		if _, ok := n.Remotes[origin]; !ok {
+			n.Remotes[origin] = repo.Remote{}
+		}
+		return nil
+	})
+}
+
+// Check fails the run on an error.
+func (w *World) Check(err error) {
+	if err != nil {
+		w.Failf("%v", err)
+	}
+}
+
+// Copy returns a laptop that was set up by copying this one's folder, even in the middle of a command.
+func (l *Laptop) Copy(name string) *Laptop {
+	var disk *crashfs.FS
+	l.world.locked(func() { disk = l.disk.PowerCut(0) })
+	c := l.world.newLaptop(name, disk)
+	c.branch = l.branch
+	// Uncommitted work that two people go on to commit is done twice, so the copy drops it.
+	l.world.Check(c.edit("restore", func(ctx context.Context, _ *process, w *repo.Work) error { return w.MoveTo(ctx, w.Head) }))
+	return c
+}
+
+// Kill ends the laptop's processes.
+func (l *Laptop) Kill() { l.world.locked(l.kill) }
+
+func (l *Laptop) kill() {
+	for _, p := range l.running {
+		p.die()
+	}
+}
+
+// powerCut also loses some or all of what the disk has not synced.
+func (l *Laptop) powerCut(seed uint64) {
+	l.world.locked(func() {
+		l.kill()
+		l.disk = l.disk.PowerCut(seed)
+		l.world.note("power cuts", dice(seed))
+		l.world.logf(l.Name, "loses power")
+	})
+}
+
+// edit is run for a command that changes the working set. It first checks that no stored work has gone.
+func (l *Laptop) edit(verb string, change func(context.Context, *process, *repo.Work) error) error {
+	return l.run(verb, func(ctx context.Context, p *process) error { return p.edit(ctx, change) })
+}
+
+func (p *process) edit(ctx context.Context, change func(context.Context, *process, *repo.Work) error) error {
+	return p.repo.Edit(ctx, func(w *repo.Work) error {
+		p.checkWork(w)
+		return change(ctx, p, w)
+	})
+}
+
+func (p *process) checkWork(w *repo.Work) {
+	got, err := readChecked(w.Data)
+	if p.expect(func(*auditor) bool { return err == nil }, "found in its working set: %v", err); err == nil {
+		p.expect(func(*auditor) bool { return got.lacks(p.laptop.visits) == 0 }, "has lost a visit that it had stored")
+	}
+}
+
+func (l *Laptop) newKey() (key int64) {
+	l.world.locked(func() { l.keys++; key = l.number*10_000 + l.keys })
+	return key
+}
+
+// Commit makes these visits, and commits them with whatever is uncommitted.
+func (l *Laptop) Commit(visits ...Visit) error { return l.work(visits, true) }
+
+// Edit makes these visits, and leaves them uncommitted.
+func (l *Laptop) Edit(visits ...Visit) error { return l.work(visits, false) }
+
+func (l *Laptop) work(visits []Visit, commit bool) error {
+	made := map[int64]bool{}
+	err := l.edit("edit", func(ctx context.Context, p *process, w *repo.Work) error {
+		before, err := readVisits(w.Data)
+		if err != nil {
+			return err
+		}
+		e := w.Data.Edit()
+		for _, v := range visits {
+			key := l.newKey()
+			if made[key], err = true, v.apply(e, key, before.unseen[v.Site]); err != nil {
+				return err
+			}
+			if v.SetStatus {
+				before.unseen[v.Site] = []int64{key}
+			}
+		}
+		if w.Data, err = e.Snapshot(ctx); err != nil || !commit || !w.Dirty() {
+			return err
+		}
+		return w.Commit(ctx, p.sign(), "Visits")
+	})
+	if err == nil {
+		l.world.locked(func() { maps.Copy(l.visits, made) })
+	}
+	return err
+}
+
+// bump commits one more on the tally, just as any other laptop would at any time.
+func (l *Laptop) bump() error {
+	return l.edit("edit", func(ctx context.Context, _ *process, w *repo.Work) error {
+		e := w.Data.Edit()
+		err := edit(e, "tally", 0, func(row []value.Value) { row[1] = value.Int(row[1].Int() + 1) })
+		if err == nil {
+			w.Data, err = e.Snapshot(ctx)
+		}
+		if err == nil {
+			err = w.Commit(ctx, repo.Signature{Author: "field", Time: time.Unix(0, 0).UTC()}, "One more")
+		}
+		if err == nil {
+			l.world.locked(func() { l.world.bumps[w.Head.Hash]++ })
+		}
+		return err
+	})
+}
+
+// Load commits a new table with this many rows.
+func (l *Laptop) Load(rows int) error {
+	return l.edit("edit", func(ctx context.Context, p *process, w *repo.Work) (err error) {
+		if w.Data, err = addTable(ctx, w.Data, fmt.Sprint("load", l.newKey()), rows); err != nil {
+			return err
+		}
+		return w.Commit(ctx, p.sign(), "Load")
+	})
+}
+
+// Switch moves the laptop's work to a new branch.
+func (l *Laptop) Switch(branch string) error {
+	err := l.edit("switch", func(ctx context.Context, _ *process, w *repo.Work) error {
+		return errors.Join(w.AddBranch(branch, w.Head), w.Switch(ctx, branch))
+	})
+	if err == nil {
+		l.branch = branch
+	}
+	return err
+}
+
+// Merge merges the host's branches, as last fetched, for which wanted is true. It settles each clash with a new visit.
+func (l *Laptop) Merge(wanted func(branch string) bool) error {
+	return l.edit("merge", func(ctx context.Context, p *process, w *repo.Work) error {
+		branches, err := w.Notes.RemoteBranches(origin)
+		var sources []repo.Source
+		for _, name := range branches.Names() {
+			if err == nil && wanted(name) {
+				sources = append(sources, repo.Source{Name: name})
+				sources[len(sources)-1].Commit, err = p.repo.Graph.Load(branches[name])
+			}
+		}
+		if err != nil || len(sources) == 0 {
+			return err
+		}
+		outcome, err := w.MergeAll(ctx, sources, p.sign(), "Merge by hand")
+		if err != nil || outcome.Conflicts == 0 {
+			return err
+		}
+		err = w.Commit(ctx, p.sign(), "Too soon")
+		p.expect(func(*auditor) bool { return errors.Is(err, repo.ErrConflicts) }, "committed with conflict rows: %v", err)
+		if err := p.settle(ctx, w); err != nil {
+			return err
+		}
+		return w.Commit(ctx, p.sign(), "Settled")
+	})
+}
+
+// settle resolves the open merge, and sets anew each status that has been set twice.
+func (p *process) settle(ctx context.Context, w *repo.Work) error {
+	open, err := w.OpenMerge(ctx)
+	if err != nil {
+		return err
+	}
+	var ids [][]byte
+	for row, err := range open.Rows(w.Data.Catalog, "", nil) {
+		if err != nil {
+			return err
+		}
+		ids = append(ids, slices.Clone(row.ID))
+	}
+	e := w.Data.Edit()
+	for _, id := range ids {
+		if e, err = open.Take(ctx, e, id, merge.Ours); err != nil {
+			return err
+		}
+	}
+	if w.Data, err = p.setAnew(ctx, e, w.Data); err == nil {
+		w.Merge, err = open.Save(ctx)
+	}
+	return err
+}
+
+func (p *process) setAnew(ctx context.Context, e *table.Editor, merged table.Snapshot) (table.Snapshot, error) {
+	got, err := readVisits(merged)
+	if err != nil {
+		return merged, err
+	}
+	for _, site := range slices.Sorted(maps.Keys(got.unseen)) {
+		if err := (Visit{Site: site, SetStatus: true}).apply(e, p.laptop.newKey(), got.unseen[site]); err != nil {
+			return merged, err
+		}
+	}
+	return e.Snapshot(ctx)
+}
+
+// Head returns the head of the laptop's branch, and checks its working set.
+func (l *Laptop) Head() (head chunk.Hash) {
+	_ = l.run("status", func(_ context.Context, p *process) error { // with an error there is no head
+		w, err := p.repo.View()
+		if err == nil {
+			p.checkWork(w)
+			head = w.Head.Hash
+		}
+		return err
+	})
+	return head
+}
+
+// collect is the laptop's own cleanup.
+func (l *Laptop) collect() error {
+	return l.run("local gc", func(ctx context.Context, p *process) error {
+		_, err := p.repo.Store.Collect(ctx)
+		return err
+	})
+}

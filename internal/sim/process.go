@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+const (
+	origin = "origin"
+	// longestCommand is how long a command may run before it counts as stuck. Faults end well before.
+	longestCommand = 30 * time.Minute
+)
+
+// ErrKilled is what a command returns if its process died. Whatever it said after that, nobody heard.
+var ErrKilled = errors.New("killed")
+
+// A process is one command on one laptop.
+type process struct {
+	world  *World
+	laptop *Laptop
+	verb   string
+	number int
+	dice   dice
+	fs     *crashfs.FS
+	cancel func()
+	repo   *repo.Repo
+
+	drawing sync.Mutex
+	random  *rand.ChaCha8
+	// built is how many syncs it has been charged for building.
+	built int
+
+	// The world's lock guards the rest.
+	pausedFrom, pausedUntil time.Time
+	// landed is set once a swap has carried out a request of its, and notSaved if it has said that none ever will.
+	landed, ended bool
+	notSaved      error
+	// deleting is the branch that it was asked to delete, as its user saw it.
+	deleting move
+}
+
+func (p *process) String() string {
+	if p == nil {
+		return "nobody"
+	}
+	return fmt.Sprintf("%s.%d:%s", p.laptop.Name, p.number, p.verb)
+}
+
+// run opens the database in a new process, and calls do. Damage is never an excuse: the run fails on it.
+func (l *Laptop) run(verb string, do func(context.Context, *process) error) (err error) {
+	w := l.world
+	if w.ctx.Err() != nil {
+		return ErrKilled
+	}
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	p := &process{world: w, laptop: l, verb: verb, cancel: cancel}
+	var timeout time.Duration
+	w.locked(func() {
+		l.commands++
+		p.number, p.fs, l.running, timeout = l.commands, l.disk.Process(), append(l.running, p), l.Timeout
+		p.dice = dice(w.Seed).with(l.Name).plus(uint64(p.number))
+		if !w.calm && p.dice.with("crash").share() < l.crashes {
+			p.fs.CrashAt(1 + int(p.dice.with("point")%8))
+		}
+		w.logf(p.String(), "starts")
+	})
+	p.random = rand.NewChaCha8(chunk.Sum(fmt.Append(nil, p.dice)))
+	if timeout > 0 {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	defer time.AfterFunc(longestCommand, func() { w.Failf("%s has not ended after %v", p, longestCommand) }).Stop()
+	if err = p.open(); err == nil {
+		err = do(ctx, p)
+		_ = p.repo.Close() // it only drops what was not saved
+		p.repo = nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p.fs.Crashed() {
+		err = ErrKilled
+	}
+	p.ended, p.fs, l.running = true, l.world.gone, slices.DeleteFunc(l.running, func(other *process) bool { return other == p })
+	w.logf(p.String(), "ends: %v", err)
+	w.note(verb+": "+describe(err), p.dice)
+	p.refuseDamage(err)
+	return err
+}
+
+func (p *process) open() (err error) {
+	open := repo.Open
+	if p.verb == "clone" || p.verb == "init" {
+		open = repo.Create
+	}
+	if p.repo, err = open("/", repo.Options{FS: p.fs, Random: p}); err == nil {
+		p.repo.Env.TempDir = os.TempDir // sorts spill to the real disk
+	}
+	return err
+}
+
+func describe(err error) string {
+	switch {
+	case err == nil:
+		return "done"
+	case errors.Is(err, ErrKilled):
+		return "killed"
+	case errors.Is(err, remote.ErrNotFastForward):
+		return "refused (exit 4)"
+	case errors.Is(err, remote.ErrUnknown):
+		return "unknown (exit 6)"
+	case errors.Is(err, remote.ErrUnreachable):
+		return "unreachable (exit 5)"
+	default:
+		return "failed"
+	}
+}
+
+// refuseDamage fails the run on an error that no fault of the network or crash can explain. The lock must be held.
+func (p *process) refuseDamage(err error) {
+	for _, damage := range []error{chunk.ErrCorrupt, chunk.ErrMissing, bucket.ErrNotFound, bucket.ErrUnsafeHost, remote.ErrRewound, remote.ErrOtherDatabase} {
+		if err != nil && strings.Contains(err.Error(), damage.Error()) { // an unknown outcome keeps only its cause's words
+			p.world.failf("%s: %v", p, err)
+		}
+	}
+}
+
+// expect fails the run unless ok, provided that the process lives. It calls ok under the world's lock.
+func (p *process) expect(ok func(*auditor) bool, format string, args ...any) {
+	p.world.locked(func() {
+		if !p.fs.Crashed() && p.world.result.Err == nil && !ok(p.world.audit) {
+			p.world.failf("%s %s", p, fmt.Sprintf(format, args...))
+		}
+	})
+}
+
+// answered holds a command that may change the host to what it said: only "unknown" leaves its landing open.
+func (p *process) answered(err error) error {
+	if err != nil && !errors.Is(err, remote.ErrUnknown) {
+		p.expect(func(*auditor) bool { p.notSaved = err; return !p.landed }, "has landed, and said: %v", err)
+	}
+	return err
+}
+
+func (p *process) kill() {
+	p.world.locked(p.die)
+}
+
+func (p *process) die() {
+	p.fs.Kill()
+	p.cancel()
+}
+
+// awake waits while the process is paused, and reports whether it may go on.
+func (p *process) awake(ctx context.Context, d dice) bool {
+	var wait time.Duration
+	p.world.locked(func() {
+		if p.fs.Crashed() {
+			p.cancel()
+		} else if time.Since(p.pausedFrom) >= 0 && time.Until(p.pausedUntil) > 0 {
+			wait = time.Until(p.pausedUntil) + d.with("wake").moment()
+		}
+	})
+	return sleep(ctx, wait)
+}
+
+// Read is the process's source of chance. It notes each id that is drawn, which tells whose a request is.
+func (p *process) Read(b []byte) (int, error) {
+	p.drawing.Lock()
+	defer p.drawing.Unlock()
+	n, err := p.random.Read(b)
+	if n == len(id{}) {
+		p.world.locked(func() { p.world.drawers[id(b)] = p })
+	}
+	return n, err
+}
+
+func (p *process) connect(ctx context.Context) (*remote.Host, error) {
+	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
+	return remote.New(p.repo, origin, b, remote.Options{Random: p, Trace: func(format string, args ...any) { p.compute(ctx, format, args) }})
+}
+
+// compute logs a step of the protocol, and takes the time for the work that it reports. A pass of catching up always
+// takes some, so that whether it has ended never depends on which goroutine ran first.
+func (p *process) compute(ctx context.Context, format string, args []any) {
+	w := p.world
+	cost := time.Duration(0)
+	w.locked(func() {
+		w.logf(p.String(), format, args...)
+		switch {
+		case strings.HasPrefix(format, "decided "):
+			requests := args[0].(int)
+			cost, p.built = w.MergeCost*time.Duration(requests), p.built+requests
+		case strings.HasPrefix(format, "caught up "):
+			cost = p.dice.at(time.Now()).moment()
+			if syncs := w.audit.syncs[min(int(args[0].(uint64)), len(w.audit.syncs)-1)]; args[2].(bool) && syncs > p.built {
+				cost, p.built = cost+w.BuildCost*time.Duration(syncs-p.built), syncs
+			}
+		}
+	})
+	sleep(ctx, cost)
+}
+
+func (p *process) sign() repo.Signature {
+	return repo.Signature{Author: p.laptop.Name, Time: time.Now().Add(p.laptop.skew).UTC()}
+}
