@@ -69,7 +69,7 @@ func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, 
 	next := v.followedBy(rec)
 	if v.generation == 0 {
 		next.identity = h.newID()
-		return next, bucket.Probe(ctx, h.bucket, fileName{0, h.newID()}.String())
+		return next, h.probe(ctx)
 	}
 	// A lander folds as it goes. Others each pick a size at which to, so that rivals are not all held up at once.
 	if size := tailSize(v.manifest); size < foldAt+int(h.upTo(longTail-foldAt)) || size < longTail && v.hasLander() {
@@ -80,6 +80,18 @@ func (h *Host) successor(ctx context.Context, v *view, rec *record) (*manifest, 
 		next.shorten(f)
 	}
 	return next, err
+}
+
+// probe tests the swap of a host that was empty. If a rival has put a database there meanwhile, that rival's probe
+// has passed, and this one proves nothing: cleanup may have deleted its file.
+func (h *Host) probe(ctx context.Context) error {
+	err := bucket.Probe(ctx, h.bucket, fileName{0, h.newID()}.String())
+	if errors.Is(err, bucket.ErrUnsafeHost) {
+		if v, lookErr := h.look(ctx); lookErr != nil || v.generation > 0 {
+			return lookErr
+		}
+	}
+	return err
 }
 
 // swap tries to replace v's manifest, and returns a view that is newer than v: the swap's own, or a rival's. If
