@@ -205,7 +205,7 @@ func (b *batch) seal(ctx context.Context, who repo.Signature) error {
 		}
 		for _, m := range closeReviews(b.refs, branch, l.gained) {
 			if b.lanes[m.ref] == nil {
-				delete(b.refs, m.ref)
+				b.closeReview(m.ref)
 			}
 		}
 	}
@@ -236,6 +236,16 @@ func (b *batch) standsAfter(m *manifest, since uint64) bool {
 	return !slices.ContainsFunc(m.tail[since+1-m.firstInTail():], func(rec *record) bool {
 		return slices.ContainsFunc(rec.verdicts, ours) || slices.ContainsFunc(rec.moves, touches)
 	})
+}
+
+// closeReview removes a review branch whose work has landed. That may be work which this very batch had sent there.
+func (b *batch) closeReview(name string) {
+	delete(b.refs, name)
+	for i, v := range b.record.verdicts {
+		if v.branch == name {
+			b.record.verdicts[i] = verdict{request: v.request, outcome: landed}
+		}
+	}
 }
 
 func (h *Host) commitMerge(ctx context.Context, m *merge.Merger, who repo.Signature, message string) (*history.Commit, error) {

@@ -1,0 +1,77 @@
+package remote_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tabletrail/internal/remote"
+	"tabletrail/internal/sim"
+)
+
+var clash = sim.Visit{Count: 1, SetStatus: true}
+
+func (w team) sync(l *sim.Laptop, want remote.Outcome) sim.Synced {
+	s, err := l.Sync()
+	w.want(err == nil && s.Outcome == want && s.Behind == nil, "%s's sync: %+v, %v; want %s", l.Name, s, err, want)
+	return s
+}
+
+func (w team) reviews() []string { return remote.Reviews(w.Refs(), trunk) }
+
+func everything(string) bool { return true }
+
+func TestThreeLaptopsOnOneCell(t *testing.T) {
+	playTeam(t, sim.Config{}, 3, func(w team) {
+		a, b, c := w.laptops[0], w.laptops[1], w.laptops[2]
+		w.Check(errors.Join(a.Commit(clash), b.Commit(clash), c.Commit(clash)))
+		w.sync(a, remote.Landed)
+		first, other := w.sync(b, remote.InReview), w.sync(c, remote.InReview)
+		w.want(first.Conflicts == 1 && first.ReviewBranch != other.ReviewBranch, "got %+v and %+v", first, other)
+		w.want(w.Refs()[trunk] == a.Head(), "work that clashes has moved the shared branch")
+
+		// Syncing again while in review, with or without more work, keeps to the one branch.
+		again := w.sync(b, remote.InReview)
+		w.Check(b.Commit(count))
+		more := w.sync(b, remote.InReview)
+		w.want(again.ReviewBranch == first.ReviewBranch && more.ReviewBranch == first.ReviewBranch && len(w.reviews()) == 2, "the reviews are %v", w.reviews())
+		w.want(w.Refs()[first.ReviewBranch] == b.Head(), "the review branch has not advanced")
+		w.Check(a.Fetch())
+		w.wantRefusal(a.Delete(first.ReviewBranch), "waits for review")
+
+		// A branch that gains work during its review stays; the other goes in the swap that lands it.
+		w.Check(errors.Join(a.Merge(everything), c.Commit(clash)))
+		w.sync(c, remote.InReview)
+		w.sync(a, remote.Landed)
+		w.want(len(w.reviews()) == 1 && w.reviews()[0] == other.ReviewBranch, "the reviews are %v", w.reviews())
+		w.sync(b, remote.NothingToSave)
+
+		w.Check(errors.Join(c.Fetch(), c.Merge(everything), c.Push(trunk)))
+		w.want(len(w.reviews()) == 0, "the reviews are %v", w.reviews())
+		w.Audit(trunk, a, b, c)
+	})
+}
+
+// A batch may send a ticket to review, and then land another that has settled its clash. The first is then no longer
+// in review, and the auditor fails a laptop that is sent to a branch which never was.
+func TestTicketThatItsOwnBatchSettles(t *testing.T) {
+	for seed := range uint64(10) {
+		playTeam(t, sim.Config{Seed: seed}, 3, func(w team) {
+			a, b, lander := w.laptops[0], w.laptops[1], w.laptops[2]
+			w.Check(errors.Join(a.Commit(clash), b.Commit(clash)))
+			w.sync(a, remote.Landed)
+			settler := b.Copy("settler")
+			w.Check(errors.Join(settler.Fetch(), settler.Merge(everything), lander.Commit(count), a.Commit(sim.Visit{Bytes: 5000})))
+			w.sync(a, remote.Landed)
+			for _, l := range []*sim.Laptop{b, settler} {
+				l.Sabotage = func(verb, _ string) (sim.Fault, bool) { return sim.Stalled, verb == "swap" }
+				w.Go(0, func() { _, _ = l.Sync() })
+			}
+			time.Sleep(2 * time.Second)
+			w.sync(lander, remote.Landed)
+			w.Calm()
+			w.Wait()
+			w.Audit(trunk, a, b, lander)
+		})
+	}
+}
