@@ -195,7 +195,7 @@ func (s *syncer) nextLander(v *view, others bool) lander {
 	if offer := s.inbox.offer(); leading && offer != (id{}) && (!others || time.Since(s.ledSince) > leastShift) {
 		return lander{id: offer}
 	}
-	if s.roundTrip() > poorLink || !leading && !others && !s.contended && !s.inbox.expecting() {
+	if s.roundTrip() > poorLink || !leading && !others && !s.contended && !s.inbox.expecting() && !s.othersWait() {
 		return lander{}
 	}
 	return lander{id: s.me, leaving: time.Since(s.ledSince) > shift}

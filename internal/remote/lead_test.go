@@ -1,0 +1,108 @@
+package remote_test
+
+import (
+	"testing"
+	"time"
+
+	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/sim"
+)
+
+// trickle has one laptop after another commit and sync. Each must be saved within most.
+func (w team) trickle(laptops []*sim.Laptop, gap, most time.Duration) {
+	for i, l := range laptops {
+		w.Go(gap*time.Duration(i), func() {
+			w.Check(l.Commit(count))
+			s, err := l.Sync()
+			w.want(s.Saved > 0 && s.Saved <= most, "%s was saved after %v, want at most %v: %v", l.Name, s.Saved, most, err)
+		})
+	}
+}
+
+func (w team) lander() *sim.Laptop {
+	l := w.Lander()
+	if l == nil {
+		w.Failf("nobody is landing")
+		return w.laptops[0]
+	}
+	return l
+}
+
+func TestWaitersTakeOverFromADeadLander(t *testing.T) {
+	t.Parallel()
+	playTeam(t, sim.Config{Large: true}, 50, func(w team) {
+		w.trickle(w.laptops, 200*time.Millisecond, 6*time.Second)
+		time.Sleep(4 * time.Second)
+		dead, lost := w.lander(), w.Count("swap requests")-w.Count("swaps applied")
+		dead.Kill()
+		time.Sleep(5 * time.Second)
+		w.want(w.lander() != dead, "the dead laptop is still the lander")
+		lost = w.Count("swap requests") - w.Count("swaps applied") - lost
+		w.want(lost <= 4, "%d swaps were lost: the twenty waiters did not take over in turn", lost)
+		w.Wait()
+		w.want(w.Lander() == nil, "the last lander left its name behind")
+		w.Audit(trunk, w.laptops...)
+	})
+}
+
+func TestOwnerOfBulkWorkGetsTheLead(t *testing.T) {
+	t.Parallel()
+	for name, work := range map[string]func(*sim.Laptop) error{
+		"many rows":  func(l *sim.Laptop) error { return l.Load(history.Bulk + 1) },
+		"many bytes": func(l *sim.Laptop) error { return l.Commit(sim.Visit{Bytes: 600 << 10}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playTeam(t, sim.Config{Large: true}, 61, func(w team) {
+				owner := w.laptops[0]
+				w.Check(work(owner))
+				w.trickle(w.laptops[51:], 10*time.Millisecond, 4*time.Second) // a crowd, so that there is a lander
+				w.trickle(w.laptops[1:51], 400*time.Millisecond, 4*time.Second)
+				time.Sleep(4 * time.Second)
+				w.lander()
+				s := w.sync(owner, remote.Landed)
+				w.want(s.Saved < 10*time.Second, "the bulk work waited %v, for the storm to end", s.Saved)
+				w.Wait()
+				w.Audit(trunk, w.laptops...)
+			})
+		})
+	}
+}
+
+func TestLanderHandsOverAfterItsShift(t *testing.T) {
+	t.Parallel()
+	playTeam(t, sim.Config{Large: true}, 110, func(w team) {
+		w.trickle(w.laptops[:15], 100*time.Millisecond, 4*time.Second)
+		w.trickle(w.laptops[15:], 1500*time.Millisecond, 4*time.Second)
+		time.Sleep(10 * time.Second)
+		first := w.lander()
+		time.Sleep(100 * time.Second)
+		w.want(w.lander() == first, "the lander left before its shift was over")
+		time.Sleep(25 * time.Second)
+		w.want(w.lander() != first, "the lander is still at work after its shift")
+		w.Wait()
+		w.Audit(trunk, w.laptops...)
+	})
+}
+
+func TestTicketOfAKilledSyncLandsWholeOrExpires(t *testing.T) {
+	for wait, lands := range map[time.Duration]bool{0: true, 15 * time.Second: false} {
+		playTeam(t, sim.Config{}, 3, func(w team) {
+			a, killed, next := w.laptops[0], w.laptops[1], w.laptops[2]
+			for _, l := range w.laptops {
+				w.Check(l.Commit(sim.Visit{Count: 1, Bytes: 5000}))
+			}
+			w.sync(a, remote.Landed)
+			killed.Sabotage = func(verb, _ string) (sim.Fault, bool) { return sim.Stalled, verb == "swap" }
+			w.Go(0, func() { _, _ = killed.Sync() })
+			time.Sleep(2 * time.Second)
+			killed.Kill()
+			w.want(len(w.Files("inbox/")) == 1, "the inbox has %v", w.Files("inbox/"))
+			time.Sleep(wait)
+			w.sync(next, remote.Landed)
+			w.Calm()
+			w.sync(killed, map[bool]remote.Outcome{true: remote.NothingToSave, false: remote.Landed}[lands])
+			w.Audit(trunk, w.laptops...)
+		})
+	}
+}
