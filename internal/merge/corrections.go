@@ -32,17 +32,17 @@ type corrections struct {
 type candidates [3][][]byte
 
 // settleRemovals turns the removals that are in dispute into delete conflicts.
-func (r *rowMerger) settleRemovals(ctx context.Context, changes tree.Changes) error {
-	before, err := r.plan.before.Table(r.rows.Name)
+func (r *rowMerger) settleRemovals(ctx context.Context) error {
+	before, err := r.unmerged.Table(r.rows.Name)
 	if err != nil {
 		return err
 	}
 	search := &corrections{rowMerger: r, shared: map[string]bool{}, claimed: map[string]bool{}}
-	if err := search.findShared(before, changes); err != nil {
+	if err := search.findShared(before, r.changes); err != nil {
 		return err
 	}
 	var batch []removal
-	for c, err := range changes {
+	for c, err := range r.changes {
 		if err != nil {
 			return err
 		}

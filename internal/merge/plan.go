@@ -28,9 +28,7 @@ type tablePlan struct {
 	unfold   bool
 	unfolded [3]tree.Tree
 
-	// before holds the table as it was before their rows were merged in.
-	before *table.Editor
-	// written are the changes made since, unless rewritten says that they are incomplete.
+	// written are the changes that taking in their rows made, unless rewritten says that they are incomplete.
 	written   []tree.Change
 	rewritten bool
 }

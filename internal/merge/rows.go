@@ -2,7 +2,9 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"math/big"
 	"slices"
 
@@ -17,6 +19,8 @@ type rowMerger struct {
 	*step
 	plan *tablePlan
 	rows *table.Rows
+	// changes are theirs, in the merged layout.
+	changes tree.Changes
 	// cells are the columns outside the key.
 	cells  []int
 	reader changeReader
@@ -26,40 +30,52 @@ type rowMerger struct {
 	removals bool
 }
 
-func (s *step) mergeTable(ctx context.Context, p *tablePlan) error {
-	if p.only != Base {
-		return nil
-	}
-	changes, err := s.mergedChanges(ctx, p, Theirs)
-	if err != nil {
-		return err
-	}
-	rows, err := s.merged.Table(p.layout.Name)
-	if err != nil {
-		return err
-	}
-	p.before = s.merged.Clone()
-	r := &rowMerger{step: s, plan: p, rows: rows, cells: cellColumns(p.layout), reader: newChangeReader(p.layout), ourRow: rows.NewRow()}
-	task := progress.Start(ctx, "merging "+p.layout.Name, progress.Rows, 0)
-	defer task.End()
-	for change, err := range changes {
-		task.Add(1)
-		if err == nil {
-			err = ctx.Err()
+// mergeRows makes their changes in ours. Most of that is reading our rows, which goes on in all tables at once.
+func (s *step) mergeRows(ctx context.Context) error {
+	s.unmerged = s.merged.Clone()
+	var mergers []*rowMerger
+	for _, p := range s.plans {
+		if p.only != Base {
+			continue
 		}
-		if err == nil {
-			err = r.merge(change)
+		r := &rowMerger{step: s, plan: p, cells: cellColumns(p.layout), reader: newChangeReader(p.layout), ourRow: p.layout.NewRow()}
+		var err error
+		if r.changes, err = s.mergedChanges(ctx, p, Theirs); err != nil {
+			return err
+		}
+		if r.rows, err = s.merged.Table(p.layout.Name); err != nil {
+			return err
+		}
+		mergers = append(mergers, r)
+	}
+	if err := table.Each(ctx, len(mergers), func(ctx context.Context, i int) error { return mergers[i].mergeAll(ctx) }); err != nil {
+		return err
+	}
+	for _, r := range mergers {
+		if r.removals {
+			if err := r.settleRemovals(ctx); err != nil {
+				return err
+			}
+		}
+		if err := r.holdBackMisfits(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rowMerger) mergeAll(ctx context.Context) error {
+	task := progress.Start(ctx, "merging "+r.rows.Name, progress.Rows, 0)
+	defer task.End()
+	for change, err := range r.changes {
+		if task.Add(1); err == nil {
+			err = cmp.Or(r.merge(change), ctx.Err())
 		}
 		if err != nil {
-			return err
+			return fmt.Errorf("merging %s: %w", r.rows.Name, err)
 		}
 	}
-	if r.removals {
-		if err := r.settleRemovals(ctx, changes); err != nil {
-			return err
-		}
-	}
-	return r.holdBackMisfits(ctx)
+	return nil
 }
 
 // merge takes in one of their changes.

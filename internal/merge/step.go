@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
@@ -16,8 +17,11 @@ type step struct {
 	// trying says that the step is thrown away if anything clashes, so conflicts need only be counted.
 	trying bool
 
-	merged *table.Editor
-	found  *ledger
+	// merged holds the tables, and unmerged what they were before their rows were taken in.
+	merged, unmerged *table.Editor
+	// mu guards found while tables are merged side by side.
+	mu    sync.Mutex
+	found *ledger
 	// needsBefore is set by a conflict that is settled by looking at whole tables.
 	needsBefore bool
 
@@ -42,16 +46,16 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.reshape(ctx, views); err != nil {
 		return err
 	}
-	for _, p := range s.plans {
-		if err := s.mergeTable(ctx, p); err != nil {
-			return fmt.Errorf("merging %s: %w", p.schema.Name, err)
-		}
+	if err := s.mergeRows(ctx); err != nil {
+		return err
 	}
 	return s.checkConstraints(ctx)
 }
 
 // clash records a conflict with this source.
 func (s *step) clash(c *conflict) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	c.source = len(s.sources)
 	s.needsBefore = s.needsBefore || c.kind.constraint() || c.kind == Schema
 	return s.found.add(c)

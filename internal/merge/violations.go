@@ -206,7 +206,7 @@ func (s *step) writes(ctx context.Context, p *tablePlan) (tree.Changes, error) {
 	if !p.rewritten {
 		return listed(p.written...), nil
 	}
-	was, err := treeIn(ctx, p.before, p.layout.Name)
+	was, err := treeIn(ctx, s.unmerged, p.layout.Name)
 	if err != nil {
 		return nil, err
 	}
