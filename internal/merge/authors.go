@@ -112,15 +112,11 @@ func (cr *creditor) relate(c *conflict) error {
 		return err
 	}
 	row, err := readRow(rows, c.key)
-	if link := linkOf(cr.editor.Catalog(), c); row != nil && link != nil && link.Target != nil && slices.Equal(link.TargetColumns, link.Target.KeyColumns) {
-		var key []byte
-		for n, i := range link.TargetColumns {
-			v, _ := link.Target.Columns[i].Type.Coerce(row[link.ChildColumns[n]]) // a misfit names no parent
-			if v.IsNull() {
-				return nil
-			}
-			key = value.AppendKey(key, v)
-		}
+	if row == nil && err == nil {
+		row, err = decodeRow(c.table, c.key, c.sides[Theirs].data)
+	}
+	link := linkOf(cr.editor.Catalog(), c)
+	if key := parentKey(link, row); key != nil {
 		place := string(rowPlace(link.Target.Name, key))
 		cr.related[place] = append(cr.related[place], c.id)
 	}

@@ -58,7 +58,7 @@ type conflict struct {
 	// subject tells constraints apart (see guarantees), or names a view or an index.
 	subject string
 	aspects aspect
-	// awaits is the id of the delete conflict that may yet take this row's parent.
+	// awaits is the id of the delete conflict that may yet make this row an orphan.
 	awaits []byte
 	source int
 	// seen is how many decisions about its place had been made when it arose. For a constraint it is 1 if

@@ -53,7 +53,7 @@ func (o *Open) enforce(ctx context.Context, stored *conflict, side Side) error {
 		switch {
 		case e.moves > moves:
 		case c.awaits != nil && o.awaited(c):
-			return o.close(c, side.String()) // that side has both the row and its parent
+			return o.close(c, side.String()) // the row is no orphan on that side
 		case side == Ours && e.from != o.versions[o.Ours]:
 			// Ours with the earlier sources in it breaks the constraint too.
 			if e.from, err = o.reader(ctx, o.Ours); err != nil {

@@ -3,11 +3,9 @@ package merge
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"tabletrail/internal/history"
 	"tabletrail/internal/table"
-	"tabletrail/internal/value"
 )
 
 // open finishes the conflict rows: it restates them for the tables as all sources have left them, and finds their authors.
@@ -23,6 +21,9 @@ func (m *Merger) open(ctx context.Context, data table.Snapshot, parents []*histo
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := o.addThreats(ctx); err != nil {
+		return nil, err
 	}
 	if len(m.sources) > 1 {
 		if err := o.recheckAll(ctx, false); err != nil {
@@ -61,13 +62,10 @@ func (o *Open) adopt(ctx context.Context, c *conflict) (err error) {
 	case c.source < len(o.Sources)-1:
 		err = o.catchUp(ctx, c)
 	}
-	if err == nil {
-		err = o.conflicts.add(c)
+	if err != nil {
+		return err
 	}
-	if err == nil && c.kind == Delete {
-		err = o.warnChildren(ctx, c)
-	}
-	return err
+	return o.conflicts.add(c)
 }
 
 // catchUp makes a conflict's ours what later sources have made of it, so that taking ours doesn't undo their work.
@@ -100,58 +98,3 @@ func (o *Open) catchUp(ctx context.Context, c *conflict) error {
 	}
 	return nil
 }
-
-// warnChildren gives a foreign key conflict to each row that would lose its parent if a delete conflict went their
-// way. The merge in the other direction has these rows too, and they show what is at stake before anyone decides.
-func (o *Open) warnChildren(ctx context.Context, parent *conflict) error {
-	ours := parent.sides[Ours]
-	if ours.data == nil || same(ours.key, parent.sides[Theirs].key) {
-		return nil
-	}
-	row, err := decodeRow(parent.table, ours.key, ours.data)
-	if err != nil {
-		return err
-	}
-	theirs, err := decodeRow(parent.table, parent.sides[Theirs].key, parent.sides[Theirs].data)
-	if err != nil {
-		return err
-	}
-	for _, link := range o.editor.Catalog().Links() {
-		if link.Target != parent.table {
-			continue
-		}
-		values := pick(row, link.TargetColumns)
-		if hasNull(values) || theirs != nil && equalValues(values, pick(theirs, link.TargetColumns)) {
-			continue
-		}
-		for key, err := range o.editor.Children(ctx, link, values) {
-			if err == nil && (link.Child != parent.table || !same(key, ours.key)) {
-				err = o.warnChild(ctx, parent, orphan(link, key))
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (o *Open) warnChild(ctx context.Context, parent *conflict, v *table.Violation) error {
-	c := conflictOver(v)
-	c.awaits, c.source = parent.id, parent.source
-	if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
-		return err
-	}
-	if c.sides[Theirs].data == nil && c.sides[Base].data != nil {
-		return nil // they removed it as well, and it has a delete conflict of its own
-	}
-	return o.conflicts.add(c)
-}
-
-func orphan(link *table.Link, key []byte) *table.Violation {
-	return &table.Violation{Kind: table.ForeignKeyViolation, Table: link.Child, Key: append([]byte{}, key...), Columns: link.ChildColumns, Link: link}
-}
-
-func hasNull(values []value.Value) bool { return slices.ContainsFunc(values, value.Value.IsNull) }
-
-func equalValues(a, b []value.Value) bool { return slices.EqualFunc(a, b, value.Value.Equal) }

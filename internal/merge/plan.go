@@ -63,59 +63,6 @@ func (p *tablePlan) regular() bool {
 	})
 }
 
-// align lines up the three sides' tables or columns: the base's in their order, then our new ones, then theirs.
-// It returns positions, with -1 where a side lacks one.
-func align[T any](sides [3][]T, identify func(T) (table.ID, string)) [][3]int {
-	lines := make([][3]int, len(sides[Base]))
-	for i := range lines {
-		lines[i] = [3]int{i, -1, -1}
-	}
-	var added [3][]T
-	var positions [3][]int
-	for _, side := range [...]Side{Ours, Theirs} {
-		for i, source := range table.Match(sides[Base], sides[side], identify) {
-			if source >= 0 {
-				lines[source][side] = i
-			} else {
-				added[side], positions[side] = append(added[side], sides[side][i]), append(positions[side], i)
-			}
-		}
-	}
-	for _, i := range positions[Ours] {
-		lines = append(lines, [3]int{-1, i, -1})
-	}
-	for n, twin := range table.Match(added[Ours], added[Theirs], identify) {
-		if twin >= 0 {
-			lines[len(sides[Base])+twin][Theirs] = positions[Theirs][n]
-		} else {
-			lines = append(lines, [3]int{-1, -1, positions[Theirs][n]})
-		}
-	}
-	return lines
-}
-
-// choose merges one attribute: it returns the side whose value to keep, and whether both changed it differently.
-// Without a base the sides must agree.
-func choose[T comparable](base *T, ours, theirs T) (keep Side, clash bool) {
-	switch {
-	case ours == theirs || base != nil && theirs == *base:
-		return Ours, false
-	case base != nil && ours == *base:
-		return Theirs, false
-	default:
-		return Ours, true
-	}
-}
-
-// chooseID merges identities, which differ only where a side made the thing again.
-func chooseID(base, ours, theirs table.ID) table.ID {
-	keep, clash := choose(&base, ours, theirs)
-	if clash {
-		return min(ours, theirs)
-	}
-	return [3]table.ID{Ours: ours, Theirs: theirs}[keep]
-}
-
 // plan merges the catalogs. It fills in s.plans with the tables that remain, and returns the views.
 func (s *step) plan(ctx context.Context) ([]table.View, error) {
 	var sides [3][]*table.Layout
@@ -288,24 +235,4 @@ func (s *step) finishPlans(ctx context.Context) ([]table.View, error) {
 		return nil, err
 	}
 	return views, s.repeatDisputes(ctx)
-}
-
-// separate makes names differ, and returns the positions of those that it changed. Of equal ones, ours is kept.
-func separate(names []*string, ours func(int) bool) (changed []int) {
-	holders := map[string]int{}
-	for i, name := range names {
-		if _, taken := holders[table.Fold(*name)]; !taken || ours(i) {
-			holders[table.Fold(*name)] = i
-		}
-	}
-	for i, name := range names {
-		if holders[table.Fold(*name)] == i {
-			continue
-		}
-		for taken := true; taken; _, taken = holders[table.Fold(*name)] {
-			*name += "_theirs"
-		}
-		holders[table.Fold(*name)], changed = i, append(changed, i)
-	}
-	return changed
 }

@@ -162,7 +162,9 @@ func (o *Open) violation(ctx context.Context, checker *table.Checker, c *conflic
 		return nil, err
 	}
 	cells, err := rows.Get(c.key)
-	if cells == nil {
+	if cells == nil && err == nil && c.awaits != nil {
+		return o.threatToWithheld(ctx, checker, c)
+	} else if cells == nil {
 		return nil, err
 	}
 	var unlisted *table.Violation
@@ -188,39 +190,4 @@ func (o *Open) violation(ctx context.Context, checker *table.Checker, c *conflic
 	default:
 		return o.threat(ctx, c, cells)
 	}
-}
-
-// threat returns the violation that a row would have if its parent lost its delete conflict, or nil if that is
-// settled or the row has another parent by now.
-func (o *Open) threat(ctx context.Context, c *conflict, cells []byte) (*table.Violation, error) {
-	parent, err := o.conflicts.get(c.awaits)
-	link := linkOf(o.editor.Catalog(), c)
-	if parent == nil || link == nil || link.Broken != nil {
-		return nil, err
-	}
-	parent, _ = o.home.conflict(parent)
-	row, err := decodeRow(c.table, c.key, cells)
-	if err != nil {
-		return nil, err
-	}
-	parents, err := o.editor.Table(link.Target.Name)
-	if err != nil {
-		return nil, err
-	}
-	for key, err := range parents.Find(ctx, link.TargetColumns, pick(row, link.ChildColumns)) {
-		if err != nil || same(key, parent.sides[Ours].key) {
-			return orphan(link, c.key), err
-		}
-	}
-	return nil, nil
-}
-
-// linkOf returns the foreign key that a conflict is over, or nil.
-func linkOf(catalog *table.Catalog, c *conflict) *table.Link {
-	for _, link := range catalog.Links() {
-		if link.Child == c.table && conflictOver(orphan(link, nil)).subject == c.subject {
-			return link
-		}
-	}
-	return nil
 }

@@ -136,3 +136,19 @@ do: ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME COLUMN ring TO tag
 want: SELECT table_name, column_name FROM trail_conflicts => u,tag / u,tag
 do: DROP INDEX rings
 done:
+
+== an edited child of a parent that went by cascade
+main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1), ('W', 1);
+  CREATE TABLE c (code TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE CASCADE, n INT); INSERT INTO c VALUES ('S', 'V', 1), ('T', 'W', 1)
+ours: DELETE FROM p
+theirs: UPDATE c SET n = 2; UPDATE p SET n = 2 WHERE code = 'W'
+conflicts: delete,c,["S"],- / foreign_key,c,["S"],p / delete,c,["T"],- / delete,p,["W"],-
+do: SAVEPOINT a; UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT (SELECT count(*) FROM trail_conflicts), count(*) FROM c => 0,0
+do: ROLLBACK TO a; INSERT INTO p VALUES ('V', 5)
+want: SELECT DISTINCT kind FROM trail_conflicts => delete
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'foreign_key'
+want: SELECT count(*) FROM p WHERE code = 'V' => 1
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
+done:
+want: SELECT * FROM c JOIN p ON p.code = c.p => S,V,2,V,1 / T,W,2,W,2
