@@ -3,6 +3,8 @@ package merge_test
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -78,7 +80,7 @@ func (b *bench) commit(first, count int, cells []byte) *history.Commit {
 	}
 	data, err = editor.Snapshot(b.t.Context())
 	b.ok(err)
-	c, err := b.graph.Write(b.t.Context(), history.Draft{Parents: []*history.Commit{b.base}, Data: data})
+	c, err := b.graph.Write(b.t.Context(), history.Draft{Parents: []*history.Commit{b.base}, Data: data, Author: "ana"})
 	b.ok(err)
 	return c
 }
@@ -139,6 +141,27 @@ func TestCostFollowsTheSmallerSide(t *testing.T) {
 	backward, backwardReads := b.merge(large, small)
 	if forward.Data.Hash() != backward.Data.Hash() || forward.Parents[0].Hash != small.Hash || max(forwardReads, backwardReads) > 25 {
 		t.Errorf("merging one row and 90,000 read %d chunks one way and %d the other", forwardReads, backwardReads)
+	}
+	if clashed, reads := b.merge(b.commit(5, 1, cellsOf(0, 2)), large); clashed.Conflicts != 1 || reads > 25 {
+		t.Errorf("a clash with 90,000 rows left %d conflicts and read %d chunks", clashed.Conflicts, reads)
+	}
+}
+
+// The cheap direction must give what the plain one does. Merging a trifle first makes a merge take the plain one.
+func TestClashesAreAlikeInTheCheapDirection(t *testing.T) {
+	l := newLab(t).exec(`CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, CHECK (a + b < 100)); CREATE TABLE trifle (id INTEGER PRIMARY KEY);
+		WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000) INSERT INTO t SELECT i, 0, -i FROM n`).commit()
+	l.on("trifle").exec("INSERT INTO trifle VALUES (1)").commit()
+	l.on("large").exec("UPDATE t SET id = 9001 WHERE id = 4; DELETE FROM t WHERE id = 5; UPDATE t SET a = 1 WHERE id < 9000; UPDATE t SET b = 50 WHERE id = 6").commit()
+	for _, more := range []string{"", "UPDATE t SET a = 60 WHERE id = 6"} {
+		l.fork("small", "main").exec("UPDATE t SET a = 2, b = 7 WHERE id IN (1, 4, 5); DELETE FROM t WHERE id = 2; UPDATE t SET id = 9002 WHERE id = 3").exec(more).commit()
+		outcome := func(sources ...string) []string {
+			l.fork("curator", "small").merge(sources...)
+			return append(l.rows("SELECT * FROM trail_conflicts"), l.rows("SELECT * FROM t WHERE id < 9 OR id > 9000")...)
+		}
+		if cheap, plain := outcome("large"), outcome("trifle", "large"); !slices.Equal(cheap, plain) || !l.clashesOnTrial("small", "large") {
+			t.Errorf("the cheap direction gives\n%s\nand the plain one\n%s", strings.Join(cheap, "\n"), strings.Join(plain, "\n"))
+		}
 	}
 }
 

@@ -103,8 +103,7 @@ func (m *Merger) add(ctx context.Context, theirs *history.Commit, name string, t
 	if src.base, err = m.baseOf(ctx, src.bases); err != nil {
 		return 0, fmt.Errorf("joining the nearest ancestors of %s: %w", theirs.Hash.Short(), err)
 	}
-	clashes := 0
-	done, err := m.takeReversed(ctx, src)
+	clashes, done, err := m.takeReversed(ctx, src, trying)
 	if err == nil && !done {
 		clashes, err = m.take(ctx, src, trying)
 	}
@@ -133,31 +132,6 @@ func (m *Merger) take(ctx context.Context, src source, trying bool) (clashes int
 	m.editor, m.conflicts, m.sources = s.merged, s.found, append(m.sources, src)
 	return clashes, nil
 }
-
-// takeReversed merges ours into theirs instead, if theirs changed far more and nothing clashes. A clean merge is the
-// same in both directions, so its cost can follow the smaller side.
-func (m *Merger) takeReversed(ctx context.Context, src source) (done bool, err error) {
-	weight := history.Weigh(src.brought)
-	if len(m.sources) > 0 || weight < reversalWeight {
-		return false, nil
-	}
-	own, err := m.graph.Ancestry(src.theirs.Commit).Missing(m.ours.Commit)
-	if err != nil || 2*history.Weigh(own) > weight {
-		return false, err
-	}
-	reversed, err := startFrom(ctx, m.graph, src.theirs)
-	if err != nil {
-		return false, err
-	}
-	if clashes, err := reversed.take(ctx, source{base: src.base, theirs: m.ours}, true); clashes > 0 || err != nil {
-		return false, err
-	}
-	m.editor, m.sources = reversed.editor, append(m.sources, src)
-	return true, nil
-}
-
-// reversalWeight is the least number of changed rows for which it can pay to merge in the other direction.
-const reversalWeight = 5000
 
 // Result builds the merged tables and finishes the conflict rows. More can be added afterwards.
 func (m *Merger) Result(ctx context.Context) (Result, error) {

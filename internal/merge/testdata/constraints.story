@@ -152,3 +152,29 @@ want: SELECT count(*) FROM p WHERE code = 'V' => 1
 do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
 done:
 want: SELECT * FROM c JOIN p ON p.code = c.p => S,V,2,V,1 / T,W,2,W,2
+
+== values that became equal under the other side's collation
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring TEXT UNIQUE); INSERT INTO t VALUES (1, 'k')
+ours: CREATE TABLE u (id INTEGER PRIMARY KEY, ring TEXT COLLATE NOCASE UNIQUE); INSERT INTO u SELECT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t
+theirs: INSERT INTO t VALUES (2, 'K')
+conflicts: unique,t,[1],ring / unique,t,[2],ring
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT id FROM t WHERE ring = 'K' => 2
+
+== a new foreign key needs the index that the other side dropped
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, code TEXT); CREATE UNIQUE INDEX codes ON p (code); INSERT INTO p VALUES (1, 'a')
+ours: DROP INDEX codes
+theirs: CREATE TABLE c (id INTEGER PRIMARY KEY, p TEXT REFERENCES p (code)); INSERT INTO c VALUES (1, 'a')
+conflicts: foreign_key,c,[1],p
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+refuse: INSERT INTO p VALUES (2, 'a')
+
+== a row that one decision removes and another brings back is still checked
+main: CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p, b TEXT)
+ours: INSERT INTO c VALUES (1, 1, 'x')
+theirs: DELETE FROM p; ALTER TABLE c ALTER COLUMN b TYPE INTEGER
+conflicts: foreign_key,c,[1],p / schema,c,[1],b
+do: UPDATE trail_conflicts SET take = iif(kind = 'schema', '{ours}', '{theirs}')
+want: SELECT kind FROM trail_conflicts => {|foreign_key}

@@ -90,3 +90,13 @@ ben marks ana:
 ben: UPDATE c SET p = 1; UPDATE p SET n = n + 1 WHERE id = 1
 conflicts of ana ben ana:
 want: SELECT * FROM p, c => 1,2,1,1
+
+== a key that an earlier branch corrected, or that ours did
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)
+ours: UPDATE t SET id = 11 WHERE id = 1; UPDATE t SET id = 13 WHERE id = 3; UPDATE t SET id = 15 WHERE id = 5
+ana: UPDATE t SET id = 12 WHERE id = 2; DELETE FROM t WHERE id = 4
+ben marks ours:
+ben: DELETE FROM t WHERE id = 13
+caz: DELETE FROM t
+conflicts of ana ben caz: delete,t,[1],- / delete,t,[2],- / delete,t,[5],-
+want: SELECT ours ->> 'id', our_author FROM trail_conflicts => 11,ours / 12,ana / 15,ours

@@ -226,3 +226,17 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2)
 ours: ALTER TABLE t ADD a INT DEFAULT 0; UPDATE t SET a = 1 WHERE id = 1
 theirs: DELETE FROM t
 conflicts: delete,t,[1],-
+
+== both sides give a table the same new key
+main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2), (3, 4)
+ours: CREATE TABLE x (id TEXT PRIMARY KEY, b INT); INSERT INTO x SELECT 'n' || a, b FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+theirs: CREATE TABLE x (id TEXT PRIMARY KEY, b INT); INSERT INTO x SELECT 'n' || a, b FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+conflicts:
+want: SELECT * FROM t => n1,2 / n3,4
+
+== a new key, while the other side changed only another table's definition
+main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2); CREATE TABLE u (a INT)
+ours: CREATE TABLE x (a INT, b INT PRIMARY KEY); INSERT INTO x SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+theirs: ALTER TABLE u ADD b INT
+conflicts:
+refuse: INSERT INTO t VALUES (5, 2)
