@@ -10,6 +10,8 @@ type walker struct {
 	leafReader
 	back []place // while moving backwards: the leaf's places up to the entry
 	err  error
+	// sweeping keeps the leaves that seeks load out of the cache.
+	sweeping bool
 }
 
 func (w *walker) fail(err error) bool {
@@ -57,7 +59,7 @@ func (w *walker) descendTo(key []byte) bool {
 			break
 		}
 	}
-	return w.descend(n, lookup, func(n *node) int { return n.search(key) })
+	return w.descend(n, access(!w.sweeping), func(n *node) int { return n.search(key) })
 }
 
 // holds reports whether search would choose the step's child for key.

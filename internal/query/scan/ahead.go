@@ -79,7 +79,7 @@ func (c *cursor) decode(s *stretch, parents []parent) *decoder {
 	d.pipeline = startPipeline(c.table.host.ctx, s.divide(pieceSize), func(n int, yield func(*batch) error) error {
 		b, finders := d.spare.Get().(*batch), make([]*tree.Cursor, len(parents))
 		for i, p := range parents {
-			finders[i] = p.rows.Cursor()
+			finders[i] = finder(p.rows)
 		}
 		err := s.read(n, func(row *reader) error {
 			for _, i := range d.columns {

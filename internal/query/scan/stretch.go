@@ -51,7 +51,7 @@ func (s *stretch) read(n int, visit func(*reader) error) error {
 		first = s.to - 1 - skipped
 	}
 	if s.fetch {
-		r.rows = s.rows.Cursor()
+		r.rows = finder(s.rows)
 	}
 	key, err := s.entries.KeyAt(first)
 	if err != nil {
@@ -73,6 +73,14 @@ func (s *stretch) read(n int, visit func(*reader) error) error {
 		}
 	}
 	return walk.Err()
+}
+
+// finder returns a cursor for looking up very many rows.
+func finder(rows tree.Tree) *tree.Cursor {
+	if count, _ := rows.Count(); count > cachedRows { // the cursor will meet any error again
+		return rows.Sweeper()
+	}
+	return rows.Cursor()
 }
 
 // flushed returns the entries of the table's path number n as a tree, which other goroutines can read.
