@@ -57,7 +57,7 @@ func (g *Graph) changes(r route, l *table.Layout) (changes tree.Changes, err err
 // Delta returns what changed from one commit to another; a nil from stands for no tables at all. Unless a schema
 // change or a bulk load lies between them, it comes from their edits and builds no snapshot.
 func (g *Graph) Delta(ctx context.Context, from, to *Commit) (table.Delta, error) {
-	if from != nil && !(g.Built(from) && g.Built(to) && max(from.Height, to.Height)-min(from.Height, to.Height) > 64) {
+	if from != nil && (!g.Built(from) || !g.Built(to) || max(from.Height, to.Height)-min(from.Height, to.Height) <= 64) {
 		r, ok, err := g.plainRoute(from, to)
 		if err != nil {
 			return table.Delta{}, err

@@ -92,7 +92,7 @@ func (b *Client) send(ctx context.Context, endpoint *url.URL, c Call, byteRange 
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
 
-	resp, err := b.transport.RoundTrip(req)
+	resp, err := b.transport.RoundTrip(req) //nolint:bodyclose // readBody closes it
 	if untrusted := (*tls.CertificateVerificationError)(nil); err != nil && !connected.Load() {
 		if errors.As(err, &untrusted) {
 			return Answer{}, fmt.Errorf("%w: %w (check this machine's date, and that it trusts the certificate)", bucket.ErrDenied, err)
