@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/merge"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
@@ -192,4 +193,22 @@ func TestMalformedRowsAreAnError(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Old trees can cost seconds to build, so a laptop that was away during a migration must not need any.
+func TestStaleBacklogBuildsNoOldTree(t *testing.T) {
+	l := newLab(t).exec(twoRows).commit()
+	l.on("away").exec("UPDATE t SET n = 1, tally = 1 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 3, NULL, 3)").commit()
+	l.on("main").exec(`ALTER TABLE t RENAME n TO m; ALTER TABLE t ALTER COLUMN m TYPE REAL; ALTER TABLE t ADD gear TEXT NOT NULL DEFAULT 'net';
+		ALTER TABLE t DROP ring; ALTER TABLE t RENAME TO u; UPDATE u SET tally = 1 WHERE id = 1`).commit()
+	_, err := l.repo.Collect(t.Context())
+	l.ok(err)
+	r, err := repo.Open("/db", repo.Options{FS: l.repo.FS})
+	l.ok(err)
+	l = labOn(t, r)
+	if l.clashesOnTrial("main", "away") || r.Graph.Built(l.head("away")) || r.Graph.Built(l.head("main~1")) {
+		t.Error("the trial clashed, or built an old tree")
+	}
+	l.merge("away")
+	l.want("SELECT * FROM u", "1,1.0,2,net / 3,3.0,3,net")
 }
