@@ -17,11 +17,14 @@ const (
 // toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
 // So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic.
 func (l *limits) toJoin(packs []*pack) []*pack {
+	packs = slices.SortedStableFunc(slices.Values(packs), func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
 	most := l.join
 	if len(packs) > manyPacks {
+		if totalBytes(packs[:joinFrom]) <= l.join { // which makes room without copying the whole store
+			return packs[:joinFrom]
+		}
 		most = l.packBytes
 	}
-	packs = slices.SortedStableFunc(slices.Values(packs), func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
 	var total int64
 	var n int
 	for i, p := range packs {
@@ -37,6 +40,13 @@ func (l *limits) toJoin(packs []*pack) []*pack {
 		return nil
 	}
 	return packs[:n]
+}
+
+func totalBytes(packs []*pack) (total int64) {
+	for _, p := range packs {
+		total += p.size()
+	}
+	return total
 }
 
 // join joins small packs if that is due, and nobody else is tidying. Writers wait only while it switches journals.
