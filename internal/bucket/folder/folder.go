@@ -33,6 +33,8 @@ type Options struct {
 	Existing bool
 	// Stats may be nil.
 	Stats *bucket.Stats
+	// FS is what files are written through, if not disk.OS.
+	FS disk.FS
 }
 
 // A Bucket is a remote in a folder, which is made at the first write. A drive
@@ -55,7 +57,7 @@ func Open(dir string, o Options) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bucket{dir: dir, fs: disk.OS, stats: cmp.Or(o.Stats, new(bucket.Stats))}
+	b := &Bucket{dir: dir, fs: cmp.Or(o.FS, disk.OS), stats: cmp.Or(o.Stats, new(bucket.Stats))}
 	b.existing.Store(o.Existing)
 	return b, nil
 }
