@@ -179,6 +179,9 @@ func (w *Writer) audit(d debt, report table.Report) error {
 	if at < 0 {
 		return nil
 	}
+	if now := catalog.Tables[at]; now != d.link.Child && !table.NewConverter(d.link.Child, now).SameKeys() {
+		d.key = nil // the row has another key by now
+	}
 	for _, link := range catalog.Links() {
 		if link.Child == catalog.Tables[at] && (link == d.link || !slices.Contains(catalog.Links(), d.link)) { // or the schema has changed since
 			if err := w.auditLink(link, d.key, report); err != nil {
