@@ -27,8 +27,16 @@ func (s *Store) Grown(percent int) bool {
 	return v != nil && v.size()-v.journal.Settled > max(v.journal.Settled*int64(percent)/100, s.limits.collect)
 }
 
-// Settle makes Grown count from the store's present size. It is for one that has just been filled.
+// Settle makes Grown count from the store's present size. It is for one that has just been filled, and first joins
+// its packs down to a few, so that the next small updates, here and in every copy, need copy no large one.
 func (s *Store) Settle() error {
+	for v := s.current().view; v != nil && len(v.packs) > manyPacks/2; {
+		_ = s.join(manyPacks / 2) // they are only slower if they stay apart
+		before := len(v.packs)
+		if v = s.current().view; v == nil || len(v.packs) >= before {
+			break
+		}
+	}
 	return s.locked(func(v *view) error {
 		next := v.journal.header
 		next.Settled = v.size()
@@ -53,7 +61,7 @@ func (s *Store) Collect(ctx context.Context) (freed Freed, err error) {
 	defer unlock()
 	err = s.tidy(func(t *Store) (err error) {
 		if freed, err = t.collect(ctx); err == nil && t.Refresh() == nil {
-			_ = t.joinSmall(ctx) // the collection is done, and the next update to make a pack tries again
+			_ = t.joinSmall(ctx, manyPacks) // the collection is done, and the next update to make a pack tries again
 		}
 		return err
 	})

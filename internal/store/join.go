@@ -15,11 +15,12 @@ const (
 )
 
 // toJoin picks the smallest packs, up to the last that is no larger than all those before it together.
-// So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic.
-func (l *limits) toJoin(packs []*pack) []*pack {
+// So a chunk's pack at least doubles whenever it is copied, and the number of packs is logarithmic. Large packs
+// are picked only if there are more than many.
+func (l *limits) toJoin(packs []*pack, many int) []*pack {
 	packs = slices.SortedStableFunc(slices.Values(packs), func(a, b *pack) int { return cmp.Compare(a.size(), b.size()) })
 	most := l.join
-	if len(packs) > manyPacks {
+	if len(packs) > many {
 		if totalBytes(packs[:joinFrom]) <= l.join { // which makes room without copying the whole store
 			return packs[:joinFrom]
 		}
@@ -50,8 +51,8 @@ func totalBytes(packs []*pack) (total int64) {
 }
 
 // join joins small packs if that is due, and nobody else is tidying. Writers wait only while it switches journals.
-func (s *Store) join() error {
-	if v := s.current().view; v == nil || s.limits.toJoin(v.packs) == nil {
+func (s *Store) join(many int) error {
+	if v := s.current().view; v == nil || s.limits.toJoin(v.packs, many) == nil {
 		return nil
 	}
 	unlock, err := s.fs.TryLock(filepath.Join(s.dir, tidyLock))
@@ -59,15 +60,15 @@ func (s *Store) join() error {
 		return err
 	}
 	defer unlock()
-	return s.tidy(func(t *Store) error { return t.joinSmall(context.Background()) })
+	return s.tidy(func(t *Store) error { return t.joinSmall(context.Background(), many) })
 }
 
 // joinSmall is for a Store that tidy made. It leaves packs with a damaged index to Collect.
-func (s *Store) joinSmall(ctx context.Context) error {
+func (s *Store) joinSmall(ctx context.Context, many int) error {
 	start := s.current().view
-	old := s.limits.toJoin(start.packs)
+	old := s.limits.toJoin(start.packs, many)
 	if unsound := func(p *pack) bool { return p.check() != nil }; slices.ContainsFunc(old, unsound) {
-		old = s.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), unsound))
+		old = s.limits.toJoin(slices.DeleteFunc(slices.Clone(start.packs), unsound), many)
 	}
 	if old == nil {
 		return nil

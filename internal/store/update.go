@@ -18,7 +18,7 @@ import (
 func (s *Store) Update(fn func(current chunk.Hash) (chunk.Hash, error)) error {
 	rotated, err := s.update(fn)
 	if err == nil && rotated {
-		_ = s.join() // the update is saved, and the next one to make a pack tries again
+		_ = s.join(manyPacks) // the update is saved, and the next one to make a pack tries again
 	}
 	return err
 }
