@@ -56,7 +56,7 @@ func TestThreeLaptopsOnOneCell(t *testing.T) {
 // in review, and the auditor fails a laptop that is sent to a branch which never was.
 func TestTicketThatItsOwnBatchSettles(t *testing.T) {
 	for seed := range uint64(10) {
-		playTeam(t, sim.Config{Seed: seed}, 3, func(w team) {
+		playTeam(t, sim.Config{Seed: seed, MergeCost: time.Second}, 3, func(w team) {
 			a, b, lander := w.laptops[0], w.laptops[1], w.laptops[2]
 			w.Check(errors.Join(a.Commit(clash), b.Commit(clash)))
 			w.sync(a, remote.Landed)
