@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 )
 
@@ -35,8 +36,10 @@ func logCounts(t *testing.T, counts map[string]int) {
 	}
 }
 
-// play runs one seed on one core, with no garbage collection in the middle, since either would reorder goroutines.
+// play runs one seed on one core, with no garbage collection or call to the system in the middle, since each would
+// reorder goroutines.
 func play(t *testing.T, seed uint64) Result {
+	cryptotest.SetGlobalRandom(t, seed)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(2 << 30))
