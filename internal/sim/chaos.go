@@ -226,9 +226,17 @@ func (c *chaos) clean(l *Laptop, r *rand.Rand) {
 	}
 }
 
+// losePower cuts the power during a sync, at times of a commit that died before it reached the disk.
 func (c *chaos) losePower(l *Laptop, r *rand.Rand) {
-	c.meanwhile(r, func(r *rand.Rand) { l.powerCut(r.Uint64N(3)) })
-	c.workAndSync(l, r)
+	c.meanwhile(r, func(r *rand.Rand) { l.PowerCut(r.Uint64N(3)) })
+	if r.IntN(2) == 0 {
+		c.workAndSync(l, r)
+		return
+	}
+	_ = l.Edit(c.visit(r))
+	l.CrashNextAt(1 + r.IntN(3))
+	_ = l.Commit()
+	_, _ = l.Sync()
 }
 
 // disturbHost sets the host's clock back or forward, or leaves a bad ticket.

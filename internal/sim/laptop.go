@@ -39,7 +39,7 @@ type Laptop struct {
 	// The world's lock guards the rest.
 	disk                           *crashfs.FS
 	running                        []*process
-	commands                       int
+	commands, crashAt              int
 	keys                           int64
 	upFree, downFree, offlineUntil time.Time
 	// visits are those that it has reported as stored.
@@ -100,8 +100,11 @@ func (l *Laptop) kill() {
 	}
 }
 
-// powerCut also loses some or all of what the disk has not synced.
-func (l *Laptop) powerCut(seed uint64) {
+// CrashNextAt makes the next command die at its nth write to disk.
+func (l *Laptop) CrashNextAt(n int) { l.world.locked(func() { l.crashAt = n }) }
+
+// PowerCut is Kill that also loses what the disk has not synced: all of it for seed 0, and otherwise some.
+func (l *Laptop) PowerCut(seed uint64) {
 	l.world.locked(func() {
 		l.kill()
 		l.disk = l.disk.PowerCut(seed)

@@ -74,7 +74,11 @@ func (l *Laptop) run(verb string, do func(context.Context, *process) error) (err
 		p.number, p.fs, l.running, timeout = l.commands, l.disk.Process(), append(l.running, p), l.Timeout
 		p.dice = dice(w.Seed).with(l.Name).plus(uint64(p.number))
 		if !w.calm && p.dice.with("crash").share() < l.crashes {
-			p.fs.CrashAt(1 + int(p.dice.with("point")%8))
+			l.crashAt = 1 + int(p.dice.with("point")%8)
+		}
+		if l.crashAt > 0 {
+			p.fs.CrashAt(l.crashAt)
+			l.crashAt = 0
 		}
 		w.logf(p.String(), "starts")
 	})
@@ -98,6 +102,9 @@ func (l *Laptop) run(verb string, do func(context.Context, *process) error) (err
 	w.logf(p.String(), "ends: %v", err)
 	w.note(verb+": "+describe(err), p.dice)
 	p.refuseDamage(err)
+	if describe(err) == "failed" && !excusable(err) {
+		w.failf("%s: %v", p, err)
+	}
 	return err
 }
 
@@ -127,6 +134,12 @@ func describe(err error) string {
 	default:
 		return "failed"
 	}
+}
+
+// excusable reports whether an error with no exit code of its own is one that the simulated people can earn.
+func excusable(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, repo.ErrDirty) || errors.Is(err, remote.ErrEmpty) ||
+		slices.ContainsFunc([]string{"can't be deleted", "had no branch", "waits for review"}, func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 
 // refuseDamage fails the run on an error that no fault of the network or crash can explain. The lock must be held.
