@@ -73,5 +73,6 @@ var rules = []rule{
 	{"no-side-picked", []patch{{"merge/rows.go", "c := &conflict{kind: Cell,", "if true {\nreturn nil\n}\nc := &conflict{kind: Cell,"}}},
 	{"branch-as-it-was", []patch{{"remote/update.go", "behind = behind || len(local.Parents) == 0", "behind = true"}}},
 	{"edits-as-they-were", []patch{{"remote/update.go", "dirty := w.Dirty()", "dirty := false"}}},
+	{"send-only-durable", []patch{{"remote/upload.go", "return h.repo.Note(func(*repo.Notes) error { return nil })", "var _ repo.Notes; return nil"}}},
 	{"commit-on-disk", []patch{{"store/update.go", "if err := f.Sync(); err != nil {", "if err := error(nil); err != nil {"}}},
 }

@@ -8,7 +8,6 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/history"
-	"tabletrail/internal/repo"
 )
 
 // Who lands is a hint. Every time here only trades one wait for another: two landers, a paused one or a wrong clock
@@ -283,7 +282,7 @@ func (s *syncer) lead(ctx context.Context) error {
 	for v := s.current(); v.lander.id == s.me; v = s.current() {
 		if time.Since(keptAt) > keepEvery && !keeping.running() {
 			keptAt, keeping = time.Now(), start(func() (struct{}, error) {
-				return struct{}{}, s.repo.Note(func(*repo.Notes) error { return nil })
+				return struct{}{}, s.makeDurable()
 			})
 		}
 		tickets, err := s.undecided(ctx, v)

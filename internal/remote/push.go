@@ -26,6 +26,9 @@ func (h *Host) PushTag(ctx context.Context, tag string, c *history.Commit) (move
 }
 
 func (h *Host) pushRef(ctx context.Context, ref string, tip *history.Commit) (bool, error) {
+	if err := h.makeDurable(); err != nil {
+		return false, err
+	}
 	var packed *parcel
 	return h.change(ctx, func(v *view, refs history.Refs) (*record, error) {
 		moves, err := h.advance(ctx, v, refs, ref, tip)

@@ -106,6 +106,11 @@ func failing(kind, prefix string, fault sim.Fault) func(verb, name string) (sim.
 	}
 }
 
+var senders = map[string]func(*sim.Laptop) error{
+	"push": func(l *sim.Laptop) error { return l.Push(trunk) },
+	"sync": func(l *sim.Laptop) error { _, err := l.Sync(); return err },
+}
+
 func TestNotSavedIsSaidOnlyWhenNothingCanLand(t *testing.T) {
 	for _, c := range []struct {
 		name, verb, prefix string
@@ -120,10 +125,7 @@ func TestNotSavedIsSaidOnlyWhenNothingCanLand(t *testing.T) {
 		{"the swap's answer is lost", "swap", "manifest", sim.Lost, remote.ErrUnknown, true},
 		{"the swap is late", "swap", "manifest", sim.Late, remote.ErrUnknown, true},
 	} {
-		for verb, send := range map[string]func(*sim.Laptop) error{
-			"push": func(l *sim.Laptop) error { return l.Push(trunk) },
-			"sync": func(l *sim.Laptop) error { _, err := l.Sync(); return err },
-		} {
+		for verb, send := range senders {
 			t.Run(verb+", "+c.name, func(t *testing.T) {
 				playTeam(t, sim.Config{}, 1, func(w team) {
 					a := w.laptops[0]
@@ -174,4 +176,27 @@ func forgetHost(_ context.Context, r *repo.Repo) error {
 		n.Remotes["origin"] = repo.Remote{}
 		return nil
 	})
+}
+
+// If a commit that never reached the disk were sent, its work would be committed again after a power cut.
+func TestOnlyDurableCommitsAreSent(t *testing.T) {
+	for verb, send := range senders {
+		for point := 1; point <= 3; point++ {
+			t.Run(fmt.Sprint(verb, point), func(t *testing.T) {
+				playTeam(t, sim.Config{}, 1, func(w team) {
+					a := w.laptops[0]
+					w.Check(a.Edit(count))
+					a.CrashNextAt(point)
+					_ = a.Commit()
+					a.Sabotage = failing("swap", "manifest", sim.Killed)
+					_ = send(a)
+					a.PowerCut(0)
+					w.Calm()
+					w.Wait()
+					w.Check(errors.Join(a.Commit(), senders["sync"](a)))
+					w.Audit(trunk, a)
+				})
+			})
+		}
+	}
 }

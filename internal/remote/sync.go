@@ -182,7 +182,8 @@ func (s *syncer) begin(ctx context.Context, branch string, tip *history.Commit) 
 	own, err := s.submit(known, branch, tip)
 	if own != nil && err == nil {
 		s.firstListing = start(func() (bucket.Listing, error) { return s.bucket.List(ctx, inboxFolder) })
-		if usual = usual && !own.alone; usual {
+		usual, err = usual && !own.alone, s.makeDurable()
+		if usual && err == nil {
 			err = s.upload(ctx, own, epoch, maxInline)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/progress"
+	"tabletrail/internal/repo"
 )
 
 const (
@@ -31,6 +32,10 @@ type parcel struct {
 func (p parcel) nameable(m *manifest) bool {
 	return !slices.ContainsFunc(p.files, func(f file) bool { return f.epoch < m.floor })
 }
+
+// makeDurable syncs the laptop's disk. It must come before a commit is sent, since one whose writer died can be
+// seen here and still be lost in a power cut. Its work would then be committed again, and counted twice.
+func (h *Host) makeDurable() error { return h.repo.Note(func(*repo.Notes) error { return nil }) }
 
 // newFile gives data a name that has never been used.
 func (h *Host) newFile(epoch uint64, data []byte) file {
