@@ -13,9 +13,10 @@ import (
 type patch struct{ file, old, replacement string }
 
 // steady makes Go's scheduler a function of the seed, inside a bubble of testing/synctest: which ready case a select
-// takes and which of two equal timers fires first follow from the virtual time, and no goroutine is preempted.
+// takes and which of two equal timers fires first follow from the virtual time, no goroutine is preempted, and
+// contexts are cancelled in the order of their making.
 var steady = []patch{
-	{"synctest.go", "type synctestBubble struct {", `
+	{"runtime/synctest.go", "type synctestBubble struct {", `
 func steadyRand() uint32 {
 	b := getg().bubble
 	if b == nil {
@@ -27,9 +28,12 @@ func steadyRand() uint32 {
 
 type synctestBubble struct {
 	dice uint64`},
-	{"select.go", "cheaprandn(uint32(norder + 1))", "steadyRand() % uint32(norder+1)"},
-	{"time.go", "t.rand = cheaprand()", "t.rand = steadyRand()"},
-	{"proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 60 * 1000 * 1000 * 1000"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "steadyRand() % uint32(norder+1)"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = steadyRand()"},
+	{"runtime/proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 60 * 1000 * 1000 * 1000"},
+	{"context/context.go", "type cancelCtx struct {", "type cancelCtx struct {\nborn []canceler"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.children[child], p.born = struct{}{}, append(p.born, child)"},
+	{"context/context.go", "for child := range c.children {", "for _, child := range c.born {"},
 }
 
 // An overlay holds the new text of files, by path.
@@ -62,7 +66,7 @@ func steadyRuntime() (overlay, error) {
 	}
 	root, cache, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
 	o := overlay{}
-	if err = o.add(filepath.Join(root, "src", "runtime"), steady); strings.HasPrefix(root, cache) {
+	if err = o.add(filepath.Join(root, "src"), steady); strings.HasPrefix(root, cache) {
 		err = fmt.Errorf("go allows no overlay for %s, which is in the module cache", root)
 	}
 	if err != nil {
