@@ -13,15 +13,18 @@ import (
 
 // A Lineage is one table followed back through a commit's ancestors, across renames and merges. It answers questions
 // about rows from the commits' own edit trees, so their cost grows with the number of commits and not with the table.
-// It is safe for concurrent use.
+// The first question reads the commits. It is not safe for concurrent use.
 type Lineage struct {
 	// Layout is the table as the newest commit has it.
 	Layout *table.Layout
 
 	graph *Graph
-	// stages has every commit, each after its parents. byHash finds them.
+	eras  map[chunk.Hash]*era // by catalog
+	// stages has the commits that have been found, and byHash finds them. The first walked of them know their
+	// parents. Once all do, they are put in order, each after its parents.
 	stages []*stage
 	byHash map[chunk.Hash]*stage
+	walked int
 }
 
 // A stage is the table in one commit.
@@ -55,7 +58,7 @@ type era struct {
 }
 
 // Lineage follows the table that has this name in head. The error wraps table.ErrNoTable.
-func (g *Graph) Lineage(ctx context.Context, head *Commit, name string) (*Lineage, error) {
+func (g *Graph) Lineage(head *Commit, name string) (*Lineage, error) {
 	catalog, err := g.Catalog(head)
 	if err != nil {
 		return nil, err
@@ -64,13 +67,27 @@ func (g *Graph) Lineage(ctx context.Context, head *Commit, name string) (*Lineag
 	if l.Layout == nil {
 		return nil, fmt.Errorf("%w in commit %s: %s", table.ErrNoTable, head.Hash.Short(), name)
 	}
-	eras := map[chunk.Hash]*era{head.Catalog: l.newEra(catalog, catalog.Position(name))}
+	l.eras = map[chunk.Hash]*era{head.Catalog: l.newEra(catalog, catalog.Position(name))}
 	l.byHash = make(map[chunk.Hash]*stage, min(head.Height, 1<<20))
-	l.add(head, eras[head.Catalog])
-	for i := 0; i < len(l.stages); i++ {
-		if err := cmp.Or(ctx.Err(), l.addParents(l.stages[i], eras)); err != nil {
-			return nil, err
+	l.add(head)
+	return l, nil
+}
+
+// walk finds every stage, and passes them to visit in batches as it goes. visit may keep a batch, and read the
+// commits, eras and own changes in it on another goroutine.
+func (l *Lineage) walk(ctx context.Context, visit func([]*stage)) error {
+	const batch = 256
+	complete := l.walked == len(l.stages)
+	for next := 0; next < len(l.stages); next += batch {
+		for ; l.walked < min(next+batch, len(l.stages)); l.walked++ {
+			if err := cmp.Or(ctx.Err(), l.addParents(l.stages[l.walked])); err != nil {
+				return err
+			}
 		}
+		visit(slices.Clone(l.stages[next:min(next+batch, len(l.stages))]))
+	}
+	if complete {
+		return nil
 	}
 	slices.Reverse(l.stages) // nearly in order already
 	slices.SortFunc(l.stages, func(a, b *stage) int {
@@ -82,30 +99,31 @@ func (g *Graph) Lineage(ctx context.Context, head *Commit, name string) (*Lineag
 	for i, s := range l.stages {
 		s.place = i
 	}
-	return l, nil
+	return nil
 }
 
-func (l *Lineage) add(c *Commit, e *era) *stage {
-	s := &stage{Commit: c, era: e}
-	if i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == e.position }); i >= 0 {
+func (l *Lineage) add(c *Commit) *stage {
+	s := &stage{Commit: c, era: l.eras[c.Catalog]}
+	if i := slices.IndexFunc(c.tables, func(t change) bool { return t.position == s.position }); i >= 0 {
 		s.own = c.tables[i]
 	}
 	l.stages, l.byHash[c.Hash] = append(l.stages, s), s
 	return s
 }
 
-func (l *Lineage) addParents(s *stage, eras map[chunk.Hash]*era) error {
+func (l *Lineage) addParents(s *stage) error {
+	s.parents = s.parents[:0]
 	for _, h := range s.Parents {
 		parent := l.byHash[h]
 		if parent == nil {
 			c, err := l.graph.read(h)
-			if err == nil && eras[c.Catalog] == nil {
-				eras[c.Catalog], err = l.eraBefore(c, s.era)
+			if err == nil && l.eras[c.Catalog] == nil {
+				l.eras[c.Catalog], err = l.eraBefore(c, s.era)
 			}
 			if err != nil {
 				return err
 			}
-			parent = l.add(c, eras[c.Catalog])
+			parent = l.add(c)
 		}
 		if parent.Height >= s.Height {
 			return fmt.Errorf("%w: commit %s is no higher than its parent", chunk.ErrCorrupt, s.Hash.Short())

@@ -54,7 +54,7 @@ func TestBlameAgreesWithSnapshotsAndBuildsNone(t *testing.T) {
 		}
 		g := New(table.NewEnv(copied, t.TempDir, nil))
 		for _, head := range all[len(all)-4:] {
-			lineage := must(g.Lineage(t.Context(), must(g.Load(head.commit.Hash)), "t"))
+			lineage := must(g.Lineage(must(g.Load(head.commit.Hash)), "t"))
 			for k := range int64(12) {
 				key, writers := value.AppendKey(nil, value.Int(k)), must(lineage.Blame(t.Context(), []value.Value{value.Int(k)}))
 				if exists := cellsOf(head, key) != nil; exists != (writers != nil) {
@@ -78,7 +78,7 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 		g := New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
 		all := randomHistory(t, rand.New(rand.NewPCG(seed, 3)), g)
 		head := all[len(all)-1]
-		lineage := must(g.Lineage(t.Context(), head.commit, "t"))
+		lineage := must(g.Lineage(head.commit, "t"))
 		list := func(k int64, key ...value.Value) (lines []string, commits []chunk.Hash) {
 			for v, err := range lineage.Versions(t.Context(), key) {
 				if must(v, err).Row()[0].Int() == k {

@@ -2,10 +2,15 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/table"
@@ -33,27 +38,49 @@ type mark struct {
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
 func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
-	t := &trace{Lineage: l, keys: map[*era][]byte{}, marks: make([]mark, len(l.stages))}
-	for _, s := range l.stages {
-		if _, known := t.keys[s.era]; !known {
-			t.keys[s.era], _ = l.encodeKey(s.era, key)
-		}
-	}
-	const batch = 512
-	err := table.Each(ctx, (len(l.stages)+batch-1)/batch, func(_ context.Context, n int) (err error) {
-		for i := n * batch; i < min((n+1)*batch, len(l.stages)) && err == nil; i++ {
-			t.marks[i].edit, err = t.lookUp(l.stages[i])
-		}
-		return err
-	})
+	t := &trace{Lineage: l, keys: map[*era][]byte{}}
+	edits, err := t.findEdits(ctx, key)
+	t.marks = make([]mark, len(l.stages))
 	for i := 0; i < len(l.stages) && err == nil; i++ {
+		t.marks[i].edit = edits[l.stages[i]]
 		err = t.step(ctx, l.stages[i])
 	}
 	return t, err
 }
 
-func (t *trace) lookUp(s *stage) (*tree.Change, error) {
-	key := t.keys[s.era]
+// findEdits looks the row up in every commit's own tree. The walk needs one core, and the lookups take the others.
+func (t *trace) findEdits(ctx context.Context, key []value.Value) (map[*stage]*tree.Change, error) {
+	var mu sync.Mutex
+	var lookups errgroup.Group
+	edits := map[*stage]*tree.Change{}
+	lookups.SetLimit(runtime.GOMAXPROCS(0))
+	err := t.walk(ctx, func(batch []*stage) {
+		keys := make([][]byte, len(batch))
+		for i, s := range batch {
+			if _, known := t.keys[s.era]; !known {
+				t.keys[s.era], _ = t.encodeKey(s.era, key)
+			}
+			keys[i] = t.keys[s.era]
+		}
+		lookups.Go(func() error {
+			for i, s := range batch {
+				edit, err := t.lookUp(s, keys[i])
+				if err != nil {
+					return err
+				}
+				if edit != nil {
+					mu.Lock()
+					edits[s] = edit
+					mu.Unlock()
+				}
+			}
+			return nil
+		})
+	})
+	return edits, cmp.Or(lookups.Wait(), err, ctx.Err())
+}
+
+func (t *trace) lookUp(s *stage, key []byte) (*tree.Change, error) {
 	if key == nil || !s.own.whole && s.own.root.IsZero() {
 		return nil, nil
 	}

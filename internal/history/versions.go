@@ -27,6 +27,8 @@ func (l *Lineage) Versions(ctx context.Context, key []value.Value) iter.Seq2[Ver
 		var err error
 		if len(key) > 0 && len(key) == len(l.Layout.KeyColumns) {
 			v.row, err = l.trace(ctx, key)
+		} else {
+			err = l.walk(ctx, func([]*stage) {})
 		}
 		for i, more := 0, true; i < len(l.stages) && more && err == nil; i++ {
 			if s := l.stages[i]; s.own.whole || !s.own.root.IsZero() {

@@ -108,7 +108,7 @@ func nameWriters(ctx context.Context, g *history.Graph, head *history.Commit, wa
 	if err != nil {
 		return err
 	}
-	lineage, err := g.Lineage(ctx, head, was.Name)
+	lineage, err := g.Lineage(head, was.Name)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ type Event struct {
 // Past returns, newest first, what head and its ancestors did to the rows of a table whose keys start with these
 // values, which are as ParseKey takes them.
 func Past(ctx context.Context, g *history.Graph, head *history.Commit, name string, keyTexts []string) (events []Event, err error) {
-	lineage, err := g.Lineage(ctx, head, name)
+	lineage, err := g.Lineage(head, name)
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ type past struct {
 }
 
 func (p *past) rows(ctx context.Context, s *State, given []value.Value, emit emitter) error {
-	lineage, err := p.follow(ctx, s)
+	lineage, err := p.follow(s)
 	if lineage == nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (p *past) rows(ctx context.Context, s *State, given []value.Value, emit emi
 }
 
 // follow returns the lineage of the table, or nil if no commit has it yet.
-func (p *past) follow(ctx context.Context, s *State) (*history.Lineage, error) {
+func (p *past) follow(s *State) (*history.Lineage, error) {
 	g, head := s.Work.Repo.Graph, s.Work.Head
 	if p.head == head.Hash {
 		return p.lineage, nil
@@ -133,7 +133,7 @@ func (p *past) follow(ctx context.Context, s *State) (*history.Lineage, error) {
 	if source < 0 {
 		return nil, nil
 	}
-	lineage, err := g.Lineage(ctx, head, committed.Tables[source].Name)
+	lineage, err := g.Lineage(head, committed.Tables[source].Name)
 	if err == nil {
 		p.head, p.lineage = head.Hash, lineage
 	}
