@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
@@ -90,14 +91,14 @@ func (a *app) rootCommand() *cobra.Command {
 }
 
 func (a *app) printVersion() error {
-	source, platform := "unknown", runtime.GOOS+"/"+runtime.GOARCH
+	source, from, platform := "", "", runtime.GOOS+"/"+runtime.GOARCH
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range info.Settings {
 			if s.Key == "vcs.revision" {
-				source = s.Value
+				source, from = s.Value, fmt.Sprintf("commit %.12s, ", s.Value)
 			}
 		}
 	}
 	return a.report(map[string]string{"version": tabletrail.Version, "source": source, "go": runtime.Version(), "platform": platform},
-		"tabletrail %s (source %.12s, %s, %s)", tabletrail.Version, source, runtime.Version(), platform)
+		"tabletrail %s (%s%s, %s)", tabletrail.Version, from, runtime.Version(), platform)
 }
