@@ -3,6 +3,8 @@ package merge
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/history"
@@ -22,6 +24,20 @@ func isDisputed(v value.Value) bool {
 
 // hasDisputed reports whether an encoded cell or row holds a disputed cell.
 func hasDisputed(cells []byte) bool { return bytes.Contains(cells, []byte(disputedText)) }
+
+// errNoOneBase refuses to take the base where it is disputed.
+var errNoOneBase = errors.New("has no one base: the sides' nearest ancestors disagree there")
+
+// requireUndisputed keeps a virtual base's disputed cells out of the real tables.
+func requireUndisputed(t table.Table) error {
+	rows := t.Rows.Cursor()
+	for ok := rows.Seek(nil); ok; ok = rows.Next() {
+		if hasDisputed(rows.Value()) {
+			return fmt.Errorf("in %s, %s %w", t.Name, t.DescribeKey(rows.Key()), errNoOneBase)
+		}
+	}
+	return rows.Err()
+}
 
 // baseOf returns the base of a merge with these nearest ancestors. Several are first merged into a virtual one.
 func (m *Merger) baseOf(ctx context.Context, bases []*history.Commit) (Version, error) {

@@ -84,6 +84,12 @@ func TestRandomMigrationsAlwaysEndValid(t *testing.T) {
 			l.Log("all at once")
 			l.fork("curator", "caz").merge("ana", "ben")
 			finishWith(l, merge.Ours)
+			l.Log("back to the base")
+			l.fork("curator", "ana").merge("ben")
+			if err := l.try("UPDATE trail_conflicts SET take = 'base'"); err != nil && !strings.Contains(err.Error(), "no one base") {
+				l.Fatal(err)
+			}
+			finishWith(l, merge.Theirs)
 			l.fork("mark", "ana")
 			for _, pair := range [][2]string{{"ana", "ben"}, {"ben", "mark"}} {
 				l.Logf("%s merges %s", pair[0], pair[1])

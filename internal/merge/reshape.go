@@ -174,6 +174,9 @@ func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
 // spare name.
 func (o *Open) putTable(ctx context.Context, from table.Snapshot, name string, old *table.Layout) (*table.Layout, error) {
 	t, err := from.Table(name)
+	if err == nil {
+		err = requireUndisputed(t)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func (o *Open) Take(ctx context.Context, e *table.Editor, id []byte, side Side) 
 	switch {
 	case c == nil:
 	case side == Base && hasDisputed(c.sides[Base].data):
-		err = fmt.Errorf("%s has no one base: the sides' nearest ancestors disagree there", c)
+		err = fmt.Errorf("%s %w", c, errNoOneBase)
 	case c.kind.constraint():
 		err = o.enforce(ctx, c, side)
 	default:
