@@ -26,7 +26,7 @@ func (a *app) groups() []group {
 			a.demoCommand(), a.initCommand(), a.cloneCommand(), a.configCommand(),
 		}},
 		{"Every day", list{
-			a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),
+			a.uiCommand(), a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),
 		}},
 		{"Look", list{
 			a.tablesCommand(), a.schemaCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),

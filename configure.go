@@ -1,0 +1,30 @@
+package tabletrail
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"tabletrail/internal/repo"
+)
+
+// Configure sets "user.name" and "user.email", which sign this copy's commits, all or nothing. An empty text removes
+// a setting.
+func (db *DB) Configure(settings map[string]string) error {
+	for name, text := range settings {
+		if name != "user.name" && name != "user.email" {
+			return fmt.Errorf("there is no setting %s, only user.name and user.email", name)
+		}
+		if strings.ContainsFunc(text, func(r rune) bool { return r == '<' || r == '>' || unicode.In(r, unicode.Cc, unicode.Bidi_Control) }) {
+			return fmt.Errorf("%s can't hold a control character, < or >; the name and the address are set apart", name)
+		}
+	}
+	return db.repo.Note(func(n *repo.Notes) error {
+		for name, text := range settings {
+			if n.Config[name] = text; text == "" {
+				delete(n.Config, name)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,175 @@
+package browse
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"tabletrail/internal/query/lite"
+	"tabletrail/internal/table"
+	"tabletrail/internal/value"
+)
+
+// An Op is how a Filter compares.
+type Op string
+
+// The comparisons. NULL passes only Empty and IsNot.
+const (
+	Is       Op = "is"
+	IsNot    Op = "is-not"
+	AtLeast  Op = "at-least"
+	AtMost   Op = "at-most"
+	Contains Op = "contains"
+	Empty    Op = "empty"
+	NotEmpty Op = "not-empty"
+)
+
+// A Filter is a condition on one column. Its Value is written as in a file.
+type Filter struct {
+	Column string `json:"column"`
+	Op     Op     `json:"op"`
+	Value  string `json:"value"`
+}
+
+// A test is a Filter, ready to use.
+type test struct {
+	column    int
+	op        Op
+	value     value.Value
+	collation lite.Collation
+}
+
+func column(l *table.Layout, name string) (int, error) {
+	positions, err := l.Positions([]string{name})
+	if err != nil {
+		return 0, err
+	}
+	return positions[0], nil
+}
+
+func compile(l *table.Layout, filters []Filter) (tests []test, err error) {
+	for _, f := range filters {
+		t := test{op: f.Op}
+		if t.column, err = column(l, f.Column); err != nil {
+			return nil, err
+		}
+		c := l.Columns[t.column]
+		switch t.collation = lite.CollationOf(c); f.Op {
+		case Is, IsNot, AtLeast, AtMost:
+			if t.value, err = c.Type.Parse([]byte(f.Value)); err != nil {
+				return nil, fmt.Errorf("%s: %w", c.Name, err)
+			}
+		case Contains:
+			t.value = value.TextBytes(appendLower(nil, []byte(f.Value)))
+		case Empty, NotEmpty:
+		default:
+			return nil, fmt.Errorf("%q is no way to compare", f.Op)
+		}
+		tests = append(tests, t)
+	}
+	return tests, nil
+}
+
+// A sieve tests rows. Each goroutine needs its own copy, made before first use.
+type sieve struct {
+	tests []test
+	words [][]byte
+	// searched are the columns in which one of the words could be.
+	searched      []int
+	text, scratch []byte
+}
+
+func newSieve(l *table.Layout, tests []test, text string) sieve {
+	s := sieve{tests: tests, words: bytes.Fields(appendLower(nil, []byte(text)))}
+	numeric := false
+	for _, word := range s.words {
+		numeric = numeric || strings.Trim(string(word), "0123456789.+-e") == ""
+	}
+	for i, c := range l.Columns {
+		if class := c.Type.Class(); len(s.words) > 0 && (class == value.ClassText || numeric && class != value.ClassBlob) {
+			s.searched = append(s.searched, i)
+		}
+	}
+	return s
+}
+
+func (s *sieve) passesAll() bool { return len(s.tests) == 0 && len(s.words) == 0 }
+
+func (s *sieve) passes(row *table.Row) bool {
+	for i := range s.tests {
+		if !s.holds(&s.tests[i], row.Column(s.tests[i].column)) {
+			return false
+		}
+	}
+	s.text = s.text[:0]
+	for _, i := range s.searched {
+		s.text = append(s.appendText(s.text, row.Column(i)), ' ')
+	}
+	for _, word := range s.words {
+		if !bytes.Contains(s.text, word) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *sieve) holds(t *test, v value.Value) bool {
+	switch {
+	case v.IsNull():
+		return t.op == Empty || t.op == IsNot
+	case t.op == Empty || t.op == NotEmpty:
+		return t.op == NotEmpty
+	case t.op == Contains:
+		s.text = s.appendText(s.text[:0], v)
+		return bytes.Contains(s.text, t.value.Bytes())
+	}
+	var order int
+	switch class := v.Class(); {
+	case class != t.value.Class(): // a misfit, in an open merge
+		return t.op == IsNot
+	case class == value.ClassInt:
+		order = cmp.Compare(v.Int(), t.value.Int())
+	case class == value.ClassReal:
+		order = cmp.Compare(v.Real(), t.value.Real())
+	default:
+		order = t.collation.Compare(v.Bytes(), t.value.Bytes())
+	}
+	switch t.op {
+	case Is:
+		return order == 0
+	case IsNot:
+		return order != 0
+	case AtLeast:
+		return order >= 0
+	default:
+		return order <= 0
+	}
+}
+
+// appendText appends a value as it is shown, in lower case.
+func (s *sieve) appendText(dst []byte, v value.Value) []byte {
+	if v.Class() == value.ClassText {
+		return appendLower(dst, v.Bytes())
+	}
+	s.scratch = v.AppendText(s.scratch[:0])
+	return appendLower(dst, s.scratch)
+}
+
+func appendLower(dst, text []byte) []byte {
+	for i, c := range text {
+		if c >= utf8.RuneSelf {
+			for _, r := range string(text[i:]) {
+				dst = utf8.AppendRune(dst, unicode.ToLower(r))
+			}
+			break
+		}
+		if 'A' <= c && c <= 'Z' {
+			c += 'a' - 'A'
+		}
+		dst = append(dst, c)
+	}
+	return dst
+}

@@ -1,0 +1,104 @@
+package ui
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/files"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/table"
+)
+
+// importRequest holds the flags of 'tabletrail import'. It comes in the query, since the body is the file.
+type importRequest struct {
+	Table, Name, Mode, Base                    string
+	Trial, Verbatim                            bool
+	Key, Null, Ignore                          []string
+	Types                                      map[string]string
+	Skip                                       []int64
+	HeaderLine                                 int64
+	Decimal, Dates, Encoding, Separator, Sheet string
+}
+
+func (in importRequest) options() (tabletrail.ImportOptions, error) {
+	o := tabletrail.ImportOptions{
+		Name: in.Name, Base: in.Base, DryRun: in.Trial, Key: in.Key, Types: in.Types, Null: in.Null, Ignore: in.Ignore, Skip: in.Skip,
+		Decimal: in.Decimal, Dates: in.Dates,
+		Hints: grid.Hints{Encoding: in.Encoding, HeaderLine: in.HeaderLine, Sheet: in.Sheet, Verbatim: in.Verbatim},
+	}
+	mode, ok := map[string]files.Mode{"insert": files.Insert, "update": files.Update, "replace": files.Replace}[in.Mode]
+	if !ok {
+		return o, fmt.Errorf("%q is not insert, update or replace", in.Mode)
+	}
+	if o.Mode = mode; in.Separator != "" {
+		if len(in.Separator) > 1 || strings.ContainsAny(in.Separator, "\"\r\n") {
+			return o, fmt.Errorf("%q can't be a separator", in.Separator)
+		}
+		o.Separator = in.Separator[0]
+	}
+	return o, o.Check()
+}
+
+func importFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Request) error {
+	// A browser that is answered before it has sent everything reports a broken connection, and not the answer.
+	defer func() { _, _ = io.Copy(io.Discard, r.Body) }()
+	var in importRequest
+	if err := decode(strings.NewReader(r.URL.Query().Get("options")), &in); err != nil {
+		return err
+	}
+	o, err := in.options()
+	if err != nil {
+		return err
+	}
+	var result struct {
+		*tabletrail.Imported
+		Preview []tableChanges `json:"preview"`
+	}
+	if in.Trial {
+		o.Preview = func(_ *tabletrail.Imported, before, after table.Snapshot) (err error) {
+			result.Preview, err = preview(r.Context(), before, after)
+			return err
+		}
+	}
+	if result.Imported, err = db.ImportFrom(r.Context(), in.Table, r.Body, o); err == nil {
+		reply(w, result, nil)
+	}
+	return err
+}
+
+// exportFile sends a table as the file that the request names, and what the export said in the header Trail-Exported.
+// It writes the whole file first, so that a failure can't leave the person with half of one.
+func exportFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Request) error {
+	var in struct{ Table, Name string }
+	if err := decode(http.MaxBytesReader(w, r.Body, maxRequest), &in); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(db.Internal().Env.TempDir(), "export")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	done, err := db.ExportTo(r.Context(), in.Table, file, tabletrail.ExportOptions{Name: filepath.Base(in.Name)})
+	if err != nil {
+		return err
+	}
+	said, err := json.Marshal(done)
+	size, sizeErr := file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(err, sizeErr); err != nil {
+		return err
+	}
+	w.Header().Set("Trail-Exported", url.PathEscape(string(said)))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", fmt.Sprint(size))
+	_, _ = io.Copy(w, io.NewSectionReader(file, 0, size)) // the length tells the browser if it is cut short
+	return nil
+}

@@ -1,0 +1,128 @@
+// Package ui is the local web page: a server that only its own user's browser can reach, and the page's files.
+//
+// The page posts JSON to api/NAME (see calls). Every value of a cell travels as text, or null, so that no digit of
+// a large integer is lost in JavaScript. Each call borrows the database for its own length, and a write takes the
+// writer's lock only for that long, so the command line can be used beside the page.
+package ui
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"tabletrail"
+)
+
+// A Server serves the page for one database.
+type Server struct {
+	listener net.Listener
+	token    string
+	// start is the folder that the server was started in.
+	start string
+
+	databases *lender
+	activity  activity
+	syncs     syncs
+	statuses  statusCache
+}
+
+// Listen opens a port on the loopback address; port 0 is any that is free. If dir is in no database, the page offers
+// to make one. The caller must call Serve.
+func Listen(dir string, port int) (*Server, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{token: rand.Text(), start: dir, databases: newLender(loanPeriod)}
+	if s.listener, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port))); err != nil {
+		return nil, fmt.Errorf("can't serve the page: %w", err)
+	}
+	db, err := tabletrail.Open(dir)
+	if err == nil {
+		err = s.databases.adopt(db)
+	}
+	if err != nil && !errors.Is(err, tabletrail.ErrNotFound) {
+		return nil, errors.Join(err, s.listener.Close())
+	}
+	return s, nil
+}
+
+// URL returns the page's address. It holds the token, so whoever has it can use the database.
+func (s *Server) URL() string { return "http://" + s.listener.Addr().String() + "/" + s.token + "/" }
+
+// Serve answers requests until ctx is done. It then cancels those under way, and waits for them.
+func (s *Server) Serve(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /", serveFile)
+	for name, handler := range s.calls(ctx) {
+		mux.Handle("POST /api/"+name, handler)
+	}
+	var handling sync.RWMutex
+	guarded := s.guard(mux)
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			handling.RLock()
+			defer handling.RUnlock()
+			guarded.ServeHTTP(w, r)
+		}),
+		ReadHeaderTimeout: 30 * time.Second,
+		BaseContext:       func(net.Listener) context.Context { return s.activity.watch(ctx) },
+	}
+	context.AfterFunc(ctx, func() { _ = server.Close() }) // Serve reports what matters
+	err := server.Serve(s.listener)
+	cancel()
+	handling.Lock()
+	defer handling.Unlock()
+	if s.databases.close(); errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// calls returns the handler of each call. A sync outlives its request, and ends with lifetime.
+func (s *Server) calls(lifetime context.Context) map[string]http.Handler {
+	return map[string]http.Handler{
+		"status":   call(s.status),
+		"activity": call(s.underWay),
+		"setup":    call(s.setUp),
+		"sign":     inDB(s, sign),
+		"connect":  inDB(s, connect),
+
+		"rows":   viewing(s, rows),
+		"row":    viewing(s, oneRow),
+		"past":   viewing(s, past),
+		"insert": inDB(s, insertRow),
+		"update": inDB(s, updateCell),
+		"delete": inDB(s, deleteRow),
+		"import": s.lending(importFile),
+		"export": s.lending(exportFile),
+		"sql":    inDB(s, runSQL),
+
+		"commit":    inDB(s, commit),
+		"discard":   inDB(s, discard),
+		"sync":      inDB(s, s.syncs.runner(s.activity.watch(lifetime))),
+		"stop-sync": call(s.syncs.stop),
+
+		"history":   viewing(s, spine),
+		"merged":    viewing(s, merged),
+		"diff":      viewing(s, summarize),
+		"diff-rows": viewing(s, diffRows),
+		"revert":    inDB(s, revert),
+
+		"waiting":   inDB(s, waiting),
+		"review":    inDB(s, review),
+		"clashes":   viewing(s, clashes),
+		"settle":    inDB(s, settle),
+		"abort":     inDB(s, abortMerge),
+		"decisions": viewing(s, decisions),
+	}
+}

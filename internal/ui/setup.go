@@ -1,0 +1,62 @@
+package ui
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/repo"
+)
+
+// setUp gives a page that has no database one: How is "create", "clone" or "open".
+func (s *Server) setUp(ctx context.Context, in struct{ How, Folder, Remote, Endpoint, Seed string }) (nothing, error) {
+	if err := s.databases.lend(func(*tabletrail.DB) error { return nil }); !errors.Is(err, errNoDatabase) {
+		return nothing{}, errors.New("this page has a database already")
+	}
+	dir := in.Folder
+	if dir == "" {
+		return nothing{}, errors.New("name a folder")
+	}
+	if !filepath.IsAbs(dir) {
+		dir = filepath.Join(s.start, dir)
+	}
+	var db *tabletrail.DB
+	var err error
+	switch in.How {
+	case "create":
+		db, err = tabletrail.Init(ctx, dir)
+	case "clone":
+		db, err = tabletrail.Clone(ctx, in.Remote, dir, tabletrail.CloneOptions{Endpoint: in.Endpoint, Seed: in.Seed})
+	case "open":
+		db, err = tabletrail.Open(dir)
+	default:
+		err = fmt.Errorf("%q is not create, clone or open", in.How)
+	}
+	if err != nil {
+		return nothing{}, err
+	}
+	return nothing{}, s.databases.adopt(db)
+}
+
+func sign(_ context.Context, db *tabletrail.DB, in struct{ Name, Email string }) (nothing, error) {
+	return nothing{}, db.Configure(map[string]string{"user.name": strings.TrimSpace(in.Name), "user.email": strings.TrimSpace(in.Email)})
+}
+
+// connect sets origin. It corrects an address that has never been reached, but leaves one that has.
+func connect(ctx context.Context, db *tabletrail.DB, in struct{ Remote, Endpoint string }) (nothing, error) {
+	stored, err := dial.Address(ctx, in.Remote, in.Endpoint)
+	if err != nil {
+		return nothing{}, err
+	}
+	return nothing{}, db.Internal().Note(func(n *repo.Notes) error {
+		if was := n.Remotes[repo.Origin]; !was.Branches.IsZero() {
+			return fmt.Errorf("this database is shared through %s already", was.URL)
+		}
+		n.Remotes[repo.Origin] = stored
+		return nil
+	})
+}

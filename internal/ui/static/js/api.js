@@ -1,0 +1,72 @@
+// Talks to the program that serves the page.
+
+export class Failure extends Error {
+  /**
+   * @param {string} message
+   * @param {string} [kind] the server's, or "gone" if it didn't answer
+   */
+  constructor(message, kind = "") {
+    super(message);
+    this.kind = kind;
+  }
+}
+
+/** @param {unknown} error */
+export const kindOf = (error) => (error instanceof Failure ? error.kind : "");
+
+/** @param {unknown} error */
+export const wasAborted = (error) => error instanceof DOMException && error.name === "AbortError";
+
+let pending = 0;
+
+/** Reports whether the person is waiting for a call. */
+export const busy = () => pending > 0;
+
+/**
+ * Posts a body to a call, and returns its answer if it succeeded.
+ * @param {string} path
+ * @param {BodyInit} body
+ * @param {AbortSignal} [signal]
+ */
+export async function post(path, body, signal) {
+  const awaited = path === "activity" || path === "status" ? 0 : 1;
+  pending += awaited;
+  try {
+    const response = await fetch(`api/${path}`, { method: "POST", body, signal }).catch((error) => {
+      throw wasAborted(error) ? error : new Failure("The tabletrail program isn't answering. Is its window still open?", "gone");
+    });
+    if (response.ok) return response;
+    if (response.status !== 400) throw new Failure(await response.text(), "gone");
+    const { error, kind } = await response.json();
+    throw new Failure(error, kind);
+  } finally {
+    pending -= awaited;
+  }
+}
+
+/**
+ * @template {keyof Calls} N
+ * @param {N} name
+ * @param {Calls[N][0]} input
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Calls[N][1]>}
+ */
+export async function call(name, input, signal) {
+  const result = await (await post(name, JSON.stringify(input), signal)).json();
+  signal?.throwIfAborted();
+  return result;
+}
+
+/**
+ * Returns a function that cancels the work that it last started, and gives the signal for the next.
+ * @param {AbortSignal} [outer] cancels all of it
+ */
+export function latest(outer) {
+  let controller = new AbortController();
+  outer?.addEventListener("abort", () => controller.abort());
+  return () => {
+    controller.abort();
+    controller = new AbortController();
+    return outer?.aborted ? outer : controller.signal;
+  };
+}

@@ -1,0 +1,38 @@
+// The changes that are not yet committed.
+import { call, latest } from "./api.js";
+import { ask } from "./dialog.js";
+import { showDiff } from "./diff.js";
+import { address, button, fill, h, placeholder } from "./dom.js";
+import { askCommit } from "./frame/sync.js";
+import { changing, now } from "./state.js";
+
+/**
+ * @param {string} table or empty for all
+ * @param {string} seen the version that the person is looking at
+ */
+function askDiscard(table, seen) {
+  return ask({
+    title: table ? `Discard the changes to ${table}?` : "Discard all changes?", confirm: "Discard", look: "danger",
+    body: h("p", {}, "They were never committed, so they can't be brought back."),
+    action: () => changing(call("discard", { table, seen })),
+  });
+}
+
+/** @type {ViewMaker} */
+export function changesView(_, signal) {
+  const element = h("section", "page");
+  const next = latest(signal);
+
+  function refresh() {
+    const { status, version } = now;
+    const merging = status.merging.length > 0;
+    fill(element,
+      h("div", "toolbar", h("h1", {}, "Changes"), h("span", "spacer"), !status.clean && (merging
+        ? h("a", { className: "button", href: address("review") }, "Go to the open merge")
+        : [button("Discard all", () => askDiscard("", version), "danger quiet"), button("Commit…", () => askCommit(false))])),
+      status.clean
+        ? placeholder("Nothing to commit", h("p", {}, "What you edit or import shows here until you commit it."))
+        : showDiff({}, status, next(), (t) => !merging && button("Discard", () => askDiscard(t.table, version), "small quiet")));
+  }
+  return { element, refresh };
+}

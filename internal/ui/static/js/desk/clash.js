@@ -1,0 +1,56 @@
+// One clash, with its three versions side by side.
+import { h, rowsAddress } from "../dom.js";
+import { person, showCell, visible } from "../format.js";
+
+/** @type {Side[]} */
+export const sides = ["base", "ours", "theirs"];
+
+/** @type {Record<string, string | undefined>} */
+export const kinds = {
+  cell: "Both changed this cell", delete: "One deleted what the other changed", unique: "Two rows share a value that must be unique",
+  foreign_key: "It refers to a row that is gone", check: "Together the edits break a rule", not_null: "A required value is missing",
+  schema: "The table's design clashes",
+};
+
+/**
+ * Returns what to call each side, which depends on what is being merged in.
+ * @param {string} source
+ * @returns {Record<Side, string>}
+ */
+export function sideNames(source) {
+  const review = /(^|\/)review\//.test(source);
+  return { base: "Before", ours: review ? "Shared" : "This laptop", theirs: review ? "In review" : "Incoming" };
+}
+
+/**
+ * @param {Clash} clash
+ * @param {number} n the side's position
+ * @returns {Child}
+ */
+function version({ lines, absent, key, settable }, n) {
+  if (absent[n]) return h("i", "muted", n === 0 || absent[0] ? "Not there" : key.length > 0 ? "Row deleted" : "Removed");
+  if (settable || lines.length === 1) return h("div", settable ? "one" : "", showCell(lines[0].sides[n], lines[0].type));
+  const compared = absent[0] ? 3 - n : 0;
+  return h("dl", {}, lines.map(({ column, type, sides }) =>
+    h("div", n > 0 && !absent[compared] && sides[n] !== sides[compared] ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, showCell(sides[n], type)))));
+}
+
+/**
+ * @param {Clash} clash
+ * @param {(side: Side) => Child} under what goes below each version
+ * @param {Child} foot
+ */
+export function clashCard(clash, under, foot) {
+  const names = sideNames(clash.source);
+  const authors = ["", clash.our_author, clash.their_author];
+  const key = clash.key.map((part) => `${part.column} ${part.value}`).join(", ");
+  const row = clash.key.length > 0 && rowsAddress(clash.table, clash.key.map((part) => part.column), clash.key.map((part) => part.value));
+  return h("article", "clash",
+    h("header", {},
+      h("h2", {}, visible(clash.table), clash.column && [h("span", "muted", " › "), visible(clash.column)]),
+      clash.title && h("span", {}, visible(clash.title)), h("span", "spacer"), h("span", { className: "chip", title: `From ${clash.source}` }, kinds[clash.kind] ?? clash.kind),
+      row && h("small", {}, h("a", { href: row, title: "Show the row" }, visible(key)))),
+    h("div", "versions", sides.map((side, n) => h("section", { className: `version ${side}`, "aria-label": names[side] },
+      h("h3", {}, names[side], authors[n] && h("span", { title: authors[n] }, person(authors[n]))), version(clash, n), under(side)))),
+    h("footer", {}, foot));
+}

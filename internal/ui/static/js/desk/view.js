@@ -1,0 +1,91 @@
+// The curator's desk: the work that waits or, once a merge is open, its clashes.
+import { call, latest } from "../api.js";
+import { ask } from "../dialog.js";
+import { address, button, fill, h, placeholder, select } from "../dom.js";
+import { clashes, number, visible } from "../format.js";
+import { askCommit, sync } from "../frame/sync.js";
+import { sqlBox } from "../sql.js";
+import { changing, now } from "../state.js";
+import { kinds } from "./clash.js";
+import { askBulk, openClash } from "./settle.js";
+import { showWaiting } from "./waiting.js";
+
+const facetNames = { table: "All tables", column: "All columns", kind: "All kinds", author: "Everyone", source: "All branches" };
+
+const example = `-- Settle clashes by a rule. You are shown how many rows it changes before anything is saved.
+UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals';`;
+
+function askAbort() {
+  return ask({
+    title: "Abort this merge?", confirm: "Abort", look: "danger", action: () => changing(call("abort", {})),
+    body: h("p", {}, "The tables go back to how they were before it. Your decisions, and any edits made since it began, are dropped. The work that was being merged in is not lost."),
+  });
+}
+
+/** @type {ViewMaker} */
+export function deskView(_, signal) {
+  /** @type {Map<string, string>} */
+  const chosen = new Map();
+  let skip = 0;
+  const next = latest(signal);
+  const element = h("section", "page desk");
+  const [head, selects, bulk, list] = [h("div", "toolbar"), h("span", "facets"), h("span"), h("div", "stack")];
+  const text = h("input", { type: "search", placeholder: "Search the clashes", "aria-label": "Search the clashes", oninput: () => go(0) });
+  const filters = h("div", "row filters", text, selects, h("span", "spacer"), bulk);
+  const box = h("details", "card", h("summary", {}, "Settle with SQL"), sqlBox(example, signal).element);
+
+  /** @param {number} to */
+  function go(to) {
+    skip = to;
+    return refresh();
+  }
+
+  /**
+   * @param {string} facet
+   * @param {string} all
+   * @param {Record<string, number>} counts
+   */
+  function facetSelect(facet, all, counts) {
+    const values = Object.keys(counts).sort();
+    /** @param {string} value */
+    const label = (value) => `${visible((facet === "kind" && kinds[value]) || value) || "(none)"} (${number(counts[value])})`;
+    const element = select([["", all], ...values.map((value) => /** @type {[string, string]} */ ([`=${value}`, label(value)]))], chosen.has(facet) ? `=${chosen.get(facet)}` : "");
+    element.ariaLabel = `Filter by ${facet}`;
+    element.onchange = () => {
+      if (element.value) chosen.set(facet, element.value.slice(1));
+      else chosen.delete(facet);
+      go(0);
+    };
+    return (values.length > 1 || chosen.has(facet)) && element;
+  }
+
+  /** @returns {Promise<unknown>} */
+  async function refresh() {
+    const signal = next();
+    const { merging, shared } = now.status;
+    if (merging.length === 0) return showWaiting(element, signal);
+    const filter = { facets: Object.fromEntries(chosen), text: text.value.trim() };
+    const page = await call("clashes", { filter, skip }, signal);
+    const spent = [...chosen].filter(([facet, value]) => !Object.hasOwn(page.facets[facet] ?? {}, value));
+    if (spent.length > 0 || skip > 0 && page.clashes.length === 0) {
+      spent.forEach(([facet]) => chosen.delete(facet));
+      return go(0);
+    }
+    if (!head.isConnected) fill(element, head, filters, list, box);
+    const finish = button(shared ? "Finish and sync" : "Finish", shared ? sync : () => askCommit(false), "primary");
+    finish.disabled = page.total > 0;
+    fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
+      h("small", { title: merging.join("\n") }, `Merging ${merging.length === 1 ? visible(merging[0]) : `${merging.length} branches`}`),
+      h("span", "spacer"), button("Abort", askAbort, "danger quiet"), finish);
+    filters.hidden = box.hidden = page.total === 0;
+    fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page.facets[facet] ?? {})));
+    fill(bulk, page.matching > 1 && button(`Settle ${page.matching === page.total ? "all" : "these"} ${number(page.matching)}…`, () => askBulk(filter, page.clashes[0].source)));
+    const end = skip + page.clashes.length;
+    return fill(list, page.clashes.map(openClash),
+      page.total === 0 ? placeholder("Everything is settled", h("p", {}, h("a", { href: address("changes") }, "Look over the result"), " if you like, then finish."))
+        : page.matching === 0 && placeholder("No clashes match"),
+      page.matching > page.clashes.length && h("div", "row", h("span", "muted", `${number(skip + 1)}–${number(end)} of ${number(page.matching)}`),
+        skip > 0 && button("Back to the first", () => go(0)), end < page.matching && button("Next", () => go(end).then(() => element.scrollTo(0, 0)))));
+  }
+  return { element, refresh };
+}

@@ -1,0 +1,76 @@
+// Dialogs, forms and passing messages.
+import { wasAborted } from "./api.js";
+import { button, fill, h } from "./dom.js";
+import { sentence } from "./format.js";
+import { icon, named } from "./icons.js";
+
+/**
+ * Makes a form that shows a failure of its action in place, and keeps what was typed.
+ * @param {Child} body
+ * @param {Child} buttons
+ * @param {(submitter: HTMLElement | null) => unknown} action
+ */
+export function form(body, buttons, action) {
+  const problem = h("p", { className: "problem", role: "alert" });
+  const element = h("form", {}, h("div", "fields", body), problem, h("div", "buttons", buttons));
+  element.onsubmit = async (event) => {
+    event.preventDefault();
+    if (element.ariaBusy) return;
+    element.ariaBusy = "true";
+    fill(problem);
+    try {
+      await action(event.submitter);
+    } catch (error) {
+      if (!element.isConnected) throw error;
+      fill(problem, sentence(error));
+    } finally {
+      element.ariaBusy = null;
+    }
+  };
+  return element;
+}
+
+/**
+ * Asks before an action, and reports whether it was done. The dialog stays if the action fails or returns false.
+ * @param {object} o
+ * @param {string} o.title
+ * @param {Child} o.body
+ * @param {string} o.confirm
+ * @param {(submitter: HTMLElement | null) => unknown} o.action
+ * @param {Child} [o.also] more buttons
+ * @param {"danger" | "wide"} [o.look]
+ * @returns {Promise<boolean>}
+ */
+export function ask({ title, body, confirm, action, also, look }) {
+  const dialog = h("dialog", { className: look, "aria-label": title });
+  // Enter presses the first button of a form, so the main one comes first; the style turns the row round.
+  const buttons = [h("button", look === "danger" ? "danger" : "primary", confirm), also, button("Cancel", () => dialog.close())];
+  fill(dialog, h("h2", {}, title), form(body, buttons, async (submitter) => (await action(submitter)) === false || dialog.close("done")));
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => {
+      dialog.remove();
+      resolve(dialog.returnValue === "done");
+    };
+  });
+}
+
+export const toasts = h("div", { className: "toasts", role: "status" });
+
+/**
+ * Shows a message in a corner. A good one goes by itself; any other stays until it is closed, or another comes.
+ * @param {"good" | "note" | "bad"} tone
+ * @param {Child[]} message
+ */
+export function toast(tone, ...message) {
+  const element = h("div", `toast ${tone}`, h("div", {}, message), named("Dismiss", button(icon("close"), () => fill(toasts), "quiet")));
+  element.onclick = (event) => event.target instanceof HTMLAnchorElement && setTimeout(() => element.remove());
+  fill(toasts, element);
+  if (tone === "good") setTimeout(() => element.remove(), 5000);
+}
+
+/** @param {unknown} error */
+export function report(error) {
+  if (!wasAborted(error)) toast("bad", sentence(error));
+}

@@ -1,0 +1,45 @@
+// The key and the column types of a table that an import is to make.
+import { fill, h, select } from "../dom.js";
+import { visible } from "../format.js";
+
+/** @type {[string, string][]} */
+const types = [
+  ["TEXT", "Text"], ["INTEGER", "Whole number"], ["REAL", "Number"], ["DATE", "Date"], ["TIMESTAMP", "Date and time"], ["BOOLEAN", "Yes or no"],
+  ["COUNTER", "Tally that adds up"], ["UUID", "UUID"],
+];
+
+/** @param {() => void} changed */
+export function tableDesign(changed) {
+  const element = h("section", { className: "card", hidden: true });
+  /** @type {Set<string>} */
+  const key = new Set();
+  /** @type {Map<string, string>} */
+  const chosen = new Map();
+
+  /** @param {Column} column */
+  function control({ name, type }) {
+    const inKey = h("input", { type: "checkbox", checked: key.has(name), "aria-label": `${name} is part of the key` });
+    inKey.onchange = () => (inKey.checked ? key.add(name) : key.delete(name), changed());
+    const kind = select(new Map(types).has(type) ? types : [...types, [type, type]], type);
+    kind.ariaLabel = `Type of ${name}`;
+    kind.onchange = () => (chosen.set(name, kind.value), changed());
+    return h("div", "labelled", h("span", "caption row", visible(name), h("span", "spacer"), h("label", "inline", inKey, "Key")), kind);
+  }
+
+  return {
+    element,
+    value: () => ({ key: [...key], types: Object.fromEntries(chosen) }),
+    reset() {
+      key.clear();
+      chosen.clear();
+      element.hidden = true;
+    },
+    /** @param {Column[]} columns as the last preview had them */
+    show(columns) {
+      element.hidden = false;
+      fill(element, h("b", {}, "The new table's columns"),
+        h("p", "muted", "Tick the columns that tell one row from another, such as an ID. With a key, an edited spreadsheet can update its rows later."),
+        h("div", "settings", columns.map(control)));
+    },
+  };
+}

@@ -1,0 +1,92 @@
+// Imports a spreadsheet. Every change of a setting runs the whole import as a trial, and shows what it would do.
+import { Failure, kindOf, latest, post, wasAborted } from "../api.js";
+import { toast } from "../dialog.js";
+import { showPreview } from "../diff.js";
+import { address, button, fill, h, labelled, select } from "../dom.js";
+import { clashes, count, number, showCounts, visible } from "../format.js";
+import { icon } from "../icons.js";
+import { changing, now } from "../state.js";
+import { tableDesign } from "./design.js";
+import { readingSettings } from "./reading.js";
+
+/** @type {ViewMaker} */
+export function importView(params, signal) {
+  const next = latest(signal);
+  const chooser = h("input", { type: "file", accept: ".xlsx,.csv,.tsv,.txt,.jsonl,.parquet,.sqlite,.db", "aria-label": "File to import", onchange: chosen });
+  const caption = h("b", {}, "Choose a spreadsheet, or drop it here");
+  const target = select([["", "A new table"], ...now.tables.map((t) => /** @type {[string, string]} */ ([t.name, t.name]))], params.get("table") ?? "");
+  const name = h("input", { spellcheck: false });
+  const mode = select([["update", "Add and update rows"], ["insert", "Only add rows"], ["replace", "Replace the table"]]);
+  const [nameField, modeField] = [labelled("Name of the new table", name), labelled("What to do", mode)];
+  const [reading, design] = [readingSettings(preview), tableDesign(preview)];
+  const [verdict, rows] = [h("div", { className: "stack", "aria-live": "polite" }), h("div", "stack")];
+  const rest = h("div", { className: "stack", hidden: true },
+    h("div", { className: "settings", onchange: preview }, labelled("Import into", target), nameField, modeField), verdict, reading.element, design.element, rows);
+  /** @type {File | undefined} */
+  let file;
+
+  function chosen() {
+    file = chooser.files?.[0];
+    if (!file) return;
+    // A browser calls the second download of sites.xlsx "sites (1).xlsx".
+    name.value = file.name.replace(/( \(\d+\))?\.[^.]*$/, "");
+    if (!params.has("table")) target.value = now.tables.find((t) => t.name.toLowerCase() === name.value.toLowerCase())?.name ?? "";
+    fill(caption, visible(file.name));
+    rest.hidden = false;
+    reading.reset();
+    design.reset();
+    preview();
+  }
+
+  /**
+   * @param {object} options
+   * @param {AbortSignal} [signal]
+   * @returns {Promise<Imported>}
+   */
+  async function send(options, signal) {
+    const body = /** @type {File} */ (file);
+    // A browser refuses to read a file that was saved again after it was chosen.
+    await body.slice(0, 1).arrayBuffer().catch(() => Promise.reject(new Failure("The file has changed since you chose it. Choose it again.")));
+    return (await post(`import?options=${encodeURIComponent(JSON.stringify(options))}`, body, signal)).json();
+  }
+
+  /** @param {object} options those that the preview had */
+  async function load(options) {
+    const done = await changing(send(options)).catch((error) => Promise.reject(new Failure(reading.reword(error), kindOf(error))));
+    location.hash = done.conflicts > 0 ? address("review") : address("table", { name: done.table });
+    toast(done.conflicts > 0 ? "note" : "good", `Imported: ${number(done.added)} added, ${number(done.changed)} changed, ${number(done.deleted)} deleted.`,
+      done.conflicts > 0 && ` Now settle ${clashes(done.conflicts)} between the file (“Incoming”) and newer work.`);
+  }
+
+  async function preview() {
+    const signal = next();
+    [nameField.hidden, modeField.hidden] = [target.value !== "", target.value === ""];
+    if (target.value) design.reset();
+    fill(verdict, h("div", "callout quiet", "Reading the file…"));
+    fill(rows);
+    try {
+      if (!target.value && now.tables.some((t) => t.name.toLowerCase() === name.value.trim().toLowerCase())) throw new Error(`There is a table ${name.value} already.`);
+      const options = { table: target.value || name.value.trim(), name: file?.name, mode: target.value ? mode.value : "insert", ...reading.value(), ...design.value() };
+      const trial = await send({ ...options, trial: true }, signal);
+      signal.throwIfAborted();
+      const idle = !trial.created_columns && trial.added + trial.changed + trial.deleted + trial.conflicts === 0;
+      reading.point("");
+      if (trial.created_columns) design.show(trial.preview?.[0].columns ?? []);
+      fill(verdict, h("div", "callout row", h("b", {}, `The file has ${count(trial.rows, "row")}.`), showCounts(trial),
+        trial.conflicts > 0 && h("span", "chip deleted", `${clashes(trial.conflicts)} with newer work`),
+        h("span", {}, idle ? "It would change nothing." : "Nothing is saved yet."), h("span", "spacer"), !idle && button("Import", () => load(options), "primary")),
+      trial.notes?.map((note) => h("p", "muted", reading.reword(note))));
+      fill(rows, showPreview(trial.preview));
+    } catch (error) {
+      if (wasAborted(error)) return;
+      reading.point(String(error));
+      fill(verdict, h("p", { className: "problem", role: "alert" }, reading.reword(error)));
+    }
+  }
+
+  chooser.onclick = () => void (chooser.value = ""); // so that the same file can be chosen again
+  const element = h("section", "page",
+    h("div", "toolbar", h("h1", {}, now.tables.length > 0 ? "Import" : "Start with a spreadsheet")),
+    h("div", "drop", chooser, icon("import"), caption, h("small", {}, "Excel, CSV, TSV, Parquet, JSON Lines or SQLite. You see what it changes before anything is saved.")), rest);
+  return { element };
+}

@@ -1,0 +1,73 @@
+// Turns values into what people read.
+import { h } from "./dom.js";
+
+/** @param {number} n */
+export const number = (n) => n.toLocaleString("en");
+
+/** @param {number} n */
+export const brief = (n) => n.toLocaleString("en", { notation: "compact" });
+
+/**
+ * @param {number} n
+ * @param {string} noun
+ */
+export const count = (n, noun, plural = noun + "s") => `${number(n)} ${n === 1 ? noun : plural}`;
+
+/** @param {number} n */
+export const clashes = (n) => count(n, "clash", "clashes");
+
+/** @param {string} author as in "Name <mail>" */
+export const person = (author) => visible(author.replace(/\s*<[^<>]*>$/, "") || author);
+
+/** @param {string} message */
+export const subject = (message) => visible(message.split("\n")[0]);
+
+/** @param {string} date in RFC 3339 */
+export const when = (date) => new Date(date).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+
+/** @param {{author: string, date: string}} entry */
+export const byline = (entry) => h("span", { className: "byline", title: entry.author }, `${person(entry.author)} · ${when(entry.date)}`);
+
+/** @param {string} type */
+export const isNumber = (type) => /^(INTEGER|COUNTER|REAL|DECIMAL)/.test(type);
+
+/** @param {string} type */
+export const isText = (type) => /^(TEXT|VARCHAR)/.test(type);
+
+/**
+ * Spells out the characters that can't be seen, or that would reorder their neighbours. Line ends and tabs stay.
+ * @param {string} text
+ */
+export function visible(text) {
+  return text.replace(/(?![\n\t]|\r\n)[\p{Cc}\p{Bidi_Control}\u200b\ufeff]/gu, (c) => `‹U+${c.charCodeAt(0).toString(16).toUpperCase().padStart(4, "0")}›`);
+}
+
+/**
+ * Shows a cell so that NULL, empty text and spaces at either end can be told apart.
+ * @param {Cell} cell
+ * @param {string} type
+ * @returns {Child}
+ */
+export function showCell(cell, type) {
+  if (cell === null) return h("span", { className: "null", title: "No value (NULL)", "aria-label": "no value" });
+  if (cell === "") return h("span", { className: "blank", title: "Empty text", "aria-label": "empty text" });
+  if (type === "BOOLEAN" && /^[01]$/.test(cell)) return cell === "1" ? "yes" : "no";
+  const text = visible(cell);
+  const start = text.length - text.trimStart().length;
+  const end = Math.max(start, text.trimEnd().length);
+  /** @param {string} spaces */
+  const mark = (spaces) => spaces && h("span", { className: "spaces", title: "Spaces" }, spaces);
+  return [mark(text.slice(0, start)), text.slice(start, end), mark(text.slice(end))];
+}
+
+/** @param {{added: number, changed: number, deleted: number}} counts */
+export function showCounts(counts) {
+  return /** @type {const} */ (["added", "changed", "deleted"]).map((kind) => counts[kind] > 0 && h("span", `chip ${kind}`, `${number(counts[kind])} ${kind}`));
+}
+
+/** @param {unknown} error */
+export function sentence(error) {
+  const text = error instanceof Error ? error.message : String(error);
+  // A message that starts with a column's name keeps its spelling.
+  return visible(/^[a-z]+ [a-z]/.test(text) ? text[0].toUpperCase() + text.slice(1) : text);
+}

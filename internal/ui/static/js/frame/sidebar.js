@@ -1,0 +1,58 @@
+// The list of views and tables.
+import { address, button, fill, h } from "../dom.js";
+import { brief, count, person, visible } from "../format.js";
+import { icon } from "../icons.js";
+import { now, onStatus } from "../state.js";
+import { askAuthor, askRemote } from "./settings.js";
+
+export function sidebar() {
+  const [head, places, tables, foot] = [h("div", "brand"), h("div", "places"), h("div", "tables"), h("div", "foot")];
+  const find = h("input", { type: "search", placeholder: "Find a table", "aria-label": "Find a table", oninput: draw });
+
+  /**
+   * @param {string} view
+   * @param {Record<string, string>} params
+   * @param {Child[]} children
+   */
+  function link(view, params, ...children) {
+    const [here, query] = location.hash.slice(2).split("?");
+    const current = here === view && Object.entries(params).every(([name, value]) => new URLSearchParams(query).get(name) === value);
+    return h("a", { href: address(view, params), ariaCurrent: current ? "page" : undefined }, children);
+  }
+
+  function draw() {
+    const { status } = now;
+    const changed = new Set(status.tables?.map((t) => t.table));
+    /** @param {number} n */
+    const badge = (n) => n > 0 && h("span", "badge", brief(n));
+    /** @param {string} name */
+    const wanted = (name) => name.toLowerCase().includes(find.value.trim().toLowerCase());
+    fill(head, h("img", { src: "icon.svg", alt: "" }), h("div", { title: now.folder }, h("b", {}, now.name), h("small", {}, `branch ${status.branch}`)));
+    fill(places,
+      link("changes", {}, icon("changes"), h("span", {}, "Changes"), badge(changed.size)),
+      link("history", {}, icon("history"), h("span", {}, "History")),
+      link("review", {}, icon("review"), h("span", {}, "Review"), badge(status.merging.length > 0 ? status.conflicts : status.reviews.length)),
+      link("decisions", {}, icon("check"), h("span", {}, "Decisions")),
+      link("import", {}, icon("import"), h("span", {}, "Import")),
+      link("sql", {}, icon("sql"), h("span", {}, "SQL")));
+    find.hidden = now.tables.length < 10 && !find.value;
+    fill(tables,
+      now.tables.filter((t) => wanted(t.name)).map(({ name, rows }) => link("table", { name }, h("span", { title: name }, visible(name)),
+        changed.has(name) && h("i", { className: "dot", title: "Has uncommitted changes" }), h("small", { title: count(rows, "row") }, brief(rows)))),
+      now.views.filter(wanted).map((name) => link("sql", { view: name }, h("span", {}, visible(name)), h("small", {}, "view"))),
+      now.tables.length === 0 && h("p", "muted", "None yet."));
+    fill(foot,
+      button([icon("settings"), h("span", {}, person(now.author))], askAuthor, "quiet"),
+      now.reached ? h("small", { title: now.remote }, `Shared at ${now.remote}`)
+        : button([icon("sync"), h("span", {}, now.remote ? "Change the shared address" : "Share this survey")], askRemote, "quiet"));
+  }
+
+  const element = h("nav", { className: "sidebar", "aria-label": "Views and tables" }, head, places, h("h3", {}, "Tables"), find, tables, foot);
+  addEventListener("click", (event) => {
+    if (event.target instanceof Element && (event.target.closest("a") || !event.target.closest(".sidebar, .menu"))) document.body.classList.remove("menu-open");
+  });
+  onStatus(draw);
+  addEventListener("hashchange", draw);
+  draw();
+  return element;
+}

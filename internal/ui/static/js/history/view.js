@@ -1,0 +1,69 @@
+// The history as a graph, beside the commit that is chosen in it. A large merge is folded until it is asked for.
+import { call, latest } from "../api.js";
+import { address, button, fill, h, select } from "../dom.js";
+import { byline, count, subject, visible } from "../format.js";
+import { now } from "../state.js";
+import { showCommit } from "./commit.js";
+import { drawCrossing } from "./graph.js";
+import { layOut } from "./lanes.js";
+
+/** @type {ViewMaker} */
+export function historyView(params, signal) {
+  const from = params.get("from") ?? "";
+  let chosen = params.get("commit") ?? "";
+  /** @type {SpineEntry[]} */
+  let spine = [];
+  /** @type {[name: string, commit: string][]} */
+  let names = [];
+  const [list, detail, chooser] = [h("ol", { className: "commits", "aria-label": "Commits" }), h("div", "page commit"), h("span")];
+  const [nextList, nextDetail] = [latest(signal), latest(signal)];
+
+  /** @param {Entry} entry */
+  function choose(entry) {
+    chosen = entry.commit;
+    history.replaceState(null, "", address("history", { ...(from && { from }), commit: chosen }));
+    for (const item of list.querySelectorAll("li")) item.ariaCurrent = String(item.dataset.commit === chosen);
+    return showCommit(detail, entry, nextDetail());
+  }
+
+  /** @param {SpineEntry} entry */
+  function folder(entry) {
+    const element = button(`${entry.merged ? "▾" : "▸"} ${count(entry.brought, "commit")} by ${count(entry.authors, "person", "people")}`, async () => {
+      entry.merged = entry.merged ? null : await call("merged", { commit: entry.commit }, signal);
+      draw();
+    }, "small");
+    element.ariaExpanded = String(Boolean(entry.merged));
+    return element;
+  }
+
+  function draw() {
+    const rows = spine.flatMap((entry) => [{ ...entry, main: true, entry }, ...(entry.merged ?? []).map((m) => ({ ...m, main: false, entry }))]);
+    const crossings = layOut(rows);
+    const lanes = 1 + crossings.reduce((most, c) => Math.max(most, c.lane, ...c.through, ...c.to), 0);
+    const older = spine.at(-1)?.parents?.[0];
+    fill(list, rows.map((row, i) =>
+      h("li", { "data-commit": row.commit, "aria-current": String(row.commit === chosen) },
+        drawCrossing(crossings[i], lanes, (row.parents?.length ?? 0) > 1),
+        h("button", { className: "entry", onclick: () => choose(row) },
+          h("span", {}, h("span", "subject", subject(row.message)), names.map(([name, commit]) => commit === row.commit && h("span", { className: "chip", title: name }, visible(name)))),
+          byline(row)),
+        row.main && row.entry.brought > 2 && folder(row.entry))),
+      older && h("li", "more", button("Show older commits", async () => {
+        spine.push(...(await call("history", { from: older }, nextList())).commits);
+        draw();
+      })));
+  }
+
+  async function refresh() {
+    const part = await call("history", { from }, nextList());
+    [spine, names] = [part.commits, Object.entries(part.names)];
+    const branch = select(names.map(([name]) => [name, name]), from || now.status.branch);
+    branch.ariaLabel = "Branch";
+    branch.onchange = () => (location.hash = address("history", { from: branch.value }));
+    fill(chooser, names.length > 1 && branch);
+    draw();
+    if (!detail.hasChildNodes()) await choose(chosen ? (await call("history", { from: chosen }, signal)).commits[0] : spine[0]);
+  }
+
+  return { element: h("section", "history", h("div", "line", h("div", "toolbar", h("h1", {}, "History"), h("span", "spacer"), chooser), list), detail), refresh };
+}

@@ -1,0 +1,72 @@
+// Puts the page together, and shows the view that the address names.
+import { latest } from "./api.js";
+import { changesView } from "./changes.js";
+import { deskView } from "./desk/view.js";
+import { decisionsView } from "./desk/decisions.js";
+import { report, toasts } from "./dialog.js";
+import { address, fill, h, placeholder } from "./dom.js";
+import { importView } from "./files/import.js";
+import { sentence } from "./format.js";
+import { progressBar } from "./frame/progress.js";
+import { safetyBar } from "./frame/safety.js";
+import { sidebar } from "./frame/sidebar.js";
+import { historyView } from "./history/view.js";
+import { setupView } from "./setup.js";
+import { sqlView } from "./sql.js";
+import { now, onStatus, trouble, watchStatus } from "./state.js";
+import { tableView } from "./table/view.js";
+
+/** @type {Map<string, ViewMaker>} */
+const views = new Map(Object.entries({
+  table: tableView, changes: changesView, history: historyView, review: deskView, decisions: decisionsView, sql: sqlView, import: importView,
+}));
+
+const main = h("main");
+const nextView = latest();
+/** @type {View | undefined} */
+let view;
+let version = "";
+
+function show() {
+  const [name, query] = location.hash.slice(2).split(/\?(.*)/s);
+  const make = views.get(name);
+  if (!make) {
+    const first = now.tables[0];
+    location.replace(now.status.merging.length > 0 ? address("review") : first ? address("table", { name: first.name }) : address("import"));
+    return;
+  }
+  view = make(new URLSearchParams(query), nextView());
+  fill(main, view.element);
+  view.refresh?.();
+}
+
+/** @type {"" | "trouble" | "setup" | "database"} */
+let stage = "";
+
+function follow() {
+  const next = now.name ? "database" : now.folder ? "setup" : "trouble";
+  const latestVersion = JSON.stringify([now.version, now.status?.reviews, now.status?.behind, now.status?.ahead]);
+  const changed = latestVersion !== version;
+  version = latestVersion;
+  if (next === stage) {
+    if (changed) view?.refresh?.();
+    return;
+  }
+  stage = next;
+  if (stage === "trouble") fill(document.body, placeholder("The database can't be read", h("p", {}, sentence(trouble))));
+  if (stage === "setup") fill(document.body, h("div", "welcome", setupView(), progress), toasts);
+  if (stage === "database") {
+    document.title = `${now.name} · tabletrail`;
+    fill(document.body, h("div", "frame", sidebar(), safetyBar(), main, progress), toasts);
+    addEventListener("hashchange", show);
+    show();
+  }
+}
+
+addEventListener("unhandledrejection", (event) => {
+  event.preventDefault();
+  report(event.reason);
+});
+const progress = progressBar();
+onStatus(follow);
+watchStatus();

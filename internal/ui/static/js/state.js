@@ -1,0 +1,44 @@
+// Keeps the database's status, which the command line or another tab may change at any time.
+import { call } from "./api.js";
+
+/** The last status. It is set before any view is made. */
+export let now = /** @type {PageStatus} */ ({});
+
+/** Why the status can't be had, or null if it is fresh. */
+export let trouble = /** @type {unknown} */ (null);
+
+/** @type {(() => void)[]} */
+const listeners = [];
+
+/** @param {() => void} listener is called whenever now or trouble has changed */
+export const onStatus = (listener) => listeners.push(listener);
+
+let asked = 0;
+let answered = 0;
+let shown = "";
+
+export async function refreshStatus() {
+  const turn = ++asked;
+  const [status, error] = await call("status", {}).then((s) => [s, null], (e) => [now, e]);
+  if (turn < answered) return;
+  [answered, now, trouble] = [turn, status, error];
+  const latest = JSON.stringify([now, String(trouble)]);
+  if (latest === shown) return;
+  shown = latest;
+  for (const listener of listeners) listener();
+}
+
+/**
+ * Waits for a call that may change the database, and then for the status that follows from it.
+ * @template T
+ * @param {Promise<T>} work
+ */
+export const changing = (work) => work.finally(refreshStatus);
+
+export async function watchStatus() {
+  addEventListener("focus", refreshStatus);
+  for (;;) {
+    if (!document.hidden || !shown) await refreshStatus();
+    await new Promise((resolve) => setTimeout(resolve, 1500));
+  }
+}

@@ -1,0 +1,128 @@
+// One table: search it, page through it, and change it.
+import { latest, wasAborted } from "../api.js";
+import { address, button, fill, h, placeholder, rowsAddress } from "../dom.js";
+import { askExport } from "../files/export.js";
+import { count, sentence, visible } from "../format.js";
+import { icon } from "../icons.js";
+import { askNewRow } from "./add.js";
+import { details } from "./details.js";
+import { askFilter, filterChip } from "./filters.js";
+import { findRows } from "./find.js";
+import { grid } from "./grid.js";
+import { pager, pageRows, trim } from "./pager.js";
+
+/** @type {ViewMaker} */
+export function tableView(params, signal) {
+  const table = params.get("name") ?? "";
+  /** @type {Search} */
+  const search = { text: params.get("text") ?? "", filters: JSON.parse(params.get("filters") ?? "[]"), sort: params.get("sort") ?? "", descending: params.has("down") };
+  /** @type {Spot} */
+  let spot = {};
+  /** @type {RowsPage | undefined} */
+  let page;
+  const next = latest(signal);
+
+  const [chips, paging, notice] = [h("div", "row chips"), h("div", "row paging"), h("div", "notice")];
+  const openCell = button([icon("history"), "This cell's past"], () => select(...selection, true), "quiet");
+  /** @type {[Row | undefined, number]} */
+  let selection = [undefined, 0];
+  const panel = details(table, signal, () => void rows.edit());
+  const rows = grid(table, { sort, select });
+  const box = h("input", { type: "search", placeholder: "Search every column", "aria-label": "Search", value: search.text, oninput: () => change({ text: box.value }) });
+
+  /**
+   * @param {Row | undefined} row
+   * @param {number} column
+   * @param {boolean} open
+   */
+  function select(row, column, open) {
+    [selection, openCell.hidden] = [[row, column], !row];
+    if (open) panel.element.hidden = false;
+    if (page) panel.show(page, row, column);
+  }
+
+  /**
+   * Goes from rising to falling to the table's own order.
+   * @param {string} column
+   */
+  function sort(column) {
+    change(search.sort !== column ? { sort: column, descending: false } : search.descending ? { sort: "", descending: false } : { descending: true });
+  }
+
+  /** @param {Partial<Search>} changes */
+  function change(changes) {
+    const { text, filters, sort, descending } = Object.assign(search, changes);
+    history.replaceState(null, "", address("table", {
+      name: table, ...(text && { text }), ...(filters.length > 0 && { filters: JSON.stringify(filters) }), ...(sort && { sort }), ...(descending && { down: "yes" }),
+    }));
+    go({});
+  }
+
+  /** @param {Spot} to */
+  function go(to) {
+    spot = to;
+    rows.element.scrollTop = 0;
+    load();
+  }
+
+  /** @param {RowsPage} [found] so far */
+  function showSearching(found) {
+    const stop = button("Stop", () => {
+      next();
+      fill(paging, h("span", {}, "Stopped before the end, so there may be more."), button("Search again", load, "small"));
+    }, "small");
+    fill(paging, h("span", {}, found ? `Searching… ${count(found.rows.length, "row")} so far` : "Reading the table…"), found && h("progress", { value: found.searched }), stop);
+  }
+
+  /** @param {RowsPage} [found] */
+  function drawChips(found) {
+    fill(chips,
+      search.filters.map((filter) => filterChip(filter, () => change({ filters: search.filters.filter((f) => f !== filter) }))),
+      found?.shortcuts?.map(({ column, rows }) => h("a", { className: "chip", href: rowsAddress(table, [column], [search.text.trim()]) },
+        `${count(rows, "row")} where ${visible(column)} is exactly this`)));
+  }
+
+  /** @param {RowsPage} found */
+  function draw(found) {
+    const shown = trim(found, spot);
+    const grown = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
+    page = shown.page;
+    if (grown || !found.resume) rows.draw(page, search);
+    drawChips(found);
+    fill(notice, !found.resume && page.rows.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet"));
+    if (!found.resume) fill(paging, pager(shown, go));
+    else if (grown || !paging.querySelector("progress")) showSearching(found);
+    else paging.querySelector("progress")?.setAttribute("value", String(found.searched));
+  }
+
+  async function load() {
+    const signal = next();
+    const slow = setTimeout(() => signal.aborted || showSearching(), 400);
+    try {
+      const found = await findRows({ table, ...search, ...spot, limit: pageRows + 1 }, signal, (part) => (clearTimeout(slow), draw(part)));
+      if (spot.back && found.rows.length <= pageRows) go({});
+      else if (!spot.back && spot.from && found.rows.length === 0) go({ back: true });
+    } catch (error) {
+      if (wasAborted(error)) return;
+      if (page) rows.draw({ ...page, rows: [] }, search);
+      fill(paging);
+      drawChips();
+      fill(notice, placeholder("These rows can't be shown", h("p", {}, sentence(error))));
+    } finally {
+      clearTimeout(slow);
+    }
+  }
+
+  openCell.hidden = true;
+  rows.element.append(notice);
+  const element = h("section", "table-view",
+    h("div", "toolbar", h("h1", {}, visible(table)), box,
+      button([icon("filter"), "Filter"], () => page && askFilter(table, page.columns, (filter) => change({ filters: [...search.filters, filter] }))),
+      h("span", "spacer"),
+      h("a", { className: "button", href: address("import", { table }) }, icon("import"), "Import"),
+      button([icon("export"), "Export"], () => askExport(table)),
+      button([icon("plus"), "Add row"], () => page && askNewRow(table, page, search.filters))),
+    chips, h("div", "beside", rows.element, panel.element),
+    h("footer", "row", paging, h("span", "spacer"), h("small", "tip", "Double-click a cell, or just type, to edit it"), openCell));
+  return { element, refresh: load };
+}
