@@ -203,5 +203,8 @@ func TestPacksStayFew(t *testing.T) {
 	if most := slices.Max(counts); most > manyPacks+1 || len(s.current().retired) > 0 {
 		t.Errorf("up to %d packs, and %d retired", most, len(s.current().retired))
 	}
+	if err := s.Settle(); err != nil || len(s.current().view.packs) > manyPacks/2 {
+		t.Errorf("settling left %d packs: %v", len(s.current().view.packs), err)
+	}
 	wantWhole(t, fsys, dir, s.Root())
 }
