@@ -62,7 +62,8 @@ const (
 	hashCost  = 25
 	// hashShare is the part of building a hash table that each probe is charged, since SQLite knows no cost of
 	// setting up. It keeps a large table from being hashed where the other side of the join has a key.
-	hashShare = 0.01
+	// hashPower makes the smaller of two tables the one to hash.
+	hashShare, hashPower = 0.0025, 1.2
 )
 
 // A candidate is a plan with its offers and price.
@@ -195,7 +196,7 @@ func (c *candidate) filterBy(offered []offer) {
 		}
 		if c.rows = max(c.rows/2, 1); whole && joins(o) {
 			c.rows = min(c.rows, 10)
-			c.cost = min(c.cost-1, hashCost+all*hashShare)
+			c.cost = min(c.cost-1, hashCost+math.Pow(all, hashPower)*hashShare)
 		}
 	}
 }
