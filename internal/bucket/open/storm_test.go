@@ -1,0 +1,59 @@
+package open_test
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"tabletrail"
+)
+
+func TestStormOnMinIO(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) { storm(t, "s3://survey/storm", minio(t, scheme)) })
+	}
+}
+
+// storm has many laptops sync at once. Each adds a row and bumps a counter, and two give one cell different values.
+func storm(t *testing.T, url, endpoint string) {
+	const laptops = 40
+	ctx := t.Context()
+	office := must(tabletrail.Init(ctx, t.TempDir()))
+	defer office.Close()
+	must(office.Exec(ctx, `CREATE TABLE finds (id INTEGER PRIMARY KEY, jar BLOB);
+		CREATE TABLE tally (site TEXT PRIMARY KEY, finds COUNTER, owner INTEGER); INSERT INTO tally VALUES ('weir', 0, NULL)`))
+	must(0, office.AddRemote(ctx, "origin", url, endpoint))
+	must(office.Sync(ctx, tabletrail.SyncOptions{Message: "Start"}))
+
+	copies, outcomes := make([]*tabletrail.DB, laptops), make([]tabletrail.SyncOutcome, laptops)
+	for i := range copies {
+		copies[i] = must(tabletrail.Clone(ctx, url, t.TempDir(), tabletrail.CloneOptions{Endpoint: endpoint}))
+		defer copies[i].Close()
+		must(copies[i].Exec(ctx, fmt.Sprintf("INSERT INTO finds VALUES (%d, randomblob(%d)); UPDATE tally SET finds = finds + 1", i, 200*i)))
+		if i < 2 {
+			must(copies[i].Exec(ctx, "UPDATE tally SET owner = ?", i))
+		}
+	}
+	var group errgroup.Group
+	for i, db := range copies {
+		group.Go(func() error {
+			report, err := db.Sync(ctx, tabletrail.SyncOptions{Message: "Field work"})
+			outcomes[i] = report.Outcome
+			return err
+		})
+	}
+	must(0, group.Wait())
+
+	must(office.Sync(ctx, tabletrail.SyncOptions{}))
+	var rows, counted, owner int
+	must(0, office.SQL().QueryRowContext(ctx, "SELECT (SELECT count(*) FROM finds), finds, owner FROM tally").Scan(&rows, &counted, &owner))
+	if rows != laptops-1 || counted != laptops-1 {
+		t.Errorf("%d rows and a count of %d, want %d of each", rows, counted, laptops-1)
+	}
+	for i, got := range outcomes {
+		if want := map[bool]tabletrail.SyncOutcome{false: tabletrail.Landed, true: tabletrail.InReview}[i == 1-owner]; got != want {
+			t.Errorf("laptop %d was told %q, want %q", i, got, want)
+		}
+	}
+}
