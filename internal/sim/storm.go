@@ -18,6 +18,8 @@ const (
 	buildCost = 5 * time.Millisecond
 	// backlogCommits of backlogBytes each pack into about 9.5 KB, as three days of the survey do.
 	backlogCommits, backlogBytes = 2, 4300
+	// quiet is how long the host has been idle when a storm starts.
+	quiet = time.Minute
 )
 
 // A Storm is laptops that each start one sync at a random moment, on field links, with 2% of requests failing.
@@ -34,6 +36,8 @@ type Storm struct {
 	Pushers int
 	SwapGap time.Duration
 	Log     io.Writer
+	// Progress, if set, gets a line for each half minute.
+	Progress io.Writer
 }
 
 // Stormed is what a storm came to. Its times are in rising order.
@@ -61,7 +65,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		r, landed := w.Random("storm"), []*Laptop{}
 		for i := range s.Laptops + s.Pushers {
 			stays, site, clashes := r.Float64() < s.Staying, r.Int64N(int64(w.Sites)), r.IntN(20) == 0
-			w.Go(time.Minute+time.Duration(r.Int64N(int64(s.Window))), func() {
+			w.Go(quiet+time.Duration(r.Int64N(int64(s.Window))), func() {
 				l := first.Copy(fmt.Sprint("n", i))
 				for range backlogCommits {
 					w.Check(l.Commit(Visit{Site: site, Count: 1, Bytes: backlogBytes}, Visit{SetStatus: clashes}))
@@ -74,6 +78,9 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 				w.locked(func() { l.disk = w.gone })
 			})
 		}
+		if s.Progress != nil {
+			go out.report(w, s.Progress)
+		}
 		w.Wait()
 		w.Audit(repo.MainBranch, landed...)
 	})
@@ -81,6 +88,17 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		slices.Sort(times)
 	}
 	return out
+}
+
+func (out *Stormed) report(w *World, to io.Writer) {
+	for told := 0; sleep(w.ctx, 30*time.Second); {
+		var recent []time.Duration
+		w.locked(func() { recent, told = slices.Sorted(slices.Values(out.Saved[told:])), len(out.Saved) })
+		if lander := w.Lander(); lander != nil {
+			fmt.Fprintf(to, "at %v: %d saved, the last %d with p50 %v and p99 %v; %s lands, %d files in the inbox\n", time.Since(w.began).Round(time.Second)-quiet,
+				told, len(recent), Percentile(recent, 50), Percentile(recent, 99), lander.Name, len(w.Files(inboxFolder)))
+		}
+	}
 }
 
 func (out *Stormed) push(l *Laptop) {

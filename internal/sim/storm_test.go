@@ -18,7 +18,7 @@ var (
 
 func TestStorm(t *testing.T) {
 	out := Storm{Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger,
-		SwapGap: *swapGap, Log: logTo()}.Play(t)
+		SwapGap: *swapGap, Log: logTo(), Progress: t.Output()}.Play(t)
 	logCounts(t, out.Counts)
 	for _, kind := range []struct {
 		name  string
