@@ -16,8 +16,11 @@ import (
 const (
 	// mostHeld bounds the tickets whose packs are being read or wait in memory.
 	mostHeld = 96
-	// litterAge is when a lander removes a file that its owner has left in the inbox.
-	litterAge = time.Minute
+	// A laptop that is closed once it is saved leaves its ticket, which every listing then carries. The lander removes
+	// one that it has decided at litterAge, by which a waiting owner would have renewed it, and any file that has expired.
+	litterAge = renewEvery + time.Second
+	// mostSweeps is how many it removes for one listing, which spares its uplink.
+	mostSweeps = 8
 )
 
 // An inbox is what a laptop that lands, or is about to, knows of the tickets that wait.
@@ -105,11 +108,12 @@ func (in *inbox) take(ctx context.Context, listing bucket.Listing) {
 	defer in.mu.Unlock()
 	maps.DeleteFunc(in.entries, func(_ fileName, e *entry) bool { return !e.reading && time.Since(e.listed) > ticketLife })
 	in.offers = in.offers[:0]
-	sweeps := 2
+	sweeps := mostSweeps
 	for _, f := range listing.Files {
 		t, isTicket := parseTicket(f.Name)
+		litter := !live(f, listing) || isTicket && in.closed[t.request] && listing.Now.Sub(f.Modified) > litterAge
 		switch offer := parseID(strings.TrimPrefix(f.Name, offerPrefix)); {
-		case listing.Now.Sub(f.Modified) > litterAge && !in.swept[f.Name] && sweeps > 0:
+		case litter && !in.swept[f.Name] && sweeps > 0:
 			in.swept[f.Name], sweeps = true, sweeps-1
 			in.running.Go(func() { _ = in.bucket.Delete(ctx, f.Name) }) // if it stays, it only makes listings longer
 		case !live(f, listing):

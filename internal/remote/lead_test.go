@@ -106,3 +106,18 @@ func TestTicketOfAKilledSyncLandsWholeOrExpires(t *testing.T) {
 		})
 	}
 }
+
+// A laptop may be closed the moment that it is saved, and then never removes its ticket. Every listing carries those.
+func TestLanderRemovesTicketsThatWereLeft(t *testing.T) {
+	t.Parallel()
+	playTeam(t, sim.Config{Large: true}, 110, func(w team) {
+		for _, l := range w.laptops[10:] {
+			l.Sabotage = func(verb, _ string) (sim.Fault, bool) { return sim.Dropped, verb == "delete" }
+		}
+		w.trickle(w.laptops[:10], 10*time.Millisecond, 4*time.Second)
+		time.Sleep(time.Second)
+		w.trickle(w.laptops[10:], 200*time.Millisecond, 4*time.Second)
+		time.Sleep(20 * time.Second)
+		w.want(len(w.Files("inbox/")) < 40, "after 100 syncs in 20 s, the inbox has %d files", len(w.Files("inbox/")))
+	})
+}
