@@ -43,6 +43,7 @@ func run(args []string) error {
 		timeout = flags.Duration("timeout", 2*time.Second, "give up on a request after this long")
 		pause   = flags.Duration("pause", 0, "history: each worker's rest between requests")
 		seed    = flags.Uint64("seed", 1, "history: fixes each worker's choices")
+		gone    = flags.Int("gone", 0, "history: how many nodes will be destroyed, and needn't answer the last reads")
 		out     = flags.String("out", "", "history: write every request and answer to this `file`, as JSON")
 		objects = flags.Int("objects", 1000, "reads: how many objects")
 		size    = flags.Int("size", 10<<10, "reads: each object's size in bytes")
@@ -57,7 +58,7 @@ func run(args []string) error {
 	client := load.NewClient(key, *timeout)
 	if args[0] == "history" {
 		prefix := *bucket + "/load/" + rand.Text()
-		return history(&load.Recorder{Client: client, Nodes: flags.Args(), Prefix: prefix, Workers: *workers, Pause: *pause, Seed: *seed}, *length, *out)
+		return history(&load.Recorder{Client: client, Nodes: flags.Args(), Prefix: prefix, Workers: *workers, Pause: *pause, Seed: *seed, Gone: *gone}, *length, *out)
 	}
 	prefix := fmt.Sprintf("%s/load/reads-%d", *bucket, *size)
 	return reads(load.Reads{Client: client, Nodes: flags.Args(), Prefix: prefix, Objects: *objects, Size: *size, Workers: *workers}, *length)

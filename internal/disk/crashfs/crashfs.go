@@ -62,7 +62,7 @@ func (f *FS) Syncs() int {
 }
 
 // FailAt makes the nth write point from now, counting from 1, fail with ErrFailed. A write gets half done.
-// A sync loses the writes that it was to save, as on Linux: they can be read until a power cut.
+// A sync gives up on the writes that it was to save, as on Linux: they can be read, but no later sync saves them.
 func (f *FS) FailAt(n int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -75,3 +75,32 @@ func TestCapacity(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAFailedSyncMayKeepAnythingAndTheNextSavesNothingOfIt(t *testing.T) {
+	fsys := New()
+	err := disk.WriteAtomic(fsys, "log", []byte("old"))
+	f, _ := fsys.Edit("log")
+	_, writeErr := f.WriteAt([]byte("aaaaaa"), 1)
+	fsys.FailAt(1)
+	if err := errors.Join(err, writeErr); err != nil || !errors.Is(f.Sync(), ErrFailed) {
+		t.Fatal(err)
+	}
+	outcomes := func() map[string]bool {
+		seen := map[string]bool{}
+		for seed := range uint64(100) {
+			got, _ := disk.ReadFile(fsys.PowerCut(seed), "log")
+			seen[string(got)] = true
+		}
+		return seen
+	}
+	if seen := outcomes(); !seen["old"] || !seen["oaaaaaa"] || !seen["old\x00\x00\x00\x00"] {
+		t.Errorf("after the failed sync, saw only %v", seen)
+	}
+	_, err = f.WriteAt([]byte("b"), 4)
+	if err := errors.Join(err, f.Sync()); err != nil {
+		t.Fatal(err)
+	}
+	if seen := outcomes(); len(seen) != 1 || !seen["old\x00b\x00\x00"] {
+		t.Errorf("after the next sync, saw %v", seen)
+	}
+}

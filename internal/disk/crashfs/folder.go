@@ -182,7 +182,7 @@ func (f *FS) SyncDir(name string) error {
 func (f *FS) sync(n *node) error {
 	if err := f.point(); err != nil {
 		if errors.Is(err, ErrFailed) {
-			n.lost, n.undo = append(n.lost, n.undo...), nil
+			n.failed = slices.Clone(n.undo)
 		}
 		return err
 	}

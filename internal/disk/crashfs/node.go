@@ -18,7 +18,9 @@ type node struct {
 
 	data []byte
 	undo []undo // since the last sync
-	lost []undo // what a failed sync gave up on: it can be read, but no later sync saves it
+	// What a failed sync gave up on can be read, but no later sync saves it. Until the next sync it is failed, and
+	// a power cut may keep, tear or drop it as any other write. From then on it is lost.
+	failed, lost []undo
 }
 
 // change is one atomic step in a folder. A nil node removes the name.
@@ -51,13 +53,26 @@ func (n *node) sync() {
 	for _, c := range n.changes {
 		c.applyTo(n.durable)
 	}
-	n.changes, n.undo = nil, nil
+	n.changes, n.undo, n.failed, n.lost = nil, nil, nil, append(n.lost, n.failed...)
 }
 
 func (n *node) remember(off, end int) {
 	size := len(n.data)
-	n.lost = slices.DeleteFunc(n.lost, func(u undo) bool { return off < u.end && u.off < end })
+	n.failed, n.lost = outside(n.failed, off, end), outside(n.lost, off, end)
 	n.undo = append(n.undo, undo{off, end, size, bytes.Clone(n.data[min(off, size):min(end, size)])})
+}
+
+// outside returns the parts of the writes that lie outside [off, end).
+func outside(writes []undo, off, end int) (parts []undo) {
+	for _, u := range writes {
+		if stop := min(u.end, off); u.off < stop {
+			parts = append(parts, undo{u.off, stop, u.size, u.old[:min(len(u.old), stop-u.off)]})
+		}
+		if start := max(u.off, end); start < u.end {
+			parts = append(parts, undo{start, u.end, u.size, u.old[min(len(u.old), start-u.off):]})
+		}
+	}
+	return parts
 }
 
 func (n *node) write(p []byte, off int) {

@@ -59,6 +59,7 @@ type Recorder struct {
 	Workers int
 	Pause   time.Duration // between one worker's requests
 	Seed    uint64
+	Gone    int // how many nodes were destroyed on purpose, and needn't answer the audit
 
 	began time.Time
 	mu    sync.Mutex
@@ -128,8 +129,8 @@ func randomBody(dice *rand.Rand) []byte {
 }
 
 // Audit lists every group that was written and reads its keys, through one
-// node after another. A node that gives no answer at all is left out while others
-// remain. It fails if a read is still unanswered when ctx ends.
+// node after another. The first Gone nodes that give no answer at all are left
+// out. It fails if a read is still unanswered when ctx ends.
 func (r *Recorder) Audit(ctx context.Context) error {
 	var groups []int
 	for _, op := range r.History() {
@@ -149,11 +150,11 @@ func (r *Recorder) Audit(ctx context.Context) error {
 				if ctx.Err() != nil {
 					return fmt.Errorf("key %d of group %d can't be read: %w", key, group, ctx.Err())
 				}
-				if op.Node = turn % len(r.Nodes); silent[op.Node] && len(silent) < len(r.Nodes) {
+				if op.Node = turn % len(r.Nodes); silent[op.Node] {
 					continue
 				}
 				result := r.send(op, nil)
-				if done = result.answered(); result.Status <= 0 {
+				if done = result.answered(); result.Status <= 0 && len(silent) < min(r.Gone, len(r.Nodes)-1) {
 					silent[op.Node] = true
 				}
 			}
