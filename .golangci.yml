@@ -131,6 +131,11 @@ linters:
           list-mode: lax
           deny: *module
           allow: [tabletrail/internal/host, tabletrail/internal/disk]
+        promises:
+          files: ["**/internal/promises/**", "**/cmd/promises/**"]
+          list-mode: lax
+          deny: [{pkg: tabletrail, desc: "the check shares no code with what it checks"}]
+          allow: [tabletrail/internal/promises, tabletrail/internal/host/link]
         fleet:
           files: ["**/internal/fleet/**", "**/internal/survey/**", "**/internal/demo/**", "!$test"]
           list-mode: lax

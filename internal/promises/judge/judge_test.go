@@ -1,0 +1,181 @@
+package judge
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// storm is the record of a real run, made by `promises -keep`.
+func storm(t *testing.T) *Record {
+	t.Helper()
+	file, err := os.Open("testdata/record.json.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	text, err := gzip.NewReader(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var r Record
+	if err := json.NewDecoder(text).Decode(&r); err != nil {
+		t.Fatal(err)
+	}
+	return &r
+}
+
+func TestATrueRecordPassesAndTriesEveryCheck(t *testing.T) {
+	for _, v := range Check(storm(t)) {
+		if v.Tried == 0 || len(v.Broken) > 0 {
+			t.Errorf("%s: %d tried: %q", v.Check, v.Tried, v.Broken)
+		}
+	}
+}
+
+// A forger changes one thing in a true record.
+type forger struct {
+	*Record
+	*graph
+	t *testing.T
+}
+
+func (f forger) call(wanted func(*Call) bool) *Call {
+	f.t.Helper()
+	i := slices.IndexFunc(f.Calls, wanted)
+	if i < 0 {
+		f.t.Fatal("the record has no such call")
+	}
+	return f.Calls[i]
+}
+
+// soleCarrier is an acknowledged call, without a clash, whose commit is a work that nobody had offered before it ended.
+func (f forger) soleCarrier(verb string) *Call {
+	return f.call(func(c *Call) bool {
+		return c.Verb == verb && c.Exit == Done && c.Branch != "" && !c.Editing && f.workMask.Bit(f.number[c.Sent]) == 1 &&
+			f.readAfter(c) != nil && f.anyHas(f.readAfter(c).Seen, c.Sent) &&
+			!slices.ContainsFunc(f.Calls, func(o *Call) bool { return o != c && o.Start < f.readAfter(c).End && f.has(o.Sent, c.Sent) })
+	})
+}
+
+// readAfter is the first read to end that began after the call, or the call's own.
+func (f forger) readAfter(c *Call) (first *Call) {
+	for _, read := range f.Calls {
+		if read.Seen != nil && (read == c || read.Start > c.End) && (first == nil || read.End < first.End) {
+			first = read
+		}
+	}
+	return first
+}
+
+func (f forger) lastRead() *Call {
+	return f.call(func(c *Call) bool { return c.Verb == "clone" && strings.HasPrefix(c.Laptop, "final") })
+}
+
+func (f forger) firstMain() string {
+	return f.call(func(c *Call) bool { return c.Seen != nil }).Seen[Main]
+}
+
+func (f forger) clashingMerge() *Merge {
+	return &f.Merges[slices.IndexFunc(f.Merges, func(m Merge) bool { return m.Theirs != "" && len(m.Cells) > 0 })]
+}
+
+func (f forger) lastView() *View { return &f.Views[len(f.Views)-1] }
+
+func refuse(c *Call, exit int) { c.Exit, c.Saved, c.Report = exit, 0, Report{} }
+
+var forgeries = []struct {
+	name, check string
+	forge       func(forger)
+}{
+	{"verify fails", "answers", func(f forger) { f.call(func(c *Call) bool { return c.Verb == "verify" }).Exit = Failed }},
+	{"a sync hangs", "answers", func(f forger) { f.soleCarrier("sync").Exit = Hung }},
+	{"landed without saying saved", "answers", func(f forger) { f.soleCarrier("sync").Saved = 0 }},
+	{"success without a link", "answers", func(f forger) { f.soleCarrier("push").Offline = true }},
+	{"a stale fetch", "one order", func(f forger) { f.lastRead().Seen[Main] = f.firstMain() }},
+	{"a fetch from the future", "one order", func(f forger) { f.call(func(c *Call) bool { return c.Seen != nil }).Seen[Main] = f.Final[Main] }},
+	{"a push that is no fast-forward", "one order", func(f forger) {
+		c := f.call(func(c *Call) bool { return c.Verb == "push" && c.Exit == Refused && c.Branch != Main })
+		c.Exit, c.Report.Moved = Done, true
+	}},
+	{"a fast-forward is refused", "one order", func(f forger) {
+		refuse(f.call(func(c *Call) bool { return c.Verb == "push" && c.Report.Moved && c.Branch != Main }), Refused)
+	}},
+	{"a deletion that didn't happen", "one order", func(f forger) {
+		end := f.lastRead().Start - time.Millisecond
+		for branch := range f.Final {
+			if branch != Main {
+				f.Calls = append(f.Calls, &Call{Verb: "delete", Branch: branch, Sent: f.Final[branch], Start: end - 1, End: end, Report: Report{Moved: true}})
+			}
+		}
+	}},
+	{"main goes back", "forward", func(f forger) { f.lastRead().Seen[Main] = f.firstMain() }},
+	{"saved, and lost at the end", "later fetch", func(f forger) { f.Final[Main] = f.firstMain() }},
+	{"a review branch vanishes", "later fetch", func(f forger) {
+		c := f.call(func(c *Call) bool { return c.ForReview && c.Seen != nil && !f.has(c.Seen[Main], c.Sent) })
+		maps.DeleteFunc(c.Seen, func(name, _ string) bool { return name != Main })
+	}},
+	{"exit 5 lands", "never lands", func(f forger) { refuse(f.soleCarrier("sync"), Unreachable) }},
+	{"exit 4 lands", "never lands", func(f forger) { refuse(f.soleCarrier("push"), Refused) }},
+	{"others land a killed push", "never lands", func(f forger) {
+		c := f.soleCarrier("push")
+		refuse(c, Killed)
+		c.Swaps = 0
+	}},
+	{"landed twice", "says which", func(f forger) {
+		c := f.soleCarrier("sync")
+		again := *c
+		again.Start, again.End = f.lastRead().End+1, f.lastRead().End+2
+		refuse(c, Unknown)
+		f.Calls = append(f.Calls, &again)
+	}},
+	{"review without a clash", "truly clashes", func(f forger) {
+		for _, w := range f.Works {
+			w.Cells = nil
+		}
+	}},
+	{"in review, and on main", "one order", func(f forger) {
+		c := f.call(func(c *Call) bool { return c.Report.Outcome == "nothing-to-save" && c.Sent == f.Final[Main] })
+		c.Saved, c.ForReview = c.End, true
+	}},
+	{"a commit is forgotten", "local commits", func(f forger) {
+		c := f.call(func(c *Call) bool { return c.Verb == "commit" && c.Exit == Done })
+		c.After = c.Before
+	}},
+	{"half a commit's rows", "rows, counts", func(f forger) { f.lastView().Rows-- }},
+	{"a lost count", "rows, counts", func(f forger) { f.lastView().Tallies[1]-- }},
+	{"a wrong cell", "rows, counts", func(f forger) { f.lastView().Cells[1] = "wrong" }},
+	{"two hashes of one commit", "rows, counts", func(f forger) { f.lastView().Hash = "other" }},
+	{"a clash merged cleanly", "picked silently", func(f forger) {
+		m := f.clashingMerge()
+		f.Commits["forged"] = Commit{Parents: []string{m.Ours, m.Theirs}}
+	}},
+	{"an edit overwrites what arrived meanwhile", "picked silently", func(f forger) {
+		w := f.works[slices.IndexFunc(f.works, func(w placed) bool { return !w.Settles && len(w.Cells) > 0 })]
+		for cell := range w.Cells {
+			w.Cells[cell] = "older"
+		}
+	}},
+	{"a missing conflict row", "same everywhere", func(f forger) { f.clashingMerge().Cells = nil }},
+	{"other conflict rows elsewhere", "same everywhere", func(f forger) { f.Merges[len(f.Merges)-1].Conflicts += "more" }},
+	{"another hash elsewhere", "same everywhere", func(f forger) { f.Merges[len(f.Merges)-1].Hash = "other" }},
+	{"committed with conflict rows", "same everywhere", func(f forger) { f.clashingMerge().CommitExit = Done }},
+}
+
+func TestPlantedWrongsAreCaught(t *testing.T) {
+	for _, forgery := range forgeries {
+		t.Run(forgery.name, func(t *testing.T) {
+			t.Parallel()
+			r := storm(t)
+			forgery.forge(forger{r, newGraph(r), t})
+			if !slices.ContainsFunc(Check(r), func(v Verdict) bool { return strings.Contains(v.Check, forgery.check) && len(v.Broken) > 0 }) {
+				t.Errorf("no check of %q noticed", forgery.check)
+			}
+		})
+	}
+}

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package promises
+
+import "os"
+
+// pause does nothing where a process can't be frozen.
+func pause(*os.Process, bool) {}
