@@ -12,35 +12,41 @@ type Verdict struct {
 type judge struct {
 	*Record
 	*graph
-	verdict *Verdict
+	verdict Verdict
+}
+
+type check struct {
+	name string
+	run  func(*judge)
+}
+
+var checks = []check{
+	{"answers fit the documents", (*judge).answers},
+	{"writes and reads have one order", (*judge).order},
+	{"main only moves forward", (*judge).forward},
+	{"saved work is in every later fetch", (*judge).savedStays},
+	{"refused work never lands", (*judge).refusedNeverLands},
+	{"the call after a doubt says which", (*judge).doubtsEnd},
+	{"work in review truly clashes", (*judge).reviewsClash},
+	{"local commits survive", (*judge).localCommits},
+	{"rows, counts and cells are right", (*judge).data},
+	{"no side is picked silently", (*judge).noSilentPick},
+	{"a merge is the same everywhere", (*judge).sameMerge},
 }
 
 // Check holds the record against every promise.
-func Check(r *Record) []Verdict {
-	j := &judge{Record: r, graph: newGraph(r)}
-	checks := []struct {
-		name string
-		run  func()
-	}{
-		{"answers fit the documents", j.answers},
-		{"writes and reads have one order", j.order},
-		{"main only moves forward", j.forward},
-		{"saved work is in every later fetch", j.savedStays},
-		{"refused work never lands", j.refusedNeverLands},
-		{"the call after a doubt says which", j.doubtsEnd},
-		{"work in review truly clashes", j.reviewsClash},
-		{"local commits survive", j.localCommits},
-		{"rows, counts and cells are right", j.data},
-		{"no side is picked silently", j.noSilentPick},
-		{"a merge is the same everywhere", j.sameMerge},
-	}
-	verdicts := make([]Verdict, len(checks))
-	for i, c := range checks {
-		j.verdict = &verdicts[i]
-		j.verdict.Check = c.name
-		c.run()
+func Check(r *Record) (verdicts []Verdict) {
+	g := newGraph(r)
+	for _, c := range checks {
+		verdicts = append(verdicts, c.apply(r, g))
 	}
 	return verdicts
+}
+
+func (c check) apply(r *Record, g *graph) Verdict {
+	j := &judge{r, g, Verdict{Check: c.name}}
+	c.run(j)
+	return j.verdict
 }
 
 // want counts one trial, and notes the message if it failed.

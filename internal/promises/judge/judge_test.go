@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 // storm is the record of a real run, made by `promises -keep`.
@@ -97,7 +96,9 @@ var forgeries = []struct {
 	{"a sync hangs", "answers", func(f forger) { f.soleCarrier("sync").Exit = Hung }},
 	{"landed without saying saved", "answers", func(f forger) { f.soleCarrier("sync").Saved = 0 }},
 	{"success without a link", "answers", func(f forger) { f.soleCarrier("push").Offline = true }},
-	{"a stale fetch", "one order", func(f forger) { f.lastRead().Seen[Main] = f.firstMain() }},
+	{"a stale fetch", "one order", func(f forger) {
+		f.call(func(c *Call) bool { return c.Seen != nil && c.Start > f.soleCarrier("sync").End }).Seen[Main] = f.firstMain()
+	}},
 	{"a fetch from the future", "one order", func(f forger) { f.call(func(c *Call) bool { return c.Seen != nil }).Seen[Main] = f.Final[Main] }},
 	{"a push that is no fast-forward", "one order", func(f forger) {
 		c := f.call(func(c *Call) bool { return c.Verb == "push" && c.Exit == Refused && c.Branch != Main })
@@ -107,12 +108,8 @@ var forgeries = []struct {
 		refuse(f.call(func(c *Call) bool { return c.Verb == "push" && c.Report.Moved && c.Branch != Main }), Refused)
 	}},
 	{"a deletion that didn't happen", "one order", func(f forger) {
-		end := f.lastRead().Start - time.Millisecond
-		for branch := range f.Final {
-			if branch != Main {
-				f.Calls = append(f.Calls, &Call{Verb: "delete", Branch: branch, Sent: f.Final[branch], Start: end - 1, End: end, Report: Report{Moved: true}})
-			}
-		}
+		c := f.call(func(c *Call) bool { return c.Verb == "push" && c.Report.Moved && c.Branch != Main })
+		f.Calls = append(f.Calls, &Call{Verb: "delete", Branch: c.Branch, Sent: c.Sent, Start: c.End + 1, End: c.End + 2, Report: Report{Moved: true}})
 	}},
 	{"main goes back", "forward", func(f forger) { f.lastRead().Seen[Main] = f.firstMain() }},
 	{"saved, and lost at the end", "later fetch", func(f forger) { f.Final[Main] = f.firstMain() }},
@@ -140,7 +137,7 @@ var forgeries = []struct {
 		}
 	}},
 	{"in review, and on main", "one order", func(f forger) {
-		c := f.call(func(c *Call) bool { return c.Report.Outcome == "nothing-to-save" && c.Sent == f.Final[Main] })
+		c := f.call(func(c *Call) bool { return c.Report.Outcome == "nothing-to-save" })
 		c.Saved, c.ForReview = c.End, true
 	}},
 	{"a commit is forgotten", "local commits", func(f forger) {
@@ -173,8 +170,9 @@ func TestPlantedWrongsAreCaught(t *testing.T) {
 			t.Parallel()
 			r := storm(t)
 			forgery.forge(forger{r, newGraph(r), t})
-			if !slices.ContainsFunc(Check(r), func(v Verdict) bool { return strings.Contains(v.Check, forgery.check) && len(v.Broken) > 0 }) {
-				t.Errorf("no check of %q noticed", forgery.check)
+			c := checks[slices.IndexFunc(checks, func(c check) bool { return strings.Contains(c.name, forgery.check) })]
+			if v := c.apply(r, newGraph(r)); len(v.Broken) == 0 || strings.Contains(v.Broken[0], "(Unknown)") {
+				t.Errorf("%s: %q", c.name, v.Broken)
 			}
 		})
 	}
