@@ -3,7 +3,7 @@ package tree
 import "bytes"
 
 // Diff returns the changes that turn from into to, in key order. It skips the subtrees that they share without
-// reading them. The trees may be in different stores.
+// reading them, and works ahead on all cores if much differs. The trees may be in different stores.
 func Diff(from, to Tree) Changes {
 	return func(yield func(Change, error) bool) {
 		if from.root == to.root {
@@ -40,16 +40,29 @@ func (s *side) step() {
 	}
 }
 
-func diff(from, to Tree, yield func(Change, error) bool) (err error) {
-	var a, b side
-	if a.frontier, err = newFrontier(from); err != nil {
-		return err
+// beyond reports whether nothing is left up to and including key. No side is beyond a nil key.
+func (s *side) beyond(key []byte) bool {
+	switch {
+	case key == nil:
+		return false
+	case s.inEntry:
+		return bytes.Compare(s.entry.key, key) > 0
+	default:
+		return s.done() || s.passed != nil && bytes.Compare(s.passed, key) >= 0
 	}
-	if b.frontier, err = newFrontier(to); err != nil {
-		return err
+}
+
+// walk yields the changes of a stretch, and reports whether yield wanted them all.
+func (s *stretch) walk(yield func(Change, error) bool) (more bool, err error) {
+	a, b := side{frontier: s.from.clone()}, side{frontier: s.to.clone()}
+	if s.after != nil {
+		all := yield
+		yield = func(c Change, _ error) bool { return bytes.Compare(c.Key, s.after) <= 0 || all(c, nil) }
 	}
 	for err == nil {
 		switch {
+		case a.beyond(s.last) && b.beyond(s.last):
+			return true, nil
 		case a.atSubtree() && b.atSubtree():
 			err = alignSubtrees(&a, &b)
 		case a.atSubtree():
@@ -57,15 +70,14 @@ func diff(from, to Tree, yield func(Change, error) bool) (err error) {
 		case b.atSubtree():
 			err = b.descend()
 		case !a.inEntry && !b.inEntry:
-			return nil
+			return true, nil
 		default:
-			var more bool
 			if more, err = diffEntry(&a, &b, yield); !more {
-				return err
+				return false, err
 			}
 		}
 	}
-	return err
+	return false, err
 }
 
 // alignSubtrees skips the next subtrees if they are the same, and otherwise opens the taller, or both.

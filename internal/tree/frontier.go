@@ -1,5 +1,7 @@
 package tree
 
+import "slices"
+
 // A frontier goes through a tree from left to right by whole subtrees, and reads only those that it enters.
 type frontier struct {
 	store  *Store
@@ -27,6 +29,11 @@ func newFrontier(t Tree) (frontier, error) {
 		slots: []slot{{end: uint32(len(root.last)), rows: root.rows}}}
 	f.path = append(make([]step, 0, above.level), step{node: above})
 	return f, nil
+}
+
+func (f frontier) clone() frontier {
+	f.path = slices.Clone(f.path)
+	return f
 }
 
 func (f *frontier) done() bool { return len(f.path) == 0 }

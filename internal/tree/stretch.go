@@ -1,0 +1,148 @@
+package tree
+
+import (
+	"bytes"
+	"sync"
+)
+
+const (
+	// stretchLeaves is how many differing leaves make a stretch, and stretchBytes the most of its changes that are
+	// held ahead of time, which only large values reach.
+	stretchLeaves = 64
+	stretchBytes  = 1 << 20
+	// mostStretches is as many as one reader of changes can keep busy.
+	mostStretches = 8
+)
+
+// A stretch is a range of keys in a diff, which another goroutine can compare ahead of time.
+type stretch struct {
+	from, to    frontier
+	after, last []byte // the range; nil leaves that end open
+
+	done    sync.WaitGroup
+	ready   bool // changes has them all, or all that come before err
+	err     error
+	changes []Change
+	keys    []byte // holds their keys
+}
+
+func diff(from, to Tree, yield func(Change, error) bool) (err error) {
+	var cut cutter
+	if cut.from, err = newFrontier(from); err != nil {
+		return err
+	}
+	if cut.to, err = newFrontier(to); err != nil {
+		return err
+	}
+	var queue []*stretch
+	defer func() {
+		for _, s := range queue {
+			s.done.Wait()
+		}
+	}()
+	// The queue deepens as the reader goes on, so one that wants only the first few changes starts no goroutine.
+	spare := &stretch{}
+	for depth := 0; !cut.ended || len(queue) > 0; depth = min(depth+1, workers(), mostStretches) {
+		for !cut.ended && len(queue) <= depth {
+			if cut.next(spare); len(queue) > 0 {
+				spare.done.Go(spare.workAhead)
+			}
+			queue, spare = append(queue, spare), &stretch{}
+		}
+		if more, err := queue[0].finish(yield); !more {
+			return err
+		}
+		spare, queue = queue[0], queue[1:]
+	}
+	return cut.err
+}
+
+// workAhead gathers the changes, unless they are too large to hold.
+func (s *stretch) workAhead() {
+	size := 0
+	_, s.err = s.walk(func(c Change, _ error) bool {
+		s.keys = append(s.keys, c.Key...)
+		c.Key = s.keys[len(s.keys)-len(c.Key) : len(s.keys) : len(s.keys)]
+		s.changes, size = append(s.changes, c), size+len(c.Key)+len(c.Old)+len(c.New)
+		return size <= stretchBytes
+	})
+	s.ready = size <= stretchBytes
+}
+
+// finish yields the changes, and reports whether yield wanted them all.
+func (s *stretch) finish(yield func(Change, error) bool) (more bool, err error) {
+	if s.done.Wait(); !s.ready {
+		return s.walk(yield)
+	}
+	for _, c := range s.changes {
+		if !yield(c, nil) {
+			return false, nil
+		}
+	}
+	return s.err == nil, s.err
+}
+
+// A cutter divides a diff into stretches, reading inner nodes alone.
+type cutter struct {
+	from, to frontier
+	last     []byte // where the stretch before ended
+	ended    bool
+	err      error
+}
+
+// next makes s the next stretch.
+func (c *cutter) next(s *stretch) {
+	s.from, s.to, s.after = c.from.clone(), c.to.clone(), c.last
+	s.ready, s.changes, s.keys = false, s.changes[:0], s.keys[:0]
+	c.last = c.advance()
+	s.last, c.ended = c.last, c.last == nil
+}
+
+// advance passes enough differing leaves, and returns the last key among them. It ends where a leaf ends in both trees
+// if it can, since otherwise two stretches must read the same leaf. It returns nil at the end, and also if a node
+// can't be read, so that the changes before it still come first.
+func (c *cutter) advance() []byte {
+	a, b := &c.from, &c.to
+	for leaves := 0; !a.done() || !b.done(); {
+		if a.done() {
+			a, b = b, a
+		}
+		x, y := a.peek(), link{}
+		if !b.done() {
+			y = b.peek()
+		}
+		switch {
+		case x.hash == y.hash && !b.done():
+			a.skip()
+			b.skip()
+			continue
+		case x.level > 0 || y.level > 0:
+			if x.level >= y.level && !c.open(a) || y.level >= x.level && !c.open(b) {
+				return nil
+			}
+			continue
+		}
+		together := b.done()
+		switch order := bytes.Compare(x.last, y.last); {
+		case together || order < 0:
+			a.skip()
+		case order > 0:
+			b.skip()
+			x = y
+		default:
+			a.skip()
+			b.skip()
+			leaves, together = leaves+1, true
+		}
+		if leaves++; leaves >= 2*stretchLeaves || together && leaves >= stretchLeaves {
+			return x.last
+		}
+	}
+	return nil
+}
+
+// open enters an inner node, and reports whether that worked.
+func (c *cutter) open(f *frontier) bool {
+	_, c.err = f.enter()
+	return c.err == nil
+}
