@@ -124,19 +124,7 @@ func (env *Env) Convert(ctx context.Context, c *Converter, rows tree.Tree) (tree
 	}
 	task := progress.Start(ctx, "rewriting "+c.To.Name, progress.Rows, count)
 	defer task.End()
-	converted := tree.Edits(func(yield func(tree.Edit, error) bool) {
-		cursor := rows.Cursor()
-		for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
-			task.Add(1)
-			key, cells, err := c.Row(cursor.Key(), cursor.Value())
-			if !yield(tree.Edit{Key: key, Value: cells}, err) || err != nil {
-				return
-			}
-		}
-		if cursor.Err() != nil {
-			yield(tree.Edit{}, cursor.Err())
-		}
-	})
+	converted := c.all(rows, task)
 	if !c.SameKeys() {
 		sorter := tree.NewSorter(env.TempDir(), sortMemory)
 		defer sorter.Close()

@@ -146,11 +146,15 @@ func (r *Row) AppendValues(dst []value.Value) []value.Value {
 
 // KeyValues returns the values of the key's columns, or the hidden key as one blob.
 func (r *Row) KeyValues() []value.Value {
-	values := make([]value.Value, len(r.layout.keyClasses))
+	return r.AppendKeyValues(make([]value.Value, 0, len(r.layout.keyClasses)))
+}
+
+// AppendKeyValues appends what KeyValues returns.
+func (r *Row) AppendKeyValues(dst []value.Value) []value.Value {
 	for slot, class := range r.layout.keyClasses {
-		values[slot] = value.DecodeKey(r.keyPart(slot), class, &r.scratch)
+		dst = append(dst, value.DecodeKey(r.keyPart(slot), class, &r.scratch))
 	}
-	return values
+	return dst
 }
 
 // DescribeKey writes a key for a message, as in (sample, species) = ('S1', 'midge').

@@ -162,3 +162,25 @@ func TestWhatASchemaChangeDoesToEveryRowIsNoChange(t *testing.T) {
 		t.Errorf("two rows with one new key gave %v", err)
 	}
 }
+
+func TestConvertKeepsOrderAcrossBatchesAndNamesTheFirstMisfit(t *testing.T) {
+	const rows = 60_000
+	texts := Schema{Name: "t", Key: []string{"id"}, Columns: []Column{column("id", "INT"), column("n", "TEXT")}}
+	numbers := Schema{Name: "t", Key: []string{"id"}, Columns: []Column{column("id", "INT"), column("n", "INT")}}
+	from, to := sure(snapshotOf(t, texts).Edit().Table("t")), sure(snapshotOf(t, numbers).Edit().Table("t"))
+	for id := range int64(rows) {
+		put(from, value.Int(id), value.Text(value.Int(id*7).String()))
+		put(to, value.Int(id), value.Int(id*7))
+	}
+	convert := func() (tree.Tree, error) {
+		return from.env.Convert(t.Context(), NewConverter(from.Layout, to.Layout), sure(from.Tree(t.Context())))
+	}
+	if got, want := sure(convert()).Root(), sure(to.Tree(t.Context())).Root(); got != want {
+		t.Errorf("the converted rows have the root %s, not %s", got, want)
+	}
+	put(from, value.Int(31_000), value.Text("first"))
+	put(from, value.Int(45_000), value.Text("second"))
+	if _, err := convert(); err == nil || !strings.Contains(err.Error(), "id = 31000") {
+		t.Errorf("two misfits gave %v", err)
+	}
+}
