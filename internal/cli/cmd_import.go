@@ -39,6 +39,7 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
   tabletrail import counts from-r.csv --null NA --dates dmy`,
 		Args: cobra.ExactArgs(2),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			stayUnderAGigabyte()
 			return a.runImport(ctx, db, args[0], args[1], &f)
 		}),
 	}

@@ -17,3 +17,11 @@ func useLittleMemory(r *repo.Repo) {
 		debug.SetGCPercent(60)
 	}
 }
+
+// stayUnderAGigabyte suits the process to an import or a clone. Their sorts hold a few hundred megabytes at any size,
+// and the collector would let the heap grow to twice that.
+func stayUnderAGigabyte() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(700 << 20)
+	}
+}
