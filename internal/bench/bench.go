@@ -44,7 +44,8 @@ type bench struct {
 	err   error
 }
 
-// Run runs a suite, and writes its table in Markdown. After a failure or a wrong answer it writes nothing.
+// Run runs a suite, and writes its table in Markdown. After a failure or a wrong answer it writes nothing; if ctx
+// ends, it writes what there is and returns the cause.
 func Run(ctx context.Context, suite Suite, o Options, out io.Writer) (err error) {
 	for _, path := range []*string{&o.Program, &o.Work, &o.Dolt} {
 		if *path != "" && err == nil {
@@ -58,10 +59,10 @@ func Run(ctx context.Context, suite Suite, o Options, out io.Writer) (err error)
 	if b.dir, err = os.MkdirTemp(o.Work, "bench-"); err != nil {
 		return err
 	}
-	if suite(b); b.err == nil {
-		_, b.err = fmt.Fprintf(out, "%d cores\n\n%s", runtime.NumCPU(), &b.sheet)
+	if suite(b); b.err == nil || ctx.Err() != nil {
+		_, err = fmt.Fprintf(out, "%d cores\n\n%s", runtime.NumCPU(), &b.sheet)
 	}
-	return errors.Join(b.err, os.RemoveAll(b.dir))
+	return errors.Join(b.err, err, os.RemoveAll(b.dir))
 }
 
 // ok keeps the first error, and reports whether there has been none.
