@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
@@ -15,7 +16,15 @@ func (a *app) page() page { return page{bufio.NewWriterSize(a.stdout, 32<<10)} }
 
 // line prints one line, whatever line ends or control characters its arguments hold.
 func (p page) line(format string, args ...any) {
-	p.raw(oneLine(fmt.Sprintf(format, args...)) + "\n")
+	p.endLine(fmt.Appendf(p.AvailableBuffer(), format, args...))
+}
+
+// endLine is line for text that is ready, which may be in the page's available buffer.
+func (p page) endLine(text []byte) {
+	if slices.ContainsFunc(text, func(b byte) bool { return b < ' ' || b > '~' }) {
+		text = []byte(oneLine(string(text)))
+	}
+	_, _ = p.Write(append(text, '\n'))
 }
 
 func (p page) raw(text string) { _, _ = p.WriteString(text) }

@@ -67,31 +67,39 @@ func (p page) summaries(indent string, tables []inspect.Summary, views []inspect
 
 // row prints an added or deleted row on one line, and a changed one with a line for each cell.
 func (p page) row(row *inspect.RowDiff) {
+	start := func(text string) []byte { return append(p.AvailableBuffer(), text...) }
 	switch l := row.Layout; row.Kind() {
 	case inspect.Added:
-		p.line("  + %s", assignments(l, row.New, true))
+		p.endLine(appendAssignments(start("  + "), l, row.New, true))
 	case inspect.Deleted:
-		p.line("  - %s", assignments(l, row.Old, true))
+		p.endLine(appendAssignments(start("  - "), l, row.Old, true))
 	case inspect.Changed:
-		p.line("  ~ %s", assignments(l, row.Old, l.Keyless()))
+		p.endLine(appendAssignments(start("  ~ "), l, row.Old, l.Keyless()))
 		for _, i := range row.Columns {
-			p.line("      %s: %s -> %s", l.Columns[i].Name, row.Old[i], row.New[i])
+			text := row.Old[i].AppendLiteral(append(append(start("      "), l.Columns[i].Name...), ": "...))
+			p.endLine(row.New[i].AppendLiteral(append(text, " -> "...)))
 		}
 	}
 }
 
-// assignments writes a row's key as in a=1 b='x', and then, if whole, its other cells that are not NULL.
-func assignments(l *table.Layout, row []value.Value, whole bool) string {
-	var parts []string
+// appendAssignments writes a row's key as in a=1 b='x', and then, if whole, its other cells that are not NULL.
+func appendAssignments(dst []byte, l *table.Layout, row []value.Value, whole bool) []byte {
+	empty := len(dst)
+	assign := func(i int) {
+		if len(dst) > empty {
+			dst = append(dst, ' ')
+		}
+		dst = row[i].AppendLiteral(append(append(dst, l.Columns[i].Name...), '='))
+	}
 	for _, i := range l.KeyColumns {
-		parts = append(parts, l.Columns[i].Name+"="+row[i].String())
+		assign(i)
 	}
 	for i, v := range row {
 		if whole && !v.IsNull() && !l.InKey(i) {
-			parts = append(parts, l.Columns[i].Name+"="+v.String())
+			assign(i)
 		}
 	}
-	return strings.Join(parts, " ")
+	return dst
 }
 
 // diffJSON prints the fields of the struct head and then the diff, as one object, and flushes.

@@ -88,6 +88,6 @@ func (s *side) read(key, cells []byte, keyValues *[]value.Value) ([]value.Value,
 	if err := s.row.Reset(key, cells); err != nil {
 		return nil, err
 	}
-	*keyValues, s.values = s.row.KeyValues(), s.row.AppendValues(s.values[:0])
+	*keyValues, s.values = s.row.AppendKeyValues((*keyValues)[:0]), s.row.AppendValues(s.values[:0])
 	return s.values, nil
 }

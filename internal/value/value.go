@@ -5,6 +5,7 @@
 package value
 
 import (
+	"bytes"
 	"encoding/hex"
 	"math"
 	"strconv"
@@ -119,16 +120,24 @@ func (v Value) AppendText(dst []byte) []byte {
 }
 
 // String returns the value as an SQL literal.
-func (v Value) String() string {
-	text := string(v.AppendText(nil))
+func (v Value) String() string { return string(v.AppendLiteral(nil)) }
+
+// AppendLiteral appends what String returns.
+func (v Value) AppendLiteral(dst []byte) []byte {
 	switch v.class {
 	case ClassNull:
-		return "NULL"
+		return append(dst, "NULL"...)
 	case ClassText:
-		return "'" + strings.ReplaceAll(text, "'", "''") + "'"
+		dst = append(dst, '\'')
+		for part := range bytes.SplitAfterSeq(v.Bytes(), []byte("'")) {
+			if dst = append(dst, part...); bytes.HasSuffix(part, []byte("'")) {
+				dst = append(dst, '\'')
+			}
+		}
+		return append(dst, '\'')
 	case ClassBlob:
-		return "x'" + text + "'"
+		return append(v.AppendText(append(dst, "x'"...)), '\'')
 	default:
-		return text
+		return v.AppendText(dst)
 	}
 }
