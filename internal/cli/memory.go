@@ -14,7 +14,7 @@ func useLittleMemory(r *repo.Repo) {
 	r.Env.Trees.LimitCache(6 << 20)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4))
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(60)
+		debug.SetGCPercent(45)
 	}
 }
 
