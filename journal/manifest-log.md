@@ -17,12 +17,10 @@ kilobyte is 4 ms on the critical path.
 
 These were weighed on paper; only the last was built. Old records go to index files, and sixteen of those are listed by one of the next level, so no byte is uploaded twice.
 
-## Two rules of the design that were replaced
+## A rule of the design that was replaced
 
-- *"Each manifest names the one before by hash."* Every record has 80 random bits, the log keeps them all, and a laptop compares the id at the generation that it last saw.
-  That is as strict, costs 10 bytes a swap and not 32, and survives cleanup's rewriting of index files, which a hash chain would not.
-- *"A lander that lost a swap swaps again with the same merge."* It merges again. That costs about 15 ms a ticket against a 200 ms round trip, takes in the tickets that came meanwhile,
-  and needs no argument about when an old merge is still good.
+*"Each manifest names the one before by hash."* Every record has 80 random bits, the log keeps them all, and a laptop compares the id at the generation that it last saw.
+That is as strict, costs 10 bytes a swap and not 32, and survives cleanup's rewriting of index files, which a hash chain would not. The recovery tests and the simulation hold it.
 
 ## Small packs ride in the record
 
