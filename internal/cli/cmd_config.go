@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail"
+
 	"github.com/spf13/cobra"
 
 	"tabletrail/internal/repo"
@@ -24,36 +26,24 @@ func (a *app) configCommand() *cobra.Command {
 			"TABLETRAIL_AUTHOR overrides them, and without them the login name is used.",
 		Example: "  tabletrail config user.name \"Ana Silva\"\n  tabletrail config user.email ana@example.org\n  tabletrail config",
 		Args:    cobra.MaximumNArgs(2),
-		RunE: a.inRepo(func(_ context.Context, r *repo.Repo, args []string) error {
+		RunE: a.inDB(func(_ context.Context, db *tabletrail.DB, args []string) error {
 			switch {
 			case len(args) > 0 && !slices.Contains(settings(), args[0]):
 				return usageError{fmt.Errorf("there is no setting %s, only %s", args[0], strings.Join(settings(), " and "))}
 			case unset && len(args) != 1:
 				return usageError{errors.New("name one setting to unset")}
 			case unset || len(args) == 2:
-				return a.setConfig(r, args[0], strings.TrimSpace(argOr(args, 1, "")))
+				setting := map[string]string{args[0]: strings.TrimSpace(argOr(args, 1, ""))}
+				if err := db.Configure(setting); err != nil {
+					return err
+				}
+				return a.report(setting, "")
 			}
-			return a.showConfig(r, args)
+			return a.showConfig(db.Internal(), args)
 		}),
 	}
 	cmd.Flags().BoolVar(&unset, "unset", false, "remove the setting")
 	return cmd
-}
-
-func (a *app) setConfig(r *repo.Repo, name, text string) error {
-	if oneLine(text) != text || strings.ContainsAny(text, "<>") {
-		return fmt.Errorf("%s can't hold a control character, < or >; the name and the address are set apart", name)
-	}
-	err := r.Note(func(n *repo.Notes) error {
-		if n.Config[name] = text; text == "" {
-			delete(n.Config, name)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return a.report(map[string]string{name: text}, "")
 }
 
 func (a *app) showConfig(r *repo.Repo, args []string) error {
