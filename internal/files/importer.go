@@ -27,6 +27,7 @@ type importer struct {
 	sheet   *sheet
 	table   table.Table // as it was before
 	records []*record   // those that the file may have come from, oldest first
+	sure    bool        // --base or its label says what it began as
 	result  Imported
 }
 
@@ -83,17 +84,16 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 
 // findBase fits the file to the table, and returns what it is to be merged against, if anything.
 func (im *importer) findBase(ctx context.Context) (base *suspect, err error) {
-	sure := false
 	if im.Mode != Insert {
-		if sure, err = im.narrow(ctx); err != nil {
+		if im.sure, err = im.narrow(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if err := im.fit(newDictionary(im.table.Layout, im.layouts(sure))); err != nil || im.Mode == Insert {
+	if err := im.fit(newDictionary(im.table.Layout, im.layouts(im.sure))); err != nil || im.Mode == Insert {
 		return nil, err
 	}
 	if im.Base != BaseNow {
-		return im.recognise(ctx, sure)
+		return im.recognise(ctx, im.sure)
 	}
 	// If the file is known, its later imports must start from here too.
 	export := im.sheet.Origin.Export
@@ -181,6 +181,11 @@ func (im *importer) lay(ctx context.Context, base *suspect) error {
 	rows, n, err := b.apply(ctx, old, im.Mode, overlay)
 	if err != nil {
 		return err
+	}
+	if im.Mode != Insert && im.Base == "" && !im.sure {
+		if err := im.refuseUndoing(ctx, base, rows, n); err != nil {
+			return err
+		}
 	}
 	im.result.Counts, b.Notes = n, append(b.Notes, overlay.notes()...)
 	if b.remark(n, !keep && n.Changed > 0); base != nil {

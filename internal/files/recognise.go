@@ -16,6 +16,9 @@ import (
 // BaseNow is the base that says that a file is no old export: it overwrites the table as it is.
 const BaseNow = "now"
 
+// coincidences is how many of a file's edits may happen to match other versions of their cells.
+const coincidences = 2
+
 // named returns the newest record of the file's own path, or nil.
 func (im *importer) named() *record {
 	for _, r := range slices.Backward(im.records) {
@@ -176,7 +179,6 @@ func (im *importer) recognise(ctx context.Context, sure bool) (*suspect, error) 
 
 // confirmOwn refuses a file whose name points to one record and whose rows point elsewhere.
 func (im *importer) confirmOwn(own, best *suspect) error {
-	const coincidences = 2
 	switch {
 	case best.score() > own.score():
 		return undecided("its name belongs to one export, but its rows are more like another's", own, best)
@@ -214,7 +216,15 @@ func (im *importer) hasCounter() bool {
 func undecided(why string, suspects ...*suspect) error {
 	var choices strings.Builder
 	for _, s := range slices.Compact(suspects) {
-		fmt.Fprintf(&choices, "\n  --base %-18s if it began as %s", s.name(), s.record)
+		choices.WriteString(s.choice())
 	}
-	return fmt.Errorf("%s. Say which is so:%s\n  --base %-18s to overwrite the table as it is", why, choices.String(), BaseNow)
+	return ask(why, choices.String())
 }
+
+func ask(why, choices string) error {
+	return fmt.Errorf("%s. Say which is so:%s%s", why, choices, choice(BaseNow, "to overwrite the table as it is"))
+}
+
+func choice(base, when string) string { return fmt.Sprintf("\n  --base %-18s %s", base, when) }
+
+func (s *suspect) choice() string { return choice(s.name(), "if it began as "+s.String()) }

@@ -12,7 +12,9 @@ import (
 // A Version is a row as one commit found it and left it. Each side has a value for every column of the Lineage's
 // Layout, NULL for those that did not exist yet, or is nil where there was no row.
 type Version struct {
-	Commit   *Commit
+	Commit *Commit
+	// Key is the row's key as that commit encodes it.
+	Key      []byte
 	Old, New []value.Value
 }
 
@@ -22,8 +24,18 @@ type Version struct {
 // A merge is there only for a row that it had to settle itself, because the edits of its sides don't simply follow
 // each other. Merges that only pass on how another settled a row are left out.
 func (l *Lineage) Versions(ctx context.Context, key []value.Value) iter.Seq2[Version, error] {
+	return l.versions(ctx, key, nil)
+}
+
+// Edits is Versions for all rows, made cheap for a caller who wants few of them. It passes over a bulk load into an
+// empty table and the commits that encode keys in another way, and decodes only the changes that wanted asks for.
+func (l *Lineage) Edits(ctx context.Context, wanted func(*Commit, tree.Change) bool) iter.Seq2[Version, error] {
+	return l.versions(ctx, nil, wanted)
+}
+
+func (l *Lineage) versions(ctx context.Context, key []value.Value, filter func(*Commit, tree.Change) bool) iter.Seq2[Version, error] {
 	return func(yield func(Version, error) bool) {
-		v := &versions{Lineage: l, key: key, settled: map[string][]byte{}}
+		v := &versions{Lineage: l, key: key, filter: filter, settled: map[string][]byte{}}
 		var err error
 		if len(key) > 0 && len(key) == len(l.Layout.KeyColumns) {
 			v.row, err = l.trace(ctx, key)
@@ -43,7 +55,8 @@ func (l *Lineage) Versions(ctx context.Context, key []value.Value) iter.Seq2[Ver
 
 type versions struct {
 	*Lineage
-	key []value.Value
+	key    []value.Value
+	filter func(*Commit, tree.Change) bool
 	// row is the one row that is wanted, if the whole key was given.
 	row *trace
 	// settled holds the rows whose latest version is a merge's, by key.
@@ -52,7 +65,7 @@ type versions struct {
 
 func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) bool) (more bool, err error) {
 	s := v.stages[i]
-	if v.row != nil && s.sameKeys && v.row.marks[i].edit == nil {
+	if v.row != nil && s.sameKeys && v.row.marks[i].edit == nil || v.filter != nil && !s.sameKeys {
 		return true, nil
 	}
 	changes, err := v.changes(ctx, i)
@@ -66,10 +79,10 @@ func (v *versions) visit(ctx context.Context, i int, yield func(Version, error) 
 		if err != nil {
 			return false, err
 		}
-		if v.repeats(s, c) {
+		if v.filter != nil && !v.filter(s.Commit, c) || v.repeats(s, c) {
 			continue
 		}
-		version := Version{Commit: s.Commit}
+		version := Version{Commit: s.Commit, Key: bytes.Clone(c.Key)}
 		if version.Old, err = v.present(s.era, c.Key, c.Old); err != nil {
 			return false, err
 		}
@@ -98,6 +111,9 @@ func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
 		return editsUnder(prefix, own), nil
 	}
 	start, err := v.startOf(ctx, s)
+	if v.filter != nil && start.Root().IsZero() {
+		own = start
+	}
 	return diffUnder(prefix, start, own), err
 }
 

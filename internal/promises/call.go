@@ -79,6 +79,10 @@ func (l *laptop) execute(p *plan) []byte {
 	ctx, cancel := context.WithTimeout(l.ctx, patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, l.Program, append([]string{"--json"}, p.Args...)...)
+	cmd.Cancel = func() error {
+		quit(cmd.Process)
+		return nil
+	}
 	cmd.Dir = l.dir
 	if p.Verb == "clone" || p.Verb == "init" {
 		cmd.Dir = l.Dir

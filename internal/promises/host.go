@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,7 +31,8 @@ type node struct {
 	args                []string
 	log                 *os.File
 	cmd                 *exec.Cmd
-	cut                 atomic.Bool
+	ended               chan struct{}
+	cut, doomed         atomic.Bool
 }
 
 func (r *run) startHost() *host {
@@ -48,7 +51,13 @@ func (r *run) startHost() *host {
 			n.args = []string{"bucket", "node", "--id", strconv.Itoa(i + 1), "--peers", strings.Join(peers, ","), "--peer-listen", n.peerAddr}
 		}
 		n.args = append(n.args, "--dir", n.dir, "--listen", n.addr)
-		r.atEnd(n.kill)
+		r.atEnd(func() {
+			if n.cmd != nil && !errors.Is(context.Cause(r.ctx), errOver) {
+				quit(n.cmd.Process) // so that its log shows where it stood
+				time.Sleep(300 * time.Millisecond)
+			}
+			n.kill()
+		})
 		h.start(n)
 	}
 	h.awaitWhole()
@@ -76,13 +85,21 @@ func (h *host) start(n *node) {
 	cmd := exec.Command(h.Program, n.args...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = h.environment("GOMAXPROCS=2"), n.log, n.log
 	h.must(cmd.Start())
-	n.cmd = cmd
+	n.cmd, n.ended = cmd, make(chan struct{})
+	n.doomed.Store(false)
+	go func() {
+		defer close(n.ended)
+		if err := cmd.Wait(); !n.doomed.Load() {
+			h.fail(errors.Join(fmt.Errorf("%s ended, and not by the checker's hand", filepath.Base(n.dir)), err))
+		}
+	}()
 }
 
 func (n *node) kill() {
 	if n.cmd != nil {
+		n.doomed.Store(true)
 		_ = n.cmd.Process.Kill() // it may be dead already
-		_ = n.cmd.Wait()
+		<-n.ended
 		n.cmd = nil
 	}
 }

@@ -18,6 +18,9 @@ import (
 
 const remoteURL = "s3://promises/survey"
 
+// errOver ends a run that was finished.
+var errOver = errors.New("the run is over")
+
 // Settings describe a run.
 type Settings struct {
 	Program string // the build to check
@@ -52,7 +55,7 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r.calm.Store(true)
 	r.together(r.play)
 	err := context.Cause(r.ctx)
-	r.fail(nil)
+	r.fail(errOver)
 	for _, f := range r.cleanup {
 		f()
 	}

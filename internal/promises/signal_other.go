@@ -6,3 +6,5 @@ import "os"
 
 // pause does nothing where a process can't be frozen.
 func pause(*os.Process, bool) {}
+
+func quit(p *os.Process) { _ = p.Kill() }

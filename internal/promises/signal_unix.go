@@ -15,3 +15,9 @@ func pause(p *os.Process, frozen bool) {
 	}
 	_ = p.Signal(signal)
 }
+
+// quit ends a process, which first prints the stacks of its goroutines.
+func quit(p *os.Process) {
+	pause(p, false)
+	_ = p.Signal(syscall.SIGQUIT)
+}
