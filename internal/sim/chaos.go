@@ -54,6 +54,9 @@ func Chaos(t *testing.T, seed uint64, log io.Writer) Result {
 		if r.IntN(50) == 0 {
 			c.huge = 0.15
 		}
+		if r.IntN(60) == 0 { // long enough for cleanups to join what others have joined
+			c.steps, c.heavy = 15, 0.9
+		}
 		c.chooseDeeds(r)
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
