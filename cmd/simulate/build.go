@@ -76,17 +76,16 @@ func steadyRuntime() (overlay, error) {
 	return o, nil
 }
 
-// build compiles the tests of package sim in dir, without the named rule if there is one, and returns the program.
-func build(dir, without string) (string, error) {
-	o, err := steadyRuntime()
-	if err == nil && without != "" {
-		var r rule
-		if r, err = findRule(without); err == nil {
+// write puts the overlay in dir, without the named rule if there is one, and returns the file for go's -overlay flag.
+func (o overlay) write(dir, without string) (string, error) {
+	if without != "" {
+		r, err := findRule(without)
+		if err == nil {
 			err = o.add("internal", r.patches)
 		}
-	}
-	if err != nil {
-		return "", err
+		if err != nil {
+			return "", err
+		}
 	}
 	replace := map[string]string{}
 	for path, text := range o {
@@ -95,11 +94,22 @@ func build(dir, without string) (string, error) {
 			return "", err
 		}
 	}
-	list, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim-"+without+".exe")
+	list := filepath.Join(dir, "overlay.json")
 	data, _ := json.Marshal(map[string]any{"Replace": replace}) // strings always marshal
-	if err := os.WriteFile(list, data, 0o600); err != nil {
+	return list, os.WriteFile(list, data, 0o600)
+}
+
+// build compiles the tests of package sim in dir, without the named rule if there is one, and returns the program.
+func build(dir, without string) (string, error) {
+	o, err := steadyRuntime()
+	if err != nil {
 		return "", err
 	}
+	list, err := o.write(dir, without)
+	if err != nil {
+		return "", err
+	}
+	program := filepath.Join(dir, "sim-"+without+".exe")
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", list, "-o", program, "./internal/sim").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the simulation: %w\n%s", err, out)
 	}

@@ -12,7 +12,7 @@ type rule struct {
 }
 
 func findRule(name string) (rule, error) {
-	rules := slices.Concat(rules, protocols)
+	rules := slices.Concat(rules, plainRules)
 	i := slices.IndexFunc(rules, func(r rule) bool { return r.name == name })
 	if i < 0 {
 		return rule{}, fmt.Errorf("there is no rule %s: see cmd/simulate/rules.go", name)
@@ -75,4 +75,14 @@ var rules = []rule{
 	{"edits-as-they-were", []patch{{"remote/update.go", "dirty := w.Dirty()", "dirty := false"}}},
 	{"send-only-durable", []patch{{"remote/upload.go", "return h.repo.Note(func(*repo.Notes) error { return nil })", "var _ repo.Notes; return nil"}}},
 	{"commit-on-disk", []patch{{"store/update.go", "if err := f.Sync(); err != nil {", "if err := error(nil); err != nil {"}}},
+}
+
+// plainRules guard against what the simulated world never does, or keep no promise. The tests of package remote hold them.
+var plainRules = []rule{
+	{"same-log", []patch{{"remote/host.go", "ok && seen != rec.id {", "ok && seen != rec.id && false {"}}},
+	{"no-shorter-log", []patch{{"remote/host.go", "if v.generation < least {", "if false {"}}},
+	{"same-identity", []patch{{"remote/host.go", "case v.generation == 0 || v.identity == h.identity:", "case !slices.Contains(v.former, h.identity) && h.identity != id{}:"}}},
+	{"probe", []patch{{"remote/swap.go", "return next, h.probe(ctx)", "return next, nil"}}},
+	{"expiry", []patch{{"remote/inbox.go", "return listing.Now.Sub(f.Modified) <= ticketLife", "return true"}}},
+	{"review-advances", []patch{{"remote/review.go", "slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == refs[name] })", "false"}}},
 }

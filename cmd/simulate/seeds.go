@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -100,37 +99,4 @@ func (o options) replay() error {
 		return fmt.Errorf("these seeds went two ways: %v", differ)
 	}
 	return nil
-}
-
-// takeOut fails unless the simulation notices that each of these rules, or of all, is gone.
-func (o options) takeOut(dir string, names []string) (missed error) {
-	if len(names) == 0 {
-		for _, r := range rules {
-			names = append(names, r.name)
-		}
-	}
-	whole := o
-	var err error
-	if whole.program, err = build(dir, ""); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if o.program, err = build(dir, name); err != nil {
-			return err
-		}
-		all, err := o.play(1)
-		_ = os.Remove(o.program) // to save room; the folder goes in the end
-		if len(all.failures) == 0 {
-			fmt.Printf("%-20s NOT CAUGHT in %d seeds\n", name, all.counts["seeds"])
-			missed = errors.Join(missed, fmt.Errorf("no seed needs the rule %s", name), err)
-			continue
-		}
-		seed := slices.Min(slices.Collect(maps.Keys(all.failures)))
-		whole.first, whole.seeds = seed, 1
-		if control, err := whole.play(1); err != nil || control.failed() != nil {
-			return fmt.Errorf("with every rule in place: %w", errors.Join(err, control.failed()))
-		}
-		fmt.Printf("%-20s seed %-6d %s\n", name, seed, all.failures[seed])
-	}
-	return missed
 }

@@ -200,3 +200,16 @@ func TestOnlyDurableCommitsAreSent(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherDatabaseAtTheSameAddressIsRefused(t *testing.T) {
+	rig.Bubble(t, func(t *testing.T) {
+		rows := rig.Noise(1, 0, 10, 10)
+		other := rig.Found(t, bucket.NewMemory(), rows)
+		l := rig.Found(t, bucket.NewMemory(), rows).Via(other.Host)
+		for _, err := range []error{l.Fetch(), pushBranch(l, "side")} {
+			if !errors.Is(err, remote.ErrOtherDatabase) {
+				t.Errorf("got %v, want %v", err, remote.ErrOtherDatabase)
+			}
+		}
+	})
+}
