@@ -101,7 +101,7 @@ func TestCloneDoesWithoutADamagedSnapshot(t *testing.T) {
 
 // BenchmarkClone measures a clone of a long history, on a link that costs nothing, without a snapshot and with one.
 func BenchmarkClone(b *testing.B) {
-	for _, size := range []struct{ rows, commits, edits int }{{25_000, 20_000, 1}, {25_000, 2000, 100}, {25_000, 1000, 1000}, {1_000_000, 100, 10_000}} {
+	for _, size := range []struct{ rows, commits, edits int }{{25_000, 20_000, 1}, {25_000, 2000, 100}, {25_000, 1000, 1000}, {25_000, 1000, 5000}, {1_000_000, 100, 10_000}} {
 		b.Run(fmt.Sprintf("%d rows/%d commits of %d", size.rows, size.commits, size.edits), func(b *testing.B) {
 			l, random := rig.Found(b, bucket.NewMemory(), rig.Noise(1, 0, size.rows, 12)), rand.New(rand.NewPCG(1, 1))
 			for range 20 {
