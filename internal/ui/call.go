@@ -57,6 +57,7 @@ func inDB[In, Out any](s *Server, do func(context.Context, *tabletrail.DB, In) (
 			out, err = do(ctx, db, in)
 			return err
 		})
+		s.syncs.heed(err)
 		return out, err
 	})
 }

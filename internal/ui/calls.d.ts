@@ -20,12 +20,11 @@ interface RowsPage {
   shortcuts: { column: string; rows: number }[] | null;
 }
 interface RowRef { table: string; key: string }
-interface Written { key: string; values: Cell[] }
 
 interface Summary { table: string; change: ChangeKind; schema: string[] | null; added: number; changed: number; deleted: number; cells: number }
 interface DiffRef { commit?: string; since?: string }
 interface DiffSummary { tables: Summary[] | null; views: { view: string; change: ChangeKind }[] | null }
-interface RowChange { old: Cell[] | null; new: Cell[] | null; changed: number[] | null }
+interface RowChange { old: Cell[] | null; new: Cell[] | null; changed: number[] | null; titles: Record<number, string> }
 interface TableChanges { table: string; columns: Column[]; rows: RowChange[]; more: boolean }
 
 interface Entry { commit: string; parents: string[] | null; author: string; date: string; message: string }
@@ -39,7 +38,7 @@ interface Status extends DiffSummary {
   shared: boolean; merging: string[]; conflicts: number; reviews: string[];
 }
 interface PageStatus {
-  folder: string; name: string; version: string; status: Status; safety: Safety; sync: SyncStage;
+  folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
   tables: { name: string; rows: number }[]; views: string[];
   author: string; user_name: string; user_email: string; remote: string; endpoint: string; reached: boolean;
 }
@@ -75,8 +74,8 @@ interface Calls {
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
   row: [RowRef, Row];
   past: [RowRef & { column: string }, CellEvent[]];
-  insert: [{ table: string; cells: Record<string, Cell> }, Written];
-  update: [RowRef & { column: string; was: Cell; value: Cell }, Written];
+  insert: [{ table: string; cells: Record<string, Cell> }, Row];
+  update: [RowRef & { column: string; was: Cell; value: Cell }, Row];
   delete: [RowRef & { seen: string; trial: boolean }, Summary[]];
   sql: [{ sql: string; write: boolean }, SQLResult];
   commit: [{ message: string }, { commit: string }];

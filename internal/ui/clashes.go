@@ -135,7 +135,7 @@ func clashes(ctx context.Context, w *repo.Work, in struct {
 		if page.Matching++; page.Matching > in.Skip && len(page.Clashes) < clashPage {
 			c := clashOf(w.Data.Catalog, row.Values)
 			c.ID, c.Seen = row.ID, seenAfter("", row)
-			if c.Title, err = titleAt(ctx, w, c.Table, row.Key); err != nil {
+			if c.Title, err = titleAt(w.Data, c.Table, row.Key); err != nil {
 				return page, err
 			}
 			page.Clashes = append(page.Clashes, c)
@@ -206,34 +206,6 @@ func members(v value.Value) (all []member) {
 		all = append(all, m)
 	}
 	return all
-}
-
-// titleAt returns words for the row with a key: those of the rows that the key refers to, or else its own.
-func titleAt(ctx context.Context, w *repo.Work, name string, key []value.Value) (string, error) {
-	if key == nil || w.Data.Catalog.Table(name) == nil {
-		return "", nil
-	}
-	show, err := newShower(ctx, w, name)
-	if err != nil || len(key) != len(show.table.KeyColumns) {
-		return "", err
-	}
-	var encoded []byte
-	var titles []string
-	for n, v := range key {
-		encoded = value.AppendKey(encoded, v)
-		title, err := show.parentTitle(show.table.KeyColumns[n], v)
-		if err != nil {
-			return "", err
-		}
-		if title != "" {
-			titles = append(titles, title)
-		}
-	}
-	row, _, err := readRow(show.table, encoded)
-	if titles == nil && row != nil && err == nil {
-		return titleOf(show.table.Layout, row), nil
-	}
-	return strings.Join(titles, " · "), err
 }
 
 // valueFor reads what a person typed to settle a conflict row.

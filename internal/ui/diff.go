@@ -66,6 +66,8 @@ type rowChange struct {
 	Old     []cell `json:"old"`
 	New     []cell `json:"new"`
 	Changed []int  `json:"changed"`
+	// Titles are as in a shownRow, and come from the working set.
+	Titles map[int]string `json:"titles"`
 }
 
 func diffRows(ctx context.Context, w *repo.Work, in struct {
@@ -81,14 +83,15 @@ func diffRows(ctx context.Context, w *repo.Work, in struct {
 	}
 	for _, t := range d.Tables {
 		if t.Layout().Name == in.Table && (t.Kind() == inspect.Deleted) == in.Deleted {
-			return changesOf(ctx, t, in.Skip)
+			return changesOf(ctx, w.Data, t, in.Skip)
 		}
 	}
 	return tableChanges{Table: in.Table, Columns: []column{}, Rows: []rowChange{}}, nil
 }
 
-func changesOf(ctx context.Context, t inspect.TableDiff, skip int) (tableChanges, error) {
+func changesOf(ctx context.Context, now table.Snapshot, t inspect.TableDiff, skip int) (tableChanges, error) {
 	changes := tableChanges{Table: t.Layout().Name, Columns: columnsOf(t.Layout()), Rows: []rowChange{}}
+	parents := parentsOf(now, t.Layout())
 	for row, err := range t.Each(ctx) {
 		if err != nil {
 			return changes, err
@@ -99,7 +102,14 @@ func changesOf(ctx context.Context, t inspect.TableDiff, skip int) (tableChanges
 		if changes.More = len(changes.Rows) == diffPage; changes.More {
 			break
 		}
-		change := rowChange{clipAll(row.Old, glance), clipAll(row.New, glance), slices.Clone(row.Columns)}
+		change := rowChange{Old: clipAll(row.Old, glance), New: clipAll(row.New, glance), Changed: slices.Clone(row.Columns)}
+		latest := row.New
+		if latest == nil {
+			latest = row.Old
+		}
+		if change.Titles, err = parents.titles(latest); err != nil {
+			return changes, err
+		}
 		for _, i := range row.Columns {
 			change.Old[i], change.New[i] = clip(row.Old[i], look), clip(row.New[i], look)
 		}
@@ -116,7 +126,7 @@ func preview(ctx context.Context, before, after table.Snapshot) ([]tableChanges,
 	}
 	tables := make([]tableChanges, len(d.Tables))
 	for i, t := range d.Tables {
-		if tables[i], err = changesOf(ctx, t, 0); err != nil {
+		if tables[i], err = changesOf(ctx, after, t, 0); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -45,55 +46,46 @@ func writeTo(ctx context.Context, w *repo.Work, name string, change func(*write.
 	return err
 }
 
-// written names the row that a call wrote. Values are those of its declared key.
-type written struct {
-	Key    []byte `json:"key"`
-	Values []cell `json:"values"`
-}
-
-func writtenOf(t *write.Table, row write.Row) (written, error) {
-	result, reader := written{Key: append([]byte{}, row.Key...), Values: []cell{}}, t.NewRow()
-	if err := reader.Reset(row.Key, row.Cells); err != nil {
-		return result, err
-	}
-	for i := range t.Columns {
-		if t.InKey(i) {
-			result.Values = append(result.Values, cellOf(reader.Column(i)))
+// writeRow is writeTo for a change that leaves a row. It saves the change, and returns the row as it is stored.
+func writeRow(ctx context.Context, db *tabletrail.DB, name string, change func(*repo.Work, *write.Table) (write.Row, error)) (shown shownRow, err error) {
+	err = db.Internal().Edit(ctx, func(w *repo.Work) error {
+		var key []byte
+		err := writeTo(ctx, w, name, func(t *write.Table) error {
+			row, err := change(w, t)
+			key = bytes.Clone(row.Key)
+			return err
+		})
+		if err == nil {
+			shown, err = rowAt(ctx, w, rowRef{name, key}, glance)
 		}
-	}
-	return result, nil
+		return err
+	})
+	return shown, err
 }
 
 // insertRow adds a row. Columns that are left out get their defaults.
 func insertRow(ctx context.Context, db *tabletrail.DB, in struct {
 	Table string
 	Cells map[string]cell
-}) (result written, err error) {
-	err = db.Internal().Edit(ctx, func(w *repo.Work) error {
-		return writeTo(ctx, w, in.Table, func(t *write.Table) (err error) {
-			values := make([]value.Value, len(t.Columns))
-			for i := range values {
-				if values[i], err = t.Default(i); err != nil {
-					return err
-				}
+}) (shownRow, error) {
+	return writeRow(ctx, db, in.Table, func(_ *repo.Work, t *write.Table) (none write.Row, err error) {
+		values := make([]value.Value, len(t.Columns))
+		for i := range values {
+			if values[i], err = t.Default(i); err != nil {
+				return none, err
 			}
-			for name, typed := range in.Cells {
-				i, err := position(t.Layout, name)
-				if err != nil {
-					return err
-				}
-				if values[i], err = parseCell(t.Columns[i], typed); err != nil {
-					return err
-				}
+		}
+		for name, typed := range in.Cells {
+			i, err := position(t.Layout, name)
+			if err != nil {
+				return none, err
 			}
-			row, err := t.Insert(values, write.Abort, nil)
-			if err == nil {
-				result, err = writtenOf(t, row)
+			if values[i], err = parseCell(t.Columns[i], typed); err != nil {
+				return none, err
 			}
-			return err
-		})
+		}
+		return t.Insert(values, write.Abort, nil)
 	})
-	return result, err
 }
 
 // updateCell sets one cell, if it still holds what the person saw.
@@ -101,36 +93,25 @@ func updateCell(ctx context.Context, db *tabletrail.DB, in struct {
 	rowRef
 	Column     string
 	Was, Value cell
-}) (result written, err error) {
-	err = db.Internal().Edit(ctx, func(w *repo.Work) error {
+}) (shownRow, error) {
+	return writeRow(ctx, db, in.Table, func(w *repo.Work, t *write.Table) (none write.Row, err error) {
 		old, err := in.find(w.Data)
 		if err != nil {
-			return err
+			return none, err
 		}
-		i, err := position(old.table.Layout, in.Column)
+		i, err := position(t.Layout, in.Column)
 		if err != nil {
-			return err
+			return none, err
 		}
-		if now := cellOf(old.Column(i)); !sameCell(now, in.Was) {
-			shown := "nothing"
-			if now != nil {
-				shown = "“" + *clip(old.Column(i), glance) + "”"
-			}
-			return fmt.Errorf("%s was changed meanwhile and now holds %s, so %w", in.Column, shown, errStale)
+		if !sameCell(cellOf(old.Column(i)), in.Was) {
+			return none, fmt.Errorf("the cell was changed meanwhile, so %w", errStale)
 		}
-		v, err := parseCell(old.table.Columns[i], in.Value)
+		v, err := parseCell(t.Columns[i], in.Value)
 		if err != nil {
-			return err
+			return none, err
 		}
-		return writeTo(ctx, w, in.Table, func(t *write.Table) error {
-			row, err := t.Update(write.Row{Key: in.Key, Cells: old.cells}, []int{i}, []value.Value{v}, write.Abort)
-			if err == nil {
-				result, err = writtenOf(t, row)
-			}
-			return err
-		})
+		return t.Update(write.Row{Key: in.Key, Cells: old.cells}, []int{i}, []value.Value{v}, write.Abort)
 	})
-	return result, err
 }
 
 // deleteRow deletes a row, if it is still as the person saw it, and returns all that this changes through foreign keys too.

@@ -3,15 +3,12 @@ package ui
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"tabletrail"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/inspect"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/table"
-	"tabletrail/internal/value"
 )
 
 const (
@@ -130,61 +127,4 @@ func broughtBy(g *history.Graph, c *history.Commit) ([]inspect.Entry, error) {
 
 func revert(ctx context.Context, db *tabletrail.DB, in struct{ Commit string }) (tabletrail.MergeResult, error) {
 	return db.Revert(ctx, in.Commit, 0)
-}
-
-// A cellEvent is what one commit did to a cell.
-type cellEvent struct {
-	inspect.Entry
-	Kind    inspect.Kind `json:"kind"`
-	Value   cell         `json:"value"`
-	Clipped bool         `json:"clipped"`
-}
-
-// past returns the values that one cell has been given, newest first.
-func past(ctx context.Context, w *repo.Work, in struct {
-	rowRef
-	Column string
-}) ([]cellEvent, error) {
-	events := []cellEvent{}
-	row, err := in.find(w.Data)
-	if err != nil {
-		return nil, err
-	}
-	i, err := position(row.table.Layout, in.Column)
-	if err != nil {
-		return nil, err
-	}
-	show, err := newShower(ctx, w, in.Table)
-	if err != nil || show.committed.Layout == nil || show.sources[i] < 0 || !table.NewConverter(show.committed.Layout, show.table.Layout).SameKeys() {
-		return events, err
-	}
-	lineage, err := w.Repo.Graph.Lineage(w.Head, show.committed.Name)
-	if err != nil {
-		return nil, err
-	}
-	i = show.sources[i]
-	for v, err := range lineage.Versions(ctx, row.KeyValues()) {
-		if err != nil {
-			return nil, err
-		}
-		event := cellEvent{Entry: inspect.EntryOf(v.Commit), Kind: inspect.Changed}
-		var now value.Value
-		switch {
-		case v.New == nil:
-			event.Kind = inspect.Deleted
-		case v.Old == nil:
-			event.Kind, now = inspect.Added, v.New[i]
-		case v.Old[i].Equal(v.New[i]) && len(v.Commit.Parents) < 2:
-			continue
-		default:
-			now = v.New[i]
-		}
-		event.Value, event.Clipped = clip(now, look), tooLong(now, look)
-		// A merge that settled the row is of note only if it took this cell away from the last value shown.
-		if n := len(events); len(v.Commit.Parents) < 2 || n == 0 || !sameCell(events[n-1].Value, event.Value) {
-			events = append(events, event)
-		}
-	}
-	slices.Reverse(events)
-	return events, nil
 }

@@ -94,6 +94,10 @@ func rows(ctx context.Context, w *repo.Work, in struct {
 
 // oneRow returns a row with all of each value.
 func oneRow(ctx context.Context, w *repo.Work, in rowRef) (shownRow, error) {
+	return rowAt(ctx, w, in, table.MaxRowSize)
+}
+
+func rowAt(ctx context.Context, w *repo.Work, in rowRef, limit int) (shownRow, error) {
 	found, err := in.find(w.Data)
 	if err != nil {
 		return shownRow{}, err
@@ -102,7 +106,7 @@ func oneRow(ctx context.Context, w *repo.Work, in rowRef) (shownRow, error) {
 	if err != nil {
 		return shownRow{}, err
 	}
-	return show.row(browse.Row{Key: in.Key, Cells: found.cells}, table.MaxRowSize)
+	return show.row(browse.Row{Key: in.Key, Cells: found.cells}, limit)
 }
 
 // A shower dresses one table's rows for the page.
@@ -111,20 +115,15 @@ type shower struct {
 	// committed is the table at the head, and sources are its positions of the columns. Its Layout is nil if the table is new.
 	committed table.Table
 	sources   []int
-	// parents are the tables whose key a column holds, by that column's position.
-	parents map[int]table.Table
+	parents   parents
 }
 
 func newShower(ctx context.Context, w *repo.Work, name string) (s *shower, err error) {
-	s = &shower{parents: map[int]table.Table{}}
+	s = &shower{}
 	if s.table, err = w.Data.Table(name); err != nil {
 		return nil, err
 	}
-	for _, l := range w.Data.Catalog.Links() {
-		if l.Broken == nil && l.Child.Name == s.table.Name && len(l.Target.KeyColumns) == 1 && len(l.TargetColumns) == 1 && l.Target.InKey(l.TargetColumns[0]) {
-			s.parents[l.ChildColumns[0]] = w.Data.At(w.Data.Catalog.Position(l.Target.Name))
-		}
-	}
+	s.parents = parentsOf(w.Data, s.table.Layout)
 	head, err := w.DataAt(ctx, "HEAD")
 	if err != nil {
 		return nil, err
@@ -144,7 +143,7 @@ func (s *shower) row(r browse.Row, limit int) (shown shownRow, err error) {
 		return shown, err
 	}
 	values := row.AppendValues(nil)
-	shown = shownRow{Key: r.Key, Place: r.Place, Seen: seenOf(r.Cells), Cells: clipAll(values, limit), Title: titleOf(s.table.Layout, row), Titles: map[int]string{}}
+	shown = shownRow{Key: r.Key, Place: r.Place, Seen: seenOf(r.Cells), Cells: clipAll(values, limit), Title: titleOf(s.table.Layout, row)}
 	var was *table.Row
 	if s.committed.Layout != nil {
 		if was, _, err = readRow(s.committed, r.Key); err != nil {
@@ -159,28 +158,9 @@ func (s *shower) row(r browse.Row, limit int) (shown shownRow, err error) {
 		if was != nil && !v.Equal(valueAt(was, s.sources[i])) {
 			shown.Changed = append(shown.Changed, i)
 		}
-		title, err := s.parentTitle(i, v)
-		if err != nil {
-			return shown, err
-		}
-		if title != "" {
-			shown.Titles[i] = title
-		}
 	}
-	return shown, nil
-}
-
-// parentTitle returns the title of the row that a value in column i refers to, if there is one.
-func (s *shower) parentTitle(i int, v value.Value) (string, error) {
-	parent, ok := s.parents[i]
-	if !ok || v.IsNull() {
-		return "", nil
-	}
-	row, _, err := readRow(parent, value.AppendKey(nil, v))
-	if row == nil || err != nil {
-		return "", err
-	}
-	return titleOf(parent.Layout, row), nil
+	shown.Titles, err = s.parents.titles(values)
+	return shown, err
 }
 
 // valueAt is Row.Column, but gives NULL for position -1.
@@ -189,32 +169,4 @@ func valueAt(row *table.Row, i int) value.Value {
 		return value.Value{}
 	}
 	return row.Column(i)
-}
-
-// titleOf returns words by which a person may know a row: a column called name, or else its first two texts that
-// are no keys.
-func titleOf(l *table.Layout, row *table.Row) string {
-	if i := l.Position("name"); i >= 0 && !l.InKey(i) && !row.Column(i).IsNull() {
-		return *clip(row.Column(i), 60)
-	}
-	var words []string
-	for i, c := range l.Columns {
-		if kind := c.Type.Kind; (kind == value.KindText || kind == value.KindDate) && !l.InKey(i) && !refers(l, c.Name) && !row.Column(i).IsNull() {
-			if words = append(words, *clip(row.Column(i), 30)); len(words) == 2 {
-				break
-			}
-		}
-	}
-	return strings.Join(words, " ")
-}
-
-func refers(l *table.Layout, name string) bool {
-	for _, fk := range l.ForeignKeys {
-		for _, c := range fk.Columns {
-			if table.Fold(c) == table.Fold(name) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -22,9 +22,11 @@ type pageStatus struct {
 	Version string             `json:"version"`
 	Status  *tabletrail.Status `json:"status"`
 	Safety  safety             `json:"safety"`
-	Sync    syncStage          `json:"sync"`
-	Tables  []tableSize        `json:"tables"`
-	Views   []string           `json:"views"`
+	// Elsewhere names the other branches that hold work that is only on this laptop.
+	Elsewhere []string    `json:"elsewhere"`
+	Sync      syncStage   `json:"sync"`
+	Tables    []tableSize `json:"tables"`
+	Views     []string    `json:"views"`
 	// Author signs commits; UserName and UserEmail are the settings.
 	Author    string `json:"author"`
 	UserName  string `json:"user_name"`
@@ -78,7 +80,7 @@ func (c *statusCache) get(ctx context.Context, r *repo.Repo) (pageStatus, error)
 	if err != nil {
 		return pageStatus{}, err
 	}
-	if of := digest(versionOf(w), w.Notes.Remotes, w.Notes.Config); of != c.of {
+	if of := digest(versionOf(w), w.Branches, w.Notes.Remotes, w.Notes.Config); of != c.of {
 		status, err := readStatus(ctx, w)
 		if err != nil {
 			return status, err
@@ -108,6 +110,9 @@ func readStatus(ctx context.Context, w *repo.Work) (pageStatus, error) {
 	}
 	for _, v := range w.Data.Catalog.Views {
 		status.Views = append(status.Views, v.Name)
+	}
+	if status.Elsewhere, err = unsavedElsewhere(w); err != nil {
+		return status, err
 	}
 	status.Status, err = inspect.StatusOf(ctx, w)
 	return status, err

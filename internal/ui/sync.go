@@ -1,13 +1,12 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 
 	"tabletrail"
-	"tabletrail/internal/repo"
 )
 
 type syncStage string
@@ -48,6 +47,14 @@ func (s *syncs) note(change func(*syncMemory)) {
 	change(&s.known)
 }
 
+// heed remembers an error, from any call, that casts doubt on what the host has.
+func (s *syncs) heed(err error) {
+	kind := errorKind(err)
+	s.note(func(m *syncMemory) {
+		m.unanswered, m.lost = m.unanswered || kind == "unknown", m.lost || kind == "lost"
+	})
+}
+
 type syncResult struct {
 	Outcome   tabletrail.SyncOutcome `json:"outcome"`
 	Conflicts int                    `json:"conflicts"`
@@ -70,11 +77,8 @@ func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletra
 			},
 			Leading: func() { s.note(func(m *syncMemory) { m.stage = helping }) },
 		})
-		s.note(func(m *syncMemory) {
-			kind := errorKind(err)
-			m.stage, m.unanswered = "", m.unanswered || kind == "unknown"
-			m.lost = m.lost || kind == "lost" || errorKind(report.Behind) == "lost"
-		})
+		s.heed(cmp.Or(err, report.Behind))
+		s.note(func(m *syncMemory) { m.stage = "" })
 		result := syncResult{Outcome: report.Outcome, Conflicts: report.Conflicts, Decided: report.Decided}
 		if report.Behind != nil {
 			result.Behind = report.Behind.Error()
@@ -100,58 +104,4 @@ func (s *syncs) stop(context.Context, nothing) (nothing, error) {
 		s.cancel()
 	}
 	return nothing{}, nil
-}
-
-// A safety answers "is my work safe?".
-type safety string
-
-const (
-	merging     safety = "merging"
-	uncommitted safety = "uncommitted"
-	laptopOnly  safety = "laptop-only"
-	unknown     safety = "unknown"
-	inReview    safety = "in-review"
-	saved       safety = "saved"
-)
-
-// safetyOf gives the worst that is true of any of the current branch's work.
-func safetyOf(status *tabletrail.Status, m syncMemory) safety {
-	acknowledged := m.saved.Commit == status.Head.String()
-	switch {
-	case len(status.Merging) > 0:
-		return merging
-	case !status.Clean:
-		return uncommitted
-	case !status.Shared:
-		return laptopOnly
-	case m.lost, m.unanswered && status.Unsaved > 0 && !acknowledged:
-		return unknown
-	case status.Unsaved > 0 && !acknowledged:
-		return laptopOnly
-	case status.Unsaved > 0 && m.saved.Outcome == tabletrail.InReview, status.Unsaved == 0 && status.Ahead > 0 && len(status.Reviews) > 0:
-		return inReview
-	default:
-		return saved
-	}
-}
-
-func commit(ctx context.Context, db *tabletrail.DB, in struct{ Message string }) (tabletrail.CommitResult, error) {
-	return db.Commit(ctx, in.Message)
-}
-
-// discard drops the uncommitted changes of one table, or of all, unless there are others than the person saw.
-func discard(ctx context.Context, db *tabletrail.DB, in struct{ Table, Seen string }) (nothing, error) {
-	return nothing{}, db.Internal().Edit(ctx, func(w *repo.Work) error {
-		if versionOf(w) != in.Seen {
-			return fmt.Errorf("the tables have changed since you looked, so %w", errStale)
-		}
-		committed, err := w.DataAt(ctx, "HEAD")
-		if err != nil {
-			return err
-		}
-		if in.Table == "" {
-			return w.Restore(ctx, committed)
-		}
-		return w.Restore(ctx, committed, in.Table)
-	})
 }

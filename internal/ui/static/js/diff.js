@@ -1,7 +1,7 @@
 // Shows what changed, table by table, with the changed cells marked.
 import { call } from "./api.js";
 import { button, fill, h } from "./dom.js";
-import { isNumber, showCell, showCounts, visible } from "./format.js";
+import { aligned, isNumber, showCell, showCounts, showTitled, visible } from "./format.js";
 
 /**
  * @param {Column[]} columns
@@ -10,7 +10,7 @@ import { isNumber, showCell, showCounts, visible } from "./format.js";
 function changedRow(columns, row) {
   const [kind, sign] = !row.old ? ["added", "+"] : !row.new ? ["deleted", "−"] : ["edited", "•"];
   return h("tr", kind, h("th", { title: kind, "aria-label": kind }, sign), columns.map(({ type }, i) => {
-    const [before, after] = [row.old ?? row.new, row.new ?? row.old].map((cells) => showCell(cells?.[i] ?? null, type));
+    const [before, after] = [showCell(row.old?.[i] ?? null, type), showTitled((row.new ?? row.old)?.[i] ?? null, type, row.titles[i])];
     const align = isNumber(type) ? "number" : "";
     return row.changed?.includes(i) ? h("td", `changed ${align}`, h("div", {}, h("del", {}, before), h("ins", {}, after))) : h("td", align, h("div", {}, after));
   }));
@@ -31,6 +31,7 @@ export function plainGrid(columns, body, marked) {
  * @param {(skip: number) => Promise<TableChanges>} [fetchMore]
  */
 function changesGrid({ columns, rows, more }, fetchMore) {
+  columns = aligned(columns, rows);
   const body = h("tbody", {}, rows.map((row) => changedRow(columns, row)));
   const further = !fetchMore ? h("small", {}, `Only the first ${rows.length} are shown.`) : button("Show more", async () => {
     const next = await fetchMore(body.rows.length);

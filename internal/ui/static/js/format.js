@@ -60,6 +60,25 @@ export function showCell(cell, type) {
   return [mark(text.slice(0, start)), text.slice(start, end), mark(text.slice(end))];
 }
 
+/**
+ * Shows a cell that may refer to another row, whose title then stands beside it. A long ID gives way to that.
+ * @param {Cell} cell
+ * @param {string} type
+ * @param {string | undefined} title
+ * @returns {Child}
+ */
+export function showTitled(cell, type, title) {
+  if (!title || cell === null) return showCell(cell, type);
+  return [cell.length > 20 ? h("span", { title: cell }, `${visible(cell.slice(0, 8))}…`) : showCell(cell, type), h("small", {}, visible(title))];
+}
+
+/**
+ * Returns the columns with those that have titles as text, so that they line up on the left.
+ * @param {Column[]} columns
+ * @param {{titles?: Record<number, string>}[]} rows
+ */
+export const aligned = (columns, rows) => columns.map((c, i) => (isNumber(c.type) && rows.some((row) => row.titles?.[i]) ? { ...c, type: "TEXT" } : c));
+
 /** @param {{added: number, changed: number, deleted: number}} counts */
 export function showCounts(counts) {
   return /** @type {const} */ (["added", "changed", "deleted"]).map((kind) => counts[kind] > 0 && h("span", `chip ${kind}`, `${number(counts[kind])} ${kind}`));

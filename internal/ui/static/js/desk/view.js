@@ -29,9 +29,9 @@ export function deskView(_, signal) {
   let skip = 0;
   const next = latest(signal);
   const element = h("section", "page desk");
-  const [head, selects, bulk, list] = [h("div", "toolbar"), h("span", "facets"), h("span"), h("div", "stack")];
+  const [head, selects, bulk, list] = [h("div", "toolbar"), h("span", "facets"), h("span", "facets"), h("div", "stack")];
   const text = h("input", { type: "search", placeholder: "Search the clashes", "aria-label": "Search the clashes", oninput: () => go(0) });
-  const filters = h("div", "row filters", text, selects, h("span", "spacer"), bulk);
+  const filters = h("div", "row filters", text, selects);
   const box = h("details", "card", h("summary", {}, "Settle with SQL"), sqlBox(example, signal).element);
 
   /** @param {number} to */
@@ -76,7 +76,7 @@ export function deskView(_, signal) {
     finish.disabled = page.total > 0;
     fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
       h("small", { title: merging.join("\n") }, `Merging ${merging.length === 1 ? visible(merging[0]) : `${merging.length} branches`}`),
-      h("span", "spacer"), button("Abort", askAbort, "danger quiet"), finish);
+      h("span", "spacer"), button("Abort", askAbort, "danger quiet"), bulk, finish);
     filters.hidden = box.hidden = page.total === 0;
     fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page.facets[facet] ?? {})));
     fill(bulk, page.matching > 1 && button(`Settle ${page.matching === page.total ? "all" : "these"} ${number(page.matching)}…`, () => askBulk(filter, page.clashes[0].source)));

@@ -21,7 +21,7 @@ export function importView(params, signal) {
   const [reading, design] = [readingSettings(preview), tableDesign(preview)];
   const [verdict, rows] = [h("div", { className: "stack", "aria-live": "polite" }), h("div", "stack")];
   const rest = h("div", { className: "stack", hidden: true },
-    h("div", { className: "settings", onchange: preview }, labelled("Import into", target), nameField, modeField), verdict, reading.element, design.element, rows);
+    h("div", { className: "settings", onchange: preview }, labelled("Import into", target), nameField, modeField), verdict, design.element, reading.element, rows);
   /** @type {File | undefined} */
   let file;
 

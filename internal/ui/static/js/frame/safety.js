@@ -33,7 +33,9 @@ function answer() {
     case "in-review":
       return ["note", "check", "Saved for review", after || "Your work is safe on the host. It clashes with a colleague's, so a curator will decide."];
     case "saved":
-      return ["good", "check", "Saved", after || `All your work is on the host.${status.behind > 0 ? ` Sync to take in ${count(status.behind, "newer commit")}.` : ""}`];
+      return [now.elsewhere.length > 0 ? "warn" : "good", "check", "Saved", after || [
+        now.elsewhere.length > 0 ? `This branch is on the host, but ${now.elsewhere.join(", ")} has work that is only on this laptop.` : "All your work is on the host.",
+        status.behind > 0 && ` Sync to take in ${count(status.behind, "newer commit")}.`]];
   }
 }
 

@@ -54,5 +54,6 @@ export function sidebar() {
   onStatus(draw);
   addEventListener("hashchange", draw);
   draw();
+  requestAnimationFrame(() => tables.querySelector("[aria-current]")?.scrollIntoView({ block: "center" }));
   return element;
 }

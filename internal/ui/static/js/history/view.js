@@ -28,7 +28,7 @@ export function historyView(params, signal) {
 
   /** @param {SpineEntry} entry */
   function folder(entry) {
-    const element = button(`${entry.merged ? "▾" : "▸"} ${count(entry.brought, "commit")} by ${count(entry.authors, "person", "people")}`, async () => {
+    const element = button([`${entry.merged ? "▾" : "▸"} ${count(entry.brought, "commit")}`, h("span", "tip", `by ${count(entry.authors, "person", "people")}`)], async () => {
       entry.merged = entry.merged ? null : await call("merged", { commit: entry.commit }, signal);
       draw();
     }, "small");
@@ -45,8 +45,8 @@ export function historyView(params, signal) {
       h("li", { "data-commit": row.commit, "aria-current": String(row.commit === chosen) },
         drawCrossing(crossings[i], lanes, (row.parents?.length ?? 0) > 1),
         h("button", { className: "entry", onclick: () => choose(row) },
-          h("span", {}, h("span", "subject", subject(row.message)), names.map(([name, commit]) => commit === row.commit && h("span", { className: "chip", title: name }, visible(name)))),
-          byline(row)),
+          h("span", "subject", subject(row.message)),
+          h("span", "under", names.map(([name, commit]) => commit === row.commit && h("span", { className: "chip", title: name }, visible(name))), byline(row))),
         row.main && row.entry.brought > 2 && folder(row.entry))),
       older && h("li", "more", button("Show older commits", async () => {
         spine.push(...(await call("history", { from: older }, nextList())).commits);
@@ -56,7 +56,8 @@ export function historyView(params, signal) {
 
   async function refresh() {
     const part = await call("history", { from }, nextList());
-    [spine, names] = [part.commits, Object.entries(part.names)];
+    names = Object.entries(part.names);
+    if (part.commits[0].commit !== spine[0]?.commit) spine = part.commits; // otherwise what was unfolded stays so
     const branch = select(names.map(([name]) => [name, name]), from || now.status.branch);
     branch.ariaLabel = "Branch";
     branch.onchange = () => (location.hash = address("history", { from: branch.value }));

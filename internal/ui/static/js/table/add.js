@@ -1,7 +1,7 @@
 // The form that adds a row.
 import { call } from "../api.js";
 import { ask, toast } from "../dialog.js";
-import { fill, h, labelled, rowsAddress } from "../dom.js";
+import { button, fill, h, labelled, rowsAddress } from "../dom.js";
 import { visible } from "../format.js";
 import { changing } from "../state.js";
 import { field } from "./field.js";
@@ -14,13 +14,15 @@ import { picker } from "./picker.js";
  */
 export async function askNewRow(table, { columns, parents }, filters) {
   const fields = new Map(columns.map((c) => [c.name, field(c.type, filters.find((f) => f.column === c.name && f.op === "is")?.value ?? null)]));
-  const controls = [...fields].map(([name, { input, hint, extra }], i) => {
+  const controls = [...fields].map(([name, { input, hint, extra, set }], i) => {
     const column = columns[i];
     const link = parents.find((l) => l.columns.includes(name));
     input.required = column.required && !column.default && !extra;
     const caption = [visible(name), column.required && !column.default && h("span", { className: "required", "aria-hidden": "true" })];
     const about = link ? `One of ${link.table}: type any word to find it` : hint;
-    const control = labelled(caption, input, [h("span", {}, about, column.default && `. If blank: ${column.default}`), extra]);
+    const madeUp = column.key && !link && !column.default && ["UUID", "VARCHAR(36)"].includes(column.type);
+    const aside = madeUp ? button("Make up an ID", () => set(crypto.randomUUID()), "small") : extra;
+    const control = labelled(caption, input, [h("span", {}, about, column.default && `. If blank: ${column.default}`), aside]);
     if (link) control.firstChild?.after(picker(input, link, name, (values) => link.columns.forEach((c, n) => fields.get(c)?.set(values[n]))));
     return control;
   });
@@ -31,7 +33,7 @@ export async function askNewRow(table, { columns, parents }, filters) {
   /** @param {HTMLElement | null} submitter */
   async function action(submitter) {
     const cells = Object.fromEntries([...fields].map(([name, f]) => [name, f.value()]).filter(([, cell]) => cell !== null));
-    const { values } = await changing(call("insert", { table, cells }));
+    const row = await changing(call("insert", { table, cells }));
     if (submitter === another) {
       // What the rows belong to, such as their sample, usually stays the same.
       const stays = parents[0]?.columns ?? [];
@@ -41,7 +43,7 @@ export async function askNewRow(table, { columns, parents }, filters) {
       fill(said, `${++added} added so far.`);
       return false;
     }
-    const key = columns.filter((c) => c.key).map((c) => c.name);
+    const [key, values] = [columns.filter((c) => c.key).map((c) => c.name), row.cells.filter((_, i) => columns[i].key)];
     toast("good", "The row was added", key.length > 0 ? [". ", h("a", { href: rowsAddress(table, key, values) }, "Show it")] : " at the end of the table.");
     return true;
   }

@@ -38,6 +38,19 @@ export function field(type, initial) {
     adjust();
   }
 
+  /**
+   * Replaces the value with what was typed before the control had the focus, and reports whether it could.
+   * @param {string} text
+   */
+  function typeIn(text) {
+    const meant = type === "BOOLEAN" ? text.replace(/^y(es?)?$/i, "1").replace(/^no?$/i, "0") : text;
+    const before = input.value;
+    input.value = meant;
+    if (input.value !== meant) input.value = before;
+    input.dispatchEvent(new Event("input"));
+    return input.value === meant;
+  }
+
   /** @returns {Cell} */
   function value() {
     if (input.validity.badInput) throw new Error("The date is incomplete.");
@@ -57,5 +70,5 @@ export function field(type, initial) {
     input.form?.requestSubmit();
   });
   set(initial);
-  return { input, extra, hint: hintFor(type), set, value };
+  return { input, extra, hint: hintFor(type), set, typeIn, value };
 }

@@ -1,6 +1,6 @@
 // A page of rows, with a selected cell that moves as in a spreadsheet.
 import { button, fill, h } from "../dom.js";
-import { isNumber, showCell, visible } from "../format.js";
+import { aligned, isNumber, showTitled, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { editCell } from "./editor.js";
 
@@ -20,6 +20,8 @@ export function grid(table, on) {
   let page;
   let [key, column] = ["", 0];
   let editing = false;
+  /** @type {string[]} Keys that were pressed before there was an editor for them, as while the last one was saving. */
+  const typed = [];
   /** What is to be drawn once the editor has closed, so that the rows don't move under it. */
   let postponed = () => {};
 
@@ -44,25 +46,36 @@ export function grid(table, on) {
     selected()?.scrollIntoView({ block: "nearest", inline: "nearest" });
   }
 
-  /** @param {string} [typed] */
-  async function edit(typed) {
+  async function edit() {
     if (editing || !selected()) return;
     editing = true;
-    const direction = await editCell(selected(), table, page, page.rows[position()], column, typed).finally(() => (editing = false));
+    const [row, before] = [page.rows[position()], key];
+    const direction = await editCell(selected(), table, page, row, column, typed).finally(() => (editing = false));
+    if (key === before) key = row.key; // it changes with the row's declared key
     if (direction) move(direction);
     postponed();
     if (document.activeElement === document.body) cells.focus({ preventScroll: true });
+    while (typed.length > 0 && !editing) press(typed.shift() ?? "");
+  }
+
+  /**
+   * Acts on a key, and reports whether it is one of the grid's.
+   * @param {string} pressed
+   */
+  function press(pressed) {
+    if (steps[pressed]) move(pressed);
+    else if (pressed === " ") select(position(), column, true);
+    else if (pressed === "Enter" || pressed === "F2") edit();
+    else if (!selected() || pressed.length > 1 && pressed !== "Delete" && pressed !== "Backspace") return false;
+    else {
+      typed.unshift(pressed);
+      edit();
+    }
+    return true;
   }
 
   cells.onkeydown = (event) => {
-    if (event.target !== cells || event.metaKey || event.ctrlKey && !event.altKey) return;
-    if (steps[event.key]) move(event.key);
-    else if (event.key === "Enter" || event.key === "F2") edit();
-    else if (event.key === "Delete" || event.key === "Backspace") edit("");
-    else if (event.key === " ") select(position(), column, true);
-    else if (event.key.length === 1) edit(event.key);
-    else return;
-    event.preventDefault();
+    if (event.target === cells && !editing && !event.metaKey && !(event.ctrlKey && !event.altKey) && press(event.key)) event.preventDefault();
   };
 
   /**
@@ -78,16 +91,14 @@ export function grid(table, on) {
   /**
    * @param {Row} row
    * @param {number} r
+   * @param {Column[]} columns
    */
-  function line(row, r) {
+  function line(row, r, columns) {
     const opener = h("th", {}, named("Open this row", button(icon("open"), () => select(r, column, true), "quiet")));
     return h("tr", row.new ? "added" : "", opener, row.cells.map((cell, c) => {
-      const { type } = page.columns[c];
-      const title = row.titles?.[c];
-      const className = [isNumber(type) && !title && "number", row.changed?.includes(c) && "changed"].filter(Boolean).join(" ");
-      return h("td", { className, onmousedown: () => select(r, c), ondblclick: () => edit() },
-        h("div", {}, title && (cell?.length ?? 0) > 20 ? h("span", { title: cell ?? "" }, visible(cell?.slice(0, 8) ?? ""), "…") : showCell(cell, type),
-          title && h("small", {}, visible(title))));
+      const { type } = columns[c];
+      const className = [isNumber(type) && "number", row.changed?.includes(c) && "changed"].filter(Boolean).join(" ");
+      return h("td", { className, onmousedown: () => select(r, c), ondblclick: () => edit() }, h("div", {}, showTitled(cell, type, row.titles?.[c])));
     }));
   }
 
@@ -99,10 +110,10 @@ export function grid(table, on) {
     postponed = editing ? () => draw(next, search) : () => {};
     if (editing) return;
     page = next;
-    const linked = page.columns.map((c, i) => (page.rows.some((row) => row.titles?.[i]) ? { ...c, type: "TEXT" } : c));
+    const columns = aligned(page.columns, page.rows);
     fill(cells,
-      h("thead", {}, h("tr", {}, h("th"), linked.map((c) => heading(c, search)), h("th", "filler"))),
-      h("tbody", {}, page.rows.map(line)));
+      h("thead", {}, h("tr", {}, h("th"), columns.map((c) => heading(c, search)), h("th", "filler"))),
+      h("tbody", {}, page.rows.map((row, r) => line(row, r, columns))));
     select(position(), column);
   }
 

@@ -37,7 +37,9 @@ export function picker(input, link, column, pick) {
       const whole = positions.some((i) => row.clipped?.includes(i)) ? await call("row", { table: link.table, key: row.key }) : row;
       pick(positions.map((i) => whole.cells[i]));
     };
-    return h("div", { role: "option", onclick }, h("span", {}, visible(row.title ?? "")), h("small", {}, visible(positions.map((i) => row.cells[i]).join(", "))));
+    const rest = row.cells.map((cell, i) => row.titles?.[i] ?? cell).filter((cell, i) => cell && !positions.includes(i) && !row.title?.includes(cell));
+    return h("div", { role: "option", onclick }, h("span", {}, visible(row.title ?? ""), " ", h("small", {}, visible(rest.join(" · ")))),
+      h("small", {}, visible(positions.map((i) => row.cells[i]).join(", "))));
   }
 
   /** @param {string} text */

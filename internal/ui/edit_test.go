@@ -1,0 +1,177 @@
+package ui
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"tabletrail"
+	"tabletrail/internal/inspect"
+)
+
+func set(table string, row shownRow, column string, was, value any) object {
+	return object{"table": table, "key": row.Key, "column": column, "was": was, "value": value}
+}
+
+func TestValuesComeBackExactly(t *testing.T) {
+	l := start(t, `CREATE TABLE t (i INTEGER, r REAL, d DECIMAL(5,2), s TEXT, b BLOB, yes BOOLEAN, at TIMESTAMP, j JSON);
+		INSERT INTO t VALUES (9223372036854775807, 0.1 + 0.2, 1.10, '', x'00ff', 1, '2026-03-01T14:30+02:00', '{"a": 1}'), (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)`)
+	rows := l.rows("t")
+	equal(t, rows[0].Cells, `["9223372036854775807","0.30000000000000004","1.1","","00ff","1","2026-03-01 12:30:00","{\"a\": 1}"]`)
+	equal(t, rows[1].Cells, `[null,null,null,null,null,null,null,null]`)
+	for i, name := range strings.Fields("i r d s b yes at j") {
+		ask[shownRow](l, "update", set("t", rows[1], name, nil, rows[0].Cells[i]))
+	}
+	l.holds("SELECT count(*) FROM (SELECT DISTINCT * FROM t)", "1")
+	equal(t, l.rows("t")[1].Changed, "[0,1,2,3,4,5,6,7]")
+	l.refuses("update", set("t", rows[0], "i", "9223372036854775807", "9223372036854775808"), "i: ")
+	l.refuses("update", set("t", rows[0], "r", "0.30000000000000004", "3,5"), "3,5")
+	l.refuses("update", set("t", rows[0], "s", nil, "x"), "stale") // empty text is not NULL
+}
+
+func TestALongValueIsClippedButNeverSavedSo(t *testing.T) {
+	l := start(t, "CREATE TABLE t (s TEXT); INSERT INTO t VALUES ('x' || replace(hex(zeroblob(200)), '0', 'é'))")
+	row := l.rows("t")[0]
+	if *row.Cells[0] != "x"+strings.Repeat("é", glance/2-1)+"…" || len(row.Clipped) != 1 {
+		t.Errorf("got %s, clipped %v", *row.Cells[0], row.Clipped)
+	}
+	l.refuses("update", set("t", row, "s", row.Cells[0], *row.Cells[0]+"!"), "stale")
+	whole := *ask[shownRow](l, "row", object{"table": "t", "key": row.Key}).Cells[0]
+	ask[shownRow](l, "update", set("t", row, "s", whole, whole+"!"))
+	l.holds("SELECT length(s) FROM t", "402")
+}
+
+func TestAWriteNeverReplacesWhatWasNotSeen(t *testing.T) {
+	l := start(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER); INSERT INTO t VALUES (1, 5, 5), (2, 5, 5)")
+	rows, version := l.rows("t"), l.now().Version
+	l.exec("UPDATE t SET a = 6 WHERE id = 1; DELETE FROM t WHERE id = 2")
+	l.refuses("update", set("t", rows[0], "a", "5", "7"), "stale")
+	l.refuses("update", set("t", rows[1], "a", "5", "7"), "stale")
+	l.refuses("delete", object{"table": "t", "key": rows[0].Key, "seen": rows[0].Seen}, "stale")
+	l.refuses("discard", object{"seen": version}, "stale")
+	ask[shownRow](l, "update", set("t", rows[0], "b", "5", "7"))
+	l.holds("SELECT a || b FROM t", "67")
+	ask[nothing](l, "discard", object{"table": "t", "seen": l.now().Version})
+	l.holds("SELECT sum(a + b) FROM t", "20")
+}
+
+func TestNoCountIsLostBesideOtherWriters(t *testing.T) {
+	l := start(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 0)")
+	const each = 15
+	var writers sync.WaitGroup
+	for _, page := range []*laptop{l, l, serve(t, l.db.Dir())} {
+		writers.Go(func() {
+			for done := 0; done < each; {
+				row := page.rows("t")[0]
+				_, refused := try[shownRow](page, "update", set("t", row, "n", row.Cells[1], strconv.Itoa(must(strconv.Atoi(*row.Cells[1]))+1)))
+				if refused == nil {
+					done++
+				} else if refused.Kind != "stale" {
+					t.Error(refused.Error)
+					return
+				}
+			}
+		})
+	}
+	for range each {
+		l.exec("UPDATE t SET n = n + 1")
+		must(l.db.Internal().Collect(t.Context()))
+	}
+	writers.Wait()
+	l.holds("SELECT n FROM t", fmt.Sprint(4*each))
+}
+
+func TestRowsKeepTheRules(t *testing.T) {
+	l := start(t, `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, depth REAL DEFAULT 1.5 CHECK (depth > 0));
+		CREATE TABLE visits (site INTEGER REFERENCES sites ON DELETE CASCADE ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED)`)
+	add := func(table string, cells object) object { return object{"table": table, "cells": cells} }
+	site := ask[shownRow](l, "insert", add("sites", object{"name": "Weir"}))
+	if len(*site.Cells[0]) != 15 || *site.Cells[2] != "1.5" || !site.New {
+		t.Errorf("the new row is %s", must(json.Marshal(site)))
+	}
+	l.refuses("insert", add("sites", object{}), "name")
+	l.refuses("insert", add("sites", object{"name": "Weir"}), "Weir")
+	l.refuses("insert", add("sites", object{"name": "Ford", "depth": "-1"}), "depth > 0")
+	l.refuses("insert", add("sites", object{"nam": "Ford"}), "no column nam")
+	l.refuses("insert", add("visits", object{"site": "9"}), "sites")
+	for range 2 {
+		equal(t, ask[shownRow](l, "insert", add("visits", object{"site": site.Cells[0]})).Titles, `{"0":"Weir"}`)
+	}
+	site = ask[shownRow](l, "update", set("sites", site, "id", site.Cells[0], "4"))
+	l.holds("SELECT sum(site) FROM visits", "8")
+
+	request := object{"table": "sites", "key": site.Key, "seen": site.Seen, "trial": true}
+	if effects := ask[[]inspect.Summary](l, "delete", request); len(effects) != 2 || effects[1].Deleted != 2 {
+		t.Errorf("deleting would do %+v", effects)
+	}
+	l.holds("SELECT count(*) FROM visits", "2")
+	request["trial"] = false
+	ask[[]inspect.Summary](l, "delete", request)
+	l.holds("SELECT count(*) FROM visits", "0")
+}
+
+func TestACellsPast(t *testing.T) {
+	for _, key := range []string{"PRIMARY KEY", ""} {
+		l := start(t, "CREATE TABLE t (id INTEGER "+key+", n INTEGER, note TEXT); INSERT INTO t VALUES (1, 5, NULL), (2, 5, NULL)")
+		for _, script := range []string{"UPDATE t SET n = 9 WHERE id = 2", "UPDATE t SET n = NULL WHERE id = 1", "UPDATE t SET note = 'x'", "UPDATE t SET n = 7"} {
+			l.commit(script)
+		}
+		l.exec("ALTER TABLE t RENAME COLUMN n TO m; ALTER TABLE t RENAME TO u; ALTER TABLE u ADD COLUMN fresh TEXT")
+		for column, want := range map[string]string{"m": `["7",null,"5"]`, "fresh": "null"} {
+			var values []cell
+			for _, event := range ask[[]cellEvent](l, "past", object{"table": "u", "key": l.rows("u")[0].Key, "column": column}) {
+				values = append(values, event.Value)
+			}
+			equal(t, values, want)
+		}
+	}
+}
+
+func TestTheSQLBoxSavesOnlyWhenTold(t *testing.T) {
+	l := start(t, "CREATE TABLE t (a INTEGER); INSERT INTO t VALUES (1), (2)")
+	endless := ask[sqlResult](l, "sql", object{"sql": "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT n FROM s"})
+	if len(endless.Rows) != sqlRows || !endless.More || endless.Unsaved {
+		t.Errorf("an endless query gave %d rows", len(endless.Rows))
+	}
+	for script, changed := range map[string]int64{
+		"UPDATE t SET a = 9": 2, "BEGIN; DELETE FROM t; COMMIT": -1, "DELETE FROM t; /* */ end": -1, "SAVEPOINT s; DELETE FROM t; RELEASE s": 2, "DROP TABLE t": 0,
+	} {
+		if result := ask[sqlResult](l, "sql", object{"sql": script}); !result.Unsaved || result.Changed != changed || !l.now().Status.Clean {
+			t.Errorf("%s gave %+v", script, result)
+		}
+	}
+	l.refuses("sql", object{"sql": "BEGIN; DELETE FROM t", "write": true}, "doesn't end")
+	ask[sqlResult](l, "sql", object{"sql": "UPDATE t SET a = 9", "write": true})
+	l.holds("SELECT sum(a) FROM t", "18")
+}
+
+func TestEachFormatComesBack(t *testing.T) {
+	l := start(t, "CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('007', 9007199254740993), ('=1+1', NULL)")
+	type imported struct {
+		tabletrail.Imported
+		Preview []tableChanges
+	}
+	path := func(options object) string {
+		return "import?options=" + url.QueryEscape(string(must(json.Marshal(options))))
+	}
+	for _, format := range strings.Fields("csv tsv xlsx jsonl parquet sqlite") {
+		header, file, refused := l.post("export", must(json.Marshal(object{"table": "t", "name": "t." + format})))
+		if refused != nil || !strings.Contains(must(url.PathUnescape(header.Get("Trail-Exported"))), `"rows":2`) {
+			t.Fatalf("%s: %+v, %v", format, refused, header)
+		}
+		l.exec("CREATE TABLE u (id TEXT PRIMARY KEY, n INTEGER)")
+		options := object{"table": "u", "name": "t." + format, "mode": "insert", "trial": true}
+		equal(t, ask[imported](l, path(options), file).Preview[0].Rows[0].New, `["007","9007199254740993"]`)
+		l.holds("SELECT count(*) FROM u", "0")
+		options["trial"] = false
+		ask[imported](l, path(options), file)
+		l.holds("SELECT count(*) FROM t JOIN u ON t.id = u.id AND t.n IS u.n", "2")
+		l.exec("DROP TABLE u")
+	}
+	l.refuses("export", object{"table": "t", "name": "t.doc"}, "not a format")
+	l.refuses(path(object{"table": "t", "name": "t.csv", "mode": "merge"}), make([]byte, 8<<20), "not insert, update or replace")
+}

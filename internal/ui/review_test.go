@@ -1,0 +1,185 @@
+package ui
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"tabletrail"
+	"tabletrail/internal/chunk"
+	"tabletrail/internal/inspect"
+)
+
+const counts = `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT);
+	INSERT INTO t VALUES (1, 1, NULL), (2, 2, NULL), (3, 3, NULL), (9007199254740993, 9007199254740995, NULL)`
+
+func TestSafetyFollowsTheWork(t *testing.T) {
+	ana := start(t, counts)
+	ana.is(laptopOnly)
+	ask[nothing](ana, "connect", object{"remote": "a typing error"})
+	ben, host := ana.share()
+	ana.refuses("connect", object{"remote": t.TempDir()}, "already")
+	ana.is(saved)
+	ana.exec("UPDATE t SET n = 10 WHERE id = 1")
+	ana.is(uncommitted)
+	ana.refuses("sync", nil, "uncommitted")
+	ask[tabletrail.CommitResult](ana, "commit", object{"message": "Recount"})
+	ana.is(laptopOnly)
+	must(0, os.Rename(host, host+"-away"))
+	ana.refuses("sync", nil, "unreachable")
+	ana.is(laptopOnly)
+	must(0, os.Rename(host+"-away", host))
+
+	backup := t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(host)))
+	must(ana.db.Sync(t.Context(), tabletrail.SyncOptions{})) // as from the command line
+	ana.is(saved)
+
+	ben.commit("UPDATE t SET n = 11 WHERE id = 1")
+	equal(t, ask[syncResult](ben, "sync", nil), `{"outcome":"in-review","conflicts":1,"decided":0,"behind":""}`)
+	ben.is(inReview)
+	serve(t, ben.db.Dir()).is(inReview)
+	ben.commit("UPDATE t SET n = 12 WHERE id = 2")
+	ben.is(laptopOnly)
+
+	must(0, ana.db.Switch(t.Context(), "idea", true))
+	ana.commit("DELETE FROM t")
+	must(0, ana.db.Switch(t.Context(), "main", false))
+	equal(t, ana.now().Elsewhere, `["idea"]`)
+
+	must(0, os.RemoveAll(host))
+	must(0, os.CopyFS(host, os.DirFS(backup)))
+	ana.refuses("waiting", object{"fetch": true}, "lost")
+	ana.is(unknown)
+}
+
+func TestSafetyAfterALinkHasDied(t *testing.T) {
+	head := chunk.Hash{1}
+	landed := tabletrail.SyncReport{Commit: head.String(), Outcome: tabletrail.Landed}
+	clashed := tabletrail.SyncReport{Commit: head.String(), Outcome: tabletrail.InReview}
+	earlier := tabletrail.SyncReport{Commit: chunk.Hash{2}.String(), Outcome: tabletrail.Landed}
+	for name, c := range map[string]struct {
+		unsaved int
+		memory  syncMemory
+		want    safety
+	}{
+		"before the answer":            {1, syncMemory{unanswered: true, saved: earlier}, unknown},
+		"but a later fetch saw it":     {0, syncMemory{unanswered: true}, saved},
+		"after the answer":             {1, syncMemory{saved: landed}, saved},
+		"after the answer of a review": {1, syncMemory{saved: clashed}, inReview},
+		"and then came another commit": {1, syncMemory{saved: earlier}, laptopOnly},
+	} {
+		status := &tabletrail.Status{Head: head, Clean: true, Shared: true, Upstream: "origin/main", Unsaved: c.unsaved, Ahead: c.unsaved}
+		if got := safetyOf(status, c.memory); got != c.want {
+			t.Errorf("%s: %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestTheDesk(t *testing.T) {
+	ana := start(t, counts)
+	ben, _ := ana.share()
+	ana.commit("UPDATE t SET n = n + 10 WHERE id < 9; DELETE FROM t WHERE id > 9")
+	ben.commit("UPDATE t SET n = n + 20")
+	ask[syncResult](ana, "sync", nil)
+	ask[syncResult](ben, "sync", nil)
+	reviews := ask[[]tabletrail.Review](ana, "waiting", object{"fetch": true})
+	if len(reviews) != 1 || reviews[0].Author != "Ben" {
+		t.Fatalf("waiting: %+v", reviews)
+	}
+	equal(t, ask[diffSummary](ana, "diff", object{"commit": reviews[0].Head, "since": "origin/main"}).Tables[0].Counts, `{"added":0,"changed":4,"deleted":0,"cells":4}`)
+	ask[reviewResult](ana, "review", nil)
+	ana.is(merging)
+	ana.refuses("commit", object{"message": "Too soon"}, "conflict rows remain")
+
+	page := ask[clashesPage](ana, "clashes", nil)
+	equal(t, page.Facets["kind"], `{"cell":3,"delete":1}`)
+	first, whole := page.Clashes[0], page.Clashes[3]
+	equal(t, []any{first.Lines, first.OurAuthor, first.TheirAuthor}, `[[{"column":"n","type":"INTEGER","sides":["1","11","21"]}],"Ana","Ben"]`)
+	equal(t, []any{whole.Key, whole.Absent, whole.Lines[1].Sides}, `[[{"column":"id","value":"9007199254740993"}],[false,true,false],["9007199254740995",null,"9007199254741015"]]`)
+
+	cells := object{"facets": object{"kind": "cell"}}
+	ana.refuses("settle", object{"filter": cells, "take": "theirs"}, "stale") // without a preview
+	ana.refuses("settle", object{"take": "value", "value": "5", "trial": true}, "one cell")
+	trial := ask[settlement](ana, "settle", object{"filter": cells, "take": "theirs", "trial": true})
+	equal(t, []any{trial.Settled, trial.Remaining, trial.Preview[0].Rows[0].New}, `[3,1,["1","21",null]]`)
+	one := object{"filter": object{"id": first.ID}, "seen": first.Seen, "take": "value", "value": "many"}
+	ana.refuses("settle", one, "many")
+	one["value"] = "16"
+	ask[settlement](ana, "settle", one)
+	ana.refuses("settle", one, "stale")
+	ana.refuses("settle", object{"filter": cells, "take": "theirs", "seen": trial.Seen}, "stale")
+	ask[shownRow](ana, "update", set("t", ana.rows("t")[0], "note", nil, "checked"))
+	trial = ask[settlement](ana, "settle", object{"take": "theirs", "trial": true})
+	ask[settlement](ana, "settle", object{"take": "theirs", "seen": trial.Seen})
+	ask[tabletrail.CommitResult](ana, "commit", object{"message": "Settle"})
+	ask[syncResult](ana, "sync", nil)
+
+	if result := ask[syncResult](ben, "sync", nil); result.Decided != 4 {
+		t.Errorf("Ben's sync: %+v", result)
+	}
+	ben.is(saved)
+	ben.holds("SELECT group_concat(n) || max(note) FROM t", "16,22,23,9007199254741015checked")
+	d := ask[decisionsPage](ben, "decisions", object{"mine": true}).Decisions[0]
+	equal(t, []any{d.By.Author, d.Take, d.Result, d.Mine}, `["Ana","value","16","theirs"]`)
+	ask[nothing](ben, "sign", object{"name": "Cleo"})
+	equal(t, ask[decisionsPage](ben, "decisions", object{"mine": true}).Decisions, "[]")
+}
+
+func TestEveryKindOfClashIsShownAndSettled(t *testing.T) {
+	for kind, scripts := range map[string][2]string{
+		"unique":      {"INSERT INTO p VALUES (2, 'x', 1, 9)", "INSERT INTO p VALUES (3, 'x', 1, 9)"},
+		"check":       {"UPDATE p SET low = 6", "UPDATE p SET high = 4"},
+		"foreign_key": {"DELETE FROM p", "INSERT INTO c VALUES (1, 'new')"},
+		"not_null":    {"ALTER TABLE p ALTER COLUMN code SET NOT NULL", "INSERT INTO p VALUES (2, NULL, 1, 9)"},
+		"schema":      {"ALTER TABLE p RENAME COLUMN low TO a", "ALTER TABLE p RENAME COLUMN low TO b"},
+		"cell":        {"UPDATE c SET note = ''", "UPDATE c SET note = NULL"},
+	} {
+		for _, take := range []string{"ours", "theirs"} {
+			l := start(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, code TEXT UNIQUE, low INTEGER, high INTEGER, CHECK (low < high));
+				CREATE TABLE c (p INTEGER REFERENCES p, note TEXT); INSERT INTO p VALUES (1, 'a', 1, 9); INSERT INTO c VALUES (NULL, 'old')`)
+			must(0, l.db.Switch(t.Context(), "other", true))
+			l.commit(scripts[1])
+			must(0, l.db.Switch(t.Context(), "main", false))
+			l.commit(scripts[0])
+			must(l.db.Merge(t.Context(), "", "other"))
+			c := ask[clashesPage](l, "clashes", nil).Clashes[0]
+			if c.Kind != kind || len(c.Lines) == 0 {
+				t.Errorf("%s is shown as %+v", kind, c)
+			}
+			if left := ask[settlement](l, "settle", object{"filter": object{"id": c.ID}, "seen": c.Seen, "take": take}).Remaining; left != 0 {
+				t.Errorf("%s: taking %s leaves %d", kind, take, left)
+			}
+			ask[tabletrail.CommitResult](l, "commit", object{"message": "Settle"})
+		}
+	}
+}
+
+func TestHistoryFoldsAWideMerge(t *testing.T) {
+	l := start(t, counts)
+	var branches []string
+	for i := range 8 {
+		branches = append(branches, fmt.Sprint("laptop", i))
+		must(0, l.db.Switch(t.Context(), branches[i], true))
+		l.commit(fmt.Sprintf("INSERT INTO t VALUES (1%d, 0, NULL)", i))
+		l.commit(fmt.Sprintf("UPDATE t SET n = 1 WHERE id = 1%d", i))
+		must(0, l.db.Switch(t.Context(), "main", false))
+	}
+	l.commit("WITH RECURSIVE s(n) AS (SELECT 100 UNION ALL SELECT n + 1 FROM s WHERE n < 169) INSERT INTO t SELECT n, n, NULL FROM s")
+	must(l.db.Merge(t.Context(), "", branches...))
+	part := ask[spinePart](l, "history", nil)
+	top := part.Commits[0]
+	if len(part.Commits) != 4 || top.Brought != 16 || top.Merged != nil || part.Names["main"] != top.Hash {
+		t.Fatalf("the history is %+v", part)
+	}
+	for pair := range slices.Chunk(ask[[]inspect.Entry](l, "merged", object{"commit": top.Hash}), 2) {
+		if pair[0].Parents[0] != pair[1].Hash {
+			t.Errorf("%q doesn't stand beside its parent", pair[0].Message)
+		}
+	}
+	rest := ask[tableChanges](l, "diff-rows", object{"commit": part.Commits[1].Hash, "table": "t", "skip": diffPage})
+	equal(t, []any{len(rest.Rows), rest.Rows[0].New, rest.More}, `[20,["150","150",null],false]`)
+	ask[tabletrail.MergeResult](l, "revert", object{"commit": part.Commits[1].Hash})
+	l.holds("SELECT count(*) FROM t", "12")
+}

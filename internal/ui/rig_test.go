@@ -1,0 +1,148 @@
+package ui
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tabletrail"
+)
+
+type object = map[string]any
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A laptop is a server, and beside it the same database as the command line would have it open.
+type laptop struct {
+	t testing.TB
+	*Server
+	db *tabletrail.DB
+}
+
+func serve(t testing.TB, dir string) *laptop {
+	s := must(Listen(dir, 0))
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- s.Serve(ctx) }()
+	t.Cleanup(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+	return &laptop{t: t, Server: s}
+}
+
+func serveDB(t testing.TB, db *tabletrail.DB, name string) *laptop {
+	t.Cleanup(func() { db.Close() })
+	must(0, db.Configure(map[string]string{"user.name": name}))
+	l := serve(t, db.Dir())
+	l.db = db
+	return l
+}
+
+// start makes a database whose one commit is what a script does.
+func start(t *testing.T, script string) *laptop {
+	t.Setenv("TABLETRAIL_AUTHOR", "")
+	l := serveDB(t, must(tabletrail.Init(t.Context(), t.TempDir())), "Ana")
+	l.commit(script)
+	return l
+}
+
+// share syncs the laptop with a new host, and returns another laptop that is cloned from that.
+func (l *laptop) share() (other *laptop, host string) {
+	host = l.t.TempDir()
+	ask[nothing](l, "connect", object{"remote": host})
+	ask[syncResult](l, "sync", nil)
+	return serveDB(l.t, must(tabletrail.Clone(l.t.Context(), host, l.t.TempDir(), tabletrail.CloneOptions{})), "Ben"), host
+}
+
+func (l *laptop) exec(script string) { must(l.db.Exec(l.t.Context(), script)) }
+
+func (l *laptop) commit(script string) {
+	l.exec(script)
+	must(l.db.Commit(l.t.Context(), script))
+}
+
+// holds checks a query's one value.
+func (l *laptop) holds(query, want string) {
+	l.t.Helper()
+	var got string
+	if must(0, l.db.SQL().QueryRow(query).Scan(&got)); got != want {
+		l.t.Errorf("%s gives %s, want %s", query, got, want)
+	}
+}
+
+func (l *laptop) post(name string, body []byte) (header http.Header, content []byte, refused *failure) {
+	response := must(http.Post(l.URL()+"api/"+name, "application/json", bytes.NewReader(body)))
+	defer response.Body.Close()
+	if content = must(io.ReadAll(response.Body)); response.StatusCode != http.StatusOK {
+		must(0, json.Unmarshal(content, &refused))
+	}
+	return response.Header, content, refused
+}
+
+func try[Out any](l *laptop, name string, in any) (out Out, refused *failure) {
+	body, raw := in.([]byte)
+	if !raw {
+		body = must(json.Marshal(in))
+	}
+	_, content, refused := l.post(name, body)
+	if refused == nil {
+		must(0, json.Unmarshal(content, &out))
+	}
+	return out, refused
+}
+
+// ask makes a call that must succeed.
+func ask[Out any](l *laptop, name string, in any) Out {
+	l.t.Helper()
+	out, refused := try[Out](l, name, in)
+	if refused != nil {
+		l.t.Fatalf("%s: %s", name, refused.Error)
+	}
+	return out
+}
+
+// refuses makes a call that must fail with this kind or these words, and change nothing.
+func (l *laptop) refuses(name string, in any, want string) {
+	l.t.Helper()
+	before := l.now().Version
+	if _, refused := try[any](l, name, in); refused == nil || refused.Kind != want && !strings.Contains(refused.Error, want) {
+		l.t.Errorf("%s gave %+v, want %q", name, refused, want)
+	}
+	if l.now().Version != before {
+		l.t.Errorf("%s changed the database, although it failed", name)
+	}
+}
+
+func (l *laptop) now() pageStatus { return ask[pageStatus](l, "status", nil) }
+
+func (l *laptop) is(want safety) {
+	l.t.Helper()
+	if got := l.now().Safety; got != want {
+		l.t.Errorf("the work is %q, want %q", got, want)
+	}
+}
+
+func (l *laptop) rows(table string) []shownRow {
+	l.t.Helper()
+	return ask[rowsPage](l, "rows", object{"table": table, "limit": 100}).Rows
+}
+
+// equal compares a value with its JSON.
+func equal(t testing.TB, got any, want string) {
+	t.Helper()
+	if text := string(must(json.Marshal(got))); text != want {
+		t.Errorf("got  %s\nwant %s", text, want)
+	}
+}
