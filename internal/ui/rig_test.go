@@ -83,7 +83,8 @@ func (l *laptop) holds(query, want string) {
 }
 
 func (l *laptop) post(name string, body []byte) (header http.Header, content []byte, refused *failure) {
-	response := must(http.Post(l.URL()+"api/"+name, "application/json", bytes.NewReader(body)))
+	response, err := http.Post(l.URL()+"api/"+name, "application/json", bytes.NewReader(body))
+	must(0, err)
 	defer response.Body.Close()
 	if content = must(io.ReadAll(response.Body)); response.StatusCode != http.StatusOK {
 		must(0, json.Unmarshal(content, &refused))

@@ -78,8 +78,8 @@ func (s *span) inOrder(ctx context.Context, q Query, deadline time.Time) (*Page,
 	start := at
 	for stripes, size := 1, int64(q.Limit); at < s.len() && len(page.Rows) < q.Limit; stripes, size = runtime.GOMAXPROCS(0), stripeRows {
 		found := make([][]Row, stripes)
-		err := table.Each(ctx, stripes, func(_ context.Context, i int) error {
-			return s.read(at+int64(i)*size, size, falling, func(row *table.Row, cells, entry []byte) bool {
+		err := table.Each(ctx, stripes, func(ctx context.Context, i int) error {
+			return s.read(ctx, at+int64(i)*size, size, falling, func(row *table.Row, cells, entry []byte) bool {
 				found[i] = append(found[i], keep(row, cells, entry))
 				return len(found[i]) < q.Limit
 			})

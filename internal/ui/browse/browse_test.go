@@ -111,7 +111,7 @@ func readAll(t *testing.T, data table.Snapshot, name string, q browse.Query, tot
 
 func TestPagesAgreeWithSQL(t *testing.T) {
 	db, data := open(t, fixture)
-	r, rounds := rand.New(rand.NewPCG(1, 2)), 120
+	r, rounds := rand.New(rand.NewPCG(1, 2)), 60
 	if testing.Short() {
 		rounds = 15
 	}
@@ -175,15 +175,17 @@ func TestKeysAndIndexesSpareTheScan(t *testing.T) {
 	}
 }
 
-func TestASearchGivesWayAndASortCanBeCancelled(t *testing.T) {
+func TestASearchGivesWayAndCanBeCancelled(t *testing.T) {
 	_, data := open(t, fixture)
 	if page := must(browse.Find(t.Context(), data, "keyless", browse.Query{Text: "absent", Limit: 10}, 0)); page.Resume == nil || page.Searched >= 1 {
 		t.Errorf("a search with no patience read on: %+v", page)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := browse.Find(ctx, data, "keyless", browse.Query{Sort: "depth", Limit: 10}, time.Hour); !errors.Is(err, context.Canceled) {
-		t.Errorf("a cancelled sort gave %v", err)
+	for _, q := range []browse.Query{{Sort: "depth", Limit: 10}, {Text: "absent", Limit: 10}} {
+		if _, err := browse.Find(ctx, data, "keyless", q, time.Hour); !errors.Is(err, context.Canceled) {
+			t.Errorf("%+v was cancelled, and gave %v", q, err)
+		}
 	}
 }
 

@@ -25,13 +25,13 @@ func (s *span) sorted(ctx context.Context, q Query) (*Page, error) {
 	var mu sync.Mutex
 	page, all := &Page{Searched: 1}, nearest{sign: sign, limit: q.Limit}
 	var passed int64
-	err := table.Each(ctx, int((s.len()+stripeRows-1)/stripeRows), func(_ context.Context, i int) error {
+	err := table.Each(ctx, int((s.len()+stripeRows-1)/stripeRows), func(ctx context.Context, i int) error {
 		mu.Lock()
 		own := nearest{sign: sign, limit: q.Limit, bar: all.bar}
 		mu.Unlock()
 		var place []byte
 		var matched, behind int64
-		err := s.read(int64(i)*stripeRows, stripeRows, false, func(row *table.Row, cells, _ []byte) bool {
+		err := s.read(ctx, int64(i)*stripeRows, stripeRows, false, func(row *table.Row, cells, _ []byte) bool {
 			place, matched = s.appendPlace(place[:0], row), matched+1
 			if order := sign * bytes.Compare(place, q.From); len(q.From) > 0 && (order < 0 || order == 0 && q.Back) {
 				behind++

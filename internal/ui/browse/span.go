@@ -142,9 +142,9 @@ func (s *span) entryAt(n int64, falling bool) ([]byte, error) {
 
 // read passes the rows that match, among count entries from entryAt(n, falling) on, until visit returns false.
 // Any number of reads may run at once.
-func (s *span) read(n, count int64, falling bool, visit func(row *table.Row, cells, entry []byte) bool) error {
-	if count = min(count, s.len()-n); count <= 0 {
-		return nil
+func (s *span) read(ctx context.Context, n, count int64, falling bool, visit func(row *table.Row, cells, entry []byte) bool) error {
+	if count = min(count, s.len()-n); count <= 0 || ctx.Err() != nil {
+		return ctx.Err()
 	}
 	start, err := s.entryAt(n, falling)
 	if err != nil {

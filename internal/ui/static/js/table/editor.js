@@ -41,7 +41,7 @@ export async function editCell(over, table, page, row, i, typed) {
   async function save() {
     try {
       saving = true;
-      if (value() !== was) Object.assign(row, { clipped: [] }, await call("update", { ...ref, column: column.name, was, value: value() }), { place: row.place });
+      if (value() !== was) Object.assign(row, { clipped: [], changed: [], titles: {} }, await call("update", { ...ref, column: column.name, was, value: value() }), { place: row.place });
       close(move);
     } catch (error) {
       [move, saving, typed.length] = ["ArrowDown", false, 0];

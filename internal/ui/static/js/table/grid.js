@@ -22,8 +22,8 @@ export function grid(table, on) {
   let editing = false;
   /** @type {string[]} Keys that were pressed before there was an editor for them, as while the last one was saving. */
   const typed = [];
-  /** What is to be drawn once the editor has closed, so that the rows don't move under it. */
-  let postponed = () => {};
+  /** Draws the latest page. That waits while the editor is open, so that the rows don't move under it. */
+  let redraw = () => {};
 
   const position = () => page.rows.findIndex((row) => row.key === key);
   const selected = () => cells.tBodies[0].rows[position()]?.cells[column + 1];
@@ -53,7 +53,7 @@ export function grid(table, on) {
     const direction = await editCell(selected(), table, page, row, column, typed).finally(() => (editing = false));
     if (key === before) key = row.key; // it changes with the row's declared key
     if (direction) move(direction);
-    postponed();
+    redraw();
     if (document.activeElement === document.body) cells.focus({ preventScroll: true });
     while (typed.length > 0 && !editing) press(typed.shift() ?? "");
   }
@@ -107,7 +107,7 @@ export function grid(table, on) {
    * @param {Search} search
    */
   function draw(next, search) {
-    postponed = editing ? () => draw(next, search) : () => {};
+    redraw = () => draw(next, search);
     if (editing) return;
     page = next;
     const columns = aligned(page.columns, page.rows);
