@@ -69,7 +69,7 @@ func (l *laptop) planSync() *plan {
 
 func (l *laptop) sync() *judge.Call { return l.call(l.planSync()) }
 
-// syncWhileEditing edits during a sync, and commits either during it or afterwards.
+// syncWhileEditing edits during a sync, and commits either during it or afterwards. Local cleanup may run beside it too.
 func (l *laptop) syncWhileEditing() *judge.Call {
 	p := l.planSync()
 	p.Before, p.Editing = l.head, true
@@ -82,6 +82,9 @@ func (l *laptop) syncWhileEditing() *judge.Call {
 			var made judge.Report
 			l.ask(&made, "commit", "-m", w.Name)
 			p.Meanwhile = made.Commit
+		}
+		if l.chance(0.5) {
+			l.ask(nil, "gc", "--grace", "0s")
 		}
 	})
 	p.Tolerated = strings.Contains(p.Stderr, "uncommitted")

@@ -41,7 +41,8 @@ func (l *laptop) newWork() *judge.Work {
 }
 
 // edit changes the working set: new rows with made-up keys, a COUNTER, and with the given chance a cell that others
-// change too. The sizes give packs that fit in the manifest, packs that don't, and now and then one too large for a ticket.
+// change too. The sizes give packs that fit in the manifest, packs that don't, and now and then one too large for a
+// ticket, or a bulk load. A few edits add a column, which clashes with nothing.
 func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
 	w := l.newWork()
 	rows, photo := 1+l.rng.Int64N(8), 8
@@ -49,6 +50,8 @@ func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
 		rows, photo = 20+l.rng.Int64N(100), 64
 	} else if l.chance(0.02) {
 		rows, photo = 300, 2000
+	} else if l.chance(0.01) {
+		rows, photo = 21_000, 1
 	}
 	weight, tally, cell := l.rng.Int64N(1<<36), 1+l.rng.IntN(tallies), 0
 	w.Rows, w.Sum, w.Bumps[tally] = rows, rows*weight+rows*(rows+1)/2, 1+l.rng.Int64N(2)
@@ -60,6 +63,9 @@ func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
 		UPDATE tallies SET n = n + %d WHERE k = %[3]d;
 		SELECT v FROM cells WHERE k = %[7]d;
 		UPDATE cells SET v = '%[1]s' WHERE k = %[7]d`, w.Name, weight, tally, photo, upTo(rows), w.Bumps[tally], cell)
+	if l.chance(0.02) {
+		script += fmt.Sprintf(`; ALTER TABLE %s ADD COLUMN "%s" INTEGER DEFAULT 7`, []string{"samples", "tallies", "cells"}[l.rng.IntN(3)], w.Name)
+	}
 	if cell != 0 {
 		plan = l.local // what it saw is needed
 	}
