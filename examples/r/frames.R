@@ -8,7 +8,7 @@ trail_run <- function(db, ..., input = character()) {
   writeLines(enc2utf8(input), stdin, useBytes = TRUE)
   code <- system2("tabletrail", shQuote(c("-C", db, "--json", ...)), stdin = stdin, stdout = stdout)
   if (code != 0) stop("tabletrail exited with ", code)
-  jsonlite::read_json(stdout)
+  jsonlite::read_json(stdout, bigint_as_char = TRUE)
 }
 
 # Returns the newest commit. Read at it and write against it, so that your edits undo nobody's.
@@ -18,7 +18,12 @@ trail_head <- function(db) trail_run(db, "log", "-n", "1")$commits[[1]]$commit
 trail_read <- function(db, sql, at) {
   rows <- trail_run(db, "sql", "--at", at, input = sql)$rows
   if (length(rows) == 0) return(data.frame())
-  column <- function(name) unlist(lapply(rows, function(row) if (is.null(row[[name]])) NA else row[[name]]))
+  column <- function(name) {
+    cells <- lapply(rows, function(row) if (is.null(row[[name]])) NA else row[[name]])
+    # An integer that R would round arrives as text, and the rest of its column follows with every digit.
+    if (any(vapply(cells, is.character, NA))) cells <- lapply(cells, function(x) if (is.numeric(x)) sprintf("%.17g", x) else x)
+    unlist(cells)
+  }
   data.frame(sapply(names(rows[[1]]), column, simplify = FALSE), check.names = FALSE)
 }
 

@@ -61,7 +61,7 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
 	flags.Int64Var(&f.HeaderLine, "header-line", 0, "the `number` of the line or row that has the columns' names")
 	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
 	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
-	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep an apostrophe before a formula, and take 7 for 007 as an edit")
+	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep a row of totals and an apostrophe before a formula, and take 7 for 007 as an edit")
 	cmd.MarkFlagsMutuallyExclusive("update", "replace")
 	return cmd
 }

@@ -156,3 +156,15 @@ func TestOptionsThatCantApply(t *testing.T) {
 	}
 	d.load("counts", "f.csv", ImportOptions{Key: []string{"ID"}, Types: map[string]string{"id": "BIGINT"}})
 }
+
+func TestARowOfTotalsIsNotCountedTwice(t *testing.T) {
+	d := newDB(t, "")
+	file := d.write("counts.csv", "species,n,mass\nmayfly,12,0.1\nsnail,4,0.2\nTotal,,0.3\n")
+	d.refuse("counts", file, ImportOptions{}, "line 4 is a row of totals", "--skip 4")
+	d.load("counts", file, ImportOptions{Skip: []int64{4}})
+	keep := ImportOptions{}
+	keep.Verbatim = true
+	d.load("kept", file, keep)
+	d.load("named", d.write("firms.csv", "firm,n\nShell,12\nTotal,4\nBP,3\n"), ImportOptions{})
+	d.expect("SELECT (SELECT count(*) FROM counts), (SELECT count(*) FROM kept), count(*) FROM named", "2,3,3")
+}

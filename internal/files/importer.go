@@ -182,6 +182,11 @@ func (im *importer) lay(ctx context.Context, base *suspect) error {
 	if err != nil {
 		return err
 	}
+	if n.Added > 0 && !im.Verbatim {
+		if err := b.refuseTotals(ctx); err != nil {
+			return err
+		}
+	}
 	if im.Mode != Insert && im.Base == "" && !im.sure {
 		if err := im.refuseUndoing(ctx, base, rows, n); err != nil {
 			return err

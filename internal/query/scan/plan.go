@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -76,7 +77,7 @@ type candidate struct {
 // BestIndex picks the cheapest path for what SQLite offers.
 func (t *stored) BestIndex(info *sqlite3.IndexInfo) error {
 	size, err := t.host.Size(t.Layout)
-	if err != nil {
+	if err = cmp.Or(err, refuseQuotedTruths(info, t.Columns)); err != nil {
 		return t.host.fail(err)
 	}
 	offered := offers(info, t.Columns)
