@@ -58,12 +58,6 @@ type File interface {
 	Map(off int64, n int) (data []byte, unmap func(), err error)
 }
 
-// Lock is OS.Lock.
-func Lock(ctx context.Context, path string) (unlock func(), err error) { return OS.Lock(ctx, path) }
-
-// TryLock is OS.TryLock.
-func TryLock(path string) (unlock func(), err error) { return OS.TryLock(path) }
-
 // ReadFile returns a file's bytes.
 func ReadFile(fsys FS, path string) ([]byte, error) {
 	f, err := fsys.Open(path)
