@@ -219,6 +219,7 @@ func TestPlans(t *testing.T) {
 		"UPDATE t SET d = 1 WHERE c = 'x'":                        "index(c)",
 		"SELECT * FROM t ORDER BY c, a LIMIT 1":                   "index(c)",
 		"SELECT * FROM t WHERE c COLLATE BINARY = 'x'":            "all",
+		"SELECT * FROM t WHERE c = 'x' COLLATE BINARY":            "hash", // SQLite hides this value, as it does a join's
 		"SELECT * FROM t x JOIN t y ON x.d = y.d":                 "all hash",
 		"SELECT * FROM t x JOIN t y ON x.d = y.b AND x.a = y.a":   "all key",
 	} {
