@@ -174,10 +174,10 @@ func (e *engine) prepare(sql string, params []value.Value) (stmt *sqlite3.Stmt, 
 func (e *engine) declare(sql string) (string, error) {
 	var edits []sqltext.Edit
 	var last sqltext.Token
-	zoned := false
+	dated := false
 	for t := range sqltext.Scan(sql) {
 		e.host.Limited = e.host.Limited || t.Is("LIMIT", "min", "max")
-		zoned = zoned || t.Kind == sqltext.String && len(t.Text) <= len("'localtime'") && lite.Unsteady(t.Unquoted())
+		dated = dated || t.Text == "(" && lite.IsDateFunction(last)
 		if t.IsName() || t.Kind == sqltext.String && last.Is("FROM", "JOIN") {
 			name := canonical(t.Unquoted())
 			if name == schemaTable {
@@ -189,10 +189,10 @@ func (e *engine) declare(sql string) (string, error) {
 		}
 		last = t
 	}
-	if zoned && lite.DateCalls(sqltext.Tokens(sql)).Zone {
-		return "", lite.ErrTimeZone
+	if sql = sqltext.Splice(sql, edits); dated {
+		return lite.WithoutZone(sql)
 	}
-	return sqltext.Splice(sql, edits), nil
+	return sql, nil
 }
 
 // lookUp declares whatever has this name, which is in lower case. If that is a virtual table, it returns it.

@@ -60,7 +60,7 @@ func (r *Rows) start(sql string, params []value.Value) (err error) {
 func (e *engine) columns(stmt *sqlite3.Stmt) []Column {
 	columns := make([]Column, stmt.ColumnCount())
 	for n := range columns {
-		columns[n].Name = stmt.ColumnName(n)
+		columns[n].Name = lite.AsWritten(stmt.ColumnName(n))
 		if l := e.catalog.Table(stmt.ColumnTableName(n)); l != nil {
 			if i := l.Position(stmt.ColumnOriginName(n)); i >= 0 {
 				columns[n].Type = l.Columns[i].Type

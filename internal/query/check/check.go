@@ -19,7 +19,6 @@ import (
 type rule struct {
 	query   string
 	columns []int // the column of each parameter
-	timed   bool  // it calls a date function
 }
 
 // Compile is the table.CheckCompiler. It refuses a constraint that depends on the clock, the time zone or chance.
@@ -55,8 +54,12 @@ func Compile(l *table.Layout) (table.CheckFunc, error) {
 
 // Constant reports whether an expression has one value, on every laptop at any time.
 func Constant(expr string) bool {
-	_, err := Compile(&table.Layout{Schema: table.Schema{Name: "t", Checks: []table.Check{{Expr: expr}}}})
-	return err == nil
+	check, err := Compile(&table.Layout{Schema: table.Schema{Name: "t", Checks: []table.Check{{Expr: "typeof((" + expr + "\n)) <> ''"}}}})
+	if err != nil {
+		return false
+	}
+	broken, err := check(nil)
+	return err == nil && len(broken) == 0
 }
 
 func compileRule(conn *sqlite3.Conn, l *table.Layout, expr string) (*rule, error) {
@@ -69,13 +72,13 @@ func compileRule(conn *sqlite3.Conn, l *table.Layout, expr string) (*rule, error
 			inputs = append(inputs, lite.Typed("?", c))
 		}
 	}
-	dates := lite.DateCalls(sqltext.Tokens(expr))
-	if r.timed = dates.Any; dates.Clock || dates.Zone {
-		return nil, errors.New("it depends on the clock or the time zone, so laptops would disagree about it")
+	expr, err := lite.WithoutClock(expr)
+	if err != nil {
+		return nil, err
 	}
 	// SQLite demands of a partial index what we demand of a constraint: no subquery, parameter or changing function.
 	name := sqltext.Quote(l.Name)
-	err := conn.Exec(fmt.Sprintf("BEGIN; CREATE TABLE %s (%s)", name, strings.Join(names, ", ")))
+	err = conn.Exec(fmt.Sprintf("BEGIN; CREATE TABLE %s (%s)", name, strings.Join(names, ", ")))
 	if err == nil {
 		err = lite.Try(conn, fmt.Sprintf("CREATE INDEX trail_probe ON %s (\" \") WHERE (%s\n)", name, expr))
 	}
@@ -92,9 +95,6 @@ func (r *rule) brokenBy(e *lite.Evaluator, row []value.Value) (bool, error) {
 		return false, err
 	}
 	for n, i := range r.columns {
-		if r.timed && len(row[i].Bytes()) <= len("localtime") && lite.Unsteady(string(row[i].Bytes())) {
-			return true, nil
-		}
 		if err := lite.Bind(stmt, n+1, row[i]); err != nil {
 			return false, err
 		}

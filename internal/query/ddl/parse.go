@@ -123,9 +123,6 @@ func setFill(c *table.Column) error {
 	if c.Fill = nil; c.Default == "" {
 		return nil
 	}
-	if lite.DateCalls(sqltext.Tokens(c.Default)).Zone {
-		return fmt.Errorf("the default of column %s: %w", c.Name, lite.ErrTimeZone)
-	}
 	next, err := lite.Default(*c)
 	if err != nil {
 		return err

@@ -56,7 +56,10 @@ func Default(c table.Column) (func() (value.Value, error), error) {
 		}
 		return func() (value.Value, error) { return fill, nil }, nil
 	}
-	query := "SELECT " + c.Default
+	query, err := WithoutZone("SELECT " + c.Default)
+	if err != nil {
+		return nil, fmt.Errorf("the default of column %s: %w", c.Name, err)
+	}
 	next := func() (value.Value, error) {
 		v, err := evaluate(query)
 		if err == nil {
@@ -67,7 +70,7 @@ func Default(c table.Column) (func() (value.Value, error), error) {
 		}
 		return v, nil
 	}
-	_, err := next()
+	_, err = next()
 	return next, err
 }
 
