@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -32,7 +31,7 @@ type inbox struct {
 	stop    func()
 
 	mu sync.Mutex
-	// entries are the live tickets, by pack, since a renewal has another name.
+	// entries are the live tickets, by pack, since a renewal may have another name.
 	entries map[fileName]*entry
 	// closed are the requests and offers that need no more attention: decided, or this laptop's own.
 	closed map[id]bool
@@ -64,18 +63,19 @@ func (in *inbox) watch(ctx context.Context) {
 	// Listings overlap, so that a ticket waits half as long to be seen, and one slow answer holds up nothing.
 	slots := make(chan struct{}, 3)
 	in.running.Go(func() {
-		for ctx.Err() == nil {
-			select {
-			case slots <- struct{}{}:
-			case <-ctx.Done():
-				return
+		for listedAt := time.Now(); ctx.Err() == nil; {
+			// In a crowd a listing is long and has nothing urgent, and it would queue ahead of packs and swaps.
+			if crowded := in.read(ctx) > mostHeld; !crowded && len(slots) < cap(slots) || len(slots) == 0 && time.Since(listedAt) > renewEvery {
+				listedAt = time.Now()
+				slots <- struct{}{}
+				in.running.Go(func() {
+					defer func() { <-slots }()
+					if listing, err := in.bucket.List(ctx, inboxFolder); err == nil {
+						in.take(ctx, listing)
+						in.read(ctx)
+					}
+				})
 			}
-			in.running.Go(func() {
-				defer func() { <-slots }()
-				if listing, err := in.bucket.List(ctx, inboxFolder); err == nil {
-					in.take(ctx, listing)
-				}
-			})
 			_ = sleep(ctx, max(leastPoll, in.roundTrip()/2)) // the loop's condition sees its error
 		}
 	})
@@ -121,41 +121,49 @@ func (in *inbox) take(ctx context.Context, listing bucket.Listing) {
 			in.offers = append(in.offers, offer)
 			signal(in.arrived)
 		case isTicket && !in.closed[t.request]:
-			in.see(ctx, t)
+			in.see(t)
 		}
 	}
 }
 
-func (in *inbox) see(ctx context.Context, t ticket) {
+func (in *inbox) see(t ticket) {
 	e := in.entries[t.pack]
 	if e == nil {
 		e = &entry{ticket: t}
 		in.entries[t.pack] = e
 	}
-	if e.request != t.request {
-		return
+	if e.request == t.request {
+		e.listed, e.searched = time.Now(), max(e.searched, t.searched)
 	}
-	if e.listed, e.searched = time.Now(), max(e.searched, t.searched); e.reading || e.gone || e.data != nil || e.unfit {
-		return
-	}
-	held := 0
-	for _, other := range in.entries {
-		if other.reading || other.data != nil {
-			held++
+}
+
+// read starts to read the packs that there is room for, oldest first, and returns how many must wait.
+func (in *inbox) read(ctx context.Context) (waiting int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	var unread []*entry
+	room := mostHeld
+	for _, e := range in.entries {
+		if e.reading || e.data != nil {
+			room--
+		} else if !e.gone && !e.unfit {
+			unread = append(unread, e)
 		}
 	}
-	if e.reading = held < mostHeld; !e.reading {
-		return
+	slices.SortFunc(unread, func(a, b *entry) int { return a.compare(b.ticket) })
+	for _, e := range unread[:min(room, len(unread))] {
+		e.reading = true
+		in.running.Go(func() {
+			got, err := in.bucket.Get(ctx, e.pack.String(), bucket.GetOptions{Length: maxTicket})
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			if e.reading, e.gone = false, errors.Is(err, bucket.ErrNotFound); err == nil {
+				e.data, e.unfit = got.Data, got.Size > maxTicket || got.Size == 0
+				signal(in.arrived)
+			}
+		})
 	}
-	in.running.Go(func() {
-		got, err := in.bucket.Get(ctx, t.pack.String(), bucket.GetOptions{Length: maxTicket})
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		if e.reading, e.gone = false, errors.Is(err, bucket.ErrNotFound); err == nil {
-			e.data, e.unfit = got.Data, got.Size > maxTicket || got.Size == 0
-			signal(in.arrived)
-		}
-	})
+	return max(0, len(unread)-room)
 }
 
 // ready returns the tickets that a swap of m may decide, unless the log has a verdict on them, in a fixed order.
@@ -170,9 +178,7 @@ func (in *inbox) ready(m *manifest) (batch []entry) {
 			batch = append(batch, *e)
 		}
 	}
-	slices.SortFunc(batch, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.searched, b.searched), slices.Compare(a.request[:], b.request[:]), cmp.Compare(a.pack.epoch, b.pack.epoch))
-	})
+	slices.SortFunc(batch, func(a, b entry) int { return a.compare(b.ticket) })
 	return batch
 }
 

@@ -27,6 +27,7 @@ type submission struct {
 
 	// postedAt is when a ticket for its present pack was first sent.
 	postedAt time.Time
+	ticket   ticket
 	notice   notice
 }
 
@@ -80,11 +81,15 @@ func (h *Host) post(ctx context.Context, s *submission, m *manifest) error {
 			return err
 		}
 	}
+	// A renewal keeps its name for as long as it can, and so its place in the queue and one line in each listing.
+	if s.postedAt.IsZero() || s.searched > s.ticket.searched+ticketHorizon/4 {
+		s.ticket = ticket{s.searched, s.id, s.files[0].fileName}
+	}
 	if s.postedAt.IsZero() {
 		s.postedAt, s.notice.renewed = time.Now(), time.Time{}
 	}
 	s.posted = true
-	s.notice.keepUp(ctx, h, ticket{s.searched, s.id, s.files[0].fileName}.String())
+	s.notice.keepUp(ctx, h, s.ticket.String())
 	return nil
 }
 

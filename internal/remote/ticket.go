@@ -1,8 +1,10 @@
 package remote
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,6 +39,12 @@ type ticket struct {
 
 func (t ticket) String() string {
 	return fmt.Sprintf("%s%d-%s-%d-%s", inboxFolder, t.searched, t.request, t.pack.epoch, t.pack.id)
+}
+
+// compare gives the order in which tickets are landed.
+func (t ticket) compare(u ticket) int {
+	return cmp.Or(cmp.Compare(t.searched, u.searched), slices.Compare(t.request[:], u.request[:]), cmp.Compare(t.pack.epoch, u.pack.epoch),
+		slices.Compare(t.pack.id[:], u.pack.id[:]))
 }
 
 func parseTicket(name string) (t ticket, ok bool) {
