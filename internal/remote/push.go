@@ -229,9 +229,26 @@ func (h *Host) pushed(ctx context.Context, own *record) {
 		}
 	}
 	if h.mirror.fetched.generation < own.generation {
-		own.apply(h.mirror.refs)
+		err = firstError(err, h.applyAhead(own))
 	}
 	if err = firstError(h.remember(), err); err != nil {
 		h.options.Trace("noting the push: %v", err)
 	}
+}
+
+// applyAhead makes a record's moves in the mirror, ahead of the records before it. Those may delete a branch that it
+// makes anew, and count on the laptop having the old head, which must therefore stay out of local cleanup's reach.
+func (h *Host) applyAhead(rec *record) error {
+	refs := h.mirror.refs
+	for _, m := range rec.moves {
+		if old, ok := refs[m.ref]; ok && !m.head.IsZero() {
+			if kept, err := h.reaches(history.Refs{m.ref: m.head}, old); err != nil {
+				return err
+			} else if !kept {
+				refs[hiddenPrefix+old.String()] = old
+			}
+		}
+	}
+	rec.apply(refs)
+	return nil
 }

@@ -213,3 +213,13 @@ func TestAnotherDatabaseAtTheSameAddressIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// A push notes its move before the records that precede it are fetched, and those may need the head that it replaces.
+func TestPushOverADeletedBranchKeepsItsOldHead(t *testing.T) {
+	playTeam(t, sim.Config{}, 3, func(w team) {
+		a, b, c := w.laptops[0], w.laptops[1], w.laptops[2]
+		w.Check(errors.Join(a.Commit(count), a.Push("side"), b.Fetch()))
+		w.Check(errors.Join(c.Commit(sim.Visit{Bytes: 5000}), c.Push(trunk), a.Delete("side")))
+		w.Check(errors.Join(b.Commit(count), b.Push("side"), b.Collect(), b.Fetch()))
+	})
+}

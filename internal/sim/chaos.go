@@ -193,7 +193,7 @@ func (c *chaos) pull(l *Laptop, r *rand.Rand) {
 func (c *chaos) editDuringSync(l *Laptop, r *rand.Rand) {
 	c.meanwhile(r, func(r *rand.Rand) { _ = pick(r, l.Edit, l.Commit)(c.visit(r)) })
 	if r.IntN(3) == 0 {
-		c.meanwhile(r, func(*rand.Rand) { _ = l.collect() })
+		c.meanwhile(r, func(*rand.Rand) { _ = l.Collect() })
 	}
 	c.workAndSync(l, r)
 }

@@ -288,8 +288,8 @@ func (l *Laptop) Head() (head chunk.Hash) {
 	return head
 }
 
-// collect is the laptop's own cleanup.
-func (l *Laptop) collect() error {
+// Collect is the laptop's own cleanup.
+func (l *Laptop) Collect() error {
 	return l.run("local gc", func(ctx context.Context, p *process) error {
 		_, err := p.repo.Store.Collect(ctx)
 		return err
