@@ -40,7 +40,7 @@ linters:
       # Tests may reach across.
       rules:
         base:
-          files: ["**/internal/chunk/**", "**/internal/progress/**", "**/internal/disk/**", "**/internal/sqltext/**", "**/internal/value/**", "**/internal/wire/**", "!$test"]
+          files: ["**/internal/chunk/**", "**/internal/progress/**", "**/internal/disk/**", "**/internal/sqltext/**", "**/internal/value/**", "**/internal/wire/**", "**/internal/pause/**", "!$test"]
           list-mode: lax
           deny: &module [{pkg: tabletrail, desc: "it is not in a lower layer"}]
           allow: [tabletrail/internal/chunk, tabletrail/internal/disk]
@@ -130,7 +130,7 @@ linters:
           files: ["**/internal/host/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/host, tabletrail/internal/disk]
+          allow: [tabletrail/internal/host, tabletrail/internal/disk, tabletrail/internal/pause]
         promises:
           files: ["**/internal/promises/**", "**/cmd/promises/**"]
           list-mode: lax
@@ -140,7 +140,7 @@ linters:
           files: ["**/internal/fleet/**", "**/internal/survey/**", "**/internal/demo/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/fleet, tabletrail/internal/survey, tabletrail/internal/host, tabletrail/internal/bucket]
+          allow: [tabletrail/internal/fleet, tabletrail/internal/survey, tabletrail/internal/host, tabletrail/internal/bucket, tabletrail/internal/pause]
 
 formatters:
   enable: [gofmt]

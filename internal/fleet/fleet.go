@@ -141,12 +141,3 @@ func forEach[T any](ctx context.Context, items []T, f func(context.Context, T) e
 	}
 	return err
 }
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}

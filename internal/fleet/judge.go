@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/fleet/drive"
 	"tabletrail/internal/fleet/oracle"
+	"tabletrail/internal/pause"
 )
 
 // judge joins the reports of all parts, and checks them against a fresh clone.
@@ -25,7 +26,7 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 		result.Cleanups += report.Cleanups
 	}
 	if slices.ContainsFunc(result.Samples, func(s Sample) bool { return s.Done == never }) {
-		sleep(ctx, time.Second) // the host may still be applying the last swap of a stopped laptop
+		pause.For(ctx, time.Second) // the host may still be applying the last swap of a stopped laptop
 	}
 	r.logf("checking a fresh clone")
 	clone := r.laptop(s, r.scratch, "judge")

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/fleet/drive"
 	"tabletrail/internal/fleet/oracle"
 	"tabletrail/internal/host/link"
+	"tabletrail/internal/pause"
 	"tabletrail/internal/survey"
 )
 
@@ -52,7 +53,7 @@ func (m *member) play(ctx context.Context) {
 		case errors.Is(err, errKilled):
 			m.sample.Kills++
 		case err == nil || drive.HostAway(err):
-			sleep(ctx, time.Second)
+			pause.For(ctx, time.Second)
 		case ctx.Err() == nil:
 			m.fail(err)
 			return

@@ -10,17 +10,11 @@ import (
 	"time"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/must"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A version is a commit, and what a plain model says of it.
 type version struct {
@@ -32,8 +26,8 @@ type version struct {
 // randomHistory writes commits that edit rows, merge in arbitrary ways and now and then change the schema.
 func randomHistory(t *testing.T, r *rand.Rand, g *Graph) []version {
 	number := value.Type{Kind: value.KindInteger}
-	layout := must(table.Compile(table.Schema{Name: "t", Key: []string{"k"}, Columns: []table.Column{{Name: "k", Type: number}, {Name: "a", Type: number}}}))
-	first := must(g.Env.Empty().With(table.Table{Layout: layout, Rows: g.Env.Trees.Open(chunk.Hash{})}))
+	layout := must.Get(table.Compile(table.Schema{Name: "t", Key: []string{"k"}, Columns: []table.Column{{Name: "k", Type: number}, {Name: "a", Type: number}}}))
+	first := must.Get(g.Env.Empty().With(table.Table{Layout: layout, Rows: g.Env.Trees.Open(chunk.Hash{})}))
 	var all []version
 	for n := range 40 {
 		v, draft := version{data: first, ancestors: map[chunk.Hash]bool{}}, Draft{Time: time.Unix(int64(n), 0)}
@@ -48,22 +42,22 @@ func randomHistory(t *testing.T, r *rand.Rand, g *Graph) []version {
 		if was := v.data.At(0); r.IntN(15) == 0 {
 			schema := was.Clone()
 			schema.Columns = append(schema.Columns, table.Column{Name: fmt.Sprint("c", n), Type: number, Fill: value.AppendCell(nil, value.Int(7))})
-			next := must(table.Compile(schema))
-			v.data = must(v.data.With(table.Table{Layout: next, Rows: must(g.Env.Carry(t.Context(), was, next))}))
+			next := must.Get(table.Compile(schema))
+			v.data = must.Get(v.data.With(table.Table{Layout: next, Rows: must.Get(g.Env.Carry(t.Context(), was, next))}))
 		}
 		editor := v.data.Edit()
-		rows := must(editor.Table("t"))
+		rows := must.Get(editor.Table("t"))
 		for range r.IntN(6) {
 			key := value.AppendKey(nil, value.Int(r.Int64N(12)))
 			cells := [][]byte{nil, {}, value.AppendCell(nil, value.Int(r.Int64N(3)))}[r.IntN(3)]
 			if other := len(parents) - 1; other > 0 && parents[other].data.Catalog == v.data.Catalog {
-				cells = must(must(parents[other].data.Edit().Table("t")).Get(key))
+				cells = must.Get(must.Get(parents[other].data.Edit().Table("t")).Get(key))
 			}
-			must(0, rows.Set(key, cells))
+			must.Get(0, rows.Set(key, cells))
 		}
-		v.data = must(editor.Snapshot(t.Context()))
+		v.data = must.Get(editor.Snapshot(t.Context()))
 		draft.Data = v.data
-		v.commit = must(g.Write(t.Context(), draft))
+		v.commit = must.Get(g.Write(t.Context(), draft))
 		v.ancestors[v.commit.Hash] = true
 		all = append(all, v)
 	}
@@ -75,12 +69,12 @@ func copyReachable(from chunk.Reader, to chunk.Store, h chunk.Hash) {
 	if h.IsZero() || to.Has(h) {
 		return
 	}
-	data := must(from.Get(h))
+	data := must.Get(from.Get(h))
 	_, refs, _, _ := chunk.Split(data)
 	for i := range refs.Len() {
 		copyReachable(from, to, refs.At(i))
 	}
-	must(to.Put(data))
+	must.Get(to.Put(data))
 }
 
 func listChanges(d table.Delta) string {
@@ -104,11 +98,11 @@ func TestSnapshotsAndDeltasAreRebuiltFromEditsInAnyOrder(t *testing.T) {
 		g := New(table.NewEnv(copied, t.TempDir, nil))
 		for range 25 {
 			a, b := all[r.IntN(len(all))], all[r.IntN(len(all))]
-			got, want := listChanges(must(g.Delta(t.Context(), a.commit, b.commit))), listChanges(must(table.Diff(t.Context(), a.data, b.data)))
+			got, want := listChanges(must.Get(g.Delta(t.Context(), a.commit, b.commit))), listChanges(must.Get(table.Diff(t.Context(), a.data, b.data)))
 			if got != want {
 				t.Fatalf("seed %d: delta is\n%swant\n%s", seed, got, want)
 			}
-			if r.IntN(3) == 0 && must(g.Snapshot(t.Context(), a.commit)).Hash() != a.data.Hash() {
+			if r.IntN(3) == 0 && must.Get(g.Snapshot(t.Context(), a.commit)).Hash() != a.data.Hash() {
 				t.Fatalf("seed %d: a rebuilt snapshot differs", seed)
 			}
 		}
@@ -136,7 +130,7 @@ func TestAncestryAgreesWithSets(t *testing.T) {
 			slices.SortFunc(bases, newestFirst)
 			slices.SortFunc(missing, func(a, b *Commit) int { return newestFirst(b, a) })
 			set := g.Ancestry(a.commit)
-			if !slices.Equal(must(set.Bases(b.commit)), bases) || !slices.Equal(must(set.Missing(b.commit)), missing) {
+			if !slices.Equal(must.Get(set.Bases(b.commit)), bases) || !slices.Equal(must.Get(set.Missing(b.commit)), missing) {
 				t.Fatalf("seed %d: wrong bases or missing commits", seed)
 			}
 		}
@@ -145,12 +139,12 @@ func TestAncestryAgreesWithSets(t *testing.T) {
 
 func TestBulkLoadGoesWhole(t *testing.T) {
 	g := New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
-	layout := must(table.Compile(table.Schema{Name: "t", Key: []string{"k"}, Columns: []table.Column{{Name: "k", Type: value.Type{Kind: value.KindInteger}}}}))
-	rows := must(g.Env.Trees.Open(chunk.Hash{}).Apply(t.Context(), func(yield func(tree.Edit, error) bool) {
+	layout := must.Get(table.Compile(table.Schema{Name: "t", Key: []string{"k"}, Columns: []table.Column{{Name: "k", Type: value.Type{Kind: value.KindInteger}}}}))
+	rows := must.Get(g.Env.Trees.Open(chunk.Hash{}).Apply(t.Context(), func(yield func(tree.Edit, error) bool) {
 		for i := int64(0); i <= Bulk && yield(tree.Edit{Key: value.AppendKey(nil, value.Int(i)), Value: []byte{}}, nil); i++ {
 		}
 	}))
-	c := must(g.Write(t.Context(), Draft{Data: must(g.Env.Empty().With(table.Table{Layout: layout, Rows: rows}))}))
+	c := must.Get(g.Write(t.Context(), Draft{Data: must.Get(g.Env.Empty().With(table.Table{Layout: layout, Rows: rows}))}))
 	if !slices.Contains(c.Trees(), rows.Root()) || c.Weight != Bulk+1 {
 		t.Errorf("the commit holds %v with weight %d, want the table's own tree", c.Trees(), c.Weight)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/must"
 	"tabletrail/internal/table"
 	"tabletrail/internal/value"
 )
@@ -15,11 +16,11 @@ import (
 func cellsOf(v version, key []byte) map[table.ID]string {
 	t := v.data.At(0)
 	cells, ok, err := t.Rows.Get(key)
-	if !must(ok, err) {
+	if !must.Get(ok, err) {
 		return nil
 	}
 	row, byColumn := t.NewRow(), map[table.ID]string{}
-	must(0, row.Reset(key, cells))
+	must.Get(0, row.Reset(key, cells))
 	for i, c := range t.Columns {
 		byColumn[c.ID] = row.Column(i).String()
 	}
@@ -54,9 +55,9 @@ func TestBlameAgreesWithSnapshotsAndBuildsNone(t *testing.T) {
 		}
 		g := New(table.NewEnv(copied, t.TempDir, nil))
 		for _, head := range all[len(all)-4:] {
-			lineage := must(g.Lineage(must(g.Load(head.commit.Hash)), "t"))
+			lineage := must.Get(g.Lineage(must.Get(g.Load(head.commit.Hash)), "t"))
 			for k := range int64(12) {
-				key, writers := value.AppendKey(nil, value.Int(k)), must(lineage.Blame(t.Context(), []value.Value{value.Int(k)}))
+				key, writers := value.AppendKey(nil, value.Int(k)), must.Get(lineage.Blame(t.Context(), []value.Value{value.Int(k)}))
 				if exists := cellsOf(head, key) != nil; exists != (writers != nil) {
 					t.Fatalf("seed %d, row %d: exists is %v, but the writers are %v", seed, k, exists, writers)
 				}
@@ -78,10 +79,10 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 		g := New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
 		all := randomHistory(t, rand.New(rand.NewPCG(seed, 3)), g)
 		head := all[len(all)-1]
-		lineage := must(g.Lineage(head.commit, "t"))
+		lineage := must.Get(g.Lineage(head.commit, "t"))
 		list := func(k int64, key ...value.Value) (lines []string, commits []chunk.Hash) {
 			for v, err := range lineage.Versions(t.Context(), key) {
-				if must(v, err).Row()[0].Int() == k {
+				if must.Get(v, err).Row()[0].Int() == k {
 					lines, commits = append(lines, fmt.Sprint(v.Commit.Time.Unix(), v.Old, v.New)), append(commits, v.Commit.Hash)
 				}
 			}
@@ -98,9 +99,9 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 				}
 				parent := all[slices.IndexFunc(all, func(p version) bool { return p.commit.Hash == v.commit.Parents[0] })]
 				edited := false
-				for _, d := range must(table.Diff(t.Context(), parent.data, v.data)).Tables {
+				for _, d := range must.Get(table.Diff(t.Context(), parent.data, v.data)).Tables {
 					for c, err := range d.Rows {
-						edited = edited || slices.Equal(must(c, err).Key, value.AppendKey(nil, value.Int(k)))
+						edited = edited || slices.Equal(must.Get(c, err).Key, value.AppendKey(nil, value.Int(k)))
 					}
 				}
 				if edited != slices.Contains(commits, v.commit.Hash) {

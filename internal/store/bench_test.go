@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
+	"tabletrail/internal/must"
 )
 
 const benchChunk = 4096
@@ -31,9 +32,9 @@ func benchLeaves() func(buf []byte, n uint64) []byte {
 
 func benchStore(b *testing.B) *Store {
 	dir := b.TempDir()
-	check(Create(disk.OS, dir))
-	s := must(Open(disk.OS, dir))
-	b.Cleanup(func() { check(s.Close()) })
+	must.Do(Create(disk.OS, dir))
+	s := must.Get(Open(disk.OS, dir))
+	b.Cleanup(func() { must.Do(s.Close()) })
 	return s
 }
 
@@ -44,7 +45,7 @@ func BenchmarkPut(b *testing.B) {
 	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
 		for buf := make([]byte, benchChunk); pb.Next(); {
-			must(s.Put(fill(buf, n.Add(1))))
+			must.Get(s.Put(fill(buf, n.Add(1))))
 		}
 	})
 }
@@ -58,9 +59,9 @@ func BenchmarkUpdate(b *testing.B) {
 		start := time.Now()
 		var root chunk.Hash
 		for i := range uint64(4) {
-			root = must(s.Put(fill(nil, n+i)))
+			root = must.Get(s.Put(fill(nil, n+i)))
 		}
-		check(setRoot(s, root))
+		must.Do(setRoot(s, root))
 		times, packs = append(times, time.Since(start)), max(packs, len(s.current().view.packs))
 	}
 	slices.Sort(times)
@@ -86,17 +87,17 @@ func BenchmarkLarge(b *testing.B) {
 			buf := make([]byte, benchChunk)
 			for node := w; node < len(nodes); node += 8 {
 				for i := node * fanOut; i < (node+1)*fanOut; i++ {
-					hashes[i] = must(s.Put(fill(buf, uint64(i))))
+					hashes[i] = must.Get(s.Put(fill(buf, uint64(i))))
 				}
-				nodes[node] = must(s.Put(chunk.AppendHeader(nil, chunk.KindNode, hashes[node*fanOut:][:fanOut]...)))
+				nodes[node] = must.Get(s.Put(chunk.AppendHeader(nil, chunk.KindNode, hashes[node*fanOut:][:fanOut]...)))
 			}
 		})
 	}
 	group.Wait()
-	root := must(s.Put(chunk.AppendHeader(nil, chunk.KindNode, nodes...)))
+	root := must.Get(s.Put(chunk.AppendHeader(nil, chunk.KindNode, nodes...)))
 	for n := uint64(leaves); n == leaves || int64(len(s.current().view.journal.data)) < s.limits.journal*9/10; n++ {
-		must(s.Put(fill(nil, n)))
-		check(setRoot(s, root))
+		must.Get(s.Put(fill(nil, n)))
+		must.Do(setRoot(s, root))
 	}
 	b.Logf("%d MB in %d packs", s.current().view.size()>>20, len(s.current().view.packs))
 
@@ -105,7 +106,7 @@ func BenchmarkLarge(b *testing.B) {
 			b.SetBytes(benchChunk)
 			b.RunParallel(func(pb *testing.PB) {
 				for pb.Next() {
-					must(s.Get(hashes[rand.IntN(among)]))
+					must.Get(s.Get(hashes[rand.IntN(among)]))
 				}
 			})
 		})
@@ -119,18 +120,18 @@ func BenchmarkLarge(b *testing.B) {
 	}
 	repeat("Has", func(*testing.B) { s.Has(hashes[rand.IntN(leaves)]) })
 	repeat("OpenAndGetFour", func(*testing.B) {
-		opened := must(Open(disk.OS, s.dir))
+		opened := must.Get(Open(disk.OS, s.dir))
 		for range 4 { // a path down a tree
-			must(opened.Get(hashes[rand.IntN(leaves)]))
+			must.Get(opened.Get(hashes[rand.IntN(leaves)]))
 		}
-		check(opened.Close())
+		must.Do(opened.Close())
 	})
-	repeat("Refresh", func(*testing.B) { check(s.Refresh()) })
-	repeat("Seed", func(b *testing.B) { check(Seed(disk.OS, s.dir, filepath.Join(b.TempDir(), "seeded"))) })
+	repeat("Refresh", func(*testing.B) { must.Do(s.Refresh()) })
+	repeat("Seed", func(b *testing.B) { must.Do(Seed(disk.OS, s.dir, filepath.Join(b.TempDir(), "seeded"))) })
 	repeat("Verify", func(b *testing.B) {
 		if count, _, err := s.Verify(b.Context()); count != leaves+len(nodes)+1 {
 			b.Fatal(count, err)
 		}
 	})
-	repeat("Collect", func(b *testing.B) { must(s.Collect(b.Context())) })
+	repeat("Collect", func(b *testing.B) { must.Get(s.Collect(b.Context())) })
 }

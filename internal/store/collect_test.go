@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/must"
 )
 
 // wantClosed checks that no published chunk lacks one that it refers to.
@@ -19,7 +20,7 @@ func wantClosed(t *testing.T, fsys disk.FS) {
 	s := openTiny(t, fsys, dir)
 	for _, src := range s.current().all {
 		for e := range src.entries() {
-			for _, ref := range refsOf(must(s.Get(e.hash))) {
+			for _, ref := range refsOf(must.Get(s.Get(e.hash))) {
 				if !s.Has(ref) {
 					t.Fatalf("%s is there without %s", e.hash.Short(), ref.Short())
 				}
@@ -47,16 +48,16 @@ func TestRandomWritersAndCollectors(t *testing.T) {
 			old := u.known[r.IntN(len(u.known))]
 			switch from := 5 * r.IntN(40); r.IntN(12) {
 			case 0, 1, 2, 3:
-				u.known = append(u.known, must(putTree(u, from, from+1+r.IntN(40), old)))
+				u.known = append(u.known, must.Get(putTree(u, from, from+1+r.IntN(40), old)))
 			case 4, 5, 6, 7:
 				root = old
-				check(setRoot(u.Store, root))
+				must.Do(setRoot(u.Store, root))
 			case 8, 9:
-				must(u.Collect(t.Context()))
+				must.Get(u.Collect(t.Context()))
 			case 10:
-				check(u.Refresh())
+				must.Do(u.Refresh())
 			case 11:
-				check(u.Close())
+				must.Do(u.Close())
 				*u = user{}
 			}
 			after := fsys.PowerCut(r.Uint64())
@@ -93,13 +94,13 @@ func TestUpdateDuringMarkingRevivesDeadChunks(t *testing.T) {
 			}
 			if locks++; locks == 2 {
 				writer := openTiny(t, fsys.Process(), dir)
-				if root = must(putTree(writer, 0, 100, chunk.Hash{})); extra > 0 {
-					root = must(putTree(writer, 700, 700+extra, root))
+				if root = must.Get(putTree(writer, 0, 100, chunk.Hash{})); extra > 0 {
+					root = must.Get(putTree(writer, 700, 700+extra, root))
 				}
-				check(setRoot(writer, root))
+				must.Do(setRoot(writer, root))
 			}
 		}}, dir)
-		if freed := must(collector.Collect(t.Context())); freed.Chunks < 100 || root.IsZero() {
+		if freed := must.Get(collector.Collect(t.Context())); freed.Chunks < 100 || root.IsZero() {
 			t.Fatalf("the chunks weren't dead at marking: %+v", freed)
 		}
 		wantWhole(t, fsys.PowerCut(0), dir, root)
@@ -115,7 +116,7 @@ func TestOpenWhileFilesAreRemoved(t *testing.T) {
 			if strings.Contains(path, victim) && rounds < 10 {
 				rounds++
 				publishTree(writer, rounds*100, rounds*100+40)
-				must(writer.Collect(t.Context()))
+				must.Get(writer.Collect(t.Context()))
 			}
 		}}, dir)
 		if _, damage, err := reader.Verify(t.Context()); reader.Root() != writer.Root() || damage != nil || err != nil {
@@ -127,20 +128,20 @@ func TestOpenWhileFilesAreRemoved(t *testing.T) {
 func TestReaderNeverWaitsAndKeepsItsChunks(t *testing.T) {
 	fsys := prepare(t, growths(1, 100))
 	reader, writer := openTiny(t, fsys.Process(), dir), openTiny(t, fsys, dir)
-	check(writer.Update(func(current chunk.Hash) (chunk.Hash, error) {
-		check(reader.Refresh())
+	must.Do(writer.Update(func(current chunk.Hash) (chunk.Hash, error) {
+		must.Do(reader.Refresh())
 		wantWhole(t, fsys.Process(), dir, current)
 		return chunk.Hash{}, nil
 	}))
-	must(writer.Collect(t.Context()))
+	must.Get(writer.Collect(t.Context()))
 	if used := fsys.Used(); used > 200 {
 		t.Errorf("an empty store takes %d bytes", used)
 	}
-	check(reader.Refresh())
-	must(reader.Get(chunk.Sum(leaf(1050))))
+	must.Do(reader.Refresh())
+	must.Get(reader.Get(chunk.Sum(leaf(1050))))
 
-	h := must(reader.Put(leaf(1050)))
-	check(setRoot(reader, chunk.Hash{}))
+	h := must.Get(reader.Put(leaf(1050)))
+	must.Do(setRoot(reader, chunk.Hash{}))
 	if !openTiny(t, fsys, dir).Has(h) {
 		t.Error("a chunk that was put after the collection wasn't published")
 	}
@@ -153,22 +154,22 @@ func TestCollectWithAMissingChunkDropsNothing(t *testing.T) {
 	if _, err := s.Collect(t.Context()); !errors.Is(err, chunk.ErrMissing) {
 		t.Fatal(err)
 	}
-	must(openTiny(t, fsys, dir).Get(chunk.Sum(leaf(1000))))
+	must.Get(openTiny(t, fsys, dir).Get(chunk.Sum(leaf(1000))))
 }
 
 func TestCollectLeavesMostlyLivePacksButHidesTheirDead(t *testing.T) {
 	fsys := crashfs.New()
 	s := newTiny(t, fsys, dir)
-	dead := must(s.Put(leaf(999)))
+	dead := must.Get(s.Put(leaf(999)))
 	root := publishTree(s, 0, 60)
 	before := s.current().view.journal.packs[0].ID
 	if !s.Grown(33) {
 		t.Error("no collection is due after a large update")
 	}
-	if freed := must(s.Collect(t.Context())); freed != (Freed{Chunks: 1}) || s.Grown(33) {
+	if freed := must.Get(s.Collect(t.Context())); freed != (Freed{Chunks: 1}) || s.Grown(33) {
 		t.Errorf("freed %+v; due again: %t", freed, s.Grown(33))
 	}
-	check(Seed(fsys, dir, "/seeded"))
+	must.Do(Seed(fsys, dir, "/seeded"))
 	for _, s := range []*Store{wantWhole(t, fsys, dir, root), openTiny(t, fsys, "/seeded")} {
 		if s.Has(dead) || s.Grown(33) || s.current().view.packs[0].ID != before {
 			t.Errorf("%s: has the dead chunk: %t; due: %t", s.dir, s.Has(dead), s.Grown(33))
@@ -194,7 +195,7 @@ func TestPacksStayFew(t *testing.T) {
 	roomy := tiny
 	roomy.packBytes, roomy.packChunks = 1<<30, 1<<20
 	fsys := prepare(t, nil)
-	s := must(open(fsys, dir, &roomy))
+	s := must.Get(open(fsys, dir, &roomy))
 	var counts []int
 	for i := range 4000 {
 		publishTree(s, i, i+1, s.Root())

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/must"
 )
 
 const dir = "/laptop/chunks"
@@ -48,7 +49,7 @@ func growths(n, size int) (steps []step) {
 func revive(s *Store, trying *chunk.Hash) error {
 	err := collect(s, trying)
 	if err == nil {
-		*trying = must(putTree(&chunk.Memory{}, 0, 30, chunk.Hash{}))
+		*trying = must.Get(putTree(&chunk.Memory{}, 0, 30, chunk.Hash{}))
 		err = setRoot(s, *trying)
 	}
 	return err
@@ -72,9 +73,9 @@ func prepare(t *testing.T, steps []step) *crashfs.FS {
 	fsys := crashfs.New()
 	s := newTiny(t, fsys, dir)
 	for _, do := range steps {
-		check(do(s, new(chunk.Hash)))
+		must.Do(do(s, new(chunk.Hash)))
 	}
-	check(s.Close())
+	must.Do(s.Close())
 	return fsys.PowerCut(0)
 }
 
@@ -98,9 +99,9 @@ func wantUsable(t *testing.T, fsys *crashfs.FS, roots ...chunk.Hash) {
 	root := publishTree(s, 9000, 9001, s.Root())
 	wantWhole(t, fsys.PowerCut(0), dir, root)
 	v := s.current().view
-	check(s.Close())
+	must.Do(s.Close())
 	want := append(fileNames(v.journal.packs), journalName(v.number), writeLock, tidyLock, tempFolder)
-	for _, name := range must(fsys.ReadDir(dir)) {
+	for _, name := range must.Get(fsys.ReadDir(dir)) {
 		if !slices.Contains(want, name) {
 			t.Errorf("%s was left behind", name)
 		}
@@ -123,7 +124,7 @@ func TestCrashAtEveryWritePoint(t *testing.T) {
 					fsys.CrashAt(n)
 					saved, trying, _, err := run(s, sc.work)
 					if crashed = fsys.Crashed(); !crashed {
-						check(err)
+						must.Do(err)
 						fsys.Kill()
 					}
 					for seed := range 8 {
@@ -137,10 +138,10 @@ func TestCrashAtEveryWritePoint(t *testing.T) {
 						wantWhole(t, next.PowerCut(uint64(seed*n)), dir, saved, trying)
 					}
 					if n%2 == 0 {
-						check(setRoot(after, after.Root()))
+						must.Do(setRoot(after, after.Root()))
 						wantWhole(t, next.PowerCut(0), dir, after.Root())
 					}
-					check(after.Close())
+					must.Do(after.Close())
 					wantUsable(t, next, saved, trying)
 				})
 			}
@@ -153,7 +154,7 @@ func TestScenariosReachWhatTheyAreNamedFor(t *testing.T) {
 		s := openTiny(t, prepare(t, sc.setup), dir)
 		before := s.current().view
 		_, _, _, err := run(s, sc.work)
-		check(err)
+		must.Do(err)
 		after := s.current().view
 		gone := slices.ContainsFunc(before.journal.packs, func(p packInfo) bool { return after.pack(p) == nil })
 		reached := map[string]bool{
@@ -238,11 +239,11 @@ func TestCreateAndSeedAreWholeOrAbsent(t *testing.T) {
 			for seed := range 6 {
 				after := fsys.PowerCut(uint64(seed * n))
 				if _, err := Open(after, "/new/chunks"); err != nil && crashed {
-					check(makeStore(after))
+					must.Do(makeStore(after))
 				}
 				s := wantWhole(t, after, "/new/chunks", chunk.Hash{})
 				if name == "seed" {
-					check(setRoot(s, root))
+					must.Do(setRoot(s, root))
 					wantWhole(t, after, "/new/chunks", root)
 				}
 			}
@@ -284,16 +285,16 @@ func TestBuildingOnAnUpdateThatWasTakenBack(t *testing.T) {
 		fsys := prepare(t, growths(1, 1))
 		reader := openTiny(t, fsys, dir)
 		before := reader.Root()
-		unlucky := openTiny(t, failingSync{fsys, func() { check(reader.Refresh()) }}, dir)
-		root := must(putTree(unlucky, 0, 1))
+		unlucky := openTiny(t, failingSync{fsys, func() { must.Do(reader.Refresh()) }}, dir)
+		root := must.Get(putTree(unlucky, 0, 1))
 		if err := setRoot(unlucky, root); err == nil || reader.Root() != root {
 			t.Fatalf("the reader didn't see the update before it failed: %v", err)
 		}
 		if looksBetween {
-			check(reader.Refresh())
+			must.Do(reader.Refresh())
 		}
 		publishTree(wantWhole(t, fsys, dir, before), 10, 13)
-		check(setRoot(reader, root))
+		must.Do(setRoot(reader, root))
 		wantWhole(t, fsys.PowerCut(0), dir, root)
 	}
 }

@@ -11,12 +11,13 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/must"
 )
 
 func overwrite(fsys disk.FS, path string, off int64, data []byte) {
-	f := must(fsys.Edit(path))
-	must(f.WriteAt(data, off))
-	check(errors.Join(f.Sync(), f.Close()))
+	f := must.Get(fsys.Edit(path))
+	must.Get(f.WriteAt(data, off))
+	must.Do(errors.Join(f.Sync(), f.Close()))
 }
 
 // repair replaces what Verify reports, from good, then collects. It returns the first damage.
@@ -24,19 +25,19 @@ func repair(t *testing.T, s *Store, good chunk.Reader) (first []Damage) {
 	t.Helper()
 	for replaced := true; replaced; {
 		_, damage, err := s.Verify(t.Context())
-		check(err)
+		must.Do(err)
 		if replaced = false; first == nil {
 			first = damage
 		}
 		for _, d := range damage {
 			if !d.Hash.IsZero() {
-				must(s.Replace(must(good.Get(d.Hash))))
+				must.Get(s.Replace(must.Get(good.Get(d.Hash))))
 				replaced = true
 			}
 		}
 	}
-	check(setRoot(s, s.Root()))
-	must(s.Collect(t.Context()))
+	must.Do(setRoot(s, s.Root()))
+	must.Get(s.Collect(t.Context()))
 	return first
 }
 
@@ -49,7 +50,7 @@ func damageable(t *testing.T) (*crashfs.FS, *Store) {
 	fsys := prepare(t, []step{spare, grow(0, 16, false), collect, grow(20, 21, true)})
 	s := openTiny(t, fsys, dir)
 	publishTree(s, 21, 22, s.Root())
-	check(setRoot(s, s.Root())) // syncs the last receipt
+	must.Do(setRoot(s, s.Root())) // syncs the last receipt
 	return fsys, openTiny(t, fsys.PowerCut(0), dir)
 }
 
@@ -68,7 +69,7 @@ func TestNoFlippedBitGoesUnreportedOrUnrepaired(t *testing.T) {
 	for _, name := range files {
 		path := dir + "/" + name
 	flips:
-		for off, b := range must(disk.ReadFile(start, path)) {
+		for off, b := range must.Get(disk.ReadFile(start, path)) {
 			fsys := start.PowerCut(0)
 			overwrite(fsys, path, int64(off), []byte{b ^ 1<<(off%8)})
 			s, err := open(fsys, dir, &tiny)
@@ -95,11 +96,11 @@ func TestNoFlippedBitGoesUnreportedOrUnrepaired(t *testing.T) {
 func TestLostPackCanBeRepaired(t *testing.T) {
 	for name, spoil := range map[string]func(disk.FS, string) error{
 		"removed":   disk.FS.RemoveAll,
-		"cut short": func(fsys disk.FS, path string) error { return must(fsys.Edit(path)).Truncate(100) },
+		"cut short": func(fsys disk.FS, path string) error { return must.Get(fsys.Edit(path)).Truncate(100) },
 	} {
 		fsys, good := damageable(t)
 		path := good.current().view.packs[0].path()
-		check(spoil(fsys, path))
+		must.Do(spoil(fsys, path))
 		s := openTiny(t, fsys, dir)
 		_, getErr := s.Get(chunk.Sum(leaf(3)))
 		_, collectErr := s.Collect(t.Context())
@@ -117,12 +118,12 @@ func TestReplacementOutlastsJoining(t *testing.T) {
 	fsys := prepare(t, nil)
 	s := openTiny(t, fsys, dir)
 	h := chunk.Sum(leaf(0))
-	check(s.add(h, leaf(1))) // as bad memory would: the CRC is right and the hash is wrong
+	must.Do(s.add(h, leaf(1))) // as bad memory would: the CRC is right and the hash is wrong
 	publishTree(s, 0, 12)
 	if _, damage, _ := s.Verify(t.Context()); len(damage) != 1 || damage[0].Hash != h {
 		t.Fatal(damage)
 	}
-	must(s.Replace(leaf(0)))
+	must.Get(s.Replace(leaf(0)))
 	for i := range 100 {
 		wantWhole(t, fsys, dir, publishTree(s, 100+3*i, 103+3*i, s.Root()))
 	}
@@ -133,11 +134,11 @@ func TestTornTailIsDropped(t *testing.T) {
 	s := openTiny(t, start, dir)
 	before := s.current().view.journal
 	root := publishTree(s, 0, 1)
-	check(setRoot(s, root))
+	must.Do(setRoot(s, root))
 	whole := len(s.current().view.journal.data) - receiptSize
 	for size := len(before.data); size < whole+receiptSize; size++ {
 		fsys := start.PowerCut(0)
-		check(must(fsys.Edit(before.file)).Truncate(int64(size)))
+		must.Do(must.Get(fsys.Edit(before.file)).Truncate(int64(size)))
 		if size < whole {
 			wantUsable(t, fsys, before.Root)
 		} else {
@@ -162,8 +163,8 @@ func TestFormatIsPinned(t *testing.T) {
 	j := &journal{header: header{head{fileID{1}, 2, 3, h}, []packInfo{{fileID{4}, 5, 6, 7, fileID{8}, 9}}}}
 	j.data = j.encode()
 	d := (&Store{limits: &tiny}).newDraft()
-	check(d.add(h, encodeRecord(nil, h, []byte("x")), true))
-	data := append(j.data, must(j.encodeBatch(h, sources{d}))...)
+	must.Do(d.add(h, encodeRecord(nil, h, []byte("x")), true))
+	data := append(j.data, must.Get(j.encodeBatch(h, sources{d}))...)
 	data = append(data, j.receipt(len(data))...)
 	if got := fmt.Sprint(len(data), " ", chunk.Sum(data).Short()); got != "238 33771e50c392" {
 		t.Errorf("got %s; a change of format takes a new version", got)
@@ -196,7 +197,7 @@ func FuzzJournal(f *testing.F) {
 			data = append(data, j.receipt(len(data))...)
 		}
 		fsys := crashfs.New()
-		check(disk.WriteAtomic(fsys, journalName(1), data))
+		must.Do(disk.WriteAtomic(fsys, journalName(1), data))
 		if s, err := Open(fsys, "/"); err == nil {
 			exercise(t, s)
 		} else if !errors.Is(err, chunk.ErrCorrupt) {
@@ -210,7 +211,7 @@ func FuzzPack(f *testing.F) {
 	s := newTiny(f, source, dir)
 	root := publishTree(s, 0, 14)
 	p := s.current().view.packs[0]
-	data := must(disk.ReadFile(source, p.path()))
+	data := must.Get(disk.ReadFile(source, p.path()))
 	f.Add(data[:p.IndexAt], data[p.IndexAt:])
 	f.Fuzz(func(t *testing.T, records, index []byte) {
 		if index = index[:len(index)/entrySize*entrySize]; len(index) == 0 {
@@ -218,9 +219,9 @@ func FuzzPack(f *testing.F) {
 		}
 		info := packInfo{IndexAt: int64(len(records)), Count: uint32(len(index) / entrySize), IndexCRC: crc32.ChecksumIEEE(index)}
 		fsys := crashfs.New()
-		check(disk.WriteAtomic(fsys, info.files()[0], append(bytes.Clone(records), index...)))
-		check(disk.WriteAtomic(fsys, journalName(1), header{head{Root: root}, []packInfo{info}}.encode()))
-		exercise(t, must(Open(fsys, "/")))
+		must.Do(disk.WriteAtomic(fsys, info.files()[0], append(bytes.Clone(records), index...)))
+		must.Do(disk.WriteAtomic(fsys, journalName(1), header{head{Root: root}, []packInfo{info}}.encode()))
+		exercise(t, must.Get(Open(fsys, "/")))
 	})
 }
 

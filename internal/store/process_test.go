@@ -16,6 +16,7 @@ import (
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
+	"tabletrail/internal/must"
 )
 
 // These tests keep a ledger. Its root holds the number of every entry so far, and refers to a tree over leaves that
@@ -52,7 +53,7 @@ func wantEntries(t *testing.T, s *Store, acknowledged []uint64) {
 		t.Errorf("verify: %v, %v", damage, err)
 	}
 	have := map[uint64]bool{}
-	for entries := must(ledger(s, s.Root())); len(entries) > 0; entries = entries[8:] {
+	for entries := must.Get(ledger(s, s.Root())); len(entries) > 0; entries = entries[8:] {
 		if have[order.Uint64(entries)] {
 			t.Errorf("entry %d is there twice", order.Uint64(entries))
 		}
@@ -75,12 +76,12 @@ func TestMain(m *testing.M) {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		os.Exit(1)
 	}()
-	s := must(open(disk.OS, dir, &tiny))
-	for number := must(strconv.ParseUint(os.Args[1], 10, 64)); ; number++ {
-		check(addEntry(s, number))
+	s := must.Get(open(disk.OS, dir, &tiny))
+	for number := must.Get(strconv.ParseUint(os.Args[1], 10, 64)); ; number++ {
+		must.Do(addEntry(s, number))
 		fmt.Println(number)
 		if number%3 == 0 {
-			must(s.Collect(context.Background()))
+			must.Get(s.Collect(context.Background()))
 		}
 	}
 }
@@ -88,7 +89,7 @@ func TestMain(m *testing.M) {
 func TestProcessesKilledUnderLoad(t *testing.T) {
 	const writers, lives = 4, 10
 	dir := t.TempDir()
-	check(Create(disk.OS, dir))
+	must.Do(Create(disk.OS, dir))
 	var mu sync.Mutex
 	var acknowledged []uint64
 	var group sync.WaitGroup
@@ -96,17 +97,17 @@ func TestProcessesKilledUnderLoad(t *testing.T) {
 		group.Go(func() {
 			r := rand.New(rand.NewPCG(w, 0))
 			for life := range uint64(lives) {
-				cmd := exec.CommandContext(t.Context(), must(os.Executable()), fmt.Sprint((w*lives+life)<<32))
+				cmd := exec.CommandContext(t.Context(), must.Get(os.Executable()), fmt.Sprint((w*lives+life)<<32))
 				cmd.Env, cmd.Stderr = append(os.Environ(), "STORE_TEST_DIR="+dir), os.Stderr
-				must(cmd.StdinPipe())
-				lines := bufio.NewScanner(must(cmd.StdoutPipe()))
-				check(cmd.Start())
+				must.Get(cmd.StdinPipe())
+				lines := bufio.NewScanner(must.Get(cmd.StdoutPipe()))
+				must.Do(cmd.Start())
 				for left, pause := 1+r.IntN(5), time.Duration(r.IntN(20_000))*time.Microsecond; lines.Scan(); {
 					if left--; left == 0 {
 						time.AfterFunc(pause, func() { _ = cmd.Process.Kill() })
 					}
 					mu.Lock()
-					acknowledged = append(acknowledged, must(strconv.ParseUint(lines.Text(), 10, 64)))
+					acknowledged = append(acknowledged, must.Get(strconv.ParseUint(lines.Text(), 10, 64)))
 					mu.Unlock()
 				}
 				if err := cmd.Wait(); cmd.ProcessState.ExitCode() == 2 {
@@ -129,14 +130,14 @@ func TestProcessesKilledUnderLoad(t *testing.T) {
 		mu.Lock()
 		sofar := acknowledged
 		mu.Unlock()
-		s := must(Open(disk.OS, dir))
+		s := must.Get(Open(disk.OS, dir))
 		wantEntries(t, s, sofar)
-		check(s.Close())
+		must.Do(s.Close())
 	}
 	s := openTiny(t, disk.OS, dir)
-	check(addEntry(s, 1<<63))
-	check(s.Close())
-	if left := must(disk.OS.ReadDir(filepath.Join(dir, tempFolder))); len(left) > 0 || len(acknowledged) < writers*lives {
+	must.Do(addEntry(s, 1<<63))
+	must.Do(s.Close())
+	if left := must.Get(disk.OS.ReadDir(filepath.Join(dir, tempFolder))); len(left) > 0 || len(acknowledged) < writers*lives {
 		t.Errorf("%d entries; left behind: %s", len(acknowledged), left)
 	}
 }
@@ -152,12 +153,12 @@ func TestGoroutinesShareOneStore(t *testing.T) {
 		}
 		group.Go(func() {
 			for i := range uint64(20) {
-				check(addEntry(s, w*100+i))
-				check(s.Refresh())
+				must.Do(addEntry(s, w*100+i))
+				must.Do(s.Refresh())
 				wantEntries(t, s, []uint64{w*100 + i})
 				if i%7 == w {
-					must(s.Collect(t.Context()))
-					check(Seed(disk.OS, dir, filepath.Join(dir, fmt.Sprint("seed", w, i))))
+					must.Get(s.Collect(t.Context()))
+					must.Do(Seed(disk.OS, dir, filepath.Join(dir, fmt.Sprint("seed", w, i))))
 				}
 			}
 		})

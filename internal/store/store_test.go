@@ -13,21 +13,11 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/must"
 )
 
 // tiny makes a few kilobytes enough to spill, roll, seal and join.
 var tiny = limits{journal: 4 << 10, buffer: 2 << 10, packBytes: 24 << 10, packChunks: 150, join: 32 << 10, collect: 1 << 10}
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func openTiny(t testing.TB, fsys disk.FS, dir string) *Store {
 	t.Helper()
@@ -41,7 +31,7 @@ func openTiny(t testing.TB, fsys disk.FS, dir string) *Store {
 
 func newTiny(t testing.TB, fsys disk.FS, dir string) *Store {
 	t.Helper()
-	check(Create(fsys, dir))
+	must.Do(Create(fsys, dir))
 	return openTiny(t, fsys, dir)
 }
 
@@ -85,8 +75,8 @@ func setRoot(s *Store, root chunk.Hash) error {
 
 // publishTree makes a new tree the root.
 func publishTree(s *Store, from, to int, others ...chunk.Hash) chunk.Hash {
-	root := must(putTree(s, from, to, others...))
-	check(setRoot(s, root))
+	root := must.Get(putTree(s, from, to, others...))
+	must.Do(setRoot(s, root))
 	return root
 }
 
@@ -114,12 +104,12 @@ func TestChunksLastThroughReopeningAndCollection(t *testing.T) {
 		next += size
 		wantWhole(t, disk.OS, dir, root)
 	}
-	if freed := must(s.Collect(t.Context())); freed.Chunks < next || freed.Bytes <= 0 {
+	if freed := must.Get(s.Collect(t.Context())); freed.Chunks < next || freed.Bytes <= 0 {
 		t.Errorf("freed %+v", freed)
 	}
 	again := wantWhole(t, disk.OS, dir, root)
 	for n := range next {
-		if got := must(again.Get(chunk.Sum(leaf(n)))); !bytes.Equal(got, leaf(n)) {
+		if got := must.Get(again.Get(chunk.Sum(leaf(n)))); !bytes.Equal(got, leaf(n)) {
 			t.Fatalf("leaf %d came back changed", n)
 		}
 		if _, err := again.Get(chunk.Sum(leaf(10_000 + n))); !errors.Is(err, chunk.ErrMissing) {
@@ -130,8 +120,8 @@ func TestChunksLastThroughReopeningAndCollection(t *testing.T) {
 		t.Errorf("a second Create: %v", err)
 	}
 	seeded := t.TempDir()
-	check(Seed(disk.OS, dir, seeded))
-	check(setRoot(wantWhole(t, disk.OS, seeded, chunk.Hash{}), root))
+	must.Do(Seed(disk.OS, dir, seeded))
+	must.Do(setRoot(wantWhole(t, disk.OS, seeded, chunk.Hash{}), root))
 	wantWhole(t, disk.OS, seeded, root)
 }
 
@@ -139,8 +129,8 @@ func TestUnpublishedChunksArePrivateAndDropped(t *testing.T) {
 	fsys := crashfs.New()
 	s := newTiny(t, fsys, dir)
 	empty := fsys.Used()
-	root := must(putTree(s, 0, 300))
-	check(disk.WriteAtomic(fsys, s.TempDir()+"/spill", []byte("rows")))
+	root := must.Get(putTree(s, 0, 300))
+	must.Do(disk.WriteAtomic(fsys, s.TempDir()+"/spill", []byte("rows")))
 	refusal := errors.New("no")
 	if err := s.Update(func(chunk.Hash) (chunk.Hash, error) { return root, refusal }); !errors.Is(err, refusal) {
 		t.Fatal(err)
@@ -149,9 +139,9 @@ func TestUnpublishedChunksArePrivateAndDropped(t *testing.T) {
 	if err := setRoot(other, root); !errors.Is(err, chunk.ErrMissing) {
 		t.Errorf("a root that only another store has: %v", err)
 	}
-	must(disk.ReadFile(fsys, s.TempDir()+"/spill")) // the other writer left it alone
-	must(s.Get(chunk.Sum(leaf(0))))
-	check(s.Close())
+	must.Get(disk.ReadFile(fsys, s.TempDir()+"/spill")) // the other writer left it alone
+	must.Get(s.Get(chunk.Sum(leaf(0))))
+	must.Do(s.Close())
 	if fsys.Used() != empty {
 		t.Errorf("%d bytes are left", fsys.Used()-empty)
 	}
@@ -173,9 +163,9 @@ func TestChunkSizes(t *testing.T) {
 		t.Error("a chunk over the limit was taken")
 	}
 	for _, data := range [][]byte{{}, {7}, huge[1:]} {
-		h := must(s.Put(data))
-		check(setRoot(s, h))
-		if got := must(openTiny(t, fsys, dir).Get(h)); !bytes.Equal(got, data) {
+		h := must.Get(s.Put(data))
+		must.Do(setRoot(s, h))
+		if got := must.Get(openTiny(t, fsys, dir).Get(h)); !bytes.Equal(got, data) {
 			t.Errorf("a chunk of %d bytes came back changed", len(data))
 		}
 	}
@@ -183,9 +173,9 @@ func TestChunkSizes(t *testing.T) {
 
 func TestReadingWritesNothing(t *testing.T) {
 	fsys := prepare(t, growths(5, 9))
-	s := must(Open(fsys, dir))
+	s := must.Get(Open(fsys, dir))
 	count, damage, err := s.Verify(t.Context())
-	check(errors.Join(err, s.Refresh(), s.Close()))
+	must.Do(errors.Join(err, s.Refresh(), s.Close()))
 	if count != 5*(9+2+1) || damage != nil || fsys.Points() != 0 {
 		t.Errorf("%d chunks, damage %v, %d writes", count, damage, fsys.Points())
 	}
@@ -207,16 +197,16 @@ func TestSeededAndCopiedStoresGoTheirOwnWays(t *testing.T) {
 		from, to := t.TempDir(), t.TempDir()
 		first := newTiny(t, disk.OS, from)
 		shared := publishTree(first, 100, 101, publishTree(first, 0, 50))
-		check(duplicate(from, to))
+		must.Do(duplicate(from, to))
 		for _, file := range []string{first.current().view.packs[0].files()[0], journalName(first.current().view.number)} {
 			copied, _ := os.Stat(filepath.Join(to, file))
-			linked := os.SameFile(must(os.Stat(filepath.Join(from, file))), copied)
+			linked := os.SameFile(must.Get(os.Stat(filepath.Join(from, file))), copied)
 			if linked != (name == "links" && filepath.Ext(file) == packSuffix) {
 				t.Errorf("%s: %s is linked: %t", name, file, linked)
 			}
 		}
 		ours, theirs := publishTree(first, 200, 201), publishTree(openTiny(t, disk.OS, to), 300, 301, shared)
-		must(first.Collect(t.Context()))
+		must.Get(first.Collect(t.Context()))
 		wantWhole(t, disk.OS, from, ours)
 		wantWhole(t, disk.OS, to, theirs)
 	}

@@ -10,17 +10,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"tabletrail/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func TestFullSize(t *testing.T) {
-	s := must(New(Spec{Scale: 1, Seed: 1}))
+	s := must.Get(New(Spec{Scale: 1, Seed: 1}))
 	total := 0
 	for _, table := range s.Tables {
 		total += table.Rows
@@ -43,14 +38,14 @@ func TestPermuteIsAPermutation(t *testing.T) {
 }
 
 func readTables(t *testing.T, spec Spec) (*Survey, map[*Table][][]string) {
-	s, dir := must(New(spec)), t.TempDir()
+	s, dir := must.Get(New(spec)), t.TempDir()
 	if err := s.Write(t.Context(), dir); err != nil {
 		t.Fatal(err)
 	}
 	rows := map[*Table][][]string{}
 	for _, table := range s.Tables {
-		text := must(os.ReadFile(filepath.Join(dir, table.Name+".csv")))
-		rows[table] = must(csv.NewReader(strings.NewReader(string(text))).ReadAll())[1:]
+		text := must.Get(os.ReadFile(filepath.Join(dir, table.Name+".csv")))
+		rows[table] = must.Get(csv.NewReader(strings.NewReader(string(text))).ReadAll())[1:]
 	}
 	return s, rows
 }
@@ -119,32 +114,32 @@ func clashingCells(t *testing.T, plan []*Backlog) int {
 }
 
 func TestOneLaptopInTwentyClashes(t *testing.T) {
-	s := must(New(Spec{Scale: 0.01, Seed: 1, Counter: true}))
-	plan := must(s.Plan(Shape{Laptops: 60, Days: 3, Earlier: 10, Pushers: 10}, 7))
+	s := must.Get(New(Spec{Scale: 0.01, Seed: 1, Counter: true}))
+	plan := must.Get(s.Plan(Shape{Laptops: 60, Days: 3, Earlier: 10, Pushers: 10}, 7))
 	if n := clashingCells(t, plan); n != 3 {
 		t.Errorf("%d cells clash, not 3", n)
 	}
 	if b := plan[10]; len(b.Scripts()) != 6 || len(b.Changes()) < 600 || len(b.Changes()) > 620 {
 		t.Errorf("a backlog has %d commits and %d changes", len(b.Scripts()), len(b.Changes()))
 	}
-	hot := must(s.Plan(Shape{Laptops: 60, Days: 1, HotRows: 1}, 7))
+	hot := must.Get(s.Plan(Shape{Laptops: 60, Days: 1, HotRows: 1}, 7))
 	if n := clashingCells(t, hot); n <= 3 {
 		t.Errorf("only %d cells clash with a hot row", n)
 	}
 }
 
 func TestEarlierSyncsDependOnTheSurveyAlone(t *testing.T) {
-	s := must(New(Spec{Scale: 0.01, Seed: 1}))
-	a := must(s.Plan(Shape{Laptops: 1, Days: 3, Earlier: 4}, 1))
-	b := must(s.Plan(Shape{Laptops: 9, Days: 5, Earlier: 4, HotRows: 2, Recode: true}, 2))
+	s := must.Get(New(Spec{Scale: 0.01, Seed: 1}))
+	a := must.Get(s.Plan(Shape{Laptops: 1, Days: 3, Earlier: 4}, 1))
+	b := must.Get(s.Plan(Shape{Laptops: 9, Days: 5, Earlier: 4, HotRows: 2, Recode: true}, 2))
 	if !slices.Equal(a[3].Scripts(), b[3].Scripts()) || a[4].Scripts()[0] == b[4].Scripts()[0] {
 		t.Error("the seed must change the laptops' work and not the earlier work")
 	}
 }
 
 func TestRecodeKnowsItsSizeAndClashesWithNothing(t *testing.T) {
-	s := must(New(Spec{Scale: 0.002, Seed: 1}))
-	plan := must(s.Plan(Shape{Laptops: 40, Days: 3, Recode: true}, 1))
+	s := must.Get(New(Spec{Scale: 0.002, Seed: 1}))
+	plan := must.Get(s.Plan(Shape{Laptops: 40, Days: 3, Recode: true}, 1))
 	bulk := plan[40].Bulk
 	changes := func(table *Table, row Row) bool {
 		after := slices.Clone(row)
@@ -175,7 +170,7 @@ func TestBadSizesAreRefused(t *testing.T) {
 	if _, err := New(Spec{Scale: 0}); err == nil {
 		t.Error("scale 0 was accepted")
 	}
-	s := must(New(Spec{Scale: 1e-9, Single: true}))
+	s := must.Get(New(Spec{Scale: 1e-9, Single: true}))
 	if _, err := s.Plan(Shape{Laptops: 6000, Days: 1}, 1); !errors.Is(err, ErrTooSmall) {
 		t.Errorf("6,000 changes of 5,000 cells: %v", err)
 	}

@@ -11,13 +11,14 @@ import (
 	"tabletrail/internal/bucket/buckettest"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/host/link"
+	"tabletrail/internal/must"
 )
 
 func BenchmarkOpen(b *testing.B) {
 	awsEnv(b)
 	options := open.Options{Endpoint: signedStandIn(b)}
 	for b.Loop() {
-		must(open.Open(b.Context(), "s3://survey/p", options))
+		must.Get(open.Open(b.Context(), "s3://survey/p", options))
 	}
 }
 
@@ -28,7 +29,7 @@ func BenchmarkFieldLink(b *testing.B) {
 		b.Run(fmt.Sprint("at-once=", c.atOnce), func(b *testing.B) {
 			awsEnv(b)
 			host, stats := signedStandIn(b), new(bucket.Stats)
-			if err := must(open.Open(b.Context(), "s3://survey", open.Options{Endpoint: host})).Put(b.Context(), "inbox/1", buckettest.Noise(10_000)); err != nil {
+			if err := must.Get(open.Open(b.Context(), "s3://survey", open.Options{Endpoint: host})).Put(b.Context(), "inbox/1", buckettest.Noise(10_000)); err != nil {
 				b.Fatal(err)
 			}
 			const laptops = 40
@@ -37,12 +38,12 @@ func BenchmarkFieldLink(b *testing.B) {
 			for laptop := range laptops {
 				l := behindLink(b, host, link.Settings{RTT: 150 * time.Millisecond, HostDelay: 30 * time.Millisecond, SetupTrips: 2,
 					DownBits: 10e6, UpBits: 2e6, Faults: 0.02, Stalls: 0.01, Seed: uint64(laptop + 1)})
-				remote := must(open.Open(b.Context(), "s3://survey", open.Options{Endpoint: l.URL(), Stats: stats}))
+				remote := must.Get(open.Open(b.Context(), "s3://survey", open.Options{Endpoint: l.URL(), Stats: stats}))
 				for worker := range c.atOnce {
 					wg.Go(func() {
 						for i := worker; i < c.files; i += c.atOnce {
 							began := time.Now()
-							must(remote.Get(b.Context(), "inbox/1", bucket.GetOptions{}))
+							must.Get(remote.Get(b.Context(), "inbox/1", bucket.GetOptions{}))
 							waits[laptop*c.files+i] = time.Since(began)
 						}
 					})

@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/host/s3api"
 	"tabletrail/internal/host/sigv4"
 	"tabletrail/internal/host/single"
+	"tabletrail/internal/must"
 )
 
 const keyID, secret = "test-key-id", "test-secret-value"
@@ -40,18 +41,11 @@ func awsEnv(t testing.TB, pairs ...string) {
 	cleanEnv(t, append([]string{"AWS_ACCESS_KEY_ID", keyID, "AWS_SECRET_ACCESS_KEY", secret}, pairs...)...)
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 // remotesUnder makes each remote under a new prefix of url, which needs escaping.
 func remotesUnder(url, endpoint string) func(*testing.T) func() bucket.Bucket {
 	return func(t *testing.T) func() bucket.Bucket {
 		url := url + "/field survey+é&/" + rand.Text()
-		return func() bucket.Bucket { return must(open.Open(t.Context(), url, open.Options{Endpoint: endpoint})) }
+		return func() bucket.Bucket { return must.Get(open.Open(t.Context(), url, open.Options{Endpoint: endpoint})) }
 	}
 }
 
@@ -59,14 +53,14 @@ func signedStandIn(t testing.TB) string { return standIn(t, sigv4.NewKey(keyID, 
 
 // standIn starts the project's own host, and returns its address. key may be nil.
 func standIn(t testing.TB, key *sigv4.Key) string {
-	store := must(single.Open(t.TempDir()))
+	store := must.Get(single.Open(t.TempDir()))
 	server := httptest.NewServer(s3api.New(store, key))
 	t.Cleanup(func() { server.Close(); _ = store.Close() })
 	return server.Listener.Addr().String()
 }
 
 func behindLink(t testing.TB, host string, s link.Settings) *link.Link {
-	l := must(link.Listen([]string{host}, s, nil))
+	l := must.Get(link.Listen([]string{host}, s, nil))
 	t.Cleanup(l.Close)
 	return l
 }
@@ -81,7 +75,7 @@ func TestMemory(t *testing.T) {
 func TestFolder(t *testing.T) {
 	buckettest.Run(t, buckettest.Host{New: func(t *testing.T) func() bucket.Bucket {
 		dir := filepath.Join(t.TempDir(), "remote")
-		return func() bucket.Bucket { return must(open.Open(t.Context(), dir, open.Options{})) }
+		return func() bucket.Bucket { return must.Get(open.Open(t.Context(), dir, open.Options{})) }
 	}})
 }
 

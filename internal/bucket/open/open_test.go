@@ -21,6 +21,7 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/bucket/open"
+	"tabletrail/internal/must"
 )
 
 func file(t *testing.T, text string) string {
@@ -111,7 +112,7 @@ func TestUntrustedCertificate(t *testing.T) {
 }
 
 func TestGoogleTokensAreRenewedWhenRefused(t *testing.T) {
-	key := pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(must(rsa.GenerateKey(rand.Reader, 1024)))})
+	key := pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(must.Get(rsa.GenerateKey(rand.Reader, 1024)))})
 	for _, kind := range []string{"service_account", "authorized_user"} {
 		var asked atomic.Int32
 		issuer := mock(t, func(w http.ResponseWriter, r *http.Request) {
@@ -122,9 +123,9 @@ func TestGoogleTokensAreRenewedWhenRefused(t *testing.T) {
 				_, _ = fmt.Fprintf(w, `{"access_token":"token%d"}`, n)
 			}
 		})
-		cleanEnv(t, "GOOGLE_APPLICATION_CREDENTIALS", file(t, string(must(json.Marshal(map[string]string{
+		cleanEnv(t, "GOOGLE_APPLICATION_CREDENTIALS", file(t, string(must.Get(json.Marshal(map[string]string{
 			"type": kind, "token_uri": issuer, "private_key": string(key), "refresh_token": secret})))))
-		b := must(open.Open(t.Context(), "gs://b", open.Options{Endpoint: mock(t, func(w http.ResponseWriter, r *http.Request) {
+		b := must.Get(open.Open(t.Context(), "gs://b", open.Options{Endpoint: mock(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.Header.Get("Authorization") != "Bearer token3" {
 				w.WriteHeader(http.StatusUnauthorized)
 			}

@@ -23,6 +23,7 @@ import (
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/bucket/rest"
 	"tabletrail/internal/bucket/s3"
+	"tabletrail/internal/must"
 )
 
 // These tests play what real hosts are documented or reported to do.
@@ -35,7 +36,7 @@ func mock(t *testing.T, handle http.HandlerFunc) string {
 
 // impatient opens a remote that soon gives up.
 func impatient(t *testing.T, url, endpoint string) bucket.Bucket {
-	return must(open.Open(t.Context(), url, open.Options{Endpoint: endpoint, Retry: bucket.RetryOptions{Patience: time.Millisecond}}))
+	return must.Get(open.Open(t.Context(), url, open.Options{Endpoint: endpoint, Retry: bucket.RetryOptions{Patience: time.Millisecond}}))
 }
 
 func refuse(w http.ResponseWriter, status int, code string) {
@@ -150,7 +151,7 @@ func TestWrongClockAndRegionAreCorrected(t *testing.T) {
 			now := time.Now().Add(off)
 			w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 			w.Header().Set("Etag", `"1"`)
-			if must(time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))).Sub(now).Abs() > 15*time.Minute {
+			if must.Get(time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date"))).Sub(now).Abs() > 15*time.Minute {
 				refuse(w, 403, "RequestTimeTooSkewed")
 			} else if !strings.Contains(r.Header.Get("Authorization"), "/eu-north-1/") {
 				w.Header().Set("X-Amz-Bucket-Region", "eu-north-1")
@@ -232,16 +233,16 @@ func TestRequestsAreLeanAndKeepTheirConnection(t *testing.T) {
 	defer server.Close()
 	stats := new(bucket.Stats)
 	// Without Retry, since on a busy machine a hedge would open a connection.
-	b, ctx := must(s3.Open(t.Context(), rest.Place{Bucket: "survey", Endpoint: server.URL, Stats: stats})), t.Context()
-	v := must(b.Swap(ctx, "manifest", "", buckettest.Noise(100_000)))
+	b, ctx := must.Get(s3.Open(t.Context(), rest.Place{Bucket: "survey", Endpoint: server.URL, Stats: stats})), t.Context()
+	v := must.Get(b.Swap(ctx, "manifest", "", buckettest.Noise(100_000)))
 	for _, opt := range []bucket.GetOptions{{IfNot: v}, {Offset: 1 << 20}, {Length: 5}} {
 		_, _ = b.Get(ctx, "manifest", opt)
 	}
 	_, _ = b.Get(ctx, "none", bucket.GetOptions{})
 	_, _ = b.Swap(ctx, "manifest", `"stale"`, []byte("x"))
-	must(b.List(ctx, ""))
+	must.Get(b.List(ctx, ""))
 	before := stats.BytesUp.Load()
-	must(b.Get(ctx, "manifest", bucket.GetOptions{}))
+	must.Get(b.Get(ctx, "manifest", bucket.GetOptions{}))
 	if got, up := fmt.Sprint(headers.Load()), stats.BytesUp.Load()-before; got != "[Authorization X-Amz-Content-Sha256 X-Amz-Date]" || up < 200 || up > 380 {
 		t.Errorf("a GET has the headers %s, in %d bytes", got, up)
 	}
@@ -267,7 +268,7 @@ func TestMovesOnToAnAddressThatWorks(t *testing.T) {
 	var wg sync.WaitGroup
 	for client := range 12 {
 		wg.Go(func() {
-			b := must(open.Open(t.Context(), "s3://survey", open.Options{Endpoint: closed.URL}))
+			b := must.Get(open.Open(t.Context(), "s3://survey", open.Options{Endpoint: closed.URL}))
 			for i := range 20 {
 				if err := b.Put(t.Context(), fmt.Sprint(client, "-", i), []byte("x")); err != nil {
 					t.Error(err)

@@ -23,6 +23,7 @@ import (
 	"tabletrail/internal/bucket/buckettest"
 	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/host/link"
+	"tabletrail/internal/must"
 )
 
 // These tests run on other people's servers, each started from the program that
@@ -37,7 +38,7 @@ func program(t *testing.T, variable string) string {
 }
 
 func freePort() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer func() { _ = l.Close() }()
 	_, port, _ := net.SplitHostPort(l.Addr().String())
 	return port
@@ -45,7 +46,7 @@ func freePort() string {
 
 // serve starts a server, and waits until ready is true.
 func serve(t *testing.T, cmd *exec.Cmd, ready func() bool) {
-	log := must(os.Create(filepath.Join(t.TempDir(), "log")))
+	log := must.Get(os.Create(filepath.Join(t.TempDir(), "log")))
 	defer func() { _ = log.Close() }()
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
@@ -54,7 +55,7 @@ func serve(t *testing.T, cmd *exec.Cmd, ready func() bool) {
 	t.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
 	for deadline := time.Now().Add(time.Minute); !ready(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("%s is not ready:\n%s", cmd.Path, must(os.ReadFile(log.Name())))
+			t.Fatalf("%s is not ready:\n%s", cmd.Path, must.Get(os.ReadFile(log.Name())))
 		}
 	}
 }
@@ -71,7 +72,7 @@ func certificate(t *testing.T) (dir string, client *http.Client) {
 	dir, cert := t.TempDir(), server.TLS.Certificates[0]
 	for name, block := range map[string]*pem.Block{
 		"public.crt":  {Type: "CERTIFICATE", Bytes: cert.Certificate[0]},
-		"private.key": {Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(cert.PrivateKey))},
+		"private.key": {Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(cert.PrivateKey))},
 	} {
 		if err := os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(block), 0o600); err != nil {
 			t.Fatal(err)
@@ -98,7 +99,7 @@ func minio(t *testing.T, scheme string) string {
 	cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+keyID, "MINIO_ROOT_PASSWORD="+secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off", "MINIO_CI_CD=1")
 	endpoint := scheme + "://" + address
 	serve(t, cmd, func() bool {
-		return succeeds(client, must(http.NewRequest(http.MethodGet, endpoint+"/minio/health/cluster", nil)))
+		return succeeds(client, must.Get(http.NewRequest(http.MethodGet, endpoint+"/minio/health/cluster", nil)))
 	})
 	return endpoint
 }
@@ -106,7 +107,7 @@ func minio(t *testing.T, scheme string) string {
 // refusesWrongKey checks the error for credentials that the host doesn't take.
 func refusesWrongKey(t *testing.T, url, endpoint, variable, wrong string) {
 	t.Setenv(variable, wrong)
-	_, err := must(open.Open(t.Context(), url, open.Options{Endpoint: endpoint})).Get(t.Context(), "manifest", bucket.GetOptions{})
+	_, err := must.Get(open.Open(t.Context(), url, open.Options{Endpoint: endpoint})).Get(t.Context(), "manifest", bucket.GetOptions{})
 	if !errors.Is(err, bucket.ErrDenied) || !strings.Contains(err.Error(), variable) || strings.Contains(err.Error(), wrong) {
 		t.Errorf("with a wrong %s: %v", variable, err)
 	}
@@ -114,7 +115,7 @@ func refusesWrongKey(t *testing.T, url, endpoint, variable, wrong string) {
 
 // refusesMissingBucket checks that it reads as empty, and that a write says what is wrong.
 func refusesMissingBucket(t *testing.T, url, endpoint string) {
-	b := must(open.Open(t.Context(), url, open.Options{Endpoint: endpoint}))
+	b := must.Get(open.Open(t.Context(), url, open.Options{Endpoint: endpoint}))
 	if l, err := b.List(t.Context(), ""); err != nil || len(l.Files) > 0 {
 		t.Errorf("a missing bucket lists %v, %v", l, err)
 	}
@@ -144,7 +145,7 @@ func TestFakeGCSServer(t *testing.T) {
 	endpoint := "http://127.0.0.1:" + port
 	cleanEnv(t)
 	serve(t, exec.Command(path, "-scheme", "http", "-host", "127.0.0.1", "-port", port, "-backend", "memory", "-log-level", "error"), func() bool {
-		return succeeds(http.DefaultClient, must(http.NewRequest(http.MethodPost, endpoint+"/storage/v1/b", strings.NewReader(`{"name":"survey"}`))))
+		return succeeds(http.DefaultClient, must.Get(http.NewRequest(http.MethodPost, endpoint+"/storage/v1/b", strings.NewReader(`{"name":"survey"}`))))
 	})
 	buckettest.Run(t, buckettest.Host{New: remotesUnder("gs://survey", endpoint), Files: 1100})
 }
@@ -156,7 +157,7 @@ func TestAzurite(t *testing.T) {
 	cmd := exec.Command(path, "--blobHost", "127.0.0.1", "--blobPort", port, "--inMemoryPersistence", "--disableTelemetry", "--silent")
 	cmd.Env, cmd.Dir = append(os.Environ(), "AZURITE_ACCOUNTS=field:"+key), t.TempDir()
 	serve(t, cmd, func() bool {
-		return succeeds(http.DefaultClient, must(http.NewRequest(http.MethodPut, endpoint+"/survey?restype=container&"+accountSAS("rwdlc"), nil)))
+		return succeeds(http.DefaultClient, must.Get(http.NewRequest(http.MethodPut, endpoint+"/survey?restype=container&"+accountSAS("rwdlc"), nil)))
 	})
 	t.Run("SharedKey", func(t *testing.T) {
 		buckettest.Run(t, buckettest.Host{New: remotesUnder("az://survey", endpoint), Files: 5100})

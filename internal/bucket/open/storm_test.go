@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tabletrail"
+
+	"tabletrail/internal/must"
 )
 
 func TestStormOnMinIO(t *testing.T) {
@@ -19,20 +21,20 @@ func TestStormOnMinIO(t *testing.T) {
 func storm(t *testing.T, url, endpoint string) {
 	const laptops = 40
 	ctx := t.Context()
-	office := must(tabletrail.Init(ctx, t.TempDir()))
+	office := must.Get(tabletrail.Init(ctx, t.TempDir()))
 	defer office.Close()
-	must(office.Exec(ctx, `CREATE TABLE finds (id INTEGER PRIMARY KEY, jar BLOB);
+	must.Get(office.Exec(ctx, `CREATE TABLE finds (id INTEGER PRIMARY KEY, jar BLOB);
 		CREATE TABLE tally (site TEXT PRIMARY KEY, finds COUNTER, owner INTEGER); INSERT INTO tally VALUES ('weir', 0, NULL)`))
-	must(0, office.AddRemote(ctx, "origin", url, endpoint))
-	must(office.Sync(ctx, tabletrail.SyncOptions{Message: "Start"}))
+	must.Get(0, office.AddRemote(ctx, "origin", url, endpoint))
+	must.Get(office.Sync(ctx, tabletrail.SyncOptions{Message: "Start"}))
 
 	copies, outcomes := make([]*tabletrail.DB, laptops), make([]tabletrail.SyncOutcome, laptops)
 	for i := range copies {
-		copies[i] = must(tabletrail.Clone(ctx, url, t.TempDir(), tabletrail.CloneOptions{Endpoint: endpoint}))
+		copies[i] = must.Get(tabletrail.Clone(ctx, url, t.TempDir(), tabletrail.CloneOptions{Endpoint: endpoint}))
 		defer copies[i].Close()
-		must(copies[i].Exec(ctx, fmt.Sprintf("INSERT INTO finds VALUES (%d, randomblob(%d)); UPDATE tally SET finds = finds + 1", i, 200*i)))
+		must.Get(copies[i].Exec(ctx, fmt.Sprintf("INSERT INTO finds VALUES (%d, randomblob(%d)); UPDATE tally SET finds = finds + 1", i, 200*i)))
 		if i < 2 {
-			must(copies[i].Exec(ctx, "UPDATE tally SET owner = ?", i))
+			must.Get(copies[i].Exec(ctx, "UPDATE tally SET owner = ?", i))
 		}
 	}
 	var group errgroup.Group
@@ -43,11 +45,11 @@ func storm(t *testing.T, url, endpoint string) {
 			return err
 		})
 	}
-	must(0, group.Wait())
+	must.Get(0, group.Wait())
 
-	must(office.Sync(ctx, tabletrail.SyncOptions{}))
+	must.Get(office.Sync(ctx, tabletrail.SyncOptions{}))
 	var rows, counted, owner int
-	must(0, office.SQL().QueryRowContext(ctx, "SELECT (SELECT count(*) FROM finds), finds, owner FROM tally").Scan(&rows, &counted, &owner))
+	must.Get(0, office.SQL().QueryRowContext(ctx, "SELECT (SELECT count(*) FROM finds), finds, owner FROM tally").Scan(&rows, &counted, &owner))
 	if rows != laptops-1 || counted != laptops-1 {
 		t.Errorf("%d rows and a count of %d, want %d of each", rows, counted, laptops-1)
 	}

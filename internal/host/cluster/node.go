@@ -22,6 +22,7 @@ import (
 	"tabletrail/internal/host/cluster/peer"
 	"tabletrail/internal/host/folder"
 	"tabletrail/internal/host/sigv4"
+	"tabletrail/internal/pause"
 )
 
 // The sizes that a cluster can have. The size is fixed when it is first started.
@@ -103,7 +104,7 @@ func (n *Node) Run(ctx context.Context, ready func()) error {
 	group.Go(func() { n.advanceHorizon(ctx) })
 	group.Go(func() {
 		for n.log.Barrier(ctx) != nil {
-			if !peer.Sleep(ctx, 20*time.Millisecond) {
+			if !pause.For(ctx, 20*time.Millisecond) {
 				return
 			}
 		}
@@ -126,16 +127,16 @@ func (n *Node) logPeer(id peer.ID, err error) {
 
 // tidy spends at most a fiftieth of a core on looking for work.
 func (n *Node) tidy(ctx context.Context) {
-	for pause := time.Duration(0); peer.Sleep(ctx, pause); {
+	for gap := time.Duration(0); pause.For(ctx, gap); {
 		v := n.state.Load()
-		pause = max(500*time.Millisecond, 50*n.bodies.Tidy(ctx, v.objects(), v.horizon))
+		gap = max(500*time.Millisecond, 50*n.bodies.Tidy(ctx, v.objects(), v.horizon))
 	}
 }
 
 // advanceHorizon has the leader move the horizon to where the log stood one
 // grace period ago.
 func (n *Node) advanceHorizon(ctx context.Context) {
-	for mark := uint64(0); peer.Sleep(ctx, n.grace); {
+	for mark := uint64(0); pause.For(ctx, n.grace); {
 		status := n.log.Status()
 		if status.Leader == n.net.Self() && mark > n.state.Load().horizon {
 			_ = n.propose(ctx, command{Horizon: mark}) // or the next period does it

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tabletrail/internal/host/load"
+	"tabletrail/internal/must"
 )
 
 func TestBadCommandLines(t *testing.T) {
@@ -65,8 +66,8 @@ func TestServeIsLinearizable(t *testing.T) {
 	}
 	stop()
 	<-done
-	must(0, recorder.Audit(t.Context()))
-	must(0, load.Check(recorder.History(), eventually))
+	must.Get(0, recorder.Audit(t.Context()))
+	must.Get(0, load.Check(recorder.History(), eventually))
 }
 
 func TestClusterOverTLS(t *testing.T) {
@@ -74,10 +75,10 @@ func TestClusterOverTLS(t *testing.T) {
 	dir, client := t.TempDir(), newClient(5*time.Second)
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(rand.Reader, template, template, public, private))})
-	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(private))})
+	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, template, template, public, private))})
+	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(private))})
 	both := filepath.Join(dir, "both.pem")
-	must(0, os.WriteFile(both, append(cert, key...), 0o600))
+	must.Get(0, os.WriteFile(both, append(cert, key...), 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(cert)
 	client.HTTP.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}
@@ -95,7 +96,7 @@ func TestClusterOverTLS(t *testing.T) {
 	}
 
 	p := launch(t, withKey, append(args, "--nodes", "5")...)
-	if <-p.ended; !strings.Contains(p.log(), "of 3") || len(must(os.ReadDir(filepath.Join(dir, "data")))) != 3 {
+	if <-p.ended; !strings.Contains(p.log(), "of 3") || len(must.Get(os.ReadDir(filepath.Join(dir, "data")))) != 3 {
 		t.Errorf("a cluster changed its size: %s", p.log())
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tabletrail/internal/host/load"
+	"tabletrail/internal/must"
 )
 
 var (
@@ -217,9 +218,9 @@ func TestLostCopiesAreMadeAgain(t *testing.T) {
 	r.settled(0, 1, 2, 3, 4) // and hand back
 
 	// Damage that a read meets is mended.
-	files := must(filepath.Glob(filepath.Join(r.folder(0), "bodies", "*", "*")))
+	files := must.Get(filepath.Glob(filepath.Join(r.folder(0), "bodies", "*", "*")))
 	for i, file := range files {
-		if data := must(os.ReadFile(file)); i%2 == 0 {
+		if data := must.Get(os.ReadFile(file)); i%2 == 0 {
 			r.check(os.Remove(file))
 		} else if len(data) > 0 {
 			data[len(data)/2]++
@@ -238,7 +239,7 @@ func TestDamagedLogIsMended(t *testing.T) {
 	put(t, r.client, r.urls[0]+"/test/key", []byte("kept"))
 	r.killAll()
 	log := filepath.Join(r.folder(0), "raft.log")
-	data := must(os.ReadFile(log))
+	data := must.Get(os.ReadFile(log))
 	data[len(data)/2] ^= 0xff
 	r.check(os.WriteFile(log, data, 0o666))
 	r.restartAll()
@@ -251,7 +252,7 @@ func TestWriteNeedsTwoDisks(t *testing.T) {
 	// Without its folder for drafts, a node still votes but can take no body.
 	r.check(os.Remove(filepath.Join(r.folder(1), "tmp")))
 	r.check(os.Remove(filepath.Join(r.folder(2), "tmp")))
-	reply := must(r.client.Do(t.Context(), http.MethodPut, r.urls[0]+"/test/key", []byte("refused")))
+	reply := must.Get(r.client.Do(t.Context(), http.MethodPut, r.urls[0]+"/test/key", []byte("refused")))
 	if reply.Status != http.StatusServiceUnavailable || r.gauge(0, "objects") != 0 {
 		t.Fatalf("a write with one good disk: status %d, %s", reply.Status, reply.Body)
 	}
@@ -265,11 +266,11 @@ func TestRangesAcrossPieces(t *testing.T) {
 	t.Parallel()
 	const piece = 256 << 10
 	r, body := newRig(t, 5), make([]byte, 3*piece)
-	must(rand.NewChaCha8([32]byte{}).Read(body))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(body))
 	put(t, r.client, r.urls[0]+"/test/key", body)
 	for _, url := range r.urls { // two of them hold no copy
 		for _, span := range [][2]int{{piece - 1, piece}, {piece, 2*piece - 1}, {5, 3*piece - 1}, {3*piece - 1, 3*piece - 1}} {
-			reply := must(r.client.Do(t.Context(), http.MethodGet, url+"/test/key", nil, "Range", fmt.Sprintf("bytes=%d-%d", span[0], span[1])))
+			reply := must.Get(r.client.Do(t.Context(), http.MethodGet, url+"/test/key", nil, "Range", fmt.Sprintf("bytes=%d-%d", span[0], span[1])))
 			if !bytes.Equal(reply.Body, body[span[0]:span[1]+1]) {
 				t.Errorf("%s, bytes %v: status %d and %d wrong bytes", url, span, reply.Status, len(reply.Body))
 			}

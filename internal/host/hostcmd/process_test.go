@@ -18,6 +18,7 @@ import (
 
 	"tabletrail/internal/host/load"
 	"tabletrail/internal/host/sigv4"
+	"tabletrail/internal/must"
 )
 
 const (
@@ -40,13 +41,6 @@ func TestMain(m *testing.M) {
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }
 
 func newClient(timeout time.Duration) *load.Client {
@@ -75,10 +69,10 @@ func (p *process) log() string {
 
 func launch(t *testing.T, env []string, args ...string) *process {
 	t.Helper()
-	p := &process{Cmd: exec.Command(must(os.Executable()), append([]string{"bucket"}, args...)...), lines: make(chan string, 64), ended: make(chan struct{})}
+	p := &process{Cmd: exec.Command(must.Get(os.Executable()), append([]string{"bucket"}, args...)...), lines: make(chan string, 64), ended: make(chan struct{})}
 	p.Env, p.Stderr = append([]string{asProgram + "=1", "GORACE=atexit_sleep_ms=0"}, env...), p
-	must(p.StdinPipe())
-	stdout := must(p.StdoutPipe())
+	must.Get(p.StdinPipe())
+	stdout := must.Get(p.StdoutPipe())
 	if err := p.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tabletrail/internal/host/load"
+	"tabletrail/internal/must"
 )
 
 // A rig is a cluster of real processes, joined by wires that can be cut.
@@ -72,7 +73,7 @@ func newRig(t *testing.T, size int) *rig {
 // wire carries one node's calls to another. While either is cut off, bytes
 // wait in it and nothing is refused, as on a real network.
 func (r *rig) wire(from, to int, target string) string {
-	ln := must(net.Listen("tcp", "127.0.0.1:0"))
+	ln := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	r.t.Cleanup(func() { _ = ln.Close() })
 	hold := func() {
 		for (r.cut[from].Load() || r.cut[to].Load()) && r.t.Context().Err() == nil {
@@ -167,7 +168,7 @@ func (r *rig) settled(nodes ...int) {
 	waitFor(r.t, "every body is on three disks", func() bool {
 		copies := map[string]int{}
 		for _, i := range nodes {
-			for _, file := range must(filepath.Glob(filepath.Join(r.folder(i), "bodies", "*", "*"))) {
+			for _, file := range must.Get(filepath.Glob(filepath.Join(r.folder(i), "bodies", "*", "*"))) {
 				copies[filepath.Base(file)]++
 			}
 		}

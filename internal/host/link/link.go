@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tabletrail/internal/pause"
 )
 
 // Settings describe a link and the host as seen through it. The zero value has
@@ -171,14 +173,4 @@ func (l *Link) Close() {
 }
 
 // sleep waits for d, or until the link is closed.
-func (l *Link) sleep(d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-	case <-l.ctx.Done():
-	}
-}
+func (l *Link) sleep(d time.Duration) { pause.For(l.ctx, d) }

@@ -13,30 +13,24 @@ import (
 	"testing"
 
 	"tabletrail/internal/host"
+	"tabletrail/internal/must"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func open(t *testing.T, dir string) *Store {
-	s := must(Open(dir))
+	s := must.Get(Open(dir))
 	t.Cleanup(func() { _ = s.Close() })
 	return s
 }
 
 func put(t *testing.T, s *Store, body string) host.Object {
-	return must(s.Put(t.Context(), host.Object{Name: "b/k", Meta: "a=b"}, strings.NewReader(body), host.Condition{}))
+	return must.Get(s.Put(t.Context(), host.Object{Name: "b/k", Meta: "a=b"}, strings.NewReader(body), host.Condition{}))
 }
 
 func get(t *testing.T, s *Store) string {
-	o := must(s.Stat(t.Context(), "b/k"))
-	body := must(s.Open(t.Context(), o, 0, o.Size))
+	o := must.Get(s.Stat(t.Context(), "b/k"))
+	body := must.Get(s.Open(t.Context(), o, 0, o.Size))
 	defer body.Close()
-	return string(must(io.ReadAll(body)))
+	return string(must.Get(io.ReadAll(body)))
 }
 
 func TestRacingSwapsHaveOneWinner(t *testing.T) {
@@ -66,15 +60,15 @@ func TestCopyByHardLinks(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	s := open(t, first)
 	stored := put(t, s, "first")
-	must(0, s.Close())
-	must(0, fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, _ error) error {
+	must.Get(0, s.Close())
+	must.Get(0, fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, _ error) error {
 		if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(second, name), 0o777)
 		}
 		return os.Link(filepath.Join(first, name), filepath.Join(second, name))
 	}))
 	original, clone := open(t, first), open(t, second)
-	if got := must(clone.Stat(t.Context(), "b/k")); got != stored {
+	if got := must.Get(clone.Stat(t.Context(), "b/k")); got != stored {
 		t.Errorf("got %+v, want %+v", got, stored)
 	}
 	if put(t, clone, "second"); get(t, original) != "first" || get(t, clone) != "second" {
@@ -97,7 +91,7 @@ func TestOpenRefuses(t *testing.T) {
 		s := open(t, dir)
 		put(t, s, "body")
 		object, _ := s.locate("b/k")
-		must(0, errors.Join(s.Close(), spoil(dir, filepath.Join(dir, object))))
+		must.Get(0, errors.Join(s.Close(), spoil(dir, filepath.Join(dir, object))))
 		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}

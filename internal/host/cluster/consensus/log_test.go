@@ -13,6 +13,7 @@ import (
 
 	"tabletrail/internal/host/cluster/peer"
 	"tabletrail/internal/host/folder"
+	"tabletrail/internal/must"
 )
 
 // These tests hold the rules that only a rare race would expose. Package
@@ -30,13 +31,6 @@ type member struct {
 	stop    func()
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 // newTrio returns three members, and a function that starts one on an empty disk.
 func newTrio(t *testing.T) ([]*member, func(int)) {
 	members, addrs := []*member{{}, {}, {}}, []string{}
@@ -50,11 +44,11 @@ func newTrio(t *testing.T) ([]*member, func(int)) {
 		addrs = append(addrs, server.Listener.Addr().String())
 	}
 	start := func(i int) {
-		f := must(folder.Open(t.TempDir(), "test"))
-		l := must(Open(f, peer.New(peer.ID(i+1), addrs, nil, nil), &members[i].applied, 10))
+		f := must.Get(folder.Open(t.TempDir(), "test"))
+		l := must.Get(Open(f, peer.New(peer.ID(i+1), addrs, nil, nil), &members[i].applied, 10))
 		ctx, cancel := context.WithCancel(t.Context())
 		done := make(chan struct{})
-		go func() { must(0, errors.Join(l.Run(ctx), f.Close())); close(done) }()
+		go func() { must.Get(0, errors.Join(l.Run(ctx), f.Close())); close(done) }()
 		members[i].stop = func() { cancel(); <-done }
 		members[i].Store(l)
 		t.Cleanup(members[i].stop)
@@ -92,8 +86,8 @@ func TestPreVoteRaisesTheTerm(t *testing.T) {
 	members, _ := newTrio(t)
 	l, term := members[0].Load(), uint64(1000)
 	ask := &pb.Message{Type: pb.MsgPreVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: &term}
-	must(l.receive(t.Context(), must(appendFrame(nil, ask))))
-	if got := must(l.testify(t.Context(), fence{})).Term; got < term-1 {
+	must.Get(l.receive(t.Context(), must.Get(appendFrame(nil, ask))))
+	if got := must.Get(l.testify(t.Context(), fence{})).Term; got < term-1 {
 		t.Errorf("after a pre-vote for term %d, its disk says %d", term, got)
 	}
 }
@@ -105,11 +99,11 @@ func TestProposalOutlivesItsLeaderAndCountsOnce(t *testing.T) {
 	members[leader-1].stop()
 	m := members[leader%3]
 	l := m.Load()
-	must(0, l.Propose(t.Context(), nil)) // first sent to the dead leader
+	must.Get(0, l.Propose(t.Context(), nil)) // first sent to the dead leader
 
 	// A copy that was sent for an earlier term, and arrives only now.
-	must(0, l.do(t.Context(), func() error { return l.raft.Propose(append([]byte{origin}, make([]byte, headerSize)...)) }))
-	must(0, l.Propose(t.Context(), nil))
+	must.Get(0, l.do(t.Context(), func() error { return l.raft.Propose(append([]byte{origin}, make([]byte, headerSize)...)) }))
+	must.Get(0, l.Propose(t.Context(), nil))
 	if got := m.applied.Load(); got != 2 {
 		t.Errorf("two proposals were applied %d times", got)
 	}

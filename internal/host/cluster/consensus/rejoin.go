@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"tabletrail/internal/host/cluster/peer"
+	"tabletrail/internal/pause"
 )
 
 // A fence asks a node to raise its term. A fence at term 0 only asks for testimony.
@@ -45,7 +46,7 @@ type testimony struct {
 func (l *Log) rejoin(ctx context.Context) {
 	for nextWarning := time.Now().Add(patience); ; {
 		err := l.tryRejoin(ctx)
-		if err == nil || !peer.Sleep(ctx, 2*tick) {
+		if err == nil || !pause.For(ctx, 2*tick) {
 			return
 		}
 		if time.Now().After(nextWarning) {

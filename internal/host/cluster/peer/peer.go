@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tabletrail/internal/host/sigv4"
+	"tabletrail/internal/pause"
 )
 
 const (
@@ -126,7 +127,7 @@ func (n *Net) Run(ctx context.Context, changed func(ID, error)) {
 }
 
 func (n *Net) watch(ctx context.Context, id ID, changed func(ID, error)) {
-	for answered := true; Sleep(ctx, pingEvery); {
+	for answered := true; pause.For(ctx, pingEvery); {
 		ping, cancel := context.WithTimeout(ctx, patience)
 		_, err := n.Call(ping, id, "/ping", nil)
 		cancel()
@@ -166,15 +167,4 @@ func (p *peer) guard(ctx context.Context) (context.Context, context.CancelFunc) 
 	defer p.mu.Unlock()
 	stop := context.AfterFunc(p.calls, cancel)
 	return ctx, func() { stop(); cancel() }
-}
-
-// Sleep waits for d, and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
