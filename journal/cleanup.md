@@ -88,7 +88,13 @@ new mechanism.
 
 ## What the crash tests found
 
-Nothing in the order of writes, at 715 write points of seven commands. Two other tests did find faults:
+Nothing in the order of writes, at 715 write points of seven commands. Nor did 156 cuts of four virtual machines' disks lose any of 3,488 reported
+commits (`.ci/power-cuts`; 59 cuts fell in an import, 43 in a commit, 34 in a sync and 20 in a cleanup). Those cuts drop unsynced writes but tear no
+block, and any sync saves all renames, so the simulated disk is the harsher test.
+
+Taking rules out of the rewrite showed that three had no test: yielding to an earlier rewrite, yielding to the floor, and clipping. Each has one now.
+
+Two other tests did find faults:
 
 - Collecting beside a writer crashed on a pack whose new mask had no check of its index, minutes after a change to the search began to ask for one.
 - The test of resuming passed or failed by the order in which downloads ended. A fetch recorded only its progress in order, so one slow pack
