@@ -17,7 +17,7 @@ interface Spot { from?: string; back?: boolean; skip?: number }
 interface RowsPage {
   columns: Column[]; parents: Link[]; children: Link[]; rows: Row[];
   resume: string | null; searched: number; total: number; position: number; jump: boolean;
-  shortcuts: { column: string; rows: number }[] | null;
+  shortcuts: { column: string; value: string; title: string; rows: number }[] | null;
 }
 interface RowRef { table: string; key: string }
 

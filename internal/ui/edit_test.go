@@ -114,6 +114,20 @@ func TestRowsKeepTheRules(t *testing.T) {
 	l.holds("SELECT count(*) FROM visits", "0")
 }
 
+func TestASearchOffersWhatKeysAndIndexesFind(t *testing.T) {
+	l := start(t, `CREATE TABLE species (id INTEGER PRIMARY KEY, genus TEXT, epithet TEXT);
+		CREATE TABLE counts (jar INTEGER PRIMARY KEY, species INTEGER REFERENCES species, n INTEGER);
+		INSERT INTO species VALUES (1, 'Baetis', 'rhodani'), (2, 'Baetis', 'niger'), (3, 'Baetis', 'unseen');
+		INSERT INTO counts VALUES (1, 1, 2), (2, 2, 2), (3, 2, 2)`)
+	for text, want := range map[string]string{
+		"2":           `[{"column":"jar","value":"2","title":"","rows":1},{"column":"species","value":"2","title":"","rows":2}]`,
+		"baetis":      `[{"column":"species","value":"1","title":"Baetis rhodani","rows":1},{"column":"species","value":"2","title":"Baetis niger","rows":2}]`,
+		"baetis none": "null",
+	} {
+		equal(t, ask[rowsPage](l, "rows", object{"table": "counts", "text": text, "limit": 1}).Shortcuts, want)
+	}
+}
+
 func TestACellsPast(t *testing.T) {
 	for _, key := range []string{"PRIMARY KEY", ""} {
 		l := start(t, "CREATE TABLE t (id INTEGER "+key+", n INTEGER, note TEXT); INSERT INTO t VALUES (1, 5, NULL), (2, 5, NULL)")

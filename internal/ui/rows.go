@@ -22,12 +22,12 @@ type rowsPage struct {
 	Children []link     `json:"children"`
 	Rows     []shownRow `json:"rows"`
 
-	Resume    []byte            `json:"resume"`
-	Searched  float64           `json:"searched"`
-	Total     int64             `json:"total"`
-	Position  int64             `json:"position"`
-	Jump      bool              `json:"jump"`
-	Shortcuts []browse.Shortcut `json:"shortcuts"`
+	Resume    []byte     `json:"resume"`
+	Searched  float64    `json:"searched"`
+	Total     int64      `json:"total"`
+	Position  int64      `json:"position"`
+	Jump      bool       `json:"jump"`
+	Shortcuts []shortcut `json:"shortcuts"`
 }
 
 // A link pairs columns of the table that is shown with the Others of another Table.
@@ -86,7 +86,7 @@ func rows(ctx context.Context, w *repo.Work, in struct {
 		}
 	}
 	if text := strings.TrimSpace(in.Text); text != "" && in.From == nil {
-		page.Shortcuts, err = browse.Shortcuts(ctx, w.Data, in.Table, text)
+		page.Shortcuts, err = show.shortcuts(ctx, w.Data, text)
 	}
 	_ = w.KeepIndexes() // they are only a cache
 	return page, err

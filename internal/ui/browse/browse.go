@@ -113,30 +113,3 @@ func (s *span) inOrder(ctx context.Context, q Query, deadline time.Time) (*Page,
 func keep(row *table.Row, cells, place []byte) Row {
 	return Row{bytes.Clone(row.Key()), append([]byte{}, cells...), bytes.Clone(place)}
 }
-
-// A Shortcut says that a key or an index has rows with exactly the text that was searched for, in one column.
-type Shortcut struct {
-	Column string `json:"column"`
-	Rows   int64  `json:"rows"`
-}
-
-// Shortcuts looks text up in each key and index of the named table.
-func Shortcuts(ctx context.Context, data table.Snapshot, name, text string) (found []Shortcut, err error) {
-	t, err := data.Table(name)
-	if err != nil {
-		return nil, err
-	}
-	for i, c := range t.Columns {
-		if _, misfit := c.Type.Parse([]byte(text)); misfit != nil || t.PathOn([]int{i}) == nil {
-			continue
-		}
-		s, err := plan(ctx, data, name, Query{Filters: []Filter{{c.Name, Is, text}}})
-		if err != nil {
-			return nil, err
-		}
-		if s.sieve.passesAll() && s.len() > 0 {
-			found = append(found, Shortcut{c.Name, s.len()})
-		}
-	}
-	return found, nil
-}

@@ -169,10 +169,6 @@ func TestKeysAndIndexesSpareTheScan(t *testing.T) {
 			t.Errorf("%+v can't jump", q)
 		}
 	}
-	want := []browse.Shortcut{{"a", 500}, {"site", 645}}
-	if got := must(browse.Shortcuts(t.Context(), data, "keyed", "17")); !slices.Equal(got, want) {
-		t.Errorf("shortcuts are %v, want %v", got, want)
-	}
 }
 
 func TestASearchGivesWayAndCanBeCancelled(t *testing.T) {

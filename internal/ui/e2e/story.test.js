@@ -22,9 +22,9 @@ test("a survey goes from a spreadsheet to two laptops, through a clash, to a set
   await ana.page.getByText("Start a survey").click();
   await ana.press("Create it");
   await ana.page.getByLabel("File to import").setInputFiles({ name: "samples.csv", mimeType: "text/csv", buffer: Buffer.from(samples) });
-  await ana.see("say which comes first, with “Order of dates”");
+  await ana.see("say which comes first, with");
   await ana.shot("import-ambiguous");
-  await ana.page.getByLabel("Order of dates").selectOption("dmy");
+  await ana.press("day, month, year");
   await ana.page.getByLabel("sample is part of the key").check();
   await ana.see("2026-04-03");
   await ana.shot("import-preview");
@@ -134,4 +134,21 @@ test("an export that comes back edited doesn't undo newer work", async (t) => {
   await ana.press("Finish");
   await ana.confirm("Commit");
   assert.deepEqual(query(dir, "SELECT name FROM sites"), ["Upper weir", "Old Ford", "New mill"]);
+});
+
+test("a file that would undo a colleague's work asks what it began as", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Mill')");
+  run(dir, "config", "user.name", "Ben");
+  run(dir, "sql", "UPDATE sites SET name = 'Old ford' WHERE id = 2");
+  run(dir, "commit", "-m", "Rename");
+  run(dir, "config", "user.name", "Ana");
+  const ana = await open(dir, "#/import");
+  await ana.page.getByLabel("File to import").setInputFiles({ name: "sites.csv", mimeType: "text/csv", buffer: Buffer.from("id,name\n1,Upper weir\n2,Ford\n3,Mill\n") });
+  await ana.see("Overwrite", ana.page.getByRole("alert"));
+  await ana.shot("import-base");
+  await ana.page.getByRole("button", { name: /^Merge against/ }).first().click();
+  await ana.press("Import");
+  await ana.safety("Not committed");
+  assert.deepEqual(query(dir, "SELECT name FROM sites"), ["Upper weir", "Old ford", "Mill"]);
 });

@@ -38,8 +38,9 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   await cell(0, 1).click();
   await page.keyboard.type("11\n22\n33");
   await page.keyboard.press("Tab");
-  await page.keyboard.type("done\n");
-  await see("done", cell(2, 2));
+  await page.keyboard.type("done\n44\n");
+  await see("That was the last cell");
+  assert.deepEqual(query(dir, "SELECT note FROM t WHERE n = 33"), ["done"]);
   assert.deepEqual(query(dir, "SELECT n FROM t"), ["11", "22", "33"]);
 
   run(dir, "restore");

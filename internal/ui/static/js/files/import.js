@@ -75,12 +75,12 @@ export function importView(params, signal) {
       fill(verdict, h("div", "callout row", h("b", {}, `The file has ${count(trial.rows, "row")}.`), showCounts(trial),
         trial.conflicts > 0 && h("span", "chip deleted", `${clashes(trial.conflicts)} with newer work`),
         h("span", {}, idle ? "It would change nothing." : "Nothing is saved yet."), h("span", "spacer"), !idle && button("Import", () => load(options), "primary")),
-      trial.notes?.map((note) => h("p", "muted", reading.reword(note))));
+      trial.notes?.map((note) => h("p", "muted", reading.offer(note))));
       fill(rows, showPreview(trial.preview));
     } catch (error) {
       if (wasAborted(error)) return;
       reading.point(String(error));
-      fill(verdict, h("p", { className: "problem", role: "alert" }, reading.reword(error)));
+      fill(verdict, h("p", { className: "problem", role: "alert" }, reading.offer(error)));
     }
   }
 

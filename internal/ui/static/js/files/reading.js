@@ -1,6 +1,8 @@
 // The settings that say how to read a file that could be read two ways. Each stands for a flag of the import command.
-import { h, labelled, select } from "../dom.js";
+import { button, h, labelled, select } from "../dom.js";
 import { sentence } from "../format.js";
+
+const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma)|(?:skip|ignore) \d+|base (?:now|HEAD|export:\w+|[0-9a-f]{12}))\b(?: +(?= ))?)/;
 
 /** @param {string} text */
 const list = (text) => text.split(",").map((item) => item.trim()).filter(Boolean);
@@ -40,6 +42,21 @@ export function readingSettings(changed) {
     ["update", "Add and update rows"], ["replace", "Replace the table"], ["key", "Key"], ["type", "Type"],
   ]);
 
+  /** @param {unknown} message */
+  const reword = (message) => sentence(message).replace(/--([a-z]+(?:-line)?)/g, (flag, name) => (labels.has(name) ? `“${labels.get(name)}”` : flag));
+
+  /** @param {string} said a flag and its value */
+  function answer(said) {
+    const [flag, value] = said.slice(2).trim().split(" ");
+    const { label, input } = settings.filter((s) => s.flag === flag)[0];
+    const option = input instanceof HTMLSelectElement && [...input.options].find((o) => o.value === value);
+    const words = option ? option.text : flag === "base" ? (value === "now" ? "Overwrite" : `Merge against ${value}`) : `${label}: ${value}`;
+    return button(words, () => {
+      input.value = option || flag === "base" || !input.value ? value : `${input.value}, ${value}`;
+      changed();
+    }, "small answer");
+  }
+
   return {
     element,
     value: () => Object.fromEntries(settings.map(({ name, input, read }) => [name, read ? read(input.value) : input.value])),
@@ -52,10 +69,14 @@ export function readingSettings(changed) {
     point(message) {
       settings.forEach(({ flag }, i) => element.open = controls[i].classList.toggle("wanted", message.includes(`--${flag}`)) || element.open);
     },
+    /** Returns a message with the settings' names in place of the flags. */
+    reword,
     /**
-     * Returns a message with the settings' names in place of the flags.
+     * Is like reword, but makes a button of each value that the message proposes.
      * @param {unknown} message
      */
-    reword: (message) => sentence(message).replace(/--([a-z]+(?:-line)?)/g, (flag, name) => (labels.has(name) ? `“${labels.get(name)}”` : flag)),
+    offer: (message) => sentence(message)
+      .replace(/--base REV +if it began as that revision, such as (\w+),/, "--base $1 if it began as that commit,")
+      .split(proposal).map((part, i) => (i % 2 ? answer(part) : part.replace(/--[a-z-]+/g, reword))),
   };
 }

@@ -1,4 +1,5 @@
 // A page of rows, with a selected cell that moves as in a spreadsheet.
+import { toast } from "../dialog.js";
 import { button, fill, h } from "../dom.js";
 import { aligned, isNumber, showTitled, visible } from "../format.js";
 import { icon, named } from "../icons.js";
@@ -20,6 +21,8 @@ export function grid(table, on) {
   let page;
   let [key, column] = ["", 0];
   let editing = false;
+  /** Set when Enter or Tab had no cell to go on to. Whoever types a column without looking would overwrite the last count. */
+  let atEnd = false;
   /** @type {string[]} Keys that were pressed before there was an editor for them, as while the last one was saving. */
   const typed = [];
   /** Draws the latest page. That waits while the editor is open, so that the rows don't move under it. */
@@ -41,6 +44,7 @@ export function grid(table, on) {
 
   /** @param {string} direction */
   function move(direction) {
+    atEnd = false;
     const [down, right] = steps[direction] ?? [0, 0];
     select(Math.max(0, Math.min(position() + down, page.rows.length - 1)), column + right);
     selected()?.scrollIntoView({ block: "nearest", inline: "nearest" });
@@ -52,7 +56,9 @@ export function grid(table, on) {
     const [row, before] = [page.rows[position()], key];
     const direction = await editCell(selected(), table, page, row, column, typed).finally(() => (editing = false));
     if (key === before) key = row.key; // it changes with the row's declared key
+    const from = selected();
     if (direction) move(direction);
+    atEnd = direction !== "" && selected() === from;
     redraw();
     if (document.activeElement === document.body) cells.focus({ preventScroll: true });
     while (typed.length > 0 && !editing) press(typed.shift() ?? "");
@@ -65,6 +71,7 @@ export function grid(table, on) {
   function press(pressed) {
     if (steps[pressed]) move(pressed);
     else if (pressed === " ") select(position(), column, true);
+    else if (atEnd && (pressed === "Enter" || pressed.length === 1)) toast("note", "That was the last cell, so what you typed after it was not entered. Click a cell to go on.");
     else if (pressed === "Enter" || pressed === "F2") edit();
     else if (!selected() || pressed.length > 1 && pressed !== "Delete" && pressed !== "Backspace") return false;
     else {
@@ -98,7 +105,7 @@ export function grid(table, on) {
     return h("tr", row.new ? "added" : "", opener, row.cells.map((cell, c) => {
       const { type } = columns[c];
       const className = [isNumber(type) && "number", row.changed?.includes(c) && "changed"].filter(Boolean).join(" ");
-      return h("td", { className, onmousedown: () => select(r, c), ondblclick: () => edit() }, h("div", {}, showTitled(cell, type, row.titles?.[c])));
+      return h("td", { className, onmousedown: () => ((atEnd = false), select(r, c)), ondblclick: () => edit() }, h("div", {}, showTitled(cell, type, row.titles?.[c])));
     }));
   }
 

@@ -78,8 +78,8 @@ export function tableView(params, signal) {
   function drawChips(found) {
     fill(chips,
       search.filters.map((filter) => filterChip(filter, () => change({ filters: search.filters.filter((f) => f !== filter) }))),
-      found?.shortcuts?.map(({ column, rows }) => h("a", { className: "chip", href: rowsAddress(table, [column], [search.text.trim()]) },
-        `${count(rows, "row")} where ${visible(column)} is exactly this`)));
+      found?.shortcuts?.map(({ column, value, title, rows }) => h("a", { className: "chip", href: rowsAddress(table, [column], [value]) },
+        `${count(rows, "row")} where ${visible(column)} is `, h("b", {}, visible(title || value)))));
   }
 
   /** @param {RowsPage} found */
@@ -89,7 +89,8 @@ export function tableView(params, signal) {
     page = shown.page;
     if (grown || !found.resume) rows.draw(page, search);
     drawChips(found);
-    fill(notice, !found.resume && page.rows.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet"));
+    fill(notice, !found.resume && page.rows.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet",
+      found.shortcuts && h("p", {}, "But see the related matches above.")));
     if (!found.resume) fill(paging, pager(shown, go));
     else if (grown || !paging.querySelector("progress")) showSearching(found);
     else paging.querySelector("progress")?.setAttribute("value", String(found.searched));
