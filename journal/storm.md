@@ -6,8 +6,8 @@
 each winner fetched the last winner's megabyte, merged, and sent its own. Two things had to change, and the design research had modelled that either alone leaves minutes.
 [edits-in-commits.md](edits-in-commits.md) is the first. This is the second: one swap lands everyone who waits. [protocol-options.md](protocol-options.md) compares the ways of choosing who lands.
 
-The model needed a backlog merged into a 25-million-row head in about 10 ms. Measured, the merge with its constraints takes 5 ms, and a lander's whole round 15 to 20 ms for one ticket, with building the
-trees, writing the merge commit and replaying it. In the big storm, where a round takes 10 to 25 tickets, it is 25 to 35 ms a ticket, the upload of the merge's pack included.
+The model needed a backlog merged into a 25-million-row head in about 10 ms. Measured, the merge with its constraints takes 5 ms. A lander's whole round, with building the trees, writing the merge
+commit and replaying it, takes 10 ms a ticket on a machine with cores to spare (17 tickets in 168 ms), and several times that beside dozens of other laptops' catch-ups.
 
 ## Where a sync's 1.5 s goes
 
@@ -48,5 +48,5 @@ These are read off traces, not measured apart. The slowest 1% are those that mee
 
 ## What is left
 
-The lander is one core's worth of serial work: lookups for one ticket after another, and no merging while its swap is in flight. At about 30 ms a ticket it saturates near 30 syncs a second, one and a half times the big storm.
+The lander is one core's worth of serial work: lookups for one ticket after another, and no merging while its swap is in flight. By arithmetic it saturates below 100 syncs a second, where the big storm brings 20.
 Overlapping the next merge with the swap is the next gain. The lander's own laptop is up to date only when it stops, which is the 64 s maximum in every storm.
