@@ -28,7 +28,11 @@ func (b *Bucket) present() error {
 	if filled, _ := hasEntries(b.dir); filled { // a first write came in between
 		return nil
 	}
-	return fmt.Errorf("%w: no remote at %s; is the drive plugged in? (For a new remote, make the folder first.)", bucket.ErrNotSent, b.dir)
+	gone := fmt.Errorf("%w: no remote at %s; is the drive plugged in?", bucket.ErrNotSent, b.dir)
+	if b.existing.Load() {
+		return gone
+	}
+	return fmt.Errorf("%w (For a new remote, check the path, and make the folder first.)", gone)
 }
 
 func hasEntries(dir string) (bool, error) {

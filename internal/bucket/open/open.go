@@ -4,6 +4,7 @@ package open
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -42,8 +43,15 @@ func Open(ctx context.Context, url string, o Options) (bucket.Bucket, error) {
 }
 
 // IsFolder reports whether url is a folder's path, which a caller that stores it
-// should make absolute.
-func IsFolder(url string) bool { return !strings.Contains(url, "://") }
+// should make absolute. A bucket's URL that has lost a slash is no path.
+func IsFolder(url string) bool {
+	scheme, _, cut := strings.Cut(url, ":")
+	return !strings.Contains(url, "://") && (!cut || !isScheme(scheme))
+}
+
+func isScheme(text string) bool {
+	return slices.Contains([]string{"s3", "gs", "az"}, strings.ToLower(text))
+}
 
 func backEnd(ctx context.Context, url string, o Options) (bucket.Bucket, error) {
 	if IsFolder(url) {
@@ -70,7 +78,7 @@ func parse(url string) (rest.Place, error) {
 	scheme, path, _ := strings.Cut(url, "://")
 	name, prefix, _ := strings.Cut(path, "/")
 	p := rest.Place{Scheme: strings.ToLower(scheme), Bucket: name}
-	if p.Scheme != "s3" && p.Scheme != "gs" && p.Scheme != "az" {
+	if !isScheme(scheme) {
 		return p, fmt.Errorf("%w: a remote is s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, az://CONTAINER/PREFIX or a folder's path; "+
 			"a host's own address goes in --endpoint", bucket.ErrInvalid)
 	}

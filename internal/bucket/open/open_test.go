@@ -40,6 +40,8 @@ func TestBadSettingsAreRefusedWithoutQuotingSecrets(t *testing.T) {
 		{"", "", "empty", nil},
 		{"https://me:" + secret + "@host/b", "", "--endpoint", nil},
 		{"s3://me:" + secret + "@b/p", "", "bucket's name", nil},
+		{"s3:/b/p", "", "s3://BUCKET/PREFIX", nil},
+		{`S3:\\b\p`, "", "s3://BUCKET/PREFIX", nil},
 		{"s3:///p", "", "bucket's name", nil},
 		{"s3://b/../p", "", "prefix", nil},
 		{"az://b/p?sig=" + secret, "", "prefix", nil},
