@@ -48,9 +48,9 @@ The browser, not the server, is what a person waits for: 4 ms for a page's call,
 ## Is my work safe?
 
 The status knows the host as of the last fetch, and that is wrong in three ways. A link can die after the host has answered "saved" but
-before the fetch; a swap's answer can be lost; and a host can be restored from a backup. The server remembers those three in memory. After
-a restart the first two fall back to "only on this laptop", which errs on the safe side. The third falls back to "saved" until the next
-sync or check, which is a real gap; closing it needs the remote layer to record a rewind.
+before the fetch; a swap's answer can be lost; and a host can be restored from a backup. The server first remembered all three in memory. After
+a restart the first two fall back to "only on this laptop", which errs on the safe side. The third fell back to "saved", so the remote layer
+now records a rewind in the database, where `status` sees it too.
 
 ## The graph
 

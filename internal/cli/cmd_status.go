@@ -41,7 +41,9 @@ func (p page) status(s *inspect.Status) error {
 	default:
 		p.line("%s ahead of %s and %d behind, as last fetched", plural(s.Ahead, "commit"), s.Upstream, s.Behind)
 	}
-	if s.Unsaved > 0 {
+	if s.Rewound {
+		p.line("the host has lost changes that this laptop saw there, so its work may not be saved: 'tabletrail sync' says what to do")
+	} else if s.Unsaved > 0 {
 		p.line("%s only on this laptop: 'tabletrail sync' saves work on the host", plural(s.Unsaved, "commit"))
 	} else if s.Ahead > 0 {
 		p.line("all commits are saved on the host, some of them on another branch")

@@ -27,6 +27,8 @@ type Status struct {
 	// unless Shared, which means that there is a remote named origin.
 	Unsaved int  `json:"unsaved"`
 	Shared  bool `json:"shared"`
+	// Rewound means that the host was found to have lost changes, so that no commit counts as saved.
+	Rewound bool `json:"rewound"`
 	// Merging names what an open merge brings in, and Conflicts counts its conflict rows.
 	Merging   []string `json:"merging"`
 	Conflicts int      `json:"conflicts"`
@@ -79,6 +81,9 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 		if s.Behind, err = lacking(g.Ancestry(w.Head), theirs); err != nil {
 			return err
 		}
+	}
+	if s.Rewound = w.Notes.Remotes[repo.Origin].Rewound; s.Rewound {
+		saved = g.Ancestry()
 	}
 	s.Unsaved, err = lacking(saved, w.Head)
 	return err

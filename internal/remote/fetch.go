@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/progress"
+	"tabletrail/internal/repo"
 )
 
 const (
@@ -36,7 +37,15 @@ func (h *Host) Fetch(ctx context.Context) error {
 // finish ends a call: it keeps what was fetched, and words the error, if any, for a request with no verdict.
 func (h *Host) finish(q *request, err error) error {
 	var saving error
-	if h.current() != nil && !errors.Is(err, ErrRewound) && !errors.Is(err, ErrOtherDatabase) {
+	if errors.Is(err, ErrRewound) || errors.Is(err, ErrOtherDatabase) {
+		saving = h.repo.Note(func(n *repo.Notes) error {
+			if stored, ok := n.Remotes[h.name]; ok {
+				stored.Rewound = !stored.Branches.IsZero()
+				n.Remotes[h.name] = stored
+			}
+			return nil
+		})
+	} else if h.current() != nil {
 		saving = h.remember()
 	}
 	if err != nil {

@@ -125,7 +125,8 @@ func (h *Host) remember() error {
 func (h *Host) saveMirror() error {
 	m := h.mirror
 	h.mu.Lock()
-	if m.identity, m.epoch = h.identity, h.latest.epoch; h.unconfirmed == 0 {
+	confirmed := h.unconfirmed == 0
+	if m.identity, m.epoch = h.identity, h.latest.epoch; confirmed {
 		m.newest = mark{h.newest, h.witnessed[h.newest]}
 	}
 	h.mu.Unlock()
@@ -148,6 +149,7 @@ func (h *Host) saveMirror() error {
 			}
 		}
 		err = merged.save(h.repo.Store, &stored)
+		stored.Rewound = stored.Rewound && !confirmed
 		n.Remotes[h.name] = stored
 		return err
 	})

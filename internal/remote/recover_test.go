@@ -26,6 +26,8 @@ func mustRecover(l *rig.Laptop, want bool) {
 	if recovered, err := recoverHost(l); err != nil || recovered != want {
 		l.T.Fatalf("recovered: %t, want %t: %v", recovered, want, err)
 	}
+	l.Must(l.Fetch())
+	wantRewound(l, false)
 }
 
 // mustStop checks that a laptop refuses to go on with the host, says what to do, and changes nothing there.
@@ -41,6 +43,19 @@ func mustStop(l *rig.Laptop) {
 	if string(before) != string(rig.Backup(l.T, l.Host)["manifest"]) {
 		l.T.Fatal("the manifest has changed")
 	}
+	wantRewound(l, true)
+}
+
+// wantRewound checks whether a later command knows, offline, that the host has lost changes.
+func wantRewound(l *rig.Laptop, want bool) {
+	l.T.Helper()
+	l.Must(l.Run(func(_ context.Context, r *repo.Repo) error {
+		notes, err := r.Notes()
+		if err == nil && notes.Remotes["origin"].Rewound != want {
+			l.T.Errorf("the host is marked as rewound: %t, want %t", !want, want)
+		}
+		return err
+	}))
 }
 
 func hostBranches(l *rig.Laptop) (names []string) {

@@ -117,7 +117,7 @@ func (h *Host) Sync(ctx context.Context, o SyncOptions) (Report, error) {
 		err = h.update(context.WithoutCancel(ctx), w.Branch, head, s.sign())
 	}
 	s.end(cancel)
-	report.Behind, report.Head, report.SwapsTried = firstError(err, h.finish(nil, nil)), h.mirror.refs[w.Branch], h.swaps
+	report.Behind, report.Head, report.SwapsTried = firstError(err, h.finish(nil, err)), h.mirror.refs[w.Branch], h.swaps
 	return report, nil
 }
 

@@ -50,6 +50,8 @@ type Remote struct {
 	Tags     chunk.Hash `json:"tags,omitzero"`
 	// Seen is a chunk in which the remote layer keeps what else it knew of the host then.
 	Seen chunk.Hash `json:"seen,omitzero"`
+	// Rewound is set while the host is known to have lost some of that, so that none of it counts as saved.
+	Rewound bool `json:"rewound,omitempty"`
 }
 
 func loadState(store chunk.Store, root chunk.Hash) (*State, error) {

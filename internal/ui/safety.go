@@ -27,7 +27,7 @@ func safetyOf(status *tabletrail.Status, m syncMemory) safety {
 		return uncommitted
 	case !status.Shared:
 		return laptopOnly
-	case m.lost && status.Upstream != "", m.unanswered && status.Unsaved > 0 && !acknowledged:
+	case status.Rewound, m.unanswered && status.Unsaved > 0 && !acknowledged:
 		return unknown
 	case status.Unsaved > 0 && !acknowledged:
 		return laptopOnly

@@ -24,8 +24,8 @@ type syncMemory struct {
 	stage syncStage
 	// saved is the last that reached the host. The link may have died before this laptop's picture of the host caught up.
 	saved tabletrail.SyncReport
-	// unanswered means that one has since ended without an answer, and lost that the host no longer has what it had.
-	unanswered, lost bool
+	// unanswered means that one has since ended without an answer.
+	unanswered bool
 }
 
 // syncs runs one sync at a time.
@@ -51,7 +51,7 @@ func (s *syncs) note(change func(*syncMemory)) {
 func (s *syncs) heed(err error) {
 	kind := errorKind(err)
 	s.note(func(m *syncMemory) {
-		m.unanswered, m.lost = m.unanswered || kind == "unknown", m.lost || kind == "lost"
+		m.unanswered = m.unanswered || kind == "unknown"
 	})
 }
 
