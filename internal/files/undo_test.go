@@ -109,8 +109,8 @@ func TestAnOldCopyIsNotTakenForANewerExport(t *testing.T) {
 		d.colleague("UPDATE sites SET name = upper(name)")
 		d.export("sites", "sites.csv")
 		message := d.refuse("sites", d.write(name, sitesCSV), update, "puts name back from 'WEIR' to 'weir'", "if it began as the export of sites.csv")
-		id := message[strings.Index(message, recordPrefix):]
-		d.load("sites", name, ImportOptions{Mode: Update, Base: strings.Fields(id)[0]})
+		_, id, _ := strings.Cut(message, recordPrefix)
+		d.load("sites", name, ImportOptions{Mode: Update, Base: recordPrefix + strings.Fields(id)[0]})
 		d.expect("SELECT name FROM sites", "'weir' 'marsh' 'ford'")
 	}
 }
