@@ -152,3 +152,16 @@ test("a file that would undo a colleague's work asks what it began as", async (t
   await ana.safety("Not committed");
   assert.deepEqual(query(dir, "SELECT name FROM sites"), ["Upper weir", "Old ford", "Mill"]);
 });
+
+test("one press says that NA means no value", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE other (a TEXT)");
+  const ana = await open(dir);
+  await ana.go("Import");
+  await ana.page.getByLabel("File to import").setInputFiles({ name: "birds.csv", mimeType: "text/csv", buffer: Buffer.from("ring,mass\nA1,3750\nA2,NA\n") });
+  await ana.press("Texts that mean no value: NA");
+  await ana.see("Nothing is saved yet");
+  await ana.press("Import");
+  await ana.see("Imported: 2 added");
+  assert.deepEqual(query(dir, "SELECT typeof(mass) FROM birds"), ["integer", "null"]);
+});

@@ -2,7 +2,7 @@
 import { button, h, labelled, select } from "../dom.js";
 import { sentence } from "../format.js";
 
-const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma)|(?:skip|ignore) \d+|base (?:now|HEAD|export:\w+|[0-9a-f]{12}))\b(?: +(?= ))?)/;
+const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma)|(?:skip|ignore) \d+|base (?:now|HEAD|export:\w+|[0-9a-f]{12}))\b(?: +(?= ))?|--null "[^\s",\\]+")/;
 
 /** @param {string} text */
 const list = (text) => text.split(",").map((item) => item.trim()).filter(Boolean);
@@ -47,7 +47,7 @@ export function readingSettings(changed) {
 
   /** @param {string} said a flag and its value */
   function answer(said) {
-    const [flag, value] = said.slice(2).trim().split(" ");
+    const [flag, value] = said.slice(2).replaceAll('"', "").trim().split(" ");
     const { label, input } = settings.filter((s) => s.flag === flag)[0];
     const option = input instanceof HTMLSelectElement && [...input.options].find((o) => o.value === value);
     const words = option ? option.text : flag === "base" ? (value === "now" ? "Overwrite" : `Merge against ${value}`) : `${label}: ${value}`;

@@ -44,7 +44,7 @@ export function sidebar() {
     fill(foot,
       button([icon("settings"), h("span", {}, person(now.author))], askAuthor, "quiet"),
       now.reached ? h("small", { title: now.remote }, `Shared at ${now.remote}`)
-        : button([icon("sync"), h("span", {}, now.remote ? "Change the shared address" : "Share this survey")], askRemote, "quiet"));
+        : button([icon("sync"), h("span", {}, now.remote ? "Change the address" : "Share this survey")], askRemote, "quiet"));
   }
 
   const element = h("nav", { className: "sidebar", "aria-label": "Views and tables" }, head, places, h("h3", {}, "Tables"), find, tables, foot);

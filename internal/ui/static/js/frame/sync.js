@@ -59,7 +59,7 @@ function tellOutcome({ outcome, conflicts, decided, behind }) {
 /** @param {unknown} error */
 function tellFailure(error) {
   const said = {
-    unreachable: "The host can't be reached, so this sync saved nothing there. Try again when you are online.",
+    unreachable: "The host can't be reached, so this sync saved nothing there. Try again when you are online, or the drive is plugged in.",
     unknown: "No answer came from the host. Sync again to learn whether your work was saved.",
     stopped: "The sync was stopped.",
   }[kindOf(error)];
