@@ -53,7 +53,7 @@ func randomHistory(t *testing.T, r *rand.Rand, g *Graph) []version {
 			if other := len(parents) - 1; other > 0 && parents[other].data.Catalog == v.data.Catalog {
 				cells = must.Get(must.Get(parents[other].data.Edit().Table("t")).Get(key))
 			}
-			must.Get(0, rows.Set(key, cells))
+			must.Do(rows.Set(key, cells))
 		}
 		v.data = must.Get(editor.Snapshot(t.Context()))
 		draft.Data = v.data

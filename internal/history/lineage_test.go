@@ -20,7 +20,7 @@ func cellsOf(v version, key []byte) map[table.ID]string {
 		return nil
 	}
 	row, byColumn := t.NewRow(), map[table.ID]string{}
-	must.Get(0, row.Reset(key, cells))
+	must.Do(row.Reset(key, cells))
 	for i, c := range t.Columns {
 		byColumn[c.ID] = row.Column(i).String()
 	}

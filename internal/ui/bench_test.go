@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"tabletrail"
+
+	"tabletrail/internal/must"
 )
 
 var surveyDir = flag.String("survey", "", "the `folder` of a database that holds the generated survey, with nothing uncommitted")
@@ -49,7 +51,7 @@ func BenchmarkCalls(b *testing.B) {
 		{"sort without index", page(object{"sort": "individuals", "descending": true})},
 		{"cell's past", func() { ask[[]cellEvent](l, "past", object{"table": table, "key": row.Key, "column": "individuals"}) }},
 		{"edit and status", func() {
-			next := strconv.Itoa(must(strconv.Atoi(*held)) + 1)
+			next := strconv.Itoa(must.Get(strconv.Atoi(*held)) + 1)
 			held = ask[shownRow](l, "update", set(table, row, "individuals", held, next)).Cells[2]
 			l.now()
 		}},
@@ -60,7 +62,7 @@ func BenchmarkCalls(b *testing.B) {
 			}
 		})
 	}
-	db := must(tabletrail.Open(*surveyDir))
+	db := must.Get(tabletrail.Open(*surveyDir))
 	defer db.Close()
-	must(0, db.Restore(b.Context(), "HEAD"))
+	must.Do(db.Restore(b.Context(), "HEAD"))
 }

@@ -11,6 +11,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/inspect"
+	"tabletrail/internal/must"
 )
 
 func set(table string, row shownRow, column string, was, value any) object {
@@ -67,7 +68,7 @@ func TestNoCountIsLostBesideOtherWriters(t *testing.T) {
 		writers.Go(func() {
 			for done := 0; done < each; {
 				row := page.rows("t")[0]
-				_, refused := try[shownRow](page, "update", set("t", row, "n", row.Cells[1], strconv.Itoa(must(strconv.Atoi(*row.Cells[1]))+1)))
+				_, refused := try[shownRow](page, "update", set("t", row, "n", row.Cells[1], strconv.Itoa(must.Get(strconv.Atoi(*row.Cells[1]))+1)))
 				if refused == nil {
 					done++
 				} else if refused.Kind != "stale" {
@@ -79,7 +80,7 @@ func TestNoCountIsLostBesideOtherWriters(t *testing.T) {
 	}
 	for range each {
 		l.exec("UPDATE t SET n = n + 1")
-		must(l.db.Internal().Collect(t.Context()))
+		must.Get(l.db.Internal().Collect(t.Context()))
 	}
 	writers.Wait()
 	l.holds("SELECT n FROM t", fmt.Sprint(4*each))
@@ -91,7 +92,7 @@ func TestRowsKeepTheRules(t *testing.T) {
 	add := func(table string, cells object) object { return object{"table": table, "cells": cells} }
 	site := ask[shownRow](l, "insert", add("sites", object{"name": "Weir"}))
 	if len(*site.Cells[0]) != 15 || *site.Cells[2] != "1.5" || !site.New {
-		t.Errorf("the new row is %s", must(json.Marshal(site)))
+		t.Errorf("the new row is %s", must.Get(json.Marshal(site)))
 	}
 	l.refuses("insert", add("sites", object{}), "name")
 	l.refuses("insert", add("sites", object{"name": "Weir"}), "Weir")
@@ -170,11 +171,11 @@ func TestEachFormatComesBack(t *testing.T) {
 		Preview []tableChanges
 	}
 	path := func(options object) string {
-		return "import?options=" + url.QueryEscape(string(must(json.Marshal(options))))
+		return "import?options=" + url.QueryEscape(string(must.Get(json.Marshal(options))))
 	}
 	for _, format := range strings.Fields("csv tsv xlsx jsonl parquet sqlite") {
-		header, file, refused := l.post("export", must(json.Marshal(object{"table": "t", "name": "t." + format})))
-		if refused != nil || !strings.Contains(must(url.PathUnescape(header.Get("Trail-Exported"))), `"rows":2`) {
+		header, file, refused := l.post("export", must.Get(json.Marshal(object{"table": "t", "name": "t." + format})))
+		if refused != nil || !strings.Contains(must.Get(url.PathUnescape(header.Get("Trail-Exported"))), `"rows":2`) {
 			t.Fatalf("%s: %+v, %v", format, refused, header)
 		}
 		l.exec("CREATE TABLE u (id TEXT PRIMARY KEY, n INTEGER)")

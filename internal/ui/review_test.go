@@ -9,6 +9,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/inspect"
+	"tabletrail/internal/must"
 )
 
 const counts = `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT);
@@ -26,14 +27,14 @@ func TestSafetyFollowsTheWork(t *testing.T) {
 	ana.refuses("sync", nil, "uncommitted")
 	ask[tabletrail.CommitResult](ana, "commit", object{"message": "Recount"})
 	ana.is(laptopOnly)
-	must(0, os.Rename(host, host+"-away"))
+	must.Do(os.Rename(host, host+"-away"))
 	ana.refuses("sync", nil, "unreachable")
 	ana.is(laptopOnly)
-	must(0, os.Rename(host+"-away", host))
+	must.Do(os.Rename(host+"-away", host))
 
 	backup := t.TempDir()
-	must(0, os.CopyFS(backup, os.DirFS(host)))
-	must(ana.db.Sync(t.Context(), tabletrail.SyncOptions{})) // as from the command line
+	must.Do(os.CopyFS(backup, os.DirFS(host)))
+	must.Get(ana.db.Sync(t.Context(), tabletrail.SyncOptions{})) // as from the command line
 	ana.is(saved)
 
 	ben.commit("UPDATE t SET n = 11 WHERE id = 1")
@@ -43,13 +44,13 @@ func TestSafetyFollowsTheWork(t *testing.T) {
 	ben.commit("UPDATE t SET n = 12 WHERE id = 2")
 	ben.is(laptopOnly)
 
-	must(0, ana.db.Switch(t.Context(), "idea", true))
+	must.Do(ana.db.Switch(t.Context(), "idea", true))
 	ana.commit("DELETE FROM t")
-	must(0, ana.db.Switch(t.Context(), "main", false))
+	must.Do(ana.db.Switch(t.Context(), "main", false))
 	equal(t, ana.now().Elsewhere, `["idea"]`)
 
-	must(0, os.RemoveAll(host))
-	must(0, os.CopyFS(host, os.DirFS(backup)))
+	must.Do(os.RemoveAll(host))
+	must.Do(os.CopyFS(host, os.DirFS(backup)))
 	ana.refuses("waiting", object{"fetch": true}, "lost")
 	ana.is(unknown)
 }
@@ -139,11 +140,11 @@ func TestEveryKindOfClashIsShownAndSettled(t *testing.T) {
 		for _, take := range []string{"ours", "theirs"} {
 			l := start(t, `CREATE TABLE p (id INTEGER PRIMARY KEY, code TEXT UNIQUE, low INTEGER, high INTEGER, CHECK (low < high));
 				CREATE TABLE c (p INTEGER REFERENCES p, note TEXT); INSERT INTO p VALUES (1, 'a', 1, 9); INSERT INTO c VALUES (NULL, 'old')`)
-			must(0, l.db.Switch(t.Context(), "other", true))
+			must.Do(l.db.Switch(t.Context(), "other", true))
 			l.commit(scripts[1])
-			must(0, l.db.Switch(t.Context(), "main", false))
+			must.Do(l.db.Switch(t.Context(), "main", false))
 			l.commit(scripts[0])
-			must(l.db.Merge(t.Context(), "", "other"))
+			must.Get(l.db.Merge(t.Context(), "", "other"))
 			c := ask[clashesPage](l, "clashes", nil).Clashes[0]
 			if c.Kind != kind || len(c.Lines) == 0 {
 				t.Errorf("%s is shown as %+v", kind, c)
@@ -161,13 +162,13 @@ func TestHistoryFoldsAWideMerge(t *testing.T) {
 	var branches []string
 	for i := range 8 {
 		branches = append(branches, fmt.Sprint("laptop", i))
-		must(0, l.db.Switch(t.Context(), branches[i], true))
+		must.Do(l.db.Switch(t.Context(), branches[i], true))
 		l.commit(fmt.Sprintf("INSERT INTO t VALUES (1%d, 0, NULL)", i))
 		l.commit(fmt.Sprintf("UPDATE t SET n = 1 WHERE id = 1%d", i))
-		must(0, l.db.Switch(t.Context(), "main", false))
+		must.Do(l.db.Switch(t.Context(), "main", false))
 	}
 	l.commit("WITH RECURSIVE s(n) AS (SELECT 100 UNION ALL SELECT n + 1 FROM s WHERE n < 169) INSERT INTO t SELECT n, n, NULL FROM s")
-	must(l.db.Merge(t.Context(), "", branches...))
+	must.Get(l.db.Merge(t.Context(), "", branches...))
 	part := ask[spinePart](l, "history", nil)
 	top := part.Commits[0]
 	if len(part.Commits) != 4 || top.Brought != 16 || top.Merged != nil || part.Names["main"] != top.Hash {

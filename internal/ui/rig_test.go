@@ -10,16 +10,11 @@ import (
 	"testing"
 
 	"tabletrail"
+
+	"tabletrail/internal/must"
 )
 
 type object = map[string]any
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A laptop is a server, and beside it the same database as the command line would have it open.
 type laptop struct {
@@ -29,7 +24,7 @@ type laptop struct {
 }
 
 func serve(t testing.TB, dir string) *laptop {
-	s := must(Listen(dir, 0))
+	s := must.Get(Listen(dir, 0))
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() { ended <- s.Serve(ctx) }()
@@ -44,7 +39,7 @@ func serve(t testing.TB, dir string) *laptop {
 
 func serveDB(t testing.TB, db *tabletrail.DB, name string) *laptop {
 	t.Cleanup(func() { db.Close() })
-	must(0, db.Configure(map[string]string{"user.name": name}))
+	must.Do(db.Configure(map[string]string{"user.name": name}))
 	l := serve(t, db.Dir())
 	l.db = db
 	return l
@@ -53,7 +48,7 @@ func serveDB(t testing.TB, db *tabletrail.DB, name string) *laptop {
 // start makes a database whose one commit is what a script does.
 func start(t *testing.T, script string) *laptop {
 	t.Setenv("TABLETRAIL_AUTHOR", "")
-	l := serveDB(t, must(tabletrail.Init(t.Context(), t.TempDir())), "Ana")
+	l := serveDB(t, must.Get(tabletrail.Init(t.Context(), t.TempDir())), "Ana")
 	l.commit(script)
 	return l
 }
@@ -63,31 +58,31 @@ func (l *laptop) share() (other *laptop, host string) {
 	host = l.t.TempDir()
 	ask[nothing](l, "connect", object{"remote": host})
 	ask[syncResult](l, "sync", nil)
-	return serveDB(l.t, must(tabletrail.Clone(l.t.Context(), host, l.t.TempDir(), tabletrail.CloneOptions{})), "Ben"), host
+	return serveDB(l.t, must.Get(tabletrail.Clone(l.t.Context(), host, l.t.TempDir(), tabletrail.CloneOptions{})), "Ben"), host
 }
 
-func (l *laptop) exec(script string) { must(l.db.Exec(l.t.Context(), script)) }
+func (l *laptop) exec(script string) { must.Get(l.db.Exec(l.t.Context(), script)) }
 
 func (l *laptop) commit(script string) {
 	l.exec(script)
-	must(l.db.Commit(l.t.Context(), script))
+	must.Get(l.db.Commit(l.t.Context(), script))
 }
 
 // holds checks a query's one value.
 func (l *laptop) holds(query, want string) {
 	l.t.Helper()
 	var got string
-	if must(0, l.db.SQL().QueryRow(query).Scan(&got)); got != want {
+	if must.Do(l.db.SQL().QueryRow(query).Scan(&got)); got != want {
 		l.t.Errorf("%s gives %s, want %s", query, got, want)
 	}
 }
 
 func (l *laptop) post(name string, body []byte) (header http.Header, content []byte, refused *failure) {
 	response, err := http.Post(l.URL()+"api/"+name, "application/json", bytes.NewReader(body))
-	must(0, err)
+	must.Do(err)
 	defer response.Body.Close()
-	if content = must(io.ReadAll(response.Body)); response.StatusCode != http.StatusOK {
-		must(0, json.Unmarshal(content, &refused))
+	if content = must.Get(io.ReadAll(response.Body)); response.StatusCode != http.StatusOK {
+		must.Do(json.Unmarshal(content, &refused))
 	}
 	return response.Header, content, refused
 }
@@ -95,11 +90,11 @@ func (l *laptop) post(name string, body []byte) (header http.Header, content []b
 func try[Out any](l *laptop, name string, in any) (out Out, refused *failure) {
 	body, raw := in.([]byte)
 	if !raw {
-		body = must(json.Marshal(in))
+		body = must.Get(json.Marshal(in))
 	}
 	_, content, refused := l.post(name, body)
 	if refused == nil {
-		must(0, json.Unmarshal(content, &out))
+		must.Do(json.Unmarshal(content, &out))
 	}
 	return out, refused
 }
@@ -143,7 +138,7 @@ func (l *laptop) rows(table string) []shownRow {
 // equal compares a value with its JSON.
 func equal(t testing.TB, got any, want string) {
 	t.Helper()
-	if text := string(must(json.Marshal(got))); text != want {
+	if text := string(must.Get(json.Marshal(got))); text != want {
 		t.Errorf("got  %s\nwant %s", text, want)
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"tabletrail"
+
+	"tabletrail/internal/must"
 )
 
 func TestOnlyThePageGetsIn(t *testing.T) {
@@ -43,7 +45,7 @@ func TestOnlyThePageGetsIn(t *testing.T) {
 		{"a folder", "GET", "/" + l.token + "/js/", own, "", 404},
 		{"the page's own call", "POST", sql, own, "http://" + own, 200},
 	} {
-		request := must(http.NewRequest(c.method, "http://"+own+c.path, strings.NewReader(`{"sql": "INSERT INTO t VALUES (1)", "write": true}`)))
+		request := must.Get(http.NewRequest(c.method, "http://"+own+c.path, strings.NewReader(`{"sql": "INSERT INTO t VALUES (1)", "write": true}`)))
 		if request.Host = c.host; c.origin != "" {
 			request.Header.Set("Origin", c.origin)
 		}
@@ -64,8 +66,8 @@ func TestOnlyThePageGetsIn(t *testing.T) {
 
 func TestThePageMakesNoMarkupOfText(t *testing.T) {
 	risky := regexp.MustCompile(`innerHTML|outerHTML|insertAdjacentHTML|document\.write|\beval\(|new Function|srcdoc`)
-	must(0, fs.WalkDir(static, "static", func(path string, d fs.DirEntry, err error) error {
-		if err == nil && !d.IsDir() && risky.Match(must(static.ReadFile(path))) {
+	must.Do(fs.WalkDir(static, "static", func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() && risky.Match(must.Get(static.ReadFile(path))) {
 			t.Errorf("%s could turn text into markup", path)
 		}
 		return err
@@ -92,11 +94,11 @@ func TestTheDatabaseIsClosedOnceItsLoanEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLender(loanPeriod)
 		defer l.close()
-		first := must(tabletrail.Init(t.Context(), dir))
-		must(0, l.adopt(first))
-		must(0, l.lend(func(db *tabletrail.DB) error {
+		first := must.Get(tabletrail.Init(t.Context(), dir))
+		must.Do(l.adopt(first))
+		must.Do(l.lend(func(db *tabletrail.DB) error {
 			time.Sleep(2 * loanPeriod)
-			must(db.Exec(t.Context(), "CREATE TABLE t (a INTEGER)")) // a long call keeps its own
+			must.Get(db.Exec(t.Context(), "CREATE TABLE t (a INTEGER)")) // a long call keeps its own
 			return l.lend(func(later *tabletrail.DB) error {
 				if db != first || later == first {
 					t.Error("a new call got the old opening")

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/host/s3api"
 	"tabletrail/internal/host/single"
+	"tabletrail/internal/must"
 )
 
 func TestASyncWhoseAnswerIsLostIsUnknown(t *testing.T) {
@@ -17,7 +18,7 @@ func TestASyncWhoseAnswerIsLostIsUnknown(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	t.Setenv("AWS_REGION", "local")
-	bucket := s3api.New(must(single.Open(t.TempDir())), nil)
+	bucket := s3api.New(must.Get(single.Open(t.TempDir())), nil)
 	// Once it is losing, the host applies the next swap, and from then on answers nothing.
 	var losing, silent atomic.Bool
 	swapped := make(chan bool)
@@ -45,7 +46,7 @@ func TestASyncWhoseAnswerIsLostIsUnknown(t *testing.T) {
 		<-swapped
 		closeTab()
 	}()
-	if response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(tab, http.MethodPost, l.URL()+"api/sync", strings.NewReader("{}")))); err == nil {
+	if response, err := http.DefaultClient.Do(must.Get(http.NewRequestWithContext(tab, http.MethodPost, l.URL()+"api/sync", strings.NewReader("{}")))); err == nil {
 		response.Body.Close()
 		t.Fatal("the sync ended without an answer from the host")
 	}

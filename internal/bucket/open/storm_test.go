@@ -25,7 +25,7 @@ func storm(t *testing.T, url, endpoint string) {
 	defer office.Close()
 	must.Get(office.Exec(ctx, `CREATE TABLE finds (id INTEGER PRIMARY KEY, jar BLOB);
 		CREATE TABLE tally (site TEXT PRIMARY KEY, finds COUNTER, owner INTEGER); INSERT INTO tally VALUES ('weir', 0, NULL)`))
-	must.Get(0, office.AddRemote(ctx, "origin", url, endpoint))
+	must.Do(office.AddRemote(ctx, "origin", url, endpoint))
 	must.Get(office.Sync(ctx, tabletrail.SyncOptions{Message: "Start"}))
 
 	copies, outcomes := make([]*tabletrail.DB, laptops), make([]tabletrail.SyncOutcome, laptops)
@@ -45,11 +45,11 @@ func storm(t *testing.T, url, endpoint string) {
 			return err
 		})
 	}
-	must.Get(0, group.Wait())
+	must.Do(group.Wait())
 
 	must.Get(office.Sync(ctx, tabletrail.SyncOptions{}))
 	var rows, counted, owner int
-	must.Get(0, office.SQL().QueryRowContext(ctx, "SELECT (SELECT count(*) FROM finds), finds, owner FROM tally").Scan(&rows, &counted, &owner))
+	must.Do(office.SQL().QueryRowContext(ctx, "SELECT (SELECT count(*) FROM finds), finds, owner FROM tally").Scan(&rows, &counted, &owner))
 	if rows != laptops-1 || counted != laptops-1 {
 		t.Errorf("%d rows and a count of %d, want %d of each", rows, counted, laptops-1)
 	}

@@ -66,8 +66,8 @@ func TestServeIsLinearizable(t *testing.T) {
 	}
 	stop()
 	<-done
-	must.Get(0, recorder.Audit(t.Context()))
-	must.Get(0, load.Check(recorder.History(), eventually))
+	must.Do(recorder.Audit(t.Context()))
+	must.Do(load.Check(recorder.History(), eventually))
 }
 
 func TestClusterOverTLS(t *testing.T) {
@@ -78,7 +78,7 @@ func TestClusterOverTLS(t *testing.T) {
 	cert := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(rand.Reader, template, template, public, private))})
 	key := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(private))})
 	both := filepath.Join(dir, "both.pem")
-	must.Get(0, os.WriteFile(both, append(cert, key...), 0o600))
+	must.Do(os.WriteFile(both, append(cert, key...), 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(cert)
 	client.HTTP.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}

@@ -60,8 +60,8 @@ func TestCopyByHardLinks(t *testing.T) {
 	first, second := t.TempDir(), t.TempDir()
 	s := open(t, first)
 	stored := put(t, s, "first")
-	must.Get(0, s.Close())
-	must.Get(0, fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, _ error) error {
+	must.Do(s.Close())
+	must.Do(fs.WalkDir(os.DirFS(first), ".", func(name string, entry fs.DirEntry, _ error) error {
 		if entry.IsDir() {
 			return os.MkdirAll(filepath.Join(second, name), 0o777)
 		}
@@ -91,7 +91,7 @@ func TestOpenRefuses(t *testing.T) {
 		s := open(t, dir)
 		put(t, s, "body")
 		object, _ := s.locate("b/k")
-		must.Get(0, errors.Join(s.Close(), spoil(dir, filepath.Join(dir, object))))
+		must.Do(errors.Join(s.Close(), spoil(dir, filepath.Join(dir, object))))
 		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)
 		}

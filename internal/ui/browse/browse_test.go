@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tabletrail"
+	"tabletrail/internal/must"
 	"tabletrail/internal/table"
 	"tabletrail/internal/ui/browse"
 )
@@ -28,17 +29,10 @@ CREATE TABLE keyless AS SELECT * FROM keyed`
 
 func open(t *testing.T, script string) (*tabletrail.DB, table.Snapshot) {
 	t.Helper()
-	db := must(tabletrail.Init(t.Context(), t.TempDir()))
+	db := must.Get(tabletrail.Init(t.Context(), t.TempDir()))
 	t.Cleanup(func() { db.Close() })
-	must(db.Exec(t.Context(), script))
-	return db, must(db.Internal().View()).Data
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+	must.Get(db.Exec(t.Context(), script))
+	return db, must.Get(db.Internal().View()).Data
 }
 
 // randomQuery returns a search, and the same as an SQL condition.
@@ -76,9 +70,9 @@ func randomQuery(r *rand.Rand) (q browse.Query, where string) {
 // readAll pages through a search with no patience, and returns column n of each row.
 func readAll(t *testing.T, data table.Snapshot, name string, q browse.Query, total int) (all []int64) {
 	t.Helper()
-	row := must(data.Table(name)).NewRow()
+	row := must.Get(data.Table(name)).NewRow()
 	for {
-		page := must(browse.Find(t.Context(), data, name, q, 0))
+		page := must.Get(browse.Find(t.Context(), data, name, q, 0))
 		rows, full := page.Rows, len(page.Rows) == q.Limit
 		position := len(all)
 		if q.Back {
@@ -95,7 +89,7 @@ func readAll(t *testing.T, data table.Snapshot, name string, q browse.Query, tot
 		}
 		var found []int64
 		for _, r := range rows {
-			must(0, row.Reset(r.Key, r.Cells))
+			must.Do(row.Reset(r.Key, r.Cells))
 			found = append(found, row.Column(2).Int())
 		}
 		if q.Back {
@@ -123,14 +117,14 @@ func TestPagesAgreeWithSQL(t *testing.T) {
 		if q.Sort != "" {
 			order = q.Sort + " COLLATE NOCASE"
 		}
-		rows := must(db.Query(t.Context(), fmt.Sprintf("SELECT n, rank() OVER (ORDER BY %s) FROM %s WHERE %s", order, name, where)))
+		rows := must.Get(db.Query(t.Context(), fmt.Sprintf("SELECT n, rank() OVER (ORDER BY %s) FROM %s WHERE %s", order, name, where)))
 		for rows.Next() {
 			var n int64
 			var at int
-			must(0, rows.Scan(&n, &at))
+			must.Do(rows.Scan(&n, &at))
 			rank[n] = at
 		}
-		must(0, rows.Err())
+		must.Do(rows.Err())
 		q.Limit = min(2+len(rank)/(1+r.IntN(8)), browse.MaxLimit)
 		forward := readAll(t, data, name, q, len(rank))
 		q.Back = true
@@ -163,9 +157,9 @@ func TestKeysAndIndexesSpareTheScan(t *testing.T) {
 		{Filters: filters{{"name", browse.Is, "WEIR"}}},
 	} {
 		q.Limit = 20
-		first := must(browse.Find(t.Context(), data, "keyed", q, 0))
+		first := must.Get(browse.Find(t.Context(), data, "keyed", q, 0))
 		q.Skip = 19
-		if later := must(browse.Find(t.Context(), data, "keyed", q, 0)); !first.Jump || later.Position != 19 || !slices.Equal(later.Rows[0].Key, first.Rows[19].Key) {
+		if later := must.Get(browse.Find(t.Context(), data, "keyed", q, 0)); !first.Jump || later.Position != 19 || !slices.Equal(later.Rows[0].Key, first.Rows[19].Key) {
 			t.Errorf("%+v can't jump", q)
 		}
 	}
@@ -173,7 +167,7 @@ func TestKeysAndIndexesSpareTheScan(t *testing.T) {
 
 func TestASearchGivesWayAndCanBeCancelled(t *testing.T) {
 	_, data := open(t, fixture)
-	if page := must(browse.Find(t.Context(), data, "keyless", browse.Query{Text: "absent", Limit: 10}, 0)); page.Resume == nil || page.Searched >= 1 {
+	if page := must.Get(browse.Find(t.Context(), data, "keyless", browse.Query{Text: "absent", Limit: 10}, 0)); page.Resume == nil || page.Searched >= 1 {
 		t.Errorf("a search with no patience read on: %+v", page)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
@@ -187,7 +181,7 @@ func TestASearchGivesWayAndCanBeCancelled(t *testing.T) {
 
 func TestSearchIgnoresCaseBeyondASCII(t *testing.T) {
 	_, data := open(t, "CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('Río ÉBRO'), ('Rio Ebro')")
-	if page := must(browse.Find(t.Context(), data, "t", browse.Query{Text: "ébro RÍO", Limit: 10}, time.Hour)); len(page.Rows) != 1 {
+	if page := must.Get(browse.Find(t.Context(), data, "t", browse.Query{Text: "ébro RÍO", Limit: 10}, time.Hour)); len(page.Rows) != 1 {
 		t.Errorf("found %d rows, want 1", len(page.Rows))
 	}
 }

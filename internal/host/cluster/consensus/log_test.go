@@ -48,7 +48,7 @@ func newTrio(t *testing.T) ([]*member, func(int)) {
 		l := must.Get(Open(f, peer.New(peer.ID(i+1), addrs, nil, nil), &members[i].applied, 10))
 		ctx, cancel := context.WithCancel(t.Context())
 		done := make(chan struct{})
-		go func() { must.Get(0, errors.Join(l.Run(ctx), f.Close())); close(done) }()
+		go func() { must.Do(errors.Join(l.Run(ctx), f.Close())); close(done) }()
 		members[i].stop = func() { cancel(); <-done }
 		members[i].Store(l)
 		t.Cleanup(members[i].stop)
@@ -99,11 +99,11 @@ func TestProposalOutlivesItsLeaderAndCountsOnce(t *testing.T) {
 	members[leader-1].stop()
 	m := members[leader%3]
 	l := m.Load()
-	must.Get(0, l.Propose(t.Context(), nil)) // first sent to the dead leader
+	must.Do(l.Propose(t.Context(), nil)) // first sent to the dead leader
 
 	// A copy that was sent for an earlier term, and arrives only now.
-	must.Get(0, l.do(t.Context(), func() error { return l.raft.Propose(append([]byte{origin}, make([]byte, headerSize)...)) }))
-	must.Get(0, l.Propose(t.Context(), nil))
+	must.Do(l.do(t.Context(), func() error { return l.raft.Propose(append([]byte{origin}, make([]byte, headerSize)...)) }))
+	must.Do(l.Propose(t.Context(), nil))
 	if got := m.applied.Load(); got != 2 {
 		t.Errorf("two proposals were applied %d times", got)
 	}
