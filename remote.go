@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"tabletrail/internal/history"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
 )
@@ -27,6 +31,7 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	made := firstMissing(dir, filepath.Join(dir, repo.Folder))
 	var r *repo.Repo
 	if o.Seed == "" {
 		r, err = repo.Create(dir, repoOptions())
@@ -37,9 +42,26 @@ func Clone(ctx context.Context, url, dir string, o CloneOptions) (*DB, error) {
 		return nil, err
 	}
 	if err := cloneInto(ctx, r, stored); err != nil {
-		return nil, errors.Join(fmt.Errorf("cloning %s: %w", stored.URL, err), r.Close())
+		notes, unread := r.Notes()
+		barren := errors.Is(err, remote.ErrEmpty) || unread == nil && notes.Remotes[repo.Origin] == stored
+		err = errors.Join(fmt.Errorf("cloning %s: %w", stored.URL, err), r.Close())
+		if made != "" && o.Seed == "" && barren { // there is nothing to go on from
+			_ = os.RemoveAll(filepath.Join(dir, repo.Folder))
+			_ = os.Remove(made)
+		}
+		return nil, err
 	}
 	return opened(r, nil)
+}
+
+// firstMissing returns the first of some paths that doesn't exist, if any.
+func firstMissing(paths ...string) string {
+	for _, path := range paths {
+		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+			return path
+		}
+	}
+	return ""
 }
 
 func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote) error {
@@ -72,7 +94,7 @@ func (db *DB) AddRemote(ctx context.Context, name, url, endpoint string) error {
 	}
 	return db.repo.Note(func(n *repo.Notes) error {
 		if _, taken := n.Remotes[name]; taken {
-			return fmt.Errorf("there is already a remote %s", name)
+			return fmt.Errorf("there is already a remote %s: to change its address, first run 'tabletrail remote remove %[1]s'", name)
 		}
 		n.Remotes[name] = stored
 		return nil

@@ -55,8 +55,8 @@ func Main(args []string) int {
 	case err != nil && code != exitClosedPipe:
 		a.tell("tabletrail: %s", strings.TrimSpace(err.Error()))
 	}
-	if code == exitUsage {
-		a.tell("Run '%s --help' for examples.", cmd.CommandPath())
+	if advice := a.advice(cmd, err); advice != "" {
+		a.tell("%s", advice)
 	}
 	return code
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"tabletrail"
 
@@ -25,6 +26,8 @@ func (a *app) commitCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "what changed, and why")
-	cobra.CheckErr(cmd.MarkFlagRequired("message"))
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		return usageIf(strings.TrimSpace(message) == "", `say what changed, as in -m "Counts from the weir"`)
+	}
 	return cmd
 }

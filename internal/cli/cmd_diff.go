@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,9 @@ func (a *app) diffCommand() *cobra.Command {
 		Example: "  tabletrail diff\n  tabletrail diff HEAD~3 HEAD --stat\n  tabletrail diff origin/main --table samples",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: a.viewing(func(ctx context.Context, w *repo.Work, args []string) error {
+			if from, to, ranged := strings.Cut(argOr(args, 0, ""), ".."); ranged && len(args) == 1 {
+				args = []string{from, to}
+			}
 			ends := struct {
 				From string `json:"from"`
 				To   string `json:"to"`

@@ -62,7 +62,9 @@ Nothing is guessed silently: where a file can be read two ways, the error names 
 	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
 	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep a row of totals and an apostrophe before a formula, and take 7 for 007 as an edit")
-	cmd.MarkFlagsMutuallyExclusive("update", "replace")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		return usageIf(f.update && f.replace, "give either --update or --replace")
+	}
 	return cmd
 }
 
@@ -105,7 +107,7 @@ func (a *app) runImport(ctx context.Context, db *tabletrail.DB, name, path strin
 	}
 	var done *files.Imported
 	if path == "-" {
-		done, err = db.ImportFrom(ctx, name, a.stdin, o)
+		done, err = db.ImportFrom(ctx, name, a.input(ctx), o)
 	} else {
 		done, err = db.Import(ctx, name, path, o)
 	}

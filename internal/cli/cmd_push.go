@@ -31,6 +31,9 @@ Exit codes: 4 if the host's branch has commits that this one lacks, 5 if the hos
 			if err != nil {
 				return err
 			}
+			if w, err := db.Internal().View(); err == nil && w.Branch == done.Branch && w.RequireClean() != nil {
+				a.tell("note: uncommitted changes are not pushed")
+			}
 			format := "saved %s on %s/%s"
 			if !done.Moved {
 				format = "%s is on %s/%s already"

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -39,14 +38,10 @@ func (a *app) resolveCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&take[merge.Ours], "ours", false, "take this branch's side")
 	cmd.Flags().BoolVar(&take[merge.Theirs], "theirs", false, "take the side that is being merged in")
 	cmd.Flags().BoolVar(&take[merge.Base], "base", false, "go back to what both sides started from")
-	cmd.MarkFlagsOneRequired("ours", "theirs", "base")
-	cmd.MarkFlagsMutuallyExclusive("ours", "theirs", "base")
 	addFilterFlags(cmd, &filter)
 	cmd.PreRunE = func(*cobra.Command, []string) error {
-		if !slices.Contains(take[:], true) {
-			return usageError{errors.New("say which side to take: --ours, --theirs or --base")}
-		}
-		return nil
+		first := slices.Index(take[:], true)
+		return usageIf(first < 0 || slices.Contains(take[first+1:], true), "say which side to take: one of --ours, --theirs and --base")
 	}
 	return cmd
 }

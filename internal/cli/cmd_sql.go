@@ -43,7 +43,7 @@ func (a *app) sqlCommand() *cobra.Command {
 			if isTerminal(a.stdin) {
 				return a.shell(ctx, r, session, format)
 			}
-			script, err := io.ReadAll(io.LimitReader(a.stdin, maxScript+1))
+			script, err := io.ReadAll(io.LimitReader(a.input(ctx), maxScript+1))
 			if err != nil {
 				return err
 			}
@@ -70,8 +70,16 @@ func (a *app) runScript(ctx context.Context, session *query.Session, script stri
 	result, err := printScript(ctx, session, script, render.New(out, format, isTerminal(a.stdout)))
 	if err == nil && a.json {
 		_, err = fmt.Fprintf(a.stdout, `,"changed":%d}`+"\n", result.Changed)
+	} else if err == nil && isTerminal(a.stderr) {
+		a.tellChanged(result)
 	}
 	return err
+}
+
+func (a *app) tellChanged(result query.Result) {
+	if result.Changed > 0 {
+		a.tell("rows changed: %d", result.Changed)
+	}
 }
 
 func printScript(ctx context.Context, session *query.Session, script string, printer *render.Printer) (query.Result, error) {

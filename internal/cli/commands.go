@@ -85,6 +85,7 @@ func (a *app) rootCommand() *cobra.Command {
 		for _, cmd := range g.commands {
 			cmd.GroupID = g.title
 			root.AddCommand(cmd)
+			explainArguments(cmd)
 		}
 	}
 	return root

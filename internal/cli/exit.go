@@ -26,6 +26,14 @@ const (
 // A usageError is a mistake in the command's arguments.
 type usageError struct{ error }
 
+// usageIf returns a usageError if the arguments are wrong, and otherwise nil.
+func usageIf(wrong bool, message string) error {
+	if wrong {
+		return usageError{errors.New(message)}
+	}
+	return nil
+}
+
 // exitCode is the one place where errors become exit codes.
 func exitCode(err error) int {
 	switch {

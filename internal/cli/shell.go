@@ -91,9 +91,7 @@ func (s *shell) read() (input string, err error) {
 func (s *shell) run(ctx context.Context, input string) (err error) {
 	if !strings.HasPrefix(input, ".") {
 		result, err := printScript(ctx, s.session, input, render.New(s.stdout, s.format, true))
-		if result.Changed > 0 {
-			s.tell("rows changed: %d", result.Changed)
-		}
+		s.tellChanged(result)
 		return err
 	}
 	command, argument, _ := strings.Cut(strings.TrimSpace(input), " ")
