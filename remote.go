@@ -79,7 +79,10 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote) error {
 	if err != nil {
 		return err
 	}
-	return host.Clone(ctx)
+	if err = host.Clone(ctx); errors.Is(err, remote.ErrEmpty) {
+		return fmt.Errorf("%w: check the address, or sync the first copy to it", remote.ErrEmpty)
+	}
+	return err
 }
 
 // AddRemote names a host to share the database through; url and endpoint are as for Clone. Other methods use the

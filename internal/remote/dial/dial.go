@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,11 +26,18 @@ func Address(ctx context.Context, url, endpoint string) (stored repo.Remote, err
 	case strings.Contains(endpoint, "@"):
 		err = errors.New("an endpoint is stored with the database, so it can't hold a password: use the AWS variables")
 	case open.IsFolder(url):
-		url, err = filepath.Abs(url)
+		url, err = folder(url)
 	default:
 		_, err = open.Open(ctx, url, open.Options{Endpoint: endpoint})
 	}
 	return repo.Remote{URL: url, Endpoint: endpoint}, err
+}
+
+func folder(path string) (string, error) {
+	if _, err := os.Stat(repo.StoreDir(path)); err == nil {
+		return "", fmt.Errorf("%s is a laptop's copy, not a host: give the shared address, which 'tabletrail remote' shows in that folder", path)
+	}
+	return filepath.Abs(path)
 }
 
 // Host opens a remote by name. Traffic is counted in stats, unless it is nil. With TABLETRAIL_TRACE set, each step of
@@ -39,7 +48,9 @@ func Host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats) (
 		return nil, err
 	}
 	stored, ok := notes.Remotes[name]
-	if !ok {
+	if others := slices.Sorted(maps.Keys(notes.Remotes)); !ok && len(others) > 0 {
+		return nil, fmt.Errorf("there is no remote %s: this copy has %s", name, strings.Join(others, ", "))
+	} else if !ok {
 		return nil, fmt.Errorf("there is no remote %s: add it with 'tabletrail remote add %s URL'", name, name)
 	}
 	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Stats: stats, Existing: !stored.Branches.IsZero()})
