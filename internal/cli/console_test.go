@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tabletrail/internal/must"
 	"tabletrail/internal/progress"
 )
 
@@ -50,9 +51,9 @@ func TestABarShowsOnlyForLongWorkAndGarblesNoLine(t *testing.T) {
 		task := progress.Start(ctx, "downloading\x1b", progress.Bytes, 4e6)
 		task.Add(1e6)
 		after(time.Second, "downloading? [#####               ]  25% of 4.0 MB, 1s")
-		must(io.WriteString(stderr, "sav"))
+		must.Get(io.WriteString(stderr, "sav"))
 		after(time.Second, "sav")
-		must(io.WriteString(stderr, "ed\n"))
+		must.Get(io.WriteString(stderr, "ed\n"))
 		after(time.Second, "saved\ndownloading? [#####               ]  25% of 4.0 MB, 3s")
 
 		waiting := progress.Start(ctx, strings.Repeat("w", 100), progress.Rows, 0)
@@ -71,8 +72,8 @@ func TestNoControlCharacterReachesATerminalHoweverWritesAreCut(t *testing.T) {
 	for cut := range len(text) {
 		var out strings.Builder
 		stdout := &stream{console: &console{}, to: &out, guarded: true}
-		must(io.WriteString(stdout, text[:cut]))
-		must(io.WriteString(stdout, text[cut:]))
+		must.Get(io.WriteString(stdout, text[:cut]))
+		must.Get(io.WriteString(stdout, text[cut:]))
 		if out.String() != want {
 			t.Errorf("cut at %d: got %q, want %q", cut, out.String(), want)
 		}
@@ -82,24 +83,24 @@ func TestNoControlCharacterReachesATerminalHoweverWritesAreCut(t *testing.T) {
 func TestAClosedPipeEndsACommandQuietly(t *testing.T) {
 	dir := t.TempDir()
 	for _, args := range [][]string{{"init"}, {"sql", "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)"}} {
-		must(exec.Command("tabletrail", append(args, "-C", dir)...).Output())
+		must.Get(exec.Command("tabletrail", append(args, "-C", dir)...).Output())
 	}
 	for _, args := range [][]string{{"log"}, {"diff", "--json"}, {"export", "t", "-"}, {"sql", "SELECT * FROM t"}} {
 		reader, writer, err := os.Pipe()
-		must(0, err)
-		must(0, reader.Close())
+		must.Do(err)
+		must.Do(reader.Close())
 		var stderr strings.Builder
 		cmd := exec.Command("tabletrail", append(args, "-C", dir)...)
 		cmd.Stdout, cmd.Stderr = writer, &stderr
 		if err := cmd.Run(); err == nil || stderr.Len() > 0 {
 			t.Errorf("%v ended with %v, and said %q", args, err, stderr.String())
 		}
-		must(0, writer.Close())
+		must.Do(writer.Close())
 	}
 }
 
 func TestEveryCommandHasAnExampleAndIsInTheReference(t *testing.T) {
-	reference := string(must(os.ReadFile("../../docs/commands.md")))
+	reference := string(must.Get(os.ReadFile("../../docs/commands.md")))
 	var visit func(*cobra.Command)
 	visit = func(parent *cobra.Command) {
 		for _, cmd := range parent.Commands() {

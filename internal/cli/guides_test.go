@@ -13,24 +13,18 @@ import (
 	"tabletrail/internal/host/s3api"
 	"tabletrail/internal/host/sigv4"
 	"tabletrail/internal/host/single"
+	"tabletrail/internal/must"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // TestGuides runs the console blocks of the guides, which tell one story, on a stand-in bucket.
 func TestGuides(t *testing.T) {
-	store, top := must(single.Open(t.TempDir())), t.TempDir()
+	store, top := must.Get(single.Open(t.TempDir())), t.TempDir()
 	defer store.Close()
 	server := httptest.NewServer(s3api.New(store, sigv4.NewKey("guide", "secret")))
 	defer server.Close()
 	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=guide", "AWS_SECRET_ACCESS_KEY=secret", "HOME="+top)
 	for _, name := range []string{"setup", "field-day", "review"} {
-		text := string(must(os.ReadFile(filepath.Join("..", "..", "docs", "guides", name+".md"))))
+		text := string(must.Get(os.ReadFile(filepath.Join("..", "..", "docs", "guides", name+".md"))))
 		blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)
 		if len(blocks) == 0 {
 			t.Fatalf("%s has no commands", name)
@@ -62,12 +56,12 @@ func (r *guideReader) follow(command, output string) {
 	case "cd":
 		r.dir = filepath.Join(r.dir, words[1])
 	case "cat":
-		must(0, os.WriteFile(filepath.Join(r.dir, words[1]), []byte(output), 0o600))
+		must.Do(os.WriteFile(filepath.Join(r.dir, words[1]), []byte(output), 0o600))
 	case "tabletrail":
 		cmd := exec.CommandContext(r.Context(), words[0], words[1:]...)
 		cmd.Dir, cmd.Env = r.dir, r.env
 		got, err := cmd.CombinedOutput()
-		if want, _ := strconv.Atoi(wantCode); must(exitCodeOf(err)) != want || !shownAs(output).Match(got) {
+		if want, _ := strconv.Atoi(wantCode); must.Get(exitCodeOf(err)) != want || !shownAs(output).Match(got) {
 			r.Fatalf("$ %s\n%s(%v)\nbut the guide shows\n%s", command, got, err, output)
 		}
 	default:

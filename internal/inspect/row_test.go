@@ -9,6 +9,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/inspect"
+	"tabletrail/internal/must"
 	"tabletrail/internal/table"
 )
 
@@ -20,17 +21,17 @@ type player struct {
 	random *rand.Rand
 }
 
-func (p player) table() *table.Layout { return must(p.db.Internal().View()).Data.Catalog.Tables[0] }
+func (p player) table() *table.Layout { return must.Get(p.db.Internal().View()).Data.Catalog.Tables[0] }
 
 func (p player) step(n int) {
 	ctx, branches := p.Context(), []string{"main", "a", "b"}
-	must(0, p.db.Switch(ctx, branches[p.random.IntN(3)], false))
+	must.Do(p.db.Switch(ctx, branches[p.random.IntN(3)], false))
 	l := p.table()
 	column, key := l.Columns[1+p.random.IntN(len(l.Columns)-1)].Name, p.random.IntN(4)
 	var sql string
 	switch choice := p.random.IntN(20); {
 	case choice < 5:
-		if result := must(p.db.Merge(ctx, "", branches[p.random.IntN(3)])); result.Conflicts == 0 {
+		if result := must.Get(p.db.Merge(ctx, "", branches[p.random.IntN(3)])); result.Conflicts == 0 {
 			return
 		}
 		sql = "UPDATE trail_conflicts SET take = " + []string{"'ours'", "'theirs'"}[n%2]
@@ -49,34 +50,34 @@ func (p player) step(n int) {
 	default:
 		sql = fmt.Sprintf("INSERT INTO %s (k, %s) VALUES (%d, %d) ON CONFLICT DO UPDATE SET %[2]s = %[4]d", l.Name, column, key, n)
 	}
-	must(p.db.Exec(ctx, sql))
+	must.Get(p.db.Exec(ctx, sql))
 	if _, err := p.db.Commit(ctx, fmt.Sprint(n)); err != nil && !errors.Is(err, tabletrail.ErrNothingToCommit) {
 		p.Fatal(err)
 	}
 }
 
 func (p player) lines(sql string) (lines []string) {
-	rows := must(p.db.Query(p.Context(), sql))
+	rows := must.Get(p.db.Query(p.Context(), sql))
 	defer rows.Close()
 	for rows.Next() {
 		lines = append(lines, "")
-		must(0, rows.Scan(&lines[len(lines)-1]))
+		must.Do(rows.Scan(&lines[len(lines)-1]))
 	}
-	return must(lines, rows.Err())
+	return must.Get(lines, rows.Err())
 }
 
 func TestEveryValueIsBlamedOnTheStepThatWroteIt(t *testing.T) {
 	blamed := 0
 	for seed := range uint64(12) {
-		db := must(tabletrail.Init(t.Context(), t.TempDir()))
+		db := must.Get(tabletrail.Init(t.Context(), t.TempDir()))
 		p := player{t, db, rand.New(rand.NewPCG(seed, 0))}
-		must(db.Exec(t.Context(), "CREATE TABLE t (k INT PRIMARY KEY, x INT, y INT)"))
-		must(db.Commit(t.Context(), "Start"))
-		must(0, errors.Join(db.Switch(t.Context(), "a", true), db.Switch(t.Context(), "b", true)))
+		must.Get(db.Exec(t.Context(), "CREATE TABLE t (k INT PRIMARY KEY, x INT, y INT)"))
+		must.Get(db.Commit(t.Context(), "Start"))
+		must.Do(errors.Join(db.Switch(t.Context(), "a", true), db.Switch(t.Context(), "b", true)))
 		for n := range 70 {
 			p.step(n)
 		}
-		must(db.Internal().Collect(t.Context()))
+		must.Get(db.Internal().Collect(t.Context()))
 		name := p.table().Name
 		for k := range 4 {
 			const versions = "SELECT commit_hash || commit_change FROM trail_history_%s WHERE %s = %d"
@@ -84,11 +85,11 @@ func TestEveryValueIsBlamedOnTheStepThatWroteIt(t *testing.T) {
 			if !slices.Equal(found, scanned) {
 				t.Fatalf("seed %d, row %d: by key %q, by scan %q", seed, k, found, scanned)
 			}
-			cells, err := inspect.Blame(t.Context(), must(db.Internal().View()), "", name, []string{fmt.Sprint(k)})
+			cells, err := inspect.Blame(t.Context(), must.Get(db.Internal().View()), "", name, []string{fmt.Sprint(k)})
 			if errors.Is(err, inspect.ErrNoRow) {
 				continue
 			}
-			for _, cell := range must(cells, err)[1:] {
+			for _, cell := range must.Get(cells, err)[1:] {
 				if cell.Value.IsNull() {
 					continue
 				}
@@ -97,7 +98,7 @@ func TestEveryValueIsBlamedOnTheStepThatWroteIt(t *testing.T) {
 				}
 			}
 		}
-		must(0, db.Close())
+		must.Do(db.Close())
 	}
 	if blamed < 40 {
 		t.Errorf("only %d cells were looked at", blamed)
