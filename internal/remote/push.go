@@ -61,8 +61,14 @@ func (h *Host) pushRef(ctx context.Context, ref string, tip *history.Commit) (bo
 func (h *Host) advance(ctx context.Context, v *view, refs history.Refs, ref string, tip *history.Commit) ([]move, error) {
 	g, moves := h.repo.Graph, []move{{ref, tip.Hash}}
 	switch head, exists := refs[ref]; {
-	case !exists:
+	case !exists && len(Reviews(refs, ref)) == 0:
 		return moves, nil
+	case !exists: // it was deleted while work waited for review
+		gained, err := g.Ancestry().Missing(tip)
+		if err != nil {
+			return nil, err
+		}
+		return append(moves, closeReviews(refs, ref, gained)...), nil
 	case head == tip.Hash:
 		return nil, nil
 	case strings.HasPrefix(ref, tagPrefix):

@@ -75,3 +75,14 @@ func TestTicketThatItsOwnBatchSettles(t *testing.T) {
 		})
 	}
 }
+
+func TestPushThatMakesABranchAnewClosesItsReviews(t *testing.T) {
+	playTeam(t, sim.Config{}, 2, func(w team) {
+		a, b := w.laptops[0], w.laptops[1]
+		w.Check(errors.Join(a.Switch("north"), b.Switch("north"), a.Commit(clash), b.Commit(clash)))
+		w.sync(a, remote.Landed)
+		w.sync(b, remote.InReview)
+		w.Check(errors.Join(a.Delete("north"), b.Push("north")))
+		w.want(len(remote.Reviews(w.Refs(), "north")) == 0, "the host has %v", w.Refs().Names())
+	})
+}
