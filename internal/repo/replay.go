@@ -30,6 +30,9 @@ type Scratch struct {
 // Scratch makes a database in r's private folder.
 func (r *Repo) Scratch() (*Scratch, error) {
 	inner, err := Create(filepath.Join(r.Store.TempDir(), fmt.Sprint("scratch-", scratches.Add(1))), Options{FS: r.FS})
+	if err == nil {
+		inner.Env.TempDir = r.Env.TempDir
+	}
 	return &Scratch{Repo: inner, room: replayRoom}, err
 }
 
@@ -48,7 +51,7 @@ func (c countingStore) Put(data []byte) (chunk.Hash, error) {
 }
 
 func (s *Scratch) countingGraph() *history.Graph {
-	return history.New(table.NewEnv(countingStore{s.Store, &s.written}, s.Store.TempDir, nil))
+	return history.New(table.NewEnv(countingStore{s.Store, &s.written}, s.Env.TempDir, nil))
 }
 
 // A replayNode is a commit in the tree that Against makes of the history.
@@ -159,7 +162,7 @@ func (s *Scratch) keepOnly(ctx context.Context, heads []chunk.Hash, waiting []*r
 		return err
 	}
 	old := s.Repo
-	s.Repo = reopened
+	reopened.Env.TempDir, s.Repo = s.Env.TempDir, reopened
 	s.written.Store(0)
 	return old.Close()
 }
