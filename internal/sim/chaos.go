@@ -18,8 +18,8 @@ import (
 const (
 	// longestChaos is when faults stop, if the laptops are still at work.
 	longestChaos = 3 * time.Minute
-	// longestCalmSync is the most that a sync may take once faults have stopped.
-	longestCalmSync = 5 * time.Minute
+	// longestCalmSync is the most that a sync may take once faults have stopped, beyond the time for its link to carry the data.
+	longestCalmSync = 3 * time.Minute
 )
 
 // A chaos is one seed's mix of people and faults. Each seed leaves out many kinds of both, since a fault that is
@@ -283,7 +283,12 @@ func (c *chaos) converge(r *rand.Rand) {
 
 func (c *chaos) calmSync(l *Laptop) Synced {
 	s, err := l.Sync()
-	if err != nil || s.Behind != nil || s.Took > longestCalmSync {
+	var stored int64
+	for _, f := range c.serve(nil, request{verb: "list", name: packsFolder}).listing.Files {
+		stored += f.Size
+	}
+	carrying := time.Duration(float64(stored) * 8e9 / l.Link.Up)
+	if err != nil || s.Behind != nil || s.Took > longestCalmSync+carrying {
 		c.Failf("with no faults, %s's sync took %v and ended with: %v, %v", l.Name, s.Took, err, s.Behind)
 	}
 	return s

@@ -48,7 +48,12 @@ type Laptop struct {
 
 func (w *World) newLaptop(name string, disk *crashfs.FS) *Laptop {
 	l := &Laptop{Name: name, Link: Field, world: w, branch: repo.MainBranch, disk: disk, visits: map[int64]bool{}}
-	w.locked(func() { w.laptops, l.number = append(w.laptops, l), int64(len(w.laptops)+1) })
+	w.locked(func() {
+		for w.names[l.Name] { // its chance follows from its name
+			l.Name += "+"
+		}
+		w.names[l.Name], w.laptops, l.number = true, append(w.laptops, l), int64(len(w.laptops)+1)
+	})
 	return l
 }
 

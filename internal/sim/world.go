@@ -56,6 +56,7 @@ type World struct {
 	host    *host
 	audit   *auditor
 	laptops []*Laptop
+	names   map[string]bool
 	calm    bool
 	// gone stands for the disk of each process that has ended.
 	gone *crashfs.FS
@@ -78,7 +79,7 @@ type Result struct {
 // Run plays a script in a new World, and waits until all that it started has ended.
 func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 	warmUp()
-	w := &World{Config: c, drawers: map[id]*process{}, bumps: map[chunk.Hash]int64{}, result: Result{Counts: map[string]int{}}}
+	w := &World{Config: c, names: map[string]bool{}, drawers: map[id]*process{}, bumps: map[chunk.Hash]int64{}, result: Result{Counts: map[string]int{}}}
 	w.gone = crashfs.New()
 	w.gone.Kill()
 	if w.Sites == 0 {
