@@ -94,7 +94,9 @@ type summarizer struct {
 	*pipeline[*groups]
 	spare   sync.Pool
 	ordered bool // each piece is handed over by itself, since no later one has much in common with it
-	row     *reader
+	// futile is set once joining pieces has filled the memory and saved little. Then too each is handed over by itself.
+	futile bool
+	row    *reader
 
 	groups *groups
 	at     int
@@ -139,9 +141,7 @@ func (c *cursor) summarize(s *stretch, columns []int) *summarizer {
 }
 
 func (s *summarizer) newGroups() *groups {
-	g := s.spare.Get().(*groups)
-	g.reset()
-	return g
+	return s.spare.Get().(*groups)
 }
 
 func (s *summarizer) next() (done bool, err error) {
@@ -162,20 +162,25 @@ func (s *summarizer) next() (done bool, err error) {
 func (s *summarizer) refill() error {
 	s.groups.reset()
 	s.at = 0
-	for len(s.groups.rows) == 0 || !s.ordered && s.groups.size() < summaryBytes {
+	joining, taken := !s.ordered && !s.futile, 0
+	for len(s.groups.rows) == 0 || joining && s.groups.size() < summaryBytes {
 		piece, ok, err := s.pipeline.next()
 		if !ok {
 			return err
 		}
-		if len(s.groups.rows) == 0 {
+		// Groups that join pieces grow large, and stay out of the pool, or in time all its members would be that large.
+		if taken += len(piece.rows); !joining {
 			s.groups, piece = piece, s.groups
 		}
 		for i := range piece.rows {
 			identity, key, cells := piece.row(i)
 			s.groups.add(identity, key, cells, piece.talliesOf(i))
 		}
-		s.spare.Put(piece)
+		if piece.reset(); cap(piece.rows) <= 2*summaryPiece {
+			s.spare.Put(piece)
+		}
 	}
+	s.futile = s.futile || joining && taken < len(s.groups.rows)*3/2
 	return nil
 }
 
