@@ -220,6 +220,12 @@ func (m *modification) change() error {
 	if err != nil {
 		return err
 	}
+	if m.Verb == dml.Delete && m.With+m.Where+m.Limit+m.Returning == "" && !m.table.Referred() {
+		if m.changed, err = m.table.Count(); err == nil {
+			m.table.Clear()
+		}
+		return err
+	}
 	isolated := m.table.Isolated(m.Mode)
 	return m.eachTarget(set, func(row write.Row, values []value.Value) (err error) {
 		if !isolated {

@@ -155,6 +155,17 @@ func (r *Rows) Amend(key, cells []byte, columns []int) error {
 	return r.trees[0].Put(key, cells)
 }
 
+// Clear deletes every row, without reading any.
+func (r *Rows) Clear() {
+	clear(r.probes)
+	r.writes++
+	for n := range r.trees {
+		if r.moved[n] = true; r.trees[n] != nil {
+			r.trees[n] = r.env.Trees.Open(zeroRoot).Edit()
+		}
+	}
+}
+
 func (r *Rows) reindex(key, cells []byte) error {
 	old, err := r.Get(key)
 	if err != nil {

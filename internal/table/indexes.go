@@ -104,6 +104,10 @@ func (x *Indexes) Tree(ctx context.Context, p *Path, rows tree.Tree) (tree.Tree,
 	if b.stamp.Rows == rows.Root() {
 		return index, nil
 	}
+	if rows.Root().IsZero() {
+		b.stamp = Stamp{ID: p.id}
+		return rows, nil
+	}
 	sorter := tree.NewSorter(x.env.TempDir(), sortMemory)
 	defer sorter.Close()
 	var err error

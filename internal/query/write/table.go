@@ -57,6 +57,9 @@ func (t *Table) Default(i int) (v value.Value, err error) {
 // Isolated reports whether changing one row leaves every other row of the table as it is.
 func (t *Table) Isolated(mode Mode) bool { return mode != Replace && !t.acts }
 
+// Referred reports whether any foreign key refers to the table, so that deleting a row may concern others.
+func (t *Table) Referred() bool { return len(t.referred) > 0 }
+
 // fit coerces the value for column i.
 func (t *Table) fit(i int, v value.Value, mode Mode) (value.Value, error) {
 	if v.IsNull() && mode == Replace && t.Columns[i].NotNull {
