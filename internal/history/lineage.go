@@ -156,20 +156,20 @@ func (l *Lineage) newEra(catalog *table.Catalog, position int) *era {
 }
 
 // encodeKey returns the start of the keys, in era e, of rows whose first key columns hold these values. It returns
-// false if the era has other key columns, or types that can't hold the values.
-func (l *Lineage) encodeKey(e *era, values []value.Value) (key []byte, ok bool) {
+// nil if the era has other key columns, or types that can't hold the values.
+func (l *Lineage) encodeKey(e *era, values []value.Value) (key []byte) {
 	if e.layout == nil || len(e.layout.KeyColumns) != len(l.Layout.KeyColumns) {
-		return nil, false
+		return nil
 	}
 	for n, v := range values {
 		i := e.layout.KeyColumns[n]
 		v, err := e.layout.Columns[i].Type.Coerce(v)
 		if err != nil || v.IsNull() || e.sources[l.Layout.KeyColumns[n]] != i {
-			return nil, false
+			return nil
 		}
 		key = value.AppendKey(key, v)
 	}
-	return key, true
+	return key
 }
 
 // present returns a row of era e with a value for each of the newest layout's columns, in that column's type if it

@@ -58,7 +58,7 @@ func (t *trace) findEdits(ctx context.Context, key []value.Value) (map[*stage]*t
 		keys := make([][]byte, len(batch))
 		for i, s := range batch {
 			if _, known := t.keys[s.era]; !known {
-				t.keys[s.era], _ = t.encodeKey(s.era, key)
+				t.keys[s.era] = t.encodeKey(s.era, key)
 			}
 			keys[i] = t.keys[s.era]
 		}

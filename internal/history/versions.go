@@ -104,7 +104,7 @@ func (v *versions) changes(ctx context.Context, i int) (tree.Changes, error) {
 	}
 	var prefix []byte
 	if s.sameKeys {
-		prefix, _ = v.encodeKey(s.era, v.key)
+		prefix = v.encodeKey(s.era, v.key)
 	}
 	own := v.graph.Env.Trees.Open(s.own.root)
 	if !s.own.whole {

@@ -231,7 +231,8 @@ func (r *Rows) Find(ctx context.Context, columns []int, values []value.Value) it
 			prefix = p.AppendPart(prefix, n, v)
 		}
 		n := slices.Index(r.Paths, p)
-		cursor, err := r.probes[n], error(nil)
+		var err error
+		cursor := r.probes[n]
 		if cursor == nil {
 			if cursor, err = r.Cursor(ctx, p); err != nil {
 				yield(nil, err)

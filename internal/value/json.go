@@ -3,7 +3,6 @@ package value
 import (
 	"fmt"
 	"math"
-	"unicode"
 	"unicode/utf8"
 )
 
@@ -32,7 +31,7 @@ func appendString(dst, text []byte) []byte {
 			dst = append(dst, '\\', byte(r))
 		case r == '\n':
 			dst = append(dst, `\n`...)
-		case unicode.IsControl(r) || r >= 0x600 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp):
+		case isControl(r):
 			dst = fmt.Appendf(dst, `\u%04x`, r)
 		default:
 			dst = utf8.AppendRune(dst, r)

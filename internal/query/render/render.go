@@ -5,10 +5,6 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"tabletrail/internal/files/csv"
 	"tabletrail/internal/value"
@@ -93,7 +89,7 @@ func (p *Printer) csv(rows Rows, more bool) error {
 	write := func(row []value.Value) error {
 		line := csv.AppendRow(p.out.AvailableBuffer(), ',', row)
 		if p.terminal {
-			line = []byte(escape(line, "\n\t"))
+			line = []byte(value.SpellOut(string(line), "\n\t"))
 		}
 		_, err := p.out.Write(line)
 		return err
@@ -103,23 +99,4 @@ func (p *Printer) csv(rows Rows, more bool) error {
 		err = write(rows.Values())
 	}
 	return err
-}
-
-// unsafe reports whether a character can drive a terminal, or change how the text around it reads.
-func unsafe(r rune) bool {
-	return unicode.IsControl(r) || r >= 0x600 && unicode.In(r, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
-}
-
-// escape spells out unsafe characters, but for those to keep, and bytes that are not UTF-8.
-func escape(text []byte, keep string) string {
-	var out strings.Builder
-	for size := 0; len(text) > 0; text = text[size:] {
-		var r rune
-		if r, size = utf8.DecodeRune(text); r == utf8.RuneError && size == 1 || unsafe(r) && !strings.ContainsRune(keep, r) {
-			out.WriteString(strings.Trim(strconv.QuoteToASCII(string(text[:size])), `"`))
-		} else {
-			out.Write(text[:size])
-		}
-	}
-	return out.String()
 }

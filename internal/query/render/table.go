@@ -25,7 +25,7 @@ type cell struct {
 func newCell(v value.Value) cell {
 	c := cell{text: v.String(), number: v.Class() == value.ClassInt || v.Class() == value.ClassReal}
 	if v.Class() == value.ClassText {
-		c.text = escape(v.Bytes(), "")
+		c.text = value.SpellOut(string(v.Bytes()), "")
 	}
 	for _, r := range c.text {
 		switch kind := width.LookupRune(r).Kind(); {
