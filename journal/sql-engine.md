@@ -119,3 +119,17 @@ our four faults needed hundreds:
 
 It also found the reference wrong. With an index on `s COLLATE NOCASE`, `a LEFT JOIN b ON b.s LIKE 'a%'` drops the unmatched rows, in
 3.54 and in the 3.40 shell alike. We return them. The test gives SQLite `s || '' LIKE`, which means the same and uses no index.
+
+## Keeping the time zone out
+
+At first only a literal `'localtime'` or `'utc'` was refused. `datetime('2024-01-01', 'local' || 'time')` gave 00:00 under `TZ=UTC` and 09:00 under
+`TZ=Asia/Tokyo`, and the same in a `CHECK` would have let two laptops merge differently. Only the last of these options was built:
+
+| option | why not |
+| --- | --- |
+| set Go's `time.Local` to UTC, which this SQLite reads | it would change the zone of any program that imports the package, and give a wrong answer where an error is due |
+| replace the date functions with our own | every `date(at)` would cross into Go and back into a second connection, though almost none has a modifier to check |
+| wrap each modifier that is not a literal in a function that refuses those two words | chosen. Other calls run as before. SQLite names a column for its expression, so the wrapper is taken out of names again |
+
+In a `CHECK` the time itself is wrapped too, against `'now'` and `'subsec'`. That also ended a false alarm: a row used to break a check that called a
+date function if any cell that the check read was the text `now`.
