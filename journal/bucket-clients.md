@@ -47,7 +47,7 @@ latency, at 16 KB a round trip. That fits the field link and EDGE. On a near but
 sent again, which filled the link further: over 100 of 128 ended as "host unreachable". Hedging one small request may be hopeful, but abandoning must not be.
 It now counts on the worst rate (20 KB/s, or a third of the measured one), and that case takes 43 s with no extra request. The cost is that a large
 first upload that truly stalls is noticed only after as much as 210 s. The kernel's count of unacknowledged bytes would do better, but it isn't portable
-and a proxy defeats it.
+and a proxy defeats it. The promise check later met that wait ([promise-check.md](promise-check.md)), so such an upload is now hedged after a minute.
 
 A swap's limit also fell back as soon as one succeeded, so on a host that takes 5 s to swap, every second swap was abandoned. It now falls only as far as
 the last answer allows.

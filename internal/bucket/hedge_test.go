@@ -104,3 +104,19 @@ func TestStalledUploadIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstLargeUploadThatStallsCostsAboutAMinute(t *testing.T) {
+	for _, size := range []int{2 << 20, 5 << 20} {
+		onLink(t, field, func(t *testing.T, h *simHost, b bucket.Bucket) {
+			_, err := b.Get(t.Context(), "manifest", bucket.GetOptions{})
+			check(t, err, bucket.ErrNotFound)
+			data := buckettest.Noise(size)
+			h.script(stall)
+			stalled := timed(func() { check(t, b.Put(t.Context(), "a", data), nil) })
+			clean := timed(func() { check(t, b.Put(t.Context(), "b", data), nil) })
+			if t.Logf("%d bytes: clean %v, stalled %v", size, clean, stalled); stalled > 2*clean+70*time.Second {
+				t.Fail()
+			}
+		})
+	}
+}

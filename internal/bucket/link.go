@@ -20,7 +20,9 @@ const (
 	fairShare = 64 << 10
 	// So much of an upload can sit in socket buffers, where its progress can't be seen.
 	hiddenUpload = 4 << 20
-	// A request with a larger body is not worth sending twice at once.
+	// But seldom this much, a minute's worth on the slowest uplink.
+	usuallyHidden = 60 * slowestUplink
+	// A request with a larger body is not worth sending twice at once, until what is usually hidden must have gone.
 	smallUpload = 64 << 10
 	headerBytes = 512
 )
@@ -207,7 +209,9 @@ func (l *link) sendTime(s *attemptState, hedging bool) time.Duration {
 	}
 	s.ahead = max(s.ahead, ahead)
 	likely, worst := int64(l.flying)*headerBytes, s.ahead
-	if hedging {
+	if hedging && s.upload > smallUpload {
+		return time.Duration(usuallyHidden+s.ahead) * time.Second / slowestUplink
+	} else if hedging {
 		likely += own
 	} else {
 		worst += own

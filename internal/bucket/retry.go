@@ -29,7 +29,7 @@ type RetryOptions struct {
 
 // Retry returns b with host faults hidden. A failed request is repeated, at once
 // and then with backoff; a cut download goes on from where it stopped; and a
-// small request that is overdue is hedged with a second one.
+// request that is overdue is hedged with a second one.
 //
 // When it gives up, the error wraps ErrUnreachable. Any error wraps ErrNotSent
 // only if no attempt left this machine; otherwise a Put or Delete that failed
@@ -65,7 +65,7 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 	t := tries{since: time.Now()}
 	for {
 		value, err := c.run(ctx, r, plan{
-			hedge:  c.upload <= smallUpload,
+			hedge:  true,
 			detour: max(t.failures-1, 0) + t.stalls,
 			scale:  stallScale << min(t.stalls, 2),
 			floor:  leastStall << min(t.stalls, 3),
