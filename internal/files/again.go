@@ -56,7 +56,7 @@ func (im *importer) rememberImport(ctx context.Context, base *suspect, held tree
 	if last.Steps = slices.Compact(append(last.Steps, step{base.rows.Root(), im.table.Rows.Root()})); len(last.Steps) > mostSteps {
 		last.Steps = slices.Delete(last.Steps, 1, 2) // restore goes back to the first, and merge --abort to the last
 	}
-	r := &record{ID: newID(), Export: base.Export, Path: im.path, Time: time.Now().Truncate(time.Second), Table: im.table.Name,
+	r := &record{ID: newID(), Export: base.Export, Path: im.path, Stamp: im.stamp, Time: time.Now().Truncate(time.Second), Table: im.table.Name,
 		Catalog: w.Data.Catalog.Hash(), Rows: held.Root(), Commit: base.Commit, Import: last}
 	w.Note(r.remember)
 	return nil

@@ -79,6 +79,7 @@ func export(ctx context.Context, r *repo.Repo, name string, o ExportOptions, wri
 	if o.Passing {
 		return done, nil
 	}
+	record.Stamp = stampOf(record.Path)
 	if err := r.Note(record.remember); err != nil { // as in a database on a locked stick
 		done.Notes = append(done.Notes, fmt.Sprintf("the export could not be remembered (%v), so import it with --base %s", err, commit.Hash.Short()))
 	}
@@ -105,7 +106,16 @@ func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOp
 		case special:
 			err = writeTo(path, os.O_APPEND, 0, write)
 		case there:
-			err = replaceFile(path, old.Mode().Perm(), write)
+			err = replaceFile(path, old.Mode().Perm(), func(w io.Writer) error {
+				if err := write(w); err != nil {
+					return err
+				}
+				aside, err := setAside(r, path)
+				if aside != "" {
+					notes = append(notes, fmt.Sprintf("%s had changes that were never imported, so it is now %s", path, aside))
+				}
+				return err
+			})
 		default:
 			err = replaceFile(path, 0o666, write)
 		}

@@ -117,7 +117,7 @@ func Import(ctx context.Context, r *repo.Repo, name string, from io.Reader, o Im
 		return nil, w.RequireClean()
 	}
 	before := w.Data
-	job := &importer{ImportOptions: o, work: w, path: fullPath(o.Name), result: Imported{Table: name, DryRun: o.DryRun}}
+	job := &importer{ImportOptions: o, work: w, path: fullPath(o.Name), stamp: stampOf(o.Name), result: Imported{Table: name, DryRun: o.DryRun}}
 	if job.who, err = repo.Sign(w.Notes.Config); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type importer struct {
 	work    *repo.Work
 	who     repo.Signature
 	path    string
+	stamp string // of the file, before it was read
 	sheet   *sheet
 	table   table.Table // as it was before
 	records []*record   // those that the file may have come from, oldest first
@@ -117,6 +118,9 @@ func (im *importer) create(ctx context.Context) (err error) {
 	s := im.sheet
 	if s.layout, err = s.design(ctx, im.result.Table, &im.ImportOptions); err != nil {
 		return err
+	}
+	if im.Mode == Update && s.layout.Keyless() { // probably a mistyped name
+		return fmt.Errorf("%w: %s. Check the name; to make a new table, give --key or leave out --update", table.ErrNoTable, im.result.Table)
 	}
 	for _, c := range s.layout.Columns {
 		im.result.Columns = append(im.result.Columns, c.Name+" "+c.Type.String())

@@ -39,6 +39,8 @@ type record struct {
 	Export string    `json:"export"`
 	Path   string    `json:"path,omitempty"`
 	Time   time.Time `json:"time"`
+	// Stamp is the file's size and time as they then were (see aside.go).
+	Stamp string `json:"stamp,omitempty"`
 	// Table is the table's name in Catalog, and Rows are its rows. Commit gives the other tables; if Committed is
 	// set it gives these rows too, so they need not be kept.
 	Table     string     `json:"table"`
@@ -144,6 +146,10 @@ func (r *record) remember(notes *repo.Notes) error {
 	m.Records = append(slices.DeleteFunc(m.Records, func(old *record) bool {
 		return r.Import != nil && old.Import != nil && old.Path == r.Path && old.Export == r.Export
 	}), r)
+	return m.save(notes)
+}
+
+func (m memory) save(notes *repo.Notes) error {
 	m.Format, m.Records = memoryFormat, m.Records[max(len(m.Records)-mostRecords, 0):]
 	var keep []chunk.Hash
 	for _, r := range m.Records {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -121,4 +122,28 @@ func TestAnExportMayPutACellBack(t *testing.T) {
 	d.export("sites", "sites.csv")
 	d.load("sites", d.write("sites.csv", strings.Replace(d.read("sites.csv"), "WEIR", "weir", 1)), update)
 	d.expect("SELECT name FROM sites", "'weir' 'MARSH' 'FORD'")
+}
+
+func TestAnExportKeepsEditsThatWereNeverImported(t *testing.T) {
+	d := sharedSites(t, "PRIMARY KEY")
+	aside := func() []string { return must.Get(filepath.Glob(d.path("sites-edited-*.csv"))) }
+	d.export("sites", "sites.csv")
+	d.export("sites", "sites.csv")
+	d.load("sites", d.write("sites.csv", sitesCSV+"4,pond,1\n"), update)
+	if d.export("sites", "sites.csv"); len(aside()) > 0 {
+		t.Fatal("a file without new edits was set aside")
+	}
+	d.write("sites.csv", strings.Replace(d.read("sites.csv"), "weir,5", "weir,15", 1))
+	d.sql("UPDATE sites SET n = n + 1 WHERE id = 1")
+	if d.export("sites", "sites.csv"); len(aside()) != 1 || !strings.Contains(d.read("sites.csv"), "weir,6") {
+		t.Fatalf("set aside: %q", aside())
+	}
+	d.load("sites", aside()[0], update)
+	d.expect("SELECT n FROM sites WHERE id = 1", "16")
+}
+
+func TestUpdateOfAMistypedTableMakesNone(t *testing.T) {
+	d := sharedSites(t, "PRIMARY KEY")
+	d.refuse("sties", d.write("f.csv", sitesCSV), update, "sties", "--key")
+	d.load("other", "f.csv", ImportOptions{Mode: Update, Key: []string{"id"}})
 }
