@@ -24,7 +24,7 @@ type importer struct {
 	work    *repo.Work
 	who     repo.Signature
 	path    string
-	stamp string // of the file, before it was read
+	stamp   string // of the file, before it was read
 	sheet   *sheet
 	table   table.Table // as it was before
 	records []*record   // those that the file may have come from, oldest first

@@ -126,7 +126,7 @@ func TestAnExportMayPutACellBack(t *testing.T) {
 
 func TestAnExportKeepsEditsThatWereNeverImported(t *testing.T) {
 	d := sharedSites(t, "PRIMARY KEY")
-	aside := func() []string { return must.Get(filepath.Glob(d.path("sites-edited-*.csv"))) }
+	aside := func() []string { return must(filepath.Glob(d.path("sites-edited-*.csv"))) }
 	d.export("sites", "sites.csv")
 	d.export("sites", "sites.csv")
 	d.load("sites", d.write("sites.csv", sitesCSV+"4,pond,1\n"), update)

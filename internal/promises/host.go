@@ -22,8 +22,9 @@ import (
 // cut off from its peers and restarted.
 type host struct {
 	*run
-	rng   *rand.Rand
-	nodes []*node
+	rng    *rand.Rand
+	nodes  []*node
+	backup string // a folder, or ""
 }
 
 type node struct {
@@ -158,7 +159,7 @@ func (h *host) torment() {
 		inject func(*node)
 	}
 	faults := []fault{
-		{"node killed", func(n *node) { restart(n, func() {}) }},
+		{"node killed", func(n *node) { restart(n, h.backUp) }},
 		{"node paused", func(n *node) {
 			pause(n.cmd.Process, true)
 			outage()

@@ -93,6 +93,9 @@ func (r *run) play() {
 		r.calm.Store(true)
 	})...)
 	r.settle(staff)
+	if r.host.backup != "" {
+		r.restore(staff)
+	}
 }
 
 // stop is the panic with which an actor leaves a run that has failed.

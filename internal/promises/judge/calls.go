@@ -184,3 +184,17 @@ func (j *judge) localCommits() {
 		}
 	}
 }
+
+// restored checks that no laptop builds on a host that has lost work, and that they put it all back.
+func (j *judge) restored() {
+	if j.Restored == nil {
+		return
+	}
+	for _, exit := range j.Restored.Before {
+		j.want(exit == Failed, "a sync with the restored host exited %d", exit)
+	}
+	for _, exit := range j.Restored.After {
+		j.want(exit == Done, "a call after the recovery exited %d", exit)
+	}
+	j.want(j.has(j.Restored.Main, j.Final[Main]), "the recovered main lacks the one that was lost")
+}

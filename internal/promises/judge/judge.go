@@ -28,6 +28,7 @@ var checks = []check{
 	{"refused work never lands", (*judge).refusedNeverLands},
 	{"the call after a doubt says which", (*judge).doubtsEnd},
 	{"work in review truly clashes", (*judge).reviewsClash},
+	{"a restored host is noticed and refilled", (*judge).restored},
 	{"local commits survive", (*judge).localCommits},
 	{"rows, counts and cells are right", (*judge).data},
 	{"no side is picked silently", (*judge).noSilentPick},

@@ -140,6 +140,8 @@ var forgeries = []struct {
 		c := f.call(func(c *Call) bool { return c.Report.Outcome == "nothing-to-save" })
 		c.Saved, c.ForReview = c.End, true
 	}},
+	{"a sync builds on a restored host", "restored host", func(f forger) { f.Restored.Before[0] = Done }},
+	{"recovery leaves work out", "restored host", func(f forger) { f.Restored.Main = f.firstMain() }},
 	{"a commit is forgotten", "local commits", func(f forger) {
 		c := f.call(func(c *Call) bool { return c.Verb == "commit" && c.Exit == Done })
 		c.After = c.Before

@@ -37,6 +37,16 @@ type Record struct {
 	Final map[string]string
 	// Owed lists the commits of laptops that stayed to the end, which main must then have.
 	Owed []string
+	// Restored is set if the host was then put back to a backup.
+	Restored *Restored
+}
+
+// Restored is what happened after the host had lost work that every laptop had seen.
+type Restored struct {
+	// Before and After are the exit codes of each laptop's sync on either side of `remote recover`.
+	// After ends with those of a new clone and of `verify --remote`.
+	Before, After []int
+	Main          string // in that clone
 }
 
 // A Commit is one node of the graph, as `log` shows it.
