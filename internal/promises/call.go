@@ -87,7 +87,12 @@ func (l *laptop) execute(p *plan) []byte {
 	if p.Verb == "clone" || p.Verb == "init" {
 		cmd.Dir = l.Dir
 	}
-	cmd.Env = l.environment(append([]string{"AWS_ENDPOINT_URL=" + p.link.URL(), "TABLETRAIL_TRACE=1",
+	// A link that hangs up on every connection is tried for a minute, and one that takes none for seconds.
+	endpoint := p.link.URL()
+	if p.Offline && !l.minuteLeft() {
+		endpoint = l.deadEnd
+	}
+	cmd.Env = l.environment(append([]string{"AWS_ENDPOINT_URL=" + endpoint, "TABLETRAIL_TRACE=1",
 		fmt.Sprintf("TABLETRAIL_AUTHOR=%s <%[1]s@example.invalid>", l.name)}, l.quirks...)...)
 	var stdout bytes.Buffer
 	cmd.Stdin, cmd.Stdout = strings.NewReader(p.stdin), &stdout

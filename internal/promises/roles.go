@@ -39,7 +39,7 @@ func (l *laptop) fieldDay() {
 	}
 	l.view("")
 	if c != nil && c.Exit != judge.Done && c.Exit != judge.Conflict {
-		if l.chance(0.25) {
+		if l.chance(0.25) || c.Exit == judge.Unreachable && !c.Offline {
 			l.replace()
 		} else if l.chance(0.7) {
 			l.idle(2 * time.Second)
@@ -60,8 +60,14 @@ func (l *laptop) again(c *judge.Call) {
 
 func (l *laptop) planSync() *plan {
 	p := l.online("sync")
-	if !l.calm.Load() && l.chance(0.08) {
+	switch {
+	case l.calm.Load():
+	case l.chance(0.1):
 		p.Args = append(p.Args, "--timeout", between(l.rng, 50*time.Millisecond, 1500*time.Millisecond).String())
+	case l.chance(0.1):
+		p.Args = append(p.Args, "--timeout", "5s")
+		p.link = l.faultyLink()
+		l.dieOnWin(p)
 	}
 	p.Branch, p.Sent = judge.Main, l.head
 	return p
@@ -104,10 +110,23 @@ func (l *laptop) push(branch string) *judge.Call {
 // swap runs a push or a deletion on a link of its own, which tells at the end whether it ever sent a swap.
 func (l *laptop) swap(p *plan) *judge.Call {
 	if !l.calm.Load() {
-		p.link = l.faultyLink()
+		if p.link = l.faultyLink(); l.minuteLeft() && l.chance(0.05) { // it takes that long to give up
+			l.dieOnWin(p)
+		}
 	}
-	l.atEnd(func() { p.Swaps = p.link.Stats().SwapsTried })
+	if p.link != l.steady {
+		l.atEnd(func() { p.Swaps, p.Wins = p.link.Stats().SwapsTried, p.link.Stats().SwapsWon })
+	}
 	return l.call(p)
+}
+
+// dieOnWin cuts the command's own link for good at the worst moment: a swap has won, and the answer is on its way.
+func (l *laptop) dieOnWin(p *plan) {
+	p.Offline, p.mishap, p.asLander = false, mishap{}, mishap{}
+	p.link.OnSwap(func() {
+		l.fault("link lost as its swap won")
+		p.link.Cut(true)
+	})
 }
 
 func (l *laptop) pull() {

@@ -34,13 +34,14 @@ type Settings struct {
 // A run is the state that all actors share.
 type run struct {
 	Settings
-	ctx    context.Context
-	fail   context.CancelCauseFunc // ends a run that can't go on
-	began  time.Time
-	secret string
-	host   *host
-	calm   atomic.Bool // set while no fault is injected
-	serial atomic.Uint64
+	ctx     context.Context
+	fail    context.CancelCauseFunc // ends a run that can't go on
+	began   time.Time
+	secret  string
+	deadEnd string // a URL that refuses connections
+	host    *host
+	calm    atomic.Bool // set while no fault is injected
+	serial  atomic.Uint64
 
 	mu      sync.Mutex
 	record  judge.Record
@@ -64,7 +65,7 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 
 func (r *run) play() {
 	r.must(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o777))
-	r.host = r.startHost()
+	r.host, r.deadEnd = r.startHost(), r.openDeadEnd()
 	r.newLaptop("founder").found()
 	var staff []*laptop
 	var cloning, acting []func()
@@ -143,6 +144,8 @@ func (r *run) eventually(what string, try func() bool) {
 }
 
 func (r *run) now() time.Duration { return time.Since(r.began) }
+
+func (r *run) minuteLeft() bool { return r.For-r.now() > time.Minute }
 
 // note changes the record.
 func (r *run) note(f func(*judge.Record)) {

@@ -35,6 +35,18 @@ func (r *run) relay(from, to *node) string {
 	return ln.Addr().String()
 }
 
+// openDeadEnd returns a URL that refuses connections. Its port is one end of a connection that stays open, so no
+// other program is given it.
+func (r *run) openDeadEnd() string {
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	r.must(err)
+	r.atEnd(func() { ln.Close() })
+	conn, err := net.Dial("tcp", ln.Addr().String())
+	r.must(err)
+	r.atEnd(func() { conn.Close() })
+	return "http://" + conn.LocalAddr().String()
+}
+
 // A lossy writer drops what it is given during a cut. Once it has, it is broken for good, as a stream with a gap must be.
 type lossy struct {
 	to     io.Writer

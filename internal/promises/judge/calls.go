@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -98,6 +99,11 @@ func reviews(branches map[string]string) map[string]string {
 // refusedNeverLands checks that a work is never seen on the host before a call that could have saved it has begun.
 // Exits 1, 4 and 5 can't have, nor can a push that was killed before it sent a swap.
 func (j *judge) refusedNeverLands() {
+	for _, c := range j.Calls {
+		if c.Swaps > 0 && (c.Exit == Failed || c.Exit == Refused || c.Exit == Unreachable) {
+			j.want(c.Wins == 0, "the host took a swap of %v", c)
+		}
+	}
 	for _, w := range j.works {
 		var carrier, refused *Call
 		for _, c := range j.Calls {
@@ -105,7 +111,7 @@ func (j *judge) refusedNeverLands() {
 				continue
 			}
 			if _, ok := c.acknowledged(); !ok && !c.doubtful() {
-				refused = c
+				refused = cmp.Or(refused, c)
 			} else if carrier == nil || c.Start < carrier.Start {
 				carrier = c
 			}

@@ -119,6 +119,9 @@ var forgeries = []struct {
 	}},
 	{"exit 5 lands", "never lands", func(f forger) { refuse(f.soleCarrier("sync"), Unreachable) }},
 	{"exit 4 lands", "never lands", func(f forger) { refuse(f.soleCarrier("push"), Refused) }},
+	{"a refused deletion's swap wins", "never lands", func(f forger) {
+		f.Calls = append(f.Calls, &Call{Verb: "delete", Exit: Refused, Swaps: 1, Wins: 1})
+	}},
 	{"others land a killed push", "never lands", func(f forger) {
 		c := f.soleCarrier("push")
 		refuse(c, Killed)

@@ -73,8 +73,8 @@ type Call struct {
 	Stderr     string
 	Report     Report
 
-	// Swaps counts the swaps that a push or a deletion ever put on its link.
-	Swaps int64
+	// Swaps counts the swaps that a push or a deletion ever put on its link, and Wins those that the host took.
+	Swaps, Wins int64
 	// Before and After are the laptop's own head around the call.
 	Before, After string
 	// Seen is the host's branches as the laptop has them after a call that claims to have fetched.
