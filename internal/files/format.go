@@ -138,7 +138,7 @@ func (f Format) write(w io.Writer, t grid.Table, verbatim bool, tempDir func() s
 	}
 	guarded, err := csv.Write(w, t, f.separator(), verbatim)
 	if guarded > 0 {
-		notes = append(notes, fmt.Sprintf("put an apostrophe before %d texts that a spreadsheet would run as formulas; "+
+		notes = append(notes, fmt.Sprintf("put an apostrophe before text that a spreadsheet would run as a formula (cells: %d); "+
 			"import takes it off again, and --verbatim leaves it out", guarded))
 	}
 	return notes, err

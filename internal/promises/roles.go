@@ -60,11 +60,11 @@ func (l *laptop) again(c *judge.Call) {
 
 func (l *laptop) planSync() *plan {
 	p := l.online("sync")
-	switch {
+	switch n := l.rng.IntN(10); {
 	case l.calm.Load():
-	case l.chance(0.1):
+	case n == 0:
 		p.Args = append(p.Args, "--timeout", between(l.rng, 50*time.Millisecond, 1500*time.Millisecond).String())
-	case l.chance(0.1):
+	case n == 1:
 		p.Args = append(p.Args, "--timeout", "5s")
 		p.link = l.faultyLink()
 		l.dieOnWin(p)
