@@ -46,6 +46,17 @@ func choose[T comparable](base *T, ours, theirs T) (keep Side, clash bool) {
 	}
 }
 
+// chooseName is like choose, but names that differ only in letter case are one name.
+func chooseName(base *string, ours, theirs string) (keep Side, clash bool) {
+	if keep, clash = choose(base, ours, theirs); !clash || table.Fold(ours) != table.Fold(theirs) {
+		return keep, clash
+	}
+	if theirs > ours {
+		keep = Theirs
+	}
+	return keep, false
+}
+
 // chooseID merges identities, which differ only where a side made the thing again.
 func chooseID(base, ours, theirs table.ID) table.ID {
 	keep, clash := choose(&base, ours, theirs)

@@ -125,16 +125,10 @@ func (cr *creditor) relate(c *conflict) error {
 
 // read credits the author of one commit with what it wrote. A merge wrote only the values that its author set.
 func (cr *creditor) read(ctx context.Context) error {
-	var parent *history.Commit
 	if len(cr.commit.Parents) > 1 {
 		return cr.readResolutions()
-	} else if len(cr.commit.Parents) == 1 {
-		var err error
-		if parent, err = cr.graph.Load(cr.commit.Parents[0]); err != nil {
-			return err
-		}
 	}
-	delta, err := cr.graph.Delta(ctx, parent, cr.commit)
+	delta, err := ownChanges(ctx, cr.graph, cr.commit)
 	if err != nil {
 		return err
 	}

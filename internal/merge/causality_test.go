@@ -188,25 +188,46 @@ func (f *fieldwork) standing(known knowledge) (values map[string][]string, count
 	return values, count
 }
 
+// offers returns what the conflict rows offer for each cell: values, and "-" if taking a side would remove it.
+func (f *fieldwork) offers(columns []string) map[string][]string {
+	offers := map[string][]string{}
+	for _, column := range columns {
+		for _, side := range []string{"ours", "theirs"} {
+			for _, row := range f.rows(fmt.Sprintf(`SELECT row_key ->> 0, iif(column_name IS NULL, %[2]s ->> '%[1]s', %[2]s) FROM trail_conflicts
+				WHERE row_key NOT NULL AND ifnull(column_name = '%[1]s', true)`, column, side)) {
+				key, v, _ := strings.Cut(row, ",")
+				offers[cellName(key, column)] = append(offers[cellName(key, column)], v)
+			}
+		}
+		dropped := f.rows(fmt.Sprintf("SELECT 1 FROM trail_conflicts WHERE row_key IS NULL AND column_name = '%s' AND (ours IS NULL OR theirs IS NULL)", column))
+		for key := 0; key < keys && len(dropped) > 0; key++ {
+			offers[cellName(key, column)] = append(offers[cellName(key, column)], "-")
+		}
+	}
+	return offers
+}
+
+// check demands that each standing write is in its cell, or on offer for that very cell. A cell may show a value that
+// was overwritten only while what overwrote it, a removal too, is on offer.
 func (f *fieldwork) check(known knowledge) {
 	standing, count := f.standing(known)
 	f.want("SELECT n FROM z", strconv.Itoa(count))
 	t, columns := f.names()
-	inConflict := strings.Join(f.rows("SELECT ours, theirs FROM trail_conflicts"), " ")
-	shown := map[string]string{}
+	offers, shown := f.offers(columns), map[string]string{}
 	for _, column := range columns {
-		for _, row := range f.rows(fmt.Sprintf(`SELECT id, %[1]s, EXISTS (SELECT 1 FROM trail_conflicts
-			WHERE ifnull(row_key = json_array(id), kind = 'schema' AND column_name NOT NULL) AND ifnull(column_name = '%[1]s', true)) FROM %[2]s`, column, t)) {
-			fields := strings.Split(row, ",")
-			cell := cellName(fields[0], column)
-			if shown[cell] = fields[1]; fields[1] != "-" && fields[2] == "0" && !slices.Contains(standing[cell], fields[1]) {
-				f.Fatalf("cell %s holds %s, which was overwritten by %s; conflicts: %s", cell, fields[1], standing[cell], f.rows("SELECT * FROM trail_conflicts"))
+		for _, row := range f.rows(fmt.Sprintf("SELECT id, %s FROM %s", column, t)) {
+			key, v, _ := strings.Cut(row, ",")
+			cell := cellName(key, column)
+			shown[cell] = v
+			replaceable := slices.ContainsFunc(offers[cell], func(offer string) bool { return offer == "-" || slices.Contains(standing[cell], offer) })
+			if v != "-" && !slices.Contains(standing[cell], v) && !replaceable {
+				f.Fatalf("cell %s holds %s, which was overwritten by %s; conflicts: %s", cell, v, standing[cell], f.rows("SELECT * FROM trail_conflicts"))
 			}
 		}
 	}
 	for cell, values := range standing {
 		for _, v := range values {
-			if shown[cell] != v && !strings.Contains(inConflict, v) {
+			if shown[cell] != v && !slices.Contains(offers[cell], v) {
 				f.Fatalf("%s is lost from cell %s, which holds %q; conflicts: %s", v, cell, shown[cell], f.rows("SELECT * FROM trail_conflicts"))
 			}
 		}

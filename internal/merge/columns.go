@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/table"
 	"tabletrail/internal/value"
 )
@@ -131,7 +132,8 @@ func (s *step) planColumn(ctx context.Context, p *tablePlan, c *columnPlan) (kep
 // needsColumn reports whether dropping a column, as the other side did, would undo something that this side did.
 func (s *step) needsColumn(ctx context.Context, p *tablePlan, c *columnPlan, side Side) (bool, error) {
 	base, own := c.sides[Base], c.sides[side]
-	if base.Name != own.Name || s.base.doubts(base.ID) || constraintsOn(p.sides[side], own) > constraintsOn(p.sides[Base], base) {
+	if base.Name != own.Name || s.base.doubts(base.ID) || constraintsOn(p.sides[side], own) > constraintsOn(p.sides[Base], base) ||
+		s.newlyViewed(p, side, own.Name) {
 		return true, nil
 	}
 	i := p.sides[side].Position(own.Name)
@@ -148,10 +150,32 @@ func (s *step) needsColumn(ctx context.Context, p *tablePlan, c *columnPlan, sid
 	return s.fillsColumn(ctx, p, side, i)
 }
 
-// fillsColumn reports whether a side wrote a value in its column i. A new row's default is none.
+// fillsColumn reports whether a side wrote a value in its column i. A new row's default is none, and nor is what a
+// row kept when its key was corrected.
 func (s *step) fillsColumn(ctx context.Context, p *tablePlan, side Side, i int) (bool, error) {
+	l, removed := p.sides[side], map[chunk.Hash]int{}
+	filled, err := s.anyChange(ctx, p, side, func(was, now *table.Row) bool {
+		if now == nil && !was.Column(i).IsNull() {
+			for _, text := range resemblances(l, was, false) {
+				removed[chunk.Sum([]byte(text))]++
+			}
+		}
+		return was != nil && wrote(was, now, i) && !now.Column(i).IsNull()
+	})
+	if filled || err != nil {
+		return filled, err
+	}
 	return s.anyChange(ctx, p, side, func(was, now *table.Row) bool {
-		return wrote(was, now, i) && !now.Column(i).IsNull() && (was != nil || !bytes.Equal(now.Raw(i), p.sides[side].Columns[i].Fill))
+		if was != nil || now.Column(i).IsNull() || bytes.Equal(now.Raw(i), l.Columns[i].Fill) {
+			return false
+		}
+		for _, text := range resemblances(l, now, false) {
+			if sum := chunk.Sum([]byte(text)); removed[sum] > 0 {
+				removed[sum]--
+				return false
+			}
+		}
+		return true
 	})
 }
 
@@ -169,15 +193,26 @@ func (c *columnPlan) mergeDefinitions(base, ours, theirs *table.Column) {
 		}
 		return sides[keep]
 	}
-	c.merged.Name = attribute(ofName, func(c *table.Column) any { return c.Name }).Name
+	var baseName *string
+	if base != nil {
+		baseName = &base.Name
+	}
+	keep, clash := chooseName(baseName, ours.Name, theirs.Name)
+	if c.merged.Name = sides[keep].Name; clash {
+		c.disputes |= ofName
+	}
 	c.merged.Type = attribute(ofType, func(c *table.Column) any { return c.Type }).Type
 	c.merged.Collate = attribute(ofCollation, func(c *table.Column) any { return c.Collate }).Collate
 	defaults := attribute(ofDefault, func(c *table.Column) any { return normalSQL(c.Default) })
+	if c.disputes&(ofType|ofDefault) == 0 && len(defaults.Fill) > 0 && !fits(decodeCell(defaults.Fill), defaults.Type, c.merged.Type, false) {
+		c.disputes |= ofType | ofDefault // one side's default doesn't fit the other's type
+		c.merged.Type, defaults = ours.Type, ours
+	}
 	c.merged.Default, c.merged.Fill = defaults.Default, fillFor(defaults.Fill, c.merged.Type)
 	if base == nil {
 		base = &table.Column{} // so that a constraint of either side's holds
 	}
-	keep, _ := choose(&base.NotNull, ours.NotNull, theirs.NotNull)
+	keep, _ = choose(&base.NotNull, ours.NotNull, theirs.NotNull)
 	c.merged.NotNull, c.merged.ID = sides[keep].NotNull, chooseID(base.ID, ours.ID, theirs.ID)
 	if c.merged.Default != theirs.Default && c.merged.Default == ours.Default && normalSQL(ours.Default) == normalSQL(theirs.Default) {
 		c.merged.Default = chooseSpelling(base.Default, ours.Default, theirs.Default)

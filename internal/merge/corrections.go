@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"tabletrail/internal/table"
@@ -26,6 +27,8 @@ type corrections struct {
 	shared, claimed map[string]bool
 	// candidates are the keys of the new rows that resemble a removed one, by resemblances.
 	candidates map[string]*candidates
+	// strays is set if a rebuilt table without a key has new rows, any of which may be an old one that was edited.
+	strays bool
 }
 
 // candidates are those of each side, and under Base those that both sides inserted.
@@ -79,18 +82,29 @@ func (f *corrections) findShared(ours *table.Rows, theirs tree.Changes) error {
 }
 
 // resemblances returns one text for each key column, the last column's first. Two rows share one if they are equal
-// outside that column.
+// outside that column. With byContent it goes by every column of a table without a key.
+func resemblances(l *table.Layout, row *table.Row, byContent bool) (texts []string) {
+	columns := l.KeyColumns
+	if byContent && len(l.Columns) > 1 {
+		columns = cellColumns(l)
+	}
+	for _, left := range slices.Backward(columns) {
+		text := binary.AppendUvarint(nil, uint64(left))
+		for i := range l.Columns {
+			if i != left {
+				text = append(binary.AppendUvarint(text, uint64(len(row.Raw(i)))), row.Raw(i)...)
+			}
+		}
+		texts = append(texts, string(text))
+	}
+	return texts
+}
+
 func (f *corrections) resemblances(key, cells []byte) ([]string, error) {
 	if err := f.ourRow.Reset(key, cells); err != nil {
 		return nil, err
 	}
-	var texts []string
-	end := len(key)
-	for part, i := range slices.Backward(f.rows.KeyColumns) {
-		start := end - len(f.ourRow.Raw(i))
-		texts, end = append(texts, string(rune(part))+string(key[:start])+string(key[end:])+string(cells)), start
-	}
-	return texts, nil
+	return resemblances(f.rows.Layout, f.ourRow, f.plan.realigned(Ours) || f.plan.realigned(Theirs)), nil
 }
 
 func (f *corrections) settle(ctx context.Context, batch []removal) error {
@@ -107,11 +121,11 @@ func (f *corrections) settle(ctx context.Context, batch []removal) error {
 		}
 		for _, text := range texts {
 			f.candidates[text] = new(candidates)
-			removers[Ours], removers[Theirs] = removers[Ours] || row.cells[Ours] == nil, removers[Theirs] || row.cells[Theirs] == nil
 		}
+		removers[Ours], removers[Theirs] = removers[Ours] || row.cells[Ours] == nil, removers[Theirs] || row.cells[Theirs] == nil
 	}
 	for side, removed := range removers {
-		if removed {
+		if removed && (!f.rows.Keyless() || f.plan.realigned(Side(side))) {
 			if err := f.collect(ctx, Side(side)); err != nil {
 				return err
 			}
@@ -135,6 +149,7 @@ func (f *corrections) collect(ctx context.Context, side Side) error {
 		var texts []string
 		if err == nil && c.Old == nil {
 			texts, err = f.resemblances(c.Key, c.New)
+			f.strays = f.strays || f.rows.Keyless()
 		}
 		if err != nil {
 			return err
@@ -174,10 +189,15 @@ func (f *corrections) settleRow(row removal) error {
 		if cells != nil {
 			c.sides[side] = held{row.key, cells}
 		} else if key := f.claim(texts, Side(side)); key != nil {
-			c.sides[side] = held{key, row.cells[Base]}
+			if c.sides[side] = (held{key, row.cells[Base]}); f.rows.Keyless() {
+				c.sides[side].data, _, err = f.plan.unfolded[side].Get(key)
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if c.sides[Ours].data == nil && c.sides[Theirs].data == nil {
+	if c.sides[Ours].data == nil && c.sides[Theirs].data == nil && !f.strays {
 		return nil
 	}
 	// The tables hold our side, so their corrected row waits in the conflict.

@@ -50,15 +50,15 @@ func (o *Open) enforce(ctx context.Context, stored *conflict, side Side) error {
 		if err := e.follow(ctx); err != nil {
 			return err
 		}
+		first, err := o.side(ctx, 0, Ours)
 		switch {
+		case err != nil:
+			return err
 		case e.moves > moves:
 		case c.awaits != nil && o.awaited(c):
 			return o.close(c, side.String()) // the row is no orphan on that side
-		case side == Ours && e.from != o.versions[o.Ours]:
-			// Ours with the earlier sources in it breaks the constraint too.
-			if e.from, err = o.reader(ctx, o.Ours); err != nil {
-				return err
-			}
+		case side == Ours && e.from != first:
+			e.from = first // ours with the earlier sources in it breaks the constraint too
 		case side == Base:
 			return nil // a virtual base need not be valid
 		default:

@@ -33,6 +33,8 @@ type source struct {
 	before Version
 	// bases are the nearest ancestors, and brought the commits that only this source had.
 	bases, brought []*history.Commit
+	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
+	rekeyed []table.ID
 }
 
 // A Result is a finished merge.
@@ -123,13 +125,13 @@ func (m *Merger) take(ctx context.Context, src source, trying bool) (clashes int
 		return clashes, nil
 	}
 	if s.needsBefore && len(m.sources) > 0 {
-		before, err := m.editor.Snapshot(ctx)
+		before, err := s.editor.Snapshot(ctx)
 		if err != nil {
 			return 0, err
 		}
-		src.before.Data = &before
+		s.before.Data = &before
 	}
-	m.editor, m.conflicts, m.sources = s.merged, s.found, append(m.sources, src)
+	m.editor, m.conflicts, m.sources = s.merged, s.found, append(m.sources, s.source)
 	return clashes, nil
 }
 

@@ -47,6 +47,8 @@ func randomStatement(random *rand.Rand, catalog *table.Catalog) string {
 			"ALTER TABLE $t DROP $c", "ALTER TABLE $t RENAME $c TO $n", "ALTER TABLE $t RENAME TO $T", "ALTER TABLE $t ALTER COLUMN $c TYPE $y",
 			"ALTER TABLE $t ADD CONSTRAINT $i CHECK ($c <> $v)", "ALTER TABLE $t ADD CONSTRAINT $i FOREIGN KEY ($c) REFERENCES $T",
 			"CREATE UNIQUE INDEX $i ON $t ($c)", "CREATE INDEX $i ON $t ($c)", "DROP TABLE $t", "DROP VIEW v", "CREATE VIEW $T AS SELECT $c FROM $t",
+			"ALTER TABLE $t DROP PRIMARY KEY", "ALTER TABLE $t ADD CONSTRAINT $i PRIMARY KEY ($c)",
+			"CREATE TABLE x (k INTEGER PRIMARY KEY, "+strings.Join(plain, ", ")+"); INSERT INTO x SELECT NULL, * FROM $t; DROP TABLE $t; ALTER TABLE x RENAME TO $t",
 			"CREATE TABLE $T (id INTEGER PRIMARY KEY, $n $y)",
 			"PRAGMA defer_foreign_keys = ON; CREATE TABLE x ("+strings.Join(plain, ", ")+one("", " NOT NULL", " COLLATE NOCASE UNIQUE")+key+
 				"); INSERT INTO x SELECT * FROM $t; DROP TABLE $t; ALTER TABLE x RENAME TO $t")

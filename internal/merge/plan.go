@@ -24,6 +24,8 @@ type tablePlan struct {
 	// disputes are what the sides disagree on about the table as a whole.
 	disputes aspect
 
+	// rekeyed says that a side's rows were converted to the other's key, so nothing vouches for their constraints.
+	rekeyed bool
 	// unfold asks for all three versions of the rows, which are then in unfolded.
 	unfold   bool
 	unfolded [3]tree.Tree
@@ -55,22 +57,25 @@ func (p *tablePlan) sources(side Side) []int {
 	return positions
 }
 
+// realigned reports whether a side rebuilt a table without a key, so that its rows are recognised by their content.
+func (p *tablePlan) realigned(side Side) bool {
+	return p.unfold && p.layout.Keyless() && p.sides[side].ID != p.sides[Base].ID
+}
+
 // regular reports whether each merged row is one that a side has, unless ours changed it or the merge wrote it.
 func (p *tablePlan) regular() bool {
-	return p.only == Base && !p.unfold && !slices.ContainsFunc(p.columns, func(c *columnPlan) bool {
+	return p.only == Base && !p.unfold && !p.rekeyed && !slices.ContainsFunc(p.columns, func(c *columnPlan) bool {
 		ours, theirs := c.sides[Ours], c.sides[Theirs]
 		return c.disputes != 0 || ours != nil && theirs != nil && (c.sides[Base] == nil || ours.Type != theirs.Type)
 	})
 }
 
-// plan merges the catalogs. It fills in s.plans with the tables that remain, and returns the views.
-func (s *step) plan(ctx context.Context) ([]table.View, error) {
+// alignTables returns a blank plan for each table that any side has.
+func (s *step) alignTables() (plans []*tablePlan) {
 	var sides [3][]*table.Layout
 	for side, catalog := range s.catalogs {
 		sides[side] = catalog.Tables
 	}
-	onlyRows := s.catalogs[Base].Hash() == s.catalogs[Theirs].Hash() && len(s.base.unsure) == 0
-	steady := onlyRows
 	for _, line := range align(sides, identifyTable) {
 		p := &tablePlan{}
 		for side, i := range line {
@@ -78,9 +83,20 @@ func (s *step) plan(ctx context.Context) ([]table.View, error) {
 				p.sides[side] = sides[side][i]
 			}
 		}
+		p.rekeyed = p.sides[Base] != nil && slices.Contains(s.rekeyed, p.sides[Base].ID)
+		plans = append(plans, p)
+	}
+	return plans
+}
+
+// plan merges the catalogs. It fills in s.plans with the tables that remain, and returns the views.
+func (s *step) plan(ctx context.Context) ([]table.View, error) {
+	onlyRows := s.catalogs[Base].Hash() == s.catalogs[Theirs].Hash() && len(s.base.unsure) == 0
+	steady := onlyRows
+	for _, p := range s.alignTables() {
 		changes, err := s.changesOf(ctx, p, Theirs)
 		kept := p.sides[Ours] != nil
-		if idle := onlyRows && changes.rows == nil; idle && kept {
+		if idle := onlyRows && changes.rows == nil && keyChanger(p.sides) == Base; idle && kept {
 			p.only, p.schema = Ours, p.sides[Ours].Schema
 		} else if err == nil && !idle {
 			kept, err = s.planTable(ctx, p)
@@ -128,7 +144,7 @@ func (s *step) planTable(ctx context.Context, p *tablePlan) (kept bool, err erro
 			baseName = &base.Name
 		}
 	}
-	keep, clash := choose(baseName, ours.Name, theirs.Name)
+	keep, clash := chooseName(baseName, ours.Name, theirs.Name)
 	if p.schema.Name, p.schema.ID = p.sides[keep].Name, chooseID(base.ID, ours.ID, theirs.ID); clash {
 		p.disputes |= ofName
 	}
@@ -159,7 +175,8 @@ func (s *step) planLoneTable(ctx context.Context, p *tablePlan, side Side) (kept
 		return true, nil
 	}
 	p.disputes = ofExistence
-	if base.Name != p.sides[side].Name || s.base.doubts(base.ID) || side == Ours && s.inDispute(p.sides[Ours]) {
+	if base.Name != p.sides[side].Name || s.base.doubts(base.ID) || side == Ours && s.inDispute(p.sides[Ours]) ||
+		s.newlyViewed(p, side, "") {
 		return true, nil
 	}
 	return s.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil })
@@ -178,7 +195,10 @@ func (s *step) planWholeTable(ctx context.Context, p *tablePlan) error {
 		if !table.SameSchema(base, p.sides[side]) || s.base.doubts(base.ID) || side == Ours && s.inDispute(p.sides[Ours]) {
 			continue
 		}
-		changed, err := s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
+		changed, err := s.refersByOldKey(ctx, p, side)
+		if !changed && err == nil {
+			changed, err = s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
+		}
 		if !changed {
 			p.only, p.schema = side.other(), p.sides[side.other()].Schema
 			return err

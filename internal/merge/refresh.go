@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/table"
@@ -34,6 +35,9 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 	for _, t := range delta.Tables {
 		if t.To == nil {
 			continue
+		}
+		if t.From != nil && !table.NewConverter(t.From, t.To).SameKeys() {
+			doubtful = append(doubtful, t.To) // its conflicts may not have found their rows again
 		}
 		causeTable = t.To.Name
 		changes := func(yield func(tree.Change, error) bool) {
@@ -113,6 +117,9 @@ func (o *Open) recheckAll(ctx context.Context, log bool) error {
 				return err
 			}
 		}
+		if !ok && log && !o.stale && o.lostItsRow(stored) {
+			return fmt.Errorf("%s can't follow its row to the table's new key: settle it first", c)
+		}
 		if !ok && c.key != nil {
 			if err := o.dismiss(c, log, byEdit); err != nil {
 				return err
@@ -120,6 +127,16 @@ func (o *Open) recheckAll(ctx context.Context, log bool) error {
 		}
 	}
 	return nil
+}
+
+// lostItsRow reports whether a conflict's table is still there, under a key that doesn't tell which row is meant.
+func (o *Open) lostItsRow(c *conflict) bool {
+	to := o.home.converter(c.table)
+	if to == nil || c.key == nil || c.kind.constraint() {
+		return false
+	}
+	_, err := moveRow(to, held{c.key, []byte{}})
+	return err != nil
 }
 
 // restate reports whether a conflict over a constraint still stands. If definitions have changed it is recorded

@@ -31,7 +31,7 @@ func (m *Merger) takeReversed(ctx context.Context, src source, trying bool) (cla
 	if err != nil {
 		return 0, false, err
 	}
-	if clashes, err = reversed.take(ctx, source{base: src.base, theirs: m.ours}, trying); err != nil || trying && clashes > 0 {
+	if clashes, err = reversed.take(ctx, source{base: src.base, theirs: m.ours, bases: src.bases, brought: own}, trying); err != nil || trying && clashes > 0 {
 		return clashes, true, err
 	}
 	conflicts, err := reversed.turnAround(ctx)
@@ -52,7 +52,7 @@ func (m *Merger) turnAround(ctx context.Context) (*ledger, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.kind != Cell && c.kind != Delete {
+		if c.kind != Cell && c.kind != Delete || len(m.sources[0].rekeyed) > 0 {
 			return nil, errIrreversible
 		}
 		c.sides[Ours], c.sides[Theirs] = c.sides[Theirs], c.sides[Ours]

@@ -28,6 +28,8 @@ type rowMerger struct {
 	values []value.Value
 	// removals is set once a row turns up that one side removed and the other changed or removed too.
 	removals bool
+	// tallies are those of the rows that are disputed in the base, by key, once a counter needs them.
+	tallies map[string]*tally
 }
 
 // mergeRows makes their changes in ours. Most of that is reading our rows, which goes on in all tables at once.
@@ -69,7 +71,7 @@ func (r *rowMerger) mergeAll(ctx context.Context) error {
 	defer task.End()
 	for change, err := range r.changes {
 		if task.Add(1); err == nil {
-			err = cmp.Or(r.merge(change), ctx.Err())
+			err = cmp.Or(r.merge(ctx, change), ctx.Err())
 		}
 		if err != nil {
 			return fmt.Errorf("merging %s: %w", r.rows.Name, err)
@@ -79,7 +81,7 @@ func (r *rowMerger) mergeAll(ctx context.Context) error {
 }
 
 // merge takes in one of their changes.
-func (r *rowMerger) merge(c tree.Change) error {
+func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	was, now, err := r.reader.read(c, nil)
 	if err != nil || same(c.Old, c.New) {
 		return err
@@ -99,7 +101,7 @@ func (r *rowMerger) merge(c tree.Change) error {
 	}
 	r.values = r.ourRow.AppendValues(r.values[:0])
 	for _, i := range r.cells {
-		if err := r.mergeCell(i, was, now); err != nil {
+		if err := r.mergeCell(ctx, i, was, now); err != nil {
 			return err
 		}
 	}
@@ -107,7 +109,7 @@ func (r *rowMerger) merge(c tree.Change) error {
 }
 
 // mergeCell decides one cell of a row that both sides changed, or that both inserted if was is nil.
-func (r *rowMerger) mergeCell(i int, was, now *table.Row) error {
+func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) error {
 	ours, theirs, base := r.ourRow.Raw(i), now.Raw(i), []byte(nil)
 	column := r.plan.column(i)
 	if was != nil {
@@ -124,9 +126,13 @@ func (r *rowMerger) mergeCell(i int, was, now *table.Row) error {
 	case bytes.Equal(ours, theirs) && (counters == 0 || r.values[i].IsNull()):
 		return nil
 	case counters == 2:
-		if sum, ok := addCounts(decodeCell(base), r.values[i], now.Column(i)); ok {
+		from, err := decodeCell(base), error(nil)
+		if isDisputed(from) {
+			from, err = r.settledCount(ctx, now.Key(), i, r.values[i], now.Column(i))
+		}
+		if sum, ok := addCounts(from, r.values[i], now.Column(i)); ok || err != nil {
 			r.values[i] = sum
-			return nil
+			return err
 		}
 	}
 	c := &conflict{kind: Cell, table: r.rows.Layout, key: now.Key(), column: i, sides: [3]held{{data: base}, {data: ours}, {data: theirs}}}
@@ -143,7 +149,10 @@ func addCounts(base, ours, theirs value.Value) (value.Value, bool) {
 	}
 	sum := big.NewInt(ours.Int())
 	sum.Add(sum, big.NewInt(theirs.Int())).Sub(sum, big.NewInt(base.Int()))
-	return value.Int(sum.Int64()), sum.IsInt64()
+	if !sum.IsInt64() {
+		return value.Value{}, false
+	}
+	return value.Int(sum.Int64()), true
 }
 
 // journalLimit is the most writes to one table that are remembered for checking. More are found again by a diff.

@@ -39,10 +39,10 @@ func (o *Open) side(ctx context.Context, source int, side Side) (*versionReader,
 		return o.reader(ctx, src.Base)
 	case side == Theirs:
 		return o.reader(ctx, src.Theirs)
-	case source == 0:
-		return o.reader(ctx, o.Ours)
 	case src.Before != storedVersion{}:
 		return o.reader(ctx, src.Before)
+	case source == 0:
+		return o.reader(ctx, o.Ours)
 	default:
 		return o.reader(ctx, storedVersion{Data: o.Opened})
 	}

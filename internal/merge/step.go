@@ -34,11 +34,12 @@ type step struct {
 }
 
 func (s *step) run(ctx context.Context) error {
-	delta, err := s.base.changesTo(ctx, s.graph, s.theirs)
-	if err != nil {
+	if err := s.compare(ctx); err != nil {
 		return err
 	}
-	s.deltas[Theirs], s.catalogs = &delta, [3]*table.Catalog{delta.From, s.editor.Catalog(), delta.To}
+	if err := s.followNewKeys(ctx); err != nil {
+		return err
+	}
 	views, err := s.plan(ctx)
 	if err != nil || s.trying && s.found.count > s.conflicts.count {
 		return err
@@ -50,6 +51,13 @@ func (s *step) run(ctx context.Context) error {
 		return err
 	}
 	return s.checkConstraints(ctx)
+}
+
+// compare finds their changes, and the three catalogs.
+func (s *step) compare(ctx context.Context) error {
+	delta, err := s.base.changesTo(ctx, s.graph, s.theirs)
+	s.deltas, s.catalogs = [3]*table.Delta{Theirs: &delta}, [3]*table.Catalog{delta.From, s.editor.Catalog(), delta.To}
+	return err
 }
 
 // clash records a conflict with this source.
@@ -139,10 +147,18 @@ func (s *step) treeOf(ctx context.Context, p *tablePlan, side Side) (tree.Tree, 
 		}
 		return rows.Tree(ctx)
 	}
-	data, err := [3]Version{Base: s.base, Theirs: s.theirs}[side].snapshot(ctx, s.graph)
+	data, err := s.snapshotOf(ctx, side)
 	if err != nil {
 		return tree.Tree{}, err
 	}
 	t, err := data.Table(p.sides[side].Name)
 	return t.Rows, err
+}
+
+// snapshotOf returns all of one side's tables.
+func (s *step) snapshotOf(ctx context.Context, side Side) (table.Snapshot, error) {
+	if side == Ours {
+		return s.editor.Snapshot(ctx)
+	}
+	return [3]Version{Base: s.base, Theirs: s.theirs}[side].snapshot(ctx, s.graph)
 }

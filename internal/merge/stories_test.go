@@ -81,6 +81,9 @@ func playStory(l *lab, steps []string) {
 
 const conflictList = "SELECT kind, table_name, row_key, column_name FROM trail_conflicts"
 
+// shownKey is a conflict's key, or * for a hidden one.
+const shownKey = "iif(length(row_key ->> 0) = 32, '*', row_key)"
+
 func playMerge(l *lab, steps []string, into string, others ...string) {
 	names := strings.NewReplacer("{ours}", "{ours|theirs}", "{theirs}", "{theirs|ours}",
 		"{our_author}", "{our_author|their_author}", "{their_author}", "{their_author|our_author}")
@@ -93,7 +96,7 @@ func playMerge(l *lab, steps []string, into string, others ...string) {
 	for _, step := range steps {
 		switch verb, text := splitStep(either.ReplaceAllString(names.Replace(step), pick)); verb[0] {
 		case "conflicts":
-			l.want(conflictList, text)
+			l.want(strings.Replace(conflictList, "row_key", shownKey, 1), text)
 		case "do":
 			l.exec(text)
 		case "refuse":

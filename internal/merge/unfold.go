@@ -27,7 +27,7 @@ func (s *step) unfold(ctx context.Context, p *tablePlan) (_ tree.Tree, err error
 				common = append(common, i)
 			}
 		}
-		if err == nil && p.layout.Keyless() && p.sides[side].ID != p.sides[Base].ID {
+		if err == nil && p.realigned(side) {
 			rows, err = realign(ctx, s.graph.Env, table.Table{Layout: p.layout, Rows: rows}, p.unfolded[Base], common)
 		}
 		if err == nil && len(dropped) > 0 {

@@ -59,7 +59,7 @@ func (v Version) changesTo(ctx context.Context, g *history.Graph, to Version) (t
 	return table.Diff(ctx, was, now)
 }
 
-// A storedVersion names a Version by one of two hashes. With neither, it has no tables.
+// A storedVersion names a Version by its tables or else its commit. With neither, it has no tables.
 type storedVersion struct {
 	Commit chunk.Hash `json:"commit,omitzero"`
 	Data   chunk.Hash `json:"data,omitzero"`
@@ -68,7 +68,8 @@ type storedVersion struct {
 func (v Version) store() (stored storedVersion, err error) {
 	if v.Data != nil {
 		stored.Data, err = v.Data.Save()
-	} else if v.Commit != nil {
+	}
+	if v.Commit != nil {
 		stored.Commit = v.Commit.Hash
 	}
 	return stored, err

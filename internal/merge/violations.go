@@ -174,11 +174,11 @@ func (s *step) checkConstraints(ctx context.Context) error {
 	}
 	doubtful := stricter(s.catalogs[Ours], s.merged.Catalog())
 	for _, p := range s.plans {
-		if p.only == Theirs || p.unfold { // its rows didn't start as ours
+		if p.only == Theirs || p.unfold || p.rekeyed { // its rows didn't start as ours
 			l := s.merged.Catalog().Table(p.layout.Name)
 			doubtful = append(doubtful, l)
 			for _, link := range s.merged.Catalog().Links() {
-				if link.Target == l {
+				if link.Target == l || link.Broken != nil {
 					doubtful = append(doubtful, link.Child)
 				}
 			}

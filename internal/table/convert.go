@@ -87,7 +87,8 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 		} else if len(column.Fill) > 0 {
 			v = value.DecodeCell(column.Fill, &c.scratch)
 		}
-		if from >= 0 && !holdsAll(column.Type, c.From.Columns[from].Type) {
+		// A lenient conversion may have left any value outside the key, so what enters the key is always checked.
+		if from >= 0 && (!holdsAll(column.Type, c.From.Columns[from].Type) || c.entersKey(from, to)) {
 			switch fitted, err := column.Type.Coerce(v); {
 			case err == nil:
 				v = fitted
@@ -112,6 +113,8 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 	c.cells = c.To.AppendCells(c.cells[:0], c.values)
 	return c.key, c.cells, nil
 }
+
+func (c *Converter) entersKey(from, to int) bool { return c.To.InKey(to) && !c.From.InKey(from) }
 
 // Convert rewrites a whole table's rows. It checks no constraints but the key's, where the error wraps ErrRekey.
 func (env *Env) Convert(ctx context.Context, c *Converter, rows tree.Tree) (tree.Tree, error) {

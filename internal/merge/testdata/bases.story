@@ -86,3 +86,16 @@ theirs merges second:
 theirs: UPDATE t SET m = m + 1
 conflicts:
 want: SELECT m FROM t => 5
+
+== a counter that two people settled alike goes on counting
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
+ours: INSERT INTO t VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1)
+theirs: INSERT INTO t VALUES (1, 2), (2, 2), (3, 2), (4, 2), (5, 2)
+first marks ours:
+ours merges theirs: UPDATE trail_conflicts SET value = 3
+theirs merges first: UPDATE trail_conflicts_t SET value = iif(id = 4, 2, 3)
+ours: UPDATE t SET n = n + 1 WHERE id IN (2, 3); ALTER TABLE t RENAME n TO m; DELETE FROM t WHERE id = 5
+ours: UPDATE t SET m = m + 10 WHERE id = 3; INSERT INTO t VALUES (5, 3)
+theirs: UPDATE t SET n = n + 1 WHERE id IN (2, 4)
+conflicts: cell,t,[4],m / cell,t,[5],m
+want: SELECT * FROM t WHERE id < 4 => 1,3 / 2,5 / 3,14

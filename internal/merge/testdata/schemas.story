@@ -191,14 +191,6 @@ ours: ALTER TABLE t ALTER COLUMN id TYPE INTEGER
 theirs: INSERT INTO t VALUES ('A1', 3)
 conflicts: schema,t,-,-
 
-== another key is another table, which is only a clash if the old one changed
-main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2); CREATE TABLE u (a INT PRIMARY KEY, b INT); INSERT INTO u VALUES (1, 2)
-ours: CREATE TABLE x (a INT, b INT, PRIMARY KEY (a, b)); INSERT INTO x SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t;
-  CREATE TABLE x (a INT, b INT, PRIMARY KEY (a, b)); INSERT INTO x SELECT * FROM u; DROP TABLE u; ALTER TABLE x RENAME TO u
-theirs: UPDATE t SET b = 3
-conflicts: schema,t,-,-
-do: INSERT INTO u VALUES (1, 3)
-
 == a rebuild in another order of columns
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 1, 2)
 ours: CREATE TABLE x (b INT, a INT, id INTEGER PRIMARY KEY); INSERT INTO x SELECT b, a, id FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
@@ -240,3 +232,28 @@ ours: CREATE TABLE x (a INT, b INT PRIMARY KEY); INSERT INTO x SELECT * FROM t; 
 theirs: ALTER TABLE u ADD b INT
 conflicts:
 refuse: INSERT INTO t VALUES (5, 2)
+
+== a new view of a dropped column or table
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 2, 3); CREATE TABLE u (n INT); INSERT INTO u VALUES (4)
+ours: ALTER TABLE t DROP a; ALTER TABLE t DROP b; DROP TABLE u
+theirs: CREATE VIEW v AS SELECT a, n FROM t, u
+conflicts: schema,t,-,a / schema,u,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM v => 2,4
+
+== a default that doesn't fit the new type
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, g TEXT); INSERT INTO t VALUES (1, '1')
+ours: ALTER TABLE t ALTER COLUMN g SET DEFAULT 'none'
+theirs: ALTER TABLE t ALTER COLUMN g TYPE INTEGER
+conflicts: schema,t,-,g
+do: UPDATE trail_conflicts SET take = '{ours}'; INSERT INTO t (id) VALUES (2)
+done:
+want: SELECT * FROM t => 1,1 / 2,none
+
+== one new name in two letter cases
+main: CREATE TABLE t (id INTEGER PRIMARY KEY)
+ours: ALTER TABLE t ADD depth INT; CREATE TABLE u (id INTEGER PRIMARY KEY)
+theirs: ALTER TABLE t ADD Depth INT; CREATE TABLE U (id INTEGER PRIMARY KEY)
+conflicts:
+want: SELECT name FROM pragma_table_info('t') => id / depth
