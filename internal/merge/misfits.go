@@ -3,9 +3,12 @@ package merge
 import (
 	"bytes"
 	"context"
+	"errors"
+	"math"
 	"slices"
 
 	"tabletrail/internal/table"
+	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
 )
 
@@ -23,9 +26,20 @@ func fits(v value.Value, from, to value.Type, exact bool) bool {
 		return err == nil && back.Equal(v)
 	case v.Class() == value.ClassText && (fitted.Class() == value.ClassInt || fitted.Class() == value.ClassReal):
 		return to.Kind == value.KindBoolean || plainNumber(v.Bytes(), fitted)
+	case v.Class() == value.ClassReal && to.Kind == value.KindDecimal:
+		back, err := from.Coerce(fitted)
+		return err == nil && math.Abs(back.Real()-v.Real()) <= realNoise*math.Abs(v.Real())
 	default:
 		return true
 	}
+}
+
+// realNoise is the share of a real that lies beyond its 15th digit.
+const realNoise = 1e-15
+
+// misread reports whether a value is text that a type would take for a number that says less.
+func misread(v value.Value, t value.Type) bool {
+	return v.Class() == value.ClassText && !fits(v, value.Type{Kind: value.KindText}, t, false)
 }
 
 // plainNumber reports whether text says no more than the number that it was read as. A code such as 007 does, and
@@ -83,7 +97,11 @@ func (r *rowMerger) findMisfits(ctx context.Context, side Side, retyped []int) e
 				c.sides[Base].data = was.Raw(from)
 			}
 			if c.key, _, err = converter.Row(change.Key, change.New); err == nil {
+				c.key = bytes.Clone(c.key)
 				err = r.holdBack(c, side, wrote(was, now, from))
+			}
+			if err == nil && was != nil && wrote(was, now, from) {
+				err = r.keepInDeleted(c, side, converter, change)
 			}
 		}
 		if err != nil {
@@ -91,6 +109,37 @@ func (r *rowMerger) findMisfits(ctx context.Context, side Side, retyped []int) e
 		}
 	}
 	return nil
+}
+
+// keepInDeleted is for a misfit in a row that the other side may have deleted. The delete conflict must show it as it
+// was written, and must be there even if the value was misread as the one that the row had.
+func (r *rowMerger) keepInDeleted(misfit *conflict, side Side, converter *table.Converter, change tree.Change) error {
+	c := &conflict{kind: Delete, table: r.rows.Layout, key: misfit.key, column: -1, source: misfit.source}
+	known, err := r.found.get(c.newID())
+	if err != nil {
+		return err
+	}
+	if known != nil {
+		c = known
+	} else {
+		if cells, err := r.rows.Get(c.key); cells != nil || err != nil {
+			return err
+		}
+		var failure error
+		c.sides[Base], failure = moveRow(converter, held{change.Key, change.Old})
+		if c.sides[side], err = moveRow(converter, held{change.Key, change.New}); err != nil || failure != nil {
+			return errors.Join(err, failure)
+		}
+	}
+	row, err := decodeRow(c.table, c.key, c.sides[side].data)
+	if row == nil {
+		return err
+	}
+	row[misfit.column] = decodeCell(misfit.sides[side].data)
+	if c.sides[side].data = c.table.AppendCells(nil, row); known != nil {
+		return r.found.update(c)
+	}
+	return r.clash(c)
 }
 
 // holdBack completes and records the conflict over a side's misfit, which that side wrote or merely kept.

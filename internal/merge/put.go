@@ -51,7 +51,7 @@ func (o *Open) putRow(ctx context.Context, c *conflict, chosen choice) error {
 // lazySide returns a reader of a side if a row of its needs that side's types, and otherwise nil.
 func (o *Open) lazySide(ctx context.Context, source int, side Side, l *table.Layout, row []value.Value) (*versionReader, error) {
 	for i, v := range row {
-		if _, err := l.Columns[i].Type.Coerce(v); err != nil {
+		if _, err := l.Columns[i].Type.Coerce(v); err != nil || misread(v, l.Columns[i].Type) {
 			return o.side(ctx, source, side)
 		}
 	}
@@ -62,7 +62,7 @@ func (o *Open) lazySide(ctx context.Context, source int, side Side, l *table.Lay
 func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []value.Value, from *versionReader) error {
 	for i, v := range row {
 		fitted, err := l.Columns[i].Type.Coerce(v)
-		if err != nil && from != nil && from.column(l, i) != nil {
+		if (err != nil || misread(v, l.Columns[i].Type)) && from != nil && from.column(l, i) != nil {
 			if l, err = o.retype(ctx, l, i, from.column(l, i).Type, from, false); err == nil {
 				fitted, err = l.Columns[i].Type.Coerce(v)
 			}

@@ -108,12 +108,40 @@ func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type
 			c := &conflict{kind: Schema, table: now, key: cursor.Key(), column: i, source: len(o.Sources) - 1}
 			c.sides[Ours].data = row.Raw(i)
 			err = o.replaceMisfit(c, from)
+		} else if err == nil && to.Kind == value.KindText {
+			err = o.respell(ctx, l, now, row, i, from)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return now, cursor.Err()
+}
+
+// respell is for a cell that has become text. If nobody has changed it since the merge began, and from has text that
+// meant the same, it gets that text back: 007 or 1.50 must not return as 7 or 1.5.
+func (o *Open) respell(ctx context.Context, was, now *table.Layout, row *table.Row, i int, from *versionReader) error {
+	opened, err := o.reader(ctx, storedVersion{Data: o.Opened})
+	if err != nil {
+		return err
+	}
+	text, err := from.cell(now, row.Key(), i)
+	if meant, misfit := was.Columns[i].Type.Coerce(text); err != nil || misfit != nil || text.IsNull() || !meant.Equal(row.Column(i)) {
+		return err
+	}
+	if first, err := opened.cell(was, row.Key(), i); err != nil || !first.Equal(row.Column(i)) {
+		return err
+	}
+	rows, err := o.editor.Table(now.Name)
+	if err != nil {
+		return err
+	}
+	values, err := readRow(rows, row.Key())
+	if err != nil {
+		return err
+	}
+	values[i] = text
+	return rows.Set(row.Key(), now.AppendCells(nil, values))
 }
 
 func (o *Open) replaceMisfit(c *conflict, from *versionReader) error {
@@ -125,16 +153,8 @@ func (o *Open) replaceMisfit(c *conflict, from *versionReader) error {
 	if err != nil {
 		return err
 	}
-	there, err := from.row(c.table, c.key)
-	if err != nil {
+	if row[c.column], err = from.cell(c.table, c.key, c.column); err != nil {
 		return err
-	}
-	other, err := decodeRow(c.table, c.key, there.data)
-	if err != nil {
-		return err
-	}
-	if row[c.column] = (value.Value{}); other != nil {
-		row[c.column], _ = c.table.Columns[c.column].Type.Coerce(undisputed(other[c.column])) // a misfit is NULL
 	}
 	c.sides[Theirs].data = encodeCell(row[c.column])
 	if err := o.record(c, byEdit, c.sides[Theirs]); err != nil {

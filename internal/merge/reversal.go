@@ -94,7 +94,7 @@ func (m *Merger) writeValid(ctx context.Context, rows *table.Rows, w held) error
 		return err
 	}
 	for i, v := range values {
-		if _, err := rows.Columns[i].Type.Coerce(v); err != nil {
+		if _, err := rows.Columns[i].Type.Coerce(v); err != nil || misread(v, rows.Columns[i].Type) {
 			return errIrreversible
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"tabletrail/internal/table"
+	"tabletrail/internal/value"
 )
 
 // A versionReader finds the rows of the working set in another version.
@@ -78,6 +79,20 @@ func (r *versionReader) row(l *table.Layout, key []byte) (row held, err error) {
 		return held{}, nil
 	}
 	return row, err
+}
+
+// cell returns the version's value in column i of a row of l. One that is missing, disputed or doesn't fit is NULL.
+func (r *versionReader) cell(l *table.Layout, key []byte, i int) (value.Value, error) {
+	there, err := r.row(l, key)
+	if err != nil {
+		return value.Value{}, err
+	}
+	row, err := decodeRow(l, key, there.data)
+	if row == nil {
+		return value.Value{}, err
+	}
+	fitted, _ := l.Columns[i].Type.Coerce(undisputed(row[i]))
+	return fitted, nil
 }
 
 // column returns the version's definition of column i of l, or nil.

@@ -257,3 +257,28 @@ ours: ALTER TABLE t ADD depth INT; CREATE TABLE u (id INTEGER PRIMARY KEY)
 theirs: ALTER TABLE t ADD Depth INT; CREATE TABLE U (id INTEGER PRIMARY KEY)
 conflicts:
 want: SELECT name FROM pragma_table_info('t') => id / depth
+
+== a misread value in a row that the other side deleted
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT); INSERT INTO t VALUES (1, '7'), (2, '2')
+ours: ALTER TABLE t ALTER COLUMN a TYPE INTEGER; DELETE FROM t
+theirs: UPDATE t SET a = '007'
+conflicts: delete,t,[1],- / delete,t,[2],-{| / schema,t,[2],a}
+want: SELECT {theirs} ->> 'a' FROM trail_conflicts WHERE kind = 'delete' => 007 / 007
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,007 / 2,007
+
+== a real that a decimal would round
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a REAL)
+ours: ALTER TABLE t ALTER COLUMN a TYPE DECIMAL(5,2)
+theirs: INSERT INTO t VALUES (1, 0.1000000001), (2, 0.1 + 0.2), (3, 0), (4, 123.45)
+conflicts: schema,t,[1],a
+
+== going back to text brings back each code as it was spelled
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT); INSERT INTO t VALUES (1, '007'), (2, '1.50'), (3, '3'), (4, '04')
+ours: ALTER TABLE t ALTER COLUMN a TYPE REAL; UPDATE t SET a = 4.5 WHERE id = 4
+theirs: INSERT INTO t VALUES (5, 'lost'), (6, '06')
+conflicts: schema,t,[5],a / schema,t,[6],a
+do: UPDATE trail_conflicts_t SET value = 6 WHERE id = 6; UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT a FROM t => 007 / 1.50 / 3 / 4.5 / lost / 6.0
