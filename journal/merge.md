@@ -53,12 +53,50 @@ both rows makes those two clean deletes, and both birds vanish. So rows that bre
 
 ## Where the rules left a choice
 
-- **A table rebuilt with other key columns** is one conflict for the whole table. Its edits could often be converted, but an edit to a
-  cell that became part of the key turns into a delete and an insert, and nothing says that the new key means the same rows. The price is
-  that those edits have to be made again by hand.
 - **Rename against drop** loses no value, but is a conflict: one side has just shown that it wants the thing.
 - **`007` into a column that became INTEGER** fits, but is misread, so it is a conflict. Demanding that every value come back unchanged
   would also refuse `12` as a REAL, so that stricter test is used only where the type itself is in dispute.
+
+## A new key
+
+At first a table whose key one side changed was one conflict, and the other side's edits had to be made again by hand. That strands
+everyone who was away. The way out is to convert the base and the old-keyed side to the new key *before* the step, and to store those as the
+merge's versions. Converting only inside the row merge looked cheaper, but taking a side looks rows up in the stored versions. Under
+the old key it would find none, and delete the row.
+
+Conversion can make sides seem to agree. If both change a cell that is now in the key, both "removed" the row, and it would be counted
+twice. Two herons recorded without a key would become one. These cases, and any row that doesn't convert, keep the one conflict. A foreign key
+that names no columns follows the key, so a new child could silently get another parent, even if nobody touched the parent's rows.
+
+| `review` of 10 backlogs of 500 rows after a new key, 2 million rows, one run each, load 30 to 50 | |
+| --- | --- |
+| convert base and backlog whole, and check every row, for each (the parent of "Convert a base to a new key once") | 11.3 s |
+| convert each base once, patch it with the backlog, check what was written (kept) | 2.1 s |
+
+A key with a new column needs lookups in ours, which changes with each backlog, so its base is converted each time.
+
+## A counter settled alike
+
+Where the virtual base clashes, equal counts prove nothing: 4 and 4 may be "settled at 3, and each counted one more". But commits carry old
+and new values. A side's count, less what its ordinary commits added since the bases, is what it settled on. If the two agree, that is the
+base, and the answer here is 5. Counting done while a merge is open can't be told from the decision, and is taken as part of it.
+
+## What written cases found
+
+195 more model-labelled cases ran in both directions, through `merge` and through `sync` and `review`. The answers to the first 150 were written
+without reading the merge code. The two paths never differed. Besides the two limits above, these were wrong:
+
+| case | was |
+| --- | --- |
+| a row edited in a rebuilt table without a key, and edited or deleted on the other side | counted twice, or came back unasked |
+| a new view of a dropped column or table; a default that the new type refuses | merged cleanly, and failed later |
+| `007` written where the other side made the column a number and deleted the row | shown as 7, or lost if the row had held 7 |
+| taking back a column's old type | `007` returned as `7`, and `3` as `3.0` |
+| 0.1000000001 into a new `DECIMAL(5,2)` | rounded unasked |
+| a corrected key against a dropped column; one new name in two letter cases | a needless conflict |
+
+One needless conflict remains: a column added with a default that is later changed looks edited in every row, and clashes with a delete.
+Only the present default is stored.
 
 ## What random tests found
 
@@ -66,7 +104,14 @@ The 29 outside cases passed at the first run, and proved little. A model that re
 has no bases at all. Each value is written once, and each laptop knows a set of writes. A write that no known write has overwritten must
 be in the tables or in a conflict row, and a counter must be the sum of the known increments. It found no lost edit. Its first version also
 demanded that no overwritten value appear in a cell in conflict, which failed in 40 of 200 histories. Such a cell holds ours until it is
-settled, so that demand now covers only cells without a conflict row.
+settled, so that demand was then limited to cells without a conflict row.
+
+That went too far. Any conflict row excused a cell, a dispute over a column's name too, and a lost value counted as found in any conflict
+row at all. With delete conflicts broken on purpose, so that neither side offered the delete, that version passed 100 of 100 histories.
+Now a standing value must be on offer for its own cell, and an overwritten one may show only while what overwrote it is on offer. The same
+fault then failed 27 of 100. This version was too strict in 2 of 1,500 histories: two laptops each insert one key, delete it, and merge the
+other's insert. Both values are overwritten, but the virtual base clashes there, so the rule demands a conflict. The test allows that shape
+alone: a cell conflict without a base, in a cell where no write stands.
 
 A second test plays random SQL of every kind on three branches, and audits every row after each merge. It failed in 10 of its first 300 seeds:
 
@@ -76,5 +121,8 @@ A second test plays random SQL of every kind on three branches, and audits every
 - Matching by identity or else by name loses a column that one side renamed and the other rebuilt. The plan now carries the pairing.
 - Two equal schemas compared unequal once one had been stored (an empty list against none), so a merge commit failed its own replay.
 - With several sources, taking "ours" could go round in circles, since each source has another ours. Follow-on conflicts now use the shared branch.
+
+Once it also added and dropped keys, it failed in 13 of 1,200 seeds. A foreign key that had lost its target went unchecked, a table that came
+back under its old key hid an orphan, and a virtual base's marker got into a key.
 
 The two tests run 12 seeds each by default; `-seeds N` runs more.

@@ -188,6 +188,10 @@ func (f *fieldwork) standing(known knowledge) (values map[string][]string, count
 	return values, count
 }
 
+// noBase is on offer where a cell conflict has no base. If two laptops each insert a key, delete it again and merge the
+// other's insert, both values are overwritten. But their nearest ancestors clash there, so they must agree or conflict.
+const noBase = "no base"
+
 // offers returns what the conflict rows offer for each cell: values, and "-" if taking a side would remove it.
 func (f *fieldwork) offers(columns []string) map[string][]string {
 	offers := map[string][]string{}
@@ -198,6 +202,9 @@ func (f *fieldwork) offers(columns []string) map[string][]string {
 				key, v, _ := strings.Cut(row, ",")
 				offers[cellName(key, column)] = append(offers[cellName(key, column)], v)
 			}
+		}
+		for _, key := range f.rows(fmt.Sprintf("SELECT row_key ->> 0 FROM trail_conflicts WHERE kind = 'cell' AND column_name = '%s' AND base IS NULL", column)) {
+			offers[cellName(key, column)] = append(offers[cellName(key, column)], noBase)
 		}
 		dropped := f.rows(fmt.Sprintf("SELECT 1 FROM trail_conflicts WHERE row_key IS NULL AND column_name = '%s' AND (ours IS NULL OR theirs IS NULL)", column))
 		for key := 0; key < keys && len(dropped) > 0; key++ {
@@ -219,7 +226,9 @@ func (f *fieldwork) check(known knowledge) {
 			key, v, _ := strings.Cut(row, ",")
 			cell := cellName(key, column)
 			shown[cell] = v
-			replaceable := slices.ContainsFunc(offers[cell], func(offer string) bool { return offer == "-" || slices.Contains(standing[cell], offer) })
+			replaceable := slices.ContainsFunc(offers[cell], func(offer string) bool {
+				return offer == "-" || slices.Contains(standing[cell], offer) || offer == noBase && len(standing[cell]) == 0
+			})
 			if v != "-" && !slices.Contains(standing[cell], v) && !replaceable {
 				f.Fatalf("cell %s holds %s, which was overwritten by %s; conflicts: %s", cell, v, standing[cell], f.rows("SELECT * FROM trail_conflicts"))
 			}

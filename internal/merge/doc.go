@@ -5,7 +5,7 @@
 //
 // A Merger keeps our tables in an editor and takes in one commit after another. Each is one step:
 //
-//  1. find the base, merging several nearest ancestors into a virtual one (base.go);
+//  1. find the base, merging several nearest ancestors into a virtual one (base.go), and follow changed keys (keys.go);
 //  2. merge the catalogs (plan.go, columns.go, rules.go, views.go);
 //  3. for each row that theirs changed, look ours up and merge the cells (rows.go, corrections.go, misfits.go);
 //  4. check the rows that were written against the constraints (violations.go).

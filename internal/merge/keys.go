@@ -109,7 +109,7 @@ func counterpart(c *table.Catalog, link *table.Link) (other *table.Link, alike b
 
 // rekey puts converted tables in place of the base's and the keeper's. If the error wraps table.ErrRekey, nothing changed.
 func (s *step) rekey(ctx context.Context, p *tablePlan, changer Side) (err error) {
-	k, keeper := &rekeying{env: s.graph.Env, changer: changer}, changer.other()
+	k, keeper := &rekeying{env: s.graph.Env, changer: changer, done: s.converted}, changer.other()
 	var data [3]table.Snapshot
 	for side := range data {
 		if data[side], err = s.snapshotOf(ctx, Side(side)); err == nil {
@@ -136,6 +136,7 @@ func (s *step) rekey(ctx context.Context, p *tablePlan, changer Side) (err error
 		own := *s.Merger // the Merger itself changes only if the step is kept
 		own.ours.Data, own.start, own.editor = &data[Ours], data[Ours], data[Ours].Edit()
 		s.Merger, s.merged, s.before.Data = &own, own.editor.Clone(), &data[Ours]
+		s.oursRekeyed = true
 	}
 	s.rekeyed = append(s.rekeyed, p.sides[Base].ID)
 	return s.compare(ctx)

@@ -19,6 +19,8 @@ type Merger struct {
 	known *history.Ancestry
 	// virtual holds the virtual bases made so far, by the commits that they join.
 	virtual map[string]Version
+	// converted holds the bases' tables that were given a new key.
+	converted map[conversion]table.Table
 
 	editor    *table.Editor
 	conflicts *ledger
@@ -63,7 +65,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		return nil, err
 	}
 	return &Merger{graph: g, ours: ours, start: data, known: g.Ancestry(), virtual: map[string]Version{},
-		editor: data.Edit(), conflicts: newLedger(g.Env)}, nil
+		converted: map[conversion]table.Table{}, editor: data.Edit(), conflicts: newLedger(g.Env)}, nil
 }
 
 // Apply makes in ours the changes that lead from base to theirs. The three need not be related in history, so the

@@ -24,7 +24,7 @@ type tablePlan struct {
 	// disputes are what the sides disagree on about the table as a whole.
 	disputes aspect
 
-	// rekeyed says that a side's rows were converted to the other's key, so nothing vouches for their constraints.
+	// rekeyed says that a side's rows were converted to the other's key.
 	rekeyed bool
 	// unfold asks for all three versions of the rows, which are then in unfolded.
 	unfold   bool

@@ -1,17 +1,14 @@
 package merge
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
-	"tabletrail/internal/value"
 )
 
 // A rekeying restates a table as if its key had always been the one that a side has just given it. The base and the
@@ -25,6 +22,8 @@ type rekeying struct {
 	added []int
 	// byOldKey has the changer's rows under the base's keys, to look up the added columns. It may have no layout.
 	byOldKey table.Table
+	// done holds the bases that were converted before.
+	done map[conversion]table.Table
 }
 
 // run returns the base's table and the keeper's under the new key.
@@ -37,12 +36,78 @@ func (k *rekeying) run(ctx context.Context) (converted [3]table.Table, err error
 			return converted, err
 		}
 	}
-	for _, side := range [...]Side{Base, keeper} {
-		if converted[side], err = k.convert(ctx, k.tables[side]); err != nil {
-			return converted, err
-		}
+	if converted[Base], err = k.convertBase(ctx); err != nil {
+		return converted, err
+	}
+	if table.SameSchema(k.tables[Base].Layout, k.tables[keeper].Layout) {
+		converted[keeper], err = k.patch(ctx, converted[Base], tree.Diff(k.tables[Base].Rows, k.tables[keeper].Rows))
+	} else {
+		converted[keeper], err = k.convert(ctx, k.tables[keeper])
+	}
+	if err != nil {
+		return converted, err
 	}
 	return converted, k.checkIdentities(ctx, converted[Base], converted[keeper])
+}
+
+// A conversion names a base's table under another layout's key.
+type conversion struct {
+	from, keyOf *table.Layout
+	rows        chunk.Hash
+}
+
+// convertBase converts a base's table once for all the backlogs that start from it, unless that takes lookups.
+func (k *rekeying) convertBase(ctx context.Context) (table.Table, error) {
+	asked := conversion{k.tables[Base].Layout, k.tables[k.changer].Layout, k.tables[Base].Rows.Root()}
+	if t, ok := k.done[asked]; ok {
+		return t, nil
+	}
+	t, err := k.convert(ctx, k.tables[Base])
+	if err == nil && len(k.added) == 0 {
+		k.done[asked] = t
+	}
+	return t, err
+}
+
+// patch makes, in the converted base, changes that were made under the old key. Old rows go first, to free their keys.
+func (k *rekeying) patch(ctx context.Context, base table.Table, changes tree.Changes) (table.Table, error) {
+	wide, err := keyed(base.Layout, nil, k.tables[Base].KeyColumns)
+	if err != nil {
+		return base, err
+	}
+	rows, to := base.Rows.Edit(), table.NewConverter(wide, base.Layout)
+	for _, adding := range [...]bool{false, true} {
+		for c, err := range changes {
+			row := held{c.Key, c.Old}
+			if adding {
+				row.data = c.New
+			}
+			if err == nil && row.data != nil {
+				err = k.patchRow(rows, to, row, adding)
+			}
+			if err != nil {
+				return base, err
+			}
+		}
+	}
+	base.Rows, err = rows.Flush(ctx)
+	return base, err
+}
+
+func (k *rekeying) patchRow(rows *tree.Editor, to *table.Converter, row held, adding bool) (err error) {
+	if row.data, err = k.complete(k.tables[Base].Layout, to.From, row); err == nil {
+		row, err = moveRow(to, row)
+	}
+	if err != nil {
+		return err
+	}
+	if !adding {
+		return rows.Delete(row.key)
+	}
+	if _, taken, err := rows.Get(row.key); taken || err != nil {
+		return cmp.Or(err, table.ErrRekey)
+	}
+	return rows.Put(row.key, row.data)
 }
 
 // keyed compiles a table's schema with more columns and another key, whose columns are given by position.
@@ -60,39 +125,6 @@ func keyed(l *table.Layout, more []table.Column, key []int) (*table.Layout, erro
 		return nil, errors.Join(table.ErrRekey, err) // as when both sides added a column of that name
 	}
 	return keyed, nil
-}
-
-// underOldKey returns the changer's rows under the base's keys. Hidden keys are found by content.
-func (k *rekeying) underOldKey(ctx context.Context) (table.Table, error) {
-	base, changed := k.tables[Base], k.tables[k.changer]
-	sources := table.MatchColumns(base.Layout, changed.Layout)
-	var key, common []int
-	for _, i := range base.KeyColumns {
-		at := slices.Index(sources, i)
-		if key = append(key, at); at >= 0 && changed.Columns[at].Type != base.Columns[i].Type {
-			return table.Table{}, table.ErrRekey
-		}
-	}
-	l, err := keyed(changed.Layout, nil, key)
-	if err != nil {
-		return table.Table{}, err
-	}
-	rows, err := k.env.Carry(ctx, changed, l)
-	if err == nil && l.Keyless() {
-		for i, source := range sources {
-			if source >= 0 {
-				common = append(common, i)
-			}
-		}
-		var old tree.Tree
-		if old, err = k.env.Carry(ctx, base, l); err == nil {
-			rows, err = realign(ctx, k.env, table.Table{Layout: l, Rows: rows}, old, common)
-		}
-	}
-	if err != nil {
-		return table.Table{}, err
-	}
-	return table.Table{Layout: l, Rows: rows}, nil
 }
 
 // convert gives the base's table, or the keeper's, the new key.
@@ -123,78 +155,6 @@ func (k *rekeying) convert(ctx context.Context, t table.Table) (table.Table, err
 	}
 	rows, err := k.env.Convert(ctx, table.NewConverter(t.Layout, l), t.Rows)
 	return table.Table{Layout: l, Rows: rows}, err
-}
-
-// completed yields a table's rows with the added key columns: as the changer has them for that row, or else by default.
-func (k *rekeying) completed(t table.Table, wide *table.Layout) tree.Edits {
-	return func(yield func(tree.Edit, error) bool) {
-		rows := t.Rows.Cursor()
-		for ok := rows.Seek(nil); ok; ok = rows.Next() {
-			row, err := decodeRow(t.Layout, rows.Key(), rows.Value())
-			var added []value.Value
-			if err == nil {
-				added, err = k.addedCells(rows.Key())
-			}
-			if err != nil {
-				yield(tree.Edit{}, err)
-				return
-			}
-			if !yield(tree.Edit{Key: rows.Key(), Value: wide.AppendCells(nil, append(row, added...))}, nil) {
-				return
-			}
-		}
-		if rows.Err() != nil {
-			yield(tree.Edit{}, rows.Err())
-		}
-	}
-}
-
-func (k *rekeying) addedCells(oldKey []byte) (cells []value.Value, err error) {
-	changed, known := k.tables[k.changer], k.byOldKey.Layout != nil
-	if known {
-		data, found, err := k.byOldKey.Rows.Get(oldKey)
-		if found && err == nil {
-			if cells, err = decodeRow(k.byOldKey.Layout, oldKey, data); err == nil {
-				return pick(cells, k.added), nil
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if known && k.makesUpKeys() {
-		key, err := derivedKey(oldKey, changed.Columns[k.added[0]].Type)
-		return []value.Value{key}, err
-	}
-	for _, i := range k.added {
-		cells = append(cells, decodeCell(changed.Columns[i].Fill))
-	}
-	return cells, nil
-}
-
-// makesUpKeys reports whether the new key is one new column whose values the database makes up.
-func (k *rekeying) makesUpKeys() bool {
-	changed := k.tables[k.changer]
-	return len(k.added) == 1 && len(changed.Key) == 1 &&
-		(changed.MadeUpKey() >= 0 || strings.Trim(normalSQL(changed.Columns[k.added[0]].Default), "() ") == "uuid")
-}
-
-// derivedKey makes up an integer of 15 digits or a UUID for a row, the same on every machine.
-func derivedKey(oldKey []byte, t value.Type) (value.Value, error) {
-	const least = 100_000_000_000_000
-	sum := chunk.Sum(oldKey)
-	if t.Kind == value.KindInteger {
-		return value.Int(least + int64(binary.BigEndian.Uint64(sum[:])%(8*least))), nil
-	}
-	sum[6], sum[8] = sum[6]&0x0f|0x80, sum[8]&0x3f|0x80 // version 8, for UUIDs made in a way of one's own
-	id, err := value.Type{Kind: value.KindUUID}.Coerce(value.Text(hex.EncodeToString(sum[:16])))
-	if err == nil {
-		id, err = t.Coerce(id)
-	}
-	if err != nil {
-		return id, errors.Join(table.ErrRekey, err)
-	}
-	return id, nil
 }
 
 // checkIdentities refuses a conversion under which the sides could seem to agree when they don't.

@@ -31,6 +31,8 @@ type step struct {
 	plans  []*tablePlan
 	// rebuilt is set if some table's rows don't start as ours.
 	rebuilt bool
+	// oursRekeyed is set if one of our tables was converted to their key, so that nothing vouches for its constraints.
+	oursRekeyed bool
 }
 
 func (s *step) run(ctx context.Context) error {

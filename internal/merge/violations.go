@@ -174,7 +174,7 @@ func (s *step) checkConstraints(ctx context.Context) error {
 	}
 	doubtful := stricter(s.catalogs[Ours], s.merged.Catalog())
 	for _, p := range s.plans {
-		if p.only == Theirs || p.unfold || p.rekeyed { // its rows didn't start as ours
+		if p.only == Theirs || p.unfold || p.rekeyed && s.oursRekeyed { // its rows didn't start as ours
 			l := s.merged.Catalog().Table(p.layout.Name)
 			doubtful = append(doubtful, l)
 			for _, link := range s.merged.Catalog().Links() {

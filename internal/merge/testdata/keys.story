@@ -139,3 +139,11 @@ theirs: DROP TABLE t; DELETE FROM p; CREATE TABLE t (id INTEGER PRIMARY KEY)
 conflicts: {schema,t,-,- / foreign_key,t,["81018101"],a|schema,t,-,-}
 do: UPDATE trail_conflicts SET take = 'base' WHERE kind = 'schema'
 want: SELECT kind, row_key FROM trail_conflicts => foreign_key,[1,1]
+
+== rows swap their places under the new key
+main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 1), (2, 2)
+ours: CREATE TABLE x (a INT, b INT PRIMARY KEY); INSERT INTO x SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+ana: UPDATE t SET b = 3 - b
+ben: INSERT INTO t VALUES (3, 3)
+conflicts of ana ben:
+want: SELECT * FROM t => 2,1 / 1,2 / 3,3
