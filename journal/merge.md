@@ -109,7 +109,7 @@ settled, so that demand was then limited to cells without a conflict row.
 That went too far. Any conflict row excused a cell, a dispute over a column's name too, and a lost value counted as found in any conflict
 row at all. With delete conflicts broken on purpose, so that neither side offered the delete, that version passed 100 of 100 histories.
 Now a standing value must be on offer for its own cell, and an overwritten one may show only while what overwrote it is on offer. The same
-fault then failed 27 of 100. This version was too strict in 2 of 1,500 histories: two laptops each insert one key, delete it, and merge the
+fault now fails 26 of 100. At first this was too strict in 2 of 1,500 histories: two laptops each insert one key, delete it, and merge the
 other's insert. Both values are overwritten, but the virtual base clashes there, so the rule demands a conflict. The test allows that shape
 alone: a cell conflict without a base, in a cell where no write stands.
 
