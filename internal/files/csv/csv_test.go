@@ -1,7 +1,6 @@
 package csv
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -53,11 +52,9 @@ func TestBlocksOfAnySizeReadAlike(t *testing.T) {
 	}
 }
 
-func TestWriter(t *testing.T) {
-	var out bytes.Buffer
-	w := NewWriter(&out)
+func TestAppendRow(t *testing.T) {
 	row := []value.Value{{}, value.Text(""), value.Text("a b"), value.Text(`a"b`), value.Text("a\nb"), value.Real(1), value.Blob([]byte{0xab}), value.Blob(nil)}
-	if err := cmp.Or(w.Write(row), w.Flush()); err != nil || out.String() != ",\"\",a b,\"a\"\"b\",\"a\nb\",1.0,ab,\"\"\n" {
-		t.Fatalf("got %q, %v", out.String(), err)
+	if out := AppendRow(nil, ',', row); string(out) != ",\"\",a b,\"a\"\"b\",\"a\nb\",1.0,ab,\"\"\n" {
+		t.Fatalf("got %q", out)
 	}
 }

@@ -4,9 +4,7 @@
 package csv
 
 import (
-	"bufio"
 	"bytes"
-	"io"
 
 	"tabletrail/internal/value"
 )
@@ -79,18 +77,3 @@ func Header(names []string) []value.Value {
 	}
 	return row
 }
-
-// A Writer writes rows with commas between their fields. Call Flush at the end.
-type Writer struct{ out *bufio.Writer }
-
-// NewWriter returns a Writer that buffers what it writes to w.
-func NewWriter(w io.Writer) *Writer { return &Writer{bufio.NewWriterSize(w, 64<<10)} }
-
-// Write writes one row.
-func (w *Writer) Write(row []value.Value) error {
-	_, err := w.out.Write(AppendRow(w.out.AvailableBuffer(), ',', row))
-	return err
-}
-
-// Flush writes what is buffered.
-func (w *Writer) Flush() error { return w.out.Flush() }
