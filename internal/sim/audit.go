@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
+	"tabletrail/internal/must"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/table"
@@ -131,7 +132,7 @@ func (a *auditor) walk(s stretch, count uint64, before map[string][]extent) (log
 			return nil, err
 		}
 		if _, known := a.indexes[at]; !known {
-			if a.indexes[at], err = readIndex(must(a.read(at))); err != nil {
+			if a.indexes[at], err = readIndex(must.Get(a.read(at))); err != nil {
 				return nil, err
 			}
 		}
@@ -188,10 +189,10 @@ func (a *auditor) reach(h chunk.Hash, packed map[chunk.Hash][]byte) error {
 			return err
 		}
 	}
-	if must(a.reachable.Put(packed[h])); kind != chunk.KindCommit || a.world.Large {
+	if must.Get(a.reachable.Put(packed[h])); kind != chunk.KindCommit || a.world.Large {
 		return nil
 	}
-	return a.checkCommit(must(a.graph.Load(h)))
+	return a.checkCommit(must.Get(a.graph.Load(h)))
 }
 
 func (a *auditor) enterMoves(by *process, rec record) error {
@@ -212,7 +213,7 @@ func (a *auditor) enterMoves(by *process, rec record) error {
 		if a.refs[m.ref] = m.head; a.held[m.ref] == nil {
 			a.held[m.ref] = a.graph.Ancestry()
 		}
-		a.held[m.ref].Add(must(a.graph.Load(m.head)))
+		a.held[m.ref].Add(must.Get(a.graph.Load(m.head)))
 	}
 	for _, m := range rec.moves {
 		if old := before[m.ref]; !old.IsZero() {
@@ -258,12 +259,12 @@ func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
 }
 
 func (a *auditor) descends(head, old chunk.Hash) bool {
-	return a.reachable.Has(head) && a.reachable.Has(old) && must(a.graph.IsAncestor(must(a.graph.Load(old)), must(a.graph.Load(head))))
+	return a.reachable.Has(head) && a.reachable.Has(old) && must.Get(a.graph.IsAncestor(must.Get(a.graph.Load(old)), must.Get(a.graph.Load(head))))
 }
 
 // everHeld reports whether a ref has at some time held a commit.
 func (a *auditor) everHeld(ref string, commit chunk.Hash) bool {
-	return a.held[ref] != nil && a.reachable.Has(commit) && must(a.held[ref].Contains(must(a.graph.Load(commit))))
+	return a.held[ref] != nil && a.reachable.Has(commit) && must.Get(a.held[ref].Contains(must.Get(a.graph.Load(commit))))
 }
 
 func (a *auditor) enterVerdicts(by *process, rec record) error {

@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
+	"tabletrail/internal/must"
 	"tabletrail/internal/table"
 	"tabletrail/internal/tree"
 	"tabletrail/internal/value"
@@ -54,7 +55,7 @@ func addTable(ctx context.Context, data table.Snapshot, name string, count int, 
 	for i, c := range columns {
 		columns[i].ID = table.ID(name + "." + c.Name)
 	}
-	layout := must(table.Compile(table.Schema{ID: table.ID(name), Name: name, Key: []string{"id"}, Columns: columns}))
+	layout := must.Get(table.Compile(table.Schema{ID: table.ID(name), Name: name, Key: []string{"id"}, Columns: columns}))
 	cells := layout.AppendCells(nil, slices.Repeat([]value.Value{value.Int(0)}, len(columns)))
 	rows, err := data.Env.Trees.Open(chunk.Hash{}).Apply(ctx, func(yield func(tree.Edit, error) bool) {
 		for i := 0; i < count && yield(tree.Edit{Key: value.AppendKey(nil, value.Int(int64(i))), Value: cells}, nil); i++ {
@@ -67,15 +68,15 @@ func addTable(ctx context.Context, data table.Snapshot, name string, count int, 
 }
 
 func firstTables(ctx context.Context, data table.Snapshot, sites int) table.Snapshot {
-	data = must(addTable(ctx, data, "visits", 0, table.Column{Name: "site", Type: integer}, table.Column{Name: "count", Type: integer},
+	data = must.Get(addTable(ctx, data, "visits", 0, table.Column{Name: "site", Type: integer}, table.Column{Name: "count", Type: integer},
 		table.Column{Name: "seen", Type: value.Type{Kind: value.KindText}}, table.Column{Name: "photo", Type: value.Type{Kind: value.KindBlob}}))
-	data = must(addTable(ctx, data, "sites", sites, table.Column{Name: "total", Type: counter}, table.Column{Name: "status", Type: integer}))
-	return must(addTable(ctx, data, "tally", 1, table.Column{Name: "n", Type: counter}))
+	data = must.Get(addTable(ctx, data, "sites", sites, table.Column{Name: "total", Type: counter}, table.Column{Name: "status", Type: integer}))
+	return must.Get(addTable(ctx, data, "tally", 1, table.Column{Name: "n", Type: counter}))
 }
 
 // edit changes one row, which starts as NULLs if it is new.
 func edit(e *table.Editor, name string, key int64, change func(row []value.Value)) error {
-	rows, encoded := must(e.Table(name)), value.AppendKey(nil, value.Int(key))
+	rows, encoded := must.Get(e.Table(name)), value.AppendKey(nil, value.Int(key))
 	cells, err := rows.Get(encoded)
 	row := rows.NewRow()
 	if err == nil {
@@ -132,7 +133,7 @@ func readVisits(data table.Snapshot) (*contents, error) {
 		if earlier := row.Column(3); !earlier.IsNull() {
 			c.unseen[site] = append(c.unseen[site], key)
 			for word := range strings.FieldsSeq(string(earlier.Bytes())) {
-				seen[must(strconv.ParseInt(word, 10, 64))] = true
+				seen[must.Get(strconv.ParseInt(word, 10, 64))] = true
 			}
 		}
 	})
@@ -206,7 +207,7 @@ func (a *auditor) checkCommit(c *history.Commit) error {
 	ctx, inherited := context.Background(), map[int64]bool{}
 	own, err := a.readCommit(c)
 	if err == nil {
-		_, err = a.graph.Replay(ctx, must(a.graph.Snapshot(ctx, must(a.graph.Load(c.Against())))), c)
+		_, err = a.graph.Replay(ctx, must.Get(a.graph.Snapshot(ctx, must.Get(a.graph.Load(c.Against())))), c)
 	}
 	if err != nil {
 		return fmt.Errorf("commit %s, %q: %w", c.Hash.Short(), c.Message, err)
@@ -214,8 +215,8 @@ func (a *auditor) checkCommit(c *history.Commit) error {
 	a.tables[c.Hash] = own
 	for _, parent := range c.Parents {
 		maps.Copy(inherited, a.tables[parent].visits)
-		for _, t := range must(a.graph.Snapshot(ctx, must(a.graph.Load(parent)))).Tables() {
-			kept, err := must(a.graph.Snapshot(ctx, c)).Table(t.Name)
+		for _, t := range must.Get(a.graph.Snapshot(ctx, must.Get(a.graph.Load(parent)))).Tables() {
+			kept, err := must.Get(a.graph.Snapshot(ctx, c)).Table(t.Name)
 			if strings.HasPrefix(t.Name, "load") && (err != nil || kept.Rows.Root() != t.Rows.Root()) {
 				return fmt.Errorf("commit %s has lost table %s", c.Hash.Short(), t.Name)
 			}

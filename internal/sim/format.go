@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/must"
 	"tabletrail/internal/wire"
 )
 
@@ -22,8 +23,8 @@ const (
 )
 
 var (
-	encoder = sync.OnceValue(func() *zstd.Encoder { return must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))) })
-	decoder = sync.OnceValue(func() *zstd.Decoder { return must(zstd.NewReader(nil)) })
+	encoder = sync.OnceValue(func() *zstd.Encoder { return must.Get(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))) })
+	decoder = sync.OnceValue(func() *zstd.Decoder { return must.Get(zstd.NewReader(nil)) })
 )
 
 type id [10]byte

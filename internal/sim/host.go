@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/must"
 )
 
 const (
@@ -99,7 +100,7 @@ func (w *World) serve(from *process, q request) (a answer) {
 // Files returns the names of the host's files under a folder.
 func (w *World) Files(folder string) (names []string) {
 	w.locked(func() {
-		for _, f := range must(w.host.folder(folder).List(context.Background(), folder)).Files {
+		for _, f := range must.Get(w.host.folder(folder).List(context.Background(), folder)).Files {
 			names = append(names, f.Name)
 		}
 	})

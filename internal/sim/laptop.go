@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/disk/crashfs"
 	"tabletrail/internal/history"
 	"tabletrail/internal/merge"
+	"tabletrail/internal/must"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/table"
 	"tabletrail/internal/value"
@@ -62,8 +63,8 @@ func (w *World) Init(name string) *Laptop {
 	l := w.newLaptop(name, crashfs.New())
 	w.Check(l.run("init", func(ctx context.Context, p *process) error {
 		r, who := p.repo, p.sign()
-		first := must(r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Time: who.Time}))
-		head := must(r.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{first}, Data: firstTables(ctx, r.Env.Empty(), w.Sites), Time: who.Time}))
+		first := must.Get(r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Time: who.Time}))
+		head := must.Get(r.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{first}, Data: firstTables(ctx, r.Env.Empty(), w.Sites), Time: who.Time}))
 		return errors.Join(addOrigin(r), r.Begin(ctx, head))
 	}))
 	return l

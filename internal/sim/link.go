@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/pause"
 )
 
 // A Link is one laptop's way to the host. Its requests take turns on it, a piece at a time.
@@ -109,7 +110,7 @@ func (c *connection) Swap(ctx context.Context, name string, expect bucket.Versio
 func (c *connection) exchange(ctx context.Context, q request) answer {
 	d := c.roll(q)
 	// Requests that are made together leave a moment apart, in an order that follows from the seed.
-	if !sleep(ctx, d.with("leave").moment()) || !c.awake(ctx, d) {
+	if !pause.For(ctx, d.with("leave").moment()) || !c.awake(ctx, d) {
 		return answer{err: bucket.ErrNotSent}
 	}
 	fault := c.befall(q, d)
@@ -182,7 +183,7 @@ func (c *connection) connect(ctx context.Context) bool {
 		return true
 	}
 	bucket.TraceOf(ctx).Dialing()
-	return sleep(ctx, 2*c.laptop.Link.RoundTrip)
+	return pause.For(ctx, 2*c.laptop.Link.RoundTrip)
 }
 
 // send takes a request to the host, and reports whether there is an answer.
@@ -195,7 +196,7 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 	stray := func(after time.Duration) {
 		if q.writes() {
 			w.strays.Go(func() {
-				if sleep(w.ctx, time.Until(arrival)+after) {
+				if pause.For(w.ctx, time.Until(arrival)+after) {
 					w.serve(c.process, q)
 				}
 			})
@@ -204,22 +205,22 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 	lateBy := d.with("late").between(10*time.Millisecond, time.Minute)
 	switch fault {
 	case Refused:
-		return answer{err: errors.New("HTTP 500")}, sleep(ctx, time.Until(arrival))
+		return answer{err: errors.New("HTTP 500")}, pause.For(ctx, time.Until(arrival))
 	case Stalled:
-		sleep(ctx, 20*time.Second)
+		pause.For(ctx, 20*time.Second)
 		return a, false
 	case Late:
 		stray(lateBy)
 		fallthrough
 	case Dropped:
-		sleep(ctx, link.RoundTrip)
+		pause.For(ctx, link.RoundTrip)
 		return a, false
 	case Killed:
 		stray(lateBy * time.Duration(d.with("prompt")%2))
 		c.kill()
 		return a, false
 	}
-	if !sleep(ctx, time.Until(arrival)) {
+	if !pause.For(ctx, time.Until(arrival)) {
 		stray(0) // giving up on a request doesn't call it back
 		return a, false
 	}
@@ -232,7 +233,7 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 
 // receive brings an answer back, and reports whether any of it came.
 func (c *connection) receive(ctx context.Context, a *answer, fault Fault) bool {
-	if !sleep(ctx, c.laptop.Link.RoundTrip/2) || fault == Lost || fault == Cut && len(a.object.Data) == 0 {
+	if !pause.For(ctx, c.laptop.Link.RoundTrip/2) || fault == Lost || fault == Cut && len(a.object.Data) == 0 {
 		return false
 	}
 	if fault == Cut {
@@ -254,7 +255,7 @@ func (c *connection) carry(ctx context.Context, free *time.Time, rate float64, k
 			*free = time.Now().Add(wait)
 			c.world.result.Counts[kind] += n
 		})
-		if !sleep(ctx, wait) {
+		if !pause.For(ctx, wait) {
 			return false
 		}
 		moved(n)

@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/pause"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -187,7 +188,7 @@ func (p *process) awake(ctx context.Context, d dice) bool {
 			wait = time.Until(p.pausedUntil) + d.with("wake").moment()
 		}
 	})
-	return sleep(ctx, wait)
+	return pause.For(ctx, wait)
 }
 
 // Read is the process's source of chance. It notes each id that is drawn, which tells whose a request is.
@@ -224,7 +225,7 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 			}
 		}
 	})
-	sleep(ctx, cost)
+	pause.For(ctx, cost)
 }
 
 func (p *process) sign() repo.Signature {

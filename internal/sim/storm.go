@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tabletrail/internal/pause"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -91,7 +92,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 }
 
 func (out *Stormed) report(w *World, to io.Writer) {
-	for told := 0; sleep(w.ctx, 30*time.Second); {
+	for told := 0; pause.For(w.ctx, 30*time.Second); {
 		var recent []time.Duration
 		w.locked(func() { recent, told = slices.Sorted(slices.Values(out.Saved[told:])), len(out.Saved) })
 		if lander := w.Lander(); lander != nil {

@@ -21,6 +21,8 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/chunk"
 	"tabletrail/internal/disk/crashfs"
+	"tabletrail/internal/must"
+	"tabletrail/internal/pause"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -104,23 +106,15 @@ func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 // warmUp makes the compressors that are shared, here and in package remote, which must belong to no bubble of synctest's.
 var warmUp = sync.OnceFunc(func() {
 	ctx := context.Background()
-	must(decoder().DecodeAll(encoder().EncodeAll([]byte{0}, nil), nil))
-	r := must(repo.Init(ctx, "/", repo.Signature{}, repo.Options{FS: crashfs.New()}))
-	must(must(remote.New(r, origin, bucket.NewMemory(), remote.Options{})).Push(ctx, repo.MainBranch, must(r.View()).Head))
+	must.Get(decoder().DecodeAll(encoder().EncodeAll([]byte{0}, nil), nil))
+	r := must.Get(repo.Init(ctx, "/", repo.Signature{}, repo.Options{FS: crashfs.New()}))
+	must.Get(must.Get(remote.New(r, origin, bucket.NewMemory(), remote.Options{})).Push(ctx, repo.MainBranch, must.Get(r.View()).Head))
 })
-
-// must is for calls that only a fault in the simulation itself could fail.
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // Go starts an actor after a while.
 func (w *World) Go(after time.Duration, act func()) {
 	w.actors.Go(func() {
-		if sleep(w.ctx, after) {
+		if pause.For(w.ctx, after) {
 			act()
 		}
 	})
@@ -173,19 +167,6 @@ func (w *World) logf(who, format string, args ...any) {
 // Random returns a stream of chance that depends on the seed and the name alone.
 func (w *World) Random(name string) *rand.Rand {
 	return rand.New(rand.NewPCG(w.Seed, uint64(dice(0).with(name))))
-}
-
-// sleep reports whether d has passed with ctx still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 && ctx.Err() == nil {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // dice are a hash that stands for a random draw.
