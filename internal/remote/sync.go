@@ -73,7 +73,7 @@ type syncer struct {
 	offer      notice
 	offeredAt  time.Time
 
-	// Landing: see lead.go.
+	// Landing: see lead.go and round.go.
 	reachable       *history.Ancestry
 	tracked         history.Refs
 	folding         *task[*fold]

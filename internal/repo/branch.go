@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -73,8 +74,11 @@ func (w *Work) Switch(ctx context.Context, name string) error {
 		revision = "origin/" + name
 	}
 	c, err := w.named(revision)
+	if errors.Is(err, ErrUnknownRevision) {
+		return fmt.Errorf("there is no branch %s; switch -c makes one", name)
+	}
 	if err != nil {
-		return fmt.Errorf("there is no branch %s; switch -c makes one: %w", name, err)
+		return err
 	}
 	w.Branches[w.Branch] = w.Head.Hash
 	if w.Merge.IsZero() && c.Snapshot == w.Head.Snapshot {
