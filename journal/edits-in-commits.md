@@ -40,3 +40,16 @@ Because a bad recipe would be permanent, every commit is replayed when it is wri
 
 ## What it costs elsewhere
 
+The survey at scale 1, then ten backlogs synced by one laptop and fetched by another, on a folder remote. One run each, 8 cores of a shared machine. The baseline already
+records edits in its commits, and ships the chunks as well.
+
+| | whole chunks (baseline) | edits |
+| --- | --- | --- |
+| the host grows by | 7.8 MB | 0.11 MB, or 11 KB a backlog |
+| the second laptop grows by | 10.4 MB | 6.4 MB, since it builds only the head |
+| a query `--at HEAD~1` | 0.01 s | 0.02 s |
+| a query `--at HEAD~30` | 0.01 s | 0.06 s |
+
+An old commit costs time in proportion to the edits between it and the nearest built one, each time that it is asked for. A laptop's `verify` (4.5 s here) checks the chunks that it has and its head, but
+no longer proves the commits in between. `verify --remote` replays them all: 2.3 s for these 62, and growing with history. Catching up costs CPU in place of bytes: about 6 s for 1,000 syncs, where the baseline
+spent 30 s on 400.
