@@ -1,0 +1,75 @@
+# Speed outside the storm
+
+The aim was one benchmark for every command, and then to close its worst gaps. Current figures are in docs/benchmarks.md. "Quiet" below is a
+32-core EPYC machine that ran nothing else; "shared" is a Xeon at a load of 40 to 80, where only CPU time and memory mean much.
+
+## The benchmark
+
+It drives the command line, so it times old builds and Dolt too, and start-up is in every figure. Answers are checked against `sqlite3`, or
+against a table whose cells follow from the row's number, so 25 million rows need no stored model. After a wrong answer it prints no table.
+
+- A "million-row UPDATE" is two jobs. `sqlite3` takes 0.9 s for neighbours and 8.5 s for rows scattered among 18 million. The scattered one
+  alone would have met every goal, so both are there. Likewise a merge with one cell takes 14 ms, since the smaller side is replayed, and
+  says nothing about a merge in which both sides changed every row.
+- Long histories are made in the benchmark's own process, on a disk that skips syncs: about 5 ms a sync. They go through the real protocol.
+- Starting a process from Go adds the same overhead to both programs, which flatters a ratio of start-ups. On the shared machine
+  `hyperfine -N` gave 13.3 ms for `status` and 14.8 ms for `SELECT 1`, against 2.9 ms for `sqlite3 :memory:`: 4.6 and 5.1, where the benchmark
+  gave 4.1 and 4.9. So start-up meets its goal narrowly at best.
+- Dolt's `sum` of integers prints as `2.790979e+06`, which the first run reported as a wrong answer.
+
+## Gaps that were closed
+
+Old (`469a780`) and new ran alternately on 8 quiet cores. The ranges are all the runs.
+
+| | before | after | runs of each |
+| --- | --- | --- | --- |
+| `diff` of a million scattered rows | 5.1 to 7.2 s | 1.5 to 2.0 s | 6 |
+| `sum(a * b)`, 5 million rows | 4.0 to 4.4 s | 2.0 to 2.3 s | 3 |
+| DROP COLUMN, 5 million rows | 1.9 to 2.1 s | 0.71 to 0.85 s | 3 |
+| DELETE of all 5 million | 5.6 to 6.1 s | 10 to 15 ms | 3 |
+
+**Diff on all cores.** A scattered change touches nearly every leaf, so `diff`, `commit` and the checks of a merge each read the table twice
+on one core. About two thirds of that was loading leaves, so reading them ahead could have given at most three times. Cutting by rank would
+cost a sparse diff thousands of descents. Instead a cutter walks inner nodes alone, and ends a stretch after 64 differing leaves; a stretch
+is the ordinary diff from copied positions. The first stretch runs in the caller, so a small diff starts no goroutine. The first version
+ran a failed stretch again in the caller, which hid a disk error that came only once; `TestEveryStoreFailureIsReported` caught it. On the shared
+machine it seemed to gain little (4.2 to 3.6 s for `--stat`) and to cost a quarter more CPU. Only the quiet one showed the gain.
+
+**Printing** was two thirds of a diff of neighbours: a `Sprintf` and several strings for each cell. It now appends into the output's buffer.
+The figure for `diff` above has both changes in it, and its CPU time is level (5.7 to 8.2 s before, 6.0 to 8.2 after).
+
+**An aggregate that folds nothing.** Rows that agree in the columns that a query reads are folded before SQLite sees them. For `sum(a * b)`
+with a million distinct pairs that took 1.4 GB on 25 million narrow rows and 1.8 GB on wide ones, and grew with the cores. The 32 MB of
+joined groups were swapped with a pooled piece at each refill, so in time every piece in the pool was that large. They now stay apart, and
+joining stops once it has filled its memory and saved less than a third. That is judged after joining and not within a piece, since 100,000
+random groups fold badly in one piece and well across many. Now 395 and 621 MB.
+
+**Rewrites** (DROP COLUMN, a change of type) convert batches on up to 8 cores, and keep the order, so the first bad row is still the one named.
+
+**DELETE without a condition** took 30 s for 25 million rows. It now drops the tree, unless a foreign key refers to the table.
+
+**Memory of an import.** 1.22 GB had been seen on 32 cores. It didn't come again: the largest table, shuffled, took 887 MB. A soft limit of
+700 MiB on the heap, for `import` and `clone` alone, made that 757 MB in the same 6.6 s (shared, one run each). It is not set for other
+commands, whose live heap has no such bound, and where the collector would then run without pause.
+
+## Suspects that were left alone
+
+- **Clone.** Indexes are built only after the download, but on 2 cores all that follows it is 14 s after 293 s of link: 4.6%. Overlapping the
+  two would need tables to be known whole before the last pack. On a link of 100 Mbit/s the same 14 s would be half as much again.
+- **Start-up.** Package inits take 4.5 ms under `inittrace` on the shared machine, and no one of them matters: the AWS packages 1.1 ms,
+  compression and `cpuid` 0.7, protobuf and Raft 0.7, Parquet 0.2. `--version` takes 888 page faults, `status` 1,079 and `sqlite3` 150. Saving a
+  millisecond would cost single sign-on or the one program.
+- **Size.** 990 MB is within the goal by 1%, and 470 MB of it is indexes. Chunks are stored with S2; the host's zstd packs hold the rows in 367 MB,
+  but decoding is already the largest part of a scan's or a diff's profile. Not tried.
+
+## Gaps that remain
+
+- **A million neighbours:** UPDATE is 2.1 to 2.5 times `sqlite3`'s, and a merge in which both sides changed them all is 4.2 to 4.9. That merge
+  makes four passes, one after another, each fed by one core: merging the rows (1.9 s of a 6.7 s profile on the shared machine), checking constraints,
+  recording its edits, and replaying them as a proof. The next step is to merge ranges of keys side by side.
+- **GROUP BY into 2.4 million groups** is 1.4 to 1.6, and no faster on 8 cores than on 2: each group still passes through SQLite, on one core.
+- **A one-cell merge** on 8 cores is 8.5 start-ups, against 5.7 on 2. Not profiled.
+- **A merge whose base is 100,000 syncs old** takes 6 s. Commits have heights but no pointers that skip, so those since the base are all walked,
+  several times. From 10,000 syncs to 50,000 it takes ten times as long, not five, probably since the cache of 50,000 commits is emptied in each walk.
+  Skip pointers would change the stored format. A recent base costs the same at any length of history.
+- **One row's past** reads every commit: 0.64 s for 100,000, and 1.4 s for 200,000.
