@@ -12,7 +12,7 @@ clone would take about 50 minutes, going by 367 MB at scale 1, so at this size n
 
 **The morning** is still bound by the link: 13.1 s to be saved at 125 million rows, and 13.6 s at 250 million, with 9 and 10 s of CPU behind the
 download. The 1,000 earlier syncs took about a third of a second each. The oracle passed at 125 million rows. The larger run reached our own time
-limit while the oracle was at work, so its answers are unchecked. It needs about 40 GB of disk, with the CSV files deleted after the import.
+limit while the oracle was at work, so its answers are unchecked. By estimate it needs 40 GB of disk, with the CSV files deleted after the import.
 
 **Nothing failed, and memory is what gives way first.**
 

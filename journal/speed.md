@@ -68,7 +68,7 @@ commands, whose live heap has no such bound, and where the collector would then 
   makes four passes, one after another, each fed by one core: merging the rows (1.9 s of a 6.7 s profile on the shared machine), checking constraints,
   recording its edits, and replaying them as a proof. The next step is to merge ranges of keys side by side.
 - **GROUP BY into 2.4 million groups** is 1.4 to 1.6, and no faster on 8 cores than on 2: each group still passes through SQLite, on one core.
-- **A one-cell merge** on 8 cores is 8.5 start-ups, against 5.7 on 2. Not profiled.
+- **A one-cell merge** on 8 cores is 8.5 start-ups, against 5.7 on 2. Not profiled. The indexed join on 2 cores is 2.04 against a goal of 2.
 - **A merge whose base is 100,000 syncs old** takes 6 s. Commits have heights but no pointers that skip, so those since the base are all walked,
   several times. From 10,000 syncs to 50,000 it takes ten times as long, not five, probably since the cache of 50,000 commits is emptied in each walk.
   Skip pointers would change the stored format. A recent base costs the same at any length of history.
