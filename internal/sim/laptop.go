@@ -43,6 +43,8 @@ type Laptop struct {
 	commands, crashAt              int
 	keys                           int64
 	upFree, downFree, offlineUntil time.Time
+	// carried adds up the time that the link has been at work, both ways.
+	carried time.Duration
 	// visits are those that it has reported as stored.
 	visits map[int64]bool
 }

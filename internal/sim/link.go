@@ -251,7 +251,8 @@ func (c *connection) carry(ctx context.Context, free *time.Time, rate float64, k
 	for ; size > 0; size -= piece {
 		n, wait := min(size, piece), time.Duration(0)
 		c.world.locked(func() {
-			wait = max(time.Until(*free), 0) + time.Duration(float64(n)*8e9/rate)
+			takes := time.Duration(float64(n) * 8e9 / rate)
+			wait, c.laptop.carried = max(time.Until(*free), 0)+takes, c.laptop.carried+takes
 			*free = time.Now().Add(wait)
 			c.world.result.Counts[kind] += n
 		})
