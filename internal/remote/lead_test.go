@@ -1,6 +1,7 @@
 package remote_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func TestWaitersTakeOverFromADeadLander(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		w.want(w.lander() != dead, "the dead laptop is still the lander")
 		lost = w.Count("swap requests") - w.Count("swaps applied") - lost
-		w.want(lost <= 4, "%d swaps were lost: the twenty waiters did not take over in turn", lost)
+		w.want(lost <= 1, "%d swaps were lost: the twenty waiters did not take over in turn", lost)
 		w.Wait()
 		w.want(w.Lander() == nil, "the last lander left its name behind")
 		w.Audit(trunk, w.laptops...)
@@ -52,20 +53,24 @@ func TestOwnerOfBulkWorkGetsTheLead(t *testing.T) {
 		"many rows":  func(l *sim.Laptop) error { return l.Load(history.Bulk + 1) },
 		"many bytes": func(l *sim.Laptop) error { return l.Commit(sim.Visit{Bytes: 600 << 10}) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			playTeam(t, sim.Config{Large: true}, 61, func(w team) {
-				owner := w.laptops[0]
-				w.Check(work(owner))
-				w.trickle(w.laptops[51:], 10*time.Millisecond, 4*time.Second) // a crowd, so that there is a lander
-				w.trickle(w.laptops[1:51], 400*time.Millisecond, 4*time.Second)
-				time.Sleep(4 * time.Second)
-				w.lander()
-				s := w.sync(owner, remote.Landed)
-				w.want(s.Saved < 10*time.Second, "the bulk work waited %v, for the storm to end", s.Saved)
-				w.Wait()
-				w.Audit(trunk, w.laptops...)
+		// A crowd leaves a lander behind. Without one, the owner races a stream of laptops that each land their own.
+		for _, crowd := range []int{10, 0} {
+			t.Run(fmt.Sprint(name, " after a crowd of ", crowd), func(t *testing.T) {
+				playTeam(t, sim.Config{Large: true}, 51+crowd, func(w team) {
+					owner := w.laptops[0]
+					w.Check(work(owner))
+					w.trickle(w.laptops[51:], 10*time.Millisecond, 4*time.Second)
+					w.trickle(w.laptops[1:51], 400*time.Millisecond, 4*time.Second)
+					if time.Sleep(4 * time.Second); crowd > 0 {
+						w.lander()
+					}
+					s := w.sync(owner, remote.Landed)
+					w.want(s.Saved < 10*time.Second, "the bulk work waited %v, for the storm to end", s.Saved)
+					w.Wait()
+					w.Audit(trunk, w.laptops...)
+				})
 			})
-		})
+		}
 	}
 }
 
