@@ -237,8 +237,19 @@ func TestCleanMayBeCutOffAnywhere(t *testing.T) {
 			before.Restore(t, o.Host)
 			_, err := o.Copy().Via(rig.Dying(o.Host, requests)).Clean(remote.CleanOptions{})
 			o.check()
-			if _, err := o.Copy().Clean(remote.CleanOptions{}); err != nil || len(o.files()) != o.Copy().Audit(false).Files+1 || len(o.files()) > 9 {
+			if _, err := o.Copy().Clean(remote.CleanOptions{}); err != nil || len(o.files()) != o.Copy().Audit(false).Files+1 {
 				t.Fatalf("after %d requests, the next cleanup left %d files: %v", requests, len(o.files()), err)
+			}
+			// Where the tail was folded is a matter of chance. It may name two packs beside the joined one. Three index
+			// files are too few to join, and cleanup's own swap may fold one more.
+			indexes := 0
+			for _, data := range o.files() {
+				if strings.HasPrefix(string(data), "TTIX") {
+					indexes++
+				}
+			}
+			if packs := len(o.files()) - indexes - 1; packs > 3 || indexes > 4 {
+				t.Fatalf("after %d requests, the next cleanup left %d packs and %d index files unjoined", requests, packs, indexes)
 			}
 			if err == nil {
 				return
