@@ -214,10 +214,15 @@ func TestFullDisk(t *testing.T) {
 			if err != nil && !strings.Contains(err.Error(), crashfs.ErrFull.Error()) {
 				t.Fatalf("with %d bytes free: %v", room, err)
 			}
-			if s.before != nil { // the working set can be read while the disk is still full
-				s.Rows("")
+			// The laptop's own work can be read while the disk is still full. A commit that was only fetched needs room to be built.
+			read := map[string]Rows{}
+			if s.before != nil {
+				read[""], read["main"] = s.Rows(""), s.Rows("main")
 			}
 			s.Disk.SetCapacity(-1)
+			for revision, rows := range read {
+				(&Laptop{t, s.Disk.PowerCut(0), s.Host}).Expect(revision, rows)
+			}
 			s.judge(s.Disk.PowerCut(0), err, false)
 			if s.judge(s.Disk, err, true); err == nil {
 				t.Log(tries, "sizes")
