@@ -164,8 +164,8 @@ func (f *fieldwork) pull(laptop, mark string) {
 	if !slices.Equal(f.places(), reversePlaces) || conflicts == 0 && f.view().Data.Hash() != reverseHash {
 		f.Fatalf("the two directions differ: %s and %s", f.places(), reversePlaces)
 	}
-	maps.Copy(f.knows[laptop], f.knows[mark])
-	if f.check(f.knows[laptop]); conflicts > 0 {
+	f.check(f.knows[laptop], f.knows[mark])
+	if maps.Copy(f.knows[laptop], f.knows[mark]); conflicts > 0 {
 		f.settle(laptop)
 		f.commit().audit()
 		f.check(f.knows[laptop])
@@ -188,9 +188,21 @@ func (f *fieldwork) standing(known knowledge) (values map[string][]string, count
 	return values, count
 }
 
-// noBase is on offer where a cell conflict has no base. If two laptops each insert a key, delete it again and merge the
-// other's insert, both values are overwritten. But their nearest ancestors clash there, so they must agree or conflict.
-const noBase = "no base"
+// crossed reports whether these offers are two writes to a cell that didn't see each other, and that two sides had both
+// merged. If two laptops each insert a key, delete it again and merge the other's insert, both values are overwritten.
+// But their nearest ancestors clash there, so they must agree or conflict.
+func (f *fieldwork) crossed(offers []string, sides []knowledge) bool {
+	if len(offers) != 2 {
+		return false
+	}
+	var writes [2]int
+	for i, offer := range offers {
+		writes[i] = slices.IndexFunc(f.writes, func(w write) bool { return strconv.Itoa(w.value) == offer })
+	}
+	a, b := writes[0], writes[1]
+	knowing := slices.DeleteFunc(slices.Clone(sides), func(side knowledge) bool { return !side[a] || !side[b] })
+	return len(knowing) > 1 && a != b && !f.writes[a].saw[b] && !f.writes[b].saw[a]
+}
 
 // offers returns what the conflict rows offer for each cell: values, and "-" if taking a side would remove it.
 func (f *fieldwork) offers(columns []string) map[string][]string {
@@ -203,9 +215,6 @@ func (f *fieldwork) offers(columns []string) map[string][]string {
 				offers[cellName(key, column)] = append(offers[cellName(key, column)], v)
 			}
 		}
-		for _, key := range f.rows(fmt.Sprintf("SELECT row_key ->> 0 FROM trail_conflicts WHERE kind = 'cell' AND column_name = '%s' AND base IS NULL", column)) {
-			offers[cellName(key, column)] = append(offers[cellName(key, column)], noBase)
-		}
 		dropped := f.rows(fmt.Sprintf("SELECT 1 FROM trail_conflicts WHERE row_key IS NULL AND column_name = '%s' AND (ours IS NULL OR theirs IS NULL)", column))
 		for key := 0; key < keys && len(dropped) > 0; key++ {
 			offers[cellName(key, column)] = append(offers[cellName(key, column)], "-")
@@ -215,8 +224,12 @@ func (f *fieldwork) offers(columns []string) map[string][]string {
 }
 
 // check demands that each standing write is in its cell, or on offer for that very cell. A cell may show a value that
-// was overwritten only while what overwrote it, a removal too, is on offer.
-func (f *fieldwork) check(known knowledge) {
+// was overwritten only while what overwrote it, a removal too, is on offer, or if nothing stands and the sides crossed.
+func (f *fieldwork) check(sides ...knowledge) {
+	known := knowledge{}
+	for _, side := range sides {
+		maps.Copy(known, side)
+	}
 	standing, count := f.standing(known)
 	f.want("SELECT n FROM z", strconv.Itoa(count))
 	t, columns := f.names()
@@ -226,9 +239,8 @@ func (f *fieldwork) check(known knowledge) {
 			key, v, _ := strings.Cut(row, ",")
 			cell := cellName(key, column)
 			shown[cell] = v
-			replaceable := slices.ContainsFunc(offers[cell], func(offer string) bool {
-				return offer == "-" || slices.Contains(standing[cell], offer) || offer == noBase && len(standing[cell]) == 0
-			})
+			replaceable := slices.ContainsFunc(offers[cell], func(offer string) bool { return offer == "-" || slices.Contains(standing[cell], offer) }) ||
+				len(standing[cell]) == 0 && f.crossed(offers[cell], sides)
 			if v != "-" && !slices.Contains(standing[cell], v) && !replaceable {
 				f.Fatalf("cell %s holds %s, which was overwritten by %s; conflicts: %s", cell, v, standing[cell], f.rows("SELECT * FROM trail_conflicts"))
 			}
@@ -277,7 +289,6 @@ func (f *fieldwork) settle(laptop string) {
 // checkAtOnce merges several heads at once and in turn. Up to the first clash, the tables must be the same.
 func (f *fieldwork) checkAtOnce(heads []string) {
 	f.fork("in-turn", heads[0])
-	known := maps.Clone(f.knows[heads[0]])
 	for n := 1; n < len(heads); n++ {
 		f.on("in-turn")
 		conflicts := f.merge(heads[n])
@@ -290,10 +301,11 @@ func (f *fieldwork) checkAtOnce(heads []string) {
 			break
 		}
 	}
+	var sides []knowledge
 	for _, head := range heads {
-		maps.Copy(known, f.knows[head])
+		sides = append(sides, f.knows[head])
 	}
 	f.fork("at-once", heads[0]).merge(heads[1:]...)
-	f.check(known)
+	f.check(sides...)
 	finishWith(f.lab, merge.Ours)
 }
