@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/must"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/repo"
@@ -20,17 +21,10 @@ type db struct {
 	dir  string
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newDB(t *testing.T, sql string) *db {
 	t.Helper()
 	d := &db{T: t, dir: t.TempDir()}
-	d.repo = must(repo.Init(t.Context(), d.dir, repo.Signature{Author: "first", Time: time.Now()}, repo.Options{Checks: check.Compile}))
+	d.repo = must.Get(repo.Init(t.Context(), d.dir, repo.Signature{Author: "first", Time: time.Now()}, repo.Options{Checks: check.Compile}))
 	t.Cleanup(func() { d.ok(d.repo.Close()) })
 	d.sql(sql)
 	return d
@@ -74,7 +68,7 @@ func (d *db) edit(change func(*repo.Work) error) { d.Helper(); d.ok(d.repo.Edit(
 
 func (d *db) commit() {
 	d.Helper()
-	d.edit(func(w *repo.Work) error { return w.Commit(d.Context(), must(repo.Sign(nil)), "work") })
+	d.edit(func(w *repo.Work) error { return w.Commit(d.Context(), must.Get(repo.Sign(nil)), "work") })
 }
 
 // colleague commits someone else's change.
@@ -87,7 +81,7 @@ func (d *db) colleague(sql string) {
 }
 
 func (d *db) hash(name string) chunk.Hash {
-	return must(must(must(d.repo.View()).Data.Table(name)).ContentHash())
+	return must.Get(must.Get(must.Get(d.repo.View()).Data.Table(name)).ContentHash())
 }
 
 func (d *db) path(name string) string {
@@ -102,7 +96,7 @@ func (d *db) write(name, text string) string {
 	return name
 }
 
-func (d *db) read(name string) string { return string(must(os.ReadFile(d.path(name)))) }
+func (d *db) read(name string) string { return string(must.Get(os.ReadFile(d.path(name)))) }
 
 func (d *db) export(table, name string) {
 	d.Helper()
@@ -130,7 +124,7 @@ func (d *db) refuse(table, name string, o ImportOptions, words ...string) string
 			d.Fatalf("%q is not in: %v", word, err)
 		}
 	}
-	if must(d.repo.View()); d.repo.Store.Root() != before {
+	if must.Get(d.repo.View()); d.repo.Store.Root() != before {
 		d.Fatal("a refused import changed the database")
 	}
 	return err.Error()

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tabletrail/internal/must"
 )
 
 // Whatever happens between imports of one sheet, each of its tallies is counted exactly once.
@@ -16,7 +18,7 @@ func TestEveryTallyCountsOnce(t *testing.T) {
 		var sheet, others [3]int
 		var story []string
 		for range 30 {
-			row, dirty := random.IntN(3), must(d.repo.View()).Dirty()
+			row, dirty := random.IntN(3), must.Get(d.repo.View()).Dirty()
 			switch op := random.IntN(8); {
 			case op < 2:
 				sheet[row]++
@@ -76,7 +78,7 @@ func TestImportsAndExportsAtOnce(t *testing.T) {
 	}
 	running.Wait()
 	d.expect("SELECT count(*) FROM t", fmt.Sprint(writers*rows))
-	if m := must(recall(must(d.repo.Notes()))); len(m.Records) != writers {
+	if m := must.Get(recall(must.Get(d.repo.Notes()))); len(m.Records) != writers {
 		t.Errorf("%d exports are remembered", len(m.Records))
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tabletrail/internal/must"
 )
 
 // realData returns the path of a published survey file. They are kept outside the project.
 func realData(t *testing.T, name string) string {
-	path := must(filepath.Abs(filepath.Join("../../../shared/real-data", name)))
+	path := must.Get(filepath.Abs(filepath.Join("../../../shared/real-data", name)))
 	if _, err := os.Stat(path); err != nil {
 		t.Skip("the published survey files are not here")
 	}
@@ -95,7 +97,7 @@ func TestRealMerges(t *testing.T) {
 
 func TestCSVSpectrum(t *testing.T) {
 	d := newDB(t, "")
-	for _, path := range must(filepath.Glob(realData(t, "csv-spectrum") + "/*.csv")) {
+	for _, path := range must.Get(filepath.Glob(realData(t, "csv-spectrum") + "/*.csv")) {
 		var want []map[string]string
 		d.ok(json.Unmarshal([]byte(d.read(strings.TrimSuffix(path, "csv")+"json")), &want))
 		d.load("t", path, ImportOptions{})

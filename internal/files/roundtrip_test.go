@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/must"
 	"tabletrail/internal/query"
 )
 
@@ -45,7 +46,7 @@ func fill(d *db, name string, random *rand.Rand, keyed bool) {
 		if !keyed && id%40 == 0 {
 			row[0] = nil
 		}
-		must(s.Exec(d.Context(), "INSERT INTO "+name+" VALUES (?"+strings.Repeat(",?", len(choices))+")", row...))
+		must.Get(s.Exec(d.Context(), "INSERT INTO "+name+" VALUES (?"+strings.Repeat(",?", len(choices))+")", row...))
 	}
 	d.ok(s.Commit(d.Context()))
 }
@@ -100,7 +101,7 @@ func TestFormulasAreGuardedInCSV(t *testing.T) {
 	d := newDB(t, `CREATE TABLE t (x TEXT); INSERT INTO t VALUES ('=1+1'), ('+SUM(A1)'), ('-5 to 10'), ('@home')`)
 	for verbatim, want := range map[bool]string{false: "x\n\"'=1+1\"\n\"'+SUM(A1)\"\n-5 to 10\n@home\n", true: "x\n=1+1\n+SUM(A1)\n-5 to 10\n@home\n"} {
 		var out bytes.Buffer
-		if must(Export(t.Context(), d.repo, "t", &out, ExportOptions{Verbatim: verbatim})); out.String() != want {
+		if must.Get(Export(t.Context(), d.repo, "t", &out, ExportOptions{Verbatim: verbatim})); out.String() != want {
 			t.Errorf("got %q, want %q", out.String(), want)
 		}
 	}
@@ -111,7 +112,7 @@ func TestExportSparesWhatIsThere(t *testing.T) {
 	if _, err := ExportFile(t.Context(), d.repo, "long", d.path(d.write("f.xlsx", "old")), ExportOptions{}); err == nil || d.read("f.xlsx") != "old" {
 		t.Fatalf("a failed export gave %v", err)
 	}
-	if left := must(os.ReadDir(d.dir)); len(left) != 2 {
+	if left := must.Get(os.ReadDir(d.dir)); len(left) != 2 {
 		t.Fatalf("left behind: %v", left)
 	}
 	for _, name := range []string{"species", "counts", "counts"} {

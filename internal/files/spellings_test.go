@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/xlsx"
+	"tabletrail/internal/must"
 	"tabletrail/internal/value"
 )
 
@@ -27,7 +28,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}{
 		"clean":         {text: clean},
 		"bom":           {text: "\ufeff" + clean},
-		"utf16":         {text: must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(with(",", "\t")))},
+		"utf16":         {text: must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(with(",", "\t")))},
 		"windows":       {with("í", "\xed"), ImportOptions{Hints: grid.Hints{Encoding: "windows-1252"}}},
 		"crlf":          {text: with("\n", "\r\n")},
 		"cr":            {text: with("\n", "\r")},

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/must"
 	"tabletrail/internal/repo"
 )
 
@@ -71,8 +72,8 @@ func TestUncommittedExportsSurviveCleanup(t *testing.T) {
 	d := newDB(t, plain)
 	d.export("t", "t.csv")
 	d.colleague("UPDATE t SET n = 6")
-	must(d.repo.Store.Collect(t.Context()))
-	d.repo = must(repo.Open(d.dir, repo.Options{}))
+	must.Get(d.repo.Store.Collect(t.Context()))
+	d.repo = must.Get(repo.Open(d.dir, repo.Options{}))
 	d.load("t", d.save("t.csv", "t.csv", ",a", ",x"), update)
 	d.expect(sheetRows, "1,6,'x' 2,6,'b' 3,6,'c'")
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/must"
 	"tabletrail/internal/repo"
 )
 
@@ -38,7 +39,7 @@ func TestAnUnknownOldCopyIsRefused(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			d := sharedSites(t, c.key)
-			base := must(d.repo.View()).Head.Hash.Short()
+			base := must.Get(d.repo.View()).Head.Hash.Short()
 			d.colleague(c.newer)
 			d.colleague("CREATE TABLE later (a INTEGER)")
 			d.refuse("sites", d.write("mailed.csv", c.file), c.mode, c.words, "by colleague", "such as "+base, "--base now")
@@ -126,7 +127,7 @@ func TestAnExportMayPutACellBack(t *testing.T) {
 
 func TestAnExportKeepsEditsThatWereNeverImported(t *testing.T) {
 	d := sharedSites(t, "PRIMARY KEY")
-	aside := func() []string { return must(filepath.Glob(d.path("sites-edited-*.csv"))) }
+	aside := func() []string { return must.Get(filepath.Glob(d.path("sites-edited-*.csv"))) }
 	d.export("sites", "sites.csv")
 	d.export("sites", "sites.csv")
 	d.load("sites", d.write("sites.csv", sitesCSV+"4,pond,1\n"), update)
