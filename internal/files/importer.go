@@ -115,12 +115,12 @@ func (im *importer) create(ctx context.Context) (err error) {
 	if im.Base != "" && im.Base != BaseNow {
 		return fmt.Errorf("--base: %w: %s", table.ErrNoTable, im.result.Table)
 	}
+	if im.Mode == Update && len(im.Key) == 0 { // probably a mistyped name
+		return fmt.Errorf("%w: %s. Check the name; to make a new table, give --key or leave out --update", table.ErrNoTable, im.result.Table)
+	}
 	s := im.sheet
 	if s.layout, err = s.design(ctx, im.result.Table, &im.ImportOptions); err != nil {
 		return err
-	}
-	if im.Mode == Update && s.layout.Keyless() { // probably a mistyped name
-		return fmt.Errorf("%w: %s. Check the name; to make a new table, give --key or leave out --update", table.ErrNoTable, im.result.Table)
 	}
 	for _, c := range s.layout.Columns {
 		im.result.Columns = append(im.result.Columns, c.Name+" "+c.Type.String())
