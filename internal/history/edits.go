@@ -15,6 +15,9 @@ import (
 // foldMemory bounds the sort that folds one table's edits; the rest spills to disk.
 const foldMemory = 6 << 20
 
+// abreast is the most edit trees that are read side by side, which spares the sort.
+const abreast = 8
+
 // An edit tree maps a row's key to its old and its new cells: each a uvarint, 0 for no row or else 1 more than the
 // length, followed by the bytes.
 func appendEdit(dst []byte, c tree.Change) []byte {
@@ -106,74 +109,111 @@ type step struct {
 // steps yields, for each row that the sources edit and in key order, its edits that count. They are valid only
 // during the yield.
 func (g *Graph) steps(sources []source) iter.Seq2[[]step, error] {
+	read := g.stepsSorted
+	if len(sources) <= abreast {
+		read = g.stepsAbreast
+	}
 	return func(yield func([]step, error) bool) {
-		var row []step
-		var held []byte
-		for e, err := range g.entries(sources) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if len(row) > 0 && !bytes.Equal(row[0].Key, e.Key) {
-				if !yield(row, nil) {
-					return
-				}
-				row, held = row[:0], held[:0]
-			}
-			from, n := binary.Uvarint(e.Value)
-			start := len(held)
-			held = append(append(held, e.Key...), e.Value[n:]...)
-			s := step{source: int(from)}
-			if s.Change, err = decodeEdit(held[start:start+len(e.Key)], held[start+len(e.Key):]); err != nil {
-				yield(nil, err)
-				return
-			}
-			for len(row) > 0 && row[len(row)-1].source >= s.source-sources[s.source].overrides {
-				row = row[:len(row)-1]
-			}
-			row = append(row, s)
-		}
-		if len(row) > 0 {
-			yield(row, nil)
+		if err := read(sources, func(row []step) bool { return yield(row, nil) }); err != nil {
+			yield(nil, err)
 		}
 	}
 }
 
-// entries yields the entries of all sources by key and then by source, each value led by its source's number.
-func (g *Graph) entries(sources []source) tree.Edits {
-	inTurn := func(yield func(tree.Edit, error) bool) {
-		var value []byte
-		for i, s := range sources {
-			cursor := g.Env.Trees.Open(s.root).Cursor()
-			for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
-				value = append(binary.AppendUvarint(value[:0], uint64(i)), cursor.Value()...)
-				if !yield(tree.Edit{Key: cursor.Key(), Value: value}, nil) {
-					return
+// appendStep adds a row's edit in source number i, in place of those that it overrides.
+func appendStep(row []step, sources []source, i int, key, edit []byte) ([]step, error) {
+	change, err := decodeEdit(key, edit)
+	for len(row) > 0 && row[len(row)-1].source >= i-sources[i].overrides {
+		row = row[:len(row)-1]
+	}
+	return append(row, step{i, change}), err
+}
+
+// stepsAbreast is steps for a few sources. It keeps a cursor in each, and copies nothing.
+func (g *Graph) stepsAbreast(sources []source, yield func([]step) bool) (err error) {
+	cursors, due := make([]*tree.Cursor, len(sources)), make([]int, len(sources))
+	for i, s := range sources {
+		cursors[i], due[i] = g.Env.Trees.Open(s.root).Cursor(), i
+	}
+	for row := []step(nil); ; row = row[:0] {
+		for _, i := range due {
+			if c := cursors[i]; !c.Next() {
+				if cursors[i] = nil; c.Err() != nil {
+					return c.Err()
 				}
 			}
-			if cursor.Err() != nil {
-				yield(tree.Edit{}, cursor.Err())
-				return
+		}
+		due = appendLeast(due[:0], cursors)
+		for _, i := range due {
+			if row, err = appendStep(row, sources, i, cursors[i].Key(), cursors[i].Value()); err != nil {
+				return err
 			}
 		}
+		if len(row) == 0 || !yield(row) {
+			return nil
+		}
 	}
-	if len(sources) <= 1 {
-		return inTurn
+}
+
+// appendLeast fills an empty list with the numbers of the cursors that are on the least key. It passes over nil ones.
+func appendLeast(least []int, cursors []*tree.Cursor) []int {
+	for i, c := range cursors {
+		if c == nil {
+			continue
+		}
+		order := 0
+		if len(least) > 0 {
+			order = bytes.Compare(c.Key(), cursors[least[0]].Key())
+		}
+		if order < 0 {
+			least = least[:0]
+		}
+		if order <= 0 {
+			least = append(least, i)
+		}
 	}
-	return func(yield func(tree.Edit, error) bool) {
-		sorter := tree.NewSorter(g.Env.TempDir(), foldMemory)
-		defer sorter.Close()
-		for e, err := range inTurn {
-			if err == nil {
-				err = sorter.Add(e.Key, e.Value)
-			}
-			if err != nil {
-				yield(tree.Edit{}, err)
-				return
+	return least
+}
+
+// stepsSorted is steps for any number of sources. It sorts their entries by key and then by source.
+func (g *Graph) stepsSorted(sources []source, yield func([]step) bool) error {
+	sorter := tree.NewSorter(g.Env.TempDir(), foldMemory)
+	defer sorter.Close()
+	var held []byte
+	for i, s := range sources {
+		cursor := g.Env.Trees.Open(s.root).Cursor()
+		for cursor.Next() {
+			held = append(binary.AppendUvarint(held[:0], uint64(i)), cursor.Value()...)
+			if err := sorter.Add(cursor.Key(), held); err != nil {
+				return err
 			}
 		}
-		sorter.Sorted()(yield)
+		if cursor.Err() != nil {
+			return cursor.Err()
+		}
 	}
+	var row []step
+	for e, err := range sorter.Sorted() {
+		if err != nil {
+			return err
+		}
+		if len(row) > 0 && !bytes.Equal(row[0].Key, e.Key) {
+			if !yield(row) {
+				return nil
+			}
+			row, held = row[:0], held[:0]
+		}
+		from, n := binary.Uvarint(e.Value)
+		start := len(held)
+		held = append(append(held, e.Key...), e.Value[n:]...)
+		if row, err = appendStep(row, sources, int(from), held[start:start+len(e.Key)], held[start+len(e.Key):]); err != nil {
+			return err
+		}
+	}
+	if len(row) > 0 {
+		yield(row)
+	}
+	return nil
 }
 
 // net returns the effect of a row's edits, and whether each starts from what the one before left. The edits of the

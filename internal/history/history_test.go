@@ -162,3 +162,27 @@ func FuzzDecodeCommit(f *testing.F) {
 		}
 	})
 }
+
+func TestStepsAreAlikeSortedAndAbreast(t *testing.T) {
+	r, g := rand.New(rand.NewPCG(3, 4)), New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
+	for range 200 {
+		sources := make([]source, r.IntN(abreast+1))
+		for i := range sources {
+			edits := g.Env.Trees.Open(chunk.Hash{}).Edit()
+			for range r.IntN(30) {
+				must.Do(edits.Put([]byte{byte(r.IntN(30))}, appendEdit(nil, tree.Change{New: []byte{byte(r.IntN(256))}})))
+			}
+			sources[i] = source{must.Get(edits.Flush(t.Context())).Root(), r.IntN(i + 1)}
+		}
+		list := func(read func([]source, func([]step) bool) error) (rows []string) {
+			must.Do(read(sources, func(row []step) bool {
+				rows = append(rows, fmt.Sprint(row))
+				return true
+			}))
+			return rows
+		}
+		if got, want := list(g.stepsAbreast), list(g.stepsSorted); !slices.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+}

@@ -24,8 +24,11 @@ type rowMerger struct {
 	// cells are the columns outside the key.
 	cells  []int
 	reader changeReader
+	finder *tree.Finder
 	ourRow *table.Row
+	// values and built are the row that is being merged. Its key is left out.
 	values []value.Value
+	built  []byte
 	// removals is set once a row turns up that one side removed and the other changed or removed too.
 	removals bool
 	// tallies are those of the rows that are disputed in the base, by key, once a counter needs them.
@@ -48,6 +51,7 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if r.rows, err = s.merged.Table(p.layout.Name); err != nil {
 			return err
 		}
+		r.finder, r.values = r.rows.Finder(), make([]value.Value, len(p.layout.Columns))
 		mergers = append(mergers, r)
 	}
 	if err := table.Each(ctx, len(mergers), func(ctx context.Context, i int) error { return mergers[i].mergeAll(ctx) }); err != nil {
@@ -86,7 +90,7 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	if err != nil || same(c.Old, c.New) {
 		return err
 	}
-	ours, err := r.rows.Get(c.Key)
+	ours, _, err := r.finder.Get(c.Key)
 	switch {
 	case err != nil:
 		return err
@@ -99,13 +103,14 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	if err := r.ourRow.Reset(c.Key, ours); err != nil {
 		return err
 	}
-	r.values = r.ourRow.AppendValues(r.values[:0])
 	for _, i := range r.cells {
+		r.values[i] = r.ourRow.Column(i)
 		if err := r.mergeCell(ctx, i, was, now); err != nil {
 			return err
 		}
 	}
-	return r.write(c.Key, ours, r.rows.AppendCells(nil, r.values))
+	r.built = r.rows.AppendCells(r.built[:0], r.values)
+	return r.write(c.Key, ours, r.built)
 }
 
 // mergeCell decides one cell of a row that both sides changed, or that both inserted if was is nil.

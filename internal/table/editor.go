@@ -125,6 +125,9 @@ func (r *Rows) Get(key []byte) ([]byte, error) {
 	}
 }
 
+// Finder returns a Get for many keys that mostly rise. It sees every write but Clear.
+func (r *Rows) Finder() *tree.Finder { return r.trees[0].Finder() }
+
 // Count returns the number of rows.
 func (r *Rows) Count() (int64, error) { return r.trees[0].Count() }
 

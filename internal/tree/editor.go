@@ -23,12 +23,17 @@ func (t Tree) Edit() *Editor { return &Editor{base: t, limit: pendingLimit} }
 
 // Get returns the value under key, which the caller may keep but not change. It is nil only if there is none.
 func (e *Editor) Get(key []byte) (value []byte, ok bool, err error) {
-	if e.pending != nil {
-		if p, ok := e.pending.Get(probe(key)); ok {
-			return p.value(), !p.deleted, nil
-		}
+	if p, ok := e.pendingAt(key); ok {
+		return p.value(), !p.deleted, nil
 	}
 	return e.base.Get(key)
+}
+
+func (e *Editor) pendingAt(key []byte) (pendingEdit, bool) {
+	if e.pending == nil || bytes.Compare(key, e.greatest) > 0 {
+		return pendingEdit{}, false
+	}
+	return e.pending.Get(probe(key))
 }
 
 // Put sets key to value, and keeps neither slice. If it fails, the contents are as they were.
@@ -41,13 +46,14 @@ func (e *Editor) set(key, value []byte, deleted bool) error {
 	if err := checkSize(key, value); err != nil {
 		return err
 	}
-	if e.size > e.limit {
+	bulk := e.size > e.limit
+	if bulk {
 		if _, err := e.Flush(context.Background()); err != nil {
 			return err
 		}
 	}
 	if e.pending == nil {
-		e.pending = newPendingEdits()
+		e.pending = newPendingEdits(bulk)
 	}
 	p := newPendingEdit(key, value, deleted)
 	set := e.pending.Set

@@ -9,9 +9,12 @@ import (
 // pendingEdits is a copy-on-write B-tree of the edits that an Editor has not written yet.
 type pendingEdits = btree.BTreeG[pendingEdit]
 
-func newPendingEdits() *pendingEdits {
+func newPendingEdits(bulk bool) *pendingEdits {
 	less := func(a, b pendingEdit) bool { return bytes.Compare(a.key(), b.key()) < 0 }
-	// Every savepoint and cursor makes the next edit copy a path, so nodes are small.
+	// Every savepoint and cursor makes the next edit copy a path, so nodes are small until edits come in bulk.
+	if bulk {
+		return btree.NewBTreeGOptions(less, btree.Options{Degree: 32})
+	}
 	return btree.NewBTreeGOptions(less, btree.Options{Degree: 8})
 }
 
