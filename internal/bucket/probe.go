@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"tabletrail/internal/pause"
 )
 
 const (
@@ -137,8 +139,8 @@ func (p prober) persist(ctx context.Context, step func() (done bool, err error))
 		if n == probeAttempts {
 			return fmt.Errorf("%w: testing its conditional writes: %w", ErrUnreachable, err)
 		}
-		if err := sleep(ctx, time.Duration(n)*100*time.Millisecond); err != nil {
-			return err
+		if !pause.For(ctx, time.Duration(n)*100*time.Millisecond) {
+			return ctx.Err()
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"tabletrail/internal/pause"
 )
 
 // RetryOptions tunes Retry. The zero value suits any network host.
@@ -106,12 +108,12 @@ func (r *retrier) backOff(ctx context.Context, t *tries, cause error) error {
 	if ctx.Err() == nil && left <= 0 && t.failures >= least {
 		return fmt.Errorf("%w: %w", ErrUnreachable, cause)
 	}
-	var pause time.Duration
+	var wait time.Duration
 	if t.failures > 1 {
-		pause = min(r.jitter(min(25*time.Millisecond<<min(t.failures, 10), 2*time.Second)), left)
+		wait = min(r.jitter(min(25*time.Millisecond<<min(t.failures, 10), 2*time.Second)), left)
 	}
-	if err := sleep(ctx, pause); err != nil {
-		return fmt.Errorf("%w (%w)", err, cause)
+	if !pause.For(ctx, wait) {
+		return fmt.Errorf("%w (%w)", ctx.Err(), cause)
 	}
 	return nil
 }
@@ -119,18 +121,6 @@ func (r *retrier) backOff(ctx context.Context, t *tries, cause error) error {
 // jitter returns a time between half of d and d.
 func (r *retrier) jitter(d time.Duration) time.Duration {
 	return d/2 + time.Duration(rand.NewPCG(r.opt.Seed, r.draws.Add(1)).Uint64()%uint64(d/2))
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
 }
 
 func (r *retrier) change(ctx context.Context, what string, upload int, do func(context.Context) error) error {

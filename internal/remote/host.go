@@ -20,6 +20,7 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/chunk"
+	"tabletrail/internal/pause"
 	"tabletrail/internal/repo"
 )
 
@@ -220,12 +221,6 @@ func (h *Host) rewound(generation uint64) error {
 
 // sleep waits for d, or returns the context's error.
 func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	pause.For(ctx, d)
+	return context.Cause(ctx)
 }
