@@ -5,12 +5,15 @@ package hostcmd
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -141,6 +144,31 @@ func (r *rig) refuses(node int) {
 	}
 }
 
+// holds reports whether a node's disk has a copy of a body that starts with these bytes.
+func (r *rig) holds(node int, body string) bool {
+	return slices.ContainsFunc(must.Get(filepath.Glob(filepath.Join(r.folder(node), "bodies", "*", "*"))), func(file string) bool {
+		return strings.HasPrefix(string(must.Get(os.ReadFile(file))), body)
+	})
+}
+
+// knowsButCannotServe checks that these nodes list an object with this body, and refuse to read it.
+func (r *rig) knowsButCannotServe(path, body string, nodes ...int) {
+	r.t.Helper()
+	for _, node := range nodes {
+		waitFor(r.t, "a listing is answered", func() bool {
+			reply, err := r.client.Do(r.t.Context(), http.MethodGet, r.urls[node]+"/test?list-type=2", nil)
+			answered := err == nil && reply.Status < http.StatusInternalServerError
+			if answered && !strings.Contains(string(reply.Body), fmt.Sprintf("%x", md5.Sum([]byte(body)))) {
+				r.t.Fatalf("node %d doesn't list %q: %s", node+1, body, reply.Body)
+			}
+			return answered
+		})
+		if reply, err := r.client.Do(r.t.Context(), http.MethodGet, r.urls[node]+path, nil); err != nil || reply.Status != http.StatusServiceUnavailable {
+			r.t.Fatalf("node %d, with no copy to be had: status %d, %q, %v; want 503", node+1, reply.Status, reply.Body, err)
+		}
+	}
+}
+
 // A write is on a bare majority. Then one of its holders forgets it and the others
 // go down, which leaves a majority that has never heard of it.
 func TestForgetfulMajorityRefuses(t *testing.T) {
@@ -175,7 +203,13 @@ func TestForgetfulMajorityRefuses(t *testing.T) {
 			r.refuses(0)
 			r.refuses(c.size - 1)
 
+			// The answer waits for only two copies of the bytes, so among five the third may not have been made in time.
+			hasBytes := c.size == 3 || r.holds(1, "new")
 			r.restart(1) // one holder is enough, even if others stay down
+			if !hasBytes {
+				r.knowsButCannotServe("/test/key", "new", 0, c.size-1)
+				r.restart(2)
+			}
 			expect(t, r.client, r.urls[0]+"/test/key", []byte("new"))
 			expect(t, r.client, r.urls[c.size-1]+"/test/key", []byte("new"))
 		})
