@@ -52,6 +52,38 @@ random groups fold badly in one piece and well across many. Now 395 and 621 MB.
 700 MiB on the heap, for `import` and `clone` alone, made that 757 MB in the same 6.6 s (shared, one run each). It is not set for other
 commands, whose live heap has no such bound, and where the collector would then run without pause.
 
+## Merging two updates of a million neighbours
+
+Old and new (`2a2498c`) ran alternately under `taskset`, each on a fresh copy, on the shared machine at a load of 15 to 50. The ranges are all
+the runs, and the brackets are medians over that of `sqlite3`'s UPDATE, which ran between them. Both builds gave the same hash every time.
+
+| | before | after | runs of each |
+| --- | --- | --- | --- |
+| merge, 2 cores | 4.1 to 5.6 s (4.6) | 2.5 to 3.2 s (2.6) | 4 |
+| merge, 8 cores | 3.3 to 4.1 s (4.4) | 2.2 to 2.6 s (2.7) | 4 |
+| merge of a million scattered rows, 2 cores | 11.7 to 13.1 s, 322 MB | 10.4 to 11.4 s, 305 MB | 3 |
+| UPDATE, 2 cores | 1.4 to 2.2 s (1.9) | 1.5 to 2.0 s (1.8) | 4 |
+| UPDATE, 8 cores | 1.2 to 1.5 s (1.6) | 1.3 to 1.7 s (1.6) | 4 |
+
+Of 6.3 s of CPU in the profile, these were waste:
+
+- **Each of our rows was looked up from the root** (0.86 s), after a search of pending edits that all lay before it. A `Finder` goes on from
+  the last key. It follows the editor's writes and flushes, so the merge doesn't rest on keys rising, as it would with a plain cursor.
+- **The replay sorted what was in order** (about 0.7 s). A merge's borrowed edits and its own are two trees, and went through the external sort
+  with 6 MB of memory. Up to eight trees are now read side by side. More still go through the sort, since each row looks at every cursor.
+- **Each merged row** had its key decoded for nothing, and its cells built in a new buffer.
+
+What gained little or nothing:
+
+- **Loading leaves ahead.** Decoding leaves is 0.6 s on the feeding core, so after 32 in a row a cursor loaded up to 64 at once on all cores.
+  The merge took 2.2 to 2.4 s against 2.2 to 2.6 on 2 cores, and 2.5 to 2.7 against 2.2 to 2.7 on 8, with more CPU on 8 (3 runs each).
+  It was dropped uncommitted.
+- **Wider nodes for pending edits**, degree 32 for 8, once an editor has overflowed. A million rising puts alone take 270 to 282 ms against
+  299 to 323 (6 runs), so it stayed. But it was meant for UPDATE, where 35 ms is lost in the noise: the new build was slower in 5 of those 8 pairs.
+- **UPDATE** has no other plain waste. Of 1.1 s on its one core, 0.39 is SQLite, mostly copying each key and row in as blobs, and 0.29 the pending edits.
+- **The indexed join** spends three quarters of its CPU loading leaves, for 54,000 scattered rows and their parents. It was left alone:
+  0.53 to 0.55 s with either build, against 0.39 to 0.47 for `sqlite3` (3 runs, 2 cores).
+
 ## Suspects that were left alone
 
 - **Clone.** Indexes are built only after the download, but on 2 cores all that follows it is 14 s after 293 s of link: 4.6%. Overlapping the
@@ -64,9 +96,9 @@ commands, whose live heap has no such bound, and where the collector would then 
 
 ## Gaps that remain
 
-- **A million neighbours:** UPDATE is 2.1 to 2.5 times `sqlite3`'s, and a merge in which both sides changed them all is 4.2 to 4.9. That merge
-  makes four passes, one after another, each fed by one core: merging the rows (1.9 s of a 6.7 s profile on the shared machine), checking constraints,
-  recording its edits, and replaying them as a proof. The next step is to merge ranges of keys side by side.
+- **A million neighbours:** UPDATE is 2.1 to 2.5 times `sqlite3`'s (quiet), and a merge in which both sides changed them all is 2.6 to 2.7 (shared).
+  That merge makes four passes, one after another, each fed by one core: merging the rows (1.2 s of 2.6), checking constraints,
+  recording its edits, and replaying them as a proof. So 8 cores gain little. The next step is to merge ranges of keys side by side.
 - **GROUP BY into 2.4 million groups** is 1.4 to 1.6, and no faster on 8 cores than on 2: each group still passes through SQLite, on one core.
 - **A one-cell merge** on 8 cores is 8.5 start-ups, against 5.7 on 2. Not profiled. The indexed join on 2 cores is 2.04 against a goal of 2.
 - **A merge whose base is 100,000 syncs old** takes 6 s. Commits have heights but no pointers that skip, so those since the base are all walked,
