@@ -106,7 +106,7 @@ func findPorts(s *server, first string, nodes int) ([]string, error) {
 		} else if base.Port != 0 {
 			want.Port += i
 		}
-		ln, err := s.open(want.String())
+		ln, err := openSteady(s, want)
 		if err != nil {
 			return nil, err
 		}
@@ -114,6 +114,26 @@ func findPorts(s *server, first string, nodes int) ([]string, error) {
 		addrs[i] = ln.Addr().String()
 	}
 	return addrs, nil
+}
+
+// The ports from which a cluster chooses. They are below those that systems hand out to connections and to
+// listeners on port 0, so that none is taken before its node has started, or while it is down.
+const firstSteadyPort, steadyPorts = 20000, 12000
+
+// openSteady listens on addr, or for port 0 on a free steady port. Each process
+// starts its search elsewhere, so that clusters can start side by side.
+func openSteady(s *server, addr net.TCPAddr) (ln net.Listener, err error) {
+	if addr.Port != 0 {
+		return s.open(addr.String())
+	}
+	const stride, tries = 2*cluster.MaxNodes + 5, 1000
+	for i := range tries {
+		addr.Port = firstSteadyPort + (os.Getpid()%steadyPorts*stride+i)%steadyPorts
+		if ln, err = s.open(addr.String()); err == nil {
+			break
+		}
+	}
+	return ln, err
 }
 
 // supervise runs the nodes until ctx ends or all have died.

@@ -35,14 +35,14 @@ var nextPort struct {
 	offset int
 }
 
-// steadyAddress returns a free port below the range that the system hands
-// out, so that nothing takes it while its node is down.
+// steadyAddress returns a free port below those that the system and bucket
+// cluster hand out, so that nothing takes it while its node is down.
 func steadyAddress() string {
 	nextPort.Lock()
 	defer nextPort.Unlock()
 	for {
 		nextPort.offset++
-		addr := fmt.Sprint("127.0.0.1:", 12000+(os.Getpid()*101+nextPort.offset)%20000)
+		addr := fmt.Sprint("127.0.0.1:", 12000+(os.Getpid()*101+nextPort.offset)%(firstSteadyPort-12000))
 		if ln, err := net.Listen("tcp", addr); err == nil && ln.Close() == nil {
 			return addr
 		}
@@ -179,4 +179,15 @@ func (r *rig) settled(nodes ...int) {
 		}
 		return len(copies) == r.gauge(nodes[0], "objects")
 	})
+}
+
+func TestClusterChoosesPortsThatTheSystemDoesNotHandOut(t *testing.T) {
+	seen := map[int]bool{}
+	for _, addr := range must.Get(findPorts(&server{}, "127.0.0.1:0", 5)) {
+		port := must.Get(net.ResolveTCPAddr("tcp", addr)).Port
+		if port < 1024 || port >= 32768 || seen[port] {
+			t.Errorf("chose %s, after %v", addr, seen)
+		}
+		seen[port] = true
+	}
 }
