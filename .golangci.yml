@@ -48,37 +48,37 @@ linters:
           files: ["**/internal/store/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/disk, tabletrail/internal/progress, tabletrail/internal/wire]
+          allow: [tabletrail/internal/chunk, tabletrail/internal/disk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/wire]
         tree:
           files: ["**/internal/tree/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/wire]
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/wire]
         table:
           files: ["**/internal/table/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/sqltext,
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/sqltext,
             tabletrail/internal/value, tabletrail/internal/wire, tabletrail/internal/tree, tabletrail/internal/table]
         history:
           files: ["**/internal/history/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/sqltext,
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/sqltext,
             tabletrail/internal/value, tabletrail/internal/wire, tabletrail/internal/tree, tabletrail/internal/table,
             tabletrail/internal/history]
         merge:
           files: ["**/internal/merge/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/sqltext,
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/sqltext,
             tabletrail/internal/value, tabletrail/internal/wire, tabletrail/internal/tree, tabletrail/internal/table,
             tabletrail/internal/history, tabletrail/internal/merge]
         repo:
           files: ["**/internal/repo/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/sqltext,
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/sqltext,
             tabletrail/internal/value, tabletrail/internal/wire, tabletrail/internal/tree, tabletrail/internal/table,
             tabletrail/internal/history, tabletrail/internal/merge, tabletrail/internal/disk, tabletrail/internal/store,
             tabletrail/internal/repo]
@@ -86,12 +86,12 @@ linters:
           files: ["**/internal/bucket/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/disk, tabletrail/internal/progress, tabletrail/internal/bucket]
+          allow: [tabletrail/internal/disk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/bucket]
         remote:
           files: ["**/internal/remote/**", "!$test"]
           list-mode: lax
           deny: *module
-          allow: [tabletrail/internal/chunk, tabletrail/internal/progress, tabletrail/internal/sqltext,
+          allow: [tabletrail/internal/chunk, tabletrail/internal/pause, tabletrail/internal/progress, tabletrail/internal/sqltext,
             tabletrail/internal/value, tabletrail/internal/wire, tabletrail/internal/tree, tabletrail/internal/table,
             tabletrail/internal/history, tabletrail/internal/merge, tabletrail/internal/disk, tabletrail/internal/store,
             tabletrail/internal/repo, tabletrail/internal/bucket, tabletrail/internal/remote]
