@@ -46,6 +46,11 @@ These are read off traces, not measured apart. The slowest 1% are those that mee
 - That "ask for the lead when neglected" was a harmless safety net. Under overload everyone is neglected at once.
 - That the late laptops' extra seconds were local cleanup. It was the joining of packs, and only laptops that had cloned over a network had it, so one machine never showed it.
 
+## Against the baseline
+
+Timed alternately on one quiet machine, the baseline saved 19 to 21 of 300 laptops within 45 s each, and this version all 300 with a p99 of 2.3 to 2.6 s. It is worse in one way: a laptop makes five times the requests,
+one for each pack that it is behind. Cleanup's joining cuts that; with it in a loop the median fell from 205 to 75.
+
 ## What is left
 
 The lander is one core's worth of serial work: lookups for one ticket after another, and no merging while its swap is in flight. By arithmetic it saturates below 100 syncs a second, where the big storm brings 20.
