@@ -46,7 +46,7 @@ var rules = []rule{
 	{"retry-unmoved", []patch{{"remote/batch.go", " || slices.ContainsFunc(rec.moves, touches)",
 		" || false && slices.ContainsFunc(rec.moves, touches)"}}},
 	{"running-base", []patch{{"merge/merger.go", "m.known.Add(theirs)\n", ""}}},
-	{"review-removal", []patch{{"remote/review.go", "slices.ContainsFunc(gained, func(c *history.Commit) bool { return c.Hash == refs[name] })",
+	{"review-removal", []patch{{"remote/review.go", "among(gained, refs[name])",
 		"len(gained) > 0"}}},
 	// Cleanup.
 	{"unique-names", []patch{{"remote/upload.go", "fileName: fileName{epoch, h.newID()}, size",
@@ -84,5 +84,5 @@ var plainRules = []rule{
 	{"same-identity", []patch{{"remote/host.go", "case v.generation == 0 || v.identity == h.identity:", "case !slices.Contains(v.former, h.identity) && h.identity != id{}:"}}},
 	{"probe", []patch{{"remote/swap.go", "return next, h.probe(ctx)", "return next, nil"}}},
 	{"expiry", []patch{{"remote/inbox.go", "return listing.Now.Sub(f.Modified) <= ticketLife", "return true"}}},
-	{"review-advances", []patch{{"remote/review.go", "slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == refs[name] })", "false"}}},
+	{"review-advances", []patch{{"remote/review.go", "among(commits, refs[name])", "false"}}},
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,7 +106,7 @@ func (b *batch) admit(e entry, onHost *history.Ancestry) (branch string, tip *hi
 	}
 	asked, err := history.LoadRefs(b.repo.Store, last)
 	if err != nil || len(asked) != 1 || history.CheckName(asked.Names()[0]) != nil {
-		return "", nil, firstError(err, errors.New("it names no branch"))
+		return "", nil, cmp.Or(err, errors.New("it names no branch"))
 	}
 	branch = asked.Names()[0]
 	if tip, err = g.Load(asked[branch]); err != nil {
@@ -113,11 +114,11 @@ func (b *batch) admit(e entry, onHost *history.Ancestry) (branch string, tip *hi
 	}
 	commits, err := onHost.Missing(tip)
 	if err != nil || history.Weigh(commits) > history.Bulk {
-		return "", nil, firstError(err, errors.New("it changes too many rows"))
+		return "", nil, cmp.Or(err, errors.New("it changes too many rows"))
 	}
 	for h, err := range contentsOf(g, commits) {
 		if err != nil || !packed[h] {
-			return "", nil, firstError(err, fmt.Errorf("its pack lacks chunk %s", h))
+			return "", nil, cmp.Or(err, fmt.Errorf("its pack lacks chunk %s", h))
 		}
 	}
 	for _, c := range commits {
@@ -178,7 +179,7 @@ func (b *batch) review(shared string, commits []*history.Commit) (string, error)
 	name, tip := reviewBranch(b.refs, shared, commits), commits[len(commits)-1].Hash
 	for wanted, n := name, 2; ; n++ {
 		head, taken := b.refs[name]
-		if !taken || slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == head }) {
+		if !taken || among(commits, head) {
 			b.refs[name] = tip
 			return name, nil
 		}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"encoding/hex"
 	"maps"
 	"sync"
@@ -79,7 +80,7 @@ func loadEarly(store chunk.Reader, h chunk.Hash) (linked [][]byte, err error) {
 	for r.More() {
 		linked = append(linked, r.Raw(r.Count()))
 	}
-	return linked, firstError(err, r.End("a pack that was fetched before"))
+	return linked, cmp.Or(err, r.End("a pack that was fetched before"))
 }
 
 // awaitPack calls next, and saves what has been fetched whenever that is due, also while one slow pack holds up the rest.

@@ -92,7 +92,7 @@ func (s *syncer) lead(ctx context.Context) error {
 			busyAt, onEnd = time.Now(), onEnd+1
 		case idle > 0 || s.inbox.expecting() && time.Since(busyAt) < landerLife:
 			waited := time.Now()
-			if err = s.awaitTickets(ctx, max(idle, leastPoll)); time.Since(waited) > s.roundTrip() {
+			if err = await(ctx, s.inbox.arrived, max(idle, leastPoll)); time.Since(waited) > s.roundTrip() {
 				onEnd = 0
 			}
 		default:
@@ -101,18 +101,6 @@ func (s *syncer) lead(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-func (s *syncer) awaitTickets(ctx context.Context, most time.Duration) error {
-	timer := time.NewTimer(most)
-	defer timer.Stop()
-	select {
-	case <-s.inbox.arrived:
-	case <-timer.C:
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (h *Host) advance(ctx context.Context, v *view, refs history.Refs, ref stri
 		return nil, err
 	}
 	if forward, err := g.IsAncestor(head, tip); !forward {
-		return nil, firstError(err, fmt.Errorf("%w: %s/%s has commits that this branch lacks; run sync, or pull first", ErrNotFastForward, h.name, ref))
+		return nil, cmp.Or(err, fmt.Errorf("%w: %s/%s has commits that this branch lacks; run sync, or pull first", ErrNotFastForward, h.name, ref))
 	}
 	return append(moves, closeReviews(refs, ref, gained)...), nil
 }
@@ -110,7 +111,7 @@ func (h *Host) Delete(ctx context.Context, branch string) (moved bool, err error
 			return nil, fmt.Errorf("%w: %s/%s has moved since it was last fetched; fetch, and look at it again", ErrNotFastForward, h.name, branch)
 		case strings.HasPrefix(branch, ReviewPrefix):
 			if merged, err := h.reviewed(ctx, v, refs, branch); !merged {
-				return nil, firstError(err, fmt.Errorf("%s holds work that waits for review; it goes by itself once 'tabletrail review' has merged it", branch))
+				return nil, cmp.Or(err, fmt.Errorf("%s holds work that waits for review; it goes by itself once 'tabletrail review' has merged it", branch))
 			}
 		}
 		return &record{moves: []move{{ref: branch}, {hiddenPrefix + seen.String(), seen}}}, nil
@@ -235,9 +236,9 @@ func (h *Host) pushed(ctx context.Context, own *record) {
 		}
 	}
 	if h.mirror.fetched.generation < own.generation {
-		err = firstError(err, h.applyAhead(own))
+		err = cmp.Or(err, h.applyAhead(own))
 	}
-	if err = firstError(h.remember(), err); err != nil {
+	if err = cmp.Or(h.remember(), err); err != nil {
 		h.options.Trace("noting the push: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -146,7 +147,7 @@ func (h *Host) unlessMoved(ctx context.Context, m *manifest, f file, err error) 
 	}
 	v, lookErr := h.look(ctx)
 	if lookErr != nil || v.rewrites != m.rewrites {
-		return firstError(lookErr, err)
+		return cmp.Or(lookErr, err)
 	}
 	return fmt.Errorf("%w: %s is not on the host", chunk.ErrMissing, f.fileName)
 }

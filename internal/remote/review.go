@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"tabletrail/internal/chunk"
 	"tabletrail/internal/history"
 	"tabletrail/internal/merge"
 	"tabletrail/internal/repo"
@@ -34,7 +35,7 @@ func Reviews(branches history.Refs, shared string) []string {
 // the review branch that they descend from if there is one, else a new one named for their author.
 func reviewBranch(refs history.Refs, shared string, commits []*history.Commit) string {
 	for _, name := range Reviews(refs, shared) {
-		if slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == refs[name] }) {
+		if among(commits, refs[name]) {
 			return name
 		}
 	}
@@ -53,9 +54,14 @@ func reviewBranch(refs history.Refs, shared string, commits []*history.Commit) s
 // branch gains.
 func closeReviews(refs history.Refs, shared string, gained []*history.Commit) (moves []move) {
 	for _, name := range Reviews(refs, shared) {
-		if slices.ContainsFunc(gained, func(c *history.Commit) bool { return c.Hash == refs[name] }) {
+		if among(gained, refs[name]) {
 			moves = append(moves, move{ref: name})
 		}
 	}
 	return moves
+}
+
+// among reports whether one of the commits has this hash.
+func among(commits []*history.Commit, h chunk.Hash) bool {
+	return slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == h })
 }

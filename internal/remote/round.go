@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -98,7 +99,7 @@ func (s *syncer) decideAll(ctx context.Context, v *view, b *batch, tickets []ent
 			break
 		}
 	}
-	if err := firstError(context.Cause(ctx), b.seal(ctx, s.sign())); err != nil {
+	if err := cmp.Or(context.Cause(ctx), b.seal(ctx, s.sign())); err != nil {
 		if ctx.Err() == nil && slices.ContainsFunc(tickets, func(e entry) bool { return !e.unfit }) {
 			s.options.Trace("merging a batch: %v", err)
 			return errBatch
@@ -173,7 +174,7 @@ func (s *syncer) publish(ctx context.Context, v *view, rec *record, next lander)
 		return sleep(ctx, leastPoll)
 	case errors.Is(err, bucket.ErrThrottled):
 		s.contended = true
-		return firstError(sleep(ctx, s.upTo(leastPoll+s.roundTrip())), s.poll(ctx, false))
+		return cmp.Or(sleep(ctx, s.upTo(leastPoll+s.roundTrip())), s.poll(ctx, false))
 	case err != nil:
 		return err
 	case !slices.ContainsFunc(newer.tail, func(r *record) bool { return r.id == rec.id }):

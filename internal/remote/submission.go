@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -106,7 +107,7 @@ func (s *syncer) absorb(ctx context.Context, own *submission, refs history.Refs,
 		return err
 	}
 	bases, err := g.Ancestry(head).Bases(own.tip, own.asked)
-	if err != nil || slices.ContainsFunc(bases, func(c *history.Commit) bool { return c.Hash == hash }) {
+	if err != nil || among(bases, hash) {
 		return err
 	}
 	if held, err := g.IsAncestor(own.asked, head); held || err != nil {
@@ -150,7 +151,7 @@ func (n *notice) keepUp(ctx context.Context, h *Host, name string) {
 	n.writing = start(func() (struct{}, error) {
 		err := h.bucket.Put(ctx, name, nil)
 		h.options.Trace("posted %s: %v", name, err)
-		return struct{}{}, firstError(err, h.remove(ctx, stale))
+		return struct{}{}, cmp.Or(err, h.remove(ctx, stale))
 	})
 }
 

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,7 +118,7 @@ func (h *Host) Sync(ctx context.Context, o SyncOptions) (Report, error) {
 		err = h.update(context.WithoutCancel(ctx), w.Branch, head, s.sign())
 	}
 	s.end(cancel)
-	report.Behind, report.Head, report.SwapsTried = firstError(err, h.finish(nil, err)), h.mirror.refs[w.Branch], h.swaps
+	report.Behind, report.Head, report.SwapsTried = cmp.Or(err, h.finish(nil, err)), h.mirror.refs[w.Branch], h.swaps
 	return report, nil
 }
 
@@ -300,7 +301,7 @@ func (s *syncer) follow(ctx context.Context, branch string, build bool) (*histor
 	})
 	// The manifest is still read now and then, to notice a lander that stalls.
 	for err := error(nil); err == nil && s.passing.running() && s.observe().lander.id != (id{}); {
-		if err = s.await(ctx, 2*s.roundTrip()+leastPoll); err == nil && s.passing.running() {
+		if err = await(ctx, s.passing.ended(), 2*s.roundTrip()+leastPoll); err == nil && s.passing.running() {
 			err = s.poll(ctx, false)
 		}
 	}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,14 +57,14 @@ func (h *Host) updateCurrent(ctx context.Context, w *repo.Work, head *history.Co
 	if w.Data = committed; behind {
 		err = w.MoveTo(ctx, head)
 	} else if outcome, failed := w.MergeIn(ctx, head, source, who); failed != nil || outcome.Conflicts > 0 {
-		err = firstError(failed, clash)
+		err = cmp.Or(failed, clash)
 	}
 	if err != nil || !dirty {
 		return err
 	}
 	result, err := merge.Apply(ctx, h.repo.Graph, merge.Version{Data: &committed}, merge.Version{Data: &w.Data}, merge.Version{Data: &edited}, source)
 	if err != nil || result.Conflicts > 0 {
-		return firstError(err, clash)
+		return cmp.Or(err, clash)
 	}
 	w.Data = result.Data
 	return nil

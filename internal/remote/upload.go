@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -55,7 +56,7 @@ func (h *Host) pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], ep
 			data, err = h.repo.Store.Get(name)
 		}
 		if err != nil || ctx.Err() != nil {
-			return p, firstError(group.Wait(), err, context.Cause(ctx))
+			return p, cmp.Or(group.Wait(), err, context.Cause(ctx))
 		}
 		if len(contents) >= packTarget {
 			if task == nil {
@@ -78,7 +79,7 @@ func (h *Host) pack(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], ep
 	if len(contents) > 0 {
 		p.rest, err = encodePack(contents)
 	}
-	err = firstError(group.Wait(), err)
+	err = cmp.Or(group.Wait(), err)
 	for _, f := range sent {
 		p.files = append(p.files, *f)
 	}
@@ -102,13 +103,4 @@ func (h *Host) ship(ctx context.Context, commits []*history.Commit, epoch uint64
 		return p, err
 	}
 	return h.send(ctx, p, epoch, maxInline)
-}
-
-func firstError(errs ...error) error {
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -129,7 +130,7 @@ func (a *audit) enterChecked(rec *record, faults []error) error {
 		linked, err := a.putLeaves(rec.inline, fmt.Sprint("the pack in record ", rec.generation))
 		if damaged(err) {
 			faults = append(faults, err)
-		} else if err = firstError(err, a.putAll(linked)); err != nil {
+		} else if err = cmp.Or(err, a.putAll(linked)); err != nil {
 			return err
 		}
 	}
@@ -185,7 +186,7 @@ func (a *audit) checkMoves(rec *record, before history.Refs) error {
 				return err
 			}
 			a.Damage = append(a.Damage, fmt.Errorf("record %d: %w: %s leaves commit %s behind", rec.generation,
-				firstError(err, chunk.ErrCorrupt), m.ref, old.Short()))
+				cmp.Or(err, chunk.ErrCorrupt), m.ref, old.Short()))
 		}
 	}
 	return nil

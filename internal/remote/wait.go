@@ -10,10 +10,11 @@ import (
 const (
 	// leastPoll is the shortest time between two reads of the manifest or of the inbox.
 	leastPoll = 40 * time.Millisecond
-	// soloWait is how long a laptop catches up before it also asks others to land its work. A host is quiet if it has
-	// had no swap for quietAfter; on any other the laptop waits no longer than catching up takes without the network.
+	// quietAfter is how long after its last swap a host counts as quiet.
 	quietAfter = 4 * time.Second
-	soloWait   = 400 * time.Millisecond
+	// soloWait is how long a laptop on a quiet host catches up before it also asks others to land its work. On any
+	// other it waits no longer than catching up takes without the network.
+	soloWait = 400 * time.Millisecond
 	// neglect is how long a ticket may go undecided, while a lander swaps, before its owner asks for the lead.
 	neglect = time.Minute
 	// quickPass is a pass of catching up so short that the laptop counts as caught up.
@@ -118,7 +119,7 @@ func (s *syncer) pursue(ctx context.Context, own *submission, v *view, waited ti
 	case wantLead && ready:
 		s.keepOffer(ctx)
 	case !busy:
-		return s.await(ctx, solo-waited)
+		return await(ctx, s.passing.ended(), solo-waited)
 	}
 	return s.poll(ctx, !wantLead)
 }
@@ -199,12 +200,12 @@ func (s *syncer) build(ctx context.Context, refs history.Refs, branch string) (*
 	return head, err
 }
 
-// await waits for the pass to end, for at most d.
-func (s *syncer) await(ctx context.Context, d time.Duration) error {
+// await waits for an event, for at most d.
+func await(ctx context.Context, event <-chan struct{}, d time.Duration) error {
 	timer := time.NewTimer(max(d, time.Millisecond))
 	defer timer.Stop()
 	select {
-	case <-s.passing.ended():
+	case <-event:
 	case <-timer.C:
 	case <-ctx.Done():
 		return context.Cause(ctx)
