@@ -55,7 +55,7 @@ func (s *step) parentsFirst() (order []*tablePlan) {
 // cascadesTo returns a table's foreign keys that follow their parents.
 func (s *step) cascadesTo(p *tablePlan) (links []*table.Link) {
 	for _, link := range s.merged.Catalog().Links() {
-		if rowops.Cascades(link) && link.Child.Name == p.layout.Name {
+		if rowops.Cascades(link) && link.Child.Name == p.Layout.Name {
 			links = append(links, link)
 		}
 	}
@@ -113,13 +113,13 @@ func (f *cascader) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return f.merged.RecordMoves(f.plan.layout, f.plan.keyChanges...)
+	return f.merged.RecordMoves(f.plan.Layout, f.plan.keyChanges...)
 }
 
 // moveChildren collects all the rows that must follow a parent, and removes them before it places any, since one may
 // need the key of another.
 func (f *cascader) moveChildren(ctx context.Context) (err error) {
-	if f.rows, err = f.merged.Table(f.plan.layout.Name); err != nil {
+	if f.rows, err = f.merged.Table(f.plan.Layout.Name); err != nil {
 		return err
 	}
 	contested, err := f.followInConflicts()
@@ -166,7 +166,7 @@ func (f *cascader) follow(side Side, row rowops.Row, wrote func(*table.Link) boo
 	if len(f.parents[side]) == 0 || row.Data == nil {
 		return row, nil
 	}
-	values, err := rowops.Decode(f.plan.layout, row.Key, row.Data)
+	values, err := rowops.Decode(f.plan.Layout, row.Key, row.Data)
 	if err != nil {
 		return row, err
 	}

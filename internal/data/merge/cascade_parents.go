@@ -21,12 +21,12 @@ type parentLookup struct {
 
 // parentLookups returns the lookups that may concern a side's rows of a table.
 func (s *step) parentLookups(ctx context.Context, child *tablePlan, side Side) (lookups []parentLookup, err error) {
-	if child.sides[side] == nil || child.clashes&record.OfWhole != 0 || child.only == side.Other() {
+	if child.Sides[side] == nil || child.Clashes&record.OfWhole != 0 || child.Only == side.Other() {
 		return nil, nil
 	}
 	for _, link := range s.cascadesTo(child) {
 		parent := s.planOf(link.Target)
-		if slices.Contains(parent.sides[:], nil) || parent.clashes&record.OfWhole != 0 {
+		if slices.Contains(parent.Sides[:], nil) || parent.Clashes&record.OfWhole != 0 {
 			continue
 		}
 		r := parentLookup{link: link}
@@ -108,7 +108,7 @@ func (p *tablePlan) hasMovedKeys(side Side) bool {
 // lookupByValue is for a link to other unique columns, whose changes are ordinary edits.
 func (s *step) lookupByValue(ctx context.Context, parent *tablePlan, link *table.Link, side Side) (func([]value.Value) ([]value.Value, error), error) {
 	if side == Theirs {
-		if changes, err := s.changesOf(ctx, s.planOf(link.Child), Theirs); changes.rows == nil || err != nil {
+		if changes, err := s.changesOf(ctx, s.planOf(link.Child).Table, Theirs); changes.Rows == nil || err != nil {
 			return nil, err // our changes, which may be many, need not be read
 		}
 	}

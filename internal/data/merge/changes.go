@@ -5,32 +5,15 @@ import (
 	"context"
 	"iter"
 
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
 
-// sideChanges are what one side did to the rows of a table that it has, in that side's layout.
-type sideChanges struct {
-	// rows is nil if there are surely none.
-	rows tree.Changes
-	// replaced says that the base's rows don't fit the side's key, so that every row counts as new.
-	replaced bool
-}
-
-func noChanges(func(tree.Change, error) bool) {}
-
-func (c sideChanges) all() tree.Changes {
-	if c.rows == nil {
-		return noChanges
-	}
-	return c.rows
-}
-
 // changesOf returns what a side did to a table. For ours that can be all that happened since an old base, so the
 // common paths don't ask.
-func (s *step) changesOf(ctx context.Context, p *tablePlan, side Side) (changes sideChanges, err error) {
-	l := p.sides[side]
+func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (changes definitions.Changes, err error) {
+	l := p.Sides[side]
 	if l == nil {
 		return changes, nil
 	}
@@ -53,7 +36,7 @@ func (s *step) changesOf(ctx context.Context, p *tablePlan, side Side) (changes 
 	}
 	for _, t := range s.deltas[side].Tables {
 		if t.To != nil && t.To.Name == l.Name {
-			changes = sideChanges{rows: t.Rows, replaced: t.From == nil && p.sides[Base] != nil}
+			changes = definitions.Changes{Rows: t.Rows, Replaced: t.From == nil && p.Sides[Base] != nil}
 		}
 	}
 	if joined && len(s.sources) > 0 {
@@ -61,24 +44,24 @@ func (s *step) changesOf(ctx context.Context, p *tablePlan, side Side) (changes 
 		if err != nil {
 			return changes, err
 		}
-		changes.rows = chain(changes.all(), tree.Diff(s.start.At(s.start.Catalog.Position(l.Name)).Rows, now))
+		changes.Rows = chain(changes.All(), tree.Diff(s.start.At(s.start.Catalog.Position(l.Name)).Rows, now))
 	}
 	return changes, nil
 }
 
 // mergedChanges returns a side's changes to a table in the merged layout.
 func (s *step) mergedChanges(ctx context.Context, p *tablePlan, side Side) (tree.Changes, error) {
-	if p.materialize {
-		return tree.Diff(p.materialized[Base], p.materialized[side]), nil
+	if p.Materialize {
+		return tree.Diff(p.Materialized[Base], p.Materialized[side]), nil
 	}
-	changes, err := s.changesOf(ctx, p, side)
-	if changes.rows == nil || err != nil {
-		return noChanges, err
+	changes, err := s.changesOf(ctx, p.Table, side)
+	if changes.Rows == nil || err != nil {
+		return changes.All(), err
 	}
-	if p.sides[side] == p.layout {
-		return changes.rows, nil
+	if p.Sides[side] == p.Layout {
+		return changes.Rows, nil
 	}
-	return rowops.ConvertChanges(p.converter(side), changes.rows), nil
+	return rowops.ConvertChanges(p.Converter(side), changes.Rows), nil
 }
 
 // chain returns the net effect of two sets of changes, one made after the other.
@@ -136,25 +119,4 @@ func (l *lookahead) yieldJoined(earlier tree.Change, yield func(tree.Change, err
 		l.advance()
 	}
 	return true
-}
-
-// anyChange reports whether test holds for one of a side's changes to a table. A row that isn't there is nil.
-func (s *step) anyChange(ctx context.Context, p *tablePlan, side Side, test func(was, now *table.Row) bool) (bool, error) {
-	changes, err := s.changesOf(ctx, p, side)
-	if changes.rows == nil || err != nil {
-		return false, err
-	}
-	reader := rowops.NewChangeReader(p.sides[side])
-	for change, err := range changes.rows {
-		was, now, err := reader.Read(change, err)
-		if err != nil || test(was, now) {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
-// changedRows reports whether a side changed any row of a table.
-func (s *step) changedRows(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	return s.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
 }

@@ -18,7 +18,7 @@ func (s *step) checkConstraints(ctx context.Context) error {
 	for _, p := range s.plans {
 		changes, err := s.writes(ctx, p)
 		if err == nil && changes != nil {
-			err = rowops.CheckChanges(ctx, s.merged, p.layout.Name, changes, report)
+			err = rowops.CheckChanges(ctx, s.merged, p.Layout.Name, changes, report)
 		}
 		if err != nil {
 			return err
@@ -41,11 +41,11 @@ func (s *step) uncheckedTables() []*table.Layout {
 	merged := s.merged.Catalog()
 	tables := schemaops.StricterTables(s.catalogs[Ours], merged)
 	for _, p := range s.plans {
-		startedAsOurs := p.only != Theirs && !p.materialize && (!p.rekeyed || !s.oursRekeyed)
+		startedAsOurs := p.Only != Theirs && !p.Materialize && (!p.Rekeyed || !s.oursRekeyed)
 		if startedAsOurs {
 			continue
 		}
-		l := merged.Table(p.layout.Name)
+		l := merged.Table(p.Layout.Name)
 		tables = append(tables, l)
 		for _, link := range merged.Links() {
 			if link.Target == l || link.Broken != nil {
@@ -64,11 +64,11 @@ func (s *step) writes(ctx context.Context, p *tablePlan) (tree.Changes, error) {
 	if !p.rewritten {
 		return rowops.ListChanges(p.written...), nil
 	}
-	was, err := rowops.TreeOf(ctx, s.unmerged, p.layout.Name)
+	was, err := rowops.TreeOf(ctx, s.unmerged, p.Layout.Name)
 	if err != nil {
 		return nil, err
 	}
-	now, err := rowops.TreeOf(ctx, s.merged, p.layout.Name)
+	now, err := rowops.TreeOf(ctx, s.merged, p.Layout.Name)
 	return tree.Diff(was, now), err
 }
 
@@ -76,25 +76,25 @@ func (s *step) writes(ctx context.Context, p *tablePlan) (tree.Changes, error) {
 // Where a table wasn't merged row by row there are no such changes to go by, and all its rows are checked.
 func (s *step) checkOurs(ctx context.Context, p *tablePlan, report table.Report) error {
 	plans := []*tablePlan{p}
-	whole := !p.regular()
+	whole := !p.Regular()
 	for _, link := range s.merged.Catalog().Links() {
-		if link.Child.Name != p.layout.Name {
+		if link.Child.Name != p.Layout.Name {
 			continue
 		}
-		whole = whole || link.Broken != nil || !s.planOf(link.Target).regular()
+		whole = whole || link.Broken != nil || !s.planOf(link.Target).Regular()
 		if !whole {
 			plans = append(plans, s.planOf(link.Target))
 		}
 	}
 	if whole {
-		return rowops.CheckTable(ctx, s.merged, p.layout.Name, report)
+		return rowops.CheckTable(ctx, s.merged, p.Layout.Name, report)
 	}
 	for _, changed := range plans {
 		changes, err := s.mergedChanges(ctx, changed, Ours)
 		if err != nil {
 			return err
 		}
-		rows, err := s.merged.Table(changed.layout.Name)
+		rows, err := s.merged.Table(changed.Layout.Name)
 		if err != nil {
 			return err
 		}
@@ -102,7 +102,7 @@ func (s *step) checkOurs(ctx context.Context, p *tablePlan, report table.Report)
 			return err
 		}
 	}
-	return s.checkKeptRows(ctx, p.layout.Name, report)
+	return s.checkKeptRows(ctx, p.Layout.Name, report)
 }
 
 // checkKeptRows checks our rows under the keys of a swap that clashes. Ours need not have changed them, and they stay

@@ -14,8 +14,8 @@
 //  1. Find the base (base.go). Several nearest ancestors are merged into a virtual one, in which whatever clashes is
 //     unknown: it equals nothing, so both sides count as having changed it. What both sides did as one act, such as the
 //     same revert, import or decision, is then done in the base too, so that it counts once (base_*.go).
-//  2. If one side gave a table a new key, convert the other two versions to it (newkey*.go).
-//  3. Merge the catalogs into a plan for each table (schema_*.go, from schema_tables.go).
+//  2. If one side gave a table a new key, convert the other two versions to it (newkey.go).
+//  3. Merge the catalogs into a plan for each table (package definitions).
 //  4. For each row that theirs changed, look ours up and merge the cells (rows*.go).
 //  5. Merge the rows whose keys changed. Commits record such moves (moves_history.go, moves_trail.go). The keys that
 //     they tie together are merged as a group (moves_groups.go, moves_merge.go, moves_swaps.go), and children follow

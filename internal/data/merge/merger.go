@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
@@ -27,7 +28,7 @@ type Merger struct {
 	// virtual holds the virtual bases made so far, by the commits that they join.
 	virtual map[string]Version
 	// converted holds the bases' tables that were given a new key.
-	converted map[conversion]table.Table
+	converted definitions.Conversions
 
 	// editor and conflicts hold the merge of all the sources so far.
 	editor    *table.Editor
@@ -92,7 +93,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		known:     g.Ancestry(),
 		virtual:   map[string]Version{},
 		former:    map[table.ID]*formerRows{},
-		converted: map[conversion]table.Table{},
+		converted: definitions.Conversions{},
 		editor:    data.Edit(),
 		conflicts: record.NewLedger(g.Env),
 	}, nil

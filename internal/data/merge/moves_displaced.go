@@ -31,7 +31,7 @@ type dependant struct {
 func (s *step) mayStrandChildren(p *tablePlan) bool {
 	return len(s.moves[Ours]) > 0 && slices.ContainsFunc(s.catalogs[Theirs].Links(), func(link *table.Link) bool {
 		isChild := func(t table.TableDelta) bool { return t.To != nil && t.To.ID == link.Child.ID }
-		return link.Broken == nil && p.sides[Theirs] != nil && link.Target.ID == p.sides[Theirs].ID && slices.ContainsFunc(s.deltas[Theirs].Tables, isChild)
+		return link.Broken == nil && p.Sides[Theirs] != nil && link.Target.ID == p.Sides[Theirs].ID && slices.ContainsFunc(s.deltas[Theirs].Tables, isChild)
 	})
 }
 
@@ -103,7 +103,7 @@ func (r *rowMerger) retakenKeys(theirs *moveTrail) (map[string]bool, error) {
 // findDependants notes a side's dependants by one link. A row that it only edited is one if the other side removed it.
 func (r *rowMerger) findDependants(ctx context.Context, link *table.Link, side Side, atRisk func([]byte) (bool, error)) error {
 	child := r.planOf(link.Child)
-	if child.sides[side] == nil || child.clashes&record.OfWhole != 0 || child.only == side.Other() {
+	if child.Sides[side] == nil || child.Clashes&record.OfWhole != 0 || child.Only == side.Other() {
 		return nil
 	}
 	groups := r.plan.groups
@@ -118,7 +118,7 @@ func (r *rowMerger) findDependants(ctx context.Context, link *table.Link, side S
 		return err
 	}
 	var others map[string]tree.Change
-	if child.only == Base {
+	if child.Only == Base {
 		others, err = r.changesThat(ctx, child, side.Other(), func(c tree.Change) (bool, error) { return found[string(c.Key)].New != nil, nil })
 	}
 	for _, key := range slices.Sorted(maps.Keys(found)) {

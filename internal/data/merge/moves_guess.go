@@ -159,7 +159,7 @@ func (g *moveGuesser) collect(ctx context.Context, side Side, batch []rowVersion
 			return err
 		}
 	}
-	if some && !g.plan.realigned(side) {
+	if some && !g.plan.Realigned(side) {
 		g.deleted[side], err = g.plainDeletes(ctx, side, batch)
 	}
 	return err
@@ -177,7 +177,7 @@ func (g *moveGuesser) countRemoved(side Side, row rowops.Row) error {
 
 // consider reports whether a new row is a candidate. One that is known to have moved there from elsewhere is none.
 func (g *moveGuesser) consider(side Side, row rowops.Row) (found bool, err error) {
-	g.hasUnmatchedRows[side] = g.plan.realigned(side)
+	g.hasUnmatchedRows[side] = g.plan.Realigned(side)
 	like, err := g.likeness(row)
 	if err != nil {
 		return false, err
@@ -275,7 +275,7 @@ func (g *moveGuesser) addDeleteConflict(row rowVersions, guessed [3]rowops.Row) 
 			c.Sides[side] = guessed[side]
 			g.claimed[string(guessed[side].Key)] = true
 		} else if row[side].Data == nil && g.hasUnmatchedRows[side] {
-			g.unmatched = append(g.unmatched, g.plan.sides[Base].ID)
+			g.unmatched = append(g.unmatched, g.plan.Sides[Base].ID)
 			return errUnmatched
 		}
 	}

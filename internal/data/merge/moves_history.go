@@ -143,13 +143,13 @@ func (m *Merger) startFromTheirs(ctx context.Context, src source) error {
 
 // trailOf returns the moves that a side made in a table, or nil if there are none.
 func (s *step) trailOf(p *tablePlan, side Side) (t *moveTrail, err error) {
-	if len(s.moves[side]) == 0 || p.sides[Base] == nil || p.sides[side] == nil || p.realigned(side) {
+	if len(s.moves[side]) == 0 || p.Sides[Base] == nil || p.Sides[side] == nil || p.Realigned(side) {
 		return nil, nil
 	}
 	if p.trails[side] == nil {
 		var spaces []table.KeySpace
 		for _, version := range [...]Side{Base, side} {
-			if l := p.sides[version]; l == p.layout || p.converter(version).SameKeys() {
+			if l := p.Sides[version]; l == p.Layout || p.Converter(version).SameKeys() {
 				spaces = append(spaces, l.KeySpace())
 			}
 		}

@@ -2,39 +2,11 @@ package merge
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
-
-// resemblances returns texts, the most telling first, one of which two rows share if they are equal outside one key
-// column. In a table without a key they share one if they are equal, or equal outside any one column.
-func resemblances(l *table.Layout, row *table.Row) (texts []string) {
-	columns := l.KeyColumns
-	if l.Keyless() {
-		texts = append(texts, textWithout(row, len(l.Columns), len(l.Columns)))
-		if len(l.Columns) > 1 {
-			columns = rowops.CellColumns(l)
-		}
-	}
-	for _, left := range slices.Backward(columns) {
-		texts = append(texts, textWithout(row, len(l.Columns), left))
-	}
-	return texts
-}
-
-func textWithout(row *table.Row, columns, left int) string {
-	text := binary.AppendUvarint(nil, uint64(left)+1)
-	for i := range columns {
-		if i != left {
-			text = append(binary.AppendUvarint(text, uint64(len(row.Raw(i)))), row.Raw(i)...)
-		}
-	}
-	return string(text)
-}
 
 // likeness is the texts that a row shares with those that look like it.
 type likeness struct {
@@ -49,7 +21,7 @@ func (g *moveGuesser) likeness(row rowops.Row) (like likeness, err error) {
 	if err := g.ourRow.Reset(row.Key, row.Data); err != nil {
 		return like, err
 	}
-	like.close = resemblances(g.rows.Layout, g.ourRow)
+	like.close = rowops.Resemblances(g.rows.Layout, g.ourRow)
 	if key := g.rows.KeyColumns; len(key) > 1 {
 		last := g.ourRow.Raw(key[len(key)-1])
 		like.loose = []string{"\x00" + string(row.Key[:len(row.Key)-len(last)])}

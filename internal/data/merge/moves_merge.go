@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -82,8 +83,8 @@ func (r *rowMerger) onlyBackfilled(row *rowVersions, side Side) bool {
 		return false // whoever reads the row next reports it
 	}
 	return !slices.ContainsFunc(r.cells, func(i int) bool {
-		column := r.plan.column(i)
-		if column.sides[Base] == nil && column.sides[side] != nil && column.sides[side].IsBackfill(now.Key(), now.Column(i)) {
+		column := r.plan.Columns[i]
+		if column.Sides[Base] == nil && column.Sides[side] != nil && column.Sides[side].IsBackfill(now.Key(), now.Column(i)) {
 			return false
 		}
 		return rowops.Wrote(was, now, i)
@@ -109,8 +110,8 @@ func (r *rowMerger) onlyRenumbered(row *rowVersions) bool {
 }
 
 func (r *rowMerger) rebuilt(side Side) bool {
-	return slices.ContainsFunc(r.plan.columns, func(c *columnPlan) bool {
-		return c.sides[Base] != nil && c.sides[side] != nil && c.sides[Base].Making() != c.sides[side].Making()
+	return slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool {
+		return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
 	})
 }
 

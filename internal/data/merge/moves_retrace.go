@@ -59,10 +59,10 @@ func (s *step) retraceTheirTables() error {
 	}
 	records = append(records, s.moves[Theirs]...)
 	for _, p := range s.plans {
-		if p.only != Theirs {
+		if p.Only != Theirs {
 			continue
 		}
-		if err := repeatMoves(s.merged, p.layout, records); err != nil {
+		if err := repeatMoves(s.merged, p.Layout, records); err != nil {
 			return err
 		}
 	}

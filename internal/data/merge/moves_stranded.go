@@ -31,7 +31,7 @@ func (r *rowMerger) addStrandedConflicts(ctx context.Context) error {
 // strand makes a delete conflict between a side's dependant and that row without its new reference, which may be no row.
 func (s *step) strand(ctx context.Context, d dependant, side Side) error {
 	p := s.planOf(d.link.Child)
-	rows, err := s.merged.Table(p.layout.Name)
+	rows, err := s.merged.Table(p.Layout.Name)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (s *step) standsAlone(p *tablePlan, d dependant, side Side, key []byte) (bo
 	if moved, err := s.mayHaveMoved(p, d, side); moved || d.contested || err != nil {
 		return false, err
 	}
-	for _, err := range s.found.All(record.RowPlace(p.layout.Name, key)) {
+	for _, err := range s.found.All(record.RowPlace(p.Layout.Name, key)) {
 		return false, err
 	}
 	return !p.groups.inSwap(key), nil
@@ -86,7 +86,7 @@ func (s *step) mayHaveMoved(p *tablePlan, d dependant, side Side) (bool, error) 
 	if origin == nil {
 		return false, err
 	}
-	ours, err := s.unmerged.Table(p.layout.Name)
+	ours, err := s.unmerged.Table(p.Layout.Name)
 	if err != nil {
 		return false, err
 	}

@@ -44,19 +44,19 @@ func (s *step) mergeRows(ctx context.Context) error {
 	s.unmerged = s.merged.Clone()
 	var mergers []*rowMerger
 	for _, p := range s.plans {
-		if p.only != Base {
+		if p.Only != Base {
 			continue
 		}
-		r := &rowMerger{step: s, plan: p, cells: rowops.CellColumns(p.layout), reader: rowops.NewChangeReader(p.layout), ourRow: p.layout.NewRow()}
+		r := &rowMerger{step: s, plan: p, cells: rowops.CellColumns(p.Layout), reader: rowops.NewChangeReader(p.Layout), ourRow: p.Layout.NewRow()}
 		var err error
 		if r.changes, err = s.mergedChanges(ctx, p, Theirs); err != nil {
 			return err
 		}
-		if r.rows, err = s.merged.Table(p.layout.Name); err != nil {
+		if r.rows, err = s.merged.Table(p.Layout.Name); err != nil {
 			return err
 		}
 		r.finder = r.rows.Finder()
-		r.values = make([]value.Value, len(p.layout.Columns))
+		r.values = make([]value.Value, len(p.Layout.Columns))
 		if err := r.prepare(ctx); err != nil {
 			return err
 		}
@@ -164,11 +164,11 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 	ours := r.ourRow.Raw(i)
 	theirs := now.Raw(i)
 	var base []byte
-	column := r.plan.column(i)
+	column := r.plan.Columns[i]
 	if was != nil {
 		base = was.Raw(i)
-	} else if column.sides[Ours] == nil || column.sides[Theirs] == nil {
-		base = rowops.EncodeCell(rowops.DecodeCell(column.merged.Fill)) // the side without the column wrote nothing in it
+	} else if column.Sides[Ours] == nil || column.Sides[Theirs] == nil {
+		base = rowops.EncodeCell(rowops.DecodeCell(column.Merged.Fill)) // the side without the column wrote nothing in it
 	}
 	switch {
 	case bytes.Equal(theirs, base):
@@ -188,7 +188,7 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 		}
 	}
 	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: now.Key(), Column: i, Sides: [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}}
-	if column.clashes&(record.OfType|record.OfDefault) != 0 {
+	if column.Clashes&(record.OfType|record.OfDefault) != 0 {
 		c.Kind = record.Schema
 	}
 	return r.pickNeither(c)

@@ -50,9 +50,9 @@ func joinChangeKinds(ours, theirs changeKind) changeKind {
 
 // changeKindAt returns how both sides changed a cell, as joinChangeKinds puts it.
 func (r *rowMerger) changeKindAt(ctx context.Context, key []byte, i int) (changeKind, error) {
-	column := r.plan.column(i)
+	column := r.plan.Columns[i]
 	var declared [3]changeKind
-	for side, c := range column.sides {
+	for side, c := range column.Sides {
 		if c != nil {
 			declared[side] = changeKindOf(c)
 		}
@@ -61,7 +61,7 @@ func (r *rowMerger) changeKindAt(ctx context.Context, key []byte, i int) (change
 	if declared[Base] == 0 && all != assigned {
 		return filled, nil
 	}
-	if r.brought == nil && r.bothMayDerive(column.merged.ID) {
+	if r.brought == nil && r.bothMayDerive(column.Merged.ID) {
 		return derived, nil
 	}
 	if r.brought == nil || all != counted|assigned && !r.recounted {
@@ -199,7 +199,7 @@ func (k *changeKinds) kindsIn(c *history.Commit, added map[table.ID]bool) ([]cha
 		if was != nil {
 			old = was[i]
 		}
-		base := k.plan.column(i).sides[Base]
+		base := k.plan.Columns[i].Sides[Base]
 		if column != nil && old == nil && (base == nil || base.ID != column.ID) {
 			added[column.ID] = true
 		}

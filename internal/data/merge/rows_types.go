@@ -29,8 +29,8 @@ type mismatch struct {
 func (r *rowMerger) findTypeMismatches(ctx context.Context) error {
 	for _, side := range [...]Side{Ours, Theirs} {
 		retyped := slices.DeleteFunc(slices.Clone(r.cells), func(i int) bool {
-			column := r.plan.column(i)
-			return column.sides[side] == nil || column.sides[side].Type == column.merged.Type
+			column := r.plan.Columns[i]
+			return column.Sides[side] == nil || column.Sides[side].Type == column.Merged.Type
 		})
 		if len(retyped) > 0 {
 			if err := r.findMismatchesOf(ctx, side, retyped); err != nil {
@@ -43,17 +43,17 @@ func (r *rowMerger) findTypeMismatches(ctx context.Context) error {
 
 // findMismatchesOf checks the retyped columns of each row that a side changed.
 func (r *rowMerger) findMismatchesOf(ctx context.Context, side Side, retyped []int) error {
-	changes, err := r.changesOf(ctx, r.plan, side)
-	converter := r.plan.converter(side)
-	if r.plan.materialize && r.rows.Keyless() { // the rows have other hidden keys by now
+	changes, err := r.changesOf(ctx, r.plan.Table, side)
+	converter := r.plan.Converter(side)
+	if r.plan.Materialize && r.rows.Keyless() { // the rows have other hidden keys by now
 		converter = table.NewConverter(r.rows.Layout, r.rows.Layout)
-		changes.rows, err = r.mergedChanges(ctx, r.plan, side)
+		changes.Rows, err = r.mergedChanges(ctx, r.plan, side)
 	}
 	if err != nil {
 		return err
 	}
 	reader := rowops.NewChangeReader(converter.From)
-	for change, err := range changes.all() {
+	for change, err := range changes.All() {
 		was, now, err := reader.Read(change, err)
 		if err != nil {
 			return err
@@ -83,9 +83,9 @@ type changedRow struct {
 // checkType makes a mismatch of the row's value for merged column i, unless it fits there.
 func (r *rowMerger) checkType(ctx context.Context, row changedRow, i int) error {
 	from := row.converter.Sources[i]
-	column := r.plan.column(i)
-	exact := column.clashes&record.OfType != 0
-	if rowops.Fits(row.now.Column(from), row.converter.From.Columns[from].Type, column.merged.Type, exact) {
+	column := r.plan.Columns[i]
+	exact := column.Clashes&record.OfType != 0
+	if rowops.Fits(row.now.Column(from), row.converter.From.Columns[from].Type, column.Merged.Type, exact) {
 		return nil
 	}
 	key, _, err := row.converter.Row(row.Key, row.New)
@@ -196,7 +196,7 @@ func (r *rowMerger) addLateMismatches() error {
 // beforeMove returns a changed row as the base has it, in its side's layout, or nil if it is new. If rows have moved,
 // that need not be what the base has under its key.
 func (r *rowMerger) beforeMove(ctx context.Context, row changedRow, key []byte) (was *table.Row, moved bool, err error) {
-	if r.plan.groups == nil || r.plan.sides[Base] == nil || !row.converter.SameKeys() || r.plan.materialize {
+	if r.plan.groups == nil || r.plan.Sides[Base] == nil || !row.converter.SameKeys() || r.plan.Materialize {
 		return row.was, false, nil
 	}
 	trail := r.plan.groups.trails[row.side]
@@ -211,11 +211,11 @@ func (r *rowMerger) beforeMove(ctx context.Context, row changedRow, key []byte) 
 		}
 		return row.was, false, err
 	}
-	base, err := r.treeOf(ctx, r.plan, Base)
+	base, err := r.treeOf(ctx, r.plan.Table, Base)
 	if err != nil {
 		return nil, false, err
 	}
-	if base, err = r.graph.Env.Carry(ctx, table.Table{Layout: r.plan.sides[Base], Rows: base}, row.converter.From); err != nil {
+	if base, err = r.graph.Env.Carry(ctx, table.Table{Layout: r.plan.Sides[Base], Rows: base}, row.converter.From); err != nil {
 		return nil, false, err
 	}
 	cells, found, err := base.Get(origin)

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -38,8 +39,6 @@ type step struct {
 	moves [3][]moveRecord
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
-	// rebuilt is set if some table's rows don't start as ours.
-	rebuilt bool
 	// oursRekeyed is set if one of our tables was converted to their key, so that its constraints must be checked again.
 	oursRekeyed bool
 }
@@ -95,17 +94,17 @@ func (s *step) clash(c *record.Conflict) error {
 // reshape gives our tables their merged layouts.
 func (s *step) reshape(ctx context.Context, views []table.View) error {
 	ours := s.catalogs[Ours]
-	if !s.rebuilt && len(s.plans) == len(ours.Tables) && slices.Equal(views, ours.Views) &&
-		!slices.ContainsFunc(s.plans, func(p *tablePlan) bool { return p.layout != p.sides[Ours] }) {
+	differs := func(p *tablePlan) bool { return p.Layout != p.Sides[Ours] || p.Materialize || p.Only == Theirs }
+	if len(s.plans) == len(ours.Tables) && slices.Equal(views, ours.Views) && !slices.ContainsFunc(s.plans, differs) {
 		return nil
 	}
 	tables := make([]table.Table, len(s.plans))
 	for i, p := range s.plans {
 		rows, err := s.startingRows(ctx, p)
 		if err != nil {
-			return fmt.Errorf("merging %s: %w", p.schema.Name, err)
+			return fmt.Errorf("merging %s: %w", p.Layout.Name, err)
 		}
-		tables[i] = table.Table{Layout: p.layout, Rows: rows}
+		tables[i] = table.Table{Layout: p.Layout, Rows: rows}
 	}
 	data, err := s.graph.Env.Assemble(tables, views)
 	if err != nil {
@@ -125,8 +124,8 @@ func (s *step) reshape(ctx context.Context, views []table.View) error {
 func (s *step) moveConflicts() error {
 	converters := rowops.NewConverters(s.merged.Catalog())
 	for _, p := range s.plans {
-		if ours := p.sides[Ours]; ours != nil {
-			converters.Use(ours, p.converter(Ours))
+		if ours := p.Sides[Ours]; ours != nil {
+			converters.Use(ours, p.Converter(Ours))
 		}
 	}
 	for old, err := range s.conflicts.All(nil) {
@@ -147,36 +146,28 @@ func (s *step) moveConflicts() error {
 // startingRows returns the rows, in the merged layout, to which their changes are made.
 func (s *step) startingRows(ctx context.Context, p *tablePlan) (tree.Tree, error) {
 	switch {
-	case p.only == Theirs:
-		return s.rowsOf(ctx, p, Theirs)
-	case p.materialize:
-		return s.materialize(ctx, p)
+	case p.Only == Theirs:
+		return s.definitions().MergedRows(ctx, p.Table, Theirs)
+	case p.Materialize:
+		return s.definitions().Materialize(ctx, p.Table)
 	default:
-		return s.rowsOf(ctx, p, Ours)
+		return s.definitions().MergedRows(ctx, p.Table, Ours)
 	}
-}
-
-// rowsOf returns all of one side's rows, in the merged layout. For the base and theirs it may have to build them.
-func (s *step) rowsOf(ctx context.Context, p *tablePlan, side Side) (rows tree.Tree, err error) {
-	if rows, err = s.treeOf(ctx, p, side); err != nil || p.sides[side] == nil {
-		return rows, err
-	}
-	return s.graph.Env.Convert(ctx, p.converter(side), rows)
 }
 
 // treeOf returns all of one side's rows, in its own layout.
-func (s *step) treeOf(ctx context.Context, p *tablePlan, side Side) (tree.Tree, error) {
-	if p.sides[side] == nil {
+func (s *step) treeOf(ctx context.Context, p *definitions.Table, side Side) (tree.Tree, error) {
+	if p.Sides[side] == nil {
 		return rowops.EmptyTree(s.graph.Env), nil
 	}
 	if side == Ours {
-		return rowops.TreeOf(ctx, s.editor, p.sides[Ours].Name)
+		return rowops.TreeOf(ctx, s.editor, p.Sides[Ours].Name)
 	}
 	data, err := s.snapshotOf(ctx, side)
 	if err != nil {
 		return tree.Tree{}, err
 	}
-	t, err := data.Table(p.sides[side].Name)
+	t, err := data.Table(p.Sides[side].Name)
 	return t.Rows, err
 }
 
@@ -208,7 +199,7 @@ var errUnmatched = errors.New("the rows of a rebuilt table can't be matched")
 
 // planOf returns the plan of a merged table.
 func (s *step) planOf(l *table.Layout) *tablePlan {
-	return s.plans[slices.IndexFunc(s.plans, func(p *tablePlan) bool { return p.layout.Name == l.Name })]
+	return s.plans[slices.IndexFunc(s.plans, func(p *tablePlan) bool { return p.Layout.Name == l.Name })]
 }
 
 // commitsOf returns the commits that a side has and the base lacks, as far as they are known.

@@ -1,4 +1,4 @@
-package merge
+package definitions
 
 import (
 	"cmp"
@@ -24,10 +24,19 @@ type rekeying struct {
 	// byOldKey has the changer's rows under the base's keys, to look up the added columns. It may have no layout.
 	byOldKey table.Table
 	// done holds the bases that were converted before.
-	done map[conversion]table.Table
+	done Conversions
 }
 
-// run returns the base's table and the keeper's under the new key.
+// Conversions holds the bases' tables that were given a new key, so that each is converted once for many merges.
+type Conversions map[conversion]table.Table
+
+// Rekey returns the base's table and the other side's under the key that changer gave it. If some row doesn't convert,
+// the error wraps table.ErrRekey.
+func Rekey(ctx context.Context, env *table.Env, tables [3]table.Table, changer Side, done Conversions) ([3]table.Table, error) {
+	k := &rekeying{env: env, tables: tables, changer: changer, done: done}
+	return k.run(ctx)
+}
+
 func (k *rekeying) run(ctx context.Context) (converted [3]table.Table, err error) {
 	changed := k.tables[k.changer]
 	keeper := k.changer.Other()

@@ -1,4 +1,4 @@
-package merge
+package definitions
 
 import (
 	"maps"
@@ -10,11 +10,11 @@ import (
 )
 
 // newlyViewed reports whether a side has a view that reads a table, or the named column of it, and that the base lacks.
-func (s *step) newlyViewed(p *tablePlan, side Side, column string) bool {
-	catalog := s.catalogs[side]
-	l := p.sides[side]
+func (m *merger) newlyViewed(p *Table, side Side, column string) bool {
+	catalog := m.Catalogs[side]
+	l := p.Sides[side]
 	for _, v := range catalog.Views {
-		if schemaops.SameViewIn(s.catalogs[Base], catalog, v.Name) {
+		if schemaops.SameViewIn(m.Catalogs[Base], catalog, v.Name) {
 			continue
 		}
 		// The view reads the thing if renaming that changes the view.
@@ -34,9 +34,9 @@ func (s *step) newlyViewed(p *tablePlan, side Side, column string) bool {
 }
 
 // mergeViews merges the views, each as a whole, after following every renamed table and column through them.
-func (s *step) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View, err error) {
+func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View) {
 	byName := map[string][3]table.View{}
-	for side, catalog := range s.catalogs {
+	for side, catalog := range m.Catalogs {
 		for _, v := range catalog.Views {
 			sides := byName[table.Fold(v.Name)]
 			sides[side].Name = v.Name
@@ -45,33 +45,30 @@ func (s *step) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		kept, clash := s.mergeView(name, byName[name])
+		kept, clash := m.mergeView(name, byName[name])
 		if kept.SQL != "" {
 			merged = append(merged, kept)
 		}
-		if !clash {
-			continue
-		}
-		if err := s.clash(viewConflict(name, byName[name])); err != nil {
-			return nil, err
+		if clash {
+			m.found = append(m.found, viewConflict(name, byName[name]))
 		}
 	}
-	return merged, nil
+	return merged
 }
 
 // mergeView chooses among the sides' views of one name. A view without SQL is none.
-func (s *step) mergeView(name string, sides [3]table.View) (kept table.View, clash bool) {
+func (m *merger) mergeView(name string, sides [3]table.View) (kept table.View, clash bool) {
 	base := new(schemaops.NormalSQL(sides[Base].SQL))
 	ours := schemaops.NormalSQL(sides[Ours].SQL)
 	theirs := schemaops.NormalSQL(sides[Theirs].SQL)
-	if s.base.isUnknown(record.NamedID(name)) {
+	if m.isUnknown(record.NamedID(name)) {
 		base = nil
 	}
 	keep, clash := choose(base, ours, theirs)
 	if ours == theirs && chooseSpelling(sides[Base].SQL, sides[Ours].SQL, sides[Theirs].SQL) != sides[Ours].SQL {
 		keep = Theirs
 	}
-	tableHasName := slices.ContainsFunc(s.plans, func(p *tablePlan) bool { return table.Fold(p.schema.Name) == name })
+	tableHasName := slices.ContainsFunc(m.plans, func(p *Table) bool { return table.Fold(p.schema.Name) == name })
 	if tableHasName && sides[keep].SQL != "" {
 		return table.View{}, true
 	}

@@ -1,4 +1,4 @@
-package merge
+package definitions
 
 import (
 	"cmp"
@@ -23,27 +23,27 @@ func constraintsOn(l *table.Layout, c *table.Column) (n int) {
 // A placedRule is a rule with its table, and the sides that have it.
 type placedRule struct {
 	schemaops.Rule
-	plan *tablePlan
+	plan *Table
 	has  [3]bool
 }
 
 // mergeRules gives each planned schema its rules. Where two have one name it keeps ours, and returns the pairs,
 // each at the places of its sides.
-func (s *step) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) (rivals [][3]*placedRule) {
+func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) (rivals [][3]*placedRule) {
 	var all []*placedRule
 	taken := schemaops.TakenNames{}
 	for _, v := range views {
 		taken.Add(v.Name)
 	}
-	for _, p := range s.plans {
+	for _, p := range m.plans {
 		taken.Add(p.schema.Name)
 		var sides [3][]schemaops.Rule
-		for side, l := range p.sides {
-			if p.only == Base || p.only == Side(side) {
+		for side, l := range p.Sides {
+			if p.Only == Base || p.Only == Side(side) {
 				sides[side] = renamings[side].Rules(l)
 			}
 		}
-		all = append(all, s.mergeRuleLists(p, sides)...)
+		all = append(all, m.mergeRuleLists(p, sides)...)
 	}
 	label := func(r *placedRule) string {
 		if r.IsGlobal() {
@@ -57,7 +57,7 @@ func (s *step) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) 
 			ours[label(r)] = r
 		}
 	}
-	kept := map[*tablePlan][]schemaops.Rule{}
+	kept := map[*Table][]schemaops.Rule{}
 	for _, r := range all {
 		if rival := ours[label(r)]; rival != nil && !r.has[Ours] {
 			rivals = append(rivals, [3]*placedRule{Ours: rival, Theirs: r})
@@ -65,14 +65,14 @@ func (s *step) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) 
 		}
 		kept[r.plan] = append(kept[r.plan], taken.Admit(r.Rule))
 	}
-	for _, p := range s.plans {
+	for _, p := range m.plans {
 		schemaops.SetRules(&p.schema, kept[p])
 	}
 	return rivals
 }
 
 // mergeRuleLists keeps the rules that both sides have, and those that one added. The order is alike from either side.
-func (s *step) mergeRuleLists(p *tablePlan, sides [3][]schemaops.Rule) (merged []*placedRule) {
+func (m *merger) mergeRuleLists(p *Table, sides [3][]schemaops.Rule) (merged []*placedRule) {
 	var meanings [3][]string
 	for side, rules := range sides {
 		for _, r := range rules {
@@ -96,7 +96,7 @@ func (s *step) mergeRuleLists(p *tablePlan, sides [3][]schemaops.Rule) (merged [
 			for other := range sides {
 				placed.has[other] = slices.Contains(meanings[other], meanings[side][i])
 			}
-			added := !placed.has[Base] || s.base.isUnknown(record.NamedID(cmp.Or(r.Name(), "\x00")))
+			added := !placed.has[Base] || m.isUnknown(record.NamedID(cmp.Or(r.Name(), "\x00")))
 			if both := placed.has[side.Other()]; both && side == lead || !both && added {
 				merged = append(merged, placed)
 			}
@@ -108,7 +108,7 @@ func (s *step) mergeRuleLists(p *tablePlan, sides [3][]schemaops.Rule) (merged [
 // describe returns the rule as SQL that also names the table of an index.
 func (r *placedRule) describe() string {
 	if r.IsGlobal() {
-		return r.String() + " ON " + r.plan.layout.Name
+		return r.String() + " ON " + r.plan.Layout.Name
 	}
 	return r.String()
 }

@@ -1,4 +1,4 @@
-package merge
+package definitions
 
 import (
 	"bytes"
@@ -17,24 +17,24 @@ import (
 // sortMemory bounds the memory of one sort.
 const sortMemory = 64 << 20
 
-// materialize builds all three versions of a table in the merged layout, and returns ours. It is the slow way, for when a
+// Materialize builds all three versions of a table in the merged layout, and returns ours. It is the slow way, for when a
 // side's changes don't say enough: it dropped a column that must stay, or gave every row a new hidden key.
-func (s *step) materialize(ctx context.Context, p *tablePlan) (_ tree.Tree, err error) {
+func (in Input) Materialize(ctx context.Context, p *Table) (_ tree.Tree, err error) {
 	for _, side := range [...]Side{Base, Ours, Theirs} {
-		rows, err := s.rowsOf(ctx, p, side)
+		rows, err := in.MergedRows(ctx, p, side)
 		var dropped, common []int
-		for i := range p.layout.Columns {
-			if column := p.column(i); column.sides[Base] != nil && column.sides[side] == nil {
+		for i := range p.Layout.Columns {
+			if column := p.Columns[i]; column.Sides[Base] != nil && column.Sides[side] == nil {
 				dropped = append(dropped, i)
-			} else if column.sides[Base] != nil {
+			} else if column.Sides[Base] != nil {
 				common = append(common, i)
 			}
 		}
-		if err == nil && p.realigned(side) {
-			rows, err = realign(ctx, s.graph.Env, table.Table{Layout: p.layout, Rows: rows}, p.materialized[Base], common)
+		if err == nil && p.Realigned(side) {
+			rows, err = realign(ctx, in.Env, table.Table{Layout: p.Layout, Rows: rows}, p.Materialized[Base], common)
 		}
 		if err == nil && len(dropped) > 0 {
-			rows, err = rowops.CopyColumns(ctx, table.Table{Layout: p.layout, Rows: rows}, p.materialized[Base], dropped, nil)
+			rows, err = rowops.CopyColumns(ctx, table.Table{Layout: p.Layout, Rows: rows}, p.Materialized[Base], dropped, nil)
 		}
 		if err == nil && side == Base {
 			rows, err = p.withoutMisfits(ctx, rows)
@@ -42,23 +42,23 @@ func (s *step) materialize(ctx context.Context, p *tablePlan) (_ tree.Tree, err 
 		if err != nil {
 			return tree.Tree{}, err
 		}
-		p.materialized[side] = rows
+		p.Materialized[side] = rows
 	}
-	return p.materialized[Ours], nil
+	return p.Materialized[Ours], nil
 }
 
 // withoutMisfits returns the base's rows without the values that no longer fit a column which one side retyped and the
 // other dropped. The dropping side can't be given those, and would seem to have edited their rows.
-func (p *tablePlan) withoutMisfits(ctx context.Context, base tree.Tree) (tree.Tree, error) {
-	columns := slices.DeleteFunc(rowops.CellColumns(p.layout), func(i int) bool {
-		c := p.column(i)
-		return c.sides[Base] == nil || c.sides[Base].Type == c.merged.Type || c.sides[Ours] != nil && c.sides[Theirs] != nil
+func (p *Table) withoutMisfits(ctx context.Context, base tree.Tree) (tree.Tree, error) {
+	columns := slices.DeleteFunc(rowops.CellColumns(p.Layout), func(i int) bool {
+		c := p.Columns[i]
+		return c.Sides[Base] == nil || c.Sides[Base].Type == c.Merged.Type || c.Sides[Ours] != nil && c.Sides[Theirs] != nil
 	})
 	if len(columns) == 0 {
 		return base, nil
 	}
 	isKnown := func(v value.Value) bool { return !rowops.IsUnknown(v) }
-	return rowops.CopyColumns(ctx, table.Table{Layout: p.layout, Rows: base}, base, columns, isKnown)
+	return rowops.CopyColumns(ctx, table.Table{Layout: p.Layout, Rows: base}, base, columns, isKnown)
 }
 
 // realign gives the rows of a rebuilt table without a key the hidden keys that the base has for equal rows, going by

@@ -1,0 +1,107 @@
+package definitions
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/schemaops"
+	"tabletrail/internal/data/table"
+)
+
+// recordSchemaConflicts makes a schema conflict of each disagreement that the plans have met.
+func (m *merger) recordSchemaConflicts(rivals [][3]*placedRule) {
+	for _, p := range m.plans {
+		if p.Clashes != 0 {
+			m.found = append(m.found, p.tableConflict(m.Source))
+		}
+		for i, column := range p.Columns {
+			if column.Clashes != 0 {
+				m.found = append(m.found, p.columnConflict(i))
+			}
+		}
+	}
+	for _, pair := range rivals {
+		m.found = append(m.found, ruleConflict(pair))
+	}
+}
+
+func (p *Table) columnConflict(i int) *record.Conflict {
+	column := p.Columns[i]
+	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: i, Aspects: column.Clashes}
+	for side, own := range column.Sides {
+		if own != nil {
+			c.Sides[side] = record.Define(own, schemaops.DescribeColumn(own))
+		}
+	}
+	return c
+}
+
+// ruleConflict returns the conflict over two rules that have one name.
+func ruleConflict(rivals [3]*placedRule) *record.Conflict {
+	theirs := rivals[Theirs]
+	c := &record.Conflict{Kind: record.Schema, Table: theirs.plan.Layout, Column: -1, Aspects: record.OfRule, Subject: theirs.Name()}
+	for side, r := range rivals {
+		if r != nil {
+			c.Sides[side] = record.Define(record.TableRule{Table: r.plan.Layout.Schema, Rule: r.Rule}, r.describe())
+		}
+	}
+	return c
+}
+
+func (p *Table) tableConflict(source int) *record.Conflict {
+	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: -1, Aspects: p.Clashes}
+	for side, l := range p.Sides {
+		if l == nil {
+			continue
+		}
+		definition := record.TableDefinition{Name: l.Name, Side: Ours}
+		if Side(side) == Base && p.Clashes != record.OfName || Side(side) == Theirs && p.Clashes&record.OfWhole != 0 {
+			definition.Side = Side(side)
+			definition.Source = source
+		}
+		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l))
+	}
+	return c
+}
+
+// repeatDropConflicts is for a table or column that ours dropped, and that is only there because an earlier source
+// clashes with that. If this source wrote in it too, it gets a conflict of its own, so that its work isn't dropped unseen.
+func (m *merger) repeatDropConflicts(ctx context.Context) error {
+	for _, l := range m.Earlier.Layouts() { // an ID has the name that its table had at the time
+		for c, err := range m.Earlier.All(record.RowPlace(l.Name, nil)) {
+			if err == nil && c.Aspects&record.OfExistence != 0 && c.Sides[Ours].Data == nil {
+				err = m.repeatDropConflict(ctx, *c)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// repeatDropConflict adds a copy of an earlier conflict, if this source wrote in what that is about.
+func (m *merger) repeatDropConflict(ctx context.Context, c record.Conflict) error {
+	at := slices.IndexFunc(m.plans, func(p *Table) bool { return p.Sides[Ours] == c.Table })
+	if at < 0 || m.plans[at].Only != Base {
+		return nil
+	}
+	p := m.plans[at]
+	var used bool
+	var err error
+	if c.Column < 0 {
+		used, err = m.anyChange(ctx, p, Theirs, func(_, now *table.Row) bool { return now != nil })
+	} else {
+		ours := &c.Table.Columns[c.Column]
+		c.Column = slices.IndexFunc(p.Columns, func(column *Column) bool { return column.Sides[Ours] == ours })
+		if c.Column >= 0 && p.Columns[c.Column].Sides[Theirs] != nil {
+			used, err = m.fillsColumn(ctx, p, Theirs, p.Sides[Theirs].Position(p.Columns[c.Column].Sides[Theirs].Name))
+		}
+	}
+	c.Table = p.Layout
+	if used {
+		m.found = append(m.found, &c)
+	}
+	return err
+}

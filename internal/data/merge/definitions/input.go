@@ -1,0 +1,91 @@
+package definitions
+
+import (
+	"context"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// A Side is one of the three versions in a merge.
+type Side = record.Side
+
+// The sides.
+const (
+	Base   = record.Base
+	Ours   = record.Ours
+	Theirs = record.Theirs
+)
+
+// An Input is all that a merge of definitions goes by. Nothing in it is changed.
+type Input struct {
+	Env      *table.Env
+	Catalogs [3]*table.Catalog
+	// Unknown holds the tables, columns and views whose definition in the base equals nothing.
+	Unknown map[table.ID]record.Aspect
+	// Earlier are the conflicts of the sources that ours has taken in, and Source is how many of those there are.
+	Earlier *record.Ledger
+	Source  int
+	// Rekeyed are the base's tables that were given a side's new key.
+	Rekeyed []table.ID
+	// Unmatched are the base's tables whose rows can't be found on both sides.
+	Unmatched []table.ID
+
+	// Changes returns what a side did to a table's rows. For ours that can be much, so the common paths don't ask.
+	Changes func(context.Context, *Table, Side) (Changes, error)
+	// Rows returns all of a side's rows, in its own layout, or none if it lacks the table.
+	Rows func(context.Context, *Table, Side) (tree.Tree, error)
+	// MayChange reports whether a table must be merged row by row even though theirs changed none of its rows.
+	MayChange func(*Table) bool
+}
+
+func (in Input) isUnknown(id table.ID) bool { return in.Unknown[id] != 0 }
+
+// MergedRows returns all of a side's rows, in the merged layout.
+func (in Input) MergedRows(ctx context.Context, p *Table, side Side) (rows tree.Tree, err error) {
+	if rows, err = in.Rows(ctx, p, side); err != nil || p.Sides[side] == nil {
+		return rows, err
+	}
+	return in.Env.Convert(ctx, p.Converter(side), rows)
+}
+
+// Changes are what one side did to the rows of a table that it has, in that side's layout.
+type Changes struct {
+	// Rows is nil if there are surely none.
+	Rows tree.Changes
+	// Replaced says that the base's rows don't fit the side's key, so that every row counts as new.
+	Replaced bool
+}
+
+func noChanges(func(tree.Change, error) bool) {}
+
+// All returns Rows, or an empty stream.
+func (c Changes) All() tree.Changes {
+	if c.Rows == nil {
+		return noChanges
+	}
+	return c.Rows
+}
+
+// anyChange reports whether test holds for one of a side's changes to a table. A row that isn't there is nil.
+func (in Input) anyChange(ctx context.Context, p *Table, side Side, test func(was, now *table.Row) bool) (bool, error) {
+	changes, err := in.Changes(ctx, p, side)
+	if changes.Rows == nil || err != nil {
+		return false, err
+	}
+	reader := rowops.NewChangeReader(p.Sides[side])
+	for change, err := range changes.Rows {
+		was, now, err := reader.Read(change, err)
+		if err != nil || test(was, now) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// changedRows reports whether a side changed any row of a table.
+func (in Input) changedRows(ctx context.Context, p *Table, side Side) (bool, error) {
+	return in.anyChange(ctx, p, side, func(_, _ *table.Row) bool { return true })
+}

@@ -1,0 +1,87 @@
+package definitions
+
+import (
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// A Plan says what becomes of the tables and views.
+type Plan struct {
+	// Tables are those that remain.
+	Tables []*Table
+	Views  []table.View
+	// Conflicts are what the sides disagree on. Meanwhile the plan holds ours.
+	Conflicts []*record.Conflict
+}
+
+// A Table says what becomes of one table.
+type Table struct {
+	// Sides are nil where the table isn't.
+	Sides [3]*table.Layout
+	// Only is the side whose table is taken as it is, or Base if the two are merged.
+	Only Side
+	// Columns are those of the merged table, if it is merged.
+	Columns []*Column
+	schema  table.Schema
+	Layout  *table.Layout
+	// Clashes are what the sides disagree on about the table as a whole.
+	Clashes record.Aspect
+
+	// Rekeyed says that a side's rows were converted to the other's key.
+	Rekeyed bool
+	// Materialize asks for all three versions of the rows, which are then in Materialized.
+	Materialize  bool
+	Materialized [3]tree.Tree
+}
+
+// takeWhole plans to take one side's table as it is.
+func (p *Table) takeWhole(side Side) {
+	p.Only = side
+	p.schema = p.Sides[side].Schema
+}
+
+// Converter returns a lenient converter from a side's layout to the merged one.
+func (p *Table) Converter(side Side) *table.Converter {
+	c := table.NewConverter(p.Sides[side], p.Layout)
+	c.Lenient = true
+	if p.Only == Base {
+		c.Sources = p.sources(side)
+	}
+	return c
+}
+
+// sources returns where each merged column is in a side's layout, or -1.
+func (p *Table) sources(side Side) []int {
+	positions := slices.Repeat([]int{-1}, len(p.Columns))
+	for i, column := range p.Columns {
+		if column.Sides[side] != nil {
+			positions[i] = p.Sides[side].Position(column.Sides[side].Name)
+		}
+	}
+	return positions
+}
+
+// Realigned reports whether a side rebuilt a table without a key, so that its rows are recognised by their content.
+func (p *Table) Realigned(side Side) bool {
+	return p.Materialize && p.Layout.Keyless() && p.Sides[side].ID != p.Sides[Base].ID
+}
+
+// Regular reports whether the table was merged row by row, with no conversion. Then a row that neither ours changed nor
+// the merge wrote is as theirs has it, and is valid under their constraints.
+func (p *Table) Regular() bool {
+	return p.Only == Base && !p.Materialize && !p.Rekeyed && !slices.ContainsFunc(p.Columns, func(c *Column) bool {
+		ours, theirs := c.Sides[Ours], c.Sides[Theirs]
+		return c.Clashes != 0 || ours != nil && theirs != nil && (c.Sides[Base] == nil || ours.Type != theirs.Type)
+	})
+}
+
+// A Column says what becomes of one column.
+type Column struct {
+	// Sides are nil where the column isn't.
+	Sides   [3]*table.Column
+	Merged  table.Column
+	Clashes record.Aspect
+}

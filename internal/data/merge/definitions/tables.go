@@ -1,0 +1,295 @@
+package definitions
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/schemaops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Align returns a blank plan for each table that any side has.
+func (in Input) Align() (plans []*Table) {
+	var sides [3][]*table.Layout
+	for side, catalog := range in.Catalogs {
+		sides[side] = catalog.Tables
+	}
+	for _, line := range align(sides, schemaops.IdentifyTable) {
+		p := &Table{}
+		for side, i := range line {
+			if i >= 0 {
+				p.Sides[side] = sides[side][i]
+			}
+		}
+		p.Rekeyed = p.Sides[Base] != nil && slices.Contains(in.Rekeyed, p.Sides[Base].ID)
+		plans = append(plans, p)
+	}
+	return plans
+}
+
+// Merge merges the catalogs.
+func Merge(ctx context.Context, in Input) (Plan, error) {
+	m := &merger{Input: in}
+	views, err := m.plan(ctx)
+	return Plan{Tables: m.plans, Views: views, Conflicts: m.found}, err
+}
+
+// A merger holds a Plan that is being made.
+type merger struct {
+	Input
+	plans []*Table
+	found []*record.Conflict
+}
+
+// plan fills in the tables that remain, and returns the views.
+func (m *merger) plan(ctx context.Context) ([]table.View, error) {
+	onlyRows := m.Catalogs[Base].Hash() == m.Catalogs[Theirs].Hash() && len(m.Unknown) == 0
+	for _, p := range m.Align() {
+		kept, err := m.planIfChanged(ctx, p, onlyRows)
+		if err != nil {
+			return nil, err
+		}
+		if kept {
+			m.plans = append(m.plans, p)
+		}
+	}
+	changesOurs := func(p *Table) bool { return p.Clashes != 0 || p.Materialize || p.Only == Theirs }
+	if !onlyRows || slices.ContainsFunc(m.plans, changesOurs) {
+		return m.finishPlans(ctx)
+	}
+	// This is the usual case: their catalog is the base's, and ours needs no change to take their rows.
+	for _, p := range m.plans {
+		p.Layout = p.Sides[Ours]
+	}
+	return m.Catalogs[Ours].Views, m.repeatDropConflicts(ctx)
+}
+
+// planIfChanged is planTable, but a table that theirs left alone simply stays as ours has it. onlyRows says that
+// theirs changed no definition.
+func (m *merger) planIfChanged(ctx context.Context, p *Table, onlyRows bool) (kept bool, err error) {
+	changes, err := m.Changes(ctx, p, Theirs)
+	if err != nil {
+		return false, err
+	}
+	untouched := onlyRows && changes.Rows == nil && keyChanger(p.Sides) == Base
+	if !untouched || m.MayChange(p) {
+		return m.planTable(ctx, p)
+	}
+	if p.Sides[Ours] == nil {
+		return false, nil
+	}
+	p.takeWhole(Ours)
+	return true, nil
+}
+
+// planTable decides what becomes of a table, but not yet of its indexes and constraints.
+func (m *merger) planTable(ctx context.Context, p *Table) (kept bool, err error) {
+	switch {
+	case p.Sides[Ours] == nil && p.Sides[Theirs] == nil:
+		return false, nil
+	case p.Sides[Ours] == nil:
+		return m.planLoneTable(ctx, p, Theirs)
+	case p.Sides[Theirs] == nil:
+		return m.planLoneTable(ctx, p, Ours)
+	default:
+		return true, m.planSharedTable(ctx, p)
+	}
+}
+
+// planSharedTable is for a table that both sides have.
+func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
+	base := p.Sides[Base]
+	if base != nil && (m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, base.ID)) {
+		return m.planWholeTable(ctx, p)
+	}
+	mergeable, err := m.planColumns(ctx, p)
+	if err != nil {
+		return err
+	}
+	if !mergeable {
+		return m.planWholeTable(ctx, p)
+	}
+	m.planName(p)
+	if p.Sides[Ours].Keyless() && base != nil && (p.Sides[Ours].ID != base.ID || p.Sides[Theirs].ID != base.ID) {
+		return m.planRealignment(ctx, p)
+	}
+	return nil
+}
+
+// planName merges the name and the identity of a table that both sides have.
+func (m *merger) planName(p *Table) {
+	var baseID table.ID
+	var baseName *string
+	if base := p.Sides[Base]; base != nil {
+		baseID = base.ID
+		if !m.isUnknown(base.ID) {
+			baseName = &base.Name
+		}
+	}
+	keep, clash := chooseName(baseName, p.Sides[Ours].Name, p.Sides[Theirs].Name)
+	p.schema.Name = p.Sides[keep].Name
+	p.schema.ID = chooseID(baseID, p.Sides[Ours].ID, p.Sides[Theirs].ID)
+	if clash {
+		p.Clashes |= record.OfName
+	}
+}
+
+// planRealignment is for a table without a key that a side rebuilt, which gave every row a new hidden key.
+func (m *merger) planRealignment(ctx context.Context, p *Table) error {
+	for _, side := range [...]Side{Theirs, Ours} {
+		if changed, err := m.changedRows(ctx, p, side); !changed {
+			return err
+		}
+	}
+	// The merged rows have the base's keys. An identity that no side has makes later merges line them up too.
+	ids := slices.Sorted(slices.Values([]table.ID{p.Sides[Ours].ID, p.Sides[Theirs].ID}))
+	p.Materialize = true
+	p.schema.ID = table.ID(chunk.Sum(fmt.Append(nil, ids)).Short())
+	return nil
+}
+
+// planLoneTable is for a table that only one side has. If the other dropped it, it stays only while that is a conflict.
+func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept bool, err error) {
+	p.takeWhole(side)
+	base := p.Sides[Base]
+	if base == nil {
+		return true, nil
+	}
+	p.Clashes = record.OfExistence
+	if base.Name != p.Sides[side].Name || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
+		m.newlyViewed(p, side, "") {
+		return true, nil
+	}
+	livesOn := m.mayLiveOn(base, side.Other())
+	return m.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil || livesOn })
+}
+
+// mayLiveOn reports whether a side that dropped a table has a copy of it, or a new table that may be one. A row
+// that the other side deleted would then come back unseen.
+func (m *merger) mayLiveOn(dropped *table.Layout, side Side) bool {
+	for i, source := range table.MatchTables(m.Catalogs[Base], m.Catalogs[side]) {
+		if source < 0 || m.Catalogs[side].Tables[i].CopyOf(dropped) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasEarlierConflicts reports whether an earlier source has conflicts in one of our tables.
+func (in Input) hasEarlierConflicts(l *table.Layout) bool {
+	return slices.Contains(in.Earlier.Layouts(), l)
+}
+
+// planWholeTable is for a table whose rows can't be matched across the sides, as when their keys differ.
+func (m *merger) planWholeTable(ctx context.Context, p *Table) error {
+	p.Columns = nil
+	p.Materialize = false
+	for _, side := range [...]Side{Theirs, Ours} {
+		used, err := m.usedTable(ctx, p, side)
+		if err != nil {
+			return err
+		}
+		if !used {
+			p.takeWhole(side.Other())
+			return nil
+		}
+	}
+	alike, err := m.madeSameChange(ctx, p)
+	if err != nil {
+		return err
+	}
+	p.takeWhole(Ours)
+	if !alike {
+		p.Clashes = record.OfWhole
+	} else if tieBreaker(p.Sides[Theirs]) < tieBreaker(p.Sides[Ours]) {
+		p.takeWhole(Theirs)
+	}
+	return nil
+}
+
+// usedTable reports whether a side may have done something that would be lost with the other side's table in place of
+// its own.
+func (m *merger) usedTable(ctx context.Context, p *Table, side Side) (bool, error) {
+	base := p.Sides[Base]
+	if !table.SameSchema(base, p.Sides[side]) || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) {
+		return true, nil
+	}
+	if refers, err := m.refersByOldKey(ctx, p, side); refers || err != nil {
+		return refers, err
+	}
+	return m.changedRows(ctx, p, side)
+}
+
+// madeSameChange reports whether both sides have a table alike, in definition and rows. Equal counts may be two counts.
+func (m *merger) madeSameChange(ctx context.Context, p *Table) (bool, error) {
+	if schemaops.DescribeTable(p.Sides[Ours]) != schemaops.DescribeTable(p.Sides[Theirs]) || p.Sides[Ours].HasCounter() {
+		return false, nil
+	}
+	var hashes [3]chunk.Hash
+	for _, side := range [...]Side{Ours, Theirs} {
+		rows, err := m.Rows(ctx, p, side)
+		if err != nil {
+			return false, err
+		}
+		if hashes[side], err = (table.Table{Layout: p.Sides[side], Rows: rows}).ContentHash(); err != nil {
+			return false, err
+		}
+	}
+	return hashes[Ours] == hashes[Theirs], nil
+}
+
+// tieBreaker returns a text by which to choose between two tables that are declared alike.
+func tieBreaker(l *table.Layout) string {
+	text := string(l.ID)
+	for _, c := range l.Columns {
+		text += string(c.Making())
+	}
+	return text
+}
+
+// finishPlans settles what spans tables: names, constraints and views. It compiles the layouts and records the conflicts.
+func (m *merger) finishPlans(ctx context.Context) ([]table.View, error) {
+	names := make([]*string, len(m.plans))
+	for i, p := range m.plans {
+		names[i] = &p.schema.Name
+	}
+	for _, i := range separate(names, func(i int) bool { return m.plans[i].Sides[Ours] != nil && m.plans[i].Sides[Ours].Name == *names[i] }) {
+		m.plans[i].Clashes |= record.OfName
+	}
+	var renamings [3]*schemaops.Renaming
+	for side, catalog := range m.Catalogs {
+		renamings[side] = plannedRenaming(catalog, Side(side), m.plans)
+	}
+	views := m.mergeViews(renamings)
+	rivals := m.mergeRules(renamings, views)
+	for _, p := range m.plans {
+		var err error
+		if ours := p.Sides[Ours]; ours != nil && reflect.DeepEqual(p.schema, ours.Schema) {
+			p.Layout = ours
+		} else if p.Layout, err = table.Compile(p.schema); err != nil {
+			return nil, err
+		}
+	}
+	m.recordSchemaConflicts(rivals)
+	return views, m.repeatDropConflicts(ctx)
+}
+
+// plannedRenaming leads from one side's catalog to the plans, which know best what became of what.
+func plannedRenaming(from *table.Catalog, side Side, plans []*Table) *schemaops.Renaming {
+	r := schemaops.BlankRenaming(from)
+	for _, p := range plans {
+		if p.Sides[side] == nil {
+			continue
+		}
+		var sources []int
+		if p.Only == Base {
+			sources = p.sources(side)
+		}
+		r.Set(p.Sides[side].Name, &p.schema, sources)
+	}
+	return r
+}
