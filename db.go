@@ -8,11 +8,15 @@ import (
 
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/ddl"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
 
 // Version is the version of this module, and of the program.
-const Version = "0.1.0"
+const Version = "0.3.0"
+
+// StoredFormat is the version of what this module writes, on a laptop and on a host. It reads every earlier one.
+const StoredFormat = format.Version
 
 // Folder is the name of the hidden folder, inside a database's, that holds its data.
 const Folder = repo.Folder

@@ -103,6 +103,6 @@ func (a *app) printVersion() error {
 			}
 		}
 	}
-	return a.report(map[string]string{"version": tabletrail.Version, "source": source, "go": runtime.Version(), "platform": platform},
-		"tabletrail %s (%s%s, %s)", tabletrail.Version, from, runtime.Version(), platform)
+	return a.report(map[string]any{"version": tabletrail.Version, "format": tabletrail.StoredFormat, "source": source, "go": runtime.Version(), "platform": platform},
+		"tabletrail %s (format %d, %s%s, %s)", tabletrail.Version, tabletrail.StoredFormat, from, runtime.Version(), platform)
 }

@@ -85,8 +85,14 @@ func TestLanderHandsOverAfterItsShift(t *testing.T) {
 		first := w.lander()
 		time.Sleep(100 * time.Second)
 		w.want(w.lander() == first, "the lander left before its shift was over")
-		time.Sleep(25 * time.Second)
+		// Its successor may soon find the inbox empty and leave, so the lead is watched, and not just looked at in the end.
+		end := time.Now().Add(25 * time.Second)
+		for w.Lander() == first && time.Now().Before(end) {
+			time.Sleep(10 * time.Millisecond)
+		}
 		w.want(w.lander() != first, "the lander is still at work after its shift")
+		time.Sleep(time.Until(end))
+		w.want(w.Lander() != first, "the lander took the lead back")
 		w.Wait()
 		w.Audit(trunk, w.laptops...)
 	})

@@ -12,7 +12,7 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-const stateFormat = 2
+const stateFormat = 3
 
 // State is the chunk at the store's root. Its payload is this as JSON, and its header repeats every hash in it, so
 // that cleanup keeps them.
