@@ -52,7 +52,7 @@ func (m *Merger) join(ctx context.Context, bases []*history.Commit) (Version, er
 			if _, err := inner.asBase(ctx); err != nil {
 				return Version{}, err
 			}
-			inner.ours.hasUnknownCells = true
+			inner.ours.HasUnknownCells = true
 		}
 		if _, err := inner.Add(ctx, c, ""); err != nil {
 			return Version{}, err
@@ -76,7 +76,7 @@ func (m *Merger) markOrderedCounts(ctx context.Context, joined Version, bases []
 		if err != nil {
 			return Version{}, err
 		}
-		changes, err := joined.changesTo(ctx, m.graph, other)
+		changes, err := joined.ChangesTo(ctx, m.graph, other)
 		if err != nil {
 			return Version{}, err
 		}
@@ -103,12 +103,12 @@ func (m *Merger) copiesDiffer(commits []*history.Commit) (bool, error) {
 
 // asBase returns the merged tables, in which whatever clashed equals nothing.
 func (m *Merger) asBase(ctx context.Context) (Version, error) {
-	base := Version{twice: m.twice(), hasUnknownCells: m.conflicts.Count() > 0, unknown: map[table.ID]record.Aspect{}}
+	base := Version{Twice: m.twice(), HasUnknownCells: m.conflicts.Count() > 0, Unknown: map[table.ID]record.Aspect{}}
 	for c, err := range m.conflicts.All(nil) {
 		if err == nil && c.Key != nil {
 			err = m.markConflict(c)
 		} else if err == nil {
-			base.unknown[c.Object()] |= c.Aspects
+			base.Unknown[c.Object()] |= c.Aspects
 		}
 		if err != nil {
 			return Version{}, err

@@ -28,7 +28,7 @@ type actFinder struct {
 // countActsOnce puts the acts that both sides did in a source's base, and notes them as counted twice.
 func (m *Merger) countActsOnce(ctx context.Context, src *source) error {
 	hasActs := slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return c.Fields.HasActs() || hasDecisions(c) })
-	if !hasActs && len(src.base.twice) == 0 && !m.markedSince(src, history.Copies) {
+	if !hasActs && len(src.base.Twice) == 0 && !m.markedSince(src, history.Copies) {
 		return nil
 	}
 	if apart, err := m.hasOnlyOwnImports(src); apart || err != nil {
@@ -46,14 +46,14 @@ func (m *Merger) countActsOnce(ctx context.Context, src *source) error {
 		if err := f.done[side].AddCommits(f.commits[side], 1); err != nil {
 			return err
 		}
-		f.done[side].AddAll(src.base.twice, 1)
+		f.done[side].AddAll(src.base.Twice, 1)
 	}
 	f.done[Ours].AddAll(m.twice(), -1)
 	if src.base, src.twice, err = f.run(ctx); err != nil {
 		return err
 	}
 	// Each side has taken away what the bases did twice, and so that has been taken away twice.
-	src.twice.AddAll(src.base.twice, -1)
+	src.twice.AddAll(src.base.Twice, -1)
 	return nil
 }
 
@@ -61,10 +61,10 @@ func (m *Merger) countActsOnce(ctx context.Context, src *source) error {
 // from the base to theirs.
 func (m *Merger) countAppliedActsOnce(ctx context.Context, src *source) (_ history.Acts, err error) {
 	f := &actFinder{Merger: m, base: src.base, theirs: src.theirs, known: m.graph.Ancestry(m.heads()...)}
-	if f.done[Theirs], err = src.base.actsTo(m.graph, src.theirs); err != nil || len(f.done[Theirs]) == 0 {
+	if f.done[Theirs], err = src.base.ActsTo(m.graph, src.theirs); err != nil || len(f.done[Theirs]) == 0 {
 		return nil, err
 	}
-	if f.done[Ours], err = src.base.actsTo(m.graph, m.ours); err != nil {
+	if f.done[Ours], err = src.base.ActsTo(m.graph, m.ours); err != nil {
 		return nil, err
 	}
 	if src.base.Commit != nil {
@@ -116,7 +116,7 @@ func brings(src *source, mark history.Mark) bool {
 
 // run returns the base with the shared acts done in it, and those acts.
 func (f *actFinder) run(ctx context.Context) (Version, history.Acts, error) {
-	catalog, err := f.base.catalog(f.graph)
+	catalog, err := f.base.Catalog(f.graph)
 	if err != nil {
 		return Version{}, nil, err
 	}

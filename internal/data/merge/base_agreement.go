@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -29,15 +30,15 @@ func (m *Merger) agreedBase(ctx context.Context, base Version, ours, theirs *dec
 	var data [3]table.Snapshot
 	for side, v := range [...]Version{base, ours.view, theirs.view} {
 		var err error
-		if data[side], err = v.snapshot(ctx, m.graph); err != nil {
+		if data[side], err = v.Snapshot(ctx, m.graph); err != nil {
 			return Version{}, err
 		}
 	}
 	onlyDecided := !ours.counted || !theirs.counted
-	if onlyDecided && data[Ours].Hash() == data[Theirs].Hash() && !ours.view.hasUnknownCells && !theirs.view.hasUnknownCells {
-		base.unknown = nil
-		base.hasUnknownCells = false
-		return base.with(data[Ours], nil), nil
+	if onlyDecided && data[Ours].Hash() == data[Theirs].Hash() && !ours.view.HasUnknownCells && !theirs.view.HasUnknownCells {
+		base.Unknown = nil
+		base.HasUnknownCells = false
+		return base.With(data[Ours], nil), nil
 	}
 	agreed, err := agreeByTable(ctx, base, data, ours, theirs)
 	if err != nil {
@@ -52,7 +53,7 @@ func (m *Merger) markUnagreed(ctx context.Context, base Version, ours, theirs *d
 	var deltas [3]table.Delta
 	for side, view := range map[Side]Version{Ours: ours.view, Theirs: theirs.view} {
 		var err error
-		if deltas[side], err = base.changesTo(ctx, m.graph, view); err != nil {
+		if deltas[side], err = base.ChangesTo(ctx, m.graph, view); err != nil {
 			return Version{}, err
 		}
 	}
@@ -73,11 +74,11 @@ func (m *Merger) markUnagreed(ctx context.Context, base Version, ours, theirs *d
 // agreeByTable is agreedBase for views that differ. data holds the tables of the base and of both views.
 func agreeByTable(ctx context.Context, base Version, data [3]table.Snapshot, ours, theirs *decisions) (Version, error) {
 	merged := data[Base]
-	unknown := maps.Clone(base.unknown)
+	unknown := maps.Clone(base.Unknown)
 	redefined := ours.beyondCells && theirs.beyondCells
 	for _, own := range data[Ours].Tables() {
 		other, err := data[Theirs].Table(own.Name)
-		if err != nil || !table.SameSchema(own.Layout, other.Layout) || ours.view.isPartlyUnknown(own.Layout) || theirs.view.isPartlyUnknown(own.Layout) {
+		if err != nil || !table.SameSchema(own.Layout, other.Layout) || ours.view.IsPartlyUnknown(own.Layout) || theirs.view.IsPartlyUnknown(own.Layout) {
 			continue
 		}
 		old := history.RefTo(own.Layout).In(data[Base].Catalog)
@@ -92,18 +93,18 @@ func agreeByTable(ctx context.Context, base Version, data [3]table.Snapshot, our
 			return Version{}, err
 		}
 		if redefined && old != nil {
-			maps.DeleteFunc(unknown, func(id table.ID, _ record.Aspect) bool { return slices.Contains(identities(old), id) })
+			maps.DeleteFunc(unknown, func(id table.ID, _ record.Aspect) bool { return slices.Contains(bases.Identities(old), id) })
 		}
 	}
-	base.unknown = unknown
-	base.hasUnknownCells = true
-	return base.with(merged, nil), nil
+	base.Unknown = unknown
+	base.HasUnknownCells = true
+	return base.With(merged, nil), nil
 }
 
 // rows returns the agreed rows, given the base's layout of the table, or nil.
 func (a *agreement) rows(ctx context.Context, base Version, data table.Snapshot, old *table.Layout) (start tree.Tree, err error) {
 	ours, theirs := a.views[Ours], a.views[Theirs]
-	a.whole = old == nil || base.unknown[old.ID]&record.OfWhole != 0
+	a.whole = old == nil || base.Unknown[old.ID]&record.OfWhole != 0
 	if !a.whole {
 		start, err = data.Env.Carry(ctx, data.At(data.Catalog.Position(old.Name)), ours.Layout)
 		a.whole = errors.Is(err, table.ErrRekey)

@@ -79,7 +79,7 @@ func (r patchedRow) cells() []byte {
 
 // listPatchedRows adds the rows that one patch changes.
 func (m *Merger) listPatchedRows(ctx context.Context, rows map[rowPlace][]patchedRow, from, to Version, patch int) error {
-	changes, err := from.changesTo(ctx, m.graph, to)
+	changes, err := from.ChangesTo(ctx, m.graph, to)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (m *Merger) listPatchedRows(ctx context.Context, rows map[rowPlace][]patche
 	if err != nil {
 		return err
 	}
-	records = appendRecord(records, to.moves(), false)
+	records = appendRecord(records, to.Moves(), false)
 	for _, t := range changes.Tables {
 		if t.To == nil {
 			continue
@@ -117,7 +117,7 @@ func (m *Merger) withOldRows(ctx context.Context, v Version, changes []patchedRo
 	if len(changes) == 0 {
 		return v, nil
 	}
-	data, err := v.snapshot(ctx, m.graph)
+	data, err := v.Snapshot(ctx, m.graph)
 	if err != nil {
 		return Version{}, err
 	}
@@ -132,5 +132,5 @@ func (m *Merger) withOldRows(ctx context.Context, v Version, changes []patchedRo
 		}
 	}
 	data, err = e.Snapshot(ctx)
-	return v.with(data, nil), err
+	return v.With(data, nil), err
 }

@@ -72,7 +72,7 @@ func (f *actFinder) possibleRemovals(ctx context.Context, base Version, shared h
 	patches, err := newRedoPlan(f.graph, undone, f.known).patches()
 	removals := make([]table.Delta, len(patches))
 	for i := 0; i < len(patches) && err == nil; i++ {
-		removals[i], err = patches[i].from.changesTo(ctx, f.graph, patches[i].to)
+		removals[i], err = patches[i].from.ChangesTo(ctx, f.graph, patches[i].to)
 	}
 	return removals, err
 }
@@ -87,13 +87,13 @@ func (f *actFinder) unshared(side Side, shared history.Acts) history.Acts {
 // changesFrom returns what changed from a base to one side.
 func (f *actFinder) changesFrom(ctx context.Context, base Version, side Side) (table.Delta, error) {
 	if side == Theirs {
-		return base.changesTo(ctx, f.graph, f.theirs)
+		return base.ChangesTo(ctx, f.graph, f.theirs)
 	}
 	ours, err := f.editor.Snapshot(ctx)
 	if err != nil {
 		return table.Delta{}, err
 	}
-	return base.changesTo(ctx, f.graph, Version{Data: &ours})
+	return base.ChangesTo(ctx, f.graph, Version{Data: &ours})
 }
 
 // markDecidedImports marks as unknown the counts of files that both sides have imported, where either has settled a clash

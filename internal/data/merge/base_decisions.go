@@ -113,8 +113,8 @@ func (m *Merger) viewOf(ctx context.Context, src *source, decided *decisions) (V
 	if err := undo.AddCommits(extra, -1); err != nil {
 		return Version{}, err
 	}
-	undo.AddAll(joined.twice, 1)
-	undo.AddAll(src.base.twice, -1)
+	undo.AddAll(joined.Twice, 1)
+	undo.AddAll(src.base.Twice, -1)
 	for _, c := range extra {
 		if len(c.Parents) > 1 {
 			undo.Add(history.Act{Commit: c.Hash}, history.Doing{Times: 1}) // a merge's own act is its decisions, which stay
@@ -132,7 +132,7 @@ func (m *Merger) viewOf(ctx context.Context, src *source, decided *decisions) (V
 
 // movingFrom returns a version whose moves name the commit that they start from, so that it can stand in for another.
 func (m *Merger) movingFrom(ctx context.Context, v Version, start *history.Commit) (Version, error) {
-	data, err := v.snapshot(ctx, m.graph)
+	data, err := v.Snapshot(ctx, m.graph)
 	if err != nil {
 		return Version{}, err
 	}
@@ -145,5 +145,5 @@ func (m *Merger) movingFrom(ctx context.Context, v Version, start *history.Commi
 		return Version{}, err
 	}
 	data, err = e.Snapshot(ctx)
-	return v.with(data, nil), err
+	return v.With(data, nil), err
 }

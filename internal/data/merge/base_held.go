@@ -92,8 +92,8 @@ func withUnknownCellsOf(ctx context.Context, g *history.Graph, c *history.Commit
 		unlisted := func(i int) bool { return !slices.Contains(row.Columns, sources[i]) }
 		return cmp.Or(err, rowops.MarkUnknown(rows, row.Key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), unlisted)))
 	})
-	base.hasUnknownCells = true
-	return base.with(data, nil), err
+	base.HasUnknownCells = true
+	return base.With(data, nil), err
 }
 
 // editUnknown returns a base's tables after an edit of each row in which a commit lists unknown cells. edit gets the
@@ -104,7 +104,7 @@ func editUnknown(ctx context.Context, g *history.Graph, c *history.Commit, base 
 	if err != nil {
 		return own, err
 	}
-	data, err := base.snapshot(ctx, g)
+	data, err := base.Snapshot(ctx, g)
 	if err != nil {
 		return data, err
 	}
@@ -133,7 +133,7 @@ func (m *Merger) passOverUnknownCells(ctx context.Context, src *source) error {
 		return nil
 	}
 	data, err := editUnknown(ctx, m.graph, src.theirs.Commit, src.base, copyCells)
-	src.base = src.base.with(data, nil)
+	src.base = src.base.With(data, nil)
 	return err
 }
 

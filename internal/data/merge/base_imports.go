@@ -21,7 +21,7 @@ type importList struct {
 
 // hasOnlyOwnImports reports whether a source's only acts are imports of files that are akin to none of ours.
 func (m *Merger) hasOnlyOwnImports(src *source) (bool, error) {
-	if len(src.base.twice) > 0 || slices.ContainsFunc(src.brought, hasDecisions) || m.markedSince(src, history.Copies) {
+	if len(src.base.Twice) > 0 || slices.ContainsFunc(src.brought, hasDecisions) || m.markedSince(src, history.Copies) {
 		return false, nil
 	}
 	var files []*history.FileEdits

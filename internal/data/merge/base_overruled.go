@@ -25,7 +25,7 @@ func (f *actFinder) markOverruledActs(ctx context.Context, base Version, shared 
 	if err != nil || len(decided.merges) == 0 && !copies {
 		return base, err
 	}
-	passedOver, err := f.base.changesTo(ctx, f.graph, base)
+	passedOver, err := f.base.ChangesTo(ctx, f.graph, base)
 	if err != nil {
 		return Version{}, err
 	}

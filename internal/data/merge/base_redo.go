@@ -23,13 +23,13 @@ func (m *Merger) redo(ctx context.Context, v Version, acts history.Acts, known *
 	if len(acts) == 0 {
 		return v, true, nil
 	}
-	start, err := v.snapshot(ctx, m.graph)
+	start, err := v.Snapshot(ctx, m.graph)
 	if err != nil {
 		return Version{}, false, err
 	}
 	general := newRedoPlan(m.graph, acts.Within(scopesOf(start.Catalog, acts)[0].has, history.TableRef{}), known)
 	general.inOneTable = history.Acts{}
-	if v, err = m.followPlan(ctx, v.with(start, nil), general); err != nil {
+	if v, err = m.followPlan(ctx, v.With(start, nil), general); err != nil {
 		return Version{}, false, err
 	}
 	whole = len(general.left) == 0
@@ -39,7 +39,7 @@ func (m *Merger) redo(ctx context.Context, v Version, acts history.Acts, known *
 			return Version{}, false, err
 		}
 		plan := newRedoPlan(m.graph, acts.Within(s.has, s.table), known)
-		if v, err = m.followPlan(ctx, v.with(data, nil), plan); err != nil {
+		if v, err = m.followPlan(ctx, v.With(data, nil), plan); err != nil {
 			return Version{}, false, err
 		}
 		whole = whole && len(plan.left) == 0
@@ -75,8 +75,8 @@ func (m *Merger) patched(ctx context.Context, v Version, p patch) (Version, erro
 	if err != nil {
 		return Version{}, err
 	}
-	v.hasUnknownCells = v.hasUnknownCells || merged.hasUnknownCells
-	return v.with(*merged.Data, merged.unknown), nil
+	v.HasUnknownCells = v.HasUnknownCells || merged.HasUnknownCells
+	return v.With(*merged.Data, merged.Unknown), nil
 }
 
 // target returns the version that the patch leads to. For one table, that is what a restore of it would make.
@@ -84,11 +84,11 @@ func (p patch) target(ctx context.Context, g *history.Graph) (Version, error) {
 	if p.only == (history.TableRef{}) {
 		return p.to, nil
 	}
-	from, err := p.from.snapshot(ctx, g)
+	from, err := p.from.Snapshot(ctx, g)
 	if err != nil {
 		return Version{}, err
 	}
-	to, err := p.to.snapshot(ctx, g)
+	to, err := p.to.Snapshot(ctx, g)
 	if err != nil {
 		return Version{}, err
 	}

@@ -106,11 +106,11 @@ func (m *Merger) losersOf(lost contest, parents []*history.Commit) ([]*history.C
 // markRejectedCounts is for a view from which its side's own counts were taken away, though a decision may have done so
 // already. Joined is the view before that. Such a count is unknown wherever a decision may have reached it.
 func (m *Merger) markRejectedCounts(ctx context.Context, base, joined, view Version, decided *decisions) (Version, error) {
-	undone, err := joined.changesTo(ctx, m.graph, view)
+	undone, err := joined.ChangesTo(ctx, m.graph, view)
 	if err != nil {
 		return Version{}, err
 	}
-	changed, err := base.changesTo(ctx, m.graph, view)
+	changed, err := base.ChangesTo(ctx, m.graph, view)
 	if err != nil {
 		return Version{}, err
 	}

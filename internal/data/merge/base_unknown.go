@@ -60,7 +60,7 @@ func (f *actFinder) markAllCounts(ctx context.Context, base Version) (Version, e
 	}
 	var changes [3]table.Delta
 	for side, v := range [...]Version{Base: base, Ours: {Data: &ours}, Theirs: f.theirs} {
-		if changes[side], err = f.base.changesTo(ctx, f.graph, v); err != nil {
+		if changes[side], err = f.base.ChangesTo(ctx, f.graph, v); err != nil {
 			return Version{}, err
 		}
 	}
@@ -102,7 +102,7 @@ func (f *actFinder) markDecidedCounts(ctx context.Context, base Version, shared 
 		if err != nil {
 			return Version{}, err
 		}
-		changes, err := p.from.changesTo(ctx, f.graph, p.to)
+		changes, err := p.from.ChangesTo(ctx, f.graph, p.to)
 		if err != nil {
 			return Version{}, err
 		}
@@ -199,7 +199,7 @@ type unknownMarker struct {
 
 // markUnknown returns a version as mark leaves it.
 func (m *Merger) markUnknown(ctx context.Context, v Version, mark func(*unknownMarker) error) (Version, error) {
-	data, err := v.snapshot(ctx, m.graph)
+	data, err := v.Snapshot(ctx, m.graph)
 	if err != nil {
 		return Version{}, err
 	}
@@ -208,8 +208,8 @@ func (m *Merger) markUnknown(ctx context.Context, v Version, mark func(*unknownM
 		return Version{}, err
 	}
 	data, err = u.editor.Snapshot(ctx)
-	v.hasUnknownCells = true
-	return v.with(data, nil), err
+	v.HasUnknownCells = true
+	return v.With(data, nil), err
 }
 
 // editsOf returns a file's edits as changes to its table.

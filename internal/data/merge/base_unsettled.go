@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -17,7 +18,7 @@ import (
 
 // forgetHeldClashes gives a virtual base its values again in the cells whose clash a side merely holds back.
 func (m *Merger) forgetHeldClashes(ctx context.Context, src *source) error {
-	if !needsVirtualBase(src.bases) || !src.base.hasUnknownCells {
+	if !needsVirtualBase(src.bases) || !src.base.HasUnknownCells {
 		return nil
 	}
 	own, err := m.commitsSince(src.bases)
@@ -74,13 +75,13 @@ func (m *Merger) forgetHeldBy(ctx context.Context, src *source, h heldBase) erro
 	if err != nil {
 		return err
 	}
-	changes, err := without.changesTo(ctx, m.graph, src.base)
+	changes, err := without.ChangesTo(ctx, m.graph, src.base)
 	if err != nil {
 		return err
 	}
 	places := m.graph.Env.Trees.Open(h.Reasons)
-	src.base, err = m.markUnknown(ctx, src.base, func(u *unknownMarker) error {
-		return u.each(changes, func(rows *table.Rows, key []byte, was, now *table.Row) error {
+	src.base, err = bases.MarkUnknown(ctx, m.graph, src.base, func(u *bases.Marker) error {
+		return u.Each(changes, func(rows *table.Rows, key []byte, was, now *table.Row) error {
 			if was == nil || now == nil {
 				return nil
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -35,7 +36,7 @@ func (m *Merger) markDisputedWork(ctx context.Context, src *source) error {
 			if err != nil {
 				return err
 			}
-			if src.base, err = m.markUnknown(ctx, src.base, func(u *unknownMarker) error { return u.each(changes, markChange) }); err != nil {
+			if src.base, err = bases.MarkUnknown(ctx, m.graph, src.base, func(u *bases.Marker) error { return u.Each(changes, markChange) }); err != nil {
 				return err
 			}
 		}

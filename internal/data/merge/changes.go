@@ -28,7 +28,7 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 			}
 			now = Version{Data: &data}
 		}
-		delta, err := s.base.changesTo(ctx, s.graph, now)
+		delta, err := s.base.ChangesTo(ctx, s.graph, now)
 		if err != nil {
 			return changes, err
 		}

@@ -34,12 +34,12 @@ func (m *Merger) InputFor(ctx context.Context, theirs *history.Commit) (Input, e
 
 // Changes returns what theirs changed since the base. An old row may have cells that are rowops.Unknown.
 func (in Input) Changes(ctx context.Context, g *history.Graph) (table.Delta, error) {
-	return in.Base.changesTo(ctx, g, in.Theirs)
+	return in.Base.ChangesTo(ctx, g, in.Theirs)
 }
 
 // BaseTables returns all the tables of the base.
 func (in Input) BaseTables(ctx context.Context, g *history.Graph) (table.Snapshot, error) {
-	return in.Base.snapshot(ctx, g)
+	return in.Base.Snapshot(ctx, g)
 }
 
 // Moves returns, for each table of Changes, the changes of key that theirs recorded.
@@ -48,7 +48,7 @@ func (in Input) Moves(g *history.Graph, changes table.Delta) ([][]table.KeyChang
 	if len(in.Bases) == 0 || len(in.Bases) == 1 && in.Base.Data == nil && in.Bases[0].Movers() == in.Theirs.Commit.Movers() {
 		return moves, nil
 	}
-	base, err := positionOf(g, in.Bases[0], in.Base.moves())
+	base, err := positionOf(g, in.Bases[0], in.Base.Moves())
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func (in Input) Moves(g *history.Graph, changes table.Delta) ([][]table.KeyChang
 // EditFromBase returns an editor of some tables, whose record of moves says that their rows are where the base has
 // them. Only the first commit of a split may have such a record.
 func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.Snapshot) (*table.Editor, error) {
-	base, err := positionOf(g, in.Bases[0], in.Base.moves())
+	base, err := positionOf(g, in.Bases[0], in.Base.Moves())
 	if err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func Start(ctx context.Context, g *history.Graph, ours *history.Commit) (*Merger
 }
 
 func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, error) {
-	data, err := ours.snapshot(ctx, g)
+	data, err := ours.Snapshot(ctx, g)
 	if err != nil {
 		return nil, err
 	}

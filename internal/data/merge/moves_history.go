@@ -85,20 +85,13 @@ func positionOf(g *history.Graph, c *history.Commit, moves chunk.Hash) (p positi
 	return p, err
 }
 
-func (v Version) moves() chunk.Hash {
-	if v.Data == nil {
-		return chunk.Hash{}
-	}
-	return v.Data.Moves
-}
-
 // findMoves finds the records that lead from the base to each side.
 func (s *step) findMoves(ctx context.Context) (err error) {
 	commits := [3]*history.Commit{s.base.Commit, s.ours.Commit, s.theirs.Commit}
 	if len(s.bases) > 1 {
 		commits[Base] = s.bases[0] // which the others were merged into
 	}
-	moves := [3]chunk.Hash{Base: s.base.moves(), Theirs: s.theirs.moves()}
+	moves := [3]chunk.Hash{Base: s.base.Moves(), Theirs: s.theirs.Moves()}
 	if moves[Ours], err = s.editor.Moves(ctx); err != nil {
 		return err
 	}

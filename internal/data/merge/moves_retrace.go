@@ -40,7 +40,7 @@ func RetraceTable(ctx context.Context, g *history.Graph, head *history.Commit, e
 	if err != nil {
 		return err
 	}
-	end, err := positionOf(g, from.Commit, from.moves())
+	end, err := positionOf(g, from.Commit, from.Moves())
 	if err != nil {
 		return err
 	}

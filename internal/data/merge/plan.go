@@ -33,7 +33,7 @@ func (s *step) definitions() definitions.Input {
 	return definitions.Input{
 		Env:       s.graph.Env,
 		Catalogs:  s.catalogs,
-		Unknown:   s.base.unknown,
+		Unknown:   s.base.Unknown,
 		Earlier:   s.conflicts,
 		Source:    len(s.sources),
 		Rekeyed:   s.rekeyed,

@@ -68,7 +68,7 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.mergeRows(ctx); err != nil {
 		return err
 	}
-	if s.ours.hasUnknownCells { // no constraint can be checked on such cells
+	if s.ours.HasUnknownCells { // no constraint can be checked on such cells
 		return nil
 	}
 	return s.checkConstraints(ctx)
@@ -76,7 +76,7 @@ func (s *step) mergeTables(ctx context.Context) error {
 
 // compare finds their changes, and the three catalogs.
 func (s *step) compare(ctx context.Context) error {
-	delta, err := s.base.changesTo(ctx, s.graph, s.theirs)
+	delta, err := s.base.ChangesTo(ctx, s.graph, s.theirs)
 	s.deltas = [3]*table.Delta{Theirs: &delta}
 	s.catalogs = [3]*table.Catalog{delta.From, s.editor.Catalog(), delta.To}
 	return err
@@ -176,7 +176,7 @@ func (s *step) snapshotOf(ctx context.Context, side Side) (table.Snapshot, error
 	if side == Ours {
 		return s.editor.Snapshot(ctx)
 	}
-	return [3]Version{Base: s.base, Theirs: s.theirs}[side].snapshot(ctx, s.graph)
+	return [3]Version{Base: s.base, Theirs: s.theirs}[side].Snapshot(ctx, s.graph)
 }
 
 // mergeUntilMatched merges the tables. If one's rows turn out not to match, it starts again with that as one conflict.

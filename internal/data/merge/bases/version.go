@@ -1,0 +1,115 @@
+package bases
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A Version is a commit or, if Data is set, tables that need not be any commit's. The zero Version has no tables.
+type Version struct {
+	Commit *history.Commit
+	Data   *table.Snapshot
+	// Author is whom conflict rows name as its writer, where no history says.
+	Author string
+	// Acts are those that Data has done since Commit.
+	Acts history.Acts
+	// Facts are what else a commit of Data would record.
+	Facts history.Fields
+
+	// Twice holds the acts that the commits of a virtual base did twice, and that its tables have once.
+	Twice history.Acts
+	// HasUnknownCells says that some of its cells may be rowops.Unknown.
+	HasUnknownCells bool
+	// Unknown holds the tables, columns and views of a virtual base on whose definition the real bases disagree.
+	Unknown map[table.ID]record.Aspect
+}
+
+func (v Version) isUnknown(id table.ID) bool { return v.Unknown[id] != 0 }
+
+// IsPartlyUnknown reports whether the definition of a table, or of any of its columns, is unknown.
+func (v Version) IsPartlyUnknown(l *table.Layout) bool {
+	return slices.ContainsFunc(Identities(l), v.isUnknown)
+}
+
+// Identities returns the IDs of a table and its columns.
+func Identities(l *table.Layout) []table.ID {
+	ids := []table.ID{l.ID}
+	for _, c := range l.Columns {
+		ids = append(ids, c.ID)
+	}
+	return ids
+}
+
+// With returns the version with other tables, and with more definitions that equal nothing.
+func (v Version) With(data table.Snapshot, unknown map[table.ID]record.Aspect) Version {
+	all := map[table.ID]record.Aspect{}
+	maps.Copy(all, v.Unknown)
+	for id, aspects := range unknown {
+		all[id] |= aspects
+	}
+	v.Data = &data
+	v.Unknown = all
+	return v
+}
+
+// ActsTo returns the acts that lead from v to another version, as far as the two tell.
+func (v Version) ActsTo(g *history.Graph, to Version) (acts history.Acts, err error) {
+	acts = history.Acts{}
+	if v.Commit != nil && to.Commit != nil {
+		if acts, err = g.ActsBetween(v.Commit, to.Commit); err != nil {
+			return nil, err
+		}
+	}
+	acts.AddAll(to.Acts, 1)
+	return acts, nil
+}
+
+// Catalog returns the version's definitions, without building any table.
+func (v Version) Catalog(g *history.Graph) (*table.Catalog, error) {
+	switch {
+	case v.Data != nil:
+		return v.Data.Catalog, nil
+	case v.Commit != nil:
+		return g.Catalog(v.Commit)
+	default:
+		return g.Env.Empty().Catalog, nil
+	}
+}
+
+// Snapshot returns the version's tables.
+func (v Version) Snapshot(ctx context.Context, g *history.Graph) (table.Snapshot, error) {
+	if v.Data != nil {
+		return *v.Data, nil
+	}
+	return g.Snapshot(ctx, v.Commit)
+}
+
+// ChangesTo returns what changed from v to another version.
+func (v Version) ChangesTo(ctx context.Context, g *history.Graph, to Version) (table.Delta, error) {
+	if v.Data == nil && to.Data == nil && to.Commit != nil {
+		return g.Delta(ctx, v.Commit, to.Commit)
+	}
+	was, err := v.Snapshot(ctx, g)
+	if err != nil {
+		return table.Delta{}, err
+	}
+	now, err := to.Snapshot(ctx, g)
+	if err != nil {
+		return table.Delta{}, err
+	}
+	return table.Diff(ctx, was, now)
+}
+
+// Moves returns the root of the tree of moves that go with Data, or zero.
+func (v Version) Moves() chunk.Hash {
+	if v.Data == nil {
+		return chunk.Hash{}
+	}
+	return v.Data.Moves
+}
