@@ -43,26 +43,17 @@ func (a Answer) takes(side Side) bool { return table.Fold(a.Take) == side.String
 
 // Settle answers a conflict row; call Finish after the last. It changes e, and returns the editor to go on with, which
 // is another if a definition changed. A row that has gone meanwhile is left alone. So is one whose ours another
-// answer has changed, unless this answer keeps that. After an error, neither e nor o may be used.
+// answer has changed, unless this answer stands anyway. After an error, neither e nor o may be used.
 func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer Answer) (*table.Editor, error) {
 	o.use(e)
 	c, err := o.byPublicID(id)
-	if c == nil || !bytes.Equal(publicID(c), id) && !o.keepsOurs(c, answer) {
+	if c == nil || !bytes.Equal(publicID(c), id) && !answer.standsAnyway(c) {
 		return e, err
-	}
-	if !bytes.Equal(publicID(c), id) && !answer.takes(Ours) {
-		if open, err := o.hasEarlierRival(c); open || err != nil {
-			return e, err // ours may change once more, and this answer would then mean something else
-		}
 	}
 	if table.Fold(answer.Take) == TakeBoth && !c.HasTwoRows() {
 		return e, fmt.Errorf("%s: %w", c, ErrOneRow) // now, and not when its turn is played
 	}
-	inTurn, err := o.needsItsTurn(c, answer)
-	if err != nil {
-		return e, err
-	}
-	if inTurn {
+	if o.hasTurn(c, answer) {
 		o.waiting = append(o.waiting, waitingAnswer{answer, c})
 		return e, o.remember(c, answer, c.Source)
 	}
@@ -70,31 +61,19 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	return o.editor, err
 }
 
-// hasEarlierRival reports whether an earlier source still has a conflict over the same thing.
-func (o *Open) hasEarlierRival(c *record.Conflict) (bool, error) {
-	for rival, err := range o.conflicts.All(c.ID[:len(c.ID)-record.SourceSize]) {
-		if err != nil || rival.Source < c.Source {
-			return true, err
-		}
+// hasTurn reports whether an answer is carried out in its source's turn. A conflict that an edit by hand caused has
+// none. Neither has a row that is given as the value of what, in its turn, is a conflict over one cell.
+func (o *Open) hasTurn(c *record.Conflict, answer Answer) bool {
+	if !o.InTurn || c.Stamp == (record.Stamp{}) {
+		return false
 	}
-	return false, nil
+	return c.Kind != record.Delete || answer.Take != "" || stampOf(c, nil).Identity == c.Stamp.Identity
 }
 
-// keepsOurs reports whether an answer comes to what ours has.
-func (o *Open) keepsOurs(c *record.Conflict, answer Answer) bool {
-	switch {
-	case answer.takes(Ours):
-		return true
-	case c.Kind.IsConstraint():
-		return false
-	case answer.takes(Base):
-		return c.Sides[Base].Equal(c.Sides[Ours])
-	case answer.takes(Theirs): // equal rows may hold two people's counts
-		return c.Sides[Theirs].Equal(c.Sides[Ours]) && (c.Kind != record.Delete || !c.Table.HasCounter())
-	default:
-		chosen, err := o.parseValue(c, answer.Value)
-		return answer.Take == "" && err == nil && chosen.Equal(c.Sides[Ours])
-	}
+// standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never
+// does, even if it equals ours by now: it may have been worked out from the old one, as in ours + theirs.
+func (a Answer) standsAnyway(c *record.Conflict) bool {
+	return a.takes(Ours) || a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours])
 }
 
 // carryOut changes the tables as an answer says.
@@ -266,15 +245,9 @@ var errUnfinished = errors.New("answers to conflict rows were given, and Finish 
 // After an error, neither e nor o may be used.
 func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, error) {
 	o.use(e)
-	o.removals = nil
-	o.answeredInTurn = nil
 	if waiting := o.waiting; len(waiting) > 0 {
 		o.waiting = nil
-		settled, err := o.settleLoneRows(ctx, waiting)
-		if err == nil && !settled {
-			err = o.playAgain(ctx, waiting)
-		}
-		if err != nil {
+		if err := o.playAgain(ctx, waiting); err != nil {
 			return nil, err
 		}
 	}

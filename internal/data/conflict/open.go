@@ -38,10 +38,6 @@ type Open struct {
 	waiting []waitingAnswer
 	// decided holds, by the place of its row, the source of each decision since the last Refresh. Clones share it.
 	decided map[string]int
-	// removals caches, for the running statement, which delete conflicts each table has.
-	removals map[table.ID]removals
-	// answeredInTurn caches, for the running statement, the cells that have an answer in some source's turn.
-	answeredInTurn map[cellLocation]bool
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.
 	compared comparison
 	// first is the source whose ours is valid: the first, or in a turn the one whose turn it is.

@@ -202,7 +202,7 @@ func (s *series) endTurn(t *turn) error {
 
 // replay carries out the source's answers, statement by statement as they were given.
 func (t *turn) replay(ctx context.Context, answers []storedAnswer) error {
-	if err := t.keepRejections(ctx, answers); err != nil {
+	if err := t.keepOut(ctx, answers); err != nil {
 		return err
 	}
 	for len(answers) > 0 {
@@ -239,7 +239,7 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 			continue
 		}
 		asShown := stamps[a.stamp.Identity] == a.stamp
-		if !asShown && !t.keepsOurs(c, a.Answer) {
+		if !asShown && !a.standsAnyway(c) {
 			continue // an earlier turn has changed ours since the answer was given, so the row asks again
 		}
 		c.Authors[Theirs] = a.authors[Theirs]

@@ -212,21 +212,17 @@ func (many review) spared(inTurn review, order []string) bool {
 			return q.source != source || slices.Contains(many.met, q)
 		})
 		if len(unasked) > 0 {
-			return slices.ContainsFunc(unasked, func(q question) bool { return many.excuses(q, turn == len(order)-1) })
+			return slices.ContainsFunc(unasked, func(q question) bool { return q.mayBeMended(turn == len(order)-1) })
 		}
 	}
 	return false
 }
 
-// excuses reports whether a later branch may have mended a constraint or a definition, or whether the branch had done as
-// ours did in a cell or row that was decided for another.
-func (many review) excuses(q question, lastTurn bool) bool {
+// mayBeMended reports whether a later branch may have mended the constraint or the definition that a question was about.
+func (q question) mayBeMended(lastTurn bool) bool {
 	switch q.kind {
 	case "cell", "delete":
-		return slices.ContainsFunc(many.met, func(other question) bool {
-			other.source = q.source
-			return other == q
-		})
+		return false
 	case "schema": // these two clash only for want of what they depend on
 		return !lastTurn && (q.table == "jars" || q.table == "first") && q.place == "-,-"
 	default:

@@ -14,15 +14,38 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT n FROM t => 15
 
-== decisions that agree leave nothing
+== a value is asked for again once an earlier one has changed ours, even if the two are equal
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9)
 ours: UPDATE t SET n = 12
 ana: UPDATE t SET n = 14
 ben: UPDATE t SET n = 15
 conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
-do: UPDATE trail_conflicts SET value = (SELECT max(theirs) FROM trail_conflicts)
+do: UPDATE trail_conflicts SET value = 20
+want: SELECT source, ours, theirs FROM trail_conflicts => ben,20,15
+do: UPDATE trail_conflicts SET value = 20
 done:
-want: SELECT n FROM t => 15
+want: SELECT n FROM t => 20
+
+== two equal sums are two, whatever the column's type
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, c COUNTER)
+ours: INSERT INTO t VALUES (1, 1, 1)
+ana: INSERT INTO t VALUES (1, 2, 1)
+ben: INSERT INTO t VALUES (1, 2, 1)
+conflicts of ana ben: cell,t,[1],n / cell,t,[1],n / cell,t,[1],c / cell,t,[1],c
+do: UPDATE trail_conflicts SET value = ours + theirs
+want: SELECT source, ours, theirs FROM trail_conflicts => ben,3,2 / ben,2,1
+do: UPDATE trail_conflicts SET value = ours + theirs
+done:
+want: SELECT n, c FROM t => 5,3
+
+== a branch that did as ours did is asked once that is decided against
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+ben: UPDATE t SET n = 12
+conflicts of ana ben: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, ours, theirs FROM trail_conflicts => ben,14,12
 
 == two waiting branches clash with each other
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, ring TEXT UNIQUE); INSERT INTO t VALUES (1, 9, NULL)

@@ -12,8 +12,8 @@ import (
 // has brought back the row or the column that this source wrote in, say. If the answer turned this source's change down,
 // that must still hold.
 
-// keepRejections keeps out the changes that were turned down and that no longer clash.
-func (t *turn) keepRejections(ctx context.Context, answers []storedAnswer) error {
+// keepOut keeps out the changes that were turned down and that no longer clash.
+func (t *turn) keepOut(ctx context.Context, answers []storedAnswer) error {
 	for _, a := range answers {
 		c := a.conflictIn(t.editor.Catalog())
 		if c == nil || a.takes(Theirs) || t.series.overturned[locationOf(c)] == 0 {
