@@ -11,24 +11,35 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// openReleased unpacks what a release wrote (see testdata/released/make), and returns its laptop and its host's folder.
-func openReleased(t *testing.T, archive string) (db *tabletrail.DB, host string) {
+// unpackReleased unpacks what a release wrote (see testdata/released/make1 and make2), and returns its folder.
+func unpackReleased(t *testing.T, archive string) string {
 	dir := t.TempDir()
 	files := must(zip.OpenReader(filepath.Join("testdata", "released", archive)))
 	defer files.Close()
 	check(os.CopyFS(dir, files))
-	db = must(tabletrail.Open(filepath.Join(dir, "laptop")))
-	host = filepath.Join(dir, "host")
+	return dir
+}
+
+// openUnpacked opens one of an archive's laptops, and points its remotes at the folders beside it.
+func openUnpacked(t *testing.T, dir, laptop string) *tabletrail.DB {
+	db := must(tabletrail.Open(filepath.Join(dir, laptop)))
 	t.Cleanup(func() { check(db.Close()) })
 	r := must(repo.Open(db.Dir(), repo.Options{}))
 	defer r.Close()
 	check(r.ChangeMetadata(func(n *repo.Metadata) error {
-		moved := n.Remotes[repo.Origin]
-		moved.URL = host
-		n.Remotes[repo.Origin] = moved
+		for name, moved := range n.Remotes {
+			moved.URL = filepath.Join(dir, filepath.Base(moved.URL))
+			n.Remotes[name] = moved
+		}
 		return nil
 	}))
-	return db, host
+	return db
+}
+
+// openReleased returns an archive's first laptop, and its host's folder.
+func openReleased(t *testing.T, archive string) (db *tabletrail.DB, host string) {
+	dir := unpackReleased(t, archive)
+	return openUnpacked(t, dir, "laptop"), filepath.Join(dir, "host")
 }
 
 func wantAnswers(t *testing.T, db *tabletrail.DB, answers map[string]string) {

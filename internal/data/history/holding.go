@@ -97,6 +97,19 @@ func (c *Commit) IsLanders() bool {
 	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == TagLanded })
 }
 
+// LandedField marks a lander's merge. It says whether that was made elsewhere than on main at the survey's home.
+func LandedField(elsewhere bool) Field {
+	if elsewhere {
+		return Field{Tag: TagLanded, Bytes: []byte{1}}
+	}
+	return Field{Tag: TagLanded}
+}
+
+// LandedAtHome reports whether a lander made a commit on main at the survey's home, or anywhere in format 2.
+func (c *Commit) LandedAtHome() bool {
+	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == TagLanded && len(f.Bytes) == 0 })
+}
+
 // WorkBehind returns the commits that people made and that a split holds rows of, each after its parents. If the
 // backlog included rows that an earlier split held, it returns the commits behind those too. For a commit that is not
 // of a split it returns none.

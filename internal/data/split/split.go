@@ -13,8 +13,7 @@
 // stand without them (ties.go). It writes H and R (write.go, putback.go), checks them (check.go), and picks more until that passes. Where
 // rows can't be told apart it picks tables (selection.go), and in the end the whole backlog.
 //
-// A laptop may go on from T before it hears of H: see unheard.go. It may send T to two branches: see elsewhere.go.
-// listing.go says what waits.
+// A laptop may go on from T before it hears of H: see unheard.go. listing.go says what waits.
 //
 // Its tests are with those of package merge, every story of which is also merged split.
 package split
@@ -36,8 +35,9 @@ type Splitter struct {
 	Rules rules.Rules
 	// Reviews are the heads of the branches that wait to be merged into it. More may be appended at any time.
 	Reviews []*history.Commit
-	// Elsewhere, if it is set, returns those that wait for other shared branches.
-	Elsewhere func() ([]*history.Commit, error)
+	// Elsewhere is set for every branch but main on the survey's home, where work lands or waits whole. H means "not on
+	// this branch yet" only where it was made. On any other branch that it is merged into, it takes the rows back.
+	Elsewhere bool
 
 	behind reviewIndex
 }
@@ -113,11 +113,8 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 
 // divide returns the two commits of a split, or errInseparable if the backlog must wait whole.
 func (s *Splitter) divide(ctx context.Context, b *backlog) (first, second *history.Commit, err error) {
-	if s.Rules.HoldBacklog {
+	if s.Rules.HoldBacklog || s.Elsewhere {
 		return nil, nil, errInseparable
-	}
-	if elsewhere, err := s.IsSplitElsewhere(b.input.Brought); elsewhere || err != nil {
-		return nil, nil, cmp.Or(err, errInseparable)
 	}
 	return b.divide(ctx)
 }

@@ -44,7 +44,7 @@ func (x *reviewIndex) update(g *history.Graph, reviews []*history.Commit) error 
 }
 
 // mayBeUnheard reports whether a tip goes on from a backlog that was split. It looks no further down than a lander's
-// merge, which has the split of every backlog that it has.
+// merge on main at home, which has the split of every backlog that it has.
 func (s *Splitter) mayBeUnheard(tip *history.Commit) (bool, error) {
 	if err := s.behind.update(s.Graph, s.Reviews); len(s.behind.work) == 0 || err != nil {
 		return false, err
@@ -58,7 +58,7 @@ func (s *Splitter) mayBeUnheard(tip *history.Commit) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		landed := c.Holding() != nil || c.IsLanders()
+		landed := c.Holding() != nil || c.LandedAtHome()
 		if !seen[c.Hash] && !landed && c.Height > s.behind.lowest {
 			todo = append(todo, c.Parents...)
 		}

@@ -3,13 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/upkeep"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -111,7 +111,7 @@ func (a *auditor) dequeue(by *process, v verdict) error {
 		whole := !a.descends(a.refs[work.branch], work.tip)
 		a.reviewed[v.request] = a.world.HoldBacklog || whole
 		a.wholeOn[v.branch] = a.wholeOn[v.branch] || whole
-		if v.held == 0 || whole && !a.world.HoldBacklog && !a.isSplitElsewhere(work) {
+		if v.held == 0 || whole && !a.world.HoldBacklog && work.branch == repo.MainBranch {
 			return fmt.Errorf("%d rows of %s went to review, and %s lacks the rest", v.held, a.world.drawers[v.request], work.branch)
 		}
 	}
@@ -119,19 +119,6 @@ func (a *auditor) dequeue(by *process, v verdict) error {
 		return fmt.Errorf("the entry of %s left the queue, and %s lacks its commit", a.world.drawers[v.request], branch)
 	}
 	return nil
-}
-
-// isSplitElsewhere reports whether an entry brings its branch a commit whose rows wait for review on another branch. It
-// may then wait whole.
-func (a *auditor) isSplitElsewhere(work queued) bool {
-	own := remote.Reviews(a.refs, work.branch)
-	brings := func(c *history.Commit) bool {
-		return a.descends(work.tip, c.Hash) && !a.descends(a.refs[work.branch], c.Hash)
-	}
-	return slices.ContainsFunc(a.refs.Names(), func(name string) bool {
-		head := must.Get(a.graph.Load(a.refs[name]))
-		return head.WaitsForReview() && !slices.Contains(own, name) && slices.ContainsFunc(must.Get(a.graph.WorkBehind(head)), brings)
-	})
 }
 
 // isQueued reports whether a sound entry for this branch and commit is in the queue.

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -119,7 +118,7 @@ func (b *batch) seal(ctx context.Context, who repo.Authorship) error {
 	for _, branch := range slices.Sorted(maps.Keys(b.lanes)) {
 		l := b.lanes[branch]
 		if l.merged > 0 {
-			merged, err := commitMerge(ctx, l.merger, who, fmt.Sprintf("Merge %s into %s", plural(l.merged, "sync"), branch))
+			merged, err := l.commit(ctx, who, fmt.Sprintf("Merge %s into %s", plural(l.merged, "sync"), branch))
 			if err != nil {
 				return err
 			}
@@ -205,10 +204,6 @@ func (b *batch) decides(request format.ID) bool {
 // restsOn reports whether the batch would have come out differently after a move.
 func (b *batch) restsOn(m format.Move) bool {
 	return b.lanes[m.Ref] != nil || strings.HasPrefix(m.Ref, remote.ReviewPrefix)
-}
-
-func commitMerge(ctx context.Context, m *merge.Merger, who repo.Authorship, message string) (*history.Commit, error) {
-	return m.Commit(ctx, history.Draft{Fields: history.Fields{{Tag: history.TagLanded}}, Author: who.Author, Time: who.Time, Message: message})
 }
 
 func plural(n int, noun string) string {

@@ -3,9 +3,7 @@ package land
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
@@ -89,25 +87,6 @@ func reviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*h
 	return heads, nil
 }
 
-// reviewHeadsElsewhere returns the heads of the review branches of all shared branches but one.
-func reviewHeadsElsewhere(g *history.Graph, refs history.Refs, shared string) (heads []*history.Commit, err error) {
-	others := maps.Clone(refs)
-	for _, name := range remote.Reviews(refs, shared) {
-		delete(others, name)
-	}
-	for _, name := range others.Names() {
-		if !strings.HasPrefix(name, remote.ReviewPrefix) {
-			continue
-		}
-		head, err := g.Load(others[name])
-		if err != nil {
-			return nil, err
-		}
-		heads = append(heads, head)
-	}
-	return heads, nil
-}
-
 // decide lands what it can of an item, whose commits the branch lacks, and saves the rest for review.
 func (b *batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
 	verdict := format.Verdict{Request: it.request, Outcome: format.Landed}
@@ -144,11 +123,6 @@ func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit
 	}
 	if it.apart.Lands == nil {
 		return []split.Outcome{*it.apart}, nil
-	}
-	if it.apart.Waits != nil { // another branch may have split the same work meanwhile
-		if elsewhere, err := l.splitter.IsSplitElsewhere(commits); elsewhere || err != nil {
-			return []split.Outcome{{Waits: it.Tip, Clashes: it.apart.Clashes, Rows: it.apart.Rows}}, err
-		}
 	}
 	rest, err := l.held.Missing(it.apart.Lands)
 	if err != nil {

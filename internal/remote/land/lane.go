@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/repo"
 )
 
 // A lane is one shared branch in a batch.
@@ -25,7 +26,7 @@ type lane struct {
 func newLane(g *history.Graph, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
 	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
-	l.splitter.Elsewhere = func() ([]*history.Commit, error) { return reviewHeadsElsewhere(g, refs, branch) }
+	l.splitter.Elsewhere = branch != repo.MainBranch
 	if refs[branch].IsZero() || err != nil {
 		return l, err
 	}
@@ -86,4 +87,10 @@ func (l *lane) merge(ctx context.Context, tip *history.Commit) (clashes int, err
 		l.merged++
 	}
 	return clashes, err
+}
+
+// commit makes the merge of all that has been added to the head.
+func (l *lane) commit(ctx context.Context, who repo.Authorship, message string) (*history.Commit, error) {
+	fields := history.Fields{history.LandedField(l.splitter.Elsewhere)}
+	return l.merger.Commit(ctx, history.Draft{Fields: fields, Author: who.Author, Time: who.Time, Message: message})
 }

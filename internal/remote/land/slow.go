@@ -95,7 +95,7 @@ func (m *merger) absorb(ctx context.Context, it item, commits []*history.Commit,
 	}
 	out, err := l.admit(ctx, gained, false)
 	if err == nil && l.merged > 0 {
-		out.Lands, err = commitMerge(ctx, l.merger, m.sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))
+		out.Lands, err = l.commit(ctx, m.sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))
 		out.Made = append(out.Made, out.Lands)
 	}
 	it.apart = &out
