@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tabletrail/internal/lab/model/play"
+)
+
+func modelCommand() *cobra.Command {
+	return group("model", "Hold the merge against its reference model", sweepCommand(), storyCommand())
+}
+
+// searchCommand returns a command that runs a search in a scratch folder, and reports on it.
+func searchCommand(use, about string, run func(ctx context.Context, s *play.Search, args []string) error) *cobra.Command {
+	var s play.Search
+	cmd := &cobra.Command{Use: use, Short: about}
+	cmd.Flags().IntVar(&s.Jobs, "jobs", runtime.GOMAXPROCS(0), "stories that are played at once")
+	cmd.Flags().IntVar(&s.Examples, "examples", 5, "failures of each kind that are shrunk and shown")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		if s.Dir, err = os.MkdirTemp(play.QuickFolder(), "model-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(s.Dir)
+		debug.SetGCPercent(400)
+		s.Jobs = max(s.Jobs, 1)
+		start := time.Now()
+		if err := run(ctx, &s, args); err != nil {
+			return err
+		}
+		s.Report(os.Stdout)
+		fmt.Println("it took", time.Since(start).Round(time.Second))
+		if len(s.Failed) > 0 {
+			return errWrong
+		}
+		return unlessJudged(ctx.Err())
+	}
+	return cmd
+}
+
+func sweepCommand() *cobra.Command {
+	var first uint64
+	var seeds int
+	var with, without []string
+	cmd := searchCommand("sweep", "Play random stories", func(ctx context.Context, s *play.Search, _ []string) error {
+		for _, name := range slices.Concat(with, without) {
+			if !slices.Contains(play.Features(), name) {
+				return fmt.Errorf("%q is not among the features: %s", name, strings.Join(play.Features(), ", "))
+			}
+		}
+		with = slices.DeleteFunc(with, func(name string) bool { return slices.Contains(without, name) })
+		s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.Invent(seed, with) })
+		return nil
+	})
+	cmd.Args = cobra.NoArgs
+	cmd.Flags().Uint64Var(&first, "first", 1, "the first seed")
+	cmd.Flags().IntVar(&seeds, "seeds", 1000, "how many stories")
+	cmd.Flags().StringSliceVar(&with, "features", play.Features(), "what the stories may use, besides edits, syncs and reviews")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "features to leave out")
+	return cmd
+}
+
+func storyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "play STORY", Short: "Play one story, and show what happens", Args: cobra.ExactArgs(1)}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		story, err := play.Parse(args[0])
+		if err != nil {
+			return err
+		}
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		result := play.Play(ctx, play.QuickFolder(), story, true)
+		fmt.Print(result.Transcript)
+		if result.Failure != nil {
+			fmt.Printf("%s: %s\n", result.Failure.Kind, result.Failure.Detail)
+			return errWrong
+		}
+		fmt.Println("all is right")
+		return nil
+	}
+	return cmd
+}

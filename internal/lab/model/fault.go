@@ -1,0 +1,127 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Harm is a way in which the tables can be wrong.
+type Harm string
+
+// The harms.
+const (
+	Doubled    Harm = "doubled"    // a row, a value or a sighting is there twice
+	Miscounted Harm = "miscounted" // a count holds a sighting twice, or less than never
+	Lost       Harm = "lost"       // something is gone that nobody removed
+	Back       Harm = "back"       // something is there that was removed
+	Strayed    Harm = "strayed"    // a value is in a row, or a child under a parent, where nobody put it
+	Summed     Harm = "summed"     // a sighting was added to a typed count, whose author may have included it
+	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
+	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
+)
+
+// A Fault is one thing that is wrong with a version.
+type Fault struct {
+	Harm Harm
+	Fact Fact
+	// by is the events that the version contradicts.
+	by Events
+}
+
+func (f Fault) String() string { return fmt.Sprintf("%s: %s", f.Harm, f.Fact) }
+
+// Faults returns what is wrong with the tables of a copy.
+func (m *Model) Faults(at Viewpoint, got Version) []Fault {
+	return slices.DeleteFunc(m.faults(at.Seen, got), func(f Fault) bool { return m.waits(at, f) })
+}
+
+// faults is Faults without regard to work that waits.
+func (m *Model) faults(seen Events, got Version) []Fault {
+	if len(got.flaws) > 0 {
+		return slices.Clone(got.flaws)
+	}
+	var faults []Fault
+	has := m.plainAll(got.facts)
+	records := m.records(seen)
+	for _, f := range sortedFacts(has) {
+		if records[f].latest == (words{}) {
+			faults = append(faults, Fault{Harm: Strayed, Fact: f})
+		}
+	}
+	for _, f := range sortedFacts(records) {
+		switch r := records[f]; {
+		case !has[f] && r.latest.yes != 0 && r.latest.no == 0:
+			faults = append(faults, Fault{Lost, f, r.latest.yes})
+		case has[f] && r.latest.no != 0 && r.latest.yes == 0:
+			faults = append(faults, Fault{Back, f, r.latest.no})
+		case r.decided.yes != 0 && r.decided.no != 0:
+			faults = append(faults, Fault{Overruled, f, r.decided.yes | r.decided.no})
+		}
+	}
+	return append(faults, m.summed(seen, has)...)
+}
+
+// summed finds the counts that hold a typed value and a sighting, though nobody who wrote either had seen the other.
+func (m *Model) summed(seen Events, has map[Fact]bool) (faults []Fault) {
+	writers := map[Fact][]event{}
+	for _, e := range m.events {
+		for f, truth := range e.says {
+			if e.bit&seen != 0 && truth && f.Column == Count && has[m.plain(f)] {
+				writers[m.plain(f)] = append(writers[m.plain(f)], e)
+			}
+		}
+	}
+	met := func(a, b Fact) bool {
+		return slices.ContainsFunc(writers[a], func(e event) bool {
+			return slices.ContainsFunc(writers[b], func(other event) bool { return e.bit == other.bit || e.orderedWith(other) })
+		})
+	}
+	facts := sortedFacts(writers)
+	for _, typed := range facts {
+		for _, other := range facts {
+			if !m.added[typed.Value] && other.Row == typed.Row && !met(typed, other) {
+				faults = append(faults, Fault{Harm: Summed, Fact: typed})
+			}
+		}
+	}
+	return faults
+}
+
+// waits reports whether a review branch has what the tables lack.
+func (m *Model) waits(at Viewpoint, f Fault) bool {
+	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
+		return w.Work&f.by != 0 && (f.Harm == Overruled || m.Has(w.Tables, f.Fact) == (f.Harm == Lost))
+	})
+}
+
+// HeldRows returns the rows of which a copy lacks something only because it waits.
+func (m *Model) HeldRows(at Viewpoint, got Version) (rows []string) {
+	for _, f := range m.faults(at.Seen, got) {
+		if m.waits(at, f) {
+			rows = append(rows, f.Fact.Row)
+		}
+	}
+	return rows
+}
+
+// TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection.
+func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
+	var rejections Events
+	for _, e := range m.events {
+		if e.kind == Rejection {
+			rejections |= e.bit
+		}
+	}
+	records := m.records(seen)
+	changes := Changes(Version{facts: m.plainAll(before.facts)}, Version{facts: m.plainAll(after.facts)})
+	for _, f := range sortedFacts(changes) {
+		by := records[f].latest.no
+		if changes[f] {
+			by = records[f].latest.yes
+		}
+		if by != 0 && by&^rejections == 0 {
+			faults = append(faults, Fault{TakenBack, f, by})
+		}
+	}
+	return faults
+}

@@ -1,0 +1,205 @@
+// Package model says what any merge must give, and shares no code with the one that it checks.
+//
+// Every row has a true identity, its name, whatever its key. The tables are a set of facts about those rows, such as
+// "S1 has the key 3", "C4 belongs to S1" or "S1's count holds the sighting 16". Each value and each sighting is used
+// once in a story, so a fact shows where it came from.
+//
+// Whatever a person does is an event, which makes some facts true and others false. There is one rule:
+//
+//	Where the latest events to touch a fact agree, the tables agree with them.
+//
+// The model has no merge of its own, and never says where a clash must be. Two people who give one cell two values make
+// two facts true that no table can hold. So any clean result has a [Fault], and only an [Answer] to a conflict row
+// at that place, or work that waits for review, can excuse it.
+package model
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+)
+
+// Events is a set of a model's events, with a bit for each.
+type Events uint64
+
+// MostEvents is how many events one model can have.
+const MostEvents = 64
+
+// A Kind says how an event's writes meet those of others.
+type Kind int
+
+// The kinds of event.
+const (
+	Edit      Kind = iota // anything not named below
+	Decision              // answers to conflict rows
+	Rejection             // a decision that turns a whole branch down
+)
+
+type event struct {
+	kind Kind
+	bit  Events
+	// past is the events that its author had. Those in hidden were held back from a row, so it didn't write over them.
+	past   Events
+	hidden map[string]Events
+	// says has the facts that it made true or false, and confirms those that a decision chose to leave as they were.
+	says, confirms map[Fact]bool
+}
+
+// A Model is everything that people have done in one story.
+type Model struct {
+	events []event
+	// joined leads from a row to one that has been taken for the same.
+	joined map[string]string
+	// added has the sightings that were added to a count. Any other is part of a number that someone typed.
+	added map[string]bool
+}
+
+// New returns a model in which nothing has happened.
+func New() *Model { return &Model{joined: map[string]string{}, added: map[string]bool{}} }
+
+// Add notes that a sighting is added to a count, and not typed as part of its value.
+func (m *Model) Add(amount int64) { m.added[strconv.FormatInt(amount, 10)] = true }
+
+// A Viewpoint is what one copy of the tables has heard of.
+type Viewpoint struct {
+	Seen Events
+	// Waiting is the work that was saved for review, and that this copy has not merged.
+	Waiting []Waiting
+}
+
+// Waiting is one review branch.
+type Waiting struct {
+	// Work is the events that the shared branch has seen, and of which it may show only a part.
+	Work   Events
+	Tables Version
+	// PutBack has those events for each row that may wait. It is nil for a copy that has not heard of the hold.
+	PutBack map[string]Events
+}
+
+func (at Viewpoint) hidden() map[string]Events {
+	hidden := map[string]Events{}
+	for _, w := range at.Waiting {
+		for row, events := range w.PutBack {
+			hidden[row] |= events
+		}
+	}
+	return hidden
+}
+
+// Full reports whether there is room for fewer than n more events.
+func (m *Model) Full(n int) bool { return len(m.events)+n > MostEvents }
+
+// Record adds an event that made each of some facts true or false, and returns it.
+func (m *Model) Record(kind Kind, at Viewpoint, says map[Fact]bool) Events {
+	bit := Events(1) << len(m.events)
+	m.events = append(m.events, event{kind: kind, bit: bit, past: at.Seen, hidden: at.hidden(), says: says})
+	return bit
+}
+
+// Forget drops the newest event. It is for one that was only supposed, such as the undoing that a revert merges in.
+func (m *Model) Forget() { m.events = m.events[:len(m.events)-1] }
+
+// Join takes two rows for one from now on: two new rows with one key, or a row that was replaced within one commit.
+func (m *Model) Join(a, b string) {
+	if a, b = m.row(a), m.row(b); a != b {
+		m.joined[b] = a
+	}
+}
+
+// Same reports whether two names are those of one row.
+func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
+
+// Strangers reports whether each of two rows was first inserted by someone who had not heard of the other.
+func (m *Model) Strangers(a, b string) bool {
+	birth := func(row string) event {
+		for _, e := range m.events {
+			if e.says[Fact{row, Name, row}] {
+				return e
+			}
+		}
+		return event{}
+	}
+	first, second := birth(a), birth(b)
+	return first.bit != second.bit && !first.orderedWith(second)
+}
+
+func (e event) orderedWith(other event) bool { return e.past&other.bit != 0 || other.past&e.bit != 0 }
+
+// row returns the one name that stands for a row and all those joined with it.
+func (m *Model) row(name string) string {
+	for m.joined[name] != "" {
+		name = m.joined[name]
+	}
+	return name
+}
+
+// plain returns a fact with the names that stand for its rows.
+func (m *Model) plain(f Fact) Fact {
+	f.Row = m.row(f.Row)
+	if f.Column == Parent {
+		f.Value = m.row(f.Value)
+	}
+	return f
+}
+
+func (m *Model) plainAll(facts map[Fact]bool) map[Fact]bool {
+	if len(m.joined) == 0 {
+		return facts
+	}
+	all := map[Fact]bool{}
+	for f, truth := range facts {
+		all[m.plain(f)] = all[m.plain(f)] || truth
+	}
+	return all
+}
+
+// words holds the events that called a fact true, and those that called it false.
+type words struct{ yes, no Events }
+
+func (w words) without(events Events) words { return words{w.yes &^ events, w.no &^ events} }
+
+func (w words) with(bit Events, truth bool) words {
+	if truth {
+		return words{w.yes | bit, w.no}
+	}
+	return words{w.yes, w.no | bit}
+}
+
+// A record is what is known of one fact: the latest events to touch it, and the latest decisions about it.
+type record struct{ latest, decided words }
+
+// records returns one for each fact that any of some events has touched.
+func (m *Model) records(seen Events) map[Fact]record {
+	records := map[Fact]record{}
+	for _, e := range m.events {
+		if e.bit&seen == 0 {
+			continue
+		}
+		hidden := map[string]Events{}
+		for row, events := range e.hidden {
+			hidden[m.row(row)] |= events
+		}
+		for f, truth := range m.plainAll(e.confirms) {
+			r := records[f]
+			r.decided = r.decided.without(e.past).with(e.bit, truth)
+			records[f] = r
+		}
+		for f, truth := range m.plainAll(e.says) {
+			r := records[f]
+			r.latest = r.latest.without(e.past&^hidden[f.Row]).with(e.bit, truth)
+			r.decided = r.decided.without(e.past)
+			if e.kind >= Decision {
+				r.decided = r.decided.with(e.bit, truth)
+			}
+			records[f] = r
+		}
+	}
+	return records
+}
+
+func sortedFacts[T any](facts map[Fact]T) []Fact {
+	return slices.SortedFunc(maps.Keys(facts), func(a, b Fact) int {
+		return cmp.Or(cmp.Compare(a.Row, b.Row), cmp.Compare(a.Column, b.Column), cmp.Compare(a.Value, b.Value))
+	})
+}

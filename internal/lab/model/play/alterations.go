@@ -1,0 +1,108 @@
+package play
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/lab/model"
+)
+
+// alterations are the edits that change a definition.
+var alterations = map[string]func(editor) string{
+	"widen":   editor.widen,   // widen TABLE: a new column, x
+	"narrow":  editor.narrow,  // narrow TABLE COLUMN
+	"rename":  editor.rename,  // rename TABLE [COLUMN]
+	"retype":  editor.retype,  // retype TABLE: its count from COUNTER to INTEGER, or back
+	"require": editor.require, // require TABLE COLUMN: NOT NULL
+	"rekey":   editor.rekey,   // rekey TABLE: the rows' names become its key
+	"rebuild": editor.rebuild, // rebuild TABLE: a copy of it takes its place
+	"drop":    editor.drop,    // drop TABLE
+}
+
+func (e editor) alter(format string, args ...any) string {
+	if slices.Contains(args, "") {
+		return ""
+	}
+	return "ALTER TABLE " + e.t.name + " " + fmt.Sprintf(format, args...) + ";"
+}
+
+func (e editor) widen() string {
+	if e.t.column("x") != "" {
+		return ""
+	}
+	return e.alter("ADD COLUMN x TEXT")
+}
+
+func (e editor) narrow() string { return e.alter("DROP COLUMN %s", e.t.column(e.arg)) }
+
+func (e editor) rename() string {
+	if e.arg == "" {
+		return e.alter("RENAME TO %s", e.fresh(stem(e.t.name)+"_"))
+	}
+	return e.alter("RENAME COLUMN %s TO %s", e.t.column(e.arg), e.fresh(e.arg+"_"))
+}
+
+func (e editor) retype() string {
+	to := "COUNTER"
+	if e.t.isCounter() {
+		to = "INTEGER"
+	}
+	return e.alter("ALTER COLUMN %s TYPE %s", e.t.column(model.Count), to)
+}
+
+func (e editor) require() string {
+	return e.alter("ALTER COLUMN %s SET NOT NULL", e.t.column(cmp.Or(e.arg, "v")))
+}
+
+func (e editor) rekey() string {
+	if len(e.t.key) == 0 {
+		return e.alter("ADD PRIMARY KEY (tag)")
+	}
+	return e.alter("DROP PRIMARY KEY") + e.alter("ADD PRIMARY KEY (tag)")
+}
+
+// rebuild follows SQLite's own recipe for changing a table.
+func (e editor) rebuild() string {
+	var parts []string
+	var key []string
+	for _, c := range e.t.columns {
+		parts = append(parts, c.Name+" "+c.Type+e.constraintOn(stem(c.Name)))
+	}
+	for _, first := range e.t.key {
+		key = append(key, e.t.column(first))
+	}
+	if len(key) > 0 {
+		parts = append(parts, "PRIMARY KEY ("+strings.Join(key, ", ")+")")
+	}
+	return fmt.Sprintf("PRAGMA foreign_keys = OFF; CREATE TABLE fresh (%s); INSERT INTO fresh SELECT * FROM %s; "+
+		"DROP TABLE %[2]s; ALTER TABLE fresh RENAME TO %[2]s; PRAGMA foreign_keys = ON;", strings.Join(parts, ", "), e.t.name)
+}
+
+func (e editor) constraintOn(column string) string {
+	parent := e.table(sites)
+	switch column {
+	case model.Code:
+		return " UNIQUE"
+	case model.Parent:
+		return e.references(parent.name, parent.column(e.referred))
+	default:
+		return ""
+	}
+}
+
+func (w *world) references(table, column string) string {
+	clause := fmt.Sprintf(" REFERENCES %s (%s)", table, column)
+	if w.story.has(cascade) {
+		clause += " ON UPDATE CASCADE ON DELETE CASCADE"
+	}
+	return clause
+}
+
+func (e editor) drop() string {
+	if stem(e.t.name) == sites {
+		return ""
+	}
+	return "DROP TABLE " + e.t.name + ";"
+}

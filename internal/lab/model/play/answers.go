@@ -1,0 +1,239 @@
+package play
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// takes are the answers to one conflict row. That is the first of those that remain, or with "theirs@2" the second.
+// "all-ours" and "all-theirs" answer every one at once.
+var takes = []string{"ours", "theirs", "base", "both", "value", "add"}
+
+const inBulk = "all-"
+
+func isAnswer(word string) bool {
+	take, _, _ := strings.Cut(word, "@")
+	return slices.Contains(takes, take) || slices.Contains([]string{none, inBulk + "ours", inBulk + "theirs"}, word)
+}
+
+// mostAnswers is how many answers a merge gets singly. Mixed ones can go round in a circle, so the rest get ours.
+const mostAnswers = 30
+
+func (l *laptop) conflicts() (all []tabletrail.Conflict) {
+	for c, err := range l.state().Conflicts(l.ctx) {
+		must.Do(err)
+		kept := *c
+		kept.ID = slices.Clone(c.ID)
+		kept.Key = slices.Clone(c.Key)
+		all = append(all, kept)
+	}
+	return all
+}
+
+// answerAll settles every conflict row with the step's answers, and returns what they asked for.
+func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) {
+	for round := 0; ; round++ {
+		conflicts := l.conflicts()
+		if len(conflicts) == 0 {
+			return answers
+		}
+		l.clashed = true
+		d := desk{laptop: l, ours: ours, now: l.working(), sides: sides}
+		for _, c := range conflicts {
+			l.say("conflict: %s", describe(c))
+		}
+		word := inBulk + "ours"
+		if len(l.answers) > 0 && round < mostAnswers {
+			word = l.answers[l.used%len(l.answers)]
+		}
+		switch i := slices.IndexFunc(conflicts, func(c tabletrail.Conflict) bool { return c.Table == tallies }); {
+		case word == none:
+			l.fail(needless, "%s", describe(conflicts[0]))
+		case round > 2*mostAnswers:
+			l.fail(stuck, "after all answers there is still %s", describe(conflicts[0]))
+		case i >= 0 && l.answerTally(conflicts[i]):
+		default:
+			l.used++
+			answers = append(answers, d.answer(word, conflicts)...)
+		}
+	}
+}
+
+func describe(c tabletrail.Conflict) string {
+	var sides []string
+	for i, v := range c.Sides {
+		text := v.Text()
+		if isAboutCell(c) {
+			text = spell(stem(c.Column), text)
+		}
+		sides = append(sides, fmt.Sprintf("%s %s", tabletrail.Side(i), cmp.Or(text, "absent")))
+	}
+	return fmt.Sprintf("%s %s%s %s from %s: %s", c.Kind, c.Table, c.RowKey, c.Column, c.Source, strings.Join(sides, ", "))
+}
+
+// isAboutCell reports whether an answer may change one cell alone. A key or a reference may take other rows along.
+func isAboutCell(c tabletrail.Conflict) bool {
+	return c.Kind == "cell" && !slices.Contains([]string{"", model.Key, model.Code, model.Parent}, stem(c.Column))
+}
+
+// A desk is an open merge, between two answers.
+type desk struct {
+	*laptop
+	// ours are the tables before the merge, and now as they are.
+	ours, now tables
+	sides     []side
+}
+
+// answer gives one answer. If the product refuses it, the conflict row gets ours, and failing that all of them do.
+func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []model.Answer) {
+	if take, ok := strings.CutPrefix(word, inBulk); ok {
+		for _, c := range conflicts {
+			answers = append(answers, d.meaning(c, take, len(d.sides) > 1))
+		}
+		d.say("all take %s", take)
+		d.result.Answers += must.Get(d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})).Settled
+		return answers
+	}
+	take, number, _ := strings.Cut(word, "@")
+	c := nth(conflicts, number)
+	for _, take := range []string{take, "ours"} {
+		if answer, ok := d.answerOne(c, take); ok {
+			d.result.Answers++
+			return []model.Answer{answer}
+		}
+	}
+	return d.answer(inBulk+"ours", conflicts)
+}
+
+func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer, ok bool) {
+	answer = d.meaning(c, take, false)
+	options := tabletrail.ResolveOptions{ID: c.ID, Take: take}
+	switch column := stem(c.Column); {
+	case take == "both" && !d.areTwoRows(c):
+		return answer, false
+	case take == "base" && column == model.Name:
+		return answer, false // a row without a name could not be followed
+	case take != "value":
+	case !isAboutCell(c) || column == model.Name || d.sightings == model.MostSightings:
+		return answer, false
+	default:
+		text := d.fresh(column)
+		if column == model.Count {
+			text = strconv.FormatInt(d.sighting(), 10)
+		}
+		answer.Chosen = []string{text}
+		options.Take = ""
+		options.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return c.Parse(text) }
+	}
+	done, err := d.db.Resolve(d.ctx, options)
+	if d.refused(err) || done.Settled == 0 {
+		return answer, false
+	}
+	d.say("%s%s %s from %s takes %s", c.Table, c.RowKey, c.Column, c.Source, take)
+	return answer, true
+}
+
+// areTwoRows reports whether the sides of a conflict show different rows, so that a person might truthfully keep both.
+func (d desk) areTwoRows(c tabletrail.Conflict) bool {
+	ours, theirs := namesIn(c.Sides[tabletrail.Ours].Text()), namesIn(c.Sides[tabletrail.Theirs].Text())
+	return len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
+}
+
+var rowName = regexp.MustCompile(`\b[SCN]\d\d+\b`)
+
+// namesIn returns the names of the rows that some text shows.
+func namesIn(text string) []string { return rowName.FindAllString(text, -1) }
+
+// meaning says what an answer asks for. A bulk answer to many branches also settles what it causes in the later ones.
+func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
+	d.joinStrangers(c)
+	if isAboutCell(c) && !manyAtOnce {
+		return cellAnswer(c, take)
+	}
+	answer := model.Answer{Rows: d.rowsOf(c), Everything: c.RowKey == "" || c.Kind == "schema", Both: take == "both"}
+	if answer.Everything {
+		d.forgetTallies(^model.Events(0))
+	}
+	var theirs []model.Version
+	for _, s := range d.sides {
+		if manyAtOnce || strings.Contains(c.Source, s.source) {
+			theirs = append(theirs, s.tables.Version)
+		}
+	}
+	switch take {
+	case "ours":
+		answer.Took = []model.Version{d.ours.Version, d.now.Version}
+	case "theirs":
+		answer.Took = theirs
+	}
+	if isAboutCell(c) {
+		answer.Disputed = cellAnswer(c, take).Disputed
+	} else if c.Kind == "delete" && len(theirs) == 1 {
+		for f := range model.Changes(d.now.Version, theirs[0]) {
+			if slices.Contains(answer.Rows, f.Row) {
+				answer.Disputed = append(answer.Disputed, f)
+			}
+		}
+	}
+	return answer
+}
+
+func cellAnswer(c tabletrail.Conflict, take string) model.Answer {
+	answer := model.Answer{Column: stem(c.Column)}
+	shown := map[string][]string{}
+	for i, v := range c.Sides {
+		values, _ := valuesIn(answer.Column, v.Text())
+		shown[tabletrail.Side(i).String()] = values
+		answer.Shown = append(answer.Shown, values...)
+	}
+	answer.Chosen = shown[take]
+	for _, value := range answer.Shown {
+		ours, theirs := slices.Contains(shown["ours"], value), slices.Contains(shown["theirs"], value)
+		if ours != theirs {
+			answer.Disputed = append(answer.Disputed, model.Fact{Column: answer.Column, Value: value})
+		}
+		if take == "add" && (ours && theirs || !slices.Contains(shown["base"], value)) {
+			answer.Chosen = append(answer.Chosen, value)
+		}
+	}
+	return answer
+}
+
+// rowsOf returns the rows that a conflict shows, and those that have its key on any side.
+func (d desk) rowsOf(c tabletrail.Conflict) []string {
+	rows := namesIn(fmt.Sprint(c.Sides))
+	if t, err := d.state().Working().Table(c.Table); err == nil && c.RowKey != "" {
+		if row, _ := t.RowByKey(c.RowKey); row != nil {
+			rows = append(rows, namesIn(fmt.Sprint(row.Values))...)
+		}
+	}
+	for _, s := range d.sides {
+		rows = append(rows, s.tables.namesAt(c.Table, c.Key)...)
+	}
+	return append(rows, d.ours.namesAt(c.Table, c.Key)...)
+}
+
+// joinStrangers follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
+// that either side has ever had together.
+func (d desk) joinStrangers(c tabletrail.Conflict) {
+	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
+	if c.Kind != "cell" || c.Column != model.Name || !d.model.Strangers(ours, theirs) {
+		return
+	}
+	for commit, version := range d.versions {
+		t := version.table(stem(c.Table))
+		known := d.ancestry(d.head())[commit] || slices.ContainsFunc(d.sides, func(s side) bool { return d.ancestry(s.head)[commit] })
+		if known && t.where(model.Name, ours) != nil && t.where(model.Name, theirs) != nil {
+			return
+		}
+	}
+	d.model.Join(ours, theirs)
+}

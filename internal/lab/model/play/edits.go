@@ -1,0 +1,270 @@
+package play
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"tabletrail/internal/lab/model"
+)
+
+// An editor writes the SQL for one edit of some tables. It returns nothing if the edit makes no sense there.
+type editor struct {
+	*world
+	tables
+	// inFile says that the tables are in an SQLite file, whose foreign keys must be followed by hand.
+	inFile bool
+	// t and row are what the edit's first argument names, and arg is its second. "site2" is the site with the key 2,
+	// "sample2" and "note2" are the second by age, and "sites" is the table alone.
+	t        *table
+	row      model.Row
+	key, arg string
+}
+
+// edits are the ways to change rows. [alterations] change definitions.
+var edits = map[string]func(editor) string{
+	"edit":    editor.edit,    // edit ROW [COLUMN]: a new value in a plain cell
+	"agree":   editor.agree,   // agree ROW [COLUMN]: the value that anyone last wrote there
+	"clear":   editor.clear,   // clear ROW [COLUMN]: NULL
+	"add":     editor.add,     // add ROW: n = n + a new sighting
+	"less":    editor.less,    // less ROW: n = n - its newest sighting, which nobody else takes away so
+	"type":    editor.typeIn,  // type ROW: n = a new number
+	"count":   editor.count,   // count ROW: n = its sightings and a new one, typed as one number
+	"insert":  editor.insert,  // insert siteKEY, or sites for a made-up key, or notes
+	"sample":  editor.sample,  // sample SITE: a new child
+	"delete":  editor.delete,  // delete ROW, and its children
+	"move":    editor.move,    // move ROW KEY, with its children
+	"replace": editor.replace, // replace SITE KEY: a move that deletes the site which has that key
+	"swap":    editor.swap,    // swap SITE KEY: two sites exchange keys
+	"recode":  editor.recode,  // recode SITE KEY: the code that goes with that key, exchanged with any site that has it
+	"rehome":  editor.rehome,  // rehome SAMPLE KEY: to the site with that key
+}
+
+func isEdit(verb string) bool { return edits[verb] != nil || alterations[verb] != nil }
+
+// sql returns the statements for an edit such as "move site1 3".
+func (w *world) sql(edit string, ts tables, inFile bool) string {
+	words := append(strings.Fields(edit), "", "", "")
+	name := strings.TrimRight(words[1], "0123456789")
+	e := editor{world: w, tables: ts, inFile: inFile, key: words[1][len(name):], arg: words[2]}
+	e.t = ts.table(strings.TrimSuffix(name, "s") + "s")
+	i, _ := strconv.Atoi(e.key)
+	if name == "site" {
+		e.row = e.t.where(model.Key, e.key)
+	} else if i > 0 && i <= len(e.t.rows) {
+		e.row = e.t.rows[i-1]
+	}
+	switch {
+	case e.t.name == "" || w.sightings >= model.MostSightings-reserve:
+		return ""
+	case alterations[words[0]] != nil && !inFile:
+		return alterations[words[0]](e)
+	case edits[words[0]] != nil && (e.row != nil || words[0] == "insert"):
+		return edits[words[0]](e)
+	default:
+		return ""
+	}
+}
+
+// reserve is how many sightings are kept for answers.
+const reserve = 4
+
+// fresh returns text that no cell has had. Its number has two digits, so that names sort by age.
+func (w *world) fresh(prefix string) string {
+	w.values++
+	return fmt.Sprintf("%s%02d", prefix, w.values)
+}
+
+// sighting returns an amount that no count has had.
+func (w *world) sighting() int64 {
+	w.sightings++
+	return model.Sighting(w.sightings - 1)
+}
+
+// set assigns to one cell of the row.
+func (e editor) set(column, expression string) string {
+	if e.t.column(column) == "" {
+		return ""
+	}
+	return fmt.Sprintf("UPDATE %s SET %s = %s WHERE tag = '%s';", e.t.name, e.t.column(column), expression, e.row[model.Name])
+}
+
+// write is set for a value, which it remembers for agree.
+func (e editor) write(column, value string) string {
+	e.lastWritten[e.row[model.Name]+column] = value
+	return e.set(column, "'"+value+"'")
+}
+
+func (e editor) edit() string {
+	column := cmp.Or(e.arg, "v")
+	if column == model.Count {
+		return ""
+	}
+	return e.write(column, e.fresh(column))
+}
+
+func (e editor) agree() string {
+	column := cmp.Or(e.arg, "v")
+	if value := e.lastWritten[e.row[model.Name]+column]; value != "" {
+		return e.write(column, value)
+	}
+	return ""
+}
+
+func (e editor) clear() string { return e.set(cmp.Or(e.arg, "v"), "NULL") }
+
+// plus returns the row's count with a new sighting, and that sighting.
+func (e editor) plus() (sum string, amount int64) {
+	count, _ := strconv.ParseInt(e.row[model.Count], 10, 64)
+	amount = e.sighting()
+	return strconv.FormatInt(count+amount, 10), amount
+}
+
+func (e editor) add() string {
+	if e.row[model.Count] == "" {
+		return ""
+	}
+	sum, amount := e.plus()
+	e.lastWritten[e.row[model.Name]+model.Count] = sum
+	if !e.inFile {
+		e.model.Add(amount)
+		e.added[amount] = true
+	}
+	return e.set(model.Count, fmt.Sprintf("%s + %d", e.t.column(model.Count), amount))
+}
+
+func (e editor) less() string {
+	count, _ := strconv.ParseInt(e.row[model.Count], 10, 64)
+	for i := e.sightings - 1; i >= 0; i-- {
+		if amount := model.Sighting(i); count&amount != 0 && e.added[amount] {
+			delete(e.added, amount)
+			return e.set(model.Count, fmt.Sprintf("%s - %d", e.t.column(model.Count), amount))
+		}
+	}
+	return ""
+}
+
+func (e editor) typeIn() string { return e.write(model.Count, strconv.FormatInt(e.sighting(), 10)) }
+
+func (e editor) count() string {
+	sum, _ := e.plus()
+	return e.write(model.Count, sum)
+}
+
+// insertRow adds a row with new values, and with these in the columns that the table has.
+func (e editor) insertRow(t *table, letter string, cells model.Row) string {
+	cells[model.Name] = e.fresh(letter)
+	cells["v"] = e.fresh("v")
+	cells[model.Count] = strconv.FormatInt(e.sighting(), 10)
+	var columns, values []string
+	for _, c := range t.columns {
+		if value := cells[stem(c.Name)]; value != "" {
+			columns = append(columns, c.Name)
+			values = append(values, "'"+value+"'")
+		}
+	}
+	return fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s);", t.name, strings.Join(columns, ", "), strings.Join(values, ", "))
+}
+
+func codeOf(key string) string { return "code" + key }
+
+func (e editor) insert() string {
+	switch {
+	case stem(e.t.name) == notes:
+		return e.insertRow(e.t, "N", model.Row{})
+	case stem(e.t.name) != sites || e.row != nil:
+		return ""
+	default:
+		return e.insertRow(e.t, "S", model.Row{model.Key: e.key, model.Code: codeOf(cmp.Or(e.key, e.fresh("")))})
+	}
+}
+
+// sample numbers a site's samples from 1 if the site is part of their key. Otherwise each has a key of its own.
+func (e editor) sample() string {
+	t := e.table(samples)
+	if stem(e.t.name) != sites || t.name == "" {
+		return ""
+	}
+	reference := e.row[e.referred]
+	key := 100 + e.values
+	if e.story.has(childKey) {
+		key = 1
+		for _, row := range t.rows {
+			id, _ := strconv.Atoi(row[model.Key])
+			if row[model.Parent] == reference {
+				key = max(key, id+1)
+			}
+		}
+	}
+	return e.insertRow(t, "C", model.Row{model.Key: strconv.Itoa(key), model.Parent: reference})
+}
+
+// byHand reports whether the row may have children that no foreign key's action looks after.
+func (e editor) byHand() bool {
+	return stem(e.t.name) == sites && e.table(samples).name != "" && (e.inFile || !e.story.has(cascade))
+}
+
+func (e editor) deleteChildren(site model.Row) string {
+	if !e.byHand() {
+		return ""
+	}
+	t := e.table(samples)
+	return fmt.Sprintf("DELETE FROM %s WHERE %s = '%s';", t.name, t.column(model.Parent), site[e.referred])
+}
+
+func (e editor) delete() string {
+	return e.deleteChildren(e.row) + fmt.Sprintf("DELETE FROM %s WHERE tag = '%s';", e.t.name, e.row[model.Name])
+}
+
+// change gives a row another key or code, and takes its children along.
+func (e editor) change(row model.Row, column, from, to string) string {
+	e.row = row
+	statement := e.set(column, "'"+to+"'")
+	if statement == "" || column != e.referred || !e.byHand() {
+		return statement
+	}
+	t := e.table(samples)
+	return statement + fmt.Sprintf("UPDATE %s SET %s = '%s' WHERE %[2]s = '%[4]s';", t.name, t.column(model.Parent), to, from)
+}
+
+// exchange gives the row a value, and its old one to any row that has that value.
+func (e editor) exchange(column, value string) string {
+	old, other := e.row[column], e.t.where(column, value)
+	switch {
+	case old == value:
+		return ""
+	case other == nil:
+		return e.change(e.row, column, old, value)
+	default:
+		const spare = "99"
+		return e.change(other, column, value, spare) + e.change(e.row, column, old, value) + e.change(other, column, spare, old)
+	}
+}
+
+func (e editor) move() string { return e.change(e.row, model.Key, e.row[model.Key], e.arg) }
+
+func (e editor) replace() string {
+	other := e.t.where(model.Key, e.arg)
+	if other == nil || e.arg == e.row[model.Key] {
+		return ""
+	}
+	return e.deleteChildren(other) + strings.Replace(e.move(), "UPDATE", "UPDATE OR REPLACE", 1)
+}
+
+func (e editor) swap() string {
+	if e.t.where(model.Key, e.arg) == nil {
+		return ""
+	}
+	return e.exchange(model.Key, e.arg)
+}
+
+func (e editor) recode() string { return e.exchange(model.Code, codeOf(e.arg)) }
+
+func (e editor) rehome() string {
+	site := e.table(sites).where(model.Key, e.arg)
+	if site == nil {
+		return ""
+	}
+	return e.set(model.Parent, "'"+site[e.referred]+"'")
+}

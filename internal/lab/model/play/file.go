@@ -1,0 +1,107 @@
+package play
+
+import (
+	"maps"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// A file is an export of all tables to SQLite, which anyone may edit and import, any number of times.
+type file struct {
+	path string
+	// seen is what its exporter had, and imports are the events that have brought it in.
+	seen, imports model.Events
+	// began is what it held at first, imported what it held at its last import, and now what it holds.
+	began, imported, now tables
+	// edited has each fact that an edit has touched, as it is now.
+	edited map[model.Fact]bool
+}
+
+func (l *laptop) export(string) bool {
+	f := &file{path: l.path(l.fresh("export") + ".sqlite"), seen: l.seen(l.head()), edited: map[model.Fact]bool{}}
+	if _, err := l.db.ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
+		return false
+	}
+	f.began = l.tablesAt(l.head())
+	f.now = f.began
+	l.file = f
+	return true
+}
+
+func (l *laptop) editFile(edits string) bool {
+	f := l.file
+	if f == nil {
+		return false
+	}
+	conn := must.Get(sqlite3.Open(f.path))
+	defer conn.Close()
+	must.Do(conn.Exec("PRAGMA foreign_keys = OFF"))
+	before := f.now
+	for edit := range strings.SplitSeq(edits, ",") {
+		sql := l.sql(edit, f.now, true)
+		l.say("%s", sql)
+		if l.refused(conn.Exec("BEGIN;" + sql + "COMMIT")) {
+			must.Do(conn.Exec("ROLLBACK"))
+		}
+		f.now = l.readFile(conn, f.began)
+	}
+	changes := model.Changes(before.Version, f.now.Version)
+	maps.Copy(f.edited, changes)
+	return len(changes) > 0
+}
+
+// readFile reads the tables and columns that were exported.
+func (w *world) readFile(conn *sqlite3.Conn, exported tables) tables {
+	var all []*table
+	for _, old := range exported.byStem {
+		t := &table{name: old.name, columns: old.columns, key: old.key}
+		var names []string
+		for _, c := range t.columns {
+			names = append(names, c.Name)
+		}
+		statement, _, err := conn.Prepare("SELECT " + strings.Join(names, ", ") + " FROM " + t.name)
+		must.Do(err)
+		for statement.Step() {
+			cells := make([]string, len(names))
+			for i := range cells {
+				cells[i] = statement.ColumnText(i)
+			}
+			t.add(cells)
+		}
+		must.Do(statement.Close())
+		all = append(all, t)
+	}
+	return newTables(all, w.referred)
+}
+
+// importFile is a merge with someone who made the file's edits just after the export, and after any earlier import.
+func (l *laptop) importFile(edits string) bool {
+	f := l.file
+	if f == nil {
+		return false
+	}
+	was := l.head()
+	before := l.tablesAt(was)
+	if _, err := l.db.ImportAll(l.ctx, f.path, tabletrail.ImportOptions{}); l.refused(err) {
+		return false
+	}
+	l.joinReplaced(f.began, f.now)
+	l.joinReplaced(f.imported, f.now)
+	f.imported = f.now
+	answers := l.answerAll(before, side{tables: f.now})
+	got := l.working()
+	l.say("the tables are now:\n%s", got)
+	l.judgeSupposed(f.seen|f.imports&l.seen(was), f.edited, got, answers)
+	after := l.run(edits, got)
+	l.joinReplaced(got, after)
+	if !l.commit(before, after) {
+		return false
+	}
+	f.imports |= l.events[l.head()]
+	return true
+}

@@ -1,0 +1,222 @@
+package play
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// The names of the hosts and of the shared branches.
+const (
+	home       = tabletrail.Origin
+	stick      = "stick"
+	mainBranch = "main"
+	labBranch  = "lab"
+)
+
+// history ties the product's commits to the model's events. It asks the product only which commits are among
+// another's ancestors, and what their tables hold. Commits that the product makes by itself are no events.
+type history struct {
+	events map[tabletrail.Hash]model.Events
+	// plain has the commits that people made and that merge nothing, oldest first.
+	plain []tabletrail.Hash
+	holds []*hold
+	// shared has the last known head of each shared branch, by "remote/branch".
+	shared map[string]tabletrail.Hash
+
+	ancestors map[tabletrail.Hash]map[tabletrail.Hash]bool
+	versions  map[tabletrail.Hash]tables
+}
+
+func newHistory() history {
+	return history{
+		events:    map[tabletrail.Hash]model.Events{},
+		shared:    map[string]tabletrail.Hash{},
+		ancestors: map[tabletrail.Hash]map[tabletrail.Hash]bool{},
+		versions:  map[tabletrail.Hash]tables{},
+	}
+}
+
+// A hold is a head that a review branch has had.
+type hold struct {
+	remote string
+	head   tabletrail.Hash
+	// since is the shared branch's head just after it was made.
+	since tabletrail.Hash
+	// closers are the commits that have taken its place. It is open until it leaves its host.
+	closers []tabletrail.Hash
+	open    bool
+	model.Waiting
+}
+
+// ancestry returns a commit with all its ancestors.
+func (l *laptop) ancestry(commit tabletrail.Hash) map[tabletrail.Hash]bool {
+	if l.ancestors[commit] == nil && commit != "" {
+		all := map[tabletrail.Hash]bool{}
+		for c, err := range l.state().Log(l.ctx, commit.String()) {
+			must.Do(err)
+			all[c.Hash] = true
+		}
+		l.ancestors[commit] = all
+	}
+	return l.ancestors[commit]
+}
+
+func (l *laptop) seen(commit tabletrail.Hash) (seen model.Events) {
+	for c := range l.ancestry(commit) {
+		seen |= l.events[c]
+	}
+	return seen
+}
+
+func (l *laptop) tablesAt(commit tabletrail.Hash) tables {
+	if _, ok := l.versions[commit]; !ok {
+		l.versions[commit] = readTables(l.ctx, must.Get(l.state().At(l.ctx, commit.String())), l.referred)
+	}
+	return l.versions[commit]
+}
+
+// unmerged returns the holds whose outcome a commit doesn't have.
+func (l *laptop) unmerged(commit tabletrail.Hash) []*hold {
+	has := func(c tabletrail.Hash) bool { return l.ancestry(commit)[c] }
+	return slices.DeleteFunc(slices.Clone(l.holds), func(h *hold) bool { return has(h.head) || slices.ContainsFunc(h.closers, has) })
+}
+
+func (l *laptop) viewpoint(commit tabletrail.Hash) model.Viewpoint {
+	return l.viewpointWith(commit, l.unmerged(commit))
+}
+
+func (l *laptop) viewpointWith(commit tabletrail.Hash, holds []*hold) model.Viewpoint {
+	at := model.Viewpoint{Seen: l.seen(commit)}
+	for _, h := range holds {
+		waiting := h.Waiting
+		if !l.ancestry(commit)[h.since] {
+			waiting.PutBack = nil
+		}
+		at.Waiting = append(at.Waiting, waiting)
+	}
+	return at
+}
+
+// check holds a commit's tables against the model.
+func (l *laptop) check(commit tabletrail.Hash, at model.Viewpoint, where string) {
+	got := l.tablesAt(commit)
+	l.require(l.model.Faults(at, got.Version), where, got)
+	l.checkTallies(at, got, where)
+}
+
+func (l *laptop) checkHead() { l.check(l.head(), l.viewpoint(l.head()), "on the laptop") }
+
+// observe learns what has become of a shared branch, which this laptop has just fetched, and checks it. Main at home may
+// lack only what a review branch there still has.
+func (l *laptop) observe(remote, branch string) {
+	heads := must.Get(l.state().RemoteBranches(remote))
+	name := remote + "/" + branch
+	was, head := l.shared[name], heads[branch]
+	l.shared[name] = head
+	l.noteHolds(remote, heads, was, head)
+	if head == was {
+		return
+	}
+	holds := l.unmerged(head)
+	if remote != home || branch != mainBranch {
+		l.check(head, l.viewpointWith(head, holds), "on "+name)
+		return
+	}
+	at := l.viewpointWith(head, slices.DeleteFunc(holds, func(h *hold) bool { return !h.open || h.remote != home }))
+	l.check(head, at, "on "+name)
+	if was != "" {
+		l.require(l.model.TakenBack(at.Seen, l.tablesAt(was).Version, l.tablesAt(head).Version), "on "+name, l.tablesAt(head))
+	}
+	if l.head() == head {
+		l.checkListed(l.model.HeldRows(at, l.tablesAt(head).Version))
+	}
+}
+
+// noteHolds brings the holds up to date with a host, on which a shared branch has moved from one head to another.
+func (l *laptop) noteHolds(remote string, heads map[string]tabletrail.Hash, was, head tabletrail.Hash) {
+	var made []*hold
+	var waiting []tabletrail.Hash
+	for _, name := range slices.Sorted(maps.Keys(heads)) {
+		if !strings.HasPrefix(name, "review/") || l.ancestry(head)[heads[name]] {
+			continue
+		}
+		waiting = append(waiting, heads[name])
+		if !slices.ContainsFunc(l.holds, func(h *hold) bool { return h.remote == remote && h.head == heads[name] }) {
+			made = append(made, l.newHold(remote, heads[name], was, head))
+			l.say("%s has:\n%s", name, l.tablesAt(heads[name]))
+		}
+	}
+	for _, h := range l.holds {
+		if !h.open || h.remote != remote || slices.Contains(waiting, h.head) {
+			continue
+		}
+		h.open = false
+		if !l.ancestry(head)[h.head] {
+			l.replace(h, made, head)
+		}
+	}
+	l.holds = append(l.holds, made...)
+	l.result.Holds += len(made)
+}
+
+// replace notes that a hold has left its host unmerged. Either new ones have its work, or the shared branch has withdrawn it.
+func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
+	for _, h := range made {
+		if l.seen(h.head)&old.Work == old.Work {
+			old.closers = append(old.closers, h.head)
+			h.Work |= old.Work
+			for row := range h.PutBack {
+				h.PutBack[row] = h.Work
+			}
+		}
+	}
+	if len(old.closers) == 0 {
+		old.closers = append(old.closers, head)
+	}
+}
+
+func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold {
+	h := &hold{remote: remote, head: head, since: since, open: true}
+	h.Work = l.seen(head) & l.seen(since) &^ l.seen(was)
+	unmerged := l.unmerged(head)
+	for _, earlier := range l.unmerged(was) {
+		if !slices.Contains(unmerged, earlier) {
+			h.Work |= earlier.Work
+		}
+	}
+	h.Tables = l.tablesAt(head).Version
+	h.PutBack = map[string]model.Events{}
+	for f := range model.Changes(l.tablesAt(since).Version, h.Tables) {
+		h.PutBack[f.Row] = h.Work
+	}
+	return h
+}
+
+// checkListed demands that trail_held lists each of some rows, or one that is tangled with it, or a definition.
+func (l *laptop) checkListed(rows []string) {
+	if len(rows) == 0 {
+		return
+	}
+	var listed []string
+	for held, err := range l.state().Held(l.ctx, "") {
+		must.Do(err)
+		if held.RowKey == "" {
+			return
+		}
+		listed = append(listed, namesIn(held.Held+held.Shared)...)
+		for _, version := range l.versions {
+			listed = append(listed, version.namesAt(held.Table, held.Key)...)
+		}
+	}
+	tangle := l.model.Tangle(listed)
+	for _, row := range rows {
+		if !tangle[row] {
+			l.fail(invisible, "%s waits, and trail_held has nothing about it", row)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package play
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// The survey's tables. Notes have no key. Tallies are outside the model: see [tally].
+const (
+	sites   = "sites"
+	samples = "samples"
+	notes   = "notes"
+	tallies = "tallies"
+)
+
+// stem returns the first name of a table or a column. A new name is always that, an underscore and more.
+func stem(name string) string {
+	first, _, _ := strings.Cut(name, "_")
+	return first
+}
+
+// A table is one that has been read whole.
+type table struct {
+	name    string
+	columns []tabletrail.Column
+	key     []string
+	// rows have their cells by the columns' stems, in the order of their names.
+	rows []model.Row
+}
+
+// column returns the present name of the column with a stem, or nothing.
+func (t *table) column(first string) string {
+	for _, c := range t.columns {
+		if stem(c.Name) == first {
+			return c.Name
+		}
+	}
+	return ""
+}
+
+func (t *table) isCounter() bool {
+	return slices.ContainsFunc(t.columns, func(c tabletrail.Column) bool { return c.Type == "COUNTER" })
+}
+
+// where returns the first row with a value in a column, or nil.
+func (t *table) where(column, value string) model.Row {
+	for _, row := range t.rows {
+		if row[column] == value {
+			return row
+		}
+	}
+	return nil
+}
+
+func (t *table) keyOf(row model.Row) string {
+	var cells []string
+	for _, column := range t.key {
+		cells = append(cells, row[column])
+	}
+	return strings.Join(cells, ",")
+}
+
+// add appends a row, given as text for each column.
+func (t *table) add(cells []string) {
+	row := model.Row{}
+	for i, cell := range cells {
+		if cell != "" {
+			row[stem(t.columns[i].Name)] = cell
+		}
+	}
+	t.rows = append(t.rows, row)
+}
+
+// tables is one version of the survey.
+type tables struct {
+	byStem map[string]*table
+	model.Version
+}
+
+// table returns the one with a stem, which is empty if it was dropped.
+func (ts tables) table(first string) *table { return cmp.Or(ts.byStem[first], &table{}) }
+
+// namesAt returns the name of the row with a key, if there is one.
+func (ts tables) namesAt(table string, key []tabletrail.Value) (names []string) {
+	t := ts.table(stem(table))
+	for _, row := range t.rows {
+		if len(key) > 0 && t.keyOf(row) == strings.Join(texts(key), ",") {
+			names = append(names, row[model.Name])
+		}
+	}
+	return names
+}
+
+// newTables works out the facts. Samples refer to this column of the sites.
+func newTables(all []*table, referred string) tables {
+	ts := tables{byStem: map[string]*table{}}
+	for _, t := range all {
+		slices.SortStableFunc(t.rows, func(a, b model.Row) int { return cmp.Compare(a[model.Name], b[model.Name]) })
+		ts.byStem[stem(t.name)] = t
+	}
+	var rows []model.Row
+	for _, t := range all {
+		if t.name == tallies {
+			continue
+		}
+		definition := model.Row{model.Name: stem(t.name), "table": t.name}
+		for _, c := range t.columns {
+			definition[stem(t.name)+" column "+stem(c.Name)] = c.Name
+		}
+		rows = append(rows, definition)
+		for _, row := range t.rows {
+			if reference, ok := row[model.Parent]; ok {
+				row = maps.Clone(row)
+				row[model.Parent] = cmp.Or(ts.table(sites).where(referred, reference)[model.Name], "nothing")
+			}
+			rows = append(rows, row)
+		}
+	}
+	ts.Version = model.NewVersion(rows)
+	return ts
+}
+
+func readTables(ctx context.Context, snapshot *tabletrail.Snapshot, referred string) tables {
+	var all []*table
+	for _, stored := range snapshot.Tables() {
+		t := &table{name: stored.Name, columns: stored.Columns}
+		for _, i := range stored.Key {
+			t.key = append(t.key, stem(t.columns[i].Name))
+		}
+		for _, row := range must.Get(stored.Find(ctx, tabletrail.Search{Limit: 1000}, time.Hour)).Rows {
+			t.add(texts(row.Values))
+		}
+		all = append(all, t)
+	}
+	return newTables(all, referred)
+}
+
+func texts(values []tabletrail.Value) (cells []string) {
+	for _, v := range values {
+		cells = append(cells, v.Text())
+	}
+	return cells
+}
+
+// String shows each row on a line.
+func (ts tables) String() string {
+	var lines []string
+	for _, first := range slices.Sorted(maps.Keys(ts.byStem)) {
+		t := ts.byStem[first]
+		for _, row := range t.rows {
+			line := t.name
+			for _, c := range t.columns {
+				line += fmt.Sprintf(" %s=%s", c.Name, spell(stem(c.Name), row[stem(c.Name)]))
+			}
+			lines = append(lines, line)
+		}
+	}
+	return strings.Join(lines, "\n")
+}
+
+// spell shows a count as the sum of its sightings, if it is one.
+func spell(column, cell string) string {
+	if values, ok := valuesIn(column, cell); ok && len(values) > 0 {
+		return strings.Join(values, "+")
+	}
+	return cmp.Or(cell, "NULL")
+}
+
+// valuesIn returns a cell's value or, for a count, its sightings.
+func valuesIn(column, cell string) (values []string, ok bool) {
+	if cell == "" {
+		return nil, true
+	}
+	facts, ok := model.Row{column: cell}.Facts()
+	for _, f := range facts {
+		values = append(values, f.Value)
+	}
+	return values, ok
+}
