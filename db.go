@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/query/lite"
 	"tabletrail/internal/repo"
 )
 
@@ -36,7 +37,9 @@ type DB struct {
 	pools map[string]*sql.DB // by revision
 }
 
-func repoOptions() repo.Options { return repo.Options{Checks: check.Compile, Views: ddl.BrokenViews} }
+func repoOptions() repo.Options {
+	return repo.Options{Checks: check.Compile, Views: ddl.BrokenViews, Defaults: lite.Draw}
+}
 
 func opened(r *repo.Repo, err error) (*DB, error) {
 	if err != nil {

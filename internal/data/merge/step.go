@@ -68,6 +68,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.mergeRows(ctx); err != nil {
 		return err
 	}
+	if err := s.giveLateDefaults(ctx); err != nil {
+		return err
+	}
 	if s.ours.HasUnknownCells { // no constraint can be checked on such cells
 		return nil
 	}

@@ -34,3 +34,18 @@ func (c *Column) IsBackfill(key []byte, v value.Value) bool {
 	return len(c.Backfill) > 0 && value.CellSize(c.Backfill) == len(c.Backfill) && is(value.DecodeCell(c.Backfill, &scratch)) ||
 		is(c.BackfillUUID(key))
 }
+
+// LateDefault returns the value of a default that is not constant, for a row that was written without knowing of the
+// column. Chance is drawn from the row's key, and the clock stands where it did for ADD COLUMN.
+func (env *Env) LateDefault(c *Column, key []byte) value.Value {
+	if env.DrawDefault != nil {
+		if v, err := env.DrawDefault(c, key); err == nil {
+			return v
+		}
+	}
+	if len(c.Backfill) == 0 {
+		return value.Value{}
+	}
+	v, _ := c.Type.Coerce(value.DecodeCell(c.Backfill, new([]byte))) // what no longer fits the type is NULL
+	return v
+}

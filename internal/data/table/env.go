@@ -20,6 +20,10 @@ type CheckFunc func(row []value.Value) (broken []int, err error)
 // A ViewChecker names the views of a catalog that can't be read. It is passed in too, and is safe for concurrent use.
 type ViewChecker func(*Catalog) (broken []string, err error)
 
+// A DefaultDrawer works out a column's default for the row with a key, the same on every machine at any time. It fails
+// if that can't be done, as when the default reads the clock. It is passed in too, and is safe for concurrent use.
+type DefaultDrawer func(c *Column, key []byte) (value.Value, error)
+
 // An Env is what the tables of one open database share. It is safe for concurrent use.
 type Env struct {
 	Trees   *tree.Store
@@ -28,6 +32,8 @@ type Env struct {
 	TempDir func() string
 	// CheckViews must be set before first use, or else every view counts as sound.
 	CheckViews ViewChecker
+	// DrawDefault must be set before first use, or else no default can be drawn.
+	DrawDefault DefaultDrawer
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog

@@ -29,6 +29,9 @@ func (c *change) addColumn(at int, d definition) error {
 		added.ID = table.NewID()
 		return c.fill(at, d.schema, added.BackfillUUID)
 	case slices.ContainsFunc(words, func(t sqltext.Token) bool { return t.Is("uuid", "random", "randomblob") }):
+		if _, err := lite.Draw(added, nil); err != nil {
+			return fmt.Errorf("rows from other laptops couldn't be given the default of column %s: %w", added.Name, err)
+		}
 		c.backfill = true
 		c.then = fmt.Sprintf("UPDATE %s SET %s = %s", sqltext.Quote(d.schema.Name), sqltext.Quote(added.Name), added.Default)
 		return c.reshape(at, d.schema)

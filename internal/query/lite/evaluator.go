@@ -75,7 +75,7 @@ func Default(c table.Column) (func() (value.Value, error), error) {
 	return next, err
 }
 
-func evaluate(query string) (v value.Value, err error) {
+func evaluate(query string, parameters ...value.Value) (v value.Value, err error) {
 	e, err := Borrow()
 	if err != nil {
 		return v, err
@@ -84,6 +84,11 @@ func evaluate(query string) (v value.Value, err error) {
 	stmt, err := e.Prepared(query)
 	if err != nil {
 		return v, err
+	}
+	for i, parameter := range parameters {
+		if err := Bind(stmt, i+1, parameter); err != nil {
+			return v, err
+		}
 	}
 	if stmt.Step() {
 		v = Column(stmt, 0).Clone()
