@@ -8,8 +8,8 @@ import (
 
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/ddl"
-	"tabletrail/internal/remote/format"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
 

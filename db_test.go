@@ -70,6 +70,33 @@ func TestNoFailedTransactionKeepsTheLock(t *testing.T) {
 	}
 }
 
+func TestWriteInsideOwnTransactionFailsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
+	second := must(tabletrail.Open(db.Dir()))
+	defer second.Close()
+	tx := must(db.SQL().BeginTx(t.Context(), nil))
+	must(tx.Exec("INSERT INTO t VALUES (1)"))
+	for _, writer := range []*tabletrail.DB{db, second} {
+		if _, err := writer.Commit(t.Context(), "Too soon"); !errors.Is(err, tabletrail.ErrBusy) {
+			t.Errorf("commit gave %v, want ErrBusy", err)
+		}
+	}
+	check(tx.Commit())
+	if added := must(db.Commit(t.Context(), "Now")).Rows.Added; added != 1 {
+		t.Errorf("%d rows were committed, want 1", added)
+	}
+}
+
+func TestStatementPastTheLimitIsRefused(t *testing.T) {
+	t.Parallel()
+	db := newDB(t, "CREATE TABLE t (k INTEGER)")
+	_, err := db.Exec(t.Context(), "INSERT INTO t VALUES (1);\nINSERT INTO t VALUES (1)"+strings.Repeat(",(1)", 4_200_000))
+	if err == nil || !strings.Contains(err.Error(), "line 2: the statement has more than") || one(db.SQL(), "SELECT count(*) FROM t") != int64(0) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestDataSources(t *testing.T) {
 	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)")
 	must(db.Exec(t.Context(), "INSERT INTO t VALUES (1)"))

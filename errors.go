@@ -32,6 +32,9 @@ var (
 	ErrNothingToCommit = repo.ErrNothingToCommit
 	// ErrUncommitted means that uncommitted changes, or an open merge, are in the way.
 	ErrUncommitted = repo.ErrDirty
+	// ErrBusy means that a write waited 3 seconds for a transaction of the same program, which ran no statement in that
+	// time. Nothing was changed.
+	ErrBusy = repo.ErrBusy
 	// ErrStale means that the database has changed since the caller looked at it. Nothing was changed.
 	ErrStale = repo.ErrStale
 	// ErrConflicts means that conflict rows remain.

@@ -36,7 +36,7 @@ type office struct {
 
 func newOffice(t *testing.T) *office {
 	o := &office{T: t, settings: t.TempDir(), store: must(single.Open(t.TempDir()))}
-	for _, name := range []string{"XDG_CONFIG_HOME", "HOME", "AppData"} {
+	for _, name := range []string{"XDG_CONFIG_HOME", "HOME", "LocalAppData"} {
 		t.Setenv(name, o.settings)
 	}
 	for _, variable := range os.Environ() {

@@ -50,6 +50,9 @@ func (s *Session) Close() { s.session.Close() }
 // LeavesTransactionOpen reports whether a script begins a transaction that it doesn't end.
 func LeavesTransactionOpen(script string) bool { return query.LeavesOpen(script) }
 
+// MaxScript returns the most bytes of SQL that a shell should read as one script: 1 GB, or less under a limit on memory.
+func MaxScript() int { return query.MaxScript() }
+
 // IsComplete reports whether text ends with a whole statement and its semicolon, so that a shell can run it.
 func IsComplete(text string) bool { return sqltext.Complete(text) }
 

@@ -16,9 +16,6 @@ import (
 	"tabletrail/internal/cli/render"
 )
 
-// maxScript is the most SQL that is read from standard input.
-const maxScript = 1 << 30
-
 const verbatimUsage = "in CSV, put no apostrophe before text that a spreadsheet would run as a formula"
 
 func (a *app) sqlCommand() *cobra.Command {
@@ -47,20 +44,36 @@ func (a *app) sqlCommand() *cobra.Command {
 			if isTerminal(a.stdin) {
 				return a.shell(ctx, db, session, format, verbatim)
 			}
-			script, err := io.ReadAll(io.LimitReader(a.input(ctx), maxScript+1))
+			script, err := readScript(a.input(ctx))
 			if err != nil {
 				return err
 			}
-			if len(script) > maxScript {
-				return fmt.Errorf("the script is longer than %d MB: load that much with tabletrail import", maxScript>>20)
-			}
-			return a.runScript(ctx, session, string(script), format, verbatim)
+			return a.runScript(ctx, session, script, format, verbatim)
 		}),
 	}
 	cmd.Flags().StringVar(&at, "at", "", "read this `revision` or date, not the working set")
 	cmd.Flags().StringVar(&formatName, "format", string(render.Table), "print rows as table, csv or json")
 	cmd.Flags().BoolVar(&verbatim, "verbatim", false, verbatimUsage)
 	return cmd
+}
+
+// readScript reads in pieces, so that refusing a script takes no more memory than the longest one has bytes.
+func readScript(input io.Reader) (string, error) {
+	const piece = 1 << 20
+	most := tabletrail.MaxScript()
+	var pieces []string
+	buffer := make([]byte, piece)
+	for len(pieces) <= most/piece {
+		n, err := io.ReadFull(input, buffer)
+		pieces = append(pieces, string(buffer[:n]))
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return strings.Join(pieces, ""), nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return "", fmt.Errorf("the script is longer than %d MB: load that much with tabletrail import", most>>20)
 }
 
 // runScript runs SQL and prints its rows. Under --json they are wrapped in one object.

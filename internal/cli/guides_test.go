@@ -23,7 +23,7 @@ func TestGuides(t *testing.T) {
 	defer store.Close()
 	server := httptest.NewServer(s3api.New(store, sigv4.NewKey("AKIAEXAMPLE", "her-secret")))
 	defer server.Close()
-	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=AKIAEXAMPLE", "AWS_SECRET_ACCESS_KEY=her-secret", "HOME="+top, "AppData="+top)
+	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=AKIAEXAMPLE", "AWS_SECRET_ACCESS_KEY=her-secret", "HOME="+top, "LocalAppData="+top)
 	for _, name := range []string{"setup", "field-day", "review", "units"} {
 		text := string(must.Get(os.ReadFile(filepath.Join("..", "..", "docs", "guides", name+".md"))))
 		blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)

@@ -110,9 +110,14 @@ func (s *Session) Query(ctx context.Context, sql string, args ...any) (*Rows, er
 
 // run passes each statement's rows to use, and returns those that use returned last. It closes all others.
 func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) (kept *Rows, err error) {
-	if len(sc.statements) == 0 {
+	if sc.statements == 0 {
 		return nil, nil
 	}
+	if sc.tooLong > 0 {
+		return nil, &Error{sc.tooLong, fmt.Errorf("the statement has more than %d words and signs: split it, or use import", mostTokens())}
+	}
+	s.resume()
+	defer s.pause()
 	s.fates = conflict.Fates{}
 	outer := s.txn
 	if outer != nil {
@@ -120,7 +125,7 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 	} else if s.txn, err = s.start(ctx, sc.locks); err != nil {
 		return nil, err
 	}
-	kept, err = s.runStatements(ctx, sc.statements, newArguments(args), use)
+	kept, err = s.runStatements(ctx, sc, newArguments(args), use)
 	if err == nil && len(s.txn.savepoints) == 0 {
 		err = s.txn.save(ctx, s.options.Approve)
 	}
@@ -139,9 +144,11 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 type rowsUser func(rows *Rows, last bool) (*Rows, error)
 
 // runStatements runs statements in the session's transaction, up to the first that fails.
-func (s *Session) runStatements(ctx context.Context, statements []sqltext.Statement, args *arguments, use rowsUser) (kept *Rows, err error) {
-	for n, statement := range statements {
-		last := n == len(statements)-1
+func (s *Session) runStatements(ctx context.Context, sc script, args *arguments, use rowsUser) (kept *Rows, err error) {
+	left := sc.statements
+	for statement := range sqltext.Split(sc.sql) {
+		left--
+		last := left == 0
 		var rows *Rows
 		if rows, err = s.statement(ctx, statement.Text, args, last); err == nil {
 			kept, err = use(rows, last)
@@ -149,7 +156,7 @@ func (s *Session) runStatements(ctx context.Context, statements []sqltext.Statem
 				err = cmp.Or(err, rows.Close())
 			}
 		}
-		if err != nil && len(statements) > 1 {
+		if err != nil && sc.statements > 1 {
 			err = &Error{statement.Line, err}
 		}
 		if err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/syntax"
 )
 
@@ -44,17 +46,31 @@ func classify(sql string) kind {
 	}
 }
 
+// mostTokens bounds a statement, which takes about 128 bytes of memory for each of its words and signs.
+var mostTokens = sync.OnceValue(func() int { return int(lite.MaxMemory() / 128) })
+
+// MaxScript returns the most bytes of SQL that a program should read from a stream.
+func MaxScript() int { return int(min(1<<30, 2*lite.MaxMemory())) }
+
 // A script is statements that succeed or fail together.
 type script struct {
-	statements []sqltext.Statement
-	open       bool // it leaves a transaction open
-	locks      bool // it does that, or writes
+	// sql is split again to run it, since a list of its statements can take several times its size.
+	sql        string
+	statements int
+	// tooLong is the line of a statement with more than mostTokens, or else 0.
+	tooLong int
+	open    bool // it leaves a transaction open
+	locks   bool // it does that, or writes
 }
 
 func parseScript(sql string) (s script) {
+	s.sql = sql
 	var savepoints []savepoint
 	for statement := range sqltext.Split(sql) {
-		s.statements = append(s.statements, statement)
+		s.statements++
+		if statement.Tokens > mostTokens() {
+			return script{statements: 1, tooLong: statement.Line}
+		}
 		switch classify(statement.Text) {
 		case writes, defines:
 			s.locks = true

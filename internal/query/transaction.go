@@ -144,10 +144,27 @@ func (s *Session) Commit(ctx context.Context) error {
 // Rollback drops the open transaction, if there is one.
 func (s *Session) Rollback() {
 	if s.txn != nil {
+		s.resume()
 		s.txn.unlock()
 		s.txn = nil
 	}
 }
+
+// pause tells the program's other writers if the session holds the writer's lock between calls.
+func (s *Session) pause() {
+	if s.holdsLock() {
+		s.repo.PauseWriter()
+	}
+}
+
+// resume undoes pause.
+func (s *Session) resume() {
+	if s.holdsLock() {
+		s.repo.ResumeWriter()
+	}
+}
+
+func (s *Session) holdsLock() bool { return s.txn != nil && s.txn.release != nil }
 
 // InTransaction reports whether a transaction is open.
 func (s *Session) InTransaction() bool { return s.txn != nil }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -260,6 +261,37 @@ func TestAnythingMayBePausedForAWholeCleanup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The backup needs files that a repair has replaced since, and that the cleanup is about to delete.
+func TestCleanupStopsAtARestore(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		o.work(10)
+		backup := o.files()
+		o.repack()
+		o.abandon()
+		before := o.files()
+		for at, met := 1, true; met; at++ {
+			before.Restore(t, o.Host)
+			var requests atomic.Int64
+			var restored atomic.Bool
+			link := &sim.Tap{Bucket: o.Host, Before: func(kind, _ string) error {
+				if kind != "delete" && requests.Add(1) == int64(at) {
+					backup.Restore(t, o.Host)
+					restored.Store(true)
+				}
+				return nil
+			}}
+			_, err := o.Copy().Via(link).Clean(upkeep.CleanOptions{})
+			met = restored.Load()
+			left := o.files()
+			for name := range backup {
+				if met && left[name] == nil && strings.HasPrefix(name, "packs/") {
+					t.Fatalf("restored before request %d, and lost %s (%v)", at, name, err)
+				}
+			}
+		}
+	})
 }
 
 func TestCleanupsAndSyncsAtOnce(t *testing.T) {

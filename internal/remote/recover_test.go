@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/lab/sim"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 )
@@ -239,6 +241,28 @@ func TestLaptopThatOnlyFetchedBetweenTwoRecoveries(t *testing.T) {
 		}
 		witness.Save(nil)
 		o.check()
+	})
+}
+
+func TestAbsentLaptopsGoOnAfterTwoRecoveriesAndALostManifest(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		away := o.Copy()
+		invited := must.Get(format.DecodeManifest(o.files()["manifest"])).Identity
+		backup := o.files()
+		o.work(2)
+		backup.Restore(t, o.Host)
+		mustRecover(o.Rig, true)
+		o.Save(nil)
+		awayLater := o.Copy()
+		spoilt := o.files()
+		spoilt["manifest"] = []byte("hello")
+		spoilt.Restore(t, o.Host)
+		mustRecover(o.Rig, true)
+		o.Save(nil)
+		away.Save(o.change(inlineRows))
+		awayLater.Save(o.change(inlineRows))
+		o.check()
+		o.Must(remote.Holds(t.Context(), o.Host, invited))
 	})
 }
 

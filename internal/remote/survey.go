@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -34,7 +33,7 @@ func Holds(ctx context.Context, b bucket.Bucket, identities ...format.ID) error 
 		return err
 	}
 	for _, identity := range identities {
-		if identity != m.Identity && !slices.Contains(m.Former, identity) {
+		if !m.Holds(identity) {
 			return ErrOtherDatabase
 		}
 	}

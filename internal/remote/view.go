@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tabletrail/internal/base/remedy"
@@ -92,14 +91,14 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 	case isSameDatabase(v.Manifest, client.Identity):
 	case client.Identity == format.ID{}:
 		client.Identity = v.Identity
-	case slices.Contains(v.Former, client.Identity) && client.latest == nil:
+	case v.Follows(client.Identity, client.lastEpoch()) && client.latest == nil:
 		client.Identity = v.Identity
 		client.witnessed = map[uint64]format.ID{}
 		client.newest = 0
 		client.unconfirmed = 0
 		least = 0
 		client.Mirror.startOver(v.Identity)
-	case slices.Contains(v.Former, client.Identity):
+	case v.Follows(client.Identity, client.lastEpoch()):
 		client.mu.Unlock()
 		return nil, remedy.Retry.For(fmt.Errorf("%w, and has just been recovered", ErrRewound), ": try again")
 	default:
@@ -120,6 +119,14 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 		client.latest = v
 	}
 	return client.latest, nil
+}
+
+// lastEpoch returns the last epoch that this laptop has read. The lock must be held.
+func (client *Client) lastEpoch() uint64 {
+	if client.latest != nil {
+		return client.latest.Epoch
+	}
+	return client.Mirror.Epoch
 }
 
 // isSameDatabase reports whether a manifest has the identity that this laptop knows, or none yet.

@@ -2,17 +2,11 @@ package repo
 
 import (
 	"context"
-	"errors"
 
-	"tabletrail/internal/base/disk"
-	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
-
-// editLock is held by the one writer of the branches and the working set.
-const editLock = "edit.lock"
 
 // Work is the database at one moment. Inside Edit its fields may be changed, and are then saved together.
 type Work struct {
@@ -93,13 +87,7 @@ func (r *Repo) Lock(ctx context.Context) (w *Work, release func(), err error) {
 	if err := r.Writable(); err != nil {
 		return nil, nil, err
 	}
-	path := r.Path(editLock)
-	if release, err = r.FS.TryLock(path); errors.Is(err, disk.ErrLocked) {
-		task := progress.Start(ctx, "waiting for another command that is changing the database", progress.Rows, 0)
-		release, err = r.FS.Lock(ctx, path)
-		task.End()
-	}
-	if err != nil {
+	if release, err = r.takeTurn(ctx); err != nil {
 		return nil, nil, err
 	}
 	if w, err = r.View(); err != nil {

@@ -20,7 +20,7 @@ import (
 func TestMain(m *testing.M) {
 	settings := must.Get(os.MkdirTemp("", "settings"))
 	defer os.RemoveAll(settings)
-	for _, name := range []string{"XDG_CONFIG_HOME", "HOME", "AppData", "USERPROFILE"} {
+	for _, name := range []string{"XDG_CONFIG_HOME", "HOME", "LocalAppData", "USERPROFILE"} {
 		must.Do(os.Setenv(name, settings))
 	}
 	m.Run()

@@ -3,6 +3,7 @@
 package userdir
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,13 +14,13 @@ import (
 	"tabletrail/internal/base/disk"
 )
 
-// Path returns where the file with a name is kept. On Windows the folder above it lets in only its user.
+// Path returns where the file with a name is kept.
 func Path(name string) (string, error) {
-	dir, err := os.UserConfigDir()
+	dir, err := folder()
 	if err != nil {
 		return "", fmt.Errorf("this user has no folder for settings: %w", err)
 	}
-	return filepath.Join(dir, "tabletrail", name+".json"), nil
+	return filepath.Join(dir, name+".json"), nil
 }
 
 // Read fills in v from a file, and reports whether there is one. Its errors quote nothing of the file.
@@ -48,6 +49,10 @@ func Write(name string, v any) error {
 	if err != nil {
 		return err
 	}
+	return writeSetting(path, data)
+}
+
+func writeSetting(path string, data []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -56,7 +61,7 @@ func Write(name string, v any) error {
 
 // WritePrivate makes or replaces a file anywhere, durably and in one step, so that only its owner can read it.
 func WritePrivate(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".tabletrail-*.tmp")
+	f, err := createPrivate(filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp"))
 	if err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}

@@ -7,8 +7,9 @@ import (
 
 // A Statement is one statement of a script, without its semicolon or the comments around it.
 type Statement struct {
-	Text string
-	Line int // where it starts, counting from 1
+	Text   string
+	Line   int // where it starts, counting from 1
+	Tokens int
 }
 
 // Split yields the statements of a script, leaving out empty ones.
@@ -18,13 +19,14 @@ func Split(script string) iter.Seq[Statement] {
 		end := 0
 		line := 1
 		counted := 0
+		tokens := 0
 		cut := func() bool {
 			if start < 0 {
 				return true
 			}
 			line += strings.Count(script[counted:start], "\n")
 			counted, start = start, -1
-			return yield(Statement{script[counted:end], line})
+			return yield(Statement{script[counted:end], line, tokens})
 		}
 		for t := range Scan(script) {
 			switch {
@@ -33,7 +35,9 @@ func Split(script string) iter.Seq[Statement] {
 				end = t.End()
 				if start < 0 {
 					start = t.Pos
+					tokens = 0
 				}
+				tokens++
 			case !cut():
 				return
 			}

@@ -8,7 +8,7 @@ import (
 
 func TestSplit(t *testing.T) {
 	got := slices.Collect(Split("\ufeff-- a; b\nSELECT ';''', \"a;\", [b;] /* ; */ ;;\n\nSELECT x'00', 1e-3 -- c\n/* open"))
-	want := []Statement{{`SELECT ';''', "a;", [b;]`, 2}, {"SELECT x'00', 1e-3", 4}}
+	want := []Statement{{`SELECT ';''', "a;", [b;]`, 2, 6}, {"SELECT x'00', 1e-3", 4, 4}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

@@ -8,10 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tabletrail/internal/base/async"
-	"tabletrail/internal/base/progress"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -29,8 +26,6 @@ const (
 	// swaps are scarce.
 	fenceDelay      = 5 * time.Second
 	stormFenceDelay = 20 * time.Second
-	// deletes is how many files are deleted at once.
-	deletes = 16
 )
 
 // CleanOptions tune Clean.
@@ -352,21 +347,4 @@ func (c *cleaner) listInbox(ctx context.Context) error {
 		}
 	}
 	return err
-}
-
-func (c *cleaner) remove(ctx context.Context, names []string) error {
-	if c.o.DryRun {
-		return nil
-	}
-	task := progress.Start(ctx, "removing files", progress.Chunks, int64(len(names)))
-	defer task.End()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(deletes)
-	for _, name := range names {
-		group.Go(func() error {
-			defer task.Add(1)
-			return c.client.Bucket.Delete(ctx, name)
-		})
-	}
-	return group.Wait()
 }

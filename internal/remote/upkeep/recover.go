@@ -53,7 +53,7 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if client.Identity == (format.ID{}) {
 		return Recovered{}, fmt.Errorf("this laptop has never seen %s, so it can't tell what that has lost: use one that has synced with it", client.Name)
 	}
-	r := &recovery{laptop: client, identity: client.NewID()}
+	r := &recovery{laptop: client, identity: client.Identity.Renewed(client.NewID())}
 	defer r.dropAudit()
 	for tries := 0; ; tries++ {
 		err := r.try(ctx)
@@ -195,12 +195,12 @@ func readAsFound(ctx context.Context, client *remote.Client) (*remote.View, []*f
 
 // hasLost reports whether a host with these records needs recovery before this laptop can go on with it.
 func hasLost(client *remote.Client, v *remote.View, records []*format.Record) (bool, error) {
-	ours := v.Generation == 0 || v.Identity == client.Identity || slices.Contains(v.Former, client.Identity)
+	ours := v.Generation == 0 || v.Identity == client.Identity || v.Follows(client.Identity, client.Mirror.Epoch)
 	shared := slices.ContainsFunc(records, func(rec *format.Record) bool {
 		return slices.ContainsFunc(rec.Moves, func(m format.Move) bool { return client.Repo.Store.Has(m.Head) })
 	})
 	switch {
-	case !ours && !shared:
+	case !ours && !shared && !v.Holds(client.Identity):
 		return false, fmt.Errorf("%w, which shares no commit with this one", remote.ErrOtherDatabase)
 	case !ours || len(records) == 0: // the backup may be from before an earlier recovery
 		return true, nil
