@@ -320,6 +320,9 @@ func (p *process) settle(ctx context.Context, w *repo.Work) error {
 			return err
 		}
 	}
+	if e, err = open.Finish(ctx, e); err != nil {
+		return err
+	}
 	if w.Data, err = p.setAnew(ctx, e, w); err == nil {
 		w.Merge, err = open.Save(ctx)
 	}
