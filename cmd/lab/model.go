@@ -16,7 +16,7 @@ import (
 )
 
 func modelCommand() *cobra.Command {
-	return group("model", "Hold the merge against its reference model", sweepCommand(), storyCommand())
+	return group("model", "Hold the merge against its reference model", sweepCommand(), exhaustCommand(), storyCommand())
 }
 
 // searchCommand returns a command that runs a search in a scratch folder, and reports on it.
@@ -67,6 +67,28 @@ func sweepCommand() *cobra.Command {
 	cmd.Flags().IntVar(&seeds, "seeds", 1000, "how many stories")
 	cmd.Flags().StringSliceVar(&with, "features", play.Features(), "what the stories may use, besides edits, syncs and reviews")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "features to leave out")
+	return cmd
+}
+
+func exhaustCommand() *cobra.Command {
+	var deeper int
+	about := "Play what must not clash, and every small story of the named spaces or of all"
+	cmd := searchCommand("exhaust [SPACE...]", about, func(ctx context.Context, s *play.Search, names []string) error {
+		s.PlayCalm(ctx)
+		for _, space := range play.Spaces {
+			if len(names) == 0 || slices.Contains(names, space.Name) {
+				before := s.Stories
+				s.Exhaust(ctx, space, space.Depth+deeper)
+				fmt.Printf("%s: %d stories of up to %d moves\n", space.Name, s.Stories-before, space.Depth+deeper)
+			}
+		}
+		return nil
+	})
+	for _, space := range play.Spaces {
+		cmd.ValidArgs = append(cmd.ValidArgs, space.Name)
+	}
+	cmd.Args = cobra.OnlyValidArgs
+	cmd.Flags().IntVar(&deeper, "deeper", 0, "moves to add to each space's usual number, or to take from it")
 	return cmd
 }
 

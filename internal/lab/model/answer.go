@@ -48,14 +48,11 @@ func (m *Model) Reject(at Viewpoint, got Version, branch Waiting) (rejection Eve
 
 // overrule sorts a version's faults into what a decision has said, and what is wrong. What still waits is neither.
 func (m *Model) overrule(at Viewpoint, got Version, asked func(Fault) bool) (says map[Fact]bool, faults []Fault) {
-	var putBack Events
-	for _, events := range at.hidden() {
-		putBack |= events
-	}
+	putBack := m.putBack(at.Waiting)
 	says = map[Fact]bool{}
 	for _, f := range m.faults(at.Seen, got) {
 		switch waits := m.waits(at, f); {
-		case waits && f.by&^putBack == 0:
+		case waits && f.by&^putBack[f.Fact.Row] == 0:
 		case asked(f):
 			says[f.Fact] = m.Has(got, f.Fact)
 		case !waits:

@@ -50,6 +50,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 	}
 	for _, f := range sortedFacts(records) {
 		switch r := records[f]; {
+		case !has[f] && isDefinition(f) && !has[Fact{f.Row, Name, f.Row}]: // a column's name may go with its table
 		case !has[f] && r.latest.yes != 0 && r.latest.no == 0:
 			faults = append(faults, Fault{Lost, f, r.latest.yes})
 		case has[f] && r.latest.no != 0 && r.latest.yes == 0:
@@ -87,23 +88,6 @@ func (m *Model) summed(seen Events, has map[Fact]bool) (faults []Fault) {
 	return faults
 }
 
-// waits reports whether a review branch has what the tables lack.
-func (m *Model) waits(at Viewpoint, f Fault) bool {
-	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
-		return w.Work&f.by != 0 && (f.Harm == Overruled || m.Has(w.Tables, f.Fact) == (f.Harm == Lost))
-	})
-}
-
-// HeldRows returns the rows of which a copy lacks something only because it waits.
-func (m *Model) HeldRows(at Viewpoint, got Version) (rows []string) {
-	for _, f := range m.faults(at.Seen, got) {
-		if m.waits(at, f) {
-			rows = append(rows, f.Fact.Row)
-		}
-	}
-	return rows
-}
-
 // TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection.
 func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 	var rejections Events
@@ -115,11 +99,7 @@ func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 	records := m.records(seen)
 	changes := Changes(Version{facts: m.plainAll(before.facts)}, Version{facts: m.plainAll(after.facts)})
 	for _, f := range sortedFacts(changes) {
-		by := records[f].latest.no
-		if changes[f] {
-			by = records[f].latest.yes
-		}
-		if by != 0 && by&^rejections == 0 {
+		if by := records[f].latest.of(changes[f]); by != 0 && by&^rejections == 0 {
 			faults = append(faults, Fault{TakenBack, f, by})
 		}
 	}

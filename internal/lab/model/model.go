@@ -39,9 +39,9 @@ const (
 type event struct {
 	kind Kind
 	bit  Events
-	// past is the events that its author had. Those in hidden were held back from a row, so it didn't write over them.
-	past   Events
-	hidden map[string]Events
+	// past is the events that its author had, and waiting what was held back of them.
+	past    Events
+	waiting []Waiting
 	// says has the facts that it made true or false, and confirms those that a decision chose to leave as they were.
 	says, confirms map[Fact]bool
 }
@@ -61,39 +61,13 @@ func New() *Model { return &Model{joined: map[string]string{}, added: map[string
 // Add notes that a sighting is added to a count, and not typed as part of its value.
 func (m *Model) Add(amount int64) { m.added[strconv.FormatInt(amount, 10)] = true }
 
-// A Viewpoint is what one copy of the tables has heard of.
-type Viewpoint struct {
-	Seen Events
-	// Waiting is the work that was saved for review, and that this copy has not merged.
-	Waiting []Waiting
-}
-
-// Waiting is one review branch.
-type Waiting struct {
-	// Work is the events that the shared branch has seen, and of which it may show only a part.
-	Work   Events
-	Tables Version
-	// PutBack has those events for each row that may wait. It is nil for a copy that has not heard of the hold.
-	PutBack map[string]Events
-}
-
-func (at Viewpoint) hidden() map[string]Events {
-	hidden := map[string]Events{}
-	for _, w := range at.Waiting {
-		for row, events := range w.PutBack {
-			hidden[row] |= events
-		}
-	}
-	return hidden
-}
-
 // Full reports whether there is room for fewer than n more events.
 func (m *Model) Full(n int) bool { return len(m.events)+n > MostEvents }
 
 // Record adds an event that made each of some facts true or false, and returns it.
 func (m *Model) Record(kind Kind, at Viewpoint, says map[Fact]bool) Events {
 	bit := Events(1) << len(m.events)
-	m.events = append(m.events, event{kind: kind, bit: bit, past: at.Seen, hidden: at.hidden(), says: says})
+	m.events = append(m.events, event{kind: kind, bit: bit, past: at.Seen, waiting: at.Waiting, says: says})
 	return bit
 }
 
@@ -110,8 +84,9 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
-// Strangers reports whether each of two rows was first inserted by someone who had not heard of the other.
-func (m *Model) Strangers(a, b string) bool {
+// Strangers reports whether each of two rows was first inserted by someone who had not heard of the other, or who
+// could not see it, since it was among some work that was held.
+func (m *Model) Strangers(a, b string, held Events) bool {
 	birth := func(row string) event {
 		for _, e := range m.events {
 			if e.says[Fact{row, Name, row}] {
@@ -121,7 +96,7 @@ func (m *Model) Strangers(a, b string) bool {
 		return event{}
 	}
 	first, second := birth(a), birth(b)
-	return first.bit != second.bit && !first.orderedWith(second)
+	return first.bit != second.bit && (!first.orderedWith(second) || min(first.bit, second.bit)&held != 0)
 }
 
 func (e event) orderedWith(other event) bool { return e.past&other.bit != 0 || other.past&e.bit != 0 }
@@ -166,6 +141,13 @@ func (w words) with(bit Events, truth bool) words {
 	return words{w.yes, w.no | bit}
 }
 
+func (w words) of(truth bool) Events {
+	if truth {
+		return w.yes
+	}
+	return w.no
+}
+
 // A record is what is known of one fact: the latest events to touch it, and the latest decisions about it.
 type record struct{ latest, decided words }
 
@@ -176,10 +158,7 @@ func (m *Model) records(seen Events) map[Fact]record {
 		if e.bit&seen == 0 {
 			continue
 		}
-		hidden := map[string]Events{}
-		for row, events := range e.hidden {
-			hidden[m.row(row)] |= events
-		}
+		hidden := m.putBack(e.waiting) // nobody writes over what they can't see
 		for f, truth := range m.plainAll(e.confirms) {
 			r := records[f]
 			r.decided = r.decided.without(e.past).with(e.bit, truth)

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // The columns that mean something to the model. In any other, each value is written once in a story.
@@ -16,6 +17,8 @@ const (
 	Parent = "site"
 	// Count holds a sum of sightings.
 	Count = "n"
+	// Definition starts the columns of a row that stands for a table, and whose cells are the names of that one's columns.
+	Definition = "column "
 )
 
 // A Fact says that a row has a value in a column or, for a count, that the value is among its sightings.
@@ -27,6 +30,8 @@ func (f Fact) String() string {
 	}
 	return fmt.Sprintf("%s.%s = %s", f.Row, f.Column, f.Value)
 }
+
+func isDefinition(f Fact) bool { return strings.HasPrefix(f.Column, Definition) }
 
 // MostSightings is how many sightings one story can have.
 const MostSightings = 31
@@ -84,7 +89,7 @@ func NewVersion(rows []Row) Version {
 		for _, f := range facts {
 			v.facts[f] = true
 			value := Fact{Column: f.Column, Value: f.Value}
-			if used[value] && !passes(f.Column) {
+			if used[value] && !passes(f.Column) && !isDefinition(f) {
 				v.flaws = append(v.flaws, Fault{Harm: Doubled, Fact: f})
 			}
 			used[value] = true

@@ -158,7 +158,8 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	if isAboutCell(c) && !manyAtOnce {
 		return cellAnswer(c, take)
 	}
-	answer := model.Answer{Rows: d.rowsOf(c), Everything: c.RowKey == "" || c.Kind == "schema", Both: take == "both"}
+	answer := model.Answer{Rows: d.rowsOf(c), Both: take == "both"}
+	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
 	if answer.Everything {
 		d.forgetTallies(^model.Events(0))
 	}
@@ -176,7 +177,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	}
 	if isAboutCell(c) {
 		answer.Disputed = cellAnswer(c, take).Disputed
-	} else if c.Kind == "delete" && len(theirs) == 1 {
+	} else if (c.Kind == "delete" || c.Kind == "tangle") && len(theirs) == 1 {
 		for f := range model.Changes(d.now.Version, theirs[0]) {
 			if slices.Contains(answer.Rows, f.Row) {
 				answer.Disputed = append(answer.Disputed, f)
@@ -225,7 +226,7 @@ func (d desk) rowsOf(c tabletrail.Conflict) []string {
 // that either side has ever had together.
 func (d desk) joinStrangers(c tabletrail.Conflict) {
 	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
-	if c.Kind != "cell" || c.Column != model.Name || !d.model.Strangers(ours, theirs) {
+	if c.Kind != "cell" || c.Column != model.Name || !d.model.Strangers(ours, theirs, d.heldWork()) {
 		return
 	}
 	for commit, version := range d.versions {

@@ -14,12 +14,20 @@ import (
 // A file is an export of all tables to SQLite, which anyone may edit and import, any number of times.
 type file struct {
 	path string
-	// seen is what its exporter had, and imports are the events that have brought it in.
-	seen, imports model.Events
-	// began is what it held at first, imported what it held at its last import, and now what it holds.
-	began, imported, now tables
+	// seen is what its exporter had.
+	seen model.Events
+	// began is what it held at first, and now what it holds.
+	began, now tables
 	// edited has each fact that an edit has touched, as it is now.
-	edited map[model.Fact]bool
+	edited  map[model.Fact]bool
+	imports []imported
+}
+
+// imported is one time that the file was imported. It has no event if it changed nothing.
+type imported struct {
+	who    string
+	event  model.Events
+	tables tables
 }
 
 func (l *laptop) export(string) bool {
@@ -91,17 +99,46 @@ func (l *laptop) importFile(edits string) bool {
 		return false
 	}
 	l.joinReplaced(f.began, f.now)
-	l.joinReplaced(f.imported, f.now)
-	f.imported = f.now
+	for _, earlier := range f.imports {
+		l.joinReplaced(earlier.tables, f.now)
+	}
 	answers := l.answerAll(before, side{tables: f.now})
 	got := l.working()
 	l.say("the tables are now:\n%s", got)
-	l.judgeSupposed(f.seen|f.imports&l.seen(was), f.edited, got, answers)
+	past, says := l.news(f, got)
+	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)
 	l.joinReplaced(got, after)
-	if !l.commit(before, after) {
-		return false
+	done := imported{who: l.who, tables: f.now}
+	if l.commit(before, after) {
+		done.event = l.events[l.head()]
 	}
-	f.imports |= l.events[l.head()]
-	return true
+	f.imports = append(f.imports, done)
+	return done.event != 0
+}
+
+// news returns what a file says, and the events that this follows. What an earlier import has brought may come again, if
+// it was undone, but need not.
+func (l *laptop) news(f *file, got tables) (past model.Events, says map[model.Fact]bool) {
+	past, says = f.seen, maps.Clone(f.edited)
+	seen := l.seen(l.head())
+	for _, earlier := range f.imports {
+		if earlier.who != l.who && earlier.event&seen == 0 {
+			continue
+		}
+		past |= earlier.event & seen
+		maps.DeleteFunc(says, func(fact model.Fact, truth bool) bool {
+			return l.model.Has(earlier.tables.Version, fact) == truth && l.model.Has(got.Version, fact) != truth
+		})
+	}
+	return past, says
+}
+
+// recommit notes that the imports of an event that was undone are now in another.
+func (f *file) recommit(undone, event model.Events) {
+	for i := range f.imports {
+		if f.imports[i].event == undone {
+			f.imports[i].event = event
+		}
+	}
 }

@@ -94,9 +94,7 @@ func (l *laptop) viewpointWith(commit tabletrail.Hash, holds []*hold) model.View
 	at := model.Viewpoint{Seen: l.seen(commit)}
 	for _, h := range holds {
 		waiting := h.Waiting
-		if !l.ancestry(commit)[h.since] {
-			waiting.PutBack = nil
-		}
+		waiting.Heard = l.ancestry(commit)[h.since]
 		at.Waiting = append(at.Waiting, waiting)
 	}
 	return at
@@ -169,10 +167,7 @@ func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
 	for _, h := range made {
 		if l.seen(h.head)&old.Work == old.Work {
 			old.closers = append(old.closers, h.head)
-			h.Work |= old.Work
-			for row := range h.PutBack {
-				h.PutBack[row] = h.Work
-			}
+			h.Waiting = l.model.Hold(h.Work|old.Work, l.tablesAt(head).Version, h.Tables)
 		}
 	}
 	if len(old.closers) == 0 {
@@ -181,20 +176,23 @@ func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
 }
 
 func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold {
-	h := &hold{remote: remote, head: head, since: since, open: true}
-	h.Work = l.seen(head) & l.seen(since) &^ l.seen(was)
+	work := l.seen(head) & l.seen(since) &^ l.seen(was)
 	unmerged := l.unmerged(head)
 	for _, earlier := range l.unmerged(was) {
 		if !slices.Contains(unmerged, earlier) {
-			h.Work |= earlier.Work
+			work |= earlier.Work
 		}
 	}
-	h.Tables = l.tablesAt(head).Version
-	h.PutBack = map[string]model.Events{}
-	for f := range model.Changes(l.tablesAt(since).Version, h.Tables) {
-		h.PutBack[f.Row] = h.Work
+	waiting := l.model.Hold(work, l.tablesAt(since).Version, l.tablesAt(head).Version)
+	return &hold{remote: remote, head: head, since: since, open: true, Waiting: waiting}
+}
+
+// heldWork returns the events of which any part may ever have been put back.
+func (h *history) heldWork() (work model.Events) {
+	for _, hold := range h.holds {
+		work |= hold.Work
 	}
-	return h
+	return work
 }
 
 // checkListed demands that trail_held lists each of some rows, or one that is tangled with it, or a definition.

@@ -34,6 +34,7 @@ var features = map[string]feature{
 	"rejections": {deeds: []string{"reject #", "reject #"}},
 	"branches":   {deeds: []string{"switch", "switch", "pull main", "pull lab", "sync"}},
 	"carrier":    {deeds: []string{"sync stick", "sync stick", "sync stick", "pull stick"}},
+	calm:         {},
 	"rules":      {deeds: []string{"accept #", "review #"}, surveys: []string{locked, mostRows, backlog}},
 }
 
@@ -52,6 +53,9 @@ type inventor struct {
 // Invent returns a seed's story. It uses a few of the named features, since a story with all would rarely repeat any.
 func Invent(seed uint64, names []string) Story {
 	in := inventor{Rand: rand.New(rand.NewPCG(seed, 0)), tables: []string{sites, sites, samples}}
+	if slices.Contains(names, calm) && in.IntN(len(names)) == 0 {
+		return in.calmStory()
+	}
 	in.cast = people[in.IntN(2) : 3+in.IntN(2)]
 	in.rows = [][]string{{"site1"}, {"site1", "site1", "site2", "site3"}, {"site#", "sample#"}, {"site1", "sample1"}}[in.IntN(4)]
 	var story Story

@@ -165,16 +165,13 @@ func (l *laptop) revert(number string) bool {
 	l.save()
 	says := model.Changes(l.tablesAt(was).Version, got.Version)
 	// What waits is not in the tables, so its undoing need not show there.
-	for _, w := range l.viewpoint(was).Waiting {
-		for f, truth := range undoing {
-			if w.PutBack[f.Row]&l.events[target] == 0 {
-				continue
-			}
-			if l.model.Has(got.Version, f) == truth {
-				says[f] = truth
-			} else {
-				delete(undoing, f)
-			}
+	for f, truth := range undoing {
+		switch {
+		case l.model.PutBack(l.viewpoint(was), f.Row)&l.events[target] == 0:
+		case l.model.Has(got.Version, f) == truth:
+			says[f] = truth
+		default:
+			delete(undoing, f)
 		}
 	}
 	l.judgeSupposed(l.seen(target), undoing, got, answers)
@@ -232,8 +229,8 @@ func (l *laptop) undo(edits string) bool {
 	undone := l.events[old]
 	delete(l.events, old)
 	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
-	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) && l.file != nil && l.file.imports&undone != 0 {
-		l.file.imports |= l.events[l.head()]
+	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) && l.file != nil {
+		l.file.recommit(undone, l.events[l.head()])
 	}
 	return true
 }

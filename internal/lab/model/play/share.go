@@ -239,17 +239,17 @@ func (l *laptop) reject(number string) bool {
 		return false
 	}
 	must.Get(l.db.Fetch(l.ctx, home))
-	work := model.Waiting{Work: l.seen(sides[0].head) &^ l.seen(was), Tables: sides[0].tables.Version}
+	work := l.seen(sides[0].head) &^ l.seen(was)
 	for _, h := range l.holds {
 		if h.head == sides[0].head {
-			work.Work |= h.Work
+			work |= h.Work
 		}
 	}
 	commit := rejected[0].Commit.Hash
 	got := l.tablesAt(commit)
-	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, work)
+	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, got.Version, sides[0].tables.Version))
 	l.events[commit] = rejection
-	l.forgetTallies(work.Work)
+	l.forgetTallies(work)
 	l.require(faults, "after the rejection", got)
 	if changes := model.Changes(l.tablesAt(was).Version, got.Version); len(changes) > 0 {
 		l.fail(string(model.TakenBack), "the rejection has changed %v", changes)

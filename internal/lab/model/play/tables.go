@@ -114,7 +114,7 @@ func newTables(all []*table, referred string) tables {
 		}
 		definition := model.Row{model.Name: stem(t.name), "table": t.name}
 		for _, c := range t.columns {
-			definition[stem(t.name)+" column "+stem(c.Name)] = c.Name
+			definition[model.Definition+stem(c.Name)] = c.Name
 		}
 		rows = append(rows, definition)
 		for _, row := range t.rows {

@@ -40,6 +40,8 @@ type Result struct {
 	Failure *Failure
 	// Taken says of each step whether it did anything, and Clashed whether it met conflict rows.
 	Taken, Clashed []bool
+	// EndClashed says the same of the end.
+	EndClashed bool
 	// Answers counts the conflict rows that were answered, and Holds the review branches that were made.
 	Answers, Holds int
 	// Transcript has the SQL, the conflict rows and the tables along the way, if it was asked for.
@@ -105,7 +107,9 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool) (result
 	if len(story.End) > 0 {
 		w.say("> end")
 		w.answers, w.used = story.End, 0
+		w.clashed = false
 		w.end()
+		w.result.EndClashed = w.clashed
 	}
 	return w.result
 }

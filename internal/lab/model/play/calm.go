@@ -1,0 +1,69 @@
+package play
+
+import (
+	"slices"
+
+	"tabletrail/internal/base/must"
+)
+
+// The model demands only safety, which a merge could meet by clashing everywhere. This file says what must not clash.
+
+// mustNotClash has a story for each everyday case. Nothing may clash or be held in a step whose answer is "none".
+var mustNotClash = map[string]string{
+	"different cells of one row":                 "ann edit site1 v; bob edit site1 w; cy add site1; end: none",
+	"different cells of a row without a key":     "ann edit note1 v; bob edit note1 w; cy add note1; end: none",
+	"the same value in a plain cell":             "ann edit site1; bob agree site1; end: none",
+	"additions to a count":                       "ann add site1; bob add site1; cy add site1; cy less site1; end: none",
+	"equal additions to a count":                 "ann tally 1; bob tally 1; cy tally 1; end: none",
+	"additions beside a typed value that waits":  "ann add site1; ann sync; bob type site1; bob sync; cy add site1; cy sync: none; end: add",
+	"additions beside a typed value turned down": "ann add site1; ann sync; bob type site1; bob sync; office review: ours; office sync; cy add site1; end: none",
+	"additions beside a rejected value":          "ann add site1; ann sync; bob type site1; bob sync; office reject 1; cy add site1; end: none",
+	"additions beside a review that adds":        "ann add site1; ann sync; bob type site1; bob sync; office review: add; cy sync; cy add site1; cy sync: none; end: none",
+	"an addition that was held for another cell": "ann edit site1, add site1; ann sync; bob edit site1, add site1; bob sync; office review: ours; cy add site1; cy sync: none; end: none",
+	"new rows with made-up keys":                 "ann insert sites, insert notes; bob insert sites, insert notes; end: none",
+	"a key corrected on one side":                "ann move site1 3; bob edit site2; end: none",
+	"a key corrected alike on both":              "ann move site2 3; bob move site2 3; end: none",
+	"new children under a key that cascades":     "survey cascade; ann move site1 3; bob sample site1; end: none",
+	"new children, with that key in their own":   "survey cascade child-key; bob move site1 3; ann sample site1; end: none",
+	"new children under a code that cascades":    "survey cascade by-code; ann recode site1 3; bob sample site1; end: none",
+	"a column added beside edits":                "ann widen sites, edit site1 x; bob edit site1, add site1, insert sites; end: none",
+	"a column renamed beside edits":              "ann rename sites v, rename sites n; bob edit site1, add site1; cy add site1; end: none",
+	"a table renamed beside edits":               "ann rename sites; bob edit site1, sample site2; end: none",
+	"a stale laptop's rows after a rebuild":      "ann rebuild sites, rebuild notes; bob edit site1, add site2, insert sites, edit note1, insert notes; end: none",
+	"a file imported again":                      "ann export; ann file add site1, insert notes; ann import: none; ann sync; ann import: none; ann file add site1; ann import: none; end: none",
+	"two curators who decide alike":              "ann edit site1; ann sync; bob edit site1; bob sync; office review: theirs; cy review: theirs; end: none",
+	"two curators who add alike":                 "ann type site1; ann sync; bob add site1; bob sync; office review: add; cy review: add; end: none",
+	"two curators who keep a row alike":          "ann delete site2; ann sync; bob add site2; bob sync; office review: theirs; cy review: theirs; end: none",
+}
+
+func parse(text string) Story { return must.Get(Parse(text)) }
+
+// calm is the feature whose stories are random mixes of what must not clash.
+const calm = "calm"
+
+// calmEdits are those that anyone may make in such a story, and ownEdits those that only one person may.
+var (
+	calmEdits = []string{"add site1", "add site1", "add note1", "insert sites", "insert notes"}
+	ownEdits  = map[string][]string{
+		"office": {"widen TABLE", "rename TABLE", "rename TABLE v", "rename TABLE n", "edit site1 x"},
+		"ann":    {"edit site1 v", "edit note1 v", "edit sample1 v"},
+		"bob":    {"edit site1 w", "edit note1 w", "edit sample1 w"},
+		"cy":     {"move site2 3", "move site3 2"},
+	}
+)
+
+func (in *inventor) calmStory() Story {
+	story := Story{Survey: []string{cascade}, End: []string{none}}
+	if in.IntN(2) == 0 {
+		story.Survey = append(story.Survey, byCode)
+	}
+	in.cast = people
+	in.tables = []string{sites, samples, notes}
+	for range 6 + in.IntN(14) {
+		who := in.pick(people)
+		in.edits = slices.Concat(calmEdits, ownEdits[who], []string{"sample site#"})
+		what := in.pick([]string{"EDIT", "EDIT", "EDIT", "EDIT, EDIT", "tally 1", "sync", "sync", "close", "pull", "merge PERSON", "sync stick"})
+		story.Steps = append(story.Steps, Step{who, in.fill(what), []string{none}})
+	}
+	return story
+}
