@@ -49,17 +49,26 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		switch r := records[f]; {
-		case !has[f] && isDefinition(f) && !has[Fact{f.Row, Name, f.Row}]: // a column's name may go with its table
-		case !has[f] && r.latest.yes != 0 && r.latest.no == 0:
-			faults = append(faults, Fault{Lost, f, r.latest.yes})
-		case has[f] && r.latest.no != 0 && r.latest.yes == 0:
-			faults = append(faults, Fault{Back, f, r.latest.no})
-		case r.decided.yes != 0 && r.decided.no != 0:
-			faults = append(faults, Fault{Overruled, f, r.decided.yes | r.decided.no})
+		dropped := isDefinition(f) && !has[Fact{f.Row, Name, f.Row}] // a column's name may go with its table
+		if harm, by := records[f].against(has[f]); harm != "" && !dropped {
+			faults = append(faults, Fault{harm, f, by})
 		}
 	}
 	return append(faults, m.summed(seen, has)...)
+}
+
+// against returns the harm, if there is any, of a fact's being true or false, and the events that say otherwise.
+func (r record) against(truth bool) (Harm, Events) {
+	switch {
+	case !truth && r.latest.yes != 0 && r.latest.no == 0:
+		return Lost, r.latest.yes
+	case truth && r.latest.no != 0 && r.latest.yes == 0:
+		return Back, r.latest.no
+	case r.decided.yes != 0 && r.decided.no != 0:
+		return Overruled, r.decided.yes | r.decided.no
+	default:
+		return "", 0
+	}
 }
 
 // summed finds the counts that hold a typed value and a sighting, though nobody who wrote either had seen the other.

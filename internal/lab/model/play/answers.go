@@ -175,16 +175,24 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	case "theirs":
 		answer.Took = theirs
 	}
+	answer.Disputed = d.disputed(c, answer.Rows, theirs)
+	return answer
+}
+
+// disputed returns what the sides of a conflict about some rows disagree on, as far as that is sure.
+func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Version) (facts []model.Fact) {
 	if isAboutCell(c) {
-		answer.Disputed = cellAnswer(c, take).Disputed
-	} else if (c.Kind == "delete" || c.Kind == "tangle") && len(theirs) == 1 {
-		for f := range model.Changes(d.now.Version, theirs[0]) {
-			if slices.Contains(answer.Rows, f.Row) {
-				answer.Disputed = append(answer.Disputed, f)
-			}
+		return cellAnswer(c, "").Disputed
+	}
+	if c.Kind != "delete" && c.Kind != "tangle" || len(theirs) != 1 {
+		return nil
+	}
+	for f := range model.Changes(d.now.Version, theirs[0]) {
+		if slices.Contains(rows, f.Row) {
+			facts = append(facts, f)
 		}
 	}
-	return answer
+	return facts
 }
 
 func cellAnswer(c tabletrail.Conflict, take string) model.Answer {

@@ -1,0 +1,123 @@
+package model_test
+
+import (
+	"slices"
+	"testing"
+
+	"tabletrail/internal/lab/model"
+)
+
+// A fork has two sites and a sample, and what two people have done to them.
+type fork struct {
+	*model.Model
+	root, both model.Events
+}
+
+func site(name, key, value, count string) model.Row {
+	return model.Row{model.Name: name, model.Key: key, "v": value, model.Count: count}
+}
+
+func sample(name, parent string) model.Row { return model.Row{model.Name: name, model.Parent: parent} }
+
+var (
+	weir  = site("S1", "1", "a", "1")
+	marsh = site("S2", "2", "b", "4")
+)
+
+func version(rows ...model.Row) model.Version { return model.NewVersion(rows) }
+
+func newFork(ours, theirs model.Version) fork {
+	f := fork{Model: model.New()}
+	f.Add(16)
+	f.Add(64)
+	base := version(weir, marsh)
+	f.root = f.Record(model.Edit, model.Viewpoint{}, model.Changes(version(), base))
+	f.both = f.root
+	for _, side := range []model.Version{ours, theirs} {
+		f.both |= f.Record(model.Edit, model.Viewpoint{Seen: f.root}, model.Changes(base, side))
+	}
+	return f
+}
+
+func harms(faults []model.Fault) (all []model.Harm) {
+	for _, f := range faults {
+		all = append(all, f.Harm)
+	}
+	return all
+}
+
+func TestCleanResults(t *testing.T) {
+	counted := func(count string) model.Version { return version(site("S1", "1", "a", count), marsh) }
+	swapped := []model.Row{site("S1", "2", "a", "1"), site("S2", "1", "b", "4")}
+	swappedWith := func(child model.Row) model.Version { return version(append(slices.Clone(swapped), child)...) }
+	sampled := version(weir, marsh, sample("C1", "S1"))
+	for name, c := range map[string]struct {
+		ours, theirs, result model.Version
+		harm                 model.Harm
+	}{
+		"additions add":              {counted("17"), counted("65"), counted("81"), ""},
+		"one is lost":                {counted("17"), counted("65"), counted("17"), model.Lost},
+		"one addition counts twice":  {counted("17"), counted("17"), counted("33"), model.Miscounted},
+		"a correction counts twice":  {counted("256"), counted("256"), counted("511"), model.Miscounted},
+		"a typed count gains":        {counted("256"), counted("17"), counted("272"), model.Summed},
+		"a side is picked":           {version(site("S1", "1", "x", "1"), marsh), version(site("S1", "1", "y", "1"), marsh), version(site("S1", "1", "x", "1"), marsh), model.Lost},
+		"a deleted row returns":      {version(marsh), counted("17"), counted("17"), model.Back},
+		"a child follows its parent": {version(swapped...), sampled, swappedWith(sample("C1", "S1")), ""},
+		"a child keeps the key":      {version(swapped...), sampled, swappedWith(sample("C1", "S2")), model.Strayed},
+		"a moved row stays too":      {version(site("S1", "3", "a", "1"), marsh), sampled, version(weir, site("S1", "3", "a", "1"), marsh), model.Doubled},
+	} {
+		f := newFork(c.ours, c.theirs)
+		got := harms(f.Faults(model.Viewpoint{Seen: f.both}, c.result))
+		if c.harm == "" && len(got) > 0 || c.harm != "" && !slices.Contains(got, c.harm) {
+			t.Errorf("%s: got %v, want %q", name, got, c.harm)
+		}
+	}
+}
+
+func valued(first, second string) model.Version {
+	return version(site("S1", "1", first, "1"), site("S2", "2", second, "4"))
+}
+
+func take(value string) []model.Answer {
+	disputed := []model.Fact{{Column: "v", Value: "x"}, {Column: "v", Value: "y"}}
+	return []model.Answer{{Column: "v", Shown: []string{"a", "x", "y"}, Chosen: []string{value}, Disputed: disputed}}
+}
+
+func TestAnAnswerExcusesOnlyWhatItAsks(t *testing.T) {
+	for result, right := range map[[2]string]bool{{"x", "z"}: true, {"y", "z"}: false, {"a", "z"}: false, {"x", "b"}: false} {
+		f := newFork(valued("x", "b"), valued("y", "z"))
+		_, faults := f.Decide(model.Viewpoint{Seen: f.both}, valued(result[0], result[1]), take("x"))
+		if right != (len(faults) == 0) {
+			t.Errorf("%v has the faults %v", result, faults)
+		}
+	}
+}
+
+func TestDecisionsThatDifferLeaveNoCleanResult(t *testing.T) {
+	f := newFork(valued("x", "b"), valued("y", "b"))
+	all := f.both
+	for _, value := range []string{"x", "y"} {
+		decision, _ := f.Decide(model.Viewpoint{Seen: f.both}, valued(value, "b"), take(value))
+		all |= decision
+	}
+	for _, value := range []string{"a", "x", "y"} {
+		if len(f.Faults(model.Viewpoint{Seen: all}, valued(value, "b"))) == 0 {
+			t.Errorf("%s passes", value)
+		}
+	}
+}
+
+func TestWorkWaitsOnlyWhereABranchHasIt(t *testing.T) {
+	f := newFork(valued("x", "b"), valued("y", "z"))
+	theirs := f.both &^ (f.both >> 1)
+	shared := valued("x", "z")
+	for branch, right := range map[string]bool{"y": true, "a": false} {
+		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{f.Hold(theirs, shared, valued(branch, "z"))}}
+		if faults := f.Faults(at, shared); right != (len(faults) == 0) {
+			t.Errorf("with %s on the branch, the faults are %v", branch, faults)
+		}
+		if len(f.Faults(at, valued("x", "b"))) == 0 {
+			t.Error("a row that has landed may be lost while another waits")
+		}
+	}
+}
