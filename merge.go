@@ -61,6 +61,9 @@ func (db *DB) AbortMerge(ctx context.Context) error {
 	return db.repo.Edit(ctx, func(w *repo.Work) error { return w.AbortMerge(ctx) })
 }
 
+// AbortMerge is [DB.AbortMerge].
+func (e *Editor) AbortMerge(ctx context.Context) error { return e.work.AbortMerge(ctx) }
+
 // Revert undoes one commit with a new one, and keeps all later work. For a merge, parent is the number of the parent
 // to go back to, from 1; otherwise it is 0.
 func (db *DB) Revert(ctx context.Context, revision string, parent int) (MergeResult, error) {

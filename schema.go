@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/table"
@@ -41,6 +42,8 @@ type Column struct {
 	AutoKey bool
 	// Indexed means that the key or an index finds the rows that have a value here.
 	Indexed bool
+	// Unique means that no two rows have the same value here.
+	Unique bool
 
 	stored value.Type
 }
@@ -54,6 +57,9 @@ func schemaOf(l *table.Layout) *Schema {
 		c.Default = declared.Default
 		c.AutoKey = i == l.MadeUpKey()
 		c.Indexed = l.PathOn([]int{i}) != nil
+		c.Unique = c.Key && len(l.KeyColumns) == 1 || slices.ContainsFunc(l.Indexes, func(index table.Index) bool {
+			return index.Unique && len(index.Columns) == 1 && l.Position(index.Columns[0]) == i
+		})
 		s.Columns = append(s.Columns, c)
 	}
 	for _, fk := range l.ForeignKeys {

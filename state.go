@@ -41,6 +41,9 @@ func (s *State) HostVersion() string {
 // RequireVersion returns an error that wraps ErrStale unless this is the state's Version.
 func (s *State) RequireVersion(version string) error { return s.work.RequireVersion(version) }
 
+// WouldBeHeld says why the rules would hold part of the next sync, as [CommitResult] does after a commit.
+func (s *State) WouldBeHeld(ctx context.Context) ([]string, error) { return wouldBeHeld(ctx, s.work) }
+
 // Clean reports whether there is neither an uncommitted change nor an open merge.
 func (s *State) Clean() bool { return s.work.RequireClean() == nil }
 

@@ -35,7 +35,7 @@ The page is served to this computer alone. Its address is printed, and holds a s
 			}
 			a.tell("Leave this window open while you use the page. Ctrl-C stops it.")
 			if !noBrowser {
-				go a.openBrowser(server.URL())
+				go a.openBrowser(server.LaunchURL())
 			}
 			return server.Serve(cmd.Context())
 		},

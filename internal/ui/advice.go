@@ -43,5 +43,5 @@ func explain(err error) string {
 			return ""
 		}
 	})
-	return goWords.Replace(advised.Error())
+	return plainReason(goWords.Replace(advised.Error()))
 }

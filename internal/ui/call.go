@@ -105,7 +105,10 @@ func reply(w http.ResponseWriter, result any, err error) {
 }
 
 func errorKind(err error) string {
+	_, isDisputed := errors.AsType[*disputeError](err)
 	switch {
+	case isDisputed:
+		return "disputed"
 	case errors.Is(err, tabletrail.ErrStale):
 		return "stale"
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):

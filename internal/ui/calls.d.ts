@@ -46,8 +46,8 @@ interface Status extends DiffSummary {
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
-  step: number; held_rows: number; unmerged: boolean; host_version: string;
-  tables: { name: string; rows: number }[]; views: string[];
+  drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
+  tables: { name: string; rows: number }[]; views: string[]; rules: Rules;
   named: boolean; author: string; user_name: string; user_email: string; remote: string; endpoint: string; reached: boolean;
   has_key: boolean; start?: { surveys: Survey[]; copying: string; problem: string };
 }
@@ -56,7 +56,7 @@ interface Invited { title: string; name: string; url: string }
 interface Task { label: string; unit: string; done: number; total: number }
 interface SyncResult { outcome: "landed" | "nothing-to-save" | "queued" | "in-review"; held: number; waits_whole: boolean; decided: number; behind: string }
 interface HeldRow extends RowChange {
-  table: string; kind: ChangeKind | ""; definition: string; key: string | null; name: string;
+  table: string; kind: ChangeKind | ""; definition: string; edited: boolean; key: string | null; name: string;
   author: string; own: boolean; reason: string; branch: string; since: string;
 }
 interface HeldRows { rows: HeldRow[]; columns: Record<string, Column[]>; more: boolean }
@@ -97,15 +97,19 @@ interface Calls {
   "stop-setup": [{}, {}];
   invitation: [{ invitation: string }, Invited];
   accept: [{ invitation: string }, {}];
+  stop: [{}, {}];
   quit: [{}, {}];
   sign: [{ name: string; email: string }, {}];
   connect: [{ remote: string; endpoint: string; keyID: string; secret: string }, {}];
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
+  "whole-rows": [{ table: string; left: number; right: number } & Search & Spot, { key: string; cells: Cell[] }[]];
+  "parent-key": [{ table: string; column: string; text: string }, string];
+  drafts: [{ keep: Record<string, Edit>; forget: string[]; known: string[] }, { names: string[]; unknown: Record<string, Edit> }];
   row: [RowRef, Row];
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; cells?: { column: string; was?: Cell; value: Cell }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; cells?: { column: string; was?: Cell; value: Cell }[] }[] }, EditOutcome[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
@@ -126,16 +130,15 @@ interface Calls {
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];
-  revert: [{ commit: string }, MergeResult];
+  revert: [{ commit: string }, MergeResult & { would_be_held: string[] | null }];
   waiting: [{ fetch: boolean }, Review[]];
   review: [{ branches: string[]; accept?: boolean }, MergeResult];
   reject: [{ branch: string; why: string }, Rejection[]];
   rejections: [object, Rejection[] | null];
-  rules: [object, Rules];
-  "set-rules": [{ values: Record<string, string> }, object];
+  "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];
-  abort: [{}, {}];
+  abort: [{ seen: string }, {}];
   decisions: [{ mine: boolean; skip: number }, { decisions: Decision[]; more: boolean }];
 }
 
@@ -155,6 +158,12 @@ interface Edit {
   seen?: string;
   /** Why it was refused, the columns that this is about, and whether a cell was changed from elsewhere. */
   problem: string; wrong?: string[]; stale?: boolean;
+  /** Whether it was refused because the person's own value waits for review there, and whether they have agreed to that. */
+  disputed?: boolean; anyway?: boolean;
+  /** Whether its values came from the table, so that none stands for another. */
+  exact?: boolean;
+  /** An entry in the list of refused edits may stand for a block of them. Each of those is refusedWith that entry. */
+  block?: Edit[]; refusedWith?: Edit;
   /** Whether a form shows its problem. */
   inForm?: boolean;
   /** What it did, once it is saved. */

@@ -94,28 +94,5 @@ func titlesWith(ctx context.Context, t *tabletrail.Table, words []string) (map[s
 
 // rowsWith yields all the rows that have the words of a text. An error ends the sequence.
 func rowsWith(ctx context.Context, t *tabletrail.Table, text string) iter.Seq2[*tabletrail.Row, error] {
-	return func(yield func(*tabletrail.Row, error) bool) {
-		for search := (tabletrail.Search{Text: text, Limit: 1000}); ; {
-			page, err := t.Find(ctx, search, searchTime)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			rows := page.Rows
-			search.From = page.Resume
-			if len(rows) == search.Limit {
-				last := len(rows) - 1
-				search.From = rows[last].Cursor
-				rows = rows[:last]
-			}
-			for _, row := range rows {
-				if !yield(row, nil) {
-					return
-				}
-			}
-			if search.From == nil {
-				return
-			}
-		}
-	}
+	return allRows(ctx, t, tabletrail.Search{Text: text})
 }

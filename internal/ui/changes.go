@@ -2,13 +2,21 @@ package ui
 
 import (
 	"context"
+	"errors"
+	"strings"
 
 	"tabletrail"
 )
 
 // commit commits the version that the person saw, and no other.
 func commit(ctx context.Context, db *tabletrail.DB, in struct{ Message, Seen string }) (tabletrail.CommitResult, error) {
-	return db.CommitVersion(ctx, in.Message, in.Seen)
+	message := strings.TrimSpace(in.Message)
+	if message == "" {
+		return tabletrail.CommitResult{}, errors.New("say in a few words what you did")
+	}
+	done, err := db.CommitVersion(ctx, message, in.Seen)
+	done.WouldBeHeld = plainReasons(done.WouldBeHeld)
+	return done, err
 }
 
 // discard drops the uncommitted changes of one table, or of all, unless there are others than the person saw.

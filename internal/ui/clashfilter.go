@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode"
 
 	"tabletrail"
 )
@@ -33,7 +34,7 @@ func (f clashFilter) in(data *tabletrail.Snapshot) func(*tabletrail.Conflict) bo
 	if f.ID != nil {
 		return func(c *tabletrail.Conflict) bool { return bytes.Equal(f.ID, c.ID) && f.Seen == digestClash(c) }
 	}
-	words := strings.Fields(strings.ToLower(f.Text))
+	words := searchWords(f.Text)
 	return func(c *tabletrail.Conflict) bool {
 		matched := 0
 		for name, has := range facets(c) {
@@ -45,7 +46,8 @@ func (f clashFilter) in(data *tabletrail.Snapshot) func(*tabletrail.Conflict) bo
 	}
 }
 
-// mentions reports whether a card has each of some words, which are in lower case.
+// mentions reports whether a card has each of some words, which are in lower case. A word must begin one of the card's,
+// and one with a digit must be all of it. After the name of one of the key's columns, that is the key's value: "id 21".
 func mentions(c clash, words []string) bool {
 	texts := []string{c.Table, c.Column, c.Kind, c.About, c.Title, c.OurAuthor, c.TheirAuthor}
 	for _, part := range c.Key {
@@ -59,6 +61,31 @@ func mentions(c clash, words []string) bool {
 			}
 		}
 	}
-	all := strings.ToLower(strings.Join(texts, " "))
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(all, word) })
+	all := searchWords(strings.Join(texts, " "))
+	for n, word := range words {
+		if !strings.ContainsFunc(word, unicode.IsDigit) {
+			if !slices.ContainsFunc(all, func(has string) bool { return strings.HasPrefix(has, word) }) {
+				return false
+			}
+			continue
+		}
+		among := all
+		if i := slices.IndexFunc(c.Key, func(part keyPart) bool { return n > 0 && strings.EqualFold(part.Column, words[n-1]) }); i >= 0 {
+			among = searchWords(c.Key[i].Value)
+		}
+		if !slices.Contains(among, word) {
+			return false
+		}
+	}
+	return true
+}
+
+// searchWords splits a text into words in lower case, without the marks around them.
+func searchWords(text string) (words []string) {
+	for word := range strings.FieldsSeq(strings.ToLower(text)) {
+		if word = strings.Trim(word, `.,;:()<>"“”`); word != "" {
+			words = append(words, word)
+		}
+	}
+	return words
 }

@@ -23,13 +23,15 @@ func (e cellEdit) saw(v tabletrail.Value) bool {
 
 // A rowEdit sets cells of one row together, if they still hold what the person saw. Without a Key it adds a row, whose
 // other columns get their defaults. With Remove, which is the row's Seen, it takes back a row that was added.
+// Anyway means that the person knows that their own earlier value waits for review there.
 type rowEdit struct {
 	Key    tabletrail.RowID
 	Cells  []cellEdit
 	Remove string
+	Anyway bool
 }
 
-// An editOutcome has either the Problem with a rowEdit, or what it did.
+// An editOutcome has the Problem with a rowEdit, or what it did. It has neither if another's problem stopped it.
 type editOutcome struct {
 	Problem *failure `json:"problem"`
 	// Row is as it is stored, or nil if it was removed.
@@ -38,9 +40,12 @@ type editOutcome struct {
 	Before []cell `json:"before"`
 }
 
-// editRows saves in one durable step those edits that it can, and says why not of each other one.
+// errRefused ends a call of which some edit has a problem.
+var errRefused = errors.New("an edit was refused")
+
+// editRows saves all the edits in one durable step, or none. It says what is wrong with each one that stops them.
 // Exact means that the values came from the table, so that none stands for another.
-func editRows(ctx context.Context, db *tabletrail.DB, in struct {
+func (s *Server) editRows(ctx context.Context, db *tabletrail.DB, in struct {
 	Table string
 	Rows  []rowEdit
 	Exact bool
@@ -48,18 +53,49 @@ func editRows(ctx context.Context, db *tabletrail.DB, in struct {
 	err = db.Edit(ctx, func(e *tabletrail.Editor) error {
 		w := rowWriter{editor: e, table: in.Table}
 		if !in.Exact {
-			w.finder = newParentFinder()
+			if err := s.readyForTyping(ctx, &w, in.Rows); err != nil {
+				return err
+			}
 		}
+		var refusal error
 		for _, edit := range in.Rows {
 			outcome, err := w.apply(ctx, edit)
 			if err != nil {
 				return err
 			}
+			if outcome.Problem != nil {
+				refusal = errRefused
+			}
 			outcomes = append(outcomes, outcome)
 		}
-		return nil
+		return refusal
 	})
-	return outcomes, err
+	if !errors.Is(err, errRefused) {
+		return outcomes, err
+	}
+	for i, outcome := range outcomes {
+		outcomes[i] = editOutcome{Problem: outcome.Problem}
+	}
+	return outcomes, nil
+}
+
+// readyForTyping prepares a writer for edits that a person typed or pasted.
+func (s *Server) readyForTyping(ctx context.Context, w *rowWriter, edits []rowEdit) error {
+	state := w.editor.State()
+	t, err := state.Working().Table(w.table)
+	if err != nil {
+		return err
+	}
+	for _, c := range t.Columns {
+		if isDate(c) {
+			settleDateOrder(c, edits)
+		}
+	}
+	w.finder = newParentFinder()
+	if !state.Merging() {
+		w.ownHeld, err = s.ownHeld.get(ctx, state, t)
+	}
+	return err
 }
 
 // A rowWriter makes the edits of one call.
@@ -67,7 +103,8 @@ type rowWriter struct {
 	editor *tabletrail.Editor
 	table  string
 	// finder is nil if a foreign key's value must be the key itself.
-	finder *parentFinder
+	finder  *parentFinder
+	ownHeld ownHeldRows
 }
 
 // apply makes one edit. An error means that the whole call must save nothing.
@@ -91,7 +128,7 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 		return nil, nil, err
 	}
 	if len(edit.Key) > 0 {
-		if before, err = replaced(state, w.table, edit); err != nil {
+		if before, err = w.replaced(state, edit); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -108,8 +145,8 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 }
 
 // replaced returns the values that an edit would replace. The error wraps ErrStale unless they are those that were seen.
-func replaced(state *tabletrail.State, table string, edit rowEdit) (before []cell, err error) {
-	t, old, err := rowRef{table, edit.Key}.find(state)
+func (w rowWriter) replaced(state *tabletrail.State, edit rowEdit) (before []cell, err error) {
+	t, old, err := rowRef{w.table, edit.Key}.find(state)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +160,10 @@ func replaced(state *tabletrail.State, table string, edit rowEdit) (before []cel
 		}
 		before = append(before, cellOf(old.Values[i]))
 	}
-	return before, nil
+	if edit.Anyway {
+		return before, nil
+	}
+	return before, w.ownHeld.requireUndisputed(t, old, edit)
 }
 
 // read returns the values that were typed, by position.
@@ -141,7 +181,7 @@ func (w rowWriter) read(ctx context.Context, data *tabletrail.Snapshot, t *table
 		case w.finder == nil:
 			cells[i], err = t.Columns[i].Parse(*edit.Value)
 		case parent != nil:
-			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value)
+			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, parent.Name == t.Name)
 		default:
 			cells[i], err = parseCell(t.Columns[i], edit.Value)
 		}

@@ -34,14 +34,24 @@ func (s *Server) guard(next http.Handler) http.Handler {
 			http.Error(w, "This page answers only to 127.0.0.1 and localhost.", http.StatusForbidden)
 		case origin != "" && origin != "http://"+r.Host:
 			http.Error(w, "This page takes no requests from other pages.", http.StatusForbidden)
-		case subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) != 1:
-			http.Error(w, "Open the whole address that 'tabletrail ui' printed. It is new each time.", http.StatusForbidden)
+		case s.spendLaunchToken(token):
+			http.Redirect(w, r, "/"+s.token+"/", http.StatusFound)
+		case !sameToken(token, s.token):
+			http.Error(w, "Open the whole address that 'tabletrail ui' printed. It is new each time, and the one that starts a browser works only once.", http.StatusForbidden)
 		case !slash:
 			http.Redirect(w, r, r.URL.Path+"/", http.StatusFound)
 		default:
 			inner.ServeHTTP(w, r)
 		}
 	})
+}
+
+func sameToken(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
+
+// spendLaunchToken reports whether a token is that of LaunchURL, and hasn't been used before.
+func (s *Server) spendLaunchToken(token string) bool {
+	valid := s.launchToken.Load()
+	return valid != nil && sameToken(token, *valid) && s.launchToken.CompareAndSwap(valid, nil)
 }
 
 //go:embed static

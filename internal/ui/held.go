@@ -2,8 +2,8 @@ package ui
 
 import (
 	"context"
-	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"tabletrail"
@@ -12,15 +12,14 @@ import (
 // mostHeld is the most held rows of one branch that are sent.
 const mostHeld = 1000
 
-// conflictKind is the start of a reason, which is for those who filter trail_held.
-var conflictKind = regexp.MustCompile(`^[a-z_]+ conflict: `)
-
 // A heldRow is a change that is saved on the host, and waits there for review.
 type heldRow struct {
 	Table string `json:"table"`
 	// Kind says what it would do to the row. It is empty for a definition, which Definition then has.
 	Kind       tabletrail.ChangeKind `json:"kind"`
 	Definition string                `json:"definition"`
+	// Edited means that it would bring back a row that its author edited and another deleted, and so is no new one.
+	Edited bool `json:"edited"`
 	// Key is that of the row in the working set, if it is there. Name is what messages call it.
 	Key  tabletrail.RowID `json:"key"`
 	Name string           `json:"name"`
@@ -49,7 +48,8 @@ func held(ctx context.Context, state *tabletrail.State, in struct{ Table string 
 		if err != nil {
 			return found, err
 		}
-		shown := heldRow{Table: row.Table, Author: row.Author, Own: row.Own, Reason: conflictKind.ReplaceAllString(row.Reason, ""), Branch: row.Branch, Since: row.Since}
+		shown := heldRow{Table: row.Table, Author: row.Author, Own: row.Own, Reason: plainReason(row.Reason), Branch: row.Branch, Since: row.Since}
+		shown.Edited = strings.Contains(row.Reason, "someone else deleted the row")
 		if n := len(found.Rows) - mostHeld; n >= 0 && found.Rows[n].Branch == row.Branch {
 			found.More = true
 			continue

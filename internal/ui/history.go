@@ -187,6 +187,18 @@ func takeBackCommits(ctx context.Context, db *tabletrail.DB, in struct {
 	return db.Undo(ctx, tabletrail.UndoOptions{Commits: in.Commits, Version: in.Seen})
 }
 
-func revert(ctx context.Context, db *tabletrail.DB, in struct{ Commit string }) (tabletrail.MergeResult, error) {
-	return db.Revert(ctx, in.Commit, 0)
+type reverted struct {
+	tabletrail.MergeResult
+	WouldBeHeld []string `json:"would_be_held"`
+}
+
+func revert(ctx context.Context, db *tabletrail.DB, in struct{ Commit string }) (result reverted, err error) {
+	if result.MergeResult, err = db.Revert(ctx, in.Commit, 0); err != nil || result.Outcome != tabletrail.Merged {
+		return result, err
+	}
+	if state, err := db.State(); err == nil { // it is only a warning
+		reasons, _ := state.WouldBeHeld(ctx)
+		result.WouldBeHeld = plainReasons(reasons)
+	}
+	return result, nil
 }

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const (
 	namedMatches = 3
 )
 
-// A parentFinder finds the row that a person means by a few letters of its title. It does so in the program, so that
+// A parentFinder finds the row that a person means by a few letters of its name. It does so in the program, so that
 // what is saved doesn't depend on whether the list of suggestions had arrived.
 type parentFinder struct {
 	deadline time.Time
@@ -32,7 +33,8 @@ func newParentFinder() *parentFinder {
 }
 
 // keyFor reads what was typed for a column that holds a parent's key: that key, or words that name one row.
-func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *tabletrail.Table, text string) (tabletrail.Value, error) {
+// mayBeNew lets pass a key that no row has yet, as for a row that refers to itself.
+func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *tabletrail.Table, text string, mayBeNew bool) (tabletrail.Value, error) {
 	key, misfit := parseCell(c, &text)
 	if !strings.ContainsFunc(text, unicode.IsLetter) {
 		return key, misfit
@@ -53,17 +55,26 @@ func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *
 		return rows[0].Values[parent.Key[0]], nil
 	case len(rows) > 1:
 		return key, wrongValue(c, "%s could be %s. Type more of it, or pick one from the list.", quoted(text), alternatives(parent, rows))
-	case misfit != nil:
-		return key, wrongValue(c, "There is no row of %s called %s.", parent.Name, quoted(text))
+	case misfit == nil && mayBeNew:
+		return key, nil // the foreign key has the last word
 	default:
-		return key, nil // the foreign key has the last word, since the row may refer to itself
+		return key, wrongValue(c, "There is no row of %s called %s.%s", parent.Name, quoted(text), suggestion(ctx, parent, text))
 	}
+}
+
+// suggestion names the first rows that have a text in another cell than their names. It is only a hint, so it looks briefly.
+func suggestion(ctx context.Context, t *tabletrail.Table, text string) string {
+	page, err := t.Find(ctx, tabletrail.Search{Text: text, Limit: namedMatches + 1}, searchTime)
+	if err != nil || len(page.Rows) == 0 {
+		return ""
+	}
+	return " Do you mean " + alternatives(t, page.Rows) + "?"
 }
 
 func alternatives(t *tabletrail.Table, rows []*tabletrail.Row) string {
 	var titles []string
 	for _, row := range rows[:min(len(rows), namedMatches)] {
-		titles = append(titles, titleOf(t.Schema, row))
+		titles = append(titles, spellNames(t.Schema, row))
 	}
 	if len(rows) > namedMatches {
 		titles = append(titles, "others")
@@ -71,7 +82,44 @@ func alternatives(t *tabletrail.Table, rows []*tabletrail.Row) string {
 	return strings.Join(titles, " or ")
 }
 
-// named returns some of the rows that have a text for their title or, if none has, whose titles have words that begin with its words.
+// namesOfRow returns the texts that name a row, and don't merely describe it: those in a column of text that is unique or
+// is called a name. Failing those, its title must do.
+func namesOfRow(schema *tabletrail.Schema, row *tabletrail.Row) (names []string) {
+	isNamed := false
+	for i, c := range schema.Columns {
+		if !isText(c) || refers(schema, i) || !c.Unique && !slices.Contains(wordsOf(c.Name), "name") {
+			continue
+		}
+		v := row.Values[i]
+		if isMadeUp(v.Text()) {
+			continue
+		}
+		isNamed = true
+		if !v.IsNull() {
+			names = append(names, v.Text())
+		}
+	}
+	if !isNamed {
+		return []string{titleOf(schema, row)}
+	}
+	return names
+}
+
+// spellNames words a row as in "MIL (Old weir)".
+func spellNames(schema *tabletrail.Schema, row *tabletrail.Row) string {
+	title := titleOf(schema, row)
+	names := namesOfRow(schema, row)
+	switch {
+	case len(names) == 0:
+		return cmp.Or(title, row.Values[schema.Key[0]].Text())
+	case title == "" || strings.Contains(title, names[0]):
+		return cmp.Or(title, names[0])
+	default:
+		return names[0] + " (" + title + ")"
+	}
+}
+
+// named returns some of the rows that have a text for a name or, if none has, whose names have words that begin with its words.
 func (f *parentFinder) named(ctx context.Context, t *tabletrail.Table, text string) (rows []*tabletrail.Row, complete bool, err error) {
 	asked := [2]string{t.Name, text}
 	if rows, ok := f.known[asked]; ok {
@@ -87,9 +135,10 @@ func (f *parentFinder) named(ctx context.Context, t *tabletrail.Table, text stri
 		if err != nil {
 			return nil, false, err
 		}
-		if title := titleOf(t.Schema, row); strings.EqualFold(title, strings.TrimSpace(text)) {
+		names := namesOfRow(t.Schema, row)
+		if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, strings.TrimSpace(text)) }) {
 			same = append(same, row)
-		} else if len(begun) <= namedMatches && begins(title, text) {
+		} else if len(begun) <= namedMatches && begins(strings.Join(names, " "), text) {
 			begun = append(begun, row)
 		}
 		if len(same) > 1 {
@@ -137,4 +186,19 @@ func namedRow(ctx context.Context, state *tabletrail.State, in struct{ Table, Te
 		return nil, err
 	}
 	return &shown[0], nil
+}
+
+// parentKey returns the key that a text stands for in a column, for a filter. In a column that holds no key, it is the text.
+func parentKey(ctx context.Context, state *tabletrail.State, in struct{ Table, Column, Text string }) (string, error) {
+	t, err := state.Working().Table(in.Table)
+	if err != nil {
+		return "", err
+	}
+	i, err := t.Position(in.Column)
+	parent := parentsOf(state.Working(), t.Schema)[i]
+	if parent == nil {
+		return in.Text, err
+	}
+	key, err := newParentFinder().keyFor(ctx, t.Columns[i], parent, in.Text, false)
+	return key.Text(), err
 }

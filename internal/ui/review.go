@@ -13,7 +13,11 @@ func waiting(ctx context.Context, db *tabletrail.DB, in struct{ Fetch bool }) ([
 			return nil, err
 		}
 	}
-	return db.WaitingContext(ctx, tabletrail.ReviewOptions{})
+	reviews, err := db.WaitingContext(ctx, tabletrail.ReviewOptions{})
+	for i := range reviews {
+		reviews[i].Why = plainReasons(reviews[i].Why)
+	}
+	return reviews, err
 }
 
 type reviewResult struct {
@@ -38,6 +42,12 @@ func rejections(_ context.Context, state *tabletrail.State, _ nothing) ([]tablet
 	return state.OwnRejections()
 }
 
-func abortMerge(ctx context.Context, db *tabletrail.DB, _ nothing) (nothing, error) {
-	return nothing{}, db.AbortMerge(ctx)
+// abortMerge drops the open merge, unless more has been decided or edited than the person saw.
+func abortMerge(ctx context.Context, db *tabletrail.DB, in struct{ Seen string }) (nothing, error) {
+	return nothing{}, db.Edit(ctx, func(e *tabletrail.Editor) error {
+		if err := e.State().RequireVersion(in.Seen); err != nil {
+			return err
+		}
+		return e.AbortMerge(ctx)
+	})
 }

@@ -75,16 +75,8 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 	tabletrail.Search
 }) (*rowsPage, error) {
 	data := state.Working()
-	t, err := data.Table(in.Table)
+	t, filtered, err := s.prepareSearch(ctx, data, in.Table, &in.Search)
 	if err != nil {
-		return nil, err
-	}
-	parents := parentsOf(data, t.Schema)
-	filtered, err := readFilters(t, in.Filters)
-	if err != nil {
-		return nil, err
-	}
-	if in.Beside, err = s.captions.of(ctx, data, parents, in.Search); err != nil {
 		return nil, err
 	}
 	found, err := t.Find(ctx, in.Search, searchTime)
@@ -99,13 +91,27 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 	if page.Rows, err = showRows(ctx, state, t, gridBytes, found.Rows...); err != nil {
 		return nil, err
 	}
-	if page.Filled, err = parents.titles(filtered); err != nil {
+	if page.Filled, err = parentsOf(data, t.Schema).titles(filtered); err != nil {
 		return nil, err
 	}
 	if strings.TrimSpace(in.Text) != "" && in.From == nil {
 		err = page.addShortcuts(ctx, data, t, in.Search)
 	}
 	return page, err
+}
+
+// prepareSearch completes a search as the page sent it. It returns the table, and the row that readFilters does.
+func (s *Server) prepareSearch(ctx context.Context, data *tabletrail.Snapshot, table string, search *tabletrail.Search) (*tabletrail.Table, []tabletrail.Value, error) {
+	t, err := data.Table(table)
+	if err != nil {
+		return nil, nil, err
+	}
+	filtered, err := readFilters(t, search.Filters)
+	if err != nil {
+		return nil, nil, err
+	}
+	search.Beside, err = s.captions.of(ctx, data, parentsOf(data, t.Schema), *search)
+	return t, filtered, err
 }
 
 // readFilters respells the filters' values as a file would hold them, and returns a row with those that must be matched.

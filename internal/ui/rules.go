@@ -2,6 +2,8 @@ package ui
 
 import (
 	"context"
+	"fmt"
+	"maps"
 
 	"tabletrail"
 )
@@ -13,7 +15,7 @@ type surveyRules struct {
 	MayReview bool `json:"may_review"`
 }
 
-func showRules(ctx context.Context, state *tabletrail.State, _ nothing) (surveyRules, error) {
+func rulesOf(ctx context.Context, state *tabletrail.State) (surveyRules, error) {
 	all, err := state.Working().Rules()
 	if err != nil {
 		return surveyRules{}, err
@@ -26,7 +28,18 @@ func showRules(ctx context.Context, state *tabletrail.State, _ nothing) (surveyR
 	return shown, err
 }
 
-// setRules sets those that were changed in the form, all or nothing.
-func setRules(ctx context.Context, db *tabletrail.DB, in struct{ Values map[string]string }) (nothing, error) {
+// setRules sets those that were changed in the form, all or nothing, unless the rules are no longer those that it showed.
+func setRules(ctx context.Context, db *tabletrail.DB, in struct{ Values, Seen map[string]string }) (nothing, error) {
+	state, err := db.State()
+	if err != nil {
+		return nothing{}, err
+	}
+	now, err := rulesOf(ctx, state)
+	if err != nil {
+		return nothing{}, err
+	}
+	if !maps.Equal(now.Values, in.Seen) {
+		return nothing{}, fmt.Errorf("the rules were changed while this was open, so %w. Open it again", tabletrail.ErrStale)
+	}
 	return nothing{}, db.SetRules(ctx, in.Values)
 }

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tabletrail"
@@ -27,6 +28,8 @@ type Server struct {
 
 	listener net.Listener
 	token    string
+	// launchToken leads to the page once.
+	launchToken atomic.Pointer[string]
 	// start is the folder that the server was started in.
 	start string
 
@@ -34,8 +37,10 @@ type Server struct {
 	activity  activity
 	setups    setups
 	syncs     syncs
+	waits     hostWaits
 	statuses  statusCache
 	captions  captionCache
+	ownHeld   ownHeldCache
 	downloads downloads
 }
 
@@ -62,6 +67,14 @@ func Listen(dir string, port int) (*Server, error) {
 
 // URL returns the page's address. It holds the token, so whoever has it can use the database.
 func (s *Server) URL() string { return "http://" + s.listener.Addr().String() + "/" + s.token + "/" }
+
+// LaunchURL returns an address that leads to the page only once. It is for starting a browser, since the computer's other
+// users can read a command line.
+func (s *Server) LaunchURL() string {
+	token := rand.Text()
+	s.launchToken.Store(&token)
+	return "http://" + s.listener.Addr().String() + "/" + token + "/"
+}
 
 // Serve answers requests until ctx is done, or the page quits. It then cancels those under way, and waits for them.
 func (s *Server) Serve(ctx context.Context) error {
@@ -102,23 +115,27 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"status":   call(s.status),
 		"activity": call(s.underWay),
 		"sign":     inDB(s, sign),
+		"stop":     call(s.waits.stop),
 		"quit":     call(quitter(quit)),
 
 		"setup":      call(s.setUp(s.activity.watch(lifetime))),
 		"stop-setup": call(s.setups.stop),
 		"invitation": call(readInvitation),
-		"accept":     inDB(s, acceptInvitation),
-		"connect":    inDB(s, connect),
+		"accept":     inDB(s, stoppable(&s.waits, acceptInvitation)),
+		"connect":    inDB(s, stoppable(&s.waits, connect)),
 
-		"rows":   viewing(s, s.rows),
-		"row":    viewing(s, oneRow),
-		"reread": viewing(s, reread),
-		"past":   viewing(s, cellLog),
-		"named":  viewing(s, namedRow),
-		"update": inDB(s, editRows),
-		"delete": inDB(s, deleteRow),
-		"import": s.streaming(importFile),
-		"export": s.streaming(s.downloads.exporter(lifetime)),
+		"rows":       viewing(s, s.rows),
+		"whole-rows": viewing(s, s.wholeRows),
+		"parent-key": viewing(s, parentKey),
+		"row":        viewing(s, oneRow),
+		"reread":     viewing(s, reread),
+		"past":       viewing(s, cellLog),
+		"named":      viewing(s, namedRow),
+		"update":     inDB(s, s.editRows),
+		"drafts":     inDB(s, exchangeDrafts),
+		"delete":     inDB(s, deleteRow),
+		"import":     s.streaming(importFile),
+		"export":     s.streaming(s.downloads.exporter(lifetime)),
 
 		"sql":       inDB(s, runSQL),
 		"sql-count": inDB(s, countSQL),
@@ -129,7 +146,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"sync":      inDB(s, signed(s.syncs.runner(s.activity.watch(lifetime)))),
 		"stop-sync": call(s.syncs.stop),
 		"sync-step": call(s.syncs.nextStep),
-		"recover":   inDB(s, recoverHost),
+		"recover":   inDB(s, stoppable(&s.waits, recoverHost)),
 		"held":      viewing(s, held),
 
 		"history":   viewing(s, mainLine),
@@ -149,9 +166,8 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"abort":     inDB(s, abortMerge),
 		"decisions": viewing(s, decisions),
 
-		"rules":      viewing(s, showRules),
 		"set-rules":  inDB(s, setRules),
-		"reject":     inDB(s, signed(reject)),
+		"reject":     inDB(s, signed(stoppable(&s.waits, reject))),
 		"rejections": viewing(s, rejections),
 	}
 }

@@ -69,6 +69,22 @@ func TestOnlyThePageGetsIn(t *testing.T) {
 	}
 }
 
+func TestTheAddressThatStartsABrowserWorksOnce(t *testing.T) {
+	l := start(t, "CREATE TABLE t (a INTEGER)")
+	launch := l.LaunchURL()
+	if strings.Contains(launch, l.token) {
+		t.Fatal("it holds the lasting token")
+	}
+	for _, want := range []int{http.StatusOK, http.StatusForbidden} {
+		response, err := http.Get(launch)
+		must.Do(err)
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("status %d, want %d", response.StatusCode, want)
+		}
+	}
+}
+
 func TestThePageMakesNoMarkupOfText(t *testing.T) {
 	risky := regexp.MustCompile(`innerHTML|outerHTML|insertAdjacentHTML|document\.write|\beval\(|new Function|srcdoc`)
 	must.Do(fs.WalkDir(static, "static", func(path string, d fs.DirEntry, err error) error {
@@ -91,6 +107,8 @@ func TestBadRequestsAreRefused(t *testing.T) {
 	l.refuses("diff", object{"commit": "nowhere"}, "unknown revision")
 	l.refuses("settle", object{"take": "ours"}, "no merge is open")
 	l.refuses("sign", object{"name": "Ana <x>"}, "can't hold")
+	l.refuses("drafts", object{"keep": object{"../seal": 1}}, "can't be the name")
+	l.refuses("whole-rows", object{"table": "t", "right": 1}, "stale")
 	l.refuses("commit", object{"message": "nothing", "seen": l.now().Version}, "nothing to commit")
 }
 

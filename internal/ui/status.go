@@ -23,6 +23,7 @@ type pageStatus struct {
 	Sync      syncStage   `json:"sync"`
 	Tables    []tableSize `json:"tables"`
 	Views     []string    `json:"views"`
+	Rules     surveyRules `json:"rules"`
 	// Step counts what the page's syncs have learnt.
 	Step int `json:"step"`
 	// HeldRows counts this author's rows that wait for review. Unmerged means that some of the saved work is not merged yet.
@@ -30,6 +31,8 @@ type pageStatus struct {
 	Unmerged bool `json:"unmerged"`
 	// HostVersion changes with what is known of the host.
 	HostVersion string `json:"host_version"`
+	// Drafts changes with the refused values that are kept.
+	Drafts string `json:"drafts"`
 	// Author signs commits, and Named means that someone chose it. UserName and UserEmail are the settings.
 	Named     bool   `json:"named"`
 	Author    string `json:"author"`
@@ -94,6 +97,11 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 			status.HasKey = remote.HasKey
 		}
 	}
+	drafts, err := db.Drafts().Names()
+	if err != nil {
+		return pageStatus{}, err
+	}
+	status.Drafts = digest(drafts)
 	status.Author, err = state.Author()
 	return status, err
 }
@@ -141,6 +149,9 @@ func countWork(ctx context.Context, state *tabletrail.State) (status pageStatus,
 		status.Tables = append(status.Tables, tableSize{t.Name, count})
 	}
 	if status.Elsewhere, err = state.UnsavedBranches(); err != nil {
+		return status, err
+	}
+	if status.Rules, err = rulesOf(ctx, state); err != nil {
 		return status, err
 	}
 	status.Status, err = state.Status(ctx)

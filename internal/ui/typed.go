@@ -37,11 +37,15 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 	if !isText(c) && c.Type != "JSON" {
 		text = strings.TrimSpace(text)
 	}
-	if isNumber(c) {
-		var err error
-		if text, err = plainNumber(c, text); err != nil {
-			return tabletrail.Value{}, err
-		}
+	var err error
+	switch {
+	case isNumber(c):
+		text, err = plainNumber(c, text)
+	case isDate(c):
+		text, err = plainDate(c, text)
+	}
+	if err != nil {
+		return tabletrail.Value{}, err
 	}
 	v, err := c.Parse(text)
 	misfit, ok := errors.AsType[*tabletrail.MisfitError](err)

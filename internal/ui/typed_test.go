@@ -1,6 +1,8 @@
 package ui
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -28,13 +30,13 @@ func TestAParentIsFoundByNameOnlyIfOneIsMeant(t *testing.T) {
 	l := start(t, `CREATE TABLE ponds (code TEXT PRIMARY KEY, name TEXT, note TEXT);
 		INSERT INTO ponds VALUES ('MIL', 'Old weir', NULL), ('A', 'Mill', NULL), ('B', 'Mill race', NULL), ('C', 'Pond 12', 'shady'), ('D', 'Étang', NULL);
 		CREATE TABLE t (pond TEXT REFERENCES ponds)`)
-	for typed, want := range map[string]string{"MIL": "MIL", "mill": "A", "mill r": "B", "wei": "MIL", "pond 12": "C", "étan": "D"} {
+	for typed, want := range map[string]string{"MIL": "MIL", "mill": "A", "mill r": "B", "wei": "MIL", "pond 12": "C", "étan": "D", "mil": "MIL", "a": "A"} {
 		if got := *l.update(add("t", object{"pond": typed})).Cells[0]; got != want {
 			t.Errorf("%q was saved as %s, want %s", typed, got, want)
 		}
 	}
-	l.refusesEdit(add("t", object{"pond": "mil"}), "could be Mill or Mill race")
-	for _, typed := range []string{"ol", "12", "pond 1", "shady", "eir", "a"} {
+	l.refusesEdit(add("t", object{"pond": "shady"}), "Do you mean C (Pond 12)?")
+	for _, typed := range []string{"ol", "12", "pond 1", "eir", "z"} {
 		l.refusesEdit(add("t", object{"pond": typed}), "There is no row of ponds")
 	}
 	undo := add("t", object{"pond": "wei"})
@@ -92,4 +94,52 @@ func TestAnAddedRowIsNotTakenBackWithItsChildren(t *testing.T) {
 	site := l.update(add("sites", object{"id": "1"}))
 	l.update(add("visits", object{"site": "1"}))
 	l.refuses("update", object{"table": "sites", "rows": []object{{"key": site.Key, "remove": site.Seen}}}, "depend on what was added")
+}
+
+func TestAParentIsNotTakenByWhatMerelyDescribesIt(t *testing.T) {
+	for _, key := range []string{"code TEXT PRIMARY KEY", "id INTEGER PRIMARY KEY, code TEXT UNIQUE", "id INTEGER PRIMARY KEY, site_name TEXT"} {
+		named := strings.Fields(key[strings.LastIndex(key, ",")+1:])[0]
+		kind := strings.Fields(key)[1]
+		l := start(t, fmt.Sprintf(`CREATE TABLE sites (river TEXT, %s); CREATE TABLE t (site %s REFERENCES sites);
+			INSERT INTO sites (%s, river) VALUES ('marsh', 'Avon'), ('ford', 'Severn'), ('weir', 'Avon'), ('fort', 'Wye')`, key, kind, named))
+		for typed, want := range map[string]string{"mar": "marsh", "Weir": "weir"} {
+			l.update(add("t", object{"site": typed}))
+			l.holds(fmt.Sprintf("SELECT %s FROM t JOIN sites ON site = %s", named, strings.Fields(key)[0]), want)
+			l.exec("DELETE FROM t")
+		}
+		l.refusesEdit(add("t", object{"site": "severn"}), "Do you mean")
+		l.refusesEdit(add("t", object{"site": "for"}), "could be")
+	}
+}
+
+func TestADateIsReadIfItHasOneReading(t *testing.T) {
+	l := start(t, "CREATE TABLE t (day DATE, at TIMESTAMP)")
+	for typed, want := range map[string]string{
+		"31/01/2026": "2026-01-31", "1/31/2026": "2026-01-31", "1-May-26": "2026-05-01", "2026/05/01": "2026-05-01",
+		"5.5.2026": "2026-05-05", "May 1, 2026": "2026-05-01", "1 May 98": "1998-05-01",
+	} {
+		equal(t, l.update(add("t", object{"day": typed})).Cells[0], `"`+want+`"`)
+	}
+	equal(t, l.update(add("t", object{"at": "31/01/2026 2:30 PM"})).Cells[1], `"2026-01-31 14:30:00"`)
+	for typed, why := range map[string]string{
+		"03/04/2026": "Type 2026-04-03 or 2026-03-04", "1-May-65": "century", "31/01/26": "doesn't fit", "31/02/2026": "doesn't fit", "31/01/2026 14:30": "doesn't fit",
+	} {
+		l.refusesEdit(add("t", object{"day": typed}), why)
+	}
+}
+
+func TestAPastedColumnShowsTheOrderOfItsDates(t *testing.T) {
+	l := start(t, "CREATE TABLE t (day DATE)")
+	paste := func(days ...string) []editOutcome {
+		var rows []object
+		for _, day := range days {
+			rows = append(rows, object{"cells": []object{{"column": "day", "value": day}}})
+		}
+		return ask[[]editOutcome](l, "update", object{"table": "t", "rows": rows})
+	}
+	equal(t, paste("03/04/2026", "31/01/2026")[0].Row.Cells, `["2026-04-03"]`)
+	equal(t, paste("03/04/2026", "01/31/2026")[0].Row.Cells, `["2026-03-04"]`)
+	mixed := paste("01/31/2026", "03/04/2026", "31/01/2026")
+	equal(t, []any{mixed[0], mixed[1].Problem.Columns}, `[{"problem":null,"row":null,"before":null},["day"]]`)
+	l.holds("SELECT count(*) FROM t", "4")
 }

@@ -1,6 +1,7 @@
 // What is typed into the grid is what is saved, in the cell that it was typed into.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inChromium } from "./browser.js";
 import { query, rig, run } from "./rig.js";
 
 const counts = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 7), (2, 1), (3, 3), (4, 4)";
@@ -80,7 +81,7 @@ test("rows stay in place while they are typed out of their filter or their order
   await cell(0, 1).click();
   await type("10{Tab}");
   await see("Edited rows keep their places");
-  await type("20{Tab}30{Enter}{Shift+Tab}{Shift+Tab}40{Tab}50{Tab}60{Enter}", 60);
+  await type("20{Tab}30{Enter}40{Tab}50{Tab}60{Enter}", 60);
   await saved();
   assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,10,20,30", "2,40,50,60", "3,,,"]);
   await shot("steady");
@@ -202,7 +203,19 @@ test("rows that arrive late don't disturb the typing", async (t) => {
   assert.deepEqual(query(dir, "SELECT n FROM t"), ["0", "12", "22", "33", "44"]);
 });
 
-test("an input method, a dead key and the clipboard start a cell as a key does", async (t) => {
+test("the clipboard and a character of several code units start a cell as a key does", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, s TEXT); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c')");
+  const { cell, type, paste, saved } = await open(dir);
+  await cell(0, 1).click();
+  await type("🐟 2{Enter}");
+  await paste("from a sheet\r\n");
+  await type("{Enter}{Control+z}{Control+y}");
+  await saved();
+  assert.deepEqual(query(dir, "SELECT s FROM t"), ["🐟 2", "from a sheet", "c"]);
+});
+
+inChromium("an input method and a dead key start a cell as a key does", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, s TEXT); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd'), (5, 'e')");
   const { page, cell, type, saved } = await open(dir);
@@ -216,11 +229,9 @@ test("an input method, a dead key and the clipboard start a cell as a key does",
   await type("{Enter}");
   await compose("´");
   await page.keyboard.insertText("é");
-  await type("tang{Enter}🐟 2{Enter}");
-  await page.evaluate(() => navigator.clipboard.writeText("from a sheet\r\n"));
-  await type("{Control+v}{Enter}{Control+z}{Control+y}");
+  await type("tang{Enter}");
   await saved();
-  assert.deepEqual(query(dir, "SELECT s FROM t"), ["川", "étang", "🐟 2", "from a sheet", "e"]);
+  assert.deepEqual(query(dir, "SELECT s FROM t"), ["川", "étang", "c", "d", "e"]);
 });
 
 test("a long value is never saved cut short, however slowly it loads", async (t) => {
@@ -229,7 +240,7 @@ test("a long value is never saved cut short, however slowly it loads", async (t)
   const { page, cell, type, saved, hold } = await open(dir);
   const release = await hold("row");
   await cell(0, 1).click();
-  await type("{Enter}{Enter}{F2}");
+  await type("{F2}{Enter}{F2}");
   release();
   await page.waitForFunction(() => /** @type {HTMLTextAreaElement} */ (document.activeElement).value.length === 1000);
   await type("{Control+End}!{Enter}");
@@ -252,6 +263,7 @@ test("random typing beside another writer, over a slow link, ends as a model of 
   const moves = [["Enter", 1, 0], ["ArrowDown", 1, 0], ["ArrowUp", -1, 0], ["Tab", 0, 1], ["ArrowRight", 0, 1], ["Shift+Tab", 0, -1], ["ArrowLeft", 0, -1]];
   const model = Array.from({ length: height }, () => Array(width).fill(""));
   let [r, c] = [0, 0];
+  let tabbedFrom = -1;
   await cell(0, 1).click();
   for (let n = 1; n <= 200; n++) {
     const possible = moves.filter(([, down, right]) => model[r + down]?.[c + right] !== undefined);
@@ -259,7 +271,10 @@ test("random typing beside another writer, over a slow link, ends as a model of 
     model[r][c] = random(8) === 0 ? "" : String(random(1000));
     await type(`${model[r][c] || "{Delete}"}{${key}}`);
     r += down;
-    c += right;
+    const from = c;
+    c = key === "Enter" && tabbedFrom >= 0 ? tabbedFrom : c + right;
+    if (!key.endsWith("Tab")) tabbedFrom = -1;
+    else if (key === "Tab" && tabbedFrom < 0) tabbedFrom = from;
     if (n % 20 === 0) run(dir, "sql", "UPDATE t SET other = other + 1");
     if (n % 50 === 0) await saved();
   }

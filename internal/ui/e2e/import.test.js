@@ -120,3 +120,25 @@ test("typing in a setting withdraws the preview", async (t) => {
   await ana.see("Imported:");
   assert.deepEqual(query(dir, "SELECT * FROM sedges"), ["weir,13"]);
 });
+
+test("the columns of a key are ticked one after another, and stay under the hand", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE other (n INTEGER)");
+  const ana = await open(dir);
+  const rows = Array.from({ length: 60 }, (_, n) => `site ${n % 3},species ${n},${n}\n`);
+  await choose(ana, `site,species,n\n${rows.join("")}`);
+  const box = ana.page.getByLabel("site is part of the key");
+  await box.focus();
+  const before = await box.boundingBox();
+  await ana.type(" ");
+  await ana.page.getByRole("alert").waitFor();
+  await ana.shot("import-key");
+  assert.deepEqual(await box.boundingBox(), before);
+  await ana.type("{Tab}{Tab} ");
+  await ana.see("Nothing is saved yet");
+  assert.ok(await ana.page.getByLabel("species is part of the key").evaluate((box) => box === document.activeElement));
+  assert.doesNotMatch(await ana.page.locator("main").innerText(), /--\w/);
+  await answer(ana, /^Import$/);
+  await ana.see("Imported: 60 added");
+  assert.match(run(dir, "schema", "plants"), /PRIMARY KEY \(site, species\)/);
+});

@@ -76,6 +76,8 @@ test("someone joins, types a day's counts, takes a mistake back and syncs", asyn
   const { home, office, invite, doubleClick } = await survey(t);
   const ana = await doubleClick(home);
   await ana.see("Choose your invitation");
+  assert.notEqual(ana.opened, ana.page.url());
+  assert.equal((await fetch(ana.opened)).status, 403, "the address on the browser's command line works only once");
   await ana.shot("start");
   await drop(ana, invite(key));
   await ana.see("Ana Silva, you are invited to rivers");
@@ -158,7 +160,7 @@ test("a bad invitation says what is wrong and changes nothing, and a new one rep
   await ana.see("you are invited to rivers");
   await ana.confirm("Change");
   await ana.press("Sync");
-  await ana.see("The host has all your work");
+  await ana.see("Your work was on the host already");
   assert.deepEqual(filesWith(home, key.secret), []);
 });
 

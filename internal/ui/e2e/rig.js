@@ -1,12 +1,13 @@
-// Runs the real program and a real browser. TABLETRAIL names the program; CHROMIUM the browser, if it is not on PATH.
+// Runs the real program and a real browser. TABLETRAIL names the program.
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { delimiter, join } from "node:path";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { chromium } from "playwright-core";
+import { setTimeout } from "node:timers/promises";
+import { isFirefox, launch, pageOptions } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 /** @typedef {Page | import("playwright-core").Locator} Within */
@@ -16,12 +17,6 @@ export const program = process.env.TABLETRAIL ?? assert.fail("set TABLETRAIL to 
 const settings = mkdtempSync(join(tmpdir(), "tabletrail-settings-"));
 process.on("exit", () => rmSync(settings, { recursive: true }));
 export const env = { ...process.env, TABLETRAIL_AUTHOR: "", XDG_CONFIG_HOME: settings };
-
-function findBrowser() {
-  const found = process.env.CHROMIUM ?? process.env.PATH?.split(delimiter).map((dir) => join(dir, "chromium")).find(existsSync);
-  assert.ok(found, "chromium is not on PATH");
-  return found;
-}
 
 /**
  * Runs a command in a folder. Exit code 3, for a clash, is no failure.
@@ -52,13 +47,31 @@ export function commit(dir, sql, message = "Edit") {
 }
 
 /**
+ * Waits until a query gives these lines of CSV. It is for values that the page saves behind the typing, in rows out of sight.
+ * @param {string} dir
+ * @param {string} sql
+ * @param {string[]} lines
+ */
+export async function comesToHold(dir, sql, lines) {
+  const deadline = Date.now() + 20_000;
+  while (query(dir, sql).join("\n") !== lines.join("\n") && Date.now() < deadline) await setTimeout(100);
+  assert.deepEqual(query(dir, sql), lines);
+}
+
+/**
+ * Returns a script that makes the table t, with the columns id, a and b, and so many rows.
+ * @param {number} rows
+ */
+export const numbered = (rows) => `CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER);
+  WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < ${rows}) INSERT INTO t (id) SELECT n FROM s`;
+
+/**
  * Gives a test a folder and a browser. It fails if a page throws, breaks its policy, opens an alert or asks another host.
  * @param {import("node:test").TestContext} t
  */
 export async function rig(t) {
   const root = mkdtempSync(join(tmpdir(), "tabletrail-page-"));
-  const flags = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];
-  const browser = await chromium.launch({ executablePath: findBrowser(), args: flags });
+  const browser = await launch();
   /** @type {(() => Promise<unknown>)[]} */
   const servers = [];
   /** @type {unknown[]} */
@@ -112,7 +125,7 @@ export async function rig(t) {
    */
   async function open(dir, hash = "", options = {}) {
     const server = spawn(program, ["-C", dir, "ui", "--no-browser"], { env, cwd: root, stdio: ["ignore", "pipe", "ignore"] });
-    return visit(server, hash, options);
+    return visit(server, options, async (printed) => printed + hash);
   }
 
   /**
@@ -124,32 +137,36 @@ export async function rig(t) {
     const asked = join(bin, "asked");
     writeFileSync(join(bin, "xdg-open"), `#!/bin/sh\necho "$1" > "${asked}"\n`, { mode: 0o755 });
     const server = spawn(program, [], { env: { HOME: home, DISPLAY: ":0", PATH: bin }, cwd: folder("Downloads"), stdio: ["ignore", "pipe", "ignore"] });
-    const laptop = await visit(server, "", {});
-    while (!existsSync(asked) || !readFileSync(asked, "utf8")) await laptop.page.waitForTimeout(20);
-    assert.equal(readFileSync(asked, "utf8").trim(), laptop.page.url());
-    return laptop;
+    return visit(server, {}, async () => {
+      while (!existsSync(asked) || !readFileSync(asked, "utf8")) await setTimeout(20);
+      return readFileSync(asked, "utf8").trim();
+    });
   }
 
   /**
    * @param {import("node:child_process").ChildProcessByStdio<null, import("node:stream").Readable, null>} server
-   * @param {string} hash
    * @param {import("playwright-core").BrowserContextOptions} options
+   * @param {(printed: string) => Promise<string>} addressOf returns the one to open
    */
-  async function visit(server, hash, options) {
+  async function visit(server, options, addressOf) {
     const ended = once(server, "exit");
     const stop = () => (server.kill("SIGINT"), ended);
     servers.push(stop);
     const [url] = await once(createInterface(server.stdout), "line");
-    const page = await browser.newPage({ viewport: { width: 1280, height: 800 }, permissions: ["clipboard-read", "clipboard-write"], ...options });
+    const page = await browser.newPage({ ...pageOptions, ...options });
     page.setDefaultTimeout(20_000);
-    page.on("pageerror", (error) => faults.push(error.stack));
+    // Firefox also reports the failures that the page has caught to show as messages.
+    page.on("pageerror", (error) => (isFirefox && error.name === "Error") || faults.push(error.stack));
     page.on("dialog", (dialog) => (faults.push(`alert: ${dialog.message()}`), dialog.dismiss()));
     page.on("request", (request) => request.url().replace(/^blob:/, "").startsWith(new URL(url).origin) || faults.push(`request: ${request.url()}`));
     page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && faults.push(message.text()));
-    await page.goto(url + hash);
-    return Object.assign(helpers(page), { stop, ended });
+    const opened = await addressOf(url);
+    await page.goto(opened);
+    return Object.assign(helpers(page), { stop, ended, opened });
   }
-  return { root, folder, database, share, open, doubleClick };
+  /** @param {() => Promise<unknown>} stop is called when the test ends */
+  const atEnd = (stop) => void servers.push(stop);
+  return { atEnd, root, folder, database, share, open, doubleClick };
 }
 
 /** @param {Page} page */
@@ -195,6 +212,8 @@ function helpers(page) {
       await page.evaluate((text) => navigator.clipboard.writeText(text), text);
       await page.keyboard.press("Control+v");
     },
+    /** Returns the text on the clipboard. */
+    clipboard: () => page.evaluate(() => navigator.clipboard.readText()),
     /** Waits until the grid has the focus. */
     inGrid: () => page.locator(".editor-at-rest textarea:focus").waitFor({ state: "attached" }),
     /**
@@ -215,9 +234,9 @@ function helpers(page) {
       await saved();
     },
     /**
-     * Saves a picture if SCREENSHOTS names a folder.
+     * Saves a picture if SCREENSHOTS names a folder. In Firefox that would break the page's policy.
      * @param {string} name
      */
-    shot: (name) => process.env.SCREENSHOTS && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) }),
+    shot: (name) => process.env.SCREENSHOTS && !isFirefox && page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) }),
   };
 }

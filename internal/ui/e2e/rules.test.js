@@ -37,7 +37,7 @@ test("a curator sets the rules, rejects a mistake and accepts a change that was 
   await ana.press("Sync");
   await ana.page.getByLabel("What did you do?").fill("Tidy");
   await ana.confirm("Commit and sync");
-  await ana.see("It deletes or overwrites 3 rows of counts, and most-rows is 2.", ana.page.locator("dialog"));
+  await ana.see("It deletes or overwrites 3 rows of counts, and the rules allow 2.", ana.page.locator("dialog"));
   await ana.shot("rules-warning");
   await ana.confirm("Sync anyway");
   await ana.page.locator("article.waiting", { hasText: "Ana" }).waitFor();

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { readBlock, writeBlock } from "../static/js/clipboard.js";
+import { inChromium } from "./browser.js";
 import { query, rig, run } from "./rig.js";
 
 const small = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, s TEXT); INSERT INTO t VALUES (1, 10, 'a'), (2, 20, 'b'), (3, 30, 'c'), (4, 40, 'd')";
@@ -74,19 +75,23 @@ test("a block is copied whole, and its text stays text", async (t) => {
   assert.deepEqual(query(dir, "SELECT n, length(s) FROM t"), ["10,4", "20,0", ",600", "40,1"]);
 });
 
-test("a pasted block saves its good rows, keeps its bad ones, and is one step to undo", async (t) => {
+test("a pasted block is saved whole or not at all, and is one step to undo", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", small);
   const { page, cell, type, paste, saved, see, shot, safety } = await open(dir);
   await cell(1, 1).click();
   await paste('21\t"x\ty"\r\nmany\tkept\r\n41\t\r\n');
-  await saved();
-  await see("“many” doesn't fit n", page.locator("tbody tr").nth(2));
+  await see("None of the 3 rows was saved. 1 row has a problem.");
+  await see("“many” doesn't fit n");
+  await safety("Not saved");
   await shot("pasted");
-  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,10,a", '2,21,"x\ty"', "3,30,c", "4,41,"]);
+  assert.deepEqual(query(dir, "SELECT * FROM t"), untouched);
+  assert.deepEqual(await page.locator("tbody td.number:nth-of-type(2)").allTextContents(), ["10", "20", "30", "40"]);
+  assert.doesNotMatch(await page.locator("body").innerText(), /Pasted/);
   await type("{F8}31{Enter}");
+  await safety("Not committed");
   await saved();
-  assert.deepEqual(query(dir, "SELECT * FROM t WHERE id = 3"), ["3,31,kept"]);
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["1,10,a", '2,21,"x\ty"', "3,31,kept", "4,41,"]);
   await type("{Control+z}{Control+z}");
   await safety("Only on this laptop");
   assert.deepEqual(query(dir, "SELECT * FROM t"), untouched);
@@ -111,7 +116,7 @@ test("a block is cleared, cut, filled with one value, and filled down", async (t
   await cell(0, 1).click();
   await type("{Shift+End}{Shift+ArrowDown}{Control+x}{Escape}{ArrowDown}{ArrowDown}{Control+v}");
   await holds(",", ",", "10,a", "20,b");
-  await type("{Control+Home}{ArrowRight}{Control+Shift+ArrowDown}");
+  await type("{Control+Home}{ArrowRight}{Control+Shift+ArrowDown}{Control+Shift+ArrowDown}");
   await paste("7\r\n");
   await holds("7,", "7,", "7,a", "7,b");
   await type("{End}x{ArrowUp}{Escape}{Shift+ArrowDown}{Shift+ArrowDown}{Control+d}{Control+End}{Control+d}");
@@ -126,7 +131,7 @@ test("undo and redo keep their places among keys that wait, and replace nothing 
   const { page, cell, type, saved, hold, see, go, inGrid, press, confirm } = await open(dir);
   const release = await hold("update");
   await cell(0, 0).click();
-  await type("9{Tab}11{Enter}22{Enter}oops{Enter}{Control+z}{Control+z}23{Enter}5{Control+z}{Control+z}{Control+y}");
+  await type("9{ArrowRight}11{Enter}22{Enter}oops{Enter}{Control+z}{Control+z}23{Enter}5{Control+z}{Control+z}{Control+y}");
   release();
   await saved();
   assert.deepEqual(query(dir, "SELECT id, n FROM t"), ["2,23", "3,30", "4,40", "9,11"]);
@@ -204,15 +209,16 @@ test("typing goes on past the end of a page, and a reload stays on its page", as
   await page.reload();
   await see("201–300 of 450");
 
-  // If the next rows are late, nothing goes into a wrong one.
+  // If the next rows are late, the values wait for them.
   const release = await hold("rows");
   await cell(99, 1).click();
   await type("6{Enter}7{Enter}");
   release();
   await cell(199, 0).waitFor();
   await type("8{Enter}");
-  await page.locator(".refused form").nth(1).waitFor();
-  assert.deepEqual(query(dir, "SELECT * FROM t WHERE n > 5"), ["300,6"]);
+  await see("8", cell(101, 1));
+  await saved();
+  assert.deepEqual(query(dir, "SELECT * FROM t WHERE n > 5"), ["300,6", "301,7", "302,8"]);
 });
 
 test("a long block is typed on and scrolled through, though only the rows near the eye are drawn", async (t) => {
@@ -256,8 +262,7 @@ test("the key stays in sight in a wide table, in the grid, Changes and History",
   await shot("pinned");
   await type(`${"{ArrowLeft}".repeat(20)}4.5{Tab}`);
   await inSight("Weir", "4.5");
-  const device = await page.context().newCDPSession(page);
-  await device.send("Input.dispatchKeyEvent", { type: "rawKeyDown", key: "я", code: "KeyZ", modifiers: 2 }); // Ctrl+Z, in Cyrillic
+  await type("{Control+z}");
   await saved();
   assert.deepEqual(query(dir, "SELECT reading_10, reading_29 FROM t"), [",3.5"]);
   await go("Changes");
@@ -265,4 +270,17 @@ test("the key stays in sight in a wide table, in the grid, Changes and History",
   run(dir, "commit", "-m", "Read");
   await go("History");
   await inSight("Weir", "3.5");
+});
+
+inChromium("Ctrl+Z undoes on a keyboard without Latin letters", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", small);
+  const { page, cell, type, see, saved } = await open(dir);
+  await cell(0, 1).click();
+  await type("11{Enter}");
+  const device = await page.context().newCDPSession(page);
+  await device.send("Input.dispatchKeyEvent", { type: "rawKeyDown", key: "я", code: "KeyZ", modifiers: 2 });
+  await see("Undone");
+  await saved();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), untouched);
 });

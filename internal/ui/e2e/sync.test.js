@@ -1,57 +1,20 @@
 // What the page says during a sync and after it, and how it shows the rows that wait.
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
 import { cpSync, renameSync, rmSync } from "node:fs";
-import { createServer, request } from "node:http";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { test } from "node:test";
-import { commit, env, program, query, rig, run } from "./rig.js";
-
-Object.assign(env, { AWS_ACCESS_KEY_ID: "id", AWS_SECRET_ACCESS_KEY: "secret", AWS_REGION: "local", AWS_ENDPOINT_URL: "" });
+import { gatedBucket } from "./bucket.js";
+import { commit, query, rig, run } from "./rig.js";
 
 const survey = `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Mill');
   CREATE TABLE counts (site INTEGER REFERENCES sites, species TEXT, n INTEGER); INSERT INTO counts VALUES (1, 'mayfly', 10), (1, 'midge', 20)`;
 
-/**
- * Runs a bucket, and a way to it on which requests can be held back.
- * @param {import("node:test").TestContext} t
- * @param {string} dir
- */
-async function gatedBucket(t, dir) {
-  const bucket = spawn(program, ["bucket", "serve", "--dir", dir, "--listen", "127.0.0.1:0"], { stdio: ["ignore", "pipe", "ignore"] });
-  const [direct] = await once(createInterface(bucket.stdout), "line");
-  /** @type {[RegExp, Promise<unknown>][]} */
-  const gates = [];
-  const proxy = createServer(async (from, to) => {
-    await Promise.all(gates.map(([pattern, open]) => pattern.test(`${from.method} ${from.url}`) && open));
-    const onward = request(direct + from.url, { method: from.method, headers: from.headers }, (answer) => answer.pipe(to.writeHead(answer.statusCode ?? 500, answer.headers)));
-    from.pipe(onward.on("error", () => to.destroy()));
-  }).listen(0, "127.0.0.1");
-  await once(proxy, "listening");
-  t.after(() => {
-    proxy.close().closeAllConnections();
-    bucket.kill();
-  });
-  /** @param {RegExp} pattern of a method and a path */
-  function gate(pattern) {
-    let release = () => {};
-    gates.push([pattern, new Promise((resolve) => (release = () => resolve(null)))]);
-    return release;
-  }
-  return { direct, gate, gated: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (proxy.address()).port}` };
-}
-
 test("a sync says saved before it has downloaded anything, and then merged and up to date", async (t) => {
-  const { root, folder, database, open } = await rig(t);
-  const { direct, gated, gate } = await gatedBucket(t, folder("bucket"));
+  const tools = await rig(t);
+  const { database, open } = tools;
   const ana = database("Ana", `${survey}; CREATE TABLE photos (id INTEGER PRIMARY KEY, bytes BLOB)`);
-  run(ana, "remote", "add", "origin", "s3://surveys/rivers", "--endpoint", direct);
-  run(ana, "sync");
-  await once(spawn(program, ["-C", root, "clone", "s3://surveys/rivers", "Ben", "--endpoint", gated], { env, stdio: "ignore" }), "exit");
-  const ben = join(root, "Ben");
-  run(ben, "config", "user.name", "Ben");
+  const { gate, behindGate } = await gatedBucket(tools, ana);
+  const ben = await behindGate("Ben");
   commit(ana, "INSERT INTO photos VALUES (1, randomblob(400000))");
   run(ana, "sync");
   commit(ben, "UPDATE counts SET n = 11 WHERE n = 10");

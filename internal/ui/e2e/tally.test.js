@@ -47,7 +47,7 @@ test("a day or a site that is passed over is the same as above, and nothing else
   const { page, type, saved, inGrid, hold, shot } = await open(dir, "#/table?name=tally");
   await inGrid();
   const release = await hold("update");
-  await type("2026-05-01{Tab}old{Tab}gam{Tab}1{Tab}ase{Enter}{Tab}{Tab}rhod{Tab}2{Enter}nig{Tab}3{Enter}{Shift+Tab}weir{Tab}{Tab}4{Enter}{Tab}bae");
+  await type("2026-05-01{Tab}old{Tab}gam{Tab}1{Tab}ase{Enter}{Tab}{Tab}rhod{Tab}2{Enter}{ArrowRight}{ArrowRight}nig{Tab}3{Enter}{Shift+Tab}weir{Tab}{Tab}4{Enter}{Tab}bae");
   release();
   await page.getByRole("option", { name: "niger" }).waitFor();
   await shot("ditto");
@@ -99,7 +99,7 @@ test("Quit asks first if the row that was being typed is refused", async (t) => 
   await type("2026-05-01");
   await press("Quit");
   release();
-  await see("will be forgotten");
+  await see("isn't saved in the tables");
 });
 
 test("a sheet pasted into the blank row adds rows, by its headings and its names", async (t) => {

@@ -31,7 +31,7 @@ export const busy = () => pending > 0;
  * @param {AbortSignal} [signal]
  */
 export async function post(path, body, signal) {
-  const awaited = path === "activity" || path === "status" ? 0 : 1;
+  const awaited = ["activity", "status", "drafts"].includes(path) ? 0 : 1;
   pending += awaited;
   try {
     const response = await fetch(`api/${path}`, { method: "POST", body, signal }).catch((error) => {
@@ -58,6 +58,9 @@ export async function call(name, input, signal) {
   signal?.throwIfAborted();
   return result;
 }
+
+/** Stops the calls that wait for the host. Each still answers, and so says whether it was done. */
+export const stopWaiting = () => call("stop", {});
 
 /**
  * Returns a function that cancels the work that it last started, and gives the signal for the next.

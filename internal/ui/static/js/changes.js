@@ -1,5 +1,6 @@
 // The changes that are not yet committed.
 import { call, latest } from "./api.js";
+import { lockChip } from "./desk/rules.js";
 import { ask } from "./dialog.js";
 import { showDiff } from "./diff.js";
 import { address, button, fill, h, placeholder } from "./dom.js";
@@ -8,6 +9,7 @@ import { subject } from "./format.js";
 import { askCommit } from "./frame/sync.js";
 import { undoButtons } from "./history/undo.js";
 import { changing, now } from "./state.js";
+import { stopUndoAt } from "./table/undo.js";
 
 /**
  * @param {string} table or empty for all
@@ -18,7 +20,7 @@ function askDiscard(table, { status, version: seen }) {
   return ask({
     title: table ? `Discard the changes to ${table}?` : "Discard all changes?", confirm: "Discard", look: "danger",
     body: [h("p", {}, "They were never committed, so they can't be brought back."), showSummary(lost)],
-    action: () => changing(call("discard", { table, seen })),
+    action: () => changing(call("discard", { table, seen })).then(() => stopUndoAt("the discarding")),
   });
 }
 
@@ -45,7 +47,7 @@ export function changesView(_, signal) {
         : [button("Discard all", () => askDiscard("", seen), "danger quiet"), button("Commit…", () => askCommit(false))])),
       status.clean
         ? placeholder("Nothing to commit", h("p", {}, "What you edit or import shows here until you commit it."))
-        : showDiff({}, status, signal, (t) => !merging && button("Discard", () => askDiscard(t.table, seen), "small quiet")));
+        : showDiff({}, status, signal, (t) => [lockChip(t.table), !merging && button("Discard", () => askDiscard(t.table, seen), "small quiet")]));
     return offerTakeBack(signal);
   }
   return { element, refresh };

@@ -1,8 +1,9 @@
 // Dialogs, forms and passing messages.
-import { wasAborted } from "./api.js";
+import { kindOf, wasAborted } from "./api.js";
 import { button, fill, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { icon, named } from "./icons.js";
+import { onDeed } from "./state.js";
 
 /**
  * Makes a form that shows a failure of its action in place, and keeps what was typed.
@@ -13,6 +14,7 @@ import { icon, named } from "./icons.js";
 export function form(body, buttons, action) {
   const problem = h("p", { className: "problem", role: "alert" });
   const element = h("form", {}, h("div", "fields", body), problem, h("div", "buttons", buttons));
+  element.addEventListener("input", () => fill(problem)); // it was about what the form held before
   element.onsubmit = async (event) => {
     event.preventDefault();
     if (element.ariaBusy) return;
@@ -22,7 +24,7 @@ export function form(body, buttons, action) {
       await action(event.submitter);
     } catch (error) {
       if (!element.isConnected) throw error;
-      fill(problem, sentence(error));
+      fill(problem, sentence(error)).scrollIntoView({ block: "nearest" });
     } finally {
       element.ariaBusy = null;
     }
@@ -32,6 +34,7 @@ export function form(body, buttons, action) {
 
 /**
  * Asks before an action, and reports whether it was done. The dialog stays if the action fails or returns false.
+ * Once the action has begun, Cancel can only try to stop it, and the dialog stays until it is known what came of that.
  * @param {object} o
  * @param {string} o.title
  * @param {Child} o.body
@@ -39,17 +42,53 @@ export function form(body, buttons, action) {
  * @param {(submitter: HTMLElement | null) => unknown} o.action
  * @param {Child} [o.also] more buttons
  * @param {"danger" | "wide"} [o.look]
+ * @param {() => unknown} [o.stop] stops the action, if that can be done
  * @returns {Promise<boolean>}
  */
-export function ask({ title, body, confirm, action, also, look }) {
+export function ask({ title, body, confirm, action, also, look, stop }) {
   const dialog = h("dialog", { className: look, "aria-label": title });
   // Enter presses the first button of a form, so the main one comes first; the style turns the row round.
   const main = typeof confirm === "string" ? h("button", look === "danger" ? "danger" : "primary", confirm) : confirm;
-  const cancel = button("Cancel", () => dialog.close());
+  const cancel = button("Cancel", leave);
+  const said = h("p", { className: "muted", role: "status", hidden: true });
+  let running = false;
+  let stopped = false;
+
+  function leave() {
+    if (!running) return dialog.close();
+    stopped = true;
+    said.hidden = false;
+    fill(said, stop ? "Stopping…" : "That has begun, and can't be stopped.");
+    return stop?.();
+  }
+
+  /** @param {HTMLElement | null} submitter */
+  async function run(submitter) {
+    running = true;
+    stopped = false;
+    try {
+      if ((await action(submitter)) === false) return;
+      dialog.close("done");
+      if (stopped) toast("note", "It was too late to cancel, so that has been done.");
+    } catch (error) {
+      if (!stopped || kindOf(error) !== "stopped" && !wasAborted(error)) throw error;
+      dialog.close();
+      toast("good", "It was stopped, and nothing was done.");
+    } finally {
+      running = false;
+      said.hidden = true;
+    }
+  }
+  // A browser lets a page refuse only the first request to close, so the key itself is taken.
+  dialog.addEventListener("keydown", (event) => {
+    if (event.key !== "Escape" || !running) return;
+    event.preventDefault();
+    leave();
+  });
   // A stray Enter or Space must not destroy anything.
   cancel.autofocus = main.className === "danger";
   const buttons = [main, also, cancel];
-  fill(dialog, h("h2", {}, title), form(body, buttons, async (submitter) => (await action(submitter)) === false || dialog.close("done")));
+  fill(dialog, h("h2", {}, title), form([body, said], buttons, run));
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => {
@@ -74,8 +113,12 @@ export function tell(title, body) {
 
 export const toasts = h("div", { className: "toasts", role: "status" });
 
+/** The address of the view that the message is about. */
+let toastedAt = "";
+
 /**
- * Shows a message in a corner. A good one goes by itself; any other stays until it is closed, or another comes.
+ * Shows a message at the foot of the window. It goes with the person's next deed, or when they go to another view,
+ * since it may then be untrue. A good one also goes by itself.
  * @param {"good" | "note" | "bad"} tone
  * @param {Child[]} message
  */
@@ -83,8 +126,11 @@ export function toast(tone, ...message) {
   const element = h("div", `toast ${tone}`, h("div", {}, message), named("Dismiss", button(icon("close"), () => fill(toasts), "quiet")));
   element.onclick = (event) => event.target instanceof HTMLAnchorElement && setTimeout(() => element.remove());
   fill(toasts, element);
+  toastedAt = location.hash;
   if (tone === "good") setTimeout(() => element.remove(), 5000);
 }
+onDeed(() => fill(toasts));
+addEventListener("hashchange", () => location.hash === toastedAt || fill(toasts));
 
 /**
  * Shows a message about how the work stands, which dismissNews takes away.
@@ -103,5 +149,5 @@ export class Refusal extends Error {}
 
 /** @param {unknown} error */
 export function report(error) {
-  if (!wasAborted(error)) toast("bad", sentence(error));
+  if (!wasAborted(error)) toast(error instanceof Refusal ? "note" : "bad", sentence(error));
 }

@@ -4,13 +4,14 @@ import { showChanges } from "./diff.js";
 import { address, button, fill, h, placeholder } from "./dom.js";
 import { count, person, sentence, visible, when } from "./format.js";
 import { openReview } from "./desk/waiting.js";
+import { now } from "./state.js";
 
 /**
  * Says in brief what waits, as in "Your change waits for review".
  * @param {HeldRow} row
  */
-export function whatWaits({ own, author, kind }) {
-  const what = { added: "new row", changed: "change", deleted: "deletion", "": "design" }[kind];
+export function whatWaits({ own, author, kind, edited }) {
+  const what = { added: edited ? "edit of a deleted row" : "new row", changed: "change", deleted: "deletion", "": "design" }[kind];
   return `${own ? "Your" : `${person(author)}'s`} ${what} waits for review`;
 }
 
@@ -54,7 +55,7 @@ export function heldView(params, signal) {
 
   async function refresh() {
     const signal = next();
-    const [{ rows, columns, more }, rules] = await Promise.all([call("held", { table }, signal), call("rules", {}, signal)]);
+    const { rows, columns, more } = await call("held", { table }, signal);
     const branches = [...Map.groupBy(rows, (row) => row.branch).values()].sort((a, b) => Number(b[0].own) - Number(a[0].own));
     fill(element,
       h("div", "toolbar", h("h1", {}, table ? `Rows of ${visible(table)} that wait` : "Rows that wait"), h("span", "spacer"),
@@ -62,7 +63,7 @@ export function heldView(params, signal) {
       rows.length === 0
         ? placeholder("No rows wait", h("p", {}, "This is as of the last sync."))
         : h("p", "muted", "They are safe on the host, so don't type them in again. Each is shown as it would change the shared table, once it is settled."),
-      branches.map((some) => card(some, columns, rules.may_review)),
+      branches.map((some) => card(some, columns, now.rules.may_review)),
       more && h("p", "muted", "Only the first rows of a large sync are shown. In SQL, trail_held has them all."));
   }
   return { element, refresh };

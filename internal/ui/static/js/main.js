@@ -8,7 +8,7 @@ import { address, fill, h, placeholder } from "./dom.js";
 import { importView } from "./files/import.js";
 import { sentence } from "./format.js";
 import { progressBar } from "./frame/progress.js";
-import { safetyBar } from "./frame/safety.js";
+import { drawSafety, safetyBar } from "./frame/safety.js";
 import { findTable, sidebar } from "./frame/sidebar.js";
 import { commitTyped, sync } from "./frame/sync.js";
 import { heldView } from "./held.js";
@@ -17,6 +17,7 @@ import { sqlView } from "./sql.js";
 import { startView } from "./start/view.js";
 import { now, onStatus, trouble, watchStatus } from "./state.js";
 import { commandKey } from "./table/keys.js";
+import { watchDrafts } from "./table/kept.js";
 import { refusedEdits } from "./table/refused.js";
 import { tableView } from "./table/view.js";
 
@@ -61,7 +62,7 @@ function follow() {
   if (stage === "setup") fill(document.body, startView(), progress, toasts);
   if (stage === "database") {
     document.title = `${now.name} · tabletrail`;
-    fill(document.body, h("div", "frame", sidebar(), safetyBar(), main, refusedEdits(), progress), toasts);
+    fill(document.body, h("div", "frame", sidebar(), safetyBar(), main, refusedEdits(), toasts, progress));
     addEventListener("hashchange", show);
     show();
   }
@@ -85,6 +86,7 @@ addEventListener("keydown", (event) => {
   else if (event.shiftKey) sync();
   else commitTyped();
 });
-const progress = progressBar();
+const progress = progressBar(drawSafety);
 onStatus(follow);
+watchDrafts();
 watchStatus();

@@ -9,6 +9,7 @@ import { askExportResult } from "./files/export.js";
 import { clashes, count, isNumber, sentence, showCell } from "./format.js";
 import { changing, now } from "./state.js";
 import { allSent } from "./table/edits.js";
+import { stopUndoAt } from "./table/undo.js";
 
 /** @param {string} view */
 const selectAll = (view) => `SELECT * FROM "${view.replaceAll('"', '""')}"`;
@@ -109,6 +110,7 @@ export function sqlBox(script, signal) {
     withdraw("Saving…");
     try {
       const result = await changing(call("sql", { sql, seen }));
+      stopUndoAt("the SQL script");
       const { effects } = result;
       const lost = effects && losses(effects);
       fill(output, effects && [h("p", {}, `Changed ${changed(effects)}${lost && `, deleting ${lost}`}.`), showSummary(effects)], showRows(result, sql, signal));
@@ -126,14 +128,11 @@ export function sqlBox(script, signal) {
   return { element, input, run };
 }
 
-/** What was last typed, which waits while the person looks at a table. */
-let draft = "";
-
 /** @type {ViewMaker} */
 export function sqlView(params, signal) {
   const view = params.get("view");
-  const box = sqlBox(view ? selectAll(view) : draft, signal);
-  box.input.oninput = () => (draft = box.input.value);
+  const box = sqlBox(view ? selectAll(view) : sessionStorage.getItem("sql") ?? "", signal);
+  box.input.oninput = () => sessionStorage.setItem("sql", box.input.value);
   if (view) box.run();
   return { element: h("section", "page", h("div", "toolbar", h("h1", {}, "SQL")), box.element) };
 }

@@ -28,12 +28,23 @@ export async function refreshStatus() {
   for (const listener of listeners) listener();
 }
 
+/** @type {(() => void)[]} */
+const deedListeners = [];
+
+/** @param {() => void} listener is called whenever the person sets about changing something */
+export const onDeed = (listener) => deedListeners.push(listener);
+
+export const beginDeed = () => deedListeners.forEach((listener) => listener());
+
 /**
  * Waits for a call that may change the database, and then for the status that follows from it.
  * @template T
  * @param {Promise<T>} work
  */
-export const changing = (work) => work.finally(refreshStatus);
+export function changing(work) {
+  beginDeed();
+  return work.finally(refreshStatus);
+}
 
 let following = false;
 

@@ -5,6 +5,15 @@ import { person, showCell, visible } from "../format.js";
 /** @type {Side[]} */
 export const sides = ["base", "ours", "theirs"];
 
+/** @param {string} source */
+export const isUndoing = (source) => /^revert [\da-z]+$/.test(source);
+
+/**
+ * Says what an open merge is of.
+ * @param {string} source
+ */
+export const sourceName = (source) => (isUndoing(source) ? "Undoing a commit, whose cells have been changed since" : `Merging ${visible(source)}`);
+
 /**
  * Returns what to call each side, which depends on what is being merged in.
  * @param {string} source
@@ -12,6 +21,7 @@ export const sides = ["base", "ours", "theirs"];
  * @returns {Record<Side, string>}
  */
 export function sideNames(source, settled = false) {
+  if (isUndoing(source)) return { base: "That commit gave", ours: settled ? "Changed later to" : "Now", theirs: "Before that commit" };
   if (/(^|\/)review\//.test(source)) return { base: "Before", ours: "Shared", theirs: "In review" };
   return { base: "Before", ours: settled ? "Already there" : "This laptop", theirs: "Incoming" };
 }
@@ -45,14 +55,14 @@ function version(clash, n) {
 export function clashCard(clash, under, foot) {
   const names = sideNames(clash.source, "by" in clash);
   if (clash.revised) names.ours = "As decided so far";
-  const authors = ["", clash.our_author, clash.their_author];
+  const authors = ["", clash.our_author, isUndoing(clash.source) ? "" : clash.their_author];
   const key = clash.key.map((part) => `${part.column} ${part.value}`).join(", ");
   const row = clash.key.length > 0 && rowsAddress(clash.table, clash.key.map((part) => part.column), clash.key.map((part) => part.value));
   return h("article", "clash",
     h("header", {},
       h("h2", {}, visible(clash.table), clash.column && [h("span", "muted", " › "), visible(clash.column)]),
       clash.title && h("span", {}, visible(clash.title)), h("span", "spacer"),
-      h("span", { className: "chip", title: clash.source }, clash.source ? clash.about || clash.kind : "It followed from another decision"),
+      h("span", { className: "chip", title: clash.source }, isUndoing(clash.source) ? "It was changed after the commit that is undone" : clash.source ? clash.about || clash.kind : "It followed from another decision"),
       row && h("small", {}, h("a", { href: row, title: "Show the row" }, visible(key)))),
     clash.revised && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
       ? "More than two people changed this. An earlier decision gave the middle version, which this one differs from too."

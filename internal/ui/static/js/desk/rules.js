@@ -3,10 +3,56 @@ import { call } from "../api.js";
 import { ask, toast } from "../dialog.js";
 import { address, button, h, labelled, select } from "../dom.js";
 import { count, person, visible, when } from "../format.js";
-import { changing } from "../state.js";
+import { icon } from "../icons.js";
+import { changing, now } from "../state.js";
 
 /** @param {string} list with commas between */
 const spaced = (list) => list.replaceAll(",", ", ");
+
+/** @param {string} list */
+const items = (list) => list.toLowerCase().split(/\s*[,;]\s*/).map((item) => item.trim()).filter(Boolean);
+
+/**
+ * Returns the mail address of an author such as "Ines <ines@example.org>".
+ * @param {string} author
+ */
+const addressOf = (author) => author.replace(/^.*<|>$/g, "").trim().toLowerCase();
+
+/**
+ * Reports whether a list of curators has an address, which is by default this laptop's.
+ * @param {string} curators
+ */
+export const isCurator = (curators, address = now.author) => items(curators).map(addressOf).includes(addressOf(address));
+
+/**
+ * Asks first if a change leaves this laptop's author out of the curators, which a slip of the finger can do.
+ * @param {string} address as it would be
+ * @param {string} curators as they would be
+ */
+export async function agreesToStepDown(address, curators) {
+  if (items(curators).length === 0 || isCurator(curators, address)) return true;
+  const body = [
+    h("p", {}, address ? ["Your address would be ", h("b", {}, visible(address)), "."] : "You would have no address.",
+      " The curators would be ", h("b", {}, visible(items(curators).join(", "))), "."),
+    h("p", {}, "Only they can review, or change the rules again. Check each letter: if none of them is a real person's address, nobody can."),
+  ];
+  return ask({ title: "You would not be a curator", body, confirm: "Save it anyway", look: "danger", action: () => true });
+}
+
+/**
+ * Reports whether the rules lock a table. A lock holds only once a curator is named.
+ * @param {string} table
+ */
+export const isLocked = (table) => Boolean(now.rules.values.curators) && now.rules.values.locked.toLowerCase().split(",").includes(table.toLowerCase());
+
+/**
+ * Marks a table that is locked.
+ * @param {string} table
+ */
+export function lockChip(table) {
+  const said = now.rules.may_review ? "Locked: others' changes wait for a curator" : "Locked: your changes will wait for a curator";
+  return isLocked(table) && h("span", "chip held", icon("lock"), said);
+}
 
 /** @param {Rules} rules */
 function askRules({ values, may_review }) {
@@ -17,12 +63,18 @@ function askRules({ values, may_review }) {
     hold: select([["rows", "Only the rows concerned"], ["backlog", "All of that sync"]], values.hold),
   };
   const changed = () => Object.entries(fields).filter(([name, field]) => field.value !== spaced(values[name])).map(([name, field]) => [name, field.value]);
+
+  async function action() {
+    const changes = Object.fromEntries(changed());
+    if (may_review && "curators" in changes && !(await agreesToStepDown(/<(.*)>/.exec(now.author)?.[1] ?? "", changes.curators))) return false;
+    return changing(call("set-rules", { values: changes, seen: values }));
+  }
   return ask({
-    title: "The survey's rules", confirm: "Save", action: () => changing(call("set-rules", { values: Object.fromEntries(changed()) })),
+    title: "The survey's rules", confirm: "Save", action,
     body: [
       labelled("Curators", fields.curators, "Mail addresses. Once any is named, only they review, and others' changes to the tables' design wait for them."),
-      labelled("Locked tables", fields.locked, "Others' changes to these wait for a curator."),
-      labelled("Most rows", fields["most-rows"], "A sync that deletes or overwrites more rows of one table waits for a curator."),
+      labelled("Locked tables", fields.locked, "Others' changes to these wait for a curator. A lock holds only once a curator is named."),
+      labelled("Most rows", fields["most-rows"], "A sync that deletes or overwrites more rows of one table waits for a curator, once one is named."),
       labelled("What a clash holds back", fields.hold),
       h("p", may_review ? "muted" : "callout", may_review ? "Rules are committed and synced like any other change." : "You are not a curator, so a change here will wait for one."),
     ],
@@ -34,7 +86,7 @@ export function rulesCard(rules) {
   const { curators, locked, hold, "most-rows": most } = rules.values;
   const said = curators
     ? [`Curators: ${visible(spaced(curators))}. `, locked && `Locked: ${visible(spaced(locked))}. `, `A sync may delete or overwrite ${count(Number(most), "row")} of a table.`]
-    : ["No curator is named, so any laptop can empty or drop a table for everyone."];
+    : ["No curator is named, so any laptop can empty or drop a table for everyone.", locked && ` The lock on ${visible(spaced(locked))} does nothing until one is.`];
   return h("section", { className: "card waiting", "aria-label": "Rules" },
     h("div", "row", h("div", {}, h("b", {}, "Rules"), h("small", {}, said, hold === "backlog" && " A clash holds back all of its sync.")),
       h("span", "spacer"), button("Change the rules…", () => askRules(rules), "quiet")));
@@ -42,7 +94,7 @@ export function rulesCard(rules) {
 
 /**
  * Tells someone who has just committed what a rule will hold, and reports whether to go on.
- * @param {string[] | undefined} reasons
+ * @param {string[] | undefined | null} reasons
  * @param {boolean} syncing whether a sync follows
  */
 export async function warnIfHeld(reasons, syncing) {

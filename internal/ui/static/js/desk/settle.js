@@ -7,6 +7,7 @@ import { clashes, count, sentence, visible } from "../format.js";
 import { changing } from "../state.js";
 import { field, hintFor } from "../table/field.js";
 import { formPicker } from "../table/picker.js";
+import { stopUndoAt } from "../table/undo.js";
 import { clashCard, sideNames, sides } from "./clash.js";
 
 /** The most rows of one table that a card names. */
@@ -21,7 +22,10 @@ let deciding = Promise.resolve();
  * @param {string} [seen] that of the trial; without it, this is the trial
  * @param {AbortSignal} [signal]
  */
-const settle = (clash, choice, seen, signal) => call("settle", { filter: { id: clash.id, seen: clash.seen }, ...choice, seen }, signal);
+function settle(clash, choice, seen, signal) {
+  if (seen) stopUndoAt("a decision");
+  return call("settle", { filter: { id: clash.id, seen: clash.seen }, ...choice, seen }, signal);
+}
 
 /**
  * Settles a clash at once if that deletes nothing, and otherwise asks first.
@@ -181,6 +185,7 @@ export async function askBulk(filter, source, ofRows) {
 
   async function action() {
     if (!previewed) throw new Error("Choose what to keep, and look at the preview first.");
+    stopUndoAt("a decision");
     await changing(call("settle", { filter, ...previewed })).catch((error) => {
       preview();
       throw error;

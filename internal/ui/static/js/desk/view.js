@@ -6,6 +6,8 @@ import { clashes, number, visible } from "../format.js";
 import { askCommit, sync } from "../frame/sync.js";
 import { sqlBox } from "../sql.js";
 import { changing, now } from "../state.js";
+import { stopUndoAt } from "../table/undo.js";
+import { sourceName } from "./clash.js";
 import { askBulk, openClash } from "./settle.js";
 import { showWaiting } from "./waiting.js";
 
@@ -14,21 +16,22 @@ const facetNames = { table: "All tables", column: "All columns", kind: "All kind
 const example = `-- Settle clashes by a rule. You are shown what it changes before anything is saved.
 UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals';`;
 
-function askAbort() {
+/** @param {string} seen the version of the merge that is shown */
+function askAbort(seen) {
   return ask({
-    title: "Abort this merge?", confirm: "Abort", look: "danger", action: () => changing(call("abort", {})),
+    title: "Abort this merge?", confirm: "Abort", look: "danger", action: () => changing(call("abort", { seen })).then(() => stopUndoAt("the aborting of the merge")),
     body: h("p", {}, "The tables go back to how they were before it. Your decisions, and any edits made since it began, are dropped. The work that was being merged in is not lost."),
   });
 }
 
 /** What the curator has set, which stays while they follow a link to a row and come back. */
-const fresh = () => ({ merge: "", chosen: /** @type {Map<string, string>} */ (new Map()), text: "", skip: 0, rule: example, ruleShown: false });
+const fresh = () => ({ merge: "", chosen: /** @type {Map<string, string>} */ (new Map()), text: "", skip: 0, ruleShown: false });
 let kept = fresh();
 
 /** @type {ViewMaker} */
 export function deskView(_, signal) {
   const merge = now.status.merging.join();
-  if (kept.merge !== merge) kept = { ...fresh(), merge, rule: kept.rule };
+  if (kept.merge !== merge) kept = { ...fresh(), merge };
   const { chosen } = kept;
   /** @type {{card: number, side: string} | undefined} Where the last decision was made, if the focus is to go on from there. */
   let decidedAt;
@@ -37,9 +40,9 @@ export function deskView(_, signal) {
   const [head, selects, bulk, list] = [h("div", "toolbar"), h("span", "facets"), h("span", "facets"), h("div", "stack")];
   const text = h("input", { type: "search", placeholder: "Search the clashes", "aria-label": "Search the clashes", value: kept.text, oninput: () => go(0) });
   const filters = h("div", "row filters", text, selects);
-  const rule = sqlBox(kept.rule, signal);
+  const rule = sqlBox(sessionStorage.getItem("settling") ?? example, signal);
   const box = h("details", { className: "rule", open: kept.ruleShown }, h("summary", {}, "Settle with SQL"), rule.element);
-  rule.input.oninput = () => (kept.rule = rule.input.value);
+  rule.input.oninput = () => sessionStorage.setItem("settling", rule.input.value);
   box.ontoggle = () => (kept.ruleShown = box.open);
   list.addEventListener("click", ({ target }) => {
     const card = target instanceof Element && target.closest("button")?.closest(".clash");
@@ -100,9 +103,9 @@ export function deskView(_, signal) {
     const finish = button(shared ? "Finish and sync" : "Finish", shared ? sync : () => askCommit(false), "primary");
     finish.disabled = page.total > 0;
     fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
-      h("small", { title: merging.join("\n") }, `Merging ${merging.length === 1 ? visible(merging[0]) : `${merging.length} branches`}`),
+      h("small", { title: merging.join("\n") }, merging.length === 1 ? sourceName(merging[0]) : `Merging ${merging.length} branches`),
       h("span", "spacer"), page.take_back > 0 && button("Take back the last decision", () => changing(call("unsettle", { seen: page.version })), "quiet"),
-      button("Abort", askAbort, "danger quiet"), bulk, finish);
+      button("Abort", () => askAbort(page.version), "danger quiet"), bulk, finish);
     filters.hidden = box.hidden = page.total === 0;
     fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page)));
     fill(bulk, page.matching > 1 && button(`Settle ${page.matching === page.total ? "all" : "these"} ${number(page.matching)}…`, () => askBulk(filter, page.clashes[0].source, page.facets.kind.delete > 0)));

@@ -16,8 +16,8 @@ import { rulesCard } from "./rules.js";
  */
 export async function openReview(branches, accept = false) {
   if (!(await haveName())) return false;
-  const { notes } = await changing(call("review", { branches, accept }));
-  if (notes?.length) toast("note", notes.join(" "));
+  const { notes, conflicts } = await changing(call("review", { branches, accept }));
+  if (conflicts === 0 && notes?.length) toast("note", notes.join(" "));
   return true;
 }
 
@@ -74,7 +74,7 @@ function advice(mayReview) {
 export async function showWaiting(into, signal, fetch = false) {
   const { shared } = now.status;
   const reviews = shared ? await call("waiting", { fetch }, signal) : [];
-  const rules = await call("rules", {}, signal);
+  const { rules } = now;
   const clashing = reviews.filter((review) => !review.held_by_rule).length;
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),

@@ -16,14 +16,26 @@ export function tableDesign(changed) {
   /** @type {Map<string, string>} */
   const chosen = new Map();
 
+  /** @type {Map<string, HTMLSelectElement>} The choice of each column's type. They stay from one preview to the next, with the focus. */
+  const kinds = new Map();
+
   /** @param {Column} column */
-  function control({ name, type }) {
+  function control({ name }) {
     const inKey = h("input", { type: "checkbox", checked: key.has(name), "aria-label": `${name} is part of the key` });
     inKey.onchange = () => (inKey.checked ? key.add(name) : key.delete(name), changed());
-    const kind = select(new Map(types).has(type) ? types : [...types, [type, type]], type);
+    const kind = select(types);
+    kinds.set(name, kind);
     kind.ariaLabel = `Type of ${name}`;
     kind.onchange = () => (chosen.set(name, kind.value), changed());
     return h("div", "labelled", h("span", "caption row", visible(name), h("span", "spacer"), h("label", "inline", inKey, "Key")), kind);
+  }
+
+  /** @param {Column[]} columns */
+  function draw(columns) {
+    kinds.clear();
+    fill(element, h("b", {}, "The new table's columns"),
+      h("p", "muted", "Tick the columns that tell one row from another, such as an ID. With a key, an edited spreadsheet can update its rows later."),
+      h("div", "settings", columns.map(control)));
   }
 
   return {
@@ -32,14 +44,18 @@ export function tableDesign(changed) {
     reset() {
       key.clear();
       chosen.clear();
+      kinds.clear();
       element.hidden = true;
     },
     /** @param {Column[]} columns as the last preview had them */
     show(columns) {
       element.hidden = false;
-      fill(element, h("b", {}, "The new table's columns"),
-        h("p", "muted", "Tick the columns that tell one row from another, such as an ID. With a key, an edited spreadsheet can update its rows later."),
-        h("div", "settings", columns.map(control)));
+      if (columns.length !== kinds.size || columns.some((column) => !kinds.has(column.name))) draw(columns);
+      for (const { name, type } of columns) {
+        const kind = /** @type {HTMLSelectElement} */ (kinds.get(name));
+        if (![...kind.options].some((option) => option.value === type)) kind.add(new Option(type, type));
+        kind.value = type;
+      }
     },
   };
 }

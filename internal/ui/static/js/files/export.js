@@ -2,9 +2,10 @@
 import { call } from "../api.js";
 import { ask, toast } from "../dialog.js";
 import { h, labelled, select } from "../dom.js";
-import { count, sentence } from "../format.js";
+import { count } from "../format.js";
 import { now } from "../state.js";
 import { allSent } from "../table/edits.js";
+import { reword } from "./reading.js";
 
 /** @type {[string, string][]} */
 const ofRows = [["xlsx", "Excel (.xlsx)"], ["csv", "CSV"], ["tsv", "TSV"], ["parquet", "Parquet"], ["jsonl", "JSON Lines"], ["sqlite", "SQLite"]];
@@ -21,17 +22,18 @@ const comesBack = "You can edit the file and import it later: only what you edit
  */
 async function askFormat({ title, stem, what, formats, hint }) {
   const format = select(formats);
-  const exporting = new AbortController();
+  let exporting = new AbortController();
+  const stop = () => exporting.abort();
 
   async function action() {
+    exporting = new AbortController();
     await allSent();
     const name = `${stem}.${format.value}`;
     const { rows, tables, notes, address } = await call("export", { ...what, name }, exporting.signal);
     h("a", { href: address, download: name }).click();
-    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${tables ? ` of ${count(tables, "table")}` : ""} to ${name}.`, notes?.map((note) => h("p", {}, sentence(note))));
+    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${tables ? ` of ${count(tables, "table")}` : ""} to ${name}.`, notes?.map((note) => h("p", {}, reword(note))));
   }
-  await ask({ title, body: labelled("Format", format, hint), confirm: "Export", action });
-  exporting.abort();
+  await ask({ title, body: labelled("Format", format, hint), confirm: "Export", action, stop });
 }
 
 /** @param {string} table */

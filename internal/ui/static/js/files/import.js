@@ -5,11 +5,12 @@ import { showPreview } from "../diff.js";
 import { address, button, fill, h, labelled, select } from "../dom.js";
 import { clashes, count, number, showCounts, visible } from "../format.js";
 import { icon } from "../icons.js";
-import { changing, now } from "../state.js";
+import { changing, now, refreshStatus } from "../state.js";
 import { allSent } from "../table/edits.js";
+import { stopUndoAt } from "../table/undo.js";
 import { tableDesign } from "./design.js";
 import { importAnswers } from "./question.js";
-import { readingSettings } from "./reading.js";
+import { readingSettings, reword } from "./reading.js";
 
 /** @type {ViewMaker} */
 export function importView(params, signal) {
@@ -30,7 +31,7 @@ export function importView(params, signal) {
   const [verdict, rows] = [h("div", { className: "stack", "aria-live": "polite" }), h("div", "stack")];
   const rest = h("div", { className: "stack", hidden: true },
     h("div", { className: "settings", oninput: settingChanged }, labelled("Import into", target), nameField, modeField),
-    answers.element, verdict, design.element, reading.element, rows);
+    answers.element, design.element, verdict, reading.element, rows);
   /** @type {File | undefined} */
   let file;
 
@@ -78,7 +79,7 @@ export function importView(params, signal) {
     const body = /** @type {File} */ (file);
     // A browser refuses to read a file that was saved again after it was chosen.
     await body.slice(0, 1).arrayBuffer().catch(() => Promise.reject(new Failure("The file has changed since you chose it. Choose it again.")));
-    await changing(allSent());
+    await allSent().then(refreshStatus);
     return (await post(`import?options=${encodeURIComponent(JSON.stringify(options))}`, body, signal)).json();
   }
 
@@ -87,8 +88,9 @@ export function importView(params, signal) {
     const done = await changing(send(options)).catch((error) => {
       answers.reset(); // they were about the tables as they were
       preview();
-      throw new Failure(reading.reword(error), kindOf(error));
+      throw new Failure(reword(error), kindOf(error));
     });
+    stopUndoAt("the import");
     location.hash = done.conflicts > 0 ? address("review") : done.table ? address("table", { name: done.table }) : address("changes");
     toast(done.conflicts > 0 ? "note" : "good", `Imported: ${number(done.added)} added, ${number(done.changed)} changed, ${number(done.deleted)} deleted.`,
       done.conflicts > 0 && ` Now settle ${clashes(done.conflicts)} between the file (“Incoming”) and newer work.`);

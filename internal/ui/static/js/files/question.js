@@ -1,8 +1,9 @@
 // What an import has to ask, and the answers that the person has given.
 import { ask, toast } from "../dialog.js";
 import { button, fill, h } from "../dom.js";
-import { count, number, sentence, visible } from "../format.js";
+import { count, number, visible } from "../format.js";
 import { now, refreshStatus } from "../state.js";
+import { reword } from "./reading.js";
 
 /**
  * @param {string[] | undefined} some
@@ -49,13 +50,13 @@ export function importAnswers(changed) {
         changed();
       };
       const warning = cost(choice) && h("span", "chip deleted", cost(choice));
-      return h("div", "row", h("span", {}, h("span", "muted", "Your answer: "), sentence(choice.text)), warning, button("Take it back", takeBack, "small quiet"));
+      return h("div", "row", h("span", {}, h("span", "muted", "Your answer: "), reword(choice.text)), warning, button("Take it back", takeBack, "small quiet"));
     }));
   }
 
   /** @param {ImportChoice} choice */
   function offer(choice) {
-    const label = [h("span", {}, sentence(choice.text)), cost(choice) && h("small", {}, cost(choice))];
+    const label = [h("span", {}, reword(choice.text)), cost(choice) && h("small", {}, cost(choice))];
     const asked = now.version;
     return button(label, async () => {
       if (isOverwriting(choice) && !(await askOverwrite(choice))) return;
@@ -75,7 +76,7 @@ export function importAnswers(changed) {
     value: () => made.map((choice) => choice.answer),
     reset: () => set([]),
     /** @param {Question} question */
-    showQuestion: ({ why, rows, choices }) => h("div", { className: "callout question stack", role: "alert" }, h("p", {}, sentence(why)), examples(rows), choices.map(offer)),
+    showQuestion: ({ why, rows, choices }) => h("div", { className: "callout question stack", role: "alert" }, h("p", {}, reword(why)), examples(rows), choices.map(offer)),
     /**
      * Shows the rows that were taken out of the file and would stay in the table.
      * @param {Imported} trial

@@ -4,6 +4,20 @@ import { sentence } from "../format.js";
 
 const proposal = /(--(?:dates (?:dmy|mdy|ymd)|decimal (?:point|comma|either)|quotes (?:standard|none)|separator tab|(?:skip|ignore|header-line) \d+)\b(?: +(?= ))?|--null (?:"[^\s",\\]+"|'[^\s',\\]+'|\w+$))/;
 
+/** @type {Record<string, string>} What the page calls each flag. */
+const labels = {
+  dates: "Order of dates", decimal: "Decimal mark", null: "Texts that mean no value", sheet: "Sheet",
+  "header-line": "Row of the headings", skip: "Rows to leave out", ignore: "Columns to leave out", separator: "Separator",
+  encoding: "Encoding", quotes: "Quotation marks", verbatim: "Take cells as they stand",
+  update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type",
+};
+
+/**
+ * Returns a message with the settings' names in place of the flags.
+ * @param {unknown} message
+ */
+export const reword = (message) => sentence(message).replace(/--([a-z]+(?:-line)?)/g, (flag, name) => (Object.hasOwn(labels, name) ? `“${labels[name]}”` : flag));
+
 /** @param {string} text */
 const list = (text) => text.split(",").map((item) => item.trim()).filter(Boolean);
 
@@ -21,36 +35,29 @@ const text = (placeholder) => h("input", { placeholder, spellcheck: false });
 
 /** @param {() => void} changed */
 export function readingSettings(changed) {
-  /** @type {{flag: string, name: string, label: string, input: HTMLInputElement | HTMLSelectElement, read?: (text: string) => unknown}[]} */
+  /** @type {{flag: string, name: string, input: HTMLInputElement | HTMLSelectElement, read?: (text: string) => unknown}[]} */
   const settings = [
-    { flag: "dates", name: "dates", label: "Order of dates", input: choice(["dmy", "day, month, year"], ["mdy", "month, day, year"], ["ymd", "year, month, day"]) },
-    { flag: "decimal", name: "decimal", label: "Decimal mark", input: choice(["point", "point, as in 3.5"], ["comma", "comma, as in 3,5"], ["either", "either of them"]) },
-    { flag: "null", name: "null", label: "Texts that mean no value", input: text("such as NA, -"), read: list },
-    { flag: "sheet", name: "sheet", label: "Sheet", input: text("its name") },
-    { flag: "header-line", name: "headerLine", label: "Row of the headings", input: text("its number"), read: whole },
-    { flag: "skip", name: "skip", label: "Rows to leave out", input: text("such as 2, 148"), read: (t) => list(t).map(whole) },
-    { flag: "ignore", name: "ignore", label: "Columns to leave out", input: text("headings or numbers"), read: list },
-    { flag: "separator", name: "separator", label: "Separator", input: choice([",", "comma"], [";", "semicolon"], ["\t", "tab"], ["|", "bar"]) },
-    { flag: "encoding", name: "encoding", label: "Encoding", input: text("such as windows-1252") },
-    { flag: "quotes", name: "quotes", label: "Quotation marks", input: choice(["standard", "they enclose values"], ["none", "they are part of the text"]) },
-    { flag: "verbatim", name: "verbatim", label: "Take cells as they stand", input: select([["", "No"], ["yes", "Yes"]]), read: Boolean },
+    { flag: "dates", name: "dates", input: choice(["dmy", "day, month, year"], ["mdy", "month, day, year"], ["ymd", "year, month, day"]) },
+    { flag: "decimal", name: "decimal", input: choice(["point", "point, as in 3.5"], ["comma", "comma, as in 3,5"], ["either", "either of them"]) },
+    { flag: "null", name: "null", input: text("such as NA, -"), read: list },
+    { flag: "sheet", name: "sheet", input: text("its name") },
+    { flag: "header-line", name: "headerLine", input: text("its number"), read: whole },
+    { flag: "skip", name: "skip", input: text("such as 2, 148"), read: (t) => list(t).map(whole) },
+    { flag: "ignore", name: "ignore", input: text("headings or numbers"), read: list },
+    { flag: "separator", name: "separator", input: choice([",", "comma"], [";", "semicolon"], ["\t", "tab"], ["|", "bar"]) },
+    { flag: "encoding", name: "encoding", input: text("such as windows-1252") },
+    { flag: "quotes", name: "quotes", input: choice(["standard", "they enclose values"], ["none", "they are part of the text"]) },
+    { flag: "verbatim", name: "verbatim", input: select([["", "No"], ["yes", "Yes"]]), read: Boolean },
   ];
-  const controls = settings.map(({ label, input }) => labelled(label, input));
+  const controls = settings.map(({ flag, input }) => labelled(labels[flag], input));
   const element = h("details", { className: "card", oninput: changed }, h("summary", {}, "How to read the file"), h("div", "settings", controls));
-  const labels = new Map([
-    ...settings.map((s) => /** @type {const} */ ([s.flag, s.label])),
-    ["update", "Add and update rows"], ["replace", "Replace the table"], ["key", "Key"], ["type", "Type"],
-  ]);
-
-  /** @param {unknown} message */
-  const reword = (message) => sentence(message).replace(/--([a-z]+(?:-line)?)/g, (flag, name) => (labels.has(name) ? `“${labels.get(name)}”` : flag));
 
   /** @param {string} said a flag and its value */
   function answer(said) {
     const [flag, value] = said.slice(2).replace(/["']/g, "").trim().split(" ");
-    const { label, input, read } = settings.filter((s) => s.flag === flag)[0];
+    const { input, read } = settings.filter((s) => s.flag === flag)[0];
     const option = input instanceof HTMLSelectElement && [...input.options].find((o) => o.value === value || o.text === value);
-    return button(option && flag !== "separator" ? option.text : `${label}: ${value}`, () => {
+    return button(option && flag !== "separator" ? option.text : `${labels[flag]}: ${value}`, () => {
       const isList = Array.isArray(read?.(""));
       input.value = option ? option.value : isList && input.value ? `${input.value}, ${value}` : value;
       changed();
@@ -69,8 +76,6 @@ export function readingSettings(changed) {
     point(message) {
       settings.forEach(({ flag }, i) => element.open = controls[i].classList.toggle("wanted", message.includes(`--${flag}`)) || element.open);
     },
-    /** Returns a message with the settings' names in place of the flags. */
-    reword,
     /**
      * Is like reword, but makes a button of each value that the message proposes.
      * @param {unknown} message

@@ -6,6 +6,7 @@ import { clashes, count, sentence, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { now, onStatus, trouble } from "../state.js";
 import { onEdit, refused, waiting } from "../table/edits.js";
+import { stalledFor } from "./progress.js";
 import { askCommit, askRecover, sync } from "./sync.js";
 
 /** @typedef {[tone: string, picture: import("../icons.js").IconName, answer: string, detail: Child]} Answer */
@@ -49,8 +50,12 @@ function answerSaved() {
 function answer() {
   const { status } = now;
   if (trouble) return ["bad", "question", "Unknown", sentence(trouble)];
-  if (refused.length > 0) return ["bad", "question", "Not saved", `${count(refused.length, "value")} that you typed couldn't be saved: see below.`];
+  if (refused.length > 0) return ["bad", "question", "Not saved", `${refused.some((edit) => edit.block) ? "Something" : count(refused.length, "value")} that you typed couldn't be saved: see below.`];
   if (waiting.length > 0 && now.safety !== "merging") return ["warn", "changes", "Not committed", "Writing what you typed to this laptop…"];
+  if (now.sync === "saving" && stalledFor()) {
+    const stands = ["saved", "in-review"].includes(now.safety) ? "You had nothing new to save" : "Your work isn't on the host yet, but is safe on this laptop";
+    return ["warn", "question", "No answer yet", `Nothing has moved for over ${Math.floor(stalledFor() / 10) * 10} seconds. ${stands}. You can stop, and sync later.`];
+  }
   if (now.sync === "saving" && ["laptop-only", "unknown"].includes(now.safety)) return ["busy", "sync", "Saving…", "Your work isn't on the host yet. Stay online."];
   switch (now.safety) {
     case "merging":
@@ -73,6 +78,11 @@ function answer() {
   }
 }
 
+/** @type {(() => void) | undefined} */
+let redraw;
+
+export const drawSafety = () => redraw?.();
+
 export function safetyBar() {
   const said = h("div", { className: "safety", role: "status", "aria-label": "Is my work safe?" });
   const menu = named("Menu", button(icon("menu"), () => document.body.classList.toggle("menu-open"), "quiet menu"));
@@ -87,8 +97,9 @@ export function safetyBar() {
 
   function draw() {
     const [tone, picture, short, detail] = answer();
+    const words = h("div", {}, h("b", {}, short), h("small", {}, detail));
     element.className = `topbar ${tone}`;
-    fill(said, h("span", "seal", icon(picture)), h("div", {}, h("b", {}, short), h("small", {}, detail)));
+    if (!words.isEqualNode(said.lastChild)) fill(said, h("span", "seal", icon(picture)), words);
     commit.hidden = now.safety !== "uncommitted";
     recover.hidden = !now.status.rewound || Boolean(now.sync);
     stop.hidden = !now.sync;
@@ -98,6 +109,7 @@ export function safetyBar() {
     if (stands !== was) dismissNews();
     was = stands;
   }
+  redraw = draw;
   onStatus(draw);
   onEdit(draw);
   draw();

@@ -1,5 +1,6 @@
 // Who signs this laptop's commits, where they are shared, and how the program is stopped.
-import { call } from "../api.js";
+import { call, stopWaiting } from "../api.js";
+import { agreesToStepDown, isCurator } from "../desk/rules.js";
 import { ask } from "../dialog.js";
 import { button, fill, h, labelled, placeholder } from "../dom.js";
 import { visible } from "../format.js";
@@ -7,6 +8,7 @@ import { icon } from "../icons.js";
 import { invitationPicker } from "../start/invitation.js";
 import { changing, now } from "../state.js";
 import { allSent, refused } from "../table/edits.js";
+import { keepDrafts } from "../table/kept.js";
 
 export function remoteFields() {
   const remote = h("input", { required: true, spellcheck: false, value: now.remote, placeholder: "s3://surveys/rivers" });
@@ -25,6 +27,7 @@ export function authorFields() {
   const email = h("input", { value: now.user_email, autocomplete: "email" });
   return {
     element: [labelled("Your name", name, "Colleagues see it beside your changes."), labelled("Your email (optional)", email)],
+    address: () => email.value.trim(),
     save: () => call("sign", { name: name.value, email: email.value }),
   };
 }
@@ -32,7 +35,13 @@ export function authorFields() {
 export function askAuthor() {
   const fields = authorFields();
   const body = [fields.element, now.named && h("p", "muted", `Commits are now signed ${now.author}.`)];
-  return ask({ title: "Who is working on this laptop?", body, confirm: "Save", action: () => changing(fields.save()) });
+  const { curators } = now.rules.values;
+
+  async function action() {
+    if (isCurator(curators) && !(await agreesToStepDown(fields.address(), curators))) return false;
+    return changing(fields.save());
+  }
+  return ask({ title: "Who is working on this laptop?", body, confirm: "Save", action });
 }
 
 /** Reports whether commits would be signed with a name, after asking for one if they wouldn't. */
@@ -53,7 +62,7 @@ export function askRemote() {
   const connect = () => changing(call("connect", { ...fields.value(), ...key.value() }));
   if (!now.reached) {
     const about = h("p", "muted", "Sync saves your work there, and colleagues join from the same address. Choose a place that is empty.");
-    return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect });
+    return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect, stop: stopWaiting });
   }
   let invitation = "";
   const byHand = h("details", {}, h("summary", {}, "Or type them"), h("div", "fields", fields.element, key.element));
@@ -63,16 +72,17 @@ export function askRemote() {
   });
   const about = h("p", "muted", `Shared at ${visible(now.remote)}. Your work stays as it is, and nothing changes unless the host takes the key and holds this survey.`);
   const action = () => (invitation ? changing(call("accept", { invitation })) : connect());
-  return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action });
+  return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action, stop: stopWaiting });
 }
 
 export function quitButton() {
   async function quit() {
     await allSent();
+    await keepDrafts();
     await call("quit", {});
     fill(document.body, placeholder("tabletrail has stopped", h("p", {}, "Your work is on this laptop. You can close this tab.")));
   }
-  const danger = () => (now.sync ? "The sync that is under way will stop." : refused.length > 0 && "What you typed and couldn't be saved will be forgotten.");
+  const danger = () => (now.sync ? "The sync that is under way will stop." : refused.length > 0 && "Some of what you typed isn't saved in the tables. It will be listed again the next time.");
   async function action() {
     await allSent(); // the last thing that was typed may yet be refused
     return danger() ? ask({ title: "Quit?", body: h("p", {}, danger()), confirm: "Quit", action: quit, look: "danger" }) : quit();

@@ -1,4 +1,5 @@
 // The list of views and tables.
+import { isLocked } from "../desk/rules.js";
 import { address, button, fill, h } from "../dom.js";
 import { askExportAll } from "../files/export.js";
 import { brief, count, person, visible } from "../format.js";
@@ -61,7 +62,7 @@ export function sidebar() {
     find.hidden = now.tables.length < 10 && !find.value && document.activeElement !== find;
     fill(tables,
       now.tables.filter((t) => wanted(t.name)).map(({ name, rows }) => link("table", { name }, h("span", { title: name }, visible(name)),
-        changed.has(name) && h("i", { className: "dot", title: "Has uncommitted changes" }), h("small", { title: count(rows, "row") }, brief(rows)))),
+        isLocked(name) && h("i", { className: "lock", title: "Locked" }, icon("lock")), changed.has(name) && h("i", { className: "dot", title: "Has uncommitted changes" }), h("small", { title: count(rows, "row") }, brief(rows)))),
       now.views.filter(wanted).map((name) => link("sql", { view: name }, h("span", {}, visible(name)), h("small", {}, "view"))),
       now.tables.length === 0 && h("p", "muted", "None yet."));
     fill(foot,

@@ -1,12 +1,12 @@
 // Committing and syncing, and what is said afterwards.
-import { call, kindOf } from "../api.js";
+import { call, kindOf, stopWaiting } from "../api.js";
 import { warnIfHeld } from "../desk/rules.js";
 import { ask, dismissNews, news, toast } from "../dialog.js";
 import { address, button, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
 import { clashes, count, sentence } from "../format.js";
 import { changing, followSync, now, refreshStatus } from "../state.js";
-import { allSent, finishTyping, refused } from "../table/edits.js";
+import { allSent, finishTyping, isTyping, refused } from "../table/edits.js";
 import { askRemote, authorFields, haveName } from "./settings.js";
 
 /**
@@ -21,7 +21,7 @@ export async function askCommit(syncing) {
   const author = now.named ? null : authorFields();
   const summary = h("div", "stack");
   let seen = "";
-  const listed = changing(allSent()).then(list);
+  const listed = allSent().then(refreshStatus).then(list);
   /** @type {string[] | undefined} */
   let held;
 
@@ -73,16 +73,21 @@ export async function sync() {
   await syncing.then(tellOutcome, tellFailure);
 }
 
+/** Reports whether anything was typed or committed that a sync which has just ended didn't take. */
+const hasWorkLeft = () => isTyping() || refused.length > 0 || !now.status.clean || now.safety === "laptop-only";
+
 /** @param {SyncResult} result */
 function tellOutcome({ outcome, held, waits_whole: waitsWhole, decided, behind }) {
+  const work = hasWorkLeft() ? "What you had committed" : "Your work";
   const said = {
-    landed: "Your work is saved on the host, and merged.",
-    "nothing-to-save": "The host has all your work.",
-    queued: "Your work is saved on the host. Anyone's next sync merges it.",
-    "in-review": waitsWhole ? "Your work is saved on the host, where all of it waits for review." : "Your work is saved on the host.",
+    landed: `${work} is saved on the host, and merged.`,
+    "nothing-to-save": `${work} was on the host already.`,
+    queued: `${work} is saved on the host. Anyone's next sync merges it.`,
+    "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
   }[outcome];
   const isCurrent = !behind && !waitsWhole && outcome !== "queued";
-  news(held > 0 || !isCurrent || decided > 0 ? "note" : "good", h("b", {}, said),
+  news(held > 0 || !isCurrent || decided > 0 || hasWorkLeft() ? "note" : "good", h("b", {}, said),
+    hasWorkLeft() && h("p", {}, "What you have typed since is only on this laptop."),
     held > 0 && h("p", {}, h("a", { href: address("held") }, `See the ${count(held, "row")} that ${held === 1 ? "waits" : "wait"} for review`), waitsWhole ? "." : ". The rest is merged."),
     isCurrent ? h("p", {}, "This laptop is up to date.") : behind && h("p", {}, `This laptop isn't up to date yet: ${behind}`),
     decided > 0 && h("p", {}, h("a", { href: address("decisions", { mine: "yes" }) }, `See ${count(decided, "decision")} about your work`)));
@@ -110,7 +115,7 @@ export async function askRecover() {
     h("p", "muted", "If nobody knows why the host lost work, ask whoever looks after it first. This reads all that the host holds, so use a good link."),
   ];
   const action = async () => void ({ damage } = await changing(call("recover", {})));
-  if (!(await ask({ title: "Recover the host?", body, confirm: "Recover and sync", action }))) return;
+  if (!(await ask({ title: "Recover the host?", body, confirm: "Recover and sync", action, stop: stopWaiting }))) return;
   if (damage.length === 0) await sync();
   else toast("bad", h("b", {}, "This laptop can't mend all of it. Try on a colleague's."), damage.slice(0, 5).map((text) => h("p", {}, sentence(text))));
 }

@@ -1,21 +1,28 @@
 // The two ways to undo a commit: taking it back while it is only on this laptop, and reverting it with a new one.
 import { call } from "../api.js";
+import { isLocked, warnIfHeld } from "../desk/rules.js";
 import { ask, toast } from "../dialog.js";
 import { address, button, h } from "../dom.js";
 import { showSummary } from "../effects.js";
-import { byline, count, subject } from "../format.js";
+import { byline, count, subject, visible } from "../format.js";
 import { haveName } from "../frame/settings.js";
 import { changing, now } from "../state.js";
+import { stopUndoAt } from "../table/undo.js";
 
 /** @param {Entry} entry */
 async function askRevert({ commit, message }) {
   if (!(await haveName())) return;
-  const summary = showSummary(await call("diff", { commit }));
+  const changes = await call("diff", { commit });
+  const locked = now.rules.may_review ? [] : (changes.tables ?? []).map((t) => t.table).filter(isLocked);
+  const summary = [showSummary(changes), locked.length > 0 && h("p", "callout", `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`)];
   await ask({
     title: "Undo this commit?", confirm: "Undo it",
     body: [h("p", {}, `A new commit will reverse what “${subject(message)}” changed, and delete what it added. Later work is kept, and so is the history: colleagues can still read what it said.`), summary],
     action: async () => {
-      if ((await changing(call("revert", { commit }))).conflicts > 0) location.hash = address("review");
+      const done = await changing(call("revert", { commit }));
+      stopUndoAt("the undoing of a commit");
+      if (done.conflicts > 0) location.hash = address("review");
+      await warnIfHeld(done.would_be_held, false);
     },
   });
 }

@@ -4,8 +4,8 @@ import { Refusal } from "../dialog.js";
 import { count, isNumber, number } from "../format.js";
 import { editsOf, latestCell } from "./edits.js";
 
-/** The most rows of one paste. */
-const mostRows = 2000;
+/** The most rows that are changed at once. */
+export const mostRows = 2000;
 
 /** @typedef {{top: number, bottom: number, left: number, right: number}} Range its edges are part of it */
 
@@ -91,7 +91,7 @@ export function repeat(values, { top, bottom, left, right }) {
 export function overwriting(table, { rows, columns }, top, block) {
   const room = rows.length - top;
   if (block.length > room) {
-    throw new Refusal(`Nothing was pasted: the block has ${count(block.length, "row")}, and there is room for ${number(room)} on this page. To add rows, paste into the blank one at the foot.`);
+    throw new Refusal(`Nothing was pasted: the block has ${count(block.length, "row")}, and there is room for ${number(room)} before the table ends. To add rows, paste into the blank one at the foot.`);
   }
   return block.map((cells, n) => ({ table, columns, row: rows[top + n], kind: "set", cells, problem: "" }));
 }

@@ -6,7 +6,7 @@ import { askEffects, losses, rowsTouched } from "../effects.js";
 import { byline, showCell, subject, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { allSent, finishTyping, forget, refused } from "./edits.js";
-import { forgetSteps, remember, save } from "./undo.js";
+import { remember, save, stopUndoAt } from "./undo.js";
 
 /**
  * @param {string} table
@@ -34,7 +34,7 @@ export async function askDelete(table, columns, row) {
   // A row without a key would come back as another row, and clash with colleagues' edits of it.
   const canReturn = alone && (row.new || columns.some((c) => c.key));
   if (canReturn) remember([{ table, columns, row, kind: "remove", cells: [], problem: "", saved: { before: whole.cells, after: [], seen: "" } }]);
-  else forgetSteps(table);
+  else stopUndoAt("that deletion");
   toast("good", "The row was deleted.", canReturn && " Ctrl+Z brings it back.");
 }
 
@@ -52,9 +52,11 @@ function related(page, row) {
 /**
  * @param {string} table
  * @param {AbortSignal} signal
- * @param {() => unknown} edit starts to edit the selected cell
+ * @param {object} on
+ * @param {() => void} on.edit starts to edit the selected cell
+ * @param {() => void} on.deleted is called once the question of a deletion is over
  */
-export function details(table, signal, edit) {
+export function details(table, signal, on) {
   const element = h("aside", { className: "details", hidden: true, "aria-label": "Row details" });
   const next = latest(signal);
 
@@ -74,10 +76,10 @@ export function details(table, signal, edit) {
     const [value, past] = [h("div", "value", showCell(row.cells[i], type)), h("ol", { className: "past", "aria-label": "This cell's past" })];
     fill(element,
       h("header", {}, h("h2", {}, visible(name)), h("small", {}, type), named("Close", button(icon("close"), () => (element.hidden = true), "quiet"))),
-      h("small", {}, visible(row.name)), value, h("div", "row", button([icon("changes"), "Edit"], edit)),
+      h("small", {}, visible(row.name)), value, h("div", "row", button([icon("changes"), "Edit"], on.edit)),
       h("h3", {}, "This cell's past"), past,
       links.length > 0 && [h("h3", {}, "Related rows"), h("div", "row related", links)],
-      h("footer", {}, button("Delete this row", () => askDelete(table, page.columns, row), "danger quiet")));
+      h("footer", {}, button("Delete this row", () => askDelete(table, page.columns, row).then(on.deleted), "danger quiet")));
     if (focused >= 0) links[focused]?.focus();
     const cell = row.clipped?.[i] ? (await call("row", ref, signal)).cells[i] : row.cells[i];
     fill(value, showCell(cell && cell.length > 1e5 ? `${cell.slice(0, 1e5)}…` : cell, type));

@@ -6,12 +6,12 @@ import { visible } from "../format.js";
 import { hintFor, isComposing, textBox } from "./field.js";
 import { commandKey } from "./keys.js";
 import { picker } from "./picker.js";
-import { directionOf } from "./selection.js";
+import { isOnward, moveOf } from "./selection.js";
 
 /**
  * The cell that typing would go to. Its value is the latest that was typed there, saved or not. There is no row if it is
- * new, or if the typing has run past the last cell.
- * @typedef {ShownCell & {page: RowsPage, row: Row | undefined, isNew: boolean, position: number}} Target
+ * new, if the typing has run past the last cell, or if it is late: earlier keys wait for rows, so the cell isn't known yet.
+ * @typedef {ShownCell & {page: RowsPage, row: Row | undefined, isNew: boolean, late: boolean, position: number}} Target
  */
 
 /**
@@ -19,7 +19,8 @@ import { directionOf } from "./selection.js";
  * @param {object} grid
  * @param {() => Target} grid.target
  * @param {(event: KeyboardEvent) => boolean} grid.press is given the keys while the box is closed, and reports whether it took one
- * @param {(target: Target, cells: EditedCell[], key: string) => void} grid.closed has no cells if nothing was typed
+ * @param {(cells: EditedCell[], move: string, blind: boolean) => void} grid.closed has no cells if nothing was typed. blind means that
+ *   the person asked to amend a value which couldn't be shown
  * @param {(text: string) => string | undefined} grid.paste is given what is pasted while the box is closed, and returns what to type of it
  * @param {(needed: boolean) => HTMLElement | undefined} grid.cell the selected one
  */
@@ -41,6 +42,7 @@ export function cellEditor(table, grid) {
   let touched = false;
   /** Whether typing opened it. The arrows then go on to the next cell, as in a spreadsheet, and don't move the caret. */
   let typedOver = false;
+  let blind = false;
 
   const isOpen = () => target !== undefined;
 
@@ -63,9 +65,10 @@ export function cellEditor(table, grid) {
     touched = typing;
     picked = [];
     title = undefined;
-    const { page, position, value } = target;
+    const { page, position, value, late } = target;
+    blind = !typing && (late || target.clipped);
     const column = page.columns[position];
-    const link = page.parents.find((l) => l.columns.includes(column.name));
+    const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
     parents = link && picker(input, link, column.name, (values, named) => pick(page, link, position, values, named));
     box.standFor(column.type, value);
     fill(hint, link ? `One of ${visible(link.table)}: type a few letters of its name` : hintFor(column.type));
@@ -78,19 +81,18 @@ export function cellEditor(table, grid) {
     return target;
   }
 
-  /** Opens the box with the cell's value in it. */
+  /** Opens the box with the cell's value in it, and the caret after that. */
   async function edit() {
     if (isOpen()) return;
     const opened = open(false);
     input.focus();
     box.set(opened.clipped ? null : opened.value);
-    input.select();
     parents?.offer("");
     if (!opened.clipped || !opened.row) return;
     const whole = await call("row", { table, key: opened.row.key });
     if (target !== opened || touched) return;
+    blind = false;
     box.set(whole.cells[opened.position]);
-    input.select();
   }
 
   /**
@@ -111,9 +113,9 @@ export function cellEditor(table, grid) {
 
   /**
    * Closes the box, and hands on what was typed.
-   * @param {string} direction
+   * @param {string} move
    */
-  function finish(direction) {
+  function finish(move) {
     if (!target) return;
     const closing = target;
     const cells = touched ? [{ position: closing.position, value: box.value(), title }, ...picked] : [];
@@ -124,7 +126,7 @@ export function cellEditor(table, grid) {
     input.rows = 1;
     element.className = "editor-at-rest";
     fill(below);
-    grid.closed(closing, cells, direction);
+    grid.closed(cells, move, blind);
   }
 
   function cancel() {
@@ -137,7 +139,7 @@ export function cellEditor(table, grid) {
    * @param {KeyboardEvent} event
    */
   function press(event) {
-    const direction = directionOf(event);
+    const move = moveOf(event);
     const withControl = event.ctrlKey || event.metaKey;
     if (withControl && commandKey(event) === "z" && !event.shiftKey && typedOver) {
       cancel();
@@ -145,17 +147,20 @@ export function cellEditor(table, grid) {
     }
     if (withControl && event.key === "Enter") {
       parents?.takes(event);
-      finish("");
-      return grid.press(event);
+      finish("Ctrl+Enter");
+      return true;
     }
-    const isVertical = direction === "ArrowUp" || direction === "ArrowDown";
+    if (event.altKey && event.key === "Enter") {
+      box.breakLine();
+      return true;
+    }
+    const isVertical = move === "ArrowUp" || move === "ArrowDown";
     const skipsList = event.key === "Escape" ? !touched : isVertical && typedOver && parents?.isWholeKey();
     if (!skipsList && parents?.takes(event)) return true;
     const arrowLeaves = !event.shiftKey && (typedOver ? !input.value.includes("\n") : isVertical && input.rows === 1);
     if (event.key === "Escape") cancel();
-    else if (event.key === "F2") typedOver = false;
-    else if (event.key === "Enter" && !event.shiftKey) finish("Enter");
-    else if (event.key === "Tab" || (direction && arrowLeaves)) finish(direction);
+    else if (event.key === "F2") typedOver = !typedOver;
+    else if (isOnward(move) || (move && arrowLeaves)) finish(move);
     else return false;
     return true;
   }

@@ -1,8 +1,9 @@
 // What was typed into a grid and is not on disk yet. Edits are saved one step after another, behind the typing, so that
-// no key ever waits for the program. One that is refused stays here until the person corrects or forgets it.
-import { call, Failure } from "../api.js";
-import { sentence } from "../format.js";
-import { refreshStatus } from "../state.js";
+// no key ever waits for the program. A step is saved whole or not at all. One that is refused stays here until the person
+// corrects or forgets it.
+import { call } from "../api.js";
+import { count, sentence } from "../format.js";
+import { beginDeed, refreshStatus } from "../state.js";
 
 /** @type {Edit[]} The first are being saved. */
 export const waiting = [];
@@ -10,13 +11,33 @@ export const waiting = [];
 /** @type {Edit[]} */
 export const refused = [];
 
+/** The most problems that are shown at a time. */
+export const mostProblems = 50;
+
 const events = new EventTarget();
 
 /** How many steps wait, or were saved after the last status was read. */
 let unreported = 0;
 
-/** @type {Promise<void>} */
+/** @type {Promise<unknown>} */
 let last = Promise.resolve();
+
+/** @type {Promise<unknown>} */
+let lastKey = Promise.resolve();
+let keysWaiting = 0;
+
+/**
+ * Does what a key asked for, after all earlier keys. Those may be waiting for rows to be read.
+ * @param {() => unknown} action
+ */
+export function inTurn(action) {
+  keysWaiting++;
+  const done = lastKey.then(action).finally(() => keysWaiting--);
+  lastKey = done.catch(() => {});
+  return done;
+}
+
+export const keysWait = () => keysWaiting > 0;
 
 /**
  * @param {(edits: Edit[]) => void} listener is called when edits begin to wait, are saved, are refused or are forgotten
@@ -38,12 +59,28 @@ export const onFinish = (listener, signal) => events.addEventListener("finish", 
 /** Saves the cell and the new row that are being typed, and reports whether there are edits that the status doesn't show yet. */
 export function finishTyping() {
   events.dispatchEvent(new Event("finish"));
-  return unreported > 0;
+  return unreported > 0 || keysWait();
 }
 
-/** Resolves once every edit has been saved or refused. */
-export async function allSent() {
+const isHalfTyped = () => !events.dispatchEvent(new Event("idle", { cancelable: true }));
+
+/** Reports whether something is half typed, or was typed after the last status was read. */
+export const isTyping = () => unreported > 0 || keysWait() || isHalfTyped();
+
+/**
+ * @param {() => boolean} hasTyping reports whether something is half typed
+ * @param {AbortSignal} signal
+ */
+export const watchTyping = (hasTyping, signal) => events.addEventListener("idle", (event) => hasTyping() && event.preventDefault(), { signal });
+
+/** Resolves once the edits so far have been saved or refused. */
+export async function editsSent() {
   while (waiting.length > 0) await last;
+}
+
+/** Resolves once every key has had its turn, and every edit has been saved or refused. */
+export async function allSent() {
+  while (keysWait() || waiting.length > 0) await Promise.all([lastKey, last]);
 }
 
 /**
@@ -109,34 +146,66 @@ export function keepRefused(...edits) {
 }
 
 /**
- * Saves edits of different rows of one table, after all earlier ones.
+ * Saves edits of different rows of one table, after all earlier ones. It resolves to whether they were saved.
  * @param {Edit[]} step
  */
 export function enqueue(step) {
+  beginDeed();
   waiting.push(...step);
   unreported++;
-  last = last.then(() => send(step));
+  const sent = last.then(() => send(step));
+  last = sent;
   tell(step);
-  return last;
+  return sent;
 }
 
 /** @param {Edit[]} step */
 async function send(step) {
   const due = step.filter(prepare);
-  if (due.length > 0) {
-    const request = { table: due[0].table, exact: Boolean(due[0].fill), rows: due.map(asRequest) };
-    const outcomes = await call("update", request).catch((error) => {
-      const problem = { error: String(error.message), kind: error instanceof Failure ? error.kind : "" };
-      return due.map(() => ({ problem, row: null, before: null }));
-    });
-    due.forEach((edit, n) => keepOutcome(edit, outcomes[n]));
-    await explainStale(due.filter((edit) => edit.stale && edit.kind === "set"));
-  }
+  const failure = step.some((edit) => edit.problem) || due.length === 0 ? "" : await request(due);
+  const isRefused = Boolean(failure) || step.some((edit) => edit.problem);
   waiting.splice(0, step.length);
-  refused.push(...step.filter((edit) => edit.problem && !edit.inForm));
+  if (isRefused) refuse(step.filter((edit) => edit.problem || due.includes(/** @type {RowEdit} */ (edit))), failure);
   tell(step);
   if (waiting.length === 0) refreshStatus().finally(() => unreported--);
   else unreported--;
+  return !isRefused;
+}
+
+/**
+ * Asks the program to save some edits, and notes what became of each. It returns the problem, if that is with them all.
+ * @param {RowEdit[]} edits
+ */
+async function request(edits) {
+  try {
+    const outcomes = await call("update", { table: edits[0].table, exact: edits.every((edit) => edit.exact), rows: edits.map(asRequest) });
+    if (outcomes.every(({ problem }) => !problem)) edits.forEach((edit, n) => keepOutcome(edit, outcomes[n]));
+    else edits.forEach((edit, n) => noteProblem(edit, outcomes[n].problem));
+  } catch (error) {
+    return sentence(error);
+  }
+  await explainStale(edits.filter((edit) => edit.problem).slice(0, mostProblems).filter((edit) => edit.stale && edit.kind === "set"));
+  return "";
+}
+
+/**
+ * Lists a step that wasn't saved. Several rows make one entry, and the grid shows none of their values.
+ * @param {Edit[]} step
+ * @param {string} failure
+ */
+function refuse(step, failure) {
+  const [first] = step;
+  if (step.length === 1) {
+    first.problem ||= failure;
+    if (!first.inForm) refused.push(first);
+    return;
+  }
+  const wrong = step.filter((edit) => edit.problem).length;
+  const why = failure || `${count(wrong, "row")} ${wrong === 1 ? "has" : "have"} a problem${wrong > mostProblems ? `, and these are the first ${mostProblems}` : ""}.`;
+  /** @type {Edit} */
+  const entry = { table: first.table, columns: first.columns, row: undefined, kind: "set", cells: [], block: step, problem: `None of the ${count(step.length, "row")} was saved. ${why}` };
+  step.forEach((edit) => (edit.refusedWith = entry));
+  refused.push(entry);
 }
 
 /**
@@ -147,7 +216,7 @@ async function send(step) {
 function prepare(edit) {
   const { row } = edit;
   if (!row || edit.fill?.() === false) return false;
-  if (!edit.fill) takeOver(edit, row);
+  if (!edit.fill && !edit.problem) takeOver(edit, row);
   if (edit.kind !== "add" && !row.key) edit.problem = "That row is no longer in the table.";
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
   return !edit.problem;
@@ -172,10 +241,22 @@ function takeOver(edit, row) {
 }
 
 /** @param {RowEdit} edit */
-function asRequest({ kind, row, cells, columns, seen, fill }) {
+function asRequest({ kind, row, cells, columns, seen, exact, anyway }) {
   if (kind === "remove") return { key: row.key, remove: seen };
-  const given = kind === "add" && !fill ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, cells: given.map(({ position, value, was }) => ({ column: columns[position].name, value, was })) };
+  const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
+  return { key: kind === "set" ? row.key : undefined, anyway, cells: given.map(({ position, value, was }) => ({ column: columns[position].name, value, was })) };
+}
+
+/**
+ * @param {Edit} edit
+ * @param {EditOutcome["problem"]} problem
+ */
+function noteProblem(edit, problem) {
+  if (!problem) return;
+  edit.problem = problem.columns ? problem.error : sentence(problem.error);
+  edit.wrong = problem.columns;
+  edit.stale = problem.kind === "stale";
+  edit.disputed = problem.kind === "disputed";
 }
 
 /**
@@ -184,14 +265,8 @@ function asRequest({ kind, row, cells, columns, seen, fill }) {
  * @param {RowEdit} edit
  * @param {EditOutcome} outcome
  */
-function keepOutcome(edit, { problem, row: stored, before }) {
+function keepOutcome(edit, { row: stored, before }) {
   const { row } = edit;
-  if (problem) {
-    edit.problem = problem.columns ? problem.error : sentence(problem.error);
-    edit.wrong = problem.columns;
-    edit.stale = problem.kind === "stale";
-    return;
-  }
   const positions = edit.kind === "set" ? edit.cells.map((cell) => cell.position) : edit.columns.map((_, position) => position);
   edit.saved = { before: before ?? [], after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
   row.key = stored?.key ?? "";
@@ -227,5 +302,5 @@ async function explainStale(edits) {
 }
 
 addEventListener("beforeunload", (event) => {
-  if (waiting.length + refused.length > 0) event.preventDefault();
+  if (waiting.length > 0 || keysWait() || isHalfTyped()) event.preventDefault();
 });

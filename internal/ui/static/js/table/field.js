@@ -25,6 +25,7 @@ export const isComposing = (event) => event.isComposing || event.keyCode === 229
  * @property {HTMLElement | false} extra the box that asks for empty text
  * @property {(cell: Cell) => void} set
  * @property {() => Cell} value
+ * @property {() => void} [breakLine]
  */
 
 /**
@@ -72,16 +73,21 @@ export function textBox(type) {
     return initial?.includes("\r\n") ? input.value.replaceAll("\n", "\r\n") : input.value;
   }
 
+  /** @param {string} text takes the place of what is selected, as if it were typed */
+  function insert(text) {
+    input.setRangeText(text, input.selectionStart, input.selectionEnd, "end");
+    input.dispatchEvent(new Event("input", { bubbles: true }));
+  }
+
   input.addEventListener("input", adjust);
   input.addEventListener("paste", (event) => {
     // A spreadsheet ends a copied cell with a line end, which is no part of the value.
     const oneLine = /^([^\r\n]*)\r?\n$/.exec(event.clipboardData?.getData("text/plain") ?? "");
     if (!oneLine) return;
     event.preventDefault();
-    input.setRangeText(oneLine[1], input.selectionStart, input.selectionEnd, "end");
-    input.dispatchEvent(new Event("input", { bubbles: true }));
+    insert(oneLine[1]);
   });
-  return { input, extra, standFor, set, value };
+  return { input, extra, standFor, set, value, breakLine: () => insert("\n") };
 }
 
 /** @returns {Field} */
@@ -98,13 +104,14 @@ function yesOrNo() {
 }
 
 /**
- * Makes a field of a form. Enter submits the form, and Shift+Enter starts a new line.
+ * Makes a field of a form. Enter submits the form, and Shift+Enter or Alt+Enter starts a new line.
  * @param {string} type
  * @param {Cell} initial
  * @returns {Field}
  */
 export function field(type, initial) {
   const fitsChoice = type === "BOOLEAN" && [null, "0", "1"].includes(initial);
+  /** @type {Field} */
   const made = fitsChoice ? yesOrNo() : textBox(type);
   made.set(initial);
   /** @type {HTMLElement} */
@@ -112,6 +119,7 @@ export function field(type, initial) {
   control.addEventListener("keydown", (event) => {
     if (event.key !== "Enter" || event.shiftKey || isComposing(event)) return;
     event.preventDefault();
+    if (event.altKey) return made.breakLine?.();
     const { form } = made.input;
     form?.requestSubmit(form.querySelector('button:not([type="button"])'));
   });

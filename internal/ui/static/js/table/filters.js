@@ -31,7 +31,10 @@ export function filterChip({ column, op, value }, title, remove) {
  * @param {Filter} typed
  * @returns {Promise<Filter>}
  */
-async function meant(table, { columns }, typed) {
+async function meant(table, { columns, parents }, typed) {
+  if (["is", "is-not"].includes(typed.op) && parents.some((link) => link.columns.length === 1 && link.columns[0] === typed.column)) {
+    typed = { ...typed, value: await call("parent-key", { table, column: typed.column, text: typed.value }) };
+  }
   const position = columns.findIndex((c) => c.name === typed.column);
   const { type, indexed } = columns[position];
   const first = async (/** @type {Filter} */ filter) => (await call("rows", { table, filters: [filter], limit: 1 })).rows[0];
@@ -53,12 +56,12 @@ export function askFilter(table, page, selected, add) {
   let value = h("input");
 
   function drawValue() {
-    const link = page.parents.find((l) => l.columns.includes(column.value));
+    const link = page.parents.find((l) => l.columns.includes(column.value) && op.value.startsWith("is"));
     const { type } = page.columns[column.selectedIndex];
     const hint = h("span", {}, link ? `One of ${visible(link.table)}: type a few letters of its name` : hintFor(type));
     value = h("input", { value: value.value, disabled: op.value.endsWith("empty"), autocomplete: "off" });
     fill(place, labelled("Value", value, hint));
-    if (!link || !op.value.startsWith("is")) return;
+    if (!link) return;
     place.firstElementChild?.classList.add("roomy");
     place.firstChild?.appendChild(formPicker(value, link, column.value, (values, title) => {
       value.value = values[link.columns.indexOf(column.value)] ?? "";

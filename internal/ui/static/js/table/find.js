@@ -4,7 +4,7 @@ import { call } from "../api.js";
 /**
  * Passes show the page so far after each call. Its resume is null once the page is whole.
  * @param {Calls["rows"][0]} query
- * @param {AbortSignal} signal
+ * @param {AbortSignal | undefined} signal
  * @param {(page: RowsPage) => void} show
  */
 export async function findRows(query, signal, show) {

@@ -1,97 +1,117 @@
-// A page of rows, with selected cells that move as in a spreadsheet. Nothing here waits for the program: a finished
-// cell becomes an edit in the queue, and the selection moves on at once.
+// A table's rows, with selected cells that move as in a spreadsheet. A finished cell becomes an edit in the queue, and the
+// selection moves on at once. Each key takes its turn after those before it, so it does the same whether or not rows are late.
+import { Refusal } from "../dialog.js";
 import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
 import { commandKey } from "./keys.js";
-import { enqueue, latestCell, onEdit, onFinish } from "./edits.js";
-import { between, directionOf, moved } from "./selection.js";
-import { blankRow, sheet } from "./sheet.js";
+import { enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, watchTyping } from "./edits.js";
+import { gridMoves } from "./moves.js";
+import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
+import { sheet } from "./sheet.js";
 import { sameColumns, withEdited } from "./steady.js";
 import { save } from "./undo.js";
 
 /** @typedef {import("./selection.js").Place} Place */
+/** @typedef {import("./selection.js").Selected} Selected */
 
-/** So near the end of the page, the next rows are asked for. */
+/**
+ * What the grid's moves and commands work with.
+ * @typedef {object} Parts
+ * @property {() => RowsPage} page
+ * @property {() => Selected} selected
+ * @property {() => import("./blocks.js").Range} range
+ * @property {(selected: Selected) => void} select
+ * @property {(selected: Selected, shown?: Place) => void} goTo also scrolls to it
+ * @property {() => void} addDraft
+ * @property {() => void} startRow
+ * @property {() => void} showSelection
+ * @property {(text: string) => void} say
+ */
+
+/** So near the end of the loaded rows, the next are asked for. */
 const readAhead = 25;
 
 /**
  * @param {string} table
+ * @param {import("./listing.js").Listing} listing
  * @param {AbortSignal} signal
  * @param {object} on
  * @param {(column: string) => void} on.sort
  * @param {(row: Row | undefined, column: number, open: boolean) => void} on.select open says that the row's details are asked for
- * @param {() => void} on.close is called when the editor has closed, or a new row has been left
- * @param {() => boolean} on.nearEnd asks for the rows after the page, and reports whether there are any
+ * @param {() => void} on.rest is called when no key waits any more
  * @param {(text: string) => void} on.say tells what a key did
  */
-export function grid(table, signal, on) {
-  const cells = sheet(table, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: at.column }) });
+export function grid(table, listing, signal, on) {
+  const cells = sheet(table, listing, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: selected.at.column }) });
   const draft = draftRow(table);
   /** @type {RowsPage} */
   let page;
-  /** @type {Place} The cell that typing goes to. */
-  let at = { row: -1, column: 0 };
-  /** The opposite corner of the selection. */
-  let corner = at;
-  /** Set when the typing had no cell to go on to. Whoever types a column without looking would overwrite the last count. */
-  let pastEnd = false;
+  let selected = selectionOf({ row: -1, column: 0 });
 
-  const range = () => between(at, corner);
-  const isRange = () => at.row !== corner.row || at.column !== corner.column;
-  const { paste, copy, fillDown, undo, nextProblem, clear } = gridCommands(table, draft, {
-    page: () => page, at: () => at, isPastEnd: () => pastEnd, range, isRange, select, goTo, startRow, showSelection, close: on.close, say: on.say,
-  });
+  /** @type {Parts} */
+  const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say };
+  const moves = gridMoves(listing, parts);
+  const commands = gridCommands(table, draft, listing, parts);
   const editor = cellEditor(table, { target, press, closed, paste, cell: currentCell });
+
+  /**
+   * Does something once all earlier keys have been dealt with.
+   * @param {() => unknown} action
+   */
+  function act(action) {
+    const guarded = async () => {
+      try {
+        await action();
+      } catch (error) {
+        if (!(error instanceof Refusal)) select({ ...selected, stuck: true }); // the next values were meant for other cells
+        throw error;
+      }
+    };
+    inTurn(guarded).finally(() => keysWait() || on.rest());
+  }
 
   /**
    * Returns the cell that typing goes to.
    * @param {boolean} needed whether to draw it, if it was scrolled far away
    */
   function currentCell(needed) {
-    if (needed && at.row >= 0 && cells.reveal(at.row)) showSelection();
-    return cells.cellAt(at.row, at.column);
+    const { row, column } = selected.at;
+    if (needed && row >= 0 && cells.reveal(row)) showSelection();
+    return cells.cellAt(row, column);
   }
 
   function showSelection() {
-    const remark = draft.isBegun() ? "Enter adds this row" : at.row === blankRow ? "Type a new row, or paste some" : "Ctrl+Enter starts a new row";
-    cells.paintBlank(draft.cells(at.row === blankRow ? at.column : 0), remark);
-    cells.mark(range(), cells.cellAt(at.row, at.column));
-    if (!editor.isOpen()) editor.input.ariaLabel = `Selected cell, in ${page.columns[at.column].name}`;
+    const { row, column } = selected.at;
+    const remark = draft.isBegun() ? "Enter adds this row" : row === blankRow ? "Type a new row, or paste some" : "Ctrl+Enter starts a new row";
+    cells.paintBlank(draft.cells(row === blankRow ? column : 0), remark);
+    cells.mark(rangeOf(selected), cells.cellAt(row, column), isPastEnd(selected));
+    if (!editor.isOpen()) editor.input.ariaLabel = `Selected cell, in ${page.columns[column].name}`;
   }
 
-  /**
-   * @param {Place} place
-   * @param {Place} [opposite]
-   */
-  function select(place, opposite = place) {
-    if (place.row !== blankRow) addDraft();
-    at = place;
-    corner = opposite;
+  /** @param {Selected} next */
+  function select(next) {
+    selected = next;
+    if (next.at.row !== blankRow) addDraft();
     showSelection();
-    on.select(page.rows[at.row], at.column, false);
+    on.select(page.rows[next.at.row], next.at.column, false);
   }
 
-  /**
-   * Selects as a person does, who then wants to see it.
-   * @param {Place} place
-   * @param {Place} [opposite]
-   */
-  function goTo(place, opposite = place) {
-    pastEnd = false;
-    if (place.row !== blankRow) addDraft();
-    cells.reveal(opposite.row);
-    select(place, opposite);
-    if (corner.row === blankRow) cells.scroller.scrollTop = cells.element.offsetHeight;
-    else if (corner.row >= page.rows.length - readAhead) on.nearEnd();
-    cells.cellAt(corner.row, corner.column)?.scrollIntoView({ block: "nearest", inline: "nearest" });
+  /** @type {Parts["goTo"]} */
+  function goTo(next, { row, column } = next.at) {
+    if (next.at.row !== blankRow) addDraft();
+    cells.reveal(row);
+    select(next);
+    if (row === blankRow) cells.scroller.scrollTop = cells.element.offsetHeight;
+    else if (row < listing.listed() && row >= listing.listed() - readAhead) listing.readAhead();
+    cells.cellAt(row, column)?.scrollIntoView({ block: "nearest", inline: "nearest" });
     editor.follow();
   }
 
   /** @param {Place} place */
   function openDetails(place) {
-    select(place);
-    on.select(page.rows[at.row], at.column, true);
+    select(selectionOf(place));
+    on.select(page.rows[place.row], place.column, true);
   }
 
   function addDraft() {
@@ -99,89 +119,112 @@ export function grid(table, signal, on) {
     const edit = draft.take();
     if (edit) save(edit);
     showSelection();
-    on.close();
   }
 
   function startRow() {
     addDraft();
-    goTo({ row: blankRow, column: draft.start() });
+    goTo(selectionOf({ row: blankRow, column: draft.start() }));
   }
 
   /** Saves the cell and the row that are being typed. */
   function finish() {
     editor.finish("");
-    addDraft();
+    if (draft.isBegun() || keysWait()) act(addDraft);
   }
 
   /**
-   * Moves the selection, and reports whether it could.
-   * @param {string} key a direction, or Enter
+   * @param {boolean} [late] whether earlier keys wait, so that it can't be known yet
+   * @returns {import("./editor.js").Target}
    */
-  function move(key, far = false) {
-    const to = moved(at, key === "Enter" ? "ArrowDown" : key, page, far);
-    const stays = to.row === at.row && to.column === at.column;
-    if (stays && draft.isBegun() && (key === "Enter" || key === "ArrowDown" || key === "ArrowRight")) startRow();
-    else goTo(to);
-    return !stays || at.row === blankRow;
-  }
-
-  /** @returns {import("./editor.js").Target} */
-  function target() {
-    const position = at.column;
-    if (at.row === blankRow) return { page, position, row: undefined, isNew: true, ...draft.cells(position)[position] };
-    const row = pastEnd ? undefined : page.rows[at.row];
-    return { page, position, row, isNew: false, ...(row ? latestCell(row, position) : { value: null, clipped: false }) };
+  function target(late = keysWait()) {
+    const position = selected.at.column;
+    if (!late && selected.at.row === blankRow) return { page, position, row: undefined, isNew: true, late, ...draft.cells(position)[position] };
+    const row = late || isPastEnd(selected) ? undefined : page.rows[selected.at.row];
+    return { page, position, row, isNew: false, late, ...(row ? latestCell(row, position) : { value: null, clipped: false }) };
   }
 
   /**
-   * @param {import("./editor.js").Target} where
+   * Puts what was typed into the selected cell.
    * @param {EditedCell[]} typed
-   * @param {string} key that which closed it, if it moves the selection
+   * @param {boolean} blind whether it is an amendment of a value that couldn't be shown
    */
-  function closed({ row, isNew }, typed, key) {
-    const edit = { table, columns: page.columns, row, kind: /** @type {const} */ ("set"), cells: typed, problem: "" };
-    if (typed.length > 0 && isNew) {
-      draft.put(typed);
-    } else if (typed.length > 0 && row) {
+  function enter([own, ...picked], blind) {
+    const { row, isNew, position } = target(false);
+    const edit = { table, columns: page.columns, row, kind: /** @type {const} */ ("set"), cells: [{ ...own, position }, ...picked], problem: "" };
+    if (blind) {
+      enqueue([{ ...edit, problem: "This cell was opened before its value had been read. Save replaces that value." }]);
+    } else if (isNew) {
+      draft.put(edit.cells);
+    } else if (row) {
       save(edit);
-    } else if (typed.length > 0) {
-      enqueue([{ ...edit, problem: `${pastEnd ? "That was the last cell" : "No cell was selected"}, so this has no place. Select a cell to go on, or press Ctrl+Enter for a new row.` }]);
+    } else {
+      const why = isPastEnd(selected) ? "That was the last cell" : "No cell was selected";
+      enqueue([{ ...edit, problem: `${why}, so this has no place. Select a cell to go on, or press Ctrl+Enter for a new row.` }]);
     }
-    if ((row || isNew) && key) pastEnd = !move(key);
-    else select(at);
-    on.close();
+  }
+
+  /**
+   * @param {EditedCell[]} typed
+   * @param {string} move that of the key which closed the editor, if any
+   * @param {boolean} blind
+   */
+  function closed(typed, move, blind) {
+    act(() => {
+      on.say("");
+      if (move === "Ctrl+Enter" && isBlock(selected) && typed.length === 1 && !blind) return commands.fillWith(typed[0].value);
+      if (typed.length > 0) enter(typed, blind);
+      if (move === "Ctrl+Enter") return startRow();
+      return move ? moves.step(move, typed.length > 0) : select(selected);
+    });
   }
 
   function edit() {
-    const { row, isNew } = target();
-    if (row || isNew) editor.edit();
+    const { row, isNew, late } = target();
+    if (row || isNew || late) editor.edit();
+  }
+
+  /**
+   * Takes what is pasted while the editor is closed. It returns a single value, which is to be typed as any other.
+   * @param {string} text
+   */
+  function paste(text) {
+    const single = keysWait() || isBlock(selected) ? undefined : commands.singleValue(text);
+    if (single === undefined) act(() => commands.paste(text));
+    return single;
   }
 
   /** @type {Record<string, (() => unknown) | undefined>} What keys do with Ctrl, or ⌘. */
-  const commands = {
-    z: () => undo("undo"), Z: () => undo("redo"), y: () => undo("redo"), d: fillDown, enter: startRow,
-    a: () => page.rows.length > 0 && select({ row: 0, column: 0 }, { row: page.rows.length - 1, column: page.columns.length - 1 }),
-    ";": () => editor.type(new Date().toLocaleDateString("sv")),
+  const withControl = {
+    z: () => commands.undo("undo"), Z: () => commands.undo("redo"), y: () => commands.undo("redo"),
+    d: commands.fillDown, enter: startRow, a: moves.selectAll, " ": moves.selectColumn,
   };
 
   /**
+   * Returns what a key does while the editor is closed, if it isn't the start of a value.
    * @param {KeyboardEvent} event
-   * @param {string} direction
+   * @returns {(() => unknown) | undefined}
    */
-  function pressMove(event, direction) {
+  function actionOf(event) {
+    const { key, shiftKey } = event;
     const far = event.ctrlKey || event.metaKey;
-    const { key } = event;
-    if (event.shiftKey && key !== "Tab") {
-      if (page.rows[at.row]) goTo(at, moved(corner, direction, page, far));
-    } else if (key === "ArrowDown" && !far && at.row === page.rows.length - 1 && !on.nearEnd()) {
-      goTo({ row: blankRow, column: at.column });
-    } else if (key === "Tab" && at.row === blankRow && !draft.isBegun() && moved(at, direction, page).column === at.column) {
-      return false; // the way out of the grid
-    } else {
-      const wasPast = pastEnd;
-      pastEnd = !move(direction, far) && (wasPast || key === "Tab" || key === "ArrowDown");
-    }
-    return true;
+    const move = moveOf(event);
+    if (move && !isOnward(move)) return () => (shiftKey ? moves.stretch(move, far) : far ? moves.jump(move) : moves.step(move, false));
+    if (far) return withControl[shiftKey && commandKey(event) === "z" ? "Z" : commandKey(event)];
+    if (move) return () => moves.step(move, false);
+    if (key === " " && shiftKey) return moves.selectRow;
+    if (key === " " && selected.at.row !== blankRow) return () => openDetails(selected.at);
+    return { F8: commands.nextProblem, Escape: () => select(selectionOf(selected.at)), Delete: commands.clear }[key];
+  }
+
+  /**
+   * Reports whether Tab has no cell left to go to, and so leaves the grid.
+   * @param {boolean} back
+   */
+  function tabLeaves(back) {
+    const { at, beyond } = selected;
+    if (keysWait()) return false;
+    if (at.row === blankRow) return !draft.isBegun() && at.column === (back ? 0 : page.columns.length - 1);
+    return !back && beyond.column > 0;
   }
 
   /**
@@ -190,37 +233,33 @@ export function grid(table, signal, on) {
    */
   function press(event) {
     const { key } = event;
-    if (event.altKey || key === "Tab" && (pastEnd || event.ctrlKey)) return false; // the way out of the grid
-    const direction = key === "Home" || key === "End" ? key : directionOf(event);
-    if (direction) return pressMove(event, direction);
-    if (event.ctrlKey || event.metaKey) {
-      const name = commandKey(event);
-      const command = commands[event.shiftKey && name === "z" ? "Z" : name];
-      // A command that fails must still keep the key from the browser.
-      if (command) event.preventDefault();
-      command?.();
-      return Boolean(command);
-    }
-    if (key === " " && at.row !== blankRow) openDetails(at);
-    else if (key === "Enter" && draft.isBegun()) startRow();
-    else if (key === "Enter" || key === "F2") edit();
-    else if (key === "F8") nextProblem();
-    else if (key === "Escape") select(at);
-    else if (key !== "Delete" && key !== "Backspace") return false;
-    else if (isRange()) clear();
-    else editor.type("");
+    const far = event.ctrlKey || event.metaKey;
+    if (event.altKey || key === "Tab" && (far || tabLeaves(event.shiftKey))) return false;
+    const action = actionOf(event);
+    if (action) act(action);
+    else if (key === "F2") edit();
+    else if (key === "Backspace" && !far) editor.type("");
+    else if (key === ";" && far) editor.type(new Date().toLocaleDateString("sv"));
+    else return false;
     return true;
   }
 
-  /** @param {Row[]} rows */
-  function append(rows) {
-    if (rows.length === 0) return;
-    page.rows.push(...rows);
-    cells.grow();
+  /**
+   * Puts rows among those that are shown. The same cells stay selected.
+   * @param {number} at
+   * @param {Row[]} rows
+   */
+  function insert(at, rows) {
+    const shift = (/** @type {Place} */ { row, column }) => ({ row: row >= at ? row + rows.length : row, column });
+    page.rows.splice(at, 0, ...rows);
+    selected = { ...selected, at: shift(selected.at), anchor: shift(selected.anchor), corner: shift(selected.corner) };
+    cells.grow(at, rows.length);
+    showSelection();
+    editor.follow();
   }
 
   /**
-   * Shows other rows, and keeps the selected cells if they are among them. Nothing may be half typed.
+   * Shows other rows, and keeps the selected cells if they are among them. No edit may be on its way.
    * @param {RowsPage} next
    * @param {Search} search
    * @param {import("./held.js").Held} held
@@ -228,6 +267,7 @@ export function grid(table, signal, on) {
   function draw(next, search, held) {
     const before = page;
     page = { ...next, rows: withEdited(table, next) };
+    listing.setApart(page.rows.slice(next.rows.length));
     draft.follow(page, search.filters, Boolean(before) && sameColumns(before.columns, page.columns));
     cells.draw(page, search, held);
     /** @param {Place} place */
@@ -237,9 +277,10 @@ export function grid(table, signal, on) {
       const row = place.row === blankRow ? blankRow : page.rows.findIndex((r) => r === old || Boolean(r.key) && r.key === old?.key);
       return column < 0 ? { row: -1, column: 0 } : { row, column };
     }
-    const [place, opposite] = [find(at), find(corner)];
-    // A range that has gained or lost rows is no longer the one that was selected.
-    select(place, place.row >= 0 && opposite.row >= 0 && opposite.row - place.row === corner.row - at.row ? opposite : place);
+    const [at, anchor, corner] = [selected.at, selected.anchor, selected.corner].map(find);
+    // A block that has gained or lost rows is no longer the one that was selected.
+    const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
+    select(isSame && before && sameColumns(before.columns, page.columns) ? { ...selected, at, anchor, corner } : selectionOf(at));
     editor.element.hidden = false;
   }
 
@@ -248,25 +289,31 @@ export function grid(table, signal, on) {
     const place = cells.placeOf(event);
     event.preventDefault(); // the editor keeps the focus, or gets it
     if (!place || !place.isCell && place.row !== blankRow) return;
-    const { row } = place;
-    const column = place.isCell ? place.column : draft.start();
-    pastEnd = false;
-    if (event.shiftKey && page.rows[at.row] && page.rows[row]) select(at, { row, column });
-    else if (row === blankRow) goTo({ row, column });
-    else select({ row, column });
-    editor.follow();
+    const clicked = page.rows[place.row];
     editor.input.focus({ preventScroll: true });
-    if (event.detail === 2) edit();
+    if (event.detail === 2) return edit();
+    act(() => {
+      const to = { row: clicked ? page.rows.indexOf(clicked) : blankRow, column: place.isCell ? place.column : draft.start() };
+      if (event.shiftKey && clicked && page.rows[selected.at.row]) moves.stretchTo(to);
+      else if (clicked) select(selectionOf(to));
+      else goTo(selectionOf(to));
+      editor.follow();
+    });
   }
 
   cells.element.onmousedown = click;
   cells.element.onmousemove = (event) => {
-    const place = event.buttons === 1 && !editor.isOpen() && document.activeElement === editor.input && cells.placeOf(event);
-    if (!place || !place.isCell || !page.rows[at.row] || !page.rows[place.row]) return;
-    if (place.row !== corner.row || place.column !== corner.column) select(at, { row: place.row, column: place.column });
+    const place = event.buttons === 1 && !editor.isOpen() && !keysWait() && document.activeElement === editor.input && cells.placeOf(event);
+    if (!place || !place.isCell) return;
+    if (place.row !== selected.corner.row || place.column !== selected.corner.column) moves.stretchTo({ row: place.row, column: place.column });
   };
   editor.element.hidden = true;
-  editor.input.oncopy = editor.input.oncut = (event) => void (editor.isOpen() || copy(event));
+  editor.input.oncopy = editor.input.oncut = (event) => {
+    if (editor.isOpen()) return;
+    event.preventDefault();
+    if (keysWait()) act(() => commands.copy(event.type === "cut"));
+    else commands.copy(event.type === "cut", event);
+  };
   editor.element.addEventListener("focusout", ({ relatedTarget }) => relatedTarget instanceof Node && !editor.element.contains(relatedTarget) && finish());
   cells.scroller.append(editor.element);
   addEventListener("mousedown", (event) => {
@@ -276,7 +323,7 @@ export function grid(table, signal, on) {
     if (path.includes(cells.scroller)) editor.finish("");
     else finish();
   }, { signal, capture: true });
-  addEventListener("beforeunload", (event) => (editor.isOpen() || draft.isBegun()) && event.preventDefault(), { signal });
+  watchTyping(() => editor.isOpen() || draft.isBegun(), signal);
   signal.addEventListener("abort", finish);
   onFinish(finish, signal);
   onEdit((edits) => {
@@ -284,33 +331,35 @@ export function grid(table, signal, on) {
     const places = new Map(page.rows.map((row, r) => [row, r]));
     /** @type {Row[]} */
     const added = [];
-    for (const { row, kind, columns } of edits.filter((edit) => edit.table === table)) {
+    for (const { row, kind, columns, refusedWith } of edits.filter((edit) => edit.table === table)) {
       const r = row && places.get(row);
       if (row && r !== undefined) cells.repaint(r);
-      else if (row && kind === "add" && sameColumns(columns, page.columns)) added.push(row);
+      else if (row && kind === "add" && !refusedWith && sameColumns(columns, page.columns)) added.push(row);
     }
-    append(added);
+    listing.setApart(added);
+    if (added.length > 0) insert(page.rows.length, added);
     showSelection();
     editor.follow();
   }, signal);
 
   return {
-    element: cells.scroller, draw, finish,
+    element: cells.scroller, draw, finish, insert, act,
+    page: () => page,
     rows: () => page?.rows ?? [],
-    isTyping: () => editor.isOpen() || draft.isBegun(),
-    /** @param {Row[]} rows that follow the page */
-    extend(rows) {
-      const shown = new Set(page.rows.map((row) => row.key));
-      append(rows.filter((row) => !shown.has(row.key)));
-    },
+    isTyping: () => editor.isOpen() || draft.isBegun() || keysWait(),
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {
       editor.input.focus({ preventScroll: true });
       if (page?.rows.length === 0) startRow();
     },
+    /**
+     * Acts on a key that was pressed outside the grid, as if it had been pressed in it.
+     * @param {KeyboardEvent} event
+     */
+    take: (event) => Boolean(page) && press(event),
     /** Opens the selected cell, wherever the typing had got to. */
     edit() {
-      pastEnd = false;
+      select(selectionOf(selected.at));
       edit();
     },
   };

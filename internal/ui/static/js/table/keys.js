@@ -3,15 +3,19 @@ import { tell } from "../dialog.js";
 import { h } from "../dom.js";
 
 const keys = [
-  ["Arrows, Tab, Enter", "Save the cell and move on. Home, End and Ctrl+arrow go to the edge"],
-  ["Enter, F2", "Open the cell. Shift+Enter starts a new line in it, and Esc leaves it as it was"],
-  ["Shift+arrow, Ctrl+A", "Select a block"],
+  ["Tab, Enter, arrows", "Save the cell and move on. Shift+Tab and Shift+Enter go back"],
+  ["Enter after Tabs", "Go to the next row, in the column where the Tabs began"],
+  ["Ctrl+arrow", "Go to the end of a run of values, or to the next value"],
+  ["Ctrl+Home, Ctrl+End", "Go to the table's first cell, or its last"],
+  ["F2", "Open the cell. Alt+Enter starts a new line in it, and Esc leaves it as it was"],
+  ["Shift+arrow, Ctrl+A", "Select a block, or the whole table. Tab and Enter then move within it"],
+  ["Shift+Space, Ctrl+Space", "Select the row; the column"],
   ["Ctrl+C, Ctrl+X, Ctrl+V", "Copy, cut and paste, to and from a spreadsheet too"],
   ["Delete", "Give the selected cells no value"],
   ["Ctrl+D", "The same as above"],
   ["Ctrl+;", "Today's date"],
   ["Ctrl+Z, Ctrl+Y", "Undo and redo"],
-  ["Ctrl+Enter", "Type new rows: Tab between cells, Enter after each row"],
+  ["Ctrl+Enter", "Type new rows. After a value typed in a block, fill the block with it"],
   ["Ctrl+Delete", "Delete the row"],
   ["F8", "Go to the next value that wasn't saved"],
   ["Space", "This cell's past"],

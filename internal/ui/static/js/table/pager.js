@@ -30,9 +30,10 @@ export function trim(found, spot, size) {
 
 /**
  * @param {Shown} shown
+ * @param {string | undefined} start the place of its first row
  * @param {(spot: Spot) => void} go
  */
-export function pager({ page, before, after, next }, go) {
+export function pager({ page, before, after, next }, start, go) {
   const { rows, total, position } = page;
   if (!before && !after) return h("span", {}, count(rows.length, "row"));
   /**
@@ -45,7 +46,7 @@ export function pager({ page, before, after, next }, go) {
   const slider = h("input", { type: "range", max: String(total - 1), value: String(position), "aria-label": "Place in the table" });
   slider.onchange = () => go({ skip: Math.max(0, Math.min(slider.valueAsNumber, total - pageRows)) });
   return [
-    step("«", "First page", before, {}), step("‹", "Previous page", before, { from: rows[0]?.place, back: true }),
+    step("«", "First page", before, {}), step("‹", "Previous page", before, { from: start, back: true }),
     step("›", "Next page", after, { from: next }), step("»", "Last page", after, { back: true }),
     h("span", {}, total >= 0 && rows.length > 0 ? `${number(position + 1)}–${number(position + rows.length)} of ${number(total)}` : `${count(rows.length, "row")} on this page`),
     page.jump && total > 5 * pageRows && slider,

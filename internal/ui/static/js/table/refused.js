@@ -1,14 +1,11 @@
 // The list of typed values that were not saved. It never takes the focus, so the keys that follow a mistake still go to
 // the cells that they were meant for.
-import { button, fill, h } from "../dom.js";
+import { address, button, fill, h } from "../dom.js";
 import { count, visible } from "../format.js";
-import { forget, onEdit, refused } from "./edits.js";
+import { forget, mostProblems, onEdit, refused } from "./edits.js";
 import { field } from "./field.js";
 import { blames } from "./sheet.js";
 import { save } from "./undo.js";
-
-/** The most lines that are shown. The others come up as those are dealt with. */
-const mostLines = 50;
 
 /**
  * Names what an edit is of, as in "counts › n of Weir · Baetis rhodani".
@@ -27,8 +24,25 @@ function placeOf({ table, columns, row, kind, cells }) {
  */
 export const spellCells = (cells) => cells.map((cell) => cell.title ?? cell.value).filter((text) => text && !/^[\da-f-]{36}$/.test(text)).join(", ");
 
-/** @param {Edit} edit */
-function line(edit) {
+/**
+ * Returns an edit that tries a refused one again.
+ * @param {Edit} edit
+ * @param {Map<EditedCell, Cell>} [changed] its corrections
+ * @returns {Edit}
+ */
+function again(edit, changed = new Map()) {
+  const { table, columns, row, kind, seen, anyway } = edit;
+  // The other columns of a picked parent go only with the value that was picked.
+  const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
+    .map((cell) => (changed.has(cell) ? { ...cell, value: changed.get(cell) ?? null, title: undefined } : { ...cell }));
+  return { table, columns, row, kind, seen, anyway, cells, exact: edit.exact && changed.size === 0, problem: "" };
+}
+
+/**
+ * Shows one row's problem, with a box for each cell that it is about.
+ * @param {Edit} edit
+ */
+function correction(edit) {
   const blamed = edit.cells.filter((cell) => blames(edit, cell.position) && !cell.picked);
   const fields = (blamed.length > 0 ? blamed : edit.cells.filter((cell) => !cell.picked)).map((cell) => {
     const { name, type } = edit.columns[cell.position];
@@ -37,20 +51,35 @@ function line(edit) {
     made.input.title = name;
     return { cell, ...made };
   });
-  const element = h("form", {},
-    h("div", {}, h("b", {}, visible(placeOf(edit))), h("p", { role: "alert" }, visible(edit.problem))),
-    fields.map(({ input, extra }) => h("div", {}, input, extra)),
-    edit.row && fields.length > 0 && h("button", "primary small", "Save"),
-    button("Forget it", () => forget(edit), "small"));
+  const held = edit.disputed && [" To correct yours, see ", h("a", { href: address("held", { table: edit.table }) }, "the rows that wait"), "."];
+  return {
+    parts: [
+      h("div", {}, h("b", {}, visible(placeOf(edit))), h("p", { role: "alert" }, visible(edit.problem), held)),
+      fields.map(({ input, extra }) => h("div", {}, input, extra)),
+    ],
+    canBeSaved: Boolean(edit.row) && fields.length > 0,
+    corrected() {
+      const changed = new Map(fields.filter((f) => f.value() !== f.cell.value).map((f) => [f.cell, f.value()]));
+      return { ...again(edit, changed), anyway: edit.anyway || edit.disputed };
+    },
+  };
+}
+
+/** @param {Edit} entry one edit, or a block of them */
+function line(entry) {
+  const edits = entry.block ?? [entry];
+  const corrections = new Map(edits.filter((edit) => edit.problem).slice(0, mostProblems).map((edit) => [edit, correction(edit)]));
+  const canBeSaved = [...corrections.values()].every((c) => c.canBeSaved);
+  const label = edits.some((edit) => edit.disputed) ? "Replace it for everyone" : entry.block ? `Save all ${count(edits.length, "row")}` : "Save";
+  const buttons = [canBeSaved && h("button", "primary small", label), button("Forget it", () => forget(entry), "small")];
+  const element = !entry.block ? h("form", {}, corrections.get(entry)?.parts, buttons) : h("form", "block",
+    h("div", "line", h("div", {}, h("b", {}, visible(entry.table)), h("p", { role: "alert" }, visible(entry.problem))), buttons),
+    [...corrections.values()].map((c) => h("div", "line", c.parts)));
   element.onsubmit = (event) => {
     event.preventDefault();
-    if (!edit.row) return;
-    forget(edit);
-    const changed = new Map(fields.filter((f) => f.value() !== f.cell.value).map((f) => [f.cell, f.value()]));
-    // The other columns of a picked parent go only with the value that was picked.
-    const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || edit.kind === "add")
-      .map((cell) => (changed.has(cell) ? { ...cell, value: changed.get(cell) ?? null, title: undefined } : { ...cell }));
-    save({ table: edit.table, columns: edit.columns, row: edit.row, kind: edit.kind, cells, problem: "" });
+    if (!canBeSaved) return;
+    forget(entry);
+    save(...edits.map((edit) => corrections.get(edit)?.corrected() ?? again(edit)));
   };
   return element;
 }
@@ -60,8 +89,9 @@ export function refusedEdits() {
   const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, head, list);
   /** @type {Map<Edit, HTMLElement>} */
   const lines = new Map();
-  onEdit(() => {
-    const shown = refused.slice(0, mostLines);
+
+  function draw() {
+    const shown = refused.slice(0, mostProblems); // the others come up as those are dealt with
     for (const [edit, element] of lines) {
       if (shown.includes(edit)) continue;
       element.remove();
@@ -74,6 +104,8 @@ export function refusedEdits() {
     head.hidden = refused.length < 4;
     fill(head, h("b", {}, `${count(refused.length, "entry", "entries")} not saved`), h("small", {}, "F8 goes to the next in the grid."),
       h("span", "spacer"), button("Forget them all", () => forget(...refused), "small"));
-  });
+  }
+  onEdit(draw);
+  draw();
   return element;
 }

@@ -5,9 +5,7 @@ import { whatWaits } from "../held.js";
 import { icon, named } from "../icons.js";
 import { keepPinned, pinClasses } from "../pin.js";
 import { cellOf, editsOf, latestCell } from "./edits.js";
-
-/** The number of the blank row, in which new rows are typed. */
-export const blankRow = Infinity;
+import { blankRow } from "./selection.js";
 
 /** How many rows have their cells drawn. The others are empty lines, or each key in a long page would lay them all out. */
 const drawnRows = 200;
@@ -21,12 +19,13 @@ export const blames = (edit, position) => Boolean(edit.problem) && (edit.wrong?.
 
 /**
  * @param {string} table
+ * @param {import("./listing.js").Listing} listing
  * @param {object} on
  * @param {(column: string) => void} on.sort
  * @param {(row: number) => void} on.open
  * @param {() => void} on.shift is called when scrolling has drawn other rows
  */
-export function sheet(table, on) {
+export function sheet(table, listing, on) {
   const [head, body, ghosts, foot] = [h("thead"), h("tbody"), h("tbody", "ghosts"), h("tfoot")];
   const element = h("table", { className: "grid editable", role: "grid", "aria-label": table, "aria-multiselectable": "true" }, head, body, ghosts, foot);
   const scroller = h("div", "scroller", element);
@@ -41,6 +40,8 @@ export function sheet(table, on) {
   let rows = [];
   /** The first row whose cells are drawn. */
   let first = 0;
+  /** The row before which others aren't loaded, or -1. */
+  let gap = -1;
   /** @type {Map<string, HeldRow>} */
   let held = new Map();
   /** @type {WeakMap<Element, string>} What each part was last drawn from. A table lays itself out again after any change. */
@@ -139,11 +140,14 @@ export function sheet(table, on) {
       fill(line, isNear && emptyCells(false));
       drawn.delete(line);
     }
-    if (isNear) paint(line, rows[r]);
+    if (!isNear) return;
+    paint(line, rows[r]);
+    line.toggleAttribute("data-after-gap", r === gap);
   }
 
   /** Gives each row a line. */
   function paintRows() {
+    gap = listing.hasMore(false) ? listing.listed() : -1;
     for (const line of [...body.rows].slice(rows.length)) line.remove();
     body.append(...rows.slice(body.rows.length).map(() => h("tr")));
     first = Math.max(0, Math.min(first, rows.length - drawnRows));
@@ -178,8 +182,19 @@ export function sheet(table, on) {
     element, scroller, cellAt, reveal,
     /** Draws a row again, whose edits have changed. */
     repaint: paintRow,
-    /** Draws the rows that were added to the page. */
-    grow: paintRows,
+    /**
+     * Draws the rows that were put into the page. Those in sight stay where they are.
+     * @param {number} at
+     * @param {number} added
+     */
+    grow(at, added) {
+      const isAbove = at === 0 && body.rows.length > 0;
+      const top = scroller.scrollTop + added * (body.rows[0]?.offsetHeight ?? 0);
+      body.rows[at]?.before(...Array.from({ length: added }, () => h("tr")));
+      if (isAbove) first += added;
+      paintRows();
+      if (isAbove) scroller.scrollTop = top;
+    },
     /**
      * @param {RowsPage} page
      * @param {Search} search
@@ -220,8 +235,10 @@ export function sheet(table, on) {
      * Marks the selected cells, and the one of them that typing goes to.
      * @param {import("./blocks.js").Range} range
      * @param {HTMLElement | undefined} current
+     * @param {boolean} isPast whether the typing has run past that one
      */
-    mark({ top, bottom, left, right }, current) {
+    mark({ top, bottom, left, right }, current, isPast) {
+      element.classList.toggle("past-end", isPast);
       for (const cell of marked) cell.ariaSelected = cell.ariaCurrent = null;
       const lines = top === bottom ? [current?.parentElement] : [...body.rows].slice(top, bottom + 1);
       marked = lines.flatMap((tr) => /** @type {HTMLElement[]} */ ([...(tr?.children ?? [])]).slice(left + 1, right + 2));

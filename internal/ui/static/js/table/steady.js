@@ -26,28 +26,34 @@ const refusedRows = (table, columns) =>
   refused.flatMap((edit) => (edit.table === table && edit.kind === "add" && edit.row && sameColumns(edit.columns, columns) ? [edit.row] : []));
 
 /**
- * Returns the rows to draw for some that were found: the objects that edits know them by, and then the refused new rows.
- * Nothing may be open or waiting.
+ * Returns, for rows that were found, the objects that edits know them by.
  * @param {string} table
- * @param {RowsPage} page
+ * @param {Row[]} rows
+ * @param {Column[]} columns
  */
-export function withEdited(table, { rows, columns }) {
+export function asKnown(table, rows, columns) {
   const edits = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
-  const known = rows.map((row) => {
+  return rows.map((row) => {
     const edit = row.key ? edits.get(row.key) : undefined;
     return edit?.row && edit.row !== row && sameColumns(edit.columns, columns) ? renew(edit.row, row) : row;
   });
-  return [...new Set([...known, ...refusedRows(table, columns)])];
 }
 
 /**
- * Returns the rows that are shown, in their order and as they are now, and after them those that were newly found.
+ * Returns the rows to draw for some that were found, and after them the refused new rows. No edit may be on its way.
+ * @param {string} table
+ * @param {RowsPage} page
+ */
+export const withEdited = (table, { rows, columns }) => [...new Set([...asKnown(table, rows, columns), ...refusedRows(table, columns)])];
+
+/**
+ * Returns the rows that are shown, in their order and as they are now, and apart from them those that were newly found.
  * Deleted rows are left out. Nothing changes until the result is called, since the person may type meanwhile.
  * @param {string} table
  * @param {Row[]} shown
  * @param {RowsPage} found
  * @param {AbortSignal} signal
- * @returns {Promise<() => Row[]>}
+ * @returns {Promise<() => {kept: Row[], fresh: Row[]}>}
  */
 export async function keepInPlace(table, shown, found, signal) {
   const current = new Map(found.rows.map((row) => [row.key, row]));
@@ -62,6 +68,6 @@ export async function keepInPlace(table, shown, found, signal) {
       current.delete(row.key);
       return now ? renew(row, now) : unsaved.has(row);
     });
-    return [...kept, ...current.values()];
+    return { kept, fresh: [...current.values()] };
   };
 }

@@ -26,7 +26,7 @@ export function remember(step) {
 }
 
 /**
- * Saves edits of different rows of one table, as one step to undo. It resolves once they are saved or refused.
+ * Saves edits of different rows of one table, as one step to undo. It resolves to whether they were saved.
  * @param {Edit[]} step
  */
 export function save(...step) {
@@ -34,11 +34,20 @@ export function save(...step) {
   return enqueue(step);
 }
 
+/** What was last done to the tables that Undo can't take back. */
+let barrier = "";
+
 /**
- * Forgets a table's steps, after a change that Undo can't take back and must not pass over.
- * @param {string} table
+ * Forgets all steps, after a deed that Undo can't take back. To pass over it would undo what the person didn't mean.
+ * @param {string} deed as in "the import"
  */
-export const forgetSteps = (table) => stacks.delete(table);
+export function stopUndoAt(deed) {
+  stacks.clear();
+  barrier = deed;
+}
+
+/** Says what stands in the way of undoing more, if anything does. */
+export const whyNoUndo = () => barrier && `Ctrl+Z can't take back ${barrier}, or anything before it. See Changes and History.`;
 
 /**
  * Returns the rows that an undo, a redo or a correction may yet change.
@@ -47,7 +56,7 @@ export const forgetSteps = (table) => stacks.delete(table);
  */
 export function rememberedEdits(table) {
   const { undo, redo } = stacksOf(table);
-  return [...redo.flat(), ...undo.flat(), ...refused.filter((edit) => edit.table === table)];
+  return [...redo.flat(), ...undo.flat(), ...refused.filter((edit) => edit.table === table).flatMap((edit) => edit.block ?? edit)];
 }
 
 /**
@@ -58,13 +67,14 @@ export function rememberedEdits(table) {
 function inverse(done) {
   const kind = /** @type {const} */ ({ set: "set", add: "remove", remove: "add" })[done.kind];
   /** @type {Edit} */
-  const edit = { table: done.table, columns: done.columns, row: done.row, kind, cells: [], problem: "", fill };
+  const edit = { table: done.table, columns: done.columns, row: done.row, kind, cells: [], problem: "", exact: true, fill };
 
   function fill() {
     const { saved } = done;
     if (!saved) {
       // It was refused, so all that can be taken back is its place in the list of those.
-      edit.toggled = done.toggled ?? (refused.includes(done) ? done : undefined);
+      const entry = done.refusedWith ?? done;
+      edit.toggled = done.toggled ?? (refused.includes(entry) ? entry : undefined);
       if (edit.toggled) toggleRefused(edit.toggled);
       return false;
     }
@@ -77,7 +87,7 @@ function inverse(done) {
 }
 
 /** @param {Edit} edit */
-const hadEffect = (edit) => Boolean(edit.saved ?? edit.toggled) || refused.includes(edit) || waiting.includes(edit);
+const hadEffect = (edit) => Boolean(edit.saved ?? edit.toggled) || refused.includes(edit.refusedWith ?? edit) || waiting.includes(edit);
 
 /**
  * Takes back a table's last step, or the last undo, and returns the edits that it takes back.

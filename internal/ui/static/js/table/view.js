@@ -1,22 +1,21 @@
 // One table: search it, page through it, and change it.
 import { latest, wasAborted } from "../api.js";
+import { lockChip } from "../desk/rules.js";
 import { address, button, fill, h, placeholder } from "../dom.js";
 import { askExport } from "../files/export.js";
 import { count, sentence, visible } from "../format.js";
 import { icon } from "../icons.js";
 import { askNewRow } from "./add.js";
 import { askDelete, details } from "./details.js";
-import { allSent, onEdit, waiting } from "./edits.js";
+import { allSent, editsSent, onEdit, waiting } from "./edits.js";
 import { askFilter, filterChip } from "./filters.js";
 import { findRows } from "./find.js";
 import { grid } from "./grid.js";
 import { heldIn } from "./held.js";
 import { commandKey, showKeys } from "./keys.js";
+import { mostFound, rowListing } from "./listing.js";
 import { pager, pageRows, trim } from "./pager.js";
-import { keepInPlace, sameColumns } from "./steady.js";
-
-/** The most rows that a page grows to. */
-const mostRows = 900;
+import { asKnown, keepInPlace, sameColumns } from "./steady.js";
 
 /** @type {ViewMaker} */
 export function tableView(params, signal) {
@@ -25,10 +24,8 @@ export function tableView(params, signal) {
   const search = { text: params.get("text") ?? "", filters: JSON.parse(params.get("filters") ?? "[]"), sort: params.get("sort") ?? "", descending: params.has("down") };
   /** @type {Spot} */
   let spot = JSON.parse(params.get("at") ?? "{}");
-  /** How many rows the page has room for. It grows as the selection nears its end. */
+  /** How many rows are asked for. It grows with those that the grid has loaded. */
   let size = pageRows;
-  /** @type {string | undefined} The place of the row after the page, if there is one. */
-  let following;
   /** @type {RowsPage | undefined} */
   let page;
   /** Whether the rows keep their places, as they do from the first edit until another page or search is asked for. */
@@ -36,8 +33,6 @@ export function tableView(params, signal) {
   /** Whether the rows may have changed while the person was typing. */
   let outdated = false;
   const next = latest(signal);
-  const nextExtension = latest(signal);
-  let extending = false;
   const findHeld = heldIn(table);
   /** @type {import("./held.js").Held} */
   let held;
@@ -47,8 +42,10 @@ export function tableView(params, signal) {
   const openCell = button([icon("history"), "This cell's past"], () => select(...selection, true), "quiet");
   /** @type {[Row | undefined, number]} */
   let selection = [undefined, 0];
-  const panel = details(table, signal, () => void rows.edit());
-  const rows = grid(table, signal, { sort, select, close, nearEnd, say: (text) => fill(said, visible(text)) });
+  const panel = details(table, signal, { edit: () => rows.edit(), deleted: () => rows.focus() });
+  const listing = rowListing(table, search, { page: () => rows.page(), insert: (at, found, columns) => rows.insert(at, asKnown(table, found, columns)), grown, turnTo });
+  /** @type {ReturnType<typeof grid>} */
+  const rows = grid(table, listing, signal, { sort, select, rest, say: (text) => fill(said, visible(text)) });
   const box = h("input", { type: "search", placeholder: "Search every column", "aria-label": "Search", value: search.text, oninput: () => change({ text: box.value }) });
 
   /**
@@ -72,43 +69,57 @@ export function tableView(params, signal) {
 
   /** @param {Partial<Search>} changes */
   function change(changes) {
+    go({}, changes);
+  }
+
+  /**
+   * Shows another page, once the keys that were meant for this one have been dealt with.
+   * @param {Spot} to
+   * @param {Partial<Search>} [changes]
+   */
+  function go(to, changes) {
     rows.finish();
-    Object.assign(search, changes);
-    go({});
+    rows.act(() => {
+      Object.assign(search, changes);
+      startOver(to);
+    });
   }
 
   /** @param {Spot} to */
-  function go(to) {
-    rows.finish();
-    nextExtension();
+  function startOver(to) {
+    next();
     spot = to;
     size = pageRows;
-    following = undefined;
     steady = false;
+    outdated = true;
+    listing.forget();
     const { text, filters, sort, descending } = search;
     history.replaceState(null, "", address("table", {
       name: table, ...(text && { text }), ...(filters.length > 0 && { filters: JSON.stringify(filters) }), ...(sort && { sort }), ...(descending && { down: "yes" }),
       ...(Object.keys(spot).length > 0 && { at: JSON.stringify(spot) }),
     }));
     rows.element.scrollTop = 0;
-    load();
   }
 
-  /** Reads the next rows onto the end of the page, so that typing down a column can go on. It reports whether there are any. */
-  function nearEnd() {
-    if (following && !extending && size < mostRows) extend(following);
-    return Boolean(following);
+  /**
+   * Shows the first page or the last, for a key that others wait behind.
+   * @param {boolean} first
+   */
+  async function turnTo(first) {
+    const to = first ? {} : { back: true };
+    await editsSent();
+    const found = await findRows({ table, ...search, ...to, limit: pageRows + 1 }, undefined, () => {});
+    startOver(to);
+    draw(found);
   }
 
-  /** @param {string} from */
-  async function extend(from) {
-    extending = true;
-    const found = await findRows({ table, ...search, from, limit: pageRows + 1 }, nextExtension(), () => {}).finally(() => (extending = false));
-    if (!page || !sameColumns(found.columns, page.columns)) return;
-    if (spot.back) spot = { from: page.rows[0]?.place };
-    size += pageRows;
-    following = found.rows[pageRows]?.place;
-    rows.extend(found.rows.slice(0, pageRows));
+  /**
+   * Follows the grid's reading on.
+   * @param {string | undefined} start the place of its first row, unless that is the first of all
+   */
+  function grown(start) {
+    spot = start ? { from: start } : {};
+    size = Math.max(size, listing.listed());
     next();
     load();
   }
@@ -124,7 +135,7 @@ export function tableView(params, signal) {
 
   /** @param {RowsPage} [found] */
   function drawChips(found) {
-    fill(chips,
+    fill(chips, lockChip(table),
       search.filters.map((filter) => filterChip(filter, found?.filled[found.columns.findIndex((c) => c.name === filter.column)],
         () => change({ filters: search.filters.filter((f) => f !== filter) }))),
       held?.total > 0 && h("a", { className: "chip held", href: address("held", { table }) }, icon("clock"),
@@ -143,8 +154,7 @@ export function tableView(params, signal) {
     return typing;
   }
 
-  function close() {
-    fill(said);
+  function rest() {
     if (outdated && !isTyping()) load();
   }
 
@@ -153,21 +163,29 @@ export function tableView(params, signal) {
    * @param {Row[]} [inPlace] the rows to show instead of those found
    */
   function draw(found, inPlace) {
-    const shown = trim(found, spot, size);
+    const shown = trim(found, spot, Math.min(size, mostFound));
     const isFirst = !page;
-    following = shown.after ? shown.next : undefined;
-    const grown = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
+    if (!inPlace) listing.begin(shown);
+    const differs = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
     page = { ...shown.page, rows: inPlace ?? shown.page.rows };
-    if (isFirst || grown || !found.resume) rows.draw(page, search, held);
+    if (isFirst || differs || !found.resume) rows.draw(page, search, held);
     if (isFirst && !document.activeElement?.closest("main, dialog")) rows.focus();
     drawChips(found);
     fill(notice, !found.resume && rows.rows().length + held.absent.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet",
       h("p", {}, "Type new rows in the blank one above, or paste them there from a spreadsheet.")));
-    const keys = (/** @type {RowsPage} */ of) => of.rows.map((row) => row.key).filter(Boolean).join();
-    const moved = keys(page) !== keys(shown.page) && [h("small", {}, "Edited rows keep their places."), button("Update the list", () => go(spot), "small")];
-    if (!found.resume) fill(paging, pager(shown, go), moved);
-    else if (grown || !paging.querySelector("progress")) showSearching(found);
+    if (!found.resume) drawPager(shown);
+    else if (differs || !paging.querySelector("progress")) showSearching(found);
     else paging.querySelector("progress")?.setAttribute("value", String(found.searched));
+  }
+
+  /** @param {import("./pager.js").Shown} shown what was just found, which the grid may have in another order */
+  function drawPager(shown) {
+    const keys = (/** @type {Row[]} */ some) => some.map((row) => row.key).filter(Boolean).slice(0, mostFound).join();
+    const hasMoved = keys(rows.rows()) !== keys(shown.page.rows);
+    const { start, following } = listing.ends();
+    const counted = size > mostFound ? { ...shown.page, rows: rows.rows().slice(0, listing.listed()) } : shown.page;
+    fill(paging, pager({ page: counted, before: Boolean(start), after: Boolean(following), next: following }, start, go),
+      hasMoved && [h("small", {}, "Edited rows keep their places."), button("Update the list", () => go(spot), "small")]);
   }
 
   /**
@@ -176,8 +194,16 @@ export function tableView(params, signal) {
    * @param {AbortSignal} signal
    */
   async function drawInPlace(found, before, signal) {
-    const arrange = sameColumns(found.columns, before.columns) && await keepInPlace(table, rows.rows(), trim(found, spot, size).page, signal);
-    if (!isTyping()) draw(found, arrange ? arrange() : undefined);
+    const shown = trim(found, spot, Math.min(size, mostFound));
+    const arrange = sameColumns(found.columns, before.columns) && await keepInPlace(table, rows.rows(), shown.page, signal);
+    if (isTyping()) return;
+    if (!arrange) return draw(found);
+    const { kept, fresh } = arrange();
+    // Rows that have come into the table are shown only at its end, where they stand between no neighbours.
+    if (listing.hasMore(false)) return draw(found, kept);
+    const extra = spot.back ? undefined : found.rows[shown.page.rows.length];
+    if (extra && !kept.some((row) => row.key === extra.key)) listing.followWith(extra.place);
+    draw(found, [...kept, ...fresh]);
   }
 
   async function load() {
@@ -188,7 +214,9 @@ export function tableView(params, signal) {
     try {
       await allSent();
       held = await findHeld(search, signal);
-      const found = await findRows({ table, ...search, ...spot, limit: size + 1 }, signal, (part) => {
+      if (steady) size = Math.max(size, listing.listed());
+      steady ||= size > mostFound;
+      const found = await findRows({ table, ...search, ...spot, limit: Math.min(size, mostFound) + 1 }, signal, (part) => {
         clearTimeout(slow);
         if (!steady && !isTyping()) draw(part);
       });
@@ -211,6 +239,7 @@ export function tableView(params, signal) {
   onEdit((edits) => {
     steady ||= Boolean(page) && edits.some((edit) => edit.table === table && waiting.includes(edit));
     if (rows.rows().length > 0) fill(notice);
+    if (edits.some((edit) => edit.problem || edit.refusedWith)) fill(said);
     next();
     load();
   }, signal);
@@ -238,6 +267,15 @@ export function tableView(params, signal) {
     }
     event.preventDefault();
   }
+
+  // Undo works wherever the focus is, unless that is in a box with an undo of its own.
+  addEventListener("keydown", (event) => {
+    const isUndo = (event.ctrlKey || event.metaKey) && ["z", "y"].includes(commandKey(event));
+    if (!isUndo || event.defaultPrevented || document.querySelector("dialog") || document.activeElement?.matches("input, textarea")) return;
+    event.preventDefault();
+    rows.focus();
+    rows.take(event);
+  }, { signal });
 
   function filter() {
     const add = (/** @type {Filter} */ made) => change({ filters: [...search.filters, made] });

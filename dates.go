@@ -1,0 +1,23 @@
+package tabletrail
+
+import (
+	"regexp"
+
+	"tabletrail/internal/files/spelling"
+)
+
+// namedMonth matches the dates in which a year of two digits is plainly the year, such as 1-May-26.
+var namedMonth = regexp.MustCompile(`^\s*(\d{1,2}[ -]?)?\pL{3}`)
+
+// DateReadings reads a date as Import does, such as 31/01/2026 or 1-May-26, and spells it and any time of day after it
+// in ISO 8601. It gives the reading with the day first and that with the month first. One that is no date is empty.
+func DateReadings(text string) (dayFirst, monthFirst string) {
+	read := func(order spelling.Order) string {
+		iso, ok := spelling.AppendDate(nil, []byte(text), order, namedMonth.MatchString(text))
+		if !ok {
+			return ""
+		}
+		return string(iso)
+	}
+	return read(spelling.DayFirst), read(spelling.MonthFirst)
+}

@@ -1,0 +1,73 @@
+package tabletrail
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"tabletrail/internal/base/disk"
+)
+
+// Drafts keep what a person has typed and the tables have not taken, so that it outlasts the program. Each is some
+// bytes under a name of lower-case letters, digits and hyphens. They stay on this copy, and are never committed or synced.
+type Drafts struct{ dir string }
+
+var draftName = regexp.MustCompile(`^[a-z0-9-]{1,80}$`)
+
+// Drafts returns those of this copy.
+func (db *DB) Drafts() Drafts { return Drafts{filepath.Join(db.Dir(), Folder, "drafts")} }
+
+// Names returns them in order.
+func (d Drafts) Names() ([]string, error) {
+	names, err := disk.OS.ReadDir(d.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !draftName.MatchString(name) }), err
+}
+
+// Read returns one draft. The error wraps fs.ErrNotExist if there is none of that name.
+func (d Drafts) Read(name string) ([]byte, error) {
+	path, err := d.path(name)
+	if err != nil {
+		return nil, err
+	}
+	return disk.ReadFile(disk.OS, path)
+}
+
+// Keep durably makes or replaces one.
+func (d Drafts) Keep(name string, content []byte) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	if err := disk.MkdirAll(disk.OS, d.dir); err != nil {
+		return err
+	}
+	return disk.WriteAtomic(disk.OS, path, content)
+}
+
+// Forget durably removes one, if it is there.
+func (d Drafts) Forget(name string) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	if err := disk.OS.RemoveAll(path); err != nil {
+		return err
+	}
+	if err := disk.OS.SyncDir(d.dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (d Drafts) path(name string) (string, error) {
+	if !draftName.MatchString(name) {
+		return "", fmt.Errorf("%q can't be the name of a draft", name)
+	}
+	return filepath.Join(d.dir, name), nil
+}

@@ -1,0 +1,73 @@
+// Has the program keep the refused edits, so that they outlast a reload or a restart, and show in every tab.
+import { call } from "../api.js";
+import { now, onStatus } from "../state.js";
+import { forget, keepRefused, onEdit, refused } from "./edits.js";
+
+/** @type {Map<Edit, string>} The name of each edit that the program has. */
+const kept = new Map();
+
+/** @type {WeakMap<Edit, string>} Names stay, so that an exchange whose answer was lost makes no second copy. */
+const names = new WeakMap();
+
+/** @param {Edit} edit */
+function nameOf(edit) {
+  const name = names.get(edit) ?? `${Date.now()}-${String(refused.indexOf(edit)).padStart(5, "0")}-${crypto.randomUUID()}`;
+  names.set(edit, name);
+  return name;
+}
+
+/**
+ * Leaves out what only means something in this tab.
+ * @param {Edit} edit
+ * @returns {Edit}
+ */
+function plain({ table, columns, kind, cells, row, seen, problem, wrong, stale, disputed, exact, block }) {
+  return { table, columns, kind, cells, row, seen, problem, wrong, stale, disputed, exact, block: block?.map(plain) };
+}
+
+const unkept = () => refused.filter((edit) => !kept.has(edit));
+
+const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit));
+
+async function exchange() {
+  const [added, gone] = [unkept(), settled()];
+  const known = [...refused];
+  const keep = Object.fromEntries(added.map((edit) => [nameOf(edit), plain(edit)]));
+  const answer = await call("drafts", { keep, forget: gone.map(nameOf), known: known.map(nameOf) });
+  gone.forEach((edit) => kept.delete(edit));
+  added.forEach((edit) => kept.set(edit, nameOf(edit)));
+  const settledElsewhere = known.filter((edit) => !answer.names.includes(nameOf(edit)));
+  settledElsewhere.forEach((edit) => kept.delete(edit));
+  const others = Object.entries(answer.unknown);
+  for (const [name, edit] of others) {
+    names.set(edit, name);
+    kept.set(edit, name);
+  }
+  if (settledElsewhere.length > 0) forget(...settledElsewhere);
+  if (others.length > 0) keepRefused(...others.map(([, edit]) => edit));
+}
+
+/** @type {Promise<void> | undefined} */
+let exchanging;
+let followed = "";
+
+const isBehind = () => followed !== now.drafts || unkept().length + settled().length > 0;
+
+/** Resolves once the program has all that was refused, or has failed to answer. */
+export function keepDrafts() {
+  async function catchUp() {
+    while (isBehind()) {
+      const { drafts } = now;
+      await exchange();
+      followed = drafts;
+    }
+  }
+  if (now.name) exchanging ??= catchUp().catch(() => {}).finally(() => (exchanging = undefined)); // the next status tries again
+  return exchanging;
+}
+
+export function watchDrafts() {
+  onEdit(keepDrafts);
+  onStatus(keepDrafts);
+  addEventListener("beforeunload", (event) => unkept().length > 0 && event.preventDefault());
+}

@@ -1,0 +1,23 @@
+package ui
+
+import (
+	"regexp"
+)
+
+// What a reason for holding work says for the sake of the command line, and of those who filter trail_held.
+var (
+	conflictKind = regexp.MustCompile(`(^|; )[a-z_]+ conflict: `)
+	mostRowsRule = regexp.MustCompile(`, and most-rows is (\d+)`)
+)
+
+// plainReason words for the page why work waits.
+func plainReason(reason string) string {
+	return mostRowsRule.ReplaceAllString(conflictKind.ReplaceAllString(reason, "$1"), ", and the rules allow $1")
+}
+
+func plainReasons(reasons []string) (plain []string) {
+	for _, reason := range reasons {
+		plain = append(plain, plainReason(reason))
+	}
+	return plain
+}
