@@ -64,11 +64,10 @@ func isSafeToLose(r *repo.Repo, path, stamp string) (bool, error) {
 	if record == nil || record.IsExport() {
 		return record != nil, nil
 	}
-	t, err := w.Data.Table(record.Table)
-	if err != nil {
-		return false, nil // it has been dropped or renamed
+	if w.Data.Catalog.Table(record.Table) == nil { // it has been dropped or renamed
+		return false, nil
 	}
-	return record.IsInEffect(w, t.Layout)
+	return record.IsInEffect(w)
 }
 
 func asideName(path string) string {

@@ -10,7 +10,6 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/origin"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -55,27 +54,24 @@ func (im *importer) findBase(ctx context.Context) error {
 func (im *importer) chooseBase(ctx context.Context) (err error) {
 	b, label := &im.base, im.sheet.Origin
 	id, byID := strings.CutPrefix(im.Base, origin.Prefix)
-	switch {
+	switch last := im.presumed(); {
 	case byID:
 		b.record = im.records.Last(func(r *origin.Record) bool { return r.ID == id })
 		if b.record == nil {
 			return fmt.Errorf("this database remembers no %s of %s", im.Base, im.table.Name)
 		}
-		if last := im.presumed(); last != nil && last.Format1 != nil && last.Export == b.record.Export {
-			b.record = last
-		}
 	case im.Base == BaseNow:
 	case im.Base != "":
 		b.record, err = im.revision(ctx)
+	case last != nil && last.Format1 != nil:
+		return im.askAfterFormat1(last)
 	case label.Export != "":
 		b.record, err = im.labelled(ctx)
 		b.sure = b.record != nil
 	default:
-		b.record, err = im.baseOfNamedSave()
-		b.sure = b.record != nil
-		if !b.sure {
-			b.record = im.presumed()
-		}
+		named := im.baseOfNamedSave()
+		b.sure = named != nil
+		b.record = cmp.Or(named, last)
 	}
 	b.export = label.Export
 	if b.export == "" && b.record != nil {
@@ -85,20 +81,22 @@ func (im *importer) chooseBase(ctx context.Context) (err error) {
 }
 
 // baseOfNamedSave returns what the import that the user has named began as, or nil if this laptop doesn't know.
-func (im *importer) baseOfNamedSave() (*origin.Record, error) {
-	named := im.namedSaves()
-	if len(named) == 0 || named[0] == SameAsNone {
-		return nil, nil
+func (im *importer) baseOfNamedSave() *origin.Record {
+	save := im.records.Last(func(r *origin.Record) bool { return !r.Overwrote && slices.Contains(im.namedSaves(), r.Edits) })
+	if save == nil {
+		return nil
 	}
-	imports, err := im.work.Imports(im.table.Layout, nil)
-	at := slices.IndexFunc(imports, func(i repo.Import) bool { return i.ID == named[0] })
-	if at < 0 {
-		return nil, err
+	return cmp.Or(im.records.Export(save.Export), save)
+}
+
+// askAfterFormat1 is for a file that was last imported in format 1, whose commits don't say which imports they hold.
+func (im *importer) askAfterFormat1(last *origin.Record) error {
+	q := &Question{Kind: AskBase, Why: "an older version of this program imported it on " + origin.When(last.Time) + ", and didn't record whether that was kept"}
+	q.Choices = []Choice{{Text: "That import was kept: take only what was edited since", Answer: Answer{Base: last.Name()}}}
+	if export := im.records.Export(last.Export); export != nil {
+		q.Choices = append(q.Choices, Choice{Text: "That import was thrown away: take all that was edited since " + export.String(), Answer: Answer{Base: export.Name()}})
 	}
-	if export := im.records.Export(imports[at].Export); export != nil {
-		return export, nil
-	}
-	return im.records.Last(func(r *origin.Record) bool { return !r.Overwrote && r.Rows.String() == imports[at].Version }), nil
+	return q
 }
 
 // revision returns the record for the revision that the user has named.
@@ -106,9 +104,6 @@ func (im *importer) revision(ctx context.Context) (*origin.Record, error) {
 	c, err := im.work.Resolve(im.Base)
 	if err != nil {
 		return nil, fmt.Errorf("the base: %w", err)
-	}
-	if last := im.presumed(); last != nil && last.Format1 != nil && last.Commit == c.Hash {
-		return last, nil
 	}
 	r, err := origin.At(ctx, im.work, c, im.table.Layout)
 	if err == nil && r == nil {
@@ -123,9 +118,6 @@ func (im *importer) labelled(ctx context.Context) (*origin.Record, error) {
 	last := im.presumed()
 	if last != nil && last.Export != label.Export {
 		last = nil
-	}
-	if last != nil && last.Format1 != nil {
-		return last, nil
 	}
 	if r := im.records.Export(label.Export); r != nil {
 		return r, nil
@@ -161,7 +153,7 @@ func (im *importer) withoutLabelledVersion(last *origin.Record, h chunk.Hash) (*
 
 // layouts returns the table's layouts in the order in which their names explain the file's headings.
 func (im *importer) layouts(first *origin.Record) (layouts []*table.Layout) {
-	if first != nil && first.Format1 == nil {
+	if first != nil {
 		layouts = append(layouts, first.Layout)
 	}
 	layouts = append(layouts, im.table.Layout)
@@ -182,7 +174,7 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 		return err
 	}
 	file := &origin.File{Record: im.base.record, Base: d.base, Edited: d.rows, Columns: d.overlay.columns, Deletes: d.deletes,
-		Whole: d.lacking == 0, IsCopy: d.isCopy(), Saves: im.savesBefore(d), Content: d}
+		Whole: d.lacking == 0, IsCopy: d.isCopy(), Saves: d.earlier.lineage(), Content: d}
 	doubt, err := origin.Check(ctx, im.work, im.table, im.records, file)
 	switch err := errors.Join(err, d.err); {
 	case err != nil:

@@ -6,7 +6,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/respell"
@@ -25,10 +24,14 @@ type draft struct {
 	earlier *earlierSave
 	// inserts says that a key which the base has is an error, and deletes that the rows which the file lacks go.
 	inserts, deletes bool
-	overlay          *overlay
+	// isKnown says that the file began as its base.
+	isKnown bool
+	overlay *overlay
 
 	// lacking is the number of the base's rows that the file lacks.
 	lacking int64
+	// madeUpKeys are those of the first rows that the file adds without a key.
+	madeUpKeys [][]byte
 	following
 
 	// seed, keys, omissions and err serve Holds and Omits.
@@ -64,6 +67,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *dra
 		d.base = earlier.rows
 	}
 	isKnown := im.base.record != nil
+	d.isKnown = isKnown
 	// An export may be older than a column.
 	d.overlay = newOverlay(im.sheet, im.Mode != Replace || isKnown)
 	if d.batch, err = im.sheet.load(ctx, im.work.Repo.Env, d.deletes || isKnown || earlier != nil); err != nil {
@@ -74,7 +78,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *dra
 		err = d.apply(ctx)
 	}
 	if err == nil && !d.bad.any() {
-		err = d.follow(ctx, isKnown, im.work.Data.Catalog)
+		err = d.follow(ctx, im.work.Data.Catalog)
 	}
 	if err := errors.Join(err, d.err); err != nil {
 		d.close()
@@ -89,7 +93,7 @@ func (d *draft) wasMadeUp(key []byte) bool {
 		_, before, beforeErr := s.before.Get(key)
 		_, after, afterErr := s.after.Get(key)
 		d.err = errors.Join(d.err, beforeErr, afterErr)
-		if s.MadeUpKeys && after && !before {
+		if s.Unkeyed && after && !before {
 			return true
 		}
 	}
@@ -165,9 +169,4 @@ func blur(dst []byte, row []value.Value, columns []int) []byte {
 		dst = respell.Blur(dst, row[i])
 	}
 	return dst
-}
-
-// hasCounter reports whether any of the columns is a COUNTER.
-func hasCounter(l *table.Layout, columns []int) bool {
-	return slices.ContainsFunc(columns, func(i int) bool { return l.Columns[i].Type.Kind == value.KindCounter })
 }

@@ -57,7 +57,10 @@ type lackedRow struct {
 }
 
 func (d *draft) noteAdded(p *pair) {
-	if d.inserts || d.base.Root().IsZero() {
+	if p.madeUp {
+		d.noteMadeUp(p.key)
+	}
+	if d.inserts || d.base.Root().IsZero() && !d.isKnown {
 		return
 	}
 	d.addedSize += len(p.key) + len(p.cells) + rowOverhead
@@ -67,11 +70,11 @@ func (d *draft) noteAdded(p *pair) {
 	}
 }
 
-// follow pairs the rows that the file adds with those that it lacks. isKnown says that it began as its base.
-func (d *draft) follow(ctx context.Context, isKnown bool, catalog *table.Catalog) error {
+// follow pairs the rows that the file adds with those that it lacks.
+func (d *draft) follow(ctx context.Context, catalog *table.Catalog) error {
 	count, err := d.base.Count()
 	d.lacking = count - (d.Rows - d.Added)
-	d.unpaired = !isKnown && !d.deletes && d.earlier == nil && d.lacking > max(history.Bulk, d.Rows)
+	d.unpaired = !d.isKnown && !d.deletes && d.earlier == nil && d.lacking > max(history.Bulk, d.Rows)
 	if err != nil || len(d.added) == 0 || d.lacking == 0 || d.unpaired {
 		return err
 	}
@@ -84,7 +87,7 @@ func (d *draft) follow(ctx context.Context, isKnown bool, catalog *table.Catalog
 	if d.addedSize > mostHeld && len(d.rekeyed) > 0 {
 		return fmt.Errorf("%s, and too many rows are like that to put right: save the file again, with every column as text", d.overlay.example)
 	}
-	p := &pairing{draft: d, editor: editor, isRelated: isKnown || d.Rows > d.Added, exact: cascades(catalog, d.layout)}
+	p := &pairing{draft: d, editor: editor, isRelated: d.isKnown || d.Rows > d.Added, exact: cascades(catalog, d.layout)}
 	if err := p.pairAll(lacked); err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ import (
 // sortMemory bounds the memory in which a file's rows are sorted; the rest goes to disk.
 const sortMemory = 144 << 20
 
+// mostHashes bounds the rows of a plain load that each goroutine notes, to tell whether the file was imported before.
+const mostHashes = 10_000
+
 // A sheet is a file together with the table that it is for.
 type sheet struct {
 	*grid.File
@@ -239,11 +242,8 @@ type encoder struct {
 	keyed, waiting *extsort.Writer
 	content        []int
 	key, data, sum []byte
-	// hashes has the contentHash of the rows without a key, or in a plain load of the first, and total the sum of all.
+	// hashes has the contentHash of the rows without a key, or in a plain load of the first.
 	hashes []uint64
-	total  uint64
-	// firstLine is that of the first of them.
-	firstLine int64
 }
 
 func (e *encoder) add(line int64, row []value.Value, marks marks) (err error) {
@@ -261,7 +261,7 @@ func (e *encoder) add(line int64, row []value.Value, marks marks) (err error) {
 		e.key, _ = l.AppendKey(e.key[:0], row) // completeKey has left no NULL
 	}
 	if madeUp {
-		e.noteUnkeyed(line, row)
+		e.noteUnkeyed(row)
 	}
 	e.data = entry{line: line, madeUp: madeUp, marks: marks}.appendHead(e.data[:0])
 	head := len(e.data)
@@ -281,15 +281,9 @@ func (e *encoder) add(line int64, row []value.Value, marks marks) (err error) {
 	return nil
 }
 
-func (e *encoder) noteUnkeyed(line int64, row []value.Value) {
-	const mostHashes = 10_000
-	if len(e.hashes) == 0 {
-		e.firstLine = line
-	}
-	hash := contentHash(row, e.content)
-	e.total += hash
+func (e *encoder) noteUnkeyed(row []value.Value) {
 	if len(e.hashes) < mostHashes || e.waiting != nil {
-		e.hashes = append(e.hashes, hash)
+		e.hashes = append(e.hashes, contentHash(row, e.content))
 	}
 }
 

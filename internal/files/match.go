@@ -38,8 +38,7 @@ func appendContentSum(dst []byte, row []value.Value, columns []int) []byte {
 	return append(dst[:start], sum[:sumSize]...)
 }
 
-// contentHash is a short appendContentSum that is quick enough for every row of a load. It is FNV-1a over the values,
-// mixed so that hashes can be added up.
+// contentHash is a short appendContentSum that is quick enough for every row of a load. It is FNV-1a over the values.
 func contentHash(row []value.Value, columns []int) uint64 {
 	const offset, prime = 14695981039346656037, 1099511628211
 	const mixer = 0x9e3779b97f4a7c15

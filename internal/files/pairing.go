@@ -166,7 +166,7 @@ func (p *pairing) takeKey(l *lackedRow) error {
 	if err != nil {
 		return err
 	}
-	key := table.HiddenKeyBeside(l.key, cells)
+	key := table.HiddenKeyBeside(l.key)
 	p.rekeyed[string(l.best.row.key)] = key
 	p.moves = append(p.moves, table.KeyChange{From: l.key, To: key})
 	return errors.Join(p.editor.Put(key, cells), p.editor.Delete(l.key))

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -29,7 +30,7 @@ func (im *importer) askRenamed(d *draft) error {
 		if err != nil {
 			return err
 		}
-		then := history.RefTo(im.table.Layout).In(catalog)
+		then := cmp.Or(withID(catalog, im.table.ID), catalog.Table(im.table.Name))
 		if then == nil {
 			continue
 		}

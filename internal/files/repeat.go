@@ -18,14 +18,14 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A file's edits count once. Commits say which files' edits they hold (see edits.go), so a file is compared with
-// those: it may be a later save of one, which brings only what was edited since, or another person's copy of the same
-// export, all of whose edits count.
+// A file that is imported again brings only what was edited since. The laptop that imported it keeps its edits (see
+// edits.go), so a file is compared with those: it may be a later save of one, or another person's copy of the same export.
+// Other laptops know only which commits hold imports (see elsewhere.go).
 
 // An overlap counts what a file does with the edits of an earlier import, cell by cell.
 type overlap struct {
 	repeated, changed, dropped int
-	// matters says that some edit would be made twice.
+	// matters says that some edit would be made twice, or would clash with itself.
 	matters bool
 }
 
@@ -57,32 +57,51 @@ func (im *importer) draftOfNewEdits(ctx context.Context) (*draft, error) {
 // findEarlierSave returns another import of which the file is a later save, or nil. If only the user knows, the error
 // is a Question.
 func (im *importer) findEarlierSave(ctx context.Context, d *draft) (*earlierSave, error) {
-	saves, err := im.earlierSaves(ctx, d)
+	imports, err := im.importsToRepeat(d)
 	if err != nil {
 		return nil, err
 	}
-	named := append(im.namedSaves(), d.earlier.ids()...)
-	// Each starts from what the one before left, so one that fits whole comes first.
-	for _, whole := range []bool{true, false} {
-		if at := slices.IndexFunc(saves, func(s *earlierSave) bool { return slices.Contains(named, s.ID) && s.stays != whole }); at >= 0 {
-			return im.takeAsSaveOf(ctx, d, saves[at])
-		}
+	var found *earlierSave
+	if d.earlier == nil {
+		found, err = im.findOwnSave(ctx, d, imports)
 	}
-	if d.earlier == nil && len(named) > 0 && named[0] != SameAsNone {
+	if found == nil && err == nil {
+		found, err = im.findRowsAddedBefore(ctx, d, imports)
+	}
+	if named := im.namedSaves(); found == nil && err == nil && d.earlier == nil && len(named) > 0 && named[0] != SameAsNone {
 		return nil, fmt.Errorf("the file can't be a later save of %s: no import of that name began as the same version of %s", named[0], im.table.Name)
 	}
-	if slices.Contains(named, SameAsNone) {
+	if found == nil || err != nil {
+		return nil, err
+	}
+	im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("took only what was edited since %s", found.describe()))
+	found.previous = d.earlier
+	found.rows, err = withEdits(ctx, d.layout, d.base, tree.Diff(found.before, found.after))
+	return found, err
+}
+
+// findOwnSave is findEarlierSave among the imports whose edits this laptop keeps.
+func (im *importer) findOwnSave(ctx context.Context, d *draft, imports []repo.Import) (*earlierSave, error) {
+	saves, err := im.ownSaves(ctx, imports)
+	if err != nil {
+		return nil, err
+	}
+	named := im.namedSaves()
+	if at := slices.IndexFunc(saves, func(s *earlierSave) bool { return slices.Contains(named, s.ID) }); at >= 0 {
+		return saves[at], nil
+	}
+	if len(named) > 0 {
 		return nil, nil
 	}
 	sums := d.contentSums()
 	var doubtful []*earlierSave
-	for _, s := range slices.Backward(saves) {
+	for _, s := range saves {
 		if err := errors.Join(im.compare(d, s, sums), d.err); err != nil {
 			return nil, err
 		}
-		isSure, isPossible := im.judge(d, s)
+		isSure, isPossible := im.judge(s)
 		if isSure {
-			return im.takeAsSaveOf(ctx, d, s)
+			return s, nil
 		}
 		if isPossible {
 			doubtful = append(doubtful, s)
@@ -103,69 +122,73 @@ func (im *importer) askAboutSaves(ctx context.Context, d *draft, saves []*earlie
 	if err := im.askLaterExport(ctx, d, saves); err != nil {
 		return err
 	}
-	return im.askRepeat(saves, d.earlier.ids())
+	return im.askRepeat(d, saves)
 }
 
-// imports returns the imports that are in effect, and that the file's base lacks.
-func (im *importer) imports() ([]repo.Import, error) {
-	if im.sheet.fresh {
-		return nil, nil
-	}
+// importsToRepeat returns the imports that the file's base lacks and that the file may repeat, the latest first. A file
+// that overwrites the table can repeat only rows that it adds without a key.
+func (im *importer) importsToRepeat(d *draft) (imports []repo.Import, err error) {
 	var since *history.Commit
 	if r := im.base.record; r != nil {
-		var err error
-		if since, err = im.work.Repo.Graph.Load(r.Commit); err != nil {
-			return nil, err
-		}
-	}
-	return im.work.Imports(im.table.Layout, since)
-}
-
-// earlierSaves returns the imports that may have begun as the same version as the file, oldest first. A file that
-// overwrites the table can repeat only rows that it adds without a key.
-func (im *importer) earlierSaves(ctx context.Context, d *draft) (saves []*earlierSave, err error) {
-	overwrites := im.base.record == nil
-	if overwrites && (d.madeUp == 0 || d.deletes) && cmp.Or(im.SameAs, SameAsNone) == SameAsNone {
+		since, err = im.work.Repo.Graph.Load(r.Commit)
+	} else if im.sheet.fresh || (d.madeUp == 0 || d.deletes) && cmp.Or(im.SameAs, SameAsNone) == SameAsNone {
 		return nil, nil
 	}
-	imports, err := im.imports()
-	if err != nil {
-		return nil, err
+	if err == nil {
+		imports, err = im.work.ImportsInto(im.table.Layout, since)
+	}
+	slices.Reverse(imports)
+	taken := d.earlier.lineage()
+	return slices.DeleteFunc(imports, func(i repo.Import) bool {
+		// Nothing but a label tells two exports of the same rows apart.
+		isOfOtherExport := i.Export != "" && im.sheet.Origin.Export != "" && i.Export != im.base.export
+		return isOfOtherExport || slices.Contains(taken, i.ID)
+	}), err
+}
+
+// ownSaves returns the last save of each file that may have begun as this one did, if the table has all its edits.
+func (im *importer) ownSaves(ctx context.Context, imports []repo.Import) (saves []*earlierSave, err error) {
+	undone, continued := map[string]bool{}, map[string]bool{}
+	for _, i := range imports {
+		undone[i.ID] = i.Undone
 	}
 	for _, i := range imports {
-		if im.isOfOtherExport(i) || overwrites && !i.MadeUpKeys || d.earlier.hasUsedUp(i.ID) {
+		r := im.records.Last(func(r *origin.Record) bool { return r.Edits == i.ID && !r.EditedIn.IsZero() })
+		if r == nil || i.Undone || continued[i.ID] || slices.ContainsFunc(r.Earlier, func(id string) bool { return undone[id] }) {
 			continue
 		}
-		s, err := im.loadSave(ctx, d, i)
+		s, err := im.loadSave(ctx, i, r)
 		if err != nil && !errors.Is(err, table.ErrRekey) {
 			return nil, err
 		}
-		if s != nil {
-			saves = append(saves, s)
+		if s == nil {
+			continue
+		}
+		saves = append(saves, s)
+		for _, id := range r.Earlier {
+			continued[id] = true
 		}
 	}
 	return saves, nil
 }
 
-// isOfOtherExport reports whether the file's label tells it from an import. Nothing else tells two exports of the same rows apart.
-func (im *importer) isOfOtherExport(i repo.Import) bool {
-	return i.Export != "" && im.sheet.Origin.Export != "" && i.Export != im.base.export
-}
-
-// loadSave returns nil if none of an import's edits start from the draft's base.
-func (im *importer) loadSave(ctx context.Context, d *draft, i repo.Import) (_ *earlierSave, err error) {
-	env := im.work.Repo.Env
-	s := &earlierSave{Import: i}
-	if s.before, err = env.Carry(ctx, table.Table{Layout: i.Layout, Rows: env.Trees.Open(i.Before)}, im.table.Layout); err != nil {
+// loadSave returns nil if the edits of an import don't start from the file's base.
+func (im *importer) loadSave(ctx context.Context, i repo.Import, r *origin.Record) (_ *earlierSave, err error) {
+	l := im.table.Layout
+	s := &earlierSave{Import: i, record: r}
+	if s.Unkeyed = r.Unkeyed; im.base.record == nil && !s.Unkeyed {
+		return nil, nil
+	}
+	if s.before, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.Before, l); err != nil {
 		return nil, err
 	}
-	if s.after, err = env.Carry(ctx, table.Table{Layout: i.Layout, Rows: env.Trees.Open(i.After)}, im.table.Layout); err != nil {
+	if s.after, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.After, l); err != nil {
 		return nil, err
 	}
-	if im.base.record == nil || i.Export != "" && i.Export == im.base.export && d.earlier == nil {
+	if im.base.record == nil || !r.Overwrote && r.Rows == im.base.record.Rows {
 		return s, nil
 	}
-	if fits, err := s.narrowTo(ctx, d.layout, d.base); !fits || err != nil {
+	if fits, err := s.startsFrom(l, im.base.rows); !fits {
 		return nil, err
 	}
 	return s, nil
@@ -190,14 +213,13 @@ func (d *draft) contentSums() func(row []value.Value) bool {
 // compare fills in an import's overlap with the file. Any import might share rows with a file of unknown origin, so
 // then it looks only at the first few.
 func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Value) bool) error {
-	const mostProbes = 16
 	l := im.table.Layout
 	for change, err := range tree.Diff(s.before, s.after) {
 		before, after, now, decodeErr := decodeChange(l, change, im.table.Rows)
 		if err := errors.Join(err, decodeErr); err != nil {
 			return err
 		}
-		isMadeUp := before == nil && s.MadeUpKeys
+		isMadeUp := before == nil && s.Unkeyed
 		switch {
 		case im.base.record != nil:
 			if isMadeUp && s.compareUnkeyed(d, after, hasContent(after)) {
@@ -206,7 +228,7 @@ func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Va
 			if err := s.compareRow(d, change.Key, before, after, now); err != nil {
 				return err
 			}
-		case s.repeated+s.dropped == mostProbes:
+		case s.repeated+s.dropped == history.MostSampled:
 			return nil
 		case isMadeUp && now != nil && hasContent(after):
 			s.repeated++
@@ -221,7 +243,7 @@ func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Va
 // It reports false if the file can only have the row under the key that it was given.
 func (o *overlap) compareUnkeyed(d *draft, row []value.Value, hasAgain bool) bool {
 	switch {
-	case hasAgain && (d.earlier == nil || d.HasUnkeyed()):
+	case hasAgain:
 		o.repeated++
 	case !d.HasUnkeyed():
 		return false
@@ -276,15 +298,15 @@ func (o *overlap) compareCell(d *draft, i int, before, after, now []value.Value,
 
 // judge says whether the file is a later save of an import for certain, and otherwise whether it may be one. It is
 // certain only where the path says so and the edits bear that out, since one person's copy gets saved over another's.
-func (im *importer) judge(d *draft, s *earlierSave) (isSure, isPossible bool) {
+func (im *importer) judge(s *earlierSave) (isSure, isPossible bool) {
 	if im.base.record == nil {
-		return false, im.mayAddAgain(d, s)
+		return false, im.mayAddAgain(s)
 	}
 	if last := im.lastImport(); last != nil && last.Edits == s.ID && last.Stamp == im.stamp && im.stamp != "" {
 		return true, true // it has not been saved since
 	}
 	touches := s.repeated+s.changed > 0
-	if im.wasAtPath(s) || im.path == "" && s.Name == "" && touches {
+	if im.wasAtPath(s) || im.path == "" && s.name() == "" && touches {
 		isBorneOut := s.repeated > 0 && s.dropped == 0
 		return isBorneOut, touches || s.dropped > 0
 	}
@@ -292,9 +314,9 @@ func (im *importer) judge(d *draft, s *earlierSave) (isSure, isPossible bool) {
 }
 
 // mayAddAgain reports whether a file of unknown origin has enough of an import's new rows to be a later save of it.
-func (im *importer) mayAddAgain(d *draft, s *earlierSave) bool {
-	isMostly := s.repeated >= s.dropped && (s.repeated > 1 || s.Name == im.fileName())
-	return s.repeated > 0 && (isMostly || baseID(s.ID) == d.insertID())
+func (im *importer) mayAddAgain(s *earlierSave) bool {
+	isTelling := s.repeated > 1 || s.dropped == 0 || s.name() == filepath.Base(im.Name)
+	return s.repeated > 0 && s.repeated >= s.dropped && isTelling
 }
 
 // lastImport returns the record of the last edits that were imported from the file's path. It is nil if there
@@ -313,30 +335,13 @@ func (im *importer) wasAtPath(s *earlierSave) bool {
 	return last != nil && (last.Edits == s.ID || slices.Contains(last.Earlier, s.ID))
 }
 
-// fileName is what the file is called in the record of its edits.
-func (im *importer) fileName() string {
-	if im.Name == "" {
-		return ""
-	}
-	return filepath.Base(im.Name)
-}
-
-// takeAsSaveOf works out the rows that the file stood for when it was imported before.
-func (im *importer) takeAsSaveOf(ctx context.Context, d *draft, s *earlierSave) (_ *earlierSave, err error) {
-	im.sheet.Notes = append(im.sheet.Notes, setting.Messagef("took only what was edited since %s", s.describe()))
-	s.previous = d.earlier
-	s.rows, err = withEdits(ctx, d.layout, d.base, tree.Diff(s.before, s.after))
-	return s, err
-}
-
 // askRepeat asks which of some imports the file is a later save of, besides those that it is known to be.
-func (im *importer) askRepeat(saves []*earlierSave, known []string) error {
+func (im *importer) askRepeat(d *draft, saves []*earlierSave) error {
 	const mostChoices = 5
-	answer := func(id string) Answer { return Answer{SameAs: strings.Join(append(slices.Clip(known), id), ",")} }
-	q := &Question{Kind: AskRepeat, Why: "the file may repeat " + saves[0].describe() + ", and its edits must count once"}
+	q := &Question{Kind: AskRepeat, Why: "the file may repeat " + saves[0].describe() + ", and its edits must be made once"}
 	for _, s := range saves[:min(len(saves), mostChoices)] {
-		c := Choice{Text: "It is that file again, or a later save: take only what was edited since " + s.describe(), Answer: answer(s.ID),
-			Who: im.who.Author, What: s.Name}
+		c := Choice{Text: "It is that file again, or a later save: take only what was edited since " + s.describe(), Answer: im.sameAs(d, s.ID),
+			Who: im.who.Author, What: s.name()}
 		if s.Commit != nil {
 			c.Who = s.Commit.Author
 			c.When = s.Commit.Time
@@ -347,6 +352,11 @@ func (im *importer) askRepeat(saves []*earlierSave, known []string) error {
 		}
 		q.Choices = append(q.Choices, c)
 	}
-	q.Choices = append(q.Choices, Choice{Text: "It is a separate file, and all its edits count", Answer: answer(SameAsNone)})
+	q.Choices = append(q.Choices, Choice{Text: "It is a separate file, and all its edits count", Answer: im.sameAs(d, SameAsNone)})
 	return q
+}
+
+// sameAs returns the answer that names one more import, after those that the file is known to be a later save of.
+func (im *importer) sameAs(d *draft, id string) Answer {
+	return Answer{SameAs: strings.Join(append(d.earlier.ids(), id), ",")}
 }

@@ -1,10 +1,12 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"path/filepath"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -17,14 +19,14 @@ import (
 // An earlierSave is an import of which the file may be a later save.
 type earlierSave struct {
 	repo.Import
-	// before and after are its trees, in the table's present layout.
+	// record is set if this laptop imported it, and knows all its edits. Otherwise only its new rows are known.
+	record *origin.Record
+	// before and after differ by those edits, in the table's present layout.
 	before, after tree.Tree
-	// stays says that its record must stay beside that of the file, since it has edits that the file could not have made.
-	stays bool
 	overlap
 
 	// Once it is known to be one, previous is the one that was found before, if any, and rows is the file's base with
-	// the edits of them all. There are several only if the file was taken for another in between.
+	// the edits of them all.
 	previous *earlierSave
 	rows     tree.Tree
 }
@@ -41,68 +43,51 @@ func (s *earlierSave) all() iter.Seq[*earlierSave] {
 // ids returns the IDs of the saves, in the order in which they were found.
 func (s *earlierSave) ids() (ids []string) {
 	for save := range s.all() {
-		ids = slices.Insert(slices.DeleteFunc(ids, func(id string) bool { return id == save.ID }), 0, save.ID)
+		ids = slices.Insert(ids, 0, save.ID)
 	}
 	return ids
 }
 
-// hasUsedUp reports whether no more can be taken of an import. The rest of one that was narrowed may fit once another's
-// edits are in, so it gets a second turn.
-func (s *earlierSave) hasUsedUp(id string) bool {
-	turns := 0
+// own returns the record of the save that this laptop imported, or nil.
+func (s *earlierSave) own() *origin.Record {
 	for save := range s.all() {
-		if save.ID != id {
-			continue
-		}
-		turns++
-		if !save.stays || turns == 2 {
-			return true
+		if save.record != nil {
+			return save.record
 		}
 	}
-	return false
+	return nil
 }
 
-// narrowTo drops the edits that don't start from these rows, and reports whether any are left. The file may have been
-// taken for another version when it was imported, with the same result.
-func (s *earlierSave) narrowTo(ctx context.Context, l *table.Layout, rows tree.Tree) (_ bool, err error) {
-	narrowed := s.after.Edit()
+// lineage returns the IDs of the saves and of those that they continue, the latest first.
+func (s *earlierSave) lineage() []string {
+	const most = 256
+	ids := s.ids()
+	if own := s.own(); own != nil {
+		ids = append(ids, own.Earlier...)
+	}
+	return ids[:min(len(ids), most)]
+}
+
+// hasUnkeyed reports whether any of the saves added rows without a key.
+func (s *earlierSave) hasUnkeyed() bool {
+	return slices.ContainsFunc(slices.Collect(s.all()), func(save *earlierSave) bool { return save.Unkeyed })
+}
+
+// startsFrom reports whether some rows are as the save found them, wherever it edited. Its file may have been taken for
+// another version when it was imported, with the same result.
+func (s *earlierSave) startsFrom(l *table.Layout, rows tree.Tree) (bool, error) {
 	for change, err := range tree.Diff(s.before, s.after) {
 		before, after, row, decodeErr := decodeChange(l, change, rows)
-		if err := errors.Join(err, decodeErr); err != nil {
+		if err := errors.Join(err, decodeErr); err != nil || (row == nil) != (before == nil) {
 			return false, err
 		}
-		cells := change.Old
-		if (row == nil) == (before == nil) {
-			cells = change.New
-		}
-		if row != nil && before != nil && after != nil {
-			cells = editsFrom(l, row, before, after)
-		}
-		if cells == nil {
-			err = narrowed.Delete(change.Key)
-		} else {
-			err = narrowed.Put(change.Key, cells)
-		}
-		if err != nil {
-			return false, err
+		for i := range min(len(before), len(after)) {
+			if !before[i].Equal(after[i]) && !before[i].Equal(row[i]) {
+				return false, nil
+			}
 		}
 	}
-	whole := s.after.Root()
-	s.after, err = narrowed.Flush(ctx)
-	s.stays = s.after.Root() != whole
-	return s.after.Root() != s.before.Root(), err
-}
-
-// editsFrom returns the cells of after, with only those edits that start from what a row has. A count that was taken back
-// stays an edit, so that it clashes: see merge.KeepKnownValues.
-func editsFrom(l *table.Layout, row, before, after []value.Value) []byte {
-	for i := range after {
-		isTakenBack := l.Columns[i].Type.Kind == value.KindCounter && after[i].IsNull()
-		if !before[i].Equal(row[i]) && !isTakenBack {
-			after[i] = before[i]
-		}
-	}
-	return l.AppendCells(nil, after)
+	return true, nil
 }
 
 // isRepeatedIn reports whether some rows have all those edits of the import that the file still has.
@@ -162,11 +147,16 @@ func withChangedCells(l *table.Layout, change tree.Change, rows tree.Tree) ([]by
 	return l.AppendCells(nil, row), nil
 }
 
-func (s *earlierSave) describe() string {
-	what := "the import of " + s.Name
-	if s.Name == "" {
-		what = "the import of a file without a name"
+// name is what the file was called, if this laptop knows.
+func (s *earlierSave) name() string {
+	if s.record == nil || s.record.Path == "" {
+		return ""
 	}
+	return filepath.Base(s.record.Path)
+}
+
+func (s *earlierSave) describe() string {
+	what := "the import of " + cmp.Or(s.name(), "a file")
 	if s.Commit == nil {
 		return what + ", which is not committed yet"
 	}

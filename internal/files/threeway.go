@@ -140,33 +140,11 @@ func (g group) merge(ctx context.Context) (conflicts int64, err error) {
 	if err := g.checkEdits(ctx, theirs); err != nil || g.hasBadRows() {
 		return 0, err
 	}
-	for _, im := range g {
-		if from, err = im.markOverruledCounts(ctx, from); err != nil {
-			return 0, err
-		}
-	}
 	outcome, err := g[0].work.MergeData(ctx, commit, from, theirs, g[0].source(), g[0].who)
 	for i := 0; i < len(g) && err == nil; i++ {
 		err = g[i].describeMerge()
 	}
 	return int64(outcome.Conflicts), err
-}
-
-// markOverruledCounts returns a base with which the counts of the file and of its earlier saves clash, wherever nobody can
-// tell whether the table has them.
-func (im *importer) markOverruledCounts(ctx context.Context, base table.Snapshot) (table.Snapshot, error) {
-	d := im.laid
-	if im.base.record == nil || !d.layout.HasCounter() {
-		return base, nil
-	}
-	since, err := im.work.Repo.Graph.Load(im.base.record.Commit)
-	if err != nil {
-		return base, err
-	}
-	editsTo := func(rows tree.Tree) table.Delta {
-		return table.Delta{Tables: []table.TableDelta{{From: d.layout, To: d.layout, Rows: tree.Diff(im.base.rows, rows)}}}
-	}
-	return im.work.MarkOverruledImports(ctx, since, base, editsTo(d.base), editsTo(d.rows))
 }
 
 // describeMerge says in the result what the merge did to the table.

@@ -1,86 +1,121 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
-// An Import is a file's edits that are in effect.
+// An Import is one that the working set or its history records.
 type Import struct {
-	*history.FileEdits
-	// Commit is the latest one that brought them in, or nil if they are uncommitted.
+	history.Import
+	// Commit is nil if it is uncommitted.
 	Commit *history.Commit
+	// Undone says that a revert or a restore has taken it back since.
+	Undone bool
 }
 
-// Imports returns the files' edits that are in effect in one table of the working set, oldest first. Those that were
-// undone by a revert or a restore are not. It reads only the history that since lacks, or all of it if since is nil.
-func (w *Work) Imports(l *table.Layout, since *history.Commit) ([]Import, error) {
-	commits, err := w.commitsSince(since)
-	if err != nil {
-		return nil, err
-	}
-	sum := history.Acts{}
-	latest := map[history.Act]int{}
-	commits = append(commits, nil)
-	for i, c := range commits {
-		fields := w.Facts
-		if c != nil {
-			fields = c.Fields
-		}
-		acts, err := fields.Tagged(history.TagFileAct).Acts()
-		if err != nil {
-			return nil, err
-		}
-		sum.AddAll(acts, 1)
-		for act, d := range acts {
-			if d.Times > 0 {
-				latest[act] = i
-			}
-		}
-	}
-	standing := sum.Sorted()
-	slices.SortStableFunc(standing, func(a, b history.Act) int { return cmp.Compare(latest[a], latest[b]) })
-	var imports []Import
-	for _, act := range standing {
-		found := sum.Table(act).In(w.Data.Catalog)
-		if sum[act].Times > 0 && found != nil && found.ID == l.ID {
-			imports = append(imports, Import{sum[act].File, commits[latest[act]]})
-		}
-	}
-	return imports, nil
-}
-
-func (w *Work) commitsSince(since *history.Commit) ([]*history.Commit, error) {
+// Imports returns the imports into any table, oldest first. It reads only the history that since lacks, or all of it if
+// since is nil.
+func (w *Work) Imports(since *history.Commit) ([]Import, error) {
 	known := w.Repo.Graph.Ancestry()
 	if since != nil {
 		known.Add(since)
 	}
-	return known.Missing(w.Head)
-}
-
-// MarkOverruledImports returns the base for MergeData, such that a file's edits clash in each count for which Imports may
-// be wrong, because somebody has settled it by hand. The file began at since.
-func (w *Work) MarkOverruledImports(ctx context.Context, since *history.Commit, base table.Snapshot, edits ...table.Delta) (table.Snapshot, error) {
-	commits, err := w.commitsSince(since)
+	commits, err := known.Missing(w.Head)
 	if err != nil {
-		return base, err
+		return nil, err
 	}
-	return merge.MarkOverruledImports(ctx, w.Repo.Graph, base, commits, w.Facts, edits...)
+	var all []Import
+	seen, undone := map[string]bool{}, map[string]bool{}
+	for _, c := range append(commits, nil) {
+		fields := w.Facts
+		if c != nil {
+			fields = c.Fields
+		}
+		imports, err := fields.Imports()
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range imports {
+			if !seen[string(i.Table)+i.ID] { // the commit that writes held rows again repeats their records
+				all = append(all, Import{Import: i, Commit: c})
+			}
+			seen[string(i.Table)+i.ID] = true
+		}
+		for _, f := range fields.Tagged(history.TagImportUndone) {
+			undone[string(f.Bytes)] = true
+		}
+	}
+	for at := range all {
+		all[at].Undone = undone[all[at].ID]
+	}
+	return all, nil
 }
 
-// RecordImport notes that the working set has taken a file's edits. If those include the edits of earlier saves of
-// the file, which it had taken before, it must be given these too.
-func (w *Work) RecordImport(edits *history.FileEdits, earlier ...*history.FileEdits) (err error) {
-	acts := history.Acts{}
-	acts.Add(edits.Act(), history.Doing{Times: 1, File: edits})
-	for _, old := range earlier {
-		acts.Add(old.Act(), history.Doing{Times: -1, File: old})
+// ImportsInto is Imports for one table of the working set. That may have been made again since, under the same name.
+func (w *Work) ImportsInto(l *table.Layout, since *history.Commit) ([]Import, error) {
+	imports, err := w.Imports(since)
+	return slices.DeleteFunc(imports, func(i Import) bool {
+		if i.Table == l.ID || i.Commit == nil || err != nil {
+			return i.Table != l.ID
+		}
+		var catalog *table.Catalog
+		if catalog, err = w.Repo.Graph.Catalog(i.Commit); err != nil {
+			return true
+		}
+		then := catalog.Table(l.Name)
+		return then == nil || then.ID != i.Table
+	}), err
+}
+
+// ChangesBeside returns, in the layout l, all that was changed in an import's table by the commit that holds it, or else by
+// the working set. Reading them gives an error that wraps table.ErrRekey if they don't fit its key.
+func (w *Work) ChangesBeside(ctx context.Context, i Import, l *table.Layout) (tree.Changes, error) {
+	delta, err := w.deltaOf(ctx, i.Commit)
+	for _, t := range delta.Tables {
+		if t.To != nil && t.To.ID == i.Table {
+			converter := table.NewConverter(t.To, l)
+			converter.Lenient = true
+			return rowops.ConvertChanges(converter, t.Rows), nil
+		}
 	}
-	w.Facts, err = w.Facts.WithActs(acts)
-	return err
+	return func(func(tree.Change, error) bool) {}, err
+}
+
+// deltaOf returns what a commit changed, or with nil what is uncommitted.
+func (w *Work) deltaOf(ctx context.Context, c *history.Commit) (table.Delta, error) {
+	if c != nil {
+		return w.Repo.Graph.OwnDelta(ctx, c)
+	}
+	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return table.Delta{}, err
+	}
+	return table.Diff(ctx, committed, w.Data)
+}
+
+// takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
+// can be imported again. If tables are named, it is only about those.
+func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
+	commits, err := w.Repo.Graph.Ancestry(to).Missing(from)
+	if err != nil {
+		return err
+	}
+	for _, c := range commits {
+		imports, err := c.Fields.Imports()
+		if err != nil {
+			return err
+		}
+		for _, i := range imports {
+			if len(tables) == 0 || slices.Contains(tables, i.Table) {
+				w.Facts = w.Facts.With(i.Undone())
+			}
+		}
+	}
+	return nil
 }

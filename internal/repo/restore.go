@@ -34,7 +34,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 			return err
 		}
 		w.Facts, err = history.Fields{}.WithActs(acts)
-		return err
+		return errors.Join(err, w.takeBackImports(w.Head, c))
 	}
 	tables, replaced, err := restored(w.Data, from, names)
 	if err != nil {
@@ -53,7 +53,14 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if w.Data, err = merge.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
 		return err
 	}
-	return w.restoreFacts(replaced, acts)
+	if err := w.restoreFacts(replaced, acts); err != nil {
+		return err
+	}
+	var ids []table.ID
+	for _, ref := range replaced {
+		ids = append(ids, ref.ID)
+	}
+	return w.takeBackImports(w.Head, c, ids...)
 }
 
 // restoreFacts drops the facts about tables that were restored, and records that these acts were done in them instead.

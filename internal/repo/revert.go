@@ -45,6 +45,9 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 		return MergeOutcome{Kind: UpToDate}, w.refuseUndone(c, parent)
 	}
 	outcome, err := w.adopt(ctx, result)
+	if err == nil {
+		err = w.takeBackImports(c, parent)
+	}
 	if err != nil || outcome.Kind == Conflicted {
 		return outcome, err
 	}

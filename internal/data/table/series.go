@@ -2,7 +2,6 @@ package table
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -39,12 +38,12 @@ func (s Series) AppendHiddenKey(dst []byte, n int64) []byte {
 	return value.AppendKey(dst, value.Blob(key[:]))
 }
 
-// HiddenKeyBeside returns another hidden key for a row that now has these cells. It sorts where the old one did, and
-// is the same on every laptop.
-func HiddenKeyBeside(key, cells []byte) []byte {
+// HiddenKeyBeside returns a new hidden key that sorts where an old one did.
+func HiddenKeyBeside(key []byte) []byte {
 	const size = 16
 	var scratch []byte
 	old := value.DecodeKey(key, value.ClassBlob, &scratch).Bytes()
-	sum := sha256.Sum256(slices.Concat(key, cells))
-	return value.AppendKey(nil, value.Blob(slices.Concat(old[:min(len(old), size)], sum[:size])))
+	var random [size]byte
+	rand.Read(random[:])
+	return value.AppendKey(nil, value.Blob(slices.Concat(old[:min(len(old), size)], random[:])))
 }

@@ -251,7 +251,8 @@ func (s *search) examineEarlierCell(st *step, e edit, i int, base, cell value.Va
 	}
 }
 
-// examineLater is for a step that the base lacks. If the file began after it, the import would count it twice.
+// examineLater is for a step that the base lacks. If the file began after it, the import would take it for an edit.
+// A cell that both changed is not at stake, since it becomes a conflict row.
 func (s *search) examineLater(st *step, e edit, base, row []value.Value) {
 	switch {
 	case row == nil && base == nil && e.old == nil:
@@ -281,13 +282,8 @@ func (s *search) examineLaterCell(st *step, e edit, i int, base, cell value.Valu
 	case cell.Equal(base):
 		st.witness = true
 		st.keptCell = true
-	default:
-		if s.file.Shows(e.new[i], cell, i) {
-			setOnce(&st.sign, "%s, which is also the result of a change", s.nameCell(e, i, cell))
-		}
-		if s.isCounter(i) { // any other cell becomes a conflict row
-			setOnce(&st.stake, "%s, which may or may not include a change", s.nameCell(e, i, cell))
-		}
+	case s.file.Shows(e.new[i], cell, i):
+		setOnce(&st.sign, "%s, which is also the result of a change", s.nameCell(e, i, cell))
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *search) describe(ctx context.Context, doubted []doubtedStep, records Re
 func (s *search) likelyExports(doubted []doubtedStep, records Records) Records {
 	var likely Records
 	add := func(r *Record) {
-		if r != nil && r.Imported && r.Format1 == nil {
+		if r != nil && r.Imported {
 			r = cmp.Or(records.Export(r.Export), r)
 		}
 		if r != nil && !r.Overwrote && len(likely) < mostCandidates && !slices.ContainsFunc(likely, func(other *Record) bool { return other.Rows == r.Rows && other.Path == r.Path }) {

@@ -61,13 +61,8 @@ func (s *search) isRival(st *step) (bool, error) {
 	if !st.rival || !st.later || st.commit == nil || len(s.file.Saves) == 0 {
 		return st.rival, nil
 	}
-	acts, err := st.commit.Fields.Tagged(history.TagFileAct).Acts()
-	for _, act := range acts {
-		if slices.Contains(s.file.Saves, act.File.ID) {
-			return false, nil
-		}
-	}
-	return true, err
+	imports, err := st.commit.Fields.Imports()
+	return !slices.ContainsFunc(imports, func(i history.Import) bool { return slices.Contains(s.file.Saves, i.ID) }), err
 }
 
 func (d doubtedStep) rank() int {

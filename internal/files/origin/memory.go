@@ -17,11 +17,13 @@ import (
 const (
 	// NoteName is the name of the note in which a database keeps its records.
 	NoteName   = "exports"
-	noteFormat = 2
+	noteFormat = 3
 	// mostRecords is how many files a database remembers.
 	mostRecords = 1000
 	// mostHeld is how many of the imported ones keep their rows from cleanup.
 	mostHeld = 8
+	// mostSaves is how many saves of one file are remembered besides the last, which may be thrown away.
+	mostSaves = 16
 )
 
 // Records are in the order in which they were made.
@@ -90,15 +92,21 @@ func (records Records) AtPath(path string) Records {
 	return slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return !samePath(r.Path, path) })
 }
 
-// Remember adds the record, in place of what it makes needless: an earlier import of the same file.
+// Remember adds the record, in place of what it makes needless among the earlier imports of the same file.
 func (r *Record) Remember(notes *repo.Metadata) error {
 	records, err := Recall(notes)
 	if err != nil {
 		return err
 	}
 	records = slices.DeleteFunc(records, func(old *Record) bool {
-		isSameFile := old.Edits == "" || old.Edits == r.Edits || slices.Contains(r.Earlier, old.Edits)
-		return r.Imported && old.Imported && isSameFile && old.Table == r.Table && samePath(old.Path, r.Path)
+		if !r.Imported || !old.Imported || old.Table != r.Table || old.Path != r.Path && !samePath(old.Path, r.Path) {
+			return false
+		}
+		age := slices.Index(r.Earlier, old.Edits)
+		if age >= 0 {
+			old.Held, old.HeldIn = chunk.Hash{}, chunk.Hash{}
+		}
+		return old.Edits == "" || old.Edits == r.Edits || age >= mostSaves
 	})
 	return append(records, r).save(notes)
 }
@@ -123,11 +131,13 @@ func (records Records) save(notes *repo.Metadata) error {
 		if !r.HeldIn.IsZero() {
 			held++
 		}
-		if held > mostHeld {
-			r.Held = chunk.Hash{}
-			r.HeldIn = chunk.Hash{}
+		if held > mostHeld && r.IsWhole {
+			r.Before, r.After, r.EditedIn = chunk.Hash{}, chunk.Hash{}, chunk.Hash{}
 		}
-		keep = append(keep, r.Catalog, r.Commit, r.Held, r.HeldIn)
+		if held > mostHeld {
+			r.Held, r.HeldIn = chunk.Hash{}, chunk.Hash{}
+		}
+		keep = append(keep, r.Catalog, r.Commit, r.Held, r.HeldIn, r.Before, r.After, r.EditedIn)
 		if !r.Committed {
 			keep = append(keep, r.Rows)
 		}
@@ -135,9 +145,6 @@ func (records Records) save(notes *repo.Metadata) error {
 			if !part.Committed {
 				keep = append(keep, part.Rows)
 			}
-		}
-		if r.Format1 != nil {
-			keep = append(keep, r.Format1.chunks()...)
 		}
 	}
 	return notes.Remember(NoteName, note{noteFormat, records}, keep...)
@@ -176,12 +183,12 @@ func samePath(a, b string) bool {
 }
 
 // isInEffect reports whether the working set has the edits of an import, or of a later save of its file.
-func (records Records) isInEffect(r *Record, w *repo.Work, l *table.Layout) (bool, error) {
+func (records Records) isInEffect(r *Record, w *repo.Work) (bool, error) {
 	for _, save := range records {
 		if save != r && !slices.Contains(save.Earlier, r.Edits) {
 			continue
 		}
-		if inEffect, err := save.IsInEffect(w, l); inEffect || err != nil {
+		if inEffect, err := save.IsInEffect(w); inEffect || err != nil {
 			return inEffect, err
 		}
 	}

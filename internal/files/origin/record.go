@@ -25,7 +25,7 @@ import (
 // Prefix starts the name of a Record that is no revision.
 const Prefix = "export:"
 
-// A Record says which rows a file began as. One is kept for each export, and for the last import from each path.
+// A Record says which rows a file began as. One is kept for each export, and for each import.
 type Record struct {
 	ID string `json:"id"`
 	// Export is the ID of the export that the file began as, if that is known.
@@ -44,20 +44,32 @@ type Record struct {
 	Committed bool       `json:"committed,omitempty"`
 	// Parts are set, in place of Table and Rows, for an export that drew on every table.
 	Parts []Part `json:"parts,omitempty"`
-	// Imported marks the record of an import, and Edits is the ID of the history.FileEdits that it brought, if any.
-	// Overwrote says that the file was not merged, so that Rows say nothing.
-	Imported  bool   `json:"imported,omitempty"`
-	Edits     string `json:"edits,omitempty"`
-	Overwrote bool   `json:"overwrote,omitempty"`
-	// Earlier has the IDs of the file's last few saves before that, which count again if the last is thrown away.
-	Earlier []string `json:"earlier,omitempty"`
+	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
+	Imported  bool `json:"imported,omitempty"`
+	Overwrote bool `json:"overwrote,omitempty"`
+	Save
 	// Held are the rows that the file stood for when it was imported, in the layout of HeldIn.
 	Held   chunk.Hash `json:"held,omitzero"`
 	HeldIn chunk.Hash `json:"held_in,omitzero"`
 	// Format1 is set in the record of an import in format 1. Rows are then those that the file stood for.
-	Format1 *format1Import `json:"import,omitempty"`
+	Format1 *struct{} `json:"import,omitempty"`
 
 	Layout *table.Layout `json:"-"`
+}
+
+// A Save is what an import brought. It stays on this laptop.
+type Save struct {
+	// Edits is the ID of its history.Import, and Earlier has those of the imports that it continues, the latest first.
+	Edits   string   `json:"edits,omitempty"`
+	Earlier []string `json:"earlier,omitempty"`
+	// Before and After are trees that differ by all the file's edits so far, in the layout of EditedIn. That is zero if
+	// they are not kept. IsWhole says that they are whole versions of the table, and Unkeyed that some of the new rows got
+	// their keys from an import.
+	Before   chunk.Hash `json:"before,omitzero"`
+	After    chunk.Hash `json:"after,omitzero"`
+	EditedIn chunk.Hash `json:"edited_in,omitzero"`
+	IsWhole  bool       `json:"is_whole,omitempty"`
+	Unkeyed  bool       `json:"unkeyed,omitempty"`
 }
 
 // NewID returns a short name that no other laptop will make.
@@ -176,39 +188,30 @@ func (r *Record) Load(ctx context.Context, w *repo.Work, now table.Table) (tree.
 			return tree.Tree{}, err
 		}
 	}
-	rows, err := r.carry(ctx, w, r.Rows, now.Layout)
-	if err != nil || r.Format1 == nil {
-		return rows, err
-	}
-	return r.keptOfFormat1(ctx, w, now, rows)
+	return env.Carry(ctx, table.Table{Layout: r.Layout, Rows: env.Trees.Open(r.Rows)}, now.Layout)
 }
 
-// IsInEffect reports whether the working set has the edits that an import brought to a table.
-func (r *Record) IsInEffect(w *repo.Work, l *table.Layout) (bool, error) {
+// IsInEffect reports whether the working set has the edits that an import brought.
+func (r *Record) IsInEffect(w *repo.Work) (bool, error) {
 	since, err := w.Repo.Graph.Load(r.Commit)
 	if err != nil {
 		return false, err
 	}
-	imports, err := w.Imports(l, since)
-	return r.Edits == "" || slices.ContainsFunc(imports, func(i repo.Import) bool { return i.ID == r.Edits }), err
+	imports, err := w.Imports(since)
+	return r.Edits == "" || slices.ContainsFunc(imports, func(i repo.Import) bool { return i.ID == r.Edits && !i.Undone }), err
 }
 
-// loadHeld returns the rows that an imported file stood for, in the layout that the table has now.
-func (r *Record) loadHeld(ctx context.Context, w *repo.Work, now table.Table) (tree.Tree, error) {
+// LoadIn returns rows that were written under some catalog, in the layout that the table has now. The error wraps
+// table.ErrRekey if they don't fit its key.
+func LoadIn(ctx context.Context, w *repo.Work, catalog, rows chunk.Hash, now *table.Layout) (tree.Tree, error) {
 	env := w.Repo.Env
-	catalog, err := env.LoadCatalog(r.HeldIn)
+	tables, err := env.LoadCatalog(catalog)
 	if err != nil {
 		return tree.Tree{}, err
 	}
-	then := counterpart(catalog, w, now.Layout)
+	then := counterpart(tables, w, now)
 	if then == nil {
 		return tree.Tree{}, table.ErrRekey
 	}
-	return env.Carry(ctx, table.Table{Layout: then, Rows: env.Trees.Open(r.Held)}, now.Layout)
-}
-
-// carry returns one of the record's trees in another layout.
-func (r *Record) carry(ctx context.Context, w *repo.Work, root chunk.Hash, to *table.Layout) (tree.Tree, error) {
-	env := w.Repo.Env
-	return env.Carry(ctx, table.Table{Layout: r.Layout, Rows: env.Trees.Open(root)}, to)
+	return env.Carry(ctx, table.Table{Layout: then, Rows: env.Trees.Open(rows)}, now)
 }

@@ -71,7 +71,7 @@ func newTimeline(ctx context.Context, w *repo.Work, now table.Table, base *Recor
 	if err := t.addImports(ctx, records); err != nil {
 		return nil, err
 	}
-	if base != nil && !base.Committed && base.Format1 == nil {
+	if base != nil && !base.Committed {
 		if err := t.addUncommitted(ctx, t.baseCommit, baseRows, false); err != nil {
 			return nil, err
 		}
@@ -138,14 +138,14 @@ func (t *timeline) addImports(ctx context.Context, records Records) error {
 		if r.HeldIn.IsZero() || !r.Overwrote && (r.Rows == t.baseRows.Root() || t.base != nil && r.Rows == t.base.Rows) {
 			continue
 		}
-		inEffect, err := records.isInEffect(r, t.work, t.now.Layout)
+		inEffect, err := records.isInEffect(r, t.work)
 		if err != nil {
 			return err
 		}
 		if r.Overwrote && !inEffect && t.base == nil {
 			continue
 		}
-		rows, err := r.loadHeld(ctx, t.work, t.now)
+		rows, err := LoadIn(ctx, t.work, r.HeldIn, r.Held, t.now.Layout)
 		if errors.Is(err, table.ErrRekey) {
 			continue
 		}

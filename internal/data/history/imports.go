@@ -1,0 +1,102 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/wire"
+)
+
+// The tags of the fields about files.
+const (
+	TagImport       Tag = 17 // a file was imported into a table
+	TagImportUndone Tag = 18 // a revert or a restore took an import back
+)
+
+// MostSampled is how many rows an Import's Sample names.
+const MostSampled = 16
+
+// An Import says that a commit holds the edits of a file to one table. It has nothing that was worked out from the file's
+// values, which may have been corrected or dropped before the commit. What the file brought is read from the commit's diff.
+type Import struct {
+	Table table.ID
+	// ID is random. Export is the random name of the export that the file began as, if that is known.
+	ID, Export string
+	// IsCopy says that the file began as some version of the table, or may have.
+	IsCopy bool
+	// Unkeyed says that it added rows whose keys were made up. Sample has the first of those keys, in order, unless
+	// a part of them came from the file.
+	Unkeyed bool
+	Sample  [][]byte
+}
+
+// Samples reports whether a row that the import's commit adds is among those that stand for the file.
+func (i Import) Samples(key []byte) bool {
+	_, found := slices.BinarySearchFunc(i.Sample, key, bytes.Compare)
+	return found || len(i.Sample) == 0
+}
+
+// MayShareExport reports whether two files may have begun as one export.
+func (i Import) MayShareExport(other Import) bool {
+	return i.IsCopy && other.IsCopy && (i.Export == other.Export || i.Export == "" || other.Export == "")
+}
+
+// Field returns the field that records the import.
+func (i Import) Field() Field {
+	var w wire.Writer
+	w.Text(i.ID)
+	w.Text(i.Export)
+	w.Bool(i.IsCopy)
+	w.Bool(i.Unkeyed)
+	for _, key := range i.Sample {
+		w.Text(string(key))
+	}
+	return Field{Tag: TagImport, Table: i.Table, Bytes: w}
+}
+
+// Undone returns the field that records that the import was taken back.
+func (i Import) Undone() Field {
+	return Field{Tag: TagImportUndone, Table: i.Table, Bytes: []byte(i.ID)}
+}
+
+// Imports returns the imports that the fields record, in order.
+func (fields Fields) Imports() (imports []Import, err error) {
+	for _, f := range fields {
+		switch f.Tag {
+		case TagImport:
+			imports, err = appendImport(imports, f)
+		case TagFileAct:
+			imports, err = appendImportOfFormat2(imports, f)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return imports, nil
+}
+
+func appendImport(imports []Import, f Field) ([]Import, error) {
+	r := wire.NewReader(f.Bytes)
+	i := Import{Table: f.Table, ID: r.Text(), Export: r.Text(), IsCopy: r.Bool(), Unkeyed: r.Bool()}
+	for r.More() {
+		i.Sample = append(i.Sample, r.Raw(r.Count()))
+	}
+	return append(imports, i), r.End("the record of an import")
+}
+
+// appendImportOfFormat2 passes over the record of an import that was undone.
+func appendImportOfFormat2(imports []Import, f Field) ([]Import, error) {
+	r := wire.NewReader(f.Bytes)
+	times := r.Int()
+	i := Import{Table: f.Table, ID: r.Text(), Export: r.Text()}
+	version := r.Text()
+	i.IsCopy = i.Export != "" || version == "?"
+	r.Text() // the file's name
+	i.Unkeyed = r.Bool()
+	r.Text() // the table's definition
+	if times > 0 {
+		imports = append(imports, i)
+	}
+	return imports, r.End("the record of an import")
+}
