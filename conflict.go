@@ -46,6 +46,11 @@ type Conflict struct {
 	Absent [3]bool
 	// Revised says that an earlier decision has caused it, or changed our side of it. It is not set for Pick either.
 	Revised bool
+	// CanAdd says that it is over a count which the answer "add" would make Sum. For any other clash over a count,
+	// WhyNotAdd gives the reason. These are not set for Pick either.
+	CanAdd    bool
+	Sum       Value
+	WhyNotAdd string
 
 	OurAuthor, TheirAuthor string
 }
@@ -66,12 +71,17 @@ const (
 
 func conflictOf(row conflict.Row) *Conflict {
 	text := func(i int) string { return Value(row.Values[i]).Text() }
-	return &Conflict{
+	c := &Conflict{
 		ID: row.ID, Source: text(atSource), Table: text(atTable), Column: text(atColumn), Kind: text(atKind),
 		RowKey: text(atRowKey), Key: publicValues(nil, row.Key),
 		Sides: sidesOf(row.Values[atBase:]), Absent: row.Absent, Revised: row.Revised,
 		OurAuthor: text(atOurAuthor), TheirAuthor: text(atTheirAuthor),
+		CanAdd: row.Adding == record.CanAdd, Sum: Value(row.Sum),
 	}
+	if row.Adding != record.NoCount {
+		c.WhyNotAdd = row.Adding.WhyNot()
+	}
+	return c
 }
 
 func sidesOf(values []value.Value) [3]Value {

@@ -60,6 +60,39 @@ func (e *Editor) Update(ctx context.Context, table string, id RowID, cells map[i
 	})
 }
 
+// Add adds an amount, which may be negative, to a COUNTER in one row, as SET n = coalesce(n, 0) + amount does. Unlike
+// a value from Update, it merges with what others have added.
+func (e *Editor) Add(ctx context.Context, table string, id RowID, column int, amount int64) error {
+	old, err := e.stored(table, id)
+	if err != nil {
+		return err
+	}
+	l := e.work.Data.Catalog.Table(table)
+	if column < 0 || column >= len(l.Columns) || l.Columns[column].Type.Kind != value.KindCounter {
+		return fmt.Errorf("%s has no COUNTER at position %d", l.Name, column)
+	}
+	row := l.NewRow()
+	if err := row.Reset(old.Key, old.Cells); err != nil {
+		return err
+	}
+	was := row.Column(column)
+	sum := was.Int() + amount
+	if sum < was.Int() != (amount < 0) {
+		return fmt.Errorf("%s.%s can't hold %d + %d", l.Name, l.Columns[column].Name, was.Int(), amount)
+	}
+	added := Editor{db: e.db, work: new(*e.work)}
+	if id, err = added.Update(ctx, table, id, map[int]Value{column: Value(value.Int(sum))}); err != nil {
+		return err
+	}
+	if !was.IsNull() {
+		if err := added.work.NoteAddition(ctx, l, column, id, amount); err != nil {
+			return err
+		}
+	}
+	*e.work = *added.work
+	return nil
+}
+
 // Delete deletes one row, with all that goes along through foreign keys.
 func (e *Editor) Delete(ctx context.Context, table string, id RowID) error {
 	old, err := e.stored(table, id)

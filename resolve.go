@@ -14,6 +14,7 @@ import (
 // ResolveOptions say which conflict rows to settle, and how.
 type ResolveOptions struct {
 	// Take is "ours", "theirs" or "base". "both" keeps two rows that were taken for one, and passes over other conflicts.
+	// "add" adds up both sides' changes to a count, and leaves open the conflicts that lack CanAdd.
 	Take string
 	// Value, if Take is empty, gives the value for each picked cell. A conflict that is not about one cell is then an error.
 	Value func(Column) (Value, error)
@@ -36,6 +37,18 @@ type ResolveResult struct {
 	// Deleted and Revived name the rows that went from their tables, and those that came back.
 	Deleted []RowName `json:"deleted"`
 	Revived []RowName `json:"revived"`
+	// NotAdded says why "add" left conflict rows open.
+	NotAdded []NotAdded `json:"not_added,omitempty"`
+}
+
+// NotAdded counts the conflict rows that the answer "add" left open for one reason.
+type NotAdded struct {
+	Reason string `json:"reason"`
+	Rows   int    `json:"conflicts"`
+}
+
+func notAddedOf(left []conflict.NotAdded) []NotAdded {
+	return convertAll(left, func(n conflict.NotAdded) NotAdded { return NotAdded(n) })
 }
 
 // A RowName tells people which row is meant.
@@ -67,7 +80,10 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 	if err != nil {
 		return ResolveResult{}, err
 	}
-	return ResolveResult{Settled: done.Settled, Remaining: done.Remaining, Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived)}, nil
+	return ResolveResult{
+		Settled: done.Settled, Remaining: done.Remaining,
+		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
+	}, nil
 }
 
 // TakeBackDecision puts the open merge and the tables back as they were before the last call or script that settled

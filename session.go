@@ -27,6 +27,8 @@ type ScriptResult struct {
 	// Deleted and Revived name the rows that went and came back because it settled conflict rows.
 	Deleted []RowName `json:"deleted,omitempty"`
 	Revived []RowName `json:"revived,omitempty"`
+	// NotAdded says why take = 'add' left conflict rows open.
+	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
 
 // Session returns a new session, which costs nothing until it is used. The caller closes it.
@@ -38,7 +40,7 @@ func (db *DB) Session(o SessionOptions) *Session {
 // not use the session. The arguments, which [ValueOf] must accept, go to the parameters in turn.
 func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error, args ...any) (ScriptResult, error) {
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
-	return ScriptResult{Changed: done.Changed, Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived)}, err
+	return ScriptResult{Changed: done.Changed, Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded)}, err
 }
 
 // InTransaction reports whether a transaction is open.

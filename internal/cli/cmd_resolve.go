@@ -16,10 +16,11 @@ const fatesShown = 20
 func (a *app) resolveCommand() *cobra.Command {
 	var o tabletrail.ResolveOptions
 	cmd := &cobra.Command{
-		Use:   "resolve --ours|--theirs|--base|--both [--table T] [--where SQL] [--dry-run]",
+		Use:   "resolve --ours|--theirs|--base|--both|--add [--table T] [--where SQL] [--dry-run]",
 		Short: "Settle conflict rows in bulk by taking a side",
 		Long: "Settle conflict rows in bulk, by putting what each involves as one side has it. Commit afterwards.\n" +
 			"It names the rows that it deletes or brings back.\n" +
+			"--add adds up both sides' changes to a COUNTER. It leaves open the rows where that could count something twice.\n" +
 			"To give a cell a value of your own, run UPDATE trail_conflicts SET value = ... with the sql command.",
 		Example: `  tabletrail resolve --theirs --table samples --where "their_author LIKE '%lab%'"
   tabletrail resolve --ours --dry-run`,
@@ -35,7 +36,8 @@ func (a *app) resolveCommand() *cobra.Command {
 				a.tell("Commit to finish the merge.")
 			}
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
-			return a.report(result, "%s", strings.Join(append(fateLines(result.Deleted, result.Revived), counts), "\n"))
+			lines := append(fateLines(result.Deleted, result.Revived), notAddedLines(result.NotAdded)...)
+			return a.report(result, "%s", strings.Join(append(lines, counts), "\n"))
 		}),
 	}
 	takes := map[string]*bool{
@@ -43,6 +45,7 @@ func (a *app) resolveCommand() *cobra.Command {
 		"theirs": cmd.Flags().Bool("theirs", false, "take the side that is being merged in"),
 		"base":   cmd.Flags().Bool("base", false, "go back to what both sides started from"),
 		"both":   cmd.Flags().Bool("both", false, "keep both rows, where two rows were only taken for one"),
+		"add":    cmd.Flags().Bool("add", false, "add up both sides' changes to a count"),
 	}
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only say what it would do")
 	addFilterFlags(cmd, &o.Filter)
@@ -54,7 +57,7 @@ func (a *app) resolveCommand() *cobra.Command {
 				given++
 			}
 		}
-		return usageIf(given != 1, "say which side to take: one of --ours, --theirs, --base and --both")
+		return usageIf(given != 1, "say which side to take: one of --ours, --theirs, --base, --both and --add")
 	}
 	return cmd
 }
@@ -75,6 +78,14 @@ func rowLines(verb string, rows []tabletrail.RowName) (lines []string) {
 	}
 	if len(rows) > fatesShown {
 		lines = append(lines, fmt.Sprintf("%s: %d more rows, which --json names", verb, len(rows)-fatesShown))
+	}
+	return lines
+}
+
+// notAddedLines says why the answer add left conflict rows open.
+func notAddedLines(left []tabletrail.NotAdded) (lines []string) {
+	for _, n := range left {
+		lines = append(lines, fmt.Sprintf("conflict rows not added up: %d, because %s", n.Rows, n.Reason))
 	}
 	return lines
 }

@@ -119,6 +119,7 @@ func (a *app) printScript(ctx context.Context, session *tabletrail.Session, scri
 	}
 	err = printer.End()
 	a.tellAll(fateLines(result.Deleted, result.Revived))
+	a.tellAll(notAddedLines(result.NotAdded))
 	a.tellNotes(printer.Notes(asFlag))
 	return result, err
 }

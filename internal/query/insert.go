@@ -107,6 +107,7 @@ func (m *modification) compileUpsert(u syntax.Upsert) (c upsertClause, err error
 	}
 	if u.Set != nil {
 		if c.set, err = newSetter(u.Set, t.Position); err == nil {
+			c.set.added = m.addedColumns(u.Set)
 			c.query, err = m.prepareForRow(m.UpsertQuery(u, t.Layout))
 		}
 	}
@@ -147,7 +148,7 @@ func (m *modification) upsert(clause upsertClause, key []byte) (written write.Ro
 		return written, err
 	}
 	err = m.evaluate(clause.query, old, func() (err error) {
-		written, err = m.table.Update(old, clause.set.columns, clause.set.read(clause.query, 0), write.Abort)
+		written, err = m.update(old, clause.set, clause.set.read(clause.query, 0), write.Abort)
 		return err
 	})
 	return written, err

@@ -24,7 +24,10 @@ type modification struct {
 	engine *engine
 	params []value.Value
 	table  *write.Table
-	row    *table.Row
+	// next is the state that it writes.
+	next *State
+	// row and oldRow are room to decode rows in.
+	row, oldRow *table.Row
 
 	// copying is set if the statement fills a table from another.
 	copying *copying
@@ -85,12 +88,9 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	}
 	defer e.release()
 	next := s.txn.state.clone()
-	m := &modification{Statement: statement, engine: e, params: params, returned: &Rows{}}
+	m := &modification{Statement: statement, engine: e, params: params, next: next, returned: &Rows{}}
 	w := write.New(ctx, next.Editor, s.rules())
 	if err := m.run(next, w); err != nil {
-		return nil, err
-	}
-	if err := m.noteDerived(ctx, s.txn.state, next); err != nil {
 		return nil, err
 	}
 	if err := s.advance(ctx, next, w); err != nil {
@@ -120,6 +120,7 @@ func (m *modification) run(next *State, w *write.Writer) (err error) {
 		return err
 	}
 	m.row = m.table.NewRow()
+	m.oldRow = m.table.NewRow()
 	if m.Returns() {
 		if m.returning, err = m.prepareForRow(m.ReturningQuery(m.table.Columns), ""); err != nil {
 			return err
@@ -178,6 +179,7 @@ type setter struct {
 	set     []syntax.Assignment
 	places  []int // for each name in set, its place in columns
 	columns []int
+	added   []int // those of columns that are counts, and are added to
 	values  []value.Value
 	packed  []value.Value
 	scratch []byte
@@ -258,6 +260,7 @@ func (m *modification) change() error {
 		}
 		return err
 	}
+	set.added = m.addedColumns(m.Set)
 	isolated := m.table.Isolated(m.Mode)
 	each := m.relayTargets
 	if m.returning != nil {
@@ -272,7 +275,7 @@ func (m *modification) change() error {
 		if m.Verb == syntax.Delete {
 			return m.wrote(row, m.table.Delete(row))
 		}
-		return m.wrote(m.table.Update(row, set.columns, values, m.Mode))
+		return m.wrote(m.update(row, set, values, m.Mode))
 	})
 }
 

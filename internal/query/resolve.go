@@ -48,7 +48,7 @@ func (f ConflictFilter) SQL(w *repo.Work) (from, where string, err error) {
 
 // A Resolution says which conflict rows to settle, and how.
 type Resolution struct {
-	// Take names a side, or is merge.TakeBoth, which passes over the rows that it is no answer to.
+	// Take names a side, or is conflict.TakeBoth or TakeAdd, which pass over the rows that they are no answer to.
 	// If it is empty, Value gives each row's value.
 	Take  string
 	Value func(*table.Catalog, conflict.Row) (value.Value, error)
@@ -98,6 +98,10 @@ func (s *Session) Resolve(ctx context.Context, r Resolution) (result Resolved, e
 		return Resolved{}, err
 	}
 	result.Deleted = append(result.Deleted, s.txn.state.Part(mergePartName).(*mergePart).dropped...)
+	result.NotAdded = s.txn.state.fates().NotAdded
+	for _, left := range result.NotAdded {
+		result.Settled -= left.Rows
+	}
 	if r.Confirm != nil {
 		if after.Merge, err = open.Save(ctx); err != nil {
 			return Resolved{}, err
@@ -140,7 +144,8 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 		}
 		state := fmt.Sprintf("%s %d %x", data.Hash(), open.Count(), asked.Sum(nil))
 		gone := r.Filter.Table != "" && data.Catalog.Table(r.Filter.Table) == nil
-		if r.Take == "" || count == 0 || open.Count() == 0 || gone || slices.Contains(states, state) {
+		once := r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
+		if once || count == 0 || open.Count() == 0 || gone || slices.Contains(states, state) {
 			return settled, nil
 		}
 		states = append(states, state)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
 )
@@ -18,6 +19,8 @@ type State struct {
 	// Editor holds the tables. It may be replaced, for instance by one with another catalog.
 	Editor *table.Editor
 
+	// added holds what the transaction has added to counts. It joins Work's facts when the state is saved.
+	added counts.Recorder
 	parts map[string]Part
 }
 
@@ -56,7 +59,7 @@ func (s *State) Part(name string) Part { return s.parts[name] }
 
 func (s *State) clone() *State {
 	work := *s.Work
-	clone := &State{Work: &work, Editor: s.Editor.Clone(), parts: maps.Clone(s.parts)}
+	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), parts: maps.Clone(s.parts)}
 	for name, part := range s.parts {
 		clone.parts[name] = part.Clone()
 	}

@@ -25,6 +25,8 @@ type mergePart struct {
 	fates conflict.Fates
 	// withheld are the new rows that waited in the conflict rows which the running statement answered.
 	withheld []conflict.Withheld
+	// adding are the IDs of the conflict rows that the running statement answered by adding up.
+	adding [][]byte
 	// dropped names all such rows that the transaction's answers have turned down.
 	dropped []conflict.RowName
 	// answered says that the transaction has answered a conflict row.
@@ -70,6 +72,10 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	if p.fates, err = p.open.FatesBetween(ctx, *p.beforeAnswers, settled); err != nil {
 		return err
 	}
+	if p.fates.NotAdded, err = p.open.LeftByAdd(p.adding); err != nil {
+		return err
+	}
+	p.adding = nil
 	p.fates.Deleted = append(p.fates.Deleted, dropped...)
 	p.dropped = append(p.dropped, dropped...)
 	p.withheld = nil
@@ -222,6 +228,9 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 	}
 	if ok {
 		p.withheld = append(p.withheld, withheld)
+	}
+	if answer.Adds() {
+		p.adding = append(p.adding, slices.Clone(id))
 	}
 	s.Editor, err = open.Settle(ctx, s.Editor, id, answer)
 	return err

@@ -79,6 +79,9 @@ func (t *transaction) save(ctx context.Context, approve func(before, after *repo
 	if final.Work.Data, err = final.Editor.Snapshot(ctx); err != nil {
 		return err
 	}
+	if final.Work.Facts, err = final.added.AddTo(ctx, final.Work.Facts); err != nil {
+		return err
+	}
 	if err := final.eachPart(ctx, Part.Save); err != nil {
 		return err
 	}

@@ -78,6 +78,9 @@ func (w *Work) Commit(ctx context.Context, who Authorship, message string) error
 		if !w.Dirty() {
 			return ErrNothingToCommit
 		}
+		if err := w.confirmAdditions(ctx, nil); err != nil {
+			return err
+		}
 		return w.write(ctx, draft, who)
 	}
 	open, err := w.OpenMerge(ctx)
@@ -96,6 +99,9 @@ func (w *Work) Commit(ctx context.Context, who Authorship, message string) error
 	}
 	if len(draft.Parents) > 1 && !open.Counted {
 		w.Facts = w.Facts.With(history.Field{Tag: history.TagOnlyDecided})
+	}
+	if err := w.confirmAdditions(ctx, open); err != nil {
+		return err
 	}
 	if draft.Resolutions, err = w.notesOf(ctx, open); err != nil {
 		return err

@@ -1,11 +1,13 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 )
@@ -103,11 +105,19 @@ func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit
 	if outcome.Kind == UpToDate || err != nil {
 		return outcome, err
 	}
-	subject, _, _ := strings.Cut(c.Message, "\n")
-	source := Source{Name: "revert " + c.Hash.Short(), Commit: aside.Head}
-	outcome, err = w.MergeAll(ctx, []Source{source}, who, fmt.Sprintf("Withdraw %q from review", subject))
-	if outcome.Kind == Conflicted {
-		return MergeOutcome{}, entangled
+	m, err := merge.Start(ctx, w.Repo.Graph, w.Head)
+	if err != nil {
+		return MergeOutcome{}, err
 	}
-	return outcome, err
+	if clashes, err := m.TryRevert(ctx, aside.Head); clashes > 0 || err != nil {
+		return MergeOutcome{}, cmp.Or(err, entangled)
+	}
+	merged, err := m.Result(ctx)
+	if err != nil {
+		return MergeOutcome{}, err
+	}
+	w.Data = merged.Data
+	subject, _, _ := strings.Cut(c.Message, "\n")
+	draft := history.Draft{Parents: merged.Parents, Message: fmt.Sprintf("Withdraw %q from review", subject)}
+	return MergeOutcome{Kind: Merged}, w.write(ctx, draft, who)
 }

@@ -100,8 +100,8 @@ func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, who Authors
 func (w *Work) adopt(ctx context.Context, result conflict.Result) (_ MergeOutcome, err error) {
 	w.Data = result.Data
 	w.factsBeforeMerge = w.Facts
-	if w.Facts, err = w.Facts.WithActs(result.Acts); err != nil || result.Open == nil {
-		return MergeOutcome{Kind: Merged}, err
+	if result.Open == nil {
+		return MergeOutcome{Kind: Merged}, nil
 	}
 	w.Merge, err = result.Open.Save(ctx)
 	return MergeOutcome{Conflicted, result.Conflicts}, err
@@ -115,7 +115,7 @@ func (w *Work) MergeData(ctx context.Context, since *history.Commit, base, their
 		return MergeOutcome{}, w.RequireClean()
 	}
 	data := w.Data
-	ours := merge.Version{Data: &data}
+	ours := merge.Version{Data: &data, Facts: w.Facts}
 	if since != nil {
 		ours.Commit = w.Head
 	}
@@ -129,18 +129,14 @@ func (w *Work) MergeData(ctx context.Context, since *history.Commit, base, their
 // Redo makes in the working set, which must be clean, the changes that were uncommitted in an earlier state of the
 // database. It changes nothing if they clash, and reports whether they did.
 func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error) {
-	acts, err := earlier.Facts.Acts()
-	if err != nil {
-		return false, err
-	}
-	edited := merge.Version{Commit: earlier.Head, Data: &earlier.Data, Acts: acts, Facts: earlier.Facts}
+	edited := merge.Version{Commit: earlier.Head, Data: &earlier.Data, Facts: earlier.Facts}
 	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: earlier.Head}, merge.Version{Commit: w.Head}, edited, "")
 	if err != nil || result.Conflicts > 0 {
 		return result.Conflicts > 0, err
 	}
 	w.Data = result.Data
-	w.Facts, err = earlier.Facts.WithoutActs().WithActs(result.Acts)
-	return false, err
+	w.Facts = earlier.Facts
+	return false, nil
 }
 
 // OpenMerge returns the open merge, with its conflict rows in step with the working set. The error wraps ErrNoMerge.

@@ -25,16 +25,12 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err != nil {
 		return err
 	}
-	acts, err := w.Repo.Graph.ActsBetween(w.Head, c)
-	if err != nil {
-		return err
-	}
 	if len(names) == 0 {
 		if w.Data, err = merge.Retrace(ctx, w.Repo.Graph, w.Head, c, from, nil); err != nil {
 			return err
 		}
-		w.Facts, err = history.Fields{}.WithActs(acts)
-		return errors.Join(err, w.takeBackImports(w.Head, c))
+		w.Facts = nil
+		return w.noteRestore(c)
 	}
 	tables, replaced, err := restored(w.Data, from, names)
 	if err != nil {
@@ -53,33 +49,20 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if w.Data, err = merge.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
 		return err
 	}
-	if err := w.restoreFacts(replaced, acts); err != nil {
-		return err
-	}
 	var ids []table.ID
 	for _, ref := range replaced {
 		ids = append(ids, ref.ID)
 	}
-	return w.takeBackImports(w.Head, c, ids...)
+	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
+	return w.noteRestore(c, ids...)
 }
 
-// restoreFacts drops the facts about tables that were restored, and records that these acts were done in them instead.
-func (w *Work) restoreFacts(tables []history.TableRef, acts history.Acts) error {
-	pending, err := w.Facts.Acts()
-	if err != nil {
-		return err
+// noteRestore records that some tables, or all of them, were restored from a commit.
+func (w *Work) noteRestore(from *history.Commit, tables ...table.ID) error {
+	if from.Hash != w.Head.Hash {
+		w.Facts = w.Facts.With(history.Field{Tag: history.TagWentBack})
 	}
-	sum := history.Acts{}
-	sum.AddAll(pending, 1)
-	for _, ref := range tables {
-		sum.AddAll(sum.Within(ref.Is, ref), -1)
-		sum.AddAll(acts.Within(ref.Is, ref), 1)
-	}
-	kept := w.Facts.WithoutActs().Without(func(f history.Field) bool {
-		return slices.ContainsFunc(tables, func(ref history.TableRef) bool { return ref.ID == f.Table })
-	})
-	w.Facts, err = kept.WithActs(sum)
-	return err
+	return w.takeBackImports(w.Head, from, tables...)
 }
 
 // restored returns the tables of now, with the named ones as from has them, and all that it replaced

@@ -11,14 +11,15 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/storage/chunk"
 )
 
-// ErrAlreadyUndone means that a revert would change nothing, since an earlier revert or restore did what it would do.
+// ErrAlreadyUndone means that a revert has been made before.
 var ErrAlreadyUndone = errors.New("already undone")
 
 // Revert undoes what c changed against its parent n, counting from 1, and commits that unless it clashes with later
-// work. With n = 0, c must not be a merge. What has been undone before is not undone again, and if that is all of it
-// the error wraps ErrAlreadyUndone.
+// work. With n = 0, c must not be a merge. If an earlier revert of c is still in effect, the error wraps
+// ErrAlreadyUndone.
 func (w *Work) Revert(ctx context.Context, c *history.Commit, n int, who Authorship) (MergeOutcome, error) {
 	parent, err := w.revertTarget(c, n)
 	if err != nil {
@@ -41,11 +42,15 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 	if err != nil {
 		return MergeOutcome{}, err
 	}
-	if result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot {
-		return MergeOutcome{Kind: UpToDate}, w.refuseUndone(c, parent)
+	unchanged := result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot
+	if unchanged || result.Conflicts > 0 {
+		if err := w.refuseUndone(c); unchanged || err != nil {
+			return MergeOutcome{Kind: UpToDate}, err
+		}
 	}
 	outcome, err := w.adopt(ctx, result)
 	if err == nil {
+		w.Facts = w.Facts.With(history.Reverting(c))
 		err = w.takeBackImports(c, parent)
 	}
 	if err != nil || outcome.Kind == Conflicted {
@@ -80,28 +85,21 @@ func (w *Work) revertTarget(c *history.Commit, n int) (*history.Commit, error) {
 	return w.Repo.Graph.Load(c.Parents[max(n, 1)-1])
 }
 
-// refuseUndone returns an error that names the last commit to have done some of what going from c to its parent does.
-func (w *Work) refuseUndone(c, parent *history.Commit) error {
-	g := w.Repo.Graph
-	wanted, err := g.ActsBetween(c, parent)
+// refuseUndone returns an error if a commit has reverted c, and has not been reverted itself.
+func (w *Work) refuseUndone(c *history.Commit) error {
+	later, err := w.Repo.Graph.Ancestry(c).Missing(w.Head)
 	if err != nil {
 		return err
 	}
-	later, err := g.Ancestry(c).Missing(w.Head)
-	if err != nil {
-		return err
-	}
+	reverted := map[chunk.Hash]bool{}
 	for _, by := range slices.Backward(later) {
-		acts, err := by.Acts()
-		if err != nil {
-			return err
+		if reverted[by.Hash] {
+			continue
 		}
-		for act, d := range acts {
-			act.Table = history.TableRef{}
-			if len(by.Parents) == 1 && d.Times*wanted[act].Times > 0 {
-				return fmt.Errorf("%s is %w, by %s in commit %s", c.Hash.Short(), ErrAlreadyUndone, by.Author, by.Hash.Short())
-			}
+		if by.Reverted() == c.Hash {
+			return fmt.Errorf("%s is %w, by %s in commit %s", c.Hash.Short(), ErrAlreadyUndone, by.Author, by.Hash.Short())
 		}
+		reverted[by.Reverted()] = true
 	}
 	return nil
 }

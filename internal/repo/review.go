@@ -2,7 +2,6 @@ package repo
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -42,70 +41,18 @@ func verdictsOn(sources []Source, rejected bool) (fields history.Fields) {
 
 // Reject returns a new commit that follows shared and some branches, and has shared's tables. Whoever has their
 // commits therefore takes them back by merging it, and they stay readable.
-func (r *Repo) Reject(ctx context.Context, shared *history.Commit, sources []Source, who Authorship, why string) (*history.Commit, error) {
+func (r *Repo) Reject(ctx context.Context, shared *history.Commit, sources []Source, who Authorship, why string) (_ *history.Commit, err error) {
 	draft := history.Draft{Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: why}
 	for _, src := range sources {
 		if !slices.Contains(draft.Parents, src.Commit) {
 			draft.Parents = append(draft.Parents, src.Commit)
 		}
 	}
-	rejected, err := r.Graph.Ancestry(shared).Missing(draft.Parents[1:]...)
-	if err != nil {
-		return nil, err
-	}
-	undone := history.Acts{}
-	if err := undone.AddCommits(rejected, -1); err != nil {
-		return nil, err
-	}
-	for _, c := range rejected {
-		imports, err := importsHeldWhole(ctx, r.Graph, c)
-		if err != nil {
-			return nil, err
-		}
-		undone.AddAll(imports, -1)
-	}
-	if draft.Fields, err = verdictsOn(sources, true).WithActs(undone); err != nil {
-		return nil, err
-	}
+	draft.Fields = verdictsOn(sources, true)
 	if draft.Data, err = r.Graph.Snapshot(ctx, shared); err != nil {
 		return nil, err
 	}
 	return r.Graph.Write(ctx, draft)
-}
-
-// importsHeldWhole returns the imports behind a commit that waits for review, of which nothing has landed. Once it is
-// rejected, their files can be imported again.
-func importsHeldWhole(ctx context.Context, g *history.Graph, c *history.Commit) (history.Acts, error) {
-	if !c.WaitsForReview() || len(c.Holding().Bases) != 1 {
-		return nil, nil
-	}
-	base, err := g.Load(c.Holding().Bases[0])
-	if err != nil {
-		return nil, err
-	}
-	landed, err := g.Load(c.Parents[0])
-	if err != nil {
-		return nil, err
-	}
-	acts, err := g.ActsBetween(base, landed)
-	maps.DeleteFunc(acts, func(_ history.Act, d history.Doing) bool { return d.File == nil })
-	if len(acts) == 0 || err != nil {
-		return nil, err
-	}
-	delta, err := g.Delta(ctx, base, landed)
-	if err != nil {
-		return nil, err
-	}
-	for _, t := range delta.Tables {
-		n, err := table.CountChanges(ctx, t.Rows)
-		if err != nil {
-			return nil, err
-		}
-		maps.DeleteFunc(acts, func(act history.Act, _ history.Doing) bool {
-			return n.Total() > 0 && acts.Table(act).Is(history.RefTo(t.Layout()))
-		})
-	}
-	return acts, nil
 }
 
 // RulesAt returns the rules of a commit. It seldom has to build that commit's tables.

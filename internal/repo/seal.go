@@ -41,6 +41,7 @@ func (r *Repo) checkSeal(n *Metadata) bool {
 		_ = r.FS.RemoveAll(original.Path) // it may be on a disk that can only be read
 	}
 	n.Unsent.Newest = chunk.Hash{}
+	n.Unsent.Additions = false
 	return false
 }
 

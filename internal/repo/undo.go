@@ -85,9 +85,7 @@ func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	if w.Data, err = merge.NetMoves(ctx, w.Repo.Graph, oldest.parent, w.Head, w.Data); err != nil {
 		return err
 	}
-	if w.Facts, err = history.FactsOf(commitsOf(steps), w.Facts); err != nil {
-		return err
-	}
+	w.Facts = history.FactsOf(commitsOf(steps), w.Facts)
 	w.Head = oldest.parent
 	w.Merge = oldest.ended.Merge
 	w.factsBeforeMerge, err = history.LoadFields(w.Repo.Store, oldest.ended.FactsBeforeMerge)
@@ -164,35 +162,14 @@ func (w *Work) notesOf(ctx context.Context, open *conflict.Open) (chunk.Hash, er
 	return open.KeepKnownNotes(ctx, notes, committed, w.Data)
 }
 
-// forgetDiscarded is for the commit that follows an Undo. Its moves and its files' edits may still hold keys and
-// values that have been corrected since, and would take them to the host.
+// forgetDiscarded is for the commit that follows an Undo. Its moves may still hold keys that
+// have been corrected since, and would take them to the host.
 func (w *Work) forgetDiscarded(ctx context.Context) (err error) {
 	facts := w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack })
 	if len(facts) == len(w.Facts) {
 		return nil
 	}
-	g := w.Repo.Graph
-	if w.Data, err = merge.NetMoves(ctx, g, w.Head, w.Head, w.Data); err != nil {
-		return err
-	}
-	committed, err := g.Snapshot(ctx, w.Head)
-	if err != nil {
-		return err
-	}
-	acts, err := facts.Acts()
-	if err != nil {
-		return err
-	}
-	kept := history.Acts{}
-	for act, d := range acts {
-		if d.File != nil && d.Times > 0 {
-			if d.File, err = merge.KeepKnownValues(ctx, d.File, committed, w.Data); err != nil {
-				return err
-			}
-			act = d.File.Act()
-		}
-		kept.Add(act, d)
-	}
-	w.Facts, err = facts.WithoutActs().WithActs(kept)
+	w.Facts = facts
+	w.Data, err = merge.NetMoves(ctx, w.Repo.Graph, w.Head, w.Head, w.Data)
 	return err
 }

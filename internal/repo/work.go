@@ -61,6 +61,7 @@ func (r *Repo) View() (*Work, error) {
 	if w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge); err != nil {
 		return nil, err
 	}
+	w.forgetCopiedAdditions()
 	w.saved = w.Head
 	w.Data.Moves = w.Facts.Moves()
 	r.Graph.Anchor(w.Head.Hash)
@@ -154,6 +155,9 @@ func (w *Work) saveFacts(s *State) (err error) {
 		if !w.Dirty() {
 			w.Facts = nil
 		}
+	}
+	if err := w.sealAdditions(&s.Metadata); err != nil {
+		return err
 	}
 	if s.Facts, err = w.Facts.Save(w.Repo.Store); err != nil {
 		return err

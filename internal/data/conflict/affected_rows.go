@@ -25,12 +25,15 @@ type RowName struct {
 type Fates struct {
 	Deleted []RowName `json:"deleted"`
 	Revived []RowName `json:"revived"`
+	// NotAdded tells of the conflict rows that they left open.
+	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
 
 // Add appends the rows of later decisions.
 func (f *Fates) Add(later Fates) {
 	f.Deleted = append(f.Deleted, later.Deleted...)
 	f.Revived = append(f.Revived, later.Revived...)
+	f.NotAdded = append(f.NotAdded, later.NotAdded...)
 }
 
 // A comparison is the fates between two snapshots.

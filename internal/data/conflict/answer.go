@@ -53,6 +53,9 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if table.Fold(answer.Take) == TakeBoth && !c.HasTwoRows() {
 		return e, fmt.Errorf("%s: %w", c, ErrOneRow) // now, and not when its turn is played
 	}
+	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
+		return e, nil // LeftByAdd says why
+	}
 	if o.hasTurn(c, answer) {
 		o.waiting = append(o.waiting, waitingAnswer{answer, c})
 		return e, o.remember(c, answer, c.Source)
@@ -73,7 +76,7 @@ func (o *Open) hasTurn(c *record.Conflict, answer Answer) bool {
 // standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never
 // does, even if it equals ours by now: it may have been worked out from the old one, as in ours + theirs.
 func (a Answer) standsAnyway(c *record.Conflict) bool {
-	return a.takes(Ours) || a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours])
+	return a.takes(Ours) || a.Adds() || a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours])
 }
 
 // carryOut changes the tables as an answer says.
@@ -89,8 +92,10 @@ func (o *Open) carryOut(ctx context.Context, c *record.Conflict, answer Answer) 
 		return o.take(ctx, c, Base)
 	case TakeBoth:
 		return o.keepBoth(ctx, c)
+	case TakeAdd:
+		return o.add(ctx, c)
 	default:
-		return fmt.Errorf("take is 'ours', 'theirs', 'base' or 'both', not %s", value.Text(answer.Take))
+		return fmt.Errorf("take is 'ours', 'theirs', 'base', 'both' or 'add', not %s", value.Text(answer.Take))
 	}
 }
 

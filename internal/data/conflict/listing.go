@@ -23,6 +23,9 @@ type Row struct {
 	Absent [3]bool
 	// Revised says that an earlier decision has caused it, or changed our side of it.
 	Revised bool
+	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
+	Adding record.Adding
+	Sum    value.Value
 }
 
 // Row returns the conflict row with an ID, and reports whether there is one.
@@ -108,6 +111,7 @@ func (o *Open) show(c *record.Conflict) (row Row, err error) {
 	}
 	row.ID = publicID(c)
 	row.Revised = c.Revision > 0
+	row.Sum, row.Adding = sumOf(c)
 	row.Values = append(make([]value.Value, 0, 16), value.Text(o.Sources[c.Source].Name), value.Text(c.TableName()), rowKey, column, value.Text(c.Kind.String()))
 	for side, own := range c.Sides {
 		row.Absent[side] = own.Data == nil

@@ -106,6 +106,9 @@ func (o *Open) Undone(ctx context.Context) (table.Snapshot, error) {
 	return o.Ours.snapshot(ctx, o.graph)
 }
 
+// AsOpened returns the merged tables before anything was settled.
+func (o *Open) AsOpened() table.Snapshot { return o.opened }
+
 // loadParents returns the commits of Parents.
 func (o *Open) loadParents() (parents []*history.Commit, err error) {
 	for _, h := range o.Parents {

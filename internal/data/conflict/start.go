@@ -38,10 +38,9 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 
 // A Result is a merge whose conflicts, if it has any, are ready for people to settle.
 type Result struct {
-	// Data, Parents and Acts are as in merge.Result.
+	// Data and Parents are as in merge.Result.
 	Data    table.Snapshot
 	Parents []*history.Commit
-	Acts    history.Acts
 	// Conflicts is the number of conflict rows, and Open holds them. Without any it is nil.
 	Conflicts int
 	Open      *Open
@@ -57,7 +56,7 @@ func Apply(ctx context.Context, g *history.Graph, base, ours, theirs merge.Versi
 }
 
 func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (Result, error) {
-	outcome := Result{Data: merged.Data, Parents: merged.Parents, Acts: merged.Acts}
+	outcome := Result{Data: merged.Data, Parents: merged.Parents}
 	if merged.Conflicts.Count() == 0 {
 		return outcome, nil
 	}

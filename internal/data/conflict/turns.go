@@ -194,7 +194,7 @@ func (s *series) endTurn(t *turn) error {
 		s.overturned[at]++
 		s.overturned[location{table: at.table}]++
 	}
-	s.merger.SetState(t.editor, conflicts)
+	s.merger.SetState(t.editor, conflicts, t.log)
 	s.log = t.log
 	s.logged = t.Logged
 	return nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -166,3 +167,18 @@ func (a *Ancestry) FirstBase(head *Commit) (*Commit, error) {
 
 // IsAncestor reports whether old is head or one of its ancestors.
 func (g *Graph) IsAncestor(old, head *Commit) (bool, error) { return g.Ancestry(head).Contains(old) }
+
+// Find returns the commit with this hash if it is in the set, and otherwise nil. It need not be in the store.
+func (a *Ancestry) Find(h chunk.Hash) (*Commit, error) {
+	c, err := a.walk.graph.Load(h)
+	if errors.Is(err, chunk.ErrMissing) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if contained, err := a.Contains(c); !contained {
+		return nil, err
+	}
+	return c, nil
+}

@@ -9,7 +9,6 @@ package history
 import (
 	"fmt"
 	"math"
-	"sync"
 	"time"
 
 	"tabletrail/internal/storage/chunk"
@@ -43,8 +42,6 @@ type Commit struct {
 	format1 bool
 	against int           // the parent whose snapshot the edits start from
 	tables  []TableChange // in order of position
-	// acts decodes those in Fields, once. It is nil if there are none.
-	acts func() (Acts, error)
 }
 
 const nonceSize = 12
@@ -82,14 +79,6 @@ func (c *Commit) ChangeAt(position int) TableChange {
 		}
 	}
 	return TableChange{}
-}
-
-// Acts returns those that the commit records, which the caller must not change.
-func (c *Commit) Acts() (Acts, error) {
-	if c.acts == nil {
-		return nil, nil
-	}
-	return c.acts()
 }
 
 // Trees returns the roots of the trees that the commit refers to. With its catalog, they are all that it adds to its parents.
@@ -170,9 +159,6 @@ func decodeCommit(h chunk.Hash, data []byte) (*Commit, error) {
 	}
 	if !c.format1 {
 		c.Fields = readFields(r)
-	}
-	if c.Fields.HasActs() {
-		c.acts = sync.OnceValues(c.Fields.Acts)
 	}
 	for last := -1; r.More(); {
 		n := r.Below(math.MaxInt32)

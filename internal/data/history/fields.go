@@ -12,15 +12,14 @@ import (
 // A Tag says what a Field means. A number is never used for two things.
 type Tag uint64
 
-// The tags of fields.
+// The tags of fields. Format 2 also has 4, 5 and 7, which nothing reads.
 const (
-	TagCommitActs  Tag = 1  // other commits' changes that were undone or done again
+	TagCommitActs  Tag = 1  // only in format 2: other commits' changes were undone or done again
 	TagMoves       Tag = 2  // rows that went from one key to another
-	TagFileAct     Tag = 3  // a file's edits that were imported or undone
-	TagMarks       Tag = 4  // how many ancestors have each Mark
-	TagDerived     Tag = 5  // a COUNTER that was worked out from other data
+	TagFileAct     Tag = 3  // only in format 2: a file's edits that were imported or undone
 	TagOnlyDecided Tag = 6  // in this merge, nothing but decisions changed a COUNTER
-	TagUnsure      Tag = 7  // a COUNTER that took totals from a file whose base may not be here
+	TagAdded       Tag = 8  // how much was added to the cells of a COUNTER
+	TagWentBack    Tag = 9  // it is a revert, or restores tables from another commit
 	TagHolding     Tag = 20 // the commit is one of the two of a split
 	TagLanded      Tag = 21 // a lander made this merge
 	TagVerdict     Tag = 22 // a review branch that it accepted or rejected

@@ -37,16 +37,6 @@ func (s *splicer) search(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.searchImports()
-}
-
-// searchImports looks in the rows that the commit itself records as a file's.
-func (s *splicer) searchImports() error {
-	for _, root := range s.commit.Fields.Tagged(TagFileAct).trees() {
-		if err := s.searchRows(root, false); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -78,13 +78,10 @@ func (g *Graph) newCommit(d Draft, catalog chunk.Hash) (c *Commit, err error) {
 		c.Parents = append(c.Parents, p.Hash)
 		c.Height = max(c.Height, p.Height+1)
 	}
-	var brought []*Commit
 	if len(d.Parents) > 1 {
-		if brought, err = g.planMerge(c, d); err != nil {
-			return nil, err
-		}
+		err = g.planMerge(c, d)
 	}
-	return c, g.addMarks(c, d.Parents, brought)
+	return c, err
 }
 
 func (g *Graph) put(c *Commit) (*Commit, error) {
@@ -96,18 +93,17 @@ func (g *Graph) put(c *Commit) (*Commit, error) {
 }
 
 // planMerge chooses the parent that a merge's edits start from, and borrows the edits that the others bring.
-// Borrowing only saves bytes: the merge's own edits override whatever doesn't apply. It returns the commits
-// that they bring.
-func (g *Graph) planMerge(c *Commit, d Draft) ([]*Commit, error) {
+// Borrowing only saves bytes: the merge's own edits override whatever doesn't apply.
+func (g *Graph) planMerge(c *Commit, d Draft) error {
 	parents := d.Parents
 	brought, err := g.Ancestry(parents[0]).Missing(parents[1:]...)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(parents) == 2 && (d.AgainstSecond || Weigh(brought) > Bulk) {
 		own, err := g.Ancestry(parents[1]).Missing(parents[0])
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if d.AgainstSecond || Weigh(own) < Weigh(brought) {
 			c.against = 1
@@ -131,7 +127,7 @@ func (g *Graph) planMerge(c *Commit, d Draft) ([]*Commit, error) {
 		c.Borrowed[i] = Run{lender.Hash, c.Borrowed[i].Count + 1}
 		open[lender.Hash] = i
 	}
-	return brought, nil
+	return nil
 }
 
 // Weigh adds up the commits' weights.

@@ -14,6 +14,14 @@ func TestOneStatementOnTwoLaptopsAddsUpOnlyIfItCounts(t *testing.T) {
 	const clashes = ""
 	for sql, want := range map[string]string{
 		"UPDATE t SET n = 7":                                       clashes,
+		"UPDATE t SET n = 7 WHERE id = 1":                          clashes,
+		"UPDATE lone SET m = 12":                                   clashes,
+		"UPDATE t SET n = min(n + 1, 5)":                           clashes,
+		"UPDATE t SET n = n + n":                                   clashes,
+		"UPDATE t SET n = n + (7 - n)":                             clashes,
+		"UPDATE t SET n = 7 - n":                                   clashes,
+		"UPDATE t SET n = 7; UPDATE t SET n = n + 1":               clashes,
+		"UPDATE t SET n = n + 1; UPDATE t SET n = 7":               clashes,
 		"UPDATE t SET n = 0 WHERE seen > 0":                        clashes,
 		"UPDATE lone SET n = 7":                                    clashes,
 		"UPDATE t SET n = n * 10":                                  clashes,
@@ -27,14 +35,15 @@ func TestOneStatementOnTwoLaptopsAddsUpOnlyIfItCounts(t *testing.T) {
 		"DELETE FROM t; INSERT INTO t SELECT id, n, n FROM source": clashes,
 		"INSERT INTO t (id, n) SELECT * FROM source WHERE 1 ON CONFLICT DO UPDATE SET n = excluded.n": clashes,
 
-		"UPDATE t SET n = 7 WHERE id = 1":                       "13 / 1 / 10",
-		"UPDATE lone SET m = 12":                                "1 / 1 / 14",
-		"UPDATE t SET n = seen + t.n - 1":                       "5 / 7 / 10",
-		"UPDATE t SET n = ifnull(n, 0) + 1":                     "3 / 3 / 10",
-		"UPDATE t SET n = min(n + 1, 5)":                        "3 / 3 / 10",
-		"UPDATE t SET n = iif(id = 1, n + 1, n)":                "3 / 1 / 10",
-		"UPDATE t SET n = CASE id WHEN 1 THEN n ELSE n + 1 END": "1 / 3 / 10",
-		"UPDATE t SET (seen, n) = (0, n + 1)":                   "3 / 3 / 10",
+		"UPDATE t SET n = seen + t.n - 1":                                                                 "5 / 7 / 10",
+		"UPDATE t SET n = ifnull(n, 0) + 1":                                                               "3 / 3 / 10",
+		"UPDATE t SET n = n + (SELECT sum(n) FROM source)":                                                "15 / 15 / 10",
+		"UPDATE t SET n = t.n + s.n FROM source s WHERE s.id = t.id":                                      "7 / 9 / 10",
+		"UPDATE t SET n = n - 1; UPDATE t SET n = 3 + n":                                                  "5 / 5 / 10",
+		"BEGIN; UPDATE t SET n = n + 1; SAVEPOINT a; UPDATE t SET n = n + 9; ROLLBACK TO a; COMMIT":       "3 / 3 / 10",
+		"UPDATE t SET n = iif(id = 1, n + 1, n)":                                                          "3 / 1 / 10",
+		"UPDATE t SET n = CASE id WHEN 1 THEN n ELSE n + 1 END":                                           "1 / 3 / 10",
+		"UPDATE t SET (seen, n) = (0, n + 1)":                                                             "3 / 3 / 10",
 		"INSERT INTO t (id, n) SELECT * FROM source WHERE 1 ON CONFLICT DO UPDATE SET n = n + excluded.n": "7 / 9 / 10",
 	} {
 		t.Run(sql, func(t *testing.T) {

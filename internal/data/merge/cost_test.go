@@ -198,9 +198,9 @@ func TestMalformedRowsAreAnError(t *testing.T) {
 // Old trees can cost seconds to build, so a laptop that was away during a migration must not need any.
 func TestStaleBacklogBuildsNoOldTree(t *testing.T) {
 	l := newLab(t).exec(twoRows).commit()
-	l.on("away").exec("UPDATE t SET n = 1, tally = 1 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 3, NULL, 3)").commit()
+	l.on("away").exec("UPDATE t SET n = 1, tally = tally + 1 WHERE id = 1; DELETE FROM t WHERE id = 2; INSERT INTO t VALUES (3, 3, NULL, 3)").commit()
 	l.on("main").exec(`ALTER TABLE t RENAME n TO m; ALTER TABLE t ALTER COLUMN m TYPE REAL; ALTER TABLE t ADD gear TEXT NOT NULL DEFAULT 'net';
-		ALTER TABLE t DROP ring; ALTER TABLE t RENAME TO u; UPDATE u SET tally = 1 WHERE id = 1`).commit()
+		ALTER TABLE t DROP ring; ALTER TABLE t RENAME TO u; UPDATE u SET tally = tally + 1 WHERE id = 1`).commit()
 	_, err := l.repo.Collect(t.Context())
 	l.ok(err)
 	r, err := repo.Open("/db", repo.Options{FS: l.repo.FS})

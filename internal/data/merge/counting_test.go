@@ -10,14 +10,11 @@ import (
 	"strings"
 	"testing"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/tree"
 )
 
-// This model knows nothing of bases or of recorded acts. Each sighting adds its own power of four to one COUNTER, so
+// This model knows nothing of bases or of recorded additions. Each sighting adds its own power of four to one COUNTER, so
 // the tables show how often each was counted, which must be once or not at all. Whoever counts a sighting or takes it
 // back casts a vote. Where the votes that no later one has seen agree, the tables must agree with them.
 
@@ -63,10 +60,8 @@ type census struct {
 	random    *rand.Rand
 	sightings []sighting
 	votes     []vote
-	// files are the sightings that come from a file, which anybody may import.
-	files   []int
-	moments []*moment
-	heads   map[string]*moment
+	moments   []*moment
+	heads     map[string]*moment
 }
 
 // In the tables a and b the rows are there from the start. In found, people insert them. In loose, which has no key,
@@ -77,11 +72,11 @@ const censusTables = `CREATE TABLE a (id INTEGER PRIMARY KEY, n COUNTER); INSERT
 
 func TestRandomHistoriesCountEachSightingOnce(t *testing.T) {
 	for name, s := range map[string]season{
-		"reverts, restores and imports": {undoing: true},
-		"restores from other branches":  {undoing: true, copying: true},
-		"changes of type":               {retyping: true},
-		"two curators":                  {curating: true},
-		"all at once":                   {undoing: true, retyping: true, curating: true},
+		"reverts, restores and typed totals": {undoing: true},
+		"restores from other branches":       {undoing: true, copying: true},
+		"changes of type":                    {retyping: true},
+		"two curators":                       {curating: true},
+		"all at once":                        {undoing: true, retyping: true, curating: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, func(l *lab, random *rand.Rand) {
@@ -114,7 +109,7 @@ func (c *census) play() {
 		case choice < 13 && c.undoing:
 			c.heads[laptop] = c.restore(head)
 		case choice < 15 && c.undoing:
-			c.heads[laptop] = c.importFile(head)
+			c.heads[laptop] = c.typeTotal(head)
 		case choice == 15 && c.retyping:
 			c.heads[laptop] = c.retype(head)
 		case choice > 17 && c.curating:
@@ -250,41 +245,15 @@ func (c *census) retype(head *moment) *moment {
 	return c.finish(m, "after "+head.name+" changes to "+to)
 }
 
-func (c *census) importFile(head *moment) *moment {
+// typeTotal counts a sighting by typing the new total.
+func (c *census) typeTotal(head *moment) *moment {
 	m := c.start(head)
-	if len(c.files) == 0 || c.random.IntN(3) == 0 {
-		c.files = append(c.files, c.newSighting(place{"b", c.random.IntN(2)}))
-	}
-	n := c.files[len(c.files)-1]
-	s := c.sightings[n]
-	edits := c.fileEdits(fmt.Sprint(n), "b", fmt.Sprintf("(%d, 0)", s.cell.row), fmt.Sprintf("(%d, %d)", s.cell.row, s.weight))
-	if c.imported(edits) != m.counted[n] {
-		if !c.decidedOn(s.cell) || !c.importClashes(edits) {
-			c.Fatalf("sighting %d: its file is in effect: %v, but it is counted: %v", n, c.imported(edits), m.counted[n])
-		}
-		return head
-	}
-	if !m.counted[n] {
-		c.exec(fmt.Sprintf("UPDATE b SET n = n + %d WHERE id = %d", s.weight, s.cell.row))
-		c.edit(func(w *repo.Work) error { return w.RecordImport(edits) })
-		c.cast(m, n, true)
-	}
-	return c.finish(m, fmt.Sprint("after ", head.name, " imports sighting ", n, " and counts ", c.sight(m)))
-}
-
-// decidedOn reports whether anybody has settled a clash over a sighting in a cell.
-func (c *census) decidedOn(cell place) bool {
-	return slices.ContainsFunc(c.votes, func(v vote) bool { return v.decided && c.sightings[v.sighting].cell == cell })
-}
-
-// importClashes reports whether an import would find a file's counts unknown in its base.
-func (c *census) importClashes(file *history.FileEdits) bool {
-	w := c.view()
-	trees := c.repo.Env.Trees
-	edits := table.TableDelta{From: file.Layout, To: file.Layout, Rows: tree.Diff(trees.Open(file.Before), trees.Open(file.After))}
-	base, err := w.MarkOverruledImports(c.Context(), nil, w.Data, table.Delta{Tables: []table.TableDelta{edits}})
-	c.ok(err)
-	return base.Hash() != w.Data.Hash()
+	cell := place{"b", c.random.IntN(2)}
+	n := c.newSighting(cell)
+	c.cast(m, n, true)
+	total := c.rows(fmt.Sprintf("SELECT n + %d FROM b WHERE id = %d", c.sightings[n].weight, cell.row))[0]
+	c.exec(fmt.Sprintf("UPDATE b SET n = %s WHERE id = %d", total, cell.row))
+	return c.finish(m, fmt.Sprint("after ", head.name, " types sighting ", n, " and counts ", c.sight(m)))
 }
 
 func (c *census) revert(head, target *moment) *moment {
@@ -297,9 +266,11 @@ func (c *census) revert(head, target *moment) *moment {
 			c.cast(m, n, was)
 		}
 	}
-	if err := c.tryRevert(target.name); !errors.Is(err, repo.ErrAlreadyUndone) {
-		c.ok(err)
+	err := c.tryRevert(target.name)
+	if errors.Is(err, repo.ErrAlreadyUndone) {
+		return head
 	}
+	c.ok(err)
 	_, clashing := c.read()
 	if clashing[place{"loose", 0}] {
 		return head
@@ -412,10 +383,10 @@ func (c *census) pull(head *moment, others ...*moment) *moment {
 	return c.finish(m, "is merged")
 }
 
-// checkClashes demands that counts never clash, and that values which were set in an INTEGER always do.
+// checkClashes demands that additions never clash, and that values which were set in an INTEGER always do.
 func (c *census) checkClashes(ours, theirs *moment, clashing map[place]bool) {
 	for cell := range clashing {
-		if c.season == (season{undoing: true}) || !c.undoing && cell.table != "found" && !c.assignedIn(cell, ours, theirs) {
+		if !c.undoing && cell.table != "found" && !c.assignedIn(cell, ours, theirs) {
 			c.Fatalf("%v clashes needlessly: %s", cell, c.rows("SELECT * FROM trail_conflicts"))
 		}
 	}

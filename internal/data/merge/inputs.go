@@ -91,7 +91,6 @@ func (m *Merger) Fork() *Merger {
 	fork := *m
 	fork.known = m.known.Clone()
 	fork.sources = slices.Clip(m.sources)
-	fork.imports = nil
 	fork.former = map[table.ID]*formerRows{}
 	for id, list := range m.former {
 		// The rows that the fork lists only make m look twice. How far each has read is its own affair.
@@ -100,4 +99,36 @@ func (m *Merger) Fork() *Merger {
 		fork.former[id] = &own
 	}
 	return &fork
+}
+
+// heads returns the commits that are merged so far.
+func (m *Merger) heads() []*history.Commit {
+	heads := []*history.Commit{m.ours.Commit}
+	for _, src := range m.sources {
+		heads = append(heads, src.theirs.Commit)
+	}
+	return heads
+}
+
+// commitsSince returns the commits of ours and of the earlier sources that some bases lack, each after its parents. The
+// sources of a batch mostly share their bases, and so one walk.
+func (m *Merger) commitsSince(since []*history.Commit) (_ []*history.Commit, err error) {
+	var brought []*history.Commit
+	for _, src := range m.sources {
+		brought = append(brought, src.brought...)
+	}
+	for _, base := range since {
+		if slices.ContainsFunc(brought, func(c *history.Commit) bool { return c.Hash == base.Hash }) {
+			return m.graph.Ancestry(since...).Missing(m.heads()...)
+		}
+	}
+	key := history.KeyOf(since)
+	own, ok := m.ownSince[key]
+	if !ok {
+		if own, err = m.graph.Ancestry(since...).Missing(m.ours.Commit); err != nil {
+			return nil, err
+		}
+		m.ownSince[key] = own
+	}
+	return slices.Concat(own, brought), nil
 }

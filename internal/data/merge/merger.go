@@ -6,9 +6,12 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A Merger merges commits into ours, one after another, with the result that one merge commit after another would
@@ -19,14 +22,14 @@ type Merger struct {
 	start table.Snapshot
 	// known holds the history of ours and of every commit that was added.
 	known *history.Ancestry
-	// marked says which marks the commits that were added have.
-	marked [history.Marks]bool
-	// imports is nil until a source has imported a file.
-	imports *importList
 	// former holds what ours has removed from the tables in which a source has deleted rows.
 	former map[table.ID]*formerRows
-	// virtual holds the virtual bases made so far, by the commits that they join.
-	virtual map[string]Version
+	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
+	finder  *bases.Finder
+	joining bool
+	// ownSince holds, by the key of some bases, the commits of ours that they lack.
+	ownSince map[string][]*history.Commit
+	book     *counts.Book
 	// converted holds the bases' tables that were given a new key.
 	converted definitions.Conversions
 
@@ -34,6 +37,8 @@ type Merger struct {
 	editor    *table.Editor
 	conflicts *record.Ledger
 	sources   []source
+	// settled holds the resolutions of the conflicts that were settled between sources, or is nil.
+	settled *tree.Editor
 }
 
 // A source is something that was merged in.
@@ -46,13 +51,8 @@ type source struct {
 	bases, brought []*history.Commit
 	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
 	rekeyed []table.ID
-	// editsFollow says that an edit goes along with a row that the other side moved, and is no conflict. That is for
-	// the steps that only work out a base.
-	editsFollow bool
-	// twice holds the acts that it shares with ours, and that the base was therefore given.
-	twice history.Acts
-	// recounted says that some column has become a COUNTER since the bases, or stopped being one.
-	recounted bool
+	// withdraws says that theirs is a revert which was made for this merge.
+	withdraws bool
 }
 
 // A Result is a finished merge.
@@ -61,9 +61,6 @@ type Result struct {
 	Data table.Snapshot
 	// Parents are ours and each commit that was added, in order.
 	Parents []*history.Commit
-	// Acts are for the commit to record: what Data has done that its parents don't tell. An act that two parents had
-	// both done is taken away once.
-	Acts history.Acts
 
 	// Conflicts are as each source's step found them, and must not be changed. Package conflict completes them for
 	// people, from Ours and Inputs.
@@ -87,16 +84,31 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		return nil, err
 	}
 	return &Merger{
-		graph:     g,
-		ours:      ours,
-		start:     data,
-		known:     g.Ancestry(),
-		virtual:   map[string]Version{},
+		graph: g,
+		ours:  ours,
+		start: data,
+		known: g.Ancestry(),
+		finder: bases.NewFinder(g, func(ctx context.Context, f *bases.Finder, c *history.Commit) (bases.Merge, error) {
+			return startJoin(ctx, g, f, c)
+		}),
+		ownSince:  map[string][]*history.Commit{},
+		book:      counts.NewBook(g),
 		former:    map[table.ID]*formerRows{},
 		converted: definitions.Conversions{},
 		editor:    data.Edit(),
 		conflicts: record.NewLedger(g.Env),
 	}, nil
+}
+
+// startJoin begins the merge of a virtual base.
+func startJoin(ctx context.Context, g *history.Graph, finder *bases.Finder, first *history.Commit) (bases.Merge, error) {
+	m, err := Start(ctx, g, first)
+	if err != nil {
+		return nil, err
+	}
+	m.finder = finder
+	m.joining = true
+	return m, nil
 }
 
 // Apply makes in ours the changes that lead from base to theirs. The three need not be related in history, so the
@@ -106,20 +118,10 @@ func Apply(ctx context.Context, g *history.Graph, base, ours, theirs Version, na
 	if err != nil {
 		return Result{}, err
 	}
-	src := source{name: name, base: base, theirs: theirs}
-	acts, err := m.countAppliedActsOnce(ctx, &src)
-	if err != nil {
+	if _, err := m.runStep(ctx, source{name: name, base: base, theirs: theirs}, false); err != nil {
 		return Result{}, err
 	}
-	if _, err := m.runStep(ctx, src, false); err != nil {
-		return Result{}, err
-	}
-	result, err := m.finish(ctx, nil)
-	if err != nil {
-		return Result{}, err
-	}
-	result.Acts.AddAll(acts, 1)
-	return result, nil
+	return m.finish(ctx, nil)
 }
 
 // Add merges theirs in, against ours and everything added before, and keeps a conflict row for each clash, with
@@ -131,6 +133,20 @@ func (m *Merger) Add(ctx context.Context, theirs *history.Commit, name string) (
 // TryAdd is like Add, but if anything clashes it leaves m as it was. It may then count only some of the clashes.
 func (m *Merger) TryAdd(ctx context.Context, theirs *history.Commit) (clashes int, err error) {
 	return m.add(ctx, theirs, "", true)
+}
+
+// TryRevert is TryAdd for a revert that was made just now, on another branch, to take effect in ours. As with a revert
+// that is made in ours, a count to which only additions have followed loses what the reverted commit added.
+func (m *Merger) TryRevert(ctx context.Context, revert *history.Commit) (clashes int, err error) {
+	src, err := m.sourceFor(ctx, revert, "")
+	if err != nil {
+		return 0, err
+	}
+	src.withdraws = true
+	if clashes, err = m.runStep(ctx, src, true); clashes == 0 && err == nil {
+		m.advanceBase(revert)
+	}
+	return clashes, err
 }
 
 // add merges one source in.
@@ -148,9 +164,6 @@ func (m *Merger) add(ctx context.Context, theirs *history.Commit, name string, t
 	}
 	if err == nil && (clashes == 0 || !trying) {
 		m.advanceBase(theirs)
-		for mark := range history.Marks {
-			m.marked[mark] = m.marked[mark] || brings(&src, mark)
-		}
 	}
 	return clashes, err
 }
@@ -165,23 +178,14 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	if src.brought, err = m.known.Missing(theirs); err != nil {
 		return src, err
 	}
-	if src.base, err = m.baseOf(ctx, src.bases); err != nil {
+	if src.base, err = m.finder.Base(ctx, src.bases); err != nil {
 		return src, fmt.Errorf("joining the nearest ancestors of %s: %w", theirs.Hash.Short(), err)
-	}
-	if err := m.forgetHeldClashes(ctx, &src); err != nil {
-		return src, err
-	}
-	if err := m.countDecisionsOnce(ctx, &src); err != nil {
-		return src, fmt.Errorf("comparing what was decided in %s: %w", theirs.Hash.Short(), err)
-	}
-	if err := m.countActsOnce(ctx, &src); err != nil {
-		return src, fmt.Errorf("finding what %s has done again: %w", theirs.Hash.Short(), err)
 	}
 	if err := m.markDisputedWork(ctx, &src); err != nil {
 		return src, fmt.Errorf("comparing the verdicts in %s: %w", theirs.Hash.Short(), err)
 	}
-	src.recounted = m.markedSince(&src, history.Recounts)
-	return src, m.passOverUnknownCells(ctx, &src)
+	src.base, err = bases.PassOver(ctx, m.graph, src.base, theirs)
+	return src, err
 }
 
 // advanceBase enters a source's history as merged, so that what a later source shares with it is not merged again.
@@ -223,9 +227,6 @@ func (m *Merger) Commit(ctx context.Context, d history.Draft) (*history.Commit, 
 	}
 	d.Parents = result.Parents
 	d.Data = result.Data
-	if d.Fields, err = d.Fields.WithActs(result.Acts); err != nil {
-		return nil, err
-	}
 	return m.graph.Write(ctx, d)
 }
 
@@ -234,8 +235,7 @@ func (m *Merger) finish(ctx context.Context, parents []*history.Commit) (Result,
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{Data: data, Parents: parents, Acts: history.Acts{}, Conflicts: m.conflicts, Ours: m.ours}
-	result.Acts.AddAll(m.twice(), -1)
+	result := Result{Data: data, Parents: parents, Conflicts: m.conflicts, Ours: m.ours}
 	result.Inputs = make([]Input, len(m.sources))
 	for i, src := range m.sources {
 		result.Inputs[i] = src.input()
@@ -247,7 +247,9 @@ func (m *Merger) finish(ctx context.Context, parents []*history.Commit) (Result,
 func (m *Merger) State() (*table.Editor, *record.Ledger) { return m.editor, m.conflicts }
 
 // SetState replaces the tables and the conflicts, for a caller that settles conflicts between one source and the next.
-func (m *Merger) SetState(editor *table.Editor, conflicts *record.Ledger) {
+// settled holds all its resolutions so far, as a commit would keep them.
+func (m *Merger) SetState(editor *table.Editor, conflicts *record.Ledger, settled *tree.Editor) {
 	m.editor = editor
 	m.conflicts = conflicts
+	m.settled = settled
 }

@@ -97,7 +97,7 @@ func (r *rowMerger) clashes(group *moveGroup, row *rowVersions) bool {
 	case r.unchanged(row, Ours) || r.unchanged(row, Theirs) || rowops.Same(row[Ours].Key, row[Theirs].Key):
 		return false
 	case row[Ours].Key != nil && row[Theirs].Key != nil:
-		return !r.onlyRenumbered(row) && (!r.editsFollow || row.moved(Ours) && row.moved(Theirs))
+		return !r.onlyRenumbered(row)
 	default:
 		return !r.reentered(group, row)
 	}

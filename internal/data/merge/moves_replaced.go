@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 )
 
@@ -27,7 +28,7 @@ func (r *rowMerger) findReplacedRows(ctx context.Context) error {
 			return err
 		}
 		afterTurns := side == Ours && len(r.sources) > 0 // whose decisions are in no commit yet
-		if afterTurns || slices.ContainsFunc(commits, mayRevive) {
+		if afterTurns || slices.ContainsFunc(commits, (*history.Commit).MayRevive) {
 			if err := r.resumeTrails(ctx, side, replaced); err != nil {
 				return err
 			}
@@ -47,7 +48,7 @@ func (r *rowMerger) replacedRows(side Side) map[string]*rowVersions {
 		for _, row := range groups.identifyRows(keys).rows {
 			other := row[side.Other()]
 			ended := row[side].Key == nil && groups.keys[string(row[Base].Key)].went[side] == nil
-			if ended && other.Key != nil && !r.unchanged(row, side.Other()) && (row.moved(side.Other()) || !r.editsFollow) {
+			if ended && other.Key != nil && !r.unchanged(row, side.Other()) {
 				replaced[string(row[Base].Data)] = row
 				replaced[string(other.Data)] = row
 			}

@@ -27,7 +27,7 @@ func (r *rowMerger) findRevivedRows() error {
 	}
 	for _, side := range [...]Side{Ours, Theirs} {
 		commits, err := r.commitsOf(side)
-		if !slices.ContainsFunc(commits, mayRevive) {
+		if !slices.ContainsFunc(commits, (*history.Commit).MayRevive) {
 			return err
 		}
 	}
@@ -42,5 +42,3 @@ func (groups *moveGroups) leadsToRow(from *groupKey, side Side) bool {
 	end := groups.keys[string(from.went[side])]
 	return end != nil && end.cells[side] != nil && end.cells[Base] == nil
 }
-
-func mayRevive(c *history.Commit) bool { return hasDecisions(c) || c.Fields.HasActs() }

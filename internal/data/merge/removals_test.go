@@ -71,32 +71,11 @@ func TestACountThatBothSidesTakeAwayGoesOnceOrClashes(t *testing.T) {
 	}
 }
 
-// Ana copies a count that ben undoes. Merging the two keeps it, but dev has seen both and decides against it.
-func TestACopyOfADecisionHasTheEffectOfMergingIt(t *testing.T) {
-	l := newLab(t).exec(tallies).commit()
-	l.on("count").exec("UPDATE t SET n = n + 5 WHERE id = 1").commit()
-	l.on("ana").restoreFrom("count")
-	l.commit()
-	l.ok(l.fork("ben", "count").tryRevert("count"))
-	l.fork("kept", "ana").merge("ben")
-	l.want("SELECT n FROM t", "15 / 20")
-	l.fork("dev", "ben").exec(clearCount).commit().merge("ana")
-	l.exec("UPDATE trail_conflicts SET value = 10").commit()
-	l.exec("UPDATE t SET n = n + 1 WHERE id = 2").commit()
-	l.fork("copy", "ben").restoreFrom("dev")
-	l.commit()
-	for _, source := range []string{"dev", "copy"} {
-		l.fork("all", "kept").merge(source)
-		l.want(conflictList, "")
-		l.want("SELECT n FROM t", "10 / 21")
-	}
-}
-
 func TestAFileThatADecisionKeptIsNotAddedToAnotherImportOfIt(t *testing.T) {
 	l := newLab(t).exec(tallies).commit()
-	file := sheet{"a", "e", "v", "UPDATE t SET n = 15 WHERE id = 1", "(1, 10)", "(1, 15)"}
-	l.on("theirs").importSheet(file)
-	l.on("ours").importSheet(file)
+	const file = "UPDATE t SET n = 15 WHERE id = 1"
+	l.on("theirs").exec(file).commit()
+	l.on("ours").exec(file).commit()
 	l.ok(l.fork("ana", "ours").tryRevert("ours"))
 	l.on("ours").exec(clearCount).commit().merge("ana")
 	l.exec("UPDATE trail_conflicts SET value = 15").commit()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/base/progress"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -34,14 +35,15 @@ type rowMerger struct {
 	removals bool
 	// deletes is set once they turn out to have removed a row that ours left alone.
 	deletes bool
-	// kinds say how each side changed its cells, once a change of type makes that matter.
-	kinds      *changeKinds
+	// counts merges the cells that both sides changed.
+	counts     *counts.Comparison
 	mismatches []mismatch
 }
 
 // mergeRows makes their changes in ours. Most of that is reading our rows, which goes on in all tables at once.
 func (s *step) mergeRows(ctx context.Context) error {
 	s.unmerged = s.merged.Clone()
+	comparison := counts.Compare(s.book, s.merged.Catalog(), s.workOf)
 	var mergers []*rowMerger
 	for _, p := range s.plans {
 		if p.Only != Base {
@@ -55,6 +57,7 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if r.rows, err = s.merged.Table(p.Layout.Name); err != nil {
 			return err
 		}
+		r.counts = comparison
 		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
 		if err := r.prepare(ctx); err != nil {
@@ -177,25 +180,18 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 		r.values[i] = now.Column(i)
 		return nil
 	}
-	kind, err := r.changeKindAt(ctx, now.Key(), i)
-	if err != nil || bytes.Equal(ours, theirs) && isSameChange(kind, r.values[i]) {
+	outcome, err := r.counts.Merge(ctx, r.cellAt(i, base, was, now))
+	if err != nil || !outcome.Clashes {
+		r.values[i] = outcome.Value
 		return err
 	}
-	if kind == counted {
-		if sum, ok := addCounts(rowops.DecodeCell(base), r.values[i], now.Column(i)); ok {
-			r.values[i] = sum
-			return nil
-		}
-	}
 	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: now.Key(), Column: i, Sides: [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}}
+	c.Adding = outcome.Adding
 	if column.Clashes&(record.OfType|record.OfDefault) != 0 {
 		c.Kind = record.Schema
 	}
 	return r.pickNeither(c)
 }
-
-// isSameChange reports whether two sides that gave a cell this one value made one change. Two equal counts are two.
-func isSameChange(kind changeKind, v value.Value) bool { return kind == assigned || v.IsNull() }
 
 // pickNeither makes a conflict row of a cell to which the sides gave different values.
 func (r *rowMerger) pickNeither(c *record.Conflict) error { return r.clash(c) }

@@ -47,6 +47,9 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.compare(ctx); err != nil {
 		return err
 	}
+	if err := s.exposeCancelledCounts(ctx); err != nil {
+		return err
+	}
 	if err := s.followNewKeys(ctx); err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if err := s.giveLateDefaults(ctx); err != nil {
 		return err
 	}
-	if s.ours.HasUnknownCells { // no constraint can be checked on such cells
+	if s.joining && s.conflicts.Count() > 0 { // those are unknown cells by now, on which no constraint can be checked
 		return nil
 	}
 	return s.checkConstraints(ctx)

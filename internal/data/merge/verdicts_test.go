@@ -64,7 +64,8 @@ func TestRejectedWorkIsTakenBackAndLaterWorkStands(t *testing.T) {
 		fleet["curator"].exec("INSERT INTO t VALUES (9, 9)") // uncommitted work is not in the way
 		fleet["curator"].reject(branch)
 		fleet["curator"].ok(fleet["curator"].db.Restore(t.Context(), "HEAD"))
-		told := fleet["ana"].sync("UPDATE t SET n = n + 10 WHERE id = 1", "landed")
+		told := fleet["ana"].sync("", "nothing-to-save")
+		fleet["ana"].sync("UPDATE t SET n = n + 10 WHERE id = 1", "landed")
 		if !strings.Contains(told, "curator <curator@example.org> said: no") {
 			t.Errorf("Ana was told %q", told)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -106,7 +107,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit) (err error) 
 	if err != nil {
 		return err
 	}
-	base, err := merge.AsBase(ctx, l.graph, first)
+	base, err := bases.Of(ctx, l.graph, first)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -16,7 +16,7 @@ import (
 type draft struct {
 	// tip has the backlog's tables, and data those with what waits put back.
 	tip, data table.Snapshot
-	unknown   []merge.UnknownCells
+	unknown   []bases.UnknownCells
 	// rows counts the rows and definitions that were put back.
 	rows int
 	// virtual says that the base is one that nobody made. Its cells may be unknown, or not fit their types.
@@ -147,7 +147,7 @@ func (d *draft) baseRow(p *part, change tree.Change) ([]byte, error) {
 		}
 	}
 	if len(unknown) > 0 {
-		d.unknown = append(d.unknown, merge.UnknownCells{Table: p.To.Name, Key: slices.Clone(change.Key), Columns: unknown})
+		d.unknown = append(d.unknown, bases.UnknownCells{Table: p.To.Name, Key: slices.Clone(change.Key), Columns: unknown})
 	}
 	if now == nil && len(unknown) > 0 {
 		return nil, nil

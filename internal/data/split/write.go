@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -163,7 +163,7 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	}
 	holding.Waits = true
 	second.Message = "Held for review: " + what
-	second.Fields = countingFacts(work).With(holding.Field())
+	second.Fields = importsIn(work).With(holding.Field())
 	second.Data, err = b.held.withMoves(ctx, d.tip.Edit(), true)
 	return [2]history.Draft{first, second}, err
 }
@@ -179,7 +179,7 @@ func (b *backlog) holding(ctx context.Context, d *draft) (h history.Holding, err
 	for _, c := range b.input.Bases {
 		h.Bases = append(h.Bases, c.Hash)
 	}
-	if h.Unknown, err = merge.SaveUnknownCells(ctx, b.graph.Env, d.unknown); err != nil {
+	if h.Unknown, err = bases.SaveUnknownCells(ctx, b.graph.Env, d.unknown); err != nil {
 		return h, err
 	}
 	reasons, err := b.held.saveReasons(ctx, b.graph.Env)
@@ -212,15 +212,10 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 	})
 }
 
-// countingFacts returns what some commits say about how their COUNTERs were changed.
-func countingFacts(work []*history.Commit) (facts history.Fields) {
+// importsIn returns the records of the files that some commits imported.
+func importsIn(work []*history.Commit) (facts history.Fields) {
 	for _, c := range work {
-		for _, f := range slices.Concat(c.Fields.Tagged(history.TagDerived), c.Fields.Tagged(history.TagUnsure)) {
-			same := func(known history.Field) bool { return known.Tag == f.Tag && string(known.Bytes) == string(f.Bytes) }
-			if !slices.ContainsFunc(facts, same) {
-				facts = facts.With(f)
-			}
-		}
+		facts = append(facts, c.Fields.Tagged(history.TagImport)...)
 	}
 	return facts
 }

@@ -200,6 +200,9 @@ func (p *process) visit(ctx context.Context, w *repo.Work, visits []Visit, made 
 		if err := v.apply(editor, key, before.unseen[v.Site]); err != nil {
 			return err
 		}
+		if err := noteAddition(ctx, w, "sites", v.Site, v.Count); err != nil {
+			return err
+		}
 		if v.SetStatus {
 			before.unseen[v.Site] = []int64{key}
 		}
@@ -216,6 +219,11 @@ func (p *process) readVisits(w *repo.Work) (*contents, error) {
 	return readVisits(w.Data, held)
 }
 
+// noteAddition records that an amount was added to the count in a row, which is the table's second column.
+func noteAddition(ctx context.Context, w *repo.Work, name string, key, amount int64) error {
+	return w.NoteAddition(ctx, w.Data.Catalog.Table(name), 1, value.AppendKey(nil, value.Int(key)), amount)
+}
+
 // bump commits one more on the tally, just as any other laptop would at any time.
 func (l *Laptop) bump() error {
 	return l.edit("edit", func(ctx context.Context, _ *process, w *repo.Work) error {
@@ -225,6 +233,9 @@ func (l *Laptop) bump() error {
 			return err
 		}
 		if w.Data, err = editor.Snapshot(ctx); err != nil {
+			return err
+		}
+		if err := noteAddition(ctx, w, "tally", 0, 1); err != nil {
 			return err
 		}
 		anybody := repo.Authorship{Author: "field", Time: time.Unix(0, 0).UTC()}

@@ -123,8 +123,8 @@ var rules = []rule{
 
 	// Merging, and the laptop.
 	without("nonce", historyPackage, "Graph.makeUnique", "return nil"),
-	without("equal-counters", mergePackage, "isSameChange", "return true"),
-	without("virtual-base", mergePackage, "needsVirtualBase", "return false"),
+	without("equal-counters", mergePackage+"/counts", "equalIsOneChange", "return true"),
+	without("virtual-base", mergePackage+"/bases", "needsVirtualBase", "return false"),
 	without("conflict-rows", repoPackage, "hasConflictRows", "return false"),
 	without("no-side-picked", mergePackage, "rowMerger.pickNeither", "return nil"),
 	without("branch-as-it-was", landPackage, "canSimplyMove", "return true, nil"),

@@ -2,8 +2,6 @@ package bases
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -17,57 +15,13 @@ type Version struct {
 	Data   *table.Snapshot
 	// Author is whom conflict rows name as its writer, where no history says.
 	Author string
-	// Acts are those that Data has done since Commit.
-	Acts history.Acts
-	// Facts are what else a commit of Data would record.
+	// Facts are those that a commit of Data would record.
 	Facts history.Fields
 
-	// Twice holds the acts that the commits of a virtual base did twice, and that its tables have once.
-	Twice history.Acts
 	// HasUnknownCells says that some of its cells may be rowops.Unknown.
 	HasUnknownCells bool
 	// Unknown holds the tables, columns and views of a virtual base on whose definition the real bases disagree.
 	Unknown map[table.ID]record.Aspect
-}
-
-func (v Version) isUnknown(id table.ID) bool { return v.Unknown[id] != 0 }
-
-// IsPartlyUnknown reports whether the definition of a table, or of any of its columns, is unknown.
-func (v Version) IsPartlyUnknown(l *table.Layout) bool {
-	return slices.ContainsFunc(Identities(l), v.isUnknown)
-}
-
-// Identities returns the IDs of a table and its columns.
-func Identities(l *table.Layout) []table.ID {
-	ids := []table.ID{l.ID}
-	for _, c := range l.Columns {
-		ids = append(ids, c.ID)
-	}
-	return ids
-}
-
-// With returns the version with other tables, and with more definitions that equal nothing.
-func (v Version) With(data table.Snapshot, unknown map[table.ID]record.Aspect) Version {
-	all := map[table.ID]record.Aspect{}
-	maps.Copy(all, v.Unknown)
-	for id, aspects := range unknown {
-		all[id] |= aspects
-	}
-	v.Data = &data
-	v.Unknown = all
-	return v
-}
-
-// ActsTo returns the acts that lead from v to another version, as far as the two tell.
-func (v Version) ActsTo(g *history.Graph, to Version) (acts history.Acts, err error) {
-	acts = history.Acts{}
-	if v.Commit != nil && to.Commit != nil {
-		if acts, err = g.ActsBetween(v.Commit, to.Commit); err != nil {
-			return nil, err
-		}
-	}
-	acts.AddAll(to.Acts, 1)
-	return acts, nil
 }
 
 // Catalog returns the version's definitions, without building any table.

@@ -63,6 +63,8 @@ type Conflict struct {
 	// the keys that a moved row had (moves.go).
 	Subject string
 	Aspects Aspect
+	// Adding says whether the sides of a cell may be added up.
+	Adding Adding
 	// Awaits is the ID of the delete conflict that may yet make this row an orphan.
 	Awaits []byte
 	// Source is the position, among all that was merged in, of the one that is theirs.

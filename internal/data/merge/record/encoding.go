@@ -9,6 +9,9 @@ import (
 	"tabletrail/internal/storage/wire"
 )
 
+// addingStep is what a conflict's Adding is multiplied by, to be stored in one number with its Kind.
+const addingStep = 32
+
 // Update stores a changed conflict under the ID that it has.
 func (l *Ledger) Update(c *Conflict) error {
 	layout := slices.Index(l.layouts, c.Table)
@@ -17,7 +20,7 @@ func (l *Ledger) Update(c *Conflict) error {
 		l.layouts = append(l.layouts, c.Table)
 	}
 	w := make(wire.Writer, 0, 128)
-	for _, n := range [...]int{int(c.Kind), layout + 1, c.Column + 1, int(c.Aspects), c.Source, c.Revision} {
+	for _, n := range [...]int{int(c.Kind) + int(c.Adding)*addingStep, layout + 1, c.Column + 1, int(c.Aspects), c.Source, c.Revision} {
 		w.Count(n)
 	}
 	w.Text(c.Subject)
@@ -38,7 +41,9 @@ func (l *Ledger) Update(c *Conflict) error {
 func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 	const most = 1 << 30
 	r := wire.NewReader(bytes.Clone(data))
-	c := &Conflict{ID: bytes.Clone(id), Kind: Kind(r.Below(int(KindCount)))}
+	kinds := r.Below(int(addingCount) * addingStep)
+	c := &Conflict{ID: bytes.Clone(id), Kind: Kind(kinds % addingStep), Adding: Adding(kinds / addingStep)}
+	r.Require(c.Kind < KindCount)
 	columns := 0
 	if layout := r.Below(len(l.layouts) + 1); layout > 0 {
 		c.Table = l.layouts[layout-1]

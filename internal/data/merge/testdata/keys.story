@@ -1,7 +1,7 @@
 == edits follow a key that gained a column
 main: CREATE TABLE t (s TEXT PRIMARY KEY, p TEXT, n COUNTER, m INT); INSERT INTO t VALUES ('a', 'y', 1, 0), ('b', 'x', 2, 0), ('d', 'x', 2, 0)
-ours: CREATE TABLE x (s TEXT, p TEXT, n COUNTER, m INT, PRIMARY KEY (p, s)); INSERT INTO x  SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t;
-  UPDATE t SET n = n + 1, m = 1 WHERE s = 'a'; INSERT INTO t VALUES ('a', 'z', 7, 0)
+ours: CREATE TABLE x (s TEXT, p TEXT, n COUNTER, m INT, PRIMARY KEY (p, s)); INSERT INTO x  SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
+ours: UPDATE t SET n = n + 1, m = 1 WHERE s = 'a'; INSERT INTO t VALUES ('a', 'z', 7, 0)
 theirs: UPDATE t SET n = n + 1, m = 2 WHERE s = 'a'; INSERT INTO t VALUES ('c', 'w', 3, 0); DELETE FROM t WHERE s = 'd'
 conflicts: cell,t,["y","a"],m
 want: SELECT {our_author} LIKE 'ours%', {their_author} LIKE 'theirs%' FROM trail_conflicts => 1,1
@@ -82,12 +82,13 @@ theirs: CREATE TABLE c (a INT REFERENCES t); INSERT INTO c VALUES (1)
 conflicts: schema,t,-,-
 
 == backlogs from before a new key, all at once
-main: CREATE TABLE t (s TEXT, n COUNTER, m INT); INSERT INTO t VALUES ('a', 0, 0)
+main: CREATE TABLE t (s TEXT, n COUNTER, m INT, id INTEGER PRIMARY KEY); INSERT INTO t VALUES ('a', 0, 0, 1)
 ours: UPDATE t SET n = n + 1
-ana: ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s); UPDATE t SET n = n + 10, m = 1
+ana: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s)
+ana: UPDATE t SET n = n + 10, m = 1
 ben: UPDATE t SET n = n + 100, m = 2
 conflicts of ana ben: cell,t,["a"],m
-want: SELECT * FROM t => a,111,1
+want: SELECT * FROM t => a,111,1,1
 
 == rows that were edited in a rebuilt table without a key
 main: CREATE TABLE t (s TEXT, n INT, m INT); INSERT INTO t VALUES ('a', 1, 1), ('b', 2, 2), ('c', 3, 3), ('d', 4, 4)

@@ -10,9 +10,11 @@ want: SELECT * FROM t => T,mayfly,11
 
 == the same move on both sides merges its cells
 main: CREATE TABLE t (sp TEXT PRIMARY KEY, n COUNTER, a INT, b INT); INSERT INTO t VALUES ('unknown', 10, 0, 0)
-ours: UPDATE t SET sp = 'mayfly', n = n + 1, a = 1
-theirs: UPDATE t SET sp = 'x', n = n + 2
+ours: UPDATE t SET sp = 'mayfly', a = 1
+ours: UPDATE t SET n = n + 1
+theirs: UPDATE t SET sp = 'x'
 theirs: UPDATE t SET sp = 'mayfly', b = 2
+theirs: UPDATE t SET n = n + 2
 conflicts:
 want: SELECT * FROM t => mayfly,13,1,2
 

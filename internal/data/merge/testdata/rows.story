@@ -115,7 +115,7 @@ conflicts: delete,t,["S","x"],-
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER);
   INSERT INTO t VALUES (1, NULL), (2, 5), (3, 9223372036854775806), (4, 5), (5, 5), (6, -9000000000000000000), (7, NULL)
 ours: UPDATE t SET n = 1 WHERE id IN (1, 7); UPDATE t SET n = NULL WHERE id IN (2, 5); UPDATE t SET n = n + 1 WHERE id IN (3, 4);
-  UPDATE t SET n = 9000000000000000000 WHERE id = 6
+  UPDATE t SET n = n + 9000000000000000000 WHERE id = 6; UPDATE t SET n = n + 9000000000000000000 WHERE id = 6
 theirs: UPDATE t SET n = 1 WHERE id = 1; UPDATE t SET n = n + 1 WHERE id IN (2, 3, 6); DELETE FROM t WHERE id = 4; UPDATE t SET n = NULL WHERE id = 5
 conflicts: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n / delete,t,[4],-
 want: SELECT n FROM t WHERE id > 4 => - / 9000000000000000001 / 1

@@ -1,4 +1,4 @@
-package merge
+package bases
 
 import (
 	"cmp"
@@ -73,8 +73,8 @@ func eachUnknown(c *history.Commit, own *table.Editor, visit func(*table.Rows, U
 	return nil
 }
 
-// AsBase returns a commit as the base of a merge.
-func AsBase(ctx context.Context, g *history.Graph, c *history.Commit) (Version, error) {
+// Of returns a commit as the base of a merge.
+func Of(ctx context.Context, g *history.Graph, c *history.Commit) (Version, error) {
 	return withUnknownCellsOf(ctx, g, c, Version{Commit: c})
 }
 
@@ -93,7 +93,8 @@ func withUnknownCellsOf(ctx context.Context, g *history.Graph, c *history.Commit
 		return cmp.Or(err, rowops.MarkUnknown(rows, row.Key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), unlisted)))
 	})
 	base.HasUnknownCells = true
-	return base.With(data, nil), err
+	base.Data = &data
+	return base, err
 }
 
 // editUnknown returns a base's tables after an edit of each row in which a commit lists unknown cells. edit gets the
@@ -127,14 +128,14 @@ func editUnknown(ctx context.Context, g *history.Graph, c *history.Commit, base 
 	return e.Snapshot(ctx)
 }
 
-// passOverUnknownCells gives a source's base the cells of which theirs says nothing, as theirs has them.
-func (m *Merger) passOverUnknownCells(ctx context.Context, src *source) error {
-	if len(src.bases) == 0 || !hasUnknownCells(src.theirs.Commit) {
-		return nil
+// PassOver gives a base the cells of which theirs says nothing, as theirs has them.
+func PassOver(ctx context.Context, g *history.Graph, base Version, theirs *history.Commit) (Version, error) {
+	if !hasUnknownCells(theirs) {
+		return base, nil
 	}
-	data, err := editUnknown(ctx, m.graph, src.theirs.Commit, src.base, copyCells)
-	src.base = src.base.With(data, nil)
-	return err
+	data, err := editUnknown(ctx, g, theirs, base, copyCells)
+	base.Data = &data
+	return base, err
 }
 
 // copyCells copies some cells of a row that another table has too, or removes the row there if the first lacks it.

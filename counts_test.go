@@ -46,37 +46,22 @@ func syncAtOnce(t *testing.T, team []*tabletrail.DB, want int) {
 	}
 }
 
-func TestOneActOnManyLaptopsCountsOnce(t *testing.T) {
+func TestAdditionsOnManyLaptopsAllCount(t *testing.T) {
 	ctx := t.Context()
 	team := newTeam(t, 5, "CREATE TABLE t (k INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)")
-	must(team[0].Exec(ctx, "UPDATE t SET n = n + 5"))
+	must(team[0].Exec(ctx, "UPDATE t SET n = n + ?", 5))
 	syncAtOnce(t, team, 15)
 	count := must(team[0].Status(ctx)).Head.String()
-
-	var undoings []string
-	for i, db := range team {
-		if i%2 == 0 {
-			must(db.Revert(ctx, count, 0))
-		} else {
-			check(db.Restore(ctx, count+"~1", "t"))
-			must(db.Commit(ctx, "Restore"))
-		}
-		undoings = append(undoings, must(db.Status(ctx)).Head.String())
-		must(db.Exec(ctx, "UPDATE t SET n = n + 100"))
-	}
-	syncAtOnce(t, team, 510)
-	if _, err := team[1].Revert(ctx, count, 0); !errors.Is(err, tabletrail.ErrAlreadyUndone) {
-		t.Errorf("a second revert gave %v", err)
-	}
-
-	for i, db := range team {
-		must(db.Revert(ctx, undoings[i], 0))
+	for _, db := range team {
+		must(db.Exec(ctx, "INSERT INTO t VALUES (1, ?) ON CONFLICT DO UPDATE SET n = n + excluded.n", 100))
 	}
 	syncAtOnce(t, team, 515)
-	for _, db := range team {
-		must(db.Revert(ctx, count, 0))
-	}
+
+	must(team[1].Revert(ctx, count, 0))
 	syncAtOnce(t, team, 510)
+	if _, err := team[2].Revert(ctx, count, 0); !errors.Is(err, tabletrail.ErrAlreadyUndone) {
+		t.Errorf("a second revert gave %v", err)
+	}
 }
 
 // Each laptop imports a file that began as one export, before it has heard of the other's.

@@ -5,27 +5,27 @@ ours reverts main:
 theirs reverts main:
 ours: UPDATE t SET n = n + 100, note = 'c'
 theirs: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT n, note FROM t => 1110,c
+conflicts: cell,t,[1],n / cell,t,[1],note
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n, count(*) FROM t, trail_conflicts => {110|1010},2
 
-== a count that was reverted twice and entered again by hand stays
+== a count that both reverted, and that one entered again, clashes
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
 main: UPDATE t SET n = n + 5
 ours reverts main:
 theirs reverts main:
 theirs: UPDATE t SET n = n + 5
-conflicts:
-want: SELECT n FROM t => 15
+conflicts: cell,t,[1],n
+want: SELECT {ours}, {theirs} FROM trail_conflicts => 10,15
 
-== reverts of two commits that did alike are two acts
+== reverts of two commits that did alike clash
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
 main: UPDATE t SET n = n + 5
 first marks main:
 main: UPDATE t SET n = n + 5
 ours reverts main:
 theirs reverts first:
-conflicts:
-want: SELECT n FROM t => 10
+conflicts: cell,t,[1],n
 
 == a revert against restores of one table from further back
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10);
@@ -35,8 +35,9 @@ main: UPDATE t SET n = n + 1; UPDATE u SET n = n + 1
 main: UPDATE t SET n = n + 5; UPDATE u SET n = n + 5
 ours reverts main:
 theirs restores old t: UPDATE t SET n = n + 100; UPDATE u SET n = n + 100
-conflicts:
-want: SELECT t.n, u.n FROM t, u => 110,111
+conflicts: cell,t,[1],n / cell,u,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT t.n, u.n FROM t, u => {11|110},111
 
 == a restore from a branch that is then merged
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
@@ -44,8 +45,7 @@ theirs: UPDATE t SET n = n + 5; INSERT INTO t VALUES (2, 1)
 ours restores theirs:
 ours: UPDATE t SET n = n + 100
 theirs: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT n FROM t => 1115 / 1101
+conflicts: cell,t,[1],n / cell,t,[2],n
 
 == two restores from a branch that neither has merged
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
@@ -56,14 +56,16 @@ conflicts: cell,t,[1],n
 
 == rows and a table that two reverts bring back
 main: CREATE TABLE loose (name TEXT, n COUNTER); INSERT INTO loose VALUES ('heron', 1), ('heron', 1);
-  CREATE TABLE gone (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO gone (n) VALUES (7)
+  CREATE TABLE gone (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO gone VALUES (1, 7)
 main: DELETE FROM loose; DROP TABLE gone
 ours reverts main:
 theirs reverts main:
 ours: UPDATE loose SET n = n + 1; UPDATE gone SET n = n + 1
 theirs: UPDATE gone SET n = n + 1
-conflicts:
-want: SELECT n FROM loose UNION ALL SELECT n FROM gone => 2 / 2 / 9
+conflicts: cell,gone,[1],n / cell,loose,*,n / cell,loose,*,n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM loose UNION ALL SELECT n FROM gone => {2 / 2|1 / 1} / 8
+want: SELECT count(*) FROM trail_conflicts => 3
 
 == rows without a key that two reverts bring back into a rebuilt table
 main: CREATE TABLE loose (name TEXT, n INT); INSERT INTO loose VALUES ('heron', 1), ('egret', 2)
@@ -91,8 +93,8 @@ ours reverts main:
 theirs reverts main:
 ours: UPDATE t SET n = n + 100
 theirs: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT * FROM t => a,1110
+conflicts: cell,t,["a"],n
+want: SELECT * FROM t => a,{110|1010}
 
 == two reverts in a row whose key has changed since
 main: CREATE TABLE t (code TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('a', 10), ('z', 0)
@@ -101,8 +103,7 @@ ours reverts main:
 theirs reverts main:
 ours: UPDATE t SET code = 'b' WHERE code = 'a'
 theirs: UPDATE t SET n = n + 1 WHERE code = 'z'
-conflicts:
-want: SELECT * FROM t => b,10 / z,1
+conflicts: delete,t,["a"],- / cell,t,["z"],n
 
 == two reverts of a swap of keys
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 20)
@@ -130,8 +131,9 @@ ours: UPDATE t SET n = n + 1
 theirs: UPDATE t SET n = n + 2
 ours merges other: UPDATE trail_conflicts SET take = 'ours'
 theirs merges other: UPDATE trail_conflicts SET take = 'ours'
-conflicts:
-want: SELECT n FROM t => 13
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n, count(*) FROM t, trail_conflicts => {11|12},1
 
 == two curators take the base, and count in another row while their merges are open
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 20)
@@ -140,7 +142,7 @@ work: UPDATE t SET n = n + 5
 theirs marks ours:
 ours merges work: UPDATE trail_conflicts SET take = 'base'; UPDATE t SET n = n + 1 WHERE id = 2
 theirs merges work: UPDATE trail_conflicts SET take = 'base'; UPDATE t SET n = n + 1 WHERE id = 2
-conflicts:
+conflicts: cell,t,[1],n
 want: SELECT n FROM t => 10 / 27
 
 == two curators keep a deleted row, one of them after more work had landed
@@ -152,8 +154,8 @@ theirs: UPDATE t SET n = n + 100; CREATE TABLE more (id INTEGER PRIMARY KEY)
 ours merges work: UPDATE trail_conflicts SET take = 'ours'
 theirs merges work: UPDATE trail_conflicts SET take = 'ours'
 ours: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT n FROM t => 1111 / 1121
+conflicts: cell,t,[1],n
+want: SELECT n FROM t => {1011|111} / 1121
 
 == two curators take one side of a change of key
 main: CREATE TABLE t (code TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('a', 10)
@@ -164,8 +166,8 @@ ours merges work: UPDATE trail_conflicts SET take = 'theirs'
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'
 ours: UPDATE t SET n = n + 100
 theirs: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT * FROM t => c,1115
+conflicts: cell,t,["c"],n
+want: SELECT * FROM t => c,{115|1015}
 
 == a counter that was settled alike, in a table that is then rebuilt
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
@@ -178,8 +180,7 @@ ours: CREATE TABLE next (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO next SE
 ours: UPDATE t SET n = NULL
 ours: UPDATE t SET n = 4
 theirs: UPDATE t SET n = n + 10
-conflicts:
-want: SELECT n FROM t => 14
+conflicts: cell,t,[1],n
 
 == both add a counter and fill it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, seen INT); INSERT INTO t VALUES (1, 10), (2, 0)
@@ -199,8 +200,10 @@ conflicts: cell,t,[1],n
 == a counter is filled while another side counts in it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, seen INT, n COUNTER DEFAULT 0); INSERT INTO t (id, seen) VALUES (1, 10)
 ours: UPDATE t SET n = seen
-theirs: UPDATE t SET n = 1 WHERE id = 1
-conflicts:
+theirs: UPDATE t SET n = n + 1 WHERE id = 1
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+done:
 want: SELECT n FROM t => 11
 
 == both rebuild a table and convert its counts
@@ -237,7 +240,7 @@ ours merges change:
 theirs merges change:
 ours: UPDATE t SET n = n + 1 WHERE id = 3
 theirs: UPDATE t SET n = n + 1 WHERE id = 3
-conflicts: cell,t,[2],n
+conflicts: cell,t,[1],n / cell,t,[2],n
 want: SELECT n FROM t WHERE id <> 2 => 12 / 12
 
 == two restores of one table, from before keys were swapped in another
@@ -247,7 +250,7 @@ old marks main:
 main: UPDATE t SET n = n + 5; UPDATE u SET id = id + 10; UPDATE u SET id = 13 - id
 ours restores old t: UPDATE u SET n = n + 100 WHERE id = 1
 theirs restores old t: UPDATE u SET n = n + 1000 WHERE id = 1
-conflicts:
+conflicts: cell,t,[1],n
 want: SELECT * FROM t UNION ALL SELECT * FROM u => 1,10 / 1,1120 / 2,10
 
 == two restores of one table, from before its keys were swapped
@@ -256,8 +259,8 @@ old marks main:
 main: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id, n = n + 5
 ours restores old t: UPDATE t SET n = n + 100 WHERE id = 1
 theirs restores old: UPDATE t SET n = n + 1000 WHERE id = 1
-conflicts:
-want: SELECT * FROM t => 1,1110 / 2,20
+conflicts: cell,t,[1],n / cell,t,[2],n
+want: SELECT * FROM t => 1,{110|1010} / 2,20
 
 == both fill a shared counter from other columns, and count in another
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, seen INT, n COUNTER DEFAULT 0, m COUNTER DEFAULT 0); INSERT INTO t (id, seen) VALUES (1, 10)
@@ -294,7 +297,7 @@ ours: UPDATE t SET n = n + 1
 theirs: UPDATE t SET n = n + 1
 ours merges other: UPDATE trail_conflicts_t SET take = iif(id = 1, 'theirs', 'ours')
 theirs merges other: UPDATE trail_conflicts_t SET take = iif(id = 1, 'theirs', 'ours')
-conflicts: cell,t,[1],n / cell,t,[2],n
+conflicts: cell,t,[2],n
 want: SELECT n FROM t => 18 / 11 / 10
 
 == two laptops each set a value in place of their own count and a third's
@@ -314,7 +317,7 @@ ours reverts main:
 theirs reverts main:
 ours merges other: UPDATE trail_conflicts SET take = 'theirs'
 theirs merges other: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: cell,t,[2],n
+conflicts:
 want: SELECT * FROM t => 2,15
 
 == two curators each add to the count that they have just settled
@@ -324,7 +327,7 @@ work: UPDATE t SET n = n + 5
 theirs marks ours:
 ours merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
-conflicts: cell,t,[1],n / cell,t,[2],n
+conflicts: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n
 want: SELECT n FROM t => 16 / 26 / 35
 
 == both fill a counter, and then move its row alike

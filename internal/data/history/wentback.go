@@ -1,0 +1,26 @@
+package history
+
+import (
+	"slices"
+
+	"tabletrail/internal/storage/chunk"
+)
+
+// Reverting returns the field which records that a commit reverts another.
+func Reverting(c *Commit) Field { return Field{Tag: TagWentBack, Bytes: c.Hash[:]} }
+
+// Reverted returns the commit that c reverts, or zero.
+func (c *Commit) Reverted() chunk.Hash {
+	for _, f := range c.Fields {
+		if f.Tag == TagWentBack && len(f.Bytes) == chunk.HashSize {
+			return chunk.Hash(f.Bytes)
+		}
+	}
+	return chunk.Hash{}
+}
+
+// MayRevive reports whether a commit may have brought back a row that was deleted. That takes a revert, a restore or a decision.
+func (c *Commit) MayRevive() bool {
+	wentBack := func(f Field) bool { return f.Tag == TagWentBack || f.Tag == TagCommitActs }
+	return !c.Resolutions.IsZero() || slices.ContainsFunc(c.Fields, wentBack)
+}

@@ -1,0 +1,129 @@
+package bases
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// A Merge takes in one commit after another.
+type Merge interface {
+	Add(ctx context.Context, theirs *history.Commit, name string) (clashes int, err error)
+	// State returns the tables and the conflicts so far. The next Add sees what is changed in the tables.
+	State() (*table.Editor, *record.Ledger)
+}
+
+// A Finder works out bases, and keeps the virtual ones. It is not safe for concurrent use.
+type Finder struct {
+	graph *history.Graph
+	start func(context.Context, *Finder, *history.Commit) (Merge, error)
+	// virtual holds the virtual bases made so far, by the commits that they join.
+	virtual map[string]Version
+}
+
+// NewFinder returns a finder that joins commits in the merges that start begins. Those should find their own bases
+// with the finder that they are given.
+func NewFinder(g *history.Graph, start func(context.Context, *Finder, *history.Commit) (Merge, error)) *Finder {
+	return &Finder{graph: g, start: start, virtual: map[string]Version{}}
+}
+
+// needsVirtualBase reports whether there are several nearest ancestors. Each then lacks what another has, which would
+// count twice with it as the base.
+func needsVirtualBase(ancestors []*history.Commit) bool { return len(ancestors) > 1 }
+
+// Base returns the base of a merge with these nearest ancestors.
+func (f *Finder) Base(ctx context.Context, ancestors []*history.Commit) (Version, error) {
+	switch {
+	case len(ancestors) == 0:
+		return Version{}, nil
+	case !needsVirtualBase(ancestors):
+		return Of(ctx, f.graph, ancestors[0])
+	}
+	if base, ok := f.virtual[history.KeyOf(ancestors)]; ok {
+		return base, nil
+	}
+	base, err := f.join(ctx, ancestors)
+	for i := 0; i < len(ancestors) && err == nil; i++ {
+		base, err = withUnknownCellsOf(ctx, f.graph, ancestors[i], base)
+	}
+	if err == nil {
+		f.virtual[history.KeyOf(ancestors)] = base
+	}
+	return base, err
+}
+
+// join merges commits in the order given.
+func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, error) {
+	m, err := f.start(ctx, f, commits[0])
+	if err != nil {
+		return Version{}, err
+	}
+	var base Version
+	for _, c := range commits[1:] {
+		if _, err := m.Add(ctx, c, ""); err != nil {
+			return Version{}, err
+		}
+		// What has clashed so far must clash with the next commit too, which might otherwise remove or move the row.
+		if base, err = markConflicts(m.State()); err != nil {
+			return Version{}, err
+		}
+	}
+	editor, _ := m.State()
+	data, err := editor.Snapshot(ctx)
+	base.Data = &data
+	return base, err
+}
+
+// markConflicts makes whatever clashed in a merge unknown in its tables. It returns their Version, as yet without Data.
+func markConflicts(e *table.Editor, conflicts *record.Ledger) (Version, error) {
+	base := Version{HasUnknownCells: conflicts.Count() > 0, Unknown: map[table.ID]record.Aspect{}}
+	for c, err := range conflicts.All(nil) {
+		if err == nil && c.Key != nil {
+			err = markConflict(e, c)
+		} else if err == nil {
+			base.Unknown[c.Object()] |= c.Aspects
+		}
+		if err != nil {
+			return Version{}, err
+		}
+	}
+	return base, nil
+}
+
+// markConflict makes the cells that a conflict is about unknown.
+func markConflict(e *table.Editor, c *record.Conflict) error {
+	l := c.Table
+	rows, err := e.Table(l.Name)
+	if err != nil {
+		return err
+	}
+	cells := rowops.CellColumns(l)
+	if c.OverTrackedRow() && len(cells) > 0 { // the moves lead from this one row to whichever each side kept
+		return rows.Set(c.OurKey(), rowops.UnknownRow(l))
+	}
+	if c.Kind == record.Delete {
+		for side, own := range c.Sides {
+			// A row that is all key has no cell to mark. It is put as the old base had it, so that it clashes again.
+			var marked []byte
+			if len(cells) > 0 || record.Side(side) == record.Base {
+				marked = rowops.UnknownRow(l)
+			}
+			if own.Key != nil && (record.Side(side) == record.Base || !bytes.Equal(own.Key, c.Key)) {
+				if err := rows.Set(own.Key, marked); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	involved := slices.DeleteFunc(c.Columns(), l.InKey)
+	if len(involved) == 0 {
+		involved = cells[:min(1, len(cells))]
+	}
+	return rowops.MarkUnknown(rows, c.Key, involved)
+}

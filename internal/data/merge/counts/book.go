@@ -1,0 +1,145 @@
+package counts
+
+import (
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// mostListed is the size from which a commit's additions to a column are looked up, and not read whole.
+const mostListed = 1000
+
+// A Book indexes, by cell, what commits have recorded about counts. It reads each commit once, and only when a
+// Comparison needs it. Comparisons that share a Book must not be used at once.
+type Book struct {
+	graph *history.Graph
+	// numbers counts from 0 the commits that add or leave out anything, and next is the number for the next one.
+	numbers map[chunk.Hash]int
+	next    int
+	columns []*column
+	// omissions are by the place of their row or table, or by "" if they are about all tables.
+	omissions map[string][]omission
+	// unread are the commits whose omissions are not among those yet.
+	unread []*history.Commit
+}
+
+// A column holds the additions to one column, as one version of its table declares it.
+type column struct {
+	table    *table.Layout
+	position int
+	listed   map[string][]addition
+	large    []largeAddition
+}
+
+// An addition is what the commit with one number added to a cell.
+type addition struct {
+	by     int
+	amount int64
+}
+
+// A largeAddition is what the commit with one number added to many cells.
+type largeAddition struct {
+	by      int
+	amounts tree.Tree
+}
+
+// NewBook returns a book that has read nothing.
+func NewBook(g *history.Graph) *Book {
+	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}}
+}
+
+// read returns a commit's number, or -1 if it has nothing to do with counts.
+func (b *Book) read(c *history.Commit) (int, error) {
+	adds := Recorded(c.Fields)
+	omits := mayOmit(c)
+	if !adds && !omits {
+		return -1, nil
+	}
+	if number, ok := b.numbers[c.Hash]; ok {
+		return number, nil
+	}
+	if err := b.readBacklog(c); err != nil {
+		return -1, err
+	}
+	catalog, err := b.graph.Catalog(c)
+	if err != nil {
+		return -1, err
+	}
+	number, err := b.readAdditions(c.Fields, catalog)
+	if err != nil {
+		return -1, err
+	}
+	b.numbers[c.Hash] = number
+	if omits {
+		b.unread = append(b.unread, c)
+	}
+	return number, nil
+}
+
+// readBacklog reads the commits whose held rows c writes again, if it does.
+func (b *Book) readBacklog(c *history.Commit) error {
+	if !c.WaitsForReview() {
+		return nil
+	}
+	backlog, err := b.graph.BacklogOf(c.Holding())
+	if err == nil {
+		_, err = b.span(backlog)
+	}
+	return err
+}
+
+// readAdditions enters the additions in some fields under a new number.
+func (b *Book) readAdditions(fields history.Fields, catalog *table.Catalog) (number int, err error) {
+	number = b.next
+	b.next++
+	for _, f := range fields {
+		if l, i := columnOf(f, catalog); l != nil {
+			if err := b.column(l, i).enter(number, b.graph.Env.Trees.Open(f.Trees[0])); err != nil {
+				return number, err
+			}
+		}
+	}
+	return number, nil
+}
+
+func (b *Book) column(l *table.Layout, i int) *column {
+	at := slices.IndexFunc(b.columns, func(c *column) bool { return c.position == i && table.SameSchema(c.table, l) })
+	if at >= 0 {
+		return b.columns[at]
+	}
+	c := &column{table: l, position: i, listed: map[string][]addition{}}
+	b.columns = append(b.columns, c)
+	return c
+}
+
+func (c *column) enter(number int, amounts tree.Tree) error {
+	size, err := amounts.Count()
+	if size > mostListed || err != nil {
+		c.large = append(c.large, largeAddition{number, amounts})
+		return err
+	}
+	cursor := amounts.Cursor()
+	for cursor.Next() {
+		key := string(cursor.Key())
+		c.listed[key] = append(c.listed[key], addition{number, amountIn(cursor.Value())})
+	}
+	return cursor.Err()
+}
+
+// additionsAt returns those to the row with a key. The caller must not change them.
+func (c *column) additionsAt(key []byte) ([]addition, error) {
+	all := slices.Clip(c.listed[string(key)])
+	for _, large := range c.large {
+		amount, found, err := large.amounts.Get(key)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			all = append(all, addition{large.by, amountIn(amount)})
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,223 @@
+package counts
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A side may empty a tally of 3 and count 3 again. It then has the base's number, and yet it has changed the count. If the
+// other side has emptied that tally too, to take its change would lose the 3.
+
+// A place is a cell as their side declares it.
+type place struct {
+	table  *table.Layout
+	key    string
+	column int
+}
+
+// A cancelledSearch looks for such counts.
+type cancelledSearch struct {
+	*Comparison
+	ours *table.Editor
+	// base builds the base's tables, which is seldom needed. marked is set once a cell there is unknown.
+	base   func() (*table.Editor, error)
+	marked bool
+}
+
+// ExposeCancelled returns the base's tables, unknown in each count that one side has set, while the other has additions
+// there and yet the base's number. It returns nil if there is none. The changes lead from the base to theirs, whose
+// catalog must be the comparison's.
+func (c *Comparison) ExposeCancelled(ctx context.Context, base bases.Version, ours *table.Editor, changes table.Delta) (*table.Snapshot, error) {
+	s := &cancelledSearch{Comparison: c, ours: ours, base: sync.OnceValues(func() (*table.Editor, error) {
+		data, err := base.Snapshot(ctx, c.book.graph)
+		if err != nil {
+			return nil, err
+		}
+		return data.Edit(), nil
+	})}
+	if err := s.run(changes); !s.marked || err != nil {
+		return nil, err
+	}
+	e, _ := s.base() // it has been built
+	data, err := e.Snapshot(ctx)
+	return &data, err
+}
+
+func (s *cancelledSearch) run(changes table.Delta) error {
+	unchanged, err := s.addedByTheirs()
+	if err != nil {
+		return err
+	}
+	reverts := len(s.sides[record.Theirs].Undone) > 0
+	for _, t := range changes.Tables {
+		err := eachChangedCount(t, func(at place, was, now value.Value) error {
+			delete(unchanged, at)
+			if !isNumber(was) {
+				return nil
+			}
+			if sum, err := s.addedAt(record.Theirs, at); differsBy(was, now, sum) && !reverts || err != nil {
+				return err
+			}
+			return s.checkOurs(at, was)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for at := range unchanged {
+		if err := s.checkTheirs(at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkOurs is for a count that they have set.
+func (s *cancelledSearch) checkOurs(at place, base value.Value) error {
+	if sum, err := s.addedAt(record.Ours, at); sum == 0 || err != nil {
+		return err
+	}
+	if ours, ok, err := at.read(s.ours); !ok || !ours.Equal(base) {
+		return err
+	}
+	return s.mark(at)
+}
+
+// checkTheirs is for a count in which they have the base's number.
+func (s *cancelledSearch) checkTheirs(at place) error {
+	if sum, err := s.addedAt(record.Theirs, at); sum == 0 || err != nil {
+		return err
+	}
+	ours, ok, err := at.read(s.ours)
+	if !ok {
+		return err
+	}
+	e, err := s.base()
+	if err != nil {
+		return err
+	}
+	base, ok, err := at.read(e)
+	if !ok || ours.Equal(base) {
+		return err
+	}
+	if sum, err := s.addedAt(record.Ours, at); differsBy(base, ours, sum) || err != nil {
+		return err
+	}
+	return s.mark(at)
+}
+
+func (s *cancelledSearch) mark(at place) error {
+	e, err := s.base()
+	if err != nil {
+		return err
+	}
+	rows, i, err := at.in(e)
+	if rows == nil {
+		return err
+	}
+	s.marked = true
+	return rowops.MarkUnknown(rows, []byte(at.key), []int{i})
+}
+
+// in returns a place's table and column in another version. The table is nil if that lacks either, or has other keys.
+func (at place) in(e *table.Editor) (*table.Rows, int, error) {
+	to := rowops.NewConverters(e.Catalog()).From(at.table)
+	if to == nil || !to.SameKeys() || !slices.Contains(to.Sources, at.column) {
+		return nil, 0, nil
+	}
+	rows, err := e.Table(to.To.Name)
+	return rows, slices.Index(to.Sources, at.column), err
+}
+
+// read returns what another version has in a place, and reports whether it has that cell.
+func (at place) read(e *table.Editor) (_ value.Value, ok bool, err error) {
+	rows, i, err := at.in(e)
+	if rows == nil {
+		return value.Value{}, false, err
+	}
+	row, err := rowops.Read(rows, []byte(at.key))
+	if row == nil {
+		return value.Value{}, false, err
+	}
+	return row[i], true, nil
+}
+
+// addedAt returns the sum of a side's additions to a cell that stand.
+func (c *Comparison) addedAt(s record.Side, at place) (int64, error) {
+	if err := c.readSide(s); err != nil || len(c.book.columns) == 0 {
+		return 0, err
+	}
+	row := at.table.NewRow()
+	if err := row.Reset([]byte(at.key), nil); err != nil {
+		return 0, err
+	}
+	found, err := c.locate(Cell{Table: at.table, Column: at.column, Rows: [3]*table.Row{row}})
+	if err != nil {
+		return 0, err
+	}
+	own, err := c.changeOf(s, found)
+	return own.sum, err
+}
+
+// addedByTheirs returns the cells to which their commits added.
+func (c *Comparison) addedByTheirs() (map[place]bool, error) {
+	if err := c.readSide(record.Theirs); err != nil {
+		return nil, err
+	}
+	places := map[place]bool{}
+	for _, commit := range c.sides[record.Theirs].Commits {
+		catalog, err := c.book.graph.Catalog(commit)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range commit.Fields {
+			then, _ := columnOf(f, catalog)
+			l, i := columnOf(f, c.toMerged.Catalog)
+			if then == nil || l == nil || then.KeySpace() != l.KeySpace() {
+				continue
+			}
+			amounts := c.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
+			for amounts.Next() {
+				places[place{l, string(amounts.Key()), i}] = true
+			}
+			if amounts.Err() != nil {
+				return nil, amounts.Err()
+			}
+		}
+	}
+	return places, nil
+}
+
+// eachChangedCount visits the COUNTERs that differ in a table. In a row that isn't there, they are NULL.
+func eachChangedCount(t table.TableDelta, visit func(at place, was, now value.Value) error) error {
+	if t.To == nil || !t.To.HasCounter() {
+		return nil
+	}
+	reader := rowops.NewChangeReader(t.To)
+	for change, err := range t.Rows {
+		was, now, err := reader.Read(change, err)
+		for i := 0; i < len(t.To.Columns) && err == nil; i++ {
+			if t.To.Columns[i].Type.Kind == value.KindCounter && !cellOf(was, i).Equal(cellOf(now, i)) {
+				err = visit(place{t.To, string(change.Key), i}, cellOf(was, i), cellOf(now, i))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cellOf(row *table.Row, i int) value.Value {
+	if row == nil {
+		return value.Value{}
+	}
+	return row.Column(i)
+}

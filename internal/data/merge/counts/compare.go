@@ -1,0 +1,187 @@
+package counts
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"slices"
+	"sync"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A Comparison merges the counts of two sides. It is safe for concurrent use.
+type Comparison struct {
+	mu       sync.Mutex
+	book     *Book
+	toMerged *rowops.Converters
+	workOf   func(record.Side) (Work, error)
+	// sides are nil until a cell needs them.
+	sides [3]*side
+}
+
+// Compare returns a comparison whose cells are given as a catalog declares them. It calls workOf only when it must.
+func Compare(book *Book, merged *table.Catalog, workOf func(record.Side) (Work, error)) *Comparison {
+	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), workOf: workOf}
+}
+
+// A Cell is one that both sides changed.
+type Cell struct {
+	Table  *table.Layout
+	Column int
+	// Rows and Values are what each side has. The base's row may be nil.
+	Rows   [3]*table.Row
+	Values [3]value.Value
+	// Inserted says that the base has no value, since both sides inserted the row.
+	Inserted bool
+	// Counter says that some side declares it a COUNTER.
+	Counter bool
+}
+
+// An Outcome is what becomes of a cell.
+type Outcome struct {
+	// Value is the merged one, unless the cell Clashes.
+	Value   value.Value
+	Clashes bool
+	// Adding says of a clash whether the two changes may be added up after all.
+	Adding record.Adding
+}
+
+// Merge decides a cell. One that is no count clashes unless the sides are equal.
+func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
+	ours, theirs := cell.Values[record.Ours], cell.Values[record.Theirs]
+	equal := ours.Equal(theirs)
+	plain := Outcome{Value: ours, Clashes: !equal}
+	if equal && equalIsOneChange(ours) || !cell.Counter && !allNumbers(cell.Values) {
+		return plain, nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changes, err := c.changesTo(cell)
+	added := changes[record.Ours].adds || changes[record.Theirs].adds
+	if err != nil || !cell.Counter && !added {
+		return plain, err
+	}
+	if sum, ok := addUp(cell, changes); ok {
+		return Outcome{Value: sum}, nil
+	}
+	if equal && !added {
+		if agreed, err := c.onlyDecided(ctx, cell); agreed || err != nil {
+			return plain, err
+		}
+	}
+	adding, err := c.adding(cell, changes)
+	return Outcome{Clashes: true, Adding: adding}, err
+}
+
+// equalIsOneChange reports whether two sides that gave a count this one value made one change. Two equal numbers may be two.
+func equalIsOneChange(v value.Value) bool { return !isNumber(v) }
+
+func allNumbers(values [3]value.Value) bool {
+	return isNumber(values[record.Base]) && isNumber(values[record.Ours]) && isNumber(values[record.Theirs])
+}
+
+// addUp returns the merged count if both sides only added to it.
+func addUp(cell Cell, changes [3]change) (value.Value, bool) {
+	sum, fits := Sum(cell.Values)
+	return sum, fits && changes[record.Ours].onlyAdds && changes[record.Theirs].onlyAdds
+}
+
+// Sum returns ours + theirs - base, unless one is not a number or the result overflows.
+func Sum(values [3]value.Value) (_ value.Value, fits bool) {
+	if !allNumbers(values) {
+		return value.Value{}, false
+	}
+	sum := big.NewInt(values[record.Ours].Int())
+	sum.Add(sum, big.NewInt(values[record.Theirs].Int()))
+	sum.Sub(sum, big.NewInt(values[record.Base].Int()))
+	return value.Int(sum.Int64()), sum.IsInt64()
+}
+
+// A change is what one side did to a cell.
+type change struct {
+	history cellHistory
+	// adds says that some of its additions stand, sum is theirs, and onlyAdds says that this is all of the change.
+	sum            int64
+	adds, onlyAdds bool
+}
+
+func (c *Comparison) changesTo(cell Cell) (changes [3]change, err error) {
+	if err := errors.Join(c.readSide(record.Ours), c.readSide(record.Theirs)); err != nil {
+		return changes, err
+	}
+	at, err := c.locate(cell)
+	if err != nil {
+		return changes, err
+	}
+	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
+		if changes[s], err = c.changeOf(s, at); err != nil {
+			return changes, err
+		}
+		changes[s].onlyAdds = differsBy(cell.Values[record.Base], cell.Values[s], changes[s].sum)
+	}
+	return changes, nil
+}
+
+func (c *Comparison) changeOf(s record.Side, at location) (own change, err error) {
+	if own.history, err = c.sides[s].historyOf(at); err == nil {
+		own.sum, own.adds, err = c.sides[s].added(own.history)
+	}
+	return own, err
+}
+
+func (c *Comparison) readSide(s record.Side) error {
+	if c.sides[s] != nil {
+		return nil
+	}
+	work, err := c.workOf(s)
+	if err == nil {
+		c.sides[s], err = c.book.side(work)
+	}
+	return err
+}
+
+// onlyDecided reports whether nothing but decisions changed a cell, on either side. Two that agree count once.
+func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
+	ours, theirs := c.sides[record.Ours], c.sides[record.Theirs]
+	if !slices.ContainsFunc(theirs.Commits, decides) || !slices.ContainsFunc(ours.Commits, decides) {
+		return false, nil
+	}
+	for _, s := range [...]*side{ours, theirs} {
+		if wrote, err := s.wrote(ctx, c.toMerged, cell); wrote || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// adding says whether the sides' changes to a count that clashes can be added up without counting anything twice.
+func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error) {
+	values := cell.Values
+	if cell.Inserted {
+		values[record.Base] = value.Int(0)
+	}
+	mayRevive := func(s record.Side) bool { return slices.ContainsFunc(c.sides[s].Commits, (*history.Commit).MayRevive) }
+	switch _, fits := Sum(values); {
+	case rowops.IsUnknown(values[record.Base]):
+		return record.NoOneBase, nil
+	case !fits:
+		return record.NoSum, nil
+	case cell.Inserted && mayRevive(record.Ours) && mayRevive(record.Theirs):
+		return record.MayBeOneRow, nil
+	case cell.Inserted:
+		return record.CanAdd, nil
+	case !changes[record.Ours].onlyAdds && !changes[record.Theirs].onlyAdds:
+		return record.BothSet, nil
+	}
+	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
+		if took, err := c.sides[s].turnedDownSharedWork(changes[s].history); took || err != nil {
+			return record.TookSide, err
+		}
+	}
+	return record.CanAdd, nil
+}

@@ -1,0 +1,239 @@
+package counts
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Work is what leads from the base to one side. Whatever it doesn't tell counts as having set the cell.
+type Work struct {
+	// Commits are those that the side has and the base lacks. Undone are those that only the base has, as in a revert.
+	Commits, Undone []*history.Commit
+	// Facts were recorded with its uncommitted changes, and Catalog declares their tables.
+	Facts   history.Fields
+	Catalog *table.Catalog
+	// Choices is set if the side is a merge of these Parents that is still open. It returns the sides that were taken
+	// in the row with a place. A conflict that has no answer yet holds ours.
+	Choices func(row []byte) ([]Choice, error)
+	Parents []chunk.Hash
+}
+
+// A side is Work that the book has read.
+type side struct {
+	Work
+	gained, lost span
+	open         *chooser
+	// written holds, for the tables that were asked about, the cells that people wrote.
+	written map[*table.Layout]*writtenCells
+}
+
+func (b *Book) side(work Work) (_ *side, err error) {
+	s := &side{Work: work, open: newChooser(b.graph, nil, work.Parents), written: map[*table.Layout]*writtenCells{}}
+	if s.gained, err = b.span(work.Commits); err != nil {
+		return nil, err
+	}
+	if s.lost, err = b.span(work.Undone); err != nil {
+		return nil, err
+	}
+	if Recorded(work.Facts) {
+		number, err := b.readAdditions(work.Facts, work.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		s.gained.has[number] = true
+	}
+	return s, b.readOmissions()
+}
+
+// A location is a cell under all the names that it has had, with every addition to it.
+type location struct {
+	// places are those of its row, of its table and of all tables. columns are folded.
+	places, columns []string
+	additions       []addition
+}
+
+// locate finds a cell in each version of its table to which something was added.
+func (c *Comparison) locate(cell Cell) (at location, err error) {
+	at.places = []string{""}
+	if _, err := at.name(cell.Table, cell.Column, cell, nil); err != nil {
+		return at, err
+	}
+	for _, column := range c.book.columns {
+		to := c.toMerged.From(column.table)
+		if to == nil || to.To.Name != cell.Table.Name || to.Sources[cell.Column] != column.position {
+			continue
+		}
+		keys, err := at.name(column.table, column.position, cell, to)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			var additions []addition
+			additions, err = column.additionsAt(keys[i])
+			at.additions = append(at.additions, additions...)
+		}
+		if err != nil {
+			return at, err
+		}
+	}
+	slices.Sort(at.places)
+	at.places = slices.Compact(at.places)
+	return at, nil
+}
+
+// name adds what a cell is called in one version of its table, and returns the keys that its row may have there.
+func (at *location) name(l *table.Layout, i int, cell Cell, to *table.Converter) (keys [][]byte, err error) {
+	at.columns = append(at.columns, table.Fold(l.Columns[i].Name))
+	at.places = append(at.places, string(record.RowPlace(l.Name, nil)))
+	for _, row := range cell.Rows {
+		key, err := keyIn(to, row)
+		if err != nil {
+			return nil, err
+		}
+		if key != nil && !slices.ContainsFunc(keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
+			keys = append(keys, key)
+			at.places = append(at.places, string(record.RowPlace(l.Name, key)))
+		}
+	}
+	return keys, nil
+}
+
+// keyIn returns the key that a merged row has in the layout that a converter starts from, or nil if it has none.
+func keyIn(to *table.Converter, row *table.Row) ([]byte, error) {
+	switch {
+	case row == nil:
+		return nil, nil
+	case to == nil || to.SameKeys():
+		return row.Key(), nil
+	}
+	back := table.NewConverter(to.To, to.From)
+	back.Lenient = true
+	key, _, err := back.Row(row.Key(), to.To.AppendCells(nil, row.AppendValues(nil)))
+	if errors.Is(err, table.ErrRekey) {
+		return nil, nil
+	}
+	return key, err
+}
+
+// historyOf returns what the book knows of a cell, and what the side's open merge has chosen there.
+func (s *side) historyOf(at location) (cellHistory, error) {
+	var omissions []omission
+	for _, place := range at.places {
+		omissions = append(omissions, s.gained.book.omissions[place]...)
+		if s.Choices == nil || place == "" {
+			continue
+		}
+		choices, err := s.Choices([]byte(place))
+		if err != nil {
+			return cellHistory{}, err
+		}
+		for _, choice := range choices {
+			omissions = append(omissions, s.open.omissionOf(choice))
+		}
+	}
+	omissions = slices.DeleteFunc(omissions, func(o omission) bool { return !o.isAbout(at.columns) })
+	return cellHistory{at.additions, omissions}, nil
+}
+
+// added returns the sum of the side's additions to a cell that stand, and reports whether there are any.
+func (s *side) added(cell cellHistory) (sum int64, some bool, err error) {
+	sum, some, err = s.gained.added(cell, map[int]bool{})
+	if len(s.Undone) == 0 || err != nil {
+		return sum, some, err
+	}
+	undone, undoes, err := s.lost.added(cell, map[int]bool{})
+	return sum - undone, some || undoes, err
+}
+
+// turnedDownSharedWork reports whether somebody on this side decided, in a cell, against a commit that the base has.
+func (s *side) turnedDownSharedWork(cell cellHistory) (bool, error) {
+	decisions := slices.DeleteFunc(s.gained.omissionsIn(cell), func(o omission) bool { return !o.decided })
+	if len(decisions) == 0 {
+		return false, nil
+	}
+	own := map[chunk.Hash]bool{}
+	for _, c := range s.Commits {
+		own[c.Hash] = true
+	}
+	for _, o := range decisions {
+		left, err := o.left()
+		if err != nil || slices.ContainsFunc(left, func(c *history.Commit) bool { return !own[c.Hash] }) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// writtenCells are the cells of one table that some commits wrote.
+type writtenCells struct {
+	// all is set where they can't be told.
+	all   bool
+	cells map[cellKey]bool
+}
+
+type cellKey struct {
+	row    string
+	column int
+}
+
+// wrote reports whether anything but a merge and its decisions may have changed a cell on this side.
+func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell) (bool, error) {
+	written := s.written[cell.Table]
+	if written == nil {
+		written = &writtenCells{all: s.Catalog != nil, cells: map[cellKey]bool{}}
+		for i := 0; i < len(s.Commits) && !written.all; i++ {
+			if err := written.read(ctx, s.gained.book.graph, s.Commits[i], toMerged, cell.Table); err != nil {
+				return false, err
+			}
+		}
+		s.written[cell.Table] = written
+	}
+	wrote := func(row *table.Row) bool { return row != nil && written.cells[cellKey{string(row.Key()), cell.Column}] }
+	return written.all || slices.ContainsFunc(cell.Rows[:], wrote), nil
+}
+
+func (w *writtenCells) read(ctx context.Context, g *history.Graph, c *history.Commit, toMerged *rowops.Converters, l *table.Layout) error {
+	if len(c.Parents) != 1 && c.Holding() == nil {
+		w.all = !c.Resolutions.IsZero() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
+		return nil
+	}
+	parent, err := g.Load(c.Parents[0])
+	if err != nil {
+		return err
+	}
+	delta, err := g.Delta(ctx, parent, c)
+	if err != nil {
+		return err
+	}
+	for _, t := range delta.Tables {
+		if to := toMerged.From(t.To); to != nil && to.To.Name == l.Name {
+			err = w.readChanges(to, t)
+		}
+	}
+	if errors.Is(err, table.ErrRekey) {
+		w.all = true
+		return nil
+	}
+	return err
+}
+
+func (w *writtenCells) readChanges(to *table.Converter, t table.TableDelta) error {
+	reader := rowops.NewChangeReader(to.To)
+	for change, err := range rowops.ConvertChanges(to, t.Rows) {
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return err
+		}
+		for i := range to.To.Columns {
+			if rowops.Wrote(was, now, i) {
+				w.cells[cellKey{string(change.Key), i}] = true
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package record
+
+// Adding says whether a conflict can be answered by adding up both sides' changes and, for a count, why not.
+type Adding byte
+
+// The numbers are stored.
+const (
+	NoCount     Adding = iota // the conflict is not over a count
+	CanAdd                    // nothing would count twice
+	BothSet                   // both sides set the count
+	TookSide                  // one side decided against work that both have
+	NoOneBase                 // the nearest ancestors disagree on the count
+	NoSum                     // one of the three is not a number, or the sum would overflow
+	MayBeOneRow               // both sides may have brought back one row
+	addingCount
+)
+
+// WhyNot tells people why the changes can't be added up.
+func (a Adding) WhyNot() string {
+	return [...]string{
+		NoCount:     "it is not a clash over a count",
+		CanAdd:      "",
+		BothSet:     "both sides set the count, and may have made the same correction",
+		TookSide:    "one side has turned down work that the other side's count still holds",
+		NoOneBase:   "the count clashed before, and there is no one number that both sides started from",
+		NoSum:       "one of the counts is NULL, or their sum is too large",
+		MayBeOneRow: "both sides may have brought back the same row",
+	}[a]
+}

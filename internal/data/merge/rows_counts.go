@@ -1,0 +1,101 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/counts"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// cellAt describes column i of r.ourRow, which they changed from was to now. base is nil if both inserted the row.
+func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell {
+	cell := counts.Cell{Table: r.rows.Layout, Column: i, Inserted: base == nil}
+	cell.Rows = [3]*table.Row{was, r.ourRow, now}
+	cell.Values = [3]value.Value{rowops.DecodeCell(base), r.ourRow.Column(i), now.Column(i)}
+	for _, declared := range r.plan.Columns[i].Sides {
+		cell.Counter = cell.Counter || declared != nil && declared.Type.Kind == value.KindCounter
+	}
+	return cell
+}
+
+// workOf returns what leads from the base to one side.
+func (s *step) workOf(side Side) (work counts.Work, err error) {
+	if s.brought == nil {
+		return s.appliedWork([3]Version{Ours: s.ours, Theirs: s.theirs}[side])
+	}
+	if side == Theirs && s.withdraws {
+		reverted, err := s.graph.Load(s.theirs.Commit.Reverted())
+		return counts.Work{Commits: s.brought[:len(s.brought)-1], Undone: []*history.Commit{reverted}}, err
+	}
+	if side == Ours && len(s.sources) > 0 {
+		work.Choices = s.choicesIn
+		for _, c := range s.heads() {
+			work.Parents = append(work.Parents, c.Hash)
+		}
+	}
+	work.Commits, err = s.commitsOf(side)
+	return work, err
+}
+
+// appliedWork is workOf for Apply, whose base need not be an ancestor of the sides.
+func (s *step) appliedWork(v Version) (work counts.Work, err error) {
+	if v.Data != nil {
+		work.Facts = v.Facts
+		work.Catalog = v.Data.Catalog
+	}
+	if v.Commit == nil || s.base.Commit == nil {
+		return work, nil
+	}
+	if work.Commits, err = s.graph.Ancestry(s.base.Commit).Missing(v.Commit); err != nil {
+		return work, err
+	}
+	work.Undone, err = s.graph.Ancestry(v.Commit).Missing(s.base.Commit)
+	return work, err
+}
+
+// choicesIn returns the sides that the merge holds of the earlier sources' conflicts in a row.
+func (m *Merger) choicesIn(row []byte) (choices []counts.Choice, err error) {
+	for c, err := range m.conflicts.All(row) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Key == nil || c.Kind.IsConstraint() { // the tables then hold both sides' work
+			continue
+		}
+		choice := counts.Choice{Row: row, Source: m.sources[c.Source].theirs.Commit.Hash, Took: Ours}
+		if c.Column >= 0 {
+			choice.Column = c.Table.Columns[c.Column].Name
+		}
+		choices = append(choices, choice)
+	}
+	if m.settled == nil {
+		return choices, nil
+	}
+	log := m.settled.Cursor()
+	for more := log.Seek(row); more && bytes.HasPrefix(log.Key(), row); more = log.Next() {
+		if r, ok := record.DecodeResolution(log.Key(), log.Value()); ok {
+			choices = counts.AppendChoice(choices, r)
+		}
+	}
+	return choices, log.Err()
+}
+
+// exposeCancelledCounts makes the base unknown in the counts that both sides changed, although one has the base's number.
+func (s *step) exposeCancelledCounts(ctx context.Context) error {
+	changes := *s.deltas[Theirs]
+	if !slices.ContainsFunc(changes.To.Tables, (*table.Layout).HasCounter) {
+		return nil
+	}
+	base, err := counts.Compare(s.book, changes.To, s.workOf).ExposeCancelled(ctx, s.base, s.editor, changes)
+	if base == nil || err != nil {
+		return err
+	}
+	s.base.Data = base
+	return s.compare(ctx)
+}
