@@ -62,3 +62,9 @@ func (s *State) HasName() bool {
 	who, _ := s.db.sign(s.work) // an error is about the date
 	return !who.Nameless
 }
+
+// self returns the author, with the earlier addresses that this copy has committed with.
+func (s *State) self() (repo.Self, error) {
+	author, err := s.Author()
+	return s.work.Metadata.Self(author), err
+}

@@ -56,6 +56,8 @@ var (
 	// another database than it did. After a restore from a backup, RecoverRemote lets everyone go on.
 	ErrRewound       = remote.ErrRewound
 	ErrOtherDatabase = remote.ErrOtherDatabase
+	// ErrWhichHome means that SetHome must say which remote is the survey's home. Nothing was changed on the host.
+	ErrWhichHome = remote.ErrWhichHome
 	// ErrHostDamaged means that a file on the host is damaged. RecoverRemote mends what it can.
 	ErrHostDamaged = format.ErrDamaged
 	// ErrJournal means that this copy's journal is damaged, so that it doesn't open. Repair mends it.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/repo"
@@ -30,14 +29,14 @@ type HeldRow struct {
 	Author, Reason, Branch string
 	// Since is the time of the last commit of its sync.
 	Since time.Time
-	// Own says that this copy's author wrote it.
+	// Own says that this copy's author wrote it, perhaps under an earlier address.
 	Own bool
 }
 
-// Held yields the rows that wait to be merged into the current branch, as of the last Fetch or Sync with origin: all, or
+// Held yields the rows that wait to be merged into the current branch, as this copy last heard from the survey's home: all, or
 // those of one table. They come in order of branch, table and key. An error ends the sequence.
 func (s *State) Held(ctx context.Context, table string) iter.Seq2[*HeldRow, error] {
-	reviews, err := inspect.Reviews(s.work, repo.Origin)
+	reviews, err := inspect.Reviews(s.work, repo.Survey)
 	if err != nil {
 		return failed[*HeldRow](err)
 	}
@@ -46,7 +45,7 @@ func (s *State) Held(ctx context.Context, table string) iter.Seq2[*HeldRow, erro
 
 // FirstHeld is Held for no more than the first rows of each branch.
 func (s *State) FirstHeld(ctx context.Context, table string, most int) iter.Seq2[*HeldRow, error] {
-	reviews, err := inspect.Reviews(s.work, repo.Origin)
+	reviews, err := inspect.Reviews(s.work, repo.Survey)
 	if err != nil {
 		return failed[*HeldRow](err)
 	}
@@ -71,7 +70,7 @@ func (s *State) heldOn(ctx context.Context, reviews []inspect.Review, table stri
 		if len(reviews) == 0 {
 			return
 		}
-		who, err := s.db.sign(s.work)
+		self, err := s.self()
 		if err != nil {
 			yield(nil, err)
 			return
@@ -81,17 +80,17 @@ func (s *State) heldOn(ctx context.Context, reviews []inspect.Review, table stri
 				yield(nil, err)
 				return
 			}
-			if !yield(heldRowOf(row, who.Author), nil) {
+			if !yield(heldRowOf(row, self), nil) {
 				return
 			}
 		}
 	}
 }
 
-func heldRowOf(row inspect.HeldRow, reader string) *HeldRow {
+func heldRowOf(row inspect.HeldRow, reader repo.Self) *HeldRow {
 	held := &HeldRow{
 		Table: row.Name, RowKey: row.RowKey, Held: row.Held, Shared: row.Shared,
-		Author: row.Author, Reason: row.Reason, Branch: row.Branch, Since: row.Since, Own: conflict.SamePerson(reader, row.Author),
+		Author: row.Author, Reason: row.Reason, Branch: row.Branch, Since: row.Since, Own: reader.Is(row.Author),
 	}
 	if row.Table == nil {
 		return held
@@ -110,13 +109,13 @@ func heldRowOf(row inspect.HeldRow, reader string) *HeldRow {
 	return held
 }
 
-// countHeld returns how many rows wait on a remote, and how many of those this copy's author wrote.
-func (s *State) countHeld(ctx context.Context, remote string) (all, own int, err error) {
-	reviews, err := inspect.Reviews(s.work, remote)
+// countHeld returns how many rows wait at home, and how many of those this copy's author wrote.
+func (s *State) countHeld(ctx context.Context) (all, own int, err error) {
+	reviews, err := inspect.Reviews(s.work, repo.Survey)
 	if len(reviews) == 0 || err != nil {
 		return 0, 0, err
 	}
-	who, err := s.db.sign(s.work)
+	self, err := s.self()
 	if err != nil {
 		return 0, 0, err
 	}
@@ -126,7 +125,7 @@ func (s *State) countHeld(ctx context.Context, remote string) (all, own int, err
 			return 0, 0, err
 		}
 		all += rows
-		if rows, err = s.countOwn(ctx, review, rows, who.Author); err != nil {
+		if rows, err = s.countOwn(ctx, review, rows, self); err != nil {
 			return 0, 0, err
 		}
 		own += rows
@@ -135,9 +134,9 @@ func (s *State) countHeld(ctx context.Context, remote string) (all, own int, err
 }
 
 // countOwn returns how many of the rows on a review branch someone wrote. It reads them only if others did too.
-func (s *State) countOwn(ctx context.Context, review inspect.Review, rows int, author string) (own int, err error) {
+func (s *State) countOwn(ctx context.Context, review inspect.Review, rows int, self repo.Self) (own int, err error) {
 	if h := review.Head.Holding(); h == nil || !h.Coauthored {
-		if conflict.SamePerson(author, review.Head.Author) {
+		if self.Is(review.Head.Author) {
 			return rows, nil
 		}
 		return 0, nil
@@ -158,12 +157,12 @@ const heldShown = 20
 
 // tellHeld completes the report of a sync that began at the commit was. Rows of its work may have been held by this
 // sync, or after an earlier one had been closed.
-func (db *DB) tellHeld(ctx context.Context, report *SyncReport, remote string, was *history.Commit) error {
+func (db *DB) tellHeld(ctx context.Context, report *SyncReport, was *history.Commit) error {
 	s, err := db.State()
 	if err != nil {
 		return err
 	}
-	reviews, err := inspect.Reviews(s.work, remote)
+	reviews, err := inspect.Reviews(s.work, repo.Survey)
 	if len(reviews) == 0 || err != nil {
 		return err
 	}
@@ -175,11 +174,14 @@ func (db *DB) tellHeld(ctx context.Context, report *SyncReport, remote string, w
 		if err != nil {
 			return err
 		}
+		if !row.Own && row.Branch != report.ReviewBranch { // a crew's laptops have each other's work
+			continue
+		}
 		if report.Held = append(report.Held, *row); len(report.Held) == heldShown {
 			break
 		}
 	}
-	_, report.OwnHeld, err = s.countHeld(ctx, remote)
+	_, report.OwnHeld, err = s.countHeld(ctx)
 	return err
 }
 

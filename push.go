@@ -36,8 +36,10 @@ func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, er
 		push := client.Push
 		if isTag {
 			push = client.PushTag
-		} else if err := requireUnheld(ctx, w, result.Remote, result.Branch, tip); err != nil {
-			return err
+		} else if w.Metadata.Remotes[result.Remote].Role != repo.Carrier {
+			if err := requireUnheld(ctx, w, result.Remote, result.Branch, tip); err != nil {
+				return err
+			}
 		}
 		result.Commit = tip.Hash.String()
 		result.Moved, err = push(ctx, result.Branch, tip)

@@ -143,6 +143,9 @@ func (db *DB) moveRemote(name string, to repo.Remote, key Key, settings map[stri
 	err = db.repo.ChangeMetadata(func(n *repo.Metadata) error {
 		old = n.Remotes[name]
 		moved := old
+		if to.URL != old.URL || to.Endpoint != old.Endpoint { // it may be a copy
+			moved.Role = ""
+		}
 		moved.URL = to.URL
 		moved.Endpoint = to.Endpoint
 		moved.Key = to.Key

@@ -29,6 +29,8 @@ type Remote struct {
 	Reached bool
 	// Rewound means that it was found to have lost changes.
 	Rewound bool
+	// Home and Carrier say what it is to the survey. Neither is set until it has been reached at this address.
+	Home, Carrier bool
 }
 
 // Remotes returns the remotes in order of name. Unlike State, it also works on a clone that was cut short.
@@ -46,7 +48,10 @@ func (s *State) Remotes() []Remote { return remotesOf(s.work.Metadata) }
 func remotesOf(notes *repo.Metadata) []Remote {
 	return convertAll(slices.Sorted(maps.Keys(notes.Remotes)), func(name string) Remote {
 		stored := notes.Remotes[name]
-		return Remote{Name: name, URL: stored.URL, Endpoint: stored.Endpoint, HasKey: stored.Key != "", Reached: !stored.Branches.IsZero(), Rewound: stored.Rewound}
+		return Remote{
+			Name: name, URL: stored.URL, Endpoint: stored.Endpoint, HasKey: stored.Key != "", Reached: !stored.Branches.IsZero(),
+			Rewound: stored.Rewound, Home: stored.Role == repo.Home, Carrier: stored.Role == repo.Carrier,
+		}
 	})
 }
 

@@ -73,9 +73,9 @@ func (s *State) TrustsAuthor() (bool, error) {
 	return inForce.Trusts(author), err
 }
 
-// MayReview reports whether this copy's author is a curator, or nobody is, as far as it has heard from origin.
+// MayReview reports whether this copy's author is a curator, or nobody is, as far as it has heard from the survey's home.
 func (s *State) MayReview(ctx context.Context) (bool, error) {
-	shared, err := s.work.RemoteHead(repo.Origin, s.work.Branch)
+	shared, err := s.work.RemoteHead(repo.Survey, s.work.Branch)
 	if err == nil {
 		err = s.db.requireCurator(ctx, s.work, cmp.Or(shared, s.work.Head))
 	}
@@ -87,6 +87,10 @@ func (s *State) MayReview(ctx context.Context) (bool, error) {
 
 // requireCurator returns an error that wraps ErrNotCurator unless the rules of a shared commit let this copy's author review.
 func (db *DB) requireCurator(ctx context.Context, w *repo.Work, shared *history.Commit) error {
+	return db.requireCuratorTo(ctx, "review", w, shared)
+}
+
+func (db *DB) requireCuratorTo(ctx context.Context, deed string, w *repo.Work, shared *history.Commit) error {
 	who, err := db.sign(w)
 	if err != nil {
 		return err
@@ -95,7 +99,7 @@ func (db *DB) requireCurator(ctx context.Context, w *repo.Work, shared *history.
 	if inForce.Trusts(who.Author) || err != nil {
 		return err
 	}
-	return fmt.Errorf("%w review: the curators are %s, and this laptop signs as %s", ErrNotCurator, strings.Join(inForce.Curators, ", "), who.Author)
+	return fmt.Errorf("%w %s: the curators are %s, and this laptop signs as %s", ErrNotCurator, deed, strings.Join(inForce.Curators, ", "), who.Author)
 }
 
 // requireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.
@@ -113,10 +117,10 @@ func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches 
 	return db.requireCurator(ctx, w, shared)
 }
 
-// wouldBeHeld returns the reasons for which origin's rules, as last heard of, would hold part of the current branch's
+// wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's
 // next sync. Before the first sync, it judges the last commit by its parent's rules.
 func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
-	shared, err := w.RemoteHead(repo.Origin, w.Branch)
+	shared, err := w.RemoteHead(repo.Survey, w.Branch)
 	if shared == nil && err == nil {
 		shared, err = w.Repo.Graph.Load(w.Head.Parents[0])
 	}

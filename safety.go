@@ -13,6 +13,7 @@ const (
 	SafetyUncommitted Safety = "uncommitted" // there are uncommitted changes
 	SafetyUnknown     Safety = "unknown"     // the host may or may not have the commits, and the next Sync says which
 	SafetyLaptopOnly  Safety = "laptop-only" // some commits are nowhere else
+	SafetyOnCarrier   Safety = "on-carrier"  // some are on a carrier, and not yet in the survey
 	SafetyInReview    Safety = "in-review"   // the host has them all, and some wait for a curator
 	SafetySaved       Safety = "saved"       // the host has them all
 )
@@ -37,6 +38,8 @@ func (s *Status) CommitSafety() Safety {
 		return SafetyLaptopOnly
 	case s.Rewound, unsaved && s.Unanswered:
 		return SafetyUnknown
+	case unsaved && s.OnCarrier == s.Unsaved:
+		return SafetyOnCarrier
 	case unsaved:
 		return SafetyLaptopOnly
 	case s.waitsForReview():
@@ -57,16 +60,20 @@ func (s *Status) waitsForReview() bool {
 // picture of the host has caught up, which may take long on a slow link.
 func (s *Status) After(report SyncReport) *Status {
 	after := *s
-	if report.Commit == s.Head.String() {
+	switch {
+	case report.Commit != s.Head.String():
+	case report.Home:
 		after.acknowledged = report.Outcome
+	default:
+		after.OnCarrier = after.Unsaved
 	}
 	return &after
 }
 
-// UnsavedBranches names the branches, other than the current one, that have commits which neither it nor origin has.
+// UnsavedBranches names the branches, other than the current one, that have commits which neither it nor the survey's home has.
 func (s *State) UnsavedBranches() ([]string, error) {
 	graph := s.work.Repo.Graph
-	shared, err := s.work.Metadata.RemoteBranches(repo.Origin)
+	shared, err := s.work.Metadata.RemoteBranches(repo.Survey)
 	if err != nil {
 		return nil, err
 	}

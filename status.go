@@ -7,7 +7,7 @@ import (
 	"tabletrail/internal/repo/inspect"
 )
 
-// A Status says where a database stands. What it says of the host is as of the last Fetch or Sync with origin.
+// A Status says where a database stands. What it says of the host is as of the last Fetch or Sync.
 type Status struct {
 	Branch string `json:"branch"`
 	Head   Hash   `json:"head"`
@@ -23,10 +23,19 @@ type Status struct {
 	// Ahead counts the commits that Upstream lacks, and Behind those that only it has.
 	Ahead  int `json:"ahead"`
 	Behind int `json:"behind"`
-	// Unsaved counts the commits that are on no branch of the host, not even one that waits for review. It is 0
-	// unless Shared, which means that there is a remote named origin.
+	// Unsaved counts the commits that are on no branch of the survey's home, not even one that waits for review. It is 0
+	// unless Shared, which means that there is a remote which is the home, or is named origin.
 	Unsaved int  `json:"unsaved"`
 	Shared  bool `json:"shared"`
+	// Home is the name of the remote that is the survey's home, or empty if this copy has only carriers.
+	Home string `json:"home"`
+	// OnCarrier counts the unsaved commits that a carrier has, and ToCarry the syncs, of any laptop, that the next Sync
+	// with the home takes along. Carriers are the remotes that have either.
+	OnCarrier int      `json:"on_carrier"`
+	ToCarry   int      `json:"to_carry"`
+	Carriers  []string `json:"carriers"`
+	// WaitsOn is a carrier on which this branch's work waits, since it clashes with the crew's. Pull settles that.
+	WaitsOn string `json:"waits_on,omitempty"`
 	// Queued counts the syncs, of any laptop, that are saved on the host and not merged yet.
 	Queued int `json:"queued"`
 	// InQueue counts the commits of this branch that are among them.
@@ -65,19 +74,24 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	held, own, err := s.countHeld(ctx, repo.Origin)
+	held, own, err := s.countHeld(ctx)
 	if err != nil {
 		return nil, err
 	}
-	tags, err := s.UnsharedTags(Origin)
+	home := s.work.Metadata.HomeRemote()
+	tags, err := s.UnsharedTags(home)
 	if err != nil {
 		return nil, err
+	}
+	if !found.Shared || s.work.Metadata.Remotes[home].Role == repo.Carrier {
+		home = ""
 	}
 	return &Status{
 		Branch: found.Branch, Head: hashOf(found.Head), Version: found.Version, Clean: found.Clean,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
 		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
+		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
 		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own,
 	}, nil
 }

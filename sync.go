@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/repo/inspect"
 )
 
 // A SyncOutcome says what became of a copy's commits. With each of them, the work is safe on the host.
@@ -48,6 +47,10 @@ type SyncOptions struct {
 // A SyncReport is what a sync did.
 type SyncReport struct {
 	Outcome SyncOutcome
+	// Home says that the remote is the survey's home. If it is a carrier, the work is not yet in the survey.
+	Home bool
+	// Carried are the syncs with carriers that went along, oldest first. Outcome counts those that were this copy's own.
+	Carried []CarriedWork
 	// Commit is this copy's last commit before the sync, and Head the shared branch's head as last seen.
 	Commit, Head string
 	// ReviewBranch, Conflicts and HeldRows, which counts what waits there, are set for InReview.
@@ -56,6 +59,8 @@ type SyncReport struct {
 	HeldRows     int
 	// WaitsWhole says that none of the work has landed, and that this copy's branch is therefore left as it is.
 	WaitsWhole bool
+	// RestLanded says, for InReview, that some of the work did not wait. It is set only when the sync has ended.
+	RestLanded bool
 	// Held are the first of this copy's rows that it has just learnt to be held, and OwnHeld counts all of its author's
 	// that wait. Both are set only when the sync has ended.
 	Held    []HeldRow
@@ -73,6 +78,8 @@ type SyncReport struct {
 	// RowsSent and RowsReceived count the rows that this copy's commits changed, and those of the commits that its
 	// branch gained. A row counts once for each commit. Both are set only when the sync has ended.
 	RowsSent, RowsReceived int64
+	// RowCounts are the rows that were sent, by what was done to them.
+	RowCounts RowCounts
 
 	// The three waits: until the work was safe, until it was merged, and until this copy was up to date or gave up.
 	// MergedAfter is zero for Queued.
@@ -114,16 +121,19 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		return SyncReport{}, err
 	}
 	report := watch.describe(done)
-	report.RowsSent, report.RowsReceived, _ = db.rowsSynced(before, cmp.Or(o.Remote, repo.Origin), report.Outcome) // the work is done
+	_ = db.countRows(&report, before, host.Name) // the work is done
 	report.Notes, report.Decided = db.decisionNotes(before.Head, who)
 	if after, err := db.State(); err == nil { // the work is done
-		report.UnsharedTags, _ = after.UnsharedTags(o.Remote)
+		report.RestLanded, _ = after.restLanded(ctx, report, host.Name)
+		if report.Home {
+			report.UnsharedTags, _ = after.UnsharedTags(o.Remote)
+		}
 		report.Notes = append(report.Notes, after.cameBackNotes(before.Head)...)
 	}
 	if report.Behind != nil {
 		return report, nil
 	}
-	if err := db.tellHeld(ctx, &report, cmp.Or(o.Remote, repo.Origin), before.Head); err != nil {
+	if err := db.tellHeld(ctx, &report, before.Head); err != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("can't tell which rows wait for review: ", err))
 	}
 	return report, nil
@@ -138,28 +148,6 @@ func (db *DB) commitBeforeSync(ctx context.Context, o SyncOptions) error {
 		return nil
 	}
 	return err
-}
-
-// rowsSynced counts the rows of a sync that began with the database as it was before. It reads commits alone.
-func (db *DB) rowsSynced(before *repo.Work, remoteName string, outcome SyncOutcome) (sent, received int64, err error) {
-	g := db.repo.Graph
-	after, err := db.repo.View()
-	if err != nil {
-		return 0, 0, err
-	}
-	gained, err := g.Ancestry(before.Head).Missing(after.Head)
-	if err != nil {
-		return 0, 0, err
-	}
-	if received, err = g.RowsIn(gained); outcome == NothingToSave || err != nil {
-		return 0, received, err
-	}
-	unsaved, _, err := inspect.Unsaved(before, remoteName)
-	if err != nil {
-		return 0, received, err
-	}
-	sent, err = g.RowsIn(unsaved)
-	return sent, received, err
 }
 
 // A syncWatch times the steps of one sync.
@@ -182,6 +170,8 @@ func (w *syncWatch) listener(after *time.Duration, tell func(SyncReport)) func(l
 func (w *syncWatch) describe(r land.Report) SyncReport {
 	return SyncReport{
 		Outcome:      SyncOutcome(r.Outcome),
+		Home:         r.AtHome,
+		Carried:      convertAll(r.Carried, carriedWorkOf),
 		Commit:       r.Commit.String(),
 		Head:         r.Head.String(),
 		ReviewBranch: r.ReviewBranch,

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail"
 
@@ -34,6 +35,9 @@ Exit codes: 4 if the host's branch has commits that this one lacks, 5 if the hos
 			format := "saved %s on %s/%s"
 			if !done.Moved {
 				format = "%s is on %s/%s already"
+			}
+			if remotes, err := db.Remotes(); err == nil && slices.ContainsFunc(remotes, func(r tabletrail.Remote) bool { return r.Name == done.Remote && r.Carrier }) {
+				a.tell("note: %s is a carrier, so work that is only there is not yet in the survey", done.Remote)
 			}
 			return a.report(done, format, tabletrail.Hash(done.Commit).Short(), done.Remote, done.Branch)
 		}),

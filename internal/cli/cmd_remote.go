@@ -18,7 +18,7 @@ func (a *app) remoteCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    a.inDB(a.listRemotes),
 	}
-	cmd.AddCommand(a.remoteAddCommand(), a.remoteSetCommand(), a.remoteRemoveCommand(), a.remoteRecoverCommand())
+	cmd.AddCommand(a.remoteAddCommand(), a.remoteSetCommand(), a.remoteRemoveCommand(), a.remoteHomeCommand(), a.remoteRecoverCommand())
 	return cmd
 }
 
@@ -28,15 +28,44 @@ func (a *app) listRemotes(_ context.Context, db *tabletrail.DB, _ []string) erro
 		return err
 	}
 	var lines []string
+	var home *string
 	urls := map[string]string{}
 	for _, remote := range remotes {
 		urls[remote.Name] = remote.URL
-		lines = append(lines, remote.Name+"\t"+remote.URL)
+		line := remote.Name + "\t" + remote.URL
+		if remote.Home {
+			home = &remote.Name
+		}
+		if remote.Carrier {
+			line += "\t(carrier)"
+		}
+		lines = append(lines, line)
 	}
 	if len(lines) == 0 {
 		lines = []string{"no remotes"}
 	}
-	return a.report(map[string]any{"remotes": urls}, "%s", strings.Join(lines, "\n"))
+	return a.report(map[string]any{"remotes": urls, "home": home}, "%s", strings.Join(lines, "\n"))
+}
+
+func (a *app) remoteHomeCommand() *cobra.Command {
+	var o tabletrail.HomeOptions
+	cmd := &cobra.Command{
+		Use:   "home NAME [--force]",
+		Short: "Name the survey's home, or move it",
+		Long: `Name the survey's home: the one host that applies its rules and holds rows back. Every other remote is a carrier.
+If the survey has a home already, this moves it. The new home gets all that the old one has, and that becomes a carrier.
+Once the rules name curators, only they move the home.`,
+		Example: "  tabletrail remote home origin\n  tabletrail remote add new s3://archive/rivers && tabletrail sync new && tabletrail remote home new",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+			if err := db.SetHome(ctx, args[0], o); err != nil {
+				return err
+			}
+			return a.report(map[string]any{"home": args[0]}, "%s is the survey's home", args[0])
+		}),
+	}
+	cmd.Flags().BoolVar(&o.Force, "force", false, "go on although the old home can't be told, since it is gone")
+	return cmd
 }
 
 func (a *app) remoteAddCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -43,8 +44,9 @@ func (p page) status(s *tabletrail.Status) error {
 	if line := safetyLine(s); line != "" {
 		p.line("%s", line)
 	}
+	p.carrying(s)
 	if len(s.UnsharedTags) > 0 {
-		p.line("%s", unsharedTagsLine(tabletrail.Origin, s.UnsharedTags))
+		p.line("%s", unsharedTagsLine(cmp.Or(s.Home, tabletrail.Origin), s.UnsharedTags))
 	}
 	if s.Queued > 0 {
 		p.line("%s", queuedLine(s.Queued))
@@ -77,13 +79,39 @@ func safetyLine(s *tabletrail.Status) string {
 		return ""
 	case safety == tabletrail.SafetyUnknown:
 		return "the host has lost changes that this laptop saw there, so its work may not be saved: 'tabletrail sync' says what to do"
+	case safety == tabletrail.SafetyLaptopOnly && s.Home == "":
+		return plural(s.Unsaved-s.OnCarrier, "commit") + " only on this laptop: 'tabletrail sync' saves work on the carrier"
 	case safety == tabletrail.SafetyLaptopOnly:
-		return plural(s.Unsaved, "commit") + " only on this laptop: 'tabletrail sync' saves work on the host"
-	case s.Ahead > 0:
+		return fmt.Sprintf("%s only on this laptop: %s saves work on the host", plural(s.Unsaved-s.OnCarrier, "commit"), syncWith(s.Home))
+	case s.Ahead > 0 && s.Unsaved == 0:
 		return "all commits are saved on the host, but not all are merged into this branch there"
 	default:
 		return ""
 	}
+}
+
+// carrying says what is on a carrier, and how it gets home.
+func (p page) carrying(s *tabletrail.Status) {
+	if s.OnCarrier > 0 {
+		p.line("%s on %s, not yet in the survey", plural(s.OnCarrier, "commit"), some(s.Carriers))
+	}
+	if s.WaitsOn != "" {
+		p.line("this laptop's work clashes with the crew's, and waits on %s: 'tabletrail pull %[1]s' settles that", s.WaitsOn)
+	}
+	switch {
+	case s.ToCarry > 0 && s.Home == "":
+		p.line("to take home: %s. Any laptop of the crew does that when it syncs with the survey's home", plural(s.ToCarry, "sync"))
+	case s.ToCarry > 0:
+		p.line("to take home: %s from %s, which %s does", plural(s.ToCarry, "sync"), some(s.Carriers), syncWith(s.Home))
+	}
+}
+
+// syncWith returns the command, in quotes, that syncs with a remote.
+func syncWith(remote string) string {
+	if remote == tabletrail.Origin {
+		return "'tabletrail sync'"
+	}
+	return fmt.Sprintf("'tabletrail sync %s'", remote)
 }
 
 // some lists the first few names.

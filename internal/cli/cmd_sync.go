@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -17,8 +15,12 @@ import (
 // errInReview ends a sync whose work was saved, but of which some waits on a branch of its own.
 var errInReview = errors.New("the work is safe, and what is held waits for a curator")
 
+// errWaitsOnCarrier ends one whose work clashes with the crew's.
+var errWaitsOnCarrier = errors.New("the work is on the carrier, and waits there until you settle the clash or somebody takes it home")
+
 type syncJSON struct {
 	Outcome      tabletrail.SyncOutcome `json:"outcome"`
+	Home         bool                   `json:"home"`
 	Commit       string                 `json:"commit"`
 	Head         string                 `json:"head"`
 	ReviewBranch *string                `json:"review_branch"`
@@ -38,6 +40,8 @@ type syncJSON struct {
 	Decided      int   `json:"decided"`
 	RowsSent     int64 `json:"rows_sent"`
 	RowsReceived int64 `json:"rows_received"`
+	tabletrail.RowCounts
+	Carried []tabletrail.CarriedWork `json:"carried"`
 }
 
 func (a *app) syncCommand() *cobra.Command {
@@ -50,9 +54,12 @@ func (a *app) syncCommand() *cobra.Command {
 It prints a line that starts with "saved" the moment that the work is safe, and may be closed from then on:
 the next sync of any laptop then merges the work.
 
+A remote that is not the survey's home is a carrier, such as a crew's stick. A sync with it shares work among
+the crew. The next sync of any of them with the home takes all of that work along, each under its author's name.
+
 Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
 saved), and 6 if it went away or time ran out before the answer came (sync again to learn the outcome).`,
-		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m",
+		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			if timeout < 0 {
@@ -64,7 +71,7 @@ saved), and 6 if it went away or time ran out before the answer came (sync again
 				defer cancel()
 			}
 			useLittleMemory(db)
-			return a.sync(ctx, db, tabletrail.SyncOptions{Remote: argOr(args, 0, ""), Message: message})
+			return a.sync(ctx, db, tabletrail.SyncOptions{Remote: argOr(args, 0, tabletrail.Origin), Message: message})
 		}),
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "first commit any changes, with this message")
@@ -74,9 +81,9 @@ saved), and 6 if it went away or time ran out before the answer came (sync again
 
 func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
 	var leading, upToDate bool
-	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report)) }
+	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report, o.Remote)) }
 	o.Committed = func(done tabletrail.CommitResult) { a.tellWouldBeHeld(done, "") }
-	o.Merged = a.tellMerged
+	o.Merged = func(report tabletrail.SyncReport) { a.tellMerged(report, o.Remote) }
 	o.Joining = sync.OnceFunc(func() { a.tell("up to date: you can work now. This goes on only for the others") })
 	o.Leading = func() {
 		leading = true
@@ -99,87 +106,25 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if err != nil {
 		return err
 	}
-	if report.SentAgain != "" {
-		a.tell("this work was sent again, since an earlier try had been set aside: %s", oneLine(report.SentAgain))
-	}
-	if report.RowsSent+report.RowsReceived > 0 {
-		a.tell("sent %s, received %d", plural(report.RowsSent, "row"), report.RowsReceived)
-	}
-	a.tellAll(report.Notes)
-	a.tellHeld(report)
-	if len(report.UnsharedTags) > 0 {
-		a.tell("%s", unsharedTagsLine(cmp.Or(o.Remote, tabletrail.Origin), report.UnsharedTags))
-	}
+	a.tellEnded(db, report, o.Remote)
 	out := syncJSON{
 		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts, UpToDate: report.Behind == nil && !report.WaitsWhole,
-		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived,
+		Home: report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
+		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived, RowCounts: report.RowCounts,
 		SavedMS: report.SavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
 		Requests: report.Requests, BytesUp: report.BytesUp, BytesDown: report.BytesDown, Decided: report.Decided,
 		HeldRows: report.HeldRows, WaitsWhole: report.WaitsWhole, UnsharedTags: report.UnsharedTags,
-	}
-	line := "up to date"
-	switch {
-	case report.Outcome == tabletrail.Queued:
-		line = "not merged yet, which the next sync of any laptop will do: " + explain(report.Behind)
-	case report.Behind != nil:
-		line = "not up to date yet: " + explain(report.Behind)
 	}
 	if report.Outcome != tabletrail.Queued {
 		out.MergedMS = new(report.MergedAfter.Milliseconds())
 	}
 	if report.Outcome != tabletrail.InReview {
-		return a.report(out, "%s", line)
+		return a.report(out, "%s", lastLine(report, o.Remote))
 	}
 	out.ReviewBranch = &report.ReviewBranch
-	if report.Behind == nil && report.WaitsWhole {
-		line = waitsWholeLine(report)
+	waits := errInReview
+	if !report.Home {
+		waits = errWaitsOnCarrier
 	}
-	return errors.Join(a.report(out, "%s", line), errInReview)
-}
-
-func waitsWholeLine(report tabletrail.SyncReport) string {
-	if report.Conflicts == 0 { // a rule holds it
-		return "this laptop's branch is left as it is"
-	}
-	return "this laptop's branch is left as it is. To settle the clash here instead, run pull"
-}
-
-// tellHeld says which of this person's rows have been held, and why.
-func (a *app) tellHeld(report tabletrail.SyncReport) {
-	const mostAlike = 3
-	told := map[string]int{}
-	for _, row := range report.Held {
-		told[row.Table+row.Reason]++
-		if told[row.Table+row.Reason] <= mostAlike {
-			a.tell("held: %s: %s", strings.TrimSpace(row.Table+" "+row.RowKey), oneLine(row.Reason))
-		}
-	}
-	if report.OwnHeld > 0 {
-		a.tell("%s", ownHeldLine(report.OwnHeld))
-	}
-}
-
-func ownHeldLine(rows int) string {
-	return fmt.Sprintf("waiting for review: %s of yours, which the table trail_held lists", plural(rows, "row"))
-}
-
-func savedLine(report tabletrail.SyncReport) string {
-	if report.Outcome == tabletrail.NothingToSave {
-		return "saved already: the host has all of this laptop's commits"
-	}
-	return "saved: this laptop's work is safe on the host"
-}
-
-func (a *app) tellMerged(report tabletrail.SyncReport) {
-	switch report.Outcome {
-	case tabletrail.InReview:
-		why := "under the survey's rules"
-		if report.Conflicts > 0 {
-			why = "since it clashes with others' work in " + plural(report.Conflicts, "place")
-		}
-		a.tell("saved for review on %s, %s: %s", report.ReviewBranch, why, plural(report.HeldRows, "row"))
-	case tabletrail.Landed:
-		a.tell("merged into the shared branch")
-	default:
-	}
+	return errors.Join(a.report(out, "%s", lastLine(report, o.Remote)), waits)
 }

@@ -40,7 +40,7 @@ func exitCode(err error) int {
 		return exitDone
 	case errors.As(err, new(usageError)):
 		return exitUsage
-	case errors.Is(err, tabletrail.ErrConflicts), errors.Is(err, errInReview):
+	case errors.Is(err, tabletrail.ErrConflicts), errors.Is(err, errInReview), errors.Is(err, errWaitsOnCarrier):
 		return exitConflicts
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):
 		return exitUnknown

@@ -20,7 +20,7 @@ func heldTable(name string, _ *table.Catalog) *Virtual {
 }
 
 func waitingRows(ctx context.Context, s *State, _ []value.Value, emit emitter) error {
-	reviews, err := inspect.Reviews(s.Work, repo.Origin)
+	reviews, err := inspect.Reviews(s.Work, repo.Survey)
 	if err != nil {
 		return err
 	}

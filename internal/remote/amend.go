@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -133,4 +135,20 @@ func (client *Client) applyAhead(rec *format.Record) error {
 	}
 	rec.Apply(refs)
 	return nil
+}
+
+// MovesBetween returns, in order of name, the moves that make one set of refs into another.
+func MovesBetween(before, after history.Refs) (moves []format.Move) {
+	for ref := range before {
+		if _, kept := after[ref]; !kept {
+			moves = append(moves, format.Move{Ref: ref})
+		}
+	}
+	for ref, head := range after {
+		if head != before[ref] {
+			moves = append(moves, format.Move{Ref: ref, Head: head})
+		}
+	}
+	slices.SortFunc(moves, func(x, y format.Move) int { return strings.Compare(x.Ref, y.Ref) })
+	return moves
 }

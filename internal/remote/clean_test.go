@@ -211,7 +211,7 @@ func TestCleanMayBeCutOffAnywhere(t *testing.T) {
 			o.check()
 			_, again := o.Copy().Clean(upkeep.CleanOptions{})
 			joined := o.joined()
-			if again != nil || len(o.files())-len(joined) != o.Copy().Audit(false).Files+1 {
+			if again != nil || len(o.files())-len(joined) != o.Copy().Audit(false).Files+2 { // the manifest, and the home's marker
 				t.Fatalf("after %d requests, the next cleanup left %d files: %v", requests, len(o.files()), again)
 			}
 			if len(joined) != 1 {

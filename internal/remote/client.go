@@ -32,6 +32,12 @@ type Options struct {
 	JoinAfter int
 	// Trace, if set, is told of each step of the protocol.
 	Trace func(format string, args ...any)
+	// Address is where this laptop reaches the host.
+	Address string
+	// Stamps, if set, returns what tells one of the host's files from its copies. The default is when it was stored.
+	Stamps func(name string) ([]string, error)
+	// Date, if set, is when work lands, in place of the time by the host's clock.
+	Date time.Time
 }
 
 // A Client is one command's dealings with one remote. Reads, downloads and catch-ups may run side by side, and beside
@@ -65,6 +71,8 @@ type Client struct {
 	sent     sentLog
 	// writes counts those that may have reached the host.
 	writes *atomic.Int64
+	// role is nil until it has been found.
+	role atomic.Pointer[role]
 
 	mu       sync.Mutex
 	Identity format.ID

@@ -14,7 +14,7 @@ import (
 // Clone completes a database that repo.Create opened, and whose remote is this host: it fetches whatever the store
 // lacks, and builds main. If it is cut short, the next call goes on from where it was.
 func (client *Client) Clone(ctx context.Context) error {
-	if err := client.Fetch(ctx); err != nil {
+	if err := client.fetch(ctx, true); err != nil {
 		return err
 	}
 	hash, ok := client.Mirror.Refs[repo.MainBranch]

@@ -18,6 +18,8 @@ var (
 	ErrRewound = errors.New("the host has lost changes that this laptop saw there")
 	// ErrOtherDatabase means that the host holds a database that this one is no copy of.
 	ErrOtherDatabase = errors.New("the host holds a different database")
+	// ErrWhichHome means that somebody must say which host is the survey's home. Nothing was changed.
+	ErrWhichHome = errors.New("it is not known which host is the survey's home")
 	// ErrEmpty means that nothing has been pushed to the host.
 	ErrEmpty = errors.New("the host holds no database")
 )

@@ -19,8 +19,13 @@ const (
 
 // Fetch brings this laptop all that was saved on the host before the call. It builds no tables. If it is cut short,
 // the next call goes on from where it was.
-func (client *Client) Fetch(ctx context.Context) error {
+func (client *Client) Fetch(ctx context.Context) error { return client.fetch(ctx, false) }
+
+func (client *Client) fetch(ctx context.Context, cloning bool) error {
 	v, err := client.ReadManifest(ctx)
+	if err == nil && v.Generation > 0 {
+		err = client.learnRole(ctx, cloning)
+	}
 	var fetched Fetched
 	if err == nil {
 		fetched, err = client.CatchUpUntil(ctx, v, nil)

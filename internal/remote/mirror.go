@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"math"
 	"strings"
@@ -33,6 +35,8 @@ type mirror struct {
 	// Lost are the refs that the host had before it was recovered from a backup, until they have been put back.
 	// Each name is followed by a space and its head, since a host may be recovered again before then.
 	Lost history.Refs
+	// passed are the records that it has entered since it was last saved.
+	passed []*format.Record
 }
 
 func newMirror() *mirror {
@@ -155,7 +159,7 @@ func (client *Client) saveMirror() error {
 	confirmed := client.stampMirror()
 	client.keepBrought()
 	defer client.pieces.dropUsed()
-	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+	err := client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		stored, ok := n.Remotes[client.Name]
 		if !ok {
 			return nil
@@ -168,10 +172,48 @@ func (client *Client) saveMirror() error {
 		stored.Rewound = stored.Rewound && !confirmed
 		stored.Queued = len(merged.Queue)
 		stored.Sent = client.sent.update(stored.Sent, merged.Queue, other.Identity != merged.Identity)
-		err = merged.save(client.Repo.Store, &stored)
+		err = errors.Join(
+			merged.savePassed(n, &stored, other),
+			merged.save(client.Repo.Store, &stored),
+			client.rememberRole(n, &stored),
+		)
 		n.Remotes[client.Name] = stored
-		return err
+		return cmp.Or(err, client.rememberHeard(n, stored, merged))
 	})
+	if err == nil {
+		client.Mirror.passed = nil
+	}
+	return err
+}
+
+// savePassed adds to what is stored of a host the tips and landings of the records that the stored mirror has not passed.
+func (m *mirror) savePassed(n *repo.Metadata, stored *repo.Remote, old *mirror) (err error) {
+	if old.Identity != m.Identity {
+		stored.Landings = chunk.Hash{}
+		old = newMirror()
+	}
+	var landings []repo.Landing
+	if stored.Landings.IsZero() { // an earlier format kept none
+		for _, l := range (&format.Record{Moves: MovesBetween(nil, old.Refs)}).Landings() {
+			landings = append(landings, landingOf(l))
+		}
+	}
+	for _, rec := range m.passed {
+		for _, l := range rec.Landings() {
+			if l.Generation > old.Fetched.Generation {
+				landings = append(landings, landingOf(l))
+			}
+		}
+		if rec.Generation > old.Fetched.Generation {
+			stored.Cargo = withTips(stored.Cargo, rec.Tips)
+		}
+	}
+	stored.Landings, err = n.AddLandings(stored.Landings, landings)
+	return err
+}
+
+func landingOf(l format.Landing) repo.Landing {
+	return repo.Landing{Tip: repo.Tip{Branch: l.Ref, Commit: l.Head}, Time: l.Time}
 }
 
 // stampMirror notes in the mirror what has been seen of the manifest, and reports whether its log is known to be the

@@ -55,7 +55,11 @@ func (client *Client) PushRef(ctx context.Context, ref string, tip *history.Comm
 				return nil, err
 			}
 		}
-		return &format.Record{Packs: packed.Files, Inline: packed.Rest, Moves: moves}, nil
+		rec := &format.Record{Packs: packed.Files, Inline: packed.Rest, Moves: moves}
+		if ref == repo.MainBranch { // a carrier's main goes home with the next sync that builds on it
+			rec.Tips = []format.Move{{Ref: ref, Head: tip.Hash}}
+		}
+		return rec, nil
 	})
 }
 
@@ -122,6 +126,9 @@ func (client *Client) Delete(ctx context.Context, branch string) (moved bool, er
 			return nil, nil
 		case hasMoved(head, seen):
 			return nil, fmt.Errorf("%w: %s/%s has moved since it was last fetched; fetch, and look at it again", ErrNotFastForward, client.Name, branch)
+		case len(Reviews(refs, branch)) > 0:
+			return nil, fmt.Errorf("work for %[1]s waits for review, on %s: switch to %[1]s, and review or reject that first",
+				branch, strings.Join(Reviews(refs, branch), ", "))
 		case strings.HasPrefix(branch, ReviewPrefix):
 			if merged, err := client.reviewed(ctx, v, refs, branch); !merged {
 				waiting := fmt.Errorf("%s holds work that waits for review", branch)

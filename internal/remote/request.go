@@ -83,11 +83,19 @@ func findVerdict(records []*format.Record, request format.ID) *format.Verdict {
 // giveUp returns the error with which a request that has no verdict ends. It says "not saved" only if the request
 // can no longer land.
 func (q *Request) giveUp(cause error) error {
-	if q != nil && (q.ticketMayLand() || q.swapMayLand()) {
+	if q != nil && (q.ticketMayLand() || q.swapMayLand()) && !errors.Is(cause, ErrUnknown) {
 		return fmt.Errorf("%w: %v", ErrUnknown, cause) //nolint:errorlint // the cause must not pass for the outcome
 	}
 	if errors.Is(cause, context.DeadlineExceeded) {
 		return fmt.Errorf("%w: time ran out, and nothing was saved", ErrUnreachable)
 	}
 	return cause
+}
+
+// PartlySaved returns the error of a call that failed after it had saved some work, and so can't say "nothing was saved".
+func PartlySaved(cause error) error {
+	if errors.Is(cause, ErrUnknown) || !errors.Is(cause, ErrUnreachable) && !errors.Is(cause, context.DeadlineExceeded) {
+		return cause
+	}
+	return fmt.Errorf("%w. Part of it is saved: %v", ErrUnknown, cause) //nolint:errorlint // as in giveUp
 }

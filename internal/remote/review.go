@@ -13,7 +13,7 @@ import (
 )
 
 // ReviewPrefix starts the name of every branch that sync saved for review.
-const ReviewPrefix = "review/"
+const ReviewPrefix = format.ReviewPrefix
 
 // reviewFolder is where clashes with a shared branch are saved.
 func reviewFolder(shared string) string {
@@ -23,11 +23,14 @@ func reviewFolder(shared string) string {
 	return ReviewPrefix + shared + "/"
 }
 
-// Reviews returns, in order, the names of those branches that wait to be merged into a shared branch.
+// Reviews returns, in order, the names of those branches that wait to be merged into a shared branch. Work that waits
+// for a branch which is not there, as format 2 allowed, also waits for main, so that none is out of sight.
 func Reviews(branches history.Refs, shared string) []string {
 	return slices.DeleteFunc(branches.Names(), func(name string) bool {
 		folder, _ := path.Split(name)
-		return folder != reviewFolder(shared)
+		awaited, isReview := strings.CutPrefix(folder, ReviewPrefix)
+		isStray := isReview && branches[strings.TrimSuffix(awaited, "/")].IsZero()
+		return folder != reviewFolder(shared) && (shared != repo.MainBranch || !isStray)
 	})
 }
 

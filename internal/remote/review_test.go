@@ -82,14 +82,14 @@ func TestTicketThatItsOwnBatchSettles(t *testing.T) {
 	}
 }
 
-func TestPushThatMakesABranchAnewClosesItsReviews(t *testing.T) {
+func TestBranchIsNotDeletedWhileWorkWaitsForIt(t *testing.T) {
 	playTeam(t, sim.Config{HoldBacklog: true}, 2, func(w team) {
 		a, b := w.laptops[0], w.laptops[1]
 		w.Check(errors.Join(a.Switch("north"), b.Switch("north"), a.Commit(clash), b.Commit(clash)))
 		w.sync(a, land.Landed)
 		w.sync(b, land.InReview)
-		w.Check(errors.Join(a.Delete("north"), b.Push("north")))
-		w.want(len(remote.Reviews(w.Refs(), "north")) == 0, "the host has %v", w.Refs().Names())
+		w.wantRefusal(a.Delete("north"), "work for north waits for review")
+		w.want(len(remote.Reviews(w.Refs(), "north")) == 1, "the host has %v", w.Refs().Names())
 	})
 }
 

@@ -25,7 +25,9 @@ func (o *office) snapshot() sim.Files {
 		o.T.Fatal(c, err)
 	}
 	added := o.files()
-	maps.DeleteFunc(added, func(name string, data []byte) bool { return before[name] != nil || string(data[:4]) != "TTPK" })
+	maps.DeleteFunc(added, func(name string, data []byte) bool {
+		return before[name] != nil || !strings.HasPrefix(string(data), "TTPK")
+	})
 	return added
 }
 

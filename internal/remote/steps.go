@@ -234,6 +234,7 @@ func (client *Client) enter(rec *format.Record) error {
 	m.Queue = m.Queue.After(rec)
 	client.enterVerdicts(rec)
 	m.Fetched = rec.Mark()
+	m.passed = append(m.passed, rec)
 	return nil
 }
 

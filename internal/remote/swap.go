@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,9 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *format.Manifest) (*View, error) {
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
+	if err := client.complete(ctx, next); err != nil {
+		return nil, err
+	}
 	next, err := client.keepSmall(ctx, next)
 	if err != nil {
 		return nil, err
@@ -80,6 +84,19 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 		err = client.Witness(added)
 	}
 	return newer, err
+}
+
+// complete gives a manifest the survey's home, and its new record what depends on that or on the time.
+func (client *Client) complete(ctx context.Context, next *format.Manifest) error {
+	atHome, err := client.writeHome(ctx, next)
+	rec := next.Tail[len(next.Tail)-1]
+	if atHome {
+		rec.Tips = nil
+	}
+	if len(rec.Landings()) > 0 {
+		rec.Time = cmp.Or(client.Options.Date, time.Unix(next.Time, 0)).Unix()
+	}
+	return err
 }
 
 // swapUntilKnown sends a swap until it is applied, or a rival's is, or the host refuses it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -12,9 +13,15 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// splitterFor returns a splitter that knows of the rows that wait on any of a remote's branches.
+// splitterFor returns a splitter that knows of the rows that wait on any of a remote's branches, or at home.
 func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
 	s := &split.Splitter{Graph: w.Repo.Graph}
+	heard, err := w.Metadata.HeardOfHome()
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(heard, branches)
+	branches = heard
 	for _, name := range branches.Names() {
 		head, err := w.Repo.Graph.Load(branches[name])
 		if err != nil {
@@ -77,9 +84,9 @@ func (w *Work) EditsHeldRows(ctx context.Context, theirs *history.Commit, branch
 	return false, nil
 }
 
-// reviewHolding returns the head of a branch of origin on which rows of a commit wait, if the current branch lacks them.
+// reviewHolding returns the head of a branch of the home on which rows of a commit wait, if the current branch lacks them.
 func (w *Work) reviewHolding(ctx context.Context, c *history.Commit) (*history.Commit, error) {
-	branches, err := w.Metadata.RemoteBranches(Origin)
+	branches, err := w.Metadata.RemoteBranches(Survey)
 	if err != nil {
 		return nil, err
 	}

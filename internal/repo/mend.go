@@ -52,12 +52,16 @@ func (r *Repo) forget(drop func(*State) []error) (dropped []error, err error) {
 
 // dropHostMemory forgets what was known of a host if that can't be read, since nothing could be fetched with it.
 func (r *Repo) dropHostMemory(s *State) (dropped []error) {
+	if !r.canRead(s.Heard, 0) {
+		s.Heard = chunk.Hash{}
+		dropped = append(dropped, errors.New("what a carrier had told of the survey's home, which the next sync reads again"))
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
 		known := s.Remotes[name]
-		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) {
+		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) && s.canReadLandings(name) {
 			continue
 		}
-		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Rewound: known.Rewound}
+		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Rewound: known.Rewound, Role: known.Role, Naming: known.Naming}
 		dropped = append(dropped, fmt.Errorf("what this laptop knew of %s, which the next sync reads again", name))
 	}
 	return dropped

@@ -77,9 +77,6 @@ func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rul
 // RemoteHead returns the head of a remote's branch as of the last fetch, or nil if it has no such branch or there is no
 // such remote.
 func (w *Work) RemoteHead(remote, branch string) (*history.Commit, error) {
-	if _, ok := w.Metadata.Remotes[remote]; !ok {
-		return nil, nil
-	}
 	branches, err := w.Metadata.RemoteBranches(remote)
 	if branches[branch].IsZero() || err != nil {
 		return nil, err

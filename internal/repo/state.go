@@ -45,6 +45,12 @@ type Metadata struct {
 	// Records holds the chunks that Remember wrote, by name.
 	Records map[string]chunk.Hash `json:"records,omitempty"`
 	Unsent  Unsent                `json:"unsent,omitzero"`
+	// Home is the remote layer's record of the survey's home, as the newest that this laptop has met.
+	Home []byte `json:"home,omitempty"`
+	// Heard is the history.Refs of home's main and its review branches, while a carrier has told of later ones than home has.
+	Heard chunk.Hash `json:"heard,omitzero"`
+	// Signers are the authors of the commits that were made on this laptop, the latest first.
+	Signers []string `json:"signers,omitempty"`
 
 	store chunk.Store
 }
@@ -66,6 +72,15 @@ type Remote struct {
 	Sent []Sent `json:"sent,omitempty"`
 	// Rewound is set while the host is known to have lost some of that, so that none of it counts as saved.
 	Rewound bool `json:"rewound,omitempty"`
+	// Role is what it was found to be at this address, under that Naming of the survey's home. It is empty until then.
+	Role   Role `json:"role,omitempty"`
+	Naming int  `json:"naming,omitempty"`
+	// Cargo are the tips that were synced to it as a carrier, oldest first, until home is known to have them.
+	Cargo []Tip `json:"cargo,omitempty"`
+	// Delivered is the value of Branches by which home had all of their work.
+	Delivered chunk.Hash `json:"delivered,omitzero"`
+	// Landings is the newest chunk of the list of when its shared branches moved.
+	Landings chunk.Hash `json:"landings,omitzero"`
 }
 
 // Sent is a sync whose work may be in a host's queue. Its laptop may be closed before it hears what became of it.
@@ -103,12 +118,12 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 
 func (s *State) save() (chunk.Hash, error) {
 	s.Format = stateFormat
-	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest}
+	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.Heard}
 	for _, stamp := range s.Indexes {
 		refs = append(refs, stamp.Roots()...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
-		refs = append(refs, s.Remotes[name].Branches, s.Remotes[name].Tags, s.Remotes[name].Seen)
+		refs = append(refs, s.Remotes[name].Branches, s.Remotes[name].Tags, s.Remotes[name].Seen, s.Remotes[name].Landings)
 	}
 	for _, name := range s.Recorded("") {
 		refs = append(refs, s.Records[name])
@@ -120,8 +135,11 @@ func (s *State) save() (chunk.Hash, error) {
 	return s.store.Put(append(chunk.AppendHeader(nil, chunk.KindState, refs...), payload...))
 }
 
-// RemoteBranches returns the branches that a remote had when it was last fetched from.
+// RemoteBranches returns the branches that a remote had when it was last fetched from. The name may be Survey.
 func (n *Metadata) RemoteBranches(remote string) (history.Refs, error) {
+	if remote == Survey {
+		return n.surveyBranches()
+	}
 	return history.LoadRefs(n.store, n.Remotes[remote].Branches)
 }
 

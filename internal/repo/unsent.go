@@ -70,6 +70,7 @@ func (w *Work) noteUnsent(c *history.Commit) (err error) {
 				return err
 			}
 		}
+		n.noteSigner(c.Author)
 		return n.addUnsent(made)
 	})
 	return nil

@@ -92,9 +92,9 @@ func TestSafetyFollowsTheWork(t *testing.T) {
 
 func TestSafetyAfterALinkHasDied(t *testing.T) {
 	head := tabletrail.Hash("1")
-	landed := tabletrail.SyncReport{Commit: head.String(), Outcome: tabletrail.Landed}
-	clashed := tabletrail.SyncReport{Commit: head.String(), Outcome: tabletrail.InReview}
-	earlier := tabletrail.SyncReport{Commit: "2", Outcome: tabletrail.Landed}
+	landed := tabletrail.SyncReport{Home: true, Commit: head.String(), Outcome: tabletrail.Landed}
+	clashed := tabletrail.SyncReport{Home: true, Commit: head.String(), Outcome: tabletrail.InReview}
+	earlier := tabletrail.SyncReport{Home: true, Commit: "2", Outcome: tabletrail.Landed}
 	for name, c := range map[string]struct {
 		unsaved int
 		memory  syncMemory

@@ -30,6 +30,8 @@ const (
 	NewKey          Code = "new-key"
 	GiveName        Code = "give-name"
 	CloneOrPull     Code = "clone-or-pull"
+	NameHome        Code = "name-home"
+	ReachHome       Code = "reach-home"
 	Retry           Code = "retry"
 	Clean           Code = "clean"
 	Import          Code = "import"

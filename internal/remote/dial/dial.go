@@ -2,16 +2,21 @@
 package dial
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/bucket/open"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -30,7 +35,8 @@ func Host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats) (
 	if err != nil {
 		return nil, err
 	}
-	var options remote.Options
+	options := placeOf(stored)
+	options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
 	if os.Getenv("TABLETRAIL_TRACE") != "" {
 		began := time.Now()
 		options.Trace = func(format string, args ...any) {
@@ -57,3 +63,21 @@ func Stored(r *repo.Repo, name string) (repo.Remote, error) {
 		return stored, remedy.AddRemote.About(name, fmt.Errorf("there is no remote %s", name), ": add it first")
 	}
 }
+
+// placeOf returns the options that tell a host from a copy of its files.
+func placeOf(stored repo.Remote) remote.Options {
+	if open.IsFolder(stored.URL) {
+		stamps := func(name string) ([]string, error) {
+			return disk.Stamps(filepath.Join(stored.URL, filepath.FromSlash(name)))
+		}
+		return remote.Options{Address: stored.URL, Stamps: stamps}
+	}
+	_, endpoint, _ := open.FromEnvironment(stored.URL) // an error is about the key
+	if endpoint = cmp.Or(endpoint, stored.Endpoint); endpoint == "" {
+		return remote.Options{Address: stored.URL}
+	}
+	return remote.Options{Address: stored.URL + " at " + withoutLogin.ReplaceAllString(endpoint, "")}
+}
+
+// withoutLogin matches a user's name and password in an endpoint, which must not reach the manifest.
+var withoutLogin = regexp.MustCompile(`[^/,]*@`)

@@ -77,7 +77,7 @@ func ParseJoined(f bucket.File) (j Joined, ok bool) {
 type Summary struct {
 	// After is the place before the run.
 	After Mark
-	// Net has the place of the run's last record, the last move of each ref, and every verdict.
+	// Net has the place of the run's last record, the last move of each ref, and every verdict, tip and landing.
 	Net *Record
 	// Queued are the run's entries that have no verdict in it.
 	Queued Queue
@@ -86,13 +86,14 @@ type Summary struct {
 // Summarize sums up the records that follow a place.
 func Summarize(after Mark, records []*Record) Summary {
 	last := records[len(records)-1]
-	s := Summary{After: after, Net: &Record{Generation: last.Generation, ID: last.ID}}
+	s := Summary{After: after, Net: &Record{Generation: last.Generation, ID: last.ID, landings: timedLandings(records)}}
 	heads := map[string]chunk.Hash{}
 	for _, rec := range records {
 		for _, m := range rec.Moves {
 			heads[m.Ref] = m.Head
 		}
 		s.Net.Verdicts = append(s.Net.Verdicts, rec.Verdicts...)
+		s.Net.Tips = append(s.Net.Tips, rec.Tips...)
 		s.Queued = s.Queued.After(rec)
 	}
 	for _, ref := range slices.Sorted(maps.Keys(heads)) {

@@ -54,6 +54,7 @@ type Manifest struct {
 	Lander   Lander
 	Joining  Joining
 	Snapshot Snapshot
+	Home     Home
 	fields   []field
 	Index    []Span
 	// Tail holds the records after the index: at least the last.
@@ -107,7 +108,7 @@ func (m *Manifest) Encode() []byte {
 	w.Uint(m.Joining.Claimed)
 	w.Int(m.Joining.Time)
 	w.Uint(m.Joining.Effort)
-	writeFields(&w, m.fields)
+	m.writeFields(&w)
 	writeLog(&w, m.Index, m.Tail)
 	sum := Checksum(w)
 	return append(w, sum[:]...)
@@ -154,7 +155,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 	if version >= 2 {
 		m.Lander.Merges = r.Bool()
 		m.Joining = Joining{Claimed: r.Uint(), Time: r.Int(), Effort: r.Uint()}
-		m.fields = readFields(r)
+		m.readFields(r)
 	} else {
 		m.Lander = Lander{} // a lander of format 1 doesn't know today's tickets
 	}

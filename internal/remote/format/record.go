@@ -28,29 +28,14 @@ type Record struct {
 	// Stranded are moves that a recovery took back, since this record or one before it had lost a pack. The record
 	// keeps its sound packs, so that their commits can still be rescued. A fetch passes over them.
 	Stranded []Move
+	// Time is when it was made, in Unix seconds, if it moves a shared branch.
+	Time int64
+	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.
+	// The home's records have none.
+	Tips []Move
+	// landings is set only in a summary.
+	landings []Landing
 	fields   []field
-}
-
-// A field is room for what later releases add to a record or to the manifest, such as a signature. A release that
-// doesn't know its tag keeps it as it is.
-type field struct {
-	tag  uint64
-	data string
-}
-
-func writeFields(w *wire.Writer, fields []field) {
-	w.Count(len(fields))
-	for _, f := range fields {
-		w.Uint(f.tag)
-		w.Text(f.data)
-	}
-}
-
-func readFields(r *wire.Reader) (fields []field) {
-	for range r.Items(2) {
-		fields = append(fields, field{tag: r.Uint(), data: r.Text()})
-	}
-	return fields
 }
 
 // A Mark is a place in a log. Since no two records have one id, a log that has the place has all that came before it.
@@ -73,6 +58,10 @@ const (
 	TagPrefix = "~"
 	// HiddenPrefix and a hash name the head of a deleted branch, which stays reachable for good.
 	HiddenPrefix = "^"
+	// HeardPrefix and a branch's name are a carrier's copy of that branch of the survey's home. It is a hidden ref.
+	HeardPrefix = HiddenPrefix + "home/"
+	// ReviewPrefix starts the name of every branch that sync saved for review.
+	ReviewPrefix = "review/"
 )
 
 // A Verdict decides a request: a push, or a sync with its ticket. A request gets at most one.
@@ -168,7 +157,7 @@ func (rec *Record) Write(w *wire.Writer) {
 	}
 	writeEntries(w, rec.Entries)
 	writeMoves(w, rec.Stranded)
-	writeFields(w, rec.fields)
+	rec.writeFields(w)
 }
 
 func writeMoves(w *wire.Writer, moves []Move) {
@@ -213,7 +202,7 @@ func readRecord(r *wire.Reader, version int) *Record {
 	if version >= 2 {
 		rec.Entries = readEntries(r)
 		rec.Stranded = readMoves(r)
-		rec.fields = readFields(r)
+		rec.readFields(r)
 	}
 	return rec
 }

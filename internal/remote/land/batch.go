@@ -89,6 +89,7 @@ func (b *batch) add(ctx context.Context, it item) error {
 			return err
 		}
 		b.record.Packs = append(b.record.Packs, it.Packs...)
+		b.record.Tips = append(b.record.Tips, format.Move{Ref: it.Branch, Head: it.Tip.Hash})
 	}
 	b.record.Verdicts = append(b.record.Verdicts, verdict)
 	return nil
@@ -106,7 +107,7 @@ func (b *batch) lane(branch string) (*lane, error) {
 	if l := b.lanes[branch]; l != nil {
 		return l, nil
 	}
-	l, err := newLane(b.client.Repo.Graph, b.refs, branch)
+	l, err := newLane(b.client, b.refs, branch)
 	if err == nil {
 		b.lanes[branch] = l
 	}
@@ -134,24 +135,11 @@ func (b *batch) seal(ctx context.Context, who repo.Authorship) error {
 			}
 		}
 	}
-	b.record.Moves = movesBetween(b.before, b.refs)
+	if heard := format.HeardPrefix + repo.MainBranch; b.client.IsCopyOfHome() && b.refs[heard].IsZero() && !b.before[repo.MainBranch].IsZero() {
+		b.refs[heard] = b.before[repo.MainBranch] // so far it has had only what home has
+	}
+	b.record.Moves = remote.MovesBetween(b.before, b.refs)
 	return nil
-}
-
-// movesBetween returns, in order of name, the moves that make one set of refs into another.
-func movesBetween(before, after history.Refs) (moves []format.Move) {
-	for ref := range before {
-		if _, kept := after[ref]; !kept {
-			moves = append(moves, format.Move{Ref: ref})
-		}
-	}
-	for ref, head := range after {
-		if head != before[ref] {
-			moves = append(moves, format.Move{Ref: ref, Head: head})
-		}
-	}
-	slices.SortFunc(moves, func(x, y format.Move) int { return strings.Compare(x.Ref, y.Ref) })
-	return moves
 }
 
 // closeReview removes a review branch whose work has landed. That may be work which this very batch had sent there.
@@ -186,7 +174,7 @@ func (b *batch) standsAt(ctx context.Context, v *remote.View) (bool, error) {
 		}
 		return err
 	})
-	return !decided && b.nameable(v.Manifest) && !slices.ContainsFunc(movesBetween(b.before, b.onHost), b.restsOn), err
+	return !decided && b.nameable(v.Manifest) && !slices.ContainsFunc(remote.MovesBetween(b.before, b.onHost), b.restsOn), err
 }
 
 // nameable reports whether a swap of m may name the batch's packs.

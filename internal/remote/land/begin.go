@@ -19,12 +19,12 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	client, mirror := s.client, s.client.Mirror
 	known, base := mirror.Reachable(), mirror.Base()
 	identity, epoch := mirror.Identity, mirror.Epoch
-	usual := len(known) > 0 && len(mirror.Lost) == 0
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
+	carries, err := s.mayCarry(known)
+	usual := len(known) > 0 && len(mirror.Lost) == 0 && !carries && err == nil
 	var own *submission
-	var err error
 	if usual {
 		own, err = newSubmission(client, known, base, s.branch, s.tip)
 	}
@@ -41,9 +41,17 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	case !usual || v.Identity != identity:
 		return s.beginCaughtUp(ctx, v, len(known) == 0)
 	case own == nil: // the host had the work, but may have been restored since
-		return nil, client.FindPlace(ctx, v, base)
+		if err := client.FindPlace(ctx, v, base); err != nil {
+			return nil, err
+		}
 	}
-	return own, nil
+	return own, s.findRole(ctx)
+}
+
+func (s *syncer) findRole(ctx context.Context) error {
+	err := s.client.FindRole(ctx)
+	s.report.AtHome = s.client.AtHome()
+	return err
 }
 
 func (s *syncer) upload(ctx context.Context, own *submission, epoch uint64) error {
@@ -53,17 +61,22 @@ func (s *syncer) upload(ctx context.Context, own *submission, epoch uint64) erro
 	return own.upload(ctx, epoch)
 }
 
-// beginCaughtUp is begin for a sync that must first catch up: a database's first, or the first after a recovery.
+// beginCaughtUp is begin for a sync that must first catch up: a database's first, the first after a recovery, or one
+// that carries others' work.
 func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) (*submission, error) {
 	host, err := s.client.CatchUpUntil(ctx, v, nil)
 	if err != nil {
 		return nil, err
 	}
+	empty := false
 	if first {
-		empty, err := checkFirstContact(s.client, host.Refs, s.tip)
-		if empty || err != nil {
-			return nil, err
-		}
+		empty, err = checkFirstContact(s.client, host.Refs, s.tip)
+	}
+	if err == nil && v.Generation > 0 {
+		err = s.findRole(ctx)
+	}
+	if empty || err != nil {
+		return nil, err
 	}
 	host, err = s.putBack(ctx, host)
 	if err != nil {
@@ -71,6 +84,9 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) 
 	}
 	if len(host.Refs) == 0 {
 		return s.found(ctx, first)
+	}
+	if host, err = s.carry(ctx, host); err != nil {
+		return nil, err
 	}
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)
 	if own == nil || err != nil {
@@ -89,7 +105,10 @@ func (s *syncer) found(ctx context.Context, first bool) (*submission, error) {
 	if moved {
 		s.report.Outcome = Landed
 	}
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.findRole(ctx)
 }
 
 // checkFirstContact refuses to mix two databases. It reports whether this one is still empty, and can become the host's.

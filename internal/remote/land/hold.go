@@ -57,12 +57,12 @@ func (l *lane) takeClean(ctx context.Context, tip *history.Commit) error {
 
 // rules returns the survey's rules, as the work that has been added so far leaves them.
 func (l *lane) rules(ctx context.Context) (rules.Rules, error) {
+	if l.head == nil || l.onCarrier {
+		return rules.Defaults(), nil
+	}
 	if l.merger != nil {
 		tables, _ := l.merger.State()
 		return rules.In(ctx, tables)
-	}
-	if l.head == nil {
-		return rules.Defaults(), nil
 	}
 	catalog, err := l.graph.Catalog(l.head)
 	if err != nil || catalog.Table(table.RulesTable) == nil {

@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -21,12 +22,16 @@ type lane struct {
 	merged int
 	// splitter divides the work that can't land whole.
 	splitter split.Splitter
+	// onCarrier is set if no rules apply.
+	onCarrier bool
 }
 
-func newLane(g *history.Graph, refs history.Refs, branch string) (*lane, error) {
+func newLane(client *remote.Client, refs history.Refs, branch string) (*lane, error) {
+	g := client.Repo.Graph
 	reviews, err := reviewHeads(g, refs, branch)
 	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
-	l.splitter.Elsewhere = branch != repo.MainBranch
+	l.onCarrier = !client.AtHome()
+	l.splitter.Elsewhere = l.onCarrier || branch != repo.MainBranch
 	if refs[branch].IsZero() || err != nil {
 		return l, err
 	}

@@ -71,7 +71,7 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	reviewed := held && !exists && strings.HasPrefix(ref, remote.ReviewPrefix)
 	switch {
 	case isBranch && !reviewed:
-		return s.putBackBranch(ctx, host, ref, head)
+		return s.sendBranch(ctx, host, ref, head, func(v format.Verdict) { s.notePutBack(ref, head, v) })
 	case !isBranch && !exists:
 		_, err = s.client.PushRef(ctx, ref, head)
 	case !isBranch && !held: // its name has gone to another commit meanwhile
@@ -80,8 +80,8 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	return err
 }
 
-// putBackBranch is a sync of one branch that tells nobody, and moves nothing on the laptop.
-func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, branch string, tip *history.Commit) error {
+// sendBranch is a sync of one branch that tells only its verdict, and moves nothing on the laptop.
+func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, branch string, tip *history.Commit, decided func(format.Verdict)) error {
 	own, err := newSubmission(s.client, host.Refs, host.Mark, branch, tip)
 	if own == nil || err != nil {
 		return err
@@ -98,10 +98,11 @@ func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, branch 
 		own:     own,
 		sign:    s.sign,
 		saved:   func() {},
-		decided: func(v format.Verdict) { s.notePutBack(branch, tip, v) },
+		decided: decided,
 		leading: func() {},
 		update:  func(context.Context, history.Refs) error { return nil },
 	}).run(ctx)
+	s.savedSome = s.savedSome || own.request.SavedAt > 0
 	if errors.Is(err, errSetAside) { // it can't be merged, and must not fail every later sync
 		_, err = s.client.Push(ctx, remote.ReviewBranch(nil, branch, []*history.Commit{tip}), tip)
 	}

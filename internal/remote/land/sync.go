@@ -37,6 +37,11 @@ const (
 // A Report is the result of a sync.
 type Report struct {
 	Outcome Outcome
+	// AtHome says that the host is the survey's home. On a carrier, work is not yet in the survey whatever the outcome.
+	AtHome bool
+	// Carried are the syncs from carriers that went first, in order. Once the laptop is up to date, the outcome counts
+	// those that are its own.
+	Carried []Carried
 	// Commit is the laptop's last commit before the call, and Head the shared branch's head as last seen.
 	Commit, Head chunk.Hash
 	// ReviewBranch, Conflicts and HeldRows are set for InReview.
@@ -85,6 +90,11 @@ type syncer struct {
 	undecided *remote.Request
 	// sentNothing is set if the laptop took the shared branch to hold its work.
 	sentNothing bool
+	// self is whose work is the laptop's own.
+	self repo.Self
+	// savedSome is set once anything else than the laptop's tip has been saved, and sentOf are the notes whose cargo it sends.
+	savedSome bool
+	sentOf    *repo.Metadata
 	// claimed is the joining that its swaps have taken on.
 	claimed []remote.Stretch
 
@@ -108,6 +118,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		return Report{}, err
 	}
 	s := &syncer{client: client, options: o, began: time.Now(), branch: w.Branch, tip: w.Head}
+	s.self = w.Metadata.Self(o.Who.Author)
 	s.report.Commit = w.Head.Hash
 	stopBuilding := client.BuildAhead(ctx, s.branch)
 	defer stopBuilding()
@@ -117,6 +128,9 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	}
 	if errors.Is(err, errSetAside) {
 		err = fmt.Errorf("%w twice, and is safe only on this laptop: %s", err, s.report.SentAgain)
+	}
+	if !s.safe && s.savedSome && err != nil {
+		err = remote.PartlySaved(err)
 	}
 	if !s.safe {
 		return s.report, client.Finish(s.undecided, err)
@@ -129,6 +143,9 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	if !s.upToDate {
 		s.report.Behind = cmp.Or(err, saving)
 		s.report.Head = client.Mirror.Refs[s.branch]
+	}
+	if s.upToDate {
+		s.tidyCarriers(ctx)
 	}
 	s.join(ctx)
 	s.report.SwapsTried = client.Swaps
@@ -229,7 +246,7 @@ func (s *syncer) noteSaved() {
 	defer s.mu.Unlock()
 	s.safe = true
 	s.tell(&s.saved, s.options.Saved)
-	if s.report.Outcome != Queued {
+	if s.report.Outcome != Queued && len(s.report.Carried) == 0 { // or else update counts those first
 		s.tell(&s.merged, s.options.Merged)
 	}
 }
@@ -303,6 +320,8 @@ func (s *syncer) update(ctx context.Context, refs history.Refs) error {
 	defer s.mu.Unlock()
 	s.report.Head = refs[s.branch]
 	s.report.WaitsWhole = waitsWhole
+	s.countCarried(refs)
+	s.tell(&s.merged, s.options.Merged)
 	s.tell(&s.upToDate, s.options.UpToDate)
 	return nil
 }

@@ -242,7 +242,7 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	next.Floor = next.Epoch
 	next.Lander = format.Lander{}
 	next.Snapshot = format.Snapshot{}
-	return next, nil
+	return next, r.laptop.KeepHome(ctx, next)
 }
 
 // highestEpoch returns the highest epoch of any file on the host, or least if that is higher.

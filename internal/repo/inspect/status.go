@@ -12,34 +12,34 @@ import (
 
 // A Status is where a database stands. What it says of the host is as of the last fetch.
 type Status struct {
-	Branch string     `json:"branch"`
-	Head   chunk.Hash `json:"head"`
+	Branch string
+	Head   chunk.Hash
 	// Version changes whenever the branch, its head, the tables or the open merge do.
-	Version string `json:"-"`
+	Version string
 	// Clean means that there is neither an uncommitted change nor an open merge.
-	Clean  bool       `json:"clean"`
-	Tables []Summary  `json:"tables"`
-	Views  []ViewDiff `json:"views"`
+	Clean  bool
+	Tables []Summary
+	Views  []ViewDiff
 	// Upstream is the host's branch of the same name, such as origin/main, or empty if it has none.
-	Upstream string `json:"upstream"`
+	Upstream string
 	// Ahead counts the commits that Upstream lacks, and Behind those that only it has.
-	Ahead  int `json:"ahead"`
-	Behind int `json:"behind"`
-	// Unsaved counts the commits that the host lacks, even in its queue or on a branch that waits for review. It is 0
-	// unless Shared, which means that there is a remote named origin.
-	Unsaved int  `json:"unsaved"`
-	Shared  bool `json:"shared"`
+	Ahead, Behind int
+	// Unsaved counts the commits that the survey's home lacks, even in its queue or on a branch that waits for review. It
+	// is 0 unless Shared, which means that there is a remote which is the home, or is named origin.
+	Unsaved int
+	Shared  bool
 	// Queued counts the syncs, of any laptop, that are saved on the host and not merged yet.
-	Queued int `json:"queued"`
+	Queued int
 	// InQueue counts the commits of this branch that are among them.
-	InQueue int `json:"-"`
+	InQueue int
 	// Rewound means that the host was found to have lost changes, so that no commit counts as saved.
-	Rewound bool `json:"rewound"`
+	Rewound bool
 	// Merging names what an open merge brings in, and Conflicts counts its conflict rows.
-	Merging   []string `json:"merging"`
-	Conflicts int      `json:"conflicts"`
-	// Reviews are the host's branches that wait for a curator.
-	Reviews []string `json:"reviews"`
+	Merging   []string
+	Conflicts int
+	// Reviews are the home's branches that wait for a curator.
+	Reviews []string
+	Carrying
 }
 
 // StatusOf returns the status of a database.
@@ -60,7 +60,7 @@ func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
 		return nil, err
 	}
 	s.Views = diff.Views
-	if _, s.Shared = w.Metadata.Remotes[repo.Origin]; !s.Shared {
+	if _, s.Shared = w.Metadata.Remotes[w.Metadata.HomeRemote()]; !s.Shared {
 		return s, nil
 	}
 	return s, s.compareWithHost(w)
@@ -68,25 +68,28 @@ func StatusOf(ctx context.Context, w *repo.Work) (*Status, error) {
 
 func (s *Status) compareWithHost(w *repo.Work) error {
 	g := w.Repo.Graph
-	origin := w.Metadata.Remotes[repo.Origin]
-	s.Queued = origin.Queued
-	s.Rewound = origin.Rewound
-	branches, err := w.Metadata.RemoteBranches(repo.Origin)
+	name := w.Metadata.HomeRemote()
+	s.Queued = w.Metadata.Remotes[name].Queued
+	s.Rewound = w.Metadata.Remotes[name].Rewound
+	branches, err := w.Metadata.RemoteBranches(repo.Survey)
 	if err != nil {
 		return err
 	}
 	s.Reviews = append(s.Reviews, remote.Reviews(branches, w.Branch)...)
-	unsaved, queued, err := Unsaved(w, repo.Origin)
-	s.Unsaved = len(unsaved)
-	s.InQueue = queued
-	if branches[w.Branch].IsZero() || err != nil {
-		return err
-	}
-	theirs, err := g.Load(branches[w.Branch])
+	unsaved, queued, err := Unsaved(w, repo.Survey)
 	if err != nil {
 		return err
 	}
-	s.Upstream = repo.Origin + "/" + w.Branch
+	s.Unsaved = len(unsaved)
+	s.InQueue = queued
+	if s.Carrying, err = carryingOf(w, unsaved); err != nil {
+		return err
+	}
+	theirs, err := w.RemoteHead(name, w.Branch)
+	if theirs == nil {
+		return err
+	}
+	s.Upstream = name + "/" + w.Branch
 	if s.Ahead, err = lacking(g.Ancestry(theirs), w.Head); err != nil {
 		return err
 	}
@@ -95,11 +98,14 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 }
 
 // Unsaved returns the current branch's commits that a remote lacks, as of the last fetch. It also counts those that are
-// on none of its branches, but wait in its queue.
+// on none of its branches, but wait in its queue. The name may be repo.Survey.
 func Unsaved(w *repo.Work, remoteName string) (unsaved []*history.Commit, queued int, err error) {
 	g := w.Repo.Graph
 	saved := g.Ancestry()
 	notes := w.Metadata.Remotes[remoteName]
+	if home := w.Metadata.Remotes[w.Metadata.HomeRemote()]; remoteName == repo.Survey && home.Role != repo.Carrier {
+		notes = home
+	}
 	branches, err := w.Metadata.RemoteBranches(remoteName)
 	if err != nil {
 		return nil, 0, err

@@ -1,0 +1,76 @@
+package tabletrail
+
+import (
+	"cmp"
+	"context"
+
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land"
+	"tabletrail/internal/repo"
+)
+
+// A survey has one home, the host that applies its rules. Every other remote is a carrier, such as a crew's stick. A
+// Sync with a carrier shares work among the crew, and the next Sync of any of them with the home takes it all along.
+
+// HomeOptions say how SetHome may go about it. The zero value is ready to use.
+type HomeOptions struct {
+	// Force goes on although the old home can't be told. If that is still in use, the survey has two homes until a copy
+	// that knows of the move syncs with it.
+	Force bool
+}
+
+// SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
+// one gets all that the old one has, and that becomes a carrier. The error may wrap ErrNotCurator.
+func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	chosen, err := dial.Host(ctx, db.repo, name, nil)
+	if err != nil {
+		return err
+	}
+	if len(w.Metadata.Home) > 0 && w.Metadata.Remotes[name].Role != repo.Home {
+		shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+		if err == nil {
+			err = db.requireCuratorTo(ctx, "move the survey's home", w, cmp.Or(shared, w.Head))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var others []*remote.Client
+	for _, r := range remotesOf(w.Metadata) {
+		if other, err := dial.Host(ctx, db.repo, r.Name, nil); r.Name != name && err == nil { // or else it counts as unreachable
+			others = append(others, other)
+		}
+	}
+	return chosen.NameHome(ctx, others, o.Force)
+}
+
+// HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.
+func (s *State) HomeAddress() (string, error) {
+	home, err := format.DecodeHome(s.work.Metadata.Home)
+	return home.Address, err
+}
+
+// CarriedWork is one sync that was made with a carrier, and that a Sync took along to another host.
+type CarriedWork struct {
+	// Author made Commit, the last of that sync, which was meant for the shared Branch.
+	Author string `json:"author"`
+	Commit string `json:"commit"`
+	Branch string `json:"branch"`
+	// Outcome is Landed or InReview. ReviewBranch and HeldRows are set for the latter.
+	Outcome      SyncOutcome `json:"outcome"`
+	ReviewBranch string      `json:"review_branch,omitempty"`
+	HeldRows     int         `json:"held_rows"`
+}
+
+func carriedWorkOf(c land.Carried) CarriedWork {
+	return CarriedWork{
+		Author: c.Tip.Author, Commit: c.Tip.Hash.String(), Branch: c.Branch,
+		Outcome: SyncOutcome(c.Outcome), ReviewBranch: c.ReviewBranch, HeldRows: c.HeldRows,
+	}
+}

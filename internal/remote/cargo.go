@@ -1,0 +1,213 @@
+package remote
+
+import (
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A carrier's log records each tip that was synced to it. A laptop keeps those that it has fetched as cargo, until it
+// knows that home has them, and its syncs with other hosts send them along.
+
+// withTips adds a record's tips to a carrier's cargo.
+func withTips(cargo []repo.Tip, tips []format.Move) []repo.Tip {
+	for _, m := range tips {
+		cargo = append(cargo, repo.Tip{Branch: m.Ref, Commit: m.Head})
+	}
+	return cargo
+}
+
+// A Load is one tip of the cargo, and the remote that it came from.
+type Load struct {
+	Carrier, Branch string
+	Tip             *history.Commit
+}
+
+// Cargo returns, oldest first, the tips that a laptop has from carriers, and that a host with these refs lacks.
+func Cargo(r *repo.Repo, n *repo.Metadata, refs history.Refs) (cargo []Load, err error) {
+	host := newHoldings(r, refs)
+	for _, name := range otherThanHome(n) {
+		for _, tip := range n.Remotes[name].Cargo {
+			if cargo, err = host.addIfLacking(cargo, name, tip); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return cargo, nil
+}
+
+func otherThanHome(n *repo.Metadata) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Remotes)), func(name string) bool { return n.Remotes[name].Role == repo.Home })
+}
+
+// CargoFor is Cargo for this host, which has these refs. It leaves out what came from the host itself. For home, it
+// adds the work that carriers hold without a record of its tips: that of an earlier format, or of an earlier home.
+func (client *Client) CargoFor(notes *repo.Metadata, refs history.Refs, atHome bool) ([]Load, error) {
+	cargo, err := Cargo(client.Repo, notes, refs)
+	host := newHoldings(client.Repo, refs)
+	for _, name := range otherThanHome(notes) {
+		stored := notes.Remotes[name]
+		if atHome && name != client.Name && stored.Branches != stored.Delivered && err == nil {
+			cargo, err = host.addUnrecorded(cargo, notes, name)
+		}
+	}
+	return slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name }), err
+}
+
+// Unload drops from the cargo what home is known to have. If sent is not nil, home has been sent all that the
+// carriers had as of those notes.
+func (client *Client) Unload(sent *repo.Metadata) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	delivered, err := delivered(client.Repo, notes)
+	if err != nil {
+		return err
+	}
+	unload := func(n *repo.Metadata) (changed bool) {
+		for name, stored := range n.Remotes {
+			before := stored
+			stored.Cargo = slices.DeleteFunc(stored.Cargo, func(tip repo.Tip) bool { return delivered[tip] })
+			if sent != nil && stored.Role != repo.Home {
+				stored.Delivered = sent.Remotes[name].Branches
+			}
+			changed = changed || len(stored.Cargo) != len(before.Cargo) || stored.Delivered != before.Delivered
+			n.Remotes[name] = stored
+		}
+		return changed
+	}
+	if !unload(notes) {
+		return nil
+	}
+	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		unload(n)
+		return nil
+	})
+}
+
+// delivered returns the tips of the cargo that need no more carrying.
+func delivered(r *repo.Repo, n *repo.Metadata) (map[repo.Tip]bool, error) {
+	tips := map[repo.Tip]bool{}
+	for _, stored := range n.Remotes {
+		for _, tip := range stored.Cargo {
+			tips[tip] = true
+		}
+	}
+	if len(tips) == 0 {
+		return nil, nil
+	}
+	left, err := Undelivered(r, n)
+	for _, l := range left {
+		delete(tips, repo.Tip{Branch: l.Branch, Commit: l.Tip.Hash})
+	}
+	return tips, err
+}
+
+// Undelivered is Cargo for the survey's home, as the laptop last heard of it.
+func Undelivered(r *repo.Repo, n *repo.Metadata) ([]Load, error) {
+	heard, err := n.HeardOfHome()
+	if len(heard) > 0 {
+		heard, err = n.RemoteBranches(repo.Survey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Cargo(r, n, heard)
+}
+
+// holdings says which tips a host has.
+type holdings struct {
+	repo *repo.Repo
+	refs history.Refs
+	// byBranch has, for each shared branch that was asked about, all that has landed on it or waits for it.
+	byBranch map[string]*history.Ancestry
+}
+
+func newHoldings(r *repo.Repo, refs history.Refs) holdings {
+	return holdings{repo: r, refs: refs, byBranch: map[string]*history.Ancestry{}}
+}
+
+// of returns what the host has for a shared branch. If it has no such branch, that may have been merged and deleted,
+// so all of its refs count.
+func (h holdings) of(branch string) (*history.Ancestry, error) {
+	if set := h.byBranch[branch]; set != nil {
+		return set, nil
+	}
+	heads := h.refs
+	if head, exists := h.refs[branch]; exists {
+		heads = history.Refs{branch: head}
+		for _, name := range Reviews(h.refs, branch) {
+			heads[name] = h.refs[name]
+		}
+	}
+	h.byBranch[branch] = h.repo.Graph.Ancestry()
+	return h.byBranch[branch], h.repo.AddHeads(h.byBranch[branch], heads)
+}
+
+func (h holdings) addIfLacking(cargo []Load, carrier string, tip repo.Tip) ([]Load, error) {
+	listed := slices.ContainsFunc(cargo, func(l Load) bool { return l.Branch == tip.Branch && l.Tip.Hash == tip.Commit })
+	if listed || !h.repo.Store.Has(tip.Commit) { // it may have gone with a recovery
+		return cargo, nil
+	}
+	c, err := h.repo.Graph.Load(tip.Commit)
+	if err != nil {
+		return nil, err
+	}
+	set, err := h.of(tip.Branch)
+	if err != nil {
+		return nil, err
+	}
+	if has, err := set.Contains(c); has || err != nil {
+		return cargo, err
+	}
+	return append(cargo, Load{Carrier: carrier, Branch: tip.Branch, Tip: c}), nil
+}
+
+// addUnrecorded adds the tips that show in a carrier's main and its review branches.
+func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) ([]Load, error) {
+	branches, err := n.RemoteBranches(carrier)
+	if err != nil {
+		return nil, err
+	}
+	var heads []*history.Commit
+	for _, name := range slices.DeleteFunc(branches.Names(), func(name string) bool { return !repo.IsMainOrItsReview(name) }) {
+		head, err := h.repo.Graph.Load(branches[name])
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	set, err := h.of(repo.MainBranch)
+	if err != nil {
+		return nil, err
+	}
+	lacking, err := set.Missing(heads...)
+	for _, c := range tipsAmong(lacking, heads) {
+		if err == nil {
+			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: repo.MainBranch, Commit: c.Hash})
+		}
+	}
+	return cargo, err
+}
+
+// tipsAmong returns those of some commits that are heads, or that were merged by a lander which recorded no tips. The
+// second commit of a split stands for the work that was split.
+func tipsAmong(commits, heads []*history.Commit) []*history.Commit {
+	isTip := map[chunk.Hash]bool{}
+	for _, head := range heads {
+		isTip[head.Hash] = true
+	}
+	for _, c := range commits {
+		for _, parent := range c.Parents {
+			isTip[parent] = isTip[parent] || c.LandedAtHome()
+		}
+	}
+	return slices.DeleteFunc(commits, func(c *history.Commit) bool {
+		return !c.WaitsForReview() && (!isTip[c.Hash] || c.IsLanders() || c.Holding() != nil)
+	})
+}

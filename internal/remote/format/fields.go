@@ -1,0 +1,88 @@
+package format
+
+import (
+	"slices"
+
+	"tabletrail/internal/storage/wire"
+)
+
+// A field is room for what later releases add to a record or to the manifest, such as a signature. A release that
+// doesn't know its tag keeps it as it is.
+type field struct {
+	tag  uint64
+	data string
+}
+
+// The tags of the manifest's fields, and those of a record's.
+const (
+	tagHome = 1
+
+	tagTime     = 1
+	tagTips     = 2
+	tagLandings = 3
+)
+
+// writeFields writes those that have any bytes.
+func writeFields(w *wire.Writer, known []field, unknown []field) {
+	fields := slices.Concat(slices.DeleteFunc(known, func(f field) bool { return f.data == "" }), unknown)
+	w.Count(len(fields))
+	for _, f := range fields {
+		w.Uint(f.tag)
+		w.Text(f.data)
+	}
+}
+
+func readFields(r *wire.Reader) (fields []field) {
+	for range r.Items(2) {
+		fields = append(fields, field{tag: r.Uint(), data: r.Text()})
+	}
+	return fields
+}
+
+func (m *Manifest) writeFields(w *wire.Writer) {
+	writeFields(w, []field{{tagHome, string(m.Home.Encode())}}, m.fields)
+}
+
+func (m *Manifest) readFields(r *wire.Reader) {
+	for _, f := range readFields(r) {
+		if f.tag != tagHome {
+			m.fields = append(m.fields, f)
+			continue
+		}
+		var err error
+		m.Home, err = DecodeHome([]byte(f.data))
+		r.Require(err == nil)
+	}
+}
+
+func (rec *Record) writeFields(w *wire.Writer) {
+	var time, tips, landings wire.Writer
+	if rec.Time != 0 {
+		time.Int(rec.Time)
+	}
+	if len(rec.Tips) > 0 {
+		writeMoves(&tips, rec.Tips)
+	}
+	if len(rec.landings) > 0 {
+		writeLandings(&landings, rec.landings)
+	}
+	writeFields(w, []field{{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}}, rec.fields)
+}
+
+func (rec *Record) readFields(r *wire.Reader) {
+	for _, f := range readFields(r) {
+		inner := wire.NewReader([]byte(f.data))
+		switch f.tag {
+		case tagTime:
+			rec.Time = inner.Int()
+		case tagTips:
+			rec.Tips = readMoves(inner)
+		case tagLandings:
+			rec.landings = readLandings(inner)
+		default:
+			rec.fields = append(rec.fields, f)
+			continue
+		}
+		r.Require(inner.End("a field") == nil)
+	}
+}

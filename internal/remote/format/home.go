@@ -1,0 +1,98 @@
+package format
+
+import (
+	"slices"
+
+	"tabletrail/internal/storage/wire"
+)
+
+// A Home is a survey's record of its home: the one host that applies its rules, and whose main splits work. Every
+// manifest of the survey has it, a carrier's too, and so does every laptop. The zero Home names none.
+type Home struct {
+	// Host is the identity that the home had when it was named. Earlier has that of each naming which this one replaces.
+	Host    ID
+	Earlier []ID
+	// Address is the one at which it was named. Other laptops may reach it at others.
+	Address string
+	// Marker is an empty file on the home, and Stamps are what the host says of that file, such as when it was stored.
+	// A copy of the file gets other stamps. Both are zero until the first swap there.
+	Marker ID
+	Stamps []string
+}
+
+// IsNamed reports whether h names a home.
+func (h Home) IsNamed() bool { return h.Host != ID{} }
+
+// IsMarked reports whether the home has been given its marker.
+func (h Home) IsMarked() bool { return h.Marker != ID{} }
+
+// MarkerName returns the name of the marker's file.
+func (h Home) MarkerName() string { return "home/" + h.Marker.String() }
+
+// Naming counts the times that a home has been named, up to this one.
+func (h Home) Naming() int {
+	if !h.IsNamed() {
+		return 0
+	}
+	return len(h.Earlier) + 1
+}
+
+// Replaces reports whether whoever named h knew of another naming, and so put an end to it.
+func (h Home) Replaces(other Home) bool {
+	return h.Naming() > other.Naming() && (!other.IsNamed() || slices.Contains(h.Earlier, other.Host))
+}
+
+// Agrees reports whether two records are of one naming. Laptops that name the same host at once agree.
+func (h Home) Agrees(other Home) bool {
+	sameFiles := h.Marker == other.Marker || !h.IsMarked() || !other.IsMarked()
+	return h.Host == other.Host && h.Naming() == other.Naming() && sameFiles
+}
+
+// Replacing returns h as the naming that puts an end to some others.
+func (h Home) Replacing(others ...Home) Home {
+	h.Earlier = nil
+	for _, other := range others {
+		if other.IsNamed() && !h.Replaces(other) {
+			h.Earlier = slices.Concat(h.Earlier, other.Earlier, []ID{other.Host})
+		}
+	}
+	return h
+}
+
+// Encode returns the record's bytes, of which the zero Home has none.
+func (h Home) Encode() []byte {
+	if !h.IsNamed() {
+		return nil
+	}
+	var w wire.Writer
+	w.Raw(h.Host[:])
+	w.Count(len(h.Earlier))
+	for _, host := range h.Earlier {
+		w.Raw(host[:])
+	}
+	w.Text(h.Address)
+	w.Raw(h.Marker[:])
+	w.Count(len(h.Stamps))
+	for _, stamp := range h.Stamps {
+		w.Text(stamp)
+	}
+	return w
+}
+
+// DecodeHome reads what Encode returned.
+func DecodeHome(data []byte) (h Home, err error) {
+	if len(data) == 0 {
+		return h, nil
+	}
+	r := wire.NewReader(data)
+	h.Host = ReadID(r)
+	for range r.Items(len(ID{})) {
+		h.Earlier = append(h.Earlier, ReadID(r))
+	}
+	h.Address = r.Text()
+	h.Marker = ReadID(r)
+	for range r.Items(1) {
+		h.Stamps = append(h.Stamps, r.Text())
+	}
+	return h, r.End("the record of the survey's home")
+}

@@ -1,0 +1,64 @@
+package format
+
+import (
+	"slices"
+	"strings"
+
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/wire"
+)
+
+// A Landing is one move of a shared branch.
+type Landing struct {
+	Move
+	Generation uint64
+	// Time is that of its record, or 0 for one of an earlier format.
+	Time int64
+}
+
+// IsShared reports whether a ref is a shared branch: not a tag, a hidden ref or a review branch.
+func IsShared(ref string) bool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(ref, prefix) }
+	return !slices.ContainsFunc([]string{TagPrefix, HiddenPrefix, ReviewPrefix}, hasPrefix)
+}
+
+// Landings returns the moves that the record made of shared branches, or all that a summary's records made.
+func (rec *Record) Landings() (landings []Landing) {
+	if len(rec.landings) > 0 {
+		return rec.landings
+	}
+	for _, m := range rec.Moves {
+		if IsShared(m.Ref) && !m.Head.IsZero() {
+			landings = append(landings, Landing{Move: m, Generation: rec.Generation, Time: rec.Time})
+		}
+	}
+	return landings
+}
+
+// timedLandings returns those of some records, or none if no record has a time.
+func timedLandings(records []*Record) (landings []Landing) {
+	if !slices.ContainsFunc(records, func(rec *Record) bool { return rec.Time != 0 }) {
+		return nil
+	}
+	for _, rec := range records {
+		landings = append(landings, rec.Landings()...)
+	}
+	return landings
+}
+
+func writeLandings(w *wire.Writer, landings []Landing) {
+	w.Count(len(landings))
+	for _, l := range landings {
+		w.Text(l.Ref)
+		w.Hash(l.Head)
+		w.Uint(l.Generation)
+		w.Int(l.Time)
+	}
+}
+
+func readLandings(r *wire.Reader) (landings []Landing) {
+	for range r.Items(chunk.HashSize) {
+		landings = append(landings, Landing{Move: Move{Ref: r.Text(), Head: r.Hash()}, Generation: r.Uint(), Time: r.Int()})
+	}
+	return landings
+}

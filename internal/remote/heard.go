@@ -1,0 +1,162 @@
+package remote
+
+import (
+	"context"
+	"maps"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A crew's laptops may not reach home for weeks. So a carrier keeps a copy of home's main and its review branches, as
+// hidden refs. It tells each of them which of its work is in the survey, and which rows wait there.
+
+// heardIn returns the branches of home that a carrier's refs tell of.
+func heardIn(refs history.Refs) history.Refs {
+	heard := history.Refs{}
+	for ref, head := range refs {
+		if branch, ok := strings.CutPrefix(ref, format.HeardPrefix); ok {
+			heard[branch] = head
+		}
+	}
+	return heard
+}
+
+// later returns the later of two sights of home's main and its review branches. While main stands still, review
+// branches are only added and advanced.
+func later(g *history.Graph, a, b history.Refs) (history.Refs, error) {
+	both := maps.Clone(a)
+	for branch, head := range b {
+		if head == a[branch] {
+			continue
+		}
+		higher, err := isHigher(g, b, a, branch)
+		if higher {
+			both[branch] = head
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case a[repo.MainBranch] == b[repo.MainBranch]:
+		return both, nil
+	case both[repo.MainBranch] == a[repo.MainBranch]:
+		return a, nil
+	default:
+		return b, nil
+	}
+}
+
+// isHigher reports whether a branch that one set of refs has is further on there than in another.
+func isHigher(g *history.Graph, refs, other history.Refs, branch string) (bool, error) {
+	if other[branch].IsZero() {
+		return true, nil
+	}
+	head, err := g.Load(refs[branch])
+	if err != nil {
+		return false, err
+	}
+	rival, err := g.Load(other[branch])
+	return err == nil && head.Height > rival.Height, err
+}
+
+// rememberHeard notes what a carrier tells of home, or drops such hearsay once home itself has been read to its end.
+func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mirror) error {
+	if v := client.Current(); stored.Role == repo.Home && v != nil && m.Fetched.Generation >= v.Generation {
+		n.Heard = chunk.Hash{}
+	}
+	told := heardIn(m.Refs)
+	if stored.Role != repo.Carrier || len(told) == 0 {
+		return nil
+	}
+	known, err := n.HeardOfHome()
+	if err != nil {
+		return err
+	}
+	heard, err := later(client.Repo.Graph, known, told)
+	if err == nil && !maps.Equal(heard, known) {
+		n.Heard, err = heard.Save(client.Repo.Store)
+	}
+	return err
+}
+
+// TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.
+func (client *Client) TellOfHome(ctx context.Context) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	known, err := notes.HeardOfHome()
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(known, func(branch string, _ chunk.Hash) bool { return history.CheckName(format.HeardPrefix[1:]+branch) != nil })
+	if moves, err := client.newsOfHome(client.Mirror.Refs, known); len(moves) == 0 {
+		return err
+	}
+	_, err = client.change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
+		refs, err := client.CatchUp(ctx, v)
+		if err != nil {
+			return nil, err
+		}
+		moves, err := client.newsOfHome(refs, known)
+		if len(moves) == 0 {
+			return nil, err
+		}
+		p, err := client.shipFor(ctx, refs, moves, v.Epoch)
+		return &format.Record{Packs: p.Files, Inline: p.Rest, Moves: moves}, err
+	})
+	return err
+}
+
+// newsOfHome returns the moves that tell a carrier with these refs of home's branches. Whatever it reached stays reachable.
+func (client *Client) newsOfHome(refs, known history.Refs) (moves []format.Move, err error) {
+	told := heardIn(refs)
+	heard, err := later(client.Repo.Graph, told, known)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range MovesBetween(told, heard) {
+		moves = append(moves, format.Move{Ref: format.HeardPrefix + m.Ref, Head: m.Head})
+		old, existed := told[m.Ref]
+		if !existed {
+			continue
+		}
+		kept, err := client.Reaches(heard, old)
+		if err != nil {
+			return nil, err
+		}
+		if !kept {
+			moves = append(moves, format.Move{Ref: format.HiddenPrefix + old.String(), Head: old})
+		}
+	}
+	return moves, nil
+}
+
+// shipFor uploads what a host with these refs lacks for some moves.
+func (client *Client) shipFor(ctx context.Context, refs history.Refs, moves []format.Move, epoch uint64) (Parcel, error) {
+	onHost, err := client.OnHost(refs)
+	if err != nil {
+		return Parcel{}, err
+	}
+	var heads []*history.Commit
+	for _, m := range moves {
+		if m.Head.IsZero() {
+			continue
+		}
+		head, err := client.Repo.Graph.Load(m.Head)
+		if err != nil {
+			return Parcel{}, err
+		}
+		heads = append(heads, head)
+	}
+	commits, err := onHost.Missing(heads...)
+	if err != nil {
+		return Parcel{}, err
+	}
+	return client.Ship(ctx, commits, epoch)
+}

@@ -1,0 +1,255 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"tabletrail/internal/base/remedy"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+)
+
+// Every manifest and every laptop has the survey's format.Home, and each swap writes the newer of the two. A host is the
+// home if it has the identity in that record, and is not a copy: it is at the recorded address, or its marker has a
+// recorded stamp. Every other host is a carrier.
+
+// A role is what a host was found to be, by one manifest.
+type role struct {
+	// identity and shown are the manifest's.
+	identity format.ID
+	shown    format.Home
+	// home is the survey's, and atHome says whether it is this host.
+	home   format.Home
+	atHome bool
+	// marked is the home with a marker that this laptop has stored. That counts only if its swap wins.
+	marked format.Home
+}
+
+// FindRole finds out whether the host is the survey's home. It makes a request only at an address that is new to both
+// the survey and the laptop. If the survey has no home yet, it may name this host; the next swap records that.
+func (client *Client) FindRole(ctx context.Context) error {
+	_, err := client.roleBy(ctx, client.Current().Manifest)
+	return err
+}
+
+// AtHome reports whether the host has been found to be the survey's home.
+func (client *Client) AtHome() bool {
+	found := client.role.Load()
+	return found != nil && found.atHome
+}
+
+// IsCopyOfHome reports whether the host has been found to be a carrier that began as the home, or with its files.
+func (client *Client) IsCopyOfHome() bool {
+	found := client.role.Load()
+	return found != nil && !found.atHome && client.Current().Holds(found.home.Host)
+}
+
+// learnRole is FindRole for a command that only reads. That names no home, and learns of none from what may be another
+// survey's host, unless the laptop is a new clone of it.
+func (client *Client) learnRole(ctx context.Context, cloning bool) error {
+	_, known, err := client.knownHome()
+	if err != nil || !known.IsNamed() && (!cloning || !client.Current().Home.IsNamed()) {
+		return err
+	}
+	if err := client.FindRole(ctx); !errors.Is(err, ErrWhichHome) {
+		return err
+	}
+	return nil
+}
+
+func (client *Client) knownHome() (*repo.Metadata, format.Home, error) {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return nil, format.Home{}, err
+	}
+	known, err := format.DecodeHome(notes.Home)
+	return notes, known, err
+}
+
+// roleBy returns the host's role by a manifest. A command that has begun to act on one role can't go on in another.
+func (client *Client) roleBy(ctx context.Context, m *format.Manifest) (*role, error) {
+	earlier := client.role.Load()
+	if earlier != nil && earlier.identity == m.Identity && slices.Equal(earlier.shown.Encode(), m.Home.Encode()) {
+		return earlier, nil
+	}
+	found, err := client.judge(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil && earlier.identity == m.Identity && earlier.atHome != found.atHome { // each try to found a host has its own
+		return nil, remedy.Retry.For(errors.New("the survey's home has just been moved"), ": try again")
+	}
+	client.role.Store(found)
+	return found, nil
+}
+
+func (client *Client) judge(ctx context.Context, m *format.Manifest) (*role, error) {
+	notes, known, err := client.knownHome()
+	if err != nil {
+		return nil, err
+	}
+	found := &role{identity: m.Identity, shown: m.Home, home: m.Home}
+	switch {
+	case !known.IsNamed() && !m.Home.IsNamed():
+		found.home = format.Home{Host: m.Identity, Address: client.Options.Address}
+		found.atHome = true
+		return found, client.requirePlainChoice(notes)
+	case known.Replaces(m.Home), known.Agrees(m.Home) && !m.Home.IsMarked():
+		found.home = known
+	case !m.Home.Replaces(known) && !m.Home.Agrees(known):
+		rivals := fmt.Errorf("%w: %s has it at %s, and this laptop at %s", ErrWhichHome, client.Name, m.Home.Address, known.Address)
+		return nil, remedy.NameHome.For(rivals, ". Name the right one")
+	}
+	found.atHome, err = client.isHome(ctx, notes, m, found.home)
+	return found, err
+}
+
+// requirePlainChoice refuses to name this host as the home if another remote might be meant.
+func (client *Client) requirePlainChoice(notes *repo.Metadata) error {
+	isNew := client.Current().Generation == 0
+	for _, stored := range notes.Remotes {
+		isNew = isNew && stored.Branches.IsZero()
+	}
+	if len(notes.Remotes) <= 1 || notes.Remotes[client.Name].Role == repo.Home || isNew && client.Name == repo.Origin {
+		return nil
+	}
+	if chosen := notes.RemotesThatAre(repo.Home); len(chosen) > 0 {
+		return fmt.Errorf("the survey's home, %s, has never been reached: sync with that first", chosen[0])
+	}
+	unnamed := fmt.Errorf("%w: none has been named, and this laptop has several remotes", ErrWhichHome)
+	return remedy.NameHome.For(unnamed, ". Name the one that everybody syncs with")
+}
+
+func (client *Client) isHome(ctx context.Context, notes *repo.Metadata, m *format.Manifest, home format.Home) (bool, error) {
+	stored := notes.Remotes[client.Name]
+	switch {
+	case !m.Holds(home.Host):
+		return false, nil
+	case home.Address == client.Options.Address, stored.Role == repo.Home && stored.Naming == home.Naming():
+		return true, nil
+	case !home.IsMarked(): // it was named from afar, by a laptop that may have another address for it
+		hasTwin, err := client.hasTwin(notes, m)
+		return !m.Home.IsNamed() && !hasTwin, err
+	}
+	stamps, err := client.stamps(ctx, home.MarkerName())
+	return slices.ContainsFunc(stamps, func(stamp string) bool { return slices.Contains(home.Stamps, stamp) }), err
+}
+
+// hasTwin reports whether another of the laptop's remotes has the identity of a manifest.
+func (client *Client) hasTwin(notes *repo.Metadata, m *format.Manifest) (bool, error) {
+	for name, stored := range notes.Remotes {
+		identity, err := KnownIdentity(client.Repo, stored)
+		if name != client.Name && m.Holds(identity) || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// stamps returns what tells one of the host's files from its copies. A bucket says when it stored the file.
+func (client *Client) stamps(ctx context.Context, name string) (stamps []string, err error) {
+	listing, err := client.Bucket.List(ctx, name)
+	for _, f := range listing.Files {
+		if client.Options.Stamps != nil {
+			return client.Options.Stamps(f.Name)
+		}
+		stamps = append(stamps, strconv.FormatInt(f.Modified.UnixMilli(), 16))
+	}
+	return stamps, err
+}
+
+// Mark returns the record of a home that is this host, with the stamps that its marker has now.
+func (client *Client) Mark(ctx context.Context, home format.Home) (_ format.Home, err error) {
+	if home.IsMarked() {
+		home.Stamps, err = client.stamps(ctx, home.MarkerName())
+		if len(home.Stamps) > 0 || err != nil {
+			return home, err
+		}
+	} else {
+		home.Marker = client.NewID()
+	}
+	if err := client.Bucket.Put(ctx, home.MarkerName(), nil); err != nil {
+		return home, err
+	}
+	home.Stamps, err = client.stamps(ctx, home.MarkerName())
+	return home, err
+}
+
+// writeHome gives the survey's home to a manifest that is about to be swapped in. It returns whether this host is that home.
+func (client *Client) writeHome(ctx context.Context, next *format.Manifest) (atHome bool, err error) {
+	found, err := client.roleBy(ctx, next)
+	if err != nil {
+		return false, err
+	}
+	next.Home = found.home
+	if !found.atHome || found.home.IsMarked() {
+		return found.atHome, nil
+	}
+	if !found.marked.IsMarked() {
+		marked, err := client.Mark(ctx, found.home)
+		if err != nil {
+			return false, err
+		}
+		found.marked = marked
+	}
+	next.Home = found.marked
+	return true, nil
+}
+
+// KeepHome gives the manifest that a recovery is about to swap in the home that the survey had. If that is this host,
+// its files may have come from a backup, so it takes their stamps anew.
+func (client *Client) KeepHome(ctx context.Context, next *format.Manifest) error {
+	_, known, err := client.knownHome()
+	if err != nil || !known.IsNamed() && !next.Home.IsNamed() {
+		return err
+	}
+	found, err := client.judge(ctx, next)
+	if errors.Is(err, ErrWhichHome) { // the next sync asks
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	next.Home = found.home
+	if found.atHome {
+		next.Home, err = client.Mark(ctx, found.home)
+	}
+	return err
+}
+
+// rememberRole notes what has been found of the survey's home, and of this host.
+func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error {
+	found, v := client.role.Load(), client.Current()
+	if found == nil || v == nil || found.identity != v.Identity { // a first manifest may have lost its swap
+		return nil
+	}
+	known, err := format.DecodeHome(n.Home)
+	if err != nil || known.Replaces(found.home) {
+		return err
+	}
+	home := found.home
+	if v.Home.Agrees(home) && v.Home.IsMarked() {
+		home = v.Home
+	}
+	noteHome(n, home)
+	stored.Role = repo.Carrier
+	stored.Naming = home.Naming()
+	if found.atHome {
+		stored.Role = repo.Home
+	}
+	return nil
+}
+
+// noteHome keeps the survey's home. A remote that was found to be an earlier one is a carrier until it is looked at again.
+func noteHome(n *repo.Metadata, home format.Home) {
+	n.Home = home.Encode()
+	for name, stored := range n.Remotes {
+		if stored.Role == repo.Home && stored.Naming != home.Naming() {
+			stored.Role = repo.Carrier
+			n.Remotes[name] = stored
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A laptop's branch may have a whole crew's week in it, which it got from a carrier. If that went home as one entry,
+// the rules would judge it as one person's work, and rows would wait under the wrong name. So each tip that was synced
+// to the carrier goes first, as an entry of its own. A tip builds on those before it, so it waits for their verdicts.
+
+// Carried is one sync that came from a carrier, and what became of it on this host.
+type Carried struct {
+	Branch string
+	Tip    *history.Commit
+	// Outcome is Landed or InReview. The others are as in Report.
+	Outcome             Outcome
+	ReviewBranch        string
+	Conflicts, HeldRows int
+}
+
+// cargo returns what a host with these refs must get before the laptop's own tip.
+func (s *syncer) cargo(notes *repo.Metadata, refs history.Refs, atHome bool) ([]remote.Load, error) {
+	cargo, err := s.client.CargoFor(notes, refs, atHome)
+	if len(cargo) == 1 && cargo[0].Branch == s.branch && cargo[0].Tip.Hash == s.tip.Hash {
+		return nil, err
+	}
+	return cargo, err
+}
+
+// mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it.
+func (s *syncer) mayCarry(known history.Refs) (bool, error) {
+	notes, err := s.client.Repo.Metadata()
+	if err != nil {
+		return false, err
+	}
+	atHome := notes.Remotes[s.client.Name].Role != repo.Carrier
+	cargo, err := s.cargo(notes, known, atHome)
+	if atHome {
+		s.sentOf = notes
+	}
+	return len(cargo) > 0, err
+}
+
+// carry sends the cargo, and returns the host as it is afterwards.
+func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
+	notes, err := s.client.Repo.Metadata()
+	if err != nil {
+		return host, err
+	}
+	s.sentOf = notes
+	cargo, err := s.cargo(notes, host.Refs, s.client.AtHome())
+	for len(cargo) > 0 && err == nil {
+		var next int
+		if next, err = s.nextOf(cargo, host.Refs); err != nil {
+			break
+		}
+		if err = s.carryOne(ctx, host, cargo[next]); err == nil {
+			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+		}
+		cargo = slices.Delete(cargo, next, next+1)
+	}
+	return host, err
+}
+
+// nextOf returns the position of the oldest tip that builds on no other. A split that an earlier format made on a
+// carrier takes rows back until its second commit is there, so that goes before whatever has its first.
+func (s *syncer) nextOf(cargo []remote.Load, refs history.Refs) (int, error) {
+	for i, load := range cargo {
+		landed, err := s.client.OnHost(history.Refs{load.Branch: refs[load.Branch]})
+		if err != nil {
+			return 0, err
+		}
+		commits, err := landed.Missing(load.Tip)
+		if err != nil {
+			return 0, err
+		}
+		brings := map[chunk.Hash]bool{}
+		for _, c := range commits {
+			brings[c.Hash] = true
+		}
+		goesBefore := func(other remote.Load) bool {
+			first := other.Tip.Hash
+			if other.Tip.WaitsForReview() {
+				first = other.Tip.Parents[0]
+			}
+			return other.Branch == load.Branch && other.Tip.Hash != load.Tip.Hash && brings[first]
+		}
+		if !slices.ContainsFunc(cargo, goesBefore) {
+			return i, nil
+		}
+	}
+	return 0, nil
+}
+
+func (s *syncer) carryOne(ctx context.Context, host remote.Fetched, load remote.Load) error {
+	onHost, err := s.client.OnHost(host.Refs)
+	if err != nil {
+		return err
+	}
+	if base, err := onHost.FirstBase(load.Tip); base == nil { // its remote holds another survey
+		return err
+	}
+	return s.sendBranch(ctx, host, load.Branch, load.Tip, func(v format.Verdict) { s.noteCarried(load, v) })
+}
+
+func (s *syncer) noteCarried(load remote.Load, v format.Verdict) {
+	if v.Outcome != format.Landed && v.Outcome != format.InReview {
+		return
+	}
+	carried := Carried{Branch: load.Branch, Tip: load.Tip, Outcome: Landed}
+	if v.Outcome == format.InReview {
+		carried = Carried{Branch: load.Branch, Tip: load.Tip, Outcome: InReview, ReviewBranch: v.Branch, Conflicts: v.Clashes, HeldRows: v.Held}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Carried = append(s.report.Carried, carried)
+}
+
+// countCarried makes the laptop's own earlier syncs part of the outcome, given the host's refs once all is merged.
+// Rows that were held on the way may have been settled by a later tip. The lock must be held.
+func (s *syncer) countCarried(refs history.Refs) {
+	r := &s.report
+	counted := map[string]bool{r.ReviewBranch: true}
+	for i, c := range slices.Backward(r.Carried) {
+		if c.Outcome == InReview && refs[c.ReviewBranch].IsZero() {
+			c = Carried{Branch: c.Branch, Tip: c.Tip, Outcome: Landed}
+			r.Carried[i] = c
+		}
+		switch {
+		case c.Branch != s.branch:
+		case c.Outcome == InReview && s.isOwn(c.Tip) && !counted[c.ReviewBranch]:
+			counted[c.ReviewBranch] = true
+			r.Outcome = InReview
+			r.ReviewBranch = cmp.Or(r.ReviewBranch, c.ReviewBranch)
+			r.Conflicts += c.Conflicts
+			r.HeldRows += c.HeldRows
+		case r.Outcome == NothingToSave:
+			r.Outcome = Landed
+		}
+	}
+}
+
+func (s *syncer) isOwn(tip *history.Commit) bool {
+	return tip.Hash == s.tip.Hash || s.self.Is(tip.Author)
+}
+
+// tidyCarriers ends a sync that is up to date. It tells a carrier of home, and drops the cargo that home has. A later
+// sync makes up for any failure.
+func (s *syncer) tidyCarriers(ctx context.Context) {
+	var err error
+	if !s.client.AtHome() {
+		s.sentOf = nil
+		err = s.client.TellOfHome(ctx)
+	}
+	if err = errors.Join(err, s.client.Unload(s.sentOf)); err != nil {
+		s.client.Options.Trace("keeping carriers up to date: %v", err)
+	}
+}

@@ -1,0 +1,75 @@
+package repo
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A Role is what a remote is to the survey.
+type Role string
+
+// The roles.
+const (
+	Home    Role = "home"
+	Carrier Role = "carrier"
+)
+
+// Survey stands where a remote's name does, for the branches of the survey's home as this laptop last heard of them:
+// from home itself, or through a carrier. No remote can have this name.
+const Survey = "~survey"
+
+// A Tip is a commit that was synced to a shared branch.
+type Tip struct {
+	Branch string     `json:"branch"`
+	Commit chunk.Hash `json:"commit"`
+}
+
+// HomeRemote returns the name of the remote that is the survey's home, or Origin if none is known to be.
+func (n *Metadata) HomeRemote() string {
+	if homes := n.RemotesThatAre(Home); len(homes) > 0 && !slices.Contains(homes, Origin) {
+		return homes[0]
+	}
+	return Origin
+}
+
+// RemotesThatAre returns, in order, the names of the remotes that were found to have a role.
+func (n *Metadata) RemotesThatAre(role Role) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Remotes)), func(name string) bool { return n.Remotes[name].Role != role })
+}
+
+// IsMainOrItsReview reports whether a branch is main, or waits to be merged into it. Carriers tell of these.
+func IsMainOrItsReview(branch string) bool {
+	rest, isReview := strings.CutPrefix(branch, "review/")
+	return branch == MainBranch || isReview && !strings.Contains(rest, "/")
+}
+
+// surveyBranches returns those of Survey. A laptop that has heard nothing of home takes origin's for them, unless work
+// has been synced to that as a carrier.
+func (n *Metadata) surveyBranches() (history.Refs, error) {
+	heard, err := history.LoadRefs(n.store, n.Heard)
+	home := n.Remotes[n.HomeRemote()]
+	if home.Role == Carrier && len(heard)+len(home.Cargo) > 0 || err != nil {
+		return heard, err
+	}
+	branches, err := history.LoadRefs(n.store, home.Branches)
+	if len(heard) == 0 || err != nil {
+		return branches, err
+	}
+	maps.DeleteFunc(branches, func(name string, _ chunk.Hash) bool { return IsMainOrItsReview(name) })
+	maps.Copy(branches, heard)
+	return branches, nil
+}
+
+// HeardOfHome returns home's main and its review branches as this laptop last heard of them, or none if it never has.
+func (n *Metadata) HeardOfHome() (history.Refs, error) {
+	if n.Heard.IsZero() && len(n.RemotesThatAre(Home)) == 0 {
+		return history.Refs{}, nil
+	}
+	branches, err := n.surveyBranches()
+	maps.DeleteFunc(branches, func(name string, _ chunk.Hash) bool { return !IsMainOrItsReview(name) })
+	return branches, err
+}

@@ -1,0 +1,55 @@
+package inspect
+
+import (
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Carrying says what a laptop's carriers have that the survey's home lacks, as far as it has heard.
+type Carrying struct {
+	// OnCarrier counts the unsaved commits that a carrier has, and ToCarry the syncs, of any laptop, that are to go home.
+	OnCarrier, ToCarry int
+	// Carriers are those that have any of this.
+	Carriers []string
+	// WaitsOn is a carrier on which the current branch's work waits whole, if there is one.
+	WaitsOn string
+}
+
+func carryingOf(w *repo.Work, unsaved []*history.Commit) (c Carrying, err error) {
+	cargo, err := remote.Undelivered(w.Repo, w.Metadata)
+	if err != nil {
+		return c, err
+	}
+	c.ToCarry = len(cargo)
+	onlyHere := slices.Clone(unsaved)
+	for _, name := range w.Metadata.RemotesThatAre(repo.Carrier) {
+		lacking := unsaved
+		if len(unsaved) > 0 {
+			if lacking, _, err = Unsaved(w, name); err != nil {
+				return c, err
+			}
+		}
+		lacks := map[chunk.Hash]bool{}
+		for _, commit := range lacking {
+			lacks[commit.Hash] = true
+		}
+		isThere := func(commit *history.Commit) bool { return !lacks[commit.Hash] }
+		if slices.ContainsFunc(unsaved, isThere) || slices.ContainsFunc(cargo, func(l remote.Load) bool { return l.Carrier == name }) {
+			c.Carriers = append(c.Carriers, name)
+		}
+		onlyHere = slices.DeleteFunc(onlyHere, isThere)
+		branches, err := w.Metadata.RemoteBranches(name)
+		if err != nil {
+			return c, err
+		}
+		if slices.ContainsFunc(remote.Reviews(branches, w.Branch), func(review string) bool { return branches[review] == w.Head.Hash }) {
+			c.WaitsOn = name
+		}
+	}
+	c.OnCarrier = len(unsaved) - len(onlyHere)
+	return c, nil
+}

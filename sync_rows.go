@@ -1,0 +1,68 @@
+package tabletrail
+
+import (
+	"context"
+
+	"tabletrail/internal/repo"
+	"tabletrail/internal/repo/inspect"
+)
+
+// countRows counts the rows of a sync that began with the database as it was before. It reads commits alone.
+func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string) error {
+	g := db.repo.Graph
+	after, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	gained, err := g.Ancestry(before.Head).Missing(after.Head)
+	if err != nil {
+		return err
+	}
+	if report.RowsReceived, err = g.RowsIn(gained); report.Outcome == NothingToSave || err != nil {
+		return err
+	}
+	unsaved, _, err := inspect.Unsaved(before, remoteName)
+	if err != nil {
+		return err
+	}
+	for _, c := range unsaved {
+		if c.Holding() == nil {
+			n := c.Rows()
+			report.RowCounts.Added += n.Added
+			report.RowCounts.Changed += n.Changed
+			report.RowCounts.Deleted += n.Deleted
+		}
+	}
+	report.RowsSent, err = g.RowsIn(unsaved)
+	return err
+}
+
+// restLanded reports whether a sync whose rows wait has changed the shared branch all the same.
+func (s *State) restLanded(ctx context.Context, report SyncReport, remoteName string) (bool, error) {
+	if report.Outcome != InReview || report.WaitsWhole {
+		return false, nil
+	}
+	g := s.work.Repo.Graph
+	review, err := s.work.RemoteHead(remoteName, report.ReviewBranch)
+	if review == nil || !review.WaitsForReview() || len(review.Holding().Bases) != 1 {
+		return err == nil, err
+	}
+	base, err := g.Load(review.Holding().Bases[0])
+	if err != nil {
+		return false, err
+	}
+	rest, err := g.Load(review.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	delta, err := g.Delta(ctx, base, rest)
+	if err != nil {
+		return false, err
+	}
+	for _, t := range delta.Tables {
+		for _, err := range t.Rows {
+			return err == nil, err
+		}
+	}
+	return delta.From.Hash() != delta.To.Hash(), nil
+}
