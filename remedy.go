@@ -2,8 +2,12 @@ package tabletrail
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
 	"strings"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/base/remedy"
 )
 
@@ -44,6 +48,7 @@ const (
 // plain words. Advise returns that error with the hint replaced by what advice returns, which starts with its own
 // punctuation. Other errors stay as they are, as do those for which advice returns nothing.
 func Advise(err error, advice func(r Remedy, subject string) string) error {
+	err = sayIfFull(err)
 	found, ok := errors.AsType[*remedy.Error](err)
 	if !ok {
 		return err
@@ -53,6 +58,20 @@ func Advise(err error, advice func(r Remedy, subject string) string) error {
 		return err
 	}
 	return &advisedError{text: strings.Replace(err.Error(), found.Error(), found.Problem.Error()+text, 1), cause: err}
+}
+
+// sayIfFull puts plain words in place of a write that failed in a database's folder for want of space.
+func sayIfFull(err error) error {
+	write, ok := errors.AsType[*fs.PathError](err)
+	if !ok || !disk.IsFull(write) {
+		return err
+	}
+	dir, _, inside := strings.Cut(write.Path, Folder)
+	if !inside {
+		return err
+	}
+	plain := fmt.Sprintf("the disk with %s is full. Nothing was lost: free some space, and try again", filepath.Clean(dir))
+	return &advisedError{text: strings.ReplaceAll(err.Error(), write.Error(), plain), cause: err}
 }
 
 type advisedError struct {

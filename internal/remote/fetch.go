@@ -50,6 +50,7 @@ func (client *Client) Finish(q *Request, err error) error {
 	} else if client.Current() != nil {
 		saving = client.Remember()
 	}
+	client.Repo.NoteFailure(errors.Join(err, saving))
 	if err != nil {
 		client.cancelLeaving()
 		return q.giveUp(err)

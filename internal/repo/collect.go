@@ -29,6 +29,8 @@ type activity struct {
 	edited, online atomic.Bool
 	// first is set if it was the first to save work from a host since the database was made.
 	first atomic.Bool
+	// metFullDisk is set once something has failed for want of space.
+	metFullDisk atomic.Bool
 	// counted is how many of the bytes that it wrote have been put down to a save.
 	counted atomic.Int64
 	// largest is the most bytes that one of its saves wrote, and litter the State's after its last.
@@ -37,6 +39,13 @@ type activity struct {
 
 // GoOnline tells Tidy that this process deals with a host.
 func (r *Repo) GoOnline() { r.activity.online.Store(true) }
+
+// NoteFailure tells Close of an error. After a full disk it frees the tables that were built and never used.
+func (r *Repo) NoteFailure(err error) {
+	if disk.IsFull(err) {
+		r.activity.metFullDisk.Store(true)
+	}
+}
 
 // newlyWritten returns how many bytes of chunks the process has written since the last call.
 func (p *activity) newlyWritten(s *store.Store) int64 {
@@ -92,13 +101,16 @@ func (r *Repo) Tidy(ctx context.Context) error {
 	}
 	defer release()
 	_, err = r.collect(ctx, r.Store.Trim)
+	r.NoteFailure(err)
 	return err
 }
 
 // Collect removes all that the branches, the working set and the indexes don't need, such as the tables of old
 // commits, which are built again when something asks for them. Readers and writers may go on meanwhile.
 func (r *Repo) Collect(ctx context.Context) (store.Freed, error) {
-	return r.collect(ctx, r.Store.Collect)
+	freed, err := r.collect(ctx, r.Store.Collect)
+	r.NoteFailure(err)
+	return freed, err
 }
 
 func (r *Repo) collect(ctx context.Context, drop func(context.Context) (store.Freed, error)) (store.Freed, error) {

@@ -205,7 +205,11 @@ func open(dir string, o Options) (*Repo, error) {
 // Close drops whatever was not saved.
 func (r *Repo) Close() error {
 	r.ahead.stop()
-	return r.Store.Close()
+	err := r.Store.Close()
+	if r.activity.metFullDisk.Swap(false) {
+		_ = store.Reclaim(context.Background(), r.FS, StoreDir(r.Dir)) // nothing is lost if it fails
+	}
+	return err
 }
 
 // Path returns the path of a file in the database's own folder.

@@ -18,7 +18,12 @@ var OS FS = osFS{}
 // Lasting reports whether an error of OS will stay until a person acts, as when a disk is full or can't be written.
 func Lasting(err error) bool {
 	is := func(target error) bool { return errors.Is(err, target) }
-	return is(fs.ErrPermission) || is(errors.ErrUnsupported) || slices.ContainsFunc(lastingErrors, is)
+	return is(fs.ErrPermission) || is(errors.ErrUnsupported) || slices.ContainsFunc(lastingErrors, is) || IsFull(err)
+}
+
+// IsFull reports whether an error says that a disk, or the user's share of it, is full.
+func IsFull(err error) bool {
+	return slices.ContainsFunc(fullErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
 type osFS struct{}

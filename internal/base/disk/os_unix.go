@@ -12,8 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lastingErrors are the failures that only a person can end.
-var lastingErrors = []error{syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG}
+// fullErrors and lastingErrors are the failures that only a person can end.
+var (
+	fullErrors    = []error{syscall.ENOSPC, syscall.EDQUOT}
+	lastingErrors = []error{syscall.EROFS, syscall.EFBIG}
+)
 
 func openFile(path string, flag int) (*os.File, error) { return os.OpenFile(path, flag, 0o666) }
 

@@ -7,16 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/windows"
 )
 
-// lastingErrors are the failures that only a person can end.
-var lastingErrors = []error{
-	windows.ERROR_WRITE_PROTECT, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL,
-	windows.ERROR_DISK_QUOTA_EXCEEDED, windows.ERROR_FILE_TOO_LARGE,
-}
+// fullErrors and lastingErrors are the failures that only a person can end.
+var (
+	fullErrors    = []error{syscall.ENOSPC, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED}
+	lastingErrors = []error{windows.ERROR_WRITE_PROTECT, windows.ERROR_FILE_TOO_LARGE}
+)
 
 // retryWhileBusy repeats a call for about four seconds while it fails in one of the given ways. Virus scanners, indexers and
 // backup programs open files that have just been written, and may share them with nobody meanwhile.

@@ -45,8 +45,10 @@ type driver struct {
 	// fetched is where the last catch-up ended, and hasVerdict is set once own has one.
 	fetched    remote.Fetched
 	hasVerdict bool
-	events     []policy.Event
-	wake       *time.Timer
+	// trouble is a failure of the laptop's disk, which ends the sync once its work is saved. Saving needs no disk.
+	trouble error
+	events  []policy.Event
+	wake    *time.Timer
 	// mergerWake is the wake of every merger, since a download may end after the one that began it.
 	mergerWake chan struct{}
 
@@ -100,6 +102,9 @@ func (d *driver) run(ctx context.Context) error {
 			if err := d.do(ctx, action); err != nil {
 				return err
 			}
+		}
+		if d.trouble != nil && !d.unsaved() {
+			return d.trouble
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/policy"
+	"tabletrail/internal/repo"
 )
 
 // caughtUp is where a catch-up ended.
@@ -58,6 +59,10 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 
 func (d *driver) noteCatchUp(ctx context.Context) error {
 	done, err := async.Take(&d.catchingUp)
+	if repo.IsOwnFault(err) && d.unsaved() {
+		d.trouble = err // to the policy, the catch-up is still going on
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
@@ -58,14 +59,41 @@ func (s *Store) Settle() error {
 // Collect drops the chunks that the root doesn't lead to. If a chunk that it leads to is missing, or its references
 // can't be read, it drops nothing. It waits for any other collection, and holds up writers only at its start and end.
 // Stores that are open, this one too, can still read and publish what it dropped.
-func (s *Store) Collect(ctx context.Context) (Freed, error) { return s.drop(ctx, 0) }
+func (s *Store) Collect(ctx context.Context) (Freed, error) {
+	return s.drop(ctx, effort{leastDead: 0.1})
+}
 
 // Trim is Collect that copies as little as it can. It hides every dead chunk, but frees the space of only the emptiest
 // packs, until what is dead is a quarter of what is alive. The others are cheaper later, when more of them has died.
-func (s *Store) Trim(ctx context.Context) (Freed, error) { return s.drop(ctx, 25) }
+func (s *Store) Trim(ctx context.Context) (Freed, error) {
+	return s.drop(ctx, effort{spare: 25, leastDead: 0.1})
+}
 
-// drop collects, and may leave dead bytes in place up to spare percent of the live ones.
-func (s *Store) drop(ctx context.Context, spare int64) (freed Freed, err error) {
+// Reclaim frees what it can of the store in dir, on a disk that may have no room for a collection. It starts with the
+// packs that need no copying, and each round makes room for the next.
+func Reclaim(ctx context.Context, fsys disk.FS, dir string) error {
+	for _, leastDead := range []float64{0.9999, 0.9, 0.5} {
+		s, err := Open(fsys, dir)
+		if err != nil {
+			return err
+		}
+		_, err = s.drop(ctx, effort{leastDead: leastDead})
+		if err = errors.Join(err, s.Close()); err != nil { // the space comes back with the closing
+			return err
+		}
+	}
+	return nil
+}
+
+// An effort says how much a collection copies.
+type effort struct {
+	// spare is how many dead bytes may stay, in percent of the live ones.
+	spare int64
+	// leastDead is the share of a pack that must be dead for the rest to be copied.
+	leastDead float64
+}
+
+func (s *Store) drop(ctx context.Context, e effort) (freed Freed, err error) {
 	if s.current().view == nil {
 		return Freed{}, ErrClosed
 	}
@@ -75,7 +103,7 @@ func (s *Store) drop(ctx context.Context, spare int64) (freed Freed, err error) 
 	}
 	defer unlock()
 	err = s.tidy(func(t *Store) (err error) {
-		if freed, err = t.collect(ctx, spare); err == nil && t.Refresh() == nil {
+		if freed, err = t.collect(ctx, e); err == nil && t.Refresh() == nil {
 			_ = t.joinSmall(ctx, manyPacks) // the collection is done, and the next update to make a pack tries again
 		}
 		return err
@@ -83,7 +111,7 @@ func (s *Store) drop(ctx context.Context, spare int64) (freed Freed, err error) 
 	return freed, err
 }
 
-func (s *Store) collect(ctx context.Context, spare int64) (Freed, error) {
+func (s *Store) collect(ctx context.Context, e effort) (Freed, error) {
 	err := s.locked(func(v *view) error { // get every chunk into a pack
 		if len(v.journal.index) == 0 {
 			return nil
@@ -101,7 +129,7 @@ func (s *Store) collect(ctx context.Context, spare int64) (Freed, error) {
 	if c.live, err = mark(ctx, c.start.packs, c.start.journal.Root); err != nil {
 		return Freed{}, fmt.Errorf("cleanup removed nothing: %w", err)
 	}
-	if err := c.prepare(ctx, spare); err != nil {
+	if err := c.prepare(ctx, e); err != nil {
 		return Freed{}, err
 	}
 	if err := s.locked(c.finish); err != nil {
@@ -150,10 +178,10 @@ func (c *collection) count(p *pack) *census {
 
 func (n *census) deadShare() float64 { return float64(n.dead) / float64(n.pack.size()) }
 
-// choose decides which packs go: the damaged ones, and the emptiest until the dead bytes are at most spare percent of
-// the live ones and more would not be cheap. One that is nine tenths alive always stays, and one that is nine tenths dead never.
+// choose decides which packs go: the damaged ones, and the emptiest until the dead bytes are few enough and
+// more would not be cheap. To free one that is nine tenths dead is always worth it.
 // It returns the size of the live bytes and half of the spare ones.
-func (l *limits) choose(packs []*census, spare int64) (allowed int64) {
+func (l *limits) choose(packs []*census, e effort) (allowed int64) {
 	var dead, live, copied int64
 	for _, n := range packs {
 		dead += n.dead
@@ -163,23 +191,23 @@ func (l *limits) choose(packs []*census, spare int64) (allowed int64) {
 	for _, n := range emptiest {
 		share := n.deadShare()
 		alive := n.pack.size() - n.dead
-		worthwhile := dead > live*spare/100 || copied+alive <= l.join/4
-		n.going = n.pack.check() != nil || share > 0.9 || share > 0.1 && worthwhile
+		worthwhile := dead > live*e.spare/100 || copied+alive <= l.join/4
+		n.going = n.pack.check() != nil || share > e.leastDead && (share > 0.9 || worthwhile)
 		if n.going {
 			copied += alive
 			dead -= n.dead
 		}
 	}
-	return live + live*spare/200
+	return live + live*e.spare/200
 }
 
 // prepare writes a mask for each pack that stays, and copies the live chunks out of the others.
-func (c *collection) prepare(ctx context.Context, spare int64) error {
+func (c *collection) prepare(ctx context.Context, e effort) error {
 	var packs []*census
 	for _, p := range c.start.packs {
 		packs = append(packs, c.count(p))
 	}
-	c.allowed = c.store.limits.choose(packs, spare)
+	c.allowed = c.store.limits.choose(packs, e)
 	var going []*pack
 	for _, n := range packs {
 		c.freed.Chunks += n.dropped
