@@ -56,6 +56,15 @@ func (p person) sync() {
 	}
 }
 
+// wantHeld syncs, and demands that some rows wait for review.
+func (p person) wantHeld(rows int) {
+	p.Helper()
+	report := must(p.db.Sync(p.Context(), tabletrail.SyncOptions{Message: "Work"}))
+	if report.HeldRows != rows {
+		p.Fatalf("%d rows should be held: %+v", rows, report)
+	}
+}
+
 func (p person) export() string {
 	path := filepath.Join(p.TempDir(), "t.csv")
 	must(p.db.Export(p.Context(), "t", path, tabletrail.ExportOptions{Verbatim: true}))
@@ -335,10 +344,11 @@ func TestMovesAndImportsStillCountAfterAnUndo(t *testing.T) {
 	ana.undo(3)
 	ana.commit("")
 	ana.save(file, phone+",25", "fine,27")
-	ben.exec("UPDATE t SET n = n + 100 WHERE k = 'b'; INSERT INTO child VALUES (1, 'a')")
+	ana.exec("UPDATE trail_conflicts SET value = ours + theirs - base")
+	ben.exec("UPDATE t SET n = n + 100 WHERE k = 'c'; INSERT INTO child VALUES (1, 'a')")
 	ben.sync()
 	ana.sync()
-	ana.wantRows("b fine 128, c third 30, z unlike 10")
+	ana.wantRows("b fine 28, c third 130, z unlike 10")
 	wantAnswers(t, ana.db, map[string]string{"SELECT k FROM child": "z"})
 }
 
@@ -352,7 +362,7 @@ func TestARevertThatIsTakenBackAndCommittedAgainCountsOnce(t *testing.T) {
 		p.undo(1)
 	}
 	ana.sync()
-	ben.sync()
+	ben.wantHeld(3)
 	ben.wantRows("a first 10, b second 20, c third 30")
 }
 
@@ -377,7 +387,7 @@ func TestUndoOfMerges(t *testing.T) {
 	if _, err := ana.db.Pull(ctx, "", ""); err != nil && !errors.Is(err, tabletrail.ErrConflicts) {
 		t.Fatal(err)
 	}
-	ana.commit("UPDATE trail_conflicts SET take = 'theirs'")
+	ana.commit("UPDATE trail_conflicts SET take = iif(column_name = 'n', 'add', 'theirs')")
 	must(ana.db.Clean(ctx))
 	ana.wantRefused(2, "settled a clash")
 	if !ana.undo(1).Reopened {
@@ -386,7 +396,7 @@ func TestUndoOfMerges(t *testing.T) {
 	ana.sync()
 	ben.sync()
 	ben.wantRows("a Ben 1111, b second 120, c third 130")
-	wantAnswers(t, ben.db, map[string]string{"SELECT result FROM trail_resolutions": "Ben"})
+	wantAnswers(t, ben.db, map[string]string{"SELECT group_concat(result) FROM trail_resolutions": "Ben,1111"})
 
 	check(ana.db.Switch(ctx, "side", true))
 	ana.commit("DELETE FROM t WHERE k = 'b'")

@@ -35,13 +35,21 @@ func (w *Work) forgetCopiedAdditions() {
 
 // sealAdditions notes that the additions which are being saved were made in this folder.
 func (w *Work) sealAdditions(n *Metadata) error {
-	if w.hasAdditions() && !w.Repo.checkSeal(n) {
-		if err := w.Repo.reseal(n, w.Data.Hash()); err != nil {
+	r := w.Repo
+	if !w.hasAdditions() {
+		n.Unsent.Additions = false
+		return nil
+	}
+	if !r.checkSeal(n) {
+		if err := r.reseal(n, w.Data.Hash()); err != nil {
 			return err
 		}
 	}
-	n.Unsent.Additions = w.hasAdditions()
-	return nil
+	if n.Unsent.Additions {
+		return nil
+	}
+	n.Unsent.Additions = true
+	return r.syncSeal()
 }
 
 // confirmAdditions keeps only the additions that the next commit's diff shows. If that commit ends a merge of other

@@ -45,7 +45,8 @@ func (r *Repo) checkSeal(n *Metadata) bool {
 	return false
 }
 
-// reseal writes a seal that the folder has never had. It is not synced: to lose it only empties the list.
+// reseal writes a seal that the folder has never had. To lose it only empties the list, and so it is synced only
+// while uncommitted additions rest on it.
 func (r *Repo) reseal(n *Metadata, commit chunk.Hash) error {
 	path := r.Path(sealFile)
 	text := chunk.Sum(append(commit[:], n.Unsent.Seal.Text...)).String()
@@ -64,6 +65,18 @@ func (r *Repo) reseal(n *Metadata, commit chunk.Hash) error {
 	if n.Unsent.Seal.Identity, err = r.FS.Identity(path); err != nil {
 		return err
 	}
-	n.Unsent.Seal.Path, err = filepath.Abs(path)
-	return err
+	if n.Unsent.Seal.Path, err = filepath.Abs(path); err != nil || !n.Unsent.Additions {
+		return err
+	}
+	return r.syncSeal()
+}
+
+// syncSeal makes the seal outlast a loss of power.
+func (r *Repo) syncSeal() error {
+	path := r.Path(sealFile)
+	f, err := r.FS.Edit(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close(), r.FS.SyncDir(filepath.Dir(path)))
 }
