@@ -27,6 +27,7 @@ func workFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.IntVar(&shape.Days, "days", shape.Days, "days in a backlog, at two commits and 200 changes each")
 	f.IntVar(&shape.Earlier, "behind", shape.Earlier, "earlier syncs that the laptops lack")
 	f.IntVar(&shape.HotRows, "hot-rows", 0, "every laptop also corrects a cell in one of this many rows")
+	f.BoolVar(&shape.HotCounts, "hot-counts", false, "every laptop adds to the same ten COUNTERs on each day of its backlog")
 	f.IntVar(&shape.Pushers, "pushers", 0, "further laptops that each push a branch of their own")
 	f.BoolVar(&shape.Recode, "recode", false, "a curator syncs a recode of 1% of the rows in the middle of the window")
 	f.BoolVar(&shape.SchemaChange, "schema-change", false, "a curator syncs a new column in the middle of the window")
@@ -77,6 +78,7 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		link.Stalls = *stalls
 		link.Late = *late
 		sc.Link = link
+		sc.Survey.Counter = sc.Survey.Counter || sc.Shape.HotCounts
 		sc.GC = f.Changed("gc")
 		return sc, nil
 	}

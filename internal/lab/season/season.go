@@ -27,6 +27,7 @@ type Settings struct {
 	// NewRows is how many rows each backlog adds. It also corrects a cell in one of HotRows rows.
 	NewRows, HotRows int
 	HoldBacklog      bool
+	Counting
 }
 
 // A Result is what a season came to. Times are in days.
@@ -40,6 +41,7 @@ type Result struct {
 	MostCutOff int
 	// Ages has, for each laptop and day and in rising order, how long it has been since its tables had everyone's work.
 	Ages []float64
+	CountResult
 }
 
 type laptop struct {
@@ -58,6 +60,8 @@ type season struct {
 	laptops []laptop
 	shared  *history.Commit
 	reviews []*history.Commit
+	// seen holds the true total of each tally.
+	seen map[int]int64
 	// now is in days.
 	now float64
 }
@@ -71,6 +75,7 @@ func Play(ctx context.Context, dir string, settings Settings) (Result, error) {
 	defer r.Close()
 	s := &season{Settings: settings, repo: r, session: query.NewSession(r, query.Options{}), random: rand.New(rand.NewPCG(settings.Seed, 0))}
 	defer s.session.Close()
+	s.seen = map[int]int64{}
 	if err := s.found(ctx); err != nil {
 		return Result{}, err
 	}
@@ -81,6 +86,9 @@ func Play(ctx context.Context, dir string, settings Settings) (Result, error) {
 	}
 	slices.Sort(s.Ages)
 	if err := s.review(ctx); err != nil {
+		return Result{}, err
+	}
+	if err := s.sumTallies(ctx); err != nil {
 		return Result{}, err
 	}
 	return s.Result, s.checkRows(ctx)
@@ -118,13 +126,17 @@ func (s *season) sync(ctx context.Context, i int) (err error) {
 	if l.head, err = s.commitBacklog(ctx, i); err != nil {
 		return err
 	}
+	if l.head, err = s.commitTally(ctx, l.head); err != nil {
+		return err
+	}
 	out, err := s.land(ctx, l.head)
 	if err != nil {
 		return err
 	}
 	s.Syncs++
-	s.Rows += s.NewRows + 1
-	s.RowsHeld += min(out.Rows, s.NewRows+1) // a backlog that waits whole has earlier ones in it
+	changed := s.NewRows + 1 + min(s.Tallies, 1)
+	s.Rows += changed
+	s.RowsHeld += min(out.Rows, changed) // a backlog that waits whole has earlier ones in it
 	if out.Waits != nil {
 		s.SyncsInReview++
 	}
@@ -188,6 +200,9 @@ func (s *season) review(ctx context.Context) error {
 }
 
 func (s *season) settle(ctx context.Context) error {
+	if err := s.settleTallies(ctx); err != nil {
+		return err
+	}
 	if _, err := s.session.Resolve(ctx, query.Resolution{Take: [...]string{"ours", "theirs"}[s.random.IntN(2)]}); err != nil {
 		return err
 	}

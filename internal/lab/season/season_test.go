@@ -20,3 +20,19 @@ func TestOnlyWholeBacklogsCutLaptopsOff(t *testing.T) {
 		t.Errorf("with backlogs held: %+v", whole)
 	}
 }
+
+func TestTalliesEndRightAndClashOnlyIfSomeAreSet(t *testing.T) {
+	for _, counting := range []Counting{
+		{Tallies: 2},
+		{Tallies: 2, Typed: 15, Imported: 15},
+		{Tallies: 2, Typed: 15, Imported: 15, Recounts: true},
+	} {
+		got, err := Play(t.Context(), t.TempDir(), Settings{Seed: 1, Laptops: 9, Days: 21, SyncEvery: 3, ReviewEvery: 7, NewRows: 1, HotRows: 6, Counting: counting})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got.Sightings == 0 || got.Counted != got.Sightings || (got.CountClashes > 0) != (counting.Typed > 0) {
+			t.Errorf("%+v: %+v", counting, got.CountResult)
+		}
+	}
+}

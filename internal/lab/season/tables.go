@@ -20,6 +20,12 @@ func (s *season) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	_, err = s.session.Exec(ctx, `
+		CREATE TABLE tallies (id INTEGER PRIMARY KEY, n COUNTER);
+		WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i + 1 < ?) INSERT INTO tallies SELECT i, 0 FROM s`, s.Tallies)
+	if err != nil {
+		return err
+	}
 	err = s.edit(ctx, func(w *repo.Work) error { return w.Commit(ctx, s.sign("office"), "Begin") })
 	s.laptops = slices.Repeat([]laptop{{head: s.shared}}, s.Laptops)
 	return err

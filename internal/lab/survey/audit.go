@@ -27,6 +27,9 @@ func (s *Survey) Audit(ctx context.Context, db Database, plan []*Backlog, landed
 		if landed[b] {
 			want.land(b, held[b])
 		}
+		if slices.ContainsFunc(b.Changes(), func(c Change) bool { return c.Op == Add && held[b][c.RowID()] }) {
+			a.wrong("%s: an addition to a count is held", b.Name)
+		}
 		if b.Bulk != nil {
 			a.checkBulk(ctx, db, b, landed[b])
 		}

@@ -15,6 +15,7 @@ type Shape struct {
 	Earlier      int  `json:"earlier,omitempty"`       // three-day backlogs that were synced before the run
 	Pushers      int  `json:"pushers,omitempty"`       // further laptops that push a branch of their own
 	HotRows      int  `json:"hot_rows,omitempty"`      // every laptop also corrects a cell in one of this many samples
+	HotCounts    bool `json:"hot_counts,omitempty"`    // every laptop adds to all ten tallies each day, and not just to two
 	Recode       bool `json:"recode,omitempty"`        // a curator recodes a hundredth of the survey
 	SchemaChange bool `json:"schema_change,omitempty"` // a curator adds a column
 }
@@ -35,7 +36,7 @@ func (s *Survey) Plan(shape Shape, seed uint64) ([]*Backlog, error) {
 	if err := s.Check(shape); err != nil {
 		return nil, err
 	}
-	p := &planner{Survey: s, hotRows: shape.HotRows, taken: map[string]uint32{}}
+	p := &planner{Survey: s, hotRows: shape.HotRows, hotCounts: shape.HotCounts, taken: map[string]uint32{}}
 	var plan []*Backlog
 	add := func(role Role, name string, n, days int, seed uint64) {
 		for i := range n {
@@ -73,6 +74,8 @@ func (s *Survey) Check(shape Shape) error {
 		return fmt.Errorf("the fleet has more than %d days of work", MaxDays)
 	case s.Spec.Single && (shape.HotRows > 0 || shape.Recode || shape.SchemaChange || s.Spec.Counter):
 		return errors.New("hot rows, counters and bulk changes need the forty tables, not the one big table")
+	case shape.HotCounts && !s.Spec.Counter:
+		return errors.New("hot counts need a survey with counters")
 	}
 	return nil
 }
@@ -80,11 +83,12 @@ func (s *Survey) Check(shape Shape) error {
 // A planner gives each cell of the survey to at most one correction.
 type planner struct {
 	*Survey
-	taken    map[string]uint32 // for each row, a bit for each column given away
-	days     int               // of work planned so far
-	hotRows  int
-	hotCells []Change
-	err      error
+	taken     map[string]uint32 // for each row, a bit for each column given away
+	days      int               // of work planned so far
+	hotRows   int
+	hotCells  []Change
+	hotCounts bool
+	err       error
 }
 
 func (p *planner) work(r *rand.Rand, days int) [][]Change {
@@ -239,12 +243,22 @@ func (p *planner) contend(r *rand.Rand, b *Backlog, before []*Backlog) {
 		}
 		correct(c)
 	}
-	if t := p.tallies; t != nil {
-		for i := 0; i < len(b.Commits); i += 2 {
-			for _, f := range []int{0, 1 + r.IntN(t.Rows-1)} {
-				bump := Change{Op: Add, Table: t, Row: t.Family(f)[0], Column: 2, Value: strconv.Itoa(1 + r.IntN(3))}
-				b.Commits[i] = append(b.Commits[i], bump)
-			}
+	if p.tallies != nil {
+		p.tally(r, b)
+	}
+}
+
+// tally adds to the first tally and one other on each day of a backlog or, with hot counts, to all.
+func (p *planner) tally(r *rand.Rand, b *Backlog) {
+	t := p.tallies
+	for i := 0; i < len(b.Commits); i += 2 {
+		families := []int{0, 1 + r.IntN(t.Rows-1)}
+		if p.hotCounts {
+			families = r.Perm(t.Rows)
+		}
+		for _, f := range families {
+			bump := Change{Op: Add, Table: t, Row: t.Family(f)[0], Column: 2, Value: strconv.Itoa(1 + r.IntN(3))}
+			b.Commits[i] = append(b.Commits[i], bump)
 		}
 	}
 }
