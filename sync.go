@@ -110,12 +110,13 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	}
 	watch := &syncWatch{began: began, stats: stats}
 	done, err := land.Sync(ctx, host, land.Options{
-		Who:      who,
-		Saved:    watch.listener(&watch.saved, o.Saved),
-		Merged:   watch.listener(&watch.merged, o.Merged),
-		UpToDate: watch.listener(&watch.upToDate, o.UpToDate),
-		Leading:  o.Leading,
-		Joining:  o.Joining,
+		Who:        who,
+		Understudy: db.understudy(),
+		Saved:      watch.listener(&watch.saved, o.Saved),
+		Merged:     watch.listener(&watch.merged, o.Merged),
+		UpToDate:   watch.listener(&watch.upToDate, o.UpToDate),
+		Leading:    o.Leading,
+		Joining:    o.Joining,
 	})
 	if err != nil {
 		return SyncReport{}, err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -88,7 +89,17 @@ func (a *app) rootCommand() *cobra.Command {
 			explainArguments(cmd)
 		}
 	}
+	root.AddCommand(a.rehearseCommand())
 	return root
+}
+
+// rehearseCommand is for the program's own use: see tabletrail.RehearseWith.
+func (a *app) rehearseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "rehearse",
+		Hidden: true,
+		RunE:   a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error { return db.Rehearse(ctx, a.stdin) }),
+	}
 }
 
 func (a *app) printVersion() error {

@@ -17,6 +17,9 @@ import (
 // Start is Main for the program itself, which may have been started from a desktop: by Windows's Explorer in a window of its own.
 func Start(args []string) int {
 	collector.postpone()
+	if program, err := os.Executable(); err == nil {
+		tabletrail.RehearseWith(program, "rehearse")
+	}
 	cobra.MousetrapHelpText = "" // or it would only say that this is a command-line tool
 	switch {
 	case mousetrap.StartedByExplorer():

@@ -18,8 +18,9 @@ type job struct {
 	// own is the work to save, or nil if the host has it.
 	own *submission
 	// began is the first manifest that the sync read. All that is in its queue must be merged.
-	began uint64
-	sign  func() repo.Authorship
+	began      uint64
+	sign       func() repo.Authorship
+	understudy Understudy
 	// saved, decided and leading are called at most once each. update is called, on another goroutine, with the
 	// host's refs once those have all that is needed.
 	saved, leading func()

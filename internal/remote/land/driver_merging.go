@@ -33,14 +33,15 @@ func (d *driver) mergeQueue(ctx context.Context) {
 
 func (d *driver) startMerger(ctx context.Context, run func(context.Context, *merger) error) {
 	m := &merger{
-		client:    d.client,
-		sign:      d.sign,
-		wake:      d.mergerWake,
-		changed:   d.inbox.changed,
-		batches:   make(chan *batch),
-		reachable: d.client.Repo.Graph.Ancestry(),
-		suspects:  map[format.ID]bool{},
-		crashed:   map[format.ID]error{},
+		client:     d.client,
+		sign:       d.sign,
+		wake:       d.mergerWake,
+		changed:    d.inbox.changed,
+		batches:    make(chan *batch),
+		reachable:  d.client.Repo.Graph.Ancestry(),
+		suspects:   map[format.ID]bool{},
+		crashed:    map[format.ID]error{},
+		rehearsals: rehearsals{understudy: d.understudy, last: d.began},
 	}
 	// Downloads outlive the merger, since the laptop needs the packs whoever merges them.
 	m.download = func(e format.Entry) bool { return d.download(ctx, e) }

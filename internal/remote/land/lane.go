@@ -7,7 +7,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
-	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -26,11 +25,10 @@ type lane struct {
 	onCarrier bool
 }
 
-func newLane(client *remote.Client, refs history.Refs, branch string) (*lane, error) {
-	g := client.Repo.Graph
+func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
 	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
-	l.onCarrier = !client.AtHome()
+	l.onCarrier = !atHome
 	l.splitter.Elsewhere = l.onCarrier || branch != repo.MainBranch
 	if refs[branch].IsZero() || err != nil {
 		return l, err

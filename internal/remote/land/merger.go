@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -39,8 +40,9 @@ type merger struct {
 	// suspects were in a batch that could not be sealed. Each now gets a batch to itself.
 	suspects map[format.ID]bool
 	// crashed are the entries whose merge has panicked. It would on every laptop, so they are set aside.
-	crashed map[format.ID]error
-	slow    slowMerge
+	crashed    map[format.ID]error
+	slow       slowMerge
+	rehearsals rehearsals
 
 	mu       sync.Mutex
 	progress progress
@@ -56,7 +58,10 @@ type progress struct {
 // run hands over batches until ctx ends. Any other error is the laptop's own trouble, and condemns no entry.
 func (m *merger) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() { m.slow.task.Join() }()
+	defer func() {
+		m.slow.task.Join()
+		m.rehearsals.running.Join()
+	}()
 	defer cancel()
 	for {
 		b, err := m.next(ctx)
@@ -101,7 +106,6 @@ func (m *merger) next(ctx context.Context) (*batch, error) {
 		return nil, err
 	}
 	m.slow.dropUnless(host.Queue)
-	m.report(host)
 	before := host.Refs
 	if onItsWay {
 		before = m.last.refs
@@ -109,6 +113,10 @@ func (m *merger) next(ctx context.Context) (*batch, error) {
 	arrived := slices.DeleteFunc(slices.Clone(host.Queue), func(e format.Entry) bool {
 		return onItsWay && m.last.decides(e.Request) || !m.download(e)
 	})
+	if arrived, err = m.rehearsed(ctx, before, arrived); err != nil {
+		return nil, err
+	}
+	m.report(host)
 	b := newBatch(m.client, host, before)
 	b.stacked = onItsWay
 	err = m.fill(ctx, b, smallFirst(arrived))
@@ -180,7 +188,9 @@ func (m *merger) addEntry(ctx context.Context, b *batch, e format.Entry) error {
 		return err
 	}
 	it := item{request: e.Request, Work: work}
-	if e.IsList || isSlow(commits) {
+	if slices.Contains(m.rehearsals.killers, work.Tip.Hash) {
+		it.apart = &split.Outcome{Waits: work.Tip}
+	} else if e.IsList || isSlow(commits) {
 		return m.addSlowly(ctx, b, it, commits)
 	}
 	if err := checkEntry(m.client.Repo.Graph, work, commits); err != nil {
@@ -269,7 +279,7 @@ func (m *merger) track(refs history.Refs) error {
 func (m *merger) report(host remote.Fetched) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := progress{generation: host.Generation, entries: len(host.Queue), slow: m.slow.task != nil}
+	now := progress{generation: host.Generation, entries: len(host.Queue), slow: m.slow.task != nil || m.rehearsals.running != nil}
 	if now != m.progress {
 		m.progress = now
 		async.Signal(m.changed)

@@ -85,7 +85,7 @@ func (m *merger) absorb(ctx context.Context, it item, commits []*history.Commit,
 	if err := checkEntry(g, it.Work, commits); err != nil {
 		return it, err
 	}
-	l, err := newLane(m.client, refs, it.Branch)
+	l, err := newLane(g, m.client.AtHome(), refs, it.Branch)
 	if err != nil {
 		return it, err
 	}

@@ -62,6 +62,8 @@ type Report struct {
 type Options struct {
 	// Who signs the merges that this laptop makes. Its time is that of the call's start.
 	Who repo.Authorship
+	// Understudy first merges the entries that another laptop may have died of.
+	Understudy Understudy
 	// Saved is called the moment that the work is safe, and Merged once it is on the shared branch or in review.
 	Saved, Merged func(Report)
 	// UpToDate is called once the laptop's branch has moved. The sync may then go on, but only for others' sake.
@@ -168,14 +170,15 @@ func (s *syncer) run(ctx context.Context) error {
 	}
 	s.sentNothing = own == nil
 	d := newDriver(s.client, job{
-		branch:  s.branch,
-		own:     own,
-		began:   s.client.Current().Generation,
-		sign:    s.sign,
-		saved:   s.noteSaved,
-		decided: s.noteVerdict,
-		leading: s.noteLeading,
-		update:  s.update,
+		branch:     s.branch,
+		own:        own,
+		began:      s.client.Current().Generation,
+		sign:       s.sign,
+		understudy: s.options.Understudy,
+		saved:      s.noteSaved,
+		decided:    s.noteVerdict,
+		leading:    s.noteLeading,
+		update:     s.update,
 	})
 	err = d.run(ctx)
 	s.claimed = append(s.claimed, d.swapper.claimed...)

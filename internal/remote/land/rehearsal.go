@@ -1,0 +1,122 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A merge can kill its process, as by running out of memory, and the dead leave no word of it. So an entry that was
+// already in the queue when a sync began, and is still there, is first merged in a process of its own. If that one dies,
+// the entry goes to review unmerged.
+
+// A Rehearsal is some merges whose result nobody needs. It refers to commits that the laptop has saved.
+type Rehearsal struct {
+	AtHome bool
+	Refs   history.Refs
+	// Work has each entry's tip, and its shared branch.
+	Work []format.Move
+}
+
+// An Understudy has Perform called in another process, and reports whether that died of it.
+type Understudy func(context.Context, Rehearsal) (died bool)
+
+// Perform makes the merges, and saves nothing. Their errors are left to the real merge, which will meet them too.
+func (r Rehearsal) Perform(ctx context.Context, g *history.Graph) {
+	lanes := map[string]*lane{}
+	for _, work := range r.Work {
+		_ = async.Guard(func() error { return r.admit(ctx, g, lanes, work) })
+	}
+	for _, l := range lanes {
+		if l.merged > 0 {
+			_ = async.Guard(func() error {
+				_, err := l.commit(ctx, repo.Authorship{}, "")
+				return err
+			})
+		}
+	}
+}
+
+func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string]*lane, work format.Move) error {
+	l := lanes[work.Ref]
+	tip, err := g.Load(work.Head)
+	if l == nil && err == nil {
+		l, err = newLane(g, r.AtHome, r.Refs, work.Ref)
+	}
+	if err != nil {
+		return err
+	}
+	lanes[work.Ref] = l
+	gained, err := l.held.Missing(tip)
+	if len(gained) > 0 && err == nil {
+		_, err = l.admit(ctx, gained, false)
+	}
+	return err
+}
+
+// killers returns the tips whose merge kills the understudy. There are none if it dies even with nothing to do.
+func (r Rehearsal) killers(ctx context.Context, understudy Understudy) (tips []chunk.Hash) {
+	dies := func(work ...format.Move) bool {
+		return understudy(ctx, Rehearsal{AtHome: r.AtHome, Refs: r.Refs, Work: work}) && ctx.Err() == nil
+	}
+	if !dies(r.Work...) || dies() {
+		return nil
+	}
+	for _, work := range r.Work {
+		if dies(work) {
+			tips = append(tips, work.Head)
+		}
+	}
+	return tips
+}
+
+// rehearsals is what a merger knows of the entries that may have killed another.
+type rehearsals struct {
+	// understudy is nil if the program has none.
+	understudy Understudy
+	// last is the last generation whose entries are rehearsed.
+	last uint64
+	// running rehearses the requests in pending. Those in done have been, and killers are the tips that failed.
+	running       *async.Task[[]chunk.Hash]
+	pending, done []format.ID
+	killers       []chunk.Hash
+}
+
+// rehearsed returns the entries that need no rehearsal or have had one, and starts one for the others.
+func (m *merger) rehearsed(ctx context.Context, refs history.Refs, entries []format.Entry) (ready []format.Entry, err error) {
+	r := &m.rehearsals
+	if r.running != nil && !r.running.Running() {
+		killers, _ := async.Take(&r.running) // it never fails
+		r.killers = append(r.killers, killers...)
+		r.done = append(r.done, r.pending...)
+		r.pending = nil
+	}
+	next := Rehearsal{AtHome: m.client.AtHome(), Refs: refs}
+	for _, e := range entries {
+		if r.understudy == nil || e.Generation > r.last || slices.Contains(r.done, e.Request) {
+			ready = append(ready, e)
+		} else if r.running != nil {
+			continue
+		} else if work, queued, err := m.client.OpenEntry(e); !queued || err != nil {
+			ready = append(ready, e) // it won't be merged
+		} else {
+			next.Work = append(next.Work, format.Move{Ref: work.Branch, Head: work.Tip.Hash})
+			r.pending = append(r.pending, e.Request)
+		}
+	}
+	if len(next.Work) == 0 {
+		return ready, nil
+	}
+	if err := m.client.MakeDurable(); err != nil {
+		return nil, err
+	}
+	understudy := r.understudy
+	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, understudy), nil }
+	r.running = async.StartThen(rehearse, func() { async.Signal(m.wake) })
+	return ready, nil
+}

@@ -1,0 +1,33 @@
+# An entry that kills its lander
+
+## The problem
+
+An entry that deleted 1,000 photos took 7.6 GB to merge. Under a cap on memory it was saved, and then killed every laptop that tried to merge it. That cause is mended, but a panic was the only kind of death
+that a lander survived. Running out of memory, of stack or of allowed CPU time ends a Go process without a word.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| A note on the laptop's disk before each merge | Every laptop must die once to learn of it |
+| A mark on the host before each long merge, and the next lander sends a marked entry to review | A closed lid looks the same as a death, and lids are closed all the time. Harmless work would wait for a curator |
+| The same, but the next lander leaves a marked entry for ten minutes | Saved work must be merged by the next sync, and it still kills one laptop every ten minutes |
+| The same, but the next lander tries it last | Its own work is done by then, but it still ends in a crash |
+| Every merge in a second process | It costs each batch a process and a cold cache, on the path that the storm waits for |
+| **Rehearse in a second process the entries that were there before this sync began** | Chosen |
+
+The last is the only one that records a fact: the child died, and its parent lived. It needs no mark and no change of format. I first thought that it needed the mark, to know which entries to suspect.
+But a working queue is empty within seconds, so an entry that predates the sync and is still there is rare enough to rehearse every time.
+
+The whole set is rehearsed at once. Only after a death is the child run with nothing to do, which tells a broken laptop from a bad entry, and then with each entry alone.
+The entry goes to review, and is not set aside, since its owner may never come back and a larger machine may well merge it.
+
+## Tried
+
+An update of 3 million rows that clashes in 30,000, under `ulimit -t 6`. Its owner's sync was killed after `saved`. The next laptop, under the same limit, was merged and up to date in 10 s, and the entry was in review.
+
+## What it doesn't do
+
+- Laptops that were already syncing when the entry arrived can each die of it once. Their next sync is safe.
+- A merge that never ends is not timed out, since a closed lid would look the same.
+- A Go program has no second process unless it calls `RehearseWith`.
