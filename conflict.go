@@ -38,8 +38,11 @@ type Conflict struct {
 	Key    []Value
 	// Column is empty if the conflict is about a whole row or table.
 	Column string
-	// Kind is "cell", "delete", "schema", "not_null", "check", "unique", "foreign_key" or "size".
+	// Kind is "cell", "delete", "schema", "not_null", "check", "unique", "foreign_key", "size" or "rule".
 	Kind string
+	// Rule names the rule, for that kind, as in a RuleHold. Their side then says what it holds, and TheirAuthor names
+	// all who wrote that, with "; " between. Only [State.Conflicts] sets it.
+	Rule string
 	// Sides has each Side's cell, its row as a JSON object, or its definition. Absent says that a side has no such row
 	// or definition, which Sides shows as it shows a cell of NULL. It is not set for Resolve's Pick.
 	Sides  [3]Value
@@ -72,7 +75,7 @@ const (
 func conflictOf(row conflict.Row) *Conflict {
 	text := func(i int) string { return Value(row.Values[i]).Text() }
 	c := &Conflict{
-		ID: row.ID, Source: text(atSource), Table: text(atTable), Column: text(atColumn), Kind: text(atKind),
+		ID: row.ID, Source: text(atSource), Table: text(atTable), Column: text(atColumn), Kind: text(atKind), Rule: row.Rule,
 		RowKey: text(atRowKey), Key: publicValues(nil, row.Key),
 		Sides: sidesOf(row.Values[atBase:]), Absent: row.Absent, Revised: row.Revised,
 		OurAuthor: text(atOurAuthor), TheirAuthor: text(atTheirAuthor),

@@ -79,7 +79,7 @@ func (s *State) Decisions(ctx context.Context) iter.Seq2[*Decision, error] {
 				yield(nil, err)
 				return
 			}
-			if !c.Resolutions.IsZero() && !s.yieldDecisions(c, yield) {
+			if (!c.Resolutions.IsZero() || c.TurnsDown()) && !s.yieldDecisions(c, yield) {
 				return
 			}
 		}
@@ -179,6 +179,8 @@ func (d *Decision) note(won bool) string {
 
 func (d *Decision) outcome(won bool) string {
 	switch {
+	case d.Kind == record.Rule.String():
+		return "accepted the work that " + d.Sides[Theirs].Text()
 	case d.Fate == RowDeleted && won:
 		return "deleted the row, as you had"
 	case d.Fate == RowDeleted:

@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,13 +15,19 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// A Rejection is a review branch that a curator closed unmerged.
+// A Rejection is a review branch of which a curator turned down some or all.
 type Rejection struct {
 	Branch string `json:"branch"`
 	// Head is the branch's last commit, which stays readable.
 	Head string `json:"head"`
 	Why  string `json:"why"`
-	// Commit closed it, and its author is the curator.
+	// Tables names the tables and views in which work was turned down, and What says what that work did, as in
+	// "changes sites, which is locked". Both are empty if all of the branch was.
+	Tables []string `json:"tables,omitempty"`
+	What   []string `json:"what,omitempty"`
+	// Authors made the work that was turned down.
+	Authors []string `json:"authors"`
+	// Commit turned it down, and its author is the curator.
 	Commit Commit `json:"commit"`
 }
 
@@ -30,12 +37,13 @@ const rejectionPrefix = "Reject: "
 // rejectTries is how often Reject starts again because others' work has landed meanwhile.
 const rejectTries = 20
 
-// Reject closes branches that wait for review without merging them, on the host and at once. Each owner's next Sync
+// Reject turns down all of some branches that wait for review, on the host and at once. Each owner's next Sync
 // says why. It changes nothing on this copy's branch. The error may wrap ErrNotCurator, or be one of Push's.
 func (db *DB) Reject(ctx context.Context, o ReviewOptions, why string) (rejected []Rejection, err error) {
 	if len(o.Branches) == 0 || strings.TrimSpace(why) == "" {
 		return nil, errors.New("name the branches to reject, and say why")
 	}
+	o.Offline = false
 	for range rejectTries {
 		if rejected, err = db.reject(ctx, o, why); !errors.Is(err, ErrNotFastForward) {
 			return rejected, err
@@ -49,7 +57,7 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
-	if err := d.requireApart(chosen); err != nil {
+	if err := cmp.Or(d.requireApart(chosen), d.requireUntaken(ctx, chosen)); err != nil {
 		return nil, err
 	}
 	who, err := db.sign(d.Work)
@@ -63,6 +71,10 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
+	rejected, err := rejectionsIn(db.repo.Graph, c)
+	if err != nil {
+		return nil, err
+	}
 	err = db.onRemote(ctx, d.from, func(client *remote.Client) error {
 		_, err := client.Push(ctx, d.Branch, c)
 		return err
@@ -70,7 +82,19 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
-	return convertAll(c.Verdicts(), func(v history.Verdict) Rejection { return rejectionOf(c, v) }), nil
+	return rejected, nil
+}
+
+// requireUntaken refuses to reject a branch that this copy is about to land, which would set the curator against herself.
+func (d *desk) requireUntaken(ctx context.Context, chosen []repo.Source) error {
+	for _, src := range chosen {
+		if taken, err := d.HasTaken(ctx, d.shared, src.Commit); err != nil {
+			return err
+		} else if taken {
+			return fmt.Errorf("this laptop has already merged %s, or has it open: abort or undo that review before rejecting it", src.Name)
+		}
+	}
+	return nil
 }
 
 // requireApart refuses to reject branches that would take others along, or that wait for a branch which the host lacks.
@@ -97,8 +121,16 @@ func (d *desk) requireApart(chosen []repo.Source) error {
 	return nil
 }
 
-func rejectionOf(c *history.Commit, v history.Verdict) Rejection {
-	return Rejection{Branch: v.Branch, Head: v.Head.String(), Why: strings.TrimPrefix(c.Message, rejectionPrefix), Commit: commitOf(c)}
+// rejectionsIn returns what one commit turned down.
+func rejectionsIn(g *history.Graph, c *history.Commit) ([]Rejection, error) {
+	all, err := conflict.Rejections(g, c)
+	return convertAll(all, func(r conflict.Rejection) Rejection {
+		if at := strings.Index(r.Branch, "/"+remote.ReviewPrefix); at >= 0 && !strings.HasPrefix(r.Branch, remote.ReviewPrefix) {
+			r.Branch = r.Branch[at+1:] // without the remote's name
+		}
+		why := strings.TrimPrefix(c.Message, rejectionPrefix)
+		return Rejection{Branch: r.Branch, Head: r.Head.Hash.String(), Why: why, Tables: r.Tables, What: r.What, Authors: r.Authors, Commit: commitOf(c)}
+	}), err
 }
 
 // OwnRejections returns the rejections of this copy's author's work in the current branch's history, newest first.
@@ -123,40 +155,23 @@ func ownRejections(g *history.Graph, was, now *history.Commit, author string) (o
 	if err != nil {
 		return nil, err
 	}
+	if commits, err = g.Standing(commits); err != nil {
+		return nil, err
+	}
 	for _, c := range commits {
-		for _, v := range c.Verdicts() {
-			mine, err := rejectsWorkOf(g, c, v, author)
-			if err != nil {
-				return nil, err
-			}
-			if mine {
-				own = append(own, rejectionOf(c, v))
-			}
+		all, err := rejectionsIn(g, c)
+		if err != nil {
+			return nil, err
 		}
+		own = append(own, slices.DeleteFunc(all, func(r Rejection) bool { return !conflict.Among(author, r.Authors) })...)
 	}
 	return own, nil
 }
 
-func rejectsWorkOf(g *history.Graph, c *history.Commit, v history.Verdict, author string) (bool, error) {
-	if !v.Rejected {
-		return false, nil
-	}
-	shared, err := g.Load(c.Parents[0])
-	if err != nil {
-		return false, err
-	}
-	head, err := g.Load(v.Head)
-	if err != nil {
-		return false, err
-	}
-	commits, err := g.Ancestry(shared).Missing(head)
-	if err != nil {
-		return false, err
-	}
-	work, err := g.WorkIn(commits)
-	return slices.ContainsFunc(work, func(c *history.Commit) bool { return conflict.SamePerson(author, c.Author) }), err
-}
-
 func (r Rejection) note() string {
-	return fmt.Sprintf("rejected: %s: %s said: %s. Commit %s still has that work", r.Branch, r.Commit.Author, r.Why, Hash(r.Head).Short())
+	what := r.Branch
+	if len(r.What) > 0 {
+		what = "the part of " + r.Branch + " that " + strings.Join(r.What, "; that ")
+	}
+	return fmt.Sprintf("rejected: %s: %s said: %s. Commit %s still has that work", what, r.Commit.Author, r.Why, Hash(r.Head).Short())
 }

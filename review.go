@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,10 +12,18 @@ import (
 
 // ReviewOptions choose among the work that waits for review. The zero value is all that waits on origin.
 type ReviewOptions struct {
-	Remote   string
+	Remote string
+	// Branches names those to open. Work that a rule holds is opened only if it is named.
 	Branches []string
-	// Accept has Review open work that a rule held, which it otherwise leaves waiting. It needs Branches.
+	// Accept answers every conflict row of kind "rule" with theirs. It needs Branches.
 	Accept bool
+	// Why, if it is set, is the message of the commit, should Review make one.
+	Why string
+	// Heads gives the Head of each branch as it was shown. The error wraps ErrStale if it has another by now. Without
+	// Heads, accepting and rejecting go by the last fetch.
+	Heads map[string]string
+	// Offline has Review open what was last fetched, without asking the host.
+	Offline bool
 }
 
 // Review is the curator's job. It brings the current branch up to date, and then opens the work that waits as one
@@ -35,7 +44,7 @@ func (db *DB) Review(ctx context.Context, o ReviewOptions) (MergeResult, error) 
 	if err != nil {
 		return MergeResult{}, err
 	}
-	opened, notes, err := d.sort(ctx, chosen, o.Accept)
+	opened, notes, err := d.sort(ctx, chosen, len(o.Branches) > 0)
 	if err != nil {
 		return MergeResult{}, err
 	}
@@ -48,7 +57,7 @@ func (db *DB) Review(ctx context.Context, o ReviewOptions) (MergeResult, error) 
 		case len(chosen) == 0:
 			notes = append(notes, "Nothing waits for review.")
 		case len(opened) > 0:
-			if outcome, err = w.Accept(ctx, opened, who, reviewMessage(opened)); outcome.Conflicts == 0 {
+			if outcome, err = w.Review(ctx, opened, o.Accept, who, cmp.Or(o.Why, reviewMessage(opened))); outcome.Conflicts == 0 {
 				notes = append(notes, "It is merged on this laptop. Sync to finish the review.")
 			}
 		}
@@ -60,15 +69,17 @@ func (db *DB) Review(ctx context.Context, o ReviewOptions) (MergeResult, error) 
 	return result, err
 }
 
-// openDesk fetches for a curator, and returns the chosen branches. For a verdict on work as the curator has seen it,
-// it refuses one that has moved on since the fetch before.
+// openDesk fetches for a curator, and returns the chosen branches. It refuses one that has moved on from the head
+// that was shown. If asSeen is set, that is by default the one of the fetch before.
 func (db *DB) openDesk(ctx context.Context, o ReviewOptions, asSeen bool) (*desk, []repo.Source, error) {
 	seen, err := db.desk(o.Remote)
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := db.fetch(ctx, seen.from); err != nil {
-		return nil, nil, err
+	if !o.Offline {
+		if _, err := db.fetch(ctx, seen.from); err != nil {
+			return nil, nil, err
+		}
 	}
 	d, err := db.desk(o.Remote)
 	if err != nil {
@@ -80,7 +91,11 @@ func (db *DB) openDesk(ctx context.Context, o ReviewOptions, asSeen bool) (*desk
 	chosen, err := d.choose(o.Branches)
 	for _, src := range chosen {
 		name := strings.TrimPrefix(src.Name, d.from+"/")
-		if head, known := seen.branches[name]; asSeen && known && head != src.Commit.Hash {
+		shown := o.Heads[name]
+		if head, known := seen.branches[name]; shown == "" && asSeen && known {
+			shown = head.String()
+		}
+		if shown != "" && shown != src.Commit.Hash.String() {
 			return nil, nil, fmt.Errorf("%s has gained work since this laptop last looked, so %w: look at it again", name, ErrStale)
 		}
 	}
@@ -88,15 +103,15 @@ func (db *DB) openDesk(ctx context.Context, o ReviewOptions, asSeen bool) (*desk
 }
 
 // sort returns the branches to open, and lines that say what each of them does, and which are left waiting.
-func (d *desk) sort(ctx context.Context, chosen []repo.Source, accept bool) (opened []repo.Source, notes []string, err error) {
+func (d *desk) sort(ctx context.Context, chosen []repo.Source, named bool) (opened []repo.Source, notes []string, err error) {
 	reviews, err := d.describe(ctx, chosen)
 	if err != nil {
 		return nil, nil, err
 	}
 	var sum RowCounts
 	for i, r := range reviews {
-		if r.HeldByRule && !accept {
-			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. A rule holds it until it is accepted or rejected.", r.Branch, strings.Join(r.Why, "; ")))
+		if r.HeldByRule && !named {
+			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. A rule holds it until it is reviewed by name, accepted or rejected.", r.Branch, strings.Join(r.Why, "; ")))
 			continue
 		}
 		opened = append(opened, chosen[i])

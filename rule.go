@@ -137,6 +137,11 @@ func requireUnheld(ctx context.Context, w *repo.Work, remoteName, branch string,
 	if shared == nil {
 		return err
 	}
+	if branch == repo.MainBranch {
+		if takesBack, err := w.Repo.TakesBack(ctx, shared, tip); takesBack || err != nil {
+			return cmp.Or(err, errors.New("this would take back work that main has, which was held or turned down elsewhere. A sync saves it for review"))
+		}
+	}
 	breaches, err := w.Breaches(ctx, shared, tip)
 	if len(breaches) == 0 {
 		return err

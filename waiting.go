@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -26,13 +27,31 @@ type Review struct {
 	// Commits counts those that the shared branch lacks.
 	Commits int `json:"commits"`
 	// Why says what it does that keeps it waiting, as in "drops the table counts". HeldByRule says that a rule is among
-	// the reasons, so that it waits until it is accepted or rejected.
+	// the reasons, so that only a review that names it opens it.
 	Why        []string `json:"why"`
 	HeldByRule bool     `json:"held_by_rule"`
 	// RowCounts are the rows that it would add, change and delete, and Tables and Views say where.
 	RowCounts
 	Tables []Summary  `json:"tables"`
 	Views  []ViewDiff `json:"views"`
+	// Holds are the conflict rows of kind "rule" that a review of it has.
+	Holds []RuleHold `json:"holds"`
+}
+
+// A RuleHold is what one rule holds of a branch, in one table or view.
+type RuleHold struct {
+	Table string `json:"table"`
+	// Rule is "locked", "most-rows", or "curators" for a change to a definition or to the rules.
+	Rule   string `json:"rule"`
+	Reason string `json:"reason"`
+	// RowCounts are the rows of the table that it holds, and Along names the tables with changes that go with those.
+	RowCounts
+	Along   []string `json:"along"`
+	Authors []string `json:"authors"`
+}
+
+func ruleHoldOf(h split.Hold) RuleHold {
+	return RuleHold{Table: h.Name, Rule: h.Rule, Reason: h.Reason, RowCounts: RowCounts(h.Rows), Along: append([]string{}, h.Along...), Authors: h.Authors}
 }
 
 // Waiting lists the work that waits to be merged into the current branch, in order of name, as of the last Fetch or Sync.
@@ -110,19 +129,23 @@ func (d *desk) describe(ctx context.Context, waiting []repo.Source) ([]Review, e
 	}
 	landed := d.Repo.Graph.Ancestry(d.shared)
 	for _, src := range waiting {
-		found, err := inspect.Describe(ctx, d.Repo.Graph, landed, src.Commit, inForce)
+		found, err := inspect.Describe(ctx, d.Repo.Graph, landed, src.Commit)
+		var holds []split.Hold
+		if err == nil {
+			holds, err = split.HoldsOn(ctx, d.Repo.Graph, d.shared, src.Commit, inForce)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", src.Name, err)
 		}
-		reviews = append(reviews, reviewOf(strings.TrimPrefix(src.Name, d.from+"/"), src.Commit, found))
+		reviews = append(reviews, reviewOf(strings.TrimPrefix(src.Name, d.from+"/"), src.Commit, found, convertAll(holds, ruleHoldOf)))
 	}
 	return reviews, nil
 }
 
-func reviewOf(branch string, head *history.Commit, found inspect.Waiting) Review {
+func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds []RuleHold) Review {
 	r := Review{
 		Branch: branch, Head: head.Hash.String(), Author: head.Author, Time: head.Time.UTC(), Commits: found.Commits,
-		Why: found.Rules, HeldByRule: len(found.Rules) > 0,
+		Why: convertAll(holds, func(h RuleHold) string { return h.Reason }), HeldByRule: len(holds) > 0, Holds: holds,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
 	}
 	if found.Clashes || !r.HeldByRule {

@@ -12,24 +12,26 @@ import (
 
 func (a *app) reviewCommand() *cobra.Command {
 	var list, reject bool
-	var why string
 	var o tabletrail.ReviewOptions
 	cmd := &cobra.Command{
-		Use:   "review [BRANCH...] [--list | --accept | --reject -m WHY]",
+		Use:   "review [BRANCH...] [--list | --accept [-m WHY] | --reject -m WHY]",
 		Short: "Open the work that waits for review as one merge",
 		Long: `Bring this branch up to date, then open the branches that sync saved for review as one merge, in name order.
 "Ours" is the shared branch. It exits 3 while conflict rows remain: settle them, then commit and sync.
-Work that a rule held is left waiting, until it is named with --accept or --reject.
+Work that a rule holds is left waiting unless its branch is named. It then has a conflict row of kind rule for each
+table and rule: theirs takes those rows, and ours turns them down. --accept takes them all, and --reject turns all of
+the branch down.
 Once the rules name curators, only they review. Exits 5 if the host can't be reached.`,
 		Example: `  tabletrail review --list
   tabletrail review
+  tabletrail review review/ana-3fa9c2d81b07
   tabletrail review --accept review/ana-3fa9c2d81b07
   tabletrail review --reject review/ana-3fa9c2d81b07 -m "The WHERE was missing"`,
 		PreRunE: func(_ *cobra.Command, args []string) error {
 			return errors.Join(
 				usageIf((o.Accept || reject) && len(args) == 0, "name the branches, as review --list shows them"),
-				usageIf(reject && strings.TrimSpace(why) == "", `say why, as in -m "The WHERE was missing"`),
-				usageIf(!reject && why != "", "-m goes with --reject"))
+				usageIf(reject && strings.TrimSpace(o.Why) == "", `say why, as in -m "The WHERE was missing"`),
+				usageIf(!reject && !o.Accept && o.Why != "", "-m goes with --accept or --reject"))
 		},
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			o.Branches = args
@@ -37,16 +39,16 @@ Once the rules name curators, only they review. Exits 5 if the host can't be rea
 			case list:
 				return a.listReviews(ctx, db, o)
 			case reject:
-				return a.reject(ctx, db, o, why)
+				return a.reject(ctx, db, o)
 			default:
 				return a.reportMerge(db.Review(ctx, o))
 			}
 		}),
 	}
 	cmd.Flags().BoolVar(&list, "list", false, "only show what waits, why, and what it would do")
-	cmd.Flags().BoolVar(&o.Accept, "accept", false, "open the branches even if a rule held them")
+	cmd.Flags().BoolVar(&o.Accept, "accept", false, "open the branches, and take all that rules hold of them")
 	cmd.Flags().BoolVar(&reject, "reject", false, "close the branches unmerged, on the host and at once")
-	cmd.Flags().StringVarP(&why, "message", "m", "", "why they are rejected, which their owners are told")
+	cmd.Flags().StringVarP(&o.Why, "message", "m", "", "why they are accepted or rejected; the owners of rejected work are told")
 	cmd.Flags().StringVar(&o.Remote, "remote", tabletrail.Origin, "the `name` of the host")
 	cmd.MarkFlagsMutuallyExclusive("list", "accept", "reject")
 	return cmd
@@ -76,8 +78,8 @@ func (a *app) listReviews(ctx context.Context, db *tabletrail.DB, o tabletrail.R
 	return p.Flush()
 }
 
-func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.ReviewOptions, why string) error {
-	rejected, err := db.Reject(ctx, o, why)
+func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.ReviewOptions) error {
+	rejected, err := db.Reject(ctx, o, o.Why)
 	if err != nil {
 		return err
 	}
@@ -87,6 +89,7 @@ func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.Review
 	p := a.page()
 	for _, r := range rejected {
 		p.line("rejected %s; commit %s still has its work", r.Branch, tabletrail.Hash(r.Head).Short())
+		p.line("  that was the work of %s", strings.Join(r.Authors, ", "))
 	}
 	return p.Flush()
 }

@@ -11,13 +11,13 @@ import (
 	"tabletrail/internal/data/value"
 )
 
-// resolutionTable provides trail_resolutions: each clash that was settled in the branch's history, newest commit first.
+// resolutionTable provides trail_resolutions: each conflict row that was settled in the branch's history, newest commit first.
 func resolutionTable(name string, _ *table.Catalog) *Virtual {
 	if name != "trail_resolutions" {
 		return nil
 	}
 	v := &Virtual{Rows: resolutionRows}
-	for _, name := range append(record.ResolutionColumns(), "decided_by", "decided_at", "commit_hash") {
+	for _, name := range append(record.ResolutionColumns(), "decided_by", "decided_at", "commit_hash", "message") {
 		v.Columns = append(v.Columns, VirtualColumn{Name: name})
 	}
 	return v
@@ -31,10 +31,10 @@ func resolutionRows(ctx context.Context, s *State, _ []value.Value) iter.Seq2[Vi
 				yield(VirtualRow{}, err)
 				return
 			}
-			if c.Resolutions.IsZero() {
+			if c.Resolutions.IsZero() && !c.TurnsDown() {
 				continue
 			}
-			decided := []value.Value{value.Text(c.Author), value.Text(c.Time.UTC().Format(time.DateTime)), value.Text(c.Hash.String())}
+			decided := []value.Value{value.Text(c.Author), value.Text(c.Time.UTC().Format(time.DateTime)), value.Text(c.Hash.String()), value.Text(c.Message)}
 			for r, err := range record.Resolutions(g, c) {
 				if !yield(VirtualRow{Values: append(r.Values, decided...)}, err) || err != nil {
 					return

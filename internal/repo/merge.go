@@ -53,26 +53,35 @@ func (w *Work) MergeIn(ctx context.Context, theirs *history.Commit, source strin
 
 // MergeAll is MergeIn for any number of commits, in order, as one merge.
 func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
-	g, heads := w.Repo.Graph, []*history.Commit{}
-	for _, src := range sources {
-		heads = append(heads, src.Commit)
-	}
-	if missing, err := g.Ancestry(w.Head).Missing(heads...); err != nil || len(missing) == 0 && w.Merge.IsZero() {
+	if has, err := w.hasAll(sources); err != nil || has && w.Merge.IsZero() {
 		return MergeOutcome{Kind: UpToDate}, err
 	}
 	if err := w.RequireClean(); err != nil {
 		return MergeOutcome{}, err
 	}
-	if behind, err := g.IsAncestor(w.Head, heads[0]); err != nil {
+	if behind, err := w.Repo.Graph.IsAncestor(w.Head, sources[0].Commit); err != nil {
 		return MergeOutcome{}, err
-	} else if behind && len(heads) == 1 {
-		return MergeOutcome{Kind: FastForward}, w.MoveTo(ctx, heads[0])
+	} else if behind && len(sources) == 1 {
+		return MergeOutcome{Kind: FastForward}, w.MoveTo(ctx, sources[0].Commit)
 	}
-	var facts history.Fields
-	if len(sources) == 1 && w.isUpstream(sources[0].Name) {
-		facts = facts.With(history.Field{Tag: history.TagPulled})
+	switch {
+	case len(sources) == 1 && w.isUpstream(sources[0].Name):
+		return w.mergeAndCommit(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
+	case w.Branch == MainBranch:
+		return w.mergeAndCommit(ctx, sources, conflict.Guarded, who, message)
+	default:
+		return w.mergeAndCommit(ctx, sources, conflict.Plain, who, message)
 	}
-	return w.mergeAndCommit(ctx, sources, who, message, facts)
+}
+
+// hasAll reports whether the current branch has merged all of some sources.
+func (w *Work) hasAll(sources []Source) (bool, error) {
+	var heads []*history.Commit
+	for _, src := range sources {
+		heads = append(heads, src.Commit)
+	}
+	missing, err := w.Repo.Graph.Ancestry(w.Head).Missing(heads...)
+	return len(missing) == 0, err
 }
 
 // isUpstream reports whether a name is that of the current branch on a remote.
@@ -83,13 +92,16 @@ func (w *Work) isUpstream(name string) bool {
 }
 
 // mergeAndCommit merges into a clean working set. The commit that ends the merge records these facts too.
-func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, who Authorship, message string, facts history.Fields) (MergeOutcome, error) {
-	result, err := conflict.Merge(ctx, w.Repo.Graph, w.Head, sources)
+func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, mode conflict.Mode, who Authorship, message string, facts ...history.Field) (MergeOutcome, error) {
+	result, err := conflict.Merge(ctx, w.Repo.Graph, w.Head, sources, mode)
 	if err != nil {
 		return MergeOutcome{}, err
 	}
 	outcome, err := w.adopt(ctx, result)
 	w.Facts = w.Facts.With(facts...)
+	if mode == conflict.Review || mode == conflict.Guarded && outcome.Conflicts > 0 {
+		w.Facts = w.Facts.With(history.Field{Tag: history.TagGuarded})
+	}
 	if err == nil && outcome.Kind == Merged {
 		err = w.write(ctx, history.Draft{Parents: result.Parents, Message: message}, who)
 	}

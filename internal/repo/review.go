@@ -2,57 +2,96 @@ package repo
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 )
 
-// Accept is MergeAll for branches that waited for review. It always makes a commit, which records them as accepted by
-// who. That is what lets work land that a rule would hold.
-func (w *Work) Accept(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
+// Review is MergeAll for branches that waited. Each hold that a rule has on one is a conflict row, which accept answers
+// with theirs. It never fast-forwards: the commit of a curator is what lets work land that a rule would hold.
+func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Authorship, message string) (MergeOutcome, error) {
 	if err := w.RequireClean(); err != nil {
 		return MergeOutcome{}, err
 	}
-	own := w.Repo.Graph.Ancestry(w.Head)
-	var fresh []Source
-	for _, src := range sources {
-		merged, err := own.Contains(src.Commit)
-		if err != nil {
-			return MergeOutcome{}, err
-		}
-		if !merged {
-			fresh = append(fresh, src)
-		}
+	if has, err := w.hasAll(sources); has || err != nil {
+		return MergeOutcome{Kind: UpToDate}, err
 	}
-	if len(fresh) == 0 {
-		return MergeOutcome{Kind: UpToDate}, nil
+	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message)
+	if !accept || outcome.Conflicts == 0 || err != nil {
+		return outcome, err
 	}
-	return w.mergeAndCommit(ctx, fresh, who, message, verdictsOn(fresh, false))
-}
-
-func verdictsOn(sources []Source, rejected bool) (fields history.Fields) {
-	for _, src := range sources {
-		fields = append(fields, history.Verdict{Head: src.Commit.Hash, Branch: src.Name, Rejected: rejected}.Field())
+	open, err := w.OpenMerge(ctx)
+	if err != nil {
+		return outcome, err
 	}
-	return fields
+	if w.Data, err = open.AcceptRules(ctx); err != nil {
+		return outcome, err
+	}
+	if w.Merge, err = open.Save(ctx); open.Count() > 0 || err != nil {
+		return MergeOutcome{Conflicted, open.Count()}, err
+	}
+	return MergeOutcome{Kind: Merged}, w.Commit(ctx, who, message)
 }
 
 // Reject returns a new commit that follows shared and some branches, and has shared's tables. Whoever has their
 // commits therefore takes them back by merging it, and they stay readable.
-func (r *Repo) Reject(ctx context.Context, shared *history.Commit, sources []Source, who Authorship, why string) (_ *history.Commit, err error) {
-	draft := history.Draft{Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: why}
-	for _, src := range sources {
-		if !slices.Contains(draft.Parents, src.Commit) {
-			draft.Parents = append(draft.Parents, src.Commit)
-		}
-	}
-	draft.Fields = verdictsOn(sources, true)
-	if draft.Data, err = r.Graph.Snapshot(ctx, shared); err != nil {
+func (r *Repo) Reject(ctx context.Context, shared *history.Commit, sources []Source, who Authorship, why string) (*history.Commit, error) {
+	draft, err := conflict.Reject(ctx, r.Graph, shared, sources)
+	if err != nil {
 		return nil, err
 	}
+	draft.Author = who.Author
+	draft.Time = who.Time
+	draft.Message = why
 	return r.Graph.Write(ctx, draft)
+}
+
+// HasTaken reports whether the open merge, or one that a shared commit lacks, has taken in a review branch.
+func (w *Work) HasTaken(ctx context.Context, shared, head *history.Commit) (bool, error) {
+	g := w.Repo.Graph
+	merges, err := g.Ancestry(shared).Missing(w.Head)
+	if err != nil {
+		return false, err
+	}
+	if open, err := w.OpenMerge(ctx); err == nil {
+		merges = append(merges, &history.Commit{Parents: open.Parents})
+	} else if !errors.Is(err, ErrNoMerge) {
+		return false, err
+	}
+	for _, c := range merges {
+		if len(c.Parents) < 2 || c.SharedParent() > 0 || c.IsLanders() {
+			continue
+		}
+		if brought, err := g.BroughtBy(c); slices.ContainsFunc(brought, func(c *history.Commit) bool { return c.Hash == head.Hash }) || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// TakesBack reports whether moving the survey's own branch from shared to tip would take back work that it has, by a
+// hold or a rejection that was made elsewhere.
+func (r *Repo) TakesBack(ctx context.Context, shared, tip *history.Commit) (bool, error) {
+	commits, err := r.Graph.Ancestry(shared).Missing(tip)
+	if !slices.ContainsFunc(commits, dispute.TakesOut) || err != nil {
+		return false, err
+	}
+	if follows, err := r.Graph.IsAncestor(shared, tip); !follows {
+		return false, err
+	}
+	m, err := merge.Start(ctx, r.Graph, shared)
+	if err != nil {
+		return false, err
+	}
+	m.Guard()
+	clashes, err := m.TryAdd(ctx, tip)
+	return clashes > 0, err
 }
 
 // RulesAt returns the rules of a commit. It seldom has to build that commit's tables.

@@ -76,7 +76,10 @@ func (o *Open) hasTurn(c *record.Conflict, answer Answer) bool {
 // standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never
 // does, even if it equals ours by now: it may have been worked out from the old one, as in ours + theirs.
 func (a Answer) standsAnyway(c *record.Conflict) bool {
-	return a.takes(Ours) || a.Adds() || a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours])
+	if a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours]) {
+		return true
+	}
+	return a.takes(Ours) || a.Adds() || c.Kind == record.Rule
 }
 
 // carryOut changes the tables as an answer says.
@@ -101,6 +104,8 @@ func (o *Open) carryOut(ctx context.Context, c *record.Conflict, answer Answer) 
 
 func (o *Open) take(ctx context.Context, c *record.Conflict, side Side) error {
 	switch {
+	case c.Kind == record.Rule:
+		return o.answerRule(c, side)
 	case side == Base && rowops.HasUnknown(c.Sides[Base].Data):
 		return fmt.Errorf("%s %w", c, errNoOneBase)
 	case c.Kind.IsConstraint():
@@ -283,7 +288,10 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 	if err != nil {
 		return err
 	}
-	r := record.Resolution{Values: append(row.Values, value.Text(how), shown), TheirCommit: o.Sources[c.Source].Theirs.Commit, Absent: row.Absent}
+	r := record.Resolution{Values: append(row.Values, value.Text(how), shown), TheirCommit: o.Sources[c.Source].Theirs.Commit, Absent: row.Absent, Keys: c.Keys()}
+	if c.Kind == record.Rule {
+		r.TheirCommit = o.Sources[c.Source].Head
+	}
 	o.Logged++
 	o.Reaching = o.Reaching || c.Kind != record.Cell
 	return o.log.Put(binary.BigEndian.AppendUint32(c.Place(), uint32(o.Logged)), r.Encode())

@@ -47,6 +47,9 @@ func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 		if err != nil {
 			return err
 		}
+		if c.Kind == record.Rule { // it has its authors
+			continue
+		}
 		c.Authors[Ours] = cmp.Or(sole[ourCommits], merged.Ours.Author)
 		c.Authors[Theirs] = cmp.Or(sole[c.Source], merged.Inputs[c.Source].Theirs.Author)
 		if err := cmp.Or(o.conflicts.Update(c), f.relate(c)); err != nil {
@@ -269,7 +272,7 @@ func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (
 			side = Theirs
 		}
 		wrote, sure := judge(c, side)
-		if wrote && f.replacesAuthor(c, side, sure) {
+		if wrote && c.Kind != record.Rule && f.replacesAuthor(c, side, sure) {
 			c.Authors[side] = f.commit.Author
 			c.SureAuthor[side] = sure
 			if err := f.conflicts.Update(c); err != nil {

@@ -262,7 +262,7 @@ func (f *consequenceFinder) note(c *record.Conflict, author string, fate Fate, o
 	if err != nil {
 		return err
 	}
-	r := record.Resolution{Values: append(row.Values, value.Text(string(fate)), result)}
+	r := record.Resolution{Values: append(row.Values, value.Text(string(fate)), result), Keys: c.Keys()}
 	r.Values[record.SourceColumn] = value.Value{}
 	r.Values[record.TheirsColumn] = own
 	return f.notes.Put(consequenceKey(c, author), r.Encode())

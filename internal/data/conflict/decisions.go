@@ -110,8 +110,12 @@ func (d *decisionList) read(head *history.Commit) error {
 	if err != nil {
 		return err
 	}
-	// A decision that is itself held back for review is not the last word.
+	// A decision that was turned down is not the last word, and neither is one that format 2 held back.
 	held, err := heldBack(d.graph, history.OpenSplits(commits))
+	if err != nil {
+		return err
+	}
+	commits, err = d.graph.Standing(commits)
 	for i := 0; i < len(commits) && err == nil; i++ {
 		err = d.readNotes(commits[i], held[commits[i].Hash])
 	}
@@ -121,7 +125,7 @@ func (d *decisionList) read(head *history.Commit) error {
 func (d *decisionList) readNotes(c *history.Commit, held []chunk.Hash) error {
 	for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(d.graph, c), record.Consequences(d.graph, c)} {
 		for r, err := range notes {
-			stands := err == nil
+			stands := err == nil && (!r.IsOverRule() || rowops.TextOf(r.Get("take")) == Theirs.String()) // Rejections has the others
 			for i := 0; i < len(held) && stands; i++ {
 				var waits bool
 				_, waits, err = d.graph.Env.Trees.Open(held[i]).Get(r.RowPlace())
@@ -235,12 +239,17 @@ func (d *decisionList) sideIn(r record.Resolution) (Side, error) {
 		}
 	}
 	switch {
-	case SamePerson(d.author, rowops.TextOf(r.Values[record.TheirAuthorColumn])):
+	case Among(d.author, strings.Split(rowops.TextOf(r.Values[record.TheirAuthorColumn]), record.AuthorSeparator)):
 		return Theirs, nil
 	case SamePerson(d.author, rowops.TextOf(r.Values[record.OurAuthorColumn])):
 		return Ours, nil
 	}
 	return Base, nil
+}
+
+// Among reports whether an author is one of some people.
+func Among(author string, people []string) bool {
+	return slices.ContainsFunc(people, func(other string) bool { return SamePerson(author, other) })
 }
 
 // SamePerson reports whether two authors have one mail address or, if either has none, one name.

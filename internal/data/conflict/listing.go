@@ -26,6 +26,8 @@ type Row struct {
 	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
 	Adding record.Adding
 	Sum    value.Value
+	// Rule is the name of the rule, in a conflict of that kind.
+	Rule string
 }
 
 // Row returns the conflict row with an ID, and reports whether there is one.
@@ -112,6 +114,9 @@ func (o *Open) show(c *record.Conflict) (row Row, err error) {
 	row.ID = publicID(c)
 	row.Revised = c.Revision > 0
 	row.Sum, row.Adding = sumOf(c)
+	if c.Kind == record.Rule {
+		row.Rule = string(c.Sides[Theirs].Key)
+	}
 	row.Values = append(make([]value.Value, 0, 16), value.Text(o.Sources[c.Source].Name), value.Text(c.TableName()), rowKey, column, value.Text(c.Kind.String()))
 	for side, own := range c.Sides {
 		row.Absent[side] = own.Data == nil

@@ -17,7 +17,7 @@ import (
 )
 
 // format is the version of an open merge's chunk and of its trees.
-const format = 2
+const format = 3
 
 // An Open is a merge that has, or had, conflict rows. It holds no working set: each method is given the tables as
 // they are by then. It is not safe for concurrent use.
@@ -56,6 +56,7 @@ type header struct {
 	Parents []chunk.Hash   `json:"parents,omitempty"`
 	Ours    storedVersion  `json:"ours"`
 	Sources []storedSource `json:"sources"`
+	Mode    Mode           `json:"mode,omitempty"`
 
 	Opened    chunk.Hash     `json:"opened"`
 	Checked   chunk.Hash     `json:"checked"`
@@ -88,6 +89,8 @@ type storedSource struct {
 	Base   storedVersion `json:"base"`
 	Theirs storedVersion `json:"theirs"`
 	Before storedVersion `json:"before,omitzero"`
+	// Head is the commit that was asked for. Theirs follows it, if a rule's rows are left out.
+	Head chunk.Hash `json:"head,omitzero"`
 }
 
 // Count returns the number of conflict rows as of the last Refresh.

@@ -18,9 +18,21 @@ type Source struct {
 	Commit *history.Commit
 }
 
+// A Mode says what a merge asks about, besides clashes.
+type Mode int
+
+// The modes. Each asks all that the one before it does. Their numbers are stored.
+const (
+	Plain Mode = iota
+	// Guarded asks before work that ours has is taken back by a hold or a rejection.
+	Guarded
+	// Review asks about each hold that a rule has on a source.
+	Review
+)
+
 // Merge merges any number of sources into ours, in order, as one merge.
-func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources []Source) (Result, error) {
-	s, err := startSeries(ctx, g, ours, len(sources) > 1)
+func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
+	s, err := startSeries(ctx, g, ours, mode, len(sources) > 1)
 	if err != nil {
 		return Result{}, err
 	}
@@ -33,7 +45,11 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 	if err != nil {
 		return Result{}, err
 	}
-	return outcomeOf(ctx, g, merged, s.inTurn)
+	outcome, err := outcomeOf(ctx, g, merged, s.inTurn)
+	if outcome.Open != nil {
+		s.describe(outcome.Open)
+	}
+	return outcome, err
 }
 
 // A Result is a merge whose conflicts, if it has any, are ready for people to settle.
@@ -133,7 +149,9 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 		if len(in.Bases) > 0 {
 			firstBase = in.Bases[0]
 		}
-		o.Sources = append(o.Sources, storedSource{in.Name, store(in.Base, firstBase), store(in.Theirs, nil), store(in.Before, merged.Ours.Commit)})
+		o.Sources = append(o.Sources, storedSource{
+			Name: in.Name, Base: store(in.Base, firstBase), Theirs: store(in.Theirs, nil), Before: store(in.Before, merged.Ours.Commit),
+		})
 	}
 	return o, err
 }

@@ -1,8 +1,10 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -27,7 +29,10 @@ func (o *Open) playAgain(ctx context.Context, waiting []waitingAnswer) error {
 	if err != nil {
 		return err
 	}
-	next, err := o.playTurns(ctx)
+	if err := o.reopenIfRuled(ctx, waiting); err != nil {
+		return err
+	}
+	next, err := o.playTurns(ctx, func(storedAnswer) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -69,20 +74,40 @@ func (o *Open) played() (table.Snapshot, error) {
 	return data, err
 }
 
-// playTurns returns the merge as all its turns leave it.
-func (o *Open) playTurns(ctx context.Context) (*Open, error) {
-	parents, err := o.loadParents()
+// reopenIfRuled makes the rows that a rule's conflict row has just let in part of the merge as it opened. They are the
+// branch's own work, and no consequence of a decision.
+func (o *Open) reopenIfRuled(ctx context.Context, waiting []waitingAnswer) error {
+	if !slices.ContainsFunc(waiting, func(w waitingAnswer) bool { return w.conflict.Kind == record.Rule && w.takes(Theirs) }) {
+		return nil
+	}
+	ruled, err := o.playTurns(ctx, func(a storedAnswer) bool { return a.kind == record.Rule })
+	if err != nil {
+		return err
+	}
+	o.opened = ruled.opened
+	o.Opened = ruled.Opened
+	o.OpenedMoves = ruled.OpenedMoves
+	return nil
+}
+
+// playTurns returns the merge as all its turns leave it, with those of their answers that count.
+func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*Open, error) {
+	ours, err := o.graph.Load(o.Parents[0])
 	if err != nil {
 		return nil, err
 	}
-	s, err := startSeries(ctx, o.graph, parents[0], true)
+	s, err := startSeries(ctx, o.graph, ours, o.Mode, true)
 	if err != nil {
 		return nil, err
 	}
 	for i, src := range o.Sources {
+		head, err := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
+		if err != nil {
+			return nil, err
+		}
 		answers, err := o.answersOf(i)
 		if err == nil {
-			err = s.play(ctx, Source{src.Name, parents[1+i]}, answers)
+			err = s.play(ctx, Source{src.Name, head}, slices.DeleteFunc(answers, func(a storedAnswer) bool { return !counts(a) }))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", src.Name, err)
@@ -92,11 +117,11 @@ func (o *Open) playTurns(ctx context.Context) (*Open, error) {
 	if err != nil {
 		return nil, err
 	}
-	merged.Parents = parents
 	next, err := openMerge(ctx, o.graph, merged, true)
 	if err != nil {
 		return nil, err
 	}
+	s.describe(next)
 	next.log = s.log
 	next.Logged = s.logged
 	return next, nil
@@ -142,7 +167,7 @@ func (o *Open) repeatLastTurn(ctx context.Context) error {
 // repeat carries out a stored answer. An old one that no longer fits is passed over, and its conflict row asks again.
 func (o *Open) repeat(ctx context.Context, c *record.Conflict, a storedAnswer) error {
 	o.stale = true
-	if a.fresh || a.takes(Ours) {
+	if a.fresh || a.takes(Ours) || c.Kind == record.Rule {
 		return o.carryOut(ctx, c, a.Answer)
 	}
 	trial := o.Clone()

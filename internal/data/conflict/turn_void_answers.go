@@ -16,7 +16,7 @@ import (
 func (t *turn) keepOut(ctx context.Context, answers []storedAnswer) error {
 	for _, a := range answers {
 		c := a.conflictIn(t.editor.Catalog())
-		if c == nil || a.takes(Theirs) || t.series.overturned[locationOf(c)] == 0 {
+		if c == nil || c.Kind == record.Rule || a.takes(Theirs) || t.series.overturned[locationOf(c)] == 0 {
 			continue
 		}
 		c.Source = t.first
@@ -47,7 +47,7 @@ func (t *turn) leaveOut(ctx context.Context, c *record.Conflict) error {
 		return nil
 	}
 	for other, err := range t.conflicts.All(record.TablePlace(c.Table.Name)) {
-		if err == nil && !other.Kind.IsConstraint() && (c.Column < 0 || slices.Equal(other.Columns(), []int{c.Column})) {
+		if err == nil && !other.Kind.IsConstraint() && other.Kind != record.Rule && (c.Column < 0 || slices.Equal(other.Columns(), []int{c.Column})) {
 			err = t.conflicts.Remove(other)
 		}
 		if err != nil {

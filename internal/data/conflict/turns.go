@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -21,8 +22,12 @@ import (
 type series struct {
 	graph  *history.Graph
 	merger *merge.Merger
-	// inTurn is false for a single source, which needs no turns.
+	ours   *history.Commit
+	mode   Mode
+	// inTurn is false for a single source on which no rule has a hold. That needs no turns.
 	inTurn bool
+	// heads holds, for each source so far, the commit that was asked for.
+	heads []chunk.Hash
 	// before holds, for each source whose turn was opened, ours with the earlier sources in it.
 	before map[int]*table.Snapshot
 	// log holds what the turns have settled, and logged counts that.
@@ -32,12 +37,17 @@ type series struct {
 	overturned map[location]int
 }
 
-func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, inTurn bool) (*series, error) {
+func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode, inTurn bool) (*series, error) {
 	m, err := merge.Start(ctx, g, ours)
 	if err != nil {
 		return nil, err
 	}
+	if mode >= Guarded {
+		m.Guard()
+	}
 	return &series{
+		ours:       ours,
+		mode:       mode,
 		graph:      g,
 		merger:     m,
 		inTurn:     inTurn,
@@ -59,8 +69,19 @@ func (s *series) result(ctx context.Context) (merge.Result, error) {
 	return merged, nil
 }
 
+// describe tells an open merge what it needs to play the series again.
+func (s *series) describe(o *Open) {
+	o.Mode = s.mode
+	for i, head := range s.heads {
+		o.Sources[i].Head = head
+	}
+}
+
 // play takes one source's turn.
 func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) error {
+	if contained, err := s.merger.Has(src.Commit); contained || err != nil {
+		return err
+	}
 	editor, _ := s.merger.State()
 	earlier, err := editor.Moves(ctx)
 	if err != nil {
@@ -75,12 +96,24 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 
 // mergeAndAnswer merges one source in, and carries out the answers to its conflict rows.
 func (s *series) mergeAndAnswer(ctx context.Context, src Source, answers []storedAnswer) error {
+	theirs, ruled, err := s.applyRules(ctx, src.Commit, answers)
+	if err != nil {
+		return err
+	}
+	s.inTurn = s.inTurn || len(ruled) > 0
+	s.heads = append(s.heads, src.Commit.Hash)
 	before, conflicts := s.merger.State()
 	if s.inTurn {
 		conflicts.StartNoting()
 	}
-	if _, err := s.merger.Add(ctx, src.Commit, src.Name); err != nil || !s.inTurn {
+	if _, err := s.merger.Add(ctx, theirs, src.Name); err != nil || !s.inTurn {
 		return err
+	}
+	_, conflicts = s.merger.State()
+	for _, c := range ruled {
+		if err := conflicts.Add(c); err != nil {
+			return err
+		}
 	}
 	if len(answers) == 0 {
 		if needed, err := s.needsOpening(ctx); !needed || err != nil {
@@ -149,6 +182,7 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor) (*turn, er
 	if err != nil {
 		return nil, err
 	}
+	s.describe(o)
 	o.first = last
 	o.log = s.log
 	o.Logged = s.logged

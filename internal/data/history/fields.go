@@ -22,8 +22,10 @@ const (
 	TagWentBack    Tag = 9  // it is a revert, or restores tables from another commit
 	TagHolding     Tag = 20 // the commit is one of the two of a split
 	TagLanded      Tag = 21 // a lander made this merge
-	TagVerdict     Tag = 22 // a review branch that it accepted or rejected
+	TagVerdict     Tag = 22 // only in format 2: a review branch that it accepted or rejected
 	TagRows        Tag = 23 // how many rows it added, changed and deleted
+	TagTurnsDown   Tag = 24 // it takes out work that a curator turned down
+	TagGuarded     Tag = 25 // this merge asked before it took back any work of its first parent
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 )

@@ -10,7 +10,7 @@ import (
 
 // A Holding is what the two commits of a split record (see package split). The first puts some of a backlog's rows
 // back as its base has them, so that the rest can land. The second writes them again, and waits for review. Neither is
-// anyone's work.
+// anyone's work. A first commit that [Commit.TurnsDown] has no second.
 type Holding struct {
 	// Waits is set in the second commit.
 	Waits bool
@@ -23,8 +23,8 @@ type Holding struct {
 	Rows, Definitions, Clashes int
 	// Rules are the reasons for which rules hold any of it.
 	Rules []string
-	// Reasons is the root of a tree that says why each row or table waits. Unknown is that of the cells which, in the
-	// backlog's base, equal nothing. The layers above give them their meaning.
+	// Reasons is the root of a tree that says why each row or table waits. Only format 2 has Unknown, that of the cells
+	// which equal nothing in the backlog's base. The layers above give them their meaning.
 	Reasons, Unknown chunk.Hash
 }
 

@@ -18,14 +18,14 @@ func (c *Commit) SharedParent() int {
 }
 
 // MadeBySync reports whether a commit is nobody's work: a merge that a sync or pull made, and in which nothing was
-// decided, or one of the commits that hold rows back.
+// decided, or one of the commits that hold rows back or take them out.
 func (g *Graph) MadeBySync(c *Commit) (bool, error) {
 	switch {
 	case len(c.Parents) < 2 || c.Holding() != nil:
 		return c.Holding() != nil, nil
-	case !c.Resolutions.IsZero() || len(c.Verdicts()) > 0:
+	case !c.Resolutions.IsZero() || c.IsGuarded() || c.has(TagVerdict):
 		return false, nil
-	case c.IsLanders() || c.SharedParent() > 0 || c.format1 && landedInFormat1.MatchString(c.Message):
+	case c.IsLanders() || c.TurnsDown() || c.SharedParent() > 0 || c.format1 && landedInFormat1.MatchString(c.Message):
 		return true, nil
 	}
 	second, err := g.Load(c.Parents[1])

@@ -20,6 +20,8 @@ type Merger struct {
 	graph *history.Graph
 	ours  Version
 	start table.Snapshot
+	// guarded is set by Guard.
+	guarded bool
 	// known holds the history of ours and of every commit that was added.
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
@@ -181,11 +183,10 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	if src.base, err = m.finder.Base(ctx, src.bases); err != nil {
 		return src, fmt.Errorf("joining the nearest ancestors of %s: %w", theirs.Hash.Short(), err)
 	}
-	if err := m.markDisputedWork(ctx, &src); err != nil {
-		return src, fmt.Errorf("comparing the verdicts in %s: %w", theirs.Hash.Short(), err)
+	if err := m.markDisputes(ctx, &src); err != nil {
+		return src, fmt.Errorf("comparing the decisions in %s: %w", theirs.Hash.Short(), err)
 	}
-	src.base, err = bases.PassOver(ctx, m.graph, src.base, theirs)
-	return src, err
+	return src, nil
 }
 
 // advanceBase enters a source's history as merged, so that what a later source shares with it is not merged again.

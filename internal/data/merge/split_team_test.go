@@ -122,7 +122,7 @@ func (s *team) work(name string) {
 func (s *team) sync(name string) {
 	out := s.land(s.head(name))
 	s.Logf("%s syncs: %d clashes, %d rows held, %d reviews", name, out.Clashes, out.Rows, len(s.reviews))
-	if out.Lands == nil && !s.rules.HoldBacklog {
+	if out.Lands == nil && !s.rules.HoldBacklog && !s.mayWaitWhole(s.head(name)) {
 		s.Fatal("the whole backlog waits")
 	}
 	s.saved.wrote = append(s.saved.wrote, s.unsaved[name].wrote...)

@@ -66,6 +66,16 @@ func (h *host) land(tip *history.Commit) split.Outcome {
 	return out
 }
 
+// mayWaitWhole reports whether a backlog has a decision, or a base that may be unknown. Such rows are never put back.
+func (h *host) mayWaitWhole(tip *history.Commit) bool {
+	shared := h.repo.Graph.Ancestry(h.shared)
+	commits, err := shared.Missing(tip)
+	h.ok(err)
+	bases, err := shared.Bases(tip)
+	h.ok(err)
+	return len(bases) > 1 || slices.ContainsFunc(commits, func(c *history.Commit) bool { return !c.Resolutions.IsZero() })
+}
+
 // at switches to a branch, and puts it at a commit.
 func (l *lab) at(branch string, c *history.Commit) *lab { return l.fork(branch, c.Hash.String()) }
 
@@ -284,7 +294,7 @@ func TestSplitsOfSplitsStaySound(t *testing.T) {
 			}
 			out := h.land(workAtRandom(l, random, name, definitions))
 			l.Logf("%s syncs: %d clashes, %d rows held", name, out.Clashes, out.Rows)
-			if out.Lands == nil {
+			if out.Lands == nil && !h.mayWaitWhole(out.Waits) {
 				wholes.Add(1)
 			}
 			for _, c := range append(out.Made, h.shared) {

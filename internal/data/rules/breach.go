@@ -10,7 +10,8 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// A Breach is a reason for which all of a backlog's changes to one table or view wait for a curator.
+// A Breach is a reason for which a backlog's changes to one table or view wait for a curator. MostRows holds only those
+// to rows that were there before. The other rules hold all.
 type Breach struct {
 	// Rule is Locked, MostRows, or else Curators, for a change to a definition or a rule.
 	Rule string
@@ -21,6 +22,9 @@ type Breach struct {
 	// Reason says it to people, as in "deletes or overwrites 2000 rows of counts, and most-rows is 1000".
 	Reason string
 }
+
+// Is reports whether two breaches are of one rule, in one table or view.
+func (b Breach) Is(other Breach) bool { return b.Rule == other.Rule && b.Name == other.Name }
 
 // Judge returns what the rules hold of a backlog. Its commits are those that the shared branch lacks, each after its
 // parents, and delta gives what they change together. delta is not called if nothing can be held.
@@ -55,10 +59,10 @@ func (r Rules) unvouched(commits []*history.Commit) (suspects []*history.Commit)
 		switch {
 		case merged[c.Hash]:
 			vouched = c.Parents
-		case r.Trusts(c.Author):
-			vouched = c.Parents[min(1, len(c.Parents)):]
-		default:
+		case !r.Trusts(c.Author):
 			suspects = append(suspects, c)
+		case !c.IsLanders() && c.SharedParent() == 0: // a sync or a pull merges whatever it finds, whoever runs it
+			vouched = c.Parents[min(1, len(c.Parents)):]
 		}
 		for _, h := range vouched {
 			merged[h] = true
@@ -108,50 +112,80 @@ func namesIn(delta table.Delta) map[string]bool {
 	return names
 }
 
-// Breaches returns what the rules hold of changes that no curator made: at most one Breach for each table and view.
+// Breaches returns what the rules hold of changes that no curator made: at most one Breach for each table and rule.
 func (r Rules) Breaches(ctx context.Context, delta table.Delta) (breaches []Breach, err error) {
 	if !r.Guarded() {
 		return nil, nil
 	}
 	for _, t := range delta.Tables {
-		b := Breach{From: t.From, To: t.To, Name: t.Layout().Name}
-		if b.Rule, b.Reason, err = r.breachOf(ctx, t); err != nil {
+		n, err := table.CountChanges(ctx, t.Rows)
+		if err != nil {
 			return nil, err
 		}
-		if b.Rule != "" {
-			breaches = append(breaches, b)
+		for _, b := range r.breachesIn(t, n) {
+			if !slices.ContainsFunc(breaches, b.Is) { // a table with a new key is in the delta twice
+				breaches = append(breaches, b)
+			}
 		}
 	}
 	for _, name := range changedViews(delta) {
-		breaches = append(breaches, Breach{Rule: Curators, Name: name, Reason: "changes the view " + name})
+		breaches = append(breaches, viewBreach(name))
 	}
 	return breaches, nil
 }
 
-func (r Rules) breachOf(ctx context.Context, t table.TableDelta) (rule, reason string, err error) {
+// breachesIn judges the changes to one table, which has this many changed rows.
+func (r Rules) breachesIn(t table.TableDelta, n table.Counts) (breaches []Breach) {
 	l := t.Layout()
+	add := func(rule, reason string) {
+		breaches = append(breaches, Breach{Rule: rule, From: t.From, To: t.To, Name: l.Name, Reason: reason})
+	}
+	redefined := !table.SameSchema(t.From, t.To)
+	if redefined || l.IsRules() && n.Total() > 0 {
+		add(Curators, describe(t))
+	}
+	if l.IsRules() || t.From == nil || t.To == nil {
+		return breaches
+	}
+	if n.Total() > 0 && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID)) {
+		add(Locked, fmt.Sprintf("changes %s, which is locked", l.Name))
+	}
+	if n.Changed+n.Deleted > r.MostRows {
+		add(MostRows, fmt.Sprintf("deletes or overwrites %s of %s, and %s is %d", rows(n.Changed+n.Deleted), l.Name, MostRows, r.MostRows))
+	}
+	return breaches
+}
+
+// Changes returns a Breach of Curators for each table and view in a delta, whatever the rules are.
+func Changes(delta table.Delta) (all []Breach) {
+	for _, t := range delta.Tables {
+		all = append(all, Breach{Rule: Curators, From: t.From, To: t.To, Name: t.Layout().Name, Reason: describe(t)})
+	}
+	for _, name := range changedViews(delta) {
+		all = append(all, viewBreach(name))
+	}
+	return all
+}
+
+// describe says what a backlog does to a table.
+func describe(t table.TableDelta) string {
+	name := t.Layout().Name
 	switch {
-	case l.IsRules():
+	case t.Layout().IsRules():
+		return "changes the rules"
 	case t.From == nil:
-		return Curators, "adds the table " + l.Name, nil
+		return "adds the table " + name
 	case t.To == nil:
-		return Curators, "drops the table " + l.Name, nil
+		return "drops the table " + name
 	case !table.SameSchema(t.From, t.To):
-		return Curators, "changes the definition of " + l.Name, nil
-	}
-	n, err := table.CountChanges(ctx, t.Rows)
-	switch {
-	case n.Total() == 0 && t.From != nil && t.To != nil || err != nil:
-		return "", "", err
-	case l.IsRules():
-		return Curators, "changes the rules", nil
-	case has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID):
-		return Locked, fmt.Sprintf("changes %s, which is locked", l.Name), nil
-	case n.Changed+n.Deleted > r.MostRows:
-		return MostRows, fmt.Sprintf("deletes or overwrites %s of %s, and %s is %d", rows(n.Changed+n.Deleted), l.Name, MostRows, r.MostRows), nil
+		return "changes the definition of " + name
 	default:
-		return "", "", nil
+		return "changes rows of " + name
 	}
+}
+
+func viewBreach(name string) Breach {
+	return Breach{Rule: Curators, Name: name, Reason: "changes the view " + name}
 }
 
 func rows(n int64) string {

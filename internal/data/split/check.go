@@ -9,9 +9,20 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
+
+// soundDraft is putBack, but also returns nil if those tables would break a constraint.
+func (b *backlog) soundDraft(ctx context.Context) (*draft, error) {
+	d, err := b.putBack(ctx)
+	if d == nil {
+		return nil, err
+	}
+	if sound, err := b.standsAlone(ctx, d); !sound {
+		return nil, err
+	}
+	return d, nil
+}
 
 // standsAlone reports whether a draft keeps its own constraints. If not, it picks what is at fault. Where the backlog
 // only edits rows of a real base, the ties have seen to that.
@@ -121,7 +132,7 @@ func (b *backlog) movesClashesToReview(ctx context.Context, first, second *histo
 		}
 		if !review.hasAt(c.Place()) {
 			all = false
-			b.held.keepClashing(c, b.clashes.tables.Catalog())
+			b.held.holdInvolved(c, b.clashes.tables.Catalog())
 		}
 	}
 	return all, nil
@@ -142,21 +153,4 @@ func (t *trial) hasAt(place []byte) bool {
 		return err == nil
 	}
 	return false
-}
-
-// keepClashing is for a conflict that the split would make go away. Two changes to a COUNTER may clash only because
-// of how they were made, which the split's commits don't tell. Their base is then said to be unknown.
-func (s *selection) keepClashing(c *record.Conflict, catalog *table.Catalog) {
-	parts := s.partsOf(c.Table)
-	if c.Kind == record.Cell && len(parts) == 1 && parts[0].To != nil && parts[0].holds(c.Key) {
-		p := parts[0]
-		column := table.MatchColumns(p.To, c.Table)[c.Column]
-		key := string(c.Key)
-		if column >= 0 && p.To.Columns[column].Type.Kind == value.KindCounter && !slices.Contains(p.unknown[key], column) {
-			p.unknown[key] = append(p.unknown[key], column)
-			s.size++
-			return
-		}
-	}
-	s.holdInvolved(c, catalog)
 }

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -36,28 +37,43 @@ func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit
 	if review.WaitsForReview() {
 		return review.Holding().Rows, nil
 	}
-	bases, err := g.Ancestry(shared).Bases(review)
-	if err != nil {
-		return 0, err
-	}
-	input := merge.Input{Theirs: merge.Version{Commit: review}}
-	if len(bases) == 1 {
-		input.Base.Commit = bases[0]
-	} else if input, err = inputFor(ctx, g, shared, review); err != nil {
-		return 0, err
-	}
-	change, err := input.Changes(ctx, g)
+	change, err := Changes(ctx, g, shared, review)
 	if err != nil {
 		return 0, err
 	}
 	return countChanges(ctx, change)
 }
 
-func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Commit) (merge.Input, error) {
+// Changes returns what a review branch changes, as a review of it sees that. A decision that waits is a change, though
+// it may leave a value as it was: its old row has cells that are rowops.Unknown.
+func Changes(ctx context.Context, g *history.Graph, shared, review *history.Commit) (table.Delta, error) {
+	input, err := inputFor(ctx, g, shared, review)
+	if err != nil {
+		return table.Delta{}, err
+	}
+	return input.Changes(ctx, g)
+}
+
+// inputFor returns what a review takes in for a branch. It seldom has to build the shared head's tables.
+func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Commit) (input merge.Input, err error) {
+	landed := g.Ancestry(shared)
+	input.Theirs.Commit = review
+	if input.Bases, err = landed.Bases(review); err != nil {
+		return input, err
+	}
+	if input.Brought, err = landed.Missing(review); err != nil {
+		return input, err
+	}
+	onlyHeld := len(input.Brought) == 1 && review.WaitsForReview()
+	if len(input.Bases) == 1 && (onlyHeld || !dispute.Possible(input.Brought)) {
+		input.Base, err = bases.Of(ctx, g, input.Bases[0])
+		return input, err
+	}
 	m, err := merge.Start(ctx, g, shared)
 	if err != nil {
-		return merge.Input{}, err
+		return input, err
 	}
+	m.Guard()
 	return m.InputFor(ctx, review)
 }
 
@@ -134,7 +150,7 @@ func (l *listing) openWhole(ctx context.Context, shared *history.Commit) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.holdBreaches(ctx, b), b.held.holdConflicts(ctx, b.clashes)); err != nil {
+	if err := cmp.Or(s.applyRules(ctx, b), b.held.holdConflicts(ctx, b.clashes)); err != nil {
 		return err
 	}
 	l.change = b.change

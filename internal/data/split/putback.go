@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -16,7 +15,6 @@ import (
 type draft struct {
 	// tip has the backlog's tables, and data those with what waits put back.
 	tip, data table.Snapshot
-	unknown   []bases.UnknownCells
 	// rows counts the rows and definitions that were put back.
 	rows int
 	// virtual says that the base is one that nobody made. Its cells may be unknown, or not fit their types.
@@ -55,9 +53,11 @@ func (b *backlog) putBack(ctx context.Context) (*draft, error) {
 
 func (b *backlog) putPartBack(ctx context.Context, d *draft, p *part, tables map[table.ID]table.Table) (err error) {
 	switch {
-	case p.whole == "" && len(p.rows) == 0:
+	case !p.holdsAny():
 		return nil
-	case p.whole == "" || !p.redefined() && (b.input.Base.Data != nil || len(p.unknown) > 0):
+	case p.whole != "" && p.From != nil && b.input.Base.IsPartlyUnknown(p.From):
+		return errInseparable
+	case p.whole == "" || !p.redefined() && d.virtual:
 		t := tables[p.To.ID]
 		t.Rows, err = t.Rows.Apply(ctx, d.rowsPutBack(p))
 		tables[p.To.ID] = t
@@ -89,10 +89,8 @@ func (b *backlog) baseTable(ctx context.Context, name string) (table.Table, erro
 		if err == nil {
 			values, err = rowops.Decode(t.Layout, row.Key, row.New)
 		}
-		for i, v := range values {
-			if !isSound(t.Columns[i], v) {
-				err = errInseparable
-			}
+		if err == nil && (rowops.HasUnknown(row.New) || !fits(t.Layout, values)) {
+			err = errInseparable
 		}
 		if err != nil {
 			return t, err
@@ -104,10 +102,7 @@ func (b *backlog) baseTable(ctx context.Context, name string) (table.Table, erro
 // rowsPutBack yields the edits that put a table's held rows back.
 func (d *draft) rowsPutBack(p *part) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
-		for change, err := range p.Rows {
-			if err == nil && !p.holds(change.Key) {
-				continue
-			}
+		for change, err := range p.heldChanges() {
 			var cells []byte
 			if err == nil {
 				cells, err = d.baseRow(p, change)
@@ -120,45 +115,31 @@ func (d *draft) rowsPutBack(p *part) tree.Edits {
 	}
 }
 
-// baseRow returns the old row of a change. It keeps the new cell in place of one that is unknown, and notes that.
+// baseRow returns the old row of a change. The error is errInseparable if no commit can have that row.
 func (d *draft) baseRow(p *part, change tree.Change) ([]byte, error) {
-	unknown := slices.Clone(p.unknown[string(change.Key)])
-	if change.Old == nil || len(unknown) == 0 && !d.virtual && !p.redefined() {
+	if change.Old == nil || !d.virtual && !p.redefined() {
 		return change.Old, nil
 	}
 	old, err := rowops.Decode(p.To, change.Key, change.Old)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	now, err := rowops.Decode(p.To, change.Key, change.New)
-	if err != nil {
-		return nil, err
-	}
-	for i, v := range old {
-		switch {
-		case isSound(p.To.Columns[i], v):
-		case p.redefined() && !rowops.IsUnknown(v):
-			d.misfits = append(d.misfits, p)
-		default:
-			unknown = append(unknown, i)
-			if now != nil {
-				old[i] = now[i]
-			}
-		}
-	}
-	if len(unknown) > 0 {
-		d.unknown = append(d.unknown, bases.UnknownCells{Table: p.To.Name, Key: slices.Clone(change.Key), Columns: unknown})
-	}
-	if now == nil && len(unknown) > 0 {
-		return nil, nil
+	case rowops.HasUnknown(change.Old) || !p.redefined() && !fits(p.To, old):
+		return nil, errInseparable
+	case !fits(p.To, old):
+		d.misfits = append(d.misfits, p)
 	}
 	return p.To.AppendCells([]byte{}, old), nil
 }
 
-// isSound reports whether a commit can have a value in a column.
-func isSound(column table.Column, v value.Value) bool {
-	fitted, err := column.Type.Coerce(v)
-	return err == nil && fitted.Equal(v) && !rowops.IsUnknown(v)
+// fits reports whether each value of a row is as its column would store it.
+func fits(l *table.Layout, row []value.Value) bool {
+	for i, v := range row {
+		if fitted, err := l.Columns[i].Type.Coerce(v); err != nil || !fitted.Equal(v) {
+			return false
+		}
+	}
+	return true
 }
 
 // viewsPutBack returns the backlog's views, with those that wait as the base has them.

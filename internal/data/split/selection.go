@@ -1,10 +1,13 @@
 package split
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A selection is what of a backlog's change has been picked to wait, and why. It only grows.
@@ -19,6 +22,10 @@ type selection struct {
 	size int
 	// claimed holds the values that rows which wait lay claim to, with the reason for a row that yields: see ties.go.
 	claimed map[claim]string
+	// wanted, unless it is nil, holds all the claims that can bear on another change.
+	wanted map[claim]bool
+	// byRule says that a rule holds some of it.
+	byRule bool
 }
 
 // A part is what a backlog changed in one table.
@@ -31,14 +38,16 @@ type part struct {
 	whole string
 	// rows holds the reasons of the rows that wait, by key.
 	rows map[string]string
-	// unknown holds, by key, the columns whose base must equal nothing for them to clash again.
-	unknown map[string][]int
+	// existing is the reason for which all changes to rows that the base has wait, if they do.
+	existing string
+	// breached lists the reasons for which rules hold it.
+	breached []string
 }
 
 func newSelection(change table.Delta, moves [][]table.KeyChange) *selection {
 	s := &selection{change: change, views: map[string]string{}, claimed: map[claim]string{}}
 	for i, t := range change.Tables {
-		p := &part{TableDelta: t, moves: moves[i], moved: map[string]bool{}, rows: map[string]string{}, unknown: map[string][]int{}}
+		p := &part{TableDelta: t, moves: moves[i], moved: map[string]bool{}, rows: map[string]string{}}
 		for _, move := range p.moves {
 			p.moved[string(move.From)] = true
 			p.moved[string(move.To)] = true
@@ -52,6 +61,26 @@ func newSelection(change table.Delta, moves [][]table.KeyChange) *selection {
 func (p *part) redefined() bool { return !table.SameSchema(p.From, p.To) }
 
 func (p *part) holds(key []byte) bool { return p.whole != "" || p.rows[string(key)] != "" }
+
+// holdsChange is holds, and also knows of the rows that wait for being in the base.
+func (p *part) holdsChange(c tree.Change) bool {
+	return p.existing != "" && c.Old != nil || p.holds(c.Key)
+}
+
+func (p *part) holdsAny() bool { return p.whole != "" || p.existing != "" || len(p.rows) > 0 }
+
+// holdsAnyOf reports whether any of some rows waits. A definition that waits counts for all.
+func (p *part) holdsAnyOf(changes tree.Changes) (bool, error) {
+	if p.whole != "" || !p.holdsAny() {
+		return p.whole != "", nil
+	}
+	for change, err := range changes {
+		if err != nil || p.holdsChange(change) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
 
 // partsOf returns the parts for a table of any version. One that was given a new key has two.
 func (s *selection) partsOf(l *table.Layout) []*part {
@@ -104,6 +133,28 @@ func (s *selection) holdTables(parts []*part, reason string) {
 	}
 }
 
+// holdBreach picks just what a rule is about.
+func (s *selection) holdBreach(b rules.Breach) {
+	s.byRule = true
+	reason := ruleReason(b)
+	if b.From == nil && b.To == nil {
+		s.holdView(b.Name, reason)
+	}
+	parts := s.partsOf(cmp.Or(b.To, b.From))
+	for _, p := range parts {
+		p.breached = append(p.breached, reason)
+	}
+	if b.Rule != rules.MostRows || len(parts) != 1 || parts[0].To == nil {
+		s.holdTables(parts, reason)
+		return
+	}
+	parts[0].existing = reason
+	s.size++
+	for _, move := range parts[0].moves {
+		s.holdRow(parts[0], move.From, reason)
+	}
+}
+
 // holdView picks a view, if the backlog changed it.
 func (s *selection) holdView(name, reason string) {
 	name = table.Fold(name)
@@ -131,8 +182,7 @@ func (s *selection) widen() bool {
 	for _, name := range changedViews(s.change) {
 		s.holdView(name, reason)
 	}
-	hasRows := func(p *part) bool { return len(p.rows) > 0 }
-	for _, picks := range []func(*part) bool{(*part).redefined, hasRows, func(*part) bool { return true }} {
+	for _, picks := range []func(*part) bool{(*part).redefined, (*part).holdsAny, func(*part) bool { return true }} {
 		s.holdTables(slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !picks(p) }), reason)
 		if s.size > before {
 			return true

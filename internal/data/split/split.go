@@ -13,7 +13,11 @@
 // stand without them (ties.go). It writes H and R (write.go, putback.go), checks them (check.go), and picks more until that passes. Where
 // rows can't be told apart it picks tables (selection.go), and in the end the whole backlog.
 //
-// A laptop may go on from T before it hears of H: see unheard.go. listing.go says what waits.
+// A row that was decided in the backlog is never put back (decided.go), and neither is one whose base is unknown. If
+// such a row must wait, the whole backlog does.
+//
+// A laptop may go on from T before it hears of H: see unheard.go. listing.go says what waits, and review.go takes out
+// of a review branch what a curator turns down.
 //
 // Its tests are with those of package merge, every story of which is also merged split.
 package split
@@ -22,9 +26,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 )
@@ -64,6 +70,9 @@ func (s *Splitter) MayHold(ctx context.Context, merger func(context.Context) (*m
 	if near, err := s.mayBeUnheard(commits[len(commits)-1]); near || err != nil {
 		return near, err
 	}
+	if !s.Elsewhere && slices.ContainsFunc(commits, dispute.TakesOut) {
+		return true, nil
+	}
 	breaches, err := s.Rules.Judge(ctx, s.Graph, commits, func() (table.Delta, error) {
 		m, err := merger(ctx)
 		if err != nil {
@@ -85,7 +94,7 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 		b, err = s.rejoinOvertaken(ctx, b)
 	}
 	if err == nil {
-		err = s.holdBreaches(ctx, b)
+		err = s.applyRules(ctx, b)
 	}
 	if err != nil {
 		return Outcome{}, err
@@ -126,10 +135,13 @@ type backlog struct {
 	shared *merge.Merger
 	input  merge.Input
 	change table.Delta
+	moves  [][]table.KeyChange
 	// clashes are those of the whole backlog.
 	clashes *trial
 	held    *selection
 	rules   []string
+	// turnsDown says that what is picked will not wait, but be taken out for good.
+	turnsDown bool
 
 	// made and follows are as in Outcome.
 	made    []*history.Commit
@@ -138,36 +150,50 @@ type backlog struct {
 
 func (b *backlog) tip() *history.Commit { return b.input.Theirs.Commit }
 
-// open merges a whole backlog on trial. Nothing of it is picked yet.
-func (s *Splitter) open(ctx context.Context, m *merge.Merger, tip *history.Commit) (b *backlog, err error) {
-	b = &backlog{graph: s.Graph, shared: m}
-	if b.input, err = m.InputFor(ctx, tip); err != nil {
+// newBacklog reads the work that a merge takes in. Nothing of it is picked yet.
+func newBacklog(ctx context.Context, g *history.Graph, input merge.Input) (b *backlog, err error) {
+	b = &backlog{graph: g, input: input, clashes: &trial{}}
+	if b.change, err = input.Changes(ctx, g); err != nil {
 		return nil, err
 	}
-	if b.change, err = b.input.Changes(ctx, s.Graph); err != nil {
+	if b.moves, err = input.Moves(g, b.change); err != nil {
 		return nil, err
 	}
-	moves, err := b.input.Moves(b.graph, b.change)
+	b.held = newSelection(b.change, b.moves)
+	return b, nil
+}
+
+// open merges a whole backlog on trial.
+func (s *Splitter) open(ctx context.Context, m *merge.Merger, tip *history.Commit) (*backlog, error) {
+	if !s.Elsewhere {
+		m = m.Fork()
+		m.Guard()
+	}
+	input, err := m.InputFor(ctx, tip)
 	if err != nil {
 		return nil, err
 	}
-	b.held = newSelection(b.change, moves)
+	b, err := newBacklog(ctx, s.Graph, input)
+	if err != nil {
+		return nil, err
+	}
+	b.shared = m
 	b.clashes, err = tryMerge(ctx, m.Fork(), tip)
 	return b, err
 }
 
-// holdBreaches picks what the rules hold.
-func (s *Splitter) holdBreaches(ctx context.Context, b *backlog) error {
+// applyRules picks what the rules hold.
+func (s *Splitter) applyRules(ctx context.Context, b *backlog) error {
 	breaches, err := s.Rules.Judge(ctx, s.Graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
+	b.holdBreaches(breaches)
+	return err
+}
+
+func (b *backlog) holdBreaches(breaches []rules.Breach) {
 	for _, breach := range breaches {
-		reason := "rule " + breach.Rule + ": the sync " + breach.Reason
-		if breach.From == nil && breach.To == nil {
-			b.held.holdView(breach.Name, reason)
-		}
-		b.held.holdTables(b.held.partsOf(cmp.Or(breach.To, breach.From)), reason)
+		b.held.holdBreach(breach)
 		b.rules = append(b.rules, breach.Reason)
 	}
-	return err
 }
 
 // errInseparable means that no part of a backlog can land without the rest.
@@ -181,29 +207,31 @@ func (b *backlog) divide(ctx context.Context) (first, second *history.Commit, er
 	if err := b.held.holdConflicts(ctx, b.clashes); err != nil {
 		return nil, nil, err
 	}
-	for round, picked := 0, 0; ; round++ {
-		if (b.held.size == picked || round >= patience) && !b.held.widen() {
-			return nil, nil, errInseparable
+	err = b.pickUntil(ctx, func(ctx context.Context) (bool, error) {
+		if decided, err := b.holdsDecidedRow(ctx); decided || err != nil {
+			return false, cmp.Or(err, errInseparable)
 		}
-		if err := b.held.addTiedRows(ctx); err != nil {
-			return nil, nil, err
+		if first, second, err = b.write(ctx); second == nil {
+			return false, err
 		}
-		picked = b.held.size
-		first, second, err = b.attempt(ctx)
-		if second != nil || err != nil {
-			return first, second, err
-		}
-	}
+		return b.movesClashesToReview(ctx, first, second)
+	})
+	return first, second, err
 }
 
-// attempt writes the commits for what has been picked so far. If they fail a check it picks what that points to, and
-// returns none.
-func (b *backlog) attempt(ctx context.Context) (first, second *history.Commit, err error) {
-	if first, second, err = b.write(ctx); second == nil {
-		return nil, nil, err
+// pickUntil picks the tied rows, and more and more, until an attempt with them passes. One that fails may itself pick
+// what it found at fault. The error is errInseparable once there is nothing more to pick.
+func (b *backlog) pickUntil(ctx context.Context, attempt func(context.Context) (passed bool, err error)) error {
+	for round, picked := 0, 0; ; round++ {
+		if (b.held.size == picked || round >= patience) && !b.held.widen() {
+			return errInseparable
+		}
+		if err := b.held.addTiedRows(ctx); err != nil {
+			return err
+		}
+		picked = b.held.size
+		if passed, err := attempt(ctx); passed || err != nil {
+			return err
+		}
 	}
-	if right, err := b.movesClashesToReview(ctx, first, second); !right {
-		return nil, nil, err
-	}
-	return first, second, nil
 }

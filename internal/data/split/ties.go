@@ -114,7 +114,7 @@ func (t tie) claims(was, now *table.Row, moved bool) (yields, lays []claim) {
 }
 
 func (s *selection) lay(c claim, reason func() string) {
-	if c.columns != "" && s.claimed[c] == "" {
+	if c.columns != "" && s.claimed[c] == "" && (s.wanted == nil || s.wanted[c]) {
 		s.claimed[c] = reason()
 	}
 }
@@ -136,6 +136,9 @@ const mostPasses = 12
 
 // addTiedRows picks the rows that can't land without those that wait.
 func (s *selection) addTiedRows(ctx context.Context) error {
+	if err := s.findWantedClaims(); err != nil {
+		return err
+	}
 	for pass := 1; ; pass++ {
 		before := s.size + len(s.claimed)
 		for _, p := range s.parts {
@@ -153,11 +156,50 @@ func (s *selection) addTiedRows(ctx context.Context) error {
 	}
 }
 
+// findWantedClaims is for a rule's hold, which may be on millions of rows. Only the claims that another change
+// yields to are then kept.
+func (s *selection) findWantedClaims() error {
+	if !s.byRule || s.wanted != nil {
+		return nil
+	}
+	s.wanted = map[claim]bool{}
+	for _, p := range s.parts {
+		if p.whole != "" {
+			continue
+		}
+		if err := s.wantClaimsOf(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *selection) wantClaimsOf(p *part) error {
+	ties := s.tiesOf(p)
+	reader := rowops.NewChangeReader(p.Layout())
+	for change, err := range p.Rows {
+		if err == nil && p.holdsChange(change) {
+			continue
+		}
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return err
+		}
+		for _, t := range ties {
+			yields, _ := t.claims(was, now, p.moved[string(change.Key)])
+			for _, c := range yields {
+				s.wanted[c] = true
+			}
+		}
+	}
+	return nil
+}
+
 // followTies goes through one table's changes once.
 func (s *selection) followTies(p *part) error {
 	s.followMoves(p)
 	ties := s.tiesOf(p)
-	if len(ties) == 0 || p.whole == "" && len(p.rows)+len(s.claimed) == 0 {
+	if len(ties) == 0 || !p.holdsAny() && len(s.claimed) == 0 || s.wanted != nil && len(s.wanted) == 0 {
 		return nil
 	}
 	reader := rowops.NewChangeReader(p.Layout())
@@ -176,13 +218,16 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 	for _, t := range ties {
 		yields, lays := t.claims(was, now, p.moved[string(change.Key)])
 		all = append(all, lays...)
+		if s.byRule && now == nil && !t.refers { // what its deletion did to its children is turned down with it
+			all = append(all, t.claimOf(was.Column).unsettled())
+		}
 		for _, c := range yields {
-			if reason := s.claimed[c]; reason != "" && !p.holds(change.Key) {
+			if reason := s.claimed[c]; reason != "" && !p.holdsChange(change) {
 				s.holdRow(p, change.Key, reason)
 			}
 		}
 	}
-	if !p.holds(change.Key) {
+	if !p.holdsChange(change) {
 		return
 	}
 	for _, c := range all {
@@ -202,7 +247,7 @@ func (s *selection) followMoves(p *part) {
 }
 
 func goesWith(p *part, key []byte) string {
-	if p.whole != "" {
+	if p.whole != "" || p.existing != "" {
 		return "it goes with the changes to " + p.Layout().Name + ", which wait"
 	}
 	return "it goes with " + describeRow(p.Layout(), key) + ", which waits"

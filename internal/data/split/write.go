@@ -1,13 +1,14 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -16,15 +17,13 @@ import (
 )
 
 // write writes the two commits, or returns none if what has been picked can't be put back. It may then pick more.
+// Work that is turned down gets only the first.
 func (b *backlog) write(ctx context.Context) (first, second *history.Commit, err error) {
-	if first, second, err = b.writeAsEdits(ctx); second != nil || err != nil {
+	if first, second, err = b.writeAsEdits(ctx); first != nil || err != nil {
 		return first, second, err
 	}
-	d, err := b.putBack(ctx)
+	d, err := b.soundDraft(ctx)
 	if d == nil {
-		return nil, nil, err
-	}
-	if sound, err := b.standsAlone(ctx, d); !sound {
 		return nil, nil, err
 	}
 	drafts, err := b.drafts(ctx, d)
@@ -41,8 +40,8 @@ func (b *backlog) write(ctx context.Context) (first, second *history.Commit, err
 		drafts[0].Parents = append(drafts[0].Parents, b.input.Bases[0])
 		drafts[0].AgainstSecond = true
 	}
-	if first, err = b.graph.Write(ctx, drafts[0]); err != nil {
-		return nil, nil, err
+	if first, err = b.graph.Write(ctx, drafts[0]); err != nil || b.turnsDown {
+		return first, nil, err
 	}
 	drafts[1].Parents = []*history.Commit{first}
 	if bulk {
@@ -56,7 +55,7 @@ func (b *backlog) write(ctx context.Context) (first, second *history.Commit, err
 // holdsTableInBulk reports whether a table waits that the backlog dropped, or that one of its commits has whole.
 func (b *backlog) holdsTableInBulk() (bool, error) {
 	for _, p := range b.held.parts {
-		if p.whole == "" || len(b.input.Bases) == 0 {
+		if p.whole == "" && p.existing == "" || len(b.input.Bases) == 0 {
 			continue
 		}
 		if p.To == nil {
@@ -78,7 +77,7 @@ func (b *backlog) holdsTableInBulk() (bool, error) {
 // writeAsEdits writes the commits without building any table, if the backlog only edits rows of a real base and few
 // of those wait. Its cost then follows the backlog, however long ago that began.
 func (b *backlog) writeAsEdits(ctx context.Context) (first, second *history.Commit, err error) {
-	if !b.onlyEditsRows() || slices.ContainsFunc(b.held.parts, func(p *part) bool { return len(p.unknown) > 0 }) {
+	if !b.onlyEditsRows() {
 		return nil, nil, nil
 	}
 	none := b.graph.Env.Empty()
@@ -86,26 +85,29 @@ func (b *backlog) writeAsEdits(ctx context.Context) (first, second *history.Comm
 	back := make([]tree.Changes, len(b.change.To.Tables))
 	again := slices.Clone(back)
 	for _, p := range b.held.parts {
-		changes, err := p.heldChanges(history.Bulk)
-		if len(changes) > history.Bulk || err != nil {
+		held, err := table.CountChanges(ctx, p.heldChanges())
+		if held.Total() > history.Bulk || err != nil {
 			return nil, nil, err
 		}
-		d.rows += len(changes)
+		d.rows += int(held.Total())
 		at := b.change.To.Position(p.To.Name)
-		again[at] = rowops.ListChanges(changes...)
-		back[at] = rowops.ListChanges(inverses(changes)...)
+		again[at] = p.heldChanges()
+		back[at] = inverses(again[at])
 	}
 	drafts, err := b.drafts(ctx, d)
 	if err != nil {
 		return nil, nil, err
 	}
 	drafts[0].Parents = []*history.Commit{b.tip()}
-	if first, err = b.graph.WriteEdits(ctx, drafts[0], back, chunk.Hash{}); first == nil {
-		return nil, nil, err
+	if first, err = b.graph.WriteEdits(ctx, drafts[0], back, chunk.Hash{}); first == nil || b.turnsDown {
+		return first, nil, err
 	}
 	drafts[1].Parents = []*history.Commit{first}
 	second, err = b.graph.WriteEdits(ctx, drafts[1], again, b.tip().Snapshot)
-	return first, second, err
+	if second == nil {
+		return nil, nil, err
+	}
+	return first, second, nil
 }
 
 // onlyEditsRows reports whether the backlog changes no definition, and has a base that somebody made.
@@ -113,28 +115,28 @@ func (b *backlog) onlyEditsRows() bool {
 	return b.change.From.Hash() == b.change.To.Hash() && b.input.Base.Data == nil
 }
 
-// heldChanges returns copies of the changes that wait. It stops once they are more than most.
-func (p *part) heldChanges(most int) (changes []tree.Change, err error) {
-	if p.whole == "" && len(p.rows) == 0 {
-		return nil, nil
-	}
-	for c, err := range p.Rows {
-		if err != nil || len(changes) > most {
-			return changes, err
+// heldChanges yields the changes that wait.
+func (p *part) heldChanges() tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		if !p.holdsAny() {
+			return
 		}
-		if p.holds(c.Key) {
-			changes = append(changes, tree.Change{Key: slices.Clone(c.Key), Old: slices.Clone(c.Old), New: slices.Clone(c.New)})
+		for c, err := range p.Rows {
+			if (err != nil || p.holdsChange(c)) && !yield(c, err) {
+				return
+			}
 		}
 	}
-	return changes, nil
 }
 
-func inverses(changes []tree.Change) []tree.Change {
-	inverted := make([]tree.Change, len(changes))
-	for i, c := range changes {
-		inverted[i] = tree.Change{Key: c.Key, Old: c.New, New: c.Old}
+func inverses(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for c, err := range changes {
+			if !yield(tree.Change{Key: c.Key, Old: c.New, New: c.Old}, err) {
+				return
+			}
+		}
 	}
-	return inverted
 }
 
 // drafts returns the two commits, but for their parents.
@@ -158,6 +160,10 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	second := first
 	first.Message = "Hold back " + what + " for review"
 	first.Fields = history.Fields{holding.Field()}
+	if b.turnsDown {
+		first.Message = "Take out " + what + " that a curator turned down"
+		first.Fields = first.Fields.With(history.Field{Tag: history.TagTurnsDown})
+	}
 	if first.Data, err = b.withLandingMoves(ctx, d.data); err != nil {
 		return drafts, err
 	}
@@ -179,15 +185,13 @@ func (b *backlog) holding(ctx context.Context, d *draft) (h history.Holding, err
 	for _, c := range b.input.Bases {
 		h.Bases = append(h.Bases, c.Hash)
 	}
-	if h.Unknown, err = bases.SaveUnknownCells(ctx, b.graph.Env, d.unknown); err != nil {
-		return h, err
-	}
 	reasons, err := b.held.saveReasons(ctx, b.graph.Env)
 	h.Reasons = reasons.Root()
 	return h, err
 }
 
-// saveReasons returns a tree of why each thing waits, by record.RowPlace. A table that waits whole has no key.
+// saveReasons returns a tree of why each thing waits, by record.RowPlace. A table that waits whole has no key, and
+// neither has one of which a rule holds all the rows that existed.
 func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree, error) {
 	all := map[string]string{}
 	for name, reason := range s.views {
@@ -198,8 +202,8 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 			all[string(record.RowPlace(p.Layout().Name, []byte(key)))] = reason
 		}
 		for _, l := range [...]*table.Layout{p.From, p.To} {
-			if l != nil && p.whole != "" {
-				all[string(record.RowPlace(l.Name, nil))] = p.whole
+			if reason := cmp.Or(strings.Join(p.breached, "; "), p.whole); l != nil && reason != "" {
+				all[string(record.RowPlace(l.Name, nil))] = reason
 			}
 		}
 	}

@@ -84,7 +84,7 @@ func (r *Row) Reset(key, cells []byte) error {
 		at += size
 		r.ends = append(r.ends, int32(at))
 	}
-	if len(r.ends) > len(r.layout.keyClasses)+len(r.layout.cells) {
+	if len(r.ends) > len(r.layout.keyClasses)+max(len(r.layout.cells), 1) { // in a merge's base, a row that is all key may have a mark
 		return r.malformed()
 	}
 	return nil

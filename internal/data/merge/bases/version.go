@@ -2,6 +2,8 @@ package bases
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -22,6 +24,20 @@ type Version struct {
 	HasUnknownCells bool
 	// Unknown holds the tables, columns and views of a virtual base on whose definition the real bases disagree.
 	Unknown map[table.ID]record.Aspect
+}
+
+// IsPartlyUnknown reports whether the definition of a table, or of any of its columns, is unknown.
+func (v Version) IsPartlyUnknown(l *table.Layout) bool {
+	return v.Unknown[l.ID] != 0 || slices.ContainsFunc(l.Columns, func(c table.Column) bool { return v.Unknown[c.ID] != 0 })
+}
+
+// WithUnknown returns the version with one more definition that equals nothing.
+func (v Version) WithUnknown(id table.ID, aspects record.Aspect) Version {
+	all := map[table.ID]record.Aspect{}
+	maps.Copy(all, v.Unknown)
+	all[id] |= aspects
+	v.Unknown = all
+	return v
 }
 
 // Catalog returns the version's definitions, without building any table.

@@ -47,7 +47,7 @@ func AppendChoice(choices []Choice, r record.Resolution) []Choice {
 
 // decides reports whether a commit is a merge in which somebody settled a clash or turned work down.
 func decides(c *history.Commit) bool {
-	return len(c.Parents) > 1 && (!c.Resolutions.IsZero() || len(c.Fields.Tagged(history.TagVerdict)) > 0)
+	return len(c.Parents) > 1 && (!c.Resolutions.IsZero() || c.TurnsDown())
 }
 
 func mayOmit(c *history.Commit) bool {

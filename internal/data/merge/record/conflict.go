@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -20,11 +21,12 @@ const (
 	Unique
 	ForeignKey
 	Size
+	Rule
 	KindCount // the number of kinds
 )
 
 func (k Kind) String() string {
-	return [...]string{"cell", "delete", "schema", "not_null", "check", "unique", "foreign_key", "size"}[k]
+	return [...]string{"cell", "delete", "schema", "not_null", "check", "unique", "foreign_key", "size", "rule"}[k]
 }
 
 // IsConstraint reports whether the clash is a broken constraint.
@@ -57,7 +59,7 @@ type Conflict struct {
 	Key    []byte
 	Column int
 	// Sides are what each Side has: a cell in Data; a row with its key; or a definition, as JSON in Key and as SQL in
-	// Data. Nil Data means that the side has nothing there.
+	// Data. Nil Data means that the side has nothing there. For a rule, Data is a sentence, and their Key is the rule's name.
 	Sides [3]rowops.Row
 	// Subject tells apart the conflicts in one place. It names a view or an index, a constraint (constraints.go), or
 	// the keys that a moved row had (moves.go).
@@ -128,6 +130,19 @@ func (c *Conflict) Columns() []int {
 		}
 	}
 	return columns
+}
+
+// Keys returns each key of its table that the conflict is about, on any side.
+func (c *Conflict) Keys() (keys [][]byte) {
+	if c.Key == nil {
+		return nil
+	}
+	for _, key := range [...][]byte{c.Key, c.Sides[Base].Key, c.Sides[Ours].Key, c.Sides[Theirs].Key} {
+		if key != nil && !slices.ContainsFunc(keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // String names a conflict in an error.

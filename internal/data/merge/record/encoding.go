@@ -64,7 +64,7 @@ func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 	if r.More() {
 		c.Stamp = ReadStamp(r)
 	}
-	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema) && (!c.InCell() || c.Column >= 0))
+	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema || c.Kind == Rule) && (!c.InCell() || c.Column >= 0))
 	return c, r.End("a conflict row")
 }
 

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
+	"tabletrail/internal/storage/wire"
 )
 
 // Columns names the Values of a Row.
@@ -38,6 +40,9 @@ const (
 	ByEdit  = "edit" // the tables were changed so that the conflict went
 )
 
+// AuthorSeparator stands between their authors in a conflict of kind Rule, which may have several.
+const AuthorSeparator = "; "
+
 // A Resolution is a settled conflict row, which the commit that ended the merge keeps. Its author decided.
 type Resolution struct {
 	// Values has an entry for each of ResolutionColumns.
@@ -51,7 +56,12 @@ type Resolution struct {
 	Absent [3]bool
 	// Amended says that the cell was changed again between the decision and the commit.
 	Amended bool
+	// Keys are those that the conflict's row had on any side. Before format 3, only the one in Place is known.
+	Keys [][]byte
 }
+
+// IsOverRule reports whether the resolution accepts or turns down work that waited, and settles no clash.
+func (r Resolution) IsOverRule() bool { return rowops.TextOf(r.Values[KindColumn]) == Rule.String() }
 
 // flags returns the facts that are stored as bits, lowest first.
 func (r *Resolution) flags() [4]*bool {
@@ -79,6 +89,9 @@ func (r Resolution) Encode() []byte {
 		}
 	}
 	entry = append(entry, bits)
+	for _, key := range r.Keys {
+		(*wire.Writer)(&entry).Text(string(key))
+	}
 	if len(entry) > tree.MaxValueSize {
 		return r.Brief().Encode()
 	}
@@ -97,6 +110,9 @@ func (r Resolution) RowPlace() []byte {
 // Resolutions yields the clashes that a commit settled, in order of table and key. Where several were about one
 // place, each has the result that stood in the end.
 func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
+	if rejected := c.RejectedInFormat2(); rejected != nil {
+		return rejectionsOfFormat2(g, c, rejected)
+	}
 	return func(yield func(Resolution, error) bool) {
 		var group []Resolution
 		flush := func() bool {
@@ -121,6 +137,32 @@ func Resolutions(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, erro
 		}
 		flush()
 	}
+}
+
+// rejectionsOfFormat2 yields a resolution for each branch that a commit of format 2 rejected, which stored none.
+func rejectionsOfFormat2(g *history.Graph, c *history.Commit, names map[chunk.Hash]string) iter.Seq2[Resolution, error] {
+	return func(yield func(Resolution, error) bool) {
+		for _, h := range c.RejectedHeads() {
+			authors, err := authorsBehind(g, c, h)
+			r := Resolution{Values: make([]value.Value, ResultColumn+1), TheirCommit: h}
+			r.Values[SourceColumn] = value.Text(names[h])
+			r.Values[KindColumn] = value.Text(Rule.String())
+			r.Values[TheirAuthorColumn] = value.Text(strings.Join(authors, AuthorSeparator))
+			r.Values[TakeColumn] = value.Text(Ours.String())
+			if !yield(r, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// authorsBehind returns who made the work that one parent of a merge has, and the first lacks.
+func authorsBehind(g *history.Graph, merge *history.Commit, parent chunk.Hash) ([]string, error) {
+	brought, err := g.BroughtBy(&history.Commit{Parents: []chunk.Hash{merge.Parents[0], parent}})
+	if err != nil {
+		return nil, err
+	}
+	return g.AuthorsIn(brought)
 }
 
 // Consequences yields what a commit noted about rows that people had written.
@@ -165,9 +207,17 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 		entry = entry[size:]
 	}
 	for i, flag := range r.flags() {
-		*flag = len(entry) == 1 && entry[0]&(1<<i) != 0
+		*flag = len(entry) > 0 && entry[0]&(1<<i) != 0
 	}
-	return r, len(entry) <= 1
+	keys := wire.NewReader(entry[min(1, len(entry)):])
+	for keys.More() {
+		r.Keys = append(r.Keys, []byte(keys.Text()))
+	}
+	if r.Keys == nil && !r.Get("row_key").IsNull() {
+		_, key, _ := bytes.Cut(r.RowPlace(), []byte{0, 1})
+		r.Keys = [][]byte{key}
+	}
+	return r, keys.End("a resolution") == nil
 }
 
 // ConsequenceMark starts the key of a consequence among a commit's notes. No table's name does. A consequence has the

@@ -31,8 +31,12 @@ func NullIfUnknown(v value.Value) value.Value {
 	return v
 }
 
-// UnknownRow returns the cells of a row in which all are unknown.
+// UnknownRow returns the cells of a row in which all are unknown. A row that is all key gets one all the same, so
+// that it equals neither side's.
 func UnknownRow(l *table.Layout) []byte {
+	if len(CellColumns(l)) == 0 {
+		return EncodeCell(Unknown())
+	}
 	return l.AppendCells(nil, slices.Repeat([]value.Value{Unknown()}, len(l.Columns)))
 }
 
@@ -41,6 +45,9 @@ func MarkUnknown(rows *table.Rows, key []byte, columns []int) error {
 	row, err := Read(rows, key)
 	if row == nil {
 		return err
+	}
+	if len(CellColumns(rows.Layout)) == 0 {
+		return rows.Set(key, UnknownRow(rows.Layout))
 	}
 	for _, i := range columns {
 		row[i] = Unknown()

@@ -91,7 +91,7 @@ theirs: UPDATE t SET m = m + 1
 conflicts:
 want: SELECT m FROM t => 5
 
-== a counter that two people settled alike clashes once either goes on counting
+== a counter that two people settled alike counts on from there
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
 ours: INSERT INTO t VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1)
 theirs: INSERT INTO t VALUES (1, 2), (2, 2), (3, 2), (4, 2), (5, 2)
@@ -101,8 +101,8 @@ theirs merges first: UPDATE trail_conflicts_t SET value = iif(id = 4, 2, 3)
 ours: UPDATE t SET n = n + 1 WHERE id IN (2, 3); ALTER TABLE t RENAME n TO m; DELETE FROM t WHERE id = 5
 ours: UPDATE t SET m = m + 10 WHERE id = 3; INSERT INTO t VALUES (5, 3)
 theirs: UPDATE t SET n = n + 1 WHERE id IN (2, 4)
-conflicts: cell,t,[2],m / cell,t,[3],m / cell,t,[4],m / cell,t,[5],m
-want: SELECT m FROM t WHERE id = 1 => 3
+conflicts: cell,t,[4],m
+want: SELECT m FROM t WHERE id <> 4 => 3 / 5 / 14 / 3
 
 == two bases add one row, and a third removes the first one's
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); CREATE TABLE u (id INTEGER PRIMARY KEY)

@@ -142,7 +142,7 @@ work: UPDATE t SET n = n + 5
 theirs marks ours:
 ours merges work: UPDATE trail_conflicts SET take = 'base'; UPDATE t SET n = n + 1 WHERE id = 2
 theirs merges work: UPDATE trail_conflicts SET take = 'base'; UPDATE t SET n = n + 1 WHERE id = 2
-conflicts: cell,t,[1],n
+conflicts:
 want: SELECT n FROM t => 10 / 27
 
 == two curators keep a deleted row, one of them after more work had landed
@@ -166,8 +166,8 @@ ours merges work: UPDATE trail_conflicts SET take = 'theirs'
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'
 ours: UPDATE t SET n = n + 100
 theirs: UPDATE t SET n = n + 1000
-conflicts: cell,t,["c"],n
-want: SELECT * FROM t => c,{115|1015}
+conflicts:
+want: SELECT * FROM t => c,1115
 
 == a counter that was settled alike, in a table that is then rebuilt
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
@@ -327,7 +327,7 @@ work: UPDATE t SET n = n + 5
 theirs marks ours:
 ours merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
-conflicts: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n
+conflicts: cell,t,[1],n / cell,t,[2],n
 want: SELECT n FROM t => 16 / 26 / 35
 
 == both fill a counter, and then move its row alike

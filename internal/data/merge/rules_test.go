@@ -8,7 +8,7 @@ import (
 	"tabletrail"
 )
 
-const heldEdit = "UPDATE t SET n = n + 5 WHERE id < 3; DELETE FROM t WHERE id = 3; INSERT INTO t VALUES (4, 1)"
+const heldEdit = "UPDATE t SET n = n + 5 WHERE id < 3; DELETE FROM t WHERE id = 3"
 
 // eachHold plays a story under both settings of hold. Ana's heldEdit waits on the branch, and there are two curators.
 func eachHold(t *testing.T, play func(fleet map[string]laptop, branch tabletrail.ReviewOptions)) {
@@ -54,7 +54,7 @@ func TestWorkThatTwoCuratorsAcceptCountsOnce(t *testing.T) {
 		fleet["deputy"].accept(branch)
 		fleet["curator"].accept(branch).sync("", "landed")
 		fleet["deputy"].sync("", "landed")
-		wantEverywhere(fleet, "1,5 / 2,5 / 4,1")
+		wantEverywhere(fleet, "1,5 / 2,5")
 	})
 }
 
@@ -77,12 +77,12 @@ func TestRejectedWorkIsTakenBackAndLaterWorkStands(t *testing.T) {
 }
 
 func TestAnAcceptanceThatMeetsARejectionClashes(t *testing.T) {
-	for take, want := range map[string]string{"ours": "1,0 / 2,0 / 3,0", "theirs": "1,5 / 2,5 / 4,1"} {
+	for take, want := range map[string]string{"ours": "1,0 / 2,0 / 3,0", "theirs": "1,5 / 2,5"} {
 		eachHold(t, func(fleet map[string]laptop, branch tabletrail.ReviewOptions) {
 			fleet["deputy"].accept(branch)
 			fleet["curator"].reject(branch)
 			fleet["deputy"].sync("", "in-review")
-			curator := fleet["curator"].review(4)
+			curator := fleet["curator"].review(3)
 			_, err := curator.db.Resolve(t.Context(), tabletrail.ResolveOptions{Take: take})
 			curator.ok(err)
 			curator.finish()

@@ -1,0 +1,212 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
+	"tabletrail/internal/data/table"
+)
+
+// In a review, each hold that a rule has on a branch is a conflict row. Until that is answered with theirs, the branch's
+// turn merges a commit that takes the held rows out, in place of the branch itself. So the answer itself changes no
+// table, and rows that are taken go through the merge like any others.
+
+// ruleConflict returns the conflict for one hold on a source.
+func ruleConflict(h split.Hold, source int) *record.Conflict {
+	c := &record.Conflict{Kind: record.Rule, Table: cmp.Or(h.To, h.From), Column: -1, Subject: h.Rule, Source: source}
+	if c.Table == nil {
+		c.Aspects = record.OfView
+		c.Subject = h.Name
+	}
+	what := h.Reason
+	if h.Inseparable {
+		what += ", and all else on the branch goes with that"
+	} else if len(h.Along) > 0 {
+		what += ", and changes to " + strings.Join(h.Along, ", ") + " go with that"
+	}
+	c.Sides[Ours].Data = []byte("does without that")
+	c.Sides[Theirs] = rowops.Row{Key: []byte(h.Rule), Data: []byte(what)}
+	c.Authors[Theirs] = strings.Join(h.Authors, record.AuthorSeparator)
+	return c
+}
+
+// applyRules returns the commit to merge for a branch under review, given the answers so far, and the branch's
+// conflicts of kind rule.
+func (s *series) applyRules(ctx context.Context, head *history.Commit, answers []storedAnswer) (*history.Commit, []*record.Conflict, error) {
+	branch, holds, err := s.holdsOn(ctx, head)
+	if len(holds) == 0 || err != nil {
+		return head, nil, err
+	}
+	var conflicts []*record.Conflict
+	var out []split.Hold
+	answered := 0
+	for _, h := range holds {
+		c := ruleConflict(h, len(s.heads))
+		conflicts = append(conflicts, c)
+		identity := stampOf(c, nil).Identity
+		at := slices.IndexFunc(answers, func(a storedAnswer) bool { return a.stamp.Identity == identity })
+		if at >= 0 {
+			answered++
+		}
+		if at < 0 || !answers[at].takes(Theirs) {
+			out = append(out, h)
+		}
+	}
+	if len(out) == 0 {
+		return head, conflicts, nil
+	}
+	rest, whole, err := branch.Without(ctx, s.ours, out)
+	if err == nil && whole && answered == len(holds) && len(out) < len(holds) {
+		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
+	}
+	return rest, conflicts, err
+}
+
+// holdsOn returns what the rules, as the earlier turns have left them, hold of a branch.
+func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch split.Branch, holds []split.Hold, err error) {
+	if s.mode != Review {
+		return branch, nil, nil
+	}
+	tables, _ := s.merger.State()
+	inForce, err := rules.In(ctx, tables)
+	if err != nil || !split.MayHaveHolds(inForce, head) {
+		return branch, nil, err
+	}
+	input, err := s.merger.InputFor(ctx, head)
+	if err != nil {
+		return branch, nil, err
+	}
+	if branch, err = split.OpenBranch(ctx, s.graph, input); err != nil {
+		return branch, nil, err
+	}
+	holds, err = branch.Holds(ctx, inForce)
+	return branch, holds, err
+}
+
+// answerRule settles a conflict of kind rule, whose turn has taken its rows in or left them out already.
+func (o *Open) answerRule(c *record.Conflict, side Side) error {
+	if side == Base {
+		side = Ours
+	}
+	return cmp.Or(o.logResolution(c, side.String(), c.Sides[side]), o.conflicts.Remove(c))
+}
+
+// AcceptRules answers every conflict row of kind rule with theirs, and returns the tables.
+func (o *Open) AcceptRules(ctx context.Context) (data table.Snapshot, err error) {
+	for data = o.checked; ; { // a change of the rules that is accepted may hold more of a later branch
+		o.use(data.Edit())
+		for c, err := range o.conflicts.All(nil) {
+			if err == nil && c.Kind == record.Rule {
+				_, err = o.Settle(ctx, o.editor, publicID(c), Answer{Take: Theirs.String()})
+			}
+			if err != nil {
+				return data, err
+			}
+		}
+		if len(o.waiting) == 0 {
+			return data, nil
+		}
+		editor, err := o.Finish(ctx, o.editor)
+		if err != nil {
+			return data, err
+		}
+		if data, err = editor.Snapshot(ctx); err != nil {
+			return data, err
+		}
+	}
+}
+
+// Reject returns the draft of a commit that turns some branches down whole. It answers with ours a conflict row of kind
+// rule for each table and view that they change, and so it has shared's tables.
+func Reject(ctx context.Context, g *history.Graph, shared *history.Commit, sources []Source) (d history.Draft, err error) {
+	d = history.Draft{Parents: []*history.Commit{shared}, Fields: history.Fields{{Tag: history.TagTurnsDown}}}
+	if d.Data, err = g.Snapshot(ctx, shared); err != nil {
+		return d, err
+	}
+	inForce, err := rules.Of(d.Data)
+	if err != nil {
+		return d, err
+	}
+	o := &Open{graph: g, log: rowops.EmptyTree(g.Env).Edit()}
+	for i, src := range sources {
+		if !slices.Contains(d.Parents, src.Commit) {
+			d.Parents = append(d.Parents, src.Commit)
+		}
+		o.Sources = append(o.Sources, storedSource{Name: src.Name, Head: src.Commit.Hash})
+		branch, err := split.BranchOf(ctx, g, shared, src.Commit)
+		if err != nil {
+			return d, err
+		}
+		holds, err := branch.Everything(ctx, inForce)
+		for j := 0; j < len(holds) && err == nil; j++ {
+			c := ruleConflict(holds[j], i)
+			err = o.logResolution(c, Ours.String(), c.Sides[Ours])
+		}
+		if err != nil {
+			return d, err
+		}
+	}
+	notes, err := o.log.Flush(ctx)
+	d.Resolutions = notes.Root()
+	return d, err
+}
+
+// A Rejection is a review branch of which a commit turned down some or all. The commit's message says why.
+type Rejection struct {
+	Branch string
+	Head   *history.Commit
+	// Tables names the tables and views in which work was turned down, and What says what that did. Both are empty if
+	// all of the branch was.
+	Tables, What []string
+	// Authors made that work.
+	Authors []string
+}
+
+// Rejections returns what a commit turned down, in order of branch.
+func Rejections(g *history.Graph, c *history.Commit) (all []Rejection, err error) {
+	if len(c.Parents) < 2 {
+		return nil, nil
+	}
+	for r, err := range record.Resolutions(g, c) {
+		if err != nil {
+			return nil, err
+		}
+		text := func(column string) string { return rowops.TextOf(r.Get(column)) }
+		if !r.IsOverRule() || text("take") == Theirs.String() {
+			continue
+		}
+		at := slices.IndexFunc(all, func(known Rejection) bool { return known.Branch == text("source") })
+		if at < 0 {
+			at = len(all)
+			all = append(all, Rejection{Branch: text("source")})
+			if all[at].Head, err = g.Load(r.TheirCommit); err != nil {
+				return nil, err
+			}
+		}
+		all[at].Authors = withNew(all[at].Authors, strings.Split(text("their_author"), record.AuthorSeparator)...)
+		if !c.TurnsDown() {
+			all[at].Tables = withNew(all[at].Tables, text("table_name"))
+			all[at].What = append(all[at].What, text("theirs"))
+		}
+	}
+	slices.SortFunc(all, func(a, b Rejection) int { return strings.Compare(a.Branch, b.Branch) })
+	return all, nil
+}
+
+// withNew appends those of some names that a list lacks.
+func withNew(list []string, names ...string) []string {
+	for _, name := range names {
+		if name != "" && !slices.Contains(list, name) {
+			list = append(list, name)
+		}
+	}
+	return list
+}

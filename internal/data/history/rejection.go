@@ -1,0 +1,94 @@
+package history
+
+import (
+	"slices"
+
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/wire"
+)
+
+// Work is turned down by a commit that follows it and takes it out, so that whoever has the work loses it in an
+// ordinary merge. For part of a branch that is the first commit of a split, whose second is never written. For all of
+// it, it is a merge that has its first parent's tables.
+
+// TurnsDown reports whether a commit is of either kind.
+func (c *Commit) TurnsDown() bool { return c.has(TagTurnsDown) || len(c.RejectedInFormat2()) > 0 }
+
+// IsGuarded reports whether a commit ends a merge that asked before any work of its first parent was taken back.
+func (c *Commit) IsGuarded() bool { return c.has(TagGuarded) }
+
+func (c *Commit) has(tag Tag) bool {
+	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == tag })
+}
+
+// RejectedHeads returns the parents that a merge turns down whole.
+func (c *Commit) RejectedHeads() []chunk.Hash {
+	if len(c.Parents) < 2 || c.Holding() != nil || !c.TurnsDown() {
+		return nil
+	}
+	return c.Parents[1:]
+}
+
+// RejectedInFormat2 returns, by their heads, the names of the branches that a commit of format 2 rejected.
+func (c *Commit) RejectedInFormat2() (names map[chunk.Hash]string) {
+	for _, f := range c.Fields.Tagged(TagVerdict) {
+		r := wire.NewReader(f.Bytes)
+		head := r.Hash()
+		name := r.Text()
+		if !r.Bool() || r.End("a verdict") != nil {
+			continue
+		}
+		if names == nil {
+			names = map[chunk.Hash]string{}
+		}
+		names[head] = name
+	}
+	return names
+}
+
+// Rejected returns the commits that a merge has only because it turns them down whole, each after its parents.
+func (g *Graph) Rejected(c *Commit) ([]*Commit, error) {
+	if len(c.RejectedHeads()) == 0 {
+		return nil, nil
+	}
+	return g.BroughtBy(c)
+}
+
+// BroughtBy returns the commits that a merge has and its first parent lacks, without the merge itself.
+func (g *Graph) BroughtBy(merge *Commit) ([]*Commit, error) {
+	parents := make([]*Commit, len(merge.Parents))
+	for i, h := range merge.Parents {
+		var err error
+		if parents[i], err = g.Load(h); err != nil {
+			return nil, err
+		}
+	}
+	return g.Ancestry(parents[0]).Missing(parents[1:]...)
+}
+
+// AuthorsIn returns who made the work in some commits, and behind those that wait for review, each once.
+func (g *Graph) AuthorsIn(commits []*Commit) (authors []string, err error) {
+	work, err := g.WorkIn(commits)
+	for i := 0; i < len(work) && err == nil; i++ {
+		var bySync bool
+		if bySync, err = g.MadeBySync(work[i]); !bySync && !slices.Contains(authors, work[i].Author) {
+			authors = append(authors, work[i].Author)
+		}
+	}
+	return authors, err
+}
+
+// Standing returns some commits without those that another of them has turned down whole.
+func (g *Graph) Standing(commits []*Commit) ([]*Commit, error) {
+	rejected := map[chunk.Hash]bool{}
+	for _, c := range slices.Backward(commits) {
+		work, err := g.Rejected(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, w := range work {
+			rejected[w.Hash] = rejected[w.Hash] || !rejected[c.Hash]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(commits), func(c *Commit) bool { return rejected[c.Hash] }), nil
+}

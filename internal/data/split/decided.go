@@ -1,0 +1,73 @@
+package split
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+)
+
+// A decision is a write, though it may change no value. Putting its row back would land the decision without what it
+// decided, and a later one that differs would find nothing to clash with. So a decided row is never put back.
+
+// holdsDecidedRow reports whether anything has been picked that a decision in the backlog touched.
+func (b *backlog) holdsDecidedRow(ctx context.Context) (bool, error) {
+	for _, c := range b.input.Brought {
+		if c.Resolutions.IsZero() {
+			continue
+		}
+		for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(b.graph, c), record.Consequences(b.graph, c)} {
+			for place, err := range dispute.Places(b.graph, c, notes) {
+				held := false
+				if err == nil {
+					held, err = b.holdsPlace(ctx, place)
+				}
+				if held || err != nil {
+					return held, err
+				}
+			}
+		}
+	}
+	return false, nil
+}
+
+func (b *backlog) holdsPlace(ctx context.Context, place dispute.Place) (bool, error) {
+	if place.Table == nil {
+		return b.held.views[table.Fold(place.Name)] != "", nil
+	}
+	for _, p := range b.held.partsOf(place.Table) {
+		switch {
+		case !p.holdsAny():
+		case place.IsOverRule():
+			if held, err := b.holdsReviewedRow(ctx, p, place); held || err != nil {
+				return held, err
+			}
+		case len(place.Keys) == 0 || p.existing != "" || slices.ContainsFunc(place.Keys, p.holds):
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// holdsReviewedRow reports whether a part holds any row of the branch that a rule's conflict row was about.
+func (b *backlog) holdsReviewedRow(ctx context.Context, p *part, place dispute.Place) (bool, error) {
+	var shared, head *history.Commit
+	shared, err := b.graph.Load(place.Commit.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	if head, err = b.graph.Load(place.TheirCommit); err != nil {
+		return false, err
+	}
+	reviewed, err := b.graph.DeltaSince(ctx, shared, head)
+	for _, t := range reviewed.Tables {
+		if slices.Contains(b.held.partsOf(t.Layout()), p) {
+			return p.holdsAnyOf(t.Rows)
+		}
+	}
+	return false, err
+}

@@ -1,0 +1,266 @@
+package split
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+)
+
+// A curator answers each of the rules' holds on a review branch by itself. Those that are not accepted are taken out
+// as they were held: by the first commit of a split, which no second follows.
+
+// A Hold is what one rule holds of a review branch, in one table or view.
+type Hold struct {
+	rules.Breach
+	// Rows counts the rows of that table which it holds.
+	Rows table.Counts
+	// Along names the other tables that have changes which can't stand without these. Inseparable says that nothing
+	// on the branch can.
+	Along       []string
+	Inseparable bool
+	// Authors made any of that.
+	Authors []string
+}
+
+// A Branch is work under review.
+type Branch struct{ backlog *backlog }
+
+// OpenBranch reads a review branch, given as what a merge of it takes in.
+func OpenBranch(ctx context.Context, g *history.Graph, input merge.Input) (Branch, error) {
+	b, err := newBacklog(ctx, g, input)
+	return Branch{b}, err
+}
+
+// BranchOf is OpenBranch for a merge into a shared head.
+func BranchOf(ctx context.Context, g *history.Graph, shared, head *history.Commit) (Branch, error) {
+	input, err := inputFor(ctx, g, shared, head)
+	if err != nil {
+		return Branch{}, err
+	}
+	return OpenBranch(ctx, g, input)
+}
+
+// HoldsOn returns the Holds of a branch that waits for a shared head.
+func HoldsOn(ctx context.Context, g *history.Graph, shared, head *history.Commit, inForce rules.Rules) ([]Hold, error) {
+	if !MayHaveHolds(inForce, head) {
+		return nil, nil
+	}
+	branch, err := BranchOf(ctx, g, shared, head)
+	if err != nil {
+		return nil, err
+	}
+	return branch.Holds(ctx, inForce)
+}
+
+// MayHaveHolds reports whether it is worth asking for the Holds of a branch.
+func MayHaveHolds(inForce rules.Rules, head *history.Commit) bool {
+	return inForce.Guarded() || head.WaitsForReview() && len(head.Holding().Rules) > 0
+}
+
+// Holds returns what the rules hold of the branch, and what they held when it was saved.
+func (r Branch) Holds(ctx context.Context, inForce rules.Rules) ([]Hold, error) {
+	breaches, err := r.breaches(ctx, inForce)
+	if err != nil {
+		return nil, err
+	}
+	return r.describe(ctx, breaches)
+}
+
+// Everything returns a Hold of all the changes to each table and view, whatever the rules are. There is at least one.
+func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, error) {
+	breaches, err := r.breaches(ctx, inForce)
+	if err != nil {
+		return nil, err
+	}
+	for _, other := range rules.Changes(r.backlog.change) {
+		if !slices.ContainsFunc(breaches, func(b rules.Breach) bool { return b.Name == other.Name }) {
+			breaches = append(breaches, other)
+		}
+	}
+	if len(breaches) == 0 {
+		breaches = append(breaches, rules.Breach{Reason: "changes nothing"})
+	}
+	holds := make([]Hold, len(breaches))
+	for i, breach := range breaches {
+		holds[i].Breach = breach
+		breach.Rule = rules.Curators
+		if err := r.holding(breach).findAuthors(ctx, &holds[i]); err != nil {
+			return nil, err
+		}
+	}
+	return holds, nil
+}
+
+// ruleReason is why a table waits for a rule, and reasonPattern reads that back.
+func ruleReason(b rules.Breach) string { return fmt.Sprintf("rule %s: the sync %s", b.Rule, b.Reason) }
+
+var reasonPattern = regexp.MustCompile(`(?s)rule (\S+): the sync (.*?)(?:; |$)`)
+
+// breaches returns those of today's rules, and those that the branch's splits record. So a rule that is relaxed lets
+// nothing through that it has held.
+func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Breach, error) {
+	b := r.backlog
+	breaches, err := inForce.Judge(ctx, b.graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range b.input.Brought {
+		if !c.WaitsForReview() || len(c.Holding().Rules) == 0 || r.isSettled(c) {
+			continue
+		}
+		for _, held := range rules.Changes(b.change) {
+			reason, _, err := b.graph.Env.Trees.Open(c.Holding().Reasons).Get(record.RowPlace(held.Name, nil))
+			if err != nil {
+				return nil, err
+			}
+			for _, match := range reasonPattern.FindAllStringSubmatch(string(reason), -1) {
+				held.Rule = match[1]
+				held.Reason = match[2]
+				if !slices.ContainsFunc(breaches, held.Is) {
+					breaches = append(breaches, held)
+				}
+			}
+		}
+	}
+	return breaches, nil
+}
+
+// isSettled reports whether a review among the branch's own commits has taken in the rows that a split held.
+func (r Branch) isSettled(held *history.Commit) bool {
+	return slices.ContainsFunc(r.backlog.input.Brought, func(c *history.Commit) bool {
+		return (c.IsGuarded() || c.TurnsDown()) && slices.Contains(c.Parents, held.Hash)
+	})
+}
+
+func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []Hold, err error) {
+	for _, breach := range breaches {
+		h := Hold{Breach: breach}
+		b := r.holding(breach)
+		err := b.pickUntil(ctx, b.canPutBack)
+		h.Inseparable = errors.Is(err, errInseparable)
+		if err != nil && !h.Inseparable {
+			return nil, err
+		}
+		if err := cmp.Or(b.count(ctx, &h), b.findAuthors(ctx, &h)); err != nil {
+			return nil, err
+		}
+		holds = append(holds, h)
+	}
+	return holds, nil
+}
+
+// holding returns the branch as a backlog of which just these breaches are picked.
+func (r Branch) holding(breaches ...rules.Breach) *backlog {
+	b := *r.backlog
+	b.held = newSelection(b.change, b.moves)
+	b.turnsDown = true
+	b.holdBreaches(breaches)
+	return &b
+}
+
+// canPutBack reports whether the backlog can do without what has been picked. If not, it may pick more.
+func (b *backlog) canPutBack(ctx context.Context) (bool, error) {
+	if b.onlyEditsRows() {
+		return true, nil
+	}
+	d, err := b.soundDraft(ctx)
+	return d != nil, err
+}
+
+// count fills in how many rows of its own table a hold has, and which other tables.
+func (b *backlog) count(ctx context.Context, h *Hold) error {
+	own := b.held.partsOf(cmp.Or(h.To, h.From))
+	for _, p := range b.held.parts {
+		if !slices.Contains(own, p) {
+			if p.holdsAny() && !h.Inseparable {
+				h.Along = append(h.Along, p.Layout().Name)
+			}
+			continue
+		}
+		rows, err := table.CountChanges(ctx, p.heldChanges())
+		if err != nil {
+			return err
+		}
+		h.Rows.Add(rows)
+	}
+	return nil
+}
+
+// findAuthors fills in whose work a hold has. Where that can't be told from their edits, it is everyone's on the branch.
+func (b *backlog) findAuthors(ctx context.Context, h *Hold) error {
+	work, err := b.graph.WorkIn(b.input.Brought)
+	if err != nil {
+		return err
+	}
+	everyone, err := b.graph.AuthorsIn(b.input.Brought)
+	if err != nil {
+		return err
+	}
+	for _, c := range work {
+		if len(everyone) == 1 || h.Inseparable || len(c.Parents) != 1 || slices.Contains(h.Authors, c.Author) {
+			continue
+		}
+		if has, err := b.holdsWorkOf(ctx, c); err != nil {
+			return err
+		} else if has {
+			h.Authors = append(h.Authors, c.Author)
+		}
+	}
+	if h.Authors == nil {
+		h.Authors = everyone
+	}
+	return nil
+}
+
+// holdsWorkOf reports whether anything that a commit changed has been picked.
+func (b *backlog) holdsWorkOf(ctx context.Context, c *history.Commit) (bool, error) {
+	own, err := b.graph.OwnDelta(ctx, c)
+	if err != nil {
+		return false, err
+	}
+	for _, t := range own.Tables {
+		for _, p := range b.held.partsOf(t.Layout()) {
+			if holds, err := p.holdsAnyOf(t.Rows); holds || err != nil {
+				return holds, err
+			}
+		}
+	}
+	return slices.ContainsFunc(changedViews(own), func(name string) bool { return b.held.views[name] != "" }), nil
+}
+
+// Without returns a commit that follows the branch and takes some of its holds out. If nothing on the branch can stand
+// without them, the commit follows shared too and takes all of it out, and whole is true.
+func (r Branch) Without(ctx context.Context, shared *history.Commit, holds []Hold) (_ *history.Commit, whole bool, err error) {
+	var breaches []rules.Breach
+	for _, h := range holds {
+		breaches = append(breaches, h.Breach)
+	}
+	b := r.holding(breaches...)
+	var first *history.Commit
+	err = b.pickUntil(ctx, func(ctx context.Context) (_ bool, err error) {
+		first, _, err = b.write(ctx)
+		return first != nil, err
+	})
+	if !errors.Is(err, errInseparable) {
+		return first, false, err
+	}
+	tip := b.tip()
+	draft := history.Draft{
+		Parents: []*history.Commit{shared, tip}, Author: tip.Author, Time: tip.Time, Derived: true,
+		Message: "Take out work that a curator turned down", Fields: history.Fields{{Tag: history.TagTurnsDown}},
+	}
+	if draft.Data, err = b.graph.Snapshot(ctx, shared); err != nil {
+		return nil, false, err
+	}
+	all, err := b.graph.Write(ctx, draft)
+	return all, true, err
+}
