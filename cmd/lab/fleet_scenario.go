@@ -40,9 +40,11 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.IntVar(&sc.Cores, "cores", 0, "cores that each laptop may use while it syncs (default: all)")
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
-	f.Float64Var(&sc.Lids, "lids", 0, "share of laptops that are switched off for good once they are saved")
+	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
 	f.IntVar(&sc.EdgeEvery, "edge-every", sc.EdgeEvery, "put one laptop in this many on EDGE")
-	f.Float64Var(&sc.SwapsPerSecond, "swaps-per-second", sc.SwapsPerSecond, "the host's cap on swaps; 0 is none")
+	f.Float64Var(&sc.Rates.Reads, "reads-per-second", sc.Rates.Reads, "the host's cap on reads and listings; 0 is none")
+	f.Float64Var(&sc.Rates.Writes, "writes-per-second", sc.Rates.Writes, "the host's cap on writes; 0 is none")
+	f.Float64Var(&sc.Rates.Swaps, "swaps-per-second", sc.Rates.Swaps, "the host's cap on swaps; 0 is none")
 	f.DurationVar(&sc.KillEvery, "kill-every", sc.KillEvery, "kill the laptop that made the last swap this often")
 	f.DurationVar(&sc.Grace, "gc", 0, "run gc --remote in a loop, with this grace")
 }
@@ -66,6 +68,7 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 	faults := f.Float64("faults", sc.Link.Faults, "share of requests that fail")
 	stalls := f.Float64("stalls", sc.Link.Stalls, "share of requests that stall without a word")
 	late := f.Float64("late", 0, "share of writes that are applied after their connection has dropped")
+	listDelay := f.Duration("list-delay", sc.Link.ListDelay, "time that the host adds to each page of a listing")
 	return func() (fleet.Scenario, error) {
 		link, known := fleet.Links()[*name]
 		if !known {
@@ -77,6 +80,7 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		link.Faults = *faults
 		link.Stalls = *stalls
 		link.Late = *late
+		link.ListDelay = *listDelay
 		sc.Link = link
 		sc.Survey.Counter = sc.Survey.Counter || sc.Shape.HotCounts
 		sc.GC = f.Changed("gc")

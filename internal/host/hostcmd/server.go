@@ -3,7 +3,6 @@ package hostcmd
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -25,7 +24,7 @@ type serverOptions struct {
 	certFile, keyFile string
 	link              link.Settings
 	downMbit, upMbit  float64
-	swapsPerSecond    float64
+	rates             link.Rates
 }
 
 func (o *serverOptions) register(cmd *cobra.Command) {
@@ -43,7 +42,10 @@ func (o *serverOptions) register(cmd *cobra.Command) {
 	f.Float64Var(&o.link.Faults, "faults", 0, "the `share` of requests that get an error, a dropped connection, a cut body or a lost answer")
 	f.Float64Var(&o.link.Stalls, "stalls", 0, "the `share` of requests that are never answered")
 	f.Float64Var(&o.link.Late, "late", 0, "the `share` of writes that are dropped, and applied up to 3 s later")
-	f.Float64Var(&o.swapsPerSecond, "swaps-per-second", 0, "answer 503 SlowDown to swaps of one key beyond this rate")
+	f.DurationVar(&o.link.ListDelay, "list-delay", 0, "add this time to each page of a listing")
+	f.Float64Var(&o.rates.Reads, "reads-per-second", 0, "answer 503 SlowDown to reads and listings beyond this rate")
+	f.Float64Var(&o.rates.Writes, "writes-per-second", 0, "answer 503 SlowDown to writes beyond this rate")
+	f.Float64Var(&o.rates.Swaps, "swaps-per-second", 0, "answer 503 SlowDown to swaps of one key beyond this rate")
 	f.Uint64Var(&o.link.Seed, "seed", 0, "fix the sequence of faults")
 	_ = cmd.MarkFlagRequired("dir") // fails only for an unknown flag
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -55,7 +57,7 @@ type server struct {
 	key      *sigv4.Key  // nil on an open, loopback-only host
 	tls      *tls.Config // nil for plain HTTP
 	link     link.Settings
-	swapCap  *link.SwapCap
+	limits   *link.Limits
 }
 
 func (o *serverOptions) listen() (*server, error) {
@@ -68,14 +70,14 @@ func (o *serverOptions) listen() (*server, error) {
 
 // check returns a server that has no port yet.
 func (o *serverOptions) check() (s *server, err error) {
-	s = &server{link: o.link, swapCap: link.NewSwapCap(o.swapsPerSecond)}
+	s = &server{link: o.link, limits: link.NewLimits(o.rates)}
 	s.link.DownBits = o.downMbit * 1e6
 	s.link.UpBits = o.upMbit * 1e6
 	if err := s.link.Validate(); err != nil {
 		return nil, err
 	}
-	if !(o.swapsPerSecond >= 0) {
-		return nil, errors.New("--swaps-per-second can't be negative")
+	if err := o.rates.Validate(); err != nil {
+		return nil, err
 	}
 	if s.key, err = sigv4.FromEnvironment(); err != nil {
 		return nil, err
@@ -118,8 +120,8 @@ func (s *server) serveClients(ctx context.Context, store host.Store) error {
 
 	ln := s.listener
 	handler := http.Handler(s3api.New(store, s.key))
-	if s.link != (link.Settings{Seed: s.link.Seed}) || s.swapCap != nil {
-		l := link.Shape(ln, handler, s.link, s.swapCap)
+	if s.link != (link.Settings{Seed: s.link.Seed}) || s.limits != nil {
+		l := link.Shape(ln, handler, s.link, s.limits)
 		defer l.Close()
 		ln = l.Listener()
 		handler = l

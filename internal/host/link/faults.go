@@ -46,6 +46,10 @@ func (l *Link) draw(write bool) (fate, time.Duration) {
 	return served, 0
 }
 
+func isWrite(r *http.Request) bool { return r.Method != http.MethodGet && r.Method != http.MethodHead }
+
+func isListing(r *http.Request) bool { return r.URL.Query().Has("list-type") }
+
 func isSwap(r *http.Request) bool {
 	return r.Method == http.MethodPut && r.Header.Get("If-Match") != ""
 }
@@ -55,7 +59,7 @@ func hangUp() { panic(http.ErrAbortHandler) }
 
 // ServeHTTP carries one request to the host, and its answer back.
 func (l *Link) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	write := r.Method != http.MethodGet && r.Method != http.MethodHead
+	write := isWrite(r)
 	fate, delay := l.draw(write)
 	l.count(r, fate)
 	ctx := r.Context()
@@ -95,6 +99,12 @@ func (l *Link) count(r *http.Request, fate fate) {
 	if fate != served {
 		l.faults.Add(1)
 	}
+	if isWrite(r) {
+		l.writes.Add(1)
+	}
+	if isListing(r) {
+		l.listings.Add(1)
+	}
 	if isSwap(r) {
 		l.swapsTried.Add(1)
 	}
@@ -120,9 +130,13 @@ func holdBody(r *http.Request) (whole bool) {
 }
 
 func (l *Link) apply(a *answer, r *http.Request) {
-	if isSwap(r) && !l.swapCap.allows(r.URL.Path) {
-		refuse(a, http.StatusServiceUnavailable, "SlowDown", "too many swaps of this key")
+	if !l.limits.allow(r) {
+		l.throttled.Add(1)
+		refuse(a, http.StatusServiceUnavailable, "SlowDown", "too many requests")
 		return
+	}
+	if isListing(r) {
+		l.sleep(l.settings.ListDelay)
 	}
 	l.host.ServeHTTP(a, r)
 	a.WriteHeader(http.StatusOK)
@@ -217,7 +231,7 @@ func (a *answer) Write(p []byte) (int, error) {
 
 func (l *Link) swapWon(key string) {
 	l.swapsWon.Add(1)
-	l.swapCap.won(key)
+	l.limits.noteSwap(key)
 	l.mu.Lock()
 	f := l.onSwap
 	l.mu.Unlock()

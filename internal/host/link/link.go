@@ -25,6 +25,7 @@ import (
 type Settings struct {
 	RTT        time.Duration
 	HostDelay  time.Duration // added to every request
+	ListDelay  time.Duration // added to every page of a listing
 	SetupTrips int           // round trips to open a connection: 2 for TCP and TLS 1.3
 
 	// Bits a second, shared by all of a client's connections. 0 is no limit.
@@ -46,7 +47,7 @@ type Settings struct {
 // Validate reports a setting that is out of range.
 func (s Settings) Validate() error {
 	switch {
-	case s.RTT < 0 || s.HostDelay < 0 || s.SetupTrips < 0:
+	case s.RTT < 0 || s.HostDelay < 0 || s.ListDelay < 0 || s.SetupTrips < 0:
 		return errors.New("a delay can't be negative")
 	case !(s.DownBits >= 0 && s.UpBits >= 0):
 		return errors.New("a bandwidth can't be negative")
@@ -59,6 +60,7 @@ func (s Settings) Validate() error {
 // Stats count what has crossed a link. Bytes include headers.
 type Stats struct {
 	Requests, BytesUp, BytesDown int64
+	Writes, Listings, Throttled  int64 // each is among the requests
 	SwapsTried, SwapsWon         int64 // a swap is a PUT with If-Match
 	Faults                       int64 // injected, stalls and late writes included
 	Accidents                    int64 // failures that nobody injected
@@ -67,7 +69,7 @@ type Stats struct {
 // A Link carries requests to a host. It is safe for concurrent use.
 type Link struct {
 	settings Settings
-	swapCap  *SwapCap
+	limits   *Limits
 	host     http.Handler
 	listener net.Listener
 	server   *http.Server // nil unless made by Listen
@@ -77,6 +79,7 @@ type Link struct {
 	late   sync.WaitGroup // writes still to be applied
 
 	requests, bytesUp, bytesDown atomic.Int64
+	writes, listings, throttled  atomic.Int64
 	swapsTried, swapsWon         atomic.Int64
 	faults, accidents            atomic.Int64
 
@@ -91,8 +94,8 @@ type Link struct {
 // Listen opens a link on a free loopback port. upstream holds the host:port of
 // each of the host's nodes: the seed picks the first to use, and the link moves
 // on to the next when one fails. Every header is kept, Host included, so
-// signatures hold. swapCap may be nil.
-func Listen(upstream []string, s Settings, swapCap *SwapCap) (*Link, error) {
+// signatures hold. limits may be nil.
+func Listen(upstream []string, s Settings, limits *Limits) (*Link, error) {
 	if len(upstream) == 0 {
 		return nil, errors.New("a link needs the address of a host")
 	}
@@ -104,7 +107,7 @@ func Listen(upstream []string, s Settings, swapCap *SwapCap) (*Link, error) {
 		return nil, fmt.Errorf("open a link: %w", err)
 	}
 	p := newProxy(upstream, s.Seed)
-	l := Shape(ln, p, s, swapCap)
+	l := Shape(ln, p, s, limits)
 	p.accidents = &l.accidents
 	l.server = &http.Server{Handler: l, ReadHeaderTimeout: time.Hour}
 	go func() { _ = l.server.Serve(l.Listener()) }() // ends at Close
@@ -113,9 +116,9 @@ func Listen(upstream []string, s Settings, swapCap *SwapCap) (*Link, error) {
 
 // Shape puts a link in front of host. The caller serves the link, which is an
 // http.Handler, on the link's Listener. Each IP address has its own bandwidth.
-func Shape(ln net.Listener, host http.Handler, s Settings, swapCap *SwapCap) *Link {
+func Shape(ln net.Listener, host http.Handler, s Settings, limits *Limits) *Link {
 	l := &Link{
-		settings: s, swapCap: swapCap, host: host, listener: ln,
+		settings: s, limits: limits, host: host, listener: ln,
 		dice:  rand.New(rand.NewPCG(s.Seed, 1)),
 		conns: map[*conn]struct{}{}, clients: map[string]*client{},
 	}
@@ -133,6 +136,7 @@ func (l *Link) URL() string { return "http://" + l.listener.Addr().String() }
 func (l *Link) Stats() Stats {
 	return Stats{
 		Requests: l.requests.Load(), BytesUp: l.bytesUp.Load(), BytesDown: l.bytesDown.Load(),
+		Writes: l.writes.Load(), Listings: l.listings.Load(), Throttled: l.throttled.Load(),
 		SwapsTried: l.swapsTried.Load(), SwapsWon: l.swapsWon.Load(),
 		Faults: l.faults.Load(), Accidents: l.accidents.Load(),
 	}

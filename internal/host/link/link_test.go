@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tabletrail/internal/base/must"
 )
 
 const answerSize = 50_000
@@ -35,8 +37,8 @@ func newOrigin(t *testing.T) *origin {
 	return o
 }
 
-func listen(t *testing.T, s Settings, swapCap *SwapCap, upstream ...string) *Link {
-	l, err := Listen(upstream, s, swapCap)
+func listen(t *testing.T, s Settings, limits *Limits, upstream ...string) *Link {
+	l, err := Listen(upstream, s, limits)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -129,11 +131,27 @@ func TestDelayAndBandwidth(t *testing.T) {
 
 func TestSharedSwapCap(t *testing.T) {
 	o := newOrigin(t)
-	hourly := NewSwapCap(1.0 / 3600)
+	hourly := NewLimits(Rates{Swaps: 1.0 / 3600})
 	first := swap(t.Context(), listen(t, Settings{}, hourly, o.addr), 1)
 	second := swap(t.Context(), listen(t, Settings{}, hourly, o.addr), 1)
 	if first != "200" || second != "503" || o.applied.Load() != 1 {
 		t.Errorf("%s, then %s", first, second)
+	}
+}
+
+func TestReadsAndWritesAreCappedApart(t *testing.T) {
+	l := listen(t, Settings{}, NewLimits(Rates{Reads: 1.0 / 3600}), newOrigin(t).addr)
+	var statuses []int
+	for range 2 {
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, l.URL()+"/b?list-type=2", nil))
+		response := must.Get(http.DefaultClient.Do(request))
+		_ = response.Body.Close()
+		statuses = append(statuses, response.StatusCode)
+	}
+	written := swap(t.Context(), l, 1)
+	stats := l.Stats()
+	if !slices.Equal(statuses, []int{200, 503}) || written != "200" || stats.Throttled != 1 || stats.Listings != 2 || stats.Writes != 1 {
+		t.Errorf("reads gave %v and a write %s: %+v", statuses, written, stats)
 	}
 }
 

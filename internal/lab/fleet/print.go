@@ -36,6 +36,10 @@ func (r Result) describe(out *strings.Builder) {
 	var total link.Stats
 	kills := 0
 	for _, s := range r.Samples {
+		total.Requests += s.Link.Requests
+		total.Writes += s.Link.Writes
+		total.Listings += s.Link.Listings
+		total.Throttled += s.Link.Throttled
 		total.SwapsTried += s.Link.SwapsTried
 		total.SwapsWon += s.Link.SwapsWon
 		total.Faults += s.Link.Faults
@@ -44,6 +48,7 @@ func (r Result) describe(out *strings.Builder) {
 	}
 	line("host: %d of %d swaps won, %d faults injected, %d not injected, %d kills, %d cleanups, %s stored",
 		total.SwapsWon, total.SwapsTried, total.Faults, total.Accidents, kills, r.Cleanups, inBytes(float64(r.BucketBytes)))
+	line("requests: %d, of which %d writes, %d listings and %d throttled", total.Requests, total.Writes, total.Listings, total.Throttled)
 	for _, m := range r.Machines {
 		line("machine: %d cores, %.0f%% busy (peak %.0f%%), peak load %.1f, %s of disk taken",
 			m.Cores, 100*m.MeanBusy, 100*m.PeakBusy, m.PeakLoad, inBytes(float64(m.DiskUsed)))

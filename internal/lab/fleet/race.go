@@ -103,7 +103,10 @@ func (r *race) enrol(ctx context.Context) error {
 	r.witnesses = survey.NewWitnesses(plan)
 	dice := rand.New(rand.NewPCG(r.Seed, 0x7ab1e))
 	lids := rand.New(rand.NewPCG(r.Seed, 0x11d))
-	swapCap := link.NewSwapCap(r.SwapsPerSecond)
+	share := r.Rates
+	share.Reads /= float64(r.part.Of)
+	share.Writes /= float64(r.part.Of)
+	limits := link.NewLimits(share)
 	for i, b := range plan {
 		start := time.Duration(dice.Float64() * float64(r.Window))
 		seed := dice.Uint64()
@@ -117,7 +120,7 @@ func (r *race) enrol(ctx context.Context) error {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"
 		}
-		if m.wire, err = link.Listen(r.site.addrs, settings, swapCap); err != nil {
+		if m.wire, err = link.Listen(r.site.addrs, settings, limits); err != nil {
 			return err
 		}
 		m.laptop.Endpoint = m.wire.URL()

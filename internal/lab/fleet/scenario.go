@@ -17,6 +17,7 @@ type Scenario struct {
 	Survey survey.Spec   `json:"survey"`
 	Shape  survey.Shape  `json:"shape"`
 	Link   link.Settings `json:"link"`
+	Rates  link.Rates    `json:"rates"`           // of the whole host
 	Cores  int           `json:"cores,omitempty"` // of each laptop that syncs; 0 is all of the machine's
 
 	Window   time.Duration `json:"window_ns"`         // laptops start at random moments within it
@@ -29,10 +30,9 @@ type Scenario struct {
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool `json:"hold_backlog,omitempty"`
 
-	Lids           float64       `json:"lids,omitempty"`       // the share of laptops that are switched off for good once they are saved
-	EdgeEvery      int           `json:"edge_every,omitempty"` // one laptop in this many is on EDGE
-	SwapsPerSecond float64       `json:"swaps_per_second,omitempty"`
-	KillEvery      time.Duration `json:"kill_every_ns,omitempty"` // the laptop that made the last swap is killed
+	Lids      float64       `json:"lids,omitempty"`          // the share of laptops that are switched off for good once they are saved
+	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE
+	KillEvery time.Duration `json:"kill_every_ns,omitempty"` // the laptop that made the last swap is killed
 
 	GC    bool          `json:"gc,omitempty"` // `gc --remote` runs in a loop
 	Grace time.Duration `json:"grace_ns,omitempty"`
@@ -40,25 +40,29 @@ type Scenario struct {
 
 // The names of the runs.
 const (
-	Storm       = "storm"
-	FreshStorm  = "fresh-storm"
-	BigStorm    = "big-storm"
-	Burst       = "burst"
-	RoughStorm  = "rough-storm"
-	LongAbsence = "long-absence"
-	OneCell     = "one-cell"
-	Morning     = "morning"
-	FirstDay    = "first-day"
+	Storm        = "storm"
+	FreshStorm   = "fresh-storm"
+	BigStorm     = "big-storm"
+	Burst        = "burst"
+	LongStorm    = "long-storm"
+	SlowListings = "slow-listings"
+	CappedReads  = "capped-reads"
+	EveryLid     = "every-lid"
+	RoughStorm   = "rough-storm"
+	LongAbsence  = "long-absence"
+	OneCell      = "one-cell"
+	Morning      = "morning"
+	FirstDay     = "first-day"
 )
 
 // Standard returns a run as the benchmarks define it, but at a hundredth of the size.
 func Standard(run string) Scenario {
 	sc := Scenario{
 		Run: run, Seed: 1, Survey: survey.Spec{Scale: 0.01, Seed: 1}, Shape: survey.Shape{Laptops: 300, Days: 3},
-		Link: Links()["field"], Window: time.Minute, Deadline: 10 * time.Minute,
+		Link: Links()["field"], Rates: link.S3Rates(), Window: time.Minute, Deadline: 10 * time.Minute,
 	}
 	sc.Link.Faults = 0.02
-	if slices.Contains([]string{Storm, BigStorm, RoughStorm, Morning}, run) {
+	if slices.Contains([]string{Storm, BigStorm, RoughStorm, EveryLid, Morning}, run) {
 		sc.Shape.Earlier = 1000
 	}
 	switch run {
@@ -66,12 +70,25 @@ func Standard(run string) Scenario {
 		sc.Shape.Laptops = 1200
 	case Burst:
 		sc.Window = time.Second
+	case LongStorm:
+		sc.Shape.Laptops = 10_000
+		sc.Window = 10 * time.Minute
+	case SlowListings:
+		sc.Shape.Laptops = 100
+		sc.Window = 20 * time.Second
+		sc.Link.ListDelay = 1500 * time.Millisecond
+	case CappedReads:
+		sc.Shape.Laptops = 200
+		sc.Window = 10 * time.Second
+		sc.Rates.Reads = 900
+	case EveryLid:
+		sc.Lids = 1
 	case LongAbsence:
 		sc.Shape.Laptops = 20
 		sc.Shape.Days = 120
 		sc.Window = 12 * time.Second
 	case RoughStorm:
-		sc.SwapsPerSecond = 1
+		sc.Rates.Swaps = 1
 		sc.Link.Stalls = 0.01
 		sc.EdgeEvery = 10
 		sc.KillEvery = 15 * time.Second
@@ -109,8 +126,8 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || min(sc.EdgeEvery, sc.Cores) < 0 || !(sc.SwapsPerSecond >= 0):
-		return nil, errors.New("a window, grace, period, rate or number of cores can't be negative")
+	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || min(sc.EdgeEvery, sc.Cores) < 0:
+		return nil, errors.New("a window, grace, period or number of cores can't be negative")
 	case !(sc.Lids >= 0 && sc.Lids <= 1):
 		return nil, fmt.Errorf("the share of lids, %v, is not from 0 to 1", sc.Lids)
 	case sc.Deadline <= 0:
@@ -118,5 +135,5 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	case sc.Stale && sc.Shape.Earlier == 0:
 		return nil, errors.New("stale laptops need earlier syncs to be behind: set --behind")
 	}
-	return s, errors.Join(s.Check(sc.Shape), sc.Link.Validate())
+	return s, errors.Join(s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
 }
