@@ -3,11 +3,15 @@ package tabletrail_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"tabletrail/internal/data/value"
 
 	"tabletrail"
 )
@@ -87,4 +91,91 @@ func TestANewRowWhoseKeyALaterSaveCorrectsIsNotAddedTwice(t *testing.T) {
 			t.Errorf("%q against %q: %+v", c.first, c.second, report)
 		}
 	}
+}
+
+// copyOf opens a copy of a laptop's folder.
+func copyOf(t *testing.T, db *tabletrail.DB) *tabletrail.DB {
+	dir := t.TempDir()
+	check(os.CopyFS(dir, os.DirFS(db.Dir())))
+	copied := must(tabletrail.Open(dir))
+	t.Cleanup(func() { check(copied.Close()) })
+	return copied
+}
+
+func TestAdditionsInACopiedFolderCountOnce(t *testing.T) {
+	for _, copyFirst := range []bool{false, true} {
+		ana, ben := newPair(t)
+		ana.exec("UPDATE t SET n = n + 5 WHERE k = 'a'")
+		first, second := ana, person{t, copyOf(t, ana.db)}
+		second.exec("UPDATE t SET n = n + 1 WHERE k = 'b'")
+		if copyFirst {
+			first, second = second, first
+		}
+		ben.exec("UPDATE t SET n = n + 100 WHERE k = 'b'")
+		ben.sync()
+		first.sync()
+		second.wantHeld(1)
+		second.wantRows("a first 15, b second 121, c third 30")
+
+		must(ben.db.Review(t.Context(), tabletrail.ReviewOptions{}))
+		added := must(ben.db.Resolve(t.Context(), tabletrail.ResolveOptions{Take: "add"}))
+		if added.Settled != 0 || len(added.NotAdded) != 1 || !strings.Contains(added.NotAdded[0].Reason, "copied") {
+			t.Errorf("adding up gave %+v", added)
+		}
+	}
+}
+
+func TestAdditionsThatAreCommittedAgainSetTheirCounts(t *testing.T) {
+	ana, ben := newPair(t)
+	ana.commit("UPDATE t SET n = n + 5 WHERE k = 'a'")
+	ana.undo(1)
+	ben.exec("UPDATE t SET n = n + 1")
+	ben.sync()
+	ana.wantHeld(1)
+}
+
+func TestACommitKeepsNoAdditionThatItsDiffLacks(t *testing.T) {
+	ana, _ := newPair(t)
+	ana.exec("INSERT INTO t VALUES ('" + phone + "', NULL, 0); UPDATE t SET n = n + 1")
+	ana.exec("DELETE FROM t WHERE note IS NULL")
+	ana.sync()
+	if ana.hostHas(phone) {
+		t.Error("the host has the key of a row that was never committed")
+	}
+}
+
+func TestEditorAddsAndAConflictSaysWhetherItCanBeAddedUp(t *testing.T) {
+	ctx := t.Context()
+	ana, ben := newPair(t)
+	const n = 2
+	idOf := func(key string) tabletrail.RowID { return value.AppendKey(nil, value.Text(key)) }
+	ben.exec("UPDATE t SET n = n + 100 WHERE k <> 'c'; UPDATE t SET n = 3 WHERE k = 'c'")
+	ben.sync()
+	check(ana.db.Edit(ctx, func(e *tabletrail.Editor) error {
+		check(e.Add(ctx, "t", idOf("a"), n, 5))
+		check(e.Add(ctx, "t", idOf("a"), n, -2))
+		must(e.Update(ctx, "t", idOf("b"), map[int]tabletrail.Value{n: tabletrail.Value(value.Int(23))}))
+		must(e.Update(ctx, "t", idOf("c"), map[int]tabletrail.Value{n: tabletrail.Value(value.Int(3))}))
+		if e.Add(ctx, "t", idOf("a"), 1, 1) == nil || e.Add(ctx, "t", idOf("a"), n, math.MaxInt64) == nil {
+			t.Error("it added to text, or past the largest number")
+		}
+		return nil
+	}))
+	ana.commit("")
+	if _, err := ana.db.Pull(ctx, "", ""); err != nil && !errors.Is(err, tabletrail.ErrConflicts) {
+		t.Fatal(err)
+	}
+	var got []string
+	for c, err := range must(ana.db.State()).Conflicts(ctx) {
+		check(err)
+		got = append(got, fmt.Sprintf("%s %t %s %.10s", c.RowKey, c.CanAdd, c.Sum.Text(), c.WhyNotAdd))
+	}
+	if want := []string{`["b"] true 123 `, `["c"] false  both sides`}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	result := must(ana.db.Resolve(ctx, tabletrail.ResolveOptions{Take: "add"}))
+	if result.Settled != 1 || result.Remaining != 1 || len(result.NotAdded) != 1 {
+		t.Errorf("adding up gave %+v", result)
+	}
+	ana.wantRows("a first 113, b second 123, c third 3")
 }

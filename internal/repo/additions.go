@@ -2,6 +2,8 @@ package repo
 
 import (
 	"context"
+	"errors"
+	"path/filepath"
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/merge/counts"
@@ -9,8 +11,9 @@ import (
 )
 
 // An addition to a count must be committed as one only once. A folder may be copied while it holds uncommitted additions,
-// and both copies may commit them. So they stay additions only under the seal that they were saved with (seal.go), and in
-// any other copy they set their counts.
+// and both copies may commit them. So an empty file is made along with the first of them, and removed with the last. The
+// state keeps its identity, which no copy has. Without that very file, the additions set their counts.
+const additionsFile = "additions"
 
 // NoteAddition records that an amount has been added to column i of a row of the working set.
 func (w *Work) NoteAddition(ctx context.Context, l *table.Layout, i int, key []byte, amount int64) (err error) {
@@ -25,31 +28,53 @@ func (w *Work) hasAdditions() bool {
 	return counts.Recorded(w.Facts) || counts.Recorded(w.factsBeforeMerge)
 }
 
-// forgetCopiedAdditions is for a working set that has just been read.
-func (w *Work) forgetCopiedAdditions() {
-	if w.hasAdditions() && (!w.Metadata.Unsent.Additions || !w.Repo.isSealed(w.Metadata)) {
-		w.Facts = counts.Forget(w.Facts)
-		w.factsBeforeMerge = counts.Forget(w.factsBeforeMerge)
+// ownsAdditions reports whether the additions in a state were made in this folder.
+func (r *Repo) ownsAdditions(s *State) bool {
+	if s.Additions == "" {
+		return false
+	}
+	identity, err := r.FS.Identity(r.Path(additionsFile))
+	return err == nil && identity == s.Additions
+}
+
+// disownCopiedAdditions is for a working set that has just been read from a state.
+func (w *Work) disownCopiedAdditions(s *State) {
+	if !w.Repo.ownsAdditions(s) {
+		w.Facts = counts.Disown(w.Facts)
+		w.factsBeforeMerge = counts.Disown(w.factsBeforeMerge)
 	}
 }
 
-// sealAdditions notes that the additions which are being saved were made in this folder.
-func (w *Work) sealAdditions(n *Metadata) error {
+// claimAdditions notes that the additions which are being saved were made in this folder.
+func (w *Work) claimAdditions(s *State) error {
 	r := w.Repo
 	if !w.hasAdditions() {
-		n.Unsent.Additions = false
+		s.Additions = ""
 		return nil
 	}
-	if !r.checkSeal(n) {
-		if err := r.reseal(n, w.Data.Hash()); err != nil {
-			return err
-		}
-	}
-	if n.Unsent.Additions {
+	if r.ownsAdditions(s) {
 		return nil
 	}
-	n.Unsent.Additions = true
-	return r.syncSeal()
+	path := r.Path(additionsFile)
+	if err := r.FS.RemoveAll(path); err != nil {
+		return err
+	}
+	f, err := r.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(f.Sync(), f.Close(), r.FS.SyncDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	s.Additions, err = r.FS.Identity(path)
+	return err
+}
+
+// releaseAdditions follows a save, so that an older state which is put back from a backup no longer owns its additions.
+func (w *Work) releaseAdditions() {
+	if !w.hasAdditions() {
+		_ = w.Repo.FS.RemoveAll(w.Repo.Path(additionsFile)) // the work is saved, and the next addition replaces the file
+	}
 }
 
 // confirmAdditions keeps only the additions that the next commit's diff shows. If that commit ends a merge of other

@@ -41,12 +41,10 @@ func (r *Repo) checkSeal(n *Metadata) bool {
 		_ = r.FS.RemoveAll(original.Path) // it may be on a disk that can only be read
 	}
 	n.Unsent.Newest = chunk.Hash{}
-	n.Unsent.Additions = false
 	return false
 }
 
-// reseal writes a seal that the folder has never had. To lose it only empties the list, and so it is synced only
-// while uncommitted additions rest on it.
+// reseal writes a seal that the folder has never had. It is not synced: to lose it only empties the list.
 func (r *Repo) reseal(n *Metadata, commit chunk.Hash) error {
 	path := r.Path(sealFile)
 	text := chunk.Sum(append(commit[:], n.Unsent.Seal.Text...)).String()
@@ -65,18 +63,6 @@ func (r *Repo) reseal(n *Metadata, commit chunk.Hash) error {
 	if n.Unsent.Seal.Identity, err = r.FS.Identity(path); err != nil {
 		return err
 	}
-	if n.Unsent.Seal.Path, err = filepath.Abs(path); err != nil || !n.Unsent.Additions {
-		return err
-	}
-	return r.syncSeal()
-}
-
-// syncSeal makes the seal outlast a loss of power.
-func (r *Repo) syncSeal() error {
-	path := r.Path(sealFile)
-	f, err := r.FS.Edit(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close(), r.FS.SyncDir(filepath.Dir(path)))
+	n.Unsent.Seal.Path, err = filepath.Abs(path)
+	return err
 }

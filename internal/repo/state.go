@@ -29,6 +29,8 @@ type State struct {
 	Branches         chunk.Hash    `json:"branches"`
 	Tags             chunk.Hash    `json:"tags,omitzero"`
 	Indexes          []table.Stamp `json:"indexes,omitempty"`
+	// Additions is the identity of the file that goes with the uncommitted additions to counts, if there are any.
+	Additions string `json:"additions,omitempty"`
 	// Lag counts the bytes of chunks that were saved since the indexes were all up to date, and Litter those that small
 	// offline commands have saved since the last collection.
 	Lag    int64 `json:"lag,omitempty"`

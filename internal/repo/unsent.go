@@ -17,8 +17,6 @@ import (
 type Unsent struct {
 	// Newest is the chunk of the first unsentCommit, which leads to the others.
 	Newest chunk.Hash `json:"newest,omitzero"`
-	// Additions says that the uncommitted additions to counts were made here too.
-	Additions bool `json:"additions,omitempty"`
 	// Seal is the one under which the list was kept. With any other, the list says nothing.
 	Seal seal `json:"seal"`
 }

@@ -61,7 +61,7 @@ func (r *Repo) View() (*Work, error) {
 	if w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge); err != nil {
 		return nil, err
 	}
-	w.forgetCopiedAdditions()
+	w.disownCopiedAdditions(s)
 	w.saved = w.Head
 	w.Data.Moves = w.Facts.Moves()
 	r.Graph.Anchor(w.Head.Hash)
@@ -109,11 +109,15 @@ func (w *Work) Save(ctx context.Context) error {
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head
 	defer r.activity.newlyWritten(r.Store) // what the indexes took doesn't put them behind
-	return r.update(func(s *State) error {
+	err := r.update(func(s *State) error {
 		s.Lag = w.lag
 		r.activity.saved(s, written)
 		return r.record(s, w)
 	})
+	if err == nil {
+		w.releaseAdditions()
+	}
+	return err
 }
 
 // ChangeMetadata changes the bookkeeping in the same step that saves the work. change must be quick.
@@ -156,7 +160,7 @@ func (w *Work) saveFacts(s *State) (err error) {
 			w.Facts = nil
 		}
 	}
-	if err := w.sealAdditions(&s.Metadata); err != nil {
+	if err := w.claimAdditions(s); err != nil {
 		return err
 	}
 	if s.Facts, err = w.Facts.Save(w.Repo.Store); err != nil {

@@ -110,3 +110,14 @@ func TestUnrelatedHistoriesMergeAsIfFromNothing(t *testing.T) {
 	l.fork("main", "main").merge(stranger.Hash.String())
 	l.want("SELECT row_key, column_name, their_author FROM trail_conflicts", "[1],n,stranger / [1],tally,stranger")
 }
+
+func TestUncommittedAdditionsSurviveAPowerCut(t *testing.T) {
+	l := newLab(t).exec(tallies).commit()
+	l.on("theirs").exec("UPDATE t SET n = n + 1").commit()
+	l.on("ours").exec("UPDATE t SET n = n + 5")
+	r, err := repo.Open("/db", repo.Options{FS: l.repo.FS.(*crashfs.FS).PowerCut(1)})
+	l.ok(err)
+	l = labOn(t, r)
+	l.commit().merge("theirs")
+	l.want("SELECT n FROM t", "16 / 26")
+}

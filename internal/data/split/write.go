@@ -169,7 +169,7 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	}
 	holding.Waits = true
 	second.Message = "Held for review: " + what
-	second.Fields = importsIn(work).With(holding.Field())
+	second.Fields = repeatedFacts(work).With(holding.Field())
 	second.Data, err = b.held.withMoves(ctx, d.tip.Edit(), true)
 	return [2]history.Draft{first, second}, err
 }
@@ -216,10 +216,10 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 	})
 }
 
-// importsIn returns the records of the files that some commits imported.
-func importsIn(work []*history.Commit) (facts history.Fields) {
+// repeatedFacts returns what some commits record of imported files and copied counts, which a review needs too.
+func repeatedFacts(work []*history.Commit) (facts history.Fields) {
 	for _, c := range work {
-		facts = append(facts, c.Fields.Tagged(history.TagImport)...)
+		facts = slices.Concat(facts, c.Fields.Tagged(history.TagImport), c.Fields.Tagged(history.TagCopied))
 	}
 	return facts
 }

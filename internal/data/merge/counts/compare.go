@@ -177,6 +177,8 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 		return record.CanAdd, nil
 	case !changes[record.Ours].onlyAdds && !changes[record.Theirs].onlyAdds:
 		return record.BothSet, nil
+	case c.sides[record.Ours].hasCopy(cell) || c.sides[record.Theirs].hasCopy(cell):
+		return record.MayBeCopy, nil
 	}
 	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
 		if took, err := c.sides[s].turnedDownSharedWork(changes[s].history); took || err != nil {

@@ -21,6 +21,9 @@ type omission struct {
 	left func() ([]*history.Commit, error)
 	// decided says that a person took a side, and that it was no hold or revert.
 	decided bool
+	// turn orders the omissions of one commit. After one that is final, its earlier ones in that cell count for nothing.
+	turn  int
+	final bool
 	// backlog is set if the commit writes held rows again. It returns their work, and what is left out is then the hold.
 	backlog func() ([]*history.Commit, error)
 }
@@ -88,6 +91,7 @@ func (b *Book) readHolding(c *history.Commit) error {
 		hold, err := b.graph.Load(c.Parents[0])
 		o.left = func() ([]*history.Commit, error) { return []*history.Commit{hold}, err }
 		o.backlog = backlog
+		o.final = true // it may name both a row and its table
 	}
 	places := b.graph.Env.Trees.Open(h.Reasons).Cursor()
 	for places.Next() {
@@ -148,7 +152,8 @@ func (m *chooser) omissionOf(choice Choice) omission {
 	if m.left[won] == nil {
 		m.left[won] = sync.OnceValues(func() ([]*history.Commit, error) { return m.losers(won) })
 	}
-	return omission{by: m.commit, column: choice.Column, decided: true, left: m.left[won]}
+	turn := slices.Index(m.parents, choice.Source)
+	return omission{by: m.commit, column: choice.Column, decided: true, left: m.left[won], turn: turn, final: choice.Took == record.Theirs}
 }
 
 // losers returns the commits that only the losing side had. Ours is all that was merged before the source.

@@ -85,8 +85,17 @@ func sumOf(ctx context.Context, earlier, later tree.Tree) (tree.Tree, error) {
 	}))
 }
 
-// Forget returns fields without their additions, which then set their counts.
-func Forget(fields history.Fields) history.Fields { return fields.Without(isAdded) }
+// Disown returns fields in which each field of additions only says that another copy of the folder may have those too.
+// They then set their counts, and a clash over one can't be added up.
+func Disown(fields history.Fields) history.Fields {
+	fields = slices.Clone(fields)
+	for i, f := range fields {
+		if isAdded(f) {
+			fields[i] = history.Field{Tag: history.TagCopied, Table: f.Table, Bytes: f.Bytes}
+		}
+	}
+	return fields
+}
 
 // Recorded reports whether fields have any additions.
 func Recorded(fields history.Fields) bool { return slices.ContainsFunc(fields, isAdded) }
@@ -108,7 +117,7 @@ func columnOf(f history.Field, catalog *table.Catalog) (*table.Layout, int) {
 // Confirm returns fields with only those additions that are all the difference between two versions of their cell. So a
 // commit tells nothing of a row or an amount that was corrected before it.
 func Confirm(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
-	confirmed := Forget(fields)
+	confirmed := fields.Without(isAdded)
 	sources := table.MatchTables(before.Catalog, after.Catalog)
 	for _, f := range fields {
 		l, i := columnOf(f, after.Catalog)

@@ -142,12 +142,20 @@ func (s *side) historyOf(at location) (cellHistory, error) {
 
 // added returns the sum of the side's additions to a cell that stand, and reports whether there are any.
 func (s *side) added(cell cellHistory) (sum int64, some bool, err error) {
-	sum, some, err = s.gained.added(cell, map[int]bool{})
+	sum, some, err = s.gained.added(cell)
 	if len(s.Undone) == 0 || err != nil {
 		return sum, some, err
 	}
-	undone, undoes, err := s.lost.added(cell, map[int]bool{})
+	undone, undoes, err := s.lost.added(cell)
 	return sum - undone, some || undoes, err
+}
+
+// hasCopy reports whether the side may have additions to a cell's column that were also committed by a copy of their folder.
+func (s *side) hasCopy(cell Cell) bool {
+	isCopy := func(f history.Field) bool {
+		return f.Tag == history.TagCopied && table.ID(f.Bytes) == cell.Table.Columns[cell.Column].ID
+	}
+	return slices.ContainsFunc(s.Commits, func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, isCopy) })
 }
 
 // turnedDownSharedWork reports whether somebody on this side decided, in a cell, against a commit that the base has.

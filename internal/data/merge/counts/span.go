@@ -2,7 +2,6 @@ package counts
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -52,21 +51,23 @@ func (s span) omissionsIn(cell cellHistory) []omission {
 		return o.by.Height
 	}
 	own := slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return o.by != nil && !s.contains(o.by) })
-	slices.SortStableFunc(own, func(a, b omission) int { return cmp.Compare(height(b), height(a)) })
+	slices.SortStableFunc(own, func(a, b omission) int { return cmp.Or(cmp.Compare(height(b), height(a)), cmp.Compare(b.turn, a.turn)) })
 	return own
 }
 
-// added returns the sum of a span's additions to a cell that stand, and reports whether there are any. out
-// holds the commits that later ones have left out, and gets those that the span leaves out.
-func (s span) added(cell cellHistory, out map[int]bool) (sum int64, some bool, err error) {
+// added returns the sum of a span's additions to a cell that stand, and reports whether there are any.
+func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
+	out := map[int]bool{}
+	overruled := map[*history.Commit]bool{}
 	for _, o := range s.omissionsIn(cell) {
-		if o.by != nil && out[s.book.numbers[o.by.Hash]] {
+		if overruled[o.by] || o.by != nil && out[s.book.numbers[o.by.Hash]] {
 			continue
 		}
 		again, adds, err := s.leaveOut(o, cell, out)
 		if err != nil {
 			return 0, false, err
 		}
+		overruled[o.by] = o.final
 		sum += again
 		some = some || adds
 	}
@@ -86,16 +87,16 @@ func (s span) leaveOut(o omission, cell cellHistory, out map[int]bool) (again in
 	if err != nil {
 		return 0, false, err
 	}
+	// Rows that were held and written again in one span are as if they had never been held.
+	writesAgain := o.backlog != nil && (!s.contains(left[0]) || out[s.book.numbers[left[0].Hash]])
 	for _, c := range left {
 		if number, ok := s.book.numbers[c.Hash]; ok {
 			out[number] = true
 		}
 	}
-	// Rows that were held and written again in one span are as if they had never been held.
-	if o.backlog == nil || s.contains(left[0]) {
+	if !writesAgain {
 		return 0, false, nil
 	}
-	out[s.book.numbers[o.by.Hash]] = true // it may name both the row and its table
 	backlog, err := o.backlog()
 	if err != nil {
 		return 0, false, err
@@ -105,5 +106,5 @@ func (s span) leaveOut(o omission, cell cellHistory, out map[int]bool) (again in
 		return 0, false, err
 	}
 	cell.omissions = slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return o.by == nil })
-	return held.added(cell, maps.Clone(out))
+	return held.added(cell)
 }

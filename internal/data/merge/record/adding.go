@@ -12,6 +12,7 @@ const (
 	NoOneBase                 // the nearest ancestors disagree on the count
 	NoSum                     // one of the three is not a number, or the sum would overflow
 	MayBeOneRow               // both sides may have brought back one row
+	MayBeCopy                 // one side has additions from a copied folder
 	addingCount
 )
 
@@ -25,5 +26,6 @@ func (a Adding) WhyNot() string {
 		NoOneBase:   "the count clashed before, and there is no one number that both sides started from",
 		NoSum:       "one of the counts is NULL, or their sum is too large",
 		MayBeOneRow: "both sides may have brought back the same row",
+		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
 	}[a]
 }

@@ -440,3 +440,126 @@ theirs: UPDATE t SET n = n + 1
 ours restores theirs
 theirs merges ana: UPDATE trail_conflicts SET value = 0
 conflicts: cell,t,[1],n
+
+== two people who correct one slip clash, and their corrections can't be added up
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 150)
+ours: UPDATE t SET n = 15
+theirs: UPDATE t SET n = 15
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT base, ours, theirs FROM trail_conflicts => 150,15,15
+
+== a typed count and an addition clash, and can be added up
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 150), (2, 0)
+ours: UPDATE t SET n = 15 WHERE id = 1; UPDATE t SET n = n + 1 WHERE id = 2
+theirs: UPDATE t SET n = n + 3
+conflicts: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+done:
+want: SELECT n FROM t => 18 / 4
+want: SELECT take, result FROM trail_resolutions => add,18
+
+== two new rows with one key can be added up, but not their other cells, nor NULL
+main: CREATE TABLE t (species TEXT PRIMARY KEY, n COUNTER, plain INTEGER)
+ours: INSERT INTO t VALUES ('heron', 1, 1), ('egret', NULL, 0)
+theirs: INSERT INTO t VALUES ('heron', 1, 2), ('egret', 4, 0)
+conflicts: cell,t,["egret"],n / cell,t,["heron"],n / cell,t,["heron"],plain
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM t WHERE species = 'heron' => 2
+want: SELECT row_key, column_name FROM trail_conflicts => ["egret"],n / ["heron"],plain
+
+== one answer adds up the new rows of many branches
+main: CREATE TABLE t (species TEXT PRIMARY KEY, n COUNTER)
+ours: INSERT INTO t VALUES ('heron', 1)
+ana: INSERT INTO t VALUES ('heron', 1)
+ben: INSERT INTO t VALUES ('heron', 1)
+caz: INSERT INTO t VALUES ('heron', 1)
+conflicts of ana ben caz: cell,t,["heron"],n / cell,t,["heron"],n / cell,t,["heron"],n
+do: UPDATE trail_conflicts SET take = 'add'
+done:
+want: SELECT n FROM t => 4
+
+== of two branches that make one correction, only the first is added up
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 150)
+ours: UPDATE t SET n = n + 3
+ana: UPDATE t SET n = 15
+ben: UPDATE t SET n = 15
+conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,150,18,15
+
+== a branch that only adds is not held up by an earlier one's open clash
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ana: UPDATE t SET n = n + 1
+main: UPDATE t SET n = 50
+ben: UPDATE t SET n = n + 4
+ours: UPDATE t SET n = n + 2
+conflicts of ana ben: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT n FROM t => 56
+
+== taking a later branch's side leaves out the earlier decisions too
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = 50
+ana: UPDATE t SET n = NULL
+ben: UPDATE t SET n = n + 1
+caz: UPDATE t SET n = n + 4
+conflicts of ana ben caz: cell,t,[1],n / cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ana'
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben'
+done:
+want: SELECT n FROM t => 15
+
+== additions go on beside a typed count and an addition that were turned down
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+typed: UPDATE t SET n = n + 100
+typed: UPDATE t SET n = 7
+ours: UPDATE t SET n = n + 1
+ours merges typed: UPDATE trail_conflicts SET take = 'ours'
+theirs: UPDATE t SET n = n + 2
+conflicts:
+want: SELECT n FROM t => 13
+
+== additions go on beside an answer that added up, if they began after the typed count
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 150)
+late: UPDATE t SET n = n + 3
+main: UPDATE t SET n = 15
+ours merges late: UPDATE trail_conflicts SET take = 'add'
+theirs: UPDATE t SET n = n + 1
+conflicts:
+want: SELECT n FROM t => 19
+
+== two curators who add up one clash count it once
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 150)
+work: UPDATE t SET n = n + 3
+main: UPDATE t SET n = 15
+ours merges work: UPDATE trail_conflicts SET take = 'add'
+theirs merges work: UPDATE trail_conflicts SET take = 'add'
+conflicts:
+want: SELECT n FROM t => 18
+
+== an addition that only one side ever had is reverted without a clash
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = n + 500
+ours reverts ours:
+ours: UPDATE t SET n = n + 5
+theirs: UPDATE t SET n = n + 1
+conflicts:
+want: SELECT n FROM t => 16
+
+== a tally that was emptied and counted up to its old number has changed
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = 0
+theirs: UPDATE t SET n = 0
+theirs: UPDATE t SET n = n + 3
+conflicts: cell,t,[1],n
+want: SELECT {ours}, {theirs} FROM trail_conflicts => 0,3
+
+== more additions than a merge reads whole
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER);
+  WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1500) INSERT INTO t SELECT i, 0 FROM s
+ours: UPDATE t SET n = n + 1; UPDATE t SET n = 9 WHERE id = 700
+theirs: UPDATE t SET n = n + 2
+conflicts: cell,t,[700],n
+want: SELECT n, count(*) FROM t WHERE id <> 700 GROUP BY n => 3,1499
