@@ -1,10 +1,18 @@
 package tabletrail_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tabletrail"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 )
 
 // These are the tests of testdata/released/2.zip. The hashes and answers before a change are those that 0.2.0 gave.
@@ -77,4 +85,72 @@ func TestWorkOfFormat2IsFinishedRightly(t *testing.T) {
 		"SELECT count(*) FROM samples":  "7",
 		"SELECT count(*) FROM readings": "4000",
 	})
+}
+
+func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
+	dir := unpackReleased(t, "2.zip")
+	ida := person{t, openAs(t, dir, "ida", "ida")}
+	for _, remote := range []string{"stick", "origin"} {
+		if _, err := ida.db.Sync(t.Context(), tabletrail.SyncOptions{Remote: remote}); !errors.Is(err, tabletrail.ErrWhichHome) {
+			t.Fatal(remote, err)
+		}
+	}
+	host := filepath.Join(dir, "host")
+	check(os.Rename(host, host+".away")) // she is in the field
+	check(ida.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
+	ida.exec("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
+	if ida.syncWith("stick").Home || cloneAs(t, "jo", filepath.Join(dir, "stick"), "").syncWith("origin").Home {
+		t.Error("the stick is taken for the home")
+	}
+
+	// The row that the stick held is held at home, and the rest lands once.
+	check(os.Rename(host+".away", host))
+	if report := ida.syncWith("origin"); !report.Home || report.Outcome != tabletrail.InReview || report.WaitsWhole {
+		t.Errorf("%+v", report)
+	}
+	ida.wantAnswer("SELECT group_concat(row_key) FROM trail_held WHERE author LIKE 'ida%'", `["snipe"]`)
+	ida.wantAnswer("SELECT count(*) FROM samples WHERE id = 's7'", "1")
+	ida.wantAnswer(sitesQuery, "Brook 4, Ana's fen 0, Ford 1, Caz's mill 2, Ana's pond 0, Weir 63")
+}
+
+func TestUpgradeAsksIfAStickHasBeenTakenForTheHome(t *testing.T) {
+	dir := unpackReleased(t, "2.zip")
+	jo := cloneAs(t, "jo", filepath.Join(dir, "stick"), "") // nothing says that his one remote is a stick
+	jo.exec("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
+	jo.syncWith("origin")
+	person{t, openAs(t, dir, "caz", "caz")}.syncWith("origin")
+	ida := person{t, openAs(t, dir, "ida", "ida")}
+	ida.syncWith("origin")
+	if _, err := ida.db.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick"}); !errors.Is(err, tabletrail.ErrWhichHome) {
+		t.Fatal(err)
+	}
+	check(ida.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{}))
+	if jo.syncWith("origin").Home || ida.syncWith("stick").Home || !ida.syncWith("origin").Home {
+		t.Error("the stick has not given way")
+	}
+	ida.wantAnswer("SELECT checks FROM sites WHERE code = 'ford'", "1")
+}
+
+func TestRowsThatWaitForABranchWhichFormat2DeletedShowOnMain(t *testing.T) {
+	dir := unpackReleased(t, "2.zip")
+	ana := cloneAs(t, "ana", filepath.Join(dir, "host"), "")
+	lab := must(ana.db.Fetch(t.Context(), ""))["lab"]
+	r := must(repo.Open(ana.db.Dir(), repo.Options{}))
+	defer r.Close()
+	client := must(dial.Host(t.Context(), r, "origin", nil))
+	must(client.Amend(t.Context(), func(v *remote.View, refs history.Refs) (*format.Manifest, error) {
+		return client.Successor(t.Context(), v, &format.Record{Moves: []format.Move{{Ref: "lab"}, {Ref: format.HiddenPrefix + lab, Head: refs["lab"]}}})
+	}))
+	ana.wantAnswer("SELECT group_concat(row_key) FROM trail_held WHERE author LIKE 'lou%'", `["brook"]`)
+
+	// A push that makes the branch anew, with that work, closes its review.
+	for name, head := range must(ana.db.Fetch(t.Context(), "")) {
+		if strings.HasPrefix(name, "review/lab/") {
+			must(ana.db.AddBranch(t.Context(), "lab", head))
+		}
+	}
+	must(ana.db.Push(t.Context(), "", "lab"))
+	if branches := must(ana.db.Fetch(t.Context(), "")); len(branches) != 5 {
+		t.Errorf("the host has %v, want main, lab and three reviews", branches)
+	}
 }

@@ -120,7 +120,7 @@ func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches 
 // wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's
 // next sync. Before the first sync, it judges the last commit by its parent's rules.
 func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
-	shared, err := w.RemoteHead(repo.Survey, w.Branch)
+	shared, err := w.LastShared()
 	if shared == nil && err == nil {
 		shared, err = w.Repo.Graph.Load(w.Head.Parents[0])
 	}

@@ -21,6 +21,29 @@ func withTips(cargo []repo.Tip, tips []format.Move) []repo.Tip {
 	return cargo
 }
 
+// tipsIn returns the tips that a push brings to a carrier: the cargo that its commit builds on, and then that commit.
+func (client *Client) tipsIn(branch string, tip *history.Commit) (tips []format.Move, err error) {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	cargo, err := Undelivered(client.Repo, notes)
+	if err != nil {
+		return nil, err
+	}
+	within := client.Repo.Graph.Ancestry(tip)
+	for _, l := range cargo {
+		has, err := within.Contains(l.Tip)
+		if err != nil {
+			return nil, err
+		}
+		if has && l.Branch == branch && l.Carrier != client.Name && l.Tip.Hash != tip.Hash {
+			tips = append(tips, format.Move{Ref: branch, Head: l.Tip.Hash})
+		}
+	}
+	return append(tips, format.Move{Ref: branch, Head: tip.Hash}), nil
+}
+
 // A Load is one tip of the cargo, and the remote that it came from.
 type Load struct {
 	Carrier, Branch string

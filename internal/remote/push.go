@@ -41,23 +41,19 @@ func (client *Client) PushRef(ctx context.Context, ref string, tip *history.Comm
 			for name, head := range refs {
 				known[format.HiddenPrefix+name] = head
 			}
-			onHost, err := client.OnHost(known)
-			if err != nil {
-				return nil, err
-			}
-			commits, err := onHost.Missing(tip)
-			if err != nil {
-				return nil, err
-			}
-			p, err := client.Ship(ctx, commits, v.Epoch)
+			p, err := client.shipFor(ctx, known, moves, v.Epoch)
 			packed = &p
 			if err != nil {
 				return nil, err
 			}
 		}
 		rec := &format.Record{Packs: packed.Files, Inline: packed.Rest, Moves: moves}
-		if ref == repo.MainBranch { // a carrier's main goes home with the next sync that builds on it
-			rec.Tips = []format.Move{{Ref: ref, Head: tip.Hash}}
+		// A host's first sync is a push, and a carrier's main goes home with the next sync that builds on it.
+		if ref == repo.MainBranch || len(refs) == 0 && format.IsShared(ref) {
+			rec.Tips, err = client.tipsIn(ref, tip)
+		}
+		if err != nil {
+			return nil, err
 		}
 		return rec, nil
 	})

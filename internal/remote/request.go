@@ -92,9 +92,9 @@ func (q *Request) giveUp(cause error) error {
 	return cause
 }
 
-// PartlySaved returns the error of a call that failed after it had saved some work, and so can't say "nothing was saved".
+// PartlySaved returns the error of a call that failed after it had saved some work, and so can't say that nothing changed.
 func PartlySaved(cause error) error {
-	if errors.Is(cause, ErrUnknown) || !errors.Is(cause, ErrUnreachable) && !errors.Is(cause, context.DeadlineExceeded) {
+	if errors.Is(cause, ErrUnknown) {
 		return cause
 	}
 	return fmt.Errorf("%w. Part of it is saved: %v", ErrUnknown, cause) //nolint:errorlint // as in giveUp

@@ -1,11 +1,15 @@
 package repo
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"regexp"
+	"strings"
 	"time"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/storage/chunk"
 )
 
 // looksLikeDate matches the start of a date in any order, so that a wrong one gets a hint.
@@ -29,51 +33,121 @@ func ParsePeriod(text string) (first, last time.Time, err error) {
 	return first, last, fmt.Errorf(`%q is not a date like 2026-05-04 or "2026-05-04 14:30"`, text)
 }
 
-// sureAfter is by how many commits an answer must lead before older ones are left unread.
+// A moment is a commit at which a shared branch stood, and since when.
+type moment struct {
+	commit chunk.Hash
+	since  time.Time
+}
+
+// pastOf yields, newest first, where the shared branch stood that a name stands for. head is that name's commit.
+func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error] {
+	remote, branch, _ := strings.Cut(name, "/")
+	if name == "HEAD" {
+		name = w.Branch
+	}
+	if _, isOwn := w.Branches[name]; isOwn || name == w.Branch {
+		remote = Survey
+		branch = name
+	}
+	return func(yield func(moment, error) bool) {
+		branches, err := w.Metadata.RemoteBranches(remote)
+		if err != nil {
+			yield(moment{}, err)
+			return
+		}
+		oldest := moment{commit: cmp.Or(branches[branch], head.Hash)}
+		for l, err := range w.Metadata.landingsOn(w.Metadata.logOf(remote), branch) {
+			oldest.commit = l.Commit
+			if l.Time == 0 && err == nil {
+				break
+			}
+			oldest.since = time.Unix(l.Time, 0)
+			if !yield(oldest, err) || err != nil {
+				return
+			}
+		}
+		w.yieldLine(oldest, yield)
+	}
+}
+
+// logOf returns the name of the remote whose log says when work landed on a remote, or in the Survey.
+func (n *Metadata) logOf(remote string) string {
+	if home := n.HomeRemote(); remote == Survey && n.Remotes[home].Role != Carrier {
+		return home
+	}
+	return remote
+}
+
+// yieldLine yields the shared line of a commit's history, for the time before any log says when work landed. Each
+// commit counts from when it was made, but not from later than from.since, if that is set.
+func (w *Work) yieldLine(from moment, yield func(moment, error) bool) {
+	for h := from.commit; ; {
+		c, err := w.Repo.Graph.Load(h)
+		if err != nil {
+			yield(moment{}, err)
+			return
+		}
+		at := moment{commit: h, since: c.Time}
+		if !from.since.IsZero() && from.since.Before(c.Time) {
+			at.since = from.since
+		}
+		if !yield(at, nil) || len(c.Parents) == 0 {
+			return
+		}
+		h = c.Parents[c.SharedParent()]
+	}
+}
+
+// sureAfter is by how many moments an answer must lead before older ones are left unread.
 const sureAfter = 100
 
-// byDate returns the commit at which the shared line of head's history stood at the end of a period.
+// byDate returns the commit at which a shared branch with this past stood at the end of a period.
 //
-// Laptops' clocks may be wrong, so it doesn't stop at the first commit that is old enough. It cuts the line where the
-// fewest commits fall on the wrong side, and refuses if two places are equally good.
-func (w *Work) byDate(head *history.Commit, text string) (*history.Commit, error) {
+// Clocks may be wrong, so it doesn't stop at the first moment that is old enough. It cuts the past where the fewest
+// moments fall on the wrong side, and refuses if two places are equally good.
+func (w *Work) byDate(past iter.Seq2[moment, error], text string) (*history.Commit, error) {
 	_, end, err := ParsePeriod(text)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnknownRevision, err)
 	}
-	var best, rival *history.Commit
+	var best, rival chunk.Hash
 	wrong, least := 0, 0 // compared with a cut above the head
-	for c := head; best == nil || wrong < least+sureAfter; {
-		old := !c.Time.After(end)
+	for at, err := range past {
+		if err != nil {
+			return nil, err
+		}
+		old := !at.since.After(end)
 		switch {
 		case !old:
 			wrong--
-		case best == nil || wrong < least:
-			best = c
-			rival = nil
+		case best.IsZero() || wrong < least:
+			best = at.commit
+			rival = chunk.Hash{}
 			least = wrong
 		case wrong == least:
-			rival = c
+			rival = at.commit
 		}
 		if old {
 			wrong++
 		}
-		if len(c.Parents) == 0 {
+		if !best.IsZero() && wrong >= least+sureAfter {
 			break
 		}
-		if c, err = w.Repo.Graph.Load(c.Parents[c.SharedParent()]); err != nil {
-			return nil, err
-		}
 	}
-	return best, checkDateFound(text, best, rival, wrong < least)
+	if best.IsZero() || wrong < least {
+		return nil, fmt.Errorf("%w: the history begins after %s", ErrUnknownRevision, text)
+	}
+	return w.unlessRivalled(text, best, rival)
 }
 
-func checkDateFound(text string, best, rival *history.Commit, tooEarly bool) error {
-	switch {
-	case best == nil || tooEarly:
-		return fmt.Errorf("%w: the history begins after %s", ErrUnknownRevision, text)
-	case rival != nil:
-		return fmt.Errorf("%w: a laptop's clock was wrong around %s, so it may mean %s or %s", ErrUnknownRevision, text, describeCommit(best), describeCommit(rival))
+func (w *Work) unlessRivalled(text string, best, rival chunk.Hash) (*history.Commit, error) {
+	found, err := w.Repo.Graph.Load(best)
+	if rival.IsZero() || err != nil {
+		return found, err
 	}
-	return nil
+	other, err := w.Repo.Graph.Load(rival)
+	if err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w: a laptop's clock was wrong around %s, so it may mean %s or %s", ErrUnknownRevision, text, describeCommit(found), describeCommit(other))
 }

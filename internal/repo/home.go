@@ -2,6 +2,7 @@ package repo
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -72,4 +73,25 @@ func (n *Metadata) HeardOfHome() (history.Refs, error) {
 	branches, err := n.surveyBranches()
 	maps.DeleteFunc(branches, func(name string, _ chunk.Hash) bool { return !IsMainOrItsReview(name) })
 	return branches, err
+}
+
+// LastShared returns the head of the current branch, at home or on a carrier, from which the next sync will be judged:
+// the one that lacks the fewest of its commits. It is nil if no remote has the branch.
+func (w *Work) LastShared() (nearest *history.Commit, err error) {
+	fewest := math.MaxInt
+	for _, remote := range append([]string{Survey}, w.Metadata.RemotesThatAre(Carrier)...) {
+		head, err := w.RemoteHead(remote, w.Branch)
+		var lacking []*history.Commit
+		if head != nil {
+			lacking, err = w.Repo.Graph.Ancestry(head).Missing(w.Head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if head != nil && len(lacking) < fewest {
+			nearest = head
+			fewest = len(lacking)
+		}
+	}
+	return nearest, nil
 }

@@ -63,14 +63,14 @@ func (w *Work) named(name string) (*history.Commit, error) {
 	case !h.IsZero():
 		return w.Repo.Graph.Load(h)
 	case looksLikeDate.MatchString(name):
-		return w.byDate(w.Head, name)
+		return w.byDate(w.pastOf(w.Branch, w.Head), name)
 	}
 	if at := strings.LastIndex(name, "@"); at > 0 && looksLikeDate.MatchString(name[at+1:]) {
 		head, err := w.named(name[:at])
 		if err != nil {
 			return nil, err
 		}
-		return w.byDate(head, name[at+1:])
+		return w.byDate(w.pastOf(name[:at], head), name[at+1:])
 	}
 	return w.byHash(name)
 }

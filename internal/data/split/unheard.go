@@ -146,29 +146,50 @@ func (s *Splitter) Overtaken(ctx context.Context, shared, tip *history.Commit) (
 	if err != nil {
 		return nil, err
 	}
-	return s.overtaken(b)
+	return s.overtaken(ctx, b)
 }
 
-func (s *Splitter) overtaken(b *backlog) (overtaken []*history.Commit, err error) {
+func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*history.Commit, err error) {
 	unheard, err := s.unheard(b.shared.Has, b.tip())
-	if b.clashes.count > 0 || err != nil { // the clash may be with what the split took back
-		return unheard, err
+	if err != nil {
+		return nil, err
 	}
 	for _, review := range unheard {
-		touches, err := Touches(s.Graph, review, b.change)
+		bears, err := Touches(s.Graph, review, b.change)
+		if !bears && err == nil && b.clashes.count > 0 {
+			bears, err = s.sharesClashes(ctx, b, review)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if touches {
+		if bears {
 			overtaken = append(overtaken, review)
 		}
 	}
 	return overtaken, nil
 }
 
+// sharesClashes reports whether a backlog's clashes belong with a review. One author's do. A crew's laptops also have
+// each other's work, and another's clashes belong there only if they are with what the split took back.
+func (s *Splitter) sharesClashes(ctx context.Context, b *backlog, review *history.Commit) (bool, error) {
+	if review.Author == b.tip().Author {
+		return true, nil
+	}
+	joined, err := s.rejoin(ctx, b, review)
+	if joined == nil {
+		return true, err
+	}
+	for c, err := range b.clashes.conflicts.All(nil) {
+		if err != nil || !joined.clashes.hasAt(c.Place()) {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // rejoinOvertaken returns the backlog, joined with the reviews that it bears on.
 func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, error) {
-	overtaken, err := s.overtaken(b)
+	overtaken, err := s.overtaken(ctx, b)
 	if err != nil {
 		return nil, err
 	}
