@@ -104,13 +104,13 @@ func (s *State) yieldDecisions(c *history.Commit, yield func(*Decision, error) b
 // passes over the first skip, and returns at most limit. Rows that a decision took along are among them. A long
 // Result is cut short.
 func (s *State) OwnDecisions(skip, limit int) ([]*Decision, error) {
-	author, err := s.Author()
+	self, err := s.self()
 	if err != nil {
 		return nil, err
 	}
 	graph := s.work.Repo.Graph
 	var all []conflict.Decision
-	for v, err := range conflict.Decisions(graph, nil, s.work.Head, author, remote.ReviewPrefix) {
+	for v, err := range conflict.Decisions(graph, nil, s.work.Head, self.Is, remote.ReviewPrefix) {
 		if err != nil {
 			return nil, err
 		}
@@ -142,11 +142,11 @@ func (db *DB) decisionNotes(was *history.Commit, who repo.Authorship) (lines []s
 	w, err := db.repo.View()
 	var rejected []Rejection
 	if err == nil {
-		rejected, err = ownRejections(db.repo.Graph, was, w.Head, who.Author)
+		rejected, err = ownRejections(db.repo.Graph, was, w.Head, w.Metadata.Self(who.Author))
 	}
 	if err == nil {
 		var v conflict.Decision
-		for v, err = range conflict.Decisions(db.repo.Graph, was, w.Head, who.Author, remote.ReviewPrefix) {
+		for v, err = range conflict.Decisions(db.repo.Graph, was, w.Head, w.Metadata.Self(who.Author).Is, remote.ReviewPrefix) {
 			if err != nil {
 				break
 			}

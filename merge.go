@@ -45,7 +45,7 @@ func (db *DB) Merge(ctx context.Context, message string, revisions ...string) (M
 			}
 			sources[i] = repo.Source{Name: name, Commit: c}
 		}
-		branches, err := w.Metadata.RemoteBranches(repo.Origin)
+		branches, err := w.Metadata.RemoteBranches(w.Metadata.HomeRemote())
 		if err != nil {
 			return repo.MergeOutcome{}, err
 		}

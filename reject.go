@@ -135,18 +135,18 @@ func rejectionsIn(g *history.Graph, c *history.Commit) ([]Rejection, error) {
 
 // OwnRejections returns the rejections of this copy's author's work in the current branch's history, newest first.
 func (s *State) OwnRejections() ([]Rejection, error) {
-	author, err := s.Author()
+	self, err := s.self()
 	if err != nil {
 		return nil, err
 	}
-	rejected, err := ownRejections(s.work.Repo.Graph, nil, s.work.Head, author)
+	rejected, err := ownRejections(s.work.Repo.Graph, nil, s.work.Head, self)
 	slices.Reverse(rejected)
 	return rejected, err
 }
 
 // ownRejections returns, oldest first, those in the commits that now has and was lacks. The work is someone's own if
 // they made any of it. was may be nil.
-func ownRejections(g *history.Graph, was, now *history.Commit, author string) (own []Rejection, err error) {
+func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (own []Rejection, err error) {
 	known := g.Ancestry()
 	if was != nil {
 		known.Add(was)
@@ -163,7 +163,7 @@ func ownRejections(g *history.Graph, was, now *history.Commit, author string) (o
 		if err != nil {
 			return nil, err
 		}
-		own = append(own, slices.DeleteFunc(all, func(r Rejection) bool { return !conflict.Among(author, r.Authors) })...)
+		own = append(own, slices.DeleteFunc(all, func(r Rejection) bool { return !slices.ContainsFunc(r.Authors, self.Is) })...)
 	}
 	return own, nil
 }

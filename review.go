@@ -10,7 +10,7 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// ReviewOptions choose among the work that waits for review. The zero value is all that waits on origin.
+// ReviewOptions choose among the work that waits for review. The zero value is all that waits on the survey's home.
 type ReviewOptions struct {
 	Remote string
 	// Branches names those to open. Work that a rule holds is opened only if it is named.

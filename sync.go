@@ -57,8 +57,9 @@ type SyncReport struct {
 	ReviewBranch string
 	Conflicts    int
 	HeldRows     int
-	// WaitsWhole says that none of the work has landed, and that this copy's branch is therefore left as it is.
-	WaitsWhole bool
+	// WaitsWhole says that none of the work has landed. This copy's branch is then left as it is, unless WentOn is set:
+	// the work was only decisions, and the branch has moved to the shared head without them.
+	WaitsWhole, WentOn bool
 	// RestLanded says, for InReview, that some of the work did not wait. It is set only when the sync has ended.
 	RestLanded bool
 	// Held are the first of this copy's rows that it has just learnt to be held, and OwnHeld counts all of its author's
@@ -179,6 +180,7 @@ func (w *syncWatch) describe(r land.Report) SyncReport {
 		Conflicts:    r.Conflicts,
 		HeldRows:     r.HeldRows,
 		WaitsWhole:   r.WaitsWhole,
+		WentOn:       r.WentOn,
 		SentAgain:    r.SentAgain,
 		Behind:       r.Behind,
 		SavedAfter:   w.saved,

@@ -72,6 +72,18 @@ func (db *DB) WaitingContext(ctx context.Context, o ReviewOptions) ([]Review, er
 	return d.describe(ctx, waiting)
 }
 
+// FetchWaiting is WaitingContext after a fetch.
+func (db *DB) FetchWaiting(ctx context.Context, o ReviewOptions) ([]Review, error) {
+	d, err := db.desk(o.Remote)
+	if err == nil {
+		_, err = db.fetch(ctx, d.from)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return db.WaitingContext(ctx, o)
+}
+
 // A desk is the work that waits on one remote to be merged into the current branch, as of the last fetch.
 type desk struct {
 	*repo.Work
@@ -82,10 +94,11 @@ type desk struct {
 }
 
 func (db *DB) desk(remoteName string) (d *desk, err error) {
-	d = &desk{from: cmp.Or(remoteName, repo.Origin)}
+	d = &desk{}
 	if d.Work, err = db.repo.View(); err != nil {
 		return nil, err
 	}
+	d.from = cmp.Or(remoteName, d.Metadata.HomeRemote())
 	if d.branches, err = d.Metadata.RemoteBranches(d.from); err != nil {
 		return nil, err
 	}

@@ -49,16 +49,13 @@ Once the rules name curators, only they review. Exits 5 if the host can't be rea
 	cmd.Flags().BoolVar(&o.Accept, "accept", false, "open the branches, and take all that rules hold of them")
 	cmd.Flags().BoolVar(&reject, "reject", false, "close the branches unmerged, on the host and at once")
 	cmd.Flags().StringVarP(&o.Why, "message", "m", "", "why they are accepted or rejected; the owners of rejected work are told")
-	cmd.Flags().StringVar(&o.Remote, "remote", tabletrail.Origin, "the `name` of the host")
+	cmd.Flags().StringVar(&o.Remote, "remote", "", "the `name` of the host, if not the survey's home")
 	cmd.MarkFlagsMutuallyExclusive("list", "accept", "reject")
 	return cmd
 }
 
 func (a *app) listReviews(ctx context.Context, db *tabletrail.DB, o tabletrail.ReviewOptions) error {
-	if _, err := db.Fetch(ctx, o.Remote); err != nil {
-		return err
-	}
-	waiting, err := db.WaitingContext(ctx, o)
+	waiting, err := db.FetchWaiting(ctx, o)
 	if err != nil {
 		return err
 	}

@@ -108,8 +108,9 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	}
 	a.tellEnded(db, report, o.Remote)
 	out := syncJSON{
-		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts, UpToDate: report.Behind == nil && !report.WaitsWhole,
-		Home: report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
+		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts,
+		UpToDate: report.Behind == nil && (!report.WaitsWhole || report.WentOn),
+		Home:     report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
 		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived, RowCounts: report.RowCounts,
 		SavedMS: report.SavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
 		Requests: report.Requests, BytesUp: report.BytesUp, BytesDown: report.BytesDown, Decided: report.Decided,

@@ -97,6 +97,8 @@ func lastLine(report tabletrail.SyncReport, remote string) string {
 		return "not merged yet, which the next sync of any laptop will do: " + explain(report.Behind)
 	case report.Behind != nil:
 		return "not up to date yet: " + explain(report.Behind)
+	case report.WentOn:
+		return "up to date, without the decisions that wait"
 	case report.WaitsWhole && report.Conflicts == 0: // a rule holds it
 		return left
 	case report.WaitsWhole && remote == tabletrail.Origin:

@@ -62,9 +62,9 @@ func (v Decision) Sides(g *history.Graph) ([]value.Value, error) {
 // Decisions yields what was decided about someone's work, oldest first, in the commits that now has and was lacks, once
 // for each place. It is theirs if they wrote it, or if was, which may be nil, contains the review branch that it came from.
 // The names of review branches start with reviewPrefix.
-func Decisions(g *history.Graph, was, now *history.Commit, author, reviewPrefix string) iter.Seq2[Decision, error] {
+func Decisions(g *history.Graph, was, now *history.Commit, isOwn func(author string) bool, reviewPrefix string) iter.Seq2[Decision, error] {
 	return func(yield func(Decision, error) bool) {
-		d := &decisionList{graph: g, known: g.Ancestry(), author: author, reviewPrefix: reviewPrefix, byPlace: map[string]*Decision{}, fates: map[string]rowFate{}}
+		d := &decisionList{graph: g, known: g.Ancestry(), isOwn: isOwn, reviewPrefix: reviewPrefix, byPlace: map[string]*Decision{}, fates: map[string]rowFate{}}
 		if was != nil {
 			d.known.Add(was)
 		}
@@ -91,7 +91,7 @@ func Decisions(g *history.Graph, was, now *history.Commit, author, reviewPrefix 
 type decisionList struct {
 	graph        *history.Graph
 	known        *history.Ancestry
-	author       string
+	isOwn        func(author string) bool
 	reviewPrefix string
 
 	decisions []*Decision
@@ -239,17 +239,12 @@ func (d *decisionList) sideIn(r record.Resolution) (Side, error) {
 		}
 	}
 	switch {
-	case Among(d.author, strings.Split(rowops.TextOf(r.Values[record.TheirAuthorColumn]), record.AuthorSeparator)):
+	case slices.ContainsFunc(strings.Split(rowops.TextOf(r.Values[record.TheirAuthorColumn]), record.AuthorSeparator), d.isOwn):
 		return Theirs, nil
-	case SamePerson(d.author, rowops.TextOf(r.Values[record.OurAuthorColumn])):
+	case d.isOwn(rowops.TextOf(r.Values[record.OurAuthorColumn])):
 		return Ours, nil
 	}
 	return Base, nil
-}
-
-// Among reports whether an author is one of some people.
-func Among(author string, people []string) bool {
-	return slices.ContainsFunc(people, func(other string) bool { return SamePerson(author, other) })
 }
 
 // SamePerson reports whether two authors have one mail address or, if either has none, one name.

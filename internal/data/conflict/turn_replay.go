@@ -36,6 +36,9 @@ func (o *Open) playAgain(ctx context.Context, waiting []waitingAnswer) error {
 	if err != nil {
 		return err
 	}
+	if err := next.noteRevisions(o.conflicts); err != nil {
+		return err
+	}
 	played := next.opened
 	if edited, err = carryEdits(ctx, o.graph, was, edited, played); err != nil {
 		return err
@@ -65,6 +68,27 @@ func (o *Open) playAgain(ctx context.Context, waiting []waitingAnswer) error {
 		return err
 	}
 	return o.settleUnchanged(ctx, waiting)
+}
+
+// noteRevisions counts a revision for each conflict over a cell or row whose ours has changed since an earlier ledger.
+func (o *Open) noteRevisions(earlier *record.Ledger) error {
+	for c, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		was, err := earlier.Get(c.ID)
+		if err == nil && was != nil && c.Key != nil && !c.Kind.IsConstraint() {
+			c.Revision = was.Revision
+			if !was.Sides[Ours].Equal(c.Sides[Ours]) {
+				c.Revision++
+			}
+			err = o.conflicts.Update(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // played returns the tables as the turns last left them.

@@ -175,6 +175,13 @@ func BenchmarkFleet(b *testing.B) {
 			fresh := reopen(b, dir)
 			b.StartTimer()
 			b.ReportMetric(float64(fresh.merge(clashed[len(clashed)-clashing:]...)), "conflicts")
+			b.StopTimer()
+			fresh = reopen(b, dir)
+			began := time.Now()
+			fresh.resolve(merge.Ours)
+			b.ReportMetric(milliseconds(time.Since(began)), "answer-ms")
+			fresh.commit()
+			b.StartTimer()
 		}
 	})
 }

@@ -269,7 +269,7 @@ func checkTold(l *lab, branch string) {
 		return
 	}
 	var told []string
-	for v, err := range conflict.Decisions(l.repo.Graph, l.head(branch), l.head("HEAD"), branch, remote.ReviewPrefix) {
+	for v, err := range conflict.Decisions(l.repo.Graph, l.head(branch), l.head("HEAD"), repo.Self{branch}.Is, remote.ReviewPrefix) {
 		l.ok(err)
 		if string(v.Get("table_name").Bytes()) == "samples" && (v.Fate == conflict.Deleted || v.Get("row_key").IsNull()) {
 			told = append(told, "samples "+string(v.Get("row_key").Bytes()))

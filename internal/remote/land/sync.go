@@ -48,9 +48,9 @@ type Report struct {
 	ReviewBranch string
 	Conflicts    int
 	HeldRows     int
-	// WaitsWhole says that none of the work has landed, so that the laptop's branch stays as it is. It is known once
-	// the laptop has caught up.
-	WaitsWhole bool
+	// WaitsWhole says that none of the work has landed. The laptop's branch then stays as it is, unless WentOn says that
+	// it has moved to the shared head without that work. Both are known once the laptop has caught up.
+	WaitsWhole, WentOn bool
 	// SentAgain says why an earlier try to save this work was set aside, if one was.
 	SentAgain string
 	// Behind says why the laptop is not up to date. It is nil if it is.
@@ -311,10 +311,15 @@ func (s *syncer) update(ctx context.Context, refs history.Refs) error {
 		}
 		waitsWhole = !landed
 	}
-	if !waitsWhole {
-		if err := s.moveTo(ctx, refs); err != nil {
-			return err
-		}
+	var err error
+	wentOn := false
+	if waitsWhole {
+		wentOn, err = s.goOnWithoutDecisions(ctx, refs)
+	} else {
+		err = s.moveTo(ctx, refs)
+	}
+	if err != nil {
+		return err
 	}
 	if err := s.client.Remember(); err != nil {
 		return err
@@ -323,6 +328,7 @@ func (s *syncer) update(ctx context.Context, refs history.Refs) error {
 	defer s.mu.Unlock()
 	s.report.Head = refs[s.branch]
 	s.report.WaitsWhole = waitsWhole
+	s.report.WentOn = wentOn
 	s.countCarried(refs)
 	s.tell(&s.merged, s.options.Merged)
 	s.tell(&s.upToDate, s.options.UpToDate)

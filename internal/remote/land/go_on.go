@@ -1,0 +1,61 @@
+package land
+
+import (
+	"context"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/repo"
+)
+
+// A decision is never put back, so a curator's sync waits whole if it clashes with another curator's. A laptop that
+// kept such commits would hear nothing more until they were reviewed, and would go on showing a decision that doesn't
+// stand. If it has done nothing but decide, it leaves them on their review branch.
+
+// goOnWithoutDecisions moves the branch to the shared head if all its work waits and is only merges. It reports whether it did.
+func (s *syncer) goOnWithoutDecisions(ctx context.Context, refs history.Refs) (wentOn bool, err error) {
+	if s.branch != repo.MainBranch || !s.client.AtHome() || refs[s.branch].IsZero() {
+		return false, nil
+	}
+	g := s.client.Repo.Graph
+	if only, err := s.onlyMerged(refs); !only {
+		return false, err
+	}
+	head, err := s.client.Build(ctx, refs[s.branch])
+	if head == nil || err != nil {
+		return false, err
+	}
+	if inForce, err := rules.At(ctx, g, head, head); inForce.HoldBacklog || err != nil {
+		return false, err
+	}
+	ctx = context.WithoutCancel(ctx)
+	err = s.client.Repo.Edit(ctx, func(w *repo.Work) error {
+		wentOn = w.Branch == s.branch && w.Head.Hash == s.tip.Hash && w.RequireClean() == nil
+		if !wentOn {
+			return nil
+		}
+		return w.MoveTo(ctx, head)
+	})
+	return wentOn && err == nil, err
+}
+
+// onlyMerged reports whether each commit that this laptop has made on the branch, and that the shared one lacks, is a merge.
+func (s *syncer) onlyMerged(refs history.Refs) (bool, error) {
+	g := s.client.Repo.Graph
+	head, err := g.Load(refs[s.branch])
+	if err != nil {
+		return false, err
+	}
+	shared := g.Ancestry(head)
+	for c := s.tip; ; {
+		if landed, err := shared.Contains(c); landed || err != nil {
+			return err == nil, err
+		}
+		if len(c.Parents) < 2 || c.IsLanders() {
+			return false, nil
+		}
+		if c, err = g.Load(c.Parents[0]); err != nil {
+			return false, err
+		}
+	}
+}
