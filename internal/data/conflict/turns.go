@@ -178,6 +178,7 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor) (*turn, er
 		s.before[last] = &data
 		merged.Inputs[last].Before.Data = &data
 	}
+	clear(merged.Inputs[:last]) // storing them again in each turn would cost the square of their number
 	o, err := newOpen(s.graph, merged)
 	if err != nil {
 		return nil, err
