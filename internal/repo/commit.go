@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -110,18 +111,17 @@ func (w *Work) Commit(ctx context.Context, who Authorship, message string) error
 }
 
 // write commits the working set.
-func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) error {
+func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) (err error) {
 	if err := w.prepareRules(ctx); err != nil {
 		return err
 	}
 	if who.Refused {
 		return remedy.GiveName.For(fmt.Errorf("colleagues would see this commit as made by %q", who.Author), ": first give your name")
 	}
-	if err := w.forgetDiscarded(ctx); err != nil {
+	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack })
+	if draft.Data, err = moves.Prune(ctx, w.Repo.Graph, w.Data, draft); err != nil {
 		return err
 	}
-	draft.Data = w.Data
-	draft.Fields = w.Facts
 	draft.Author = who.Author
 	draft.Time = who.Time
 	head, err := w.Repo.Graph.Write(ctx, draft)

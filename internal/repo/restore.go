@@ -8,7 +8,7 @@ import (
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -26,7 +26,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		return err
 	}
 	if len(names) == 0 {
-		if w.Data, err = merge.Retrace(ctx, w.Repo.Graph, w.Head, c, from, nil); err != nil {
+		if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, from, nil); err != nil {
 			return err
 		}
 		w.Facts = nil
@@ -46,7 +46,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	restoring := func(l *table.Layout) bool {
 		return slices.ContainsFunc(replaced, func(ref history.TableRef) bool { return ref.ID == l.ID })
 	}
-	if w.Data, err = merge.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
+	if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
 		return err
 	}
 	var ids []table.ID

@@ -9,7 +9,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -82,7 +82,7 @@ func (w *Work) Undo(ctx context.Context, n int) ([]*history.Commit, error) {
 // uncommit moves the head back over some commits, and adds what they recorded to what the working set has.
 func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	oldest := steps[len(steps)-1]
-	if w.Data, err = merge.NetMoves(ctx, w.Repo.Graph, oldest.parent, w.Head, w.Data); err != nil {
+	if w.Data, err = moves.Rebase(ctx, w.Repo.Graph, oldest.parent, w.Head, w.Data); err != nil {
 		return err
 	}
 	w.Facts = history.FactsOf(commitsOf(steps), w.Facts)
@@ -160,16 +160,4 @@ func (w *Work) notesOf(ctx context.Context, open *conflict.Open) (chunk.Hash, er
 		return notes, err
 	}
 	return open.KeepKnownNotes(ctx, notes, committed, w.Data)
-}
-
-// forgetDiscarded is for the commit that follows an Undo. Its moves may still hold keys that
-// have been corrected since, and would take them to the host.
-func (w *Work) forgetDiscarded(ctx context.Context) (err error) {
-	facts := w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack })
-	if len(facts) == len(w.Facts) {
-		return nil
-	}
-	w.Facts = facts
-	w.Data, err = merge.NetMoves(ctx, w.Repo.Graph, w.Head, w.Head, w.Data)
-	return err
 }

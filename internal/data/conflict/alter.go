@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -251,15 +250,12 @@ func (o *Open) putTable(ctx context.Context, from *versionReader, name string, o
 
 // retrace records the moves that lead to a table as a version has it.
 func (o *Open) retrace(ctx context.Context, l *table.Layout, from *versionReader) error {
-	head, err := o.Ours.startOfMoves(o.graph)
+	if err := o.editor.ForgetMoves(ctx, l); err != nil {
+		return err
+	}
+	b, err := o.bridgeFrom(ctx, from)
 	if err != nil {
 		return err
 	}
-	start, err := from.version.startOfMoves(o.graph)
-	if err != nil {
-		return err
-	}
-	data := from.data
-	data.Moves = from.version.Moves
-	return merge.RetraceTable(ctx, o.graph, head, o.editor, l, merge.Version{Commit: start, Data: &data})
+	return b.route.Reversed().Repeat(o.editor, l)
 }

@@ -174,13 +174,10 @@ func parseRow(l *table.Layout, v value.Value) (row rowops.Row, err error) {
 
 // settle carries out a choice for a conflict that is not over a constraint.
 func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) error {
-	if c.Kind == record.Delete && chosen.Data != nil && c.Table.Keyless() {
+	if c.Kind == record.Delete && chosen.Data != nil && c.Table.Keyless() && (chosen.how == record.ByValue || !c.OverTrackedRow()) {
 		chosen.Key = c.Key
 	}
 	if err := o.logResolution(c, chosen.how, chosen.Row); err != nil {
-		return err
-	}
-	if err := o.keepAsItIs(c, &chosen); err != nil {
 		return err
 	}
 	if err := o.conflicts.Remove(c); err != nil {
@@ -197,8 +194,8 @@ func (o *Open) put(ctx context.Context, c *record.Conflict, chosen choice) error
 	switch {
 	case c.Key == nil:
 		return o.redefine(ctx, c, chosen)
-	case c.Kind == record.Delete:
-		return o.putRow(ctx, c, chosen)
+	case c.Kind == record.Delete || c.Kind == record.Tangle:
+		return o.putRows(ctx, c, chosen)
 	default:
 		return o.putCell(ctx, c, chosen)
 	}
@@ -225,27 +222,6 @@ func (o *Open) updateOtherSources(c *record.Conflict, chosen choice) error {
 		}
 	}
 	return nil
-}
-
-// keepAsItIs is for the choice to keep our row. If that is still there, the choice becomes the row as it is by now,
-// so that what was decided about its cells stands.
-func (o *Open) keepAsItIs(c *record.Conflict, chosen *choice) error {
-	now, ok := c.In(o.toCurrent)
-	if c.Kind != record.Delete || chosen.side != Ours || chosen.Data == nil || !ok || now.Table != c.Table {
-		return nil
-	}
-	rows, err := o.editor.Table(now.Table.Name)
-	if err != nil {
-		return err
-	}
-	cells, err := rows.Get(now.Sides[Ours].Key)
-	if cells != nil && c.OverSwappedKey() { // a value that doesn't fit has no conflict of its own there
-		cells, err = rowops.WithMisfits(c.Table, cells, chosen.Row)
-	}
-	if cells != nil {
-		chosen.Data = cells
-	}
-	return err
 }
 
 // errUnfinished marks a caller's mistake.

@@ -1,14 +1,13 @@
 package conflict
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -22,7 +21,7 @@ func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
 	if !lacksColumn && rows != nil && !e.hasConstraint(v) {
 		return e.dropConstraint(ctx, v)
 	}
-	if err := e.putRows(ctx, v, columns); err != nil || e.steps > steps {
+	if err := e.putInvolved(ctx, v, columns); err != nil || e.steps > steps {
 		return err
 	}
 	if lacksColumn {
@@ -82,102 +81,85 @@ func (e *enforcer) dropConstraint(ctx context.Context, v *table.Violation) error
 	return e.reschema(ctx, schema)
 }
 
-// putRows puts the rows that a violation involves.
-func (e *enforcer) putRows(ctx context.Context, v *table.Violation, columns []int) error {
+// putInvolved puts the rows that a violation involves.
+func (e *enforcer) putInvolved(ctx context.Context, v *table.Violation, columns []int) error {
 	var parent []byte
 	if link := v.Link; link != nil && link.Broken == nil {
-		var err error
-		if parent, err = e.parentThere(ctx, v); err != nil {
+		child, err := e.readRow(v.Table, v.Key)
+		if child != nil {
+			parent, err = e.from.parentOf(ctx, reference{link, rowops.Pick(child, link.ChildColumns)})
+		}
+		if err != nil {
 			return err
 		}
 	}
 	for _, key := range [...][]byte{v.Key, v.Other} {
-		if err := e.put(ctx, v.Table, key, columns); err != nil {
+		if err := e.put(ctx, v.Table, key, false, columns); err != nil {
 			return err
 		}
 	}
 	if parent == nil {
 		return nil
 	}
-	return e.put(ctx, v.Link.Target, parent, v.Link.TargetColumns)
-}
-
-// parentThere returns the key of the parent that the version has for an orphan, or nil.
-func (e *enforcer) parentThere(ctx context.Context, v *table.Violation) ([]byte, error) {
-	children, err := e.editor.Table(v.Table.Name)
-	if err != nil {
-		return nil, err
-	}
-	child, err := rowops.Read(children, v.Key)
-	parents, back := e.from.table(v.Link.Target)
-	if child == nil || parents == nil {
-		return nil, err
-	}
-	var columns []int
-	for _, i := range v.Link.TargetColumns {
-		columns = append(columns, back.Sources[i])
-	}
-	if slices.Contains(columns, -1) || parents.PathOn(columns) == nil {
-		return nil, nil
-	}
-	for key, err := range parents.Find(ctx, columns, rowops.Pick(child, v.Link.ChildColumns)) {
-		var parent rowops.Row
-		if err == nil {
-			parent, err = rowops.ConvertRow(back, rowops.Row{Key: key, Data: []byte{}})
-		}
-		if errors.Is(err, table.ErrRekey) {
-			return nil, nil
-		}
-		return parent.Key, err
-	}
-	return nil, nil
+	return e.put(ctx, v.Link.Target, parent, true, v.Link.TargetColumns)
 }
 
 // put gives a row the version's values in these columns. If only one of them has the row, it is put or removed whole.
-func (e *enforcer) put(ctx context.Context, old *table.Layout, key []byte, columns []int) error {
+// The key is the working set's, unless there says that it is the version's.
+func (e *enforcer) put(ctx context.Context, old *table.Layout, key []byte, there bool, columns []int) error {
 	if key == nil {
 		return nil
 	}
 	l := e.toCurrent.From(old).To // an earlier put may have changed a type
-	rows, err := e.editor.Table(l.Name)
+	b, err := e.bridgeFrom(ctx, e.from)
 	if err != nil {
 		return err
 	}
-	was, err := rows.Get(key)
-	if err != nil {
+	p := &placement{table: l}
+	if p.Change, err = b.bothVersions(l, key, there); err != nil {
 		return err
 	}
-	theirs, err := e.from.row(l, key)
-	if err != nil {
+	untouched := func(r reference) bool {
+		return p.Was.Data != nil && !slices.ContainsFunc(r.link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
+	}
+	if p.Now, err = b.restate(ctx, l, p.Now, untouched); err != nil {
 		return err
 	}
-	row, err := rowops.Decode(l, key, theirs.Data)
-	if err != nil {
+	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
 		return err
-	}
-	var now []byte
-	if row != nil {
-		own, err := rowops.Decode(l, key, was)
-		if err != nil {
-			return err
-		}
-		for i := range row {
-			if own != nil && (!slices.Contains(columns, i) || rowops.IsUnknown(row[i])) {
-				row[i] = own[i]
-			}
-			row[i] = rowops.NullIfUnknown(row[i])
-		}
-		now = l.AppendCells(nil, row)
-	}
-	if rowops.Same(was, now) {
-		return nil
 	}
 	e.steps++
-	e.pending = append(e.pending, pendingChange{l, tree.Change{Key: bytes.Clone(key), Old: was, New: now}})
-	if now == nil {
-		return rows.Set(key, nil)
+	placed, err := e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
+	for _, p := range placed {
+		e.pending = append(e.pending, pendingChange{p.table, tree.Change{Key: p.Was.Key, Old: p.Was.Data}}, pendingChange{p.table, tree.Change{Key: p.Now.Key}})
 	}
-	return e.write(ctx, l, key, row, e.from)
+	return err
+}
+
+// withColumnsOf returns the row that a change comes to if it changes only these columns, and those only where the new
+// value is known. A row that comes or goes does so whole.
+func withColumnsOf(l *table.Layout, c rowops.Change, columns []int) (now rowops.Row, err error) {
+	row, err := rowops.Decode(l, c.Now.Key, c.Now.Data)
+	if row == nil {
+		return now, err
+	}
+	own, err := rowops.Decode(l, c.Was.Key, c.Was.Data)
+	if err != nil {
+		return now, err
+	}
+	for i := range row {
+		if own != nil && (!slices.Contains(columns, i) || rowops.IsUnknown(row[i])) {
+			row[i] = own[i]
+		}
+		row[i] = rowops.NullIfUnknown(row[i])
+	}
+	now = rowops.Row{Key: c.Now.Key, Data: l.AppendCells(nil, row)}
+	if own != nil && l.Keyless() {
+		now.Key = c.Was.Key
+	} else if own != nil {
+		now.Key, err = l.AppendKey(nil, row)
+	}
+	return now, err
 }
 
 // putComparisons gives columns the types and collations that they have in the version.

@@ -156,7 +156,7 @@ func (e *enforcer) newViolations(ctx context.Context) (found []*record.Conflict,
 	e.pending = nil
 	for _, change := range pending {
 		to := e.toCurrent.From(change.table)
-		if to == nil {
+		if to == nil || change.Key == nil {
 			continue
 		}
 		rows, err := e.editor.Table(to.To.Name)

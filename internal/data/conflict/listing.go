@@ -142,7 +142,7 @@ func display(c *record.Conflict, h rowops.Row) (value.Value, error) {
 	switch {
 	case h.Data == nil:
 		return value.Value{}, nil
-	case c.Key == nil:
+	case c.Key == nil || c.Kind == record.Tangle:
 		return value.TextBytes(h.Data), nil
 	case c.InCell():
 		return rowops.NullIfUnknown(rowops.DecodeCell(h.Data)), nil

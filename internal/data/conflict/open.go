@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -258,13 +259,15 @@ func (o *Open) openedVersion() storedVersion {
 	return storedVersion{Data: o.Opened, Moves: o.OpenedMoves, Start: o.Ours.Commit}
 }
 
-// startOfMoves returns the commit from which the version's moves start, or nil.
-func (v storedVersion) startOfMoves(g *history.Graph) (*history.Commit, error) {
-	start := cmp.Or(v.Commit, v.Start)
-	if start.IsZero() {
-		return nil, nil
+// position returns where the version's rows are.
+func (v storedVersion) position(g *history.Graph) (_ moves.Position, err error) {
+	var start *history.Commit
+	if h := cmp.Or(v.Commit, v.Start); !h.IsZero() {
+		if start, err = g.Load(h); err != nil {
+			return moves.Position{}, err
+		}
 	}
-	return g.Load(start)
+	return moves.At(g, start, v.Moves)
 }
 
 func (v storedVersion) snapshot(ctx context.Context, g *history.Graph) (table.Snapshot, error) {

@@ -70,14 +70,10 @@ func (f orphanFinder) checkTheirRow(ctx context.Context, c *record.Conflict) err
 // checkOurChildren is for a row of ours that they removed: its children would lose it.
 func (f orphanFinder) checkOurChildren(ctx context.Context, parent *record.Conflict) error {
 	ours := parent.Sides[Ours]
-	if ours.Data == nil || rowops.Same(ours.Key, parent.Sides[Theirs].Key) {
+	if ours.Data == nil || parent.Sides[Theirs].Data != nil {
 		return nil
 	}
 	row, err := rowops.Decode(parent.Table, ours.Key, ours.Data)
-	if err != nil {
-		return err
-	}
-	theirs, err := rowops.Decode(parent.Table, parent.Sides[Theirs].Key, parent.Sides[Theirs].Data)
 	if err != nil {
 		return err
 	}
@@ -85,11 +81,8 @@ func (f orphanFinder) checkOurChildren(ctx context.Context, parent *record.Confl
 		if link.Target != parent.Table {
 			continue
 		}
-		if (theirs != nil || parent.OverSwappedKey()) && rowops.Cascades(link) {
-			continue // the children follow it
-		}
 		values := rowops.Pick(row, link.TargetColumns)
-		if rowops.HasNull(values) || theirs != nil && rowops.EqualValues(values, rowops.Pick(theirs, link.TargetColumns)) {
+		if rowops.HasNull(values) {
 			continue
 		}
 		if err := f.reportChildren(ctx, parent, link, values); err != nil {

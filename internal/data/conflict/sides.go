@@ -21,6 +21,8 @@ type versionReader struct {
 	back      map[*table.Layout]*table.Converter
 	// rules are the version's, under the names of the catalog that a layout is in.
 	rules map[*table.Layout][]schemaops.Rule
+	// bridge is the last one that was asked for, or nil.
+	bridge *bridge
 }
 
 func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, error) {
@@ -112,16 +114,27 @@ func (r *versionReader) column(l *table.Layout, i int) *table.Column {
 	return nil
 }
 
-// fillSides looks up a conflict's row on these sides.
+// fillSides looks up a conflict's row on these sides. A row that the working set lacks is looked up by its key.
 func (o *Open) fillSides(ctx context.Context, c *record.Conflict, sides ...Side) error {
-	for _, side := range sides {
-		r, err := o.side(ctx, c.Source, side)
-		if err == nil {
-			c.Sides[side], err = r.row(c.Table, c.Key)
-		}
-		if err != nil {
-			return err
+	own, err := o.rowAt(c.Table, c.Key)
+	for i := 0; i < len(sides) && err == nil; i++ {
+		var b *bridge
+		switch b, err = o.sideBridge(ctx, c.Source, sides[i]); {
+		case err != nil:
+		case own.Data == nil:
+			c.Sides[sides[i]], err = b.from.row(c.Table, c.Key)
+		default:
+			c.Sides[sides[i]], err = b.rowThen(c.Table, c.Key)
 		}
 	}
-	return nil
+	return err
+}
+
+// sideBridge returns the bridge from one side of a source.
+func (o *Open) sideBridge(ctx context.Context, source int, side Side) (*bridge, error) {
+	from, err := o.side(ctx, source, side)
+	if err != nil {
+		return nil, err
+	}
+	return o.bridgeFrom(ctx, from)
 }

@@ -162,7 +162,7 @@ func (o *Open) adopt(ctx context.Context, c *record.Conflict) (err error) {
 		c.Stamp = stampOf(c, nil)
 	}
 	switch {
-	case c.Key == nil:
+	case c.Key == nil || c.Kind == record.Tangle:
 	case c.Kind.IsConstraint():
 		err = o.fillSides(ctx, c, Base, Ours, Theirs)
 	case c.Source < len(o.Sources)-1:

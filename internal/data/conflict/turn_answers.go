@@ -32,7 +32,7 @@ func locationOf(c *record.Conflict) location {
 }
 
 // stampOf stamps a conflict. The sides of a definition or a constraint don't show all that earlier answers may have
-// changed, so those are counted. The same goes for the keys of a swap, which must ask again all together.
+// changed, so those are counted.
 func stampOf(c *record.Conflict, overturned map[location]int) record.Stamp {
 	at := locationOf(c)
 	var w wire.Writer
@@ -48,7 +48,7 @@ func stampOf(c *record.Conflict, overturned map[location]int) record.Stamp {
 	record.WriteOptional(&w, c.Sides[Ours].Data)
 	if c.Key == nil {
 		w.Count(overturned[at])
-	} else if c.Kind.IsConstraint() || c.OverSwappedKey() {
+	} else if c.Kind.IsConstraint() {
 		w.Count(overturned[location{table: at.table}])
 	}
 	ours := chunk.Sum(w)

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -88,7 +89,38 @@ func (t *turn) reopen(ctx context.Context, c *record.Conflict, theirKey []byte) 
 	if err := t.conflicts.Add(c); err != nil {
 		return err
 	}
-	return t.put(ctx, c, choiceOf(c, Ours))
+	if c.Kind == record.Cell {
+		return t.put(ctx, c, choiceOf(c, Ours))
+	}
+	return t.putOursBack(ctx, c, theirKey)
+}
+
+// putOursBack puts the row of a reopened delete conflict as ours has it, in the tables that the turn opened with.
+func (t *turn) putOursBack(ctx context.Context, c *record.Conflict, theirKey []byte) error {
+	b, err := t.sideBridge(ctx, c.Source, Ours)
+	if err != nil {
+		return err
+	}
+	if theirKey == nil {
+		theirKey = c.Key
+	}
+	p := &placement{table: c.Table}
+	if p.Change, err = b.bothVersions(c.Table, theirKey, false); err != nil {
+		return err
+	}
+	if p.Now, err = b.restate(ctx, c.Table, p.Now, func(reference) bool { return false }); err != nil {
+		return err
+	}
+	if _, err := t.place(ctx, []*placement{p}, t.typesOf(ctx, c.Source, Ours)); err != nil {
+		return err
+	}
+	c.Sides[Ours] = p.Now
+	if t.opened, err = t.editor.Snapshot(ctx); err != nil {
+		return err
+	}
+	t.OpenedMoves = t.opened.Moves
+	t.Opened, err = t.opened.Save()
+	return cmp.Or(err, t.conflicts.Update(c))
 }
 
 // readSide fills in one side of a conflict with that side's row under a key or, for a cell conflict, its cell.

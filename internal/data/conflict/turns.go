@@ -77,25 +77,11 @@ func (s *series) describe(o *Open) {
 	}
 }
 
-// play takes one source's turn.
+// play takes one source's turn: it merges that in, and carries out the answers to its conflict rows.
 func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) error {
 	if contained, err := s.merger.Has(src.Commit); contained || err != nil {
 		return err
 	}
-	editor, _ := s.merger.State()
-	earlier, err := editor.Moves(ctx)
-	if err != nil {
-		return err
-	}
-	if err := s.mergeAndAnswer(ctx, src, answers); err != nil {
-		return err
-	}
-	editor, _ = s.merger.State()
-	return editor.KeepReplaced(ctx, earlier)
-}
-
-// mergeAndAnswer merges one source in, and carries out the answers to its conflict rows.
-func (s *series) mergeAndAnswer(ctx context.Context, src Source, answers []storedAnswer) error {
 	theirs, ruled, err := s.applyRules(ctx, src.Commit, answers)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ const (
 	TagAdded       Tag = 8  // how much was added to the cells of a COUNTER
 	TagWentBack    Tag = 9  // it is a revert, or restores tables from another commit
 	TagCopied      Tag = 10 // a COUNTER has additions that another copy of the folder may have committed too
+	TagDeleted     Tag = 13 // digests of the keys that it deleted from a table
 	TagHolding     Tag = 20 // the commit is one of the two of a split
 	TagLanded      Tag = 21 // a lander made this merge
 	TagVerdict     Tag = 22 // only in format 2: a review branch that it accepted or rejected

@@ -168,6 +168,9 @@ func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snap
 		c.Weight += uint64(t.weight)
 		rows.Add(t.rows)
 	}
+	for i := 0; i < len(records) && err == nil; i++ {
+		err = g.noteDeleted(c, to.Catalog.Tables[i], records[i])
+	}
 	c.noteRows(rows)
 	return err
 }

@@ -223,7 +223,8 @@ func (f *fieldwork) offers(columns []string) map[string][]string {
 	offers := map[string][]string{}
 	for _, column := range columns {
 		for _, side := range []string{"ours", "theirs"} {
-			for _, row := range f.rows(fmt.Sprintf(`SELECT row_key ->> 0, iif(column_name IS NULL, %[2]s ->> '%[1]s', %[2]s) FROM trail_conflicts
+			for _, row := range f.rows(fmt.Sprintf(`SELECT row_key ->> 0, CASE WHEN kind = 'tangle' THEN %[2]s -> table_name -> 0 ->> '%[1]s'
+				WHEN column_name IS NULL THEN %[2]s ->> '%[1]s' ELSE %[2]s END FROM trail_conflicts
 				WHERE row_key NOT NULL AND ifnull(column_name = '%[1]s', true)`, column, side)) {
 				key, v, _ := strings.Cut(row, ",")
 				offers[cellName(key, column)] = append(offers[cellName(key, column)], v)
@@ -273,7 +274,7 @@ func (f *fieldwork) check(sides ...knowledge) {
 // settle decides every conflict with new values, which count as writes that have seen both sides.
 func (f *fieldwork) settle(laptop string) {
 	_, columns := f.names()
-	for _, row := range f.rows("SELECT kind, row_key ->> 0, column_name FROM trail_conflicts WHERE row_key IS NOT NULL") {
+	for _, row := range f.rows("SELECT kind, row_key ->> 0, column_name FROM trail_conflicts WHERE row_key IS NOT NULL AND kind <> 'tangle'") {
 		fields := strings.Split(row, ",")
 		key, chosen := fields[1], "NULL"
 		if fields[0] == "delete" {
@@ -292,8 +293,15 @@ func (f *fieldwork) settle(laptop string) {
 		f.exec(fmt.Sprintf("UPDATE trail_conflicts SET value = %s WHERE row_key = '[%s]' AND ifnull(column_name, '-') = '%s'", chosen, key, fields[2]))
 	}
 	disputed := f.rows("SELECT column_name FROM trail_conflicts WHERE column_name IS NOT NULL")
+	tangled := f.rows("SELECT row_key ->> 0 FROM trail_conflicts WHERE kind = 'tangle'")
 	f.resolve(merge.Ours + merge.Side(f.random.IntN(2)))
 	t, columns := f.names()
+	for _, key := range tangled { // a tangle takes no value, so the row is written afterwards
+		f.removeRow(laptop, key)
+		for i := 0; i < len(columns) && len(f.rows(fmt.Sprintf("SELECT 1 FROM %s WHERE id = %s", t, key))) > 0; i++ {
+			f.exec(fmt.Sprintf("UPDATE %s SET %s = %d WHERE id = %s", t, columns[i], f.fresh(laptop, key, columns[i]), key))
+		}
+	}
 	for _, old := range disputed {
 		f.removeColumn(laptop, old)
 		if at := slices.IndexFunc(columns, func(now string) bool { return cellName(0, now) == cellName(0, old) }); at >= 0 {

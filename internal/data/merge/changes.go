@@ -51,12 +51,18 @@ func (s *step) changesOf(ctx context.Context, p *definitions.Table, side Side) (
 
 // mergedChanges returns a side's changes to a table in the merged layout.
 func (s *step) mergedChanges(ctx context.Context, p *tablePlan, side Side) (tree.Changes, error) {
+	changes, err := s.changesIfAny(ctx, p, side)
+	return definitions.Changes{Rows: changes}.All(), err
+}
+
+// changesIfAny is mergedChanges, but returns nil if there are surely none.
+func (s *step) changesIfAny(ctx context.Context, p *tablePlan, side Side) (tree.Changes, error) {
 	if p.Materialize {
 		return tree.Diff(p.Materialized[Base], p.Materialized[side]), nil
 	}
 	changes, err := s.changesOf(ctx, p.Table, side)
 	if changes.Rows == nil || err != nil {
-		return changes.All(), err
+		return nil, err
 	}
 	if p.Sides[side] == p.Layout {
 		return changes.Rows, nil

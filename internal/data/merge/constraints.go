@@ -105,7 +105,7 @@ func (s *step) checkOurs(ctx context.Context, p *tablePlan, report table.Report)
 	return s.checkKeptRows(ctx, p.Layout.Name, report)
 }
 
-// checkKeptRows checks our rows under the keys of a swap that clashes. Ours need not have changed them, and they stay
+// checkKeptRows checks our rows in tangles. Ours need not have changed them, and they stay
 // though theirs did.
 func (s *step) checkKeptRows(ctx context.Context, name string, report table.Report) error {
 	rows, err := s.merged.Table(name)
@@ -113,12 +113,14 @@ func (s *step) checkKeptRows(ctx context.Context, name string, report table.Repo
 		return err
 	}
 	var kept []tree.Change
-	for c, err := range s.found.All(record.TablePlace(name)) {
+	for c, err := range s.found.All(nil) {
 		if err != nil {
 			return err
 		}
-		if c.OverSwappedKey() {
-			kept = append(kept, tree.Change{Key: c.Key})
+		for _, m := range c.Members {
+			if m.Table.Name == name && m.Sides[Ours].Key != nil {
+				kept = append(kept, tree.Change{Key: m.Sides[Ours].Key})
+			}
 		}
 	}
 	return rowops.CheckChanges(ctx, s.merged, name, rowops.AsDeletesAndInserts(rows, rowops.ListChanges(kept...)), report)

@@ -418,6 +418,11 @@ func (c *census) settleRightly(m *moment, clashing map[place]bool) {
 				sum += s.weight
 			}
 		}
+		tangle := fmt.Sprintf("kind = 'tangle' AND table_name = '%s' AND row_key = '[%d]'", cell.table, cell.row)
+		if len(c.rows("SELECT 1 FROM trail_conflicts WHERE "+tangle)) > 0 { // which takes no value
+			c.exec("UPDATE trail_conflicts SET take = iif(ours = '{}', 'theirs', 'ours') WHERE " + tangle)
+			c.exec(fmt.Sprintf("UPDATE %s SET n = %d WHERE id = %d", cell.table, sum, cell.row))
+		}
 		c.exec(fmt.Sprintf(`UPDATE trail_conflicts SET value = iif(kind = 'delete', json_object('id', %[1]d, 'n', %[2]d, 'name', '%[1]d'), %[2]d)
 			WHERE table_name = '%[3]s' AND row_key = '[%[1]d]'`, cell.row, sum, cell.table))
 	}

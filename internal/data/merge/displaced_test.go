@@ -150,14 +150,14 @@ func TestDroppedChildTableWaitsWithAMovedParent(t *testing.T) {
 }
 
 // One side gives sample 2 to site c, while the other's swap gives its own site c's key.
-func TestEqualReferencesToDifferentParentsClash(t *testing.T) {
+func TestEqualReferencesMayMeanDifferentParents(t *testing.T) {
 	l := newLab(t)
 	l.exec(familyBase("CASCADE")).commit()
 	l.on("ana").exec("UPDATE samples SET site = 3 WHERE id = 2; UPDATE sites SET n = 1 WHERE id = 2").commit()
 	l.on("ben").exec("UPDATE sites SET id = 9 WHERE id = 2; UPDATE sites SET id = 2 WHERE id = 3; UPDATE sites SET id = 3 WHERE id = 9").commit()
-	for side, name := range map[merge.Side]string{merge.Ours: "c", merge.Theirs: "b"} {
+	for _, side := range []merge.Side{merge.Ours, merge.Theirs} {
 		l.fork("curator", "ana").merge("ben")
 		finishWith(l, side)
-		l.want("SELECT sites.name FROM samples JOIN sites ON sites.id = site WHERE samples.id = 2", name)
+		l.want("SELECT sites.name FROM samples JOIN sites ON sites.id = site WHERE samples.id = 2", "c")
 	}
 }

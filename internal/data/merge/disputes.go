@@ -21,14 +21,17 @@ func (m *Merger) markDisputes(ctx context.Context, src *source) error {
 	if err != nil {
 		return err
 	}
-	sides := dispute.Merge{Graph: m.graph, Common: m.graph.Ancestry(src.bases...), Ours: own, Theirs: src.brought, Guarded: m.guarded, Moves: m.movesBetween}
+	sides := dispute.Merge{Graph: m.graph, Common: m.graph.Ancestry(src.bases...), Ours: own, Theirs: src.brought, Guarded: m.guarded}
+	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
+		return m.movesBetween(ctx, from, to, delta)
+	}
 	src.base, err = dispute.Mark(ctx, sides, src.base)
 	return err
 }
 
-func (m *Merger) movesBetween(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
+func (m *Merger) movesBetween(ctx context.Context, from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
 	if from == nil {
 		return make([][]table.KeyChange, len(delta.Tables)), nil
 	}
-	return Input{Base: Version{Commit: from}, Theirs: Version{Commit: to}, Bases: []*history.Commit{from}}.Moves(m.graph, delta)
+	return Input{Base: Version{Commit: from}, Theirs: Version{Commit: to}, Bases: []*history.Commit{from}}.Moves(ctx, m.graph, delta)
 }

@@ -17,9 +17,8 @@
 //  2. If one side gave a table a new key, convert the other two versions to it (newkey.go).
 //  3. Merge the catalogs into a plan for each table (package definitions).
 //  4. For each row that theirs changed, look ours up and merge the cells (rows*.go).
-//  5. Merge the rows whose keys changed. Commits record such moves (moves_history.go, moves_trail.go). The keys that
-//     they tie together are merged as a group (moves_groups.go, moves_merge.go, moves_swaps.go), and children follow
-//     their parents (cascade*.go). A move that nobody recorded is a guess, and always a conflict (moves_guess.go).
+//  5. Merge again, by identity, the rows whose keys changed and the children that depend on them (package moves, by
+//     way of rows_moved.go and routes.go).
 //  6. Check what was written against the constraints, views and foreign keys (constraints.go).
 //
 // If theirs changed far more than ours, the step runs in the other direction (reverse.go).

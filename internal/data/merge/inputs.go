@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 )
 
@@ -42,47 +43,37 @@ func (in Input) BaseTables(ctx context.Context, g *history.Graph) (table.Snapsho
 	return in.Base.Snapshot(ctx, g)
 }
 
-// Moves returns, for each table of Changes, the changes of key that theirs recorded.
-func (in Input) Moves(g *history.Graph, changes table.Delta) ([][]table.KeyChange, error) {
-	moves := make([][]table.KeyChange, len(changes.Tables))
-	if len(in.Bases) == 0 || len(in.Bases) == 1 && in.Base.Data == nil && in.Bases[0].Movers() == in.Theirs.Commit.Movers() {
-		return moves, nil
+// Moves returns, for each table of Changes, the changes of key that theirs made, and the keys that it used again.
+func (in Input) Moves(ctx context.Context, g *history.Graph, changes table.Delta) ([][]table.KeyChange, error) {
+	all := make([][]table.KeyChange, len(changes.Tables))
+	if len(in.Bases) == 0 {
+		return all, nil
 	}
-	base, err := positionOf(g, in.Bases[0], in.Base.Moves())
+	base, err := moves.At(g, in.Bases[0], in.Base.Moves())
 	if err != nil {
 		return nil, err
 	}
-	route, err := recordsBetween(g, base.commit, in.Theirs.Commit)
-	if err != nil {
-		return nil, err
+	tip := moves.Position{Commit: in.Theirs.Commit}
+	if len(in.Bases) == 1 && in.Base.Data == nil && base.Commit.Movers() == tip.Commit.Movers() {
+		tip = base
 	}
-	records := append(appendRecord(nil, base.moves, true), route...)
-	for i, t := range changes.Tables {
-		spaces := []table.KeySpace{t.Layout().KeySpace()}
-		if t.From != nil && t.To != nil && table.NewConverter(t.From, t.To).SameKeys() {
-			spaces = slices.Compact([]table.KeySpace{t.From.KeySpace(), t.To.KeySpace()})
-		}
-		trail, err := newMoveTrail(g.Env, records, spaces)
-		if err == nil {
-			moves[i], err = trail.changes(func([]byte) bool { return false })
-		}
-		if err != nil {
-			return nil, err
-		}
+	route, err := moves.Between(g, base, tip)
+	for i := 0; i < len(all) && err == nil; i++ {
+		all[i], err = route.Changes(ctx, g, in.Brought, changes.Tables[i])
 	}
-	return moves, nil
+	return all, err
 }
 
 // EditFromBase returns an editor of some tables, whose record of moves says that their rows are where the base has
 // them. Only the first commit of a split may have such a record.
 func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.Snapshot) (*table.Editor, error) {
-	base, err := positionOf(g, in.Bases[0], in.Base.Moves())
+	base, err := moves.At(g, in.Bases[0], in.Base.Moves())
 	if err != nil {
 		return nil, err
 	}
-	data.Moves = base.moves
+	data.Moves = base.Moves
 	e := data.Edit()
-	return e, e.StartMovesFrom(ctx, base.commit.Hash)
+	return e, e.StartMovesFrom(ctx, base.Commit.Hash)
 }
 
 // Fork returns a Merger that has what m has so far. What is added to either leaves the other as it is, but the two
@@ -90,6 +81,7 @@ func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.S
 func (m *Merger) Fork() *Merger {
 	fork := *m
 	fork.known = m.known.Clone()
+	fork.deletions = m.deletions.Clone()
 	fork.sources = slices.Clip(m.sources)
 	fork.former = map[table.ID]*formerRows{}
 	for id, list := range m.former {

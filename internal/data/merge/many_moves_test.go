@@ -15,15 +15,14 @@ const recodeBase = `CREATE TABLE species (code TEXT PRIMARY KEY); INSERT INTO sp
 func TestRowsAreFollowedThroughAPulledRecode(t *testing.T) {
 	l := newLab(t).exec(recodeBase).commit()
 	l.on("late").exec("UPDATE counts SET plot = -1 WHERE plot = 1 AND code = 'a'; INSERT INTO counts VALUES (9002, 'a', 2)").commit()
-	l.on("office").exec("UPDATE species SET code = 'z' WHERE code = 'a'").commit()
+	l.on("office").exec("UPDATE species SET code = 'z' WHERE code = 'a'; UPDATE counts SET plot = -2 WHERE plot = 2 AND code = 'z'").commit()
 	l.on("field").exec("INSERT INTO counts VALUES (9001, 'a', 1); UPDATE counts SET n = 5 WHERE plot = 2 AND code = 'a'").commit()
 	if l.merge("office") != 1 {
-		t.Fatal("an edit of a recoded row didn't clash once")
+		t.Fatal("an edit of a moved row didn't clash once")
 	}
 	finishWith(l, merge.Ours)
 	l.merge("late")
-	l.want(conflictList, `delete,counts,[1,"a"],-`)
-	finishWith(l, merge.Theirs)
+	l.want(conflictList, "")
 	l.want("SELECT * FROM counts WHERE code <> 'b' AND plot NOT BETWEEN 3 AND 3000", "-1,z,1 / 2,z,5 / 9001,z,1 / 9002,z,2")
 }
 

@@ -9,8 +9,10 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -26,6 +28,8 @@ type Merger struct {
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
 	former map[table.ID]*formerRows
+	// deletions has the keys that ours and the sources have deleted since the bases so far.
+	deletions *moves.Log
 	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
 	finder  *bases.Finder
 	joining bool
@@ -53,6 +57,8 @@ type source struct {
 	bases, brought []*history.Commit
 	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
 	rekeyed []table.ID
+	// movesBefore is the tree of moves that ours had when it was merged in.
+	movesBefore chunk.Hash
 	// withdraws says that theirs is a revert which was made for this merge.
 	withdraws bool
 }
@@ -95,6 +101,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		}),
 		ownSince:  map[string][]*history.Commit{},
 		book:      counts.NewBook(g),
+		deletions: &moves.Log{},
 		former:    map[table.ID]*formerRows{},
 		converted: definitions.Conversions{},
 		editor:    data.Edit(),
@@ -212,6 +219,7 @@ func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes 
 	m.editor = s.merged
 	m.conflicts = s.found
 	m.sources = append(m.sources, s.source)
+	m.deletions.Add(s.brought)
 	return clashes, nil
 }
 

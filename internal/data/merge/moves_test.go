@@ -167,7 +167,8 @@ func expect(base, ours, theirs tagged) (merged tagged, clashes []string) {
 	const counter = 3
 	merged = maps.Clone(ours)
 	for tag, b := range base {
-		o, t := ours[tag], theirs[tag]
+		b = withoutCode(b)
+		o, t := withoutCode(ours[tag]), withoutCode(theirs[tag])
 		switch {
 		case slices.Equal(t, b):
 		case slices.Equal(o, b) && t != nil:
@@ -194,18 +195,21 @@ func expect(base, ours, theirs tagged) (merged tagged, clashes []string) {
 			continue
 		}
 		merged[tag] = t
-		if ours[tag] != nil && !slices.Equal(ours[tag], t) { // each side brought it back
+		if ours[tag] != nil && !slices.Equal(withoutCode(ours[tag]), withoutCode(t)) { // each side brought it back
 			clashes = append(clashes, tag)
 		}
 	}
 	return merged, clashes
 }
 
-// rowKey returns the key of a count or a species. The log has none, and its second column starts with the tag.
+// withoutCode leaves out a count's code. That is whatever its species has, which state checks.
+func withoutCode(row []string) []string { return row[:min(5, len(row))] }
+
+// rowKey returns the plot of a count, or the key of a species. The log has none, and its second column starts with the tag.
 func rowKey(row []string) string {
 	switch {
 	case len(row) > 3:
-		return row[1] + row[5]
+		return row[1]
 	case strings.HasPrefix(row[1], row[0]):
 		return ""
 	default:
@@ -229,6 +233,7 @@ func (m *mover) pull(laptop, other string) {
 	conflicts := m.on(laptop).merge(other)
 	m.Logf("%s merges %s from %d bases, and takes %s in %s", laptop, other, len(bases), side, m.rows("SELECT kind, table_name, row_key, base, ours, theirs FROM trail_conflicts"))
 	shown := m.rows("SELECT ifnull(ours, theirs) ->> 'tag' FROM trail_conflicts WHERE kind = 'delete'")
+	shown = append(shown, m.rows("SELECT atom FROM trail_conflicts, json_tree('[' || ours || ',' || theirs || ']') WHERE kind = 'tangle' AND key = 'tag'")...)
 	finishWith(m.lab, side)
 	got := m.state()
 	for tag := range m.stateAt(ours) {
@@ -246,9 +251,7 @@ func (m *mover) pull(laptop, other string) {
 		delete(got, tag)
 		delete(want, tag)
 	}
-	// A count's code is whatever its species has, which state has checked.
-	withoutCode := func(a, b []string) bool { return slices.Equal(a[:min(5, len(a))], b[:min(5, len(b))]) }
-	if !maps.EqualFunc(got, want, withoutCode) {
+	if !maps.EqualFunc(got, want, func(a, b []string) bool { return slices.Equal(withoutCode(a), withoutCode(b)) }) {
 		m.Fatalf("\n got %v\nwant %v", got, want)
 	}
 }

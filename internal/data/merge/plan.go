@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
@@ -13,19 +14,12 @@ type tablePlan struct {
 	*definitions.Table
 
 	// written are the changes that taking in their rows made, unless rewritten says that they are incomplete.
-	written   []tree.Change
-	rewritten bool
+	written      []tree.Change
+	writtenBytes int
+	rewritten    bool
 
-	// trails are the sides' moves, once they are needed. groups is nil unless there are some.
-	trails [3]*moveTrail
-	groups *moveGroups
-	// deferred are the moved rows that clash, and waiting those whose new key is taken.
-	deferred []rowVersions
-	waiting  []pendingRow
-	// mergedKeys has, by a side's key, the merged key of each row in a group or that followed its parent.
-	mergedKeys [3]map[string][]byte
-	// keyChanges are the changes that the merge made to our keys.
-	keyChanges []table.KeyChange
+	// moves is what package moves knows of the table.
+	moves *moves.Table
 }
 
 // definitions returns what a merge of the definitions goes by.
@@ -40,9 +34,7 @@ func (s *step) definitions() definitions.Input {
 		Unmatched: s.unmatched,
 		Changes:   s.changesOf,
 		Rows:      s.treeOf,
-		MayChange: func(t *definitions.Table) bool {
-			return len(s.moves[Theirs]) > 0 || s.mayStrandChildren(&tablePlan{Table: t})
-		},
+		MayChange: func(*definitions.Table) bool { return !s.routes[Theirs].IsEmpty() },
 	}
 }
 

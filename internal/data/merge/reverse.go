@@ -46,6 +46,7 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 		m.editor = reversed.editor
 		m.conflicts = conflicts
 		m.sources = append(m.sources, src)
+		m.deletions.Add(src.brought)
 		err = m.startFromTheirs(ctx, src)
 	}
 	return clashes, true, err
@@ -59,7 +60,7 @@ func (m *Merger) swapSides(ctx context.Context) (*record.Ledger, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.Kind != record.Cell && c.Kind != record.Delete || c.OverSwappedKey() || len(m.sources[0].rekeyed) > 0 {
+		if c.Kind != record.Cell && c.Kind != record.Delete || len(m.sources[0].rekeyed) > 0 {
 			return nil, errIrreversible
 		}
 		c.Sides[Ours], c.Sides[Theirs] = c.Sides[Theirs], c.Sides[Ours]

@@ -31,8 +31,11 @@ type rowMerger struct {
 	// values and built are the row that is being merged. Its key is left out.
 	values []value.Value
 	built  []byte
-	// removals is set once a row turns up that one side removed and the other changed or removed too.
-	removals bool
+	// key is that of the row in the merged table.
+	key []byte
+	// contested are the keys that both sides changed, and removals is set once a side has no row under one of them.
+	contested [][]byte
+	removals  bool
 	// deletes is set once they turn out to have removed a row that ours left alone.
 	deletes bool
 	// counts merges the cells that both sides changed.
@@ -60,7 +63,7 @@ func (s *step) mergeRows(ctx context.Context) error {
 		r.counts = comparison
 		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
-		if err := r.prepare(ctx); err != nil {
+		if err := r.findTypeMismatches(ctx); err != nil {
 			return err
 		}
 		mergers = append(mergers, r)
@@ -68,44 +71,15 @@ func (s *step) mergeRows(ctx context.Context) error {
 	if err := table.Each(ctx, len(mergers), func(ctx context.Context, i int) error { return mergers[i].mergeAll(ctx) }); err != nil {
 		return err
 	}
-	for _, r := range mergers {
-		if err := r.mergeRest(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.followParents(ctx, mergers); err != nil {
+	if err := s.mergeMoves(ctx, mergers); err != nil {
 		return err
 	}
 	for _, r := range mergers {
-		if err := cmp.Or(r.addLateMismatches(), r.addStrandedConflicts(ctx)); err != nil {
+		if err := cmp.Or(r.findDuplicateDeletes(ctx), r.addMismatches()); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// prepare finds what can't be merged key by key.
-func (r *rowMerger) prepare(ctx context.Context) error {
-	if err := r.findTrails(); err != nil {
-		return err
-	}
-	if err := r.findTypeMismatches(ctx); err != nil {
-		return err
-	}
-	return r.setMoveGroupsAside(ctx)
-}
-
-// mergeRest merges what mergeAll could not: the rows that moved or went, and values that no longer fit.
-func (r *rowMerger) mergeRest(ctx context.Context) error {
-	if err := r.mergeMoved(ctx); err != nil {
-		return err
-	}
-	if r.removals {
-		if err := r.mergeRemovals(ctx); err != nil {
-			return err
-		}
-	}
-	return r.addMismatches()
 }
 
 // mergeAll takes in all their changes, key by key. It runs beside the mergeAll of other tables.
@@ -137,14 +111,16 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	case rowops.Same(ours, c.Old):
 		r.deletes = r.deletes || c.New == nil
 		return r.write(c.Key, ours, c.New)
-	case ours == nil || now == nil:
+	}
+	r.contested = append(r.contested, bytes.Clone(c.Key))
+	if ours == nil || now == nil {
 		r.removals = true
 		return nil
 	}
 	if err := r.ourRow.Reset(c.Key, ours); err != nil {
 		return err
 	}
-	if err := r.mergeValues(ctx, was, now); err != nil {
+	if err := r.mergeValues(ctx, c.Key, was, now); err != nil {
 		return err
 	}
 	r.built = r.rows.AppendCells(r.built[:0], r.values)
@@ -152,7 +128,8 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 }
 
 // mergeValues merges r.ourRow with their change from was to now, and leaves the outcome in r.values.
-func (r *rowMerger) mergeValues(ctx context.Context, was, now *table.Row) error {
+func (r *rowMerger) mergeValues(ctx context.Context, key []byte, was, now *table.Row) error {
+	r.key = key
 	for _, i := range r.cells {
 		r.values[i] = r.ourRow.Column(i)
 		if err := r.mergeCell(ctx, i, was, now); err != nil {
@@ -185,7 +162,7 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 		r.values[i] = outcome.Value
 		return err
 	}
-	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: now.Key(), Column: i, Sides: [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}}
+	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: r.key, Column: i, Sides: [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}}
 	c.Adding = outcome.Adding
 	if column.Clashes&(record.OfType|record.OfDefault) != 0 {
 		c.Kind = record.Schema
@@ -196,18 +173,20 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 // pickNeither makes a conflict row of a cell to which the sides gave different values.
 func (r *rowMerger) pickNeither(c *record.Conflict) error { return r.clash(c) }
 
-// journalLimit is the most writes to one table that are remembered for checking. More are found again by a diff.
-const journalLimit = 1 << 16
+// journalLimit is the most bytes of writes to one table that are remembered for checking. More are found again by a diff.
+const journalLimit = 4 << 20
 
 // write changes a row from old to cells, and notes it for the check of constraints.
 func (r *rowMerger) write(key, old, cells []byte) error {
 	if rowops.Same(old, cells) {
 		return nil
 	}
-	if p := r.plan; len(p.written) < journalLimit && !p.rewritten {
+	r.plan.writtenBytes += len(key) + len(old) + len(cells)
+	if p := r.plan; p.writtenBytes < journalLimit && !p.rewritten {
 		p.written = append(p.written, tree.Change{Key: slices.Clone(key), Old: old, New: slices.Clone(cells)})
 	} else {
 		p.rewritten = true
+		p.written = nil
 	}
 	return r.rows.Carry(key, cells)
 }

@@ -60,7 +60,7 @@ func (r *rowMerger) duplicatePairs(ctx context.Context) (pairs []duplicatePair, 
 		if c.New != nil || len(kept) == 0 || contested[string(c.Key)] {
 			continue
 		}
-		moved, err := r.plan.groups.onTrail(c.Key)
+		moved, err := r.plan.moves.Moved(c.Key)
 		if err != nil {
 			return nil, err
 		}
@@ -124,7 +124,7 @@ func (r *rowMerger) theirDeletes() (deleted map[string][][]byte, contested map[s
 		if err != nil {
 			return nil, nil, err
 		}
-		moved, err := r.plan.groups.onTrail(c.Key)
+		moved, err := r.plan.moves.Moved(c.Key)
 		switch {
 		case err != nil:
 			return nil, nil, err

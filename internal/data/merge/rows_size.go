@@ -41,7 +41,7 @@ func (r *rowMerger) checkRowSize(was, now *table.Row) error {
 		}
 		r.values[i] = r.ourRow.Column(i)
 		theirs[i] = now.Column(i)
-		c := &record.Conflict{Kind: record.Size, Table: r.rows.Layout, Key: now.Key(), Column: i}
+		c := &record.Conflict{Kind: record.Size, Table: r.rows.Layout, Key: r.key, Column: i}
 		c.Sides[Ours].Data = r.ourRow.Raw(i)
 		c.Sides[Theirs].Data = now.Raw(i)
 		if was != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -20,7 +21,7 @@ type mismatch struct {
 	side     Side
 	// written says that the side wrote the value, and didn't merely keep it.
 	written bool
-	// edit is the side's change, in the layout that converter starts from. It is zero for a row that is new or moved.
+	// edit is the side's change, in the layout that converter starts from. It is zero for a row that is new.
 	edit      tree.Change
 	converter *table.Converter
 }
@@ -94,156 +95,41 @@ func (r *rowMerger) checkType(ctx context.Context, row changedRow, i int) error 
 	}
 	c := &record.Conflict{Kind: record.Schema, Table: r.rows.Layout, Key: bytes.Clone(key), Column: i, Source: len(r.sources)}
 	c.Sides[row.side].Data = bytes.Clone(row.now.Raw(from))
-	was, moved, err := r.beforeMove(ctx, row, c.Key)
-	if err != nil {
-		return err
-	}
-	if was != nil {
-		c.Sides[Base].Data = bytes.Clone(was.Raw(from))
-	}
-	m := mismatch{conflict: c, side: row.side, written: rowops.Wrote(was, row.now, from), converter: row.converter}
-	if was != nil && !moved {
+	m := mismatch{conflict: c, side: row.side, written: rowops.Wrote(row.was, row.now, from), converter: row.converter}
+	if row.was != nil {
+		c.Sides[Base].Data = bytes.Clone(row.was.Raw(from))
 		m.edit = tree.Change{Key: bytes.Clone(row.Key), Old: slices.Clone(row.Old), New: slices.Clone(row.New)}
 	}
 	r.mismatches = append(r.mismatches, m)
 	return nil
 }
 
-// groupMismatches makes a move group around each written mismatch whose key the other side moved a row from or to. The
-// value may have been misread as the one that the row had, and so not show among the side's changes.
-func (r *rowMerger) groupMismatches() error {
-	groups := r.plan.groups
+// misfits returns the values of the mismatches, by key.
+func (r *rowMerger) misfits() (all map[string][]moves.Misfit) {
+	all = map[string][]moves.Misfit{}
 	for _, m := range r.mismatches {
-		contested, err := groups.trails[m.side.Other()].touches(m.conflict.Key)
-		if err == nil && contested && m.written {
-			err = groups.addGroup(m.conflict.Key)
-		}
-		if err != nil {
-			return err
-		}
+		misfit := moves.Misfit{Side: m.side, Column: m.conflict.Column, Value: rowops.DecodeCell(m.conflict.Sides[m.side].Data)}
+		all[string(m.conflict.Key)] = append(all[string(m.conflict.Key)], misfit)
 	}
-	return nil
+	return all
 }
 
-// restoreMismatches puts the values of those in move groups back as they were written, so that they count as edits.
-func (r *rowMerger) restoreMismatches() (err error) {
+// addMismatches makes a schema conflict of each mismatch, whose cell then holds what the other side has. One in a row
+// that has to do with a move is part of that row's conflict instead.
+func (r *rowMerger) addMismatches() error {
 	for _, m := range r.mismatches {
-		at := r.plan.groups.keys[string(m.conflict.Key)]
-		if at == nil || !m.written {
+		if r.plan.moves.Tracks(m.conflict.Key) {
 			continue
 		}
-		written := rowops.DecodeCell(m.conflict.Sides[m.side].Data)
-		at.cells[m.side], err = withCell(r.rows.Layout, rowops.Row{Key: at.key, Data: at.cells[m.side]}, m.conflict.Column, written)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// withCell returns the cells of a row with one value changed, or nil for no row.
-func withCell(l *table.Layout, row rowops.Row, i int, v value.Value) ([]byte, error) {
-	values, err := rowops.Decode(l, row.Key, row.Data)
-	if values == nil {
-		return nil, err
-	}
-	values[i] = v
-	return l.AppendCells(nil, values), nil
-}
-
-// addMismatches makes a schema conflict of each mismatch, whose cell then holds what the other side has. It leaves
-// those under a key that two rows want until the rows have been placed.
-func (r *rowMerger) addMismatches() error {
-	wanted := map[string]bool{}
-	for _, a := range r.plan.waiting {
-		wanted[string(a.Key)] = true
-	}
-	all := r.mismatches
-	r.mismatches = nil
-	for _, m := range all {
-		var err error
-		switch key := m.conflict.Key; {
-		case r.plan.groups.inSwap(key):
-			err = r.clearMisfits(key)
-		case wanted[string(key)]:
-			r.mismatches = append(r.mismatches, m)
-		default:
-			err = r.addMismatch(m.conflict, m.side, m.written)
-			if err == nil && m.written && m.edit.Old != nil {
-				err = r.keepInDeleted(m.conflict, m.side, m.converter, m.edit)
-			}
+		err := r.addMismatch(m.conflict, m.side, m.written)
+		if err == nil && m.written && m.edit.Old != nil {
+			err = r.keepInDeleted(m.conflict, m.side, m.converter, m.edit)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// addLateMismatches adds those that addMismatches left.
-func (r *rowMerger) addLateMismatches() error {
-	for _, m := range r.mismatches {
-		if key := r.plan.mergedKeys[m.side][string(m.conflict.Key)]; key != nil {
-			m.conflict.Key = key
-		}
-		if err := r.addMismatch(m.conflict, m.side, m.written); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// beforeMove returns a changed row as the base has it, in its side's layout, or nil if it is new. If rows have moved,
-// that need not be what the base has under its key.
-func (r *rowMerger) beforeMove(ctx context.Context, row changedRow, key []byte) (was *table.Row, moved bool, err error) {
-	if r.plan.groups == nil || r.plan.Sides[Base] == nil || !row.converter.SameKeys() || r.plan.Materialize {
-		return row.was, false, nil
-	}
-	trail := r.plan.groups.trails[row.side]
-	origin, err := trail.came(key)
-	if err != nil {
-		return nil, false, err
-	}
-	if origin == nil {
-		went, err := trail.went(key)
-		if went != nil && !bytes.Equal(went, key) {
-			return nil, false, err
-		}
-		return row.was, false, err
-	}
-	base, err := r.treeOf(ctx, r.plan.Table, Base)
-	if err != nil {
-		return nil, false, err
-	}
-	if base, err = r.graph.Env.Carry(ctx, table.Table{Layout: r.plan.Sides[Base], Rows: base}, row.converter.From); err != nil {
-		return nil, false, err
-	}
-	cells, found, err := base.Get(origin)
-	if !found {
-		return nil, true, err
-	}
-	was = row.converter.From.NewRow()
-	return was, true, was.Reset(origin, cells)
-}
-
-// clearMisfits is for a key of a swap, whose conflict is between two different rows. The other side has no value for a
-// cell that doesn't fit, so that gets no conflict of its own: the row's shows it, and taking that row brings back the type.
-func (r *rowMerger) clearMisfits(key []byte) error {
-	row, err := rowops.Read(r.rows, key)
-	if row == nil {
-		return err
-	}
-	cleared := false
-	for _, i := range r.cells {
-		if _, err := r.rows.Columns[i].Type.Coerce(row[i]); err != nil && !rowops.IsUnknown(row[i]) {
-			row[i] = value.Value{}
-			cleared = true
-		}
-	}
-	if !cleared {
-		return nil
-	}
-	return r.rewrite(key, r.rows.AppendCells(nil, row))
 }
 
 // keepInDeleted is for a value that doesn't fit, in a row that the other side may have deleted. The delete conflict must show it as it
@@ -268,7 +154,7 @@ func (r *rowMerger) keepInDeleted(cell *record.Conflict, side Side, converter *t
 		}
 	}
 	written := rowops.DecodeCell(cell.Sides[side].Data)
-	c.Sides[side].Data, err = withCell(c.Table, rowops.Row{Key: c.Key, Data: c.Sides[side].Data}, cell.Column, written)
+	c.Sides[side].Data, err = rowops.WithCell(c.Table, rowops.Row{Key: c.Key, Data: c.Sides[side].Data}, cell.Column, written)
 	if c.Sides[side].Data == nil {
 		return err
 	}

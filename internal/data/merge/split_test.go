@@ -257,15 +257,26 @@ func TestReviewShowsTheLastWordOfALaptopThatHasNotHeard(t *testing.T) {
 }
 
 // meetInLandedRows reports whether a laptop's new commit is to a table in which some of its earlier work has been merged
-// with another's. It then meets that merge, as it would have if none of the work had been held.
+// with another's, or moves the parents of such a table. It then meets that merge, as it would have if none of the work had been held.
 func (h *host) meetInLandedRows(own, other *history.Commit) bool {
 	g := h.repo.Graph
 	tables := map[string]int{}
+	moved, err := g.Env.MovedSpaces(own.Fields.Moves())
+	h.ok(err)
 	for _, pair := range [][2]*history.Commit{{h.head("main"), other}, {other, h.shared}, {h.head(own.Parents[0].String()), own}} {
 		change, err := g.Delta(h.Context(), pair[0], pair[1])
 		h.ok(err)
+		changed := map[string]bool{}
 		for _, t := range change.Tables {
-			tables[t.Layout().Name]++
+			changed[t.Layout().Name] = true
+		}
+		for _, link := range change.To.Links() {
+			if pair[1] == own && slices.Contains(moved, link.Target.KeySpace()) {
+				changed[link.Child.Name] = true
+			}
+		}
+		for name := range changed {
+			tables[name]++
 		}
 	}
 	return slices.Contains(slices.Collect(maps.Values(tables)), 3)

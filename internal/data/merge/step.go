@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -35,8 +36,9 @@ type step struct {
 	// deltas lead from the base to each side. Ours is nil until something needs it.
 	deltas [3]*table.Delta
 	plans  []*tablePlan
-	// moves lead from the base to each side.
-	moves [3][]moveRecord
+	// routes lead from the base to each side, and logs have the keys that each deleted, once they are needed.
+	routes [3]*moves.Route
+	logs   [3]*moves.Log
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
 	// oursRekeyed is set if one of our tables was converted to their key, so that its constraints must be checked again.
@@ -53,7 +55,7 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.followNewKeys(ctx); err != nil {
 		return err
 	}
-	if err := s.findMoves(ctx); err != nil {
+	if err := s.findRoutes(ctx); err != nil {
 		return err
 	}
 	return s.mergeUntilMatched(ctx)
@@ -210,9 +212,12 @@ func (s *step) planOf(l *table.Layout) *tablePlan {
 
 // commitsOf returns the commits that a side has and the base lacks, as far as they are known.
 func (s *step) commitsOf(side Side) ([]*history.Commit, error) {
+	own := [3]*history.Commit{Ours: s.ours.Commit, Theirs: s.theirs.Commit}[side]
 	switch {
-	case s.brought == nil:
+	case s.brought == nil && (own == nil || s.base.Commit == nil):
 		return nil, nil
+	case s.brought == nil:
+		return s.graph.Ancestry(s.base.Commit).Missing(own)
 	case side == Theirs:
 		return s.brought, nil
 	}

@@ -160,20 +160,12 @@ func newRowFinder(s *selection) *rowFinder {
 
 // add notes the rows of one conflict, and the parent that an orphan lacks.
 func (f *rowFinder) add(c *record.Conflict, tables *table.Editor) error {
-	if f.named[c.Table] == nil {
-		f.named[c.Table] = map[string][]string{}
-		f.layouts = append(f.layouts, c.Table)
-	}
 	reason := rowReason(c)
-	keys := [][]byte{c.Key}
-	if c.Kind == record.Delete {
-		keys = append(keys, c.Sides[record.Theirs].Key)
-	}
-	for _, key := range keys {
-		f.named[c.Table][string(key)] = append(f.named[c.Table][string(key)], reason)
-	}
-	if ours := c.Sides[record.Ours]; c.Kind == record.Delete && ours.Data != nil && !bytes.Equal(ours.Key, c.Key) {
-		return f.doubtMovedRow(c, tables.Catalog())
+	f.name(c.Table, c.Key, reason)
+	for _, m := range c.Rows() {
+		f.name(m.Table, m.Sides[record.Base].Key, reason)
+		f.name(m.Table, m.Sides[record.Theirs].Key, reason)
+		f.name(m.Table, m.TheirKey, reason)
 	}
 	link := record.LinkOf(tables.Catalog(), c)
 	if c.Kind != record.ForeignKey || link == nil || link.Target == nil {
@@ -191,16 +183,14 @@ func (f *rowFinder) add(c *record.Conflict, tables *table.Editor) error {
 	return err
 }
 
-// doubtMovedRow is for a conflict over a row that ours moved. It may have taken the key of a row to which the backlog
-// gave children, which would be orphans if the move is turned down.
-func (f *rowFinder) doubtMovedRow(c *record.Conflict, catalog *table.Catalog) error {
-	row, err := rowops.Decode(c.Table, c.Sides[record.Ours].Key, c.Sides[record.Ours].Data)
-	for _, link := range catalog.Links() {
-		if err == nil && link.Broken == nil && link.Target == c.Table {
-			f.claimParent(link, row, link.TargetColumns, true, "it refers to the key that someone else gave "+describeRow(c.Table, c.Key))
-		}
+func (f *rowFinder) name(l *table.Layout, key []byte, reason string) {
+	if f.named[l] == nil {
+		f.named[l] = map[string][]string{}
+		f.layouts = append(f.layouts, l)
 	}
-	return err
+	if key != nil {
+		f.named[l][string(key)] = append(f.named[l][string(key)], reason)
+	}
 }
 
 // hold picks the named rows that the backlog changed, and the parents that it took away.
@@ -261,6 +251,8 @@ func rowReason(c *record.Conflict) string {
 	switch {
 	case c.Kind == record.Delete:
 		why = deleteReason(c)
+	case c.Kind == record.Tangle:
+		why = "it is tied to " + describeRow(c.Table, c.Key) + ", and someone else changed those rows or their keys too"
 	case c.Kind == record.Cell && c.Sides[record.Base].Data == nil:
 		why = "someone else added this row too, with their own " + columns
 	case c.Kind == record.Cell:

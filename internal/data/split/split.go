@@ -156,7 +156,7 @@ func newBacklog(ctx context.Context, g *history.Graph, input merge.Input) (b *ba
 	if b.change, err = input.Changes(ctx, g); err != nil {
 		return nil, err
 	}
-	if b.moves, err = input.Moves(g, b.change); err != nil {
+	if b.moves, err = input.Moves(ctx, g, b.change); err != nil {
 		return nil, err
 	}
 	b.held = newSelection(b.change, b.moves)

@@ -18,7 +18,7 @@ import (
 //	key    the table's key space (8) | a row's key
 //	value  went | came, each 0 for this key, 1 for none, or else 2 + the length and the bytes
 //
-// Deletes and inserts are not recorded: a row that is deleted and inserted again under one key is the same row.
+// Deletes and inserts are not recorded: a row that one commit deletes and inserts again under its key is the same row.
 
 // A Move is the net effect of some changes of key on one key.
 type Move struct {
@@ -35,7 +35,14 @@ func (m Move) Undone() Move { return Move{Key: m.Key, Went: m.Came, Came: m.Went
 func stays(key []byte) Move { return Move{Key: key, Went: key, Came: key} }
 
 // A KeyChange says that the row with one key got another.
-type KeyChange struct{ From, To []byte }
+type KeyChange struct {
+	From, To []byte
+	// Replaced says instead that a new row has come to To, which is also From.
+	Replaced bool
+}
+
+// Replacement returns the change by which a new row comes to a key, in place of any that doesn't leave it.
+func Replacement(key []byte) KeyChange { return KeyChange{From: key, To: key, Replaced: true} }
 
 // A KeySpace is equal for two layouts if they are of one table, and the same bytes are the same key in both.
 type KeySpace [8]byte
@@ -102,6 +109,21 @@ func (env *Env) OpenMoves(root chunk.Hash, space KeySpace) *Moves {
 	return &Moves{entries: entries, space: space, finder: entries.Edit().Finder()}
 }
 
+// MovedSpaces returns the key spaces in which a tree has moves.
+func (env *Env) MovedSpaces(root chunk.Hash) (spaces []KeySpace, err error) {
+	cursor := env.Trees.Open(root).Cursor()
+	for ok := cursor.Seek(nil); ok; {
+		if len(cursor.Key()) < spaceSize {
+			ok = cursor.Next()
+			continue
+		}
+		spaces = append(spaces, KeySpace(cursor.Key()))
+		next := binary.BigEndian.Uint64(cursor.Key()) + 1
+		ok = next != 0 && cursor.Seek(binary.BigEndian.AppendUint64(nil, next))
+	}
+	return spaces, cursor.Err()
+}
+
 // Get returns the move at a key, and whether there is one.
 func (m *Moves) Get(key []byte) (Move, bool, error) {
 	m.sought = append(append(m.sought[:0], m.space[:]...), key...)
@@ -164,37 +186,6 @@ func (e *Editor) ForgetMoves(ctx context.Context, l *Layout) error {
 			}
 		}
 		return cursor.Err()
-	})
-}
-
-// KeepReplaced is for moves that stand for several commits, of which earlier has those before the last. A key that a row
-// only passed through has no entry. But if the row stayed there between two commits, it ended the trail of any row that
-// had the key before, so the entry is put back.
-func (e *Editor) KeepReplaced(ctx context.Context, earlier chunk.Hash) error {
-	if earlier.IsZero() {
-		return nil
-	}
-	if err := e.moves.flush(ctx); err != nil {
-		return err
-	}
-	changes := tree.Diff(e.Env().Trees.Open(earlier), e.moves.built)
-	return e.moves.edit(ctx, func(entries *tree.Editor) error {
-		for c, err := range changes {
-			if err != nil {
-				return err
-			}
-			if c.New != nil || len(c.Key) < spaceSize {
-				continue
-			}
-			was, err := decodeMove(c.Key[spaceSize:], c.Old)
-			if err == nil && was.Went == nil {
-				err = entries.Put(bytes.Clone(c.Key), appendMove(nil, Move{}))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }
 

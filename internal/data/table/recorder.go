@@ -34,7 +34,7 @@ func (r *recorder) add(space KeySpace, changes []KeyChange) error {
 		}
 		both := slices.Concat(space[:], c.From, space[:], c.To)
 		middle := spaceSize + len(c.From)
-		r.waiting = append(r.waiting, waitingChange{KeyChange: KeyChange{both[:middle], both[middle:]}})
+		r.waiting = append(r.waiting, waitingChange{KeyChange: KeyChange{both[:middle], both[middle:], c.Replaced}})
 	}
 	// A clone may share the earlier changes, but the last of those is marked already.
 	if n := len(r.waiting); n > 0 && !r.waiting[n-1].last {
@@ -125,7 +125,7 @@ func (r *recorder) edit(ctx context.Context, change func(entries *tree.Editor) e
 	entries := r.built.Edit()
 	var atOnce []KeyChange
 	for _, c := range r.waiting {
-		atOnce = append(atOnce, KeyChange{c.From[spaceSize:], c.To[spaceSize:]})
+		atOnce = append(atOnce, KeyChange{c.From[spaceSize:], c.To[spaceSize:], c.Replaced})
 		if !c.last {
 			continue
 		}
@@ -161,7 +161,7 @@ func (log moveLog) get(key []byte) (Move, error) {
 
 func (log moveLog) put(m Move) error {
 	entry := log.space.entry(m.Key)
-	if m.Went == nil && m.Came == nil || bytes.Equal(m.Went, m.Key) && bytes.Equal(m.Came, m.Key) {
+	if bytes.Equal(m.Went, m.Key) && bytes.Equal(m.Came, m.Key) {
 		return log.entries.Delete(entry)
 	}
 	return log.entries.Put(entry, appendMove(nil, m))
@@ -179,7 +179,11 @@ func (log moveLog) setWent(key, went []byte) error {
 // record makes changes at once: all rows leave their keys before any arrives.
 func (log moveLog) record(changes []KeyChange) error {
 	origins := make([][]byte, len(changes))
+	slices.SortStableFunc(changes, replacementsFirst) // a row that moves to the same key is the one that stays there
 	for i, c := range changes {
+		if c.Replaced {
+			continue
+		}
 		left, err := log.get(c.From)
 		if err != nil {
 			return err
@@ -199,6 +203,17 @@ func (log moveLog) record(changes []KeyChange) error {
 		}
 	}
 	return nil
+}
+
+func replacementsFirst(a, b KeyChange) int {
+	switch {
+	case a.Replaced == b.Replaced:
+		return 0
+	case a.Replaced:
+		return -1
+	default:
+		return 1
+	}
 }
 
 // arrive completes a change of key. The row first had the key origin, or is new if that is nil.

@@ -1,8 +1,8 @@
 package bases
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -103,27 +103,53 @@ func markConflict(e *table.Editor, c *record.Conflict) error {
 		return err
 	}
 	cells := rowops.CellColumns(l)
-	if c.OverTrackedRow() && len(cells) > 0 { // the moves lead from this one row to whichever each side kept
-		return rows.Set(c.OurKey(), rowops.UnknownRow(l))
-	}
-	if c.Kind == record.Delete {
-		for side, own := range c.Sides {
-			// A row that is all key has no cell to mark. It is put as the old base had it, so that it clashes again.
-			var marked []byte
-			if len(cells) > 0 || record.Side(side) == record.Base {
-				marked = rowops.UnknownRow(l)
-			}
-			if own.Key != nil && (record.Side(side) == record.Base || !bytes.Equal(own.Key, c.Key)) {
-				if err := rows.Set(own.Key, marked); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
+	if c.Kind == record.Tangle || c.Kind == record.Delete {
+		return markRows(e, c)
 	}
 	involved := slices.DeleteFunc(c.Columns(), l.InKey)
 	if len(involved) == 0 {
 		involved = cells[:min(1, len(cells))]
 	}
 	return rowops.MarkUnknown(rows, c.Key, involved)
+}
+
+// markRows makes the rows of a conflict unknown, where ours has them or last had them. The moves lead from there to
+// whichever each side kept. Where a move was only guessed they don't, and so each side's key is marked.
+func markRows(e *table.Editor, c *record.Conflict) error {
+	for _, m := range c.Rows() {
+		rows, err := e.Table(m.Table.Name)
+		if err != nil {
+			return err
+		}
+		keys := [][]byte{m.Sides[record.Ours].Key, m.Vacated, m.Sides[record.Base].Key, m.Sides[record.Theirs].Key}
+		keys = slices.DeleteFunc(keys, func(key []byte) bool { return key == nil })
+		if c.Kind == record.Tangle || c.OverTrackedRow() {
+			keys = keys[:1]
+		}
+		if len(rowops.CellColumns(m.Table)) == 0 {
+			err = putBack(e, rows, m.Sides[record.Ours].Key, m.Sides[record.Base])
+			keys = nil
+		}
+		for i := 0; i < len(keys) && err == nil; i++ {
+			err = rows.Set(keys[i], rowops.UnknownRow(m.Table))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putBack is for a row that is all key, and so has no cell to mark. It is put as the old base had it, so that it
+// clashes again.
+func putBack(e *table.Editor, rows *table.Rows, ours []byte, base rowops.Row) error {
+	if other, err := rows.Get(base.Key); base.Key == nil || other != nil || err != nil {
+		return err
+	}
+	if ours != nil {
+		if err := errors.Join(rows.Set(ours, nil), e.RecordMoves(rows.Layout, table.KeyChange{From: ours, To: base.Key})); err != nil {
+			return err
+		}
+	}
+	return rows.Set(base.Key, base.Data)
 }

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -22,11 +21,12 @@ const (
 	ForeignKey
 	Size
 	Rule
+	Tangle
 	KindCount // the number of kinds
 )
 
 func (k Kind) String() string {
-	return [...]string{"cell", "delete", "schema", "not_null", "check", "unique", "foreign_key", "size", "rule"}[k]
+	return [...]string{"cell", "delete", "schema", "not_null", "check", "unique", "foreign_key", "size", "rule", "tangle"}[k]
 }
 
 // IsConstraint reports whether the clash is a broken constraint.
@@ -61,6 +61,8 @@ type Conflict struct {
 	// Sides are what each Side has: a cell in Data; a row with its key; or a definition, as JSON in Key and as SQL in
 	// Data. Nil Data means that the side has nothing there. For a rule, Data is a sentence, and their Key is the rule's name.
 	Sides [3]rowops.Row
+	// Members are the rows of a tangle, whose Sides only show them.
+	Members []Member
 	// Subject tells apart the conflicts in one place. It names a view or an index, a constraint (constraints.go), or
 	// the keys that a moved row had (moves.go).
 	Subject string
@@ -133,13 +135,18 @@ func (c *Conflict) Columns() []int {
 }
 
 // Keys returns each key of its table that the conflict is about, on any side.
+// For a tangle it covers the rows that are shown.
 func (c *Conflict) Keys() (keys [][]byte) {
 	if c.Key == nil {
 		return nil
 	}
-	for _, key := range [...][]byte{c.Key, c.Sides[Base].Key, c.Sides[Ours].Key, c.Sides[Theirs].Key} {
-		if key != nil && !slices.ContainsFunc(keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
-			keys = append(keys, key)
+	known := map[string]bool{}
+	for _, m := range append([]Member{{Table: c.Table, Sides: c.Sides}}, c.Members[:min(len(c.Members), mostShown)]...) {
+		for _, key := range [...][]byte{c.Key, m.Sides[Base].Key, m.Sides[Ours].Key, m.Sides[Theirs].Key} {
+			if key != nil && m.Table.ID == c.Table.ID && !known[string(key)] {
+				known[string(key)] = true
+				keys = append(keys, key)
+			}
 		}
 	}
 	return keys
@@ -164,10 +171,14 @@ func (c *Conflict) In(catalog *rowops.Converters) (*Conflict, bool) {
 		return c, true
 	}
 	to := catalog.From(c.Table)
-	if to == nil || to.To == c.Table {
+	if to == nil || to.To == c.Table && c.Kind != Tangle {
 		return c, to != nil
 	}
 	converted := *c
+	var err error
+	if converted.Members, err = membersIn(catalog, c.Members); err != nil {
+		return c, false
+	}
 	converted.Table = to.To
 	if c.Column >= 0 {
 		converted.Column = slices.Index(to.Sources, c.Column)
@@ -185,7 +196,7 @@ func (c *Conflict) In(catalog *rowops.Converters) (*Conflict, bool) {
 func (c *Conflict) convertRows(to *table.Converter) error {
 	row, err := rowops.ConvertRow(to, rowops.Row{Key: c.Key, Data: []byte{}})
 	c.Key = row.Key
-	if err != nil || c.InCell() {
+	if err != nil || c.InCell() || c.Kind == Tangle {
 		return err
 	}
 	for side := range c.Sides {

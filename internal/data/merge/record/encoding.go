@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
 )
@@ -14,13 +15,13 @@ const addingStep = 32
 
 // Update stores a changed conflict under the ID that it has.
 func (l *Ledger) Update(c *Conflict) error {
-	layout := slices.Index(l.layouts, c.Table)
-	if layout < 0 && c.Table != nil {
-		layout = len(l.layouts)
-		l.layouts = append(l.layouts, c.Table)
+	if c.Kind == Tangle {
+		if err := l.putMembers(c.ID, c.Members); err != nil {
+			return err
+		}
 	}
 	w := make(wire.Writer, 0, 128)
-	for _, n := range [...]int{int(c.Kind) + int(c.Adding)*addingStep, layout + 1, c.Column + 1, int(c.Aspects), c.Source, c.Revision} {
+	for _, n := range [...]int{int(c.Kind) + int(c.Adding)*addingStep, l.positionOf(c.Table) + 1, c.Column + 1, int(c.Aspects), c.Source, c.Revision} {
 		w.Count(n)
 	}
 	w.Text(c.Subject)
@@ -38,7 +39,15 @@ func (l *Ledger) Update(c *Conflict) error {
 	return l.rows.Put(c.ID, w)
 }
 
-func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
+// positionOf returns where a layout is among the ledger's, to which it may add it, or -1 for nil.
+func (l *Ledger) positionOf(layout *table.Layout) int {
+	if layout != nil && !slices.Contains(l.layouts, layout) {
+		l.layouts = append(l.layouts, layout)
+	}
+	return slices.Index(l.layouts, layout)
+}
+
+func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	const most = 1 << 30
 	r := wire.NewReader(bytes.Clone(data))
 	kinds := r.Below(int(addingCount) * addingStep)
@@ -65,7 +74,10 @@ func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 		c.Stamp = ReadStamp(r)
 	}
 	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema || c.Kind == Rule) && (!c.InCell() || c.Column >= 0))
-	return c, r.End("a conflict row")
+	if err = r.End("a conflict row"); err == nil && c.Kind == Tangle {
+		c.Members, err = l.members(id)
+	}
+	return c, err
 }
 
 func writeFlag(w *wire.Writer, set bool) {

@@ -103,6 +103,11 @@ func (l *Ledger) Get(id []byte) (*Conflict, error) {
 // Remove drops a conflict that is in the ledger.
 func (l *Ledger) Remove(c *Conflict) error {
 	l.tally(c, -1)
+	if c.Kind == Tangle {
+		if err := l.putMembers(c.ID, nil); err != nil {
+			return err
+		}
+	}
 	return l.rows.Delete(c.ID)
 }
 
@@ -110,7 +115,7 @@ func (l *Ledger) Remove(c *Conflict) error {
 func (l *Ledger) All(prefix []byte) iter.Seq2[*Conflict, error] {
 	return func(yield func(*Conflict, error) bool) {
 		cursor := l.rows.Cursor()
-		for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
+		for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix) && cursor.Key()[0] != memberMark; ok = cursor.Next() {
 			if c, err := l.decode(cursor.Key(), cursor.Value()); !yield(c, err) || err != nil {
 				return
 			}
@@ -119,18 +124,4 @@ func (l *Ledger) All(prefix []byte) iter.Seq2[*Conflict, error] {
 			yield(nil, cursor.Err())
 		}
 	}
-}
-
-// RekeyCells gives the conflicts in the cells of moved rows their new keys.
-func RekeyCells(conflicts *Ledger, l *table.Layout, moved map[string][]byte) error {
-	for c, err := range conflicts.All(TablePlace(l.Name)) {
-		if err == nil && c.InCell() && moved[string(c.Key)] != nil {
-			c.Key = moved[string(c.Key)]
-			err = conflicts.Update(c)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

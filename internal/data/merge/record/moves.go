@@ -2,56 +2,162 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/wire"
 )
 
-// A delete conflict is usually about the row under its Key. Where rows have moved, its Subject says more: a letter for
-// the case, and then a key.
+// A Member is one of the rows that a conflict is about, under the key that each side has for it.
+type Member struct {
+	Table *table.Layout
+	Sides [3]rowops.Row
+	// Vacated is the last key that ours had for a row which it lacks, or nil.
+	Vacated []byte
+	// TheirKey is the key that theirs has for a row of a tangle, which Sides may have changed to follow a parent.
+	TheirKey []byte
+}
 
-// SwapSubject returns the subject of a conflict over one key among rows that took each other's keys. current is the key
-// under which the merged tables have the row that theirs has there, or nil if they lack it.
-func SwapSubject(current []byte) string { return "k" + string(current) }
+// ForTrackedRow returns the delete conflict over a row whose moves are all recorded, so that nothing was guessed.
+func ForTrackedRow(row Member, key []byte) *Conflict {
+	return &Conflict{Kind: Delete, Table: row.Table, Key: key, Column: -1, Sides: row.Sides, Subject: "r" + string(row.Vacated)}
+}
 
-// TrackedRowSubject returns the subject of a conflict over a row whose moves are all recorded. It has the last key that ours
-// had for the row, if ours deleted it.
-func TrackedRowSubject(vacated []byte) string { return "r" + string(vacated) }
-
-// OverTrackedRow reports whether a conflict is over a row whose moves are all recorded, so that nothing was guessed.
+// OverTrackedRow reports whether ForTrackedRow made a conflict.
 func (c *Conflict) OverTrackedRow() bool {
 	return c.Kind == Delete && strings.HasPrefix(c.Subject, "r")
 }
 
-// OverSwappedKey reports whether a conflict is over one key of a swap, and not over one row.
-func (c *Conflict) OverSwappedKey() bool {
-	return c.Kind == Delete && strings.HasPrefix(c.Subject, "k")
-}
-
-// SubjectKey returns the key that was given to SwapSubject or TrackedRowSubject.
-func (c *Conflict) SubjectKey() []byte { return []byte(c.Subject[1:]) }
-
-// OurKey returns the key that ours has for the row of a delete conflict, or last had for it.
-func (c *Conflict) OurKey() []byte {
-	switch {
-	case c.Sides[Ours].Key != nil:
-		return c.Sides[Ours].Key
-	case c.OverTrackedRow() && len(c.SubjectKey()) > 0:
-		return c.SubjectKey()
-	default:
-		return c.Key
+// ForTangle returns the one conflict over several rows. It is listed under a key of a table, and its sides are JSON.
+func ForTangle(l *table.Layout, key []byte, members []Member) (c *Conflict, err error) {
+	c = &Conflict{Kind: Tangle, Table: l, Key: key, Column: -1, Members: members}
+	for side := range c.Sides {
+		if c.Sides[side].Data, err = membersAsJSON(members, Side(side)); err != nil {
+			return nil, err
+		}
 	}
+	return c, nil
 }
 
-// OverSeveralKeys reports whether a conflict is over a row that some side has under another key.
-func (c *Conflict) OverSeveralKeys() bool {
-	elsewhere := func(row rowops.Row) bool { return row.Key != nil && !bytes.Equal(row.Key, c.Key) }
-	return c.Kind == Delete && (c.Subject != "" || slices.ContainsFunc(c.Sides[:], elsewhere))
+// mostShown is how many rows of a tangle its conflict row shows for one side.
+const mostShown = 1000
+
+// membersAsJSON returns a side's rows as a JSON object that has an array for each table. Long values are cut short.
+func membersAsJSON(members []Member, side Side) ([]byte, error) {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Sides[side].Data == nil })
+	var fields, rows [][]byte
+	shown := members[:min(len(members), mostShown)]
+	for n, m := range shown {
+		row, err := rowops.Decode(m.Table, m.Sides[side].Key, m.Sides[side].Data)
+		if err != nil {
+			return nil, err
+		}
+		for i, v := range row {
+			row[i] = Brief(rowops.NullIfUnknown(v))
+		}
+		rows = append(rows, rowops.RowAsJSON(m.Table, row))
+		if n+1 == len(shown) || shown[n+1].Table != m.Table {
+			fields = append(fields, fmt.Appendf(value.Text(m.Table.Name).AppendJSON(nil), ":[%s]", bytes.Join(rows, []byte(","))))
+			rows = nil
+		}
+	}
+	if len(members) > len(shown) {
+		fields = append(fields, fmt.Appendf(nil, `"...":%d`, len(members)-len(shown)))
+	}
+	return fmt.Appendf(nil, "{%s}", bytes.Join(fields, []byte(","))), nil
+}
+
+// Rows returns the rows that a tangle or a delete conflict is about, and nothing for any other.
+func (c *Conflict) Rows() []Member {
+	switch {
+	case c.Kind != Delete:
+		return c.Members
+	case c.OverTrackedRow() && len(c.Subject) > 1:
+		return []Member{{Table: c.Table, Sides: c.Sides, Vacated: []byte(c.Subject[1:])}}
+	default:
+		return []Member{{Table: c.Table, Sides: c.Sides}}
+	}
 }
 
 // HasTwoRows reports whether a conflict is over rows under different keys, one of which is not the base's.
 func (c *Conflict) HasTwoRows() bool {
 	isNew := func(side Side) bool { return c.Sides[side].Key != nil && !bytes.Equal(c.Sides[side].Key, c.Key) }
 	return c.Kind == Delete && !rowops.Same(c.Sides[Ours].Key, c.Sides[Theirs].Key) && (isNew(Ours) || isNew(Theirs))
+}
+
+// membersIn returns members in the terms of another catalog, without those whose tables are gone.
+func membersIn(catalog *rowops.Converters, members []Member) (converted []Member, err error) {
+	for _, m := range members {
+		to := catalog.From(m.Table)
+		if to == nil {
+			continue
+		}
+		for side := 0; side < len(m.Sides) && to.To != m.Table; side++ {
+			if m.Sides[side], err = rowops.ConvertRow(to, m.Sides[side]); err != nil {
+				return nil, err
+			}
+		}
+		m.Table = to.To
+		converted = append(converted, m)
+	}
+	return converted, nil
+}
+
+// A tangle may have any number of members, so each is an entry of its own in the ledger, after all the conflicts.
+//
+//	key    memberMark | digest of the tangle's ID | position (4)
+//	value  layout | vacated key | their key | each side's key and cells
+const memberMark = 0xff
+
+func memberPrefix(id []byte) []byte {
+	sum := chunk.Sum(id)
+	return append([]byte{memberMark}, sum[:]...)
+}
+
+// putMembers stores the members of a tangle, in place of any that it had.
+func (l *Ledger) putMembers(id []byte, members []Member) error {
+	prefix := memberPrefix(id)
+	old := l.rows.Cursor()
+	for ok := old.Seek(prefix); ok && bytes.HasPrefix(old.Key(), prefix); ok = old.Next() {
+		if err := l.rows.Delete(old.Key()); err != nil {
+			return err
+		}
+	}
+	for n, m := range members {
+		var w wire.Writer
+		w.Count(l.positionOf(m.Table))
+		WriteOptional(&w, m.Vacated)
+		WriteOptional(&w, m.TheirKey)
+		for _, row := range m.Sides {
+			WriteOptional(&w, row.Key)
+			WriteOptional(&w, row.Data)
+		}
+		if err := l.rows.Put(binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(n)), w); err != nil {
+			return err
+		}
+	}
+	return old.Err()
+}
+
+func (l *Ledger) members(id []byte) (members []Member, err error) {
+	prefix := memberPrefix(id)
+	cursor := l.rows.Cursor()
+	for ok := cursor.Seek(prefix); ok && bytes.HasPrefix(cursor.Key(), prefix); ok = cursor.Next() {
+		r := wire.NewReader(bytes.Clone(cursor.Value()))
+		m := Member{Table: l.layouts[r.Below(len(l.layouts))], Vacated: ReadOptional(r), TheirKey: ReadOptional(r)}
+		for side := range m.Sides {
+			m.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
+		}
+		if err := r.End("a row of a tangle"); err != nil {
+			return nil, err
+		}
+		members = append(members, m)
+	}
+	return members, cursor.Err()
 }

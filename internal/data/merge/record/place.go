@@ -58,7 +58,7 @@ func (c *Conflict) Place() []byte {
 		return append(place, byte(Cell))
 	}
 	place = append(place, byte(c.Kind))
-	if c.Kind == Delete {
+	if c.Kind == Delete || c.Kind == Tangle {
 		return place
 	}
 	sum := chunk.Sum(binary.AppendUvarint([]byte(c.Subject), uint64(c.Aspects)))

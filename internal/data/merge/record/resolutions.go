@@ -101,7 +101,7 @@ func (r Resolution) Encode() []byte {
 // RowPlace returns the place of the resolution's row or, for a definition, what stands for that.
 func (r Resolution) RowPlace() []byte {
 	suffix := DeleteSuffix
-	if kind := rowops.TextOf(r.Values[KindColumn]); kind != Cell.String() && kind != Delete.String() && kind != Size.String() && kind != Schema.String() {
+	if !slices.Contains([]string{Cell.String(), Delete.String(), Size.String(), Schema.String(), Tangle.String()}, rowops.TextOf(r.Values[KindColumn])) {
 		suffix += subjectSize
 	}
 	return r.Place[:max(0, len(r.Place)-suffix)]

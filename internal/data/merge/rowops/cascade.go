@@ -52,31 +52,6 @@ func WithReference(link *table.Link, child Row, parent []value.Value) (Row, erro
 // A Change is a row before and after a change that may include its key.
 type Change struct{ Was, Now Row }
 
-// Unblocked returns the changes that can be made at once without replacing a row. One that can't may block others.
-func Unblocked[T any](rows *table.Rows, changes []T, changeOf func(T) Change) ([]T, error) {
-	for {
-		leaving := map[string]bool{}
-		for _, c := range changes {
-			leaving[string(changeOf(c).Was.Key)] = true
-		}
-		var free []T
-		for _, c := range changes {
-			key := changeOf(c).Now.Key
-			occupant, err := rows.Get(key)
-			if err != nil {
-				return nil, err
-			}
-			if occupant == nil || leaving[string(key)] {
-				free = append(free, c)
-			}
-		}
-		if len(free) == len(changes) {
-			return free, nil
-		}
-		changes = free
-	}
-}
-
 // ParentKey returns the key of the parent that has these values in a link's columns, or nil if there can be none.
 // The link must refer to all of the parent's key.
 func ParentKey(link *table.Link, values []value.Value) (key []byte) {

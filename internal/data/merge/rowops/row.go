@@ -42,6 +42,16 @@ func Decode(l *table.Layout, key, cells []byte) ([]value.Value, error) {
 	return row.AppendValues(make([]value.Value, 0, len(l.Columns))), nil
 }
 
+// WithCell returns the cells of a row with one value changed, or nil for no row.
+func WithCell(l *table.Layout, row Row, i int, v value.Value) ([]byte, error) {
+	values, err := Decode(l, row.Key, row.Data)
+	if values == nil {
+		return nil, err
+	}
+	values[i] = v
+	return l.AppendCells(nil, values), nil
+}
+
 // Read returns the values of the row with this key, or nil if there is none.
 func Read(rows *table.Rows, key []byte) ([]value.Value, error) {
 	cells, err := rows.Get(key)

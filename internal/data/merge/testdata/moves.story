@@ -30,7 +30,9 @@ want: SELECT * FROM t => a,2
 main: CREATE TABLE t (k TEXT PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES ('x', 1, 0), ('y', 1, 0)
 ours: UPDATE t SET k = '?' WHERE k = 'x'; UPDATE t SET k = 'x' WHERE k = 'y'; UPDATE t SET k = 'y', a = 2 WHERE k = '?'
 theirs: UPDATE t SET b = 5 WHERE k = 'x'
-conflicts: delete,t,["x"],- / delete,t,["y"],-
+conflicts: tangle,t,["x"],-
+want: SELECT {ours}, {theirs} FROM trail_conflicts => {"t":[{"k":"y","a":2,"b":0},{"k":"x","a":1,"b":0}]},{"t":[{"k":"x","a":1,"b":5},{"k":"y","a":1,"b":0}]}
+refuse: UPDATE trail_conflicts SET value = NULL
 refuse: UPDATE trail_conflicts SET take = 'both'
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
@@ -40,16 +42,18 @@ want: SELECT * FROM t => x,1,5 / y,1,0
 main: CREATE TABLE t (sp TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('a', 4), ('b', 4)
 ours: UPDATE t SET sp = 'fly' WHERE sp = 'a'
 theirs: UPDATE t SET sp = 'fly' WHERE sp = 'b'
-conflicts: cell,t,["fly"],n
-do: UPDATE trail_conflicts SET value = ours + theirs
+conflicts: tangle,t,["a"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
-want: SELECT * FROM t => fly,8
+want: SELECT * FROM t => a,4 / fly,4
 
 == a move and the same correction typed in again
 main: CREATE TABLE t (sp TEXT PRIMARY KEY, n INT); INSERT INTO t VALUES ('a', 4)
 ours: UPDATE t SET sp = 'fly'
 theirs: DELETE FROM t; INSERT INTO t VALUES ('fly', 4)
-conflicts:
+conflicts: tangle,t,["a"],-
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
 want: SELECT * FROM t => fly,4
 
 == a move and another correction typed in again
@@ -161,30 +165,31 @@ theirs: INSERT INTO t VALUES ('sp', 'genus')
 conflicts:
 want: SELECT * FROM t => Genus,- / sp,Genus
 
-== without a cascade a new child stays an orphan
+== without a cascade a new child clashes with its parent's move
 main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('old'); CREATE TABLE c (k INT PRIMARY KEY, code TEXT REFERENCES p)
 ours: UPDATE p SET code = 'new'
 theirs: INSERT INTO c VALUES (1, 'old')
-conflicts: foreign_key,c,[1],code
+conflicts: tangle,p,["old"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM p, c => old,1,old
 
 == children stay with a parent whose move is turned down
 main: CREATE TABLE p (code TEXT PRIMARY KEY, name TEXT); INSERT INTO p VALUES ('old', 'x');
   CREATE TABLE q (plot INT, code TEXT REFERENCES p ON UPDATE CASCADE, n INT, PRIMARY KEY (plot, code)); INSERT INTO q VALUES (1, 'old', 3), (2, 'old', 4)
 ours: UPDATE p SET code = 'new'; INSERT INTO q VALUES (8, 'new', 8)
 theirs: UPDATE p SET name = 'y'; INSERT INTO q VALUES (9, 'old', 9); UPDATE q SET n = 5 WHERE plot = 2
-conflicts: delete,p,["old"],- / delete,q,[2,"old"],-
+conflicts: delete,p,["old"],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM q => 1,old,3 / 2,old,5 / 8,old,8 / 9,old,9
 
-== a recount of a recoded row can be taken under the new code
+== a recount follows a recode
 main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('old');
   CREATE TABLE c (plot INT, code TEXT REFERENCES p ON UPDATE CASCADE, n INT, PRIMARY KEY (plot, code)); INSERT INTO c VALUES (1, 'old', 3)
 ours: UPDATE p SET code = 'new'
 theirs: UPDATE c SET n = 4; INSERT INTO c VALUES (2, 'old', 3)
-conflicts: delete,c,[1,"old"],-
-do: UPDATE trail_conflicts SET take = '{theirs}'
-done:
+conflicts:
 want: SELECT * FROM c => 1,new,4 / 2,new,3
 
 == what ADD COLUMN put in a row fights neither a delete nor a move
@@ -266,7 +271,7 @@ ours: INSERT INTO c VALUES (2, 'old', 4)
 ana: UPDATE c SET n = 5; INSERT INTO c VALUES (3, 'old', 6)
 ben: UPDATE p SET code = 'new'
 caz: UPDATE c SET plot = 7; INSERT INTO c VALUES (4, 'old', 8)
-conflicts of ana ben caz: delete,c,[1,"old"],- / delete,c,[1,"old"],-
+conflicts of ana ben caz: delete,c,[1,"old"],-
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM c => 1,new,5 / 2,new,4 / 3,new,6 / 4,new,8
@@ -333,17 +338,17 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 2,heron / 4,egret
 
-== a conflict is found under its new key after a decision has moved its row
+== an answer finds its row after another has moved it
 main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a');
   CREATE TABLE c (code TEXT REFERENCES p ON UPDATE CASCADE, plot INT, n INT, PRIMARY KEY (code, plot))
 ours: UPDATE p SET code = 'b'; INSERT INTO c VALUES ('b', 1, 1)
 theirs: UPDATE p SET code = 'z'; INSERT INTO c VALUES ('z', 1, 2)
 conflicts: cell,c,["{b|z}",1],n / delete,p,["a"],-
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE table_name = 'p'
-want: SELECT theirs FROM trail_conflicts_c WHERE code = '{z|b}' AND plot = 1 => {2|1}
-do: UPDATE trail_conflicts_c SET value = 3 WHERE code = '{z|b}' AND plot = 1
+do: UPDATE c SET plot = 2
+do: UPDATE trail_conflicts_c SET value = 3
 done:
-want: SELECT * FROM c => {z|b},1,3
+want: SELECT * FROM c => {z|b},2,3
 
 == counts in conflict follow species that took each other's codes, onto each other's keys
 main: CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT); INSERT INTO species VALUES ('a', 'ant'), ('b', 'bee');
@@ -351,7 +356,7 @@ main: CREATE TABLE species (code TEXT PRIMARY KEY, name TEXT); INSERT INTO speci
   INSERT INTO counts VALUES (1, 'a', 'ants'), (1, 'b', 'bees')
 ours: UPDATE counts SET note = note || '!'
 theirs: UPDATE counts SET plot = 2 WHERE code = 'b'; UPDATE species SET code = 'c' WHERE code = 'a'; UPDATE species SET code = 'a' WHERE code = 'b'
-conflicts: delete,counts,[1,"a"],- / delete,counts,[1,"b"],-
+conflicts: delete,counts,[1,"b"],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT plot, name, note FROM counts JOIN species USING (code) ORDER BY 2 => 1,ant,ants! / 1,bee,bees!
@@ -373,7 +378,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT, note TEXT); INSERT INTO t 
 ours: DELETE FROM t WHERE id = 1
 theirs: UPDATE t SET note = 'z'; ALTER TABLE t ALTER COLUMN note SET NOT NULL
 theirs: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
-conflicts: delete,t,[1],- / delete,t,[2],-{ / not_null,t,[2],note|}
+conflicts: tangle,t,[1],-{ / not_null,t,[2],note|}
 
 == a dropped table comes back with its rows swapped
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'heron', 0), (2, 'egret', 0)
@@ -381,7 +386,7 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
 ours: DROP TABLE t
 ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: delete,t,[1],- / delete,t,[2],-
+conflicts: tangle,t,[1],-
 
 == rows were swapped and the table dropped, and it comes back as it was
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'heron', 0), (2, 'egret', 0)
@@ -399,7 +404,7 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id; INSERT INTO t VALUES (3, 'tern', 0), (4, 'tern', 0)
 ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (name)
 ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: delete,t,[1],- / delete,t,[2],-
+conflicts: tangle,t,[1],-
 
 == a new table is merged in with its rows swapped
 main: CREATE TABLE u (id INTEGER PRIMARY KEY)
@@ -409,7 +414,7 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
 ours: INSERT INTO u VALUES (1)
 ours merges ana
-conflicts: delete,t,[1],- / delete,t,[2],-
+conflicts: tangle,t,[1],-
 
 == new rows are merged in swapped
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER)
@@ -419,4 +424,4 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
 ours: INSERT INTO t VALUES (7, 'tern', 0)
 ours merges ana
-conflicts: delete,t,[1],- / delete,t,[2],-
+conflicts: tangle,t,[1],-

@@ -240,7 +240,7 @@ ours: UPDATE t SET id = 4 WHERE id = 1
 ana: UPDATE t SET id = 6 WHERE id = 1; UPDATE t SET id = 4 WHERE id = 2
 ben: UPDATE t SET n = n + 1 WHERE id = 9
 caz: DELETE FROM t WHERE id = 9
-conflicts of ana ben caz: delete,t,[2],- / delete,t,[4],- / delete,t,[6],- / delete,t,[9],-
+conflicts of ana ben caz: tangle,t,[1],- / delete,t,[9],-
 do: INSERT INTO t VALUES (20, 7)
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ana'
 do: UPDATE t SET n = n + 100 WHERE id = 4

@@ -1,4 +1,4 @@
-package merge
+package moves
 
 import (
 	"bytes"
@@ -15,20 +15,32 @@ import (
 // where one side removed a row that the other changed or removed too, a new row that looks like it may be the same
 // one. That is a guess, and never decides a merge. It only gives a conflict row, in which both rows can be kept.
 
-// removalBatch is how many removed rows are held in memory while the rows that may stand for them are looked for.
-const removalBatch = 200_000
+// removalBatch is how many bytes of removed rows are held in memory while the rows that may stand for them are looked
+// for. Each row counts as rowOverhead more.
+const (
+	removalBatch = 64 << 20
+	rowOverhead  = 256
+)
 
-// A moveGuesser finds the new rows that may stand for removed ones. Each stands for one at most.
-type moveGuesser struct {
-	*rowMerger
+// A guesser finds the new rows that may stand for removed ones. Each stands for one at most.
+type guesser struct {
+	*tracker
+	reader *table.Row
 	// shared holds the keys that both sides inserted, and claimed those that stand for some row already.
 	shared, claimed map[string]bool
 	// candidates are the new rows that resemble a removed one, by resemblances.
 	candidates map[string]*candidates
 	// hasUnmatchedRows says which sides rebuilt a table without a key and have new rows, any of which may be an old one.
 	hasUnmatchedRows [3]bool
-	// deleted has the keys of the rows that each side plainly deleted, once that has been looked up.
-	deleted [3]map[string]bool
+	// plain has the keys of the rows that each side plainly deleted, once that has been looked up.
+	plain [3]map[string]bool
+}
+
+// A removal is a row that one side lacks, and that the other touched too.
+type removal struct {
+	Versions
+	// tracked is nil if the row never left its key.
+	tracked *row
 }
 
 // candidates are the new rows that are alike in one way.
@@ -39,78 +51,75 @@ type candidates struct {
 	surplus [3]int
 }
 
-// mergeRemovals turns the rows that one side removed or moved, and the other changed too, into delete conflicts.
-func (r *rowMerger) mergeRemovals(ctx context.Context) error {
-	before, err := r.unmerged.Table(r.rows.Name)
-	if err != nil {
+// mergeRemovals turns the rows that one side removed, and the other changed or moved, into delete conflicts.
+func (m *merger) mergeRemovals(ctx context.Context, t *tracker) error {
+	if !t.Removals && len(t.removed) == 0 {
+		return nil
+	}
+	g := &guesser{tracker: t, reader: t.NewRow(), shared: map[string]bool{}, claimed: map[string]bool{}}
+	if err := g.findShared(); err != nil {
 		return err
 	}
-	search := &moveGuesser{rowMerger: r, shared: map[string]bool{}, claimed: map[string]bool{}}
-	if err := search.findShared(before, r.changes); err != nil {
-		return err
+	var batch []removal
+	size := 0
+	for _, r := range t.removed {
+		batch = append(batch, removal{Versions{r.sides[Base].Row, r.sides[Ours].Row, r.sides[Theirs].Row}, r})
 	}
-	batch := r.plan.deferred
-	for c, err := range r.changes {
-		if err != nil {
-			return err
+	for c, err := range t.changesOf(Theirs) {
+		if err == nil && c.Old != nil && t.isContested(c.Key) && !t.Tracks(c.Key) {
+			batch, err = g.appendRemoval(batch, c)
+			size += rowOverhead + len(c.Old) + len(c.New)
 		}
-		if c.Old == nil {
-			continue
-		}
-		ours, err := before.Get(c.Key)
-		if err == nil && !rowops.Same(ours, c.Old) && (ours == nil || c.New == nil) {
-			batch = append(batch, unmoved(c.Key, [3][]byte{c.Old, ours, c.New}))
-		}
-		if err == nil && len(batch) >= removalBatch {
-			err = search.mergeBatch(ctx, batch)
+		if err == nil && size >= removalBatch {
+			err = g.mergeBatch(ctx, batch)
 			batch = nil
+			size = 0
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return search.mergeBatch(ctx, batch)
-}
-
-// unmoved returns a copy of the three versions of the row under one key.
-func unmoved(key []byte, versions [3][]byte) (row rowVersions) {
-	key = slices.Clone(key)
-	for side, cells := range versions {
-		if cells != nil {
-			row[side] = rowops.Row{Key: key, Data: slices.Clone(cells)}
-		}
-	}
-	return row
+	return g.mergeBatch(ctx, batch)
 }
 
 // findShared notes the keys that both sides inserted.
-func (g *moveGuesser) findShared(ours *table.Rows, theirs tree.Changes) error {
-	for c, err := range theirs {
+func (g *guesser) findShared() error {
+	for c, err := range g.changesOf(Theirs) {
 		if err != nil {
 			return err
 		}
-		if c.Old != nil {
-			continue
-		}
-		cells, err := ours.Get(c.Key)
-		if err != nil {
-			return err
-		}
-		if cells != nil {
+		if c.Old == nil && g.isContested(c.Key) {
 			g.shared[string(c.Key)] = true
 		}
 	}
 	return nil
 }
 
+// appendRemoval appends a copy of the row of one of their changes, if a side removed it.
+func (g *guesser) appendRemoval(batch []removal, c tree.Change) ([]removal, error) {
+	ours, err := g.Ours(c.Key)
+	if ours != nil && c.New != nil || err != nil {
+		return batch, err
+	}
+	var row removal
+	key := slices.Clone(c.Key)
+	for side, cells := range [...][]byte{c.Old, ours, c.New} {
+		if cells != nil {
+			row.Versions[side] = rowops.Row{Key: key, Data: slices.Clone(cells)}
+		}
+	}
+	return append(batch, row), nil
+}
+
 // mergeBatch finds the candidates for some removed rows, in one pass over each side's changes, and decides those rows.
-func (g *moveGuesser) mergeBatch(ctx context.Context, batch []rowVersions) error {
+func (g *guesser) mergeBatch(ctx context.Context, batch []removal) error {
 	g.candidates = map[string]*candidates{}
-	g.deleted = [3]map[string]bool{}
+	g.plain = [3]map[string]bool{}
 	var removers [3]bool
-	for _, row := range batch {
+	for _, r := range batch {
+		row := r.Versions
 		// Unless both sides removed the row it clashes anyway, and a trial need not know how.
-		if g.trying && (row[Ours].Data != nil || row[Theirs].Data != nil) {
+		if g.merger.Trying && (row[Ours].Data != nil || row[Theirs].Data != nil) {
 			continue
 		}
 		like, err := g.likeness(row[Base])
@@ -123,7 +132,7 @@ func (g *moveGuesser) mergeBatch(ctx context.Context, batch []rowVersions) error
 		removers[Ours] = removers[Ours] || row[Ours].Data == nil
 		removers[Theirs] = removers[Theirs] || row[Theirs].Data == nil
 	}
-	for _, side := range [...]Side{Ours, Theirs} {
+	for _, side := range bothSides {
 		if removers[side] {
 			if err := g.collect(ctx, side, batch); err != nil {
 				return err
@@ -139,18 +148,14 @@ func (g *moveGuesser) mergeBatch(ctx context.Context, batch []rowVersions) error
 }
 
 // collect adds the rows that a side inserted to the candidates.
-func (g *moveGuesser) collect(ctx context.Context, side Side, batch []rowVersions) error {
-	changes, err := g.mergedChanges(ctx, g.plan, side)
-	if err != nil {
-		return err
-	}
+func (g *guesser) collect(ctx context.Context, side Side, batch []removal) (err error) {
 	some := false
-	for c, err := range changes {
+	for c, err := range g.changesOf(side) {
 		switch {
 		case err != nil:
 		case c.New == nil:
 			err = g.countRemoved(side, rowops.Row{Key: c.Key, Data: c.Old})
-		case c.Old == nil && !g.plan.groups.accountsFor(c.Key):
+		case c.Old == nil && g.isFree(side, c.Key):
 			var found bool
 			found, err = g.consider(side, rowops.Row{Key: c.Key, Data: c.New})
 			some = some || found
@@ -159,13 +164,22 @@ func (g *moveGuesser) collect(ctx context.Context, side Side, batch []rowVersion
 			return err
 		}
 	}
-	if some && !g.plan.Realigned(side) {
-		g.deleted[side], err = g.plainDeletes(ctx, side, batch)
+	if some && !g.Realigned[side] {
+		g.plain[side], err = g.plainDeletes(ctx, side, batch)
 	}
 	return err
 }
 
-func (g *moveGuesser) countRemoved(side Side, row rowops.Row) error {
+// isFree reports whether a side's row under a key may be a new one that stands there by itself.
+func (g *guesser) isFree(side Side, key []byte) bool {
+	if !g.Tracks(key) {
+		return true
+	}
+	r := g.slots[string(key)].holders[side]
+	return !r.has(Base) && !r.has(side.Other()) && !r.isTangled() && r.spelled(side, merged(Ours)).Equal(r.sides[side].Row)
+}
+
+func (g *guesser) countRemoved(side Side, row rowops.Row) error {
 	like, err := g.likeness(row)
 	for _, text := range like.all() {
 		if list := g.candidates[text]; list != nil {
@@ -176,8 +190,8 @@ func (g *moveGuesser) countRemoved(side Side, row rowops.Row) error {
 }
 
 // consider reports whether a new row is a candidate. One that is known to have moved there from elsewhere is none.
-func (g *moveGuesser) consider(side Side, row rowops.Row) (found bool, err error) {
-	g.hasUnmatchedRows[side] = g.plan.Realigned(side)
+func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
+	g.hasUnmatchedRows[side] = g.Realigned[side]
 	like, err := g.likeness(row)
 	if err != nil {
 		return false, err
@@ -187,7 +201,7 @@ func (g *moveGuesser) consider(side Side, row rowops.Row) (found bool, err error
 		if list == nil {
 			continue
 		}
-		if origin, err := g.plan.groups.cameTo(side, row.Key); origin != nil || err != nil {
+		if origin, err := g.trails[side].Came(row.Key); !g.Tracks(row.Key) && !bytes.Equal(origin, row.Key) || err != nil {
 			return false, err
 		}
 		owner := side
@@ -202,7 +216,7 @@ func (g *moveGuesser) consider(side Side, row rowops.Row) (found bool, err error
 }
 
 // candidate returns the first free candidate of a side with one of these resemblances, or nothing.
-func (g *moveGuesser) candidate(texts []string, side Side) rowops.Row {
+func (g *guesser) candidate(texts []string, side Side) rowops.Row {
 	for _, text := range texts {
 		for found := g.candidates[text]; found != nil && len(found.rows[side]) > 0; found.rows[side] = found.rows[side][1:] {
 			if row := found.rows[side][0]; !g.claimed[string(row.Key)] {
@@ -214,9 +228,9 @@ func (g *moveGuesser) candidate(texts []string, side Side) rowops.Row {
 }
 
 // guess returns the new rows that may stand for a row, on the sides that removed it.
-func (g *moveGuesser) guess(row rowVersions, like likeness) (guessed [3]rowops.Row) {
+func (g *guesser) guess(row Versions, like likeness) (guessed Versions) {
 	look := func(texts []string, side Side) rowops.Row {
-		if row[side].Data != nil || g.deleted[side][string(row[Base].Key)] {
+		if row[side].Data != nil || g.plain[side][string(row[Base].Key)] {
 			return rowops.Row{}
 		}
 		if row[side.Other()].Data != nil {
@@ -227,28 +241,29 @@ func (g *moveGuesser) guess(row rowVersions, like likeness) (guessed [3]rowops.R
 		}
 		return g.candidate(texts, side)
 	}
-	for _, side := range [...]Side{Ours, Theirs} {
+	for _, side := range bothSides {
 		guessed[side] = look(like.close, side)
 	}
 	// A loose likeness counts only where the row would otherwise live on under two new keys.
 	loose := guessed
-	for _, side := range [...]Side{Ours, Theirs} {
+	for _, side := range bothSides {
 		if loose[side].Key == nil {
 			loose[side] = look(like.loose, side)
 		}
-		if loose[side].Key == nil && !row.moved(side) {
+		if loose[side].Key == nil && (row[side].Key == nil || bytes.Equal(row[side].Key, row[Base].Key)) {
 			return guessed
 		}
 	}
 	return loose
 }
 
-// mergeRemoval decides one row that a side removed or moved, and that the other side touched too.
-func (g *moveGuesser) mergeRemoval(row rowVersions) error {
-	if g.unchanged(&row, Ours) {
-		return g.rewrite(row[Ours].Key, nil)
+// mergeRemoval decides one row that a side removed, and that the other side touched too.
+func (g *guesser) mergeRemoval(r removal) error {
+	row := r.Versions
+	if r.tracked == nil && g.onlyBackfilled(row, Ours) {
+		return g.Write(row[Ours].Key, nil)
 	}
-	if g.unchanged(&row, Theirs) {
+	if r.tracked == nil && g.onlyBackfilled(row, Theirs) {
 		return nil
 	}
 	like, err := g.likeness(row[Base])
@@ -264,40 +279,57 @@ func (g *moveGuesser) mergeRemoval(row rowVersions) error {
 	if bothRemoved && g.harmless(guessed) {
 		return nil
 	}
-	return g.addDeleteConflict(row, guessed)
+	return g.addDeleteConflict(r, guessed)
+}
+
+// onlyBackfilled reports whether all that a side changed in a row is what it got when that side added columns.
+func (g *guesser) onlyBackfilled(row Versions, side Side) bool {
+	// Whoever reads the row next reports any damage.
+	was, _ := rowops.Decode(g.Layout, row[Base].Key, row[Base].Data)
+	now, _ := rowops.Decode(g.Layout, row[side].Key, row[side].Data)
+	for i, v := range now {
+		if was == nil || !v.Equal(was[i]) && !g.isBackfill(side, row[side].Key, i, v) {
+			return false
+		}
+	}
+	return now != nil
 }
 
 // addDeleteConflict makes the conflict over a removed row, with the new rows that may stand for it as its sides.
-func (g *moveGuesser) addDeleteConflict(row rowVersions, guessed [3]rowops.Row) error {
-	c := &record.Conflict{Kind: record.Delete, Table: g.rows.Layout, Key: row[Base].Key, Column: -1, Sides: row}
-	for _, side := range [...]Side{Ours, Theirs} {
+func (g *guesser) addDeleteConflict(r removal, guessed Versions) error {
+	c := &record.Conflict{Kind: record.Delete, Table: g.Layout, Key: r.Versions[Base].Key, Column: -1, Sides: r.Versions}
+	if r.tracked != nil {
+		member, err := r.tracked.member()
+		if err != nil {
+			return err
+		}
+		c = record.ForTrackedRow(member, c.Key)
+	}
+	for _, side := range bothSides {
 		if guessed[side].Key != nil {
 			c.Sides[side] = guessed[side]
+			c.Subject = ""
 			g.claimed[string(guessed[side].Key)] = true
-		} else if row[side].Data == nil && g.hasUnmatchedRows[side] {
-			g.unmatched = append(g.unmatched, g.plan.Sides[Base].ID)
-			return errUnmatched
+		} else if c.Sides[side].Data == nil && g.hasUnmatchedRows[side] {
+			return &UnmatchedError{g.Table}
 		}
-	}
-	if g.plan.groups.has(c.Key) && guessed[Ours].Key == nil && guessed[Theirs].Key == nil {
-		c.Subject = record.TrackedRowSubject(g.plan.groups.vacated(&row))
 	}
 	// The tables hold our side, so their corrected row waits in the conflict.
 	if key := guessed[Theirs].Key; key != nil {
-		if err := g.rewrite(key, nil); err != nil {
+		if err := g.Write(key, nil); err != nil {
 			return err
 		}
 	}
-	return g.clash(c)
+	return g.merger.Clash(c)
 }
 
 // harmless reports whether a row that both sides removed needs no conflict. Without a key, rows that look alike are
 // common, so there it takes one on each side.
-func (g *moveGuesser) harmless(guessed [3]rowops.Row) bool {
+func (g *guesser) harmless(guessed Versions) bool {
 	if g.hasUnmatchedRows[Ours] || g.hasUnmatchedRows[Theirs] {
 		return false
 	}
-	if g.rows.Keyless() {
+	if g.Keyless() {
 		return guessed[Ours].Key == nil || guessed[Theirs].Key == nil
 	}
 	return guessed[Ours].Key == nil && guessed[Theirs].Key == nil

@@ -1,7 +1,6 @@
 package conflict
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,65 +13,6 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
-
-// putRow settles a delete conflict: of the old row and each side's correction of it, only the chosen one stays.
-func (o *Open) putRow(ctx context.Context, c *record.Conflict, chosen choice) error {
-	now, ok := c.In(o.toCurrent)
-	if !ok {
-		return nil
-	}
-	row, err := rowops.ConvertRow(o.toCurrent.From(c.Table), chosen.Row)
-	if err != nil {
-		return err
-	}
-	if err := o.followDecision(ctx, now, row, chosen); err != nil {
-		return err
-	}
-	rows, err := o.editor.Table(now.Table.Name)
-	if err != nil {
-		return err
-	}
-	for _, key := range keysOfRow(now) {
-		if key != nil && !bytes.Equal(key, row.Key) {
-			if err := rows.Set(key, nil); err != nil {
-				return err
-			}
-		}
-	}
-	values, err := rowops.Decode(now.Table, row.Key, row.Data)
-	if values == nil {
-		return err
-	}
-	if chosen.how == record.ByValue {
-		if err := o.refuseValue(now, row); err != nil {
-			return err
-		}
-	}
-	from, err := o.sideForTypes(ctx, c.Source, chosen.side, now.Table, values)
-	if err != nil {
-		return err
-	}
-	return o.write(ctx, now.Table, row.Key, values, from)
-}
-
-// keysOfRow returns the keys under which the tables may have the row of a delete conflict. If its moves are all recorded,
-// that is ours alone: another row may have followed its parent to one of the others.
-func keysOfRow(c *record.Conflict) [][]byte {
-	if c.OverTrackedRow() {
-		return [][]byte{c.Sides[Ours].Key}
-	}
-	return [][]byte{c.Key, c.Sides[Ours].Key, c.Sides[Theirs].Key}
-}
-
-// sideForTypes returns a reader of a side if a row of its needs that side's types, and otherwise nil.
-func (o *Open) sideForTypes(ctx context.Context, source int, side Side, l *table.Layout, row []value.Value) (*versionReader, error) {
-	for i, v := range row {
-		if _, err := l.Columns[i].Type.Coerce(v); err != nil || rowops.LosesMeaning(v, l.Columns[i].Type) {
-			return o.side(ctx, source, side)
-		}
-	}
-	return nil, nil
-}
 
 // write puts a row. A column that can't hold its value first gets the type that it has in from.
 func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []value.Value, from *versionReader) error {
@@ -95,22 +35,66 @@ func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []val
 	return rows.Set(key, l.AppendCells(make([]byte, 0, 4*len(row)), row))
 }
 
-// putCell settles a conflict in one cell, and touches no other.
+// putCell settles a conflict in one cell, and touches no other. If both sides inserted the row, the base has none.
 func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choice) error {
 	c, ok := stored.In(o.toCurrent)
-	switch {
-	case !ok:
+	if !ok {
 		return nil
+	}
+	key, err := o.carryCell(ctx, c, &chosen)
+	switch {
+	case key == nil:
+		return err
 	case chosen.how == record.ByValue:
-		return o.putValue(ctx, c, chosen)
+		return o.putValue(ctx, c, key, chosen)
+	case chosen.Data == nil && c.Kind != record.Schema:
+		rows, err := o.editor.Table(c.Table.Name)
+		if err != nil {
+			return err
+		}
+		return rows.Set(key, nil)
 	default:
-		return o.putSideCell(ctx, c, chosen)
+		return o.putSideCell(ctx, c, key, chosen)
 	}
 }
 
+// carryCell returns the key that the row of a cell conflict has by now, or nil if another row took its place. If the
+// chosen cell is a side's reference, it makes that follow its parent.
+func (o *Open) carryCell(ctx context.Context, c *record.Conflict, chosen *choice) ([]byte, error) {
+	if c.Kind.IsConstraint() { // those are found anew after each change
+		return c.Key, nil
+	}
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, err := b.rowNow(c.Table, c.Key)
+	refers := func(link *table.Link) bool {
+		return link.Child == c.Table && slices.Contains(link.ChildColumns, c.Column)
+	}
+	if err != nil || chosen.how == record.ByValue || chosen.Data == nil || !slices.ContainsFunc(o.editor.Catalog().Links(), refers) {
+		return now.Key, err
+	}
+	row, err := b.from.row(c.Table, c.Key)
+	if err == nil {
+		row.Data, err = rowops.WithCell(c.Table, row, c.Column, rowops.DecodeCell(chosen.Data))
+	}
+	if err == nil {
+		row, err = b.restate(ctx, c.Table, row, func(r reference) bool { return !refers(r.link) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	values, err := rowops.Decode(c.Table, row.Key, row.Data)
+	if values != nil {
+		chosen.Data = rowops.EncodeCell(values[c.Column])
+	}
+	return now.Key, err
+}
+
 // putValue puts a value that someone typed in a cell, and refuses one that the row can't hold.
-func (o *Open) putValue(ctx context.Context, c *record.Conflict, chosen choice) error {
-	row, err := o.readRow(c.Table, c.Key)
+func (o *Open) putValue(ctx context.Context, c *record.Conflict, key []byte, chosen choice) error {
+	row, err := o.readRow(c.Table, key)
 	if row == nil && err == nil {
 		row, err = o.openedRow(ctx, c.Table, c.Key)
 	}
@@ -118,20 +102,20 @@ func (o *Open) putValue(ctx context.Context, c *record.Conflict, chosen choice) 
 		return err
 	}
 	row[c.Column] = rowops.DecodeCell(chosen.Data)
-	if err := o.write(ctx, c.Table, c.Key, row, nil); err != nil {
+	if err := o.write(ctx, c.Table, key, row, nil); err != nil {
 		return err
 	}
-	return o.refuseValue(c, rowops.Row{Key: c.Key, Data: c.Table.AppendCells(nil, row)})
+	return o.refuseValue(c, rowops.Row{Key: key, Data: c.Table.AppendCells(nil, row)})
 }
 
 // putSideCell puts a cell as one side has it.
-func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, chosen choice) error {
+func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, key []byte, chosen choice) error {
 	v := rowops.DecodeCell(chosen.Data)
 	l, err := o.layoutForCell(ctx, c, chosen.side, v)
 	if l == nil || err != nil {
 		return err
 	}
-	row, err := o.readRow(l, c.Key)
+	row, err := o.readRow(l, key)
 	if err != nil || row != nil && row[c.Column].Equal(v) {
 		return err
 	}
@@ -146,7 +130,7 @@ func (o *Open) putSideCell(ctx context.Context, c *record.Conflict, chosen choic
 			return err
 		}
 	}
-	return o.write(ctx, l, c.Key, row, nil)
+	return o.write(ctx, l, key, row, nil)
 }
 
 // layoutForCell gives a conflict's column the type that a side has for it, if that side's value needs it, and returns

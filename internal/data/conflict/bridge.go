@@ -1,0 +1,203 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge/moves"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Rows may have other keys in the working set than in a side, or than they had when their conflicts were made: the
+// merge moves rows, and so do decisions and plain SQL. So whatever is read from a version is carried over those moves.
+
+// A bridge leads from a version to the working set, as that was when the bridge was asked for.
+type bridge struct {
+	open *Open
+	from *versionReader
+	// moves are the working set's.
+	moves  chunk.Hash
+	route  *moves.Route
+	trails map[*table.Layout]*moves.Trail
+}
+
+// bridgeFrom returns the bridge from a version.
+func (o *Open) bridgeFrom(ctx context.Context, from *versionReader) (*bridge, error) {
+	root, err := o.editor.Moves(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if b := from.bridge; b != nil && b.moves == root && b.open == o {
+		return b, nil
+	}
+	route, err := o.routeFrom(from.version, root)
+	from.bridge = &bridge{open: o, from: from, moves: root, route: route, trails: map[*table.Layout]*moves.Trail{}}
+	return from.bridge, err
+}
+
+// routeFrom returns the route from a version to the working set, which has these moves.
+func (o *Open) routeFrom(v storedVersion, root chunk.Hash) (*moves.Route, error) {
+	from, err := v.position(o.graph)
+	if err != nil {
+		return nil, err
+	}
+	now := o.Ours
+	now.Moves = root
+	to, err := now.position(o.graph)
+	if err != nil {
+		return nil, err
+	}
+	return moves.Between(o.graph, from, to)
+}
+
+// conflictBridge returns the bridge from the tables in whose terms the conflicts are given.
+func (o *Open) conflictBridge(ctx context.Context) (*bridge, error) {
+	version := o.openedVersion()
+	if o.InTurn {
+		version.Data = o.Played
+		version.Moves = o.PlayedMoves
+	}
+	from, err := o.reader(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	return o.bridgeFrom(ctx, from)
+}
+
+func (b *bridge) trail(l *table.Layout) (t *moves.Trail, err error) {
+	t, known := b.trails[l]
+	if !known {
+		var was *table.Layout
+		if rows, _ := b.from.table(l); rows != nil {
+			was = rows.Layout
+		}
+		t, err = b.route.Trail(moves.LayoutsOf(was, l)...)
+		b.trails[l] = t
+	}
+	return t, err
+}
+
+// rowNow returns what the working set has of the version's row with a key. It may have just a key, or nothing.
+func (b *bridge) rowNow(l *table.Layout, key []byte) (rowops.Row, error) {
+	t, err := b.trail(l)
+	if err != nil || key == nil {
+		return rowops.Row{}, err
+	}
+	now, err := t.Went(key)
+	if now == nil && err == nil {
+		// A row that is new since the commit where the route turns has no trail. It is there unless another has come.
+		var origin []byte
+		if origin, err = t.Came(key); origin == nil && b.isOfTheMerge() {
+			now = key
+		}
+	}
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	return b.open.rowAt(l, now)
+}
+
+// isOfTheMerge reports whether the bridge starts from merged tables, and not from a side.
+func (b *bridge) isOfTheMerge() bool {
+	data := b.from.version.Data
+	return !data.IsZero() && (data == b.open.Opened || data == b.open.Played)
+}
+
+// rowThen returns the version's row for the working set's row with a key, or nothing.
+func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
+	t, err := b.trail(l)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	if key, err = t.Came(key); key == nil {
+		return rowops.Row{}, err
+	}
+	return b.from.row(l, key)
+}
+
+// bothVersions returns the change from the working set's row with a key to the version's. If there is set, or the
+// working set has no such row, the key is taken for the version's.
+func (b *bridge) bothVersions(l *table.Layout, key []byte, there bool) (c rowops.Change, err error) {
+	if c.Was, err = b.open.rowAt(l, bytes.Clone(key)); err != nil {
+		return c, err
+	}
+	if c.Was.Data != nil && !there {
+		c.Now, err = b.rowThen(l, key)
+		return c, err
+	}
+	if c.Now, err = b.from.row(l, key); c.Now.Data == nil {
+		return rowops.Change{}, err
+	}
+	c.Was, err = b.rowNow(l, key)
+	return c, err
+}
+
+// restate returns one of the version's rows, with each reference as the working set has that parent. It leaves the
+// references alone for which given is true.
+func (b *bridge) restate(ctx context.Context, l *table.Layout, row rowops.Row, given func(reference) bool) (rowops.Row, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	for _, link := range b.open.editor.Catalog().Links() {
+		if link.Child != l || link.Broken != nil || values == nil || err != nil {
+			continue
+		}
+		r := reference{link, rowops.Pick(values, link.ChildColumns)}
+		if rowops.HasNull(r.values) || given(r) {
+			continue
+		}
+		var now []value.Value
+		if now, err = b.parentNow(ctx, r); now != nil {
+			row, err = rowops.WithReference(link, row, now)
+		}
+	}
+	return row, err
+}
+
+// parentNow returns the values that the working set has for the parent of a reference, or nil if they need no change.
+func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, error) {
+	key, err := b.from.parentOf(ctx, r)
+	if key == nil {
+		return nil, err
+	}
+	parent, err := b.rowNow(r.link.Target, key)
+	if err != nil {
+		return nil, err
+	}
+	_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
+	switch {
+	case err != nil:
+		return nil, err
+	case now == nil:
+		return nil, b.open.requireNoParent(ctx, r)
+	case r.link.AsParent(now) == r.link.AsParent(r.values):
+		return nil, nil
+	}
+	return now, nil
+}
+
+// parentOf returns the key of the version's parent for a reference, or nil.
+func (r *versionReader) parentOf(ctx context.Context, to reference) ([]byte, error) {
+	parents, back := r.table(to.link.Target)
+	if parents == nil {
+		return nil, nil
+	}
+	columns := rowops.Pick(back.Sources, to.link.TargetColumns)
+	if slices.Contains(columns, -1) || parents.PathOn(columns) == nil {
+		return nil, nil
+	}
+	for key, err := range parents.Find(ctx, columns, to.values) {
+		var parent rowops.Row
+		if err == nil {
+			parent, err = rowops.ConvertRow(back, rowops.Row{Key: bytes.Clone(key), Data: []byte{}})
+		}
+		if errors.Is(err, table.ErrRekey) {
+			return nil, nil
+		}
+		return parent.Key, err
+	}
+	return nil, nil
+}

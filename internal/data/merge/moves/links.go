@@ -1,0 +1,275 @@
+package moves
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
+)
+
+// A reference means the parent that had those values on the side that wrote it. A child is tracked if the other side
+// disturbed those values, or if that parent is tracked.
+
+// A link is a foreign key between two tables of the merge.
+type link struct {
+	*table.Link
+	child, parent *tracker
+	// byKey says that the values of a reference spell the parent's key.
+	byKey bool
+	// Otherwise passed has the values that each side gave to a parent or took from one, once they are needed, and
+	// holders the tracked parents. Both are by Link.AsParent.
+	passed  [3]map[string]*passedValue
+	holders [3]map[string]*row
+	// scanned is one more than the number of the parent's chains when their children were last gone through.
+	scanned int
+	// searched has the values whose children have been looked up.
+	searched map[string]bool
+}
+
+// A passedValue is what a link refers to, and the keys of the parents that lost or gained it.
+type passedValue struct {
+	values []value.Value
+	keys   [][]byte
+}
+
+func newLink(l *table.Link, child, parent *tracker) *link {
+	collated := slices.ContainsFunc(l.TargetColumns, func(i int) bool { return l.Target.Columns[i].Collate != table.Binary })
+	isKey := len(l.TargetColumns) == len(l.Target.KeyColumns) && !slices.ContainsFunc(l.TargetColumns, func(i int) bool { return !l.Target.InKey(i) })
+	made := &link{Link: l, child: child, parent: parent, byKey: isKey && !collated}
+	child.links = append(child.links, made)
+	parent.referred = append(parent.referred, made)
+	return made
+}
+
+// passedBy returns the values of a link to other columns than the key that a side disturbs.
+func (l *link) passedBy(ctx context.Context, side Side) (map[string]*passedValue, error) {
+	if l.passed[side] != nil {
+		return l.passed[side], nil
+	}
+	l.passed[side] = map[string]*passedValue{}
+	for c, err := range l.parent.changesOf(side) {
+		if err == nil {
+			err = l.notePassed(ctx, side, c)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return l.passed[side], nil
+}
+
+func (l *link) notePassed(ctx context.Context, side Side, c tree.Change) error {
+	was, now, err := rowops.TargetsOf(l.Link, rowops.Change{Was: rowops.Row{Key: c.Key, Data: c.Old}, Now: rowops.Row{Key: c.Key, Data: c.New}})
+	if err != nil {
+		return err
+	}
+	if rowops.EqualValues(was, now) {
+		if disturbed, err := l.parent.disturbs(ctx, side, c.Key); !disturbed {
+			return err
+		}
+	}
+	for _, values := range [...][]value.Value{was, now} {
+		if values == nil || rowops.HasNull(values) {
+			continue
+		}
+		text := l.AsParent(values)
+		if l.passed[side][text] == nil {
+			l.passed[side][text] = &passedValue{values: cloneValues(values)}
+		}
+		l.passed[side][text].keys = append(l.passed[side][text].keys, bytes.Clone(c.Key))
+	}
+	return nil
+}
+
+func cloneValues(values []value.Value) (clones []value.Value) {
+	for _, v := range values {
+		clones = append(clones, v.Clone())
+	}
+	return clones
+}
+
+// isCalm reports whether a side surely disturbs nothing that the link refers to.
+func (l *link) isCalm(ctx context.Context, side Side) (bool, error) {
+	if !l.byKey {
+		passed, err := l.passedBy(ctx, side)
+		return len(passed) == 0, err
+	}
+	deleted, err := l.parent.deleted(ctx, side)
+	return l.parent.trails[side] == nil && len(deleted) == 0, err
+}
+
+// trackParents tracks the parents with these values, if one of the sides disturbs those. It reports whether some side has a
+// tracked parent for them.
+func (l *link) trackParents(ctx context.Context, values []value.Value, sides ...Side) (bool, error) {
+	if rowops.HasNull(values) {
+		return false, nil
+	}
+	if l.byKey {
+		key := rowops.ParentKey(l.Link, values)
+		err := l.parent.trackIfDisturbed(ctx, key, sides...)
+		return l.parent.Tracks(key), err
+	}
+	text := l.AsParent(values)
+	tracked := l.holders[Base][text] != nil || l.holders[Theirs][text] != nil
+	for _, side := range sides {
+		passed, err := l.passedBy(ctx, side)
+		for i := 0; err == nil && passed[text] != nil && i < len(passed[text].keys); i++ {
+			tracked = true
+			err = l.parent.track(passed[text].keys[i])
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return tracked, nil
+}
+
+// parentOf returns the tracked row that a side has for the values of a reference, or nil.
+func (l *link) parentOf(side Side, values []value.Value) *row {
+	if !l.byKey {
+		return l.holders[side][l.AsParent(values)]
+	}
+	if at := l.parent.slots[string(rowops.ParentKey(l.Link, values))]; at != nil {
+		return at.holders[side]
+	}
+	return nil
+}
+
+// trackChildren tracks the children whose references may not mean in the merged tables what they did on their side.
+func (m *merger) trackChildren(ctx context.Context) error {
+	for _, l := range m.links {
+		if err := l.trackTheirChildren(ctx); err != nil {
+			return err
+		}
+		if err := l.trackOurChildren(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackTheirChildren goes through their changes to the child table.
+func (l *link) trackTheirChildren(ctx context.Context) error {
+	changes, err := l.child.Changes(Theirs)
+	if changes == nil || err != nil || l.scanned > len(l.parent.chains) {
+		return err
+	}
+	l.scanned = 1 + len(l.parent.chains)
+	calm, err := l.isCalm(ctx, Ours)
+	if calm && err == nil && len(l.child.Contested) > 0 {
+		calm, err = l.isCalm(ctx, Theirs)
+	}
+	if calm && len(l.parent.chains) == 0 || err != nil {
+		return err
+	}
+	reader := rowops.NewChangeReader(l.Child)
+	for c, err := range changes {
+		was, now, err := reader.Read(c, err)
+		if err == nil {
+			err = l.trackTheirChild(ctx, c.Key, was, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackTheirChild is for one of their changes. If ours changed the child too, their own cascade matters as well.
+func (l *link) trackTheirChild(ctx context.Context, key []byte, versions ...*table.Row) error {
+	sides := bothSides[:1]
+	if l.child.isContested(key) {
+		sides = bothSides[:]
+	}
+	values := make([]value.Value, len(l.ChildColumns))
+	for _, version := range versions {
+		if version == nil {
+			continue
+		}
+		for n, i := range l.ChildColumns {
+			values[n] = version.Column(i)
+		}
+		tracked, err := l.trackParents(ctx, values, sides...)
+		if err != nil {
+			return err
+		}
+		if tracked {
+			return l.child.track(key)
+		}
+	}
+	return nil
+}
+
+// trackOurChildren looks up the children that still refer to what theirs disturbed, or to a parent that won't stay as
+// ours has it. So it reads none of our changes, which may be many.
+func (l *link) trackOurChildren(ctx context.Context) (err error) {
+	var sought [][]value.Value
+	if l.searched == nil {
+		l.searched = map[string]bool{}
+		if sought, err = l.disturbedByThem(ctx); err != nil {
+			return err
+		}
+	}
+	for _, p := range l.parent.rows {
+		if p.has(Ours) && !p.staysForOurChildren(l) {
+			sought = append(sought, rowops.Pick(p.sides[Ours].values, l.TargetColumns))
+		}
+	}
+	for _, values := range sought {
+		text := l.AsParent(values)
+		if l.searched[text] || rowops.HasNull(values) {
+			continue
+		}
+		l.searched[text] = true
+		for key, err := range l.child.merger.Merged.Children(ctx, l.Link, values) {
+			if err == nil {
+				err = l.child.track(key)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// disturbedByThem returns the values that theirs disturbs, and that a parent of ours may have.
+func (l *link) disturbedByThem(ctx context.Context) (all [][]value.Value, err error) {
+	if !l.byKey {
+		passed, err := l.passedBy(ctx, Theirs)
+		for _, text := range slices.Sorted(maps.Keys(passed)) {
+			all = append(all, passed[text].values)
+		}
+		return all, err
+	}
+	reused, err := l.parent.reusedBy(ctx, Theirs)
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.Sorted(maps.Keys(reused))
+	for key, err := range l.parent.trails[Theirs].keys() {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, string(key))
+	}
+	for _, key := range keys {
+		cells, err := l.parent.Ours([]byte(key))
+		var row []value.Value
+		if err == nil {
+			row, err = rowops.Decode(l.Target, []byte(key), cells)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if row != nil {
+			all = append(all, rowops.Pick(row, l.TargetColumns))
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,184 @@
+package moves
+
+import (
+	"context"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// An Input is a merge whose rows have been merged by key.
+type Input struct {
+	Graph *history.Graph
+	// Merged holds the tables, and Tables has an entry for each of them.
+	Merged *table.Editor
+	Tables []*Table
+	// Routes lead from the base to each side.
+	Routes [3]*Route
+	// Earlier returns the trees of moves that ours had after each earlier source. They stand for the commits not made.
+	Earlier func() []chunk.Hash
+	// Commits returns the commits that a side has and the base lacks, oldest first.
+	Commits func(Side) ([]*history.Commit, error)
+	// Log returns a log that has those commits.
+	Log func(Side) (*Log, error)
+	// Clash records a conflict.
+	Clash func(*record.Conflict) error
+	// Trying says that conflicts need only be counted.
+	Trying bool
+}
+
+// A Table is one table of an Input. All its rows are given in the merged layout.
+type Table struct {
+	*table.Layout
+	// Ours returns the cells that ours has under a key, or nil.
+	Ours func(key []byte) ([]byte, error)
+	// Changes returns what a side changed, or nil if that is surely nothing. Ours may be costly to read.
+	Changes func(Side) (tree.Changes, error)
+	// Layouts are those for each side's trail, and nil if its moves don't lead to the merged keys.
+	Layouts [3][]*table.Layout
+	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
+	Rebuilt, Realigned [3]bool
+	// Added returns a side's definition of a column if it added that. It is nil if no column was added.
+	Added func(side Side, column int) *table.Column
+
+	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
+	Contested [][]byte
+	Removals  bool
+	// Misfits are the values that don't fit a new type, by key.
+	Misfits map[string][]Misfit
+
+	// Write puts a row in the merged table, or removes it if cells is nil.
+	Write func(key, cells []byte) error
+	// Forget drops the conflicts that the merge by key found under a contested key.
+	Forget func(key []byte) error
+	// MergeCells merges the cells of a row that both sides changed, and that will have this key.
+	MergeCells func(key []byte, row Versions) ([]byte, error)
+
+	// slots are the tracked keys.
+	slots  map[string]*slot
+	trails [3]*Trail
+}
+
+// A Misfit is a value as one side wrote it.
+type Misfit struct {
+	Side   Side
+	Column int
+	Value  value.Value
+}
+
+// Versions are one row in the three versions, each under its own key. A side that lacks the row holds nothing.
+type Versions [3]rowops.Row
+
+// Tracks reports whether Merge has dealt with the rows under a key.
+func (t *Table) Tracks(key []byte) bool { return t.slots[string(key)] != nil }
+
+// Moved reports whether a key is tracked, or either side moved a row from or to it. It is for after Merge.
+func (t *Table) Moved(key []byte) (bool, error) {
+	if touched, err := t.trails[Ours].Touches(key); touched || err != nil || t.Tracks(key) {
+		return err == nil, err
+	}
+	return t.trails[Theirs].Touches(key)
+}
+
+// An UnmatchedError means that both sides touched a row of a rebuilt table without a key, and that one side's version
+// of the row can't be found.
+type UnmatchedError struct{ Table *Table }
+
+func (e *UnmatchedError) Error() string { return "the rows of " + e.Table.Name + " can't be matched" }
+
+// Merge merges the rows that moved or were removed, and their children. It records the moves that ours gets.
+func Merge(ctx context.Context, in Input) error {
+	m, err := start(ctx, in)
+	if err != nil {
+		return err
+	}
+	if err := m.trackAll(ctx); err != nil {
+		return err
+	}
+	if err := m.write(); err != nil {
+		return err
+	}
+	for _, t := range m.tables {
+		if err := m.mergeRemovals(ctx, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A merger holds what is known of an Input's rows.
+type merger struct {
+	Input
+	tables []*tracker
+	links  []*link
+	// grew is set whenever a key is tracked.
+	grew bool
+	// commits and all are each side's commits and the moves in all of them, once they are needed.
+	commits [3][]*history.Commit
+	all     [3]*Route
+}
+
+func start(ctx context.Context, in Input) (_ *merger, err error) {
+	m := &merger{Input: in}
+	byLayout := map[string]*tracker{}
+	for _, t := range in.Tables {
+		for _, side := range bothSides {
+			if t.trails[side], err = in.Routes[side].Trail(t.Layouts[side]...); err != nil {
+				return nil, err
+			}
+		}
+		byLayout[t.Name] = &tracker{Table: t, merger: m}
+		m.tables = append(m.tables, byLayout[t.Name])
+	}
+	for _, l := range in.Merged.Catalog().Links() {
+		if l.Broken == nil {
+			m.links = append(m.links, newLink(l, byLayout[l.Child.Name], byLayout[l.Target.Name]))
+		}
+	}
+	return m, ctx.Err()
+}
+
+// commitsOf is Commits, asked once.
+func (m *merger) commitsOf(side Side) (_ []*history.Commit, err error) {
+	if m.all[side] == nil {
+		m.commits[side], err = m.Commits(side)
+		m.all[side] = m.Routes[side].Then(&Route{})
+		for _, c := range m.commits[side] {
+			m.all[side].add(c.Fields.Moves(), false)
+		}
+		if side == Ours {
+			for _, root := range m.Earlier() {
+				m.all[side].add(root, false)
+			}
+		}
+	}
+	return m.commits[side], err
+}
+
+// trackAll tracks keys and judges their rows, until that calls for no more keys.
+func (m *merger) trackAll(ctx context.Context) error {
+	for _, t := range m.tables {
+		if err := t.trackContested(ctx); err != nil {
+			return err
+		}
+	}
+	for {
+		m.grew = false
+		for _, stage := range []func(context.Context) error{m.findRows, m.judge, m.trackChildren} {
+			if m.grew {
+				break
+			}
+			if err := stage(ctx); err != nil {
+				return err
+			}
+		}
+		if !m.grew || ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package moves
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A key that was corrected or deleted before the commit must not reach the host. So a commit's moves lead only from
+// keys that were committed before, and only to keys that it has.
+
+// Prune returns the tables of a draft, with only such moves. A merge or an undoing may move rows that its parent lacks,
+// from keys that earlier moves name.
+func Prune(ctx context.Context, g *history.Graph, data table.Snapshot, d history.Draft) (table.Snapshot, error) {
+	head := d.Parents[0]
+	at, err := At(g, head, data.Moves)
+	if err != nil || data.Moves.IsZero() {
+		return data, err
+	}
+	p := &pruner{graph: g, route: &Route{env: g.Env}}
+	if len(d.Parents) > 1 || (&history.Commit{Fields: d.Fields, Resolutions: d.Resolutions}).MayRevive() {
+		p.sources = d.Parents
+	}
+	p.route.add(data.Moves, false)
+	if data, err = p.prune(ctx, at.Commit, data); err != nil || at.Commit == head {
+		return data, err
+	}
+	e := data.Edit()
+	if err := e.StartMovesFrom(ctx, at.Commit.Hash); err != nil {
+		return data, err
+	}
+	return e.Snapshot(ctx)
+}
+
+// Rebase returns a working set on top of head, with the pruned moves that lead to it from base instead.
+func Rebase(ctx context.Context, g *history.Graph, base, head *history.Commit, data table.Snapshot) (table.Snapshot, error) {
+	at, err := At(g, head, data.Moves)
+	if err != nil {
+		return data, err
+	}
+	route, err := Between(g, Position{Commit: base}, at)
+	if err != nil || route.IsEmpty() {
+		return data, err
+	}
+	return (&pruner{graph: g, route: route}).prune(ctx, base, data)
+}
+
+// A pruner makes one tree of a route's moves.
+type pruner struct {
+	graph *history.Graph
+	route *Route
+	// sources are the commits behind which the moves of rows that the parent lacks are looked for.
+	sources []*history.Commit
+}
+
+// prune returns data with the moves that lead to it from a commit.
+func (p *pruner) prune(ctx context.Context, from *history.Commit, data table.Snapshot) (table.Snapshot, error) {
+	before, err := p.graph.Snapshot(ctx, from)
+	if err != nil {
+		return data, err
+	}
+	if only := p.route.stages[0]; len(p.route.stages) == 1 && !only.undone { // a commit may have moved millions of rows
+		data.Moves = only.root
+		if pruned, err := isPruned(before, data); pruned || err != nil {
+			return data, err
+		}
+	}
+	data.Moves = chunk.Hash{}
+	e := data.Edit()
+	for i, source := range table.MatchTables(before.Catalog, data.Catalog) {
+		was := table.Table{Rows: data.Env.Trees.Open(chunk.Hash{})}
+		if source >= 0 {
+			was = before.At(source)
+		}
+		changes, err := p.changesIn(was, data.At(i))
+		if err == nil {
+			err = e.RecordMoves(data.Catalog.Tables[i], changes...)
+		}
+		if err != nil {
+			return data, err
+		}
+	}
+	return e.Snapshot(ctx)
+}
+
+// changesIn returns the changes of key that may be recorded for one table.
+func (p *pruner) changesIn(was, now table.Table) (kept []table.KeyChange, err error) {
+	trail, err := p.route.Trail(LayoutsOf(was.Layout, now.Layout)...)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := trail.Changes()
+	if err != nil {
+		return nil, err
+	}
+	before := was.Rows.Edit().Finder()
+	after := now.Rows.Edit().Finder()
+	var unknown []table.KeyChange
+	for _, c := range changes {
+		_, had, errBefore := before.Get(c.From)
+		_, arrived, errAfter := after.Get(c.To)
+		switch {
+		case errBefore != nil || errAfter != nil:
+			return nil, errors.Join(errBefore, errAfter)
+		case had && arrived:
+			kept = append(kept, c)
+		case arrived && !c.Replaced:
+			unknown = append(unknown, c)
+		}
+		if kept, err = appendReplaced(kept, c, had, arrived, before, after); err != nil {
+			return nil, err
+		}
+	}
+	known, err := p.fromKnownKeys(now.Layout, unknown)
+	return append(kept, known...), err
+}
+
+// appendReplaced is for a move of which one end is left out. If the other end has a row both before and after, those
+// are still two rows. A change that is kept may bring the new one there, and then comes to the same.
+func appendReplaced(kept []table.KeyChange, c table.KeyChange, had, arrived bool, before, after *tree.Finder) ([]table.KeyChange, error) {
+	if had == arrived || c.Replaced {
+		return kept, nil
+	}
+	key, other := c.From, after
+	if arrived {
+		key, other = c.To, before
+	}
+	_, both, err := other.Get(key)
+	if both {
+		kept = append(kept, table.Replacement(key))
+	}
+	return kept, err
+}
+
+// fromKnownKeys returns those changes whose old keys are in the moves of a commit behind the sources.
+func (p *pruner) fromKnownKeys(l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
+	for c, err := range p.graph.Log(slices.DeleteFunc(slices.Clone(p.sources), func(c *history.Commit) bool { return c.Movers() == 0 })...) {
+		if err != nil || len(changes) == 0 {
+			return known, err
+		}
+		earlier := p.graph.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
+		var rest []table.KeyChange
+		for _, change := range changes {
+			_, found, err := earlier.Get(change.From)
+			switch {
+			case err != nil:
+				return nil, err
+			case found:
+				known = append(known, change)
+			default:
+				rest = append(rest, change)
+			}
+		}
+		changes = rest
+	}
+	return known, nil
+}
+
+// isPruned reports whether a working set's moves are all from keys that were there before, and to keys that it has.
+func isPruned(before, data table.Snapshot) (bool, error) {
+	unread, err := data.Env.Trees.Open(data.Moves).Count()
+	for i, source := range table.MatchTables(before.Catalog, data.Catalog) {
+		if source < 0 || err != nil {
+			continue
+		}
+		var sound int64
+		sound, err = countSoundMoves(data.Env.OpenMoves(data.Moves, data.Catalog.Tables[i].KeySpace()), before.At(source).Rows, data.At(i).Rows)
+		unread -= sound
+	}
+	return unread == 0, err
+}
+
+func countSoundMoves(moves *table.Moves, was, now tree.Tree) (sound int64, err error) {
+	before := was.Edit().Finder()
+	after := now.Edit().Finder()
+	for move, err := range moves.All() {
+		if err != nil {
+			return 0, err
+		}
+		_, had, errBefore := before.Get(move.Key)
+		_, has, errAfter := after.Get(move.Key)
+		passedThrough := move.Went == nil && move.Came == nil
+		if passedThrough || (move.Went != nil && !had) || (move.Came != nil && !has) || errBefore != nil || errAfter != nil {
+			return sound, errors.Join(errBefore, errAfter)
+		}
+		sound++
+	}
+	return sound, nil
+}

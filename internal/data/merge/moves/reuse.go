@@ -1,0 +1,202 @@
+package moves
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A key that is deleted in one commit and used again in a later one names a new row, unless a later commit brings the
+// deleted values back. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
+// Hardly any key is used again. A Log tells that of most keys without reading a row.
+
+// A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
+type Log struct {
+	// floor is a commit below which nothing has been read, and above says of those read which descend from it.
+	floor *history.Commit
+	above map[chunk.Hash]bool
+	// deleters are the commits that deleted rows.
+	deleters []*history.Commit
+	tables   map[table.ID]*deletedKeys
+}
+
+// deletedKeys holds the digests of the keys that the first few deleters deleted from one table.
+type deletedKeys struct {
+	digests map[uint32]bool
+	read    int
+}
+
+// LogOf returns the log of some commits.
+func LogOf(commits []*history.Commit) *Log {
+	log := &Log{}
+	log.Add(commits)
+	return log
+}
+
+// Clone returns a log that has the same commits, and that the caller's additions leave as it is.
+func (log *Log) Clone() *Log {
+	clone := &Log{floor: log.floor, above: maps.Clone(log.above), deleters: slices.Clip(log.deleters), tables: map[table.ID]*deletedKeys{}}
+	for id, t := range log.tables {
+		clone.tables[id] = &deletedKeys{t.digests, t.read} // a digest too many only makes a merge look twice
+	}
+	return clone
+}
+
+// Reach makes the log have all that is behind heads and not behind base. It may have more.
+func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*history.Commit) (err error) {
+	if log.above[base.Hash] {
+		return nil
+	}
+	if log.floor != nil {
+		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil {
+			return err
+		}
+	}
+	*log = Log{floor: base, above: map[chunk.Hash]bool{}}
+	known := g.Ancestry()
+	if base != nil {
+		known.Add(base)
+		log.above[base.Hash] = true
+	}
+	commits, err := known.Missing(heads()...)
+	log.Add(commits)
+	return err
+}
+
+// Add enters more commits, each after its parents.
+func (log *Log) Add(commits []*history.Commit) {
+	for _, c := range commits {
+		if log.above != nil {
+			log.above[c.Hash] = slices.ContainsFunc(c.Parents, func(p chunk.Hash) bool { return log.above[p] })
+		}
+		if c.Rows().Deleted > 0 && c.Holding() == nil {
+			log.deleters = append(log.deleters, c)
+		}
+	}
+}
+
+// deletedFrom returns the digests of the keys that were deleted from a table.
+func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layout) (map[uint32]bool, error) {
+	if len(log.deleters) == 0 {
+		return nil, nil
+	}
+	if log.tables == nil {
+		log.tables = map[table.ID]*deletedKeys{}
+	}
+	t := cmp.Or(log.tables[l.ID], &deletedKeys{digests: map[uint32]bool{}})
+	log.tables[l.ID] = t
+	for ; t.read < len(log.deleters); t.read++ {
+		digests, listed := log.deleters[t.read].DeletedKeys(l.ID)
+		for _, digest := range digests {
+			t.digests[digest] = true
+		}
+		if listed {
+			continue
+		}
+		for c, err := range editsOf(ctx, g, log.deleters[t.read], l) {
+			if err != nil {
+				return nil, err
+			}
+			if c.New == nil {
+				t.digests[history.KeyDigest(c.Key)] = true
+			}
+		}
+	}
+	return t.digests, nil
+}
+
+// editsOf yields the changes that a commit with one parent made to a table, if that had the same form of key.
+func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		delta, err := g.OwnDelta(ctx, c)
+		if err != nil {
+			yield(tree.Change{}, err)
+			return
+		}
+		own := history.RefTo(l).In(delta.To)
+		for _, t := range delta.Tables {
+			if own == nil || t.To != own {
+				continue
+			}
+			to := table.NewConverter(own, l)
+			to.Lenient = true
+			if to.SameKeys() {
+				rowops.ConvertChanges(to, t.Rows)(yield)
+			}
+		}
+	}
+}
+
+// reusedKeys returns the keys of a table that some commits, which are given oldest first, used again.
+func reusedKeys(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (map[string]bool, error) {
+	f := reuseFinder{deleted: map[string][]chunk.Hash{}, reused: map[string]bool{}}
+	for _, c := range commits {
+		if len(commits) == 1 || len(c.Parents) != 1 || len(f.deleted) == 0 && c.Rows().Deleted == 0 {
+			continue
+		}
+		moves := g.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
+		for edit, err := range editsOf(ctx, g, c, l) {
+			if err == nil {
+				err = f.read(edit, moves, c.Holding() != nil)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return f.reused, nil
+}
+
+// A reuseFinder goes through the edits of one commit after another.
+type reuseFinder struct {
+	// deleted has, by key, the hashes of the cells with which the old row there was deleted.
+	deleted map[string][]chunk.Hash
+	reused  map[string]bool
+}
+
+// read takes in one edit, given its commit's moves. The commits of a split only take work back or repeat it.
+func (f reuseFinder) read(edit tree.Change, moves *table.Moves, inSplit bool) error {
+	key := string(edit.Key)
+	if edit.New != nil && f.deleted[key] == nil {
+		return nil
+	}
+	move, moved, err := moves.Get(edit.Key)
+	switch {
+	case edit.New != nil && slices.Contains(f.deleted[key], chunk.Sum(edit.New)):
+		delete(f.reused, key)
+	case inSplit || f.reused[key]:
+	case edit.New == nil && (!moved || move.Went == nil):
+		f.deleted[key] = append(f.deleted[key], chunk.Sum(edit.Old))
+	case edit.Old == nil && (!moved || move.Came == nil):
+		f.reused[key] = true
+	}
+	return err
+}
+
+// Changes returns the route's net moves in one table, and a replacement for each key that its commits used again.
+func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*history.Commit, t table.TableDelta) ([]table.KeyChange, error) {
+	trail, err := r.Trail(LayoutsOf(t.From, t.Layout())...)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := trail.Changes()
+	if err != nil {
+		return nil, err
+	}
+	if deleted, err := LogOf(commits).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
+		return changes, err
+	}
+	reused, err := reusedKeys(ctx, g, commits, t.Layout())
+	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return reused[string(c.From)] || reused[string(c.To)] })
+	for _, key := range slices.Sorted(maps.Keys(reused)) {
+		changes = append(changes, table.Replacement([]byte(key)))
+	}
+	return changes, err
+}

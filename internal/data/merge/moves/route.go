@@ -1,0 +1,120 @@
+package moves
+
+import (
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Each commit's moves start from one parent, a merge's too: it repeats the moves that it took from the others. So
+// those parents make a tree, and one route leads through it from any commit to any other. The moves of a split's
+// first commit may start from the backlog's base, so that the route passes by those which it takes back.
+
+// A Position is where a version's rows are: as in a commit, which is nil if it is not known, and then moved as a tree says.
+type Position struct {
+	Commit *history.Commit
+	Moves  chunk.Hash
+}
+
+// At returns the position of tables whose moves start from c, unless their tree names another commit.
+func At(g *history.Graph, c *history.Commit, moves chunk.Hash) (Position, error) {
+	start, err := g.Env.MovesStart(moves)
+	if err == nil && !start.IsZero() {
+		c, err = g.Load(start)
+	}
+	return Position{c, moves}, err
+}
+
+// A Route is the trees of moves that lead from one version to another. It is not safe for concurrent use.
+type Route struct {
+	env    *table.Env
+	stages []stage
+	// spaces says which stages have moves in each key space, once a trail has been asked for.
+	spaces map[table.KeySpace][]int
+}
+
+// A stage is the tree of moves of one commit, or of uncommitted work.
+type stage struct {
+	root chunk.Hash
+	// undone says that the moves are played backwards.
+	undone bool
+}
+
+func (r *Route) add(root chunk.Hash, undone bool) {
+	if !root.IsZero() {
+		r.stages = append(r.stages, stage{root, undone})
+	}
+}
+
+// IsEmpty reports whether no row moves along the route.
+func (r *Route) IsEmpty() bool { return len(r.stages) == 0 }
+
+// Between returns the route from one position to another.
+func Between(g *history.Graph, from, to Position) (_ *Route, err error) {
+	down := &Route{env: g.Env}
+	up := &Route{env: g.Env}
+	down.add(from.Moves, true)
+	up.add(to.Moves, false)
+	for a, b := from.Commit, to.Commit; a != nil && b != nil && a.Hash != b.Hash && a.Movers()+b.Movers() > 0; {
+		if a.Height >= b.Height {
+			down.add(a.Fields.Moves(), true)
+			a, err = commitBeforeMoves(g, a)
+		} else {
+			up.add(b.Fields.Moves(), false)
+			b, err = commitBeforeMoves(g, b)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(up.stages)
+	return down.Then(up), nil
+}
+
+func commitBeforeMoves(g *history.Graph, c *history.Commit) (*history.Commit, error) {
+	if len(c.Parents) == 0 {
+		return nil, nil
+	}
+	start, err := g.Env.MovesStart(c.Fields.Moves())
+	if err != nil {
+		return nil, err
+	}
+	// A commit may name the start of a merge that it began as, and that was not committed as one.
+	if start.IsZero() || !slices.Contains(c.Parents, start) && c.Holding() == nil {
+		start = c.Parents[0]
+	}
+	return g.Load(start)
+}
+
+// Then returns the route that goes along r, and on along next.
+func (r *Route) Then(next *Route) *Route {
+	return &Route{env: r.env, stages: slices.Concat(r.stages, next.stages)}
+}
+
+// Reversed returns the route that leads back.
+func (r *Route) Reversed() *Route {
+	back := &Route{env: r.env}
+	for _, s := range slices.Backward(r.stages) {
+		back.add(s.root, !s.undone)
+	}
+	return back
+}
+
+// stagesIn returns the positions of the stages that have moves in a key space.
+func (r *Route) stagesIn(space table.KeySpace) ([]int, error) {
+	if r.spaces == nil && !r.IsEmpty() {
+		r.spaces = map[table.KeySpace][]int{}
+		for i, s := range r.stages {
+			spaces, err := r.env.MovedSpaces(s.root)
+			if err != nil {
+				return nil, err
+			}
+			for _, moved := range spaces {
+				r.spaces[moved] = append(r.spaces[moved], i)
+			}
+		}
+	}
+	return r.spaces[space], nil
+}

@@ -1,0 +1,310 @@
+package moves
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/value"
+)
+
+// A row is one row in the three versions, under whichever keys they have for it.
+type row struct {
+	table *tracker
+	sides [3]version
+	// doubted says that a side used the row's key again, and so may yet have meant this row.
+	doubted [3]bool
+	// misfit says that a side has a value in it that doesn't fit a new type.
+	misfit bool
+	// succeeds says that both sides put it under the key of a row of the base, so that it may well be two rows.
+	succeeds bool
+	// changed says which columns each side changed. A reference that only followed its parent is no change.
+	changed [3][]bool
+	group
+	// visiting is set while one of its values is being worked out, since references can form a circle.
+	visiting bool
+}
+
+// A version is what one side has of a row. It is zero if that side lacks the row.
+type version struct {
+	rowops.Row
+	values []value.Value
+	// parents has an entry for each of the table's links: the parent if that is tracked, and otherwise nil.
+	parents []*row
+}
+
+func (r *row) has(side Side) bool { return r.sides[side].Data != nil }
+
+// findRows works out the rows under all tracked keys, and their parents.
+func (m *merger) findRows(ctx context.Context) error {
+	for _, t := range m.tables {
+		if err := t.readSlots(); err != nil {
+			return err
+		}
+		t.rows = nil
+		for _, chain := range t.chains {
+			if err := t.identify(ctx, chain); err != nil {
+				return err
+			}
+		}
+	}
+	if err := m.findParents(ctx); err != nil || m.grew {
+		return err
+	}
+	paired := false
+	for _, t := range m.tables {
+		paired = t.pairInserts() || paired
+	}
+	if paired {
+		return m.findParents(ctx)
+	}
+	return nil
+}
+
+// identify adds the rows under a chain of keys, as one group. A row of the base is where a side's trail leads. Any
+// other row is new.
+func (t *tracker) identify(ctx context.Context, chain []*slot) error {
+	first := len(t.rows)
+	for _, at := range chain {
+		at.holders = [3]*row{}
+		if at.cells[Base] == nil {
+			if err := t.reviveBase(at); err != nil {
+				return err
+			}
+		}
+	}
+	for _, side := range allSides {
+		for _, r := range t.rows[first:] {
+			if err := t.follow(ctx, r, side); err != nil {
+				return err
+			}
+		}
+		if err := t.addRows(side, chain); err != nil {
+			return err
+		}
+	}
+	for _, r := range t.rows[first:] {
+		join(t.rows[first], r)
+	}
+	return nil
+}
+
+// addRows adds a row for each of a side's keys whose cells belong to none yet.
+func (t *tracker) addRows(side Side, chain []*slot) error {
+	for _, at := range chain {
+		if at.cells[side] == nil || at.holders[side] != nil {
+			continue
+		}
+		r := &row{table: t}
+		t.rows = append(t.rows, r)
+		if err := r.hold(side, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow finds a side's version of a row of the base, if it has one.
+func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
+	if !r.has(Base) {
+		return nil
+	}
+	end, err := t.trails[side].Went(r.sides[Base].Key)
+	at := t.slots[string(end)]
+	if err != nil || at == nil || at.cells[side] == nil {
+		return err
+	}
+	for _, key := range [...][]byte{r.sides[Base].Key, end} {
+		if r.doubted[side], err = t.reuses(ctx, side, key); r.doubted[side] || err != nil {
+			return err
+		}
+	}
+	return r.hold(side, at)
+}
+
+// hold makes what a side has under a key that side's version of the row.
+func (r *row) hold(side Side, at *slot) (err error) {
+	at.holders[side] = r
+	v := &r.sides[side]
+	v.Row = rowops.Row{Key: at.key, Data: at.cells[side]}
+	if v.values, err = rowops.Decode(r.table.Layout, v.Key, v.Data); err != nil {
+		return err
+	}
+	for _, m := range r.table.Misfits[string(at.key)] {
+		if m.Side == side {
+			v.values[m.Column] = m.Value
+			r.misfit = true
+		}
+	}
+	return nil
+}
+
+// findParents reads each reference of a tracked row as a parent, and tracks the parents that a side disturbs.
+func (m *merger) findParents(ctx context.Context) error {
+	for _, l := range m.links {
+		l.listHolders()
+	}
+	for _, t := range m.tables {
+		for _, r := range t.rows {
+			for _, side := range allSides {
+				if err := r.findParents(ctx, side); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *row) findParents(ctx context.Context, side Side) error {
+	v := &r.sides[side]
+	v.parents = make([]*row, len(r.table.links))
+	for n := 0; n < len(v.parents) && r.has(side); n++ {
+		l := r.table.links[n]
+		values := rowops.Pick(v.values, l.ChildColumns)
+		if _, err := l.trackParents(ctx, values, Ours, Theirs); err != nil {
+			return err
+		}
+		v.parents[n] = l.parentOf(side, values)
+	}
+	return nil
+}
+
+// listHolders lists the tracked parents by their values, and joins those between which a value passed.
+func (l *link) listHolders() {
+	if l.byKey {
+		return
+	}
+	first := map[string]*row{}
+	for _, side := range allSides {
+		l.holders[side] = map[string]*row{}
+		for _, p := range l.parent.rows {
+			if !p.has(side) || rowops.HasNull(rowops.Pick(p.sides[side].values, l.TargetColumns)) {
+				continue
+			}
+			text := l.AsParent(rowops.Pick(p.sides[side].values, l.TargetColumns))
+			l.holders[side][text] = p
+			if first[text] == nil {
+				first[text] = p
+			}
+			join(first[text], p)
+		}
+	}
+}
+
+// pairInserts makes one row of two that the sides inserted under one key, and reports whether there were any.
+func (t *tracker) pairInserts() bool {
+	count := len(t.rows)
+	t.rows = slices.DeleteFunc(t.rows, func(r *row) bool {
+		if r.has(Base) || r.has(Ours) {
+			return false
+		}
+		at := t.slots[string(r.key(Theirs, as(Ours)))]
+		if at == nil || at.holders[Ours] == nil || at.holders[Ours].has(Base) || at.holders[Ours].has(Theirs) {
+			return false
+		}
+		ours := at.holders[Ours]
+		ours.sides[Theirs] = r.sides[Theirs]
+		ours.misfit = ours.misfit || r.misfit
+		ours.succeeds = at.holders[Base] != nil
+		t.slots[string(r.sides[Theirs].Key)].holders[Theirs] = ours
+		join(ours, r)
+		return true
+	})
+	return len(t.rows) < count
+}
+
+// A naming says which side's value a parent has in a column.
+type naming func(parent *row, column int) Side
+
+// as returns the naming of one side.
+func as(side Side) naming { return func(*row, int) Side { return side } }
+
+// value returns what a side has in a column of the row, once its references have followed their parents.
+func (r *row) value(side Side, i int, names naming) value.Value {
+	own := r.sides[side].values[i]
+	if r.visiting {
+		return own
+	}
+	r.visiting = true
+	defer func() { r.visiting = false }()
+	for n, p := range r.sides[side].parents {
+		l := r.table.links[n]
+		at := slices.Index(l.ChildColumns, i)
+		if p == nil || at < 0 {
+			continue
+		}
+		column := l.TargetColumns[at]
+		from := names(p, column)
+		if !p.has(from) {
+			from = side
+		}
+		now := p.value(from, column, names)
+		if fitted, fits := r.fit(i, now); fits && !now.Equal(p.sides[side].values[column]) {
+			return fitted
+		}
+	}
+	return own
+}
+
+// fit returns a parent's value as column i holds it, and whether that still refers to the parent.
+func (r *row) fit(i int, v value.Value) (value.Value, bool) {
+	fitted, err := r.table.Columns[i].Type.Coerce(v)
+	return fitted, err == nil && !fitted.IsNull()
+}
+
+// key returns a side's key for the row under a naming.
+func (r *row) key(side Side, names naming) (key []byte) {
+	if r.table.Keyless() || len(r.table.links) == 0 {
+		return r.sides[side].Key
+	}
+	for _, i := range r.table.KeyColumns {
+		key = value.AppendKey(key, r.value(side, i, names))
+	}
+	return key
+}
+
+// spelled returns a side's version of the row under a naming, or nothing.
+func (r *row) spelled(side Side, names naming) rowops.Row {
+	if !r.has(side) {
+		return rowops.Row{}
+	}
+	values := make([]value.Value, len(r.table.Columns))
+	for i := range values {
+		values[i] = r.value(side, i, names)
+	}
+	return rowops.Row{Key: r.key(side, names), Data: r.table.AppendCells(nil, values)}
+}
+
+// findChanges fills in what each side changed. What ADD COLUMN put in the row is no change.
+func (r *row) findChanges() {
+	for _, side := range bothSides {
+		r.changed[side] = make([]bool, len(r.table.Columns))
+		for i, v := range r.sides[side].values {
+			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v) && !r.table.isBackfill(side, r.sides[side].Key, i, v)
+		}
+	}
+}
+
+func (t *Table) isBackfill(side Side, key []byte, i int, v value.Value) bool {
+	return t.Added != nil && t.Added(side, i) != nil && t.Added(side, i).IsBackfill(key, v)
+}
+
+// touched reports whether a side did anything to a row of the base. A hidden key is no part of a row.
+func (r *row) touched(side Side) bool {
+	return !r.has(side) || slices.Contains(r.changed[side], true) || !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
+}
+
+// moved reports whether a side gave a row of the base another key, other than by following a parent.
+func (r *row) moved(side Side) bool {
+	if r.table.Keyless() {
+		return !bytes.Equal(r.sides[side].Key, r.sides[Base].Key)
+	}
+	return slices.ContainsFunc(r.table.KeyColumns, func(i int) bool { return r.changed[side][i] })
+}
+
+// gave reports whether a side gave the row the parent that it has there by one of its links.
+func (r *row) gave(side Side, link int) bool {
+	return !r.has(Base) || r.sides[side].parents[link] != r.sides[Base].parents[link]
+}

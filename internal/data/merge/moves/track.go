@@ -1,0 +1,306 @@
+package moves
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/storage/tree"
+)
+
+// The merge by key is right for a moved row too, as long as the other side had nothing to do with either of its keys.
+// Any other key that a row left or came to is tracked, together with all the keys that moves connect it with.
+
+// A tracker holds the tracked keys of one table, and the rows under them.
+type tracker struct {
+	*Table
+	merger *merger
+	// links are the table's foreign keys, and referred those that refer to it.
+	links, referred []*link
+	// chains are the tracked keys. Those of one chain are connected by moves, and the first few chains have been read.
+	chains [][]*slot
+	read   int
+	rows   []*row
+	// contested has the keys of Contested, once the table has a reason to look them up.
+	contested map[string]bool
+	// ties are the trails of all of each side's moves, and reused the keys that it used again, once they are needed.
+	ties   [3]*Trail
+	reused [3]map[string]bool
+	// removed are the tracked rows that may have been typed in again.
+	removed []*row
+}
+
+// A slot is what the three versions have under one key.
+type slot struct {
+	key   []byte
+	cells [3][]byte
+	// holders are the rows that those cells belong to.
+	holders [3]*row
+}
+
+func (t *tracker) isContested(key []byte) bool {
+	if t.contested == nil {
+		t.contested = map[string]bool{}
+		for _, key := range t.Contested {
+			t.contested[string(key)] = true
+		}
+	}
+	return t.contested[string(key)]
+}
+
+// changesOf is Changes, with an error in the stream.
+func (t *tracker) changesOf(side Side) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		if changes, err := t.Changes(side); err != nil {
+			yield(tree.Change{}, err)
+		} else if changes != nil {
+			changes(yield)
+		}
+	}
+}
+
+// deleted returns the digests of the keys that a side may have deleted since the base.
+func (t *tracker) deleted(ctx context.Context, side Side) (map[uint32]bool, error) {
+	if t.Layouts[side] == nil || t.Keyless() {
+		return nil, nil
+	}
+	log, err := t.merger.Log(side)
+	if err != nil {
+		return nil, err
+	}
+	return log.deletedFrom(ctx, t.merger.Graph, t.Layout)
+}
+
+// reusedBy returns the keys that a side deleted and used again.
+func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, error) {
+	deleted, err := t.deleted(ctx, side)
+	if len(deleted) == 0 || t.reused[side] != nil {
+		return t.reused[side], err
+	}
+	commits, err := t.merger.commitsOf(side)
+	if err == nil {
+		t.reused[side], err = reusedKeys(ctx, t.merger.Graph, commits, t.Layout)
+	}
+	return t.reused[side], err
+}
+
+// reuses reports whether a side deleted a key and used it again.
+func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, error) {
+	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
+		return false, err
+	}
+	reused, err := t.reusedBy(ctx, side)
+	return reused[string(key)], err
+}
+
+// disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
+func (t *tracker) disturbs(ctx context.Context, side Side, key []byte) (bool, error) {
+	if touched, err := t.trails[side].Touches(key); touched || err != nil {
+		return touched, err
+	}
+	return t.reuses(ctx, side, key)
+}
+
+// trackIfDisturbed tracks a key if one of these sides disturbs it.
+func (t *tracker) trackIfDisturbed(ctx context.Context, key []byte, sides ...Side) error {
+	for _, side := range sides {
+		disturbed, err := t.disturbs(ctx, side, key)
+		if err != nil {
+			return err
+		}
+		if disturbed {
+			return t.track(key)
+		}
+	}
+	return nil
+}
+
+// trackContested tracks the keys that one side disturbs and the other touched.
+func (t *tracker) trackContested(ctx context.Context) error {
+	keys := slices.Clip(t.Contested)
+	for _, key := range slices.Sorted(maps.Keys(t.Misfits)) { // such a value may have been misread as the one that the row had
+		keys = append(keys, []byte(key))
+	}
+	for _, key := range keys {
+		if err := t.trackIfDisturbed(ctx, key, Ours, Theirs); err != nil {
+			return err
+		}
+	}
+	if t.trails == [3]*Trail{} {
+		return nil
+	}
+	return t.trackHiddenMoves()
+}
+
+// trackHiddenMoves is for the moves that the cells don't show, as when a row takes the place of one just like it.
+func (t *tracker) trackHiddenMoves() error {
+	hidden := map[string]bool{}
+	for key, err := range t.trails[Theirs].keys() {
+		if err != nil {
+			return err
+		}
+		hidden[string(key)] = true
+	}
+	for c, err := range t.changesOf(Theirs) {
+		if err != nil {
+			return err
+		}
+		delete(hidden, string(c.Key))
+		touched, err := t.trails[Ours].Touches(c.Key)
+		if touched {
+			err = t.track(c.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(hidden)) {
+		if err := t.trackHiddenMove([]byte(key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackHiddenMove tracks a key of their trail, unless their row only passed through it and ours has nothing to do with it.
+func (t *tracker) trackHiddenMove(key []byte) error {
+	origin, errTheirs := t.trails[Theirs].Came(key)
+	touched, errOurs := t.trails[Ours].Touches(key)
+	cells, err := t.Ours(key)
+	if err := errors.Join(errTheirs, errOurs, err); err != nil || origin == nil && !touched && cells == nil {
+		return err
+	}
+	return t.track(key)
+}
+
+// trackIfUsed tracks a key at which a row is to be put, unless nobody has had to do with it.
+func (t *tracker) trackIfUsed(key []byte) error {
+	if t.Tracks(key) {
+		return nil
+	}
+	rows, err := t.merger.Merged.Table(t.Name)
+	if err != nil {
+		return err
+	}
+	merged, errMerged := rows.Get(key)
+	ours, errOurs := t.Ours(key)
+	moved, err := t.Moved(key)
+	if err := errors.Join(errMerged, errOurs, err); err != nil || merged == nil && ours == nil && !moved && !t.isContested(key) {
+		return err
+	}
+	return t.track(key)
+}
+
+// track tracks a key, and the chain of keys that any move since the base connects it with. A move that was turned
+// down, or that led a row on after another had taken its place, counts too: a decision may have brought that row back.
+func (t *tracker) track(start []byte) error {
+	if t.Tracks(start) {
+		return nil
+	}
+	if err := t.findTies(); err != nil {
+		return err
+	}
+	var chain []*slot
+	for keys := [][]byte{start}; len(keys) > 0; keys = keys[1:] {
+		if keys[0] == nil || t.Tracks(keys[0]) {
+			continue
+		}
+		at := &slot{key: bytes.Clone(keys[0])}
+		t.slots[string(at.key)] = at
+		chain = append(chain, at)
+		for _, side := range bothSides {
+			next, err := t.ties[side].neighbours(at.key)
+			if err != nil {
+				return err
+			}
+			keys = append(keys, next...)
+		}
+	}
+	slices.SortFunc(chain, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
+	t.chains = append(t.chains, chain)
+	t.merger.grew = true
+	return nil
+}
+
+func (t *tracker) findTies() (err error) {
+	if t.slots != nil {
+		return nil
+	}
+	t.slots = map[string]*slot{}
+	for _, side := range bothSides {
+		if _, err := t.merger.commitsOf(side); err != nil {
+			return err
+		}
+		if t.ties[side], err = t.merger.all[side].Trail(t.Layouts[side]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSlots finds the three versions of each key that is newly tracked.
+func (t *tracker) readSlots() (err error) {
+	unread := map[string]*slot{}
+	for _, at := range slices.Concat(t.chains[t.read:]...) {
+		if at.cells[Ours], err = t.Ours(at.key); err != nil {
+			return err
+		}
+		at.cells[Base] = at.cells[Ours]
+		at.cells[Theirs] = at.cells[Ours]
+		unread[string(at.key)] = at
+	}
+	t.read = len(t.chains)
+	for _, side := range [...]Side{Theirs, Ours} { // our changes tell what the base has where they changed nothing
+		if err := t.readChanges(side, unread); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChanges reads a side's changes for as long as some of the slots are unread.
+func (t *tracker) readChanges(side Side, unread map[string]*slot) error {
+	if len(unread) == 0 {
+		return nil
+	}
+	for c, err := range t.changesOf(side) {
+		if err != nil {
+			return err
+		}
+		if at := unread[string(c.Key)]; at != nil {
+			at.cells[Base] = slices.Clone(c.Old)
+			at.cells[Theirs] = at.cells[Base]
+			at.cells[side] = slices.Clone(c.New)
+			delete(unread, string(c.Key))
+		}
+		if len(unread) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// reviveBase is for a key at which the base has no row. A decision or a revert may have brought a deleted row back on
+// both sides. If their moves lead from this key to two others, the base gets a row that equals nothing, so that they clash.
+func (t *tracker) reviveBase(at *slot) error {
+	var ends [3][]byte
+	for _, side := range bothSides {
+		end, err := t.trails[side].Went(at.key)
+		there := t.slots[string(end)]
+		if err != nil || there == nil || there.cells[side] == nil || there.cells[Base] != nil {
+			return err
+		}
+		if !slices.ContainsFunc(t.merger.commits[side], (*history.Commit).MayRevive) {
+			return nil
+		}
+		ends[side] = end
+	}
+	if !bytes.Equal(ends[Ours], ends[Theirs]) {
+		at.cells[Base] = rowops.UnknownRow(t.Layout)
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package moves
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/data/table"
+)
+
+// A Trail follows the rows of one table along a route. It looks keys up, so that a few rows are quick to follow
+// through a commit that moved millions. A nil one has no moves.
+type Trail struct {
+	legs []leg
+	// mentioned has the keys in the short legs, and long are the other legs.
+	mentioned map[string]bool
+	long      []leg
+}
+
+// A leg is what one stage of a route says about one table.
+type leg struct {
+	*table.Moves
+	stage  int
+	undone bool
+}
+
+// shortLeg is the most keys of a leg that are held in memory.
+const shortLeg = 256
+
+// Trail returns the trail of a table, or nil if no row of it moves. The layouts are those that the table has along the
+// route, and the same bytes must be the same key in them all.
+func (r *Route) Trail(layouts ...*table.Layout) (*Trail, error) {
+	var legs []leg
+	var spaces []table.KeySpace
+	for _, l := range layouts {
+		if slices.Contains(spaces, l.KeySpace()) {
+			continue
+		}
+		spaces = append(spaces, l.KeySpace())
+		stages, err := r.stagesIn(l.KeySpace())
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range stages {
+			legs = append(legs, leg{r.env.OpenMoves(r.stages[i].root, l.KeySpace()), i, r.stages[i].undone})
+		}
+	}
+	if len(legs) == 0 {
+		return nil, nil
+	}
+	slices.SortStableFunc(legs, func(a, b leg) int { return cmp.Compare(a.stage, b.stage) })
+	t := &Trail{legs: legs, mentioned: map[string]bool{}}
+	for _, l := range legs {
+		if err := t.list(l); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// list enters a leg's keys as mentioned, or the leg as a long one.
+func (t *Trail) list(l leg) error {
+	count := 0
+	for move, err := range l.All() {
+		if err != nil {
+			return err
+		}
+		t.mentioned[string(move.Key)] = true
+		count++
+		if count > shortLeg {
+			t.long = append(t.long, l)
+			break
+		}
+	}
+	return nil
+}
+
+// LayoutsOf returns the layouts for the trail of a table that had one layout and now has another.
+func LayoutsOf(was, now *table.Layout) []*table.Layout {
+	if was == nil || !table.NewConverter(was, now).SameKeys() {
+		return []*table.Layout{now}
+	}
+	return []*table.Layout{was, now}
+}
+
+func (l leg) at(key []byte) (table.Move, error) {
+	move, _, err := l.Get(key)
+	if l.undone {
+		move = move.Undone()
+	}
+	return move, err
+}
+
+// Touches reports whether any row left this key or came to it.
+func (t *Trail) Touches(key []byte) (bool, error) {
+	if t == nil {
+		return false, nil
+	}
+	if t.mentioned[string(key)] {
+		return true, nil
+	}
+	for _, l := range t.long {
+		if _, found, err := l.Get(key); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// keys yields every key that the trail touches, and may repeat one.
+func (t *Trail) keys() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for i := 0; t != nil && i < len(t.legs); i++ {
+			for move, err := range t.legs[i].All() {
+				if !yield(move.Key, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Went returns the key at the end of the trail of the row that had key at its start, or nil if another row took its
+// place. The row may have been deleted since.
+func (t *Trail) Went(key []byte) ([]byte, error) {
+	if touched, err := t.Touches(key); !touched {
+		return key, err
+	}
+	for _, l := range t.legs {
+		move, err := l.at(key)
+		if key = move.Went; key == nil || err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+// Came returns the key at the start of the trail that ends at key, or nil if the row there is new.
+func (t *Trail) Came(key []byte) ([]byte, error) {
+	if touched, err := t.Touches(key); !touched {
+		return key, err
+	}
+	for _, l := range slices.Backward(t.legs) {
+		move, err := l.at(key)
+		if key = move.Came; key == nil || err != nil {
+			return nil, err
+		}
+	}
+	return key, nil
+}
+
+// neighbours returns the keys from or to which any one leg moves a row of key. Some may be nil.
+func (t *Trail) neighbours(key []byte) (keys [][]byte, err error) {
+	if touched, err := t.Touches(key); !touched {
+		return nil, err
+	}
+	for _, l := range t.legs {
+		move, err := l.at(key)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, move.Went, move.Came)
+	}
+	return keys, nil
+}
+
+// Changes returns the trail's net changes of key, in no order.
+func (t *Trail) Changes() (changes []table.KeyChange, err error) {
+	seen := map[string]bool{}
+	for key, err := range t.keys() {
+		if err != nil {
+			return nil, err
+		}
+		if seen[string(key)] {
+			continue
+		}
+		if len(t.legs) > 1 {
+			seen[string(key)] = true
+		}
+		if changes, err = t.appendChange(changes, key); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+// appendChange appends what became of the row that had a key, unless it stayed or another change says that it went.
+func (t *Trail) appendChange(changes []table.KeyChange, key []byte) ([]table.KeyChange, error) {
+	end, err := t.Went(key)
+	if bytes.Equal(end, key) || err != nil {
+		return changes, err
+	}
+	if end != nil {
+		return append(changes, table.KeyChange{From: key, To: end}), nil
+	}
+	if origin, err := t.Came(key); origin != nil || err != nil {
+		return changes, err
+	}
+	return append(changes, table.Replacement(key)), nil
+}

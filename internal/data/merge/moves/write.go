@@ -1,0 +1,178 @@
+package moves
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// write puts the tracked rows in place of whatever the merge by key left under their keys, and reports the tangles.
+func (m *merger) write() error {
+	var tangles []*row
+	members := map[*row][]*row{}
+	for _, t := range m.tables {
+		if err := t.write(); err != nil {
+			return err
+		}
+		for _, r := range t.rows {
+			switch {
+			case r.isTangled() && members[r.lead()] == nil:
+				tangles = append(tangles, r.lead())
+				fallthrough
+			case r.isTangled():
+				members[r.lead()] = append(members[r.lead()], r)
+			case !r.has(Ours) && !r.has(Theirs):
+				t.removed = append(t.removed, r)
+			}
+		}
+	}
+	for _, leader := range tangles {
+		if err := m.report(members[leader]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write writes the rows of one table, and records the moves that ours gets.
+func (t *tracker) write() error {
+	changes, err := t.trails[Theirs].Changes()
+	if err != nil {
+		return err
+	}
+	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return t.Tracks(c.From) })
+	for _, at := range slices.Concat(t.chains...) {
+		if t.isContested(at.key) {
+			err = t.Forget(at.key)
+		}
+		if err := cmp.Or(err, t.Write(at.key, nil)); err != nil {
+			return err
+		}
+	}
+	for _, r := range t.rows {
+		now, err := r.outcome()
+		if err == nil && now.Data != nil {
+			err = t.Write(now.Key, now.Data)
+		}
+		if err == nil && now.Data != nil {
+			changes, err = r.appendMove(changes, now.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return t.merger.Merged.RecordMoves(t.Layout, changes...)
+}
+
+// outcome returns the row as the merged table has it, or nothing.
+func (r *row) outcome() (rowops.Row, error) {
+	if r.isTangled() {
+		return withoutMisfits(r.table.Layout, r.spelled(Ours, merged(Ours)))
+	}
+	if r.goes() {
+		return rowops.Row{}, nil
+	}
+	key := r.key(r.keySide(), merged(Ours))
+	var versions Versions
+	for _, side := range allSides {
+		versions[side] = rowops.Row{Key: r.sides[side].Key, Data: r.spelled(side, merged(Ours)).Data}
+	}
+	for _, side := range bothSides {
+		if rowops.Same(versions[side].Data, versions[Base].Data) {
+			return rowops.Row{Key: key, Data: versions[side.Other()].Data}, nil
+		}
+	}
+	cells, err := r.table.MergeCells(key, versions)
+	return rowops.Row{Key: key, Data: cells}, err
+}
+
+// withoutMisfits returns a row with NULL for each value that its column can't hold. Its conflict shows the value, and
+// taking that side brings back the type.
+func withoutMisfits(l *table.Layout, row rowops.Row) (rowops.Row, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	if values == nil {
+		return rowops.Row{}, err
+	}
+	for i, v := range values {
+		if !rowops.IsUnknown(v) {
+			values[i], _ = l.Columns[i].Type.Coerce(v) // NULL if it doesn't fit
+		}
+	}
+	return rowops.Row{Key: row.Key, Data: l.AppendCells(nil, values)}, nil
+}
+
+// ourKey returns the key that ours has for a row. If ours lacks the row, that is the free key to which our moves lead it,
+// or nil. A move from there lets a later merge follow the row.
+func (r *row) ourKey() (key []byte, err error) {
+	t := r.table
+	if r.has(Ours) {
+		return r.sides[Ours].Key, nil
+	}
+	if key = r.sides[Base].Key; key == nil {
+		if key, err = t.trails[Theirs].Came(r.sides[Theirs].Key); key == nil || t.slots[string(key)].holders[Base] != nil {
+			return nil, err
+		}
+	}
+	if key, err = t.trails[Ours].Went(key); key == nil || t.slots[string(key)].cells[Ours] != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+// appendMove appends the change that leads from ours to a row under its merged key, if any is needed.
+func (r *row) appendMove(changes []table.KeyChange, key []byte) ([]table.KeyChange, error) {
+	from, err := r.ourKey()
+	switch {
+	case bytes.Equal(from, key) || err != nil:
+		return changes, err
+	case from != nil:
+		return append(changes, table.KeyChange{From: from, To: key}), nil
+	default:
+		return append(changes, table.Replacement(key)), nil
+	}
+}
+
+// report makes the conflict of a tangle. If that comes down to one row it is a delete conflict.
+func (m *merger) report(rows []*row) error {
+	first := rows[slices.IndexFunc(rows, func(r *row) bool { return r.cause })]
+	var members []record.Member
+	for _, r := range rows {
+		member, err := r.member()
+		if err != nil {
+			return err
+		}
+		agreed := member.Sides[Ours].Equal(member.Sides[Theirs]) && member.Sides[Ours].Equal(member.Sides[Base])
+		if r.cause || !agreed && !r.goes() {
+			members = append(members, member)
+		}
+	}
+	if len(members) == 1 && first.has(Base) && first.has(Ours) != first.has(Theirs) {
+		first.table.removed = append(first.table.removed, first)
+		return nil
+	}
+	if len(members) == 1 {
+		return m.Clash(record.ForTrackedRow(members[0], first.place()))
+	}
+	c, err := record.ForTangle(first.table.Layout, first.place(), members)
+	if err != nil {
+		return err
+	}
+	return m.Clash(c)
+}
+
+// member returns a tangled row as each answer would put it.
+func (r *row) member() (member record.Member, err error) {
+	member.Table = r.table.Layout
+	member.TheirKey = r.sides[Theirs].Key
+	for _, side := range allSides {
+		member.Sides[side] = r.spelled(side, r.answer(side))
+	}
+	if !r.has(Ours) {
+		member.Vacated, err = r.ourKey()
+	}
+	return member, err
+}

@@ -1,0 +1,149 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/moves"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// mergeMoves hands the rows that can't be merged by key to package moves.
+func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) error {
+	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
+	in.Earlier = func() (roots []chunk.Hash) {
+		for _, src := range s.sources {
+			roots = append(roots, src.movesBefore)
+		}
+		return slices.Compact(roots)
+	}
+	for _, p := range s.plans {
+		p.moves = s.movesTable(ctx, p)
+		in.Tables = append(in.Tables, p.moves)
+	}
+	for _, r := range mergers {
+		r.describe(ctx, r.plan.moves)
+	}
+	err := moves.Merge(ctx, in)
+	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {
+		s.unmatched = append(s.unmatched, s.planOf(unmatched.Table.Layout).Sides[Base].ID)
+		return errUnmatched
+	}
+	return err
+}
+
+// movesTable describes a table to package moves. One that is taken whole from a side is all new rows of that side,
+// unless the other side merely left it alone.
+func (s *step) movesTable(ctx context.Context, p *tablePlan) *moves.Table {
+	t := &moves.Table{Layout: p.Layout}
+	t.Ours = func(key []byte) ([]byte, error) {
+		rows, err := s.unmerged.Table(p.Layout.Name)
+		if err != nil || p.Only == Theirs {
+			return nil, err
+		}
+		return rows.Get(key)
+	}
+	t.Write = func(key, cells []byte) error {
+		rows, err := s.merged.Table(p.Layout.Name)
+		if err != nil {
+			return err
+		}
+		p.rewritten = true
+		return rows.Carry(key, cells)
+	}
+	t.Changes = func(side Side) (tree.Changes, error) {
+		switch {
+		case p.Only == side.Other():
+			return nil, nil
+		case p.hasBase():
+			return s.changesIfAny(ctx, p, side)
+		}
+		rows, err := rowops.TreeOf(ctx, s.unmerged, p.Layout.Name)
+		return tree.Diff(rowops.EmptyTree(s.graph.Env), rows), err
+	}
+	for _, side := range [...]Side{Ours, Theirs} {
+		if p.Only != side.Other() && p.hasBase() {
+			t.Layouts[side] = p.trailLayouts(side)
+		}
+	}
+	return t
+}
+
+// hasBase reports whether the table's rows can be told from the base's by their keys.
+func (p *tablePlan) hasBase() bool {
+	if p.Only != Ours || p.Clashes&(record.OfWhole|record.OfExistence) != 0 || slices.Contains(p.Sides[:], nil) {
+		return p.Only == Base
+	}
+	return table.SameSchema(p.Sides[Base], p.Sides[Ours]) || p.Converter(Base).SameKeys()
+}
+
+// trailLayouts returns the layouts in which a side's moves lead to the merged keys.
+func (p *tablePlan) trailLayouts(side Side) (layouts []*table.Layout) {
+	if p.Sides[Base] == nil || p.Realigned(side) {
+		return nil
+	}
+	for _, version := range [...]Side{Base, side} {
+		if l := p.Sides[version]; l.KeySpace() == p.Layout.KeySpace() || p.Converter(version).SameKeys() {
+			layouts = append(layouts, l)
+		}
+	}
+	return layouts
+}
+
+// describe adds what is known only of a table that was merged row by row.
+func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
+	t.Contested = r.contested
+	t.Removals = r.removals
+	t.Misfits = r.misfits()
+	t.Forget = r.forget
+	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
+	for _, side := range [...]Side{Ours, Theirs} {
+		t.Realigned[side] = r.plan.Realigned(side)
+		t.Rebuilt[side] = slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool {
+			return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
+		})
+	}
+	t.Added = func(side Side, i int) *table.Column {
+		if column := r.plan.Columns[i]; column.Sides[Base] == nil {
+			return column.Sides[side]
+		}
+		return nil
+	}
+}
+
+// forget drops this source's conflicts in a row.
+func (r *rowMerger) forget(key []byte) error {
+	for c, err := range r.found.All(record.RowPlace(r.rows.Name, key)) {
+		if err == nil && c.Source == len(r.sources) {
+			err = r.found.Remove(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeVersions merges the cells of a row that the sides may have under different keys. The base may lack it.
+func (r *rowMerger) mergeVersions(ctx context.Context, key []byte, row moves.Versions) ([]byte, error) {
+	var was *table.Row
+	if row[Base].Data != nil {
+		was = r.reader.Was
+		if err := was.Reset(row[Base].Key, row[Base].Data); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(r.ourRow.Reset(row[Ours].Key, row[Ours].Data), r.reader.Now.Reset(row[Theirs].Key, row[Theirs].Data)); err != nil {
+		return nil, err
+	}
+	if err := r.mergeValues(ctx, key, was, r.reader.Now); err != nil {
+		return nil, err
+	}
+	return r.rows.AppendCells(nil, r.values), nil
+}
