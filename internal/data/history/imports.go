@@ -60,6 +60,11 @@ func (i Import) Undone() Field {
 	return Field{Tag: TagImportUndone, Table: i.Table, Bytes: []byte(i.ID)}
 }
 
+// HasImports reports whether the fields may record an import.
+func (fields Fields) HasImports() bool {
+	return slices.ContainsFunc(fields, func(f Field) bool { return f.Tag == TagImport || f.Tag == TagFileAct })
+}
+
 // Imports returns the imports that the fields record, in order.
 func (fields Fields) Imports() (imports []Import, err error) {
 	for _, f := range fields {

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/twins"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -36,6 +37,8 @@ type Merger struct {
 	// ownSince holds, by the key of some bases, the commits of ours that they lack.
 	ownSince map[string][]*history.Commit
 	book     *counts.Book
+	// imports is nil until a source has imported a file.
+	imports *twins.Index
 	// converted holds the bases' tables that were given a new key.
 	converted definitions.Conversions
 
@@ -192,6 +195,9 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	}
 	if err := m.markDisputes(ctx, &src); err != nil {
 		return src, fmt.Errorf("comparing the decisions in %s: %w", theirs.Hash.Short(), err)
+	}
+	if err := m.markTwins(ctx, &src); err != nil {
+		return src, fmt.Errorf("comparing the files that %s imported: %w", theirs.Hash.Short(), err)
 	}
 	return src, nil
 }

@@ -1,0 +1,149 @@
+package twins
+
+import (
+	"bytes"
+	"context"
+	"hash/maphash"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
+)
+
+// mostRows bounds the new rows of one batch that are held, besides the sampled ones. Any twin among them stops the merge.
+const mostRows = 100_000
+
+// A batch is what one commit did to a table into which it imported.
+type batch struct {
+	commit  *history.Commit
+	layout  *table.Layout
+	imports []history.Import
+	// unkeyed says that some import made up keys.
+	unkeyed bool
+
+	// The rest is filled in by read. edited has the keys of all the rows that it wrote, and rows are those that it added.
+	edited map[string]bool
+	rows   []*row
+	// samples has the hashes of the sampled rows, for each import that made up keys.
+	samples [][]uint64
+}
+
+// A row is a new one. Its hashes say nothing of which column holds what, since the sides may have changed the columns.
+type row struct {
+	key []byte
+	// values has a hash of each value outside the key, sorted, and keyParts one of each part of the key, in order.
+	values, keyParts []uint64
+	// hash stands for all of it but what is made up.
+	hash uint64
+}
+
+func (x *Index) batchesOf(c *history.Commit) (batches []*batch, err error) {
+	if known, ok := x.batches[c.Hash]; ok || !c.Fields.HasImports() {
+		return known, nil
+	}
+	imports, err := c.Fields.Imports()
+	if err != nil {
+		return nil, err
+	}
+	catalog, err := x.graph.Catalog(c)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range catalog.Tables {
+		b := &batch{commit: c, layout: l}
+		for _, i := range imports {
+			if i.Table == l.ID && (i.Unkeyed || i.IsCopy) {
+				b.imports = append(b.imports, i)
+				b.unkeyed = b.unkeyed || i.Unkeyed
+			}
+		}
+		if b.imports != nil {
+			batches = append(batches, b)
+		}
+	}
+	x.batches[c.Hash] = batches
+	return batches, nil
+}
+
+func (b *batch) isInTableOf(other *batch) bool {
+	return b.layout.ID == other.layout.ID || strings.EqualFold(b.layout.Name, other.layout.Name)
+}
+
+// read fills in the rows, the first time that it is called.
+func (b *batch) read(ctx context.Context, g *history.Graph) error {
+	if b.edited != nil {
+		return nil
+	}
+	delta, err := g.OwnDelta(ctx, b.commit)
+	if err != nil {
+		return err
+	}
+	b.edited = map[string]bool{}
+	b.samples = make([][]uint64, len(b.imports))
+	for _, t := range delta.Tables {
+		if t.To != nil && t.To.ID == b.layout.ID {
+			return b.readChanges(t.Rows)
+		}
+	}
+	return nil
+}
+
+func (b *batch) readChanges(changes tree.Changes) error {
+	stored := b.layout.NewRow()
+	for change, err := range changes {
+		if err != nil {
+			return err
+		}
+		if len(b.edited) < mostRows {
+			b.edited[string(change.Key)] = true
+		}
+		samplers := b.samplersOf(change.Key)
+		if change.Old != nil || len(b.rows) >= mostRows && samplers == nil {
+			continue
+		}
+		if err := stored.Reset(change.Key, change.New); err != nil {
+			return err
+		}
+		r := b.hashRow(change.Key, stored)
+		b.rows = append(b.rows, r)
+		for _, at := range samplers {
+			b.samples[at] = append(b.samples[at], r.hash)
+		}
+	}
+	return nil
+}
+
+// samplersOf returns the places of the imports whose samples a new row belongs to.
+func (b *batch) samplersOf(key []byte) (places []int) {
+	for at, i := range b.imports {
+		if i.Unkeyed && len(b.samples[at]) < history.MostSampled && i.Samples(key) {
+			places = append(places, at)
+		}
+	}
+	return places
+}
+
+// seed may differ from run to run, since hashes are only compared.
+var seed = maphash.MakeSeed()
+
+func (b *batch) hashRow(key []byte, stored *table.Row) *row {
+	l := b.layout
+	r := &row{key: bytes.Clone(key)}
+	for i := range l.Columns {
+		v := stored.Column(i)
+		hash := maphash.Bytes(seed, value.AppendCell(nil, v))
+		isMadeUp := l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "")
+		switch {
+		case l.InKey(i) && !b.unkeyed:
+			r.keyParts = append(r.keyParts, hash)
+		case !v.IsNull() && !isMadeUp:
+			r.values = append(r.values, hash)
+			r.hash += hash
+		}
+	}
+	slices.Sort(r.values)
+	return r
+}

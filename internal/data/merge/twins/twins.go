@@ -1,0 +1,182 @@
+// Package twins finds the rows that both sides of a merge may have taken from one file, under different keys.
+//
+// A file's new rows get their keys on the laptop that imports it. So if two laptops import one file, or two saves of it,
+// nothing but the rows' cells says that they are the same. The merge makes such rows clash.
+package twins
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// An Index holds the imports of our side. It reads a commit's rows once, and only if the other side has imported into the
+// same table. It is not safe for concurrent use.
+type Index struct {
+	graph   *history.Graph
+	batches map[chunk.Hash][]*batch
+	added   map[chunk.Hash]bool
+	// unread have yet to be entered in the maps below.
+	unread []*batch
+	// withRow and withSample hold batches by the hashes of their new rows, and of the sampled ones.
+	withRow, withSample map[uint64][]*batch
+	// ofExport holds those that began as a copy of the table, by the name of the export or else under "".
+	ofExport map[string][]*batch
+}
+
+// NewIndex returns an empty index.
+func NewIndex(g *history.Graph) *Index {
+	return &Index{graph: g, batches: map[chunk.Hash][]*batch{}, added: map[chunk.Hash]bool{},
+		withRow: map[uint64][]*batch{}, withSample: map[uint64][]*batch{}, ofExport: map[string][]*batch{}}
+}
+
+// Add enters commits of our side. It passes over those that it has.
+func (x *Index) Add(commits []*history.Commit) error {
+	for _, c := range commits {
+		if !c.Fields.HasImports() || x.added[c.Hash] {
+			continue
+		}
+		batches, err := x.batchesOf(c)
+		if err != nil {
+			return err
+		}
+		x.added[c.Hash] = true
+		x.unread = append(x.unread, batches...)
+	}
+	return nil
+}
+
+// A Twin is a row that one side added, and that the other may have under another key.
+type Twin struct {
+	Table *table.Layout
+	Key   []byte
+}
+
+// Delta returns twins as rows that were added, each of which has only its key.
+func Delta(twins []Twin) (delta table.Delta) {
+	for _, t := range twins {
+		blank := t.Table.AppendCells(nil, make([]value.Value, len(t.Table.Columns)))
+		rows := func(yield func(tree.Change, error) bool) { yield(tree.Change{Key: t.Key, New: blank}, nil) }
+		delta.Tables = append(delta.Tables, table.TableDelta{To: t.Table, Rows: rows})
+	}
+	return delta
+}
+
+// Find returns the twins, of both sides, between our commits and those that only theirs has.
+func (x *Index) Find(ctx context.Context, theirs *history.Commit, brought []*history.Commit) (twins []Twin, err error) {
+	for _, c := range brought {
+		batches, err := x.batchesOf(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range batches {
+			found, err := x.twinsOf(ctx, b, theirs)
+			if err != nil {
+				return nil, err
+			}
+			twins = append(twins, found...)
+		}
+	}
+	return twins, nil
+}
+
+func (x *Index) twinsOf(ctx context.Context, b *batch, theirs *history.Commit) (twins []Twin, err error) {
+	related, err := x.relatedTo(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	for _, ours := range related {
+		rows, err := x.compare(ctx, ours, b)
+		if err != nil {
+			return nil, err
+		}
+		if len(rows) == 0 {
+			continue
+		}
+		isShared, err := x.graph.IsAncestor(ours.commit, theirs) // the index may go back further than this merge's base
+		if err != nil {
+			return nil, err
+		}
+		if !isShared {
+			twins = append(twins, rows...)
+		}
+	}
+	return twins, nil
+}
+
+// relatedTo returns our batches of the same table that share a sampled row with b, or may share its export.
+func (x *Index) relatedTo(ctx context.Context, b *batch) (related []*batch, err error) {
+	if err := x.enter(ctx, b); err != nil {
+		return nil, err
+	}
+	seen := map[*batch]bool{}
+	consider := func(batches []*batch) {
+		for _, ours := range batches {
+			if !seen[ours] && ours.isInTableOf(b) {
+				related = append(related, ours)
+			}
+			seen[ours] = true
+		}
+	}
+	for _, i := range b.imports {
+		for _, export := range x.exportsLike(i) {
+			consider(x.ofExport[export])
+		}
+	}
+	if !b.unkeyed || len(x.withRow) == 0 {
+		return related, nil
+	}
+	err = b.read(ctx, x.graph)
+	for _, row := range b.rows {
+		consider(x.withSample[row.hash])
+	}
+	for _, hash := range slices.Concat(b.samples...) {
+		consider(x.withRow[hash])
+	}
+	return related, err
+}
+
+// exportsLike returns the keys of ofExport under which there may be copies of an import's export.
+func (x *Index) exportsLike(i history.Import) []string {
+	switch {
+	case !i.IsCopy:
+		return nil
+	case i.Export != "":
+		return []string{i.Export, ""}
+	}
+	return slices.Sorted(maps.Keys(x.ofExport))
+}
+
+// enter puts our batches of b's table in the maps.
+func (x *Index) enter(ctx context.Context, b *batch) error {
+	for _, ours := range x.unread {
+		if !ours.isInTableOf(b) {
+			continue
+		}
+		for _, i := range ours.imports {
+			if i.IsCopy {
+				x.ofExport[i.Export] = append(x.ofExport[i.Export], ours)
+			}
+		}
+		if !ours.unkeyed {
+			continue
+		}
+		if err := ours.read(ctx, x.graph); err != nil {
+			return err
+		}
+		for _, row := range ours.rows {
+			x.withRow[row.hash] = append(x.withRow[row.hash], ours)
+		}
+		for _, hash := range slices.Concat(ours.samples...) {
+			x.withSample[hash] = append(x.withSample[hash], ours)
+		}
+	}
+	x.unread = slices.DeleteFunc(x.unread, b.isInTableOf)
+	return nil
+}
