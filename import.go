@@ -35,6 +35,8 @@ type ImportOptions struct {
 	SameAs string
 	// Removed is "keep" or "delete". It says what an Update does with rows that were taken out of the file.
 	Removed string
+	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
+	ExactKeys bool
 	// DryRun does everything but save.
 	DryRun bool
 	// Preview, if it is set, sees the result, and the working set before and after, just before that would be saved.
@@ -135,12 +137,14 @@ func (o *ImportOptions) Answer(a Answer) {
 	o.SameAs = answered.SameAs
 	o.Removed = answered.Removed
 	o.Verbatim = answered.Verbatim
+	o.ExactKeys = answered.ExactKeys
 }
 
 func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
-		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, DryRun: o.DryRun,
-		Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip, Decimal: o.Decimal, Dates: o.Dates,
+		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
+		DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
+		Decimal: o.Decimal, Dates: o.Dates,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),
 			HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim,

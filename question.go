@@ -16,6 +16,7 @@ const (
 	AskRepeat    = QuestionKind(files.AskRepeat)    // was this file imported before, or is it another with edits of its own?
 	AskRemoved   = QuestionKind(files.AskRemoved)   // what becomes of the rows that were taken out of the file?
 	AskRespelled = QuestionKind(files.AskRespelled) // is 7 for 007 an edit, or only how a spreadsheet saved it?
+	AskKeys      = QuestionKind(files.AskKeys)      // are keys that look alike different, and has every row kept its key?
 )
 
 // A Question is the error of an import whose result depends on something that only the user knows. Nothing has
@@ -48,10 +49,11 @@ type Choice struct {
 
 // An Answer holds values for the ImportOptions of the same names. Those that are empty say nothing.
 type Answer struct {
-	Base     string `json:"base,omitempty"`
-	SameAs   string `json:"same_as,omitempty"`
-	Removed  string `json:"removed,omitempty"`
-	Verbatim bool   `json:"verbatim,omitempty"`
+	Base      string `json:"base,omitempty"`
+	SameAs    string `json:"same_as,omitempty"`
+	Removed   string `json:"removed,omitempty"`
+	Verbatim  bool   `json:"verbatim,omitempty"`
+	ExactKeys bool   `json:"exact_keys,omitempty"`
 }
 
 func (q *Question) Error() string { return cmp.Or(q.message, q.Why) }

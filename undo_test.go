@@ -285,8 +285,9 @@ func TestACountThatWasTakenBackStaysOffTheHostAndIsNotCountedAgain(t *testing.T)
 				}
 				ana.exec(story.correction)
 				ana.sync()
-				if ana.hostHas(stored) == undoes {
-					t.Errorf("with undo: %v, the host has the number: %[1]v", undoes)
+				// Without an undo a commit has the file's count, but none ever has what the file began as.
+				if wasCommitted := !undoes && count == typed; ana.hostHas(stored) != wasCommitted {
+					t.Errorf("with undo: %v, the host has the number: %v", undoes, !wasCommitted)
 				}
 				if undoes {
 					ana.save(file, count, "17")

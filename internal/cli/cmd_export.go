@@ -37,7 +37,7 @@ not in the database, is kept as NAME-edited-ID.`,
 		Example: `  tabletrail export samples samples.xlsx
   tabletrail export samples last-year.csv --at season-2025
   tabletrail export --query 'SELECT site, sum(n) FROM counts GROUP BY site' totals.xlsx
-  tabletrail export --all survey.gpkg --point sites:east,north
+  tabletrail export --all survey.gpkg --point sites:gps_x,gps_y
   tabletrail export samples - | head`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			return fileArgs(f.all || cmd.Flags().Changed("query"))(cmd, args)

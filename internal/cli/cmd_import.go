@@ -29,8 +29,8 @@ func (a *app) importCommand() *cobra.Command {
 A FILE of - is standard input. A key that is already in the table is an error, unless you give --update or --replace.
 
 With either, a file that began as an export is merged against the rows as they were then, so it doesn't undo newer
-work. Cells that both changed become conflict rows, and the exit code is 3. A file's edits count once, however often
-and wherever it is imported.
+work. Cells that both changed become conflict rows, and the exit code is 3. A file sets a count, and never adds to it.
+Importing a file again brings only what was edited since.
 
 With --all in place of TABLE, the edits in every table of a file that export --all made are merged in the same way, and together.
 
@@ -56,6 +56,7 @@ that it began as, the error lists the flags that settle it.`,
 	flags.StringVar(&f.Base, "base", "", "merge against this `revision`, which the file began as; \"now\" overwrites")
 	flags.StringVar(&f.SameAs, "same-as", "", "the earlier `import` that the file is a later save of, or \"none\"")
 	flags.StringVar(&f.Removed, "removed", "", "the `fate`, under --update, of rows that were taken out of the file: keep or delete")
+	flags.BoolVar(&f.ExactKeys, "exact-keys", false, "take keys at their word: those that look alike are different, and no row has taken another's")
 	flags.BoolVar(&f.DryRun, "dry-run", false, "show what would change, and change nothing")
 	flags.StringArrayVar(&f.Null, "null", nil, "read this `text` as no value")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "leave out these `columns` of the file, by heading or number")
@@ -188,6 +189,8 @@ func flagFor(a tabletrail.Answer) string {
 	switch {
 	case a.Base != "":
 		return "--base " + a.Base
+	case a.ExactKeys:
+		return "--exact-keys"
 	case a.SameAs != "":
 		return "--same-as " + a.SameAs
 	case a.Removed != "":

@@ -34,6 +34,7 @@ func TestAnExportKeepsEditsThatWereNeverImported(t *testing.T) {
 		t.Fatalf("set aside: %q", kept)
 	}
 	d.load("t", kept[0], update)
+	d.addUp(1)
 	d.expect("SELECT n FROM t WHERE id = 1", "16")
 }
 

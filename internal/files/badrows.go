@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 )
 
@@ -25,6 +27,19 @@ type badRows struct {
 	mu sync.Mutex
 	// rows are in the order of their lines. There is one more than is listed, if the file has that many.
 	rows []badRow
+	// texts has the cells of those that could not be read, as grid.Show writes them.
+	texts map[string]bool
+}
+
+func (b *badRows) noteTexts(cells []grid.Cell) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.texts == nil {
+		b.texts = map[string]bool{}
+	}
+	for i := range cells {
+		b.texts[grid.Show(cells[i].AppendText(nil))] = true
+	}
 }
 
 type badRow struct {
@@ -134,6 +149,8 @@ func (d *draft) addViolations(found violations) {
 		}
 		var err error = v
 		switch {
+		case d.mayReferToUnread(v):
+			continue
 		case line > 0 && other > 0:
 			err = fmt.Errorf("%ss %d and %d: %w", d.Unit, min(line, other), max(line, other), v)
 		case line+other > 0:
@@ -143,6 +160,16 @@ func (d *draft) addViolations(found violations) {
 		}
 		_ = d.bad.add(max(line, other), err) // lower lines may yet come
 	}
+}
+
+// mayReferToUnread reports whether a row's missing parent may be in the file, among the rows that could not be read.
+func (d *draft) mayReferToUnread(v *table.Violation) bool {
+	if v.Link == nil || v.Link.Target == nil || v.Table.ID != d.layout.ID {
+		return false
+	}
+	row, _ := origin.Row(d.layout, d.rows, v.Key) // without it, the violation is listed
+	texts := d.unread[v.Link.Target.ID]
+	return row != nil && !slices.ContainsFunc(v.Link.ChildColumns, func(i int) bool { return !texts[grid.Show(row[i].AppendText(nil))] })
 }
 
 // linesOf returns the lines of the rows that some violations name, as far as those are known.

@@ -174,7 +174,7 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 		return err
 	}
 	file := &origin.File{Record: im.base.record, Base: d.base, Edited: d.rows, Columns: d.overlay.columns, Deletes: d.deletes,
-		Whole: d.lacking == 0, IsCopy: d.isCopy(), Saves: d.earlier.lineage(), Content: d}
+		Whole: d.lacking == 0, IsCopy: d.isCopy(), Saves: im.records.Lineage(d.earlier.ids()...), Content: d}
 	doubt, err := origin.Check(ctx, im.work, im.table, im.records, file)
 	switch err := errors.Join(err, d.err); {
 	case err != nil:

@@ -97,6 +97,7 @@ func TestAnExportThatItsRowsBearOutNeedsNoAnswer(t *testing.T) {
 	d.colleague("UPDATE sites SET name = 'Marsh' WHERE id = 2")
 	d.colleague("UPDATE sites SET n = n + 100 WHERE id = 1")
 	d.load("sites", d.save("sites.csv", "sites.csv", "weir,20", "weir,23", "4,pond,1\n", ""), replace)
+	d.addUp(1)
 	d.expect("SELECT name, n FROM sites", "'weir',123 'Marsh',6 'ford',7 'bay',1")
 }
 
@@ -131,7 +132,9 @@ func TestACopyOfAnExportThatWasWrittenOver(t *testing.T) {
 		o := update
 		o.Answer(d.ask("sites", d.save("stray.csv", "sites.csv"), o, AskBase)[choice].Answer)
 		o.SameAs = SameAsNone
-		d.load("sites", "sites.csv", o)
+		if d.load("sites", "sites.csv", o); choice == 1 {
+			d.addUp(1)
+		}
 		d.expect("SELECT n FROM sites", want)
 	}
 }

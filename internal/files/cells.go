@@ -72,6 +72,9 @@ func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
 	case grid.Bare, grid.Quoted, grid.String:
 		return s.readText(cell.Bytes(), t)
 	}
+	if cell.Form == grid.Native && cell.Class() == value.ClassText && isDated(t.Kind) { // SQLite has no dates, so programs spell their own
+		return s.readDate(cell.Bytes(), t)
+	}
 	v := cell.Value
 	if s.format == XLSX && cell.Form == grid.Native && t.Kind != value.KindReal {
 		if v = asDisplayed(v); math.Abs(number(v)) > xlsx.MaxInteger {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -176,3 +177,11 @@ var (
 	update  = ImportOptions{Mode: Update}
 	replace = ImportOptions{Mode: Replace}
 )
+
+// addUp settles so many clashes over counts by adding both sides' changes, which is right only if their base is.
+func (d *db) addUp(clashes int64) {
+	d.Helper()
+	d.expect("SELECT count(*) FROM trail_conflicts", fmt.Sprint(clashes))
+	d.sql("UPDATE trail_conflicts SET value = ours + theirs - base")
+	d.commit()
+}

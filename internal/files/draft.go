@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/respell"
@@ -32,6 +33,9 @@ type draft struct {
 	lacking int64
 	// madeUpKeys are those of the first rows that the file adds without a key.
 	madeUpKeys [][]byte
+	odd        *oddKeys
+	// unread has, for each table of the file, the texts in the rows that could not be read.
+	unread map[table.ID]map[string]bool
 	following
 
 	// seed, keys, omissions and err serve Holds and Omits.
@@ -68,6 +72,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *dra
 	}
 	isKnown := im.base.record != nil
 	d.isKnown = isKnown
+	d.odd = newOddKeys(im.table.Layout)
 	// An export may be older than a column.
 	d.overlay = newOverlay(im.sheet, im.Mode != Replace || isKnown)
 	if d.batch, err = im.sheet.load(ctx, im.work.Repo.Env, d.deletes || isKnown || earlier != nil); err != nil {

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,18 +19,26 @@ func (im *importer) remember(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
+	for s := range d.earlier.all() {
+		if s.record == nil { // the rows that it added are the file's from now on
+			s.record = im.recordOfImport(d)
+			s.record.Save = origin.Save{Edits: s.ID, After: s.after.Root(), EditedIn: im.work.Data.Catalog.Hash(), Unkeyed: s.Unkeyed}
+			im.work.ChangeMetadata(s.record.Remember)
+		}
+	}
 	r := im.recordOfImport(d)
-	switch own := d.earlier.own(); {
+	switch {
 	case d.edits() > 0 && (im.Mode != Insert || d.madeUp > 0):
-		if err := im.recordEdits(ctx, d, r); err != nil {
+		if err := cmp.Or(im.recordImport(d, r), im.keepEdits(ctx, d, r)); err != nil {
 			return err
 		}
-	case im.path == "" || im.base.record == nil && own == nil:
+	case im.path == "" || im.base.record == nil && d.earlier == nil:
 		return nil
-	case own != nil && !im.base.sure: // the record that it was found by says all that is known
+	case d.earlier != nil && !im.base.sure: // the record that it was found by says all that is known
 		return nil
-	case own != nil:
-		r.Save = own.Save
+	case d.earlier != nil:
+		r.Save = d.earlier.record.Save
+		r.Earlier = slices.Concat(r.Earlier, d.earlier.previous.ids())
 	}
 	if r.Edits != "" && im.Mode != Insert {
 		r.Held = d.rows.Root()
@@ -57,11 +66,8 @@ func (im *importer) recordOfImport(d *draft) *origin.Record {
 	return r
 }
 
-// recordEdits names the file's edits in the working set and in r, which gets the rows too.
-func (im *importer) recordEdits(ctx context.Context, d *draft, r *origin.Record) (err error) {
-	r.Edits = r.ID
-	r.Earlier = d.earlier.lineage()
-	r.Unkeyed = d.madeUp > 0 || d.earlier.hasUnkeyed()
+// recordImport names the import in the working set.
+func (im *importer) recordImport(d *draft, r *origin.Record) (err error) {
 	i := history.Import{Table: d.layout.ID, ID: r.ID, Export: r.Export, IsCopy: im.base.record != nil || im.Mode != Insert && im.mayBeExport()}
 	if i.Unkeyed = d.madeUp > 0; i.Unkeyed {
 		if i.Sample, err = d.firstMadeUpKeys(); err != nil {
@@ -69,16 +75,15 @@ func (im *importer) recordEdits(ctx context.Context, d *draft, r *origin.Record)
 		}
 	}
 	im.work.Facts = im.work.Facts.With(i.Field())
-	start := d.base
-	for s := range d.earlier.all() {
-		if start, err = withEdits(ctx, d.layout, start, tree.Diff(s.after, s.before)); err != nil {
-			return err
-		}
-	}
-	r.IsWhole = !d.inserts && d.edits() > history.Bulk
-	before, after := start, d.rows
-	if !r.IsWhole && !start.Root().IsZero() {
-		before, after, err = d.editsSince(ctx, start)
+	return nil
+}
+
+// keepEdits gives r the edits that the import has brought.
+func (im *importer) keepEdits(ctx context.Context, d *draft, r *origin.Record) (err error) {
+	r.Save = origin.Save{Edits: r.ID, Earlier: d.earlier.ids(), Unkeyed: d.madeUp > 0, IsWhole: !d.inserts && d.edits() > history.Bulk}
+	before, after := d.base, d.rows
+	if !r.IsWhole && !d.base.Root().IsZero() {
+		before, after, err = d.editedRows(ctx)
 	}
 	r.Before = before.Root()
 	r.After = after.Root()
@@ -86,13 +91,13 @@ func (im *importer) recordEdits(ctx context.Context, d *draft, r *origin.Record)
 	return err
 }
 
-// editsSince returns the rows in which the draft differs from some others, as they were and as they are.
-func (d *draft) editsSince(ctx context.Context, start tree.Tree) (before, after tree.Tree, err error) {
+// editedRows returns the rows in which the draft differs from its base, as they were and as they are.
+func (d *draft) editedRows(ctx context.Context) (before, after tree.Tree, err error) {
 	none := d.env.Trees.Open(chunk.Hash{})
-	if after, err = withEdits(ctx, d.layout, none, tree.Diff(start, d.rows)); err != nil || d.inserts {
+	if after, err = withEdits(ctx, d.layout, none, tree.Diff(d.base, d.rows)); err != nil || d.inserts {
 		return none, after, err
 	}
-	before, err = withEdits(ctx, d.layout, none, tree.Diff(d.rows, start))
+	before, err = withEdits(ctx, d.layout, none, tree.Diff(d.rows, d.base))
 	return before, after, err
 }
 

@@ -198,7 +198,7 @@ func (e *exporter) withView(ctx context.Context, name string, use func(grid.Tabl
 
 func (e *exporter) write(ctx context.Context, write func(*exporter) error) error {
 	if e.All || e.format == GeoPackage {
-		e.whole = &sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables}
+		e.whole = &sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Note: func(m setting.Message) { e.notes = append(e.notes, m) }}
 	}
 	if e.All {
 		e.whole.Views = e.data.Catalog.Views

@@ -59,6 +59,8 @@ type lackedRow struct {
 func (d *draft) noteAdded(p *pair) {
 	if p.madeUp {
 		d.noteMadeUp(p.key)
+	} else {
+		d.odd.note(p.key, p.cells)
 	}
 	if d.inserts || d.base.Root().IsZero() && !d.isKnown {
 		return

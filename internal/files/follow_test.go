@@ -86,6 +86,7 @@ func TestAKeylessRowMergesCellByCell(t *testing.T) {
 		INSERT INTO t VALUES ('ford', 'mayfly', 10, NULL), ('ford', 'snail', 11, NULL), ('weir', 'leech', 30, NULL)`)
 	d.colleague("UPDATE t SET note = 'checked', n = n + 100 WHERE site = 'ford'")
 	d.load("t", d.write("t.csv", "site,sp,n,note\nweir,leech,30,\nford,mayfly,11,\nford,snail,12,\n"), d.exportedBase(Replace))
+	d.addUp(2)
 	d.expect(sheetRows, "'ford','mayfly',111,'checked' 'ford','snail',112,'checked' 'weir','leech',30,NULL")
 }
 

@@ -139,7 +139,11 @@ func (f Format) open(ctx context.Context, in grid.Input) (file *grid.File, done 
 func (f Format) write(w io.Writer, t grid.Table, verbatim bool, tempDir func() string) (notes []setting.Message, err error) {
 	switch f {
 	case XLSX:
-		return nil, xlsx.Write(w, t)
+		placeholders, err := xlsx.Write(w, t)
+		if placeholders > 0 {
+			notes = append(notes, setting.Messagef("%d BLOBs are too large for a cell, so the workbook only names them; they stay as they are when it is imported", placeholders))
+		}
+		return notes, err
 	case JSONL:
 		return nil, jsonl.Write(w, t)
 	case Parquet:

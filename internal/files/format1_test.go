@@ -29,6 +29,8 @@ func TestAFileThatWasImportedInFormat1(t *testing.T) {
 		} else {
 			d.discard()
 		}
+		choice := map[bool]string{true: "was kept", false: "thrown away"}[kept]
+		d.answer("t", d.write("t.csv", "id,n,note\n1,6,a\n"), update, AskBase, choice)
 		for _, tally := range []string{"1,6", "1,6", "1,6,a\n2,7"} {
 			d.write("t.csv", "id,n,note\n"+tally+",a\n")
 			d.load("t", "t.csv", update)

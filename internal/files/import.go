@@ -39,6 +39,8 @@ type ImportOptions struct {
 	SameAs string
 	// Removed is KeepRemoved or DeleteRemoved. It says what an Update does with rows that were taken out of the file.
 	Removed string
+	// ExactKeys says that keys which only look alike are different, and that no row has taken another's key.
+	ExactKeys bool
 	// DryRun does everything but save.
 	DryRun bool
 	// Preview, if it is set, sees the result, and the working set before and after, just before that would be saved.

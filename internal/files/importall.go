@@ -20,7 +20,7 @@ import (
 )
 
 // ImportAll merges the edits in a file that an export of all made, all or nothing. Each table is imported as under
-// Replace. Of the options, it heeds Base, SameAs, Ignore, Null, Verbatim, DryRun, Preview, Name and Spell. What SameAs and
+// Replace. Of the options, it heeds Base, SameAs, ExactKeys, Ignore, Null, Verbatim, DryRun, Preview, Name and Spell. What SameAs and
 // Ignore name may start with a table and a dot, and is otherwise for every table. Base is only for the tables whose labels
 // name a version that is not here.
 func ImportAll(ctx context.Context, r *repo.Repo, from io.Reader, o ImportOptions) (*Imported, error) {
@@ -171,6 +171,7 @@ func (j *wholeImport) prepareTable(ctx context.Context, t sqlitefile.Exported, b
 func (im *importer) release() {
 	im.close()
 	if im.laid != nil {
+		im.laid.odd = nil
 		im.laid.following = following{moves: im.laid.moves}
 	}
 }
@@ -237,7 +238,8 @@ func (j *wholeImport) refusal() error {
 func (j *wholeImport) noteOthers(exported []sqlitefile.Exported) {
 	others := slices.DeleteFunc(slices.Clone(j.file.Tables), func(name string) bool {
 		isStyles := name == "layer_styles" || name == "qgis_projects"
-		return isStyles || slices.ContainsFunc(exported, func(t sqlitefile.Exported) bool { return table.Fold(t.Name) == table.Fold(name) })
+		isView := slices.ContainsFunc(j.work.Data.Catalog.Views, func(v table.View) bool { return v.Name == name }) // which a copy makes a table
+		return isStyles || isView || slices.ContainsFunc(exported, func(t sqlitefile.Exported) bool { return table.Fold(t.Name) == table.Fold(name) })
 	})
 	if len(others) > 0 {
 		j.notes = append(j.notes, setting.Messagef("passed over %s, which the export didn't have: import such a table by itself", some(others)))

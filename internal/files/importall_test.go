@@ -160,6 +160,8 @@ func TestEditsToManyTablesAreMergedTogether(t *testing.T) {
 		w.inFile(`INSERT INTO sites (name) VALUES ('weir'); INSERT INTO counts (site, sp, n) SELECT id, 'teal', 4 FROM sites WHERE name = 'weir';
 			UPDATE counts SET n = 15 WHERE sp = 'rail'; UPDATE counts SET sp = 'heron' WHERE sp = 'ibis';
 			DELETE FROM counts WHERE site = 2; DELETE FROM sites WHERE id = 2; UPDATE notes SET text = 'dry' WHERE rowid = 1`)
+		w.importAll(ImportOptions{})
+		w.addUp(1)
 		for range 2 {
 			w.importAll(ImportOptions{})
 			w.expect("SELECT name, sp, n FROM sites LEFT JOIN counts ON site = id ORDER BY 1, 2", "'ford','heron',2 'ford','rail',115 'pond',NULL,NULL 'weir','teal',4")
@@ -186,10 +188,10 @@ func TestAWholeFilesEditsCountOnce(t *testing.T) {
 		w.expect(sums, "22 4")
 		other.inFile(tally)
 		other.answerAll(true)
+		w.addUp(1)
 		w.expect(sums, "23 5")
-		w.discard()
 		w.answerAll(false)
-		w.expect(sums, "22 4")
+		w.expect(sums, "23 5")
 	})
 }
 
@@ -261,6 +263,7 @@ func TestATableThatIsExportedIntoAWholeFileGetsANewLabel(t *testing.T) {
 	w.inFile("UPDATE counts SET n = n + 1 WHERE sp = 'rail'; UPDATE sites SET name = 'weir' WHERE id = 2")
 	w.colleague("UPDATE counts SET n = n + 1000 WHERE sp = 'rail'")
 	w.importAll(ImportOptions{})
+	w.addUp(1)
 	w.expect("SELECT max(n), max(name) FROM counts, sites", "1114,'weir'")
 }
 
@@ -269,6 +272,7 @@ func TestOneTableOfAWholeFileIsImportedByItself(t *testing.T) {
 		w.colleague("UPDATE counts SET n = n + 100 WHERE sp = 'rail'")
 		w.inFile("UPDATE counts SET n = n + 1 WHERE sp = 'rail'")
 		w.load("counts", w.name, update)
+		w.addUp(1)
 		w.importAll(ImportOptions{})
 		w.expect("SELECT max(n) FROM counts", "114")
 		copied := newDB(t, "")

@@ -119,6 +119,10 @@ func (im *importer) open(ctx context.Context, data *io.SectionReader, names dict
 	if s.Point != nil {
 		s.places[len(s.places)-1] = ignored
 	}
+	if err := im.fitLayer(names); err != nil {
+		done()
+		return nil, err
+	}
 	return done, nil
 }
 
@@ -158,8 +162,10 @@ func (im *importer) fit(names dictionary) error {
 		return err
 	}
 	switch {
-	case im.Mode == Update && l.Keyless():
-		return setting.Errorf("table %s has no key by which %v could find its rows: use %v", l.Name, setting.Update, setting.Replace)
+	case im.Mode == Update && l.Keyless() && im.Removed != DeleteRemoved:
+		why := setting.Messagef("table %s has no key by which %v could find its rows, so the file must stand for all of them, as under %v", l.Name, setting.Update, setting.Replace)
+		return &Question{Kind: AskRemoved, Why: im.Spell.Texts([]setting.Message{why})[0],
+			Choices: []Choice{{Text: "It is the whole table, and the rows that it lacks were edited or deleted", Answer: Answer{Removed: DeleteRemoved}}}}
 	case len(s.Names) == 0 && !im.table.Rows.Root().IsZero(): // as a failed export leaves it
 		return errors.New("the file is empty")
 	case len(s.Names) > 0 && len(s.given()) == 0:
@@ -221,7 +227,8 @@ func (im *importer) lay(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, ask := range []func(context.Context, *draft) error{im.refuseCopy, im.askBase, im.askRespelled, im.askRemoved} {
+	questions := []func(context.Context, *draft) error{im.refuseCopy, im.askBase, im.askRespelled, im.askPassedKeys, im.askRemoved, im.askAlikeKeys}
+	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {
 			return err
 		}

@@ -92,7 +92,7 @@ func (s *sheet) scan(ctx context.Context, start func() grid.Visitor) error {
 
 func (s *sheet) scanRows(ctx context.Context, start func() rowVisitor) error {
 	s.tallies = nil
-	s.bad.rows = nil
+	s.bad.rows, s.bad.texts = nil, nil
 	return s.scan(ctx, func() grid.Visitor {
 		tally := s.newTally()
 		visit := start()
@@ -116,6 +116,7 @@ func (s *sheet) refuseRow(line int64, cells []grid.Cell, err error) error {
 	if errors.Is(err, errUnsettled) || errors.Is(err, errFromR) || errors.Is(err, errSorting) {
 		return err
 	}
+	s.bad.noteTexts(cells)
 	if isCalledTotal(cells) {
 		err = setting.Errorf("%w; %v leaves out a row of totals", err, setting.Skip.To(line))
 	}

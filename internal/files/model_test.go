@@ -13,7 +13,6 @@ import (
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/origin"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A modelSheet is one person's copy of an export.
@@ -117,11 +116,23 @@ func (m *tallyModel) step() {
 	}
 }
 
+// contested counts the cells that a sheet has tallied in since it was last imported, and that others have changed too.
+func (m *tallyModel) contested(s *modelSheet) (n int64) {
+	for row, now := range m.want() {
+		if unseen := s.tallied[row] - s.working.tallied[row]; unseen != 0 && now != s.cells[row]-unseen {
+			n++
+		}
+	}
+	return n
+}
+
 func (m *tallyModel) bringBack(s *modelSheet, name string) {
 	m.write(name, s.text())
+	var clashes int64
 	for o, asked := update, 0; ; asked++ {
-		_, err := ImportFile(m.Context(), m.repo, "t", m.path(name), o)
+		done, err := ImportFile(m.Context(), m.repo, "t", m.path(name), o)
 		if err == nil {
+			clashes = done.Conflicts
 			break
 		}
 		q, ok := errors.AsType[*Question](err)
@@ -131,8 +142,18 @@ func (m *tallyModel) bringBack(s *modelSheet, name string) {
 		m.story = append(m.story, "asked "+string(q.Kind))
 		o.Answer(s.truth(q))
 	}
+	if contested := m.contested(s); clashes > contested {
+		m.Fatalf("%d counts clash, and both sides changed %d, after %q", clashes, contested, m.story)
+	}
 	if s.working.tallied != s.tallied {
 		s.working = taken{s.tallied, append(slices.Clip(s.working.ids), m.lastRecord().Edits)}
+	}
+	if clashes > 0 {
+		m.addUp(clashes)
+		m.story = append(m.story, "add up")
+		for _, s := range m.sheets {
+			s.committed = s.working
+		}
 	}
 	if want := m.want(); m.sql("SELECT n FROM t") != fmt.Sprint(want[0], want[1], want[2]) {
 		m.Fatalf("got %s, want %d, after %q", m.sql("SELECT n FROM t"), want, m.story)
@@ -141,7 +162,7 @@ func (m *tallyModel) bringBack(s *modelSheet, name string) {
 
 var modelSeeds = flag.Uint64("model-seeds", 30, "how many stories TestEveryTallyCountsOnce plays")
 
-// Whatever happens to the sheets, each of their tallies is counted exactly once.
+// Whatever happens to the sheets, each of their tallies is counted exactly once. Only a count that others changed too clashes.
 func TestEveryTallyCountsOnce(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -246,10 +267,14 @@ func TestEqualTalliesOfOneSheetCountOnce(t *testing.T) {
 }
 
 // results returns the rows that an import would leave, for every way of answering it that overwrites no work blindly.
-func (d *db) results(name string, o ImportOptions) (rows []chunk.Hash) {
+func (d *db) results(name string, o ImportOptions) (rows []string) {
 	o.DryRun = true
-	o.Preview = func(_ *Imported, _, after table.Snapshot) error {
-		rows = append(rows, must.Get(after.Table("t")).Rows.Root())
+	o.Preview = func(done *Imported, _, after table.Snapshot) error {
+		result := must.Get(after.Table("t")).Rows.Root().String()
+		if done.Conflicts > 0 { // whose sum depends on the base
+			result += done.Base
+		}
+		rows = append(rows, result)
 		return nil
 	}
 	_, err := ImportFile(d.Context(), d.repo, "t", d.path(name), o)

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/respell"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/files/sqlitefile"
 )
 
 // An overlay works out the cells of a row that both the file and its base have.
@@ -41,7 +42,7 @@ func newOverlay(s *sheet, keeps bool) *overlay {
 
 // cells returns the cells of a pair's row. They are valid until the next call.
 func (o *overlay) cells(p *pair) ([]byte, error) {
-	takesAll := len(o.columns) == len(o.layout.Columns) && !o.respells
+	takesAll := len(o.columns) == len(o.layout.Columns) && !o.respells && o.format != SQLite
 	if p.marks == nil && (takesAll || bytes.Equal(p.old, p.cells)) {
 		return p.cells, nil
 	}
@@ -56,6 +57,7 @@ func (o *overlay) cells(p *pair) ([]byte, error) {
 		case p.marks.has(i, restored):
 			o.noteRespelled(p.line, i, was, was)
 		case was.Equal(is), o.keeps && p.marks.has(i, omitted):
+		case o.format == SQLite && o.layout.Columns[i].Type.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(is, was):
 		case o.shows(was, is, i, p.marks) && slices.Contains(o.places, i):
 			o.noteRespelled(p.line, i, was, is)
 		default:

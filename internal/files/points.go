@@ -51,17 +51,43 @@ func (e *exporter) placePoints() error {
 		for _, p := range slices.Concat(e.Points, usualPoints) {
 			if at := p.in(t); at != nil {
 				e.tables[i].Point = at
+				e.tables[i].Rows = e.checkPlaces(e.tables[i], slices.Contains(e.Points, p))
 				placed = append(placed, fmt.Sprintf("%s (%s, %s)", t.Name, t.Names[at.Longitude], t.Names[at.Latitude]))
 				break
 			}
 		}
 	}
-	if len(placed) == 0 {
-		e.note("the file has no points: name the columns of longitudes and latitudes with %v", setting.Point)
-	} else {
+	if len(placed) > 0 {
 		e.note("made points of %s", some(placed))
+	} else if !slices.ContainsFunc(e.tables, hasBlob) { // which may hold geometries
+		e.note("the file has no points: name the columns of longitudes and latitudes with %v", setting.Point)
 	}
 	return nil
+}
+
+func hasBlob(t grid.Table) bool {
+	return slices.ContainsFunc(t.Types, func(t value.Type) bool { return t.Kind == value.KindBlob })
+}
+
+// checkPlaces returns a table's Rows, such that a row whose numbers are no degrees is an error if the user has named the
+// columns. Otherwise it gets no point, and there is a note.
+func (e *exporter) checkPlaces(t grid.Table, isNamed bool) func(func([]value.Value) error) error {
+	isNoted := false
+	return func(visit func([]value.Value) error) error {
+		return t.Rows(func(row []value.Value) error {
+			x, y := row[t.Point.Longitude], row[t.Point.Latitude]
+			if _, ok := sqlitefile.PlaceOf(x, y); ok || isNoted || x.IsNull() || y.IsNull() {
+				return visit(row)
+			}
+			what := fmt.Sprintf("%s has %v for %s and %v for %s, which are no degrees of WGS 84", t.Name, x, t.Names[t.Point.Longitude], y, t.Names[t.Point.Latitude])
+			if isNamed {
+				return setting.Errorf("%v: %s: name a longitude and a latitude, or make the points in the GIS", setting.Point, what)
+			}
+			isNoted = true
+			e.note("%s, so such rows have no point", what)
+			return visit(row)
+		})
+	}
 }
 
 // A pointReader takes in the points that were moved on a map. A row has its place twice, in its columns and in its
@@ -71,7 +97,7 @@ type pointReader struct {
 	// x and y are the columns' positions in the table.
 	x, y int
 	seed maphash.Seed
-	// exportedPlaces has a hash of the key and place of each exported row.
+	// exportedPlaces has a hash of the key and place of each exported row, and one of the place alone.
 	exportedPlaces func() (map[uint64]bool, error)
 }
 
@@ -95,7 +121,9 @@ func (r *pointReader) readExported() (map[uint64]bool, error) {
 			return nil, err
 		}
 		row = stored.AppendValues(row[:0])
-		places[r.hash(row, placeOf(row[r.x], row[r.y]))] = true
+		p := placeOf(row[r.x], row[r.y])
+		places[r.hash(row, p)] = true
+		places[maphash.Comparable(r.seed, p)] = true
 	}
 	return places, cursor.Err()
 }
@@ -130,10 +158,13 @@ func (r *pointReader) settle(row []value.Value, geometry value.Value) error {
 	if keptPoint == keptColumns { // then what is empty gives way, as in a new row
 		keptPoint, keptColumns = point == nowhere, columns == nowhere
 	}
+	if keptPoint == keptColumns { // or else what some row had, as when a key was corrected
+		keptPoint, keptColumns = exported[maphash.Comparable(r.seed, point)], exported[maphash.Comparable(r.seed, columns)]
+	}
 	switch {
-	case keptColumns:
+	case keptColumns && !keptPoint:
 		row[r.x], row[r.y] = longitude, latitude
-	case !keptPoint:
+	case keptColumns == keptPoint:
 		return fmt.Errorf("the point is at %v, %v, but %s and %s say %v, %v, and both are new: make them agree, or empty those two columns",
 			longitude, latitude, r.layout.Columns[r.x].Name, r.layout.Columns[r.y].Name, row[r.x], row[r.y])
 	}

@@ -33,6 +33,8 @@ const (
 	AskRemoved QuestionKind = "removed"
 	// AskRespelled asks whether cells such as 7 for 007 were edited, or only saved by a spreadsheet.
 	AskRespelled QuestionKind = "respelled"
+	// AskKeys asks whether keys mean what they say, where some look alike or seem to have passed between rows.
+	AskKeys QuestionKind = "keys"
 )
 
 // A Choice is one way to answer a Question.
@@ -52,10 +54,11 @@ type Choice struct {
 
 // An Answer holds values for the ImportOptions of the same names. Those that are empty say nothing.
 type Answer struct {
-	Base     string `json:"base,omitempty"`
-	SameAs   string `json:"same_as,omitempty"`
-	Removed  string `json:"removed,omitempty"`
-	Verbatim bool   `json:"verbatim,omitempty"`
+	Base      string `json:"base,omitempty"`
+	SameAs    string `json:"same_as,omitempty"`
+	Removed   string `json:"removed,omitempty"`
+	Verbatim  bool   `json:"verbatim,omitempty"`
+	ExactKeys bool   `json:"exact_keys,omitempty"`
 }
 
 // The answers that name no export, revision or import.
@@ -81,4 +84,5 @@ func (o *ImportOptions) Answer(a Answer) {
 		o.Removed = a.Removed
 	}
 	o.Verbatim = o.Verbatim || a.Verbatim
+	o.ExactKeys = o.ExactKeys || a.ExactKeys
 }

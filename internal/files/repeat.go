@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
@@ -61,10 +60,7 @@ func (im *importer) findEarlierSave(ctx context.Context, d *draft) (*earlierSave
 	if err != nil {
 		return nil, err
 	}
-	var found *earlierSave
-	if d.earlier == nil {
-		found, err = im.findOwnSave(ctx, d, imports)
-	}
+	found, err := im.findOwnSave(ctx, d, imports)
 	if found == nil && err == nil {
 		found, err = im.findRowsAddedBefore(ctx, d, imports)
 	}
@@ -82,7 +78,7 @@ func (im *importer) findEarlierSave(ctx context.Context, d *draft) (*earlierSave
 
 // findOwnSave is findEarlierSave among the imports whose edits this laptop keeps.
 func (im *importer) findOwnSave(ctx context.Context, d *draft, imports []repo.Import) (*earlierSave, error) {
-	saves, err := im.ownSaves(ctx, imports)
+	saves, err := im.ownSaves(ctx, d, imports)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +86,7 @@ func (im *importer) findOwnSave(ctx context.Context, d *draft, imports []repo.Im
 	if at := slices.IndexFunc(saves, func(s *earlierSave) bool { return slices.Contains(named, s.ID) }); at >= 0 {
 		return saves[at], nil
 	}
-	if len(named) > 0 {
+	if slices.Contains(named, SameAsNone) {
 		return nil, nil
 	}
 	sums := d.contentSums()
@@ -138,60 +134,11 @@ func (im *importer) importsToRepeat(d *draft) (imports []repo.Import, err error)
 		imports, err = im.work.ImportsInto(im.table.Layout, since)
 	}
 	slices.Reverse(imports)
-	taken := d.earlier.lineage()
 	return slices.DeleteFunc(imports, func(i repo.Import) bool {
 		// Nothing but a label tells two exports of the same rows apart.
 		isOfOtherExport := i.Export != "" && im.sheet.Origin.Export != "" && i.Export != im.base.export
-		return isOfOtherExport || slices.Contains(taken, i.ID)
+		return isOfOtherExport || d.earlier.has(i.ID)
 	}), err
-}
-
-// ownSaves returns the last save of each file that may have begun as this one did, if the table has all its edits.
-func (im *importer) ownSaves(ctx context.Context, imports []repo.Import) (saves []*earlierSave, err error) {
-	undone, continued := map[string]bool{}, map[string]bool{}
-	for _, i := range imports {
-		undone[i.ID] = i.Undone
-	}
-	for _, i := range imports {
-		r := im.records.Last(func(r *origin.Record) bool { return r.Edits == i.ID && !r.EditedIn.IsZero() })
-		if r == nil || i.Undone || continued[i.ID] || slices.ContainsFunc(r.Earlier, func(id string) bool { return undone[id] }) {
-			continue
-		}
-		s, err := im.loadSave(ctx, i, r)
-		if err != nil && !errors.Is(err, table.ErrRekey) {
-			return nil, err
-		}
-		if s == nil {
-			continue
-		}
-		saves = append(saves, s)
-		for _, id := range r.Earlier {
-			continued[id] = true
-		}
-	}
-	return saves, nil
-}
-
-// loadSave returns nil if the edits of an import don't start from the file's base.
-func (im *importer) loadSave(ctx context.Context, i repo.Import, r *origin.Record) (_ *earlierSave, err error) {
-	l := im.table.Layout
-	s := &earlierSave{Import: i, record: r}
-	if s.Unkeyed = r.Unkeyed; im.base.record == nil && !s.Unkeyed {
-		return nil, nil
-	}
-	if s.before, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.Before, l); err != nil {
-		return nil, err
-	}
-	if s.after, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.After, l); err != nil {
-		return nil, err
-	}
-	if im.base.record == nil || !r.Overwrote && r.Rows == im.base.record.Rows {
-		return s, nil
-	}
-	if fits, err := s.startsFrom(l, im.base.rows); !fits {
-		return nil, err
-	}
-	return s, nil
 }
 
 // contentSums returns a test of whether the file has a row without a key that is like another.
@@ -243,7 +190,7 @@ func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Va
 // It reports false if the file can only have the row under the key that it was given.
 func (o *overlap) compareUnkeyed(d *draft, row []value.Value, hasAgain bool) bool {
 	switch {
-	case hasAgain:
+	case hasAgain && (d.earlier == nil || d.HasUnkeyed()):
 		o.repeated++
 	case !d.HasUnkeyed():
 		return false
@@ -332,7 +279,7 @@ func (im *importer) lastImport() *origin.Record {
 // wasAtPath reports whether an import is of the file that was last imported from this path.
 func (im *importer) wasAtPath(s *earlierSave) bool {
 	last := im.lastImport()
-	return last != nil && (last.Edits == s.ID || slices.Contains(last.Earlier, s.ID))
+	return last != nil && im.records.Lineage(last.Edits)[s.ID]
 }
 
 // askRepeat asks which of some imports the file is a later save of, besides those that it is known to be.

@@ -43,12 +43,13 @@ type rowReader struct {
 	marks marks // nil, or else spare
 	spare marks
 	// points is nil unless the file has any.
-	points *pointReader
+	points    *pointReader
+	blobNamed func(placeholder []byte) (value.Value, error)
 }
 
 func (s *sheet) newRowReader() *rowReader {
 	n := len(s.layout.Columns)
-	return &rowReader{sheet: s, row: make([]value.Value, n), spare: make(marks, n), points: s.newPointReader()}
+	return &rowReader{sheet: s, row: make([]value.Value, n), spare: make(marks, n), points: s.newPointReader(), blobNamed: s.placeholders()}
 }
 
 func (r *rowReader) mark(column int, mark byte) {
@@ -123,6 +124,10 @@ func (r *rowReader) restore(line int64, cells []grid.Cell, at int) error {
 	column := r.layout.Columns[i]
 	if r.mayBeFromR && isNA(&cells[at]) {
 		return errFromR
+	}
+	if blob, err := r.blobNamed(cells[at].Bytes()); err != nil || !blob.IsNull() && column.Type.Kind == value.KindBlob {
+		r.row[i] = blob
+		return err
 	}
 	was, err := r.exportedValue(i)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -21,12 +23,13 @@ type earlierSave struct {
 	repo.Import
 	// record is set if this laptop imported it, and knows all its edits. Otherwise only its new rows are known.
 	record *origin.Record
-	// before and after differ by those edits, in the table's present layout.
+	// before and after differ by those edits and the edits of the imports that it continues, in the table's present layout.
 	before, after tree.Tree
+	patches       []patch
 	overlap
 
 	// Once it is known to be one, previous is the one that was found before, if any, and rows is the file's base with
-	// the edits of them all.
+	// the edits of them all. There are several if it was imported elsewhere, or taken for another file, in between.
 	previous *earlierSave
 	rows     tree.Tree
 }
@@ -48,34 +51,113 @@ func (s *earlierSave) ids() (ids []string) {
 	return ids
 }
 
-// own returns the record of the save that this laptop imported, or nil.
-func (s *earlierSave) own() *origin.Record {
+// has reports whether the edits of an import are among those of the saves.
+func (s *earlierSave) has(id string) bool {
 	for save := range s.all() {
-		if save.record != nil {
-			return save.record
+		if save.ID == id || slices.ContainsFunc(save.patches, func(p patch) bool { return p.id == id }) {
+			return true
+		}
+	}
+	return false
+}
+
+// A patch is the edits of one import.
+type patch struct {
+	id            string
+	before, after tree.Tree
+}
+
+// ownSaves returns the last save of each file that this laptop has imported, and that may have begun as this one did.
+// imports has the latest first.
+func (im *importer) ownSaves(ctx context.Context, d *draft, imports []repo.Import) (saves []*earlierSave, err error) {
+	kept := map[string]*origin.Record{}
+	for _, r := range im.records {
+		if !r.EditedIn.IsZero() {
+			kept[r.Edits] = r
+		}
+	}
+	imports = slices.DeleteFunc(slices.Clone(imports), func(i repo.Import) bool { return i.Undone || kept[i.ID] == nil })
+	continued := map[string]bool{}
+	for _, i := range imports {
+		if continued[i.ID] {
+			continue
+		}
+		lineage := im.records.Lineage(i.ID)
+		maps.Copy(continued, lineage)
+		s := &earlierSave{Import: i, record: kept[i.ID]}
+		var records origin.Records
+		for _, member := range slices.Backward(imports) {
+			if lineage[member.ID] {
+				records = append(records, kept[member.ID])
+				s.Unkeyed = s.Unkeyed || kept[member.ID].Unkeyed
+			}
+		}
+		if im.base.record == nil && !s.Unkeyed {
+			continue
+		}
+		if s.patches, err = im.loadPatches(ctx, d, records); len(s.patches) > 0 {
+			saves = append(saves, s)
+			err = s.join(ctx, d)
+		}
+		if err != nil && !errors.Is(err, table.ErrRekey) {
+			return nil, err
+		}
+	}
+	return saves, nil
+}
+
+// loadPatches returns the edits of those imports that follow on from the draft's base, and from each other.
+func (im *importer) loadPatches(ctx context.Context, d *draft, records origin.Records) (patches []patch, err error) {
+	rows := d.base
+	for _, r := range records {
+		p := patch{id: r.Edits}
+		if p.before, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.Before, d.layout); err != nil {
+			return nil, err
+		}
+		if p.after, err = origin.LoadIn(ctx, im.work, r.EditedIn, r.After, d.layout); err != nil {
+			return nil, err
+		}
+		fits := !d.isKnown // the table as it is has them all
+		if !fits {
+			fits, err = p.startsFrom(d.layout, rows)
+		}
+		if fits && d.isKnown && len(records) > 1 {
+			rows, err = withEdits(ctx, d.layout, rows, tree.Diff(p.before, p.after))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if fits {
+			patches = append(patches, p)
+		}
+	}
+	return patches, nil
+}
+
+// join gives the save the edits of its patches, one after another.
+func (s *earlierSave) join(ctx context.Context, d *draft) (err error) {
+	patches := s.patches
+	if len(patches) == 1 {
+		s.before, s.after = patches[0].before, patches[0].after
+		return nil
+	}
+	s.before = d.env.Trees.Open(chunk.Hash{})
+	s.after = s.before
+	for i, p := range patches {
+		if s.after, err = withEdits(ctx, d.layout, s.after, tree.Diff(p.before, p.after)); err != nil {
+			return err
+		}
+		back := patches[len(patches)-1-i]
+		if s.before, err = withEdits(ctx, d.layout, s.before, tree.Diff(back.after, back.before)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// lineage returns the IDs of the saves and of those that they continue, the latest first.
-func (s *earlierSave) lineage() []string {
-	const most = 256
-	ids := s.ids()
-	if own := s.own(); own != nil {
-		ids = append(ids, own.Earlier...)
-	}
-	return ids[:min(len(ids), most)]
-}
-
-// hasUnkeyed reports whether any of the saves added rows without a key.
-func (s *earlierSave) hasUnkeyed() bool {
-	return slices.ContainsFunc(slices.Collect(s.all()), func(save *earlierSave) bool { return save.Unkeyed })
-}
-
-// startsFrom reports whether some rows are as the save found them, wherever it edited. Its file may have been taken for
-// another version when it was imported, with the same result.
-func (s *earlierSave) startsFrom(l *table.Layout, rows tree.Tree) (bool, error) {
+// startsFrom reports whether some rows are as the import found them, wherever it edited. Its file may have been taken for
+// another version then, with the same result.
+func (s patch) startsFrom(l *table.Layout, rows tree.Tree) (bool, error) {
 	for change, err := range tree.Diff(s.before, s.after) {
 		before, after, row, decodeErr := decodeChange(l, change, rows)
 		if err := errors.Join(err, decodeErr); err != nil || (row == nil) != (before == nil) {

@@ -139,7 +139,8 @@ func TestHalfConvertedDatesAreRefused(t *testing.T) {
 		return errors.Join(visit([]value.Value{value.Text("2026-03-04")}), visit([]value.Value{value.Text("13/04/2026")}))
 	}}
 	d := newDB(t, "CREATE TABLE t (day DATE)")
-	d.ok(xlsx.Write(&book, days))
+	_, err := xlsx.Write(&book, days)
+	d.ok(err)
 	d.refuse("t", d.write("f.xlsx", book.String()), ImportOptions{}, "row 3", "row 2", "swapped", "--dates")
 	d.load("t", "f.xlsx", ImportOptions{Dates: "dmy"})
 	d.expect("SELECT * FROM t", "'2026-03-04' '2026-04-13'")

@@ -22,6 +22,11 @@ const mostListed = 1 << 20
 // take makes the drafts' edits in the working set, and returns the number of conflict rows. Edits that break a
 // constraint become bad rows, and the working set must then be thrown away.
 func (g group) take(ctx context.Context) (conflicts int64, err error) {
+	unread := map[table.ID]map[string]bool{}
+	for _, im := range g {
+		unread[im.table.ID] = im.sheet.bad.texts
+		im.laid.unread = unread
+	}
 	if slices.ContainsFunc(g, func(im *importer) bool { return im.laid.base.Root() != im.table.Rows.Root() }) {
 		return g.merge(ctx)
 	}

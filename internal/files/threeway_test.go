@@ -96,23 +96,29 @@ func TestUncommittedExportsSurviveCleanup(t *testing.T) {
 
 func TestASecondImportBringsOnlyNewEdits(t *testing.T) {
 	d := exported(t, tallies)
-	d.colleague("UPDATE t SET n = n + 1 WHERE id = 1")
 	d.save("t.csv", "t.csv", "1,5,a", "1,6,mine", "3,5,c\n", "3,5,c\n,1,new\n")
-	d.answer("t", "t.csv", update, AskBase, "the export") // its 6 may be the colleague's
-	d.expect("SELECT n, note FROM t", "7,'mine' 5,'b' 5,'c' 1,'new'")
-	d.load("t", "t.csv", update)
-	d.expect("SELECT n, note FROM t", "7,'mine' 5,'b' 5,'c' 1,'new'")
-	d.discard()
-	d.answer("t", "t.csv", update, AskBase, "the export")
-	d.expect("SELECT n, note FROM t", "7,'mine' 5,'b' 5,'c' 1,'new'")
-	d.commit()
+	for _, between := range []func(){func() {}, d.discard, d.commit} {
+		d.load("t", "t.csv", update)
+		d.expect("SELECT n, note FROM t", "6,'mine' 5,'b' 5,'c' 1,'new'")
+		between()
+	}
 	d.colleague("UPDATE t SET n = n + 1, note = 'newer' WHERE id = 1")
-	d.load("t", d.save("t.csv", "t.csv", "1,6", "1,16"), update)
-	d.expect("SELECT n, note FROM t", "18,'newer' 5,'b' 5,'c' 1,'new'")
+	d.load("t", d.save("t.csv", "t.csv", "2,5", "2,16"), update)
+	d.expect("SELECT n, note FROM t", "7,'newer' 16,'b' 5,'c' 1,'new'")
 	d.discard()
 	d.colleague("UPDATE t SET n = n + 100 WHERE id = 1")
 	d.load("t", d.save("t.csv", "t.csv", ",1,new", ",1,mended"), update)
-	d.expect("SELECT n, note FROM t", "118,'newer' 5,'b' 5,'c' 1,'mended'")
+	d.expect("SELECT n, note FROM t", "107,'newer' 16,'b' 5,'c' 1,'mended'")
+}
+
+func TestAFileSetsACount(t *testing.T) {
+	for _, newer := range []string{"n + 1", "n + 3", "8"} {
+		d := exported(t, tallies)
+		d.colleague("UPDATE t SET n = " + newer + " WHERE id = 1")
+		d.load("t", d.save("t.csv", "t.csv", "1,5", "1,8", "2,5", "2,9"), ImportOptions{Mode: Update, Base: "HEAD~1"})
+		d.expect("SELECT row_key, base, theirs FROM trail_conflicts", "'[1]',5,8")
+		d.expect("SELECT n FROM t WHERE id = 2", "9")
+	}
 }
 
 func TestAbortTakesBackOnlyTheLastImport(t *testing.T) {
@@ -130,15 +136,19 @@ func TestTwoPeoplesCopiesOfOneExport(t *testing.T) {
 	d := exported(t, tallies)
 	d.load("t", d.save("t.csv", "ana.csv", "1,5,a", "1,6,ana"), update)
 	d.answer("t", d.save("t.csv", "ben.csv", "1,5", "1,7", ",b", ",ben"), update, AskBase, "the export")
+	d.addUp(1)
 	d.expect(sheetRows, "1,8,'ana' 2,5,'ben' 3,5,'c'")
 }
 
 func TestTheSameEditsUnderAnotherName(t *testing.T) {
 	for choice, want := range map[string]string{"later save": "6 5 5 1", "separate": "7 5 5 1 1"} {
 		d := exported(t, tallies)
-		o := ImportOptions{Mode: Update, Base: "HEAD"}
+		o := ImportOptions{Mode: Update, Base: must.Get(d.repo.View()).Head.Hash.Short()}
 		d.load("t", d.save("t.csv", "ana.csv", "1,5", "1,6", "3,5,c\n", "3,5,c\n,1,new\n"), o)
 		d.answer("t", d.save("ana.csv", "third.csv"), o, AskRepeat, choice)
+		if choice == "separate" {
+			d.addUp(1)
+		}
 		d.expect("SELECT n FROM t", want)
 		d.load("t", "third.csv", o)
 		d.expect("SELECT n FROM t", want)
@@ -214,8 +224,8 @@ func TestBaseSaysItOutright(t *testing.T) {
 	d.commit()
 	d.colleague("UPDATE t SET n = 6 WHERE id < 3")
 	for range 2 {
-		d.load("t", d.write("mailed.csv", "id,n\n1,6\n2,5\n"), ImportOptions{Mode: Update, Base: "HEAD~1"})
-		d.expect("SELECT n FROM t", "7 6 5")
+		d.load("t", d.write("mailed.csv", "id,n\n2,5\n3,7\n"), ImportOptions{Mode: Update, Base: "HEAD~1"})
+		d.expect("SELECT n FROM t", "6 6 7")
 	}
 	d.refuse("t", "mailed.csv", ImportOptions{Mode: Update, Base: "HEAD~2"}, "no table t")
 	d.refuse("t", "mailed.csv", ImportOptions{Base: "HEAD"}, "--update")

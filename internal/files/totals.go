@@ -24,9 +24,20 @@ type sum struct {
 	total float64
 	terms int // the numbers other than zero
 	zeros int
+	// squares is the sum of the numbers' squares.
+	squares, least, most float64
 }
 
+func (s sum) count() float64 { return float64(s.terms + s.zeros) }
+
 func (s *sum) add(other sum) {
+	if s.count() == 0 || other.count() > 0 && other.least < s.least {
+		s.least = other.least
+	}
+	if s.count() == 0 || other.count() > 0 && other.most > s.most {
+		s.most = other.most
+	}
+	s.squares += other.squares
 	s.total += other.total
 	s.terms += other.terms
 	s.zeros += other.zeros
@@ -36,7 +47,7 @@ func term(n float64) sum {
 	if n == 0 {
 		return sum{zeros: 1}
 	}
-	return sum{total: n, terms: 1}
+	return sum{total: n, terms: 1, squares: n * n, least: n, most: n}
 }
 
 // A placedNumber is a number and its line.
@@ -50,8 +61,6 @@ type columnTally struct {
 	sum
 	column        int
 	largest, last placedNumber
-	// squares is the sum of the numbers' squares.
-	squares float64
 }
 
 // isCounting reports whether three numbers, of which one is the sum of the others, run like 1, 1, 2 or 10, 20, 30.
@@ -72,11 +81,13 @@ func (c *columnTally) consider(largest, last placedNumber) {
 // A tally follows the rows that one goroutine reads, so that a file is read again only if it may have a row of totals.
 type tally struct {
 	columns []columnTally
-	named   []int64 // the lines that are called a total
+	named   []int64 // the lines that are called a total, or a statistic
 	// headings are the file's, and headerAgain is the first line that has them again, as where two files were joined.
 	headings    []string
 	headerAgain int64
 	firstLine   int64
+	// ordinary sums up the rows that are not named, once the file has been read again.
+	ordinary []sum
 }
 
 // newTally starts a tally of the columns that could be added up: numbers that are no part of the key. In a new table, a
@@ -101,7 +112,8 @@ func (t *tally) add(line int64, cells []grid.Cell, row []value.Value) {
 	for i := range t.columns {
 		c := &t.columns[i]
 		if n := number(row[c.column]); n != 0 {
-			c.add(term(n))
+			c.total += n
+			c.terms++
 			c.squares += n * n
 			c.consider(placedNumber{n, line}, placedNumber{n, line})
 		}
@@ -120,7 +132,6 @@ func (t *tally) join(other *tally) {
 	t.firstLine = firstOf(t.firstLine, other.firstLine)
 	for i, c := range other.columns {
 		t.columns[i].add(c.sum)
-		t.columns[i].squares += c.squares
 		t.columns[i].consider(c.largest, c.last)
 	}
 }
@@ -155,12 +166,15 @@ func isNear(a, b, share float64) bool { return math.Abs(a-b) < share*math.Abs(b)
 
 // A summary is a row that may add up others.
 type summary struct {
-	line    int64
-	named   bool
-	isMean  bool      // it is called that
-	numbers []float64 // for each column of the tally
-	above   []sum     // of the rows since the last one that was called a total
-	labels  labels
+	line   int64
+	named  bool
+	isMean bool // it is called that
+	// statistic is set if it is called one.
+	statistic statistic
+	filled    []bool
+	numbers   []float64 // for each column of the tally
+	above     []sum     // of the rows since the last one that was called a total
+	labels    labels
 }
 
 // refuseTotals refuses a spreadsheet with a row that adds up others, since it would count everything twice.
@@ -205,13 +219,25 @@ func (s *sheet) refuseSummaries(ctx context.Context, whole *tally, old tree.Tree
 		line, column = whole.findTotals(rows)
 	}
 	if line == 0 {
-		if len(whole.named) == 1 {
+		if len(whole.named) == 1 && !slices.ContainsFunc(rows, func(row *summary) bool { return row.statistic != nil }) {
 			s.Notes = append(s.Notes, setting.Messagef("%s %d looks like a row of totals, but adds up nothing, and was read as any other; "+
 				"%v leaves it out", s.Unit, whole.named[0], setting.Skip.To(whole.named[0])))
 		}
 		return nil
 	}
-	return s.totalsError("column "+s.layout.Columns[column].Name, line)
+	return s.totalsError("column "+s.layout.Columns[column].Name, withNeighbours(line, whole.named)...)
+}
+
+// withNeighbours returns a line, and those of some others that run on from it without a gap, before and after.
+func withNeighbours(line int64, others []int64) []int64 {
+	lines := []int64{line}
+	for slices.Contains(others, lines[0]-1) {
+		lines = slices.Insert(lines, 0, lines[0]-1)
+	}
+	for slices.Contains(others, lines[len(lines)-1]+1) {
+		lines = append(lines, lines[len(lines)-1]+1)
+	}
+	return lines
 }
 
 func (s *sheet) totalsError(evidence string, lines ...int64) error {
@@ -232,11 +258,13 @@ func (s *sheet) readSummaries(ctx context.Context, t *tally) ([]*summary, error)
 	slices.Sort(t.named)
 	suspects := map[int64]*summary{}
 	for _, line := range slices.Concat(t.named, t.halves()) {
-		suspects[line] = &summary{line: line, numbers: make([]float64, len(t.columns)), above: make([]sum, len(t.columns))}
+		suspects[line] = &summary{line: line, filled: make([]bool, len(t.columns)),
+			numbers: make([]float64, len(t.columns)), above: make([]sum, len(t.columns))}
 	}
 	if len(suspects) == 0 {
 		return nil, nil
 	}
+	t.ordinary = make([]sum, len(t.columns))
 	var mu sync.Mutex
 	visit := func(line int64, cells []grid.Cell) error {
 		next, named := slices.BinarySearch(t.named, line)
@@ -246,15 +274,16 @@ func (s *sheet) readSummaries(ctx context.Context, t *tally) ([]*summary, error)
 		if suspect != nil {
 			suspect.named = named
 			suspect.isMean = slices.ContainsFunc(cells, isCalledMean)
+			suspect.statistic = statisticOf(cells)
 			suspect.labels = s.labelsOf(cells)
 		}
 		for i, c := range t.columns {
 			v, _ := s.read(&cells[slices.Index(s.places, c.column)], s.layout.Columns[c.column].Type) // the load has read it
 			if suspect != nil {
-				suspect.numbers[i] = number(v)
+				suspect.numbers[i], suspect.filled[i] = numberIn(v)
 			}
-			if !named && next < len(t.named) && !v.IsNull() {
-				suspects[t.named[next]].above[i].add(term(number(v)))
+			if n, ok := numberIn(v); ok && !named {
+				t.addOrdinary(i, n, suspects, next)
 			}
 		}
 		return nil
@@ -264,25 +293,38 @@ func (s *sheet) readSummaries(ctx context.Context, t *tally) ([]*summary, error)
 	}
 	var rows []*summary
 	for _, line := range slices.Sorted(maps.Keys(suspects)) {
-		rows = append(rows, suspects[line])
+		row := suspects[line]
+		if before := suspects[line-1]; before != nil && before.named && row.statistic != nil { // both are about the same rows
+			row.above = before.above
+		}
+		rows = append(rows, row)
 	}
 	return rows, nil
+}
+
+// addOrdinary adds a number of a row that is not named, and that comes before the named one with the place next.
+func (t *tally) addOrdinary(column int, n float64, suspects map[int64]*summary, next int) {
+	t.ordinary[column].add(term(n))
+	if next < len(t.named) {
+		suspects[t.named[next]].above[column].add(term(n))
+	}
 }
 
 // findTotals returns the line of a row of totals and a column that shows it, or a line of zero.
 func (t *tally) findTotals(rows []*summary) (line int64, column int) {
 	var subtotals []*summary
 	for _, row := range rows {
-		if i := t.addsUpAll(row); i >= 0 {
+		if i := t.addsUpAll(row); i >= 0 && row.statistic == nil {
 			return row.line, t.columns[i].column
 		}
-		if row.addsUpAbove() >= 0 {
+		if max(row.addsUpAbove(), row.isStatistic(t.ordinary)) >= 0 {
 			subtotals = append(subtotals, row)
 		}
 	}
 	// Where many rows have such a name, as with "total nitrogen", a few add up by chance.
 	if len(subtotals) > 0 && 4*len(subtotals) >= len(t.named) {
-		return subtotals[0].line, t.columns[subtotals[0].addsUpAbove()].column
+		first := subtotals[0]
+		return first.line, t.columns[max(first.addsUpAbove(), first.isStatistic(t.ordinary))].column
 	}
 	return 0, 0
 }
@@ -290,8 +332,8 @@ func (t *tally) findTotals(rows []*summary) (line int64, column int) {
 // addsUpAbove returns a column in which a row is the sum or the mean of the rows above it, or -1.
 func (row *summary) addsUpAbove() int {
 	for i, above := range row.above {
-		isMean := row.isMean && isNear(row.numbers[i]*float64(above.terms+above.zeros), above.total, asShown)
-		if above.terms > 1 && (isMean || isNear(row.numbers[i], above.total, exactly)) {
+		isMean := row.isMean && isNear(row.numbers[i]*above.count(), above.total, asShown)
+		if above.terms > 1 && (isMean || row.statistic == nil && isNear(row.numbers[i], above.total, exactly)) {
 			return i
 		}
 	}
@@ -335,16 +377,21 @@ func (row *summary) mayAddUpByChance(c *columnTally, terms int) bool {
 
 // number is 0 for a value that is none.
 func number(v value.Value) float64 {
+	n, _ := numberIn(v)
+	return n
+}
+
+func numberIn(v value.Value) (n float64, ok bool) {
 	switch v.Class() {
 	case value.ClassInt:
-		return float64(v.Int())
+		return float64(v.Int()), true
 	case value.ClassReal:
-		return v.Real()
+		return v.Real(), true
 	case value.ClassText:
 		if text := v.Bytes(); len(text) > 0 && len(text) <= 15 && len(bytes.TrimLeft(text, "-.0123456789")) == 0 {
-			n, _ := strconv.ParseFloat(string(text), 64)
-			return n
+			n, err := strconv.ParseFloat(string(text), 64)
+			return n, err == nil
 		}
 	}
-	return 0
+	return 0, false
 }

@@ -105,6 +105,7 @@ func TestAFormulaThatSumsUpSomeRowsIsRefused(t *testing.T) {
 	for formula, sums := range map[string]bool{
 		"SUM(B2:B3)": true, "B2+B3": true, "ROUND(SUM($B$2,B3),0)": true, "SUBTOTAL(109,Table1[n])": true, `SUMIF(A2:A4,"rail",B2:B4)`: true,
 		"B4+1": false, "B4+C5": false, "SUM(C2:C3)": false, "SUM(Other!B2:B3)": false, "MAX(B2:B4)+1": false,
+		"MIN(B2:B4)": true, "_xlfn.STDEV.S(B2:B4)": true, "COUNTA(B2:B4)": true, "ROUND(MEDIAN(B2:B4),1)": true, "MAX(C2:C4)": false,
 	} {
 		d := newDB(t, "")
 		book := excelize.NewFile()
@@ -136,4 +137,23 @@ func TestAHeaderBelowLabelledLines(t *testing.T) {
 		d.load("t", d.write("f.csv", lines(text)), ImportOptions{})
 		d.expect("SELECT count(*) FROM t; DROP TABLE t", "2")
 	}
+}
+
+func TestRowsOfStatisticsAreRefusedTogether(t *testing.T) {
+	const readings = "08:00,7.1,0|08:01,7.4,2|08:02,7.2,5|08:03,7.9,1"
+	for rows, skip := range map[string]string{
+		readings + "|Min,7.1,0|Max,7.9,5|Average,7.4,2": "6,7,8",
+		readings + "|MAX:,7.9,5":                        "6",
+		readings + "|Median,7.3,1.5|SD,0.36,2.16":       "6,7",
+		readings + "|count,4,4":                         "6",
+		readings + "|Minimum,,0":                        "6",
+		"min,7.1,0|max,7.9,5|" + readings:               "2,3",
+		"a,1,2|b,3,5|Max,3,5|c,7,1|d,9,4|Max,9,4":       "4",
+	} {
+		d := newDB(t, "")
+		d.refuse("t", d.write("f.csv", lines("time,ph,n|"+rows)), ImportOptions{}, "row of totals", "--skip "+skip+",")
+	}
+	d := newDB(t, "")
+	d.load("people", d.write("f.csv", lines("who,n|Ana,3|Ben,9|Max,5|Min,4")), ImportOptions{})
+	d.load("long", d.write("f.csv", lines("statistic,n|min,1|median,4|max,9|min,2|median,3|max,7")), ImportOptions{})
 }

@@ -18,14 +18,19 @@ var totalWords = map[string]bool{
 	"yhteensä": true, "итого": true, "итог": true, "всего": true, "合計": true, "総計": true, "合计": true, "总计": true, "σ": true,
 }
 
-// isCalledTotal reports whether a row's first cell that isn't empty begins or ends with a word for a sum.
+// isCalledTotal reports whether a row's label names a statistic, or begins or ends with a word for a sum.
 func isCalledTotal(cells []grid.Cell) bool {
+	return namesTotal(firstLabel(cells)) || statisticOf(cells) != nil
+}
+
+// firstLabel returns the text of a row's first cell that isn't empty.
+func firstLabel(cells []grid.Cell) []byte {
 	for i := range cells {
 		if !cells[i].IsNull() {
-			return namesTotal(cells[i].Bytes())
+			return cells[i].Bytes()
 		}
 	}
-	return false
+	return nil
 }
 
 func namesTotal(label []byte) bool {
@@ -47,9 +52,12 @@ func isTotalWord(word []byte) bool {
 	if len(word) > longest || len(word) == 0 || word[len(word)-1] <= '9' {
 		return false
 	}
-	lower := make([]byte, 0, 2*longest)
+	return totalWords[string(appendLower(make([]byte, 0, 2*longest), word))]
+}
+
+func appendLower(dst, word []byte) []byte {
 	for _, r := range string(word) {
-		lower = utf8.AppendRune(lower, unicode.ToLower(r))
+		dst = utf8.AppendRune(dst, unicode.ToLower(r))
 	}
-	return totalWords[string(lower)]
+	return dst
 }

@@ -74,6 +74,8 @@ type File struct {
 	Origin    Origin
 	// Point is set for a layer that was exported with points.
 	Point *Point
+	// Layer is set for a table that a GIS made.
+	Layer *Layer
 	// Notes tell of anything that was passed over.
 	Notes []setting.Message
 	// Sums are the lines that the last scan found to have a formula which sums up rows of its own column.
@@ -86,6 +88,13 @@ type File struct {
 // A Point has the positions of two columns that give each row's place on a map. In a File, the last column has that
 // place too, as its format writes it.
 type Point struct{ Longitude, Latitude int }
+
+// A Layer names the columns that a GIS adds to a table, where it has them. The geometry is a File's last.
+type Layer struct {
+	FeatureID, Geometry string
+	// OtherSystem names the geometry's coordinate system, unless that is WGS 84.
+	OtherSystem string
+}
 
 // An Origin says which export a file began as, in the formats that can carry that.
 type Origin struct {

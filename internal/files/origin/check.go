@@ -25,7 +25,7 @@ type File struct {
 	// Whole says that the file has every row of Base, and IsCopy that it is a copy of the table and no list of changes.
 	Whole, IsCopy bool
 	// Saves are the IDs of the edits of its earlier saves, which Base has too.
-	Saves []string
+	Saves map[string]bool
 	Content
 }
 
@@ -252,7 +252,7 @@ func (s *search) examineEarlierCell(st *step, e edit, i int, base, cell value.Va
 }
 
 // examineLater is for a step that the base lacks. If the file began after it, the import would take it for an edit.
-// A cell that both changed is not at stake, since it becomes a conflict row.
+// A cell that both changed becomes a conflict row. For a count the base still matters, since adding up the two sides goes by it.
 func (s *search) examineLater(st *step, e edit, base, row []value.Value) {
 	switch {
 	case row == nil && base == nil && e.old == nil:
@@ -282,8 +282,13 @@ func (s *search) examineLaterCell(st *step, e edit, i int, base, cell value.Valu
 	case cell.Equal(base):
 		st.witness = true
 		st.keptCell = true
-	case s.file.Shows(e.new[i], cell, i):
-		setOnce(&st.sign, "%s, which is also the result of a change", s.nameCell(e, i, cell))
+	default:
+		if s.file.Shows(e.new[i], cell, i) {
+			setOnce(&st.sign, "%s, which is also the result of a change", s.nameCell(e, i, cell))
+		}
+		if s.isCounter(i) {
+			setOnce(&st.stake, "%s, which may or may not include a change", s.nameCell(e, i, cell))
+		}
 	}
 }
 

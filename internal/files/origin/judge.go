@@ -62,7 +62,7 @@ func (s *search) isRival(st *step) (bool, error) {
 		return st.rival, nil
 	}
 	imports, err := st.commit.Fields.Imports()
-	return !slices.ContainsFunc(imports, func(i history.Import) bool { return slices.Contains(s.file.Saves, i.ID) }), err
+	return !slices.ContainsFunc(imports, func(i history.Import) bool { return s.file.Saves[i.ID] }), err
 }
 
 func (d doubtedStep) rank() int {

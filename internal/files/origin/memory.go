@@ -22,8 +22,6 @@ const (
 	mostRecords = 1000
 	// mostHeld is how many of the imported ones keep their rows from cleanup.
 	mostHeld = 8
-	// mostSaves is how many saves of one file are remembered besides the last, which may be thrown away.
-	mostSaves = 16
 )
 
 // Records are in the order in which they were made.
@@ -87,6 +85,23 @@ func (records Records) Export(id string) *Record {
 	return records.Last(func(r *Record) bool { return r.IsExport() && r.ID == id })
 }
 
+// Lineage returns the IDs of some imports, and of all that those continue.
+func (records Records) Lineage(ids ...string) map[string]bool {
+	lineage := map[string]bool{}
+	for _, id := range ids {
+		lineage[id] = true
+	}
+	for size := 0; size < len(lineage); {
+		size = len(lineage)
+		for _, r := range slices.Backward(records) {
+			for i := 0; i < len(r.Earlier) && lineage[r.Edits]; i++ {
+				lineage[r.Earlier[i]] = true
+			}
+		}
+	}
+	return lineage
+}
+
 // AtPath returns the records of one file, given its FullPath.
 func (records Records) AtPath(path string) Records {
 	return slices.DeleteFunc(slices.Clone(records), func(r *Record) bool { return !samePath(r.Path, path) })
@@ -102,11 +117,10 @@ func (r *Record) Remember(notes *repo.Metadata) error {
 		if !r.Imported || !old.Imported || old.Table != r.Table || old.Path != r.Path && !samePath(old.Path, r.Path) {
 			return false
 		}
-		age := slices.Index(r.Earlier, old.Edits)
-		if age >= 0 {
+		if slices.Contains(r.Earlier, old.Edits) {
 			old.Held, old.HeldIn = chunk.Hash{}, chunk.Hash{}
 		}
-		return old.Edits == "" || old.Edits == r.Edits || age >= mostSaves
+		return old.Edits == "" || old.Edits == r.Edits
 	})
 	return append(records, r).save(notes)
 }
@@ -132,7 +146,7 @@ func (records Records) save(notes *repo.Metadata) error {
 			held++
 		}
 		if held > mostHeld && r.IsWhole {
-			r.Before, r.After, r.EditedIn = chunk.Hash{}, chunk.Hash{}, chunk.Hash{}
+			r.Save = Save{Edits: r.Edits, Earlier: r.Earlier}
 		}
 		if held > mostHeld {
 			r.Held, r.HeldIn = chunk.Hash{}, chunk.Hash{}

@@ -59,10 +59,10 @@ type Record struct {
 
 // A Save is what an import brought. It stays on this laptop.
 type Save struct {
-	// Edits is the ID of its history.Import, and Earlier has those of the imports that it continues, the latest first.
+	// Edits is the ID of its history.Import, and Earlier has those of the imports that it continues.
 	Edits   string   `json:"edits,omitempty"`
 	Earlier []string `json:"earlier,omitempty"`
-	// Before and After are trees that differ by all the file's edits so far, in the layout of EditedIn. That is zero if
+	// Before and After are trees that differ by its edits, in the layout of EditedIn. That is zero if
 	// they are not kept. IsWhole says that they are whole versions of the table, and Unkeyed that some of the new rows got
 	// their keys from an import.
 	Before   chunk.Hash `json:"before,omitzero"`

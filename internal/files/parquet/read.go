@@ -46,7 +46,7 @@ func openFile(data *io.SectionReader) (file *pq.File, err error) {
 			return errors.New("its end is missing")
 		}
 		file, err = pq.OpenFile(data, data.Size(), pq.SkipPageIndex(true), pq.SkipBloomFilters(true),
-			pq.FileCompressionCodecs(&lenientSnappy{}))
+			pq.FileCompressionCodecs(append(boundedCodecs(), &lenientSnappy{})...))
 		return err
 	})
 	if err != nil {
@@ -64,6 +64,9 @@ func openFile(data *io.SectionReader) (file *pq.File, err error) {
 func Open(in grid.Input) (*grid.File, error) {
 	file, err := openFile(in.Data)
 	if err != nil {
+		return nil, err
+	}
+	if err := checkPages(in, file); err != nil {
 		return nil, err
 	}
 	var count int64 // by the row groups, since some writers leave the file's own count at zero
@@ -106,6 +109,7 @@ func Open(in grid.Input) (*grid.File, error) {
 		}
 		return err
 	}
+	in.Bound(f)
 	return f, nil
 }
 
@@ -120,7 +124,7 @@ func size(row pq.Row) (n int) {
 }
 
 func eachRow(file *pq.File, visit func(pq.Row) error) error {
-	buffer := make([]pq.Row, 128)
+	buffer := make([]pq.Row, rowsAtOnce)
 	for _, group := range file.RowGroups() {
 		if err := eachRowOf(group, buffer, visit); err != nil {
 			return err

@@ -2,19 +2,15 @@ package sqlitefile
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
-
-// wgs84 is the number of the system of longitudes and latitudes that GPS uses.
-const wgs84 = 4326
 
 // geoPackageTables are what version 1.3 of the GeoPackage standard requires of every file.
 const geoPackageTables = `
@@ -44,6 +40,8 @@ type features struct {
 	least, most *Place
 	row         []value.Value
 	buffer      []byte
+	// cut says that a timestamp has lost decimals.
+	cut bool
 }
 
 func (f *features) rows(visit func([]value.Value) error) error {
@@ -52,7 +50,7 @@ func (f *features) rows(visit func([]value.Value) error) error {
 		f.buffer = f.buffer[:0]
 		for i, t := range f.Types {
 			if t.Kind == value.KindTimestamp && !row[i].IsNull() {
-				f.row[i] = f.instant(row[i].Bytes())
+				f.row[i] = f.instant(row[i].Bytes(), f.exact[i])
 			}
 		}
 		if f.Geometry != "" {
@@ -62,9 +60,17 @@ func (f *features) rows(visit func([]value.Value) error) error {
 	})
 }
 
-// instant spells a timestamp as in 2024-03-01T14:30:00.000Z, with more decimals if it has them.
-func (f *features) instant(text []byte) value.Value {
-	const toMilliseconds = ".000"
+const toMilliseconds = ".000"
+
+// isFine reports whether a timestamp has more decimals than a GeoPackage allows.
+func isFine(text []byte) bool { return len(text) > len(time.DateTime)+len(toMilliseconds) }
+
+// instant spells a timestamp as in 2024-03-01T14:30:00.000Z, with more decimals only if it must be exact.
+func (f *features) instant(text []byte, exact bool) value.Value {
+	if !exact && isFine(text) {
+		text = text[:len(time.DateTime)+len(toMilliseconds)]
+		f.cut = true
+	}
 	start := len(f.buffer)
 	f.buffer = append(f.buffer, text...)
 	f.buffer[start+len(time.DateOnly)] = 'T'
@@ -72,38 +78,6 @@ func (f *features) instant(text []byte) value.Value {
 	f.buffer = append(f.buffer, 'Z')
 	return value.TextBytes(f.buffer[start:])
 }
-
-// A Place is a longitude and a latitude.
-type Place struct{ X, Y float64 }
-
-// PlaceOf returns false unless both values are finite numbers.
-func PlaceOf(longitude, latitude value.Value) (Place, bool) {
-	p := Place{degrees(longitude), degrees(latitude)}
-	return p, p.isFinite()
-}
-
-func (p Place) isFinite() bool { return !math.IsNaN(p.X+p.Y) && !math.IsInf(p.X+p.Y, 0) }
-
-func degrees(v value.Value) float64 {
-	switch v.Class() {
-	case value.ClassInt:
-		return float64(v.Int())
-	case value.ClassReal:
-		return v.Real()
-	}
-	return math.NaN()
-}
-
-// A geometry is a header, an optional box, and the shape in "well-known binary":
-//
-//	"GP" | version (1) | flags (1) | system (4) | box | byte order (1) | kind (4) | x (8) | y (8)
-const (
-	flagsAt      = 3
-	headerSize   = 8
-	pointSize    = 21
-	littleEndian = 1
-	pointKind    = 1
-)
 
 func (f *features) point(longitude, latitude value.Value) value.Value {
 	p, ok := PlaceOf(longitude, latitude)
@@ -116,50 +90,17 @@ func (f *features) point(longitude, latitude value.Value) value.Value {
 	*f.least = Place{min(f.least.X, p.X), min(f.least.Y, p.Y)}
 	*f.most = Place{max(f.most.X, p.X), max(f.most.Y, p.Y)}
 	start := len(f.buffer)
-	f.buffer = binary.LittleEndian.AppendUint32(append(f.buffer, 'G', 'P', 0, littleEndian), wgs84)
-	f.buffer = binary.LittleEndian.AppendUint32(append(f.buffer, littleEndian), pointKind)
-	f.buffer = binary.LittleEndian.AppendUint64(f.buffer, math.Float64bits(p.X))
-	f.buffer = binary.LittleEndian.AppendUint64(f.buffer, math.Float64bits(p.Y))
+	f.buffer = appendPoint(f.buffer, p)
 	return value.Blob(f.buffer[start:])
-}
-
-var errNoPoint = errors.New("it is not a point")
-
-// ReadPoint returns false for a geometry that is NULL or empty.
-func ReadPoint(geometry value.Value) (p Place, ok bool, err error) {
-	data := geometry.Bytes()
-	if geometry.IsNull() {
-		return p, false, nil
-	}
-	if len(data) < headerSize || string(data[:2]) != "GP" {
-		return p, false, errNoPoint
-	}
-	if system := byteOrder(data[flagsAt]).Uint32(data[flagsAt+1:]); system != wgs84 {
-		return p, false, fmt.Errorf("it is in the coordinate system %d, and must be in WGS 84 (EPSG:%d)", int32(system), wgs84)
-	}
-	boxSize := [8]int{0, 32, 48, 48, 64}[data[flagsAt]>>1&7]
-	shape := data[min(headerSize+boxSize, len(data)):]
-	if len(shape) < pointSize {
-		return p, false, errNoPoint
-	}
-	order := byteOrder(shape[0])
-	if order.Uint32(shape[1:])%1000 != pointKind { // the thousands say that a height or a measure follows
-		return p, false, errNoPoint
-	}
-	p = Place{math.Float64frombits(order.Uint64(shape[5:])), math.Float64frombits(order.Uint64(shape[13:]))}
-	return p, p.isFinite(), nil
-}
-
-func byteOrder(flags byte) binary.ByteOrder {
-	if flags&littleEndian != 0 {
-		return binary.LittleEndian
-	}
-	return binary.BigEndian
 }
 
 // register lists the layer among the file's contents, once its rows are in.
 func (f *features) register(conn *sqlite3.Conn) error {
-	if f.Geometry == "" {
+	column, all := f.Geometry, &shapes{kind: pointKind}
+	if f.shapes != nil {
+		column, all = f.Names[f.shapesAt], f.shapes
+	}
+	if column == "" {
 		return registerAttributes(conn, f.Name)
 	}
 	name, system := value.Text(f.Name), value.Int(wgs84)
@@ -170,9 +111,71 @@ func (f *features) register(conn *sqlite3.Conn) error {
 	return cmp.Or(
 		run(conn, "INSERT INTO gpkg_contents (min_x, min_y, max_x, max_y, table_name, identifier, srs_id, data_type) VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6, 'features')",
 			append(contents, name, system)...),
-		run(conn, "INSERT INTO gpkg_geometry_columns VALUES (?, ?, 'POINT', ?, 0, 0)", name, value.Text(f.Geometry), system))
+		run(conn, "INSERT INTO gpkg_geometry_columns VALUES (?, ?, ?, ?, ?, ?)",
+			name, value.Text(column), value.Text(shapeNames[all.kind]), system, all.flag(all.heights), all.flag(all.measures)))
 }
 
 func registerAttributes(conn *sqlite3.Conn, name string) error {
 	return run(conn, "INSERT INTO gpkg_contents (table_name, identifier, data_type) VALUES (?1, ?1, 'attributes')", value.Text(name))
+}
+
+// findShapes looks for a column of a table without points that holds a layer's geometries, as an import leaves them.
+func (l *layer) findShapes() error {
+	for i, t := range l.Types {
+		if t.Kind != value.KindBlob || l.Geometry != "" || l.shapes != nil {
+			continue
+		}
+		all := new(shapes)
+		other, err := l.hasRow(func(row []value.Value) bool { return !all.add(row[i]) })
+		if err != nil {
+			return err
+		}
+		if !other && all.count > 0 {
+			l.shapes, l.shapesAt = all, i
+		}
+	}
+	return nil
+}
+
+// findExactTimes finds the timestamps that tell rows apart by more than milliseconds, as any may in a table without a
+// key. They are written whole, as text.
+func (l *layer) findExactTimes() (err error) {
+	identifying := slices.Clone(l.Key)
+	for _, fk := range l.Schema.ForeignKeys {
+		identifying = append(identifying, fk.Columns...)
+	}
+	for _, index := range slices.DeleteFunc(slices.Clone(l.Schema.Indexes), func(index table.Index) bool { return !index.Unique }) {
+		identifying = append(identifying, index.Columns...)
+	}
+	for i := 0; i < len(l.Names) && err == nil; i++ {
+		if l.Types[i].Kind == value.KindTimestamp && (len(l.Key) == 0 || position(identifying, l.Names[i]) >= 0) {
+			l.exact[i], err = l.hasRow(func(row []value.Value) bool { return isFine(row[i].Bytes()) })
+		}
+	}
+	return err
+}
+
+// hasRow reads the rows up to the first that is wanted.
+func (l *layer) hasRow(wanted func([]value.Value) bool) (bool, error) {
+	found := errors.New("found")
+	err := l.Rows(func(row []value.Value) error {
+		if wanted(row) {
+			return found
+		}
+		return nil
+	})
+	if errors.Is(err, found) {
+		return true, nil
+	}
+	return false, err
+}
+
+// IsCutFrom reports whether one timestamp is what a GeoPackage has for another.
+func IsCutFrom(cut, whole value.Value) bool {
+	text := whole.Bytes()
+	if !isFine(text) {
+		return false
+	}
+	want, err := value.Type{Kind: value.KindTimestamp}.Parse(text[:len(time.DateTime)+len(toMilliseconds)])
+	return err == nil && want.Equal(cut)
 }

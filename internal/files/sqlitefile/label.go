@@ -94,7 +94,10 @@ func (w *writer) writeLabels(path string) error {
 			return err
 		}
 	}
-	err = w.conn.Exec("BEGIN; CREATE TABLE " + labelTable + " (name TEXT PRIMARY KEY COLLATE NOCASE, label TEXT NOT NULL)")
+	err = w.conn.Exec("BEGIN; CREATE TABLE " + labelTable + " (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, name TEXT NOT NULL UNIQUE COLLATE NOCASE, label TEXT NOT NULL)")
+	if err == nil && w.IsGeo { // a GIS copies only the tables that are listed
+		err = registerAttributes(w.conn, labelTable)
+	}
 	for i := 0; i < len(w.layers) && err == nil; i++ {
 		err = w.layers[i].write(w.conn, w.layers[i].Name)
 	}
@@ -106,17 +109,18 @@ func (l *label) write(conn *sqlite3.Conn, name string) error {
 	if err != nil {
 		return err
 	}
-	return run(conn, "INSERT OR REPLACE INTO "+labelTable+" VALUES (?, ?)", value.Text(name), value.TextBytes(text))
+	return cmp.Or(run(conn, "DELETE FROM "+labelTable+" WHERE name = ? COLLATE NOCASE", value.Text(name)),
+		run(conn, "INSERT INTO "+labelTable+" (name, label) VALUES (?, ?)", value.Text(name), value.TextBytes(text)))
 }
 
-func hasLabels(conn *sqlite3.Conn) (bool, error) {
-	n, err := number(conn, "SELECT count(*) FROM sqlite_schema WHERE name = '"+labelTable+"'")
+func hasTable(conn *sqlite3.Conn, name string) (bool, error) {
+	n, err := number(conn, "SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name = "+value.Text(name).String())
 	return n > 0, err
 }
 
 // relabel is for a table that has been written by itself. If that was into a whole file, its old label must not stay.
 func relabel(conn *sqlite3.Conn, t grid.Table) error {
-	if ok, err := hasLabels(conn); !ok {
+	if ok, err := hasTable(conn, labelTable); !ok {
 		return err
 	}
 	return newLayer(t, false).write(conn, t.Name)
@@ -124,11 +128,16 @@ func relabel(conn *sqlite3.Conn, t grid.Table) error {
 
 // readLabels returns the labels by the names of their tables.
 func readLabels(conn *sqlite3.Conn) (map[string]*label, error) {
-	if ok, err := hasLabels(conn); !ok {
+	if ok, err := hasTable(conn, labelTable); !ok {
 		return nil, err
 	}
+	const mostBytes = 16 << 20
 	labels := map[string]*label{}
+	size := 0
 	err := each(conn, "SELECT name, label FROM "+labelTable, func(row *sqlite3.Stmt) error {
+		if size += len(row.ColumnRawText(0)) + len(row.ColumnRawText(1)); size > mostBytes {
+			return fmt.Errorf("it holds more than the limit of %d MB", mostBytes>>20)
+		}
 		l := new(label)
 		labels[row.ColumnText(0)] = l
 		return json.Unmarshal(row.ColumnRawText(1), l)

@@ -36,14 +36,11 @@ func NewReader(ctx context.Context, in grid.Input) (_ *Reader, err error) {
 	if r.conn, r.Close, err = connect(ctx, in); err != nil {
 		return nil, err
 	}
-	err = each(r.conn, "SELECT name FROM sqlite_schema WHERE type = 'table'", func(s *sqlite3.Stmt) error {
-		if name := s.ColumnText(0); !isBookkeeping(name) {
-			r.Tables = append(r.Tables, name)
-		}
-		return nil
-	})
-	if err == nil {
+	if err = limit(r.conn); err == nil {
 		r.labels, err = readLabels(r.conn)
+	}
+	if err == nil {
+		err = r.listTables()
 	}
 	if err != nil {
 		r.Close()
@@ -52,8 +49,33 @@ func NewReader(ctx context.Context, in grid.Input) (_ *Reader, err error) {
 	return r, nil
 }
 
-func isBookkeeping(name string) bool {
-	return name == labelTable || slices.ContainsFunc([]string{"sqlite_", "gpkg_", "rtree_", ownPrefix + "view_"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+// listTables leaves out those of SQLite, of the GeoPackage standard, of a spatial index and of an export.
+func (r *Reader) listTables() error {
+	prefixes := []string{"sqlite_", "gpkg_", storedPrefix, shapePrefix}
+	var all []string
+	err := each(r.conn, "SELECT name, sql LIKE 'CREATE VIRTUAL TABLE % USING rtree%' FROM sqlite_schema WHERE type = 'table'", func(s *sqlite3.Stmt) error {
+		name := s.ColumnText(0)
+		if s.ColumnBool(1) {
+			prefixes = append(prefixes, name+"_node", name+"_rowid", name+"_parent")
+		} else if name != labelTable {
+			all = append(all, name)
+		}
+		return nil
+	})
+	r.Tables = slices.DeleteFunc(all, func(name string) bool {
+		return r.labelOf(name) == nil && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	})
+	return err
+}
+
+// labelOf returns nil for a table that was not exported.
+func (r *Reader) labelOf(name string) *label {
+	for labelled, l := range r.labels {
+		if table.Fold(labelled) == table.Fold(name) {
+			return l
+		}
+	}
+	return nil
 }
 
 // Open finds the table to read: the one that Hints.Sheet names, the one of the same name, or the only one.
@@ -111,10 +133,9 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	for labelled, l := range r.labels {
-		if table.Fold(labelled) == table.Fold(name) {
-			err = l.apply(f)
-		}
+	l := r.labelOf(name)
+	if err = r.describeLayer(f, name, l); err == nil && l != nil {
+		err = l.apply(f)
 	}
 	f.Scan = func(ctx context.Context, start func() grid.Visitor) error {
 		task := progress.Start(ctx, "reading "+name, progress.Rows, 0)
@@ -132,6 +153,7 @@ func (r *Reader) Table(name string) (*grid.File, error) {
 			return visit(line, cells)
 		})
 	}
+	r.in.Bound(f)
 	return f, err
 }
 
@@ -158,6 +180,39 @@ func (r *Reader) describe(name string) (*grid.File, error) {
 	})
 	slices.SortFunc(f.Key, func(a, b string) int { return keyParts[a] - keyParts[b] })
 	return f, err
+}
+
+// describeLayer finds the columns that a GIS has added, and puts the geometry last. l is the table's label, if it has one.
+func (r *Reader) describeLayer(f *grid.File, name string, l *label) error {
+	isGeo, err := hasTable(r.conn, "gpkg_contents")
+	if err != nil {
+		return err
+	}
+	layer := new(grid.Layer)
+	isNumbered := len(f.Key) == 1 && f.Types[position(f.Names, f.Key[0])].Kind == value.KindInteger
+	if isNumbered && (isGeo && (l == nil || strings.HasPrefix(f.Key[0], "fid")) || f.Key[0] == "ogc_fid") {
+		layer.FeatureID, f.Key = f.Key[0], nil
+	}
+	if l == nil || l.FeatureID == "" && isGeo { // otherwise the label says what was added
+		f.Layer = layer
+	}
+	if has, err := hasTable(r.conn, "gpkg_geometry_columns"); !has {
+		return err
+	}
+	query := "SELECT column_name, srs_id FROM gpkg_geometry_columns WHERE table_name = " + value.Text(name).String() + " COLLATE NOCASE LIMIT 1"
+	return each(r.conn, query, func(s *sqlite3.Stmt) error {
+		at := position(f.Names, s.ColumnText(0))
+		if at < 0 {
+			return nil
+		}
+		layer.Geometry = f.Names[at]
+		f.Names = append(slices.Delete(f.Names, at, at+1), layer.Geometry)
+		f.Types = append(slices.Delete(f.Types, at, at+1), value.Type{Kind: value.KindBlob})
+		if s.ColumnInt64(1) != wgs84 {
+			layer.OtherSystem = fmt.Sprint(s.ColumnInt64(1))
+		}
+		return nil
+	})
 }
 
 // apply gives a file its origin, and takes out the columns that a GeoPackage added. The geometry comes back as the last.

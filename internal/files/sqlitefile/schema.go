@@ -16,6 +16,10 @@ type layer struct {
 	grid.Table
 	label
 	isGeo bool
+	// shapes is set if the column at shapesAt holds geometries. exact marks the timestamps that keep all their decimals.
+	shapes   *shapes
+	shapesAt int
+	exact    []bool
 }
 
 func newLayer(t grid.Table, isGeo bool) *layer {
@@ -25,7 +29,7 @@ func newLayer(t grid.Table, isGeo bool) *layer {
 			t.Schema.Columns = append(t.Schema.Columns, table.Column{Name: name, Type: t.Types[i]})
 		}
 	}
-	l := &layer{Table: t, isGeo: isGeo, label: label{ID: t.Schema.ID, Origin: []byte(t.Label())}}
+	l := &layer{Table: t, isGeo: isGeo, exact: make([]bool, len(t.Names)), label: label{ID: t.Schema.ID, Origin: []byte(t.Label())}}
 	if isGeo {
 		l.FeatureID = unusedName(t.Names, "fid")
 	}
@@ -93,7 +97,14 @@ func (l *layer) column(c table.Column) string {
 	case isSerial:
 		return text + "INTEGER PRIMARY KEY AUTOINCREMENT"
 	}
-	text += l.typeName(c.Type)
+	switch i := position(l.Names, c.Name); {
+	case l.shapes != nil && i == l.shapesAt:
+		text += shapeNames[l.shapes.kind]
+	case l.exact[i]:
+		text += "TEXT"
+	default:
+		text += l.typeName(c.Type)
+	}
 	if inKey && c.Default == "" || !inKey && c.NotNull {
 		text += " NOT NULL"
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 // each passes every row of a query to visit.
-func each(conn *sqlite3.Conn, query string, visit func(*sqlite3.Stmt) error) error {
+func each(conn *sqlite3.Conn, query string, visit func(*sqlite3.Stmt) error) (err error) {
+	defer catchLackOfMemory(&err)
 	stmt, _, err := conn.Prepare(query)
 	if err != nil {
 		return errors.New(lite.Message(err))
@@ -25,6 +26,9 @@ func each(conn *sqlite3.Conn, query string, visit func(*sqlite3.Stmt) error) err
 		if err := visit(stmt); err != nil {
 			return err
 		}
+	}
+	if errors.Is(stmt.Err(), sqlite3.TOOBIG) {
+		return errTooLarge
 	}
 	if stmt.Err() != nil {
 		return errors.New(lite.Message(stmt.Err()))

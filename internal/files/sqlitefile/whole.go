@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -16,6 +14,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/query/lite"
 )
 
@@ -27,6 +26,8 @@ type Whole struct {
 	Views  []table.View
 	// RowsOf passes to write the rows of a view that no plain SQLite can run.
 	RowsOf func(view string, write func(grid.Table) error) error
+	// Note is told of what the file can't hold as it is.
+	Note func(setting.Message)
 }
 
 // A writer fills a new file.
@@ -48,7 +49,10 @@ func (all Whole) Write(ctx context.Context, path string) (err error) {
 		w.layers = append(w.layers, newLayer(t, all.IsGeo))
 	}
 	nameParentColumns(w.layers)
-	steps := []func() error{w.begin, w.createTables, w.fillTables, w.createIndexes, w.createViews, w.commit, func() error { return w.writeLabels(path) }}
+	steps := []func() error{
+		w.begin, w.surveyTables, w.createTables, w.fillTables, w.createIndexes, w.scatterKeys, w.createViews, w.commit,
+		func() error { return w.writeLabels(path) },
+	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return cmp.Or(ctx.Err(), plain(err))
@@ -85,6 +89,15 @@ func (w *writer) begin() error {
 
 func (w *writer) commit() error { return w.conn.Exec("COMMIT") }
 
+func (w *writer) surveyTables() error {
+	for i := 0; i < len(w.layers) && w.IsGeo; i++ {
+		if err := cmp.Or(w.layers[i].findShapes(), w.layers[i].findExactTimes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (w *writer) createTables() error {
 	var names []string
 	for _, l := range w.layers {
@@ -103,28 +116,8 @@ func (w *writer) fillTables() (err error) {
 		if l.Seal, err = w.withPages(func() error { return w.fill(l) }); err != nil {
 			return err
 		}
-		if l.hasSerialKey() && !w.IsGeo {
-			if err := w.scatterKeys(l); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
-}
-
-// scatterKeys makes the table's next key a random one. Otherwise the first new rows of two people would get the same.
-// It stays within 15 digits, all that a spreadsheet keeps, while there is room above the highest key.
-func (w *writer) scatterKeys(l *layer) error {
-	const least, most = 100_000_000_000_000, 999_900_000_000_000
-	const leastGap, mostGap = 1 << 24, 1 << 36
-	highest, err := number(w.conn, "SELECT max("+quoted(l.Key)+") FROM "+sqltext.Quote(l.Name))
-	if err != nil {
-		return err
-	}
-	next := max(highest, least) + 1 + rand.Int64N(min(max((most-highest)/64, leastGap), mostGap))
-	name := value.Text(l.Name)
-	return cmp.Or(run(w.conn, "DELETE FROM sqlite_sequence WHERE name = ?", name),
-		run(w.conn, "INSERT INTO sqlite_sequence VALUES (?, ?)", name, value.Int(max(next, highest))))
 }
 
 func number(conn *sqlite3.Conn, query string) (n int64, err error) {
@@ -147,6 +140,9 @@ func (w *writer) fill(l *layer) error {
 	if err := insertRows(w.conn, l.Name, names, f.rows); err != nil {
 		return err
 	}
+	if f.cut {
+		w.Note(setting.Messagef("a GeoPackage has times to the millisecond, so some in %s are cut short; that is no edit when the file is imported", l.Name))
+	}
 	return f.register(w.conn)
 }
 
@@ -165,42 +161,6 @@ func (w *writer) createIndexes() error {
 		}
 	}
 	return nil
-}
-
-func (w *writer) createViews() error {
-	for _, v := range w.Views {
-		if strings.EqualFold(sqltext.First(v.SQL).Text, "CREATE") {
-			_ = run(w.conn, v.SQL) // a failure shows below
-		}
-	}
-	for _, v := range w.Views {
-		if lite.Try(w.conn, "SELECT * FROM "+sqltext.Quote(v.Name)) != nil {
-			if err := w.RowsOf(v.Name, func(t grid.Table) error { return w.storeView(v.Name, t) }); err != nil {
-				return err
-			}
-		}
-		if w.IsGeo {
-			if err := registerAttributes(w.conn, v.Name); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// storeView makes a view of rows that have been worked out here.
-func (w *writer) storeView(name string, t grid.Table) error {
-	t.Name = ownPrefix + "view_" + name
-	for _, sql := range []string{
-		"DROP VIEW IF EXISTS " + sqltext.Quote(name),
-		newLayer(t, false).create(nil),
-		"CREATE VIEW " + sqltext.Quote(name) + " AS SELECT * FROM " + sqltext.Quote(t.Name),
-	} {
-		if err := run(w.conn, sql); err != nil {
-			return err
-		}
-	}
-	return insertRows(w.conn, t.Name, t.Names, t.Rows)
 }
 
 // RefuseInUse refuses to put a new file at a path that has a log beside it, which SQLite would apply to that.

@@ -17,8 +17,18 @@ import (
 	"tabletrail/internal/files/grid"
 )
 
-// maxPart is the largest part that is read into memory, in bytes.
-const maxPart = 64 << 20
+// These bound a part that is read into memory. The 65,490 styles that Excel allows take less than half of each.
+const (
+	maxPart       = 64 << 20
+	maxElements   = 500_000
+	maxAttributes = 3_000_000
+)
+
+// A workbook may unpack to maxUnpacked, or to maxRatio times its size if that is more. Real ones come to 10 or 30 times.
+const (
+	maxUnpacked = 256 << 20
+	maxRatio    = 300
+)
 
 // An archive holds a workbook's parts, by their names in lower case.
 type archive map[string]*zip.File
@@ -29,7 +39,12 @@ func openArchive(data *io.SectionReader) (archive, error) {
 		return nil, fmt.Errorf("this is no .xlsx workbook, or it is cut short: %w", err)
 	}
 	a := archive{}
+	room := uint64(max(maxUnpacked, maxRatio*data.Size()))
 	for _, f := range r.File {
+		if f.UncompressedSize64 > room { // the reader holds each part to the size that it declares
+			return nil, fmt.Errorf("the workbook would unpack to more than the limit, which is %d MB or %d times its size: save it as CSV", maxUnpacked>>20, maxRatio)
+		}
+		room -= f.UncompressedSize64
 		a[strings.ToLower(strings.ReplaceAll(f.Name, `\`, "/"))] = f
 	}
 	if a["_rels/.rels"] == nil {
@@ -63,8 +78,16 @@ func (a archive) read(part string) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(r, maxPart+1))
 	if len(data) > maxPart {
 		err = fmt.Errorf("it is larger than %d MB", maxPart>>20)
+	} else if hasTooManyNodes(data) {
+		err = fmt.Errorf("it has more than the limit of %d elements or %d attributes: copy the cells to a new workbook, or save it as CSV",
+			maxElements, maxAttributes)
 	}
 	return data, damaged(part, err)
+}
+
+func hasTooManyNodes(xml []byte) bool {
+	elements := bytes.Count(xml, []byte("<")) - bytes.Count(xml, []byte("</"))
+	return elements > maxElements || bytes.Count(xml, []byte("=")) > maxAttributes
 }
 
 func (a archive) decode(part string, into any) error {

@@ -8,17 +8,19 @@ import (
 
 // formulaParts are compiled only for a sheet that has formulas.
 var formulaParts = sync.OnceValue(func() (parts struct{ summing, plainSum, tableTotal, reference *regexp.Regexp }) {
-	parts.summing = regexp.MustCompile(`\b(SUM|AVERAGE|SUBTOTAL|AGGREGATE)(IFS?)?\(`)
+	parts.summing = regexp.MustCompile(`\b(SUM|AVERAGE|SUBTOTAL|AGGREGATE|MIN|MAX|MEDIAN|MODE|COUNT|STDEV|VAR|QUARTILE|PERCENTILE|` +
+		`LARGE|SMALL|AVEDEV|\w+MEAN)[A-Z.]*\(`)
 	parts.plainSum = regexp.MustCompile(`^[$A-Z0-9+ ]+$`)
 	parts.tableTotal = regexp.MustCompile(`^SUBTOTAL\(\d+,\w*\[[^][@#]+\]\)$`)
 	parts.reference = regexp.MustCompile(`(!?)\$?\b([A-Z]{1,3})\$?\d+\b(?::\$?([A-Z]{1,3})\$?\d+)?`)
 	return parts
 })
 
-// sumsColumn reports whether a formula sums up several other rows of the column that it is in.
+// sumsColumn reports whether a formula sums up, or is a statistic of, several other rows of the column that it is in.
 func sumsColumn(formula []byte, column int) bool {
 	parts := formulaParts()
-	if !parts.summing.Match(formula) && !parts.plainSum.Match(formula) {
+	isNextNumber := bytes.HasSuffix(formula, []byte(")+1"))
+	if isNextNumber || !parts.summing.Match(formula) && !parts.plainSum.Match(formula) {
 		return false
 	}
 	own := []byte(columnName(column))

@@ -55,6 +55,7 @@ func Open(in grid.Input) (*grid.File, error) {
 			return errors.Join(visit(line, cells), ctx.Err())
 		})
 	}
+	in.Bound(f)
 	return f, nil
 }
 
@@ -67,23 +68,23 @@ func (w *workbook) choose(in grid.Input) (*candidate, error) {
 		c := w.sample(in, w.sheets[at])
 		return c, c.err
 	}
-	var best []*candidate
-	most := 0
+	var best *candidate
+	most, ties := 0, 0
 	for _, s := range w.sheets {
 		if !s.visible || in.Sheet != "" {
 			continue
 		}
 		c := w.sample(in, s)
 		if score := c.score(in); score > most {
-			best, most = []*candidate{c}, score
-		} else if score == most && score > 0 {
-			best = append(best, c)
+			best, most, ties = c, score, 0
+		} else if score == most {
+			ties++
 		}
 	}
-	if len(best) == 1 {
-		return best[0], best[0].err
+	if best != nil && ties == 0 {
+		return best, best.err
 	}
-	if len(best) == 0 && in.Sheet == "" {
+	if best == nil && in.Sheet == "" {
 		names = nil
 	}
 	return nil, in.WhichSheet("sheets", names)
@@ -108,11 +109,15 @@ func (c *candidate) score(in grid.Input) int {
 func (w *workbook) sample(in grid.Input, s sheetEntry) *candidate {
 	c := &candidate{sheetEntry: s}
 	enough := errors.New("enough")
+	var size int
 	c.err = w.scan(s.part, -1, func(line int64, cells []grid.Cell) error {
 		if line >= in.HeaderLine {
 			c.rows = append(c.rows, grid.Clone(line, cells))
+			for i := range cells {
+				size += len(cells[i].Bytes())
+			}
 		}
-		if len(c.rows) == grid.SampleRows {
+		if len(c.rows) == grid.SampleRows || size > maxPart {
 			return enough
 		}
 		return nil

@@ -20,9 +20,10 @@ type sheetReader struct {
 	header int64
 	visit  grid.Visitor
 
-	line  int64
-	cells []grid.Cell
-	arena []byte // the row's own texts
+	line   int64
+	cells  []grid.Cell
+	arena  []byte // the row's own texts
+	shared int    // the bytes of its other texts
 
 	column      int // of the present cell
 	kind, style string
@@ -39,7 +40,7 @@ func (w *workbook) scan(part string, header int64, visit grid.Visitor) error {
 	r := &sheetReader{workbook: w, header: header, visit: visit}
 	return w.stream(part, func(token xml.Token) error {
 		r.text.take(token)
-		if len(r.text.data)+len(r.arena) > 2*table.MaxRowSize {
+		if len(r.text.data)+len(r.arena)+r.shared > 2*table.MaxRowSize {
 			return fmt.Errorf("row %d is larger than any table holds", r.line)
 		}
 		switch token := token.(type) {
@@ -76,6 +77,7 @@ func (r *sheetReader) start(e xml.StartElement) error {
 		r.column = -1
 		r.cells = r.cells[:0]
 		r.arena = r.arena[:0]
+		r.shared = 0
 	case "c":
 		column := r.column + 1
 		if name := attribute(e, "r"); name != "" {
@@ -133,6 +135,7 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 		return grid.Cell{}, nil
 	case r.kind == "s":
 		text, err := r.strings.at(raw)
+		r.shared += len(text)
 		return grid.Cell{Value: value.TextBytes(text), Form: grid.String}, err
 	case r.kind == "str":
 		return keep(grid.String), nil

@@ -21,13 +21,17 @@ type style struct {
 }
 
 // stylesOf returns a workbook's styles, by their numbers.
-func stylesOf(file *excelize.File) (styles []style) {
+func stylesOf(file *excelize.File) (styles []style, err error) {
+	const longestFormat = 1024 // Excel allows 255 characters
 	if file.Styles.CellXfs == nil {
-		return nil
+		return nil, nil
 	}
 	custom := map[int]style{} // a workbook may give a built-in number another meaning, which GetStyle would miss
 	if file.Styles.NumFmts != nil {
 		for _, format := range file.Styles.NumFmts.NumFmt {
+			if len(format.FormatCode) > longestFormat {
+				return nil, fmt.Errorf("a number format is longer than the limit of %d bytes", longestFormat)
+			}
 			custom[format.NumFmtID] = styleOf(format.FormatCode)
 		}
 	}
@@ -42,7 +46,7 @@ func stylesOf(file *excelize.File) (styles []style) {
 		}
 		styles = append(styles, s)
 	}
-	return styles
+	return styles, nil
 }
 
 // builtInStyle knows the formats that ECMA-376 gives numbers to, the East Asian and Thai ones included.

@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/xuri/excelize/v2"
 
 	"tabletrail/internal/files/grid"
 )
+
+// maxSheets is the most sheets that a workbook may have.
+const maxSheets = 5000
 
 // A workbook is all of a file but its sheets' cells.
 type workbook struct {
@@ -82,13 +87,20 @@ func (w *workbook) describe(outline io.Reader, book links) error {
 		return err
 	}
 	w.from1904 = settings.Date1904 != nil && *settings.Date1904
+	if len(file.WorkBook.Sheets.Sheet) > maxSheets {
+		return fmt.Errorf("it has more than the limit of %d sheets", maxSheets)
+	}
 	for _, s := range file.WorkBook.Sheets.Sheet {
-		if part := book.worksheet(s.ID); part != "" {
+		if part := book.worksheet(s.ID); part != "" && !w.hasSheetAt(part) {
 			w.sheets = append(w.sheets, sheetEntry{name: s.Name, part: part, visible: s.State == "" || s.State == "visible"})
 		}
 	}
-	w.styles = stylesOf(file)
-	return nil
+	w.styles, err = stylesOf(file)
+	return err
+}
+
+func (w *workbook) hasSheetAt(part string) bool {
+	return slices.ContainsFunc(w.sheets, func(s sheetEntry) bool { return strings.EqualFold(s.part, part) })
 }
 
 // readLabel joins the pieces of the label, since a property holds only 255 characters. Excelize can't read the

@@ -21,24 +21,26 @@ import (
 
 // Write writes a table as a workbook of one sheet, with its label among the document's properties. Text is always
 // written as text. So is whatever a sheet would change: a number of over 15 digits, or a date before March 1900.
-func Write(w io.Writer, t grid.Table) error {
+// It returns how many BLOBs have a Placeholder.
+func Write(w io.Writer, t grid.Table) (placeholders int64, err error) {
 	const maxRows = excelize.TotalRows - 1 // below the header
 	if t.Count > maxRows {
-		return fmt.Errorf("%s has %d rows, and a sheet holds %d: export it as .csv or .parquet", t.Name, t.Count, maxRows)
+		return 0, fmt.Errorf("%s has %d rows, and a sheet holds %d: export it as .csv or .parquet", t.Name, t.Count, maxRows)
 	}
 	file := excelize.NewFile()
 	defer file.Close()
 	rows, err := layOut(file, t)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if err := writeLabel(file, t.Label()); err != nil {
-		return err
+		return 0, err
 	}
 	out := &filler{Writer: zip.NewWriter(w), rows: rows}
 	out.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, 3) })
 	file.SetZipWriter(func(io.Writer) excelize.ZipWriter { return out })
-	return file.Write(io.Discard)
+	err = file.Write(io.Discard)
+	return rows.placeholders, err
 }
 
 // The number formats of an export's columns.

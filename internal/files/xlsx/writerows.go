@@ -2,6 +2,8 @@ package xlsx
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"strconv"
 	"unicode/utf16"
@@ -20,7 +22,7 @@ type rowWriter struct {
 	grid.Table
 	columns                []column
 	textStyle, headerStyle int
-	line                   int64
+	line, placeholders     int64
 }
 
 type column struct {
@@ -41,6 +43,10 @@ func (w *rowWriter) write(out *bufio.Writer) error {
 			data = w.appendText(data, 0, w.textStyle, []byte(grid.NullRow))
 		}
 		for i, v := range row {
+			if text, ok := Placeholder(v); ok {
+				v = value.Text(text)
+				w.placeholders++
+			}
 			if isTooLong(v) {
 				return fmt.Errorf("row %d, column %s is longer than the %d characters that a cell holds: export it as .csv or .parquet",
 					w.line, w.Names[i], excelize.TotalCellChars)
@@ -51,6 +57,20 @@ func (w *rowWriter) write(out *bufio.Writer) error {
 		return err
 	})
 }
+
+const placeholderStart = "[BLOB of "
+
+// Placeholder returns the text that stands for a value, if that is a BLOB which no cell can hold.
+func Placeholder(v value.Value) (string, bool) {
+	if v.Class() != value.ClassBlob || 2*len(v.Bytes()) <= excelize.TotalCellChars {
+		return "", false
+	}
+	sum := sha256.Sum256(v.Bytes())
+	return fmt.Sprintf("%s%d bytes, %x]", placeholderStart, len(v.Bytes()), sum[:16]), true
+}
+
+// IsPlaceholder reports whether some text looks like a Placeholder.
+func IsPlaceholder(text []byte) bool { return bytes.HasPrefix(text, []byte(placeholderStart)) }
 
 func isTooLong(v value.Value) bool {
 	const most = excelize.TotalCellChars

@@ -149,7 +149,7 @@ func TestExcelizeReadsTheRowsThatAreWritten(t *testing.T) {
 	table.Rows = func(visit func([]value.Value) error) error {
 		return visit([]value.Value{value.Text(text), value.Real(0.30000000000000004), value.Text("2024-01-31 14:30:00"), value.Int(1)})
 	}
-	if err := Write(&data, table); err != nil {
+	if _, err := Write(&data, table); err != nil {
 		t.Fatal(err)
 	}
 	file := must.Get(excelize.OpenReader(&data))
@@ -160,5 +160,19 @@ func TestExcelizeReadsTheRowsThatAreWritten(t *testing.T) {
 	}
 	if exact := must.Get(file.GetCellValue("a_b", "B2", excelize.Options{RawCellValue: true})); exact != "0.30000000000000004" {
 		t.Errorf("got %s", exact)
+	}
+}
+
+func TestWorkbooksThatWouldTakeGigabytesAreRefused(t *testing.T) {
+	for want, in := range map[string]grid.Input{
+		"500000 elements":    book(t, strings.Repeat("<a/>", maxElements), nil, header),
+		"3000000 attributes": book(t, "<a"+strings.Repeat(` b=""`, maxAttributes+1)+"/>", nil, header),
+		"number format":      book(t, "", []string{strings.Repeat("0", 2000)}, header),
+		"5000 sheets":        book(t, "", nil, make([]string, maxSheets+1)...),
+		"256 MB":             book(t, "", nil, header+strings.Repeat(" ", maxUnpacked)),
+	} {
+		if _, err := Open(in); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q is not in: %v", want, err)
+		}
 	}
 }

@@ -1,0 +1,196 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/origin"
+	"tabletrail/internal/storage/tree"
+)
+
+// A file records no moves. Where two rows have swapped their keys, or rows were numbered again, it shows only that each
+// key has other cells. Taken as edits, those would leave children, and other people's edits, with the wrong row. The sign
+// of it is a value that only one row had, and that has gone from that row to just one other.
+
+// mostCompared bounds the changed rows that are looked into. Among that many, a table that was numbered again shows it.
+const mostCompared = 100_000
+
+// A passing looks for keys that have gone from one row to another.
+type passing struct {
+	*draft
+	// referred says that other rows refer to the table's, and targets are the columns by which they do.
+	referred bool
+	targets  []int
+	// lost holds each value that a row has lost, by its hash, and gained each that a row has got.
+	lost   map[uint64]string
+	gained []gain
+}
+
+// A gain is a value that is new in a row.
+type gain struct {
+	hash   uint64
+	key    string
+	column int
+	// from is the key of the row that has lost it.
+	from string
+}
+
+// askPassedKeys returns a Question if the file may have given a row the key of another.
+func (im *importer) askPassedKeys(ctx context.Context, d *draft) error {
+	if im.ExactKeys || d.Changed == 0 || d.layout.Keyless() {
+		return nil
+	}
+	p := &passing{draft: d, lost: map[uint64]string{}}
+	for _, link := range im.work.Data.Catalog.Links() {
+		if link.Target != nil && link.Target.ID == d.layout.ID {
+			p.referred = true
+			p.targets = append(p.targets, link.TargetColumns...)
+		}
+	}
+	if err := p.readChanges(ctx); err != nil {
+		return err
+	}
+	rows, err := p.describe(ctx)
+	if len(rows) == 0 || err != nil {
+		return err
+	}
+	return &Question{
+		Kind: AskKeys,
+		Why: "rows of " + im.table.Name + " seem to have swapped their keys or been numbered again. A file can't say which row went where, " +
+			"so other work could land on the wrong row: put the keys back, and change them with SQL or on the page",
+		Rows:    rows,
+		Choices: []Choice{{Text: "Every row has kept its key, and those cells were edited", Answer: Answer{ExactKeys: true}}},
+	}
+}
+
+func (p *passing) readChanges(ctx context.Context) error {
+	was, is := p.layout.NewRow(), p.layout.NewRow()
+	compared := 0
+	for change, err := range tree.Diff(p.base, p.rows) {
+		if err == nil && change.Old != nil {
+			err = was.Reset(change.Key, change.Old)
+		}
+		if err == nil && change.New != nil {
+			err = is.Reset(change.Key, change.New)
+		}
+		if err != nil || compared == mostCompared {
+			return err
+		}
+		compared++
+		p.readChange(change, was, is)
+	}
+	return ctx.Err()
+}
+
+func (p *passing) readChange(change tree.Change, was, is *table.Row) {
+	key := string(change.Key)
+	for i := range p.layout.Columns {
+		if p.layout.InKey(i) || change.Old != nil && change.New != nil && bytes.Equal(was.Raw(i), is.Raw(i)) {
+			continue
+		}
+		if change.Old != nil && string(was.Raw(i)) != value.NullCell {
+			p.lost[p.hash(was, i)] = key
+		}
+		if change.New != nil && string(is.Raw(i)) != value.NullCell {
+			p.gained = append(p.gained, gain{hash: p.hash(is, i), key: key, column: i})
+		}
+	}
+}
+
+func (p *passing) hash(row *table.Row, column int) uint64 {
+	return maphash.Bytes(p.seed, row.Raw(column)) + uint64(column)
+}
+
+// describe describes the first rows that seem to be others under new keys.
+func (p *passing) describe(ctx context.Context) (rows []string, err error) {
+	const mostSuspects = 10_000
+	suspects := map[uint64]gain{}
+	times := map[uint64]int{}
+	p.gained = slices.DeleteFunc(p.gained, func(g gain) bool { return p.lost[g.hash] == "" })
+	for _, g := range p.gained {
+		times[g.hash]++
+	}
+	for _, g := range p.gained {
+		if g.from = p.lost[g.hash]; times[g.hash] > 1 || len(suspects) == mostSuspects {
+			continue
+		}
+		isSuspect, err := p.isSuspect(g)
+		if err != nil {
+			return nil, err
+		}
+		if isSuspect {
+			suspects[g.hash] = g
+		}
+	}
+	if err := p.dropCommonValues(ctx, suspects); err != nil {
+		return nil, err
+	}
+	for _, g := range suspects {
+		row, err := origin.Row(p.layout, p.rows, []byte(g.key))
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, fmt.Sprintf("%s was the row %s", origin.Describe(p.layout, row), p.layout.DescribeKey([]byte(g.from))))
+	}
+	slices.Sort(rows)
+	rows = slices.Compact(rows)
+	return rows[:min(len(rows), mostShown)], nil
+}
+
+// isSuspect reports whether a row that has gained a value is now more like the row that lost it than like its old self.
+// One number is no sign in a table that nothing refers to, since counts and readings often take each other's values.
+func (p *passing) isSuspect(g gain) (bool, error) {
+	is, isErr := origin.Row(p.layout, p.rows, []byte(g.key))
+	was, wasErr := origin.Row(p.layout, p.base, []byte(g.key))
+	other, otherErr := origin.Row(p.layout, p.base, []byte(g.from))
+	_, otherStays, staysErr := p.rows.Get([]byte(g.from))
+	if err := errors.Join(isErr, wasErr, otherErr, staysErr); err != nil || was == nil && !otherStays { // which is a corrected key
+		return false, err
+	}
+	if slices.Contains(p.targets, g.column) {
+		return true, nil
+	}
+	var taken, kept, edited int
+	for i := range is {
+		switch isKept, isTaken := was != nil && is[i].Equal(was[i]), is[i].Equal(other[i]); {
+		case p.layout.InKey(i), isKept && isTaken, was == nil && isTaken && is[i].IsNull():
+		case isTaken:
+			taken++
+		case isKept:
+			kept++
+		default:
+			edited++
+		}
+	}
+	isText := p.layout.Columns[g.column].Type.Kind == value.KindText
+	return taken > kept && taken >= edited && (isText || taken > 1 || p.referred), nil
+}
+
+// dropCommonValues leaves the suspects whose values only one row of the base has.
+func (p *passing) dropCommonValues(ctx context.Context, suspects map[uint64]gain) error {
+	var columns []int
+	for _, g := range suspects {
+		if !slices.Contains(columns, g.column) {
+			columns = append(columns, g.column)
+		}
+	}
+	row := p.layout.NewRow()
+	cursor := p.base.Cursor()
+	for ok := len(suspects) > 0 && cursor.Seek(nil); ok && len(suspects) > 0 && ctx.Err() == nil; ok = cursor.Next() {
+		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+			return err
+		}
+		for _, i := range columns {
+			if g, found := suspects[p.hash(row, i)]; found && g.from != string(cursor.Key()) {
+				delete(suspects, g.hash)
+			}
+		}
+	}
+	return errors.Join(cursor.Err(), ctx.Err())
+}

@@ -1,0 +1,117 @@
+package files
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAKeyThatLooksLikeAnotherIsRefused(t *testing.T) {
+	for old, written := range map[string]string{
+		"Étang":     "E\u0301tang",
+		"E\u0301re": "Ére",
+		"mill":      "mill ",
+		" weir":     "weir",
+		"old ford":  "old\u00a0ford",
+		"new  cut":  " new cut",
+		"bay":       "\u200bbay",
+		"A1":        "Ａ１",
+	} {
+		for _, o := range []ImportOptions{{}, update} {
+			d := newDB(t, "CREATE TABLE t (year INTEGER, name TEXT, n INTEGER, PRIMARY KEY (year, name)); INSERT INTO t VALUES (1, '"+old+"', 1), (1, 'Mare', 2)")
+			d.load("t", d.write("other-year.csv", "year,name,n\n2,"+written+",5\n"), o)
+			d.answer("t", d.write("f.csv", "year,name,n\n1,"+written+",5\n"), o, AskKeys, "different things")
+			d.expect("SELECT count(*) FROM t", "4")
+			d.load("t", d.write("f.csv", "year,name,n\n1,"+written+",6\n1,lake,1\n"), update) // both are in the table by now
+		}
+	}
+}
+
+func TestKeysThatLookAlikeInOneFile(t *testing.T) {
+	d := newDB(t, "")
+	d.ask("t", d.write("f.csv", "name,n\nmill,1\nmill ,2\nweir,4\n"), ImportOptions{Key: []string{"name"}}, AskKeys, `"mill" looks like "mill "`)
+}
+
+func TestAKeyMayBePutRightInAnExport(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (name TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('E\u0301tang', 1), ('Mare', 2)")
+	d.load("t", d.save("t.csv", "t.csv", "E\u0301", "É"), replace)
+	d.expect("SELECT name FROM t", "'Mare' 'Étang'")
+}
+
+func TestAKeyThatLooksLikeAColleaguesNewOne(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (name TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('Mare', 2)")
+	d.colleague("INSERT INTO t VALUES ('mill', 1)")
+	d.ask("t", d.write("t.csv", d.read("t.csv")+"mill ,7\n"), replace, AskKeys)
+}
+
+const numberedSites = `CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, habitat TEXT, n INTEGER);
+	INSERT INTO t VALUES (1, 'weir', 'wet', 1), (2, 'marsh', 'wet', 2), (3, 'ford', 'dry', 3)`
+
+func TestKeysThatPassBetweenRowsAreRefused(t *testing.T) {
+	for name, rows := range map[string]string{
+		"a swap":               "2,weir,wet,1|1,marsh,wet,2|3,ford,dry,3",
+		"a swap with edits":    "2,weir,wet,7|1,marsh,wet,9|3,ford,dry,3",
+		"closing up a gap":     "1,marsh,wet,2|2,ford,dry,3",
+		"making room":          "1,bay,dry,8|2,weir,wet,1|3,marsh,wet,2|4,ford,dry,3",
+		"a key that is reused": "9,weir,wet,1|1,bay,dry,8|2,marsh,wet,2|3,ford,dry,3",
+		"taking a deleted key": "1,ford,dry,3|2,marsh,wet,2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := exported(t, numberedSites)
+			d.answer("t", d.write("t.csv", lines("id,name,habitat,n|"+rows)), replace, AskKeys, "kept its key")
+		})
+	}
+}
+
+func TestEditsThatPassNoKeyAreTaken(t *testing.T) {
+	for name, rows := range map[string]string{
+		"counts that take each other's values": "1,weir,wet,2|2,marsh,wet,3|3,ford,dry,1",
+		"a text that goes to another row":      "1,weir,dry,1|2,marsh,wet,2|3,ford,wet,3",
+		"a corrected key":                      "9,weir,wet,1|2,marsh,wet,2|3,ford,dry,3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := exported(t, numberedSites)
+			d.load("t", d.write("t.csv", lines("id,name,habitat,n|"+rows)), replace)
+			d.expect("SELECT count(*) FROM t", "3")
+		})
+	}
+}
+
+func TestASwapOfValuesThatOtherRowsReferTo(t *testing.T) {
+	d := exported(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT UNIQUE, name TEXT, n INTEGER); INSERT INTO t VALUES (1, 'A', 'weir', 1), (2, 'B', 'marsh', 2);
+		CREATE TABLE samples (id INTEGER PRIMARY KEY, site TEXT REFERENCES t (code))`)
+	d.ask("t", d.save("t.csv", "t.csv", ",A,", ",B,", ",B,", ",A,"), replace, AskKeys, "swapped")
+}
+
+func TestCopiesOfOneFileMakeUpDifferentKeys(t *testing.T) {
+	inBothFormats(t, survey, func(w whole) {
+		const add = "INSERT INTO sites (name) VALUES ('%s'); INSERT OR REPLACE INTO sites (name) VALUES ('%s two'), ('%s three'); SELECT id FROM sites WHERE id > 2"
+		keys := map[string]bool{}
+		for _, name := range []string{"ann", "bob"} {
+			copied := w.copyAs(name)
+			for key := range strings.FieldsSeq(copied.inFile(strings.ReplaceAll(add, "%s", name))) {
+				keys[key] = len(key) == 15
+			}
+			copied.importAll(ImportOptions{})
+		}
+		w.expect("SELECT count(*) FROM sites", "8")
+		for key, isLong := range keys {
+			if !isLong || len(keys) != 6 {
+				t.Errorf("%s is among %d keys", key, len(keys))
+			}
+		}
+	})
+}
+
+func TestAScriptFindsTheKeyOfItsNewRow(t *testing.T) {
+	w := exportedWhole(t, survey, "all.sqlite")
+	if got := w.inFile("INSERT INTO sites (name) VALUES ('weir'); SELECT name || changes() FROM sites WHERE id = last_insert_rowid()"); got != "weir1" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnExportWithoutAKeyUnderUpdate(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (name TEXT, n INTEGER); INSERT INTO t VALUES ('rail', 1), ('ibis', 5)")
+	d.colleague("INSERT INTO t VALUES ('coot', 9)")
+	d.answer("t", d.save("t.csv", "t.csv", "rail,1", "rail,2"), update, AskRemoved, "whole table")
+	d.expect("SELECT * FROM t ORDER BY n", "'rail',2 'ibis',5 'coot',9")
+}
