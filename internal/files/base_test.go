@@ -132,7 +132,8 @@ func TestACopyOfAnExportThatWasWrittenOver(t *testing.T) {
 		o := update
 		o.Answer(d.ask("sites", d.save("stray.csv", "sites.csv"), o, AskBase)[choice].Answer)
 		o.SameAs = SameAsNone
-		if d.load("sites", "sites.csv", o); choice == 1 {
+		d.load("sites", "sites.csv", o)
+		if choice == 1 {
 			d.addUp(1)
 		}
 		d.expect("SELECT n FROM sites", want)

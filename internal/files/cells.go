@@ -72,6 +72,11 @@ func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
 	case grid.Bare, grid.Quoted, grid.String:
 		return s.readText(cell.Bytes(), t)
 	}
+	return s.readTyped(cell, t)
+}
+
+// readTyped reads a cell that has a type of its own.
+func (s *sheet) readTyped(cell *grid.Cell, t value.Type) (value.Value, error) {
 	if cell.Form == grid.Native && cell.Class() == value.ClassText && isDated(t.Kind) { // SQLite has no dates, so programs spell their own
 		return s.readDate(cell.Bytes(), t)
 	}

@@ -19,13 +19,7 @@ func (im *importer) remember(ctx context.Context, d *draft) error {
 			return err
 		}
 	}
-	for s := range d.earlier.all() {
-		if s.record == nil { // the rows that it added are the file's from now on
-			s.record = im.recordOfImport(d)
-			s.record.Save = origin.Save{Edits: s.ID, After: s.after.Root(), EditedIn: im.work.Data.Catalog.Hash(), Unkeyed: s.Unkeyed}
-			im.work.ChangeMetadata(s.record.Remember)
-		}
-	}
+	im.adoptSaves(d)
 	r := im.recordOfImport(d)
 	switch {
 	case d.edits() > 0 && (im.Mode != Insert || d.madeUp > 0):
@@ -46,6 +40,17 @@ func (im *importer) remember(ctx context.Context, d *draft) error {
 	}
 	im.work.ChangeMetadata(r.Remember)
 	return nil
+}
+
+// adoptSaves keeps, as the file's own, the rows that it was found to have added on other laptops.
+func (im *importer) adoptSaves(d *draft) {
+	for s := range d.earlier.all() {
+		if s.record == nil {
+			s.record = im.recordOfImport(d)
+			s.record.Save = origin.Save{Edits: s.ID, After: s.after.Root(), EditedIn: im.work.Data.Catalog.Hash(), Unkeyed: s.Unkeyed}
+			im.work.ChangeMetadata(s.record.Remember)
+		}
+	}
 }
 
 // recordOfImport says what the file was taken for.

@@ -117,7 +117,8 @@ func (p *passing) describe(ctx context.Context) (rows []string, err error) {
 		times[g.hash]++
 	}
 	for _, g := range p.gained {
-		if g.from = p.lost[g.hash]; times[g.hash] > 1 || len(suspects) == mostSuspects {
+		g.from = p.lost[g.hash]
+		if times[g.hash] > 1 || len(suspects) == mostSuspects {
 			continue
 		}
 		isSuspect, err := p.isSuspect(g)
@@ -156,10 +157,17 @@ func (p *passing) isSuspect(g gain) (bool, error) {
 	if slices.Contains(p.targets, g.column) {
 		return true, nil
 	}
-	var taken, kept, edited int
+	taken, kept, edited := p.countCells(is, was, other)
+	isText := p.layout.Columns[g.column].Type.Kind == value.KindText
+	return taken > kept && taken >= edited && (isText || taken > 1 || p.referred), nil
+}
+
+// countCells counts the cells of a row that only another row had, those that only it had, and the rest. was is nil if it is new.
+func (p *passing) countCells(is, was, other []value.Value) (taken, kept, edited int) {
 	for i := range is {
-		switch isKept, isTaken := was != nil && is[i].Equal(was[i]), is[i].Equal(other[i]); {
-		case p.layout.InKey(i), isKept && isTaken, was == nil && isTaken && is[i].IsNull():
+		isKept := was == nil && is[i].IsNull() || was != nil && is[i].Equal(was[i])
+		switch isTaken := is[i].Equal(other[i]); {
+		case p.layout.InKey(i), isKept && isTaken:
 		case isTaken:
 			taken++
 		case isKept:
@@ -168,8 +176,7 @@ func (p *passing) isSuspect(g gain) (bool, error) {
 			edited++
 		}
 	}
-	isText := p.layout.Columns[g.column].Type.Kind == value.KindText
-	return taken > kept && taken >= edited && (isText || taken > 1 || p.referred), nil
+	return taken, kept, edited
 }
 
 // dropCommonValues leaves the suspects whose values only one row of the base has.

@@ -56,8 +56,7 @@ func (o *overlay) cells(p *pair) ([]byte, error) {
 		switch {
 		case p.marks.has(i, restored):
 			o.noteRespelled(p.line, i, was, was)
-		case was.Equal(is), o.keeps && p.marks.has(i, omitted):
-		case o.format == SQLite && o.layout.Columns[i].Type.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(is, was):
+		case was.Equal(is), o.isAsExported(was, is, i), o.keeps && p.marks.has(i, omitted):
 		case o.shows(was, is, i, p.marks) && slices.Contains(o.places, i):
 			o.noteRespelled(p.line, i, was, is)
 		default:
@@ -66,6 +65,11 @@ func (o *overlay) cells(p *pair) ([]byte, error) {
 	}
 	o.buffer = o.layout.AppendCells(o.buffer[:0], o.values)
 	return o.buffer, o.layout.CheckSize(p.key, o.buffer)
+}
+
+// isAsExported reports whether the export itself wrote one value for another.
+func (o *overlay) isAsExported(was, is value.Value, column int) bool {
+	return o.format == SQLite && o.layout.Columns[column].Type.Kind == value.KindTimestamp && sqlitefile.IsCutFrom(is, was)
 }
 
 func (o *overlay) noteRespelled(line int64, column int, was, is value.Value) {

@@ -70,12 +70,7 @@ type patch struct {
 // ownSaves returns the last save of each file that this laptop has imported, and that may have begun as this one did.
 // imports has the latest first.
 func (im *importer) ownSaves(ctx context.Context, d *draft, imports []repo.Import) (saves []*earlierSave, err error) {
-	kept := map[string]*origin.Record{}
-	for _, r := range im.records {
-		if !r.EditedIn.IsZero() {
-			kept[r.Edits] = r
-		}
-	}
+	kept := im.records.ByEdits()
 	imports = slices.DeleteFunc(slices.Clone(imports), func(i repo.Import) bool { return i.Undone || kept[i.ID] == nil })
 	continued := map[string]bool{}
 	for _, i := range imports {
@@ -84,14 +79,14 @@ func (im *importer) ownSaves(ctx context.Context, d *draft, imports []repo.Impor
 		}
 		lineage := im.records.Lineage(i.ID)
 		maps.Copy(continued, lineage)
-		s := &earlierSave{Import: i, record: kept[i.ID]}
 		var records origin.Records
 		for _, member := range slices.Backward(imports) {
 			if lineage[member.ID] {
 				records = append(records, kept[member.ID])
-				s.Unkeyed = s.Unkeyed || kept[member.ID].Unkeyed
 			}
 		}
+		s := &earlierSave{Import: i, record: kept[i.ID]}
+		s.Unkeyed = slices.ContainsFunc(records, func(r *origin.Record) bool { return r.Unkeyed })
 		if im.base.record == nil && !s.Unkeyed {
 			continue
 		}

@@ -75,7 +75,8 @@ func (row *summary) isStatistic(all []sum) int {
 			if !row.filled[i] || row.statistic == nil || of[i].count() < 2 {
 				continue
 			}
-			if filled++; row.statistic(n, of[i]) {
+			filled++
+			if row.statistic(n, of[i]) {
 				columns = append(columns, i)
 			}
 		}

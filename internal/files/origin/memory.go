@@ -85,6 +85,17 @@ func (records Records) Export(id string) *Record {
 	return records.Last(func(r *Record) bool { return r.IsExport() && r.ID == id })
 }
 
+// ByEdits returns the records that keep an import's edits, by its ID.
+func (records Records) ByEdits() map[string]*Record {
+	kept := map[string]*Record{}
+	for _, r := range records {
+		if !r.EditedIn.IsZero() {
+			kept[r.Edits] = r
+		}
+	}
+	return kept
+}
+
 // Lineage returns the IDs of some imports, and of all that those continue.
 func (records Records) Lineage(ids ...string) map[string]bool {
 	lineage := map[string]bool{}

@@ -76,7 +76,8 @@ func (w *workbook) choose(in grid.Input) (*candidate, error) {
 		}
 		c := w.sample(in, s)
 		if score := c.score(in); score > most {
-			best, most, ties = c, score, 0
+			best, most = c, score
+			ties = 0
 		} else if score == most {
 			ties++
 		}
