@@ -2,6 +2,8 @@ package play
 
 import (
 	"maps"
+	"os"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -37,12 +39,28 @@ func (l *laptop) export(string) bool {
 	}
 	f.began = l.tablesAt(l.head())
 	f.now = f.began
-	l.file = f
+	for _, who := range people {
+		l.files[who] = f
+	}
+	return true
+}
+
+// keepFile gives a person a copy of the file for their own use.
+func (l *laptop) keepFile(string) bool {
+	if l.files[l.who] == nil {
+		return false
+	}
+	f := *l.files[l.who]
+	content := must.Get(os.ReadFile(f.path))
+	f.path = l.path(l.fresh(l.who) + ".sqlite")
+	must.Do(os.WriteFile(f.path, content, 0o600))
+	f.edited, f.imports = maps.Clone(f.edited), slices.Clone(f.imports)
+	l.files[l.who] = &f
 	return true
 }
 
 func (l *laptop) editFile(edits string) bool {
-	f := l.file
+	f := l.files[l.who]
 	if f == nil {
 		return false
 	}
@@ -89,7 +107,7 @@ func (w *world) readFile(conn *sqlite3.Conn, exported tables) tables {
 
 // importFile is a merge with someone who made the file's edits just after the export, and after any earlier import.
 func (l *laptop) importFile(edits string) bool {
-	f := l.file
+	f := l.files[l.who]
 	if f == nil {
 		return false
 	}
@@ -135,10 +153,20 @@ func (l *laptop) news(f *file, got tables) (past model.Events, says map[model.Fa
 }
 
 // recommit notes that the imports of an event that was undone are now in another.
-func (f *file) recommit(undone, event model.Events) {
-	for i := range f.imports {
-		if f.imports[i].event == undone {
-			f.imports[i].event = event
+func (w *world) recommit(undone, event model.Events) {
+	for _, f := range w.files {
+		for i := range f.imports {
+			if f.imports[i].event == undone {
+				f.imports[i].event = event
+			}
 		}
 	}
+}
+
+// exported returns the events that are in any file from the start.
+func (w *world) exported() (events model.Events) {
+	for _, f := range w.files {
+		events |= f.seen
+	}
+	return events
 }

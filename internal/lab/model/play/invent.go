@@ -17,7 +17,7 @@ type feature struct {
 }
 
 var features = map[string]feature{
-	"cells":      {edits: []string{"edit ROW", "edit ROW", "edit ROW w", "agree ROW", "clear ROW", "delete ROW", "insert site#"}},
+	"cells":      {edits: []string{"edit ROW", "edit ROW", "edit ROW w", "agree ROW", "clear ROW", "delete ROW", "insert site#", "insert sites"}},
 	"counts":     {edits: []string{"add ROW", "add ROW", "add ROW", "add ROW", "type ROW", "count ROW", "agree ROW n", "less ROW", "clear ROW n"}},
 	"tallies":    {deeds: []string{"tally 1", "tally 2", "tally 2"}},
 	"moves":      {edits: []string{"move site# #", "move site# #", "move site# #", "swap site# #", "replace site# #", "delete site#", "insert site#", "insert site#"}},
@@ -28,7 +28,7 @@ var features = map[string]feature{
 		"retype TABLE", "require TABLE", "rekey TABLE", "rebuild TABLE", "drop TABLE",
 	}},
 	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},
-	"files":      {deeds: []string{"export", "file EDIT", "file EDIT", "file EDIT", "import", "import", "import", "import EDIT"}},
+	"files":      {deeds: []string{"export", "keep", "file EDIT", "file EDIT", "file EDIT", "import", "import", "import", "import EDIT"}},
 	"copies":     {deeds: []string{"close", "close", "twice EDIT"}},
 	"peers":      {deeds: []string{"merge PERSON", "merge PERSON", "pull"}},
 	"rejections": {deeds: []string{"reject #", "reject #"}},

@@ -37,13 +37,14 @@ var verbs = map[string]func(*laptop, string) bool{
 	"undo":    (*laptop).undo,         // undo [EDITS]: the last commit is made again, with these
 	"twice":   (*laptop).twice,        // twice EDITS: a copy of the folder commits and syncs them too
 	"tally":   (*laptop).addToTally,   // tally KEY
-	"export":  (*laptop).export,       // export: all tables to the story's one file
+	"export":  (*laptop).export,       // export: all tables to a file that everyone uses from now on
+	"keep":    (*laptop).keepFile,     // keep: a copy of that file for oneself
 	"file":    (*laptop).editFile,     // file EDITS
 	"import":  (*laptop).importFile,   // import [EDITS]: these are committed along with it
 }
 
 // offlineVerbs need no host.
-var offlineVerbs = []string{"merge", "revert", "restore", "undo", "tally", "export", "file", "import"}
+var offlineVerbs = []string{"merge", "revert", "restore", "undo", "tally", "export", "keep", "file", "import"}
 
 func (l *laptop) state() *tabletrail.State { return must.Get(l.db.State()) }
 
@@ -219,7 +220,7 @@ func (l *laptop) restore(args string) bool {
 
 func (l *laptop) undo(edits string) bool {
 	old := l.head()
-	if slices.Index(l.plain, old) < 1 || l.file != nil && l.file.seen&l.events[old] != 0 {
+	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
 		return false
 	}
 	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refused(err) {
@@ -229,8 +230,8 @@ func (l *laptop) undo(edits string) bool {
 	undone := l.events[old]
 	delete(l.events, old)
 	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
-	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) && l.file != nil {
-		l.file.recommit(undone, l.events[l.head()])
+	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) {
+		l.recommit(undone, l.events[l.head()])
 	}
 	return true
 }

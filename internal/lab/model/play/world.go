@@ -61,7 +61,8 @@ type world struct {
 	model *model.Model
 	history
 	tally
-	file *file
+	// files has the file that each person uses.
+	files map[string]*file
 
 	// values and sightings count those that have been used.
 	values, sightings int
@@ -91,6 +92,7 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool) (result
 		story:       story,
 		referred:    model.Key,
 		laptops:     map[string]*laptop{},
+		files:       map[string]*file{},
 		model:       model.New(),
 		history:     newHistory(),
 		lastWritten: map[string]string{},
