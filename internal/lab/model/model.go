@@ -99,6 +99,20 @@ func (m *Model) Strangers(a, b string, held Events) bool {
 	return first.bit != second.bit && (!first.orderedWith(second) || min(first.bit, second.bit)&held != 0)
 }
 
+// Copied reports whether people's own edits have written a sighting more than once, as when someone types a count that
+// another has added. No merge can know that those are one.
+func (m *Model) Copied(sighting string) bool {
+	writers := 0
+	for _, e := range m.events {
+		for f, truth := range e.says {
+			if e.kind == Edit && truth && f.Column == Count && f.Value == sighting {
+				writers++
+			}
+		}
+	}
+	return writers > 1
+}
+
 func (e event) orderedWith(other event) bool { return e.past&other.bit != 0 || other.past&e.bit != 0 }
 
 // row returns the one name that stands for a row and all those joined with it.

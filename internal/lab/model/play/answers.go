@@ -119,6 +119,8 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 	switch column := stem(c.Column); {
 	case take == "both" && !d.areTwoRows(c):
 		return answer, false
+	case take == "add" && d.isOneChange(c):
+		return answer, false
 	case take == "base" && column == model.Name:
 		return answer, false // a row without a name could not be followed
 	case take != "value":
@@ -145,6 +147,19 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 func (d desk) areTwoRows(c tabletrail.Conflict) bool {
 	ours, theirs := namesIn(c.Sides[tabletrail.Ours].Text()), namesIn(c.Sides[tabletrail.Theirs].Text())
 	return len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
+}
+
+// isOneChange reports whether people have made one change of a count on both sides, so that nobody could truthfully add them.
+func (d desk) isOneChange(c tabletrail.Conflict) bool {
+	var sides [3][]string
+	for i, v := range c.Sides {
+		sides[i], _ = valuesIn(model.Count, v.Text())
+	}
+	return slices.ContainsFunc(slices.Concat(sides[:]...), func(sighting string) bool {
+		has := func(side tabletrail.Side) bool { return slices.Contains(sides[side], sighting) }
+		alike := has(tabletrail.Ours) == has(tabletrail.Theirs) && has(tabletrail.Ours) != has(tabletrail.Base)
+		return alike && (has(tabletrail.Base) || d.model.Copied(sighting))
+	})
 }
 
 var rowName = regexp.MustCompile(`\b[SCN]\d\d+\b`)
