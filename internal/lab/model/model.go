@@ -84,21 +84,6 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
-// Strangers reports whether each of two rows was first inserted by someone who had not heard of the other, or who
-// could not see it, since it was among some work that was held.
-func (m *Model) Strangers(a, b string, held Events) bool {
-	birth := func(row string) event {
-		for _, e := range m.events {
-			if e.says[Fact{row, Name, row}] {
-				return e
-			}
-		}
-		return event{}
-	}
-	first, second := birth(a), birth(b)
-	return first.bit != second.bit && (!first.orderedWith(second) || min(first.bit, second.bit)&held != 0)
-}
-
 // Copied reports whether people's own edits have written a sighting more than once, as when someone types a count that
 // another has added. No merge can know that those are one.
 func (m *Model) Copied(sighting string) bool {

@@ -249,7 +249,7 @@ func (d desk) rowsOf(c tabletrail.Conflict) []string {
 // that either side has ever had together.
 func (d desk) joinStrangers(c tabletrail.Conflict) {
 	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
-	if c.Kind != "cell" || c.Column != model.Name || !d.model.Strangers(ours, theirs, d.heldWork()) {
+	if c.Kind != "cell" || c.Column != model.Name || !c.Sides[tabletrail.Base].IsNull() || ours == "" || theirs == "" {
 		return
 	}
 	for commit, version := range d.versions {

@@ -140,11 +140,12 @@ func (l *laptop) noteHolds(remote string, heads map[string]tabletrail.Hash, was,
 	var made []*hold
 	var waiting []tabletrail.Hash
 	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		if !strings.HasPrefix(name, "review/") || l.ancestry(head)[heads[name]] {
+		if !strings.HasPrefix(name, "review/") {
 			continue
 		}
 		waiting = append(waiting, heads[name])
-		if !slices.ContainsFunc(l.holds, func(h *hold) bool { return h.remote == remote && h.head == heads[name] }) {
+		known := slices.ContainsFunc(l.holds, func(h *hold) bool { return h.remote == remote && h.head == heads[name] })
+		if !known && !l.ancestry(head)[heads[name]] {
 			made = append(made, l.newHold(remote, heads[name], was, head))
 			l.say("%s has:\n%s", name, l.tablesAt(heads[name]))
 		}
@@ -185,14 +186,6 @@ func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold 
 	}
 	waiting := l.model.Hold(work, l.tablesAt(since).Version, l.tablesAt(head).Version)
 	return &hold{remote: remote, head: head, since: since, open: true, Waiting: waiting}
-}
-
-// heldWork returns the events of which any part may ever have been put back.
-func (h *history) heldWork() (work model.Events) {
-	for _, hold := range h.holds {
-		work |= hold.Work
-	}
-	return work
 }
 
 // checkListed demands that trail_held lists each of some rows, or one that is tangled with it, or a definition.
