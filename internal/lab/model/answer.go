@@ -4,46 +4,83 @@ import "slices"
 
 // An Answer is a conflict row, and what someone said to it.
 type Answer struct {
+	// Rows are those that it was about. Unless it was about one cell, it may also change any that share keys or
+	// references with them, or Everything.
+	Rows       []string
+	Everything bool
+
 	// Column is set if it was about one cell. Shown then has the values or sightings that it showed for either side or
 	// the base, and Chosen those that the answer asked for.
 	Column        string
 	Shown, Chosen []string
 
-	// Otherwise it was about Rows, along with any that share keys or references with them, or about Everything.
-	Rows       []string
-	Everything bool
-	// Took has the tables of the side that was taken. It is empty if the answer could have meant any earlier version.
+	// Otherwise Took has the tables of the side that was taken. It is empty if that could be any earlier version.
 	Took []Version
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool
-	// Disputed has what the sides disagreed on.
-	Disputed []Fact
+	// TurnsDown says that it left some work out, without choosing anything in its place.
+	TurnsDown bool
+
+	// Disputed has what the sides disagreed on, and Accepted what it let in from work that a rule held.
+	Disputed, Accepted []Fact
 }
 
-// Decide judges the tables after some answers. It returns the faults that none of them asked for, and the decision,
-// which has made true or false whatever they did ask for. at includes the sides that were merged.
-func (m *Model) Decide(at Viewpoint, got Version, answers []Answer) (decision Events, faults []Fault) {
-	has := m.plainAll(got.facts)
-	says, faults := m.overrule(at, got, func(f Fault) bool {
-		return slices.ContainsFunc(answers, func(a Answer) bool { return m.asks(a, f, has[f.Fact]) })
+// Decide judges the tables after some answers, which began with ours. It returns the faults that none of them asked for,
+// and the decision, which has made true or false whatever they did ask for. at includes the sides that were merged.
+func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decision Events, faults []Fault) {
+	had, has := m.plainAll(ours.facts), m.plainAll(got.facts)
+	rules := map[Fact]bool{}
+	says, faults := m.overrule(at, got, func(f Fault) (asked bool) {
+		for _, a := range answers {
+			if !m.asks(a, f, has[f.Fact]) {
+				continue
+			}
+			asked = true
+			if !a.TurnsDown || m.isTurnedDown(f) {
+				rules[f.Fact] = has[f.Fact]
+			}
+		}
+		return asked
 	})
-	confirms := map[Fact]bool{}
 	for f := range m.records(at.Seen) {
-		if slices.ContainsFunc(answers, func(a Answer) bool { return m.disputes(a, f) }) {
-			confirms[f] = has[f]
+		for _, a := range answers {
+			if m.isAmong(a.Disputed, f) || has[f] && m.isAmong(a.Accepted, f) {
+				rules[f] = has[f]
+			}
+			if m.isAmong(a.Disputed, f) && had[f] && !has[f] {
+				says[f] = false // work that still waits may have said so too, and may yet be turned down
+			}
 		}
 	}
-	decision = m.Record(Decision, at, says)
-	m.events[len(m.events)-1].confirms = confirms
-	return decision, faults
+	return m.decision(Decision, at, says, rules), faults
 }
 
 // Reject is Decide for a commit that turns all of a branch down.
 func (m *Model) Reject(at Viewpoint, got Version, branch Waiting) (rejection Events, faults []Fault) {
+	rules := map[Fact]bool{}
 	says, faults := m.overrule(at, got, func(f Fault) bool {
-		return f.Harm == Overruled || m.waits(Viewpoint{Waiting: []Waiting{branch}}, f)
+		asked := f.Harm == Overruled || m.waits(Viewpoint{Waiting: []Waiting{branch}}, f)
+		if asked && m.isTurnedDown(f) {
+			rules[f.Fact] = m.Has(got, f.Fact)
+		}
+		return asked
 	})
-	return m.Record(Rejection, at, says), faults
+	return m.decision(Rejection, at, says, rules), faults
+}
+
+func (m *Model) decision(kind Kind, at Viewpoint, says, rules map[Fact]bool) Events {
+	bit := m.Record(kind, at, says)
+	m.events[len(m.events)-1].rules = rules
+	return bit
+}
+
+// isTurnedDown reports whether leaving work out takes a stand on a fault's fact. It does on what that work alone has
+// brought, and on a row that it deleted, but not on the values that stay in their place.
+func (m *Model) isTurnedDown(f Fault) bool {
+	if f.Harm == Back {
+		return f.Fact.Column == Name
+	}
+	return !passes(f.Fact.Column) && !m.Copied(f.Fact.Column, f.Fact.Value)
 }
 
 // overrule sorts a version's faults into what a decision has said, and what is wrong. What still waits is neither.
@@ -68,8 +105,7 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 	case f.Harm == Doubled || f.Harm == Miscounted:
 		return false
 	case a.Column != "":
-		shown := f.Fact.Column == a.Column && slices.Contains(slices.Concat(a.Shown, a.Chosen), f.Fact.Value)
-		return shown && (f.Harm == Overruled || slices.Contains(a.Chosen, f.Fact.Value) == truth) && !m.misplaced(f)
+		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
 	case !a.Everything && !m.Tangle(a.Rows)[f.Fact.Row]:
 		return false
 	case a.Both:
@@ -79,6 +115,14 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 	default:
 		return f.Harm == Overruled || slices.ContainsFunc(a.Took, func(v Version) bool { return m.Has(v, f.Fact) == truth })
 	}
+}
+
+func (m *Model) cellAsks(a Answer, f Fault, truth bool) bool {
+	if f.Harm == Overruled {
+		return slices.ContainsFunc(a.Rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
+	}
+	shown := slices.Contains(slices.Concat(a.Shown, a.Chosen), f.Fact.Value)
+	return shown && slices.Contains(a.Chosen, f.Fact.Value) == truth && !m.misplaced(f)
 }
 
 // misplaced reports whether a fault's value was first written in another row.
@@ -91,8 +135,9 @@ func (m *Model) misplaced(f Fault) bool {
 	return false
 }
 
-func (m *Model) disputes(a Answer, f Fact) bool {
-	return slices.ContainsFunc(a.Disputed, func(d Fact) bool {
+// isAmong reports whether a fact is one of some, of which those without a row stand for any row's.
+func (m *Model) isAmong(facts []Fact, f Fact) bool {
+	return slices.ContainsFunc(facts, func(d Fact) bool {
 		return d.Row == "" && d.Column == f.Column && d.Value == f.Value || m.plain(d) == f
 	})
 }

@@ -42,8 +42,8 @@ type event struct {
 	// past is the events that its author had, and waiting what was held back of them.
 	past    Events
 	waiting []Waiting
-	// says has the facts that it made true or false, and confirms those that a decision chose to leave as they were.
-	says, confirms map[Fact]bool
+	// says has the facts that it made true or false. rules has those on which a decision took a stand, also by leaving them.
+	says, rules map[Fact]bool
 }
 
 // A Model is everything that people have done in one story.
@@ -84,13 +84,13 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
-// Copied reports whether people's own edits have written a sighting more than once, as when someone types a count that
+// Copied reports whether people's own edits have written a value more than once, as when someone types a count that
 // another has added. No merge can know that those are one.
-func (m *Model) Copied(sighting string) bool {
+func (m *Model) Copied(column, value string) bool {
 	writers := 0
 	for _, e := range m.events {
 		for f, truth := range e.says {
-			if e.kind == Edit && truth && f.Column == Count && f.Value == sighting {
+			if e.kind == Edit && truth && f.Column == column && f.Value == value {
 				writers++
 			}
 		}
@@ -158,18 +158,15 @@ func (m *Model) records(seen Events) map[Fact]record {
 			continue
 		}
 		hidden := m.putBack(e.waiting) // nobody writes over what they can't see
-		for f, truth := range m.plainAll(e.confirms) {
-			r := records[f]
-			r.decided = r.decided.without(e.past).with(e.bit, truth)
-			records[f] = r
-		}
 		for f, truth := range m.plainAll(e.says) {
 			r := records[f]
 			r.latest = r.latest.without(e.past&^hidden[f.Row]).with(e.bit, truth)
 			r.decided = r.decided.without(e.past)
-			if e.kind >= Decision {
-				r.decided = r.decided.with(e.bit, truth)
-			}
+			records[f] = r
+		}
+		for f, truth := range m.plainAll(e.rules) {
+			r := records[f]
+			r.decided = r.decided.without(e.past).with(e.bit, truth)
 			records[f] = r
 		}
 	}

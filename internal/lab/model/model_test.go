@@ -86,7 +86,7 @@ func take(value string) []model.Answer {
 func TestAnAnswerExcusesOnlyWhatItAsks(t *testing.T) {
 	for result, right := range map[[2]string]bool{{"x", "z"}: true, {"y", "z"}: false, {"a", "z"}: false, {"x", "b"}: false} {
 		f := newFork(valued("x", "b"), valued("y", "z"))
-		_, faults := f.Decide(model.Viewpoint{Seen: f.both}, valued(result[0], result[1]), take("x"))
+		_, faults := f.Decide(model.Viewpoint{Seen: f.both}, valued("x", "b"), valued(result[0], result[1]), take("x"))
 		if right != (len(faults) == 0) {
 			t.Errorf("%v has the faults %v", result, faults)
 		}
@@ -97,7 +97,7 @@ func TestDecisionsThatDifferLeaveNoCleanResult(t *testing.T) {
 	f := newFork(valued("x", "b"), valued("y", "b"))
 	all := f.both
 	for _, value := range []string{"x", "y"} {
-		decision, _ := f.Decide(model.Viewpoint{Seen: f.both}, valued(value, "b"), take(value))
+		decision, _ := f.Decide(model.Viewpoint{Seen: f.both}, valued("x", "b"), valued(value, "b"), take(value))
 		all |= decision
 	}
 	for _, value := range []string{"a", "x", "y"} {
@@ -112,7 +112,7 @@ func TestWorkWaitsOnlyWhereABranchHasIt(t *testing.T) {
 	theirs := f.both &^ (f.both >> 1)
 	shared := valued("x", "z")
 	for branch, right := range map[string]bool{"y": true, "a": false} {
-		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{f.Hold(theirs, shared, valued(branch, "z"))}}
+		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{f.Hold(theirs, f.both, shared, valued(branch, "z"))}}
 		if faults := f.Faults(at, shared); right != (len(faults) == 0) {
 			t.Errorf("with %s on the branch, the faults are %v", branch, faults)
 		}

@@ -20,11 +20,15 @@ type Waiting struct {
 	rows []string
 }
 
-// Hold returns the review branch that has some work, with its own tables and those of the shared branch.
-func (m *Model) Hold(work Events, shared, branch Version) Waiting {
+// Hold returns the review branch that has some work, given what the shared branch has seen and the tables of both.
+// Two equal changes of a count clash too, so one of them may wait though the tables are alike.
+func (m *Model) Hold(work, seen Events, shared, branch Version) Waiting {
 	w := Waiting{Work: work, Tables: branch}
+	all := m.records(seen)
 	for f, r := range m.records(work) {
-		if has := m.Has(branch, f); has != m.Has(shared, f) && r.latest.of(has) != 0 {
+		has := m.Has(branch, f)
+		twice := f.Column == Count && all[f].latest.of(has)&^work != 0
+		if r.latest.of(has) != 0 && (twice || has != m.Has(shared, f)) {
 			w.rows = append(w.rows, f.Row)
 		}
 	}

@@ -158,7 +158,7 @@ func (d desk) isOneChange(c tabletrail.Conflict) bool {
 	return slices.ContainsFunc(slices.Concat(sides[:]...), func(sighting string) bool {
 		has := func(side tabletrail.Side) bool { return slices.Contains(sides[side], sighting) }
 		alike := has(tabletrail.Ours) == has(tabletrail.Theirs) && has(tabletrail.Ours) != has(tabletrail.Base)
-		return alike && (has(tabletrail.Base) || d.model.Copied(sighting))
+		return alike && (has(tabletrail.Base) || d.model.Copied(model.Count, sighting))
 	})
 }
 
@@ -171,7 +171,9 @@ func namesIn(text string) []string { return rowName.FindAllString(text, -1) }
 func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
 	d.joinStrangers(c)
 	if isAboutCell(c) && !manyAtOnce {
-		return cellAnswer(c, take)
+		answer := cellAnswer(c, take)
+		answer.Rows = d.rowsOf(c)
+		return answer
 	}
 	answer := model.Answer{Rows: d.rowsOf(c), Both: take == "both"}
 	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
@@ -191,7 +193,23 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 		answer.Took = theirs
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
+	if c.Kind == "rule" {
+		answer.TurnsDown = take != "theirs"
+		answer.Accepted = d.brought(stem(c.Table), theirs)
+	}
 	return answer
+}
+
+// brought returns the values in a table that only their sides have.
+func (d desk) brought(table string, theirs []model.Version) (facts []model.Fact) {
+	for _, version := range theirs {
+		for f, truth := range model.Changes(d.ours.Version, version) {
+			if truth && strings.HasPrefix(f.Row, letters[table]) {
+				facts = append(facts, f)
+			}
+		}
+	}
+	return facts
 }
 
 // disputed returns what the sides of a conflict about some rows disagree on, as far as that is sure.

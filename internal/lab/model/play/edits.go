@@ -153,8 +153,8 @@ func (e editor) count() string {
 }
 
 // insertRow adds a row with new values, and with these in the columns that the table has.
-func (e editor) insertRow(t *table, letter string, cells model.Row) string {
-	cells[model.Name] = e.fresh(letter)
+func (e editor) insertRow(t *table, cells model.Row) string {
+	cells[model.Name] = e.fresh(letters[stem(t.name)])
 	cells["v"] = e.fresh("v")
 	cells[model.Count] = strconv.FormatInt(e.sighting(), 10)
 	var columns, values []string
@@ -172,11 +172,11 @@ func codeOf(key string) string { return "code" + key }
 func (e editor) insert() string {
 	switch {
 	case stem(e.t.name) == notes:
-		return e.insertRow(e.t, "N", model.Row{})
+		return e.insertRow(e.t, model.Row{})
 	case stem(e.t.name) != sites || e.row != nil:
 		return ""
 	default:
-		return e.insertRow(e.t, "S", model.Row{model.Key: e.key, model.Code: codeOf(cmp.Or(e.key, e.fresh("")))})
+		return e.insertRow(e.t, model.Row{model.Key: e.key, model.Code: codeOf(cmp.Or(e.key, e.fresh("")))})
 	}
 }
 
@@ -197,7 +197,7 @@ func (e editor) sample() string {
 			}
 		}
 	}
-	return e.insertRow(t, "C", model.Row{model.Key: strconv.Itoa(key), model.Parent: reference})
+	return e.insertRow(t, model.Row{model.Key: strconv.Itoa(key), model.Parent: reference})
 }
 
 // byHand reports whether the row may have children that no foreign key's action looks after.

@@ -151,7 +151,7 @@ func (l *laptop) noteHolds(remote string, heads map[string]tabletrail.Hash, was,
 		}
 	}
 	for _, h := range l.holds {
-		if !h.open || h.remote != remote || slices.Contains(waiting, h.head) {
+		if !h.open || h.remote != remote || slices.ContainsFunc(waiting, func(c tabletrail.Hash) bool { return l.ancestry(c)[h.head] }) {
 			continue
 		}
 		h.open = false
@@ -168,7 +168,7 @@ func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
 	for _, h := range made {
 		if l.seen(h.head)&old.Work == old.Work {
 			old.closers = append(old.closers, h.head)
-			h.Waiting = l.model.Hold(h.Work|old.Work, l.tablesAt(head).Version, h.Tables)
+			h.Waiting = l.model.Hold(h.Work|old.Work, l.seen(head), l.tablesAt(head).Version, h.Tables)
 		}
 	}
 	if len(old.closers) == 0 {
@@ -184,7 +184,7 @@ func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold 
 			work |= earlier.Work
 		}
 	}
-	waiting := l.model.Hold(work, l.tablesAt(since).Version, l.tablesAt(head).Version)
+	waiting := l.model.Hold(work, l.seen(since), l.tablesAt(since).Version, l.tablesAt(head).Version)
 	return &hold{remote: remote, head: head, since: since, open: true, Waiting: waiting}
 }
 

@@ -187,7 +187,7 @@ func (l *laptop) revert(number string) bool {
 func (l *laptop) judgeSupposed(past model.Events, says map[model.Fact]bool, got tables, answers []model.Answer) {
 	at := l.viewpoint(l.head())
 	at.Seen |= l.model.Record(model.Edit, model.Viewpoint{Seen: past}, says)
-	_, faults := l.model.Decide(at, got.Version, answers)
+	_, faults := l.model.Decide(at, got.Version, got.Version, answers)
 	l.model.Forget()
 	l.model.Forget()
 	l.require(faults, "on the laptop", got)

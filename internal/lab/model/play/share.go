@@ -65,7 +65,7 @@ func (l *laptop) settle(was tabletrail.Hash, sides ...side) bool {
 	l.save()
 	head := l.head()
 	at, got := l.viewpoint(head), l.tablesAt(head)
-	decision, faults := l.model.Decide(at, got.Version, answers)
+	decision, faults := l.model.Decide(at, l.tablesAt(was).Version, got.Version, answers)
 	l.events[head] = decision
 	l.decided = true
 	l.require(faults, "after the answers", got)
@@ -247,7 +247,7 @@ func (l *laptop) reject(number string) bool {
 	}
 	commit := rejected[0].Commit.Hash
 	got := l.tablesAt(commit)
-	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, got.Version, sides[0].tables.Version))
+	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.seen(was), got.Version, sides[0].tables.Version))
 	l.events[commit] = rejection
 	l.forgetTallies(work)
 	l.require(faults, "after the rejection", got)
@@ -269,6 +269,9 @@ func (w *world) end() {
 		}
 	}
 	office := w.laptops[people[0]]
+	if left := office.waiting(""); len(left) > 0 {
+		w.fail(stuck, "no review settles %s", left[0].source)
+	}
 	head := office.head()
 	office.check(head, model.Viewpoint{Seen: office.seen(head)}, "at the end")
 	for commit := range w.events {

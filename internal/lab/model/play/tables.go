@@ -22,6 +22,9 @@ const (
 	tallies = "tallies"
 )
 
+// letters start the names of each table's rows.
+var letters = map[string]string{sites: "S", samples: "C", notes: "N"}
+
 // stem returns the first name of a table or a column. A new name is always that, an underscore and more.
 func stem(name string) string {
 	first, _, _ := strings.Cut(name, "_")
