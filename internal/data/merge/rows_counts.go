@@ -33,14 +33,14 @@ func (s *step) workOf(side Side) (work counts.Work, err error) {
 		reverted, err := s.graph.Load(s.theirs.Commit.Reverted())
 		return counts.Work{Commits: s.brought[:len(s.brought)-1], Undone: []*history.Commit{reverted}}, err
 	}
-	if side == Ours && len(s.sources) > 0 {
-		work.Choices = s.choicesIn
-		for _, c := range s.heads() {
-			work.Parents = append(work.Parents, c.Hash)
-		}
+	if side == Theirs {
+		return counts.Work{Commits: s.brought}, nil
 	}
-	work.Commits, err = s.commitsOf(side)
-	return work, err
+	work = counts.Work{Heads: s.heads(), Bases: s.bases}
+	if len(s.sources) > 0 {
+		work.Choices = s.choicesIn
+	}
+	return work, nil
 }
 
 // appliedWork is workOf for Apply, whose base need not be an ancestor of the sides.

@@ -24,6 +24,7 @@ type Book struct {
 	omissions map[string][]omission
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
+	window window
 }
 
 // A column holds the additions to one column, as one version of its table declares it.
@@ -129,17 +130,16 @@ func (c *column) enter(number int, amounts tree.Tree) error {
 	return cursor.Err()
 }
 
-// additionsAt returns those to the row with a key. The caller must not change them.
-func (c *column) additionsAt(key []byte) ([]addition, error) {
-	all := slices.Clip(c.listed[string(key)])
+// appendAdditions appends those to the row with a key, as lists that are each in order of number.
+func (c *column) appendAdditions(lists [][]addition, key []byte) ([][]addition, error) {
 	for _, large := range c.large {
 		amount, found, err := large.amounts.Get(key)
 		if err != nil {
 			return nil, err
 		}
 		if found {
-			all = append(all, addition{large.by, amountIn(amount)})
+			lists = append(lists, []addition{{large.by, amountIn(amount)}})
 		}
 	}
-	return all, nil
+	return append(lists, c.listed[string(key)]), nil
 }

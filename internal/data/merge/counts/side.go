@@ -17,13 +17,14 @@ import (
 type Work struct {
 	// Commits are those that the side has and the base lacks. Undone are those that only the base has, as in a revert.
 	Commits, Undone []*history.Commit
+	// Heads and Bases may be given in place of Commits, for a side that many comparisons share.
+	Heads, Bases []*history.Commit
 	// Facts were recorded with its uncommitted changes, and Catalog declares their tables.
 	Facts   history.Fields
 	Catalog *table.Catalog
-	// Choices is set if the side is a merge of these Parents that is still open. It returns the sides that were taken
-	// in the row with a place. A conflict that has no answer yet holds ours.
+	// Choices is set if the side is a merge of its Heads that is still open. It returns the sides that were taken in the
+	// row with a place. A conflict that has no answer yet holds ours.
 	Choices func(row []byte) ([]Choice, error)
-	Parents []chunk.Hash
 }
 
 // A side is Work that the book has read.
@@ -36,8 +37,16 @@ type side struct {
 }
 
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, open: newChooser(b.graph, nil, work.Parents), written: map[*table.Layout]*writtenCells{}}
-	if s.gained, err = b.span(work.Commits); err != nil {
+	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Layout]*writtenCells{}}
+	for _, c := range work.Heads {
+		s.open.parents = append(s.open.parents, c.Hash)
+	}
+	if work.Heads != nil {
+		s.Commits, s.gained, err = b.between(work.Bases, work.Heads)
+	} else {
+		s.gained, err = b.span(work.Commits)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if s.lost, err = b.span(work.Undone); err != nil {
@@ -48,7 +57,7 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		if err != nil {
 			return nil, err
 		}
-		s.gained.has[number] = true
+		s.gained.add(number)
 	}
 	return s, b.readOmissions()
 }
@@ -57,7 +66,7 @@ func (b *Book) side(work Work) (_ *side, err error) {
 type location struct {
 	// places are those of its row, of its table and of all tables. columns are folded.
 	places, columns []string
-	additions       []addition
+	additions       [][]addition
 }
 
 // locate finds a cell in each version of its table to which something was added.
@@ -73,9 +82,7 @@ func (c *Comparison) locate(cell Cell) (at location, err error) {
 		}
 		keys, err := at.name(column.table, column.position, cell, to)
 		for i := 0; i < len(keys) && err == nil; i++ {
-			var additions []addition
-			additions, err = column.additionsAt(keys[i])
-			at.additions = append(at.additions, additions...)
+			at.additions, err = column.appendAdditions(at.additions, keys[i])
 		}
 		if err != nil {
 			return at, err

@@ -11,34 +11,48 @@ import (
 // A span is some commits, such as those that one side of a merge has and the base lacks.
 type span struct {
 	book *Book
-	// has says, by the book's numbers, which of them add or leave out anything.
-	has map[int]bool
+	// has says, by the book's numbers, which of them add or leave out anything. None is below least.
+	has   []bool
+	least int
 }
+
+func (b *Book) newSpan() span { return span{book: b, least: math.MaxInt} }
 
 // span reads some commits.
 func (b *Book) span(commits []*history.Commit) (span, error) {
-	s := span{b, map[int]bool{}}
+	s := b.newSpan()
 	for _, c := range commits {
 		number, err := b.read(c)
 		if err != nil {
 			return s, err
 		}
-		if number >= 0 {
-			s.has[number] = true
-		}
+		s.add(number)
 	}
 	return s, nil
+}
+
+// add takes in the commit with a number, unless that is -1.
+func (s *span) add(number int) {
+	if number < 0 {
+		return
+	}
+	if number >= len(s.has) {
+		s.has = append(s.has, make([]bool, s.book.next-len(s.has))...)
+	}
+	s.has[number] = true
+	s.least = min(s.least, number)
 }
 
 // contains reports whether the span has a commit that adds or leaves out anything.
 func (s span) contains(c *history.Commit) bool {
 	number, ok := s.book.numbers[c.Hash]
-	return ok && s.has[number]
+	return ok && number < len(s.has) && s.has[number]
 }
 
 // A cellHistory is what the book knows of one cell, in any span.
 type cellHistory struct {
-	additions []addition
+	// additions are lists that are each in order of number.
+	additions [][]addition
 	omissions []omission
 }
 
@@ -57,13 +71,16 @@ func (s span) omissionsIn(cell cellHistory) []omission {
 
 // added returns the sum of a span's additions to a cell that stand, and reports whether there are any.
 func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
-	out := map[int]bool{}
+	omissions := s.omissionsIn(cell)
+	if len(omissions) > 0 {
+		s.has = slices.Clone(s.has) // from here on it has only what stands
+	}
 	overruled := map[*history.Commit]bool{}
-	for _, o := range s.omissionsIn(cell) {
-		if overruled[o.by] || o.by != nil && out[s.book.numbers[o.by.Hash]] {
+	for _, o := range omissions {
+		if overruled[o.by] || o.by != nil && !s.contains(o.by) {
 			continue
 		}
-		again, adds, err := s.leaveOut(o, cell, out)
+		again, adds, err := s.leaveOut(o, cell)
 		if err != nil {
 			return 0, false, err
 		}
@@ -71,27 +88,38 @@ func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
 		sum += again
 		some = some || adds
 	}
-	for _, a := range cell.additions {
-		if s.has[a.by] && !out[a.by] {
-			sum += a.amount
-			some = true
-		}
+	for _, list := range cell.additions {
+		own, adds := s.sumOf(list)
+		sum += own
+		some = some || adds
 	}
 	return sum, some, nil
 }
 
-// leaveOut puts in out the commits that an omission leaves out. If its commit writes held rows again, it returns what
+// sumOf adds up those of a list that the span has.
+func (s span) sumOf(list []addition) (sum int64, some bool) {
+	first, _ := slices.BinarySearchFunc(list, s.least, func(a addition, number int) int { return cmp.Compare(a.by, number) })
+	for _, a := range list[first:] {
+		if a.by < len(s.has) && s.has[a.by] {
+			sum += a.amount
+			some = true
+		}
+	}
+	return sum, some
+}
+
+// leaveOut takes from the span the commits that an omission leaves out. If its commit writes held rows again, it returns what
 // that adds to the cell: just what the held work had added.
-func (s span) leaveOut(o omission, cell cellHistory, out map[int]bool) (again int64, adds bool, err error) {
+func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, err error) {
 	left, err := o.left()
 	if err != nil {
 		return 0, false, err
 	}
 	// Rows that were held and written again in one span are as if they had never been held.
-	writesAgain := o.backlog != nil && (!s.contains(left[0]) || out[s.book.numbers[left[0].Hash]])
+	writesAgain := o.backlog != nil && !s.contains(left[0])
 	for _, c := range left {
-		if number, ok := s.book.numbers[c.Hash]; ok {
-			out[number] = true
+		if s.contains(c) {
+			s.has[s.book.numbers[c.Hash]] = false
 		}
 	}
 	if !writesAgain {
