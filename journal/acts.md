@@ -1,5 +1,7 @@
 # One act counts once
 
+**Replaced by [counts.md](counts.md).** The sum of acts that this describes is gone.
+
 A `COUNTER` merges as ours + theirs − base. That is right for two counts and wrong for one act done twice: two laptops that reverted a +5
 on 10 ended with 5, and exit 0. Restores, imports, backfills and two curators' equal decisions did the same. The values can't tell the two
 cases apart, so something has to be recorded. Timings are from a shared 32-core machine at a load of about 80.

@@ -25,19 +25,12 @@ func TestGuides(t *testing.T) {
 	defer server.Close()
 	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=AKIAEXAMPLE", "AWS_SECRET_ACCESS_KEY=her-secret", "HOME="+top, "LocalAppData="+top)
 	for _, name := range []string{"setup", "field-day", "review", "units"} {
-		text := string(must.Get(os.ReadFile(filepath.Join("..", "..", "docs", "guides", name+".md"))))
-		blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)
-		if len(blocks) == 0 {
-			t.Fatalf("%s has no commands", name)
-		}
-		reader := &guideReader{t, top, env}
-		for _, block := range blocks {
-			for _, step := range strings.Split(block[1], "\n$ ")[1:] {
-				command, output, _ := strings.Cut(step+"\n", "\n")
-				reader.follow(command, output)
-			}
-		}
+		(&guideReader{t, top, env}).read(filepath.Join("guides", name+".md"))
 	}
+}
+
+func TestTheExampleOfCounts(t *testing.T) {
+	(&guideReader{t, t.TempDir(), append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read("counts.md")
 }
 
 // A guideReader types what a guide shows. What cat shows is what the reader has saved in that file.
@@ -45,6 +38,21 @@ type guideReader struct {
 	*testing.T
 	dir string
 	env []string
+}
+
+// read follows the console blocks of a page under docs.
+func (r *guideReader) read(page string) {
+	text := string(must.Get(os.ReadFile(filepath.Join("..", "..", "docs", page))))
+	blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)
+	if len(blocks) == 0 {
+		r.Fatalf("%s has no commands", page)
+	}
+	for _, block := range blocks {
+		for _, step := range strings.Split(block[1], "\n$ ")[1:] {
+			command, output, _ := strings.Cut(step+"\n", "\n")
+			r.follow(command, output)
+		}
+	}
 }
 
 func (r *guideReader) follow(command, output string) {

@@ -11,12 +11,11 @@
 // Start with merger.go, step.go and rows.go. They are all that runs when people only edit rows. In full, a step does
 // this:
 //
-//  1. Find the base (base.go). Several nearest ancestors are merged into a virtual one, in which whatever clashes is
-//     unknown: it equals nothing, so both sides count as having changed it. What both sides did as one act, such as the
-//     same revert, import or decision, is then done in the base too, so that it counts once (base_*.go).
+//  1. Find the base (package bases). Several nearest ancestors are merged into a virtual one.
 //  2. If one side gave a table a new key, convert the other two versions to it (newkey.go).
 //  3. Merge the catalogs into a plan for each table (package definitions).
-//  4. For each row that theirs changed, look ours up and merge the cells (rows*.go).
+//  4. For each row that theirs changed, look ours up and merge the cells (rows*.go). Package counts decides a
+//     count that both sides changed.
 //  5. Merge again, by identity, the rows whose keys changed and the children that depend on them (package moves, by
 //     way of rows_moved.go and routes.go).
 //  6. Check what was written against the constraints, views and foreign keys (constraints.go).
