@@ -21,13 +21,13 @@ type Waiting struct {
 }
 
 // Hold returns the review branch that has some work, given what the shared branch has seen and the tables of both.
-// Two equal changes of a count clash too, so one of them may wait though the tables are alike.
+// Two changes can clash though they agree on a fact, as two equal counts do, so those may wait too.
 func (m *Model) Hold(work, seen Events, shared, branch Version) Waiting {
 	w := Waiting{Work: work, Tables: branch}
 	all := m.records(seen)
 	for f, r := range m.records(work) {
 		has := m.Has(branch, f)
-		twice := f.Column == Count && all[f].latest.of(has)&^work != 0
+		twice := all[f].latest.of(has)&^work != 0
 		if r.latest.of(has) != 0 && (twice || has != m.Has(shared, f)) {
 			w.rows = append(w.rows, f.Row)
 		}

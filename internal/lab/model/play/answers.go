@@ -170,7 +170,7 @@ func namesIn(text string) []string { return rowName.FindAllString(text, -1) }
 // meaning says what an answer asks for. A bulk answer to many branches also settles what it causes in the later ones.
 func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
 	d.joinStrangers(c)
-	if isAboutCell(c) && !manyAtOnce {
+	if isAboutCell(c) && !manyAtOnce && (take != "base" || !c.Absent[tabletrail.Base]) {
 		answer := cellAnswer(c, take)
 		answer.Rows = d.rowsOf(c)
 		return answer

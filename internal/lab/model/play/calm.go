@@ -18,7 +18,7 @@ var mustNotClash = map[string]string{
 	"additions beside a typed value that waits":  "ann add site1; ann sync; bob type site1; bob sync; cy add site1; cy sync: none; end: add",
 	"additions beside a typed value turned down": "ann add site1; ann sync; bob type site1; bob sync; office review: ours; office sync; cy add site1; end: none",
 	"additions beside a rejected value":          "ann add site1; ann sync; bob type site1; bob sync; office reject 1; cy add site1; end: none",
-	"additions beside a review that adds":        "ann add site1; ann sync; bob type site1; bob sync; office review: add; cy sync; cy add site1; cy sync: none; end: none",
+	"additions beside a review that adds":        "ann type site1; ann sync; bob add site1; bob sync; office review: add; cy sync; cy add site1; cy sync: none; end: none",
 	"an addition that was held for another cell": "ann edit site1, add site1; ann sync; bob edit site1, add site1; bob sync; office review: ours; cy add site1; cy sync: none; end: none",
 	"new rows with made-up keys":                 "ann insert sites, insert notes; bob insert sites, insert notes; end: none",
 	"a key corrected on one side":                "ann move site1 3; bob edit site2; end: none",

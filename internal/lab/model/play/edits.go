@@ -139,6 +139,7 @@ func (e editor) less() string {
 	for i := e.sightings - 1; i >= 0; i-- {
 		if amount := model.Sighting(i); count&amount != 0 && e.added[amount] {
 			delete(e.added, amount)
+			e.subtracted = append(e.subtracted, strconv.FormatInt(amount, 10))
 			return e.set(model.Count, fmt.Sprintf("%s - %d", e.t.column(model.Count), amount))
 		}
 	}

@@ -156,6 +156,11 @@ func (l *laptop) revert(number string) bool {
 	target := nth(commits, number)
 	theirs := l.tablesAt(l.parent(target))
 	undoing := model.Changes(l.tablesAt(target).Version, theirs.Version)
+	for f := range undoing {
+		if f.Column == model.Count && !undoing[f] && slices.Contains(l.subtracted, f.Value) {
+			return false
+		}
+	}
 	l.say("undoing %v", undoing)
 	if _, err := l.db.Revert(l.ctx, target.String(), 0); l.refused(err) {
 		return false

@@ -67,7 +67,10 @@ func (s *Search) Play(ctx context.Context, name string, story Story) Result {
 	if ctx.Err() != nil || !s.count(result) {
 		return result
 	}
-	found := Finding{name, Shrink(ctx, s.Dir, story, *result.Failure), *result.Failure}
+	found := Finding{name, story, *result.Failure}
+	if mustNotClash[name] == "" { // a part of such a story may rightly clash
+		found.Story = Shrink(ctx, s.Dir, story, *result.Failure)
+	}
 	if again := Play(ctx, s.Dir, found.Story, false).Failure; again != nil {
 		found.Failure = *again
 	}

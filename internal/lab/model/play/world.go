@@ -69,6 +69,8 @@ type world struct {
 	// lastWritten has the newest value of each cell, and added the sightings that may still be taken away.
 	lastWritten map[string]string
 	added       map[int64]bool
+	// subtracted has those that were. To revert their addition as well would rightly take them away twice.
+	subtracted []string
 
 	// answers are those of the present step, and used counts how many have been given.
 	answers []string
