@@ -228,7 +228,7 @@ linters:
           files: ["**/internal/lab/judge/**", "**/internal/lab/survey/**"]
           list-mode: lax
           deny: [{pkg: tabletrail, desc: "a check shares no code with what it checks"}]
-          allow: [tabletrail/internal/base/must]
+          allow: [tabletrail/internal/base/must, tabletrail/internal/lab/judge/ledger]
         outside:
           files: ["**/internal/lab/proc/**", "**/internal/lab/promises/**"]
           list-mode: lax

@@ -28,10 +28,11 @@ func promisesCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&s.Program, "program", "./tabletrail", "the build to check")
 	flags.IntVar(&s.Nodes, "nodes", 5, "the host's nodes; 1 runs bucket serve")
-	flags.IntVar(&s.Laptops, "laptops", 24, "field laptops, besides curators, pushers and cleaners")
+	flags.IntVar(&s.Laptops, "laptops", 24, "field laptops, besides curators, crews, pushers and cleaners")
 	flags.DurationVar(&s.For, "for", 2*time.Minute, "how long the storm lasts")
 	flags.Uint64Var(&s.Seed, "seed", 1, "fixes each actor's choices")
 	flags.BoolVar(&s.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
+	flags.StringSliceVar(&s.Plays, "plays", promises.Parts(), "the parts to play")
 	keep := flags.Bool("keep", false, "keep the record, logs and folders of a run that passes too")
 	earlier := flags.String("record", "", "run nothing, and judge this `file` from an earlier run")
 	cmd.RunE = func(*cobra.Command, []string) error {
@@ -47,6 +48,11 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 	if s.Laptops < 1 || s.Nodes < 1 || s.Nodes == 2 {
 		return errors.New("it takes at least one laptop, and one node or at least three")
 	}
+	for _, part := range s.Plays {
+		if !slices.Contains(promises.Parts(), part) {
+			return fmt.Errorf("there is no part %s, only %s", part, strings.Join(promises.Parts(), ", "))
+		}
+	}
 	ctx, stop := interruptible(cmd)
 	defer stop()
 	if s.Program, err = filepath.Abs(s.Program); err != nil {
@@ -57,7 +63,7 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 	}
 	record, err := promises.Run(ctx, s)
 	stop()
-	fmt.Printf("seed %d, %d nodes, %d field laptops, %v\n", s.Seed, s.Nodes, s.Laptops, s.For)
+	fmt.Printf("seed %d, %d nodes, %d field laptops, %v, playing %v\n", s.Seed, s.Nodes, s.Laptops, s.For, s.Plays)
 	if err == nil {
 		err = report(record)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/lab/judge"
+	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/lab/proc"
 	"tabletrail/internal/lab/survey"
 )
@@ -120,13 +121,14 @@ func newTrial(s *survey.Survey, plan []*survey.Backlog, reports []Report, skew t
 func workOf(b *survey.Backlog) *judge.Work {
 	w := &judge.Work{
 		Name:    workName(b),
-		Cells:   map[string]judge.Write{},
+		Deed:    ledger.Deed{Writes: map[ledger.Place]ledger.Write{}},
 		Earlier: b.Role == survey.Earlier,
 		Marked:  b.Bulk == nil,
 	}
 	for _, c := range b.Changes() {
 		if c.Op == survey.Update {
-			w.Cells[c.RowID()+"."+c.Table.Columns[c.Column].Name] = judge.Write{Value: c.Value}
+			place := ledger.Place{Table: c.Table.Name, Row: c.RowID(), Column: c.Table.Columns[c.Column].Name}
+			w.Writes[place] = ledger.Write{Value: c.Value}
 		}
 	}
 	return w
@@ -203,8 +205,11 @@ func (t *trial) checkRows(ctx context.Context, clone freshClone) error {
 	held := map[*survey.Backlog]map[string]bool{}
 	for _, b := range t.plan {
 		landed[b] = graph.HasWork(t.record.Final[judge.Main], workName(b))
-		var waiting string
-		held[b], waiting = graph.Held(t.record.Final[judge.Main], workName(b))
+		rows, waiting := graph.Held(t.record.Final[judge.Main], workName(b))
+		held[b] = map[string]bool{}
+		for _, row := range rows {
+			held[b][row.Row] = true
+		}
 		t.RowsHeld += len(held[b])
 		if !landed[b] || waiting != "" {
 			t.checkAside(ctx, clone, graph, b, waiting)

@@ -68,9 +68,9 @@ func (j *judge) syncAnswer(c *Call) {
 	report := c.Report
 	j.want(c.ReportFits(), "%v reports %q: %s", c, report.Outcome, c.Stderr)
 	j.want(j.namesItsCommit(c), "%v reports commit %.12s, not %.12s", c, report.Commit, c.Sent)
-	j.want(!report.WaitsWhole || j.waitsWhole(c) && !report.UpToDate, "%v says that all its work waits", c)
+	j.want(!report.WaitsWhole || c.ForReview && (!report.UpToDate || j.goesOn(c)), "%v says that all its work waits", c)
 	if report.CaughtUp() {
-		j.want(j.namesItsHead(c), "%v reports head %.12s, but origin/main is %.12s", c, report.Head, c.Seen[Main])
+		j.want(j.namesItsHead(c), "%v reports head %.12s, but its host's is %.12s", c, report.Head, c.Seen[c.Branch])
 		j.want(j.waitsWhole(c) || j.has(c.After, report.Head), "%v says that it is up to date, but lacks %.12s", c, report.Head)
 	}
 }
@@ -82,7 +82,20 @@ func (j *judge) namesItsCommit(c *Call) bool {
 
 // namesItsHead allows for a lander that fetched more than it could take in, for its user's edits or its work in review.
 func (j *judge) namesItsHead(c *Call) bool {
-	return c.Report.Head == c.Seen[Main] || (c.Editing || j.waitsWhole(c)) && j.has(c.Seen[Main], c.Report.Head)
+	return c.Report.Head == c.Seen[c.Branch] || (c.Editing || j.waitsWhole(c)) && j.has(c.Seen[c.Branch], c.Report.Head)
+}
+
+// goesOn reports whether a sync left its laptop at the survey's main, without work that waits whole. That is only for
+// a laptop which has made nothing but merges, as a curator does, and only once those are saved.
+func (j *judge) goesOn(c *Call) bool {
+	if !j.splits(c.lane()) || !c.ForReview || c.Meanwhile != "" || !j.has(j.Final[Main], c.After) || j.has(c.After, c.Before) {
+		return false
+	}
+	hash := c.Before
+	for len(j.Commits[hash].Parents) > 1 && !j.has(c.After, hash) {
+		hash = j.Commits[hash].Parents[0]
+	}
+	return j.has(c.After, hash)
 }
 
 // localCommits checks that no call, however it ends, takes a commit off the laptop's branch, and that a failure moves nothing.
@@ -91,14 +104,14 @@ func (j *judge) localCommits() {
 		if c.Before == "" {
 			continue
 		}
-		j.want(j.has(c.After, c.Before), "%v dropped the laptop's commit %.12s", c, c.Before)
+		j.want(j.has(c.After, c.Before) || j.goesOn(c), "%v dropped the laptop's commit %.12s", c, c.Before)
 		if c.Verb == "commit" && c.Exit == Done {
 			j.want(j.has(c.After, c.Report.Commit), "the commit that %v reported is gone", c)
 		}
 		if c.Meanwhile != "" {
 			j.want(j.has(c.After, c.Meanwhile), "%v dropped a commit made while it ran", c)
 		}
-		inReview := c.Verb == "sync" && c.Exit == Conflict && !j.HoldsRows
+		inReview := c.Verb == "sync" && c.Exit == Conflict && j.waitsWhole(c) && !j.goesOn(c)
 		if !c.Editing && (c.changedNothing() || inReview) {
 			j.want(c.After == c.Before, "%v moved the laptop's branch", c)
 		}

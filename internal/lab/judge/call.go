@@ -31,6 +31,7 @@ type Call struct {
 	Laptop     string
 	Verb       string // the command, or "delete" for `push --delete`
 	Args       []string
+	Remote     string // the carrier that it uses, or "" for the home
 	Branch     string // the host's branch that it writes, if any
 	Sent       string // the commit that it offers, or the head that it deletes
 	Retry      bool   // an earlier try may have moved the laptop's branch on from Sent, and nobody looked
@@ -40,6 +41,7 @@ type Call struct {
 	Tolerated  bool   // exit 1 is a right answer here
 	Start, End time.Duration
 	Saved      time.Duration // when it printed `saved`, or 0
+	SavedLine  string
 	Merged     time.Duration // when it printed that its work was merged, or is in review, or 0
 	ForReview  bool          // that line said "for review"
 	Exit       int
@@ -52,6 +54,9 @@ type Call struct {
 	Before, After string
 	// Seen is the host's branches as the laptop has them after a call that claims to have fetched.
 	Seen map[string]string
+	// Held is what trail_held then had, and Unsaved what status counted, where they were looked at.
+	Held    []HeldRow
+	Unsaved *int `json:",omitempty"`
 }
 
 // A Report is what --json printed.
@@ -65,6 +70,8 @@ type Report struct {
 	// HeldRows is nil in the report of a program that never splits work.
 	HeldRows   *int `json:"held_rows,omitempty"`
 	WaitsWhole bool `json:"waits_whole,omitempty"`
+	// Home is nil in the report of a program that knows no carriers.
+	Home *bool `json:"home,omitempty"`
 	// Queued counts the syncs that a fetch found saved and not merged.
 	Queued int `json:"queued,omitempty"`
 	// MergedMS is nil in the report of a program that has no queue.

@@ -1,35 +1,104 @@
 package judge
 
 import (
-	"math/big"
 	"slices"
+
+	"tabletrail/internal/lab/judge/ledger"
 )
 
-// reviewsClash checks that work goes to review only if main has, by the end of the call, a write that it clashes with.
-func (j *judge) reviewsClash() {
-	j.splitsClash()
-	for _, c := range j.Calls {
-		if !c.ForReview && !j.endsInReviewUnheard(c) {
-			continue
+// ledgerKeeps returns the check of one of the promises that the ledger holds each commit to.
+func ledgerKeeps(p ledger.Promise) func(*judge) {
+	return func(j *judge) {
+		j.verdict.Tried += j.ledger.Tried[p]
+		for _, f := range j.ledger.Faults {
+			if f.Promise == p {
+				j.verdict.Broken = append(j.verdict.Broken, f.Text)
+			}
 		}
-		if j.HoldsRows {
-			j.want(j.wasSplit(c.offered()) || c.Exit < 0 && j.wasSplit(c.Meanwhile), "%v was sent to review, and not split", c)
-			continue
-		}
-		head := j.mainAfterDeciding(c)
-		clashes := j.clashes(c.offered(), head) || c.Exit < 0 && j.clashes(c.Meanwhile, head)
-		j.want(clashes, "%v was sent to review, but clashes with nothing in %.12s", c, head)
 	}
+}
+
+// followBranches shows the ledger each step of the home's shared branches that a read saw.
+func (j *judge) followBranches() {
+	for _, l := range j.lanes() {
+		if l.remote != "" {
+			continue
+		}
+		heads := j.onLane(l).headsInOrder()
+		for i := 1; i < len(heads); i++ {
+			j.ledger.CheckGuarded(l.branch, heads[i-1], heads[i])
+			if l == surveysMain {
+				j.ledger.CheckKept(heads[i-1], heads[i])
+			}
+		}
+	}
+}
+
+// headsInOrder returns the lane's heads that were seen, oldest first.
+func (j *judge) headsInOrder() []string {
+	heads := []string{j.final()[j.branch]}
+	for _, read := range j.reads {
+		if head := read.Seen[j.branch]; head != "" && !slices.Contains(heads, head) {
+			heads = append(heads, head)
+		}
+	}
+	slices.SortFunc(heads, func(a, b string) int { return j.history(a).Cmp(j.history(b)) }) // a superset is greater
+	return heads
+}
+
+// reviewsClash checks that work goes to review only for a cause, and waits whole only if it can't be split.
+func (j *judge) reviewsClash() {
+	for _, c := range j.Calls {
+		if c.Verb != "sync" || c.Remote != j.remote || c.Branch != j.branch || !c.ForReview && !j.endsInReviewUnheard(c) {
+			continue
+		}
+		tips := j.tipsOf(c)
+		isSplit := j.splits(j.lane) && !c.Report.WaitsWhole && slices.ContainsFunc(tips, j.wasSplit)
+		if c.Report.UpToDate && c.Report.HeldRows != nil && !c.Report.WaitsWhole {
+			j.want(isSplit, "%v was sent to review and is up to date, but it was not split, or not by main at home", c)
+			continue
+		}
+		from, to := j.headBefore(c), j.headAfterDeciding(c)
+		branch := ledger.Branch{Guarded: j.remote == "", Splits: j.splits(j.lane)}
+		hasCause := isSplit || slices.ContainsFunc(tips, func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) })
+		j.want(hasCause, "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
+	}
+}
+
+// tipsOf returns the commits that a sync may mean when it says that its work waits. Beside its own, those are the
+// earlier ones that its laptop had synced to a carrier.
+func (j *judge) tipsOf(c *Call) []string {
+	tips := []string{c.offered()}
+	if c.Exit < 0 && c.Meanwhile != "" {
+		tips = append(tips, c.Meanwhile)
+	}
+	for _, early := range j.Calls {
+		if early.Verb == "sync" && early.Remote != c.Remote && early.Laptop == c.Laptop && early.End <= c.Start && early.Remote != "" {
+			tips = append(tips, early.offered())
+		}
+	}
+	return tips
 }
 
 // endsInReviewUnheard reports whether a sync left its work in the queue, from where it went to review for good.
 func (j *judge) endsInReviewUnheard(c *Call) bool {
 	_, decided := c.decided()
-	return c.Saved > 0 && !decided && !j.has(j.Final[Main], c.offered()) && j.keeps(j.Final, c)
+	return c.Saved > 0 && !decided && !j.has(j.final()[j.branch], c.offered()) && j.keeps(j.final(), c)
 }
 
-// mainAfterDeciding is the earliest head of main that was read after the call had heard its verdict.
-func (j *judge) mainAfterDeciding(c *Call) string {
+// headBefore is the last head of the lane that was read before the call's commit was first offered, or "".
+func (j *judge) headBefore(c *Call) (head string) {
+	first := findCall(j.Calls, func(other *Call) bool { return other == c || other.offers() && other.Sent == c.Sent })
+	for _, read := range j.reads {
+		if j.before(read.End, first.Start) && !j.has(head, read.Seen[j.branch]) {
+			head = read.Seen[j.branch]
+		}
+	}
+	return head
+}
+
+// headAfterDeciding is the earliest head of the lane that was read after the call had heard its verdict.
+func (j *judge) headAfterDeciding(c *Call) string {
 	decidedAt, decided := c.decided()
 	var first *Call
 	for _, read := range j.reads {
@@ -39,65 +108,9 @@ func (j *judge) mainAfterDeciding(c *Call) string {
 		}
 	}
 	if first == nil {
-		return j.Final[Main]
+		return j.final()[j.branch]
 	}
-	return first.Seen[Main]
-}
-
-// clashes reports whether head's history gives some cell another value than commit does, neither before nor after it.
-func (j *judge) clashes(commit, head string) bool {
-	ours := j.history(commit)
-	theirs := j.history(head)
-	for _, cell := range j.contested {
-		last := j.lastWriters(cell, ours)
-		if len(last) == 0 {
-			continue
-		}
-		own := last[0]
-		for _, other := range j.writers[cell] {
-			isBeside := other.in(theirs) && !other.in(ours) && !own.in(other.history)
-			if isBeside && other.Cells[cell].Value != own.Cells[cell].Value {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// clashingCells lists, in order, the cells that the heads' histories leave with more than one value.
-func (j *judge) clashingCells(heads ...string) []string { return j.clashingIn(j.histories(heads...)) }
-
-func (g *Graph) clashingIn(commits *big.Int) []string {
-	var cells []string
-	for _, cell := range g.contested {
-		last := g.lastWriters(cell, commits)
-		if slices.ContainsFunc(last, func(w placed) bool { return w.Cells[cell].Value != last[0].Cells[cell].Value }) {
-			cells = append(cells, cell)
-		}
-	}
-	slices.Sort(cells)
-	return cells
-}
-
-// noSilentPick checks that no commit joins two values of a cell unless it settled them, and that an edit replaces
-// only the value that its author saw.
-func (j *judge) noSilentPick() {
-	for hash, c := range j.Commits {
-		if len(c.Parents) > 1 {
-			clashing := j.clashingCells(hash)
-			j.want(len(clashing) == 0, "the merge %.12s picked a side for the cells %v", hash, clashing)
-		}
-	}
-	for _, w := range j.works {
-		if w.Settles {
-			continue
-		}
-		before := j.histories(j.Commits[w.commit].Parents...)
-		for cell, write := range w.Cells {
-			was := j.lastValue(cell, before)
-			j.want(was == write.Saw, "%s replaced %q in cell %s, but its author saw %q", w.Name, was, cell, write.Saw)
-		}
-	}
+	return first.Seen[j.branch]
 }
 
 // sameMerge checks that a merge has the conflict rows that the graph predicts, can't be committed with them, and
@@ -105,20 +118,28 @@ func (j *judge) noSilentPick() {
 func (j *judge) sameMerge() {
 	earlier := map[[2]string]Merge{}
 	for _, m := range j.Merges {
-		if len(m.Cells) > 0 {
+		if len(m.Places) > 0 {
 			j.want(m.CommitExit == Conflict, "%s's commit exited %d while conflict rows remained", m.Laptop, m.CommitExit)
 		}
 		if m.Theirs == "" {
 			continue
 		}
-		got := slices.Sorted(slices.Values(m.Cells))
-		want := j.clashingCells(m.Ours, m.Theirs)
-		j.want(slices.Equal(got, want), "%s merged %.12s and %.12s with conflicts in %v, not %v", m.Laptop, m.Ours, m.Theirs, got, want)
+		j.hasItsConflicts(m)
 		pair := [2]string{m.Ours, m.Theirs}
 		if other, ok := earlier[pair]; ok {
 			same := m.Hash == other.Hash && m.Conflicts == other.Conflicts
 			j.want(same, "%s and %s merged %.12s and %.12s differently", m.Laptop, other.Laptop, m.Ours, m.Theirs)
 		}
 		earlier[pair] = m
+	}
+}
+
+func (j *judge) hasItsConflicts(m Merge) {
+	want := j.ledger.Clashes(m.Ours, m.Theirs, m.Pulls)
+	for _, p := range m.Places {
+		j.want(want[p] != ledger.Never, "%s merged %.12s and %.12s with a needless conflict in %v", m.Laptop, m.Ours, m.Theirs, p)
+	}
+	for p, clash := range want {
+		j.want(clash != ledger.Must || slices.Contains(m.Places, p), "%s merged %.12s and %.12s with no conflict in %v", m.Laptop, m.Ours, m.Theirs, p)
 	}
 }

@@ -1,14 +1,6 @@
 package judge
 
-import (
-	"maps"
-	"math/big"
-)
-
-// inEffect is the set of the works whose changes the data at a commit shows, but for rows that are held.
-func (j *judge) inEffect(commit string) *big.Int { return j.workSet(commit) }
-
-// data checks every view against the works in effect at its commit, and against other laptops' hashes.
+// data checks every view against the ledger, and against other laptops' hashes.
 func (j *judge) data() {
 	earlier := map[string]View{}
 	for _, v := range j.Views {
@@ -27,37 +19,20 @@ func (j *judge) data() {
 
 // checkContents relies on random weights: their sum is right only if each work is there whole, once, or not at all.
 func (j *judge) checkContents(v View) {
-	want := j.contentsOf(j.history(v.Commit))
-	j.want(v.Rows == want.Rows && v.Sum == want.Sum,
-		"%s has %d rows that weigh %d at %.12s, not %d and %d", v.Laptop, v.Rows, v.Sum, v.Commit, want.Rows, want.Sum)
-	j.want(maps.Equal(v.Tallies, want.Tallies), "%s has the counts %v at %.12s, not %v", v.Laptop, v.Tallies, v.Commit, want.Tallies)
-	j.want(maps.Equal(v.Cells, want.Cells), "%s has the cells %v at %.12s, not %v", v.Laptop, v.Cells, v.Commit, want.Cells)
-}
-
-// contentsOf adds up the works among some commits.
-func (j *judge) contentsOf(works *big.Int) Contents {
-	sum := Contents{Tallies: map[int]int64{}, Cells: map[string]string{}}
-	for _, w := range j.works {
-		if !w.in(works) {
-			continue
-		}
-		sum.Rows += w.Rows
-		sum.Sum += w.Sum
-		for tally, n := range w.Bumps {
-			sum.Tallies[tally] += n
-		}
+	samples, rest := partValues(j.ledger.ValuesAt(v.Commit))
+	var rows, sum int64
+	for p := range samples {
+		rows += j.byName[p.Row][0].Rows
+		sum += j.byName[p.Row][0].Sum
 	}
-	for cell := range j.writers {
-		if value := j.lastValue(cell, works); value != "" {
-			sum.Cells[cell] = value
-		}
-	}
-	return sum
+	j.want(v.Rows == rows && v.Sum == sum, "%s has %d rows that weigh %d at %.12s, not %d and %d", v.Laptop, v.Rows, v.Sum, v.Commit, rows, sum)
+	wrong := v.Values.Differences(rest)
+	j.want(wrong == "", "on %s at %.12s, %s", v.Laptop, v.Commit, wrong)
 }
 
 // checkHolds reports only the first work that is amiss in a view.
 func (j *judge) checkHolds(v View) {
-	works := j.inEffect(v.Commit)
+	works := j.history(v.Commit)
 	due := map[*Work]bool{}
 	for _, w := range j.works {
 		due[w.Work] = due[w.Work] || w.in(works)

@@ -1,35 +1,50 @@
 package judge
 
 import (
+	"maps"
 	"math/big"
+	"regexp"
 	"slices"
+	"strings"
+
+	"tabletrail/internal/lab/judge/ledger"
 )
+
+// These start the messages of commits that the product makes.
+const (
+	firstOfSplit  = "Hold back "
+	secondOfSplit = "Held for review: "
+	rejection     = "Reject: "
+	takesOutSome  = "Take out "
+	takesOutAll   = "Take out work "
+	cleanReview   = "Review the work"
+)
+
+var landersMerge = regexp.MustCompile(`^Merge \d+ syncs? into `)
 
 // A Graph answers questions of ancestry. A commit that the record lacks has no ancestors, not even itself.
 // A set of commits has a bit for each commit's number.
 type Graph struct {
-	commits   map[string]Commit
+	record    *Record
 	number    map[string]int
 	ancestors map[string]*big.Int
 
 	works    []placed
 	workMask *big.Int // the set of their commits
 	byName   map[string][]placed
-	// writers lists the works that set each cell, and contested the cells with more than one.
-	writers   map[string][]placed
-	contested []string
+	byCommit map[string]*Work
 
-	splits []*split
-	// holdings lists what splits hold of each cell.
-	holdings map[string][]heldWrites
+	ledger *ledger.Ledger
+	// onto has, for the first commit of each split, what the shared branch had when it landed. shown has their views.
+	onto  map[string][]string
+	shown map[string]*Contents
 }
 
 // placed is a work with the commit that holds it.
 type placed struct {
 	*Work
-	commit  string
-	number  int
-	history *big.Int
+	commit string
+	number int
 }
 
 func (w placed) in(commits *big.Int) bool { return commits.Bit(w.number) == 1 }
@@ -37,28 +52,37 @@ func (w placed) in(commits *big.Int) bool { return commits.Bit(w.number) == 1 }
 // NewGraph returns the graph of a record's commits.
 func NewGraph(r *Record) *Graph {
 	g := &Graph{
-		commits:   r.Commits,
+		record:    r,
 		number:    map[string]int{},
 		ancestors: map[string]*big.Int{},
 		workMask:  new(big.Int),
 		byName:    map[string][]placed{},
-		writers:   map[string][]placed{},
-		holdings:  map[string][]heldWrites{},
-	}
-	for hash := range r.Commits {
-		next := len(g.number)
-		g.number[hash] = next
+		byCommit:  map[string]*Work{},
+		ledger:    ledger.New(r.Rules),
+		onto:      map[string][]string{},
+		shown:     map[string]*Contents{},
 	}
 	works := map[string]*Work{}
 	for _, w := range r.Works {
 		works[w.Name] = w
 	}
-	for hash, c := range r.Commits {
-		if w := works[c.Message]; w != nil {
-			g.place(placed{Work: w, commit: hash, number: g.number[hash], history: g.history(hash)})
+	hashes := slices.Sorted(maps.Keys(r.Commits))
+	for number, hash := range hashes {
+		g.number[hash] = number
+		c := r.Commits[hash]
+		if w := works[c.WorkName()]; w != nil {
+			g.place(placed{Work: w, commit: hash, number: number})
+		}
+		g.noteLandings(c)
+	}
+	for _, v := range r.Views {
+		if v.Contents != nil {
+			g.shown[v.Commit] = v.Contents
 		}
 	}
-	g.findSplits()
+	for _, hash := range hashes {
+		g.enter(hash)
+	}
 	return g
 }
 
@@ -66,12 +90,68 @@ func (g *Graph) place(w placed) {
 	g.works = append(g.works, w)
 	g.workMask.SetBit(g.workMask, w.number, 1)
 	g.byName[w.Name] = append(g.byName[w.Name], w)
-	for cell := range w.Cells {
-		g.writers[cell] = append(g.writers[cell], w)
-		if len(g.writers[cell]) == 2 {
-			g.contested = append(g.contested, cell)
+	g.byCommit[w.commit] = w.Work
+}
+
+// noteLandings notes what each split that a merge lands was merged with. Work that was merged apart is split twice.
+func (g *Graph) noteLandings(merge Commit) {
+	for i := 1; i < len(merge.Parents); i++ {
+		for hash := merge.Parents[i]; g.record.Commits[hash].HoldsBack(); hash = g.record.Commits[hash].Parents[0] {
+			g.onto[hash] = merge.Parents[:i]
 		}
 	}
+}
+
+// enter adds a commit to the ledger, after all that it depends on.
+func (g *Graph) enter(hash string) {
+	c, known := g.record.Commits[hash]
+	if !known || g.ledger.Has(hash) {
+		return
+	}
+	for _, earlier := range slices.Concat(c.Parents, g.onto[hash]) {
+		g.enter(earlier)
+	}
+	entry := ledger.Commit{Parents: c.Parents, Deed: g.deedOf(hash), WritesAgain: strings.HasPrefix(c.Message, secondOfSplit)}
+	switch {
+	case strings.HasPrefix(c.Message, takesOutAll):
+		entry.StandsFor = c.Parents[1]
+	case strings.HasPrefix(c.Message, takesOutSome):
+		entry.StandsFor = c.Parents[0]
+	case c.HoldsBack():
+		entry.Holds = &ledger.Hold{Onto: g.onto[hash]}
+	}
+	if shown := g.shown[hash]; shown != nil && c.HoldsBack() {
+		// A view has only the sum of the samples, which is checked like any other view's.
+		entry.Holds.Shows, _ = partValues(g.ledger.ValuesAt(c.Parents[0]))
+		maps.Copy(entry.Holds.Shows, shown.Values)
+	}
+	g.ledger.Add(hash, entry)
+}
+
+// partValues parts the samples from the rest.
+func partValues(all ledger.Values) (samples, rest ledger.Values) {
+	samples, rest = ledger.Values{}, ledger.Values{}
+	for p, v := range all {
+		if p.Table == Samples {
+			samples[p] = v
+		} else {
+			rest[p] = v
+		}
+	}
+	return samples, rest
+}
+
+// deedOf returns what a commit's author did in it. A merge that had no conflict row was committed with no work's name.
+func (g *Graph) deedOf(hash string) (deed ledger.Deed) {
+	c := g.record.Commits[hash]
+	if w := g.byCommit[hash]; w != nil {
+		deed = w.Deed
+	} else {
+		deed.Reviews = strings.HasPrefix(c.Message, cleanReview)
+		deed.Accepts = g.record.Accepted[hash]
+	}
+	deed.Curator = strings.HasPrefix(c.Author, CuratorPrefix) && !landersMerge.MatchString(c.Message)
+	return deed
 }
 
 // history is the set of head and its ancestors. The caller must not change it.
@@ -81,7 +161,7 @@ func (g *Graph) history(head string) *big.Int {
 	}
 	set := new(big.Int)
 	g.ancestors[head] = set
-	if c, ok := g.commits[head]; ok {
+	if c, ok := g.record.Commits[head]; ok {
 		set.SetBit(set, g.number[head], 1)
 		for _, parent := range c.Parents {
 			set.Or(set, g.history(parent))
@@ -113,36 +193,6 @@ func (g *Graph) HasWork(head, name string) bool {
 		}
 	}
 	return false
-}
-
-// workSet is the set of the works in head's history.
-func (g *Graph) workSet(head string) *big.Int { return new(big.Int).And(g.history(head), g.workMask) }
-
-// lastWriters gives the works among these commits that set a cell, and that are neither held back nor
-// followed by another such work.
-func (g *Graph) lastWriters(cell string, commits *big.Int) []placed {
-	commits = g.standing(cell, commits)
-	var writers []placed
-	for _, w := range g.writers[cell] {
-		if w.in(commits) {
-			writers = append(writers, w)
-		}
-	}
-	followed := new(big.Int)
-	for _, w := range writers {
-		saw := new(big.Int).SetBit(g.standing(cell, w.history), w.number, 0)
-		followed.Or(followed, saw)
-	}
-	return slices.DeleteFunc(writers, func(w placed) bool { return w.in(followed) })
-}
-
-// lastValue is the value that these commits leave in a cell, or "" if none of them set it.
-func (g *Graph) lastValue(cell string, commits *big.Int) string {
-	last := g.lastWriters(cell, commits)
-	if len(last) == 0 {
-		return ""
-	}
-	return last[0].Cells[cell].Value
 }
 
 // subset reports whether b has every member of a.

@@ -6,13 +6,15 @@
 //
 //	exits, outcomes   what a command may answer (answers.go)
 //	keeps, owes       where and when work must be found once it is saved (saved.go)
-//	addWrite          what each answer says about main, and when (shared.go)
-//	inEffect          whose changes the data at a commit shows (data.go), and which are held back (splits.go)
+//	addWrite          what each answer says about a shared branch, and when (shared.go)
+//	package ledger    what the data at a commit shows, what clashes, and which rows may wait
 package judge
 
 import (
 	"fmt"
 	"time"
+
+	"tabletrail/internal/lab/judge/ledger"
 )
 
 // A Verdict is the result of one check.
@@ -25,8 +27,9 @@ type Verdict struct {
 type judge struct {
 	*Record
 	*Graph
-	reads   []*Call // the calls that claim to have fetched
-	verdict Verdict
+	lane
+	reads   []*Call // the calls that claim to have fetched from the lane's host
+	verdict *Verdict
 }
 
 type check struct {
@@ -37,15 +40,20 @@ type check struct {
 var checks = []check{
 	{"answers fit the documents", (*judge).answers},
 	{"writes and reads have one order", (*judge).order},
-	{"main only moves forward", (*judge).forward},
-	{"saved work is in every later fetch", (*judge).savedStays},
+	{"a shared branch only moves forward", onEachLane((*judge).forward)},
+	{"saved work is in every later fetch", onEachLane((*judge).savedStays)},
 	{"refused work never lands", (*judge).refusedNeverLands},
-	{"the call after a doubt says which", (*judge).doubtsEnd},
-	{"work in review truly clashes", (*judge).reviewsClash},
+	{"the call after a doubt says which", onEachLane((*judge).doubtsEnd)},
+	{"work in review truly clashes", onEachLane((*judge).reviewsClash)},
+	{"only rows that clash are held or asked about", ledgerKeeps(ledger.OnlyClashesWait)},
+	{"held rows wait in plain sight", (*judge).heldRowsWait},
+	{"no decision is put back, and main loses nothing", ledgerKeeps(ledger.DecisionsStay)},
+	{"rules hold what they are about", ledgerKeeps(ledger.RulesHold)},
+	{"a carrier is not the survey, and its work gets home", (*judge).carriers},
 	{"a restored host is noticed and refilled", (*judge).restored},
 	{"local commits survive", (*judge).localCommits},
 	{"rows, counts and cells are right", (*judge).data},
-	{"no side is picked silently", (*judge).noSilentPick},
+	{"no side is picked silently", ledgerKeeps(ledger.NoSideIsPicked)},
 	{"a merge is the same everywhere", (*judge).sameMerge},
 }
 
@@ -59,20 +67,17 @@ func Check(r *Record) []Verdict {
 	return verdicts
 }
 
+// newJudge returns a judge of the survey's main.
 func newJudge(r *Record) *judge {
-	j := &judge{Record: r, Graph: NewGraph(r)}
-	for _, call := range r.Calls {
-		if call.Seen != nil {
-			j.reads = append(j.reads, call)
-		}
-	}
+	j := (&judge{Record: r, Graph: NewGraph(r)}).onLane(surveysMain)
+	j.followBranches()
 	return j
 }
 
 func (j *judge) apply(c check) Verdict {
-	j.verdict = Verdict{Check: c.name}
+	j.verdict = &Verdict{Check: c.name}
 	c.run(j)
-	return j.verdict
+	return *j.verdict
 }
 
 // want counts one trial, and notes the message if it failed.

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tabletrail/internal/lab/judge/ledger"
 )
 
-// storm is the record of a real run, made by `lab promises --keep`.
+// storm is the record of a real run, made by `lab promises --keep --hold-backlog --plays=`.
 func storm(t *testing.T) *Record { return readRecord(t, "testdata/record.json.gz") }
 
 func readRecord(t *testing.T, name string) *Record {
@@ -31,10 +33,17 @@ func readRecord(t *testing.T, name string) *Record {
 	return &r
 }
 
-func TestATrueRecordPassesAndTriesEveryCheck(t *testing.T) {
-	for _, v := range Check(storm(t)) {
-		if v.Tried == 0 || len(v.Broken) > 0 {
-			t.Errorf("%s: %d tried: %q", v.Check, v.Tried, v.Broken)
+func TestTrueRecordsPassAndTryEveryCheck(t *testing.T) {
+	tried := map[string]int{}
+	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t))) {
+		tried[v.Check] += v.Tried
+		if len(v.Broken) > 0 {
+			t.Errorf("%s: %q", v.Check, v.Broken)
+		}
+	}
+	for check, n := range tried {
+		if n == 0 {
+			t.Errorf("%s: nothing was tried", check)
 		}
 	}
 }
@@ -88,10 +97,23 @@ func (f forger) firstMain() string {
 }
 
 func (f forger) clashingMerge() *Merge {
-	return &f.Merges[slices.IndexFunc(f.Merges, func(m Merge) bool { return m.Theirs != "" && len(m.Cells) > 0 })]
+	return &f.Merges[slices.IndexFunc(f.Merges, func(m Merge) bool { return m.Theirs != "" && len(m.Places) > 0 })]
 }
 
 func (f forger) lastView() *View { return &f.Views[len(f.Views)-1] }
+
+var (
+	aTally = ledger.Place{Table: "tallies", Row: "1", Column: "n"}
+	aCell  = ledger.Place{Table: "cells", Row: "1", Column: "v"}
+)
+
+// forgetClashes leaves out of the record all that works did to the table in which they clash.
+func (f forger) forgetClashes() {
+	for _, w := range f.Works {
+		w.Answers = nil
+		maps.DeleteFunc(w.Writes, func(p ledger.Place, _ ledger.Write) bool { return p.Table == aCell.Table })
+	}
+}
 
 func refuse(c *Call, exit int) {
 	c.Exit = exit
@@ -114,10 +136,13 @@ func (f forger) readWithout(c *Call, verb string) {
 	f.Calls = []*Call{c, {Verb: verb, Start: c.Saved + 1, End: c.Saved + 2, Seen: map[string]string{Main: f.firstMain()}}}
 }
 
-var forgeries = []struct {
+// A forgery is a wrong, and some words from the name of the check that must catch it.
+type forgery struct {
 	name, check string
 	forge       func(forger)
-}{
+}
+
+var forgeries = []forgery{
 	{"verify fails", "answers", func(f forger) { f.call(func(c *Call) bool { return c.Verb == "verify" }).Exit = Failed }},
 	{"a sync hangs", "answers", func(f forger) { f.soleCarrier("sync").Exit = Hung }},
 	{"landed without saying saved", "answers", func(f forger) { f.soleCarrier("sync").Saved = 0 }},
@@ -173,9 +198,7 @@ var forgeries = []struct {
 		f.Calls = append(f.Calls, &again)
 	}},
 	{"review without a clash", "truly clashes", func(f forger) {
-		for _, w := range f.Works {
-			w.Cells = nil
-		}
+		f.forgetClashes()
 	}},
 	{"in review, and on main", "one order", func(f forger) {
 		c := f.call(func(c *Call) bool { return c.Report.Outcome == "nothing-to-save" })
@@ -190,26 +213,27 @@ var forgeries = []struct {
 		c.After = c.Before
 	}},
 	{"half a commit's rows", "rows, counts", func(f forger) { f.lastView().Rows-- }},
-	{"a lost count", "rows, counts", func(f forger) { f.lastView().Tallies[1]-- }},
-	{"a wrong cell", "rows, counts", func(f forger) { f.lastView().Cells["1"] = "wrong" }},
+	{"a lost count", "rows, counts", func(f forger) { f.lastView().Values[aTally] += "0" }},
+	{"a wrong cell", "rows, counts", func(f forger) { f.lastView().Values[aCell] = "wrong" }},
 	{"two hashes of one commit", "rows, counts", func(f forger) { f.lastView().Hash = "other" }},
 	{"a clash merged cleanly", "picked silently", func(f forger) {
 		m := f.clashingMerge()
 		f.Commits["forged"] = Commit{Parents: []string{m.Ours, m.Theirs}}
 	}},
 	{"an edit overwrites what arrived meanwhile", "picked silently", func(f forger) {
-		w := f.works[slices.IndexFunc(f.works, func(w placed) bool { return !w.Settles && len(w.Cells) > 0 })]
-		for cell, write := range w.Cells {
-			w.Cells[cell] = Write{Saw: "older", Value: write.Value}
-		}
+		w := f.works[slices.IndexFunc(f.works, func(w placed) bool { return w.Writes[aCell].Value != "" })]
+		w.Writes[aCell] = ledger.Write{Saw: "older", Value: w.Writes[aCell].Value}
 	}},
-	{"a missing conflict row", "same everywhere", func(f forger) { f.clashingMerge().Cells = nil }},
+	{"a missing conflict row", "same everywhere", func(f forger) { f.clashingMerge().Places = nil }},
+	{"a needless conflict row", "same everywhere", func(f forger) { f.clashingMerge().Places = append(f.clashingMerge().Places, aTally) }},
 	{"other conflict rows elsewhere", "same everywhere", func(f forger) { f.Merges[len(f.Merges)-1].Conflicts += "more" }},
 	{"another hash elsewhere", "same everywhere", func(f forger) { f.Merges[len(f.Merges)-1].Hash = "other" }},
 	{"committed with conflict rows", "same everywhere", func(f forger) { f.clashingMerge().CommitExit = Done }},
 }
 
-func TestPlantedWrongsAreCaught(t *testing.T) {
+func TestPlantedWrongsAreCaught(t *testing.T) { plant(t, storm, forgeries) }
+
+func plant(t *testing.T, storm func(*testing.T) *Record, forgeries []forgery) {
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()

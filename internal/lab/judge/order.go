@@ -2,6 +2,7 @@ package judge
 
 import (
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -43,22 +44,23 @@ func (t *timeline[S]) check(start S, equal func(a, b S) bool) (porcupine.CheckRe
 // order asks Porcupine whether each branch's pushes, syncs, deletions and fetches could have happened one at a time,
 // each at some moment between its start and its answer.
 func (j *judge) order() {
-	var branches []string
+	shared := j.lanes()
+	all := slices.Clone(shared)
 	for _, c := range j.Calls {
-		if c.Branch != "" && !slices.Contains(branches, c.Branch) {
-			branches = append(branches, c.Branch)
+		if c.Branch != "" && !slices.Contains(all, c.lane()) {
+			all = append(all, c.lane())
 		}
 	}
-	for _, branch := range branches {
-		result, operations := j.orderOfBranch(branch)
+	for _, l := range all {
+		result, operations := j.orderOfLane(l, slices.Contains(shared, l))
 		j.verdict.Tried += operations - 1
-		j.want(result == porcupine.Ok, "no order of the calls on %s explains their answers (%s)", branch, result)
+		j.want(result == porcupine.Ok, "no order of the calls on %s explains their answers (%s)", path.Join(l.remote, l.branch), result)
 	}
 }
 
-func (j *judge) orderOfBranch(branch string) (porcupine.CheckResult, int) {
-	if branch == Main {
-		return j.orderOfMain()
+func (j *judge) orderOfLane(l lane, isShared bool) (porcupine.CheckResult, int) {
+	if isShared {
+		return j.onLane(l).orderOfShared()
 	}
-	return j.orderOfPushed(branch)
+	return j.orderOfPushed(l.branch)
 }

@@ -1,12 +1,23 @@
 package judge
 
-import "time"
+import (
+	"strings"
+	"time"
+
+	"tabletrail/internal/lab/judge/ledger"
+)
 
 // Main is the shared branch, and ReviewPrefix starts the name of a branch that waits for review.
 const (
 	Main         = "main"
 	ReviewPrefix = "review/"
 )
+
+// CuratorPrefix starts the name of every curator, and of nobody else.
+const CuratorPrefix = "curator"
+
+// Samples is the table to which each work adds rows, whose place has that work's name.
+const Samples = "samples"
 
 // A Record is all that is known of one run. Times count from its start.
 type Record struct {
@@ -20,11 +31,15 @@ type Record struct {
 
 	// HoldsRows says that a clash holds back only its rows. Otherwise it holds all of a sync.
 	HoldsRows bool
+	Rules     ledger.Rules
+	// Accepted marks the commits that `review --accept` made by itself.
+	Accepted map[string]bool `json:",omitempty"`
 
-	// Final is the host's branches in a clone made after every other call had ended.
-	Final map[string]string
-	// Owed lists the commits of laptops that stayed to the end, which main must then have.
-	Owed []string
+	// Final is the home's branches in a clone made after every other call had ended, and FinalCarriers each carrier's.
+	Final         map[string]string
+	FinalCarriers map[string]map[string]string `json:",omitempty"`
+	// Owed lists, by branch, the commits of laptops that stayed to the end, which the home must then have.
+	Owed map[string][]string
 	// Restored is set if the host was then put back to a backup.
 	Restored *Restored
 }
@@ -40,24 +55,26 @@ type Restored struct {
 // A Commit is one node of the graph, as `log` shows it.
 type Commit struct {
 	Parents []string
+	Author  string
 	Message string
 }
 
+// WorkName returns the name of the work that the commit would complete.
+func (c Commit) WorkName() string { return strings.TrimPrefix(c.Message, rejection) }
+
+// HoldsBack reports whether it is the first commit of a split.
+func (c Commit) HoldsBack() bool { return strings.HasPrefix(c.Message, firstOfSplit) }
+
 // A Work is changes that must be there whole or not at all. They are complete in the commit whose message is its name.
 type Work struct {
-	Name  string
-	Rows  int64            // new samples
-	Sum   int64            // of their weights, which are random
-	Bumps map[int]int64    // what it adds to each COUNTER
-	Cells map[string]Write // the other cells that it sets
+	Name string
+	Rows int64 // new samples
+	Sum  int64 // of their weights, which are random
+	ledger.Deed
 
 	Earlier bool // it was on main before the first call
-	Settles bool // its commit is a merge, and its Cells were conflict rows
 	Marked  bool // a view's Holds tells whether the data has it
 }
-
-// A Write is one change of a cell. Saw is empty if its author saw no other work's value there.
-type Write struct{ Saw, Value string }
 
 // A View is the data that a laptop had at a commit.
 type View struct {
@@ -70,16 +87,23 @@ type View struct {
 
 // Contents sum up the data at a commit.
 type Contents struct {
+	// Rows and Sum are of the samples, and Values has the other tables.
 	Rows, Sum int64
-	Tallies   map[int]int64     // those that are not 0
-	Cells     map[string]string // those that are not NULL
+	Values    ledger.Values
+}
+
+// A HeldRow is one of trail_held.
+type HeldRow struct {
+	Row            ledger.Place
+	Author, Branch string
 }
 
 // A Merge is what one laptop made of two commits.
 type Merge struct {
 	Laptop, Ours, Theirs string
 	Hash                 string
-	Conflicts            string   // every column of every conflict row
-	Cells                []string // the cells that clash
-	CommitExit           int      // of a commit tried while conflict rows remained
+	Pulls                bool           `json:",omitempty"` // it was made by a pull
+	Conflicts            string         // every column of every conflict row
+	Places               []ledger.Place // those that clash
+	CommitExit           int            // of a commit tried while conflict rows remained
 }

@@ -4,31 +4,32 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"strings"
 )
 
-// keeps reports whether the host's branches have the work that a call saved for main, in a place where it may be.
+// keeps reports whether the host's branches have the work that a call saved for the lane, in a place where it may be.
 func (j *judge) keeps(branches map[string]string, c *Call) bool {
 	commit := c.offered()
-	if j.has(branches[Main], commit) {
+	if j.has(branches[j.branch], commit) {
 		return true
 	}
-	if _, decided := c.decided(); decided && !j.waitsWhole(c) {
+	if _, decided := c.decided(); decided && !j.mayWaitWhole(c) {
 		return false
 	}
 	if named := c.Report.ReviewBranch; named != "" {
 		return j.has(branches[named], commit)
 	}
-	for name, head := range branches {
-		if strings.HasPrefix(name, ReviewPrefix) && j.has(head, commit) {
-			return true
-		}
-	}
-	return false
+	return j.isInReview(branches, commit)
 }
 
 // waitsWhole reports whether a call said that all its work waits for review.
-func (j *judge) waitsWhole(c *Call) bool { return c.ForReview && !j.HoldsRows }
+func (j *judge) waitsWhole(c *Call) bool {
+	return c.ForReview && (c.Report.WaitsWhole || !j.splits(c.lane()))
+}
+
+// mayWaitWhole is waitsWhole, but also for a call that ended before it said how much waits.
+func (j *judge) mayWaitWhole(c *Call) bool {
+	return j.waitsWhole(c) || c.ForReview && !c.Report.UpToDate
+}
 
 // owes reports whether a read must show a call's work on a branch. Any must once that is merged. From the moment that
 // it is saved, a sync that is up to date must.
@@ -44,7 +45,7 @@ func (j *judge) owes(read, c *Call) bool {
 func (j *judge) fetchShowsTheQueue(read *Call) {
 	lacked := map[string]bool{}
 	for _, c := range j.Calls {
-		if c.Saved > 0 && j.before(c.Saved, read.Start) && !j.keeps(read.Seen, c) {
+		if c.lane() == j.lane && c.Saved > 0 && j.before(c.Saved, read.Start) && !j.keeps(read.Seen, c) {
 			lacked[c.offered()] = true
 		}
 	}
@@ -53,56 +54,60 @@ func (j *judge) fetchShowsTheQueue(read *Call) {
 
 // asOfItsHead returns the branches that a read saw, but for a sync with the head that it says the laptop has.
 func asOfItsHead(read *Call) map[string]string {
-	if !read.Report.UpToDate || read.Report.Head == read.Seen[Main] {
+	if !read.Report.UpToDate || read.Report.Head == read.Seen[read.Branch] {
 		return read.Seen
 	}
 	seen := maps.Clone(read.Seen)
-	seen[Main] = read.Report.Head
+	seen[read.Branch] = read.Report.Head
 	return seen
 }
 
-// savedStays checks acknowledged work for main, in review or not. Other branches may be deleted: order checks those.
+// savedStays checks acknowledged work for a shared branch, in review or not. Other branches may be deleted: order checks those.
 func (j *judge) savedStays() {
-	j.keepsHeldRows(j.Final, "the final clone")
 	for _, read := range j.reads {
-		j.keepsHeldRows(read.Seen, read)
 		if read.Verb == "fetch" {
 			j.fetchShowsTheQueue(read)
 		}
 	}
 	for _, c := range j.Calls {
-		if _, ok := c.acknowledged(); !ok || c.Branch != Main {
+		if _, ok := c.acknowledged(); !ok || c.lane() != j.lane {
 			continue
 		}
-		j.want(j.keeps(j.Final, c), "the final clone lacks what %v saved", c)
+		j.want(j.keeps(j.final(), c), "the final clone lacks what %v saved", c)
 		for _, read := range j.reads {
 			if j.owes(read, c) {
 				j.want(j.keeps(asOfItsHead(read), c), "%v lacks what %v saved", read, c)
 			}
 		}
 	}
+	if j.remote == "" {
+		j.endsWithAll()
+	}
+}
+
+func (j *judge) endsWithAll() {
 	for _, w := range j.Works {
 		if w.Earlier {
 			j.want(j.HasWork(j.Final[Main], w.Name), "the final main lacks %s, which was saved before the run", w.Name)
 		}
 	}
-	for _, commit := range j.Owed {
-		j.want(j.has(j.Final[Main], commit), "the final main lacks %.12s, after every sync and review", commit)
+	for _, commit := range j.Owed[j.branch] {
+		j.want(j.has(j.Final[j.branch], commit), "the final %s lacks %.12s, after every sync and review", j.branch, commit)
 	}
 }
 
-// forward checks that no read of main is behind or beside one that had ended before it began.
+// forward checks that no read of a shared branch is behind or beside one that had ended before it began.
 func (j *judge) forward() {
 	for _, late := range j.reads {
 		ahead := findCall(j.reads, func(early *Call) bool {
-			return j.before(early.End, late.Start) && !j.has(late.Seen[Main], early.Seen[Main])
+			return j.before(early.End, late.Start) && !j.has(late.Seen[j.branch], early.Seen[j.branch])
 		})
-		j.want(ahead == nil, "%v lacks the main that %v saw", late, ahead)
-		j.want(j.has(j.Final[Main], late.Seen[Main]), "the final main lacks the one that %v saw", late)
+		j.want(ahead == nil, "%v lacks the %s that %v saw", late, j.branch, ahead)
+		j.want(j.has(j.final()[j.branch], late.Seen[j.branch]), "the final %s lacks the one that %v saw", j.branch, late)
 	}
 }
 
-// refusedNeverLands checks that a work is never seen on the host before a call that could have saved it has begun.
+// refusedNeverLands checks that a work is never seen on any host before a call that could have saved it has begun.
 // Exits 1, 4 and 5 can't have, nor can a push that was killed before it sent a swap.
 func (j *judge) refusedNeverLands() {
 	for _, c := range j.Calls {
@@ -110,17 +115,18 @@ func (j *judge) refusedNeverLands() {
 			j.want(c.Wins == 0, "the host took a swap of %v", c)
 		}
 	}
+	reads := slices.DeleteFunc(slices.Clone(j.Calls), func(c *Call) bool { return c.Seen == nil })
 	seen := map[*Call]*big.Int{}
-	for _, read := range j.reads {
+	for _, read := range reads {
 		seen[read] = j.histories(slices.Collect(maps.Values(read.Seen))...)
 	}
 	for _, w := range j.works {
 		if w.Earlier {
 			continue
 		}
-		carrier, refused := j.firstOffers(w)
-		isTooEarly := func(c *Call) bool { return carrier == nil || j.before(c.End, carrier.Start) }
-		witness := findCall(j.reads, func(read *Call) bool { return isTooEarly(read) && w.in(seen[read]) })
+		saver, refused := j.firstOffers(w)
+		isTooEarly := func(c *Call) bool { return saver == nil || j.before(c.End, saver.Start) }
+		witness := findCall(reads, func(read *Call) bool { return isTooEarly(read) && w.in(seen[read]) })
 		if witness != nil || refused != nil && isTooEarly(refused) {
 			j.want(witness == nil, "%v saw %s, which nothing had saved; it was offered by %v", witness, w.Name, refused)
 		}
@@ -128,7 +134,7 @@ func (j *judge) refusedNeverLands() {
 }
 
 // firstOffers returns the first call that may have saved a work, and a call that offered it and surely didn't.
-func (j *judge) firstOffers(w placed) (carrier, refused *Call) {
+func (j *judge) firstOffers(w placed) (saver, refused *Call) {
 	for _, c := range j.Calls {
 		if !c.offers() || !w.in(j.history(c.Sent)) && !w.in(j.history(c.Meanwhile)) {
 			continue
@@ -136,14 +142,14 @@ func (j *judge) firstOffers(w placed) (carrier, refused *Call) {
 		_, acknowledged := c.acknowledged()
 		switch {
 		case acknowledged || c.doubtful():
-			if carrier == nil || c.Start < carrier.Start {
-				carrier = c
+			if saver == nil || c.Start < saver.Start {
+				saver = c
 			}
 		case refused == nil:
 			refused = c
 		}
 	}
-	return carrier, refused
+	return saver, refused
 }
 
 // doubtsEnd checks a call that offers again what an earlier one left in doubt. That "it is there" is true is for order
@@ -151,11 +157,11 @@ func (j *judge) firstOffers(w placed) (carrier, refused *Call) {
 func (j *judge) doubtsEnd() {
 	for _, c := range j.Calls {
 		decided := c.Answered() && c.Report.Outcome != Queued || c.Exit == Refused
-		if !c.offers() || !decided || !j.followsDoubt(c) {
+		if !c.offers() || c.lane() != j.lane || !decided || !j.followsDoubt(c) {
 			continue
 		}
-		hadLanded := c.Branch == Main && slices.ContainsFunc(j.reads, func(read *Call) bool {
-			return j.before(read.End, c.Start) && j.has(read.Seen[Main], c.offered())
+		hadLanded := slices.ContainsFunc(j.reads, func(read *Call) bool {
+			return j.before(read.End, c.Start) && j.has(read.Seen[j.branch], c.offered())
 		})
 		saysSo := c.Exit == Done && c.Report.Outcome != Landed && !c.Report.Moved
 		j.want(!hadLanded || saysSo, "%v doesn't say that its work had landed before", c)
@@ -165,7 +171,7 @@ func (j *judge) doubtsEnd() {
 // followsDoubt reports whether the same laptop had offered the same commit before, with no clear answer.
 func (j *judge) followsDoubt(c *Call) bool {
 	return slices.ContainsFunc(j.Calls, func(early *Call) bool {
-		sameOffer := early.Laptop == c.Laptop && early.Branch == c.Branch && early.Sent == c.offered()
+		sameOffer := early.Laptop == c.Laptop && early.lane() == c.lane() && early.Sent == c.offered()
 		return sameOffer && early.End < c.Start && early.doubtful()
 	})
 }

@@ -7,11 +7,11 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// shared is the state of main: the set of works that it holds, since no caller knows the merge commit that a lander
+// shared is the state of a shared branch: the set of works that it holds, since no caller knows the merge commit that a lander
 // will make. Beside it, passed marks the deadlines whose operations have had their turn.
 type shared struct{ works, passed *big.Int }
 
-// A condition is true or false of the works that main holds.
+// A condition is true or false of the works that the branch holds.
 type condition func(works *big.Int) bool
 
 func not(c condition) condition { return func(works *big.Int) bool { return !c(works) } }
@@ -24,7 +24,7 @@ func within(these *big.Int) condition {
 	return func(works *big.Int) bool { return subset(works, these) }
 }
 
-// An effect is what one call needs of main, and does to it, at some moment between from and to.
+// An effect is what one call needs of the branch, and does to it, at some moment between from and to.
 type effect struct {
 	from, to time.Duration
 	needs    condition // nil if it needs nothing
@@ -38,6 +38,8 @@ type effect struct {
 type sharedModel struct {
 	timeline[shared]
 	deadlines []condition
+	// told is the commits by which states are told apart: the works, and the tips that waited whole.
+	told *big.Int
 }
 
 func (m *sharedModel) addEffect(e effect) {
@@ -69,16 +71,28 @@ func (m *sharedModel) missesDeadline(s shared) bool {
 	return false
 }
 
-func (j *judge) orderOfMain() (porcupine.CheckResult, int) {
-	m := &sharedModel{timeline: timeline[shared]{skew: j.Skew}}
+// workSet is the set of the works in head's history.
+func (j *judge) workSet(m *sharedModel, head string) *big.Int {
+	return new(big.Int).And(j.history(head), m.told)
+}
+
+func (j *judge) orderOfShared() (porcupine.CheckResult, int) {
+	m := &sharedModel{timeline: timeline[shared]{skew: j.Skew}, told: new(big.Int).Set(j.workMask)}
 	for _, c := range j.Calls {
-		if c.Seen != nil {
-			seen := j.workSet(c.Seen[Main])
-			isExactly := func(works *big.Int) bool { return works.Cmp(seen) == 0 }
-			m.addEffect(effect{from: c.Start, to: c.End, needs: isExactly, deadline: not(within(seen))})
+		if number, known := j.number[c.offered()]; known && c.lane() == j.lane && j.waitsWhole(c) {
+			m.told.SetBit(m.told, number, 1)
 		}
-		if c.Branch == Main {
+	}
+	for _, read := range j.reads {
+		seen := j.workSet(m, read.Seen[j.branch])
+		isExactly := func(works *big.Int) bool { return works.Cmp(seen) == 0 }
+		m.addEffect(effect{from: read.Start, to: read.End, needs: isExactly, deadline: not(within(seen))})
+	}
+	for _, c := range j.Calls {
+		if c.lane() == j.lane {
 			j.addWrite(m, c)
+		} else if c.Remote != "" && j.remote == "" && c.Branch == j.branch {
+			j.addCarried(m, c)
 		}
 	}
 	start := shared{works: new(big.Int), passed: new(big.Int)}
@@ -90,19 +104,19 @@ func (j *judge) orderOfMain() (porcupine.CheckResult, int) {
 	return m.check(start, func(a, b shared) bool { return a.works.Cmp(b.works) == 0 })
 }
 
-// addWrite adds what the answer of a sync or a push says about main.
+// addWrite adds what the answer of a sync or a push says about the branch.
 func (j *judge) addWrite(m *sharedModel, c *Call) {
-	offered := j.workSet(c.offered())
+	offered := j.workSet(m, c.offered())
 	isThere := holding(offered)
 	isFastForward := within(offered)
 	mayHaveTakenMore := c.Meanwhile != "" && c.cutShort()
 	if mayHaveTakenMore {
-		j.addPerhaps(m, c, j.workSet(c.Meanwhile), nil)
+		j.addPerhaps(m, c, j.workSet(m, c.Meanwhile), nil)
 	}
 	_, acknowledged := c.acknowledged()
-	decidedAt, decided := c.decided()
+	decidedAt, _ := c.decided()
 	switch {
-	case c.Verb == "sync" && (c.doubtful() || acknowledged && !decided):
+	case c.Verb == "sync" && j.leavesOpen(c):
 		j.addPerhaps(m, c, offered, nil)
 	case c.doubtful():
 		j.addPerhaps(m, c, offered, func(works *big.Int) bool { return isFastForward(works) || isThere(works) })
@@ -118,11 +132,28 @@ func (j *judge) addWrite(m *sharedModel, c *Call) {
 	}
 }
 
+// leavesOpen reports whether a sync ended without saying if its work is on the branch.
+func (j *judge) leavesOpen(c *Call) bool {
+	_, decided := c.decided()
+	return c.doubtful() || c.Saved > 0 && !decided || j.mayWaitWhole(c) && !j.waitsWhole(c)
+}
+
+// addCarried adds what a carrier may have saved, which anybody may take home at any time.
+func (j *judge) addCarried(m *sharedModel, c *Call) {
+	if c.Saved == 0 && !c.doubtful() {
+		return
+	}
+	j.addPerhaps(m, c, j.workSet(m, c.offered()), nil)
+	if c.Meanwhile != "" && c.cutShort() {
+		j.addPerhaps(m, c, j.workSet(m, c.Meanwhile), nil)
+	}
+}
+
 // addPerhaps adds a write that may happen at any time, or never. It can matter only until its works are first seen.
 func (j *judge) addPerhaps(m *sharedModel, c *Call, works *big.Int, needs condition) {
 	firstSeen := forever
 	for _, read := range j.reads {
-		if read.End < firstSeen && subset(works, j.history(read.Seen[Main])) {
+		if read.End < firstSeen && subset(works, j.history(read.Seen[j.branch])) {
 			firstSeen = read.End
 		}
 	}

@@ -58,6 +58,7 @@ func (l *Laptop) Record(ctx context.Context, epoch time.Time, call *judge.Call, 
 func noteLine(call *judge.Call, line string, now time.Duration) {
 	if call.Saved == 0 && strings.HasPrefix(line, "saved") {
 		call.Saved = now
+		call.SavedLine = line
 	}
 	forReview := strings.HasPrefix(line, "saved for review")
 	if call.Merged == 0 && (forReview || strings.HasPrefix(line, "merged") || strings.HasPrefix(line, "saved already")) {
@@ -89,8 +90,10 @@ func (l *Laptop) Ask(ctx context.Context, answer any, args ...string) error {
 // Branches are a laptop's, each as the hash of its head.
 type Branches struct {
 	Current string
-	Remote  map[string]string // the host's, as last fetched, by name
-	All     []string
+	Remote  map[string]string // the home's, as last fetched, by name
+	// ByName has them all. Those of a host start with its remote's name and a slash.
+	ByName map[string]string
+	All    []string
 }
 
 // Branches reads the laptop's branches.
@@ -102,16 +105,27 @@ func (l *Laptop) Branches(ctx context.Context) (Branches, error) {
 		}
 	}
 	err := l.Ask(ctx, &answer, "sql", "SELECT name, commit_hash AS hash, is_current AS current FROM trail_branches")
-	found := Branches{Remote: map[string]string{}}
+	found := Branches{ByName: map[string]string{}}
 	for _, row := range answer.Rows {
 		found.All = append(found.All, row.Hash)
-		if name, ok := strings.CutPrefix(row.Name, "origin/"); ok {
-			found.Remote[name] = row.Hash
-		} else if current := string(row.Current); current == "1" || current == "true" {
+		found.ByName[row.Name] = row.Hash
+		if current := string(row.Current); current == "1" || current == "true" {
 			found.Current = row.Hash
 		}
 	}
+	found.Remote = found.Of("origin")
 	return found, err
+}
+
+// Of returns a remote's branches, by the names that they have there.
+func (b Branches) Of(remote string) map[string]string {
+	branches := map[string]string{}
+	for name, hash := range b.ByName {
+		if name, ok := strings.CutPrefix(name, remote+"/"); ok {
+			branches[name] = hash
+		}
+	}
+	return branches
 }
 
 // Log returns the newest commits in head's history, by hash.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -57,7 +58,7 @@ func (l *laptop) draw(chance float64, within time.Duration, kinds ...string) mis
 
 // local plans a command that needs no host, and meets no mishap.
 func (l *laptop) local(args ...string) *plan {
-	return &plan{Call: &judge.Call{Verb: args[0], Args: args}, link: l.link}
+	return &plan{Call: &judge.Call{Verb: args[0], Args: args}, link: l.linkTo(l.host, true)}
 }
 
 // risky plans a local command that may be killed.
@@ -71,7 +72,7 @@ func (l *laptop) risky(args ...string) *plan {
 func (l *laptop) online(args ...string) *plan {
 	p := l.local(args...)
 	if l.calm.Load() {
-		p.link = l.steady
+		p.link = l.linkTo(l.host, false)
 		return p
 	}
 	p.Offline = l.chance(0.04)
@@ -172,7 +173,7 @@ func (l *laptop) file(c *judge.Call) *judge.Call {
 	c.After = l.head
 	fetches := slices.Contains([]string{"fetch", "pull", "review", "clone"}, c.Verb)
 	if fetches && c.Answered() || c.Report.CaughtUp() {
-		c.Seen = l.remote
+		c.Seen = l.branches.Of(cmp.Or(c.Remote, "origin"))
 	}
 	l.note(func(r *judge.Record) { r.Calls = append(r.Calls, c) })
 	return c

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"tabletrail/internal/lab/proc"
 )
 
-// A host is the run's stand-in host, and the one who breaks it.
+// A host is a stand-in host, and the one who breaks it.
 type host struct {
 	*proc.Host
 	*run
@@ -23,18 +24,20 @@ type host struct {
 	backup string // a folder, or ""
 }
 
-func (r *run) startHost() *host {
+// startHost starts the home, whose name is empty, or a crew's server.
+func (r *run) startHost(name string, nodes int, key proc.Key) *host {
 	started, err := proc.StartHost(r.ctx, proc.HostSpec{
 		Program: r.Program,
-		Dir:     r.Dir,
-		Nodes:   r.Nodes,
+		Dir:     filepath.Join(r.Dir, name),
+		Nodes:   nodes,
+		Key:     key,
 		Env:     []string{"GOMAXPROCS=2", "TMPDIR=" + r.Dir},
 		Wires:   proc.Losing,
-		Log:     func(node string) io.Writer { return r.log(node) },
+		Log:     func(node string) io.Writer { return r.log(name + node) },
 		OnCrash: r.fail,
 	})
 	r.must(err)
-	h := &host{Host: started, run: r, rng: rand.New(rand.NewPCG(r.Seed, 0))}
+	h := &host{Host: started, run: r, rng: rand.New(rand.NewPCG(r.Seed+uint64(len(name)), 0))}
 	r.atEnd(h.stop)
 	h.awaitWhole()
 	return h

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,14 +17,23 @@ import (
 // A laptop is one database, and the user who works on it.
 type laptop struct {
 	*run
-	machine      *proc.Laptop
-	role         string
-	rng          *rand.Rand
-	link, steady *link.Link // with and without faults
+	machine *proc.Laptop
+	role    string
+	rng     *rand.Rand
+	links   map[route]*link.Link
+	// branch is the shared one that it works on, and carrier its crew's, if it has one.
+	branch  string
+	carrier *carrier
 
 	// What the last look found.
-	head   string
-	remote map[string]string
+	head     string
+	branches proc.Branches
+}
+
+// A route is a way to a host, with or without faults.
+type route struct {
+	to     *host
+	faulty bool
 }
 
 // Laptops differ in their time zones and their cores, and results must not.
@@ -34,7 +42,7 @@ var timeZones = []string{"UTC", "Pacific/Auckland", "America/Lima", "Asia/Kathma
 func (r *run) newLaptop(role string) *laptop {
 	n := r.serial.Add(1)
 	name := fmt.Sprint(role, n)
-	l := &laptop{run: r, role: role, rng: rand.New(rand.NewPCG(r.Seed, n))}
+	l := &laptop{run: r, role: role, branch: judge.Main, links: map[route]*link.Link{}, rng: rand.New(rand.NewPCG(r.Seed, n))}
 	l.machine = &proc.Laptop{
 		Name:    name,
 		Program: r.Program,
@@ -44,30 +52,38 @@ func (r *run) newLaptop(role string) *laptop {
 		Env:     []string{"TZ=" + timeZones[n%4], "TMPDIR=" + r.Dir},
 		Trace:   r.log(name),
 	}
-	l.link = l.faultyLink()
-	l.steady = l.openLink(link.Settings{Seed: n})
-	l.machine.Endpoint = l.steady.URL()
+	l.machine.Endpoint = l.linkTo(r.host, false).URL()
+	l.linkTo(r.host, true) // two commands may want it at once
 	return l
 }
 
-func (l *laptop) faultyLink() *link.Link {
-	return l.openLink(link.Settings{
-		RTT:        between(l.rng, 5*time.Millisecond, 80*time.Millisecond),
-		SetupTrips: 2,
-		Faults:     0.06,
-		Stalls:     0.01,
-		Late:       0.05,
-		Seed:       l.rng.Uint64(),
-	})
+// linkTo returns the laptop's usual link to a host.
+func (l *laptop) linkTo(h *host, faulty bool) *link.Link {
+	r := route{h, faulty}
+	if l.links[r] == nil {
+		l.links[r] = l.openLink(r)
+	}
+	return l.links[r]
 }
 
-// openLink returns a link that lasts to the end of the run, so that its late writes are all applied.
-func (l *laptop) openLink(s link.Settings) *link.Link {
-	opened, err := link.Listen(l.host.Addrs, s, nil)
+// openLink returns a new link that lasts to the end of the run, so that its late writes are all applied.
+func (l *laptop) openLink(r route) *link.Link {
+	s := link.Settings{Seed: l.rng.Uint64()}
+	if r.faulty {
+		s.RTT = between(l.rng, 5*time.Millisecond, 80*time.Millisecond)
+		s.SetupTrips = 2
+		s.Faults = 0.06
+		s.Stalls = 0.01
+		s.Late = 0.05
+	}
+	opened, err := link.Listen(r.to.Addrs, s, nil)
 	l.must(err)
 	l.atEnd(opened.Close)
 	return opened
 }
+
+// ownLink returns a link with faults to the home, for one command alone.
+func (l *laptop) ownLink() *link.Link { return l.openLink(route{l.host, true}) }
 
 func (l *laptop) chance(p float64) bool { return l.rng.Float64() < p }
 
@@ -87,7 +103,7 @@ func (l *laptop) look() {
 	branches, err := l.machine.Branches(ctx)
 	l.must(err)
 	l.head = branches.Current
-	l.remote = branches.Remote
+	l.branches = branches
 	commits, err := l.machine.History(ctx, branches.All, func(hash string) (known bool) {
 		l.note(func(r *judge.Record) { _, known = r.Commits[hash] })
 		return known
@@ -109,44 +125,39 @@ func (l *laptop) view(commit string) {
 	l.note(func(r *judge.Record) { r.Views = append(r.Views, v) })
 }
 
-func (l *laptop) contents(more ...string) *judge.Contents {
-	const script = `SELECT count(*) AS "rows", coalesce(sum(weight), 0) AS "sum" FROM samples;
-		SELECT k, n FROM tallies WHERE n <> 0;
-		SELECT k, v FROM cells WHERE v IS NOT NULL`
-	type anyRow struct {
-		Rows, Sum, N int64
-		K            int
-		V            string
-	}
-	found := &judge.Contents{Tallies: map[int]int64{}, Cells: map[string]string{}}
-	for _, row := range query[anyRow](l, script, more...) {
-		switch {
-		case row.N != 0:
-			found.Tallies[row.K] = row.N
-		case row.V != "":
-			found.Cells[strconv.Itoa(row.K)] = row.V
-		default:
-			found.Rows = row.Rows
-			found.Sum = row.Sum
-		}
-	}
-	return found
-}
-
 func (l *laptop) hash(more ...string) string {
 	var answer struct{ Hash string }
 	l.ask(&answer, append([]string{"hash"}, more...)...)
 	return answer.Hash
 }
 
+type status struct {
+	Clean   bool
+	Merging []string
+	Unsaved *int
+}
+
+func (l *laptop) status() (s status) {
+	l.ask(&s, "status")
+	return s
+}
+
 // unfinished reports whether there are uncommitted changes or an open merge.
 func (l *laptop) unfinished() bool {
-	var status struct {
-		Clean   bool
-		Merging []string
+	s := l.status()
+	return !s.Clean || len(s.Merging) > 0
+}
+
+// setUp clones, and goes to the laptop's branch and crew.
+func (l *laptop) setUp(more ...string) {
+	l.clone(more...)
+	if l.branch != judge.Main {
+		l.ask(nil, "switch", l.branch)
+		l.look()
 	}
-	l.ask(&status, "status")
-	return !status.Clean || len(status.Merging) > 0
+	if l.carrier != nil {
+		l.joinCrew(l.carrier)
+	}
 }
 
 // clone makes the laptop's database, running the command again for as long as it is cut short.

@@ -6,9 +6,9 @@ import (
 	"tabletrail/internal/lab/judge"
 )
 
-// backUp copies the folder of a lone node, which must be down. Only the first copy is kept.
+// backUp copies the folder of the home's lone node, which must be down. Only the first copy is kept.
 func (h *host) backUp() {
-	if len(h.Nodes) == 1 && h.backup == "" {
+	if h == h.host && len(h.Nodes) == 1 && h.backup == "" {
 		h.backup = h.Nodes[0].Dir + "-backup"
 		h.must(os.CopyFS(h.backup, os.DirFS(h.Nodes[0].Dir)))
 	}
@@ -43,8 +43,12 @@ func (r *run) restore(staff []*laptop) {
 }
 
 // exitOf runs a command that uses the host, leaves it out of the record, and returns its exit code.
-func (l *laptop) exitOf(args ...string) int {
-	p := l.online(args...)
+func (l *laptop) exitOf(args ...string) int { return l.exitOfPlan(l.online(args...)) }
+
+// exitOfLocal is exitOf for a command that needs no host.
+func (l *laptop) exitOfLocal(args ...string) int { return l.exitOfPlan(l.local(args...)) }
+
+func (l *laptop) exitOfPlan(p *plan) int {
 	l.execute(p)
 	return p.Exit
 }

@@ -3,6 +3,7 @@ package promises
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,12 +11,69 @@ import (
 )
 
 // clashChance is the share of field commits that set a cell which others set too.
-const clashChance = 0.2
+const clashChance = 0.3
+
+// The roles, with which the names of laptops start.
+const (
+	curator  = judge.CuratorPrefix
+	field    = "field"
+	crew     = "crew"
+	pusher   = "pusher"
+	cleaner  = "cleaner"
+	verifier = "verifier"
+)
+
+// hire returns all the laptops of a storm, which have no database yet. The first is a curator of main.
+func (r *run) hire() (staff []*laptop) {
+	add := func(n int, role, branch string, c *carrier) {
+		for range n {
+			l := r.newLaptop(role)
+			l.branch = branch
+			l.carrier = c
+			staff = append(staff, l)
+		}
+	}
+	add(3, curator, judge.Main, nil)
+	add(r.Laptops, field, judge.Main, nil)
+	if r.plays(Lab) {
+		add(1, curator, lab, nil)
+		add(2, field, lab, nil)
+	}
+	for _, c := range r.carriers {
+		add(3, crew, judge.Main, c)
+	}
+	add(3, pusher, judge.Main, nil)
+	add(3, cleaner, judge.Main, nil)
+	add(1, verifier, judge.Main, nil)
+	return staff
+}
+
+func withRole(staff []*laptop, role string) []*laptop {
+	return slices.DeleteFunc(slices.Clone(staff), func(l *laptop) bool { return l.role != role })
+}
+
+// act plays the laptop's role until the storm ends.
+func (l *laptop) act() {
+	round := map[string]func(){
+		curator:  l.curate,
+		field:    l.fieldDay,
+		crew:     l.crewDay,
+		pusher:   l.pushSide,
+		cleaner:  l.clean,
+		verifier: l.verifyHost,
+	}[l.role]
+	for !l.calm.Load() {
+		round()
+	}
+}
 
 // fieldDay is one round of a field worker's: some commits, then one of the ways to share them.
 func (l *laptop) fieldDay() {
 	for range l.rng.IntN(3) {
 		l.work(clashChance)
+	}
+	if l.plays(Lab) && (l.branch == lab && l.chance(0.3) || l.chance(0.03)) {
+		l.mergeOtherBranch()
 	}
 	c := l.share()
 	l.view("")
@@ -33,12 +91,12 @@ func (l *laptop) share() *judge.Call {
 	case n < 62:
 		return l.syncWhileEditing()
 	case n < 70:
-		return l.push(judge.Main)
+		return l.push(l.branch)
 	case n < 78:
-		l.pull()
-		return l.push(judge.Main)
+		l.pull(nil)
+		return l.push(l.branch)
 	case n < 84:
-		l.pull()
+		l.pull(nil)
 	case n < 92:
 		l.call(l.online("fetch"))
 	case n < 96:
@@ -77,10 +135,10 @@ func (l *laptop) planSync() *plan {
 		p.Args = append(p.Args, "--timeout", between(l.rng, 50*time.Millisecond, 1500*time.Millisecond).String())
 	case n == 1:
 		p.Args = append(p.Args, "--timeout", "5s")
-		p.link = l.faultyLink()
+		p.link = l.ownLink()
 		l.dieOnWin(p)
 	}
-	p.Branch = judge.Main
+	p.Branch = l.branch
 	p.Sent = l.head
 	return p
 }
@@ -114,25 +172,32 @@ func (l *laptop) syncWhileEditing() *judge.Call {
 	return p.Call
 }
 
+// refusals are what a push says of work that a sync would hold.
+var refusals = []string{"curator", "would take back"}
+
 func (l *laptop) push(branch string) *judge.Call {
 	p := l.online("push", "origin", branch)
 	p.Branch = branch
 	p.Sent = l.head
-	return l.swap(p)
+	l.swap(p)
+	p.Tolerated = slices.ContainsFunc(refusals, func(words string) bool { return strings.Contains(p.Stderr, words) })
+	return p.Call
 }
 
 // swap runs a push or a deletion on a link of its own, which tells at the end whether it ever sent a swap.
-func (l *laptop) swap(p *plan) *judge.Call {
-	if !l.calm.Load() {
-		p.link = l.faultyLink()
+// It returns what the command printed.
+func (l *laptop) swap(p *plan) []byte {
+	if p.link == l.linkTo(l.host, true) {
+		p.link = l.ownLink()
+		l.atEnd(func() { p.Swaps, p.Wins = p.link.Stats().SwapsTried, p.link.Stats().SwapsWon })
 		if l.minuteLeft() && l.chance(0.05) { // it takes that long to give up
 			l.dieOnWin(p)
 		}
 	}
-	if p.link != l.steady {
-		l.atEnd(func() { p.Swaps, p.Wins = p.link.Stats().SwapsTried, p.link.Stats().SwapsWon })
-	}
-	return l.call(p)
+	p.Before = l.head
+	out := l.execute(p)
+	l.file(p.Call)
+	return out
 }
 
 // dieOnWin cuts the command's own link for good at the worst moment: a swap has won, and the answer is on its way.
@@ -146,23 +211,20 @@ func (l *laptop) dieOnWin(p *plan) {
 	})
 }
 
-func (l *laptop) pull() {
-	l.call(l.online("pull"))
-	l.finishMerge(l.remote[judge.Main], l.chance(0.3))
-}
-
 // replace gives up the laptop with whatever it had not saved, so that the host must never show that, and clones another.
 func (l *laptop) replace() {
 	l.fault("laptop lost after a failed call")
 	l.call(l.local("verify"))
-	old := l.machine.Dir
+	old := *l
 	*l = *l.newLaptop(l.role)
+	l.branch = old.branch
+	l.carrier = old.carrier
 	if l.chance(0.5) {
-		l.clone("--seed", old)
+		l.setUp("--seed", old.machine.Dir)
 	} else {
-		l.clone()
+		l.setUp()
 	}
-	l.must(os.RemoveAll(old))
+	l.must(os.RemoveAll(old.machine.Dir))
 }
 
 // copyFolder has a colleague copy the folder, unsaved commits and all. Both add rows, and sync at the same time.
@@ -170,6 +232,7 @@ func (l *laptop) copyFolder() {
 	l.fault("folder copied")
 	twin := l.newLaptop("twin")
 	l.must(os.CopyFS(twin.machine.Dir, os.DirFS(l.machine.Dir)))
+	twin.branch = l.branch
 	twin.look()
 	day := func(l *laptop) func() {
 		return func() {
@@ -190,7 +253,7 @@ func (l *laptop) pushSide() {
 	if l.chance(0.7) {
 		l.call(l.online("fetch"))
 	}
-	from := l.remote[branch]
+	from := l.branches.Remote[branch]
 	if from != "" && l.chance(0.2) {
 		p := l.online("push", "--delete", branch)
 		p.Verb = "delete"
@@ -200,7 +263,7 @@ func (l *laptop) pushSide() {
 		return
 	}
 	if from == "" {
-		from = l.remote[judge.Main]
+		from = l.branches.Remote[judge.Main]
 	}
 	l.onBranch(branch, from, func() {
 		l.work(0.5)
@@ -218,20 +281,9 @@ func (l *laptop) onBranch(name, commit string, f func()) {
 	l.ask(nil, "switch", name)
 	l.look()
 	f()
-	l.ask(nil, "switch", judge.Main)
+	l.ask(nil, "switch", l.branch)
 	l.ask(nil, "branch", "-D", name)
 	l.look()
-}
-
-// curate settles all that waits for review, and syncs. A review that first meets a clash of the curator's own stops there.
-func (l *laptop) curate() {
-	l.call(l.online("review"))
-	l.finishMerge("", false)
-	l.sync()
-	l.view("")
-	if !l.calm.Load() {
-		l.idle(5 * time.Second)
-	}
 }
 
 func (l *laptop) clean() {

@@ -9,11 +9,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tabletrail/internal/lab/judge"
+	"tabletrail/internal/lab/proc"
 )
 
 const remoteURL = "s3://promises/survey"
@@ -21,12 +23,28 @@ const remoteURL = "s3://promises/survey"
 // errOver ends a run that was finished.
 var errOver = errors.New("the run is over")
 
+// The parts that a run may play, besides syncs, pushes, cleanups and curators who race.
+const (
+	Lab        = "lab"        // a second shared branch, which is merged with main both ways
+	Stick      = "stick"      // a crew that shares a folder
+	Crew       = "crew"       // a crew with a `bucket serve` of its own
+	Rules      = "rules"      // named curators, a locked table, and most-rows
+	Rejections = "rejections" // `review --reject`
+	Typed      = "typed"      // counts that are typed, and not only added to
+)
+
+// Parts returns them all.
+func Parts() []string { return []string{Lab, Stick, Crew, Rules, Rejections, Typed} }
+
+func (s Settings) plays(part string) bool { return slices.Contains(s.Plays, part) }
+
 // Settings describe a run.
 type Settings struct {
 	Program string // the build to check
 	Dir     string // an empty folder for the host and the laptops
 	Nodes   int    // 1 runs `bucket serve`
-	Laptops int    // that sync; two curators, three pushers, three cleaners and a verifier come on top
+	Laptops int    // that sync; curators, crews, pushers, cleaners and a verifier come on top
+	Plays   []string
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool
 	For         time.Duration
@@ -36,13 +54,15 @@ type Settings struct {
 // A run is the state that all actors share.
 type run struct {
 	Settings
-	ctx     context.Context
-	fail    context.CancelCauseFunc // ends a run that can't go on
-	began   time.Time
-	deadEnd string // a URL that refuses connections
-	host    *host
-	calm    atomic.Bool // set while no fault is injected
-	serial  atomic.Uint64
+	ctx      context.Context
+	fail     context.CancelCauseFunc // ends a run that can't go on
+	began    time.Time
+	deadEnd  string // a URL that refuses connections
+	host     *host
+	carriers []*carrier
+	calm     atomic.Bool // set while no fault is injected
+	serial   atomic.Uint64
+	culled   atomic.Int64 // the blocks of stock that somebody has set out to delete
 
 	mu      sync.Mutex
 	record  judge.Record
@@ -54,6 +74,8 @@ type run struct {
 func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r := &run{Settings: s, began: time.Now()}
 	r.record.Commits = map[string]judge.Commit{}
+	r.record.Accepted = map[string]bool{}
+	r.record.Owed = map[string][]string{}
 	r.record.Faults = map[string]int{}
 	r.record.HoldsRows = !s.HoldBacklog
 	r.ctx, r.fail = context.WithCancelCause(ctx)
@@ -72,35 +94,28 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 
 func (r *run) play() {
 	r.must(os.MkdirAll(filepath.Join(r.Dir, "logs"), 0o777))
-	r.host = r.startHost()
+	r.host = r.startHost("", r.Nodes, proc.Key{})
+	r.startCarriers()
 	r.deadEnd = r.openDeadEnd()
-	r.newLaptop("founder").found()
-	var staff []*laptop
-	var cloning, acting []func()
-	hire := func(n int, role string, act func(*laptop)) {
-		for range n {
-			l := r.newLaptop(role)
-			staff = append(staff, l)
-			cloning = append(cloning, func() { l.clone() })
-			acting = append(acting, func() {
-				for !r.calm.Load() {
-					act(l)
-				}
-			})
-		}
-	}
-	hire(2, "curator", (*laptop).curate)
-	hire(r.Laptops, "field", (*laptop).fieldDay)
-	hire(3, "pusher", (*laptop).pushSide)
-	hire(3, "cleaner", (*laptop).clean)
-	hire(1, "verifier", (*laptop).verifyHost)
-	r.together(cloning...)
+	founder := r.newLaptop(judge.CuratorPrefix + "-founder")
+	staff := r.hire()
+	founder.found(withRole(staff, curator))
+	r.onEach(staff, func(l *laptop) { l.setUp() })
 
 	r.calm.Store(false)
-	r.together(append(acting, r.host.torment, func() {
+	acting := []func(){r.host.torment, func() {
 		r.sleep(r.For)
 		r.calm.Store(true)
-	})...)
+	}}
+	for _, c := range r.carriers {
+		if c.server != nil {
+			acting = append(acting, c.server.torment)
+		}
+	}
+	for _, l := range staff {
+		acting = append(acting, l.act)
+	}
+	r.together(acting...)
 	r.settle(staff)
 	if r.host.backup != "" {
 		r.restore(staff)

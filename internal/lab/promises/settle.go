@@ -3,7 +3,6 @@ package promises
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"tabletrail/internal/lab/judge"
@@ -12,33 +11,67 @@ import (
 // lastLateWrite is how long after the storm its writes may still arrive.
 const lastLateWrite = 3 * time.Second
 
-// settle ends the run without faults: everybody syncs, a curator empties the review queue, and a new clone is examined.
+// settle ends the run without faults: everybody syncs, curators empty the review queues, and a new clone is examined.
 func (r *run) settle(staff []*laptop) {
 	r.sleep(lastLateWrite)
+	r.endCarriers(withRole(staff, crew))
 	r.onEach(staff, func(l *laptop) {
-		l.note(func(r *judge.Record) { r.Owed = append(r.Owed, l.head) })
+		l.note(func(r *judge.Record) { r.Owed[l.branch] = append(r.Owed[l.branch], l.head) })
 		l.eventually("a sync without faults", func() bool { return l.sync().Report.CaughtUp() })
 	})
-	curator := staff[0]
-	r.eventually("the last review", func() bool {
-		curator.curate()
-		return !curator.seesReviews()
+	curators := withRole(staff, curator)
+	r.onEach(slices.CompactFunc(curators, func(a, b *laptop) bool { return a.branch == b.branch }), func(l *laptop) {
+		l.eventually("the last review", func() bool {
+			l.curate()
+			return len(l.reviews()) == 0
+		})
 	})
 	r.onEach(staff, func(l *laptop) {
 		l.eventually("the last sync", func() bool { return l.sync().Exit == judge.Done })
 		l.view("")
 		l.call(l.local("verify"))
 	})
-	curator.clean()
+	staff[0].clean()
 
 	last := r.newLaptop("final")
 	last.clone()
-	r.note(func(rec *judge.Record) { rec.Final = last.remote })
+	r.note(func(rec *judge.Record) { rec.Final = last.branches.Remote })
 	last.call(last.local("verify"))
 	r.eventually("verifying the host", func() bool {
 		return last.call(last.online("verify", "--remote")).Exit != judge.Unreachable
 	})
-	r.compare(last, curator, staff[2])
+	r.compare(last, staff[0], withRole(staff, field)[0])
+	r.viewSplits(last, staff[0], staff[1])
+}
+
+// endCarriers has each crew sync with its carrier once more, and then records what that holds.
+func (r *run) endCarriers(crews []*laptop) {
+	r.onEach(crews, func(l *laptop) {
+		l.eventually("a sync with a carrier without faults", func() bool { return l.syncWith(l.carrier).Report.CaughtUp() })
+	})
+	final := map[string]map[string]string{}
+	for _, l := range crews {
+		if final[l.carrier.name] == nil {
+			final[l.carrier.name] = l.call(l.onlineWith(l.carrier, "fetch")).Seen
+		}
+	}
+	r.note(func(rec *judge.Record) { rec.FinalCarriers = final })
+}
+
+// viewSplits has these laptops read the first commit of every split on main, which shows the rows that it put back.
+func (r *run) viewSplits(laptops ...*laptop) {
+	firsts := make(chan string, len(r.record.Commits))
+	for hash, c := range r.record.Commits {
+		if c.HoldsBack() {
+			firsts <- hash
+		}
+	}
+	close(firsts)
+	r.onEach(laptops, func(l *laptop) {
+		for hash := range firsts {
+			l.view(hash)
+		}
+	})
 }
 
 // onEach calls f for all of these laptops at once.
@@ -49,15 +82,6 @@ func (r *run) onEach(laptops []*laptop, f func(*laptop)) {
 	}
 	r.together(calls...)
 	r.must(context.Cause(r.ctx))
-}
-
-func (l *laptop) seesReviews() bool {
-	for name := range l.remote {
-		if strings.HasPrefix(name, judge.ReviewPrefix) {
-			return true
-		}
-	}
-	return false
 }
 
 // compare has these laptops read and merge the same sample of the saved commits.
@@ -79,7 +103,7 @@ func (r *run) compare(laptops ...*laptop) {
 func (r *run) savedCommits() []string {
 	var saved []string
 	for _, c := range r.record.Calls {
-		if c.Saved > 0 || c.Verb == "push" && c.Exit == judge.Done {
+		if c.Remote == "" && (c.Saved > 0 || c.Verb == "push" && c.Exit == judge.Done) {
 			saved = append(saved, c.Sent)
 		}
 	}
@@ -91,7 +115,7 @@ func (r *run) savedCommits() []string {
 func (l *laptop) tryMerge(ours, theirs string) {
 	l.onBranch("trial", ours, func() {
 		l.call(l.local("merge", theirs))
-		if m := l.noteMerge(ours, theirs); len(m.Cells) > 0 {
+		if m := l.noteMerge(ours, theirs, false); len(m.Places) > 0 {
 			l.call(l.local("merge", "--abort"))
 		}
 		l.view("")

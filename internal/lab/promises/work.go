@@ -7,93 +7,96 @@ import (
 	"strings"
 
 	"tabletrail/internal/lab/judge"
+	"tabletrail/internal/lab/judge/ledger"
 )
 
+// present is the value of a place that is some rows which a work inserted, and deleted that of a block of stock that has gone.
 const (
-	tallies = 4
-	cells   = 12
+	present = "present"
+	deleted = "deleted"
 )
-
-// found makes the database and puts it on the host.
-func (l *laptop) found() {
-	l.ask(nil, "init", l.machine.Dir)
-	l.ask(nil, "sql", fmt.Sprintf(`
-		CREATE TABLE tallies (k INTEGER PRIMARY KEY, n COUNTER NOT NULL);
-		CREATE TABLE cells (k INTEGER PRIMARY KEY, v TEXT);
-		CREATE TABLE samples (id INTEGER PRIMARY KEY, work TEXT NOT NULL, weight INTEGER NOT NULL, tally INTEGER REFERENCES tallies, photo BLOB);
-		CREATE INDEX by_work ON samples (work);
-		INSERT INTO tallies SELECT i, 0 FROM %s;
-		INSERT INTO cells SELECT i, NULL FROM %s`, upTo(tallies), upTo(cells)))
-	if l.HoldBacklog {
-		l.ask(nil, "rule", "hold", "backlog")
-	}
-	l.ask(nil, "commit", "-m", "Begin the survey")
-	l.ask(nil, "remote", "add", "origin", remoteURL)
-	l.look()
-	l.eventually("the first push", func() bool { return l.push(judge.Main).Exit == judge.Done })
-}
-
-// upTo is a subquery whose column i counts from 1 to n.
-func upTo(n int64) string {
-	return fmt.Sprintf("(WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < %d) SELECT i FROM s)", n)
-}
 
 func (l *laptop) newWork() *judge.Work {
-	w := &judge.Work{Name: fmt.Sprint("work-", l.serial.Add(1)), Bumps: map[int]int64{}, Cells: map[string]judge.Write{}}
+	w := &judge.Work{Name: fmt.Sprint("work-", l.serial.Add(1))}
 	l.note(func(r *judge.Record) { r.Works = append(r.Works, w) })
 	return w
 }
 
-// edit changes the working set: new rows with made-up keys, a COUNTER, and with the given chance a cell that others
+// A draft is a work, with the statements that make it.
+type draft struct {
+	*judge.Work
+	statements []string
+	// replaces is the place whose value it replaces, if any. Its script prints that value.
+	replaces ledger.Place
+}
+
+func (d *draft) add(format string, args ...any) {
+	d.statements = append(d.statements, fmt.Sprintf(format, args...))
+}
+
+// edit changes the working set: new rows with made-up keys, COUNTERs, and with the given chance a cell that others
 // change too. It tries again if it is killed too soon.
 func (l *laptop) edit(clash float64, plan func(...string) *plan) *judge.Work {
-	w := l.newWork()
-	script, cell := l.drawEdit(w, clash)
-	if cell != 0 {
+	d := l.drawEdit(clash)
+	if d.replaces.Table != "" {
 		plan = l.local // what it saw is needed
 	}
 	for {
 		p := plan("sql")
-		p.stdin = script
+		p.stdin = strings.Join(d.statements, ";\n")
 		out := l.execute(p)
 		if p.Exit != judge.Done && p.Exit != judge.Killed {
 			l.must(fmt.Errorf("%v: %s", p.Call, p.Stderr))
 		}
-		if cell != 0 {
-			var saw struct{ Rows [1]struct{ V string } }
+		if write, replaces := d.Writes[d.replaces]; replaces {
+			var saw struct{ Rows [1]struct{ Saw string } }
 			l.must(json.Unmarshal(out, &saw))
-			w.Cells[strconv.Itoa(cell)] = judge.Write{Saw: saw.Rows[0].V, Value: w.Name}
+			write.Saw = saw.Rows[0].Saw
+			d.Writes[d.replaces] = write
 		}
 		if p.Exit == judge.Done || l.unfinished() {
-			return w
+			return d.Work
 		}
 	}
 }
 
-// drawEdit fills in a work, and returns its script and the cell that it sets, or 0. A few edits add a column, which
-// clashes with nothing.
-func (l *laptop) drawEdit(w *judge.Work, clash float64) (script string, cell int) {
+func (l *laptop) drawEdit(clash float64) *draft {
+	d := &draft{Work: l.newWork()}
+	d.Writes = map[ledger.Place]ledger.Write{}
+	l.drawSamples(d)
+	row := 1 + l.rng.IntN(cells)
+	switch {
+	case !l.chance(clash):
+	case l.plays(Typed) && l.chance(0.3):
+		d.replace(row, "n", ledger.Write{Kind: ledger.Types, Value: l.typedCount()})
+	default:
+		d.replace(row, "v", ledger.Write{Value: d.Name})
+	}
+	if d.replaces.Column != "n" && l.chance(0.3) {
+		d.addTo("cells", row, l.amount())
+	}
+	if l.plays(Rules) && l.role != pusher {
+		l.drawForRules(d)
+	}
+	// A new column clashes with nothing, but a rule would hold it, and a rejection would drop it.
+	if !l.plays(Rules) && !l.plays(Rejections) && l.chance(0.02) {
+		table := []string{judge.Samples, "tallies", "cells"}[l.rng.IntN(3)]
+		d.add(`ALTER TABLE %s ADD COLUMN "%s" INTEGER DEFAULT 7`, table, d.Name)
+	}
+	return d
+}
+
+// drawSamples adds samples, and adds to the tally that they refer to. Nobody ever types a tally.
+func (l *laptop) drawSamples(d *draft) {
 	rows, photoBytes := l.drawSize()
 	weight := l.rng.Int64N(1 << 36)
 	tally := 1 + l.rng.IntN(tallies)
-	w.Rows = rows
-	w.Sum = rows*weight + rows*(rows+1)/2
-	w.Bumps[tally] = 1 + l.rng.Int64N(2)
-	if l.chance(clash) {
-		cell = 1 + l.rng.IntN(cells)
-	}
-	statements := []string{
-		fmt.Sprintf("INSERT INTO samples (work, weight, tally, photo) SELECT '%s', %d + i, %d, randomblob(%d) FROM %s",
-			w.Name, weight, tally, photoBytes, upTo(rows)),
-		fmt.Sprintf("UPDATE tallies SET n = n + %d WHERE k = %d", w.Bumps[tally], tally),
-		fmt.Sprintf("SELECT v FROM cells WHERE k = %d", cell),
-		fmt.Sprintf("UPDATE cells SET v = '%s' WHERE k = %d", w.Name, cell),
-	}
-	if l.chance(0.02) {
-		table := []string{"samples", "tallies", "cells"}[l.rng.IntN(3)]
-		statements = append(statements, fmt.Sprintf(`ALTER TABLE %s ADD COLUMN "%s" INTEGER DEFAULT 7`, table, w.Name))
-	}
-	return strings.Join(statements, ";\n"), cell
+	d.Rows = rows
+	d.Sum = rows*weight + rows*(rows+1)/2
+	d.Writes[ledger.Place{Table: judge.Samples, Row: d.Name}] = ledger.Write{Value: present}
+	d.add("INSERT INTO samples (work, weight, tally, photo) SELECT '%s', %d + i, %d, randomblob(%d) FROM %s",
+		d.Name, weight, tally, photoBytes, upTo(rows))
+	d.addTo("tallies", tally, 1+l.rng.Int64N(2))
 }
 
 // drawSize gives packs that fit in the manifest, packs that don't, and now and then one too large for a ticket, or a bulk load.
@@ -110,6 +113,50 @@ func (l *laptop) drawSize() (rows int64, photoBytes int) {
 	return few, 8
 }
 
+// drawForRules now and then adds a species, adds to the stock, or deletes a block of it that nobody else will.
+func (l *laptop) drawForRules(d *draft) {
+	for _, table := range []string{"species", "stock"} {
+		if l.chance(0.06) {
+			d.add("INSERT INTO %s (work) VALUES ('%s')", table, d.Name)
+			d.Writes[ledger.Place{Table: table, Row: d.Name}] = ledger.Write{Value: present}
+		}
+	}
+	if !l.chance(0.08) {
+		return
+	}
+	if block := l.culled.Add(1); block <= blocks {
+		d.add("DELETE FROM stock WHERE work = '%s'", blockName(block))
+		d.add("INSERT INTO stock (work) SELECT '%s' WHERE '%[1]s' NOT IN (SELECT work FROM stock)", d.Name)
+		d.Writes[ledger.Place{Table: "stock", Row: blockName(block)}] = ledger.Write{Value: deleted, Deletes: blockSize(block)}
+		d.Writes[ledger.Place{Table: "stock", Row: d.Name}] = ledger.Write{Value: present}
+	}
+}
+
+// amount is an addition that no others come to, and typedCount a count that no additions do.
+func (l *laptop) amount() int64 { return 1 + l.rng.Int64N(1<<24) }
+
+func (l *laptop) typedCount() string { return strconv.FormatUint(l.serial.Add(1)<<40, 10) }
+
+func (d *draft) addTo(table string, row int, n int64) {
+	d.add("UPDATE %s SET n = n + %d WHERE k = %d", table, n, row)
+	d.Writes[ledger.Place{Table: table, Row: strconv.Itoa(row), Column: "n"}] = ledger.Write{Kind: ledger.Adds, Value: strconv.FormatInt(n, 10)}
+}
+
+func (d *draft) replace(row int, column string, w ledger.Write) {
+	d.replaces = ledger.Place{Table: "cells", Row: strconv.Itoa(row), Column: column}
+	d.Writes[d.replaces] = w
+	d.add("SELECT CAST(nullif(%s, 0) AS TEXT) AS saw FROM cells WHERE k = %d", column, row)
+	d.add("UPDATE cells SET %s = %s WHERE k = %d", column, literal(d.replaces, w.Value), row)
+}
+
+// literal returns a value for a place as SQL.
+func literal(p ledger.Place, value string) string {
+	if p.Column == "n" {
+		return value
+	}
+	return "'" + value + "'"
+}
+
 // commit commits the working set under the work's name, trying again if it is killed too soon.
 func (l *laptop) commit(w *judge.Work) {
 	for l.call(l.risky("commit", "-m", w.Name)).Exit == judge.Killed && l.unfinished() {
@@ -118,40 +165,3 @@ func (l *laptop) commit(w *judge.Work) {
 }
 
 func (l *laptop) work(clash float64) { l.commit(l.edit(clash, l.risky)) }
-
-// noteMerge records the merge that has just been made of ours and theirs, open or not. theirs is "" if there were several.
-func (l *laptop) noteMerge(ours, theirs string) judge.Merge {
-	m := judge.Merge{Laptop: l.machine.Name, Ours: ours, Theirs: theirs, Hash: l.hash()}
-	var rows strings.Builder
-	for _, row := range query[json.RawMessage](l, "SELECT * FROM trail_conflicts") {
-		rows.Write(row)
-	}
-	m.Conflicts = rows.String()
-	for _, row := range query[struct{ K int }](l, "SELECT DISTINCT row_key ->> 0 AS k FROM trail_conflicts ORDER BY 1") {
-		m.Cells = append(m.Cells, strconv.Itoa(row.K))
-	}
-	if len(m.Cells) > 0 {
-		m.CommitExit = l.call(l.local("commit", "-m", "Too soon")).Exit
-	}
-	l.note(func(r *judge.Record) { r.Merges = append(r.Merges, m) })
-	return m
-}
-
-// finishMerge settles an open merge, if there is one, by giving each clashing cell a value of its own, or else drops it.
-func (l *laptop) finishMerge(theirs string, drop bool) {
-	if !l.unfinished() {
-		return
-	}
-	m := l.noteMerge(l.head, theirs)
-	if drop {
-		l.call(l.local("merge", "--abort"))
-		return
-	}
-	w := l.newWork()
-	w.Settles = true
-	for _, cell := range m.Cells {
-		w.Cells[cell] = judge.Write{Value: w.Name}
-	}
-	l.ask(nil, "sql", fmt.Sprintf("UPDATE trail_conflicts SET value = '%s'", w.Name))
-	l.commit(w)
-}

@@ -7,15 +7,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path"
-	"strings"
 
 	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/remote"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -24,6 +20,7 @@ const maxManifest = 16 << 10
 // An auditor follows the host's files, and nothing else of the laptops'. The world's lock guards it.
 type auditor struct {
 	world    *World
+	host     *host
 	manifest manifest
 	log      []record
 	// named is what the manifest names, by file, and indexes holds the index files among that.
@@ -49,23 +46,34 @@ type auditor struct {
 	reviewed map[id]bool
 	wholeOn  map[string]bool
 	// syncs counts, for each generation, the requests that have been decided by then.
-	syncs  []int
-	tables map[chunk.Hash]*contents
-	// takenBack holds what each split takes back, and waiting those whose rows have been on a review branch.
-	takenBack map[chunk.Hash]heldVisits
-	waiting   map[chunk.Hash]bool
+	syncs []int
+	// moving is the ref whose new commits are being entered in the ledger.
+	moving string
 }
 
-func newAuditor(w *World) *auditor {
+func newAuditor(w *World, h *host) *auditor {
 	reachable := &chunk.Memory{}
-	return &auditor{world: w, indexes: map[extent]stretch{}, refs: history.Refs{}, reachable: reachable,
-		graph: history.New(table.NewEnv(&chunk.Memory{Under: reachable}, os.TempDir, nil)),
-		held:  map[string]*history.Ancestry{}, deletedAt: map[string]int{}, decided: map[id]bool{}, queue: map[id]queued{}, queuedAt: map[id]int{}, reviewed: map[id]bool{}, syncs: []int{0}, tables: map[chunk.Hash]*contents{},
-		takenBack: map[chunk.Hash]heldVisits{}, waiting: map[chunk.Hash]bool{}, reachedAt: map[chunk.Hash]int{}, wholeOn: map[string]bool{}}
+	return &auditor{
+		world:     w,
+		host:      h,
+		indexes:   map[extent]stretch{},
+		refs:      history.Refs{},
+		reachable: reachable,
+		graph:     history.New(table.NewEnv(&chunk.Memory{Under: reachable}, os.TempDir, nil)),
+		reachedAt: map[chunk.Hash]int{},
+		held:      map[string]*history.Ancestry{},
+		deletedAt: map[string]int{},
+		decided:   map[id]bool{},
+		queue:     map[id]queued{},
+		queuedAt:  map[id]int{},
+		reviewed:  map[id]bool{},
+		wholeOn:   map[string]bool{},
+		syncs:     []int{0},
+	}
 }
 
 func (a *auditor) read(e extent) ([]byte, error) {
-	got, err := a.world.host.rest.Get(context.Background(), e.name, bucket.GetOptions{Offset: e.offset, Length: e.size})
+	got, err := a.host.rest.Get(context.Background(), e.name, bucket.GetOptions{Offset: e.offset, Length: e.size})
 	if err != nil {
 		return nil, fmt.Errorf("the manifest names %s, which the host lacks", e.name)
 	}
@@ -108,9 +116,12 @@ func (a *auditor) swapped(by *process, data []byte) (err error) {
 	}
 	for _, rec := range added {
 		a.log = log[:len(a.log)+1]
-		a.world.logf("host", "generation %d, epoch %d, lander %s: %d packs, moves %v, verdicts %x, %d entries", len(a.log), a.manifest.epoch,
+		a.world.logf(a.host.name, "generation %d, epoch %d, lander %s: %d packs, moves %v, verdicts %x, %d entries", len(a.log), a.manifest.epoch,
 			a.world.drawers[a.manifest.lander], len(rec.packs), rec.moves, rec.verdicts, len(rec.entries))
-		if err := cmp.Or(a.enterMoves(by, rec), a.enterVerdicts(by, rec), a.enterEntries(rec)); err != nil {
+		if err := a.enterMoves(by, rec); err != nil {
+			return err
+		}
+		if err := cmp.Or(a.enterVerdicts(by, rec), a.enterEntries(rec)); err != nil {
 			return err
 		}
 	}
@@ -207,98 +218,6 @@ func (a *auditor) unpack(rec record) (map[chunk.Hash][]byte, error) {
 	return packed, nil
 }
 
-// reach makes a chunk and all that it refers to reachable, and checks the tables of each commit among that.
-func (a *auditor) reach(h chunk.Hash, packed map[chunk.Hash][]byte) error {
-	if h.IsZero() || a.reachable.Has(h) {
-		return nil
-	}
-	kind, refs, _, err := chunk.Split(packed[h])
-	if err != nil {
-		return fmt.Errorf("chunk %s is neither in the record's packs nor reachable", h.Short())
-	}
-	for i := range refs.Len() {
-		if err := a.reach(refs.At(i), packed); err != nil {
-			return err
-		}
-	}
-	must.Get(a.reachable.Put(packed[h]))
-	a.reachedAt[h] = len(a.log)
-	if !kind.IsCommit() || a.world.Large {
-		return nil
-	}
-	return a.checkCommit(must.Get(a.graph.Load(h)))
-}
-
-func (a *auditor) enterMoves(by *process, rec record) error {
-	packed, err := a.unpack(rec)
-	if err != nil {
-		return err
-	}
-	before := map[string]chunk.Hash{}
-	for _, m := range rec.moves {
-		if err := a.reach(m.head, packed); err != nil {
-			return err
-		}
-		before[m.ref] = a.refs[m.ref]
-		if m.head.IsZero() {
-			a.deletedAt[m.ref] = len(a.log)
-			delete(a.refs, m.ref)
-			continue
-		}
-		a.refs[m.ref] = m.head
-		if a.held[m.ref] == nil {
-			a.held[m.ref] = a.graph.Ancestry()
-		}
-		a.held[m.ref].Add(must.Get(a.graph.Load(m.head)))
-	}
-	for _, m := range rec.moves {
-		if old := before[m.ref]; !old.IsZero() {
-			if err := a.checkMove(by, m, old); err != nil {
-				return err
-			}
-		}
-		if !m.head.IsZero() {
-			if err := a.checkHeldRowsWait(m.ref, before[m.ref]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkMove checks that a ref which was at old lost nothing.
-func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
-	folder, _ := path.Split(m.ref)
-	shared, review := strings.CutPrefix(folder, remote.ReviewPrefix)
-	if shared = strings.TrimSuffix(shared, "/"); shared == "" {
-		shared = repo.MainBranch
-	}
-	switch {
-	case strings.HasPrefix(m.ref, "~"):
-		return fmt.Errorf("tag %s was moved", m.ref)
-	case !m.head.IsZero():
-		if !a.descends(m.head, old) {
-			return fmt.Errorf("%s moved from %s to %s, which is no fast-forward", m.ref, old.Short(), m.head.Short())
-		}
-	case m.ref == repo.MainBranch:
-		return fmt.Errorf("%s was deleted", m.ref)
-	case review:
-		if !a.descends(a.refs[shared], old) && (by.deleting != move{m.ref, old} || !a.descends(a.refs[repo.MainBranch], old)) {
-			return fmt.Errorf("%s was removed with work that %s lacks", m.ref, shared)
-		}
-	case by.deleting != move{m.ref, old}:
-		return fmt.Errorf("%s was deleted at %s, a head that its deleter never saw", m.ref, old.Short())
-	default:
-		for head := range maps.Values(a.refs) {
-			if a.descends(head, old) {
-				return nil
-			}
-		}
-		return fmt.Errorf("the commits of the deleted %s are out of reach", m.ref)
-	}
-	return nil
-}
-
 func (a *auditor) descends(head, old chunk.Hash) bool {
 	return a.reachable.Has(head) && a.reachable.Has(old) && must.Get(a.graph.IsAncestor(must.Get(a.graph.Load(old)), must.Get(a.graph.Load(head))))
 }
@@ -341,16 +260,16 @@ func (a *auditor) enterVerdicts(by *process, rec record) error {
 	return nil
 }
 
-// Refs returns the host's branches, its tags (each after a "~") and the heads of deleted branches (after a "^").
+// Refs returns the home's branches, its tags (each after a "~") and the heads of deleted branches (after a "^").
 func (w *World) Refs() (refs history.Refs) {
-	w.locked(func() { refs = maps.Clone(w.audit.refs) })
+	w.locked(func() { refs = maps.Clone(w.home.audit.refs) })
 	return refs
 }
 
 // Lander returns the laptop that the manifest names as its lander, or nil.
 func (w *World) Lander() (l *Laptop) {
 	w.locked(func() {
-		if p := w.drawers[w.audit.manifest.lander]; p != nil {
+		if p := w.drawers[w.home.audit.manifest.lander]; p != nil {
 			l = p.laptop
 		}
 	})

@@ -42,6 +42,11 @@ type chaos struct {
 	giants int
 	// failing is the chance that a laptop's disk fails during a sync.
 	failing float64
+	// typing is the chance that a visit types its site's total.
+	typing float64
+	// culled counts the blocks of stock that somebody has set out to delete. The world's lock guards it.
+	culled int64
+	parts  parts
 }
 
 type deed func(c *chaos, l *Laptop, r *rand.Rand)
@@ -51,6 +56,10 @@ type Variant struct {
 	HoldBacklog bool
 	// JoinAfter, if set, makes it a seed about joined files.
 	JoinAfter int
+	// Curated makes it a seed about what waits, and how that is settled.
+	Curated bool
+	// Only, if set, names the parts that such a seed may have.
+	Only string
 }
 
 // Chaos plays one seed: laptops work and sync under faults, the faults stop, and all must then agree.
@@ -72,8 +81,12 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 			config.Faults[fault] /= 4
 		}
 	}
+	parts := drawParts(seed, variant)
+	config.Rules = parts.rules
+	config.TakesSides = variant.Curated
 	return Run(t, config, func(w *World) {
 		c := &chaos{
+			parts:    parts,
 			World:    w,
 			pace:     pick(r, time.Second/4, 2*time.Second, 8*time.Second),
 			steps:    2 + r.IntN(3),
@@ -93,6 +106,9 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 			c.giants = 2
 		}
 		c.chooseDeeds(r)
+		if variant.Curated {
+			c.addCurating()
+		}
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
 		w.actors.Wait()
@@ -115,8 +131,9 @@ func (c *chaos) chooseDeeds(r *rand.Rand) {
 // start sets up the laptops, and sets them to work. Now and then they race to be the first on an empty host.
 func (c *chaos) start(r *rand.Rand) {
 	first := c.Init("a")
-	c.host.skew = pick(r, 0, -48*time.Hour, 20*time.Minute)
-	if r.IntN(10) > 0 {
+	c.home.skew = pick(r, 0, -48*time.Hour, 20*time.Minute)
+	first.curates = c.Rules
+	if r.IntN(10) > 0 || c.TakesSides {
 		first.Sabotage = func(string, string) (Fault, bool) { return none, false }
 		c.Check(first.Push(repo.MainBranch))
 		first.Sabotage = nil
@@ -128,11 +145,18 @@ func (c *chaos) start(r *rand.Rand) {
 	for i := range pick(r, 1, 1, 2, 2, 3, 5) {
 		laptops = append(laptops, first.Copy(string(rune('b'+i))))
 	}
-	north := pick(r, 0, 0, 0.5)
+	goNorth := pick(r, 0, 0, 0.5)
+	if c.parts.north {
+		goNorth = 0.5
+	}
+	laptops = append(laptops, c.hireCurators(first)...)
 	crashes := pick(r, 0, 0, 0.1)
 	for _, l := range laptops {
-		if r.Float64() < north {
-			c.Check(l.Switch("north"))
+		if r.Float64() < goNorth {
+			c.Check(l.Switch(north))
+		}
+		if c.parts.stick && r.IntN(4) > 0 {
+			c.Check(l.joinCrew())
 		}
 		l.Link = pick(r, Field, Field, Field, Field, Edge, Office)
 		l.skew = pick(r, 0, 0, -400*24*time.Hour, time.Hour)
@@ -148,13 +172,15 @@ func (c *chaos) start(r *rand.Rand) {
 		c.Go(c.wait(r), func() {
 			for range 2 * c.steps {
 				c.clean(l, r)
-				async.Pause(c.ctx, c.wait(r))
+				c.pause(r)
 			}
 		})
 	}
 }
 
 func (c *chaos) wait(r *rand.Rand) time.Duration { return 1 + time.Duration(r.Int64N(int64(c.pace))) }
+
+func (c *chaos) pause(r *rand.Rand) { async.Pause(c.ctx, c.wait(r)) }
 
 func (c *chaos) employ(l *Laptop, steps int) {
 	r := c.Random(l.Name)
@@ -163,7 +189,7 @@ func (c *chaos) employ(l *Laptop, steps int) {
 			timeout := pick(r, 0, 0, 0, 0, 0, dice(r.Uint64()).between(200*time.Millisecond, 20*time.Second))
 			c.locked(func() { l.Timeout = timeout })
 			pick(r, c.deeds...)(c, l, r)
-			async.Pause(c.ctx, c.wait(r))
+			c.pause(r)
 		}
 		c.locked(func() { l.Timeout = 0 })
 	})
@@ -176,7 +202,11 @@ func (c *chaos) meanwhile(r *rand.Rand, act func(*rand.Rand)) {
 }
 
 func (c *chaos) visit(r *rand.Rand) Visit {
-	v := Visit{Site: r.Int64N(int64(c.Sites)), Count: 1 + r.Int64N(5), SetStatus: r.Float64() < c.clashing}
+	v := Visit{Site: r.Int64N(int64(c.Sites)), Count: 1 + r.Int64N(1<<24), SetStatus: r.Float64() < c.clashing}
+	v.typesTotal = c.typing > 0 && r.Float64() < c.typing
+	if c.Rules {
+		c.testRules(&v, r)
+	}
 	if r.Float64() < c.heavy {
 		v.Bytes = pick(r, 1500, 5000)
 	}
@@ -187,6 +217,8 @@ func (c *chaos) visit(r *rand.Rand) Visit {
 
 func (c *chaos) work(l *Laptop, r *rand.Rand) {
 	switch {
+	case c.Rules && !l.curates: // a new table of theirs would wait
+		_ = l.Commit(c.visit(r))
 	case c.takeGiant(l):
 		if r.IntN(2) == 0 {
 			_ = l.Load(100_001)
@@ -231,7 +263,7 @@ func (c *chaos) workAndSync(l *Laptop, r *rand.Rand) {
 // closeWhenSaved leaves work in the queue, for others to merge.
 func (c *chaos) closeWhenSaved(l *Laptop, r *rand.Rand) {
 	c.work(l, r)
-	_, _ = l.sync(l.Kill)
+	_, _ = l.sync(c.home, l.Kill)
 }
 
 func (c *chaos) push(l *Laptop, r *rand.Rand) {
@@ -246,7 +278,7 @@ func (c *chaos) deleteBranch(l *Laptop, r *rand.Rand) {
 	} else {
 		_ = l.Fetch()
 	}
-	async.Pause(c.ctx, c.wait(r))
+	c.pause(r)
 	_ = l.Delete(pick(r, append(c.Refs().Names(), "side", "side", "side")...))
 }
 
@@ -322,8 +354,8 @@ func (c *chaos) disturbHost(l *Laptop, r *rand.Rand) {
 		}
 		c.locked(func() {
 			jump := dice(r.Uint64()).between(time.Second, 24*time.Hour)
-			c.host.skew += pick(r, jump, -jump)
-			c.note("jumps of the host's clock", dice(c.host.skew))
+			c.home.skew += pick(r, jump, -jump)
+			c.note("jumps of the host's clock", dice(c.home.skew))
 		})
 	})
 	c.workAndSync(l, r)
@@ -342,7 +374,7 @@ func (c *chaos) converge(r *rand.Rand) {
 		}
 	}
 	c.Wait()
-	for _, branch := range []string{"north", repo.MainBranch} {
+	for _, branch := range []string{north, repo.MainBranch} {
 		if team := teams[branch]; len(team) > 0 {
 			c.agree(branch, team)
 		}
@@ -363,10 +395,11 @@ func (c *chaos) calmSync(l *Laptop) Synced {
 }
 
 func (c *chaos) agree(branch string, team []*Laptop) {
-	if reviews := remote.Reviews(c.Refs(), branch); len(reviews) > 0 {
-		curator := team[0]
+	if len(remote.Reviews(c.Refs(), branch)) > 0 {
+		curator := c.lastCurator(branch, team)
 		c.Check(curator.Fetch())
-		c.Check(curator.Merge(func(name string) bool { return name == branch || slices.Contains(reviews, name) }))
+		c.Check(curator.Merge(func(name string) bool { return name == branch }))
+		c.Check(curator.review(func(string) bool { return true }, false))
 		c.calmSync(curator)
 	}
 	for _, l := range team {

@@ -21,6 +21,8 @@ var (
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to play")
 	failures  = flag.Int("failures", 3, "stop after this many seeds have failed")
 	traces    = flag.Bool("traces", false, "print the hash of each seed's trace")
+	only      = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
+	curated   = flag.Bool("curated", false, "play some seeds again as ones about curating")
 	logAll    = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -70,22 +72,36 @@ func playBoth(t *testing.T, seed uint64) Result {
 // joiningEvery is how many seeds there are to each that is also played with joined files.
 const joiningEvery = 8
 
-// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs.
+// curatedEvery is how many seeds there are to each that is also played as one about curating.
+const curatedEvery = 3
+
+// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs, or one about curating.
 func playAll(t *testing.T, seed uint64) Result {
+	if *only != "" {
+		return play(t, seed, Variant{Curated: true, Only: *only})
+	}
 	result := playBoth(t, seed)
-	if result.Err != nil || seed%joiningEvery != 0 {
-		return result
-	}
-	joining := play(t, seed, Variant{JoinAfter: 1 + int(seed/joiningEvery%3)})
-	if joining.Err != nil {
-		result.Err = fmt.Errorf("with joined files: %w", joining.Err)
-	}
-	result.Trace ^= joining.Trace
-	result.Counts["seeds played again with joined files"]++
-	for kind, n := range joining.Counts {
-		if strings.HasPrefix(kind, "joined files") {
-			result.Counts[kind] += n
+	again := func(how string, variant Variant, counted ...string) {
+		if result.Err != nil {
+			return
 		}
+		other := play(t, seed, variant)
+		if other.Err != nil {
+			result.Err = fmt.Errorf("%s: %w", how, other.Err)
+		}
+		result.Trace ^= other.Trace
+		result.Counts["seeds played again "+how]++
+		for kind, n := range other.Counts {
+			if slices.ContainsFunc(counted, func(start string) bool { return strings.HasPrefix(kind, start) }) {
+				result.Counts[kind] += n
+			}
+		}
+	}
+	if seed%joiningEvery == 0 {
+		again("with joined files", Variant{JoinAfter: 1 + int(seed/joiningEvery%3)}, "joined files")
+	}
+	if *curated && seed%curatedEvery == 0 {
+		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")
 	}
 	return result
 }

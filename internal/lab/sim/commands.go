@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/upkeep"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -22,12 +25,17 @@ type moment struct {
 	queue      map[id]queued
 }
 
-// online is run for a command that needs the host.
+// online is run for a command that needs the home.
 func (l *Laptop) online(verb string, do func(context.Context, *process, *remote.Client, moment) error) error {
+	return l.onlineWith(l.world.home, verb, do)
+}
+
+func (l *Laptop) onlineWith(to *host, verb string, do func(context.Context, *process, *remote.Client, moment) error) error {
 	return l.run(verb, func(ctx context.Context, p *process) error {
 		var began moment
 		l.world.locked(func() {
-			began = moment{len(l.world.audit.log), maps.Clone(l.world.audit.refs), maps.Clone(l.world.audit.queue)}
+			p.host = to
+			began = moment{len(to.audit.log), maps.Clone(to.audit.refs), maps.Clone(to.audit.queue)}
 		})
 		h, err := p.connect(ctx)
 		if err != nil {
@@ -52,7 +60,7 @@ func (p *process) fetched() (history.Refs, error) {
 	if err != nil {
 		return nil, err
 	}
-	return notes.RemoteBranches(origin)
+	return notes.RemoteBranches(p.host.name)
 }
 
 func (p *process) checkFetched(began moment) error {
@@ -67,6 +75,9 @@ func (p *process) checkFetched(began moment) error {
 		p.expect(func(*auditor) bool { return p.repo.Store.Has(work.tip) }, "lacks %s, which was in the queue before it began", work.tip.Short())
 	}
 	for ref, head := range began.refs {
+		if isHearsay(ref) {
+			continue
+		}
 		p.expect(func(a *auditor) bool {
 			branch := !strings.ContainsAny(ref, "~^") && a.deletedAt[ref] <= began.generation
 			return p.repo.Store.Has(head) && (!branch || a.descends(seen[ref], head))
@@ -83,7 +94,7 @@ func (w *World) Clone(name string) (*Laptop, error) {
 
 func (l *Laptop) clone() error {
 	return l.online("clone", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
-		if err := addOrigin(p.repo); err != nil {
+		if err := addRemote(p.repo, origin); err != nil {
 			return err
 		}
 		if err := h.Clone(ctx); err != nil {
@@ -100,6 +111,9 @@ func (l *Laptop) Push(ref string) error {
 		if err != nil {
 			return err
 		}
+		if held, err := isHeld(ctx, w, ref); held || err != nil {
+			return cmp.Or(err, errHeld)
+		}
 		push := h.Push
 		if strings.HasPrefix(ref, "~") {
 			push = h.PushTag
@@ -111,6 +125,23 @@ func (l *Laptop) Push(ref string) error {
 		}
 		return p.answered(err)
 	})
+}
+
+var errHeld = errors.New("a sync would hold it")
+
+// isHeld reports whether the command would refuse to push the laptop's head, as it does before it asks the host.
+func isHeld(ctx context.Context, w *repo.Work, branch string) (bool, error) {
+	shared, err := w.RemoteHead(origin, branch)
+	if shared == nil {
+		return false, err
+	}
+	if branch == repo.MainBranch {
+		if takesBack, err := w.Repo.TakesBack(ctx, shared, w.Head); takesBack || err != nil {
+			return takesBack, err
+		}
+	}
+	breaches, err := w.Breaches(ctx, shared, w.Head)
+	return len(breaches) > 0, err
 }
 
 // Delete deletes a branch on the host.
@@ -140,14 +171,15 @@ type Synced struct {
 // Sync syncs the laptop's branch.
 func (l *Laptop) Sync() (Synced, error) {
 	if l.ClosesWhenSaved {
-		return l.sync(l.Kill)
+		return l.sync(l.world.home, l.Kill)
 	}
-	return l.sync(func() {})
+	return l.sync(l.world.home, func() {})
 }
 
-func (l *Laptop) sync(saved func()) (s Synced, err error) {
+func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 	start := time.Now()
-	err = l.online("sync", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
+	err = l.onlineWith(to, "sync", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
+		carrying := p.beginCarrying()
 		report, err := land.Sync(ctx, h, land.Options{
 			Who:     p.sign(),
 			Leading: func() { s.Led = true },
@@ -156,17 +188,16 @@ func (l *Laptop) sync(saved func()) (s Synced, err error) {
 					s.Report, s.Saved = r, time.Since(start)
 					return a.holdsSaved(l.branch, r.Commit)
 				}, "said saved, and the host lacks its commit")
+				carrying.checkSaved(r.Commit)
 				saved()
 			},
 			Merged: func(r land.Report) {
-				ref := l.branch
-				if r.Outcome == land.InReview {
-					ref = r.ReviewBranch
-				}
-				p.expect(func(a *auditor) bool {
-					s.Report, s.Merged = r, time.Since(start)
-					return a.everHeld(ref, r.Commit)
-				}, "said %s, and %s never held its commit", r.Outcome, ref)
+				l.world.locked(func() {
+					if !p.fs.Crashed() {
+						s.Report, s.Merged = r, time.Since(start)
+					}
+				})
+				p.checkOutcome(r)
 			},
 			UpToDate: func(r land.Report) {
 				s.UpToDate = time.Since(start)
@@ -185,15 +216,29 @@ func (l *Laptop) sync(saved func()) (s Synced, err error) {
 		p.expect(func(*auditor) bool { return s.Merged > 0 }, "said up to date, and never that its work was merged")
 		p.checkEarlierWork(began, report.Head)
 		p.expect(func(a *auditor) bool {
-			return !report.WaitsWhole || l.world.HoldBacklog || a.wholeOn[report.ReviewBranch]
-		}, "said that its work waits whole")
-		if report.Outcome != land.InReview || !l.world.HoldBacklog && !report.WaitsWhole {
+			own := queued{branch: l.branch, tip: report.Commit, found: began.refs[l.branch]}
+			return !report.WaitsWhole || a.wholeOn[report.ReviewBranch] || a.checkWaitsWhole(own) == nil
+		}, "said that its work waits whole, and it had no cause to")
+		carrying.noteUpToDate()
+		if !report.WaitsWhole {
 			err = p.checkUpToDate(began, report.Commit)
 		}
 		return errors.Join(err, p.checkFetched(began))
 	})
 	s.Took = time.Since(start)
 	return s, err
+}
+
+// checkOutcome checks where a sync says that its work is. What waits may be an earlier tip of its own, from the stick.
+func (p *process) checkOutcome(r land.Report) {
+	ref := p.laptop.branch
+	if r.Outcome == land.InReview {
+		ref = r.ReviewBranch
+	}
+	p.expect(func(a *auditor) bool {
+		waitsEarlier := func(c land.Carried) bool { return c.ReviewBranch == ref && a.everHeld(ref, c.Tip.Hash) }
+		return a.everHeld(ref, r.Commit) || slices.ContainsFunc(r.Carried, waitsEarlier) && a.everHeld(p.laptop.branch, r.Commit)
+	}, "said %s, and %s never held its commit", r.Outcome, ref)
 }
 
 func (p *process) checkUpToDate(began moment, own chunk.Hash) error {

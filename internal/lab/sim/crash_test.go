@@ -106,7 +106,7 @@ func scenes(count int) map[string]func(*testing.T) scene {
 				if err == nil {
 					err = Write(ctx, w, Noise(4, 1000, count, 900))
 				}
-				return errors.Join(err, addOrigin(r))
+				return errors.Join(err, addRemote(r, origin))
 			}))
 			return scene{l, func(l *Rig) error {
 				return l.Run(func(ctx context.Context, r *repo.Repo) error { _, err := r.Collect(ctx); return err })

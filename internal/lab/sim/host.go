@@ -18,14 +18,18 @@ const (
 
 // A host is a bucket that does exactly as it is asked, whenever a request arrives. Only its clock may be wrong.
 type host struct {
+	// name is that of the remote on every laptop.
+	name  string
+	audit *auditor
 	// The inbox is kept apart, so that listing it doesn't cost a look at every pack.
 	inbox, rest *bucket.Memory
 	skew        time.Duration
 	swappedAt   time.Time
 }
 
-func newHost() *host {
-	h := &host{inbox: bucket.NewMemory(), rest: bucket.NewMemory()}
+func newHost(w *World, name string) *host {
+	h := &host{name: name, inbox: bucket.NewMemory(), rest: bucket.NewMemory()}
+	h.audit = newAuditor(w, h)
 	now := func() time.Time { return time.Now().Add(h.skew).Truncate(time.Second) }
 	h.inbox.SetClock(now)
 	h.rest.SetClock(now)
@@ -56,11 +60,19 @@ type answer struct {
 	err     error
 }
 
+// hostOf returns the host that a process uses. Nobody uses the home.
+func (w *World) hostOf(p *process) *host {
+	if p == nil {
+		return w.home
+	}
+	return p.host
+}
+
 // serve applies a request from a process, or from nobody, and has the auditor look at what it changed.
 func (w *World) serve(from *process, q request) (a answer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	ctx, files := context.Background(), w.host.folder(q.name)
+	ctx, files := context.Background(), w.hostOf(from).folder(q.name)
 	switch q.verb {
 	case "get":
 		a.object, a.err = files.Get(ctx, q.name, q.options)
@@ -74,7 +86,7 @@ func (w *World) serve(from *process, q request) (a answer) {
 	case "delete":
 		a.err = files.Delete(ctx, q.name)
 	case "swap":
-		if q.name == manifestName && !w.calm && time.Since(w.host.swappedAt) < w.SwapGap {
+		if q.name == manifestName && !w.calm && time.Since(w.hostOf(from).swappedAt) < w.SwapGap {
 			a.err = bucket.ErrThrottled
 		} else {
 			a.object.Version, a.err = swapIfUnchanged(ctx, files, q)
@@ -95,15 +107,16 @@ func (w *World) serve(from *process, q request) (a answer) {
 
 // auditWrite has the auditor look at a write that was applied. The lock must be held.
 func (w *World) auditWrite(from *process, q request, a answer) error {
+	h := w.hostOf(from)
 	switch {
 	case q.name == manifestName:
-		w.host.swappedAt = time.Now()
+		h.swappedAt = time.Now()
 		w.note("swaps applied", dice(0).with(string(a.object.Version)))
-		return w.audit.swapped(from, q.data)
+		return h.audit.swapped(from, q.data)
 	case q.verb == "put" && from != nil && strings.HasPrefix(q.name, joinedFolder):
-		return w.audit.checkJoined(from, q.name, q.data)
+		return h.audit.checkJoined(from, q.name, q.data)
 	}
-	return w.audit.changed(q.name)
+	return h.audit.changed(q.name)
 }
 
 // swapIfUnchanged is the one thing that the protocol needs a host to get right.
@@ -114,7 +127,7 @@ func swapIfUnchanged(ctx context.Context, files bucket.Bucket, q request) (bucke
 // Files returns the names of the host's files under a folder.
 func (w *World) Files(folder string) (names []string) {
 	w.locked(func() {
-		for _, f := range must.Get(w.host.folder(folder).List(context.Background(), folder)).Files {
+		for _, f := range must.Get(w.home.folder(folder).List(context.Background(), folder)).Files {
 			names = append(names, f.Name)
 		}
 	})
@@ -130,7 +143,7 @@ func (w *World) postBadTicket(d dice) {
 	}
 	var generation, epoch uint64
 	w.locked(func() {
-		generation, epoch = w.audit.manifest.generation, w.audit.manifest.epoch
+		generation, epoch = w.home.audit.manifest.generation, w.home.audit.manifest.epoch
 		w.note("bad tickets", d)
 	})
 	name := fmt.Sprintf("%d-%020x", epoch, uint64(d.with("pack")))

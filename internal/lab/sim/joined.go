@@ -120,19 +120,19 @@ func (a *auditor) isSpoiltJoined(damage error) bool {
 func (w *World) spoilJoined(d dice) {
 	names := w.Files(joinedFolder)
 	w.locked(func() {
-		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(w.audit.spoilt, name) })
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(w.home.audit.spoilt, name) })
 	})
 	if len(names) == 0 {
 		return
 	}
 	name := names[d.with("which")%dice(len(names))]
-	got, err := w.host.rest.Get(context.Background(), name, bucket.GetOptions{})
+	got, err := w.home.rest.Get(context.Background(), name, bucket.GetOptions{})
 	if err != nil {
 		return
 	}
 	newName, data := spoiltCopy(name, got.Data, d)
 	w.locked(func() {
-		w.audit.spoilt = append(w.audit.spoilt, name, newName)
+		w.home.audit.spoilt = append(w.home.audit.spoilt, name, newName)
 		w.note("joined files spoilt", d)
 	})
 	w.serve(nil, request{verb: "delete", name: name})

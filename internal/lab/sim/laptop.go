@@ -5,17 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
-	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/rules"
-	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
+	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -40,6 +35,8 @@ type Laptop struct {
 	// crashes is the chance that a command dies in the middle of a write to disk.
 	crashes  float64
 	unhedged bool
+	// curates says that its user is a curator, and inCrew that they share a stick.
+	curates, inCrew bool
 
 	// The world's lock guards the rest.
 	disk                           *crashfs.FS
@@ -51,6 +48,8 @@ type Laptop struct {
 	carried time.Duration
 	// visits are those that it has reported as stored.
 	visits map[int64]bool
+	// toCarry is the work that it has brought from the stick, and owes the home.
+	toCarry []queued
 }
 
 func (w *World) newLaptop(name string, disk *crashfs.FS) *Laptop {
@@ -73,20 +72,17 @@ func (w *World) Init(name string) *Laptop {
 		r := p.repo
 		now := p.sign().Time
 		first := must.Get(r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Time: now}))
-		tables := firstTables(ctx, r.Env.Empty(), w.Sites)
-		if w.HoldBacklog {
-			tables = must.Get(rules.Set(ctx, tables, rules.Hold, "backlog"))
-		}
+		tables := w.firstTables(ctx, r.Env.Empty())
 		head := must.Get(r.Graph.Write(ctx, history.Draft{Parents: []*history.Commit{first}, Data: tables, Time: now}))
-		return errors.Join(addOrigin(r), r.Begin(ctx, head))
+		return errors.Join(addRemote(r, origin), r.Begin(ctx, head))
 	}))
 	return l
 }
 
-func addOrigin(r *repo.Repo) error {
+func addRemote(r *repo.Repo, name string) error {
 	return r.ChangeMetadata(func(n *repo.Metadata) error {
-		if _, ok := n.Remotes[origin]; !ok {
-			n.Remotes[origin] = repo.Remote{}
+		if _, ok := n.Remotes[name]; !ok {
+			n.Remotes[name] = repo.Remote{}
 		}
 		return nil
 	})
@@ -106,7 +102,7 @@ func (l *Laptop) Copy(name string) *Laptop {
 	c := l.world.newLaptop(name, disk)
 	c.branch = l.branch
 	// Uncommitted work that two people go on to commit is done twice, so the copy drops it.
-	l.world.Check(c.edit("restore", func(ctx context.Context, _ *process, w *repo.Work) error { return w.MoveTo(ctx, w.Head) }))
+	l.world.Check(c.edit("restore", func(ctx context.Context, _ *process, w *repo.Work, _ writes) error { return w.MoveTo(ctx, w.Head) }))
 	return c
 }
 
@@ -132,28 +128,17 @@ func (l *Laptop) PowerCut(seed uint64) {
 	})
 }
 
-// edit is run for a command that changes the working set. It first checks that no stored work has gone.
-func (l *Laptop) edit(verb string, change func(context.Context, *process, *repo.Work) error) error {
-	return l.run(verb, func(ctx context.Context, p *process) error { return p.edit(ctx, change) })
-}
-
-func (p *process) edit(ctx context.Context, change func(context.Context, *process, *repo.Work) error) error {
-	return p.repo.Edit(ctx, func(w *repo.Work) error {
-		p.checkWork(w)
-		return change(ctx, p, w)
+// edit is run for a command that changes the working set. It first checks that, and gives do what is uncommitted.
+func (l *Laptop) edit(verb string, do func(context.Context, *process, *repo.Work, writes) error) error {
+	return l.run(verb, func(ctx context.Context, p *process) error {
+		return p.repo.Edit(ctx, func(w *repo.Work) error {
+			uncommitted, err := p.checkWork(w)
+			if err != nil {
+				return err
+			}
+			return do(ctx, p, w, uncommitted)
+		})
 	})
-}
-
-func (p *process) checkWork(w *repo.Work) {
-	var got *contents
-	held, err := p.held(w)
-	if err == nil {
-		got, err = readChecked(w.Data, held)
-	}
-	p.expect(func(*auditor) bool { return err == nil }, "found in its working set: %v", err)
-	if err == nil {
-		p.expect(func(*auditor) bool { return got.lacks(p.laptop.visits) == 0 }, "has lost a visit that it had stored")
-	}
 }
 
 // newKey returns a key that no laptop has used.
@@ -172,14 +157,21 @@ func (l *Laptop) Edit(visits ...Visit) error { return l.work(visits, false) }
 
 func (l *Laptop) work(visits []Visit, commit bool) error {
 	made := map[int64]bool{}
-	err := l.edit("edit", func(ctx context.Context, p *process, w *repo.Work) error {
-		if err := p.visit(ctx, w, visits, made); err != nil {
-			return err
+	err := l.edit("edit", func(ctx context.Context, p *process, w *repo.Work, uncommitted writes) (err error) {
+		for _, v := range visits {
+			key := l.newKey()
+			made[key] = true
+			written, err := change(ctx, w, func(e *edit) { v.apply(e, key) })
+			if err != nil {
+				return err
+			}
+			l.world.locked(func() { l.world.visits[key] = written })
+			uncommitted.join(written)
 		}
 		if !commit || !w.Dirty() {
 			return nil
 		}
-		return w.Commit(ctx, p.sign(), "Visits")
+		return w.Commit(ctx, p.sign(), p.describe("Visits", ledger.Deed{Writes: uncommitted}))
 	})
 	if err == nil {
 		l.world.locked(func() { maps.Copy(l.visits, made) })
@@ -187,80 +179,52 @@ func (l *Laptop) work(visits []Visit, commit bool) error {
 	return err
 }
 
-// visit makes visits in the working set, and adds their keys to made.
-func (p *process) visit(ctx context.Context, w *repo.Work, visits []Visit, made map[int64]bool) error {
-	before, err := p.readVisits(w)
-	if err != nil {
-		return err
-	}
-	editor := w.Data.Edit()
-	for _, v := range visits {
-		key := p.laptop.newKey()
-		made[key] = true
-		if err := v.apply(editor, key, before.unseen[v.Site]); err != nil {
-			return err
-		}
-		if err := noteAddition(ctx, w, "sites", v.Site, v.Count); err != nil {
-			return err
-		}
-		if v.SetStatus {
-			before.unseen[v.Site] = []int64{key}
-		}
-	}
-	w.Data, err = editor.Snapshot(ctx)
-	return err
-}
-
-func (p *process) readVisits(w *repo.Work) (*contents, error) {
-	held, err := p.held(w)
-	if err != nil {
-		return nil, err
-	}
-	return readVisits(w.Data, held)
-}
-
-// noteAddition records that an amount was added to the count in a row, which is the table's second column.
-func noteAddition(ctx context.Context, w *repo.Work, name string, key, amount int64) error {
-	return w.NoteAddition(ctx, w.Data.Catalog.Table(name), 1, value.AppendKey(nil, value.Int(key)), amount)
-}
-
-// bump commits one more on the tally, just as any other laptop would at any time.
+// bump commits one more on the tally. With nothing uncommitted it does so just as any other laptop would at any time.
 func (l *Laptop) bump() error {
-	return l.edit("edit", func(ctx context.Context, _ *process, w *repo.Work) error {
-		editor := w.Data.Edit()
-		err := edit(editor, "tally", 0, func(row []value.Value) { row[1] = value.Int(row[1].Int() + 1) })
+	return l.edit("edit", func(ctx context.Context, p *process, w *repo.Work, uncommitted writes) (err error) {
+		who := repo.Authorship{Author: "field", Time: time.Unix(0, 0).UTC()}
+		message := bumpMessage
+		written, err := change(ctx, w, func(e *edit) { e.write(tallyTable, 0, "n", ledger.Adds, 1) })
 		if err != nil {
 			return err
 		}
-		if w.Data, err = editor.Snapshot(ctx); err != nil {
+		if len(uncommitted) > 0 {
+			uncommitted.join(written)
+			who, message = p.sign(), p.describe("Visits", ledger.Deed{Writes: uncommitted})
+		}
+		if err := w.Commit(ctx, who, message); err != nil {
 			return err
 		}
-		if err := noteAddition(ctx, w, "tally", 0, 1); err != nil {
-			return err
-		}
-		anybody := repo.Authorship{Author: "field", Time: time.Unix(0, 0).UTC()}
-		if err := w.Commit(ctx, anybody, "One more"); err != nil {
-			return err
-		}
-		l.world.locked(func() { l.world.bumps[w.Head.Hash]++ })
+		p.expect(func(*auditor) bool {
+			isNew := !l.world.bumps[w.Head.Hash]
+			l.world.bumps[w.Head.Hash] = true
+			return isNew
+		}, "made the same commit as another bump, so the two count once")
 		return nil
 	})
 }
 
 // Load commits a new table with this many rows.
 func (l *Laptop) Load(rows int) error {
-	return l.edit("edit", func(ctx context.Context, p *process, w *repo.Work) (err error) {
-		if w.Data, err = addTable(ctx, w.Data, fmt.Sprint("load", l.newKey()), rows); err != nil {
+	return l.edit("edit", func(ctx context.Context, p *process, w *repo.Work, uncommitted writes) (err error) {
+		name := fmt.Sprint(loadPrefix, l.newKey())
+		if w.Data, err = addTable(ctx, w.Data, name, rows); err != nil {
 			return err
 		}
-		return w.Commit(ctx, p.sign(), "Load")
+		uncommitted[placeOfLoad(name)] = ledger.Write{Value: must.Get(w.Data.Table(name)).Rows.Root().String()}
+		return w.Commit(ctx, p.sign(), p.describe("Load", ledger.Deed{Writes: uncommitted}))
 	})
 }
 
-// Switch moves the laptop's work to a new branch.
+// Switch moves the laptop's work to a new branch, which starts at the home's branch of that name if it has fetched one.
 func (l *Laptop) Switch(branch string) error {
-	err := l.edit("switch", func(ctx context.Context, _ *process, w *repo.Work) error {
-		return errors.Join(w.AddBranch(branch, w.Head), w.Switch(ctx, branch))
+	err := l.edit("switch", func(ctx context.Context, p *process, w *repo.Work, _ writes) error {
+		_, shared, err := p.sources(w, origin, func(name string) bool { return name == branch })
+		start := w.Head
+		if len(shared) > 0 {
+			start = shared[0].Commit
+		}
+		return errors.Join(err, w.AddBranch(branch, start), w.Switch(ctx, branch))
 	})
 	if err == nil {
 		l.branch = branch
@@ -268,99 +232,13 @@ func (l *Laptop) Switch(branch string) error {
 	return err
 }
 
-// Merge merges the host's branches, as last fetched, for which wanted is true. It settles each clash with a new visit.
-func (l *Laptop) Merge(wanted func(branch string) bool) error {
-	return l.edit("merge", func(ctx context.Context, p *process, w *repo.Work) error {
-		sources, err := p.sources(w, wanted)
-		if err != nil || len(sources) == 0 {
-			return err
-		}
-		branches, err := w.Metadata.RemoteBranches(origin)
-		if err != nil {
-			return err
-		}
-		outcome, err := w.MergeShared(ctx, sources, branches, p.sign(), "Merge by hand")
-		if err != nil || outcome.Conflicts == 0 {
-			return err
-		}
-		err = w.Commit(ctx, p.sign(), "Too soon")
-		p.expect(func(*auditor) bool { return errors.Is(err, repo.ErrConflicts) }, "committed with conflict rows: %v", err)
-		if err := p.settle(ctx, w); err != nil {
-			return err
-		}
-		return w.Commit(ctx, p.sign(), "Settled")
-	})
-}
-
-// sources returns the host's branches, as last fetched, for which wanted is true.
-func (p *process) sources(w *repo.Work, wanted func(branch string) bool) ([]repo.Source, error) {
-	branches, err := w.Metadata.RemoteBranches(origin)
-	if err != nil {
-		return nil, err
-	}
-	var sources []repo.Source
-	for _, name := range branches.Names() {
-		if !wanted(name) {
-			continue
-		}
-		commit, err := p.repo.Graph.Load(branches[name])
-		if err != nil {
-			return nil, err
-		}
-		sources = append(sources, repo.Source{Name: name, Commit: commit})
-	}
-	return sources, nil
-}
-
-// settle resolves the open merge, and sets anew each status that has been set twice.
-func (p *process) settle(ctx context.Context, w *repo.Work) error {
-	open, err := w.OpenMerge(ctx)
-	if err != nil {
-		return err
-	}
-	var ids [][]byte
-	for row, err := range open.Rows(w.Data.Catalog, "", nil) {
-		if err != nil {
-			return err
-		}
-		ids = append(ids, slices.Clone(row.ID))
-	}
-	e := w.Data.Edit()
-	for _, id := range ids {
-		if e, err = open.Settle(ctx, e, id, conflict.Answer{Take: merge.Ours.String()}); err != nil {
-			return err
-		}
-	}
-	if e, err = open.Finish(ctx, e); err != nil {
-		return err
-	}
-	if w.Data, err = p.setAnew(ctx, e, w); err == nil {
-		w.Merge, err = open.Save(ctx)
-	}
-	return err
-}
-
-func (p *process) setAnew(ctx context.Context, e *table.Editor, w *repo.Work) (table.Snapshot, error) {
-	merged := w.Data
-	got, err := p.readVisits(w)
-	if err != nil {
-		return merged, err
-	}
-	for _, site := range slices.Sorted(maps.Keys(got.unseen)) {
-		if err := (Visit{Site: site, SetStatus: true}).apply(e, p.laptop.newKey(), got.unseen[site]); err != nil {
-			return merged, err
-		}
-	}
-	return e.Snapshot(ctx)
-}
-
 // Head returns the head of the laptop's branch, and checks its working set.
 func (l *Laptop) Head() (head chunk.Hash) {
 	_ = l.run("status", func(_ context.Context, p *process) error { // with an error there is no head
 		w, err := p.repo.View()
 		if err == nil {
-			p.checkWork(w)
 			head = w.Head.Hash
+			_, err = p.checkWork(w)
 		}
 		return err
 	})

@@ -32,6 +32,7 @@ var ErrKilled = errors.New("killed")
 type process struct {
 	world  *World
 	laptop *Laptop
+	host   *host
 	verb   string
 	number int
 	dice   dice
@@ -91,7 +92,7 @@ func (l *Laptop) startProcess(verb string, cancel func()) (*process, time.Durati
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.commands++
-	p := &process{world: w, laptop: l, verb: verb, cancel: cancel, number: l.commands, fs: l.disk.Process()}
+	p := &process{world: w, laptop: l, host: w.home, verb: verb, cancel: cancel, number: l.commands, fs: l.disk.Process()}
 	p.dice = dice(w.Seed).with(l.Name).plus(uint64(p.number))
 	p.random = rand.NewChaCha8(chunk.Sum(fmt.Append(nil, p.dice)))
 	l.running = append(l.running, p)
@@ -163,7 +164,7 @@ func describe(err error) string {
 
 // The errors with no exit code of their own that the simulated people can earn. Some are known only by their words.
 var (
-	excusableErrors = []error{context.DeadlineExceeded, repo.ErrDirty, remote.ErrEmpty, crashfs.ErrFailed}
+	excusableErrors = []error{context.DeadlineExceeded, repo.ErrDirty, remote.ErrEmpty, crashfs.ErrFailed, errHeld}
 	excusableWords  = []string{"can't be deleted", "had no branch", "waits for review"}
 )
 
@@ -191,7 +192,7 @@ func (p *process) refuseDamage(err error) {
 // expect fails the run unless ok, provided that the process lives. It calls ok under the world's lock.
 func (p *process) expect(ok func(*auditor) bool, format string, args ...any) {
 	p.world.locked(func() {
-		if !p.fs.Crashed() && p.world.result.Err == nil && !ok(p.world.audit) {
+		if !p.fs.Crashed() && p.world.result.Err == nil && !ok(p.host.audit) {
 			p.world.failf("%s %s", p, fmt.Sprintf(format, args...))
 		}
 	})
@@ -243,7 +244,7 @@ func (p *process) Read(b []byte) (int, error) {
 
 func (p *process) connect(ctx context.Context) (*remote.Client, error) {
 	b := bucket.Retry(&connection{process: p, sent: map[dice]uint64{}}, bucket.RetryOptions{Seed: uint64(p.dice) | 1, Local: p.laptop.unhedged})
-	return remote.New(p.repo, origin, b, remote.Options{
+	return remote.New(p.repo, p.host.name, b, remote.Options{
 		Random:    p,
 		JoinAfter: p.world.JoinAfter,
 		Trace:     func(format string, args ...any) { p.compute(ctx, format, args) },
@@ -266,9 +267,9 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 			p.built += requests
 		case strings.HasPrefix(format, "caught up "):
 			cost = p.dice.at(time.Now()).moment()
-			generation := min(int(args[0].(uint64)), len(w.audit.syncs)-1)
+			generation := min(int(args[0].(uint64)), len(p.host.audit.syncs)-1)
 			hasBuilt := args[2].(bool)
-			if syncs := w.audit.syncs[generation]; hasBuilt && syncs > p.built {
+			if syncs := p.host.audit.syncs[generation]; hasBuilt && syncs > p.built {
 				cost += w.BuildCost * time.Duration(syncs-p.built)
 				p.built = syncs
 			}
@@ -278,7 +279,11 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 }
 
 func (p *process) sign() repo.Authorship {
-	return repo.Authorship{Author: p.laptop.Name, Time: time.Now().Add(p.laptop.skew).UTC()}
+	author := p.laptop.Name
+	if p.laptop.curates {
+		author += " <" + curatorsAddress + ">"
+	}
+	return repo.Authorship{Author: author, Time: time.Now().Add(p.laptop.skew).UTC()}
 }
 
 // watch fails the run if the process takes longestCommand, beyond the time that it has by then spent carrying data.

@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/upkeep"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -18,6 +17,8 @@ type queued struct {
 	files  []extent
 	branch string
 	tip    chunk.Hash
+	// found is where its branch stood when it was queued.
+	found chunk.Hash
 }
 
 // enterEntries checks that each entry of a laptop's needs nothing more from that laptop: its packs are on the host,
@@ -79,6 +80,7 @@ func (a *auditor) readEntry(e entry) (work queued, err error) {
 	asked := must.Get(history.LoadRefs(own, last))
 	work.branch = asked.Names()[0]
 	work.tip = asked[work.branch]
+	work.found = a.refs[work.branch]
 	return work, nil
 }
 
@@ -109,10 +111,15 @@ func (a *auditor) dequeue(by *process, v verdict) error {
 	case inReview:
 		branch = v.branch
 		whole := !a.descends(a.refs[work.branch], work.tip)
-		a.reviewed[v.request] = a.world.HoldBacklog || whole
+		a.reviewed[v.request] = whole
 		a.wholeOn[v.branch] = a.wholeOn[v.branch] || whole
-		if v.held == 0 || whole && !a.world.HoldBacklog && work.branch == repo.MainBranch {
-			return fmt.Errorf("%d rows of %s went to review, and %s lacks the rest", v.held, a.world.drawers[v.request], work.branch)
+		if v.held == 0 {
+			return fmt.Errorf("no rows of %s went to review", a.world.drawers[v.request])
+		}
+		if whole {
+			if err := a.checkWaitsWhole(work); err != nil {
+				return err
+			}
 		}
 	}
 	if !a.descends(a.refs[branch], work.tip) {
@@ -173,6 +180,6 @@ func (l *Laptop) failSyncs(n int) {
 
 // Queued returns how many sound entries wait to be merged.
 func (w *World) Queued() (n int) {
-	w.locked(func() { n = len(w.audit.queue) })
+	w.locked(func() { n = len(w.home.audit.queue) })
 	return n
 }

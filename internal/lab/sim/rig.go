@@ -51,7 +51,7 @@ func Found(t testing.TB, host bucket.Bucket, rows Rows) *Rig {
 	l := &Rig{t, crashfs.New(), host}
 	r, err := repo.Init(t.Context(), Dir, Who(), l.options())
 	l.Must(err)
-	l.Must(addOrigin(r))
+	l.Must(addRemote(r, origin))
 	l.Must(r.Edit(t.Context(), func(w *repo.Work) (err error) {
 		w.Data, err = addNotes(w.Data)
 		return err
@@ -79,7 +79,7 @@ func (l *Rig) RunClone() error {
 }
 
 func (l *Rig) cloneInto(r *repo.Repo) error {
-	if err := addOrigin(r); err != nil {
+	if err := addRemote(r, origin); err != nil {
 		return err
 	}
 	client, err := remote.New(r, origin, l.Host, remote.Options{})

@@ -146,7 +146,7 @@ func (out *Stormed) sync(l *Laptop, stays bool, linger time.Duration) land.Outco
 	w := l.world
 	for began := time.Now(); w.ctx.Err() == nil; {
 		before := time.Since(began)
-		s, _ := l.sync(func() {
+		s, _ := l.sync(l.world.home, func() {
 			if !stays {
 				w.Go(linger, func() {
 					if w.Lander() != l {

@@ -118,7 +118,7 @@ func readPast(ctx context.Context, r *repo.Repo) error {
 	if err != nil {
 		return err
 	}
-	return addOrigin(r)
+	return addRemote(r, origin)
 }
 
 // A cut-off download goes on from the last pack that it had, whether it ended by itself or was killed.

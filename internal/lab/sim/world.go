@@ -4,7 +4,8 @@
 // A World is one run. Time is virtual (testing/synctest), and what becomes of a request is a hash of the seed, the
 // request and the moment, so it doesn't matter in which order goroutines ask. After every swap an auditor reads the
 // host's files with decoders of its own, and whatever a command tells its user is checked against what the auditor
-// knows. It checks promises and never rules, so that a rule can be taken out to see what it was for.
+// knows. It checks promises and never rules, so that a rule can be taken out to see what it was for. What tables must
+// hold and which rows should wait is for package ledger to say.
 //
 // A test that needs to choose each step itself, or to damage files, takes a [Rig] in place of a World's laptop. This
 // package's own tests use rigs to crash whole commands at every write point.
@@ -24,7 +25,7 @@ import (
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
-	"tabletrail/internal/data/history"
+	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/storage/chunk"
 )
@@ -39,6 +40,10 @@ type Config struct {
 	Sites int
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool
+	// Rules names curators, locks a table and sets most-rows.
+	Rules bool
+	// TakesSides has people answer a clash of cells in any way, and not only with a value of their own.
+	TakesSides bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
@@ -50,7 +55,7 @@ type Config struct {
 	Log io.Writer
 }
 
-// A World is a host, and laptops that share a database through it.
+// A World is two hosts, and laptops that share a database through them.
 type World struct {
 	Config
 	ctx   context.Context
@@ -59,20 +64,24 @@ type World struct {
 	// actors are the people at work, and strays the requests that outlive their senders.
 	actors, strays sync.WaitGroup
 
-	splits splitIndex
-
 	// mu guards what follows, and the bookkeeping of laptops and processes.
-	mu      sync.Mutex
-	host    *host
-	audit   *auditor
-	laptops []*Laptop
-	names   map[string]bool
-	calm    bool
+	mu sync.Mutex
+	// home is the survey's host, and stick a carrier.
+	home, stick *host
+	laptops     []*Laptop
+	names       map[string]bool
+	calm        bool
 	// gone stands for the disk of each process that has ended.
 	gone *crashfs.FS
-	// drawers knows which process drew each random id, and bumps what each commit added to the tally.
+	// drawers knows which process drew each random id.
 	drawers map[id]*process
-	bumps   map[chunk.Hash]int64
+	ledger  *ledger.Ledger
+	// deeds are by their commits' messages, and visits by their keys. bumps are the commits that only bump the tally.
+	deeds  map[string]ledger.Deed
+	visits map[int64]writes
+	bumps  map[chunk.Hash]bool
+	// onStick is what syncs have said is saved on the stick.
+	onStick []queued
 	result  Result
 }
 
@@ -91,10 +100,12 @@ func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 	warmUp()
 	w := &World{
 		Config:  c,
-		splits:  splitIndex{in: map[chunk.Hash][]*history.Commit{}},
+		ledger:  ledger.New(c.rules()),
+		deeds:   map[string]ledger.Deed{bumpMessage: bumpDeed},
+		visits:  map[int64]writes{},
 		names:   map[string]bool{},
 		drawers: map[id]*process{},
-		bumps:   map[chunk.Hash]int64{},
+		bumps:   map[chunk.Hash]bool{},
 		result:  Result{Counts: map[string]int{}},
 	}
 	w.gone = crashfs.New()
@@ -111,8 +122,8 @@ func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 	synctest.Test(t, func(*testing.T) {
 		w.ctx, w.stop = context.WithCancelCause(context.Background())
 		w.began = time.Now()
-		w.host = newHost()
-		w.audit = newAuditor(w)
+		w.home = newHost(w, origin)
+		w.stick = newHost(w, "stick")
 		script(w)
 		w.Wait()
 		w.stop(nil)

@@ -1,0 +1,140 @@
+package ledger
+
+import "slices"
+
+// A Clash says whether a merge has a conflict row at a place.
+type Clash int
+
+// The design's three answers.
+const (
+	Never Clash = iota
+	May
+	Must
+)
+
+// A meeting is two histories that are merged.
+type meeting struct {
+	*Ledger
+	ours, theirs, base, both set
+}
+
+func (l *Ledger) meet(ours, theirs set) meeting {
+	return meeting{l, ours, theirs, ours.and(theirs), ours.or(theirs)}
+}
+
+// brought returns the stories to which theirs adds.
+func (m meeting) brought() []*story { return m.storiesIn(m.theirs.minus(m.ours)) }
+
+// Clashes returns the places where a merge of two commits may or must have a conflict row.
+func (l *Ledger) Clashes(ours, theirs string, pulls bool) map[Place]Clash {
+	m := l.meet(l.history(ours), l.history(theirs))
+	found := map[Place]Clash{}
+	for _, s := range l.storiesIn(m.both.minus(m.base)) {
+		if c := m.clashByHand(s, pulls); c != Never {
+			found[s.Place] = c
+		}
+	}
+	return found
+}
+
+// A side is one side's state, with the events that the other lacks.
+type side struct {
+	state
+	own set
+}
+
+func (m meeting) sides(s *story) (ours, theirs side) {
+	a, b := s.at(m.ours), s.at(m.theirs)
+	return side{a, a.seen.minus(b.seen)}, side{b, b.seen.minus(a.seen)}
+}
+
+// clashByHand is clashAt for a merge that a person makes. Unless that is a pull, it may ask before a hold that the
+// other side brings takes anything from ours.
+func (m meeting) clashByHand(s *story, pulls bool) Clash {
+	clash := m.clashAt(s)
+	if clash != Never || pulls {
+		return clash
+	}
+	if ours, theirs := m.sides(s); !ours.standing().and(theirs.seen).within(theirs.in) {
+		return May
+	}
+	return Never
+}
+
+func (m meeting) clashAt(s *story) Clash {
+	ours, theirs := m.sides(s)
+	agree := ours.live.equals(theirs.live) || !s.isCount && ours.value() == theirs.value()
+	switch {
+	case agree && (!s.isCount || ours.onlyDecides() && theirs.onlyDecides()):
+		return Never
+	case ours.own.isEmpty() || theirs.own.isEmpty():
+		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
+			return May
+		}
+		return Never
+	case s.at(m.both).hasRivals(), !agree && decideDifferently(ours, theirs):
+		return Must
+	case passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
+		return Never
+	}
+	return May
+}
+
+func (a side) onlyDecides() bool { return a.own.within(a.decisions) }
+
+func (a side) decides() bool { return a.own.meets(a.decisions) }
+
+// turnsDown reports whether the side has a rejection of any of these events.
+func (a side) turnsDown(events set) bool {
+	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && e.off.meets(events) })
+}
+
+// leavesOut reports whether the side has ever left out any of these events.
+func (a side) leavesOut(events set) bool {
+	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.off.meets(events) })
+}
+
+// decideDifferently reports whether the sides' last decisions, which haven't seen each other, disagree.
+func decideDifferently(ours, theirs side) bool {
+	for _, a := range ours.latest(ours.own.and(ours.in).and(ours.decisions)) {
+		for _, b := range theirs.latest(theirs.own.and(theirs.in).and(theirs.decisions)) {
+			if bearsOn(a, b) && bearsOn(b, a) && (overrules(a, b) || overrules(b, a)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// bearsOn reports whether a decision has any say in another's matter. A rejection has only in what it turns down.
+func bearsOn(d, other *event) bool { return d.take != turnDown || d.off.or(d.on).meets(other.knew) }
+
+// overrules reports whether a decision knowingly did without a write that another kept.
+func overrules(d, other *event) bool { return other.result.minus(d.result).meets(d.knew) }
+
+// passEachOther reports whether two sides that both did something at a place can't be at odds: what one did came to
+// nothing, or both only added. A typed value that is held or was turned down counts as nothing.
+func passEachOther(base state, ours, theirs side) bool {
+	if ours.decides() && theirs.decides() || !base.isCount && (ours.decides() || theirs.decides()) {
+		return false
+	}
+	was := base.standing()
+	if ours.leavesOut(base.in.or(theirs.in)) || theirs.leavesOut(base.in.or(ours.in)) {
+		return false
+	}
+	mine, yours := ours.standing().minus(was), theirs.standing().minus(was)
+	return mine.isEmpty() || yours.isEmpty() || !mine.meets(yours) && mine.or(yours).within(base.additions)
+}
+
+// hasUnknownBase reports whether the sides have several nearest ancestors, which may clash at a place.
+func (m meeting) hasUnknownBase(s *story) bool {
+	var merged set
+	for left := m.base; !left.isEmpty(); left = left.minus(merged) {
+		next := m.nodes[left.last()].history
+		if !merged.isEmpty() && m.meet(merged, next).clashAt(s) != Never {
+			return true
+		}
+		merged = merged.or(next)
+	}
+	return false
+}

@@ -1,0 +1,374 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+)
+
+var (
+	note    = Place{"t", "1", "note"}
+	other   = Place{"t", "1", "other"}
+	count   = Place{"t", "1", "n"}
+	far     = Place{"t", "2", "note"}
+	species = Place{Table: "species", Row: "new"}
+	block   = Place{Table: "stock", Row: "block"}
+	fresh   = Place{Table: "stock", Row: "new"}
+)
+
+// A tale builds a graph whose commits have names for hashes. It starts at "base".
+type tale struct {
+	*Ledger
+	t *testing.T
+}
+
+func newTale(t *testing.T) tale {
+	s := tale{New(Rules{Locked: "species", MostRows: 5}), t}
+	s.Add("base", Commit{})
+	return s
+}
+
+type writes = map[Place]Write
+
+func (s tale) work(name, parent string, ws writes) {
+	for p, w := range ws {
+		if w.Kind != Adds {
+			w.Saw = s.ValuesAt(parent)[p]
+			ws[p] = w
+		}
+	}
+	s.Add(name, Commit{Parents: []string{parent}, Deed: Deed{Writes: ws}})
+}
+
+// set has a commit give some cells its own name.
+func (s tale) set(name, parent string, places ...Place) {
+	ws := writes{}
+	for _, p := range places {
+		ws[p] = Write{Value: name}
+	}
+	s.work(name, parent, ws)
+}
+
+func (s tale) add(name, parent, n string) {
+	s.work(name, parent, writes{count: {Kind: Adds, Value: n}})
+}
+
+func (s tale) typeIn(name, parent, n string) {
+	s.work(name, parent, writes{count: {Kind: Types, Value: n}})
+}
+
+func (s tale) join(name string, parents ...string) { s.Add(name, Commit{Parents: parents}) }
+
+// review has a curator give one answer at each of some places.
+func (s tale) review(name, ours, theirs string, take Take, places ...Place) {
+	deed := Deed{Curator: true, Reviews: true}
+	for _, p := range places {
+		deed.Answers = append(deed.Answers, Answer{Source: theirs, Place: p, Take: take, Value: name})
+	}
+	s.Add(name, Commit{Parents: []string{ours, theirs}, Deed: deed})
+}
+
+func (s tale) reject(name, ours, theirs string) {
+	s.Add(name, Commit{Parents: []string{ours, theirs}, Deed: Deed{Curator: true, Rejects: true}})
+}
+
+// split puts some places of a tip back as shared's base has them, and lands that as name. "H tip" and "R tip" are its commits.
+func (s tale) split(name, shared, tip string, places ...Place) {
+	shows := s.ValuesAt(tip)
+	base := s.history(shared).and(s.history(tip))
+	for _, p := range places {
+		shows[p] = s.stories[p].at(base).value()
+	}
+	s.Add("H "+tip, Commit{Parents: []string{tip}, Holds: &Hold{Onto: []string{shared}, Shows: shows}})
+	s.Add("R "+tip, Commit{Parents: []string{"H " + tip}, WritesAgain: true})
+	s.join(name, shared, "H "+tip)
+}
+
+// clash lands Ann's note and holds Bob's, as "main".
+func (s tale) clash(bobs ...Place) {
+	s.set("ann", "base", note)
+	s.set("bob", "base", append(bobs, note)...)
+	s.split("main", "ann", "bob", append(bobs, note)...)
+}
+
+// breach has Cy add a species, delete a block and add to the stock. The first two are held, as "main".
+func (s tale) breach() {
+	s.work("cy", "base", writes{species: {Value: "cy"}, block: {Value: "gone", Deletes: 6}, fresh: {Value: "cy"}})
+	s.split("main", "base", "cy", species, block)
+}
+
+func (s tale) wantValues(commit string, want Values) {
+	s.t.Helper()
+	if wrong := s.ValuesAt(commit).Differences(want); wrong != "" {
+		s.t.Errorf("at %s, %s", commit, wrong)
+	}
+}
+
+func (s tale) wantClash(ours, theirs string, p Place, want Clash) {
+	s.t.Helper()
+	for _, got := range []Clash{s.Clashes(ours, theirs, true)[p], s.Clashes(theirs, ours, true)[p]} {
+		if got != want {
+			s.t.Errorf("%s and %s clash at %v by %d, not %d", ours, theirs, p, got, want)
+		}
+	}
+}
+
+var (
+	survey = Branch{Guarded: true, Splits: true}
+	stick  = Branch{}
+)
+
+func (s tale) wantWhole(tip string, b Branch, shared string, want bool) {
+	s.t.Helper()
+	if got := s.MayWaitWhole(tip, b, shared, shared); got != want {
+		s.t.Errorf("%s may wait whole on %+v at %s: %v", tip, b, shared, got)
+	}
+}
+
+var trueTales = map[string]func(tale){
+	"a clash holds its row, and the rest lands": func(s tale) {
+		s.set("ann", "base", note)
+		s.work("bob", "base", writes{note: {Value: "bob"}, far: {Value: "bob"}, count: {Kind: Adds, Value: "5"}})
+		s.wantWhole("bob", survey, "ann", false)
+		s.wantWhole("bob", stick, "ann", true)
+		s.split("main", "ann", "bob", note, count)
+		s.wantValues("main", Values{note: "ann", far: "bob"})
+		s.wantClash("main", "R bob", count, Never)
+		s.review("done", "main", "R bob", Ours, note)
+		s.wantValues("done", Values{note: "ann", far: "bob", count: "5"})
+	},
+	"curators who decide alike don't clash": func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Theirs, note)
+		s.review("tom", "main", "R bob", Theirs, note)
+		s.wantClash("ines", "tom", note, Never)
+		s.wantWhole("tom", survey, "ines", false)
+	},
+	"curators who differ clash, the second waits whole, and a third decides": func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Theirs, note)
+		s.review("tom", "main", "R bob", Ours, note)
+		s.wantClash("ines", "tom", note, Must)
+		s.wantWhole("tom", survey, "ines", true)
+		s.review("office", "ines", "tom", Theirs, note)
+		s.wantValues("office", Values{note: "ann"})
+		s.CheckKept("ines", "office")
+	},
+	"an edit on top of a decision doesn't hide another's": func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.set("eve", "ines", note)
+		s.review("tom", "main", "R bob", Theirs, note)
+		s.wantClash("eve", "tom", note, Must)
+	},
+	"an edit of the value that a decision kept may clash with it": func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.set("eve", "main", note)
+		s.wantClash("ines", "eve", note, May)
+		s.join("both", "ines", "eve")
+		s.wantValues("both", Values{note: "eve"})
+	},
+	"additions add, also beside a typed value that is held or was turned down": func(s tale) {
+		s.add("three", "base", "3")
+		s.typeIn("typed", "base", "100")
+		s.add("four", "base", "4")
+		s.wantClash("three", "typed", count, Must)
+		s.split("main", "three", "typed", count)
+		s.wantClash("main", "four", count, Never)
+		s.review("kept", "main", "R typed", Ours, count)
+		s.wantClash("kept", "four", count, Never)
+		s.join("all", "kept", "four")
+		s.wantValues("all", Values{count: "7"})
+	},
+	"add keeps both, and the typed value still clashes with the next addition": func(s tale) {
+		s.add("three", "base", "3")
+		s.typeIn("typed", "base", "100")
+		s.add("four", "base", "4")
+		s.review("sum", "three", "typed", Add, count)
+		s.wantValues("sum", Values{count: "103"})
+		s.wantClash("sum", "four", count, Must)
+	},
+	"two typed counts clash, even when equal": func(s tale) {
+		s.typeIn("one", "base", "15")
+		s.typeIn("two", "base", "15")
+		s.wantClash("one", "two", count, Must)
+	},
+	"a curator turns down a mass delete, and keeps the locked table's row": func(s tale) {
+		s.breach()
+		s.wantValues("main", Values{fresh: "cy"})
+		answers := []Answer{{Source: "R cy", Place: Place{Table: "stock"}, Take: Ours}, {Source: "R cy", Place: Place{Table: "species"}, Take: Theirs}}
+		s.Add("done", Commit{Parents: []string{"main", "R cy"}, Deed: Deed{Curator: true, Reviews: true, Answers: answers}})
+		s.wantValues("done", Values{fresh: "cy", species: "cy"})
+		s.CheckGuarded("main", "base", "done")
+		s.CheckKept("main", "done")
+	},
+	"a carrier applies no rule": func(s tale) {
+		s.set("cy", "base", species)
+		s.wantWhole("cy", stick, "base", false)
+		s.wantWhole("cy", Branch{Guarded: true}, "base", true)
+	},
+	"an answer may take from main what lab rejected": func(s tale) {
+		s.set("ann", "base", note)
+		s.reject("lab", "base", "ann")
+		s.wantClash("ann", "lab", note, May)
+		s.review("asked", "ann", "lab", Theirs, note)
+		s.CheckKept("ann", "asked")
+		s.wantValues("asked", Values{})
+	},
+}
+
+func TestTrueTalesHaveNoFault(t *testing.T) {
+	for name, tell := range trueTales {
+		t.Run(name, func(t *testing.T) {
+			s := newTale(t)
+			tell(s)
+			if len(s.Faults) > 0 {
+				t.Error(s.Faults)
+			}
+		})
+	}
+}
+
+var wrongTales = []struct {
+	name, fault string
+	tell        func(tale)
+}{
+	{"two writes merge cleanly", "picked a side", func(s tale) {
+		s.set("ann", "base", note)
+		s.set("bob", "base", note)
+		s.join("main", "ann", "bob")
+	}},
+	{"keep ours loses to take theirs", "picked a side", func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.review("tom", "main", "R bob", Theirs, note)
+		s.join("landed", "ines", "tom")
+	}},
+	{"keep ours loses to a value", "picked a side", func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.review("tom", "main", "R bob", Value, note)
+		s.join("landed", "ines", "tom")
+	}},
+	{"keep ours loses to the decision of another clash", "picked a side", func(s tale) {
+		s.clash()
+		s.set("cy", "base", note)
+		s.review("ines", "main", "R bob", Ours, note)
+		s.review("tom", "main", "cy", Theirs, note)
+		s.join("landed", "ines", "tom")
+	}},
+	{"a decision made on a side branch is overruled", "picked a side", func(s tale) {
+		s.clash()
+		s.review("ines", "ann", "bob", Ours, note)
+		s.review("tom", "main", "R bob", Theirs, note)
+		s.join("landed", "main", "ines", "tom")
+	}},
+	{"a rejection and a decision for the same row merge cleanly", "picked a side", func(s tale) {
+		s.clash()
+		s.reject("office", "main", "R bob")
+		s.review("dev", "main", "R bob", Theirs, note)
+		s.join("landed", "office", "dev")
+	}},
+	{"one accepts what another rejects", "picked a side", func(s tale) {
+		s.breach()
+		s.reject("office", "main", "R cy")
+		s.Add("dev", Commit{Parents: []string{"main", "R cy"}, Deed: Deed{Curator: true, Reviews: true, Accepts: true}})
+		s.join("landed", "office", "dev")
+	}},
+	{"add and keep ours merge cleanly", "picked a side", func(s tale) {
+		s.add("three", "base", "3")
+		s.typeIn("typed", "base", "100")
+		s.review("ines", "three", "typed", Add, count)
+		s.review("tom", "three", "typed", Ours, count)
+		s.join("landed", "ines", "tom")
+	}},
+	{"add joins two typed counts", "two values", func(s tale) {
+		s.typeIn("one", "base", "15")
+		s.typeIn("two", "base", "16")
+		s.review("sum", "one", "two", Add, count)
+	}},
+	{"the second curator's row is put back", "a decision touched", func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.review("tom", "main", "R bob", Value, note)
+		s.split("landed", "ines", "tom", note)
+	}},
+	{"a row that was kept as ours is put back for another cell", "a decision touched", func(s tale) {
+		s.clash(other)
+		s.review("ines", "main", "R bob", Ours, note)
+		s.set("dan", "main", other)
+		s.split("landed", "dan", "ines", other)
+	}},
+	{"an edit is put back to a base that is unknown", "base is unknown", func(s tale) {
+		s.set("ann", "base", note)
+		s.set("bob", "base", note)
+		s.review("ines", "ann", "bob", Value, note)
+		s.review("tom", "ann", "bob", Value, note)
+		s.split("landed", "ines", "tom", note)
+	}},
+	{"a row that clashes with nothing is held", "clashes with nothing", func(s tale) { s.clash(far) }},
+	{"a split holds nothing", "holds nothing", func(s tale) {
+		s.set("ann", "base", far)
+		s.split("main", "base", "ann")
+	}},
+	{"a split leaves a clash in", "picked a side", func(s tale) {
+		s.set("ann", "base", note, far)
+		s.set("bob", "base", note, far)
+		s.split("main", "ann", "bob", far)
+	}},
+	{"an addition is held beside another", "clashes with nothing", func(s tale) {
+		s.add("three", "base", "3")
+		s.add("four", "base", "4")
+		s.split("main", "three", "four", count)
+	}},
+	{"curators who agree are asked again", "doesn't clash", func(s tale) {
+		s.clash()
+		s.review("ines", "main", "R bob", Ours, note)
+		s.review("tom", "main", "R bob", Ours, note)
+		s.review("again", "ines", "tom", Ours, note)
+	}},
+	{"most-rows holds the new rows too", "clashes with nothing", func(s tale) {
+		s.work("cy", "base", writes{block: {Value: "gone", Deletes: 6}, fresh: {Value: "cy"}})
+		s.split("main", "base", "cy", block, fresh)
+	}},
+	{"most-rows holds a small deletion", "clashes with nothing", func(s tale) {
+		s.work("cy", "base", writes{block: {Value: "gone", Deletes: 5}})
+		s.split("main", "base", "cy", block)
+	}},
+	{"a locked table's row lands", "no curator let through", func(s tale) {
+		s.set("cy", "base", species)
+		s.CheckGuarded("main", "base", "cy")
+	}},
+	{"a review takes a mass delete unasked", "never asked", func(s tale) {
+		s.breach()
+		s.review("done", "main", "R cy", Theirs, Place{Table: "species"})
+	}},
+	{"a rejection on lab takes work from main", "taken back", func(s tale) {
+		s.add("ann", "base", "5")
+		s.reject("lab", "base", "ann")
+		s.CheckKept("ann", "lab")
+	}},
+	{"a hold on a stick takes work from main", "taken back", func(s tale) {
+		s.clash()
+		s.CheckKept("bob", "H bob")
+	}},
+	{"an edit overwrites what arrived meanwhile", "its author saw", func(s tale) {
+		s.set("ann", "base", note)
+		s.Add("bob", Commit{Parents: []string{"ann"}, Deed: Deed{Writes: writes{note: {Value: "bob"}}}})
+	}},
+}
+
+func TestPlantedWrongsAreCaught(t *testing.T) {
+	for _, wrong := range wrongTales {
+		t.Run(wrong.name, func(t *testing.T) {
+			s := newTale(t)
+			wrong.tell(s)
+			for _, f := range s.Faults {
+				if strings.Contains(f.Text, wrong.fault) {
+					return
+				}
+			}
+			t.Errorf("no fault says %q: %v", wrong.fault, s.Faults)
+		})
+	}
+}

@@ -1,0 +1,173 @@
+package ledger
+
+import "slices"
+
+// A Take is an answer to a conflict row.
+type Take string
+
+// The answers.
+const (
+	Ours   Take = "ours"
+	Theirs Take = "theirs"
+	Add    Take = "add"
+	Value  Take = "value"
+
+	// turnDown is Ours, and letThrough Theirs, for work that is rejected or that a rule holds.
+	turnDown   Take = "turn down"
+	letThrough Take = "let through"
+)
+
+// An Answer settles a conflict row.
+type Answer struct {
+	// Source is the parent that was being merged in.
+	Source string
+	// Place has only its Table for a conflict row of kind rule.
+	Place Place
+	Take  Take
+	Value string `json:",omitempty"`
+	// Whole says that the rule's conflict row was about all of the source, of which nothing can land alone.
+	Whole bool `json:",omitempty"`
+}
+
+// merge adds a node for each parent after the first, since a merge of many ends as merging one at a time would.
+func (l *Ledger) merge(hash string, c Commit) (n *node) {
+	answers := map[*node]map[Place]Answer{}
+	for _, source := range c.Parents[1:] {
+		answers[l.byHash[source]] = map[Place]Answer{}
+	}
+	for _, a := range c.Answers {
+		own := answers[l.byHash[a.Source]]
+		l.want(OnlyClashesWait, own != nil, "%.12s settled %v for %.12s, which is not its parent", hash, a.Place, a.Source)
+		if own != nil {
+			own[a.Place] = a
+		}
+	}
+	ours := l.history(c.Parents[0])
+	for _, source := range c.Parents[1:] {
+		m := l.meet(ours, l.history(source))
+		n = l.newNode(hash, m.both)
+		(&step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews)}).run()
+		ours = n.history
+	}
+	return n
+}
+
+// A step merges one parent.
+type step struct {
+	meeting
+	node    *node
+	deed    Deed
+	answers map[Place]Answer
+	held    map[*story]Clash
+}
+
+func (m *step) run() {
+	stories := m.brought()
+	for p := range m.answers {
+		if s := m.stories[p]; s != nil && !slices.Contains(stories, s) {
+			stories = append(stories, s)
+		}
+		if p.Row == "" {
+			m.want(OnlyClashesWait, m.holdsAnyOf(p.Table), "%.12s had a conflict row for a rule, which holds nothing of %s", m.node.hash, p.Table)
+		}
+	}
+	for _, s := range stories {
+		if e := m.eventAt(s); e != nil {
+			s.add(m.node, e)
+			m.want(NoSideIsPicked, e.take == "" || !s.at(m.node.history).hasRivals(), "the answer %q in %.12s left %v with two values", e.take, m.node.hash, s.Place)
+		}
+	}
+}
+
+func (m *step) holdsAnyOf(table string) bool {
+	for s := range m.held {
+		if s.Table == table {
+			return true
+		}
+	}
+	return false
+}
+
+// eventAt checks the merge at one place, and returns what it decides there, if anything.
+func (m *step) eventAt(s *story) *event {
+	if m.rejectsAll() {
+		return m.reject(s)
+	}
+	byRule, ruled := m.ruleAnswer(s)
+	if ruled && byRule.Take == Ours {
+		return m.reject(s)
+	}
+	clash := m.clashByHand(s, m.deed.Pulls)
+	answer, answered := m.answers[s.Place]
+	m.want(NoSideIsPicked, answered || clash != Must, "the merge %.12s picked a side for %v", m.node.hash, s.Place)
+	m.want(OnlyClashesWait, !answered || clash != Never, "the merge %.12s had a conflict row for %v, which doesn't clash", m.node.hash, s.Place)
+	m.want(RulesHold, ruled || answered || !m.deed.Reviews || m.held[s] != Must, "the review %.12s took %v, and never asked about the rule", m.node.hash, s.Place)
+
+	var e *event
+	switch {
+	case answered:
+		e = m.decide(s, answer)
+	case ruled:
+		e = m.decide(s, Answer{Take: letThrough})
+	case m.deed.Curator && m.held[s] != Never:
+		e = &event{}
+	default:
+		return nil
+	}
+	if m.deed.Curator {
+		e.vouches = s.at(m.theirs).standing()
+	}
+	return e
+}
+
+func (m *step) rejectsAll() bool {
+	for _, a := range m.answers {
+		if a.Whole && a.Take == Ours {
+			return true
+		}
+	}
+	return m.deed.Rejects
+}
+
+// ruleAnswer returns the answer to the conflict row of a rule that holds a place, if there was one.
+func (m *step) ruleAnswer(s *story) (a Answer, found bool) {
+	a, found = m.answers[Place{Table: s.Table}]
+	return a, (found || m.deed.Accepts) && m.held[s] != Never
+}
+
+// reject returns the decision that keeps ours, or nil if theirs makes no difference.
+func (m *step) reject(s *story) *event {
+	if e := m.decide(s, Answer{Take: turnDown}); !e.off.or(e.on).isEmpty() {
+		return e
+	}
+	return nil
+}
+
+func (m *step) decide(s *story, a Answer) *event {
+	kept, lost := s.at(m.ours), s.at(m.theirs)
+	e := &event{take: a.Take, knew: kept.in.or(lost.in), trusted: m.deed.Curator}
+	switch a.Take {
+	case Add:
+		return e
+	case letThrough:
+		e.on = lost.standing().minus(s.at(m.base).in).minus(s.at(m.both).in)
+		return e
+	case Value:
+		e.write = &Write{Value: a.Value}
+		if s.isCount {
+			e.write.Kind = Types
+		}
+		return e
+	case Theirs:
+		kept, lost = lost, kept
+	}
+	merged := s.at(m.both).in
+	e.off = merged.or(lost.in).minus(kept.in)
+	e.on = kept.in.and(lost.seen).minus(lost.in.and(merged))
+	if a.Take == turnDown { // what ours did since is not the rejection's to uphold
+		e.on = kept.in.minus(merged)
+	} else {
+		e.stillHeld = e.off.and(kept.seen)
+	}
+	return e
+}

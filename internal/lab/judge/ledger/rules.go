@@ -1,0 +1,92 @@
+package ledger
+
+import "slices"
+
+// Rules are those of a survey that names curators. Under the zero value no rule holds anything.
+type Rules struct {
+	// Locked is a table that only curators change.
+	Locked string `json:",omitempty"`
+	// MostRows is how many rows of one table a sync may delete. No survey of the lab's overwrites that many.
+	MostRows int `json:",omitempty"`
+}
+
+func (r Rules) isExceededBy(deletes int) bool { return r.MostRows > 0 && deletes > r.MostRows }
+
+// forbids reports whether a write needs a curator, whatever comes with it.
+func (r Rules) forbids(p Place, w *Write) bool {
+	return p.Table == r.Locked || r.isExceededBy(w.Deletes)
+}
+
+// unvouched returns those of some writes that no curator in the history has made or let through.
+func (s state) unvouched(writes set) []*event {
+	for _, e := range s.among(s.seen) {
+		writes = writes.minus(e.vouches)
+	}
+	return slices.DeleteFunc(s.among(writes), func(e *event) bool { return e.trusted })
+}
+
+// heldByRules says where rules may or must hold what theirs brings. They may hold a curator's changes beside those of
+// others in the same table. In a review they may also ask again about what has been let through meanwhile.
+func (m meeting) heldByRules(inReview bool) map[*story]Clash {
+	if m.rules == (Rules{}) {
+		return nil
+	}
+	type tally struct {
+		deletes   int
+		isSuspect bool
+	}
+	tables := map[string]tally{}
+	held := map[*story]Clash{}
+	for _, s := range m.brought() {
+		theirs, base := s.at(m.theirs), s.at(m.base)
+		fresh := theirs.standing().minus(base.in)
+		t := tables[s.Table]
+		for _, e := range s.among(fresh) {
+			t.deletes += e.write.Deletes
+			if s.Table == m.rules.Locked || e.write.Deletes > 0 {
+				held[s] = May
+			}
+		}
+		t.isSuspect = t.isSuspect || inReview || len(theirs.unvouched(fresh)) > 0
+		for _, e := range theirs.unvouched(fresh.minus(s.at(m.ours).in)) {
+			if m.rules.forbids(s.Place, e.write) {
+				held[s] = Must
+			}
+		}
+		tables[s.Table] = t
+	}
+	for s := range held {
+		if t := tables[s.Table]; !t.isSuspect || s.Table != m.rules.Locked && !m.rules.isExceededBy(t.deletes) {
+			delete(held, s)
+		}
+	}
+	return held
+}
+
+// CheckGuarded notes a fault if a branch that applies the rules gained, between two of its heads, a change that they
+// forbid and that no curator let through.
+func (l *Ledger) CheckGuarded(branch, from, to string) {
+	after := l.history(to)
+	for _, s := range l.storiesIn(after.minus(l.history(from))) {
+		now := s.at(after)
+		forbidden := slices.ContainsFunc(now.unvouched(now.standing()), func(e *event) bool { return l.rules.forbids(s.Place, e.write) })
+		l.want(RulesHold, !forbidden, "%s has a change of %v at %.12s, which a rule holds and no curator let through", branch, s.Place, to)
+	}
+}
+
+// CheckKept notes a fault if the survey's main lost a write between two of its heads. Only an answer to a conflict row
+// can take one away: no hold can, and no rejection.
+func (l *Ledger) CheckKept(from, to string) {
+	m := l.meet(l.history(from), l.history(to))
+	for _, s := range m.brought() {
+		before, after := m.sides(s)
+		lost := before.standing().minus(after.in)
+		for _, e := range s.among(after.own) {
+			if e.take == Ours || e.take == Theirs {
+				lost = lost.minus(e.off)
+			}
+		}
+		isKept := !before.live.meets(lost)
+		l.want(DecisionsStay, isKept, "main had %q in %v at %.12s, and it was taken back unasked by %.12s", before.value(), s.Place, from, to)
+	}
+}

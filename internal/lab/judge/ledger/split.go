@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+)
+
+// A Hold is what is known of a split's first commit, which puts some rows of a backlog back.
+type Hold struct {
+	// Onto is what the shared branch had when the backlog met it.
+	Onto []string
+	// Shows is what the commit's tables hold. It tells which rows were put back, where the design leaves a choice.
+	// If it is nil, they are taken to be those that must be.
+	Shows Values
+}
+
+type split struct {
+	first, second *node
+	backlog       set
+	rows          map[Place]bool
+}
+
+func (l *Ledger) hold(hash string, c Commit) *node {
+	m := l.meet(l.history(c.Holds.Onto...), l.history(c.Parents...))
+	n := l.newNode(hash, m.theirs)
+	sp := &split{first: n, backlog: m.theirs.minus(m.ours), rows: map[Place]bool{}}
+	waits := m.rowsThatWait(true)
+	stories := m.brought()
+	for _, s := range stories {
+		differs := c.Holds.Shows != nil && c.Holds.Shows[s.Place] != s.at(m.theirs).value()
+		if differs || c.Holds.Shows == nil && waits[s.row()] == Must {
+			sp.rows[s.row()] = true
+		}
+	}
+	l.want(OnlyClashesWait, len(sp.rows) > 0, "%.12s splits work, and holds nothing that clashes", hash)
+	for _, s := range stories {
+		if !sp.rows[s.row()] {
+			continue
+		}
+		l.want(OnlyClashesWait, waits[s.row()] != Never, "%.12s holds %v, whose row clashes with nothing", hash, s.Place)
+		l.want(DecisionsStay, !m.isDecided(s), "%.12s puts back %v, which a decision touched", hash, s.Place)
+		l.want(DecisionsStay, !m.hasRivalBase(s), "%.12s puts back %v, whose base is unknown", hash, s.Place)
+		tip, base := s.at(m.theirs).in, s.at(m.base).in
+		s.add(n, &event{off: tip.minus(base), on: base.minus(tip)})
+	}
+	l.splits = append(l.splits, sp)
+	return n
+}
+
+func (l *Ledger) writeAgain(hash string, c Commit) *node {
+	n := l.newNode(hash, l.history(c.Parents...))
+	at := slices.IndexFunc(l.splits, func(sp *split) bool { return sp.first.hash == c.Parents[0] })
+	l.want(OnlyClashesWait, at >= 0, "%.12s writes rows again that its parent didn't hold", hash)
+	if at < 0 {
+		return n
+	}
+	sp := l.splits[at]
+	sp.second = n
+	for _, s := range sp.first.stories {
+		held := s.events[s.seenIn(sp.first.history).last()]
+		s.add(n, &event{off: held.on, on: held.off})
+	}
+	return n
+}
+
+// isDecided reports whether theirs brings a decision about a place.
+func (m meeting) isDecided(s *story) bool {
+	_, theirs := m.sides(s)
+	return theirs.decides()
+}
+
+// hasRivalBase reports whether the base surely has no one value at a place.
+func (m meeting) hasRivalBase(s *story) bool { return s.at(m.base).hasRivals() }
+
+// rowsThatWait says which rows may or must wait, if theirs is a backlog and ours a shared branch.
+func (m meeting) rowsThatWait(guarded bool) map[Place]Clash {
+	rows := map[Place]Clash{}
+	var held map[*story]Clash
+	if guarded {
+		held = m.heldByRules(false)
+	}
+	for _, s := range m.brought() {
+		rows[s.row()] = max(rows[s.row()], m.clashAt(s), held[s])
+	}
+	// A copy of a folder may have another version of a row that waits already.
+	for _, sp := range m.splits {
+		if sp.isOpenIn(m.ours) && !m.theirs.has(sp.first.number) && sp.backlog.meets(m.theirs) {
+			for row := range sp.rows {
+				if clash, touched := rows[row]; touched {
+					rows[row] = max(clash, May)
+				}
+			}
+		}
+	}
+	return rows
+}
+
+func (sp *split) isOpenIn(history set) bool {
+	return history.has(sp.first.number) && (sp.second == nil || !history.has(sp.second.number))
+}
+
+// A Branch says how a shared branch treats work. At home each is Guarded by the rules, and only main Splits.
+type Branch struct{ Guarded, Splits bool }
+
+// MayWaitWhole reports whether a backlog had cause to wait whole, on a shared branch that went from one commit to
+// another meanwhile. Where work is split, that takes a row which can't be put back.
+func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
+	earliest := l.byHash[from]
+	for i := range l.history(to).members() {
+		shared := l.nodes[i].history
+		if (earliest == nil || shared.has(earliest.number)) && l.meet(shared, l.history(tip)).mayWaitWhole(b) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m meeting) mayWaitWhole(b Branch) bool {
+	waits := m.rowsThatWait(b.Guarded)
+	return slices.ContainsFunc(m.brought(), func(s *story) bool {
+		return waits[s.row()] != Never && (!b.Splits || m.isDecided(s) || m.hasUnknownBase(s))
+	})
+}
+
+// A Split is two commits, of which the first puts some rows back and the second writes them again.
+type Split struct {
+	// Second is empty if it was never added.
+	First, Second string
+	Rows          []Place
+	backlog       set
+}
+
+// Splits returns all that there have been.
+func (l *Ledger) Splits() []Split { return l.listSplits(func(*split) bool { return true }) }
+
+// OpenSplits returns those whose rows a head holds back.
+func (l *Ledger) OpenSplits(head string) []Split {
+	history := l.history(head)
+	return l.listSplits(func(sp *split) bool { return sp.isOpenIn(history) })
+}
+
+func (l *Ledger) listSplits(wanted func(*split) bool) (found []Split) {
+	for _, sp := range l.splits {
+		if !wanted(sp) {
+			continue
+		}
+		listed := Split{First: sp.first.hash, Rows: slices.SortedFunc(maps.Keys(sp.rows), Place.Compare), backlog: sp.backlog}
+		if sp.second != nil {
+			listed.Second = sp.second.hash
+		}
+		found = append(found, listed)
+	}
+	return found
+}
+
+// Divides reports whether a commit is part of the backlog that a split divided.
+func (l *Ledger) Divides(sp Split, hash string) bool {
+	n := l.byHash[hash]
+	return n != nil && sp.backlog.has(n.number)
+}

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/storage/chunk"
+)
+
+// joinCrew gives the laptop the stick as a second remote.
+func (l *Laptop) joinCrew() error {
+	l.inCrew = true
+	return l.run("remote add", func(_ context.Context, p *process) error { return addRemote(p.repo, l.world.stick.name) })
+}
+
+// syncStick syncs the laptop's branch with the stick.
+func (l *Laptop) syncStick() (Synced, error) { return l.sync(l.world.stick, func() {}) }
+
+// A carrying holds one sync to the promise of a carrier: whoever has synced with the stick takes home all that was
+// saved on it by then.
+type carrying struct {
+	*process
+	// due is what the stick had been given when the sync began or, for a sync with the home, what the laptop had of that.
+	due []queued
+}
+
+func (p *process) beginCarrying() (c carrying) {
+	c.process = p
+	p.world.locked(func() {
+		c.due = slices.Clone(p.laptop.toCarry)
+		if p.host == p.world.stick {
+			c.due = slices.Clone(p.world.onStick)
+		}
+	})
+	return c
+}
+
+// checkSaved is called once the sync has said that its commit is saved.
+func (c carrying) checkSaved(tip chunk.Hash) {
+	if c.host == c.world.stick {
+		if commit, err := c.repo.Graph.Load(tip); err == nil && !commit.IsLanders() { // which is nobody's work
+			c.world.locked(func() { c.world.onStick = append(c.world.onStick, queued{branch: c.laptop.branch, tip: tip}) })
+		}
+		return
+	}
+	for _, work := range c.due {
+		c.expect(func(a *auditor) bool {
+			c.world.result.Counts["tips that were due at home"]++
+			return a.holdsSaved(work.branch, work.tip)
+		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
+	}
+}
+
+// noteUpToDate is called once the sync has got all that it could.
+func (c carrying) noteUpToDate() {
+	c.world.locked(func() {
+		if c.host == c.world.stick && !c.fs.Crashed() {
+			c.laptop.toCarry = c.due
+		}
+	})
+}

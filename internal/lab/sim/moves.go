@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/lab/judge/ledger"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// north is the second shared branch.
+const north = "north"
+
+// isHearsay reports whether a ref is a carrier's note of what a laptop had last heard from home, which promises nothing.
+func isHearsay(ref string) bool { return strings.HasPrefix(ref, "^home/") }
+
+// reach makes a chunk and all that it refers to reachable. It appends the commits among that, each after its parents.
+func (a *auditor) reach(h chunk.Hash, packed map[chunk.Hash][]byte, commits *[]*history.Commit) error {
+	if h.IsZero() || a.reachable.Has(h) {
+		return nil
+	}
+	kind, refs, _, err := chunk.Split(packed[h])
+	if err != nil {
+		return fmt.Errorf("chunk %s is neither in the record's packs nor reachable", h.Short())
+	}
+	for i := range refs.Len() {
+		if err := a.reach(refs.At(i), packed, commits); err != nil {
+			return err
+		}
+	}
+	must.Get(a.reachable.Put(packed[h]))
+	a.reachedAt[h] = len(a.log)
+	if kind.IsCommit() {
+		*commits = append(*commits, must.Get(a.graph.Load(h)))
+	}
+	return nil
+}
+
+func (a *auditor) enterMoves(by *process, rec record) error {
+	packed, err := a.unpack(rec)
+	if err != nil {
+		return err
+	}
+	var fresh []*history.Commit
+	before := map[string]chunk.Hash{}
+	for _, m := range rec.moves {
+		if err := a.reach(m.head, packed, &fresh); err != nil {
+			return err
+		}
+		before[m.ref] = a.refs[m.ref]
+		a.move(m)
+	}
+	if err := a.enterCommits(rec.moves, fresh); err != nil {
+		return err
+	}
+	for _, m := range rec.moves {
+		if old := before[m.ref]; !old.IsZero() && !isHearsay(m.ref) {
+			if err := a.checkMove(by, m, old); err != nil {
+				return err
+			}
+		}
+	}
+	return a.checkSurvey(before)
+}
+
+func (a *auditor) move(m move) {
+	if m.head.IsZero() {
+		a.deletedAt[m.ref] = len(a.log)
+		delete(a.refs, m.ref)
+		return
+	}
+	a.refs[m.ref] = m.head
+	if a.held[m.ref] == nil {
+		a.held[m.ref] = a.graph.Ancestry()
+	}
+	a.held[m.ref].Add(must.Get(a.graph.Load(m.head)))
+}
+
+// enterCommits adds a record's commits to the ledger, and checks their tables. Main's come first, since only it may
+// bring a new split.
+func (a *auditor) enterCommits(moves []move, fresh []*history.Commit) error {
+	for _, m := range append([]move{{repo.MainBranch, a.refs[repo.MainBranch]}}, moves...) {
+		if m.head.IsZero() {
+			continue
+		}
+		a.moving = m.ref
+		if err := a.world.enter(a.graph, must.Get(a.graph.Load(m.head)), nil); err != nil {
+			return err
+		}
+	}
+	if a.world.Large {
+		return nil
+	}
+	return a.checkCommits(fresh)
+}
+
+// checkMove checks that a ref which was at old lost nothing.
+func (a *auditor) checkMove(by *process, m move, old chunk.Hash) error {
+	folder, _ := path.Split(m.ref)
+	shared, review := strings.CutPrefix(folder, remote.ReviewPrefix)
+	if shared = strings.TrimSuffix(shared, "/"); shared == "" {
+		shared = repo.MainBranch
+	}
+	switch {
+	case strings.HasPrefix(m.ref, "~"):
+		return fmt.Errorf("tag %s was moved", m.ref)
+	case !m.head.IsZero():
+		if !a.descends(m.head, old) {
+			return fmt.Errorf("%s moved from %s to %s, which is no fast-forward", m.ref, old.Short(), m.head.Short())
+		}
+	case m.ref == repo.MainBranch:
+		return fmt.Errorf("%s was deleted", m.ref)
+	case review:
+		if !a.descends(a.refs[shared], old) && (by.deleting != move{m.ref, old} || !a.descends(a.refs[repo.MainBranch], old)) {
+			return fmt.Errorf("%s was removed with work that %s lacks", m.ref, shared)
+		}
+	case by.deleting != move{m.ref, old}:
+		return fmt.Errorf("%s was deleted at %s, a head that its deleter never saw", m.ref, old.Short())
+	default:
+		for head := range maps.Values(a.refs) {
+			if a.descends(head, old) {
+				return nil
+			}
+		}
+		return fmt.Errorf("the commits of the deleted %s are out of reach", m.ref)
+	}
+	return nil
+}
+
+// checkSurvey checks what only the home promises, given where the refs that have just moved were before.
+func (a *auditor) checkSurvey(before map[string]chunk.Hash) error {
+	if a.host != a.world.home {
+		return nil
+	}
+	book := a.world.ledger
+	for _, branch := range []string{repo.MainBranch, north} {
+		if old := before[branch]; !old.IsZero() && !a.refs[branch].IsZero() {
+			book.CheckGuarded(branch, old.String(), a.refs[branch].String())
+		}
+	}
+	head := a.refs[repo.MainBranch].String()
+	if old := before[repo.MainBranch]; !old.IsZero() {
+		book.CheckKept(old.String(), head)
+	}
+	for _, split := range book.OpenSplits(head) {
+		if !a.waits(split) {
+			return fmt.Errorf("no review branch has the rows that %.12s holds back", split.First)
+		}
+	}
+	return a.world.ledgersFault()
+}
+
+func (a *auditor) waits(split ledger.Split) bool {
+	return slices.ContainsFunc(remote.Reviews(a.refs, repo.MainBranch), func(name string) bool {
+		return a.world.ledger.Descends(a.refs[name].String(), split.Second)
+	})
+}
+
+// checkWaitsWhole checks that an entry, none of which has landed, had cause for that.
+func (a *auditor) checkWaitsWhole(work queued) error {
+	a.world.result.Counts["syncs that wait whole on "+a.host.name+"/"+work.branch]++
+	atHome := a.host == a.world.home
+	branch := ledger.Branch{Guarded: atHome, Splits: atHome && work.branch == repo.MainBranch && !a.world.HoldBacklog}
+	if a.deletedAt[work.branch] > 0 { // it may have begun anew since
+		work.found = chunk.Hash{}
+	}
+	if !a.world.ledger.MayWaitWhole(work.tip.String(), branch, work.found.String(), a.refs[work.branch].String()) {
+		return fmt.Errorf("all of %s waits for %s/%s, and had no cause to", work.tip.Short(), a.host.name, work.branch)
+	}
+	return nil
+}
