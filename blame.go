@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,6 +37,8 @@ func (s *State) Blame(ctx context.Context, revision, table string, key ...string
 type RowEvent struct {
 	Commit Commit
 	Rows   []*RowDiff
+	// Standing is set if any of that waits, or was turned down.
+	Standing Standing
 }
 
 // RowLog returns, newest first, what a revision and its ancestors did to the rows whose keys start with these values.
@@ -45,7 +48,7 @@ func (s *State) RowLog(ctx context.Context, revision, table string, key ...strin
 	if err != nil {
 		return nil, err
 	}
-	found, err := inspect.Past(ctx, s.work.Repo.Graph, head, table, key)
+	found, err := inspect.Past(ctx, s.work, head, table, key)
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
@@ -59,6 +62,7 @@ func (s *State) RowLog(ctx context.Context, revision, table string, key ...strin
 		row.set(&found[i].RowDiff)
 		last := &events[len(events)-1]
 		last.Rows = append(last.Rows, row)
+		last.Standing = cmp.Or(last.Standing, Standing(found[i].Standing))
 	}
 	for _, event := range events {
 		slices.Reverse(event.Rows)
@@ -71,9 +75,11 @@ type CellEvent struct {
 	Commit Commit
 	Kind   ChangeKind
 	Value  Value
+	// Standing is set if the value waits, or was turned down.
+	Standing Standing
 }
 
-// CellLog returns, newest first, the committed values of one cell of the working set.
+// CellLog returns the committed values of one cell of the working set: the one that stands, and then the newest first.
 func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]CellEvent, error) {
 	if column < 0 || column >= len(t.Columns) {
 		return nil, fmt.Errorf("%s has no column at position %d", t.Name, column)
@@ -85,7 +91,7 @@ func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]
 	key := convertAll(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
 	events, err := baseline.CellLog(ctx, row.ID, key, column)
 	return convertAll(events, func(e inspect.CellEvent) CellEvent {
-		return CellEvent{Commit: commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value)}
+		return CellEvent{Commit: commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value), Standing: Standing(e.Standing)}
 	}), err
 }
 

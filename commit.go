@@ -50,8 +50,16 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 		if err := check(w); err != nil {
 			return err
 		}
+		was := w.Head
 		if err := w.Commit(ctx, who, message); err != nil {
 			return err
+		}
+		if w.Head.SharedParent() == 1 { // it ends a pull that clashed
+			pulled, err := w.Repo.Graph.Load(w.Head.Parents[1])
+			if err != nil {
+				return err
+			}
+			keepNews(w, who.Author, was, pulled)
 		}
 		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch}
 		if len(w.Head.Parents) == 1 {

@@ -3,7 +3,6 @@ package tabletrail
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/remote"
-	"tabletrail/internal/repo"
 )
 
 // A Fate says that a decision took a whole row from its table, or brought it back.
@@ -131,38 +129,6 @@ func (s *State) OwnDecisions(skip, limit int) ([]*Decision, error) {
 		decisions = append(decisions, d)
 	}
 	return decisions, nil
-}
-
-// decisionsShown is the most decisions that are spelled out after a sync.
-const decisionsShown = 20
-
-// decisionNotes says what others decided about this person's work in the commits that the branch gained since was, and
-// how many decisions there were. The work is done by then, so a failure is only mentioned.
-func (db *DB) decisionNotes(was *history.Commit, who repo.Authorship) (lines []string, count int) {
-	w, err := db.repo.View()
-	var rejected []Rejection
-	if err == nil {
-		rejected, err = ownRejections(db.repo.Graph, was, w.Head, w.Metadata.Self(who.Author))
-	}
-	if err == nil {
-		var v conflict.Decision
-		for v, err = range conflict.Decisions(db.repo.Graph, was, w.Head, w.Metadata.Self(who.Author).Is, remote.ReviewPrefix) {
-			if err != nil {
-				break
-			}
-			count++
-			if count <= decisionsShown {
-				lines = append(lines, ownDecisionOf(v).note(v.Won))
-			}
-		}
-	}
-	if count > decisionsShown {
-		lines = append(lines, fmt.Sprintf("...and %d more decisions about your work: the table trail_resolutions holds the clashes", count-decisionsShown))
-	}
-	if err != nil {
-		lines = append(lines, fmt.Sprint("can't tell what was decided about your work: ", err))
-	}
-	return append(lines, convertAll(rejected, Rejection.note)...), count + len(rejected)
 }
 
 // note tells a decision to the author of its Own side, who won if the result is what they had.

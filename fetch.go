@@ -62,15 +62,9 @@ func (db *DB) Pull(ctx context.Context, remote, branch string) (MergeResult, err
 	if err != nil {
 		return MergeResult{}, err
 	}
-	var signed repo.Authorship
-	result, err := db.merging(ctx, func(w *repo.Work, who repo.Authorship) (repo.MergeOutcome, error) {
-		signed = who
+	return db.merging(ctx, func(w *repo.Work, who repo.Authorship) (repo.MergeOutcome, error) {
 		return db.pullInto(ctx, w, who, before.Branch, remote, branch, branches)
 	})
-	if err == nil && result.Conflicts == 0 {
-		result.Notes, _ = db.decisionNotes(before.Head, signed)
-	}
-	return result, err
 }
 
 // pullInto merges one of the branches that were fetched from a remote, if the current branch is still into.

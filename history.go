@@ -28,11 +28,21 @@ type HistoryOptions struct {
 	Stat bool
 }
 
+// A Standing says that some of what a commit wrote is not in the shared tables. It is empty if all of it landed.
+type Standing string
+
+// The standings.
+const (
+	StandingWaits      = Standing(inspect.Waits)      // it waits for review
+	StandingTurnedDown = Standing(inspect.TurnedDown) // a curator rejected it, or settled its clash another way
+)
+
 // A HistoryEntry is a commit and, with the option Stat, what it changed.
 type HistoryEntry struct {
 	Commit
-	Tables []Summary  `json:"tables,omitzero"`
-	Views  []ViewDiff `json:"views,omitzero"`
+	Standing Standing   `json:"standing,omitempty"`
+	Tables   []Summary  `json:"tables,omitzero"`
+	Views    []ViewDiff `json:"views,omitzero"`
 }
 
 // ParsePeriod reads a day, a minute or a second as a revision may name it, and returns its first second and its last.
@@ -53,7 +63,13 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 		return failed[HistoryEntry](err)
 	}
 	return func(yield func(HistoryEntry, error) bool) {
-		picker := &commitPicker{HistoryOptions: o, graph: s.work.Repo.Graph, follower: inspect.Follow(s.work.Repo.Graph, o.Table)}
+		standings, err := inspect.StandingsOf(s.work, head)
+		if err != nil {
+			yield(HistoryEntry{}, err)
+			return
+		}
+		defer standings.Close()
+		picker := &commitPicker{HistoryOptions: o, standings: standings, graph: s.work.Repo.Graph, follower: inspect.Follow(s.work.Repo.Graph, o.Table)}
 		for c, err := range picker.graph.Log(head) {
 			var entry *HistoryEntry
 			if err = cmp.Or(err, ctx.Err()); err == nil {
@@ -75,8 +91,9 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 
 type commitPicker struct {
 	HistoryOptions
-	graph    *history.Graph
-	follower *inspect.Follower
+	graph     *history.Graph
+	follower  *inspect.Follower
+	standings *inspect.Standings
 }
 
 // entry returns nil for a commit that is not picked.
@@ -95,9 +112,10 @@ func (p *commitPicker) entry(ctx context.Context, c *history.Commit) (_ *History
 			return nil, err
 		}
 	}
-	entry := &HistoryEntry{Commit: commitOf(c)}
-	if !p.Stat {
-		return entry, nil
+	standing, err := p.standings.Of(ctx, c)
+	entry := &HistoryEntry{Commit: commitOf(c), Standing: Standing(standing)}
+	if !p.Stat || err != nil {
+		return entry, err
 	}
 	return entry, p.count(ctx, c, table, entry)
 }

@@ -28,6 +28,8 @@ type MergeResult struct {
 	Head string `json:"head"`
 	// Notes are lines for the person, such as what to do next.
 	Notes []string `json:"-"`
+	// News is what came in about this author's work.
+	News []News `json:"-"`
 }
 
 // Err returns an error that wraps ErrConflicts if the merge left conflict rows, for callers to whom that is a failure.
@@ -79,8 +81,13 @@ func (db *DB) Revert(ctx context.Context, revision string, parent int) (MergeRes
 // merging runs something that merges, and saves what it did.
 func (db *DB) merging(ctx context.Context, run func(*repo.Work, repo.Authorship) (repo.MergeOutcome, error)) (result MergeResult, err error) {
 	err = db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		was := w.Head
 		outcome, err := run(w, who)
 		result = MergeResult{Outcome: MergeOutcome(outcome.Kind), Conflicts: outcome.Conflicts, Head: w.Head.Hash.String()}
+		if err == nil {
+			result.News = keepNews(w, who.Author, was, w.Head)
+			result.Notes = NotesOf(result.News)
+		}
 		return err
 	})
 	if err != nil {

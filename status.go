@@ -54,6 +54,8 @@ type Status struct {
 	// Held counts the rows that wait on them, and OwnHeld those that this copy's author wrote.
 	Held    int `json:"held_rows"`
 	OwnHeld int `json:"own_held_rows"`
+	// News counts what State.News has.
+	News int `json:"news"`
 
 	// acknowledged is what a sync said of Head, if After has been told.
 	acknowledged SyncOutcome
@@ -83,6 +85,10 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	news, err := s.News()
+	if err != nil {
+		return nil, err
+	}
 	if !found.Shared || s.work.Metadata.Remotes[home].Role == repo.Carrier {
 		home = ""
 	}
@@ -92,6 +98,6 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
-		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own,
+		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own, News: len(news),
 	}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
@@ -75,6 +76,8 @@ type SyncReport struct {
 	// Decided counts the decisions about this author's work that arrived, and Notes spell out the first of them.
 	Decided int
 	Notes   []string
+	// News has those decisions too. State.News goes on giving it until it is marked as read.
+	News []News
 
 	// RowsSent and RowsReceived count the rows that this copy's commits changed, and those of the commits that its
 	// branch gained. A row counts once for each commit. Both are set only when the sync has ended.
@@ -110,6 +113,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		return SyncReport{}, err
 	}
 	watch := &syncWatch{began: began, stats: stats}
+	var news []News
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
 		Understudy: db.understudy(),
@@ -118,13 +122,16 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		UpToDate:   watch.listener(&watch.upToDate, o.UpToDate),
 		Leading:    o.Leading,
 		Joining:    o.Joining,
+		Moved:      func(w *repo.Work, was *history.Commit) { news = append(news, keepNews(w, who.Author, was, w.Head)...) },
 	})
 	if err != nil {
 		return SyncReport{}, err
 	}
 	report := watch.describe(done)
 	_ = db.countRows(&report, before, host.Name) // the work is done
-	report.Notes, report.Decided = db.decisionNotes(before.Head, who)
+	report.Notes = NotesOf(news)
+	report.Decided = DecisionsIn(news)
+	report.News = news
 	if after, err := db.State(); err == nil { // the work is done
 		report.RestLanded, _ = after.restLanded(ctx, report, host.Name)
 		if report.Home {

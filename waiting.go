@@ -142,7 +142,7 @@ func (d *desk) describe(ctx context.Context, waiting []repo.Source) ([]Review, e
 	}
 	landed := d.Repo.Graph.Ancestry(d.shared)
 	for _, src := range waiting {
-		found, err := inspect.Describe(ctx, d.Repo.Graph, landed, src.Commit)
+		found, err := inspect.Describe(ctx, d.Repo.Graph, landed, d.shared, src.Commit)
 		var holds []split.Hold
 		if err == nil {
 			holds, err = split.HoldsOn(ctx, d.Repo.Graph, d.shared, src.Commit, inForce)

@@ -25,7 +25,8 @@ func (a *app) logCommand() *cobra.Command {
 		Use:   "log [REV] [-n N] [--stat] [--author A] [--table T [--key VALUE...]]",
 		Short: "List commits, or one row's past, newest first",
 		Long: "List commits, newest first. With --table, list those that changed it. With --key too, list what they did to\n" +
-			"one row, or to the rows whose keys start with those values. Times are each author's own.",
+			"one row, or to the rows whose keys start with those values. Times are each author's own.\n" +
+			"A commit is marked if any of its rows wait for review, or were turned down.",
 		Example: `  tabletrail log -n 10 --stat --no-merges
   tabletrail log --table counts --author ana --since 2026-05-01
   tabletrail log --table counts --key S17 --key mayfly`,
@@ -114,7 +115,7 @@ func (l *logPrinter) commits(log iter.Seq2[tabletrail.HistoryEntry, error]) erro
 		if l.asJSON {
 			l.json(c)
 		} else {
-			l.line("%s", strings.Join(headline(c.Commit), "  "))
+			l.line("%s%s", strings.Join(headline(c.Commit), "  "), standingMarks[c.Standing])
 			l.summaries("  ", c.Tables, c.Views)
 		}
 		if l.printed == l.most { // the next may be far off
@@ -136,7 +137,7 @@ func (l *logPrinter) events(events []tabletrail.RowEvent) error {
 
 func (l *logPrinter) event(event tabletrail.RowEvent) {
 	if !l.asJSON {
-		l.line("%s", strings.Join(headline(event.Commit), "  "))
+		l.line("%s%s", strings.Join(headline(event.Commit), "  "), standingMarks[event.Standing])
 		for _, row := range event.Rows {
 			l.row(row)
 		}
@@ -148,7 +149,17 @@ func (l *logPrinter) event(event tabletrail.RowEvent) {
 		l.comma(i)
 		l.rowJSON(row)
 	}
-	l.raw("]}")
+	l.raw("]")
+	if event.Standing != "" {
+		l.raw(`,"standing":"` + string(event.Standing) + `"`)
+	}
+	l.raw("}")
+}
+
+// standingMarks follow a commit's headline.
+var standingMarks = map[tabletrail.Standing]string{
+	tabletrail.StandingWaits:      "  [waits: rows of it are held for review]",
+	tabletrail.StandingTurnedDown: "  [rejected: a curator turned down rows of it]",
 }
 
 // headline is a commit in brief: its hash, its author's own time, its author and the first line of its message.

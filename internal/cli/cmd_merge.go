@@ -29,7 +29,8 @@ func (a *app) mergeCommand() *cobra.Command {
 		},
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
 			if !abort {
-				return a.reportMerge(db.Merge(ctx, message, args...))
+				result, err := db.Merge(ctx, message, args...)
+				return a.reportMerge(db, result, err)
 			}
 			if err := db.AbortMerge(ctx); err != nil {
 				return err
@@ -43,11 +44,11 @@ func (a *app) mergeCommand() *cobra.Command {
 }
 
 // reportMerge tells how a command that merges ended.
-func (a *app) reportMerge(result tabletrail.MergeResult, err error) error {
+func (a *app) reportMerge(db *tabletrail.DB, result tabletrail.MergeResult, err error) error {
 	if err != nil {
 		return err
 	}
-	a.tellAll(result.Notes)
+	a.tellNews(db, result.News, result.Notes)
 	line := map[tabletrail.MergeOutcome]string{
 		tabletrail.UpToDate:    "nothing to change; still at %s",
 		tabletrail.FastForward: "fast-forwarded to %s",

@@ -17,7 +17,8 @@ Exits 3 if that leaves conflict rows, and 5 if the host can't be reached.`,
 		Example: "  tabletrail pull\n  tabletrail pull origin recode",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			return a.reportMerge(db.Pull(ctx, argOr(args, 0, ""), argOr(args, 1, "")))
+			result, err := db.Pull(ctx, argOr(args, 0, ""), argOr(args, 1, ""))
+			return a.reportMerge(db, result, err)
 		}),
 	}
 }

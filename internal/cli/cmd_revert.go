@@ -19,7 +19,8 @@ func (a *app) revertCommand() *cobra.Command {
   tabletrail revert --mainline 1 3fa9c2`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			return a.reportMerge(db.Revert(ctx, args[0], mainline))
+			result, err := db.Revert(ctx, args[0], mainline)
+			return a.reportMerge(db, result, err)
 		}),
 	}
 	cmd.Flags().IntVarP(&mainline, "mainline", "m", 0, "for a merge, the `number` of the parent to go back to, from 1")

@@ -41,7 +41,8 @@ Once the rules name curators, only they review. Exits 5 if the host can't be rea
 			case reject:
 				return a.reject(ctx, db, o)
 			default:
-				return a.reportMerge(db.Review(ctx, o))
+				result, err := db.Review(ctx, o)
+				return a.reportMerge(db, result, err)
 			}
 		}),
 	}

@@ -57,6 +57,9 @@ func (p page) status(s *tabletrail.Status) error {
 	if s.Held > 0 {
 		p.line("held for review: %s, %d of them yours. The table trail_held lists them", plural(s.Held, "row"), s.OwnHeld)
 	}
+	if s.News > 0 {
+		p.line("there is news of your work, which the next sync or pull tells")
+	}
 	if s.Conflicts > 0 {
 		p.line("merging %s, with %s: see 'tabletrail conflicts'", some(s.Merging), plural(s.Conflicts, "conflict row"))
 	} else if len(s.Merging) > 0 {

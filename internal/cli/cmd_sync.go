@@ -106,7 +106,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if err != nil {
 		return err
 	}
-	a.tellEnded(db, report, o.Remote)
+	a.tellEnded(db, &report, o.Remote)
 	out := syncJSON{
 		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts,
 		UpToDate: report.Behind == nil && (!report.WaitsWhole || report.WentOn),

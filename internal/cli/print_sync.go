@@ -40,7 +40,7 @@ func whyItWaits(report tabletrail.SyncReport) string {
 }
 
 // tellEnded says what a sync sent, and what became of this person's work.
-func (a *app) tellEnded(db *tabletrail.DB, report tabletrail.SyncReport, remote string) {
+func (a *app) tellEnded(db *tabletrail.DB, report *tabletrail.SyncReport, remote string) {
 	if report.SentAgain != "" {
 		a.tell("this work was sent again, since an earlier try had been set aside: %s", oneLine(report.SentAgain))
 	}
@@ -51,8 +51,8 @@ func (a *app) tellEnded(db *tabletrail.DB, report tabletrail.SyncReport, remote 
 	if report.RowCounts != (tabletrail.RowCounts{}) {
 		a.tell("what was sent has %s", report.RowCounts)
 	}
-	a.tellAll(report.Notes)
-	a.tellHeld(report)
+	report.Decided = a.tellNews(db, report.News, report.Notes)
+	a.tellHeld(*report)
 	if len(report.UnsharedTags) > 0 {
 		a.tell("%s", unsharedTagsLine(remote, report.UnsharedTags))
 	}
@@ -60,6 +60,26 @@ func (a *app) tellEnded(db *tabletrail.DB, report tabletrail.SyncReport, remote 
 		address, _ := state.HomeAddress() // the sync has just read it
 		a.tell("%s", noHomeLine(address))
 	}
+}
+
+// tellNews tells all unread news and marks it as read, and returns how many decisions it had. It then tells those of a
+// command's notes that don't just repeat the news which arrived with it.
+func (a *app) tellNews(db *tabletrail.DB, arrived []tabletrail.News, notes []string) (decisions int) {
+	unread := arrived
+	if state, err := db.State(); err == nil {
+		if all, err := state.News(); err == nil {
+			unread = all
+		}
+	}
+	a.tellAll(tabletrail.NotesOf(unread))
+	var ids []string
+	for _, item := range unread {
+		ids = append(ids, item.ID)
+	}
+	_ = db.MarkRead(ids...) // at worst it is told again
+	told := tabletrail.NotesOf(arrived)
+	a.tellAll(slices.DeleteFunc(notes, func(note string) bool { return slices.Contains(told, note) }))
+	return tabletrail.DecisionsIn(unread)
 }
 
 func isHome(remote tabletrail.Remote) bool { return remote.Home }

@@ -30,6 +30,17 @@ func (n *Metadata) Self(author string) Self {
 	return self
 }
 
+// People returns the Self of an author, and then that of each other person who has committed on this laptop.
+func (n *Metadata) People(author string) []Self {
+	people := []Self{n.Self(author)}
+	for _, signer := range n.Signers {
+		if !slices.ContainsFunc(people, func(person Self) bool { return person.Is(signer) }) {
+			people = append(people, n.Self(signer))
+		}
+	}
+	return people
+}
+
 func nameOf(author string) string {
 	name, _, _ := strings.Cut(author, "<")
 	return strings.TrimSpace(name)

@@ -154,7 +154,7 @@ func (v *versions) repeats(s *stage, c tree.Change) bool {
 		delete(v.settled, string(c.Key))
 		return false
 	}
-	if s.IsLanders() && history.SameRow(c.Old, c.New) { // it only kept out what was held
+	if (s.IsLanders() || s.TurnsDown()) && history.SameRow(c.Old, c.New) { // it only kept out what was held, or turned down
 		return true
 	}
 	earlier, ok := v.settled[string(c.Key)]

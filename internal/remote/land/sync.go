@@ -58,7 +58,7 @@ type Report struct {
 	SwapsTried int
 }
 
-// Options say who syncs, and who listens. Each function is called at most once, with the report so far, and may be nil.
+// Options say who syncs, and who listens. Each function may be nil, and all but Moved are called at most once.
 type Options struct {
 	// Who signs the merges that this laptop makes. Its time is that of the call's start.
 	Who repo.Authorship
@@ -72,6 +72,8 @@ type Options struct {
 	Leading func()
 	// Joining is called when the laptop, up to date, begins to join small files for those who come later.
 	Joining func()
+	// Moved is called whenever the current branch has moved on from a commit, in the step that saves that.
+	Moved func(w *repo.Work, was *history.Commit)
 }
 
 var (
@@ -346,5 +348,5 @@ func (s *syncer) moveTo(ctx context.Context, refs history.Refs) error {
 	if head == nil || err != nil {
 		return err
 	}
-	return moveBranch(context.WithoutCancel(ctx), s.client, refs, s.branch, head, s.sign())
+	return s.moveBranch(context.WithoutCancel(ctx), refs, head)
 }

@@ -13,7 +13,8 @@ import (
 
 // moveBranch brings a local branch up to the shared one's head. People may have gone on working during the sync, so the
 // branch simply moves only if it and the working set allow that; otherwise their work is merged, or left as it is.
-func moveBranch(ctx context.Context, client *remote.Client, refs history.Refs, branch string, head *history.Commit, who repo.Authorship) error {
+func (s *syncer) moveBranch(ctx context.Context, refs history.Refs, head *history.Commit) error {
+	client, branch := s.client, s.branch
 	g := client.Repo.Graph
 	return client.Repo.Edit(ctx, func(w *repo.Work) error {
 		hash, exists := w.Branches[branch]
@@ -40,7 +41,10 @@ func moveBranch(ctx context.Context, client *remote.Client, refs history.Refs, b
 		case !w.Merge.IsZero():
 			return errors.New("a merge was opened during the sync: finish it, and sync again")
 		}
-		return updateCurrent(ctx, client, w, refs, head, behind, who)
+		if err = updateCurrent(ctx, client, w, refs, head, behind, s.sign()); err == nil && s.options.Moved != nil {
+			s.options.Moved(w, local)
+		}
+		return err
 	})
 }
 

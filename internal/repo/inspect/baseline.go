@@ -65,13 +65,14 @@ func (b *Baseline) Compare(key []byte, values []value.Value) (changed []int, fou
 
 // A CellEvent is a value that a commit gave to a cell. Kind says what happened to its row.
 type CellEvent struct {
-	Commit *history.Commit
-	Kind   Kind
-	Value  value.Value
+	Commit   *history.Commit
+	Kind     Kind
+	Value    value.Value
+	Standing Standing
 }
 
-// CellLog returns, newest first, the committed values of one cell of a working row, whose key is given both encoded and
-// as values. It is empty if the column is new, or if the keys are no longer written as the head has them.
+// CellLog returns the committed values of one cell of a working row, whose key is given both encoded and as values. The
+// one that stands comes first, and then the newest. It is empty if the column is new, or if the keys are no longer written as the head has them.
 func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Value, column int) ([]CellEvent, error) {
 	if b.committed.Layout == nil || b.sources[column] < 0 || !table.NewConverter(b.committed.Layout, b.layout).SameKeys() {
 		return nil, nil
@@ -84,14 +85,45 @@ func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Valu
 	if followed.Layout.Keyless() {
 		versions = followed.HiddenVersions(ctx, encoded)
 	}
+	standings, err := StandingsOf(b.work, b.work.Head)
+	if err != nil {
+		return nil, err
+	}
+	defer standings.Close()
+	source := b.sources[column]
 	var events []CellEvent
 	for v, err := range versions {
 		if err != nil {
 			return nil, err
 		}
-		events = appendCellEvent(events, v.Commit, cellAt(v.Old, b.sources[column]), cellAt(v.New, b.sources[column]))
+		standing, err := standings.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
+		if err != nil {
+			return nil, err
+		}
+		events = appendCellEvent(events, CellEvent{Commit: v.Commit, Standing: standing}, cellAt(v.Old, source), cellAt(v.New, source))
 	}
 	slices.Reverse(events)
+	return b.standingFirst(events, encoded, source)
+}
+
+// standingFirst moves to the front the event that gave a cell the value which the head has.
+func (b *Baseline) standingFirst(events []CellEvent, key []byte, column int) ([]CellEvent, error) {
+	cells, found, err := b.committed.Rows.Get(key)
+	if !found || err != nil {
+		return events, err
+	}
+	row := b.committed.NewRow()
+	if err := row.Reset(key, cells); err != nil {
+		return nil, err
+	}
+	gave := func(e CellEvent) bool { return e.Kind != Deleted && e.Value.Equal(row.Column(column)) }
+	at := slices.IndexFunc(events, func(e CellEvent) bool { return gave(e) && e.Standing == "" })
+	if at < 0 {
+		at = slices.IndexFunc(events, gave)
+	}
+	if at > 0 {
+		events = slices.Concat(events[at:at+1], events[:at], events[at+1:])
+	}
 	return events, nil
 }
 
@@ -105,13 +137,13 @@ func cellAt(row []value.Value, i int) *value.Value {
 
 // appendCellEvent adds what a commit did to a cell, if that is news. A merge that settled the row is news only if it
 // took the cell away from the last value listed.
-func appendCellEvent(events []CellEvent, c *history.Commit, before, after *value.Value) []CellEvent {
-	event := CellEvent{Commit: c, Kind: Deleted}
+func appendCellEvent(events []CellEvent, event CellEvent, before, after *value.Value) []CellEvent {
+	event.Kind = Deleted
 	if after != nil {
 		event.Kind = kindOf(before != nil, true)
 		event.Value = *after
 	}
-	isMerge := len(c.Parents) > 1
+	isMerge := len(event.Commit.Parents) > 1
 	if isMerge && len(events) > 0 && events[len(events)-1].Value.Equal(event.Value) {
 		return events
 	}

@@ -93,7 +93,7 @@ func BenchmarkOneRow(b *testing.B) {
 	}
 	run("blame", func(w *repo.Work) int { return len(must.Get(inspect.Blame(b.Context(), w, "", "t", []string{"1"}))) })
 	run("log", func(w *repo.Work) int {
-		return len(must.Get(inspect.Past(b.Context(), w.Repo.Graph, w.Head, "t", []string{"50500"})))
+		return len(must.Get(inspect.Past(b.Context(), w, w.Head, "t", []string{"50500"})))
 	})
 	run("trail_history", func(w *repo.Work) (n int) {
 		session := query.NewSession(w.Repo, query.Options{})

@@ -150,15 +150,21 @@ func find(t table.Table, key []value.Value) ([]value.Value, error) {
 type Event struct {
 	Commit *history.Commit
 	RowDiff
+	Standing Standing
 }
 
 // Past returns, newest first, what head and its ancestors did to the rows of a table whose keys start with these
 // values, which are as ParseKey takes them.
-func Past(ctx context.Context, g *history.Graph, head *history.Commit, name string, keyTexts []string) (events []Event, err error) {
-	followed, err := lineage.Of(g, head, name)
+func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, keyTexts []string) (events []Event, err error) {
+	followed, err := lineage.Of(w.Repo.Graph, head, name)
 	if err != nil {
 		return nil, err
 	}
+	standings, err := StandingsOf(w, head)
+	if err != nil {
+		return nil, err
+	}
+	defer standings.Close()
 	key, err := ParseKey(followed.Layout, keyTexts)
 	if err != nil {
 		return nil, err
@@ -167,11 +173,14 @@ func Past(ctx context.Context, g *history.Graph, head *history.Commit, name stri
 		if err != nil {
 			return nil, err
 		}
-		e := Event{v.Commit, RowDiff{Layout: followed.Layout, Old: v.Old, New: v.New}}
+		e := Event{Commit: v.Commit, RowDiff: RowDiff{Layout: followed.Layout, Old: v.Old, New: v.New}}
 		for _, i := range e.Layout.KeyColumns {
 			e.Key = append(e.Key, v.Row()[i])
 		}
 		e.findColumns()
+		if e.Standing, err = standings.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
+			return nil, err
+		}
 		events = append(events, e)
 	}
 	slices.Reverse(events)

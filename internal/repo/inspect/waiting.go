@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/split"
 )
 
 // Waiting says why a review branch waits, and what it would do.
@@ -16,18 +17,14 @@ type Waiting struct {
 	Views   []ViewDiff
 }
 
-// Describe looks at the head of one review branch. landed is the history of the shared branch.
-func Describe(ctx context.Context, g *history.Graph, landed *history.Ancestry, head *history.Commit) (w Waiting, err error) {
+// Describe looks at the head of one review branch. landed is the history of the shared head.
+func Describe(ctx context.Context, g *history.Graph, landed *history.Ancestry, shared, head *history.Commit) (w Waiting, err error) {
 	commits, err := landed.Missing(head)
 	if err != nil {
 		return w, err
 	}
 	w.Commits = len(commits)
-	base, err := landed.FirstBase(head)
-	if err != nil {
-		return w, err
-	}
-	diff, err := Commits(ctx, g, base, head)
+	diff, err := underReview(ctx, g, shared, head, len(commits))
 	if err != nil {
 		return w, err
 	}
@@ -39,4 +36,17 @@ func Describe(ctx context.Context, g *history.Graph, landed *history.Ancestry, h
 	w.Views = diff.Views
 	w.Tables, err = diff.Summarize(ctx)
 	return w, err
+}
+
+// underReview returns what a review takes in from a branch with so many commits of its own. A decision that waits is a
+// change, though it may keep the value that one of its bases has.
+func underReview(ctx context.Context, g *history.Graph, shared, head *history.Commit, commits int) (*Diff, error) {
+	if commits == 1 && head.WaitsForReview() && head.Holding().Unknown.IsZero() {
+		return Commit(ctx, g, head)
+	}
+	delta, err := split.Changes(ctx, g, shared, head)
+	if err != nil {
+		return nil, err
+	}
+	return newDiff(delta, nil, builder(ctx, g, head))
 }

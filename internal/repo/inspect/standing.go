@@ -1,0 +1,204 @@
+package inspect
+
+import (
+	"context"
+	"iter"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A Standing says that what a commit wrote is not in the shared tables. It is empty if that landed as it was.
+type Standing string
+
+// The standings.
+const (
+	Waits      Standing = "waits"
+	TurnedDown Standing = "turned-down"
+)
+
+// Standings says what became of the work in one history. Whatever holds work back or turns it down comes after that
+// work, so it reads the history from its head, only as deep as it is asked about. Close it after use.
+type Standings struct {
+	graph *history.Graph
+	next  func() (*history.Commit, error, bool)
+	// Close ends the walk.
+	Close func()
+	// read is the last commit that the walk has passed.
+	read *history.Commit
+
+	// whole has the commits that wait or were turned down whole, and claims what bears on some rows of each of the others.
+	whole  map[chunk.Hash]Standing
+	claims map[chunk.Hash][]*claim
+	// closed has the first commit of each split whose second has been read.
+	closed map[chunk.Hash]bool
+}
+
+// StandingsOf is for head and its ancestors. What waits on the host counts as of the last fetch.
+func StandingsOf(w *repo.Work, head *history.Commit) (*Standings, error) {
+	g := w.Repo.Graph
+	s := &Standings{graph: g, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}}
+	if err := s.readReviews(w); err != nil {
+		return nil, err
+	}
+	s.next, s.Close = iter.Pull2(g.Log(head))
+	return s, nil
+}
+
+func (s *Standings) readReviews(w *repo.Work) error {
+	reviews, err := Reviews(w, repo.Survey)
+	if len(reviews) == 0 || err != nil {
+		return err
+	}
+	landed := s.graph.Ancestry(reviews[0].Shared)
+	for _, review := range reviews {
+		commits := []*history.Commit{review.Head}
+		if !review.Head.WaitsForReview() {
+			commits, err = landed.Missing(review.Head)
+		}
+		if err == nil {
+			err = s.markAll(commits, Waits)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markAll is for the commits of a branch that waits or was turned down. The second of a split stands for its rows.
+func (s *Standings) markAll(commits []*history.Commit, standing Standing) error {
+	for _, c := range commits {
+		if c.Holding() == nil {
+			s.whole[c.Hash] = standing
+		}
+		if !c.WaitsForReview() {
+			continue
+		}
+		first, err := s.graph.Load(c.Parents[0])
+		if err == nil {
+			err = s.claimHeld(first, standing)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Standings) claimHeld(first *history.Commit, standing Standing) error {
+	work, err := s.graph.WorkBehind(first)
+	s.add(work, &claim{standing: standing, isSole: len(work) == 1, load: func(ctx context.Context) (places, error) { return heldBy(ctx, s.graph, first) }})
+	return err
+}
+
+func (s *Standings) add(work []*history.Commit, c *claim) {
+	for _, made := range work {
+		s.claims[made.Hash] = append(s.claims[made.Hash], c)
+	}
+}
+
+// readAbove reads all that may be a descendant of a commit.
+func (s *Standings) readAbove(c *history.Commit) error {
+	for s.read == nil || s.read.Height > c.Height {
+		next, err, more := s.next()
+		if !more || err != nil {
+			return err
+		}
+		s.read = next
+		if err := s.enter(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Standings) enter(c *history.Commit) error {
+	switch {
+	case c.WaitsForReview():
+		s.closed[c.Parents[0]] = true
+		return nil
+	case s.whole[c.Hash] != "": // then what it decided doesn't stand either
+		return nil
+	case c.Holding() != nil && c.TurnsDown():
+		return s.claimHeld(c, TurnedDown)
+	case c.Holding() != nil && !s.closed[c.Hash]:
+		return s.claimHeld(c, Waits)
+	case c.TurnsDown():
+		rejected, err := s.graph.Rejected(c)
+		if err != nil {
+			return err
+		}
+		return s.markAll(rejected, TurnedDown)
+	case !c.Resolutions.IsZero() && c.SharedParent() == 0 && len(c.Parents) > 1:
+		return s.claimLost(c)
+	}
+	return nil
+}
+
+// claimLost is for a merge that settled clashes, perhaps against the work that it took in.
+func (s *Standings) claimLost(merge *history.Commit) error {
+	first, err := s.graph.Load(merge.Parents[0])
+	if err != nil {
+		return err
+	}
+	known := s.graph.Ancestry(first)
+	lost := &losses{graph: s.graph, merge: merge, reviewPrefix: remote.ReviewPrefix}
+	for _, parent := range merge.Parents[1:] {
+		theirs, err := s.graph.Load(parent)
+		if err != nil {
+			return err
+		}
+		work := []*history.Commit{theirs}
+		if !theirs.WaitsForReview() {
+			work, err = known.Missing(theirs)
+		}
+		if err == nil {
+			work, err = s.graph.WorkIn(work)
+		}
+		if err != nil {
+			return err
+		}
+		s.add(work, &claim{standing: TurnedDown, load: func(context.Context) (places, error) { return lost.of(parent) }})
+	}
+	return nil
+}
+
+// Of returns the standing of any of a commit's rows that are not in the shared tables as it wrote them.
+func (s *Standings) Of(ctx context.Context, c *history.Commit) (Standing, error) {
+	return s.find(c, func(held *claim) (bool, error) { return held.bearsOn(ctx, s.graph, c) })
+}
+
+// OfRow is Of for what a commit did to one row of a table, whose key is as that commit encodes it. If columns are named,
+// it is only about those cells.
+func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of history.TableRef, key []byte, columns []string) (Standing, error) {
+	return s.find(c, func(held *claim) (bool, error) {
+		catalog, err := s.graph.Catalog(c)
+		if err != nil {
+			return false, err
+		}
+		l := of.In(catalog)
+		rows, err := held.places(ctx)
+		return l != nil && rows.has(l.Name, key, columns), err
+	})
+}
+
+func (s *Standings) find(c *history.Commit, bears func(*claim) (bool, error)) (Standing, error) {
+	if err := s.readAbove(c); err != nil {
+		return "", err
+	}
+	if bySync, err := s.graph.MadeBySync(c); bySync || err != nil {
+		return "", err
+	}
+	if standing := s.whole[c.Hash]; standing != "" {
+		return standing, nil
+	}
+	for _, held := range s.claims[c.Hash] {
+		if found, err := bears(held); found || err != nil {
+			return held.standing, err
+		}
+	}
+	return "", nil
+}

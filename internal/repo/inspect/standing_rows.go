@@ -1,0 +1,145 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/conflict"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A claim gives a standing to some rows of a backlog. They are read only if a commit of it is asked about.
+type claim struct {
+	standing Standing
+	// isSole says that the backlog is one commit, which therefore wrote them.
+	isSole bool
+	load   func(context.Context) (places, error)
+	loaded places
+}
+
+// places are rows, and whole tables or views, by their record.RowPlace. Each has the names of the cells that are meant,
+// or the empty name for all.
+type places map[string][]string
+
+func (p places) add(place []byte, column string) {
+	p[string(place)] = append(p[string(place)], table.Fold(column))
+}
+
+// has reports whether a row is among them: any of some cells or, if none is named, any at all.
+func (p places) has(name string, key []byte, columns []string) bool {
+	meant := slices.Concat(p[string(record.RowPlace(name, nil))], p[string(record.RowPlace(name, key))])
+	isMeant := func(column string) bool { return slices.Contains(meant, table.Fold(column)) }
+	return len(meant) > 0 && (len(columns) == 0 || isMeant("") || slices.ContainsFunc(columns, isMeant))
+}
+
+func (c *claim) places(ctx context.Context) (_ places, err error) {
+	if c.loaded == nil {
+		c.loaded, err = c.load(ctx)
+	}
+	return c.loaded, err
+}
+
+// bearsOn reports whether a commit changed any of the claim's rows.
+func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Commit) (bool, error) {
+	if c.isSole || len(made.Parents) != 1 {
+		return c.isSole, nil
+	}
+	rows, err := c.places(ctx)
+	if len(rows) == 0 || err != nil {
+		return false, err
+	}
+	diff, err := Commit(ctx, g, made)
+	if err != nil {
+		return false, err
+	}
+	for _, t := range diff.Tables {
+		if rows.has(t.Layout().Name, nil, nil) {
+			return true, nil
+		}
+		for change, err := range t.Rows {
+			if err != nil || rows.has(t.Layout().Name, change.Key, nil) {
+				return err == nil, err
+			}
+		}
+	}
+	return slices.ContainsFunc(diff.Views, func(v ViewDiff) bool { return rows.has(v.Name, nil, nil) }), nil
+}
+
+// mostPlaces is how many of one table's held rows are told apart. If there are more, the whole table counts.
+const mostPlaces = 100_000
+
+// heldBy returns what the first commit of a split puts back.
+func heldBy(ctx context.Context, g *history.Graph, first *history.Commit) (places, error) {
+	diff, err := Commit(ctx, g, first)
+	if err != nil {
+		return nil, err
+	}
+	held := places{}
+	for _, v := range diff.Views {
+		held.add(record.RowPlace(v.Name, nil), "")
+	}
+	for _, t := range diff.Tables {
+		if err := held.addTable(t); err != nil {
+			return nil, err
+		}
+	}
+	return held, nil
+}
+
+func (p places) addTable(t TableDiff) error {
+	name := cmp.Or(t.From, t.To).Name
+	if !table.SameSchema(t.From, t.To) {
+		p.add(record.RowPlace(name, nil), "")
+		return nil
+	}
+	rows := 0
+	for change, err := range t.Rows {
+		if rows++; rows > mostPlaces || err != nil {
+			p.add(record.RowPlace(name, nil), "")
+			return err
+		}
+		p.add(record.RowPlace(name, change.Key), "")
+	}
+	return nil
+}
+
+// losses are the places at which one merge decided against review branches.
+type losses struct {
+	graph        *history.Graph
+	merge        *history.Commit
+	reviewPrefix string
+	byHead       map[chunk.Hash]places
+}
+
+func (l *losses) of(head chunk.Hash) (places, error) {
+	if l.byHead != nil {
+		return l.byHead[head], nil
+	}
+	byHead := map[chunk.Hash]places{}
+	for r, err := range record.Resolutions(l.graph, l.merge) {
+		if err != nil {
+			return nil, err
+		}
+		if !l.isLoss(r) {
+			continue
+		}
+		if byHead[r.TheirCommit] == nil {
+			byHead[r.TheirCommit] = places{}
+		}
+		byHead[r.TheirCommit].add(r.RowPlace(), rowops.TextOf(r.Get("column_name")))
+	}
+	l.byHead = byHead
+	return byHead[head], nil
+}
+
+func (l *losses) isLoss(r record.Resolution) bool {
+	keepsTheirs := slices.Contains([]string{conflict.Theirs.String(), conflict.TakeBoth, conflict.TakeAdd}, rowops.TextOf(r.Get("take")))
+	isOfReview := strings.Contains("/"+rowops.TextOf(r.Get("source")), "/"+l.reviewPrefix)
+	return isOfReview && !r.IsOverRule() && !keepsTheirs && !r.Get("result").Equal(r.Get("theirs"))
+}
