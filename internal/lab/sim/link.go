@@ -26,7 +26,6 @@ var (
 )
 
 const (
-	hostDelay = 30 * time.Millisecond
 	// What HTTP adds to a request, to an answer, and to each name in a listing, in bytes.
 	requestHeaders = 700
 	answerHeaders  = 350
@@ -198,7 +197,18 @@ func (c *connection) send(ctx context.Context, q request, fault Fault, d dice) (
 	if !c.carry(ctx, &c.laptop.upFree, link.Up, "bytes up", requestHeaders+len(q.data), func(int) { bucket.TraceOf(ctx).Sent() }) {
 		return a, false
 	}
-	arrival := time.Now().Add(link.RoundTrip/2 + hostDelay)
+	arrival := time.Now().Add(link.RoundTrip / 2)
+	admitted := true
+	w.locked(func() {
+		if admitted = w.calm || w.meter.admits(q); admitted {
+			arrival = arrival.Add(w.meter.delay(q))
+		} else {
+			w.result.Counts["throttled"]++
+		}
+	})
+	if !admitted {
+		return answer{err: bucket.ErrThrottled}, async.Pause(ctx, time.Until(arrival)+usualDelay)
+	}
 	stray := func(after time.Duration) {
 		if q.writes() {
 			w.strays.Go(func() {

@@ -34,6 +34,13 @@ type Storm struct {
 	// passed since their work was saved, unless they are landing.
 	Staying float64
 	Linger  time.Duration
+	// Lids is the share that are closed the moment that they are saved, even if they are landing.
+	Lids float64
+	// Limits hold from the storm's start. If Recovery is set, the host is as usual again that long after it.
+	Limits   Limits
+	Recovery time.Duration
+	// Faults are FieldFaults unless they are set.
+	Faults Faults
 	// Behind is how many syncs the others have made, one after another, while these laptops were away.
 	Behind int
 	Link   Link
@@ -53,6 +60,10 @@ type Stormed struct {
 	Saved, Merged, UpToDate, Pushed []time.Duration
 	// Landers counts the laptops that landed others' work after their own, and Again the commands that had to be repeated.
 	Landers, Again int
+	// Requests counts those of the storm itself.
+	Requests int
+	// Late are the waits until saved of the laptops that started after the host's recovery.
+	Late []time.Duration
 }
 
 // Percentile returns the least of these times that p percent of them don't exceed.
@@ -65,19 +76,27 @@ func Percentile(sorted []time.Duration, p int) time.Duration {
 
 // Play runs the storm, and checks that the host ends with all the work that was reported as landed.
 func (s Storm) Play(t *testing.T) (out Stormed) {
-	config := Config{Seed: s.Seed, Faults: FieldFaults, SwapGap: s.SwapGap, Sites: 200, Large: true, MergeCost: mergeCost, BuildCost: buildCost, Log: s.Log}
+	config := Config{Seed: s.Seed, Faults: cmp.Or(s.Faults, FieldFaults), SwapGap: s.SwapGap, Sites: 200, Large: true, MergeCost: mergeCost, BuildCost: buildCost, Log: s.Log}
 	config.HoldBacklog = s.HoldBacklog
 	out.Result = Run(t, config, func(w *World) {
 		first := w.Init("office")
 		w.Check(first.Push(repo.MainBranch))
 		away := first.Copy("away")
 		s.playHistory(first)
+		w.SetLimits(s.Limits)
+		if s.Recovery > 0 {
+			w.Go(quiet+s.Recovery, func() { w.SetLimits(S3Limits()) })
+		}
+		out.Requests = -w.requests()
+		lids := w.Random("lids")
 		r, landed := w.Random("storm"), []*Laptop{}
 		for i := range s.Laptops + s.Pushers {
-			stays := r.Float64() < s.Staying
+			u := user{stays: r.Float64() < s.Staying, linger: s.Linger, closesLid: lids.Float64() < s.Lids}
 			site := r.Int64N(int64(w.Sites))
 			clashes := r.IntN(20) == 0
-			w.Go(quiet+time.Duration(r.Int64N(int64(s.Window))), func() {
+			start := time.Duration(r.Int64N(int64(s.Window)))
+			u.late = s.Recovery > 0 && start > s.Recovery
+			w.Go(quiet+start, func() {
 				l := away.Copy(fmt.Sprint("n", i))
 				l.Link = cmp.Or(s.Link, Field)
 				for range backlogCommits {
@@ -85,7 +104,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 				}
 				if i >= s.Laptops {
 					out.push(l)
-				} else if outcome := out.sync(l, stays, s.Linger); outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog) {
+				} else if outcome := out.sync(l, u); outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog) {
 					w.locked(func() { landed = append(landed, l) })
 				}
 				w.locked(func() { l.disk = w.gone })
@@ -95,6 +114,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			go out.report(w, s.Progress)
 		}
 		w.Wait()
+		out.Requests += w.requests()
 		// Whatever is still in the queue needs nothing but one more sync, of any laptop.
 		w.Calm()
 		if _, err := first.Sync(); err != nil || w.Queued() > 0 {
@@ -102,7 +122,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		}
 		w.Audit(repo.MainBranch, landed...)
 	})
-	for _, times := range [][]time.Duration{out.Saved, out.Merged, out.UpToDate, out.Pushed} {
+	for _, times := range [][]time.Duration{out.Saved, out.Merged, out.UpToDate, out.Pushed, out.Late} {
 		slices.Sort(times)
 	}
 	return out
@@ -142,20 +162,35 @@ func (out *Stormed) push(l *Laptop) {
 	w.locked(func() { out.Pushed = append(out.Pushed, time.Since(began)) })
 }
 
-func (out *Stormed) sync(l *Laptop, stays bool, linger time.Duration) land.Outcome {
+// A user is how one laptop of a storm is treated.
+type user struct {
+	stays, closesLid, late bool
+	linger                 time.Duration
+}
+
+func (w *World) requests() (n int) {
+	for _, verb := range []string{"get", "list", "put", "delete", "swap"} {
+		n += w.Count(verb + " requests")
+	}
+	return n + w.Count("throttled")
+}
+
+func (out *Stormed) sync(l *Laptop, u user) land.Outcome {
 	w := l.world
 	for began := time.Now(); w.ctx.Err() == nil; {
 		before := time.Since(began)
 		s, _ := l.sync(l.world.home, func() {
-			if !stays {
-				w.Go(linger, func() {
+			if u.closesLid {
+				w.Go(0, l.Kill)
+			} else if !u.stays {
+				w.Go(u.linger, func() {
 					if w.Lander() != l {
 						l.Kill()
 					}
 				})
 			}
 		})
-		w.locked(func() { out.note(s, before, stays) })
+		w.locked(func() { out.note(s, before, u) })
 		if s.Saved > 0 {
 			return s.Outcome
 		}
@@ -164,19 +199,22 @@ func (out *Stormed) sync(l *Laptop, stays bool, linger time.Duration) land.Outco
 }
 
 // note adds the waits of one try, which began this long after the laptop's first.
-func (out *Stormed) note(s Synced, before time.Duration, stays bool) {
+func (out *Stormed) note(s Synced, before time.Duration, u user) {
 	if s.Saved == 0 {
 		out.Again++
 		return
 	}
 	out.Saved = append(out.Saved, before+s.Saved)
+	if u.late {
+		out.Late = append(out.Late, before+s.Saved)
+	}
 	if s.Led {
 		out.Landers++
 	}
 	if s.Merged > 0 {
 		out.Merged = append(out.Merged, before+s.Merged)
 	}
-	if stays && s.UpToDate > 0 {
+	if u.stays && s.UpToDate > 0 {
 		out.UpToDate = append(out.UpToDate, before+s.UpToDate)
 	}
 }

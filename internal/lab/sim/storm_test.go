@@ -7,28 +7,59 @@ import (
 )
 
 var (
-	laptops = flag.Int("laptops", 40, "how many laptops sync in the storm")
-	pushers = flag.Int("pushers", 0, "how many more push a branch of their own")
-	window  = flag.Duration("window", 8*time.Second, "the time within which they start")
-	staying = flag.Float64("staying", 1, "the share that stay until they are up to date")
-	linger  = flag.Duration("linger", time.Second, "how long the others stay once they are saved")
-	swapGap = flag.Duration("swap-gap", 0, "the least time that the host allows between swaps")
-	behind  = flag.Int("behind", 0, "how many earlier syncs they lack")
-	link    = flag.String("link", "field", "field, 3g or edge")
-	goal    = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
+	laptops  = flag.Int("laptops", 40, "how many laptops sync in the storm")
+	pushers  = flag.Int("pushers", 0, "how many more push a branch of their own")
+	window   = flag.Duration("window", 8*time.Second, "the time within which they start")
+	staying  = flag.Float64("staying", 1, "the share that stay until they are up to date")
+	linger   = flag.Duration("linger", time.Second, "how long the others stay once they are saved")
+	swapGap  = flag.Duration("swap-gap", 0, "the least time that the host allows between swaps")
+	lids     = flag.Float64("lids", 0, "the share that are closed the moment that they are saved")
+	failing  = flag.Float64("failing", 0.02, "the share of requests that fail")
+	stalling = flag.Float64("stalling", 0, "the share of requests that are never answered")
+	recovery = flag.Duration("recovery", 0, "the time after which the host's delays and caps are S3's again")
+	limits   = limitFlags()
+	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
+	link     = flag.String("link", "field", "field, 3g or edge")
+	goal     = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
 )
 
+func limitFlags() *Limits {
+	l := S3Limits()
+	flag.DurationVar(&l.Read, "read-delay", 0, "time that the host adds to a read")
+	flag.DurationVar(&l.Write, "write-delay", 0, "time that it adds to a write or a delete")
+	flag.DurationVar(&l.Swap, "swap-delay", 0, "time that it adds to a swap")
+	flag.DurationVar(&l.List, "list-delay", 0, "time that it adds to a listing")
+	flag.DurationVar(&l.Marker, "marker-delay", 0, "time that it adds to a listing for each file that was deleted there")
+	flag.Float64Var(&l.Reads, "reads-per-second", l.Reads, "its cap on reads and listings")
+	flag.Float64Var(&l.Writes, "writes-per-second", l.Writes, "its cap on writes")
+	return &l
+}
+
+func stormOfFlags() Storm {
+	s := Storm{
+		Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger, Lids: *lids,
+		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
+		Limits: *limits, Recovery: *recovery,
+	}
+	for fault, share := range FieldFaults {
+		s.Faults[fault] = share * *failing / 0.02
+	}
+	s.Faults[Stalled] = *stalling
+	return s
+}
+
 func TestStorm(t *testing.T) {
-	out := Storm{Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger,
-		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(), Progress: t.Output()}.Play(t)
+	storm := stormOfFlags()
+	storm.Progress = t.Output()
+	out := storm.Play(t)
 	logCounts(t, out.Counts)
 	for _, kind := range []struct {
 		name  string
 		times []time.Duration
-	}{{"saved", out.Saved}, {"merged", out.Merged}, {"up to date", out.UpToDate}, {"pushed", out.Pushed}} {
+	}{{"saved", out.Saved}, {"merged", out.Merged}, {"up to date", out.UpToDate}, {"pushed", out.Pushed}, {"saved after the recovery", out.Late}} {
 		t.Logf("%s: %d, p50 %v, p99 %v, max %v", kind.name, len(kind.times), Percentile(kind.times, 50), Percentile(kind.times, 99), Percentile(kind.times, 100))
 	}
-	t.Logf("landers: %d, commands repeated: %d", out.Landers, out.Again)
+	t.Logf("landers: %d, commands repeated: %d, requests for each laptop: %d", out.Landers, out.Again, out.Requests / *laptops)
 	if out.Err != nil {
 		t.Error(out.Err)
 	} else if len(out.Saved) != *laptops || Percentile(out.Saved, 99) > *goal {

@@ -70,6 +70,7 @@ type World struct {
 	home, stick *host
 	laptops     []*Laptop
 	names       map[string]bool
+	meter       meter
 	calm        bool
 	// gone stands for the disk of each process that has ended.
 	gone *crashfs.FS
