@@ -77,10 +77,10 @@ func (m *Model) decision(kind Kind, at Viewpoint, says, rules map[Fact]bool) Eve
 // isTurnedDown reports whether leaving work out takes a stand on a fault's fact. It does on what that work alone has
 // brought, and on a row that it deleted, but not on the values that stay in their place.
 func (m *Model) isTurnedDown(f Fault) bool {
-	if f.Harm == Back {
-		return f.Fact.Column == Name
+	if passes(f.Fact.Column) || f.Harm == Back && f.Fact.Column != Name {
+		return false
 	}
-	return !passes(f.Fact.Column) && !m.Copied(f.Fact.Column, f.Fact.Value)
+	return !m.Repeated(f.Fact.Column, f.Fact.Value, f.Harm != Back)
 }
 
 // overrule sorts a version's faults into what a decision has said, and what is wrong. What still waits is neither.
@@ -89,7 +89,7 @@ func (m *Model) overrule(at Viewpoint, got Version, asked func(Fault) bool) (say
 	says = map[Fact]bool{}
 	for _, f := range m.faults(at.Seen, got) {
 		switch waits := m.waits(at, f); {
-		case waits && f.by&^putBack[f.Fact.Row] == 0:
+		case waits && f.by&^putBack[f.Fact.Row] == 0 && m.wasPutBack(at, f.Fact):
 		case asked(f):
 			says[f.Fact] = m.Has(got, f.Fact)
 		case !waits:

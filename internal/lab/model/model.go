@@ -84,18 +84,18 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
-// Copied reports whether people's own edits have written a value more than once, as when someone types a count that
-// another has added. No merge can know that those are one.
-func (m *Model) Copied(column, value string) bool {
-	writers := 0
+// Repeated reports whether people's own edits have put a value in, or taken it out, more than once, as when someone
+// types a count that another has added. No merge can know that those are one.
+func (m *Model) Repeated(column, value string, truth bool) bool {
+	times := 0
 	for _, e := range m.events {
-		for f, truth := range e.says {
-			if e.kind == Edit && truth && f.Column == column && f.Value == value {
-				writers++
+		for f, said := range e.says {
+			if e.kind == Edit && said == truth && f.Column == column && f.Value == value {
+				times++
 			}
 		}
 	}
-	return writers > 1
+	return times > 1
 }
 
 func (e event) orderedWith(other event) bool { return e.past&other.bit != 0 || other.past&e.bit != 0 }

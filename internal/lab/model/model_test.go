@@ -112,7 +112,7 @@ func TestWorkWaitsOnlyWhereABranchHasIt(t *testing.T) {
 	theirs := f.both &^ (f.both >> 1)
 	shared := valued("x", "z")
 	for branch, right := range map[string]bool{"y": true, "a": false} {
-		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{f.Hold(theirs, f.both, shared, valued(branch, "z"))}}
+		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{f.Hold(theirs, model.Branch{Seen: f.both, Tables: shared}, model.Branch{Seen: f.both, Tables: valued(branch, "z")})}}
 		if faults := f.Faults(at, shared); right != (len(faults) == 0) {
 			t.Errorf("with %s on the branch, the faults are %v", branch, faults)
 		}

@@ -12,27 +12,49 @@ type Viewpoint struct {
 // Waiting is one review branch.
 type Waiting struct {
 	// Work is the events that the shared branch has seen, and of which it may show only a part.
-	Work   Events
-	Tables Version
+	Work Events
 	// Heard says that a copy has the shared branch from after the hold.
 	Heard bool
-	// rows are those in which the shared branch lacks some of the work.
-	rows []string
+	// facts are those of the work that the branch answers for, as true or false. Those in putBack were not so on the
+	// shared branch. rows are those of which anything may wait.
+	facts   map[Fact]bool
+	putBack []Fact
+	rows    []string
 }
 
-// Hold returns the review branch that has some work, given what the shared branch has seen and the tables of both.
-// Two changes can clash though they agree on a fact, as two equal counts do, so those may wait too.
-func (m *Model) Hold(work, seen Events, shared, branch Version) Waiting {
-	w := Waiting{Work: work, Tables: branch}
-	all := m.records(seen)
+// A Branch is its events and its tables.
+type Branch struct {
+	Seen   Events
+	Tables Version
+}
+
+// Hold returns the review branch that has some work. It answers for what it shows, and for what its own later events have
+// changed. Two changes can clash though they agree on a fact, as two equal counts do, so those may wait too.
+func (m *Model) Hold(work Events, shared, branch Branch) Waiting {
+	w := Waiting{Work: work, facts: map[Fact]bool{}}
+	all, later := m.records(shared.Seen), m.records(branch.Seen&^shared.Seen&^work)
 	for f, r := range m.records(work) {
-		has := m.Has(branch, f)
-		twice := all[f].latest.of(has)&^work != 0
-		if r.latest.of(has) != 0 && (twice || has != m.Has(shared, f)) {
+		truth := m.Has(branch.Tables, f)
+		if later[f].latest.of(truth) != 0 && r.latest.of(truth) == 0 {
+			truth = !truth
+		}
+		if r.latest.of(truth) == 0 {
+			continue
+		}
+		w.facts[f] = truth
+		lacks := truth != m.Has(shared.Tables, f)
+		if lacks {
+			w.putBack = append(w.putBack, f)
+		}
+		if lacks || all[f].latest.of(truth)&^work != 0 {
 			w.rows = append(w.rows, f.Row)
 		}
 	}
 	return w
+}
+
+func (m *Model) wasPutBack(at Viewpoint, f Fact) bool {
+	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool { return m.isAmong(w.putBack, f) })
 }
 
 // putBack returns for each row the events that a copy has seen, and yet may not show.
@@ -55,7 +77,8 @@ func (m *Model) PutBack(at Viewpoint, row string) Events { return m.putBack(at.W
 func (m *Model) waits(at Viewpoint, f Fault) bool {
 	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
 		held := w.Work&f.by != 0 && slices.ContainsFunc(w.rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
-		return held && (f.Harm == Overruled || m.Has(w.Tables, f.Fact) == (f.Harm == Lost))
+		truth, has := m.plainAll(w.facts)[f.Fact]
+		return held && (f.Harm == Overruled || has && truth == (f.Harm == Lost))
 	})
 }
 

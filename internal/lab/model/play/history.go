@@ -43,7 +43,8 @@ func newHistory() history {
 
 // A hold is a head that a review branch has had.
 type hold struct {
-	remote string
+	// branch is the one that it waits for, as "remote/branch".
+	branch string
 	head   tabletrail.Hash
 	// since is the shared branch's head just after it was made.
 	since tabletrail.Hash
@@ -80,6 +81,10 @@ func (l *laptop) tablesAt(commit tabletrail.Hash) tables {
 	return l.versions[commit]
 }
 
+func (l *laptop) branchAt(commit tabletrail.Hash) model.Branch {
+	return model.Branch{Seen: l.seen(commit), Tables: l.tablesAt(commit).Version}
+}
+
 // unmerged returns the holds whose outcome a commit doesn't have.
 func (l *laptop) unmerged(commit tabletrail.Hash) []*hold {
 	has := func(c tabletrail.Hash) bool { return l.ancestry(commit)[c] }
@@ -109,23 +114,37 @@ func (l *laptop) check(commit tabletrail.Hash, at model.Viewpoint, where string)
 
 func (l *laptop) checkHead() { l.check(l.head(), l.viewpoint(l.head()), "on the laptop") }
 
-// observe learns what has become of a shared branch, which this laptop has just fetched, and checks it. Main at home may
-// lack only what a review branch there still has.
-func (l *laptop) observe(remote, branch string) {
+// observe learns what has become of the shared branches of a host, which this laptop has just fetched, and checks them.
+// A sync of one can carry work to the other.
+func (l *laptop) observe(remote string) {
 	heads := must.Get(l.state().RemoteBranches(remote))
-	name := remote + "/" + branch
-	was, head := l.shared[name], heads[branch]
+	waiting := map[string][]tabletrail.Hash{}
+	for _, name := range slices.Sorted(maps.Keys(heads)) {
+		if strings.HasPrefix(name, "review/"+labBranch+"/") {
+			waiting[labBranch] = append(waiting[labBranch], heads[name])
+		} else if strings.HasPrefix(name, "review/") {
+			waiting[mainBranch] = append(waiting[mainBranch], heads[name])
+		}
+	}
+	for _, branch := range []string{mainBranch, labBranch} {
+		l.observeBranch(remote+"/"+branch, heads[branch], waiting[branch])
+	}
+}
+
+// observeBranch lets main at home lack only what a review branch there still has.
+func (l *laptop) observeBranch(name string, head tabletrail.Hash, waiting []tabletrail.Hash) {
+	was := l.shared[name]
 	l.shared[name] = head
-	l.noteHolds(remote, heads, was, head)
+	l.noteHolds(name, waiting, was, head)
 	if head == was {
 		return
 	}
 	holds := l.unmerged(head)
-	if remote != home || branch != mainBranch {
+	if name != home+"/"+mainBranch {
 		l.check(head, l.viewpointWith(head, holds), "on "+name)
 		return
 	}
-	at := l.viewpointWith(head, slices.DeleteFunc(holds, func(h *hold) bool { return !h.open || h.remote != home }))
+	at := l.viewpointWith(head, slices.DeleteFunc(holds, func(h *hold) bool { return !h.open || !strings.HasPrefix(h.branch, home) }))
 	l.check(head, at, "on "+name)
 	if was != "" {
 		l.require(l.model.TakenBack(at.Seen, l.tablesAt(was).Version, l.tablesAt(head).Version), "on "+name, l.tablesAt(head))
@@ -135,23 +154,18 @@ func (l *laptop) observe(remote, branch string) {
 	}
 }
 
-// noteHolds brings the holds up to date with a host, on which a shared branch has moved from one head to another.
-func (l *laptop) noteHolds(remote string, heads map[string]tabletrail.Hash, was, head tabletrail.Hash) {
+// noteHolds brings the holds of a shared branch up to date, given the heads that now wait for it, and how it has moved.
+func (l *laptop) noteHolds(branch string, waiting []tabletrail.Hash, was, head tabletrail.Hash) {
 	var made []*hold
-	var waiting []tabletrail.Hash
-	for _, name := range slices.Sorted(maps.Keys(heads)) {
-		if !strings.HasPrefix(name, "review/") {
-			continue
-		}
-		waiting = append(waiting, heads[name])
-		known := slices.ContainsFunc(l.holds, func(h *hold) bool { return h.remote == remote && h.head == heads[name] })
-		if !known && !l.ancestry(head)[heads[name]] {
-			made = append(made, l.newHold(remote, heads[name], was, head))
-			l.say("%s has:\n%s", name, l.tablesAt(heads[name]))
+	for _, c := range waiting {
+		known := slices.ContainsFunc(l.holds, func(h *hold) bool { return h.branch == branch && h.head == c })
+		if !known && !l.ancestry(head)[c] {
+			made = append(made, l.newHold(branch, c, was, head))
+			l.say("a review branch of %s has:\n%s", branch, l.tablesAt(c))
 		}
 	}
 	for _, h := range l.holds {
-		if !h.open || h.remote != remote || slices.ContainsFunc(waiting, func(c tabletrail.Hash) bool { return l.ancestry(c)[h.head] }) {
+		if !h.open || h.branch != branch || slices.ContainsFunc(waiting, func(c tabletrail.Hash) bool { return l.ancestry(c)[h.head] }) {
 			continue
 		}
 		h.open = false
@@ -168,7 +182,7 @@ func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
 	for _, h := range made {
 		if l.seen(h.head)&old.Work == old.Work {
 			old.closers = append(old.closers, h.head)
-			h.Waiting = l.model.Hold(h.Work|old.Work, l.seen(head), l.tablesAt(head).Version, h.Tables)
+			h.Waiting = l.model.Hold(h.Work|old.Work, l.branchAt(head), l.branchAt(h.head))
 		}
 	}
 	if len(old.closers) == 0 {
@@ -176,7 +190,7 @@ func (l *laptop) replace(old *hold, made []*hold, head tabletrail.Hash) {
 	}
 }
 
-func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold {
+func (l *laptop) newHold(branch string, head, was, since tabletrail.Hash) *hold {
 	work := l.seen(head) & l.seen(since) &^ l.seen(was)
 	unmerged := l.unmerged(head)
 	for _, earlier := range l.unmerged(was) {
@@ -184,8 +198,8 @@ func (l *laptop) newHold(remote string, head, was, since tabletrail.Hash) *hold 
 			work |= earlier.Work
 		}
 	}
-	waiting := l.model.Hold(work, l.seen(since), l.tablesAt(since).Version, l.tablesAt(head).Version)
-	return &hold{remote: remote, head: head, since: since, open: true, Waiting: waiting}
+	waiting := l.model.Hold(work, l.branchAt(since), l.branchAt(head))
+	return &hold{branch: branch, head: head, since: since, open: true, Waiting: waiting}
 }
 
 // checkListed demands that trail_held lists each of some rows, or one that is tangled with it, or a definition.

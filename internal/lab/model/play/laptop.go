@@ -57,6 +57,7 @@ func (l *laptop) working() tables { return readTables(l.ctx, l.state().Working()
 
 // run makes edits to tables, passing over those that can't be made. It returns the tables then.
 func (l *laptop) run(edits string, now tables) tables {
+	first := now
 	for edit := range strings.SplitSeq(edits, ",") {
 		sql := l.sql(edit, now, false)
 		if sql == "" {
@@ -65,6 +66,7 @@ func (l *laptop) run(edits string, now tables) tables {
 		l.say("%s", sql)
 		if _, err := l.db.Exec(l.ctx, "BEGIN; PRAGMA defer_foreign_keys = ON;"+sql+"COMMIT"); !l.refused(err) {
 			now = l.working()
+			l.joinReplaced(first, now)
 		}
 	}
 	return now

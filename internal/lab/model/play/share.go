@@ -27,7 +27,7 @@ func (l *laptop) sync(word string) bool {
 	holds := len(l.holds)
 	report := must.Get(l.db.Sync(l.ctx, tabletrail.SyncOptions{Remote: remote}))
 	l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
-	l.observe(remote, branch)
+	l.observe(remote)
 	if len(l.holds) > holds && slices.Contains(l.answers, none) {
 		l.fail(needless, "%d rows are held", report.HeldRows)
 	}
@@ -247,14 +247,14 @@ func (l *laptop) reject(number string) bool {
 	}
 	commit := rejected[0].Commit.Hash
 	got := l.tablesAt(commit)
-	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.seen(was), got.Version, sides[0].tables.Version))
+	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.branchAt(was), l.branchAt(sides[0].head)))
 	l.events[commit] = rejection
 	l.forgetTallies(work)
 	l.require(faults, "after the rejection", got)
 	if changes := model.Changes(l.tablesAt(was).Version, got.Version); len(changes) > 0 {
 		l.fail(string(model.TakenBack), "the rejection has changed %v", changes)
 	}
-	l.observe(home, branch)
+	l.observe(home)
 	return true
 }
 
