@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -49,12 +50,20 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		dropped := isDefinition(f) && !has[Fact{f.Row, Name, f.Row}] // a column's name may go with its table
-		if harm, by := records[f].against(has[f]); harm != "" && !dropped {
+		if harm, by := records[f].against(has[f]); harm != "" && !m.isMoot(f, has) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
 	return append(faults, m.summed(seen, has)...)
+}
+
+// isMoot reports whether a fact may be as it is, whatever was said of it. A column's name may go with its table. And a row
+// that was joined with another may have the key or the parent which that one gave up.
+func (m *Model) isMoot(f Fact, has map[Fact]bool) bool {
+	if isDefinition(f) {
+		return !has[Fact{f.Row, Name, f.Row}]
+	}
+	return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 }
 
 // against returns the harm, if there is any, of a fact's being true or false, and the events that say otherwise.
@@ -108,7 +117,7 @@ func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 	records := m.records(seen)
 	changes := Changes(Version{facts: m.plainAll(before.facts)}, Version{facts: m.plainAll(after.facts)})
 	for _, f := range sortedFacts(changes) {
-		if by := records[f].latest.of(changes[f]); by != 0 && by&^rejections == 0 {
+		if by := records[f].latest.of(changes[f]); by != 0 && by&^rejections == 0 && records[f].latest.of(!changes[f]) == 0 {
 			faults = append(faults, Fault{TakenBack, f, by})
 		}
 	}

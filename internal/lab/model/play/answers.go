@@ -99,8 +99,16 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 			answers = append(answers, d.meaning(c, take, len(d.sides) > 1))
 		}
 		d.say("all take %s", take)
-		d.result.Answers += must.Get(d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})).Settled
-		return answers
+		done, err := d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
+		d.result.Answers += done.Settled
+		switch {
+		case !d.refused(err):
+			return answers
+		case take == "ours":
+			d.fail(stuck, "ours is refused: %v", err)
+		}
+		d.refusals++
+		return d.answer(inBulk+"ours", conflicts)
 	}
 	take, number, _ := strings.Cut(word, "@")
 	c := nth(conflicts, number)
@@ -144,9 +152,10 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 }
 
 // areTwoRows reports whether the sides of a conflict show different rows, so that a person might truthfully keep both.
+// In a tangle the product knows which rows are which.
 func (d desk) areTwoRows(c tabletrail.Conflict) bool {
 	ours, theirs := namesIn(c.Sides[tabletrail.Ours].Text()), namesIn(c.Sides[tabletrail.Theirs].Text())
-	return len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
+	return c.Kind == "tangle" || len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
 }
 
 // isOneChange reports whether people have made one change of a count on both sides, so that nobody could truthfully add them.

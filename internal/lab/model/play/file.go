@@ -126,7 +126,9 @@ func (l *laptop) importFile(edits string) bool {
 	past, says := l.news(f, got)
 	l.judgeSupposed(past, says, got, answers)
 	after := l.run(edits, got)
-	l.joinReplaced(got, after)
+	if edits != "" {
+		l.joinReplaced(before, after)
+	}
 	done := imported{who: l.who, tables: f.now}
 	if l.commit(before, after) {
 		done.event = l.events[l.head()]

@@ -118,7 +118,9 @@ func (l *laptop) merge(who string) bool {
 	if _, err := l.db.Merge(l.ctx, l.fresh("merge "), theirs); l.forbidden(err) {
 		return false
 	}
-	other.repeat(ours, theirs, l)
+	if len(l.unmerged(was)) == 0 { // otherwise the merge may also bring rows that this branch has waiting
+		other.repeat(ours, theirs, l)
+	}
 	return l.settle(was, l.sideAt("", other.head()))
 }
 
@@ -201,15 +203,20 @@ func (l *laptop) openReview(number string, accept bool) bool {
 	if _, err := l.db.Review(l.ctx, options); l.forbidden(err) {
 		return pulled
 	}
+	refusals := l.refusals
 	moved := l.settle(was, sides...)
-	if patient != nil {
-		patient.reviewSingly(sides, accept, l.working())
+	if patient == nil {
+		return moved || pulled
+	}
+	got, want := l.working(), patient.reviewSingly(sides, accept)
+	if l.refusals == refusals && len(model.Changes(got.Version, want.Version)) > 0 {
+		l.fail(unlike, "one at a time gives\n%s\nand all at once\n%s", want, got)
 	}
 	return moved || pulled
 }
 
-// reviewSingly demands that one branch after another gives the tables that a review of all has given.
-func (l *laptop) reviewSingly(sides []side, accept bool, want tables) {
+// reviewSingly reviews one branch after another, and returns the tables then.
+func (l *laptop) reviewSingly(sides []side, accept bool) tables {
 	l.say("one at a time, in a copy:")
 	for _, s := range sides {
 		if !slices.Contains(sources(l.waiting("")), s.source) {
@@ -220,9 +227,7 @@ func (l *laptop) reviewSingly(sides []side, accept bool, want tables) {
 		l.answerAll(ours, s)
 		l.save()
 	}
-	if got := l.working(); len(model.Changes(got.Version, want.Version)) > 0 {
-		l.fail(unlike, "one at a time gives\n%s\nand all at once\n%s", got, want)
-	}
+	return l.working()
 }
 
 func (l *laptop) reject(number string) bool {

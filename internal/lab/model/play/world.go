@@ -76,6 +76,8 @@ type world struct {
 	answers []string
 	used    int
 	clashed bool
+	// refusals counts the answers in bulk that were refused.
+	refusals int
 
 	result     Result
 	transcript *strings.Builder
