@@ -42,14 +42,16 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		}
 		return asked
 	})
+	var disputed, accepted []Fact
+	for _, a := range answers {
+		disputed, accepted = append(disputed, a.Disputed...), append(accepted, a.Accepted...)
+	}
 	for f := range m.records(at.Seen) {
-		for _, a := range answers {
-			if m.isAmong(a.Disputed, f) || has[f] && m.isAmong(a.Accepted, f) {
-				rules[f] = has[f]
-			}
-			if m.isAmong(a.Disputed, f) && had[f] && !has[f] {
-				says[f] = false // work that still waits may have said so too, and may yet be turned down
-			}
+		if m.isAmong(disputed, f) || has[f] && m.isAmong(accepted, f) {
+			rules[f] = has[f]
+		}
+		if m.isAmong(disputed, f) && had[f] && !has[f] {
+			says[f] = false // work that still waits may have said so too, and may yet be turned down
 		}
 	}
 	return m.decision(Decision, at, says, rules), faults

@@ -81,7 +81,7 @@ func describe(c tabletrail.Conflict) string {
 
 // isAboutCell reports whether an answer may change one cell alone. A key or a reference may take other rows along.
 func isAboutCell(c tabletrail.Conflict) bool {
-	return c.Kind == "cell" && !slices.Contains([]string{"", model.Key, model.Code, model.Parent}, stem(c.Column))
+	return c.Kind == "cell" && !slices.Contains([]string{"", model.Key, model.Code, model.Parent, ofSample}, stem(c.Column))
 }
 
 // A desk is an open merge, between two answers.
@@ -171,7 +171,7 @@ func (d desk) isOneChange(c tabletrail.Conflict) bool {
 	})
 }
 
-var rowName = regexp.MustCompile(`\b[SCN]\d\d+\b`)
+var rowName = regexp.MustCompile(`\b[SCJN]\d\d+\b`)
 
 // namesIn returns the names of the rows that some text shows.
 func namesIn(text string) []string { return rowName.FindAllString(text, -1) }

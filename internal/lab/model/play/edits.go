@@ -13,7 +13,7 @@ import (
 type editor struct {
 	*world
 	tables
-	// inFile says that the tables are in an SQLite file, whose foreign keys must be followed by hand.
+	// inFile says that the tables are in a file, where nothing is added and no definition changes.
 	inFile bool
 	// t and row are what the edit's first argument names, and arg is its second. "site2" is the site with the key 2,
 	// "sample2" and "note2" are the second by age, and "sites" is the table alone.
@@ -33,6 +33,7 @@ var edits = map[string]func(editor) string{
 	"count":   editor.count,   // count ROW: n = its sightings and a new one, typed as one number
 	"insert":  editor.insert,  // insert siteKEY, or sites for a made-up key, or notes
 	"sample":  editor.sample,  // sample SITE: a new child
+	"jar":     editor.jar,     // jar SAMPLE: a new grandchild
 	"delete":  editor.delete,  // delete ROW, and its children
 	"move":    editor.move,    // move ROW KEY, with its children
 	"replace": editor.replace, // replace SITE KEY: a move that deletes the site which has that key
@@ -201,9 +202,17 @@ func (e editor) sample() string {
 	return e.insertRow(t, model.Row{model.Key: strconv.Itoa(key), model.Parent: reference})
 }
 
+func (e editor) jar() string {
+	if stem(e.t.name) != samples || e.table(jars).name == "" {
+		return ""
+	}
+	cells := model.Row{model.Key: strconv.Itoa(100 + e.values), model.Parent: e.row[model.Parent], ofSample: e.row[model.Key]}
+	return e.insertRow(e.table(jars), cells)
+}
+
 // byHand reports whether the row may have children that no foreign key's action looks after.
 func (e editor) byHand() bool {
-	return stem(e.t.name) == sites && e.table(samples).name != "" && (e.inFile || !e.story.has(cascade))
+	return stem(e.t.name) == sites && e.table(samples).name != "" && !e.story.has(cascade)
 }
 
 func (e editor) deleteChildren(site model.Row) string {

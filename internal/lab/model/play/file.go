@@ -1,8 +1,11 @@
 package play
 
 import (
+	"bytes"
+	"encoding/csv"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +19,8 @@ import (
 // A file is an export of all tables to SQLite, which anyone may edit and import, any number of times.
 type file struct {
 	path string
+	// sheet is set if only the sites were exported, as CSV. That file is written from the other just before each import.
+	sheet string
 	// seen is what its exporter had.
 	seen model.Events
 	// began is what it held at first, and now what it holds.
@@ -32,13 +37,17 @@ type imported struct {
 	tables tables
 }
 
-func (l *laptop) export(string) bool {
+func (l *laptop) export(format string) bool {
 	f := &file{path: l.path(l.fresh("export") + ".sqlite"), seen: l.seen(l.head()), edited: map[model.Fact]bool{}}
 	if _, err := l.db.ExportAll(l.ctx, f.path, tabletrail.ExportOptions{}); l.refused(err) {
 		return false
 	}
 	f.began = l.tablesAt(l.head())
 	f.now = f.began
+	if format == "csv" {
+		f.sheet = f.path + ".csv"
+		must.Get(l.db.Export(l.ctx, f.began.table(sites).name, f.sheet, tabletrail.ExportOptions{}))
+	}
 	for _, who := range people {
 		l.files[who] = f
 	}
@@ -54,10 +63,16 @@ func (l *laptop) keepFile(string) bool {
 	content := must.Get(os.ReadFile(f.path))
 	f.path = l.path(l.fresh(l.who) + ".sqlite")
 	must.Do(os.WriteFile(f.path, content, 0o600))
+	if f.sheet != "" {
+		f.sheet = f.path + ".csv"
+	}
 	f.edited, f.imports = maps.Clone(f.edited), slices.Clone(f.imports)
 	l.files[l.who] = &f
 	return true
 }
+
+// sheetEdit matches the edits that change nothing but the sites.
+var sheetEdit = regexp.MustCompile(`^ *(edit|agree|clear|add|type|count|insert) site\d`)
 
 func (l *laptop) editFile(edits string) bool {
 	f := l.files[l.who]
@@ -66,12 +81,15 @@ func (l *laptop) editFile(edits string) bool {
 	}
 	conn := must.Get(sqlite3.Open(f.path))
 	defer conn.Close()
-	must.Do(conn.Exec("PRAGMA foreign_keys = OFF"))
+	must.Do(conn.Exec("PRAGMA foreign_keys = ON"))
 	before := f.now
 	for edit := range strings.SplitSeq(edits, ",") {
+		if f.sheet != "" && !sheetEdit.MatchString(edit) {
+			continue
+		}
 		sql := l.sql(edit, f.now, true)
 		l.say("%s", sql)
-		if l.refused(conn.Exec("BEGIN;" + sql + "COMMIT")) {
+		if l.refused(conn.Exec("BEGIN; PRAGMA defer_foreign_keys = ON;" + sql + "COMMIT")) {
 			must.Do(conn.Exec("ROLLBACK"))
 		}
 		f.now = l.readFile(conn, f.began)
@@ -113,7 +131,7 @@ func (l *laptop) importFile(edits string) bool {
 	}
 	was := l.head()
 	before := l.tablesAt(was)
-	if _, err := l.db.ImportAll(l.ctx, f.path, tabletrail.ImportOptions{}); l.refused(err) {
+	if l.refused(l.bringIn(f, before)) {
 		return false
 	}
 	l.joinReplaced(f.began, f.now)
@@ -135,6 +153,26 @@ func (l *laptop) importFile(edits string) bool {
 	}
 	f.imports = append(f.imports, done)
 	return done.event != 0
+}
+
+func (l *laptop) bringIn(f *file, into tables) error {
+	if f.sheet == "" {
+		_, err := l.db.ImportAll(l.ctx, f.path, tabletrail.ImportOptions{})
+		return err
+	}
+	t := f.now.table(sites)
+	lines := make([][]string, 1+len(t.rows))
+	for _, c := range t.columns {
+		lines[0] = append(lines[0], c.Name)
+		for i, row := range t.rows {
+			lines[1+i] = append(lines[1+i], row[stem(c.Name)])
+		}
+	}
+	var text bytes.Buffer
+	must.Do(csv.NewWriter(&text).WriteAll(lines))
+	must.Do(os.WriteFile(f.sheet, text.Bytes(), 0o600))
+	_, err := l.db.Import(l.ctx, into.table(sites).name, f.sheet, tabletrail.ImportOptions{Mode: tabletrail.Replace})
+	return err
 }
 
 // news returns what a file says, and the events that this follows. What an earlier import has brought may come again, if

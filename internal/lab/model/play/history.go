@@ -22,9 +22,9 @@ const (
 // another's ancestors, and what their tables hold. Commits that the product makes by itself are no events.
 type history struct {
 	events map[tabletrail.Hash]model.Events
-	// plain has the commits that people made and that merge nothing, oldest first.
-	plain []tabletrail.Hash
-	holds []*hold
+	// plain has the commits that people made and that merge nothing, oldest first, and merges those that they merged or pulled.
+	plain, merges []tabletrail.Hash
+	holds         []*hold
 	// shared has the last known head of each shared branch, by "remote/branch".
 	shared map[string]tabletrail.Hash
 

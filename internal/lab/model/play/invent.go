@@ -22,12 +22,13 @@ var features = map[string]feature{
 	"tallies":    {deeds: []string{"tally 1", "tally 2", "tally 2"}},
 	"moves":      {edits: []string{"move site# #", "move site# #", "move site# #", "swap site# #", "replace site# #", "delete site#", "insert site#", "insert site#"}},
 	"references": {edits: []string{"sample site#", "sample site#", "sample site#", "rehome sample# #", "recode site# #", "move sample# #", "delete site#"}},
+	"jars":       {edits: []string{"jar sample#", "jar sample#", "add jar#", "delete sample#", "move sample# #", "move site# #", "rehome sample# #", "sample site#"}},
 	"keyless":    {edits: []string{"insert notes", "edit note#", "add note#", "delete note#"}},
 	"schema": {edits: []string{
 		"widen TABLE", "edit ROW x", "narrow TABLE w", "narrow TABLE v", "edit ROW w", "rename TABLE", "rename TABLE v", "rename TABLE n",
 		"retype TABLE", "require TABLE", "rekey TABLE", "rebuild TABLE", "drop TABLE",
 	}},
-	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},
+	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "unmerge #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},
 	"files":      {deeds: []string{"export", "keep", "file EDIT", "file EDIT", "file EDIT", "import", "import", "import", "import EDIT"}},
 	"copies":     {deeds: []string{"close", "close", "twice EDIT"}},
 	"peers":      {deeds: []string{"merge PERSON", "merge PERSON", "pull"}},
@@ -91,7 +92,7 @@ func (in *inventor) use(name string, story *Story) {
 	case "keyless":
 		in.tables = append(in.tables, notes)
 	case "files":
-		story.Steps = append(story.Steps, Step{Who: in.pick(in.cast), What: "export"})
+		story.Steps = append(story.Steps, Step{Who: in.pick(in.cast), What: in.pick([]string{"export", "export", "export csv"})})
 	}
 }
 
@@ -121,7 +122,7 @@ func (in *inventor) steps() []Step {
 }
 
 // merging are the verbs that can meet conflict rows.
-var merging = []string{"pull", "merge", "review", "accept", "revert", "import"}
+var merging = []string{"pull", "merge", "review", "accept", "revert", "unmerge", "import"}
 
 func (in *inventor) fill(pattern string) string {
 	for _, blank := range []struct {

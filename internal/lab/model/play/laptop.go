@@ -33,18 +33,19 @@ var verbs = map[string]func(*laptop, string) bool{
 	"accept":  (*laptop).accept,       // accept [NUMBER]
 	"reject":  (*laptop).reject,       // reject NUMBER
 	"revert":  (*laptop).revert,       // revert NUMBER
+	"unmerge": (*laptop).unmerge,      // unmerge NUMBER: a revert of a merge
 	"restore": (*laptop).restore,      // restore NUMBER [TABLE]
 	"undo":    (*laptop).undo,         // undo [EDITS]: the last commit is made again, with these
 	"twice":   (*laptop).twice,        // twice EDITS: a copy of the folder commits and syncs them too
 	"tally":   (*laptop).addToTally,   // tally KEY
-	"export":  (*laptop).export,       // export: all tables to a file that everyone uses from now on
+	"export":  (*laptop).export,       // export [csv]: all tables, or the sites, to a file that everyone uses from now on
 	"keep":    (*laptop).keepFile,     // keep: a copy of that file for oneself
 	"file":    (*laptop).editFile,     // file EDITS
 	"import":  (*laptop).importFile,   // import [EDITS]: these are committed along with it
 }
 
 // offlineVerbs need no host.
-var offlineVerbs = []string{"merge", "revert", "restore", "undo", "tally", "export", "keep", "file", "import"}
+var offlineVerbs = []string{"merge", "revert", "unmerge", "restore", "undo", "tally", "export", "keep", "file", "import"}
 
 func (l *laptop) state() *tabletrail.State { return must.Get(l.db.State()) }
 
@@ -129,118 +130,6 @@ func (l *laptop) record(says map[model.Fact]bool) model.Events {
 func nth[T any](items []T, word string) T {
 	n, _ := strconv.Atoi(word)
 	return items[(max(n, 1)-1)%len(items)]
-}
-
-// newestFirst returns the plain commits that pass a test.
-func (l *laptop) newestFirst(passes func(tabletrail.Hash) bool) (commits []tabletrail.Hash) {
-	for _, c := range slices.Backward(l.plain) {
-		if passes(c) {
-			commits = append(commits, c)
-		}
-	}
-	return commits
-}
-
-func (l *laptop) parent(commit tabletrail.Hash) tabletrail.Hash {
-	for c, err := range l.state().Log(l.ctx, commit.String()) {
-		return must.Get(c, err).Parents[0]
-	}
-	return ""
-}
-
-// revert is a merge with someone who undid the commit just after it was made.
-func (l *laptop) revert(number string) bool {
-	was := l.head()
-	commits := l.newestFirst(func(c tabletrail.Hash) bool { return c != l.plain[0] && l.ancestry(was)[c] })
-	if len(commits) == 0 {
-		return false
-	}
-	target := nth(commits, number)
-	theirs := l.tablesAt(l.parent(target))
-	undoing := model.Changes(l.tablesAt(target).Version, theirs.Version)
-	for f := range undoing {
-		if f.Column == model.Count && !undoing[f] && slices.Contains(l.subtracted, f.Value) {
-			return false
-		}
-	}
-	l.say("undoing %v", undoing)
-	if _, err := l.db.Revert(l.ctx, target.String(), 0); l.refused(err) {
-		return false
-	}
-	l.forgetTallies(l.events[target])
-	answers := l.answerAll(l.tablesAt(was), side{tables: theirs})
-	got := l.working()
-	l.save()
-	says := model.Changes(l.tablesAt(was).Version, got.Version)
-	// What waits is not in the tables, so its undoing need not show there.
-	for f, truth := range undoing {
-		switch {
-		case l.model.PutBack(l.viewpoint(was), f.Row)&l.events[target] == 0:
-		case l.model.Has(got.Version, f) == truth:
-			says[f] = truth
-		default:
-			delete(undoing, f)
-		}
-	}
-	l.judgeSupposed(l.seen(target), undoing, got, answers)
-	if l.head() != was {
-		l.record(says)
-		l.checkHead()
-	}
-	return l.head() != was
-}
-
-// judgeSupposed judges the tables as a merge of this laptop's with an event that is in no commit.
-func (l *laptop) judgeSupposed(past model.Events, says map[model.Fact]bool, got tables, answers []model.Answer) {
-	at := l.viewpoint(l.head())
-	at.Seen |= l.model.Record(model.Edit, model.Viewpoint{Seen: past}, says)
-	_, faults := l.model.Decide(at, got.Version, got.Version, answers)
-	l.model.Forget()
-	l.model.Forget()
-	l.require(faults, "on the laptop", got)
-}
-
-// restore copies from any commit that this laptop has, also one that it has not merged.
-func (l *laptop) restore(args string) bool {
-	state, head := l.state(), l.head()
-	commits := l.newestFirst(func(c tabletrail.Hash) bool {
-		_, err := state.At(l.ctx, c.String())
-		return c != head && err == nil
-	})
-	if len(commits) == 0 {
-		return false
-	}
-	words := append(strings.Fields(args), "")
-	before := l.tablesAt(head)
-	var names []string
-	if name := before.table(words[min(1, len(words)-1)]).name; name != "" {
-		names = append(names, name)
-	}
-	if l.refused(l.db.Restore(l.ctx, nth(commits, words[0]).String(), names...)) {
-		return false
-	}
-	after := l.working()
-	l.say("the tables are now:\n%s", after)
-	l.forgetTallies(^model.Events(0))
-	return l.commit(before, after)
-}
-
-func (l *laptop) undo(edits string) bool {
-	old := l.head()
-	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
-		return false
-	}
-	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refused(err) {
-		return false
-	}
-	l.forgetTallies(l.events[old])
-	undone := l.events[old]
-	delete(l.events, old)
-	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
-	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) {
-		l.recommit(undone, l.events[l.head()])
-	}
-	return true
 }
 
 // copy returns a second laptop, with a copy of this one's folder.

@@ -3,11 +3,9 @@ package play
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
-	"tabletrail/internal/lab/model"
 )
 
 // remote returns the host that a word names, which is home unless it is the stick.
@@ -59,7 +57,7 @@ func (l *laptop) sideAt(source string, head tabletrail.Hash) side {
 func (l *laptop) settle(was tabletrail.Hash, sides ...side) bool {
 	if !l.state().Merging() {
 		l.checkHead()
-		return l.head() != was
+		return l.noteMerge(was)
 	}
 	answers := l.answerAll(l.tablesAt(was), sides...)
 	l.save()
@@ -71,7 +69,15 @@ func (l *laptop) settle(was tabletrail.Hash, sides ...side) bool {
 	l.require(faults, "after the answers", got)
 	l.checkTallies(at, got, "after the answers")
 	l.say("the tables are now:\n%s", got)
-	return true
+	return l.noteMerge(was)
+}
+
+// noteMerge reports whether a merge has moved the branch from a commit.
+func (l *laptop) noteMerge(was tabletrail.Hash) bool {
+	if head := l.head(); head != was && len(l.parents(head)) > 1 && !slices.Contains(l.merges, head) {
+		l.merges = append(l.merges, head)
+	}
+	return l.head() != was
 }
 
 func (l *laptop) pull(word string) bool {
@@ -158,174 +164,3 @@ func (l *laptop) switchBranch(string) bool {
 	must.Do(l.db.Switch(l.ctx, labBranch, false))
 	return true
 }
-
-// waiting returns the review branches that a word picks: the one that it numbers, or all.
-func (l *laptop) waiting(number string) (sides []side) {
-	for _, r := range must.Get(l.db.Waiting(tabletrail.ReviewOptions{})) {
-		sides = append(sides, l.sideAt(r.Branch, tabletrail.Hash(r.Head)))
-	}
-	if number != "" && len(sides) > 0 {
-		return []side{nth(sides, number)}
-	}
-	return sides
-}
-
-func sources(sides []side) (names []string) {
-	for _, s := range sides {
-		names = append(names, s.source)
-	}
-	return names
-}
-
-func (l *laptop) review(number string) bool { return l.openReview(number, false) }
-
-func (l *laptop) accept(number string) bool { return l.openReview(number, true) }
-
-// openReview pulls first, so that the review's own merge is the only one in it. It doesn't sync, so curators can race.
-func (l *laptop) openReview(number string, accept bool) bool {
-	if !must.Get(l.state().MayReview(l.ctx)) {
-		return false
-	}
-	pulled := l.pull("")
-	was, sides := l.head(), l.waiting(number)
-	if len(sides) == 0 {
-		return pulled
-	}
-	options := tabletrail.ReviewOptions{Accept: accept}
-	if accept || number != "" {
-		options.Branches = sources(sides)
-	}
-	l.say("%s reviews %s", l.who, strings.Join(sources(sides), ", "))
-	var patient *laptop
-	if len(sides) > 1 && len(l.answers) == 1 && strings.HasPrefix(l.answers[0], inBulk) && (accept || !l.story.hasRules()) {
-		patient = l.copy()
-	}
-	if _, err := l.db.Review(l.ctx, options); l.forbidden(err) {
-		return pulled
-	}
-	refusals := l.refusals
-	moved := l.settle(was, sides...)
-	if patient == nil {
-		return moved || pulled
-	}
-	got, want := l.working(), patient.reviewSingly(sides, accept)
-	if l.refusals == refusals && len(model.Changes(got.Version, want.Version)) > 0 {
-		l.fail(unlike, "one at a time gives\n%s\nand all at once\n%s", want, got)
-	}
-	return moved || pulled
-}
-
-// reviewSingly reviews one branch after another, and returns the tables then.
-func (l *laptop) reviewSingly(sides []side, accept bool) tables {
-	l.say("one at a time, in a copy:")
-	for _, s := range sides {
-		if !slices.Contains(sources(l.waiting("")), s.source) {
-			continue
-		}
-		ours := l.working()
-		must.Get(l.db.Review(l.ctx, tabletrail.ReviewOptions{Branches: []string{s.source}, Accept: accept}))
-		l.answerAll(ours, s)
-		l.save()
-	}
-	return l.working()
-}
-
-func (l *laptop) reject(number string) bool {
-	must.Get(l.db.Fetch(l.ctx, home))
-	sides := l.waiting(cmp.Or(number, "1"))
-	if len(sides) == 0 {
-		return false
-	}
-	branch := l.state().Branch()
-	was := l.shared[home+"/"+branch]
-	l.say("%s rejects %s", l.who, sides[0].source)
-	rejected, err := l.db.Reject(l.ctx, tabletrail.ReviewOptions{Branches: sources(sides)}, l.fresh("no "))
-	if l.refused(err) {
-		return false
-	}
-	must.Get(l.db.Fetch(l.ctx, home))
-	work := l.seen(sides[0].head) &^ l.seen(was)
-	for _, h := range l.holds {
-		if h.head == sides[0].head {
-			work |= h.Work
-		}
-	}
-	commit := rejected[0].Commit.Hash
-	got := l.tablesAt(commit)
-	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.branchAt(was), l.branchAt(sides[0].head)))
-	l.events[commit] = rejection
-	l.forgetTallies(work)
-	l.require(faults, "after the rejection", got)
-	if changes := model.Changes(l.tablesAt(was).Version, got.Version); len(changes) > 0 {
-		l.fail(string(model.TakenBack), "the rejection has changed %v", changes)
-	}
-	l.observe(home)
-	return true
-}
-
-// mostRounds is how often the end of a story may go through everyone.
-const mostRounds = 10
-
-// end has everyone sync, and the office review, until all have the same main with all the work in it.
-func (w *world) end() {
-	for round := 0; w.gather(); round++ {
-		if round == mostRounds || w.model.Full(4) {
-			w.fail(stuck, "work still waits after %d rounds of syncs and reviews", round)
-		}
-	}
-	office := w.laptops[people[0]]
-	if left := office.waiting(""); len(left) > 0 {
-		w.fail(stuck, "no review settles %s", left[0].source)
-	}
-	head := office.head()
-	office.check(head, model.Viewpoint{Seen: office.seen(head)}, "at the end")
-	for commit := range w.events {
-		if !office.ancestry(head)[commit] {
-			w.fail(dropped, "main lacks the commit %s", commit.Short())
-		}
-	}
-	want := must.Get(office.state().Working().Hash())
-	for _, l := range w.laptops {
-		if must.Get(l.state().Working().Hash()) != want {
-			w.fail(differs, "the office has\n%s\nand %s has\n%s", office.working(), l.who, l.working())
-		}
-	}
-}
-
-// gather is one round of the end. It reports whether anything happened.
-func (w *world) gather() (busy bool) {
-	office := w.laptops[people[0]]
-	for _, branch := range []string{labBranch, mainBranch} {
-		for _, who := range people {
-			if l := w.laptops[who]; l != nil && l.goTo(branch) && l.head() != w.shared[home+"/"+branch] {
-				busy = l.sync("") || busy
-			}
-		}
-		if w.shared[home+"/"+branch] == "" {
-			continue
-		}
-		if office.state().Branch() != branch {
-			office.switchBranch("")
-		}
-		moved := office.accept("")
-		if branch == mainBranch {
-			moved = office.pull(labBranch) || moved
-		}
-		if moved {
-			office.sync("")
-		}
-		busy = busy || moved
-	}
-	return busy
-}
-
-// goTo switches to a branch, and reports whether this laptop has it.
-func (l *laptop) goTo(branch string) bool {
-	state := l.state()
-	if state.Branch() != branch && state.Branches()[branch] != "" {
-		must.Do(l.db.Switch(l.ctx, branch, false))
-	}
-	return state.Branches()[branch] != ""
-}
-
-func (s Story) hasRules() bool { return s.has(locked) || s.has(mostRows) }

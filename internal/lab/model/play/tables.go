@@ -14,16 +14,21 @@ import (
 	"tabletrail/internal/lab/model"
 )
 
-// The survey's tables. Notes have no key. Tallies are outside the model: see [tally].
+// The survey's tables. Jars are the children of samples, and always follow them. Notes have no key.
+// Tallies are outside the model: see [tally].
 const (
 	sites   = "sites"
 	samples = "samples"
+	jars    = "jars"
 	notes   = "notes"
 	tallies = "tallies"
 )
 
 // letters start the names of each table's rows.
-var letters = map[string]string{sites: "S", samples: "C", notes: "N"}
+var letters = map[string]string{sites: "S", samples: "C", jars: "J", notes: "N"}
+
+// ofSample is the column in which a jar has its sample's id.
+const ofSample = "sample"
 
 // stem returns the first name of a table or a column. A new name is always that, an underscore and more.
 func stem(name string) string {
@@ -121,15 +126,32 @@ func newTables(all []*table, referred string) tables {
 		}
 		rows = append(rows, definition)
 		for _, row := range t.rows {
-			if reference, ok := row[model.Parent]; ok {
-				row = maps.Clone(row)
-				row[model.Parent] = cmp.Or(ts.table(sites).where(referred, reference)[model.Name], "nothing")
-			}
-			rows = append(rows, row)
+			rows = append(rows, ts.withParent(row, referred))
 		}
 	}
 	ts.Version = model.NewVersion(rows)
 	return ts
+}
+
+// withParent returns a row with its parent's name in place of its reference.
+func (ts tables) withParent(row model.Row, referred string) model.Row {
+	var parent model.Row
+	switch {
+	case row[ofSample] != "":
+		for _, sample := range ts.table(samples).rows {
+			if sample[model.Key] == row[ofSample] && (row[model.Parent] == "" || row[model.Parent] == sample[model.Parent]) {
+				parent = sample
+			}
+		}
+	case row[model.Parent] != "":
+		parent = ts.table(sites).where(referred, row[model.Parent])
+	default:
+		return row
+	}
+	row = maps.Clone(row)
+	delete(row, ofSample)
+	row[model.Parent] = cmp.Or(parent[model.Name], "nothing")
+	return row
 }
 
 func readTables(ctx context.Context, snapshot *tabletrail.Snapshot, referred string) tables {

@@ -69,7 +69,7 @@ type world struct {
 	// lastWritten has the newest value of each cell, and added the sightings that may still be taken away.
 	lastWritten map[string]string
 	added       map[int64]bool
-	// subtracted has those that were. To revert their addition as well would rightly take them away twice.
+	// subtracted has those that were.
 	subtracted []string
 
 	// answers are those of the present step, and used counts how many have been given.
@@ -257,7 +257,7 @@ func (s Story) mentions(start string) bool {
 	return slices.ContainsFunc(s.Steps, func(step Step) bool { return strings.Contains(" "+step.What, " "+start) })
 }
 
-// firstTables makes two sites, the first of which has a sample. Notes and tallies are there if the story needs them.
+// firstTables makes two sites, the first of which has a sample. Jars, notes and tallies are there if the story needs them.
 func (w *world) firstTables() string {
 	var code, first, second string
 	reference, site := "INTEGER", "1"
@@ -278,6 +278,17 @@ func (w *world) firstTables() string {
 	sql += fmt.Sprintf("INSERT INTO sites VALUES (1%s, %s), (2%s, %s);", first, row("S"), second, row("S"))
 	sql += fmt.Sprintf("CREATE TABLE samples (id INTEGER, site %s%s, %s, PRIMARY KEY (%s));", reference, w.references(sites, w.referred), cells, key)
 	sql += fmt.Sprintf("INSERT INTO samples VALUES (1, %s, %s);", site, row("C"))
+	if w.story.mentions("jar") {
+		var column, value string
+		jarKey := ofSample
+		if w.story.has(childKey) {
+			column, value = "site "+reference+", ", site+", "
+			jarKey = "site, sample"
+		}
+		const follows = "REFERENCES samples ON UPDATE CASCADE ON DELETE CASCADE"
+		sql += fmt.Sprintf("CREATE TABLE jars (id INTEGER PRIMARY KEY, %ssample INTEGER, %s, FOREIGN KEY (%s) %s);", column, cells, jarKey, follows)
+		sql += fmt.Sprintf("INSERT INTO jars VALUES (1, %s1, %s);", value, row("J"))
+	}
 	if w.story.mentions("note") {
 		sql += fmt.Sprintf("CREATE TABLE notes (%s); INSERT INTO notes VALUES (%s), (%s);", cells, row("N"), row("N"))
 	}

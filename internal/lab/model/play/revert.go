@@ -1,0 +1,138 @@
+package play
+
+import (
+	"slices"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// newestFirst returns those of some commits that pass a test.
+func newestFirst(all []tabletrail.Hash, passes func(tabletrail.Hash) bool) (commits []tabletrail.Hash) {
+	for _, c := range slices.Backward(all) {
+		if passes(c) {
+			commits = append(commits, c)
+		}
+	}
+	return commits
+}
+
+func (l *laptop) parents(commit tabletrail.Hash) []tabletrail.Hash {
+	for c, err := range l.state().Log(l.ctx, commit.String()) {
+		return must.Get(c, err).Parents
+	}
+	return nil
+}
+
+func (l *laptop) revert(number string) bool { return l.revertOne(l.plain[1:], number, 0) }
+
+func (l *laptop) unmerge(number string) bool { return l.revertOne(l.merges, number, 1) }
+
+// revertOne is a merge with someone who undid a commit just after it was made.
+func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) bool {
+	was := l.head()
+	commits := newestFirst(all, func(c tabletrail.Hash) bool { return l.ancestry(was)[c] })
+	if len(commits) == 0 {
+		return false
+	}
+	target := nth(commits, number)
+	parent := l.parents(target)[0]
+	theirs, undone := l.tablesAt(parent), l.seen(target)&^l.seen(parent)
+	undoing := model.Changes(l.tablesAt(target).Version, theirs.Version)
+	if l.subtractsAgain(undoing) {
+		return false
+	}
+	l.say("undoing %v", undoing)
+	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refused(err) {
+		return false
+	}
+	if mainline > 0 {
+		undone = ^model.Events(0) // a merge may have brought back any rows that were held
+	}
+	l.forgetTallies(undone)
+	answers := l.answerAll(l.tablesAt(was), side{tables: theirs})
+	got := l.working()
+	l.save()
+	says := model.Changes(l.tablesAt(was).Version, got.Version)
+	// What waits is not in the tables, so its undoing need not show there.
+	for f, truth := range undoing {
+		switch {
+		case l.model.PutBack(l.viewpoint(was), f.Row)&undone == 0:
+		case l.model.Has(got.Version, f) == truth:
+			says[f] = truth
+		default:
+			delete(undoing, f)
+		}
+	}
+	l.judgeSupposed(l.seen(target), undoing, got, answers)
+	if l.head() != was {
+		l.record(says)
+		l.checkHead()
+	}
+	return l.head() != was
+}
+
+// subtractsAgain reports whether an undoing takes away a sighting that someone has subtracted. Both would rightly count.
+func (w *world) subtractsAgain(undoing map[model.Fact]bool) bool {
+	for f := range undoing {
+		if f.Column == model.Count && !undoing[f] && slices.Contains(w.subtracted, f.Value) {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeSupposed judges the tables as a merge of this laptop's with an event that is in no commit.
+func (l *laptop) judgeSupposed(past model.Events, says map[model.Fact]bool, got tables, answers []model.Answer) {
+	at := l.viewpoint(l.head())
+	at.Seen |= l.model.Record(model.Edit, model.Viewpoint{Seen: past}, says)
+	_, faults := l.model.Decide(at, got.Version, got.Version, answers)
+	l.model.Forget()
+	l.model.Forget()
+	l.require(faults, "on the laptop", got)
+}
+
+// restore copies from any commit that this laptop has, also one that it has not merged.
+func (l *laptop) restore(args string) bool {
+	state, head := l.state(), l.head()
+	commits := newestFirst(l.plain, func(c tabletrail.Hash) bool {
+		_, err := state.At(l.ctx, c.String())
+		return c != head && err == nil
+	})
+	if len(commits) == 0 {
+		return false
+	}
+	words := append(strings.Fields(args), "")
+	before := l.tablesAt(head)
+	var names []string
+	if name := before.table(words[min(1, len(words)-1)]).name; name != "" {
+		names = append(names, name)
+	}
+	if l.refused(l.db.Restore(l.ctx, nth(commits, words[0]).String(), names...)) {
+		return false
+	}
+	after := l.working()
+	l.say("the tables are now:\n%s", after)
+	l.forgetTallies(^model.Events(0))
+	return l.commit(before, after)
+}
+
+func (l *laptop) undo(edits string) bool {
+	old := l.head()
+	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
+		return false
+	}
+	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refused(err) {
+		return false
+	}
+	l.forgetTallies(l.events[old])
+	undone := l.events[old]
+	delete(l.events, old)
+	l.plain = slices.DeleteFunc(l.plain, func(c tabletrail.Hash) bool { return c == old })
+	if l.commitEdits(l.tablesAt(l.head()), l.run(edits, l.working())) {
+		l.recommit(undone, l.events[l.head()])
+	}
+	return true
+}

@@ -1,0 +1,117 @@
+package play
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
+)
+
+// waiting returns the review branches that a word picks: the one that it numbers, or all.
+func (l *laptop) waiting(number string) (sides []side) {
+	for _, r := range must.Get(l.db.Waiting(tabletrail.ReviewOptions{})) {
+		sides = append(sides, l.sideAt(r.Branch, tabletrail.Hash(r.Head)))
+	}
+	if number != "" && len(sides) > 0 {
+		return []side{nth(sides, number)}
+	}
+	return sides
+}
+
+func sources(sides []side) (names []string) {
+	for _, s := range sides {
+		names = append(names, s.source)
+	}
+	return names
+}
+
+func (l *laptop) review(number string) bool { return l.openReview(number, false) }
+
+func (l *laptop) accept(number string) bool { return l.openReview(number, true) }
+
+// openReview pulls first, so that the review's own merge is the only one in it. It doesn't sync, so curators can race.
+func (l *laptop) openReview(number string, accept bool) bool {
+	if !must.Get(l.state().MayReview(l.ctx)) {
+		return false
+	}
+	pulled := l.pull("")
+	sides := l.waiting(number)
+	if len(sides) == 0 {
+		return pulled
+	}
+	options := tabletrail.ReviewOptions{Accept: accept}
+	if accept || number != "" {
+		options.Branches = sources(sides)
+	}
+	l.say("%s reviews %s", l.who, strings.Join(sources(sides), ", "))
+	uniform := len(l.answers) == 1 && strings.HasPrefix(l.answers[0], inBulk)
+	if len(sides) == 1 || !uniform || l.story.hasRules() && !accept {
+		return l.reviewAtOnce(sides, options) || pulled
+	}
+	patient, refusals := l.copy(), l.refusals
+	moved := l.reviewAtOnce(sides, options)
+	got, want := l.working(), patient.reviewSingly(sides, accept)
+	if l.refusals == refusals && len(model.Changes(got.Version, want.Version)) > 0 {
+		l.fail(unlike, "one at a time gives\n%s\nand all at once\n%s", want, got)
+	}
+	return moved || pulled
+}
+
+func (l *laptop) reviewAtOnce(sides []side, options tabletrail.ReviewOptions) bool {
+	was := l.head()
+	_, err := l.db.Review(l.ctx, options)
+	return !l.forbidden(err) && l.settle(was, sides...)
+}
+
+// reviewSingly reviews one branch after another, and returns the tables then.
+func (l *laptop) reviewSingly(sides []side, accept bool) tables {
+	l.say("one at a time, in a copy:")
+	for _, s := range sides {
+		if !slices.Contains(sources(l.waiting("")), s.source) {
+			continue
+		}
+		ours := l.working()
+		must.Get(l.db.Review(l.ctx, tabletrail.ReviewOptions{Branches: []string{s.source}, Accept: accept}))
+		l.answerAll(ours, s)
+		l.save()
+	}
+	return l.working()
+}
+
+func (l *laptop) reject(number string) bool {
+	must.Get(l.db.Fetch(l.ctx, home))
+	sides := l.waiting(cmp.Or(number, "1"))
+	if len(sides) == 0 {
+		return false
+	}
+	branch := l.state().Branch()
+	was := l.shared[home+"/"+branch]
+	l.say("%s rejects %s", l.who, sides[0].source)
+	rejected, err := l.db.Reject(l.ctx, tabletrail.ReviewOptions{Branches: sources(sides)}, l.fresh("no "))
+	if l.refused(err) {
+		return false
+	}
+	must.Get(l.db.Fetch(l.ctx, home))
+	work := l.seen(sides[0].head) &^ l.seen(was)
+	for _, h := range l.holds {
+		if h.head == sides[0].head {
+			work |= h.Work
+		}
+	}
+	commit := rejected[0].Commit.Hash
+	got := l.tablesAt(commit)
+	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.branchAt(was), l.branchAt(sides[0].head)))
+	l.events[commit] = rejection
+	l.forgetTallies(work)
+	l.require(faults, "after the rejection", got)
+	if changes := model.Changes(l.tablesAt(was).Version, got.Version); len(changes) > 0 {
+		l.fail(string(model.TakenBack), "the rejection has changed %v", changes)
+	}
+	l.observe(home)
+	return true
+}
+
+func (s Story) hasRules() bool { return s.has(locked) || s.has(mostRows) }
