@@ -229,6 +229,11 @@ linters:
           list-mode: lax
           deny: [{pkg: tabletrail, desc: "a check shares no code with what it checks"}]
           allow: [tabletrail/internal/base/must, tabletrail/internal/lab/judge/ledger]
+        model:
+          files: ["**/internal/lab/model/**"]
+          list-mode: lax
+          deny: [{pkg: tabletrail/internal, desc: "it knows the product by its Go package and SQL alone"}]
+          allow: [tabletrail/internal/base/must, tabletrail/internal/lab/model]
         outside:
           files: ["**/internal/lab/proc/**", "**/internal/lab/promises/**"]
           list-mode: lax

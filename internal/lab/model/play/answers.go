@@ -167,7 +167,7 @@ func (d desk) isOneChange(c tabletrail.Conflict) bool {
 	return slices.ContainsFunc(slices.Concat(sides[:]...), func(sighting string) bool {
 		has := func(side tabletrail.Side) bool { return slices.Contains(sides[side], sighting) }
 		alike := has(tabletrail.Ours) == has(tabletrail.Theirs) && has(tabletrail.Ours) != has(tabletrail.Base)
-		return alike && (has(tabletrail.Base) || d.model.Repeated(model.Count, sighting, true))
+		return alike && (has(tabletrail.Base) || d.model.Repeated(model.Count, sighting, true) || d.typedInFile(sighting))
 	})
 }
 

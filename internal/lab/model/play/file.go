@@ -203,6 +203,18 @@ func (w *world) recommit(undone, event model.Events) {
 	}
 }
 
+// typedInFile reports whether a sighting was typed into any file, whose edits are no events.
+func (w *world) typedInFile(sighting string) bool {
+	for _, f := range w.files {
+		for fact, truth := range f.edited {
+			if truth && fact.Column == model.Count && fact.Value == sighting {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // exported returns the events that are in any file from the start.
 func (w *world) exported() (events model.Events) {
 	for _, f := range w.files {
