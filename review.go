@@ -49,6 +49,9 @@ func (db *DB) Review(ctx context.Context, o ReviewOptions) (MergeResult, error) 
 		return MergeResult{}, err
 	}
 	result, err := db.merging(ctx, func(w *repo.Work, who repo.Authorship) (repo.MergeOutcome, error) {
+		if err := w.StepAside(ctx, d.shared, opened); err != nil {
+			return repo.MergeOutcome{}, err
+		}
 		outcome, err := db.pullInto(ctx, w, who, before.Branch, d.from, before.Branch, d.branches)
 		switch {
 		case err != nil:

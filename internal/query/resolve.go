@@ -37,13 +37,34 @@ func (f ConflictFilter) SQL(w *repo.Work) (from, where string, err error) {
 		}
 		where = "(" + f.Where + "\n)"
 	}
-	if f.Table != "" {
-		if _, err := w.Data.Table(f.Table); err != nil {
-			return "", "", err
-		}
-		from = sqltext.Quote(from + "_" + f.Table)
+	if f.Table == "" {
+		return from, where, nil
 	}
-	return from, where, nil
+	if _, err = w.Data.Table(f.Table); err == nil {
+		return sqltext.Quote(from + "_" + f.Table), where, nil
+	}
+	if name := nameInConflict(w, f.Table); name != "" {
+		return from, "table_name = " + string(value.Text(name).AppendLiteral(nil)) + " AND " + where, nil
+	}
+	return "", "", err
+}
+
+// nameInConflict returns how conflict rows spell a name that is no table's, or nothing if they don't have it. It may be
+// that of a view, or of a new table that a rule holds.
+func nameInConflict(w *repo.Work, name string) string {
+	if w.Merge.IsZero() {
+		return ""
+	}
+	open, err := conflict.Load(w.Repo.Graph, w.Merge)
+	if err != nil {
+		return ""
+	}
+	for row, err := range open.Rows(w.Data.Catalog, name, nil) {
+		if err == nil {
+			return string(row.Values[slices.Index(record.Columns(), "table_name")].Bytes())
+		}
+	}
+	return ""
 }
 
 // A Resolution says which conflict rows to settle, and how.

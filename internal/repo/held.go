@@ -7,6 +7,7 @@ import (
 	"maps"
 	"strings"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
@@ -47,13 +48,19 @@ func (w *Work) MergeShared(ctx context.Context, sources []Source, branches histo
 			return MergeOutcome{}, err
 		}
 		for _, review := range reviews {
-			outcome, err := w.MergeIn(ctx, review, "the rows that wait for review", who)
+			outcome, err := w.join(ctx, review, who)
 			if err != nil || outcome.Conflicts > 0 {
 				return outcome, err
 			}
 		}
 	}
 	return w.MergeAll(ctx, sources, who, message)
+}
+
+// join takes held rows in again.
+func (w *Work) join(ctx context.Context, review *history.Commit, who Authorship) (MergeOutcome, error) {
+	const name = "the rows that wait for review"
+	return w.mergeAs(ctx, []Source{{Name: name, Commit: review}}, conflict.Plain, who, "Merge "+name, history.Field{Tag: history.TagJoined})
 }
 
 // EditsHeldRows reports whether the uncommitted changes are to rows that a remote's commit has held back, and the

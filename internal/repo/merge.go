@@ -53,6 +53,18 @@ func (w *Work) MergeIn(ctx context.Context, theirs *history.Commit, source strin
 
 // MergeAll is MergeIn for any number of commits, in order, as one merge.
 func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
+	switch {
+	case len(sources) == 1 && w.isUpstream(sources[0].Name):
+		return w.mergeAs(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
+	case w.Branch == MainBranch:
+		return w.mergeAs(ctx, sources, conflict.Guarded, who, message)
+	default:
+		return w.mergeAs(ctx, sources, conflict.Plain, who, message)
+	}
+}
+
+// mergeAs is mergeAndCommit, unless there is nothing to merge, or the branch can simply move.
+func (w *Work) mergeAs(ctx context.Context, sources []Source, mode conflict.Mode, who Authorship, message string, facts ...history.Field) (MergeOutcome, error) {
 	if has, err := w.hasAll(sources); err != nil || has && w.Merge.IsZero() {
 		return MergeOutcome{Kind: UpToDate}, err
 	}
@@ -64,14 +76,7 @@ func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, m
 	} else if behind && len(sources) == 1 {
 		return MergeOutcome{Kind: FastForward}, w.MoveTo(ctx, sources[0].Commit)
 	}
-	switch {
-	case len(sources) == 1 && w.isUpstream(sources[0].Name):
-		return w.mergeAndCommit(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
-	case w.Branch == MainBranch:
-		return w.mergeAndCommit(ctx, sources, conflict.Guarded, who, message)
-	default:
-		return w.mergeAndCommit(ctx, sources, conflict.Plain, who, message)
-	}
+	return w.mergeAndCommit(ctx, sources, mode, who, message, facts...)
 }
 
 // hasAll reports whether the current branch has merged all of some sources.
@@ -98,10 +103,7 @@ func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, mode confli
 		return MergeOutcome{}, err
 	}
 	outcome, err := w.adopt(ctx, result)
-	w.Facts = w.Facts.With(facts...)
-	if mode == conflict.Review || mode == conflict.Guarded && outcome.Conflicts > 0 {
-		w.Facts = w.Facts.With(history.Field{Tag: history.TagGuarded})
-	}
+	w.Facts = w.Facts.With(facts...).With(result.Facts...)
 	if err == nil && outcome.Kind == Merged {
 		err = w.write(ctx, history.Draft{Parents: result.Parents, Message: message}, who)
 	}

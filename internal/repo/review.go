@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,7 +23,7 @@ func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Au
 	if has, err := w.hasAll(sources); has || err != nil {
 		return MergeOutcome{Kind: UpToDate}, err
 	}
-	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message)
+	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message, history.Field{Tag: history.TagReviewed})
 	if !accept || outcome.Conflicts == 0 || err != nil {
 		return outcome, err
 	}
@@ -37,6 +38,24 @@ func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Au
 		return MergeOutcome{Conflicted, open.Count()}, err
 	}
 	return MergeOutcome{Kind: Merged}, w.Commit(ctx, who, message)
+}
+
+// StepAside moves the branch to a shared commit if it has work of its own, all of which waits on one of some review
+// branches. A review of that then has the shared branch as ours, as on any other laptop.
+func (w *Work) StepAside(ctx context.Context, shared *history.Commit, sources []Source) error {
+	g := w.Repo.Graph
+	if landed, err := g.IsAncestor(w.Head, shared); landed || err != nil {
+		return err
+	}
+	for _, src := range sources {
+		if waits, err := g.IsAncestor(w.Head, src.Commit); waits || err != nil {
+			if err := cmp.Or(err, w.RequireClean()); err != nil {
+				return err
+			}
+			return w.MoveTo(ctx, shared)
+		}
+	}
+	return nil
 }
 
 // Reject returns a new commit that follows shared and some branches, and has shared's tables. Whoever has their
@@ -65,7 +84,7 @@ func (w *Work) HasTaken(ctx context.Context, shared, head *history.Commit) (bool
 		return false, err
 	}
 	for _, c := range merges {
-		if len(c.Parents) < 2 || c.SharedParent() > 0 || c.IsLanders() {
+		if !c.IsChosen() {
 			continue
 		}
 		if brought, err := g.BroughtBy(c); slices.ContainsFunc(brought, func(c *history.Commit) bool { return c.Hash == head.Hash }) || err != nil {

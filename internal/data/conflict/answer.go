@@ -56,29 +56,18 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
 		return e, nil // LeftByAdd says why
 	}
-	if o.hasTurn(c, answer) {
-		o.waiting = append(o.waiting, waitingAnswer{answer, c})
-		return e, o.remember(c, answer, c.Source)
+	if o.InTurn && c.Stamp != (record.Stamp{}) { // one that an edit by hand caused has no turn
+		o.waiting = append(o.waiting, c)
+		return e, o.remember(c, answer)
 	}
-	err = o.settleNow(ctx, c, answer)
+	o.stale = true
+	err = o.carryOut(ctx, c, answer)
 	return o.editor, err
-}
-
-// hasTurn reports whether an answer is carried out in its source's turn. A conflict that an edit by hand caused has
-// none. Neither has a row that is given as the value of what, in its turn, is a conflict over one cell.
-func (o *Open) hasTurn(c *record.Conflict, answer Answer) bool {
-	if !o.InTurn || c.Stamp == (record.Stamp{}) {
-		return false
-	}
-	return c.Kind != record.Delete || answer.Take != "" || stampOf(c, nil).Identity == c.Stamp.Identity
 }
 
 // standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never
 // does, even if it equals ours by now: it may have been worked out from the old one, as in ours + theirs.
 func (a Answer) standsAnyway(c *record.Conflict) bool {
-	if a.takes(Base) && !c.Kind.IsConstraint() && c.Sides[Base].Equal(c.Sides[Ours]) {
-		return true
-	}
 	return a.takes(Ours) || a.Adds() || c.Kind == record.Rule
 }
 
@@ -241,17 +230,6 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 		o.Rounds++
 	}
 	return o.editor, nil
-}
-
-// settleNow carries out an answer on the working set itself.
-func (o *Open) settleNow(ctx context.Context, c *record.Conflict, answer Answer) error {
-	o.stale = true
-	if o.InTurn && c.Stamp != (record.Stamp{}) && !c.Kind.IsConstraint() { // a mended constraint shows in the tables
-		if err := o.remember(c, answer, lastTurn); err != nil {
-			return err
-		}
-	}
-	return o.carryOut(ctx, c, answer)
 }
 
 // logResolution logs that a conflict was settled, how, and with what result.

@@ -131,7 +131,7 @@ func commitsSinceBases(g *history.Graph, merged merge.Result) (commits []sourced
 
 // relate notes that whoever changed the parent of a foreign key conflict's row has a part in it.
 func (f *authorFinder) relate(c *record.Conflict) error {
-	if c.Kind != record.ForeignKey {
+	if c.Kind != record.ForeignKey || c.Masked {
 		return nil
 	}
 	rows, err := f.editor.Table(c.Table.Name)
@@ -295,7 +295,7 @@ func parentKey(link *table.Link, child []value.Value) []byte {
 // author so far. sure says that it wrote the very value that the side has.
 func (f *authorFinder) replacesAuthor(c *record.Conflict, side Side, sure bool) bool {
 	if f.source > c.Source { // a later source changed ours only if its value stands
-		return sure && (c.Kind == record.Cell || c.Kind == record.Delete)
+		return sure && c.Kind == record.Cell
 	}
 	return sure || !c.SureAuthor[side]
 }

@@ -82,7 +82,7 @@ func (e *enforcer) attempt(ctx context.Context, c *record.Conflict, v *table.Vio
 
 // close ends a conflict over a constraint that a decision has mended.
 func (o *Open) close(ctx context.Context, c *record.Conflict, how string) error {
-	if err := o.dismiss(ctx, c, true, how); err != nil {
+	if err := o.dismiss(ctx, c, how); err != nil {
 		return err
 	}
 	c.Awaits = nil

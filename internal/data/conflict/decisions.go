@@ -14,12 +14,12 @@ import (
 )
 
 // A Fate says that a whole row went from its table, or came back.
-type Fate string
+type Fate = record.Fate
 
 // The fates of a row.
 const (
-	Deleted Fate = "deleted"
-	Revived Fate = "revived"
+	Deleted = record.Deleted
+	Revived = record.Revived
 )
 
 // A Decision is the last word on something that one person wrote. Its long values are cut short.
@@ -158,7 +158,7 @@ func (d *decisionList) enter(r record.Resolution, c *history.Commit) error {
 		*v = Decision{Resolution: r.Brief(), Side: side, noted: c, own: chunk.Sum(rowops.EncodeCell(r.Get(side.String())))}
 		d.fates[string(r.RowPlace())] = d.fates[string(r.RowPlace())]
 	}
-	if fate := fateIn(r); fate != "" {
+	if fate := r.Fate(); fate != "" {
 		if _, wanted := d.fates[string(r.RowPlace())]; wanted {
 			d.fates[string(r.RowPlace())] = rowFate{fate, c}
 		}
@@ -211,20 +211,12 @@ func (d *decisionList) addFate(v *Decision) {
 
 // isOverDelete reports whether the decision settled a delete conflict, and is not just a consequence of another.
 func (v Decision) isOverDelete() bool {
-	return rowops.TextOf(v.Get("kind")) == record.Delete.String() && fateIn(v.Resolution) == ""
+	return rowops.TextOf(v.Get("kind")) == record.Delete.String() && v.Resolution.Fate() == ""
 }
 
 // keptAnotherRow reports whether the person had a row in a delete conflict, and another row won.
 func (v Decision) keptAnotherRow() bool {
 	return v.isOverDelete() && !v.Won && !v.Get(v.Side.String()).IsNull() && !v.Get("result").IsNull()
-}
-
-// fateIn returns what a consequence says of its whole row, if anything.
-func fateIn(r record.Resolution) Fate {
-	if fate := Fate(rowops.TextOf(r.Values[record.TakeColumn])); fate == Deleted || fate == Revived {
-		return fate
-	}
-	return ""
 }
 
 // sideIn returns the side that is the person's own, or Base for neither.

@@ -35,8 +35,8 @@ type Open struct {
 	conflicts *record.Ledger
 	// log holds the resolutions, and answers those that are carried out again whenever the turns are played.
 	log, answers *tree.Editor
-	// waiting holds the answers that Finish has yet to carry out.
-	waiting []waitingAnswer
+	// waiting holds the conflicts whose answers Finish has yet to carry out.
+	waiting []*record.Conflict
 	// decided holds, by the place of its row, the source of each decision since the last Refresh. Clones share it.
 	decided map[string]int
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.

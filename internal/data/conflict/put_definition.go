@@ -120,7 +120,7 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 		version := o.openedVersion()
 		name := c.Table.Name
 		if wanted.Side != Ours {
-			src := o.Sources[min(max(wanted.Source, 0), len(o.Sources)-1)]
+			src := o.Sources[c.Source]
 			name = wanted.Name
 			version = src.Theirs
 			if wanted.Side == Base {

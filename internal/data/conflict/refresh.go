@@ -25,7 +25,7 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 		return err
 	}
 	if o.conflicts.BrokenConstraints() > 0 || delta.From.Hash() != delta.To.Hash() {
-		if err := o.recheckAll(ctx, true); err != nil {
+		if err := o.recheckAll(ctx); err != nil {
 			return err
 		}
 	}
@@ -116,8 +116,8 @@ func (o *Open) addBroken(ctx context.Context, c *record.Conflict, causeTable str
 }
 
 // recheckAll drops the conflicts that no longer hold: the constraint is met, the definition works, or the cell is gone
-// with its column. If log is set, they count as settled by an edit.
-func (o *Open) recheckAll(ctx context.Context, log bool) error {
+// with its column. They count as settled by an edit.
+func (o *Open) recheckAll(ctx context.Context) error {
 	checkers := map[*table.Layout]*table.Checker{}
 	for stored, err := range o.conflicts.All(nil) {
 		if err != nil {
@@ -127,13 +127,33 @@ func (o *Open) recheckAll(ctx context.Context, log bool) error {
 		switch {
 		case err != nil:
 			return err
-		case holds:
-		case log && !o.stale && o.lostItsRow(stored):
+		case holds || stored.Masked:
+		case !o.stale && o.lostItsRow(stored):
 			return fmt.Errorf("%s can't follow its row to the table's new key: settle it first", c)
 		case c.Key != nil || c.Aspects&record.OfDependency != 0:
-			if err := o.dismiss(ctx, c, log, record.ByEdit); err != nil {
+			if err := o.dismiss(ctx, c, record.ByEdit); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// markMasked marks the conflicts that later sources have hidden, by mending the tables or by removing what those are
+// about. One at a time they would have been asked, and a child whose parent's key was used again is not mended at all.
+func (o *Open) markMasked(ctx context.Context) error {
+	checkers := map[*table.Layout]*table.Checker{}
+	for stored, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		c, holds, err := o.recheck(ctx, stored, checkers)
+		if err == nil && !holds && (c.Key != nil || c.Aspects&record.OfDependency != 0) {
+			stored.Masked = true
+			err = o.conflicts.Update(stored)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -183,8 +203,8 @@ func (o *Open) restate(ctx context.Context, checker *table.Checker, c *record.Co
 	return true, o.conflicts.Add(now)
 }
 
-// dismiss drops a conflict without changing the tables, and may log its row as it now is.
-func (o *Open) dismiss(ctx context.Context, c *record.Conflict, log bool, how string) error {
+// dismiss drops a conflict without changing the tables, and logs its row as it now is.
+func (o *Open) dismiss(ctx context.Context, c *record.Conflict, how string) error {
 	if err := o.conflicts.Remove(c); err != nil {
 		return err
 	}
@@ -192,9 +212,6 @@ func (o *Open) dismiss(ctx context.Context, c *record.Conflict, log bool, how st
 		if err := o.keepBrokenLink(ctx, c); err != nil {
 			return err
 		}
-	}
-	if !log {
-		return nil
 	}
 	var result rowops.Row
 	if rows, err := o.editor.Table(c.TableName()); err == nil && rows.Layout == c.Table && c.Key != nil && !c.InCell() {

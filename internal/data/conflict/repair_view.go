@@ -114,11 +114,13 @@ func (r *viewRepairer) dropExtraColumns(ctx context.Context, tables []*table.Lay
 		}
 	}
 	for _, at := range extra {
-		c := storedAnswer{table: at.table, column: at.column}.conflictIn(r.editor.Catalog())
-		if err := r.refuseLoss(ctx, c.Table, c.Column); err != nil {
+		tables := r.editor.Catalog().Tables
+		l := tables[slices.IndexFunc(tables, func(l *table.Layout) bool { return l.ID == at.table })]
+		i := slices.IndexFunc(l.Columns, func(c table.Column) bool { return c.ID == at.column })
+		if err := r.refuseLoss(ctx, l, i); err != nil {
 			return err
 		}
-		if err := r.dropColumn(ctx, c.Table, c.Column); err != nil {
+		if err := r.dropColumn(ctx, l, i); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 			return Result{}, fmt.Errorf("%s: %w", src.Name, err)
 		}
 	}
-	merged, err := s.result(ctx)
+	merged, err := s.outcome(ctx)
 	if err != nil {
 		return Result{}, err
 	}
@@ -57,6 +57,8 @@ type Result struct {
 	// Data and Parents are as in merge.Result.
 	Data    table.Snapshot
 	Parents []*history.Commit
+	// Facts are for the commit to record.
+	Facts history.Fields
 	// Conflicts is the number of conflict rows, and Open holds them. Without any it is nil.
 	Conflicts int
 	Open      *Open
@@ -73,6 +75,11 @@ func Apply(ctx context.Context, g *history.Graph, base, ours, theirs merge.Versi
 
 func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (Result, error) {
 	outcome := Result{Data: merged.Data, Parents: merged.Parents}
+	for _, in := range merged.Inputs {
+		for _, c := range in.Asked {
+			outcome.Facts = append(outcome.Facts, history.AskedField(c))
+		}
+	}
 	if merged.Conflicts.Count() == 0 {
 		return outcome, nil
 	}
@@ -80,15 +87,13 @@ func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTur
 	if err != nil {
 		return Result{}, err
 	}
-	if o.Count() > 0 { // later sources may have mended every constraint that earlier ones broke
-		outcome.Conflicts = o.Count()
-		outcome.Open = o
-	}
+	outcome.Conflicts = o.Count()
+	outcome.Open = o
 	return outcome, nil
 }
 
-// openMerge completes a merge's conflicts: it restates them for the tables as all sources have left them, and finds
-// their authors. inTurn says that answers will be carried out in their sources' turns.
+// openMerge completes a merge's conflicts: it fills in their sides, and finds their authors.
+// inTurn says that answers will be carried out in their sources' turns.
 func openMerge(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (*Open, error) {
 	o, err := newOpen(g, merged)
 	if err != nil {
@@ -113,7 +118,7 @@ func openMerge(ctx context.Context, g *history.Graph, merged merge.Result, inTur
 		}
 	}
 	if len(merged.Inputs) > 1 {
-		if err := o.recheckAll(ctx, false); err != nil {
+		if err := o.markMasked(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -157,16 +162,17 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 }
 
 // adopt takes over one of the Merger's conflicts.
-func (o *Open) adopt(ctx context.Context, c *record.Conflict) (err error) {
+func (o *Open) adopt(ctx context.Context, c *record.Conflict) error {
 	if o.InTurn && c.Stamp == (record.Stamp{}) {
 		c.Stamp = stampOf(c, nil)
 	}
+	var err error
 	switch {
-	case c.Key == nil || c.Kind == record.Tangle:
+	case c.Masked:
 	case c.Kind.IsConstraint():
 		err = o.fillSides(ctx, c, Base, Ours, Theirs)
-	case c.Source < len(o.Sources)-1:
-		err = o.catchUp(ctx, c)
+	case c.Kind == record.Cell && c.Source < len(o.Sources)-1:
+		err = o.catchUp(c)
 	}
 	if err != nil {
 		return err
@@ -174,36 +180,11 @@ func (o *Open) adopt(ctx context.Context, c *record.Conflict) (err error) {
 	return o.conflicts.Add(c)
 }
 
-// catchUp makes a conflict's ours what later sources have made of it, so that taking ours doesn't undo their work.
-func (o *Open) catchUp(ctx context.Context, c *record.Conflict) error {
-	rows, err := o.editor.Table(c.Table.Name)
-	if err != nil {
-		return err
-	}
-	ours := rowops.Row{Key: c.Key}
-	ours.Data, err = rows.Get(c.Key)
-	if err == nil && ours.Data == nil && c.Kind == record.Delete && c.Sides[Ours].Key != nil {
-		ours.Key = c.Sides[Ours].Key
-		ours.Data, err = rows.Get(ours.Key)
-	}
-	switch {
-	case err != nil:
-		return err
-	case ours.Data == nil && c.Kind != record.Delete:
-		c.Kind = record.Delete
-		c.Column = -1
-		c.Sides[Ours] = rowops.Row{}
-		return o.fillSides(ctx, c, Base, Theirs)
-	case ours.Data == nil:
-		c.Sides[Ours] = rowops.Row{}
-	case c.Kind == record.Delete:
-		c.Sides[Ours] = ours
-	case c.Kind == record.Cell:
-		row, err := rowops.Decode(c.Table, c.Key, ours.Data)
-		if err != nil {
-			return err
-		}
+// catchUp shows as a cell's ours what later sources have made of it, since that is what taking ours comes to.
+func (o *Open) catchUp(c *record.Conflict) error {
+	row, err := o.readRow(c.Table, c.Key)
+	if row != nil {
 		c.Sides[Ours].Data = rowops.EncodeCell(row[c.Column])
 	}
-	return nil
+	return err
 }

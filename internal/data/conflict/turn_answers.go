@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -63,20 +64,19 @@ type storedAnswer struct {
 	fresh bool
 	stamp record.Stamp
 	// The rest is from the conflict row as it was shown.
-	kind     record.Kind
-	aspects  record.Aspect
-	table    table.ID
-	key      []byte
-	column   table.ID
-	theirKey []byte
-	authors  [3]string
+	kind    record.Kind
+	aspects record.Aspect
+	table   table.ID
+	key     []byte
+	column  table.ID
+	authors [3]string
 }
 
-// lastTurn holds the answers that were carried out on the working set itself, after all sources.
+// lastTurn is where format 2 kept the answers that it carried out after all sources. Each is offered to every turn.
 const lastTurn = 1<<31 - 1
 
 // remember stores an answer to a conflict.
-func (o *Open) remember(c *record.Conflict, answer Answer, source int) error {
+func (o *Open) remember(c *record.Conflict, answer Answer) error {
 	var w wire.Writer
 	w.Count(o.Rounds)
 	c.Stamp.Write(&w)
@@ -87,9 +87,9 @@ func (o *Open) remember(c *record.Conflict, answer Answer, source int) error {
 		w.Text(text)
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
-	record.WriteOptional(&w, c.Sides[Theirs].Key)
+	record.WriteOptional(&w, nil)
 	o.Answered++
-	key := binary.BigEndian.AppendUint32(nil, uint32(source))
+	key := binary.BigEndian.AppendUint32(nil, uint32(c.Source))
 	return o.answers.Put(binary.BigEndian.AppendUint32(key, uint32(o.Answered)), w)
 }
 
@@ -107,7 +107,7 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		a.column = table.ID(in.Text())
 		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
 		a.Value = rowops.DecodeCell(record.ReadOptional(in))
-		a.theirKey = record.ReadOptional(in)
+		record.ReadOptional(in) // their key, which only format 2 used
 		a.fresh = a.round == o.Rounds
 		if err := in.End("an answer to a conflict row"); err != nil {
 			return nil, err
@@ -117,17 +117,20 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 	return answers, cursor.Err()
 }
 
-// conflictIn returns the conflict that was answered, without its sides, or nil if the catalog has no place for it.
-func (a storedAnswer) conflictIn(catalog *table.Catalog) *record.Conflict {
+// turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
+func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (_ dispute.Doubt, ok bool) {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == a.table })
-	if at < 0 {
-		return nil
+	if at < 0 || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
+		return dispute.Doubt{}, false
 	}
-	c := &record.Conflict{Kind: a.kind, Table: catalog.Tables[at], Key: a.key, Aspects: a.aspects}
-	c.Column = slices.IndexFunc(c.Table.Columns, func(column table.Column) bool { return column.ID == a.column })
-	rekeyed := c.Key != nil && c.Table.NewRow().Reset(c.Key, nil) != nil
-	if rekeyed || a.column != "" && c.Column < 0 {
-		return nil
+	d := dispute.Doubt{Table: catalog.Tables[at], Key: a.key}
+	d.Column = slices.IndexFunc(d.Table.Columns, func(column table.Column) bool { return column.ID == a.column })
+	return d, a.key != nil || a.aspects == record.OfExistence
+}
+
+func (a storedAnswer) location() location {
+	if a.key != nil {
+		return location{table: a.table, key: string(a.key)}
 	}
-	return c
+	return location{table: a.table, column: a.column}
 }

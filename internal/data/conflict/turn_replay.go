@@ -12,15 +12,9 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// A waitingAnswer is one that the running statement gave, and whose turn is yet to be played.
-type waitingAnswer struct {
-	Answer
-	conflict *record.Conflict
-}
-
 // playAgain plays all turns with the answers so far, and makes the outcome the working set. What was changed there
 // by other means is kept.
-func (o *Open) playAgain(ctx context.Context, waiting []waitingAnswer) error {
+func (o *Open) playAgain(ctx context.Context, waiting []*record.Conflict) error {
 	edited, err := o.editor.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -52,22 +46,16 @@ func (o *Open) playAgain(ctx context.Context, waiting []waitingAnswer) error {
 	next.Rounds = o.Rounds
 	next.Counted = o.Counted
 	*o = *next
-	if err := o.repeatLastTurn(ctx); err != nil {
-		return err
-	}
 	o.use(edited.Edit())
-	for _, w := range waiting {
-		if err := o.imposeRow(ctx, w.conflict); err != nil {
+	for _, c := range waiting {
+		if err := o.imposeRow(ctx, c); err != nil {
 			return err
 		}
 	}
 	if edited, err = o.editor.Snapshot(ctx); err != nil {
 		return err
 	}
-	if err := o.Refresh(ctx, edited); err != nil {
-		return err
-	}
-	return o.settleUnchanged(ctx, waiting)
+	return o.Refresh(ctx, edited)
 }
 
 // noteRevisions counts a revision for each conflict over a cell or row whose ours has changed since an earlier ledger.
@@ -100,8 +88,8 @@ func (o *Open) played() (table.Snapshot, error) {
 
 // reopenIfRuled makes the rows that a rule's conflict row has just let in part of the merge as it opened. They are the
 // branch's own work, and no consequence of a decision.
-func (o *Open) reopenIfRuled(ctx context.Context, waiting []waitingAnswer) error {
-	if !slices.ContainsFunc(waiting, func(w waitingAnswer) bool { return w.conflict.Kind == record.Rule && w.takes(Theirs) }) {
+func (o *Open) reopenIfRuled(ctx context.Context, waiting []*record.Conflict) error {
+	if !slices.ContainsFunc(waiting, func(c *record.Conflict) bool { return c.Kind == record.Rule }) {
 		return nil
 	}
 	ruled, err := o.playTurns(ctx, func(a storedAnswer) bool { return a.kind == record.Rule })
@@ -124,6 +112,10 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	if err != nil {
 		return nil, err
 	}
+	last, err := o.answersOf(lastTurn)
+	if err != nil {
+		return nil, err
+	}
 	for i, src := range o.Sources {
 		head, err := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
 		if err != nil {
@@ -131,13 +123,13 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 		}
 		answers, err := o.answersOf(i)
 		if err == nil {
-			err = s.play(ctx, Source{src.Name, head}, slices.DeleteFunc(answers, func(a storedAnswer) bool { return !counts(a) }))
+			err = s.play(ctx, Source{src.Name, head}, slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) }))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", src.Name, err)
 		}
 	}
-	merged, err := s.result(ctx)
+	merged, err := s.outcome(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -159,33 +151,6 @@ func carryEdits(ctx context.Context, g *history.Graph, was, edited, played table
 	}
 	merged, err := merge.Apply(ctx, g, merge.Version{Data: &was}, merge.Version{Data: &played}, merge.Version{Data: &edited}, "")
 	return merged.Data, err
-}
-
-// repeatLastTurn closes again the conflict rows that were settled on the working set itself. What that did to the
-// tables is among the edits that are carried over, so the editor is thrown away afterwards.
-func (o *Open) repeatLastTurn(ctx context.Context) error {
-	answers, err := o.answersOf(lastTurn)
-	if len(answers) == 0 {
-		return err
-	}
-	ids := map[record.Identity][]byte{}
-	for c, err := range o.conflicts.All(nil) {
-		if err != nil {
-			return err
-		}
-		ids[c.Stamp.Identity] = c.ID
-	}
-	for _, a := range answers {
-		c, err := o.conflicts.Get(ids[a.stamp.Identity])
-		if c != nil {
-			a.fresh = false
-			err = o.repeat(ctx, c, a)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // repeat carries out a stored answer. An old one that no longer fits is passed over, and its conflict row asks again.
@@ -225,22 +190,4 @@ func (o *Open) imposeRow(ctx context.Context, stored *record.Conflict) error {
 		return err
 	}
 	return rows.Set(c.Key, decided.Data)
-}
-
-// settleUnchanged is the last resort for a row that stands just as it did when a side was taken. Its turn couldn't
-// settle it, because conflicts of earlier sources leave ours invalid there. It is settled on the working set.
-func (o *Open) settleUnchanged(ctx context.Context, waiting []waitingAnswer) error {
-	for _, w := range waiting {
-		c, err := o.conflicts.Get(w.conflict.ID)
-		if err != nil {
-			return err
-		}
-		if c == nil || c.Stamp != w.conflict.Stamp || !w.takes(Ours) && !w.takes(Theirs) {
-			continue
-		}
-		if err := o.settleNow(ctx, c, w.Answer); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -3,10 +3,12 @@ package conflict
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -30,6 +32,8 @@ type series struct {
 	heads []chunk.Hash
 	// before holds, for each source whose turn was opened, ours with the earlier sources in it.
 	before map[int]*table.Snapshot
+	// masked holds the open conflicts for which the tables no longer have a place. The Merger can't keep those.
+	masked []*record.Conflict
 	// log holds what the turns have settled, and logged counts that.
 	log    *tree.Editor
 	logged int
@@ -69,6 +73,15 @@ func (s *series) result(ctx context.Context) (merge.Result, error) {
 	return merged, nil
 }
 
+// outcome returns the merge once all turns are played.
+func (s *series) outcome(ctx context.Context) (merge.Result, error) {
+	merged, err := s.result(ctx)
+	for i := 0; i < len(s.masked) && err == nil; i++ {
+		err = merged.Conflicts.Keep(s.masked[i])
+	}
+	return merged, err
+}
+
 // describe tells an open merge what it needs to play the series again.
 func (s *series) describe(o *Open) {
 	o.Mode = s.mode
@@ -84,6 +97,9 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 	}
 	theirs, ruled, err := s.applyRules(ctx, src.Commit, answers)
 	if err != nil {
+		return err
+	}
+	if err := s.doubtVoidAnswers(ctx, theirs, answers); err != nil {
 		return err
 	}
 	s.inTurn = s.inTurn || len(ruled) > 0
@@ -114,6 +130,34 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 		return err
 	}
 	return s.endTurn(t)
+}
+
+// doubtVoidAnswers is for a change that was turned down, and that would now merge cleanly, because an earlier answer has
+// brought back its row, say. It has the next merge clash there all the same, so that the change is asked about again.
+func (s *series) doubtVoidAnswers(ctx context.Context, theirs *history.Commit, answers []storedAnswer) error {
+	tables, _ := s.merger.State()
+	doubts := map[record.Identity]dispute.Doubt{}
+	for _, a := range answers {
+		if d, ok := a.turnsDownIn(tables.Catalog()); ok && s.overturned[a.location()] > 0 {
+			doubts[a.stamp.Identity] = d
+		}
+	}
+	if len(doubts) == 0 {
+		return nil
+	}
+	trial := s.merger.Fork()
+	if _, err := trial.Add(ctx, theirs, ""); err != nil {
+		return err
+	}
+	_, conflicts := trial.State()
+	for c, err := range conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		delete(doubts, stampOf(c, nil).Identity)
+	}
+	s.merger.Doubt(theirs, slices.Collect(maps.Values(doubts)))
+	return nil
 }
 
 // needsOpening reports whether the last source's conflicts need the tables as they are in its turn. Those over a cell
@@ -201,13 +245,10 @@ func (s *series) endTurn(t *turn) error {
 	conflicts := record.NewLedger(s.graph.Env)
 	for _, stored := range remaining {
 		c, ok := stored.In(t.toCurrent)
-		var err error
-		if ok || c.Key == nil {
-			err = conflicts.Keep(c)
-		} else {
-			err = t.logResolution(c, record.ByEdit, rowops.Row{}) // an answer dropped its table or column
-		}
-		if err != nil {
+		if !ok && c.Key != nil { // an answer dropped its table or column
+			c.Masked = true
+			s.masked = append(s.masked, c)
+		} else if err := conflicts.Keep(c); err != nil {
 			return err
 		}
 	}
@@ -223,9 +264,6 @@ func (s *series) endTurn(t *turn) error {
 
 // replay carries out the source's answers, statement by statement as they were given.
 func (t *turn) replay(ctx context.Context, answers []storedAnswer) error {
-	if err := t.keepOut(ctx, answers); err != nil {
-		return err
-	}
 	for len(answers) > 0 {
 		size := slices.IndexFunc(answers, func(a storedAnswer) bool { return a.round != answers[0].round })
 		if size < 0 {

@@ -27,7 +27,10 @@ const (
 	TagVerdict     Tag = 22 // only in format 2: a review branch that it accepted or rejected
 	TagRows        Tag = 23 // how many rows it added, changed and deleted
 	TagTurnsDown   Tag = 24 // it takes out work that a curator turned down
-	TagGuarded     Tag = 25 // this merge asked before it took back any work of its first parent
+	TagReviewed    Tag = 25 // this merge is a review
+	TagAsked       Tag = 26 // this merge asked whether a commit that takes work out should stand
+	TagJoined      Tag = 27 // this merge took held rows in again, unasked, for work that had gone on with them
+	TagHeldAtHome  Tag = 28 // the split was made on main at home, as all are since format 3
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 )

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 
 	"tabletrail/internal/storage/chunk"
@@ -14,8 +15,27 @@ import (
 // TurnsDown reports whether a commit is of either kind.
 func (c *Commit) TurnsDown() bool { return c.has(TagTurnsDown) || len(c.RejectedInFormat2()) > 0 }
 
-// IsGuarded reports whether a commit ends a merge that asked before any work of its first parent was taken back.
-func (c *Commit) IsGuarded() bool { return c.has(TagGuarded) }
+// IsReview reports whether a commit ends a review.
+func (c *Commit) IsReview() bool { return c.has(TagReviewed) }
+
+// IsChosen reports whether a commit is a merge that somebody asked for by name: a review, or one by hand. A sync or a
+// pull merges whatever it finds, whoever runs it.
+func (c *Commit) IsChosen() bool {
+	return len(c.Parents) > 1 && !c.IsLanders() && c.SharedParent() == 0 && !c.has(TagJoined) && c.Holding() == nil
+}
+
+// MayHoldElsewhere reports whether a commit puts held rows back, and may have done so on another branch or host than main at home.
+func (c *Commit) MayHoldElsewhere() bool {
+	return c.Holding() != nil && !c.WaitsForReview() && !c.has(TagHeldAtHome) && !c.TurnsDown()
+}
+
+// AskedField records that a merge asked whether a commit that takes work out should stand.
+func AskedField(about *Commit) Field { return Field{Tag: TagAsked, Bytes: about.Hash[:]} }
+
+// AskedAbout reports whether a merge records that of a commit.
+func (c *Commit) AskedAbout(other *Commit) bool {
+	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == TagAsked && bytes.Equal(f.Bytes, other.Hash[:]) })
+}
 
 func (c *Commit) has(tag Tag) bool {
 	return slices.ContainsFunc(c.Fields, func(f Field) bool { return f.Tag == tag })

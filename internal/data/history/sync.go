@@ -23,7 +23,7 @@ func (g *Graph) MadeBySync(c *Commit) (bool, error) {
 	switch {
 	case len(c.Parents) < 2 || c.Holding() != nil:
 		return c.Holding() != nil, nil
-	case !c.Resolutions.IsZero() || c.IsGuarded() || c.has(TagVerdict):
+	case !c.Resolutions.IsZero() || c.IsReview() || c.has(TagVerdict):
 		return false, nil
 	case c.IsLanders() || c.TurnsDown() || c.SharedParent() > 0 || c.format1 && landedInFormat1.MatchString(c.Message):
 		return true, nil

@@ -18,10 +18,12 @@ type Input struct {
 	Before Version
 	// Bases are the nearest ancestors, and Brought the commits that only this source had. Apply has neither.
 	Bases, Brought []*history.Commit
+	// Asked are the commits that take out work which the other side stands by. Those rows clash.
+	Asked []*history.Commit
 }
 
 func (src source) input() Input {
-	return Input{Name: src.name, Base: src.base, Theirs: src.theirs, Before: src.before, Bases: src.bases, Brought: src.brought}
+	return Input{Name: src.name, Base: src.base, Theirs: src.theirs, Before: src.before, Bases: src.bases, Brought: src.brought, Asked: src.asked}
 }
 
 // Has reports whether a commit is merged already.

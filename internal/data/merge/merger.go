@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/twins"
@@ -25,6 +26,9 @@ type Merger struct {
 	start table.Snapshot
 	// guarded is set by Guard.
 	guarded bool
+	// doubted and doubts are set by Doubt.
+	doubted *history.Commit
+	doubts  []dispute.Doubt
 	// known holds the history of ours and of every commit that was added.
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
@@ -58,6 +62,8 @@ type source struct {
 	before Version
 	// bases are the nearest ancestors, and brought the commits that only this source had.
 	bases, brought []*history.Commit
+	// asked are the commits that take out work which the other side stands by.
+	asked []*history.Commit
 	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
 	rekeyed []table.ID
 	// movesBefore is the tree of moves that ours had when it was merged in.

@@ -29,7 +29,6 @@ func (s *step) definitions() definitions.Input {
 		Catalogs:  s.catalogs,
 		Unknown:   s.base.Unknown,
 		Earlier:   s.conflicts,
-		Source:    len(s.sources),
 		Rekeyed:   s.rekeyed,
 		Unmatched: s.unmatched,
 		Changes:   s.changesOf,

@@ -89,6 +89,9 @@ func curate(l *lab, sides map[string]merge.Side, order []string) {
 			before := presentRows(l)
 			filter := query.ConflictFilter{Where: fmt.Sprintf("source = '%s'", branch)}
 			result, err := l.session.Resolve(l.Context(), query.Resolution{Take: sides[branch].String(), Filter: filter})
+			if err != nil && strings.Contains(err.Error(), "has no one base") {
+				result, err = l.session.Resolve(l.Context(), query.Resolution{Take: "ours", Filter: filter})
+			}
 			l.ok(err)
 			checkReported(l, before, presentRows(l), result.Deleted)
 			checkReported(l, presentRows(l), before, result.Revived)
@@ -204,32 +207,6 @@ func reviewInGroups(l *lab, side merge.Side, groups [][]string) (reviews []revie
 	return reviews
 }
 
-// spared reports whether a review of many had no need to ask something that was asked one branch at a time, in the first
-// turn in which the two asked differently.
-func (many review) spared(inTurn review, order []string) bool {
-	for turn, source := range order {
-		unasked := slices.DeleteFunc(slices.Clone(inTurn.met), func(q question) bool {
-			return q.source != source || slices.Contains(many.met, q)
-		})
-		if len(unasked) > 0 {
-			return slices.ContainsFunc(unasked, func(q question) bool { return q.mayBeMended(turn == len(order)-1) })
-		}
-	}
-	return false
-}
-
-// mayBeMended reports whether a later branch may have mended the constraint or the definition that a question was about.
-func (q question) mayBeMended(lastTurn bool) bool {
-	switch q.kind {
-	case "cell", "delete":
-		return false
-	case "schema": // these two clash only for want of what they depend on
-		return !lastTurn && (q.table == "jars" || q.table == "first") && q.place == "-,-"
-	default:
-		return !lastTurn
-	}
-}
-
 // Whatever the branches did, and whatever their names: a review of all at once ends as reviewing them one at a time does.
 func TestRandomReviewsOfManyEqualOneAtATime(t *testing.T) {
 	eachSeed(t, func(l *lab, random *rand.Rand) { compareReviews(l, workApart(l, random, reviewStatement)) })
@@ -251,7 +228,7 @@ func compareReviews(l *lab, laptops []string) {
 		for _, side := range []merge.Side{merge.Ours, merge.Theirs} {
 			inTurn := reviewInGroups(l, side, slices.Collect(slices.Chunk(order, 1)))
 			for i, many := range reviewInGroups(l, side, [][]string{order}) {
-				if many.tables != inTurn[i].tables && !many.spared(inTurn[i], order) {
+				if many.tables != inTurn[i].tables {
 					l.Fatalf("taking %s for %s meets %q and gives\n%s\n\nOne at a time it meets %q and gives\n%s",
 						side, order, many.met, many.tables, inTurn[i].met, inTurn[i].tables)
 				}

@@ -59,10 +59,10 @@ func (r Rules) unvouched(commits []*history.Commit) (suspects []*history.Commit)
 		switch {
 		case merged[c.Hash]:
 			vouched = c.Parents
-		case !r.Trusts(c.Author):
+		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
 			suspects = append(suspects, c)
-		case !c.IsLanders() && c.SharedParent() == 0: // a sync or a pull merges whatever it finds, whoever runs it
-			vouched = c.Parents[min(1, len(c.Parents)):]
+		case c.IsChosen():
+			vouched = c.Parents[1:]
 		}
 		for _, h := range vouched {
 			merged[h] = true
@@ -75,15 +75,22 @@ func (r Rules) unvouched(commits []*history.Commit) (suspects []*history.Commit)
 func namesChanged(ctx context.Context, g *history.Graph, commits []*history.Commit) (map[string]bool, error) {
 	changed := map[string]bool{}
 	for _, c := range commits {
+		if len(c.Parents) > 1 && c.Resolutions.IsZero() && c.Holding() == nil { // a clean merge writes nothing
+			continue
+		}
 		differs := map[string]int{}
-		for i := range max(1, len(c.Parents)) {
+		sides := max(1, len(c.Parents))
+		if c.Holding() != nil { // its second parent only saves bytes
+			sides = 1
+		}
+		for i := range sides {
 			delta, err := deltaFromParent(ctx, g, c, i)
 			if err != nil {
 				return nil, err
 			}
 			for name := range namesIn(delta) {
 				differs[name]++
-				changed[name] = changed[name] || differs[name] >= len(c.Parents)
+				changed[name] = changed[name] || differs[name] >= sides
 			}
 		}
 	}

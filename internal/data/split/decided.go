@@ -2,12 +2,9 @@ package split
 
 import (
 	"context"
-	"iter"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
 
@@ -17,18 +14,13 @@ import (
 // holdsDecidedRow reports whether anything has been picked that a decision in the backlog touched.
 func (b *backlog) holdsDecidedRow(ctx context.Context) (bool, error) {
 	for _, c := range b.input.Brought {
-		if c.Resolutions.IsZero() {
-			continue
-		}
-		for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(b.graph, c), record.Consequences(b.graph, c)} {
-			for place, err := range dispute.Places(b.graph, c, notes) {
-				held := false
-				if err == nil {
-					held, err = b.holdsPlace(ctx, place)
-				}
-				if held || err != nil {
-					return held, err
-				}
+		for place, err := range dispute.Places(b.graph, c) {
+			held := false
+			if err == nil {
+				held, err = b.holdsPlace(ctx, place)
+			}
+			if held || err != nil {
+				return held, err
 			}
 		}
 	}
@@ -55,12 +47,12 @@ func (b *backlog) holdsPlace(ctx context.Context, place dispute.Place) (bool, er
 
 // holdsReviewedRow reports whether a part holds any row of the branch that a rule's conflict row was about.
 func (b *backlog) holdsReviewedRow(ctx context.Context, p *part, place dispute.Place) (bool, error) {
-	var shared, head *history.Commit
 	shared, err := b.graph.Load(place.Commit.Parents[0])
 	if err != nil {
 		return false, err
 	}
-	if head, err = b.graph.Load(place.TheirCommit); err != nil {
+	head, err := b.graph.Load(place.TheirCommit)
+	if err != nil {
 		return false, err
 	}
 	reviewed, err := b.graph.DeltaSince(ctx, shared, head)

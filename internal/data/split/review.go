@@ -137,7 +137,7 @@ func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Brea
 // isSettled reports whether a review among the branch's own commits has taken in the rows that a split held.
 func (r Branch) isSettled(held *history.Commit) bool {
 	return slices.ContainsFunc(r.backlog.input.Brought, func(c *history.Commit) bool {
-		return (c.IsGuarded() || c.TurnsDown()) && slices.Contains(c.Parents, held.Hash)
+		return (c.IsReview() || c.TurnsDown()) && slices.Contains(c.Parents, held.Hash)
 	})
 }
 

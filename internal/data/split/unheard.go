@@ -223,7 +223,10 @@ func (s *Splitter) rejoin(ctx context.Context, b *backlog, review *history.Commi
 	if clashes, err := m.TryAdd(ctx, review); clashes > 0 || err != nil {
 		return nil, err
 	}
-	both, err := m.Commit(ctx, history.Draft{Author: tip.Author, Time: tip.Time, Message: "Go on with work that waits for review", Derived: true})
+	both, err := m.Commit(ctx, history.Draft{
+		Author: tip.Author, Time: tip.Time, Derived: true,
+		Message: "Go on with work that waits for review", Fields: history.Fields{{Tag: history.TagJoined}},
+	})
 	if err != nil {
 		return nil, err
 	}

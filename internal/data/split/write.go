@@ -163,6 +163,8 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	if b.turnsDown {
 		first.Message = "Take out " + what + " that a curator turned down"
 		first.Fields = first.Fields.With(history.Field{Tag: history.TagTurnsDown})
+	} else {
+		first.Fields = first.Fields.With(history.Field{Tag: history.TagHeldAtHome})
 	}
 	if first.Data, err = b.withLandingMoves(ctx, d.data); err != nil {
 		return drafts, err

@@ -3,6 +3,7 @@ package bases
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -51,7 +52,7 @@ func (m *Marker) markListed(catalog *table.Catalog, entry *wire.Reader) error {
 	key := []byte(entry.Text())
 	var listed []int
 	for entry.More() {
-		listed = append(listed, entry.Count())
+		listed = append(listed, entry.Below(math.MaxInt32))
 	}
 	entry.Require(l != nil)
 	if err := entry.End("a list of unknown cells"); err != nil {

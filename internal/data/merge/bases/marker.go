@@ -3,6 +3,7 @@ package bases
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -29,6 +30,19 @@ func MarkUnknown(ctx context.Context, g *history.Graph, v Version, mark func(*Ma
 	v.HasUnknownCells = true
 	v.Data = &data
 	return v, err
+}
+
+// Mark makes unknown the chosen cells of a row, given in the terms of any version, if the base has that row.
+func (m *Marker) Mark(l *table.Layout, key []byte, chosen func(column int) bool) error {
+	to := m.toBase.From(l)
+	if to == nil || !to.SameKeys() || key == nil || l.NewRow().Reset(key, nil) != nil {
+		return nil
+	}
+	rows, err := m.editor.Table(to.To.Name)
+	if err != nil {
+		return err
+	}
+	return rowops.MarkUnknown(rows, key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), func(i int) bool { return !chosen(to.Sources[i]) }))
 }
 
 // Each visits a delta's changes to the tables that the base has, in the base's layouts. A row that isn't there is nil.

@@ -13,7 +13,7 @@ import (
 func (m *merger) recordSchemaConflicts(rivals [][3]*placedRule) {
 	for _, p := range m.plans {
 		if p.Clashes != 0 {
-			m.found = append(m.found, p.tableConflict(m.Source))
+			m.found = append(m.found, p.tableConflict())
 		}
 		for i, column := range p.Columns {
 			if column.Clashes != 0 {
@@ -49,7 +49,7 @@ func ruleConflict(rivals [3]*placedRule) *record.Conflict {
 	return c
 }
 
-func (p *Table) tableConflict(source int) *record.Conflict {
+func (p *Table) tableConflict() *record.Conflict {
 	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: -1, Aspects: p.Clashes}
 	for side, l := range p.Sides {
 		if l == nil {
@@ -58,7 +58,6 @@ func (p *Table) tableConflict(source int) *record.Conflict {
 		definition := record.TableDefinition{Name: l.Name, Side: Ours}
 		if Side(side) == Base && p.Clashes != record.OfName || Side(side) == Theirs && p.Clashes&record.OfWhole != 0 {
 			definition.Side = Side(side)
-			definition.Source = source
 		}
 		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l))
 	}

@@ -25,9 +25,8 @@ type Input struct {
 	Catalogs [3]*table.Catalog
 	// Unknown holds the tables, columns and views whose definition in the base equals nothing.
 	Unknown map[table.ID]record.Aspect
-	// Earlier are the conflicts of the sources that ours has taken in, and Source is how many of those there are.
+	// Earlier are the conflicts of the sources that ours has taken in.
 	Earlier *record.Ledger
-	Source  int
 	// Rekeyed are the base's tables that were given a side's new key.
 	Rekeyed []table.ID
 	// Unmatched are the base's tables whose rows can't be found on both sides.

@@ -46,7 +46,17 @@ func (a *answer) meets(b *answer) bool {
 	return a.column < 0 || b.column < 0 || a.column == b.column
 }
 
-func (a *answer) agreesWith(b *answer) bool { return a.Get("result").Equal(b.Get("result")) }
+// agreesWith compares results. Of a row that another answer took along, it is only known whether it stayed.
+func (a *answer) agreesWith(b *answer) bool {
+	if a.Fate() != "" || b.Fate() != "" {
+		return a.keepsRow() == b.keepsRow()
+	}
+	return a.Get("result").Equal(b.Get("result"))
+}
+
+func (a *answer) keepsRow() bool {
+	return a.Fate() == record.Revived || rowops.TextOf(a.Get("kind")) == record.Cell.String() || !a.Get("result").IsNull()
+}
 
 // A pair is an answer of each side about one thing.
 type pair struct{ ours, theirs *answer }
@@ -92,14 +102,14 @@ func (m Merge) compareAnswers(ctx context.Context, base bases.Version) (bases.Ve
 // pairs returns each answer of ours with each of theirs that is about the same thing.
 func (m Merge) pairs(base bases.Version) (pairs []pair, err error) {
 	decides := func(c *history.Commit) bool { return !c.Resolutions.IsZero() || c.WaitsForReview() }
-	if !slices.ContainsFunc(m.Ours, decides) || !slices.ContainsFunc(m.Theirs, decides) {
+	if len(m.Open) == 0 && !slices.ContainsFunc(m.Ours, decides) || !slices.ContainsFunc(m.Theirs, decides) {
 		return nil, nil
 	}
 	catalog, err := base.Catalog(m.Graph)
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := m.answersIn(m.Theirs, catalog)
+	theirs, err := m.answersIn(m.Theirs, nil, catalog)
 	if len(theirs) == 0 || err != nil {
 		return nil, err
 	}
@@ -109,7 +119,7 @@ func (m Merge) pairs(base bases.Version) (pairs []pair, err error) {
 			bySpot[at] = append(bySpot[at], a)
 		}
 	}
-	ours, err := m.answersIn(m.Ours, catalog)
+	ours, err := m.answersIn(m.Ours, m.Open, catalog)
 	for _, a := range ours {
 		for _, at := range a.spots() {
 			for _, b := range bySpot[at] {
@@ -122,18 +132,23 @@ func (m Merge) pairs(base bases.Version) (pairs []pair, err error) {
 	return pairs, err
 }
 
-// answersIn returns the answers that one side's commits gave. Those to rules are left to markDisputedWork.
-func (m Merge) answersIn(commits []*history.Commit, base *table.Catalog) (answers []*answer, err error) {
-	toBase := rowops.NewConverters(base)
+// answersIn returns the answers that one side gave, in commits and since. Those to rules are left to markDisputedWork.
+func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution, base *table.Catalog) (answers []*answer, err error) {
+	var places []Place
+	for _, r := range open {
+		places = append(places, placeOf(r, nil, m.Catalog.Table(rowops.TextOf(r.Get("table_name")))))
+	}
 	for _, c := range commits {
-		places, err := m.placesOf(c)
+		committed, err := m.placesOf(c)
 		if err != nil {
 			return nil, err
 		}
-		for _, p := range places {
-			if a := inBase(p, toBase); a != nil && !p.IsOverRule() {
-				answers = append(answers, a)
-			}
+		places = append(places, committed...)
+	}
+	toBase := rowops.NewConverters(base)
+	for _, p := range places {
+		if a := inBase(p, toBase); a != nil && !p.IsOverRule() {
+			answers = append(answers, a)
 		}
 	}
 	return answers, nil
@@ -149,12 +164,10 @@ func (m Merge) placesOf(c *history.Commit) (places []Place, err error) {
 		}
 	}
 	for _, decider := range deciders {
-		for p, err := range Places(m.Graph, decider, record.Resolutions(m.Graph, decider)) {
-			counts := true
-			if err == nil && decider != c && len(p.Keys) > 0 {
-				counts, err = record.IsHeld(m.Graph.Env.Trees.Open(c.Holding().Reasons), p.Name, p.Keys[0])
-			} else if err == nil && decider != c {
-				counts, err = record.IsHeld(m.Graph.Env.Trees.Open(c.Holding().Reasons), p.Name, nil)
+		for p, err := range Places(m.Graph, decider) {
+			counts := decider == c
+			if err == nil && !counts {
+				counts, err = record.IsHeld(m.Graph.Env.Trees.Open(c.Holding().Reasons), p.Name, append(p.Keys, nil)[0])
 			}
 			if err != nil {
 				return nil, err
@@ -225,7 +238,7 @@ func markRow(tables *table.Editor, p pair) error {
 			return err
 		}
 	}
-	if found || p.ours.Get("result").IsNull() == p.theirs.Get("result").IsNull() {
+	if found || p.ours.keepsRow() == p.theirs.keepsRow() {
 		return nil
 	}
 	return rows.Set(p.theirs.keys[0], rowops.UnknownRow(rows.Layout))
@@ -235,7 +248,7 @@ func markRow(tables *table.Editor, p pair) error {
 // counts may hold different people's work, so one of the two must have decided about nothing but what both have.
 func (m Merge) takeAgreed(ctx context.Context, tables *table.Editor, p pair) error {
 	for _, a := range [...]*answer{p.theirs, p.ours} {
-		if a.keys == nil || a.Amended || a.Column >= 0 && a.column < 0 { // the last is about a cell of the key
+		if a.Commit == nil || a.keys == nil || a.IsConsequence() || a.Amended || a.Column >= 0 && a.column < 0 { // the last is about a cell of the key
 			continue
 		}
 		if common, err := m.hasOnlyCommonWork(a.Commit); err != nil {

@@ -13,6 +13,7 @@ import (
 // A Place is what a commit's resolution is about, in the terms of the tables as they were then.
 type Place struct {
 	record.Resolution
+	// Commit is nil if the merge is still open.
 	Commit *history.Commit
 	// Name is that of the table or view, and Table is nil for a view. Column is -1 unless just one is involved.
 	Name   string
@@ -20,8 +21,25 @@ type Place struct {
 	Column int
 }
 
-// Places yields the place of each of some notes of a commit.
-func Places(g *history.Graph, c *history.Commit, notes iter.Seq2[record.Resolution, error]) iter.Seq2[Place, error] {
+// Places yields where a commit decided: at each conflict row that it settled, and in each row that this reached.
+func Places(g *history.Graph, c *history.Commit) iter.Seq2[Place, error] {
+	notes := func(yield func(record.Resolution, error) bool) {
+		// A conflict over a whole row speaks for all its keys, though it may leave the row under just one.
+		named := map[string]bool{}
+		for r, err := range record.Resolutions(g, c) {
+			if !yield(r, err) {
+				return
+			}
+			for _, key := range r.Keys {
+				named[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Get("column_name").IsNull()
+			}
+		}
+		for r, err := range record.Consequences(g, c) {
+			if (err != nil || !named[string(r.RowPlace())]) && !yield(r, err) {
+				return
+			}
+		}
+	}
 	return func(yield func(Place, error) bool) {
 		layouts := map[string]*table.Layout{}
 		for r, err := range notes {
@@ -29,19 +47,24 @@ func Places(g *history.Graph, c *history.Commit, notes iter.Seq2[record.Resoluti
 				yield(Place{}, err)
 				return
 			}
-			p := Place{Resolution: r, Commit: c, Name: rowops.TextOf(r.Get("table_name")), Column: -1}
-			if layouts[p.Name] == nil {
-				layouts[p.Name], err = layoutIn(g, c, p.Name)
+			name := rowops.TextOf(r.Get("table_name"))
+			if layouts[name] == nil {
+				layouts[name], err = layoutIn(g, c, name)
 			}
-			p.Table = layouts[p.Name]
-			if p.Table != nil {
-				p.Column = p.Table.Position(rowops.TextOf(r.Get("column_name")))
-			}
+			p := placeOf(r, c, layouts[name])
 			if !yield(p, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
+	p := Place{Resolution: r, Commit: c, Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
+	if l != nil {
+		p.Column = l.Position(rowops.TextOf(r.Get("column_name")))
+	}
+	return p
 }
 
 // layoutIn returns a table as a commit has it or, if that dropped it, as a parent does.

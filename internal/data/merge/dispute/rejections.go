@@ -16,43 +16,56 @@ import (
 // That is right for the work's owner, who is to lose it. It is wrong if the other side has chosen to have that work, or
 // if it is the survey's own branch.
 
-// TakesOut reports whether a commit takes out work that it follows, to turn that down or to hold it back.
-func TakesOut(c *history.Commit) bool {
-	return c.TurnsDown() || c.Holding() != nil && !c.WaitsForReview()
-}
+// TakesOut reports whether a commit takes out work that it follows, in a way that must not reach the survey unasked.
+func TakesOut(c *history.Commit) bool { return c.TurnsDown() || c.MayHoldElsewhere() }
 
-// markDisputedWork makes unknown whatever one side takes out, and the other stands by.
-func (m Merge) markDisputedWork(ctx context.Context, base bases.Version) (bases.Version, error) {
+// markDisputedWork makes unknown whatever one side takes out, and the other stands by. It returns the commits that do so.
+func (m Merge) markDisputedWork(ctx context.Context, base bases.Version) (_ bases.Version, asked []*history.Commit, err error) {
 	for i, c := range slices.Concat(m.Ours, m.Theirs) {
-		disputed, err := m.isDisputed(c, i >= len(m.Ours))
-		if disputed {
-			base, err = m.markTakenOut(ctx, base, c)
+		why, err := m.standsBy(c, i >= len(m.Ours))
+		if why != undisputed {
+			asked = append(asked, c)
+			base, err = m.markTakenOut(ctx, base, c, why)
 		}
 		if err != nil {
-			return base, err
+			return base, nil, err
 		}
 	}
-	return base, nil
+	return base, asked, nil
 }
 
-// isDisputed reports whether a commit takes out work that the other side stands by.
-func (m Merge) isDisputed(c *history.Commit, isTheirs bool) (bool, error) {
+// A reason says why one side stands by work that the other takes out.
+type reason int
+
+const (
+	undisputed reason = iota
+	chosen            // it has merged that work
+	landed            // it is guarded, and has some of it
+)
+
+// standsBy says whether the other side stands by any work that a commit takes out, and why.
+func (m Merge) standsBy(c *history.Commit, isTheirs bool) (reason, error) {
 	guarded := m.Guarded && isTheirs
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
-		return false, nil
+		return undisputed, nil
 	}
 	work, err := m.commonWorkLeftOut(c)
 	if len(work) == 0 || err != nil {
-		return false, err
+		return undisputed, err
 	}
-	if guarded {
-		asked, err := m.askedAbout(c, work)
-		return !asked && err == nil, err
-	}
+	own, other := m.Ours, m.Theirs
 	if isTheirs {
-		return m.merged(m.Ours, work)
+		own, other = other, own
 	}
-	return m.merged(m.Theirs, work)
+	if merged, err := m.merged(other, work); merged {
+		return chosen, nil
+	} else if !guarded || err != nil {
+		return undisputed, err
+	}
+	if settled, err := m.wasSettled(c, work, own); settled || err != nil {
+		return undisputed, err
+	}
+	return landed, nil
 }
 
 // commonWorkLeftOut returns the commits that c takes out, wholly or in part, and that both sides have.
@@ -70,17 +83,24 @@ func (m Merge) commonWorkLeftOut(c *history.Commit) (common []*history.Commit, e
 	return common, err
 }
 
-// merged reports whether somebody chose, in one of some commits, to merge any of some work.
+// merged reports whether somebody chose, in one of some commits, to merge any of some work, or held rows of the same.
 func (m Merge) merged(commits, work []*history.Commit) (bool, error) {
+	work, err := m.Graph.WorkIn(work)
+	if err != nil {
+		return false, err
+	}
 	wanted := map[chunk.Hash]bool{}
 	for _, c := range work {
 		wanted[c.Hash] = true
 	}
 	for _, c := range commits {
-		if len(c.Parents) < 2 || c.IsLanders() || c.SharedParent() > 0 || c.Holding() != nil || c.TurnsDown() {
+		if !c.IsChosen() || c.TurnsDown() {
 			continue
 		}
 		brought, err := m.Graph.BroughtBy(c)
+		if err == nil {
+			brought, err = m.Graph.WorkIn(brought)
+		}
 		if err != nil || slices.ContainsFunc(brought, func(c *history.Commit) bool { return wanted[c.Hash] }) {
 			return err == nil, err
 		}
@@ -88,31 +108,32 @@ func (m Merge) merged(commits, work []*history.Commit) (bool, error) {
 	return false, nil
 }
 
-// askedAbout reports whether a guarded merge of theirs has brought a commit into a history with all of some work.
-// Whatever it takes back of that has been decided then.
-func (m Merge) askedAbout(c *history.Commit, work []*history.Commit) (bool, error) {
-	for _, merge := range m.Theirs {
-		if !merge.IsGuarded() {
+// wasSettled reports whether one of some merges has asked about a commit already, between it and a parent with all of
+// some work. Whatever it still takes out of that work has been decided.
+func (m Merge) wasSettled(c *history.Commit, work, merges []*history.Commit) (bool, error) {
+	for _, merge := range merges {
+		if !merge.AskedAbout(c) {
 			continue
 		}
-		first, err := m.Graph.Load(merge.Parents[0])
-		if err != nil {
-			return false, err
-		}
-		lacked, err := m.Graph.Ancestry(first).Missing(work...)
-		if err != nil {
-			return false, err
-		}
-		brought, err := m.Graph.BroughtBy(merge)
-		if err != nil || len(lacked) == 0 && slices.ContainsFunc(brought, func(b *history.Commit) bool { return b.Hash == c.Hash }) {
-			return err == nil, err
+		for _, h := range merge.Parents {
+			parent, err := m.Graph.Load(h)
+			if err != nil {
+				return false, err
+			}
+			lacked, err := m.Graph.Ancestry(parent).Missing(work...)
+			if err != nil {
+				return false, err
+			}
+			if has, err := m.Graph.IsAncestor(c, parent); len(lacked) == 0 && !has || err != nil {
+				return err == nil, err
+			}
 		}
 	}
 	return false, nil
 }
 
 // markTakenOut makes unknown what the base has of the work that a commit takes out.
-func (m Merge) markTakenOut(ctx context.Context, base bases.Version, c *history.Commit) (bases.Version, error) {
+func (m Merge) markTakenOut(ctx context.Context, base bases.Version, c *history.Commit, why reason) (bases.Version, error) {
 	heads := c.RejectedHeads()
 	if h := c.Holding(); h != nil {
 		heads = []chunk.Hash{h.Tip}
@@ -126,7 +147,7 @@ func (m Merge) markTakenOut(ctx context.Context, base bases.Version, c *history.
 		if err != nil {
 			return base, err
 		}
-		if base, err = m.markWork(ctx, base, without, with); err != nil {
+		if base, err = m.markWork(ctx, base, without, with, why); err != nil {
 			return base, err
 		}
 	}
@@ -145,8 +166,8 @@ func (m Merge) without(c, head *history.Commit) (*history.Commit, error) {
 	return m.Graph.Ancestry(shared).FirstBase(head)
 }
 
-// markWork makes unknown whatever differs between two commits, and is no longer in the base as the first has it.
-func (m Merge) markWork(ctx context.Context, base bases.Version, without, with *history.Commit) (bases.Version, error) {
+// markWork makes unknown whatever differs between two commits. Of work that has landed, that is only what the base has.
+func (m Merge) markWork(ctx context.Context, base bases.Version, without, with *history.Commit, why reason) (bases.Version, error) {
 	work, err := m.Graph.Delta(ctx, without, with)
 	if err != nil {
 		return base, err
@@ -157,7 +178,7 @@ func (m Merge) markWork(ctx context.Context, base bases.Version, without, with *
 	}
 	base, err = bases.MarkUnknown(ctx, m.Graph, base, func(marker *bases.Marker) (err error) {
 		for i := 0; i < len(work.Tables) && err == nil; i++ {
-			err = markTable(marker, work.Tables[i], moves[i])
+			err = markTable(marker, work.Tables[i], moves[i], why)
 		}
 		return err
 	})
@@ -167,34 +188,30 @@ func (m Merge) markWork(ctx context.Context, base bases.Version, without, with *
 	return markDefinitions(base, work)
 }
 
-func markTable(marker *bases.Marker, t table.TableDelta, moves []table.KeyChange) error {
+func markTable(marker *bases.Marker, t table.TableDelta, moves []table.KeyChange, why reason) error {
 	if t.To == nil {
 		return nil
 	}
-	vacated := map[string]bool{}
+	moved := map[string]bool{}
 	for _, move := range moves {
-		vacated[string(move.From)] = true
+		moved[string(move.From)] = true
+		moved[string(move.To)] = true
 	}
 	return marker.Each(table.Delta{Tables: []table.TableDelta{t}}, func(rows *table.Rows, key []byte, was, now *table.Row) error {
-		return markChange(rows, key, was, now, vacated[string(key)])
+		row, err := rowops.Read(rows, key)
+		switch {
+		case err != nil || row == nil && (moved[string(key)] || was != nil && now != nil):
+			return err // the base may have the row under another key, and must not get it twice
+		case was != nil && now != nil:
+			return rowops.MarkUnknown(rows, key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), func(i int) bool {
+				return !rowops.Wrote(was, now, i) || why == landed && bytes.Equal(was.Raw(i), rowops.EncodeCell(row[i]))
+			}))
+		case why == landed && (row == nil) == (was == nil):
+			return nil
+		default:
+			return rows.Set(key, rowops.UnknownRow(rows.Layout))
+		}
 	})
-}
-
-// markChange marks the base's row where some work changed it. vacated says that the work moved it to another key,
-// under which the base has it.
-func markChange(rows *table.Rows, key []byte, was, now *table.Row, vacated bool) error {
-	row, err := rowops.Read(rows, key)
-	switch {
-	case err != nil:
-		return err
-	case row == nil && now == nil && !vacated, row != nil && was == nil:
-		return rows.Set(key, rowops.UnknownRow(rows.Layout))
-	case row == nil || now == nil:
-		return nil
-	}
-	return rowops.MarkUnknown(rows, key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), func(i int) bool {
-		return !rowops.Wrote(was, now, i) || bytes.Equal(was.Raw(i), rowops.EncodeCell(row[i]))
-	}))
 }
 
 // markDefinitions makes unknown the tables and views that some work made, dropped or altered.

@@ -293,7 +293,7 @@ func (t *Table) isBackfill(side Side, key []byte, i int, v value.Value) bool {
 
 // touched reports whether a side did anything to a row of the base. A hidden key is no part of a row.
 func (r *row) touched(side Side) bool {
-	return !r.has(side) || slices.Contains(r.changed[side], true) || !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
+	return !r.has(side) || rowops.HasUnknown(r.sides[Base].Data) || slices.Contains(r.changed[side], true) || !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
 }
 
 // moved reports whether a side gave a row of the base another key, other than by following a parent.

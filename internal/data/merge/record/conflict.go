@@ -78,6 +78,8 @@ type Conflict struct {
 	Revision int
 	// Stamp is set if it arose in a source's turn.
 	Stamp Stamp
+	// Masked says that a later source has mended the tables, or removed what it is about. It needs an answer all the same.
+	Masked bool
 	// Authors wrote ours and theirs. SureAuthor says that one wrote the very value, and not just in that row.
 	Authors    [3]string
 	SureAuthor [3]bool

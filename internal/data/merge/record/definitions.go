@@ -114,12 +114,11 @@ func Define(definition any, sql string) rowops.Row {
 	return rowops.Row{Key: data, Data: []byte(sql)}
 }
 
-// A TableDefinition is the definition in a conflict over a table. Side and Source say where its rows are; Ours
+// A TableDefinition is the definition in a conflict over a table. Side says where its rows are; Ours
 // stands for those that the merge began with.
 type TableDefinition struct {
-	Name   string `json:"name"`
-	Side   Side   `json:"side"`
-	Source int    `json:"source"`
+	Name string `json:"name"`
+	Side Side   `json:"side"`
 }
 
 // A TableRule is the definition in a conflict over a rule's name.

@@ -35,6 +35,7 @@ func (l *Ledger) Update(c *Conflict) error {
 	}
 	if c.Stamp != (Stamp{}) {
 		c.Stamp.Write(&w)
+		w.Bool(c.Masked)
 	}
 	return l.rows.Put(c.ID, w)
 }
@@ -72,6 +73,7 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	}
 	if r.More() {
 		c.Stamp = ReadStamp(r)
+		c.Masked = r.More() && r.Bool()
 	}
 	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema || c.Kind == Rule) && (!c.InCell() || c.Column >= 0))
 	if err = r.End("a conflict row"); err == nil && c.Kind == Tangle {

@@ -224,6 +224,26 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 // shape of a Resolution, and says what became of a row that someone wrote, whether or not a conflict named that row.
 const ConsequenceMark = 0
 
+// IsConsequence reports whether a note is one.
+func (r Resolution) IsConsequence() bool { return r.Values[SourceColumn].IsNull() }
+
+// A Fate says that a whole row went from its table, or came back.
+type Fate string
+
+// The fates of a row.
+const (
+	Deleted Fate = "deleted"
+	Revived Fate = "revived"
+)
+
+// Fate returns what a consequence says of its whole row, if anything.
+func (r Resolution) Fate() Fate {
+	if fate := Fate(rowops.TextOf(r.Values[TakeColumn])); fate == Deleted || fate == Revived {
+		return fate
+	}
+	return ""
+}
+
 // Brief returns a copy with its long values cut short.
 func (r Resolution) Brief() Resolution {
 	r.Values = slices.Clone(r.Values)

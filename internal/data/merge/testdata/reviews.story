@@ -64,8 +64,10 @@ ours: UPDATE t SET n = 12
 ana: UPDATE t SET n = 14
 ben marks ours:
 ben: UPDATE t SET n = 13 WHERE id = 1; DELETE FROM t WHERE id = 2
-conflicts of ana ben: cell,t,[1],n / delete,t,[2],-
-want: SELECT ours, theirs, our_author FROM trail_conflicts => 13,14,ben / -,{"id":2,"n":14},ben
+conflicts of ana ben: cell,t,[1],n / cell,t,[2],n
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 13,14,ben / 12,14,ours
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, kind, ours FROM trail_conflicts => ben,cell,14 / ben,delete,{"id":2,"n":14}
 
 == one branch edits a cell and another deletes its row
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9), (2, 8), (3, 7)
@@ -103,14 +105,17 @@ do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM u => 1,2
 
-== a later branch mends a constraint, and branches share commits
+== a constraint is asked about though a later branch mends it, and branches share commits
 main: CREATE TABLE p (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO p VALUES (1, 0), (2, 0); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p)
 ours: DELETE FROM p WHERE id = 2
 ana: INSERT INTO c VALUES (1, 2); UPDATE p SET n = n + 1 WHERE id = 1
 ben marks ana:
 ben: UPDATE c SET p = 1; UPDATE p SET n = n + 1 WHERE id = 1
-conflicts of ana ben ana:
-want: SELECT * FROM p, c => 1,2,1,1
+conflicts of ana ben ana: foreign_key,c,[1],p
+do: UPDATE p SET n = 5 WHERE id = 9
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM p, c => 1,2,1,1 / 2,0,1,1
 
 == a key that an earlier branch corrected, or that ours did
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3), (4, 4), (5, 5)
@@ -151,6 +156,8 @@ conflicts of ana ben: delete,t,[1],- / delete,t,[1],- / delete,t,[2],- / delete,
   / delete,t,[4],- / delete,t,[4],- / delete,t,[5],- / delete,t,[5],-
 do: UPDATE trail_conflicts_t SET take = CASE id WHEN 2 THEN 'ours' WHEN 4 THEN 'base' ELSE 'theirs' END WHERE source = 'ben'
 do: UPDATE trail_conflicts_t SET take = CASE id WHEN 3 THEN 'ours' WHEN 4 THEN 'base' ELSE 'theirs' END
+want: SELECT id, source, base, ours, theirs FROM trail_conflicts_t => 2,ben,-,11,12 / 4,ben,-,10,12
+do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,14 / 2,11 / 3,12 / 4,10 / 5,13
 
@@ -166,13 +173,15 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT n, ring FROM t => 15,15
 
-== the base, taken for every branch, is the base
+== a change that the base was taken against is asked about again, once ours is the base
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, ring INT UNIQUE); INSERT INTO t VALUES (1, 9, 9)
 ours: UPDATE t SET n = 12, ring = 12
 ana: UPDATE t SET n = 14, ring = 14
 ben: UPDATE t SET n = 15, ring = 15
 conflicts of ana ben: cell,t,[1],n / cell,t,[1],n / cell,t,[1],ring / cell,t,[1],ring
 do: UPDATE trail_conflicts SET take = 'base'
+want: SELECT source, ours, theirs FROM trail_conflicts => ben,9,15 / ben,9,15
+do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT n, ring FROM t => 9,9
 
@@ -201,13 +210,15 @@ done:
 want: SELECT id, m, c FROM t => 1,7,11 / 2,1,1 / 4,1,0 / 5,1,12
 want: SELECT row_key, take FROM trail_resolutions => [1],value / [2],ours / [3],theirs / [4],ours
 
-== what was turned down in a dropped column or table stays out, though an earlier branch brings that back
+== what was turned down in a dropped column or table is asked about again, once an earlier branch brings that back
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 0), (2, 0); CREATE TABLE u (id INTEGER PRIMARY KEY)
 ours: ALTER TABLE t DROP a; DROP TABLE u
 ana: UPDATE t SET a = 1 WHERE id = 1; INSERT INTO u VALUES (1)
 ben: UPDATE t SET a = 2 WHERE id = 2; INSERT INTO u VALUES (2)
 conflicts of ana ben: schema,t,-,a / schema,t,-,a / schema,u,-,- / schema,u,-,-
 do: UPDATE trail_conflicts SET take = iif(source = 'ana', 'theirs', 'ours')
+want: SELECT source, kind, table_name FROM trail_conflicts => ben,schema,t / ben,schema,u
+do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,1 / 2,0
 want: SELECT * FROM u => 1
@@ -269,3 +280,25 @@ conflicts of ben caz: schema,v,-,-
 do: UPDATE trail_conflicts SET take = 'theirs'
 want: SELECT * FROM v ORDER BY a => 7,70 / 8,- / 9,90
 done
+
+== a child is asked about though a later branch puts another parent under its key
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'old'); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p)
+ours: DELETE FROM p
+ana: INSERT INTO c VALUES (7, 1)
+ben marks ours:
+ben: INSERT INTO p VALUES (1, 'new')
+conflicts of ana ben: foreign_key,c,[7],p
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT name, (SELECT count(*) FROM c) FROM p => new,0
+
+== an answer meets a decision that a later branch has about the same cell
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = 14
+work: UPDATE t SET n = 15
+ben marks ours:
+ben merges work: UPDATE trail_conflicts SET take = 'theirs'
+conflicts of ana ben: cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'ours'
+want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,-,12,15
