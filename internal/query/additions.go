@@ -39,7 +39,7 @@ func (m *modification) update(old write.Row, set *setter, values []value.Value, 
 		if was.IsNull() || now.IsNull() || was.Equal(now) {
 			continue
 		}
-		if err := m.next.added.Note(m.next.Editor.Env(), m.table.Layout, i, row.Key, now.Int()-was.Int()); err != nil {
+		if err := m.next.added.Note(m.next.Editor.Env(), m.next.Work.Facts, m.table.Layout, i, row.Key, now.Int()-was.Int()); err != nil {
 			return row, err
 		}
 	}

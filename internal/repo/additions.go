@@ -18,7 +18,7 @@ const additionsFile = "additions"
 // NoteAddition records that an amount has been added to column i of a row of the working set.
 func (w *Work) NoteAddition(ctx context.Context, l *table.Layout, i int, key []byte, amount int64) (err error) {
 	var added counts.Recorder
-	if err = added.Note(w.Repo.Env, l, i, key, amount); err == nil {
+	if err = added.Note(w.Repo.Env, w.Facts, l, i, key, amount); err == nil {
 		w.Facts, err = added.AddTo(ctx, w.Facts)
 	}
 	return err

@@ -63,13 +63,14 @@ func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, 
 	if err != nil {
 		return Version{}, err
 	}
-	var base Version
+	base := Version{Unknown: map[table.ID]record.Aspect{}}
 	for _, c := range commits[1:] {
 		if _, err := m.Add(ctx, c, ""); err != nil {
 			return Version{}, err
 		}
 		// What has clashed so far must clash with the next commit too, which might otherwise remove or move the row.
-		if base, err = markConflicts(m.State()); err != nil {
+		editor, conflicts := m.State()
+		if err := markConflicts(editor, conflicts, base.Unknown); err != nil {
 			return Version{}, err
 		}
 	}
@@ -79,20 +80,19 @@ func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, 
 	return base, err
 }
 
-// markConflicts makes whatever clashed in a merge unknown in its tables. It returns their Version, as yet without Data.
-func markConflicts(e *table.Editor, conflicts *record.Ledger) (Version, error) {
-	base := Version{HasUnknownCells: conflicts.Count() > 0, Unknown: map[table.ID]record.Aspect{}}
+// markConflicts makes whatever clashed in a merge unknown in its tables, and notes the definitions that clashed.
+func markConflicts(e *table.Editor, conflicts *record.Ledger, definitions map[table.ID]record.Aspect) error {
 	for c, err := range conflicts.All(nil) {
 		if err == nil && c.Key != nil {
 			err = markConflict(e, c)
 		} else if err == nil {
-			base.Unknown[c.Object()] |= c.Aspects
+			definitions[c.Object()] |= c.Aspects
 		}
 		if err != nil {
-			return Version{}, err
+			return err
 		}
 	}
-	return base, nil
+	return nil
 }
 
 // markConflict makes the cells that a conflict is about unknown.

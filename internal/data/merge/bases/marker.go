@@ -27,7 +27,6 @@ func MarkUnknown(ctx context.Context, g *history.Graph, v Version, mark func(*Ma
 		return Version{}, err
 	}
 	data, err = m.editor.Snapshot(ctx)
-	v.HasUnknownCells = true
 	v.Data = &data
 	return v, err
 }

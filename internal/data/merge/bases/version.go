@@ -20,8 +20,6 @@ type Version struct {
 	// Facts are those that a commit of Data would record.
 	Facts history.Fields
 
-	// HasUnknownCells says that some of its cells may be rowops.Unknown.
-	HasUnknownCells bool
 	// Unknown holds the tables, columns and views of a virtual base on whose definition the real bases disagree.
 	Unknown map[table.ID]record.Aspect
 }

@@ -39,12 +39,12 @@ func (r Recorder) Clone() Recorder {
 	return clone
 }
 
-// Note records that an amount was added to column i of a row.
-func (r *Recorder) Note(env *table.Env, l *table.Layout, i int, key []byte, amount int64) error {
+// Note records that an amount was added to column i of a row, on top of the additions in the working set's fields.
+func (r *Recorder) Note(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte, amount int64) error {
 	at := slices.IndexFunc(r.columns, func(c recordedColumn) bool { return c.table == l.ID && c.column == l.Columns[i].ID })
 	if at < 0 {
 		at = len(r.columns)
-		r.columns = append(r.columns, recordedColumn{l.ID, l.Columns[i].ID, rowops.EmptyTree(env).Edit()})
+		r.columns = append(r.columns, recordedColumn{l.ID, l.Columns[i].ID, amountsIn(env, fields, l, i).Edit()})
 	}
 	amounts := r.columns[at].amounts
 	earlier, _, err := amounts.Get(key)
@@ -54,19 +54,25 @@ func (r *Recorder) Note(env *table.Env, l *table.Layout, i int, key []byte, amou
 	return amounts.Put(key, binary.AppendVarint(nil, amountIn(earlier)+amount))
 }
 
+// amountsIn returns the tree that some fields have for column i of a table, which may be empty.
+func amountsIn(env *table.Env, fields history.Fields, l *table.Layout, i int) tree.Tree {
+	at := slices.IndexFunc(fields, recordedColumn{table: l.ID, column: l.Columns[i].ID}.isIn)
+	if at < 0 {
+		return rowops.EmptyTree(env)
+	}
+	return env.Trees.Open(fields[at].Trees[0])
+}
+
 // amountIn reads a value of a tree of amounts. Nil is zero.
 func amountIn(stored []byte) int64 {
 	amount, _ := binary.Varint(stored)
 	return amount
 }
 
-// AddTo returns fields with the additions that were noted, on top of those that they have.
+// AddTo returns fields with the additions that were noted.
 func (r Recorder) AddTo(ctx context.Context, fields history.Fields) (history.Fields, error) {
 	for _, c := range r.columns {
 		amounts, err := c.amounts.Flush(ctx)
-		if at := slices.IndexFunc(fields, c.isIn); at >= 0 && err == nil {
-			amounts, err = sumOf(ctx, amounts.Store().Open(fields[at].Trees[0]), amounts)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -74,15 +80,6 @@ func (r Recorder) AddTo(ctx context.Context, fields history.Fields) (history.Fie
 		fields = fields.Without(c.isIn).With(field)
 	}
 	return fields, nil
-}
-
-// sumOf adds one tree of amounts to another.
-func sumOf(ctx context.Context, earlier, later tree.Tree) (tree.Tree, error) {
-	finder := earlier.Edit().Finder()
-	return earlier.Apply(ctx, rowops.RewriteRows(later, func(row rowops.Row) ([]byte, error) {
-		old, _, err := finder.Get(row.Key)
-		return binary.AppendVarint(nil, amountIn(old)+amountIn(row.Data)), err
-	}))
 }
 
 // Disown returns fields in which each field of additions only says that another copy of the folder may have those too.
@@ -117,79 +114,27 @@ func columnOf(f history.Field, catalog *table.Catalog) (*table.Layout, int) {
 // Confirm returns fields with only those additions that are all the difference between two versions of their cell. So a
 // commit tells nothing of a row or an amount that was corrected before it.
 func Confirm(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
-	confirmed := fields.Without(isAdded)
-	sources := table.MatchTables(before.Catalog, after.Catalog)
-	for _, f := range fields {
-		l, i := columnOf(f, after.Catalog)
-		if l == nil || sources[after.Catalog.Position(l.Name)] < 0 {
+	changes, err := table.Diff(ctx, before, after)
+	if err != nil {
+		return nil, err
+	}
+	var confirmed Recorder
+	for _, t := range changes.Tables {
+		if !slices.ContainsFunc(fields, func(f history.Field) bool { return isAdded(f) && f.Table == t.Layout().ID }) {
 			continue
 		}
-		at := after.Catalog.Position(l.Name)
-		amounts, err := confirmColumn(ctx, after.Env.Trees.Open(f.Trees[0]), before.At(sources[at]), after.At(at), i)
+		err := eachChangedCount(t, func(at place, was, now value.Value) error {
+			stored, _, err := amountsIn(after.Env, fields, at.table, at.column).Get([]byte(at.key))
+			if !differsBy(was, now, amountIn(stored)) || err != nil {
+				return err
+			}
+			return confirmed.Note(after.Env, nil, at.table, at.column, []byte(at.key), amountIn(stored))
+		})
 		if err != nil {
 			return nil, err
 		}
-		f.Trees = []chunk.Hash{amounts}
-		if !amounts.IsZero() {
-			confirmed = append(confirmed, f)
-		}
 	}
-	return confirmed, nil
-}
-
-// confirmColumn returns the root of the amounts by which column i of a table differs from what it was.
-func confirmColumn(ctx context.Context, amounts tree.Tree, was, now table.Table, i int) (chunk.Hash, error) {
-	to := table.NewConverter(was.Layout, now.Layout)
-	to.Lenient = true
-	if !to.SameKeys() {
-		return chunk.Hash{}, nil
-	}
-	before := countReader{was.Rows.Edit().Finder(), to, now.NewRow(), i}
-	after := countReader{now.Rows.Edit().Finder(), nil, now.NewRow(), i}
-	kept := amounts.Edit()
-	cursor := amounts.Cursor()
-	for cursor.Next() {
-		old, err := before.read(cursor.Key())
-		if err != nil {
-			return chunk.Hash{}, err
-		}
-		count, err := after.read(cursor.Key())
-		if amount := amountIn(cursor.Value()); err == nil && (amount == 0 || !differsBy(old, count, amount)) {
-			err = kept.Delete(cursor.Key())
-		}
-		if err != nil {
-			return chunk.Hash{}, err
-		}
-	}
-	if cursor.Err() != nil {
-		return chunk.Hash{}, cursor.Err()
-	}
-	flushed, err := kept.Flush(ctx)
-	return flushed.Root(), err
-}
-
-// A countReader reads one column of rows whose keys rise.
-type countReader struct {
-	rows *tree.Finder
-	// to converts them first, unless it is nil.
-	to     *table.Converter
-	row    *table.Row
-	column int
-}
-
-// read returns a row's value, or NULL if there is no row.
-func (r countReader) read(key []byte) (value.Value, error) {
-	cells, found, err := r.rows.Get(key)
-	if found && r.to != nil && !r.to.SameRows() {
-		key, cells, err = r.to.Row(key, cells)
-	}
-	if !found || err != nil {
-		return value.Value{}, err
-	}
-	if err := r.row.Reset(key, cells); err != nil {
-		return value.Value{}, err
-	}
-	return r.row.Column(r.column), nil
+	return confirmed.AddTo(ctx, fields.Without(isAdded))
 }
 
 func isNumber(v value.Value) bool { return v.Class() == value.ClassInt }

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // Work is what leads from the base to one side. Whatever it doesn't tell counts as having set the cell.
@@ -32,12 +33,12 @@ type side struct {
 	Work
 	gained, lost span
 	open         *chooser
-	// written holds, for the tables that were asked about, the cells that people wrote.
-	written map[*table.Layout]*writtenCells
+	// written holds, for the tables that were asked about, what writtenRows returns.
+	written map[*table.Layout]map[string]bool
 }
 
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Layout]*writtenCells{}}
+	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Layout]map[string]bool{}}
 	for _, c := range work.Heads {
 		s.open.parents = append(s.open.parents, c.Hash)
 	}
@@ -184,71 +185,54 @@ func (s *side) turnedDownSharedWork(cell cellHistory) (bool, error) {
 	return false, nil
 }
 
-// writtenCells are the cells of one table that some commits wrote.
-type writtenCells struct {
-	// all is set where they can't be told.
-	all   bool
-	cells map[cellKey]bool
-}
-
-type cellKey struct {
-	row    string
-	column int
-}
-
-// wrote reports whether anything but a merge and its decisions may have changed a cell on this side.
-func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell) (bool, error) {
-	written := s.written[cell.Table]
-	if written == nil {
-		written = &writtenCells{all: s.Catalog != nil, cells: map[cellKey]bool{}}
-		for i := 0; i < len(s.Commits) && !written.all; i++ {
-			if err := written.read(ctx, s.gained.book.graph, s.Commits[i], toMerged, cell.Table); err != nil {
-				return false, err
-			}
+// wrote reports whether anything but a merge and its decisions may have changed a cell's row on this side.
+func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell) (_ bool, err error) {
+	written, ok := s.written[cell.Table]
+	if !ok {
+		if written, err = s.writtenRows(ctx, toMerged, cell.Table); err != nil {
+			return false, err
 		}
 		s.written[cell.Table] = written
 	}
-	wrote := func(row *table.Row) bool { return row != nil && written.cells[cellKey{string(row.Key()), cell.Column}] }
-	return written.all || slices.ContainsFunc(cell.Rows[:], wrote), nil
+	wrote := func(row *table.Row) bool { return row != nil && written[string(row.Key())] }
+	return written == nil || slices.ContainsFunc(cell.Rows[:], wrote), nil
 }
 
-func (w *writtenCells) read(ctx context.Context, g *history.Graph, c *history.Commit, toMerged *rowops.Converters, l *table.Layout) error {
-	if len(c.Parents) != 1 && c.Holding() == nil {
-		w.all = !c.Resolutions.IsZero() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
-		return nil
+// writtenRows returns the keys of the rows that people changed in a table, or nil if those can't be told.
+func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, l *table.Layout) (map[string]bool, error) {
+	editedByHand := func(c *history.Commit) bool {
+		return !c.Resolutions.IsZero() && len(c.Parents) > 1 && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
 	}
-	parent, err := g.Load(c.Parents[0])
-	if err != nil {
-		return err
+	if s.Catalog != nil || slices.ContainsFunc(s.Commits, editedByHand) {
+		return nil, nil
 	}
-	delta, err := g.Delta(ctx, parent, c)
-	if err != nil {
-		return err
-	}
-	for _, t := range delta.Tables {
-		if to := toMerged.From(t.To); to != nil && to.To.Name == l.Name {
-			err = w.readChanges(to, t)
+	written := map[string]bool{}
+	for _, c := range s.Commits {
+		if len(c.Parents) > 1 && c.Holding() == nil {
+			continue
+		}
+		delta, err := s.gained.book.graph.OwnDelta(ctx, c)
+		for _, t := range delta.Tables {
+			if to := toMerged.From(t.To); to != nil && to.To.Name == l.Name && err == nil {
+				err = addKeys(written, rowops.ConvertChanges(to, t.Rows))
+			}
+		}
+		if errors.Is(err, table.ErrRekey) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
-	if errors.Is(err, table.ErrRekey) {
-		w.all = true
-		return nil
-	}
-	return err
+	return written, nil
 }
 
-func (w *writtenCells) readChanges(to *table.Converter, t table.TableDelta) error {
-	reader := rowops.NewChangeReader(to.To)
-	for change, err := range rowops.ConvertChanges(to, t.Rows) {
-		was, now, err := reader.Read(change, err)
+func addKeys(keys map[string]bool, changes tree.Changes) error {
+	for change, err := range changes {
 		if err != nil {
 			return err
 		}
-		for i := range to.To.Columns {
-			if rowops.Wrote(was, now, i) {
-				w.cells[cellKey{string(change.Key), i}] = true
-			}
-		}
+		keys[string(change.Key)] = true
 	}
 	return nil
 }

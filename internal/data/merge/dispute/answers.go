@@ -92,7 +92,6 @@ func (m Merge) compareAnswers(ctx context.Context, base bases.Version) (bases.Ve
 		return base, err
 	}
 	base.Data = &data
-	base.HasUnknownCells = base.HasUnknownCells || len(differing) > 0
 	for i := 0; i < len(definitions) && err == nil; i++ {
 		base, err = withUnknownDefinition(base, definitions[i].Name, definitions[i].Table)
 	}
