@@ -157,7 +157,7 @@ func (b board) found(ctx context.Context, r *run, n notice) (seed string, err er
 	if err != nil {
 		return "", err
 	}
-	if err := b.site.upload(ctx, first.bucket()); err != nil {
+	if err := r.found(ctx, b.site, first); err != nil {
 		return "", err
 	}
 	return first.clone(), b.post(ctx, "notice", n)

@@ -121,8 +121,11 @@ func (c crew) addEarlierSyncs(ctx context.Context, seed string) error {
 	}
 	earlier := plan[:c.Shape.Earlier]
 	dir := c.cache().earlier(len(earlier))
-	if exists(dir) {
-		return c.site.upload(ctx, dir)
+	if c.earlierCached {
+		if err := c.site.upload(ctx, dir); err != nil {
+			return err
+		}
+		return c.nameHome(ctx, c.site)
 	}
 	if err := c.playEarlier(ctx, seed, earlier, nil); err != nil {
 		return err
