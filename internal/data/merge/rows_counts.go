@@ -13,11 +13,16 @@ import (
 	"tabletrail/internal/data/value"
 )
 
-// cellAt describes column i of r.ourRow, which they changed from was to now. base is nil if both inserted the row.
+// cellAt describes column i of r.ourRow, which they changed from was to now. base is nil if the base lacks the row.
 func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell {
-	cell := counts.Cell{Table: r.rows.Layout, Column: i, Inserted: base == nil}
+	cell := counts.Cell{Table: r.rows.Layout, Column: i}
 	cell.Rows = [3]*table.Row{was, r.ourRow, now}
 	cell.Values = [3]value.Value{rowops.DecodeCell(base), r.ourRow.Column(i), now.Column(i)}
+	if base == nil {
+		// Moves may bring two rows under a key that only one side changed. Those were not both inserted.
+		_, cell.Inserted = slices.BinarySearchFunc(r.contested, r.key, bytes.Compare)
+		cell.Values[Base] = rowops.Unknown()
+	}
 	for _, declared := range r.plan.Columns[i].Sides {
 		cell.Counter = cell.Counter || declared != nil && declared.Type.Kind == value.KindCounter
 	}

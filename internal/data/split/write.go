@@ -171,7 +171,7 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	}
 	holding.Waits = true
 	second.Message = "Held for review: " + what
-	second.Fields = repeatedFacts(work).With(holding.Field())
+	second.Fields = importsIn(work).With(holding.Field())
 	second.Data, err = b.held.withMoves(ctx, d.tip.Edit(), true)
 	return [2]history.Draft{first, second}, err
 }
@@ -218,10 +218,10 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 	})
 }
 
-// repeatedFacts returns what some commits record of imported files and copied counts, which a review needs too.
-func repeatedFacts(work []*history.Commit) (facts history.Fields) {
+// importsIn returns the records of the files that some commits imported.
+func importsIn(work []*history.Commit) (facts history.Fields) {
 	for _, c := range work {
-		facts = slices.Concat(facts, c.Fields.Tagged(history.TagImport), c.Fields.Tagged(history.TagCopied))
+		facts = append(facts, c.Fields.Tagged(history.TagImport)...)
 	}
 	return facts
 }

@@ -22,6 +22,8 @@ type Book struct {
 	columns []*column
 	// omissions are by the place of their row or table, or by "" if they are about all tables.
 	omissions map[string][]omission
+	// backlogs holds, for each commit that writes held rows again, the work that those are of.
+	backlogs map[chunk.Hash][]*history.Commit
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
 	window window
@@ -49,7 +51,7 @@ type largeAddition struct {
 
 // NewBook returns a book that has read nothing.
 func NewBook(g *history.Graph) *Book {
-	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}}
+	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
 }
 
 // read returns a commit's number, or -1 if it has nothing to do with counts.
@@ -87,6 +89,7 @@ func (b *Book) readBacklog(c *history.Commit) error {
 	}
 	backlog, err := b.graph.BacklogOf(c.Holding())
 	if err == nil {
+		b.backlogs[c.Hash] = backlog
 		_, err = b.span(backlog)
 	}
 	return err

@@ -36,7 +36,7 @@ type Cell struct {
 	// Rows and Values are what each side has. The base's row may be nil.
 	Rows   [3]*table.Row
 	Values [3]value.Value
-	// Inserted says that the base has no value, since both sides inserted the row.
+	// Inserted says that both sides inserted the row, so that the base's value is of no account.
 	Inserted bool
 	// Counter says that some side declares it a COUNTER.
 	Counter bool
@@ -61,6 +61,15 @@ func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// Most clashes are over plain numbers. Those need nothing of ours read, which may be months of commits.
+	if err := c.readSide(record.Theirs); err != nil || !cell.Counter && !equal && !c.sides[record.Theirs].addsTo(cell) {
+		return plain, err
+	}
+	return c.mergeCount(ctx, cell, plain)
+}
+
+// mergeCount is Merge for a cell that may be a count. Plain is its outcome if it is none.
+func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (Outcome, error) {
 	changes, err := c.changesTo(cell)
 	added := changes[record.Ours].adds || changes[record.Theirs].adds
 	if err != nil || !cell.Counter && !added {
@@ -69,7 +78,7 @@ func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
 	if sum, ok := addUp(cell, changes); ok {
 		return Outcome{Value: sum}, nil
 	}
-	if equal && !added {
+	if !plain.Clashes && !added {
 		if agreed, err := c.onlyDecided(ctx, cell); agreed || err != nil {
 			return plain, err
 		}
@@ -165,19 +174,22 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 	if cell.Inserted {
 		values[record.Base] = value.Int(0)
 	}
-	mayRevive := func(s record.Side) bool { return slices.ContainsFunc(c.sides[s].Commits, (*history.Commit).MayRevive) }
+	ours, theirs := c.sides[record.Ours], c.sides[record.Theirs]
+	isCopy := func(c *history.Commit) bool {
+		return slices.ContainsFunc(c.Fields.Tagged(history.TagCopied), func(f history.Field) bool { return f.Table == cell.Table.ID })
+	}
 	switch _, fits := Sum(values); {
 	case rowops.IsUnknown(values[record.Base]):
 		return record.NoOneBase, nil
 	case !fits:
 		return record.NoSum, nil
-	case cell.Inserted && mayRevive(record.Ours) && mayRevive(record.Theirs):
+	case cell.Inserted && ours.has(mayRevive) && theirs.has(mayRevive):
 		return record.MayBeOneRow, nil
 	case cell.Inserted:
 		return record.CanAdd, nil
 	case !changes[record.Ours].onlyAdds && !changes[record.Theirs].onlyAdds:
 		return record.BothSet, nil
-	case c.sides[record.Ours].hasCopy(cell) || c.sides[record.Theirs].hasCopy(cell):
+	case ours.has(isCopy) || theirs.has(isCopy):
 		return record.MayBeCopy, nil
 	}
 	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
@@ -186,4 +198,9 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 		}
 	}
 	return record.CanAdd, nil
+}
+
+// mayRevive reports whether a commit may have brought a row back, as one that holds a deletion does too.
+func mayRevive(c *history.Commit) bool {
+	return c.MayRevive() || c.Holding() != nil && !c.WaitsForReview()
 }

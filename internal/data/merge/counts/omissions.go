@@ -24,8 +24,6 @@ type omission struct {
 	// turn orders the omissions of one commit. After one that is final, its earlier ones in that cell count for nothing.
 	turn  int
 	final bool
-	// backlog is set if the commit writes held rows again. It returns their work, and what is left out is then the hold.
-	backlog func() ([]*history.Commit, error)
 }
 
 // A Choice is a side that was taken in a conflict over a row.
@@ -85,12 +83,10 @@ func (b *Book) readRevert(c *history.Commit) error {
 
 func (b *Book) readHolding(c *history.Commit) error {
 	h := c.Holding()
-	backlog := sync.OnceValues(func() ([]*history.Commit, error) { return b.graph.BacklogOf(h) })
-	o := omission{by: c, left: backlog}
-	if h.Waits {
+	o := omission{by: c, left: sync.OnceValues(func() ([]*history.Commit, error) { return b.graph.BacklogOf(h) })}
+	if h.Waits { // it leaves out the hold
 		hold, err := b.graph.Load(c.Parents[0])
 		o.left = func() ([]*history.Commit, error) { return []*history.Commit{hold}, err }
-		o.backlog = backlog
 		o.final = true // it may name both a row and its table
 	}
 	places := b.graph.Env.Trees.Open(h.Reasons).Cursor()

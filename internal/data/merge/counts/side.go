@@ -158,12 +158,19 @@ func (s *side) added(cell cellHistory) (sum int64, some bool, err error) {
 	return sum - undone, some || undoes, err
 }
 
-// hasCopy reports whether the side may have additions to a cell's column that were also committed by a copy of their folder.
-func (s *side) hasCopy(cell Cell) bool {
-	isCopy := func(f history.Field) bool {
-		return f.Tag == history.TagCopied && table.ID(f.Bytes) == cell.Table.Columns[cell.Column].ID
+// has reports whether a test holds for any of the side's commits, or for the held work that they write again.
+func (s *side) has(test func(*history.Commit) bool) bool {
+	return slices.ContainsFunc(s.Commits, func(c *history.Commit) bool {
+		return test(c) || c.WaitsForReview() && slices.ContainsFunc(s.gained.book.backlogs[c.Hash], test)
+	})
+}
+
+// addsTo reports whether any of the side's work has additions to a cell's column.
+func (s *side) addsTo(cell Cell) bool {
+	isTo := func(f history.Field) bool {
+		return isAdded(f) && table.ID(f.Bytes) == cell.Table.Columns[cell.Column].ID
 	}
-	return slices.ContainsFunc(s.Commits, func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, isCopy) })
+	return slices.ContainsFunc(s.Facts, isTo) || s.has(func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, isTo) })
 }
 
 // turnedDownSharedWork reports whether somebody on this side decided, in a cell, against a commit that the base has.

@@ -116,7 +116,7 @@ func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, er
 		return 0, false, err
 	}
 	// Rows that were held and written again in one span are as if they had never been held.
-	writesAgain := o.backlog != nil && !s.contains(left[0])
+	writesAgain := o.by != nil && o.by.WaitsForReview() && !s.contains(left[0])
 	for _, c := range left {
 		if s.contains(c) {
 			s.has[s.book.numbers[c.Hash]] = false
@@ -125,11 +125,7 @@ func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, er
 	if !writesAgain {
 		return 0, false, nil
 	}
-	backlog, err := o.backlog()
-	if err != nil {
-		return 0, false, err
-	}
-	held, err := s.book.span(backlog)
+	held, err := s.book.span(s.book.backlogs[o.by.Hash])
 	if err != nil {
 		return 0, false, err
 	}

@@ -9,7 +9,7 @@ const (
 	CanAdd                    // nothing would count twice
 	BothSet                   // both sides set the count
 	TookSide                  // one side decided against work that both have
-	NoOneBase                 // the nearest ancestors disagree on the count
+	NoOneBase                 // the base is unknown
 	NoSum                     // one of the three is not a number, or the sum would overflow
 	MayBeOneRow               // both sides may have brought back one row
 	MayBeCopy                 // one side has additions from a copied folder
@@ -23,7 +23,7 @@ func (a Adding) WhyNot() string {
 		CanAdd:      "",
 		BothSet:     "both sides set the count, and may have made the same correction",
 		TookSide:    "one side has turned down work that the other side's count still holds",
-		NoOneBase:   "the count clashed before, and there is no one number that both sides started from",
+		NoOneBase:   "there is no one number that both sides started from",
 		NoSum:       "one of the counts is NULL, or their sum is too large",
 		MayBeOneRow: "both sides may have brought back the same row",
 		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
