@@ -176,9 +176,6 @@ func (k *rekeying) convert(ctx context.Context, t table.Table) (table.Table, err
 // checkIdentities refuses a conversion under which the sides could seem to agree when they don't.
 func (k *rekeying) checkIdentities(ctx context.Context, base, kept table.Table) error {
 	changed := k.tables[k.changer]
-	if changed.Keyless() {
-		return nil
-	}
 	was, err := k.env.Carry(ctx, base, kept.Layout)
 	if err != nil {
 		return err

@@ -148,3 +148,18 @@ ana: UPDATE t SET b = 3 - b
 ben: INSERT INTO t VALUES (3, 3)
 conflicts of ana ben:
 want: SELECT * FROM t => 2,1 / 1,2 / 3,3
+
+== a deletion is not lost when a new key is reverted
+main: CREATE TABLE notes (tag TEXT, v TEXT); INSERT INTO notes VALUES ('a', 'x'), ('b', 'y')
+main: ALTER TABLE notes ADD PRIMARY KEY (tag)
+ours: DELETE FROM notes WHERE tag = 'a'
+theirs reverts main:
+conflicts: schema,notes,-,-
+
+== a deletion is not lost when a key comes and goes
+main: CREATE TABLE notes (tag TEXT, v TEXT); INSERT INTO notes VALUES ('a', 'x'), ('b', 'y')
+ours: DELETE FROM notes WHERE tag = 'a'
+theirs: ALTER TABLE notes ADD PRIMARY KEY (tag)
+theirs: ALTER TABLE notes DROP PRIMARY KEY
+conflicts:
+want: SELECT tag FROM notes => b
