@@ -32,7 +32,7 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err != nil {
 		return err
 	}
-	if len(w.Metadata.Home) > 0 && w.Metadata.Remotes[name].Role != repo.Home {
+	if len(w.Metadata.Home) > 0 && !w.Metadata.Remotes[name].IsSurelyHome() {
 		shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
 		if err == nil {
 			err = db.requireCuratorTo(ctx, "move the survey's home", w, cmp.Or(shared, w.Head))

@@ -119,6 +119,55 @@ func TestOneBucketIsTheHomeAtEachOfItsAddresses(t *testing.T) {
 	ben.wantRole("crew", false)
 }
 
+func TestACopyOfABucketServersFolderIsNotTheHome(t *testing.T) {
+	newBucket(t)
+	town, camp := t.TempDir(), t.TempDir()
+	start := func(dir string) (endpoint string, stop func() error) {
+		store := must(single.Open(dir))
+		return serve(t, s3api.New(store, nil)), store.Close
+	}
+	endpoint, stop := start(town)
+	founder(t, "s3://surveys/rivers", endpoint)
+	check(errors.Join(stop(), os.CopyFS(camp, os.DirFS(town))))
+	for range 2 { // each server is started twice
+		for dir, isHome := range map[string]bool{town: true, camp: false} {
+			endpoint, stop := start(dir)
+			cloneAs(t, "ben", "s3://surveys/rivers", endpoint).wantRole("origin", isHome)
+			check(stop())
+		}
+	}
+}
+
+func TestASyncThatBeganAtHomeSplitsNothingOnceTheHomeHasMoved(t *testing.T) {
+	_, bucket := newBucket(t)
+	var beforeSwap atomic.Pointer[func()]
+	endpoint := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("If-Match") != "" && r.Method == http.MethodPut {
+			if interrupt := beforeSwap.Swap(nil); interrupt != nil {
+				(*interrupt)()
+			}
+		}
+		bucket.ServeHTTP(w, r)
+	}))
+	ana := founder(t, "s3://surveys/rivers", endpoint)
+	ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint)
+	ana.exec("UPDATE t SET note = 'ana' WHERE k = 'a'")
+	ana.sync()
+	ana.addRemote("new", filepath.Join(t.TempDir(), "new"))
+	ana.syncWith("new")
+	ben.exec("UPDATE t SET note = 'ben'")
+	beforeSwap.Store(new(func() { check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{})) }))
+	if _, err := ben.db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Work"}); err == nil || !strings.Contains(err.Error(), "has just been moved") {
+		t.Fatal(err)
+	}
+	if report := ben.syncWith("origin"); report.Home || !report.WaitsWhole {
+		t.Errorf("%+v", report)
+	}
+	ana.syncWith("origin")
+	ana.syncWith("new")
+	ana.wantAnswer("SELECT group_concat(note) || ' ' || (SELECT count(*) FROM trail_held) FROM t WHERE n > 0", "ana,ben,ben 1")
+}
+
 func TestRecoveryLeavesEachHostItsRole(t *testing.T) {
 	for name, spoil := range map[string]func(host, backup string){
 		"restored": func(host, backup string) {
@@ -143,6 +192,30 @@ func TestRecoveryLeavesEachHostItsRole(t *testing.T) {
 				check(os.Rename(host+".moved", host))
 			}
 		})
+	}
+}
+
+func TestWorkThatHadLandedIsNotJudgedAgainAfterARecovery(t *testing.T) {
+	host := filepath.Join(t.TempDir(), "host")
+	ana := founder(t, host, "")
+	check(ana.db.SetRules(t.Context(), map[string]string{"curators": "ana@example.org", "most-rows": "1"}))
+	ana.sync()
+	ben, caz := cloneAs(t, "ben", host, ""), cloneAs(t, "caz", host, "")
+	check(os.CopyFS(host+".old", os.DirFS(host)))
+	for _, key := range []string{"a", "b"} {
+		ben.exec("DELETE FROM t WHERE k = '" + key + "'")
+		ben.sync()
+	}
+	ana.sync()
+	check(errors.Join(os.RemoveAll(host), os.Rename(host+".old", host)))
+	must(ana.db.RecoverRemote(t.Context(), ""))
+	caz.wantRole("origin", true)
+	ben.sync()
+	ben.wantAnswer("SELECT group_concat(k) || (SELECT count(*) FROM trail_held) FROM t WHERE n > 0", "c0")
+
+	ben.exec("DELETE FROM t")
+	if report := ben.syncWith("origin"); report.Outcome != tabletrail.InReview {
+		t.Errorf("new work is not judged: %+v", report)
 	}
 }
 

@@ -144,7 +144,7 @@ func (db *DB) moveRemote(name string, to repo.Remote, key Key, settings map[stri
 		old = n.Remotes[name]
 		moved := old
 		if to.URL != old.URL || to.Endpoint != old.Endpoint { // it may be a copy
-			moved.Role = ""
+			moved.Naming = 0
 		}
 		moved.URL = to.URL
 		moved.Endpoint = to.Endpoint

@@ -29,7 +29,7 @@ type Remote struct {
 	Reached bool
 	// Rewound means that it was found to have lost changes.
 	Rewound bool
-	// Home and Carrier say what it is to the survey. Neither is set until it has been reached at this address.
+	// Home and Carrier say what it is to the survey. Neither is set until it has been reached.
 	Home, Carrier bool
 }
 

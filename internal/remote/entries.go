@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -22,9 +23,33 @@ type Work struct {
 	// Branch is the shared branch, and Tip the commit to merge into it.
 	Branch string
 	Tip    *history.Commit
+	// Judged says that the branch had Tip before the host was restored, so that no rule holds it again.
+	Judged bool
 	Packs  []format.File
 	// Packed has the name of every chunk in the packs. It is nil for this laptop's own work.
 	Packed map[chunk.Hash]bool
+}
+
+// judgedRef stands beside the branch in the last chunk of an entry whose work is Judged.
+const judgedRef = format.HiddenPrefix + "judged"
+
+// Asks returns the refs with which an entry ends.
+func (w Work) Asks() history.Refs {
+	asks := history.Refs{w.Branch: w.Tip.Hash}
+	if w.Judged {
+		asks[judgedRef] = w.Tip.Hash
+	}
+	return asks
+}
+
+// ReadAsks returns the branch and the commit in what Asks returned, and whether those are sound.
+func ReadAsks(asks history.Refs) (asked format.Move, judged, ok bool) {
+	_, judged = asks[judgedRef]
+	names := slices.DeleteFunc(asks.Names(), func(name string) bool { return name == judgedRef })
+	if len(names) != 1 {
+		return asked, false, false
+	}
+	return format.Move{Ref: names[0], Head: asks[names[0]]}, judged, history.CheckName(names[0]) == nil
 }
 
 // mostLargeEntries may be on their way at once.
@@ -205,11 +230,12 @@ func (client *Client) openEntry(d *entryDownload) (Work, error) {
 	if err != nil {
 		return Work{}, blameEntry(err)
 	}
-	if len(asked) != 1 || history.CheckName(asked.Names()[0]) != nil {
+	move, judged, ok := ReadAsks(asked)
+	if !ok {
 		return Work{}, fmt.Errorf("%w: it names no branch", ErrBadEntry)
 	}
-	work := Work{Branch: asked.Names()[0], Packs: u.packs, Packed: u.packed}
-	work.Tip, err = client.Repo.Graph.Load(asked[work.Branch])
+	work := Work{Branch: move.Ref, Judged: judged, Packs: u.packs, Packed: u.packed}
+	work.Tip, err = client.Repo.Graph.Load(move.Head)
 	if err != nil {
 		return Work{}, blameEntry(err)
 	}

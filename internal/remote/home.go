@@ -247,7 +247,7 @@ func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error 
 func noteHome(n *repo.Metadata, home format.Home) {
 	n.Home = home.Encode()
 	for name, stored := range n.Remotes {
-		if stored.Role == repo.Home && stored.Naming != home.Naming() {
+		if stored.Role == repo.Home && stored.Naming != home.Naming() && stored.Naming > 0 {
 			stored.Role = repo.Carrier
 			n.Remotes[name] = stored
 		}

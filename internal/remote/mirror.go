@@ -34,7 +34,10 @@ type mirror struct {
 	Epoch uint64
 	// Lost are the refs that the host had before it was recovered from a backup, until they have been put back.
 	// Each name is followed by a space and its head, since a host may be recovered again before then.
+	// ParseLost reads that.
 	Lost history.Refs
+	// ofHome says that Refs are not known to be a carrier's, so that the rules have let their work pass.
+	ofHome bool
 	// passed are the records that it has entered since it was last saved.
 	passed []*format.Record
 }
@@ -46,10 +49,10 @@ func newMirror() *mirror {
 // startOver follows a host that has been recovered. The log is read again, but no pack whose commits are here.
 func (m *mirror) startOver(identity format.ID) {
 	for ref, head := range m.Refs {
-		m.Lose(ref, head)
+		m.loseSeen(ref, head)
 	}
 	m.loseBrought(func(string) bool { return true })
-	*m = mirror{Identity: identity, Refs: history.Refs{}, Lost: m.Lost, brought: history.Refs{}, early: m.early}
+	*m = mirror{Identity: identity, Refs: history.Refs{}, Lost: m.Lost, ofHome: m.ofHome, brought: history.Refs{}, early: m.early}
 }
 
 // Reachable returns the refs whose commits a pack may leave out. The queue's are not among them: an entry may be set aside.
@@ -66,10 +69,29 @@ func (m *mirror) Base() format.Mark {
 // Lose has the next sync put a ref back on the host.
 func (m *mirror) Lose(ref string, head chunk.Hash) { m.Lost[ref+" "+head.String()] = head }
 
+// judgedSuffix ends the name of a lost ref that the survey's home had.
+const judgedSuffix = " judged"
+
+// loseSeen is Lose for a ref that the host once had.
+func (m *mirror) loseSeen(ref string, head chunk.Hash) {
+	if m.ofHome {
+		m.Lost[ref+" "+head.String()+judgedSuffix] = head
+	} else {
+		m.Lose(ref, head)
+	}
+}
+
+// ParseLost returns the ref in one of Lost's names, and whether the rules have judged its work.
+func ParseLost(name string) (ref string, judged bool) {
+	ref, _, _ = strings.Cut(name, " ")
+	return ref, strings.HasSuffix(name, judgedSuffix)
+}
+
 // The mirror's own chunk refers to the hidden refs, the lost ones, the early packs and the queue's commits. Branches and tags are apart, where the
 // layers below can read them.
 func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 	m := newMirror()
+	m.ofHome = stored.Role != repo.Carrier
 	if stored.Seen.IsZero() {
 		return m, nil
 	}

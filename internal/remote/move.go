@@ -30,7 +30,7 @@ func (client *Client) NameHome(ctx context.Context, others []*Client, oldIsGone 
 		return err
 	}
 	namings := client.namingsAmong(known, others)
-	moves := known.IsNamed() && notes.Remotes[client.Name].Role != repo.Home
+	moves := known.IsNamed() && !notes.Remotes[client.Name].IsSurelyHome()
 	old := slices.IndexFunc(others, func(other *Client) bool { return notes.Remotes[other.Name].Role == repo.Home })
 	switch {
 	case moves && errors.Is(failure, ErrEmpty):

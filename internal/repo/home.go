@@ -29,6 +29,9 @@ type Tip struct {
 	Commit chunk.Hash `json:"commit"`
 }
 
+// IsSurelyHome reports whether the remote has been found to be the home at the address that it has now.
+func (r Remote) IsSurelyHome() bool { return r.Role == Home && r.Naming > 0 }
+
 // HomeRemote returns the name of the remote that is the survey's home, or Origin if none is known to be.
 func (n *Metadata) HomeRemote() string {
 	if homes := n.RemotesThatAre(Home); len(homes) > 0 && !slices.Contains(homes, Origin) {

@@ -74,7 +74,7 @@ type Remote struct {
 	Sent []Sent `json:"sent,omitempty"`
 	// Rewound is set while the host is known to have lost some of that, so that none of it counts as saved.
 	Rewound bool `json:"rewound,omitempty"`
-	// Role is what it was found to be at this address, under that Naming of the survey's home. It is empty until then.
+	// Role is what it was last found to be, under that Naming of the survey's home. Naming is 0 until that is at this address.
 	Role   Role `json:"role,omitempty"`
 	Naming int  `json:"naming,omitempty"`
 	// Cargo are the tips that were synced to it as a carrier, oldest first, until home is known to have them.

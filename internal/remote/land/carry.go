@@ -109,7 +109,7 @@ func (s *syncer) carryOne(ctx context.Context, host remote.Fetched, load remote.
 	if base, err := onHost.FirstBase(load.Tip); base == nil { // its remote holds another survey
 		return err
 	}
-	return s.sendBranch(ctx, host, load.Branch, load.Tip, func(v format.Verdict) { s.noteCarried(load, v) })
+	return s.sendBranch(ctx, host, remote.Work{Branch: load.Branch, Tip: load.Tip}, func(v format.Verdict) { s.noteCarried(load, v) })
 }
 
 func (s *syncer) noteCarried(load remote.Load, v format.Verdict) {

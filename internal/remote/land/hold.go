@@ -57,7 +57,7 @@ func (l *lane) takeClean(ctx context.Context, tip *history.Commit) error {
 
 // rules returns the survey's rules, as the work that has been added so far leaves them.
 func (l *lane) rules(ctx context.Context) (rules.Rules, error) {
-	if l.head == nil || l.onCarrier {
+	if l.head == nil || l.onCarrier || l.waivesRules {
 		return rules.Defaults(), nil
 	}
 	if l.merger != nil {
@@ -117,6 +117,7 @@ func (b *batch) decide(ctx context.Context, l *lane, it item, commits []*history
 
 // admitItem is admit for an item. One that was merged apart may be split twice: then, and against what has landed since.
 func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit) ([]split.Outcome, error) {
+	l.waivesRules = it.Judged
 	if it.apart == nil {
 		out, err := l.admit(ctx, commits, false)
 		return []split.Outcome{out}, err

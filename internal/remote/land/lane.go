@@ -21,8 +21,8 @@ type lane struct {
 	merged int
 	// splitter divides the work that can't land whole.
 	splitter split.Splitter
-	// onCarrier is set if no rules apply.
-	onCarrier bool
+	// No rules apply on a carrier, nor to an item that they have let pass before.
+	onCarrier, waivesRules bool
 }
 
 func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {

@@ -44,8 +44,8 @@ func (s *syncer) sendAgain(ctx context.Context) error {
 func (s *syncer) putBack(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
 	lost := s.client.Mirror.Lost
 	for _, entry := range lost.Names() {
-		ref, _, _ := strings.Cut(entry, " ")
-		err := s.putBackRef(ctx, host, ref, lost[entry])
+		ref, judged := remote.ParseLost(entry)
+		err := s.putBackRef(ctx, host, ref, lost[entry], judged)
 		if err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 		}
@@ -57,7 +57,7 @@ func (s *syncer) putBack(ctx context.Context, host remote.Fetched) (remote.Fetch
 	return host, nil
 }
 
-func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string, hash chunk.Hash) error {
+func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string, hash chunk.Hash, judged bool) error {
 	head, err := s.client.Repo.Graph.Load(hash)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	reviewed := held && !exists && strings.HasPrefix(ref, remote.ReviewPrefix)
 	switch {
 	case isBranch && !reviewed:
-		return s.sendBranch(ctx, host, ref, head, func(v format.Verdict) { s.notePutBack(ref, head, v) })
+		return s.sendBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged}, func(v format.Verdict) { s.notePutBack(ref, head, v) })
 	case !isBranch && !exists:
 		_, err = s.client.PushRef(ctx, ref, head)
 	case !isBranch && !held: // its name has gone to another commit meanwhile
@@ -81,11 +81,13 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 }
 
 // sendBranch is a sync of one branch that tells only its verdict, and moves nothing on the laptop.
-func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, branch string, tip *history.Commit, decided func(format.Verdict)) error {
+func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, work remote.Work, decided func(format.Verdict)) error {
+	branch, tip := work.Branch, work.Tip
 	own, err := newSubmission(s.client, host.Refs, host.Mark, branch, tip)
 	if own == nil || err != nil {
 		return err
 	}
+	own.judged = work.Judged
 	if err := s.client.MakeDurable(); err != nil {
 		return err
 	}

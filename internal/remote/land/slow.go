@@ -93,6 +93,7 @@ func (m *merger) absorb(ctx context.Context, it item, commits []*history.Commit,
 	if len(gained) == 0 || err != nil {
 		return it, err
 	}
+	l.waivesRules = it.Judged
 	out, err := l.admit(ctx, gained, false)
 	if err == nil && l.merged > 0 {
 		out.Lands, err = l.commit(ctx, m.sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))

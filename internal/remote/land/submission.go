@@ -15,6 +15,7 @@ type submission struct {
 	request *remote.Request
 	branch  string
 	tip     *history.Commit
+	judged  bool
 	// commits are those that the host lacked at base, parents first.
 	commits []*history.Commit
 	base    format.Mark
@@ -47,7 +48,7 @@ func newSubmission(client *remote.Client, refs history.Refs, base format.Mark, b
 
 // pack packs the commits, and then what is asked: the branch and the tip. It uploads all packs but the last.
 func (s *submission) pack(ctx context.Context, epoch uint64) (remote.Parcel, error) {
-	asks, err := history.Refs{s.branch: s.tip.Hash}.Save(s.client.Repo.Store)
+	asks, err := s.work().Asks().Save(s.client.Repo.Store)
 	if err != nil {
 		return remote.Parcel{}, err
 	}
@@ -81,7 +82,7 @@ func (s *submission) makeEntry(ctx context.Context, epoch uint64) error {
 }
 
 func (s *submission) work() remote.Work {
-	return remote.Work{Branch: s.branch, Tip: s.tip, Packs: s.packs}
+	return remote.Work{Branch: s.branch, Tip: s.tip, Judged: s.judged, Packs: s.packs}
 }
 
 // nameable reports whether a swap of m may begin to name the submission's files.

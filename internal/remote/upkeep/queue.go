@@ -127,11 +127,8 @@ func askedBy(linked [][]byte) (asked format.Move, ok bool) {
 	loose := &chunk.Memory{}
 	last, _ := loose.Put(linked[len(linked)-1]) // memory takes any chunk that a pack gave
 	refs, err := history.LoadRefs(loose, last)
-	if err != nil || len(refs) != 1 {
-		return asked, false
-	}
-	branch := refs.Names()[0]
-	return format.Move{Ref: branch, Head: refs[branch]}, history.CheckName(branch) == nil
+	asked, _, ok = remote.ReadAsks(refs)
+	return asked, ok && err == nil
 }
 
 // wreckEntries adds to the wrecks those of a record's unmerged entries that may build on what is stranded. A merger

@@ -42,14 +42,29 @@ func carryingOf(w *repo.Work, unsaved []*history.Commit) (c Carrying, err error)
 			c.Carriers = append(c.Carriers, name)
 		}
 		onlyHere = slices.DeleteFunc(onlyHere, isThere)
-		branches, err := w.Metadata.RemoteBranches(name)
-		if err != nil {
+		if waits, err := waitsOn(w, name); err != nil {
 			return c, err
-		}
-		if slices.ContainsFunc(remote.Reviews(branches, w.Branch), func(review string) bool { return branches[review] == w.Head.Hash }) {
+		} else if waits {
 			c.WaitsOn = name
 		}
 	}
 	c.OnCarrier = len(unsaved) - len(onlyHere)
 	return c, nil
+}
+
+// waitsOn reports whether a remote has work of the current branch on a review branch, whose clash this has not pulled in.
+func waitsOn(w *repo.Work, name string) (bool, error) {
+	reviews, err := Reviews(w, name)
+	own := w.Repo.Graph.Ancestry(w.Head)
+	for _, review := range reviews {
+		isOwn, err := own.Contains(review.Head)
+		if err != nil {
+			return false, err
+		}
+		if isOwn {
+			pulled, err := own.Contains(review.Shared)
+			return !pulled, err
+		}
+	}
+	return false, err
 }
