@@ -28,8 +28,8 @@ type Carried struct {
 }
 
 // cargo returns what a host with these refs must get before the laptop's own tip.
-func (s *syncer) cargo(notes *repo.Metadata, refs history.Refs, atHome bool) ([]remote.Load, error) {
-	cargo, err := s.client.CargoFor(notes, refs, atHome)
+func (s *syncer) cargo(refs history.Refs, atHome bool) ([]remote.Load, error) {
+	cargo, err := s.client.CargoFor(s.notes, refs, atHome)
 	if len(cargo) == 1 && cargo[0].Branch == s.branch && cargo[0].Tip.Hash == s.tip.Hash {
 		return nil, err
 	}
@@ -38,26 +38,13 @@ func (s *syncer) cargo(notes *repo.Metadata, refs history.Refs, atHome bool) ([]
 
 // mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it.
 func (s *syncer) mayCarry(known history.Refs) (bool, error) {
-	notes, err := s.client.Repo.Metadata()
-	if err != nil {
-		return false, err
-	}
-	atHome := notes.Remotes[s.client.Name].Role != repo.Carrier
-	cargo, err := s.cargo(notes, known, atHome)
-	if atHome {
-		s.sentOf = notes
-	}
+	cargo, err := s.cargo(known, s.notes.Remotes[s.client.Name].Role != repo.Carrier)
 	return len(cargo) > 0, err
 }
 
 // carry sends the cargo, and returns the host as it is afterwards.
 func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
-	notes, err := s.client.Repo.Metadata()
-	if err != nil {
-		return host, err
-	}
-	s.sentOf = notes
-	cargo, err := s.cargo(notes, host.Refs, s.client.AtHome())
+	cargo, err := s.cargo(host.Refs, s.client.AtHome())
 	for len(cargo) > 0 && err == nil {
 		var next int
 		if next, err = s.nextOf(cargo, host.Refs); err != nil {
@@ -157,11 +144,15 @@ func (s *syncer) isOwn(tip *history.Commit) bool {
 // sync makes up for any failure.
 func (s *syncer) tidyCarriers(ctx context.Context) {
 	var err error
-	if !s.client.AtHome() {
-		s.sentOf = nil
-		err = s.client.TellOfHome(ctx)
+	switch {
+	case !s.client.AtHome():
+		err = errors.Join(s.client.TellOfHome(ctx), s.client.Unload(nil))
+	case s.notes.Remotes[s.client.Name].Role == repo.Carrier: // it has just become the home, and may not have had all
+		err = s.client.Unload(nil)
+	case len(s.notes.Remotes) > 1 || len(s.notes.Remotes[s.client.Name].Cargo) > 0:
+		err = s.client.Unload(s.notes)
 	}
-	if err = errors.Join(err, s.client.Unload(s.sentOf)); err != nil {
+	if err != nil {
 		s.client.Options.Trace("keeping carriers up to date: %v", err)
 	}
 }

@@ -96,9 +96,9 @@ type syncer struct {
 	sentNothing bool
 	// self is whose work is the laptop's own.
 	self repo.Self
-	// savedSome is set once anything else than the laptop's tip has been saved, and sentOf are the notes whose cargo it sends.
+	// notes are the laptop's as the sync began, and savedSome is set once anything else than its tip has been saved.
+	notes     *repo.Metadata
 	savedSome bool
-	sentOf    *repo.Metadata
 	// claimed is the joining that its swaps have taken on.
 	claimed []remote.Stretch
 
@@ -122,6 +122,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		return Report{}, err
 	}
 	s := &syncer{client: client, options: o, began: time.Now(), branch: w.Branch, tip: w.Head}
+	s.notes = w.Metadata
 	s.self = w.Metadata.Self(o.Who.Author)
 	s.report.Commit = w.Head.Hash
 	stopBuilding := client.BuildAhead(ctx, s.branch)
