@@ -24,7 +24,7 @@ func TestGuides(t *testing.T) {
 	server := httptest.NewServer(s3api.New(store, sigv4.NewKey("AKIAEXAMPLE", "her-secret")))
 	defer server.Close()
 	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=AKIAEXAMPLE", "AWS_SECRET_ACCESS_KEY=her-secret", "HOME="+top, "LocalAppData="+top)
-	for _, name := range []string{"setup", "field-day", "review", "units"} {
+	for _, name := range []string{"setup", "field-day", "review", "units", "crew"} {
 		(&guideReader{t, top, env}).read(filepath.Join("guides", name+".md"))
 	}
 }
