@@ -27,6 +27,15 @@ func (client *Client) PushTag(ctx context.Context, tag string, c *history.Commit
 
 // PushRef is Push for any ref.
 func (client *Client) PushRef(ctx context.Context, ref string, tip *history.Commit) (bool, error) {
+	return client.push(ctx, ref, tip, ref == repo.MainBranch) // a carrier's main goes home with any sync that builds on it
+}
+
+// PushAsSync is Push for the sync that finds a host empty. A carrier records its tip, as it does every sync's.
+func (client *Client) PushAsSync(ctx context.Context, branch string, tip *history.Commit) (moved bool, err error) {
+	return client.push(ctx, branch, tip, true)
+}
+
+func (client *Client) push(ctx context.Context, ref string, tip *history.Commit, isCargo bool) (bool, error) {
 	if err := client.notePushing(tip.Hash); err != nil {
 		return false, err
 	}
@@ -48,8 +57,7 @@ func (client *Client) PushRef(ctx context.Context, ref string, tip *history.Comm
 			}
 		}
 		rec := &format.Record{Packs: packed.Files, Inline: packed.Rest, Moves: moves}
-		// A host's first sync is a push, and a carrier's main goes home with the next sync that builds on it.
-		if ref == repo.MainBranch || len(refs) == 0 && format.IsShared(ref) {
+		if isCargo {
 			rec.Tips, err = client.tipsIn(ref, tip)
 		}
 		if err != nil {

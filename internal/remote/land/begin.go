@@ -98,7 +98,7 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) 
 // found saves the first work on a host that has no branch. That is never queued: a host with nothing but a queue could
 // not be cloned, nor told from another database's.
 func (s *syncer) found(ctx context.Context, first bool) (*submission, error) {
-	moved, err := s.client.Push(ctx, s.branch, s.tip)
+	moved, err := s.client.PushAsSync(ctx, s.branch, s.tip)
 	if errors.Is(err, remote.ErrNotFastForward) { // another laptop was quicker
 		return s.beginCaughtUp(ctx, s.client.Current(), first)
 	}
