@@ -3,6 +3,7 @@ package remote
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
@@ -95,7 +96,9 @@ func (client *Client) Unload(sent *repo.Metadata) error {
 	unload := func(n *repo.Metadata) (changed bool) {
 		for name, stored := range n.Remotes {
 			before := stored
-			stored.Cargo = slices.DeleteFunc(stored.Cargo, func(tip repo.Tip) bool { return delivered[tip] })
+			stored.Cargo = slices.DeleteFunc(slices.Clone(stored.Cargo), func(tip repo.Tip) bool {
+				return delivered[tip] || sent != nil && slices.Contains(sent.Remotes[name].Cargo, tip)
+			})
 			if sent != nil && stored.Role != repo.Home {
 				stored.Delivered = sent.Remotes[name].Branches
 			}
@@ -155,21 +158,24 @@ func newHoldings(r *repo.Repo, refs history.Refs) holdings {
 	return holdings{repo: r, refs: refs, byBranch: map[string]*history.Ancestry{}}
 }
 
-// of returns what the host has for a shared branch. If it has no such branch, that may have been merged and deleted,
-// so all of its refs count.
+// of returns what the host has for a shared branch. If it has no such branch, that may have been merged into main, or
+// deleted, and the work must not bring it back.
 func (h holdings) of(branch string) (*history.Ancestry, error) {
 	if set := h.byBranch[branch]; set != nil {
 		return set, nil
 	}
-	heads := h.refs
-	if head, exists := h.refs[branch]; exists {
-		heads = history.Refs{branch: head}
-		for _, name := range Reviews(h.refs, branch) {
-			heads[name] = h.refs[name]
-		}
-	}
+	reviews := Reviews(h.refs, branch)
+	heads := maps.Clone(h.refs)
+	maps.DeleteFunc(heads, func(ref string, _ chunk.Hash) bool {
+		mayHaveTakenIt := h.refs[branch].IsZero() && (ref == repo.MainBranch || isDeletedHead(ref))
+		return ref != branch && !mayHaveTakenIt && !slices.Contains(reviews, ref)
+	})
 	h.byBranch[branch] = h.repo.Graph.Ancestry()
 	return h.byBranch[branch], h.repo.AddHeads(h.byBranch[branch], heads)
+}
+
+func isDeletedHead(ref string) bool {
+	return strings.HasPrefix(ref, format.HiddenPrefix) && !strings.HasPrefix(ref, format.HeardPrefix)
 }
 
 func (h holdings) addIfLacking(cargo []Load, carrier string, tip repo.Tip) ([]Load, error) {
