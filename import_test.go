@@ -53,11 +53,31 @@ func TestWhatAFileHeldBeforeACorrectionNeverReachesTheHost(t *testing.T) {
 			path := p.export()
 			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
 			p.save(path, "first", phone, "30", "31")
+			must(p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "ours"}))
+			p.commit("")
+		},
+		"a clash that the file won": func(p person) {
+			path := p.export()
+			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
+			p.save(path, "first", phone)
+			must(p.db.Resolve(p.Context(), tabletrail.ResolveOptions{Take: "theirs"}))
+			p.exec(correct)
+			p.commit("")
+		},
+		"a clash that was abandoned": func(p person) {
+			path := p.export()
+			p.commit("UPDATE t SET note = 'newer' WHERE k = 'a'")
+			p.save(path, "first", phone, "30", "31")
 			check(p.db.AbortMerge(p.Context()))
 		},
 		"rows without a key": func(p person) {
 			p.load("raw", sheet(p.T, "pond,tel|mill,"+phone+"|weir,none"), tabletrail.ImportOptions{})
 			p.exec("UPDATE raw SET tel = NULL")
+		},
+		"part of a made-up key": func(p person) {
+			p.commit("CREATE TABLE calls (tel TEXT, id UUID DEFAULT (uuid()), PRIMARY KEY (tel, id))")
+			p.load("calls", sheet(p.T, "tel|"+phone+"|none"), tabletrail.ImportOptions{})
+			p.exec("DELETE FROM calls WHERE tel <> 'none'")
 		},
 		"a table that is dropped": func(p person) {
 			p.load("raw", sheet(p.T, "pond,"+phone+"|mill,"+phone), tabletrail.ImportOptions{HeaderLine: 1})
@@ -113,6 +133,7 @@ func TestOneFileOnTwoLaptopsIsNotAddedTwice(t *testing.T) {
 			"another order":  {second: "n,species,site|20,egret,mill|1,heron,ford"},
 			"a later save":   {second: "site,species,n|ford,heron,1|mill,egret,2|weir,coot,7"},
 			"a correction":   {second: monday, before: "UPDATE seen SET n = 2 WHERE n = 20"},
+			"all corrected":  {second: monday, before: "UPDATE seen SET n = n + 100"},
 			"among own rows": {second: monday, before: "INSERT INTO seen (site, species, n) SELECT 'bay', 'sp' || value, 100 + value FROM json_each('[1,2,3,4,5,6]')"},
 		} {
 			for _, side := range []tabletrail.Side{tabletrail.Ours, tabletrail.Theirs} {
@@ -199,4 +220,18 @@ func TestAFileIsImportedAgainOnItsOwnLaptop(t *testing.T) {
 	check(ana.db.Restore(t.Context(), "HEAD~1", "t"))
 	ana.save(path)
 	ana.wantRows("a first 115, b second 21, c third 30")
+}
+
+func TestAFileWhoseRowsWereAllCorrectedElsewhere(t *testing.T) {
+	team := newTeam(t, 2, sightingTables["a serial key"])
+	ana, ben := person{t, team[0]}, person{t, team[1]}
+	path := sheet(t, "site,species,n|ford,heron,150")
+	ana.load("seen", path, tabletrail.ImportOptions{})
+	ana.exec("UPDATE seen SET n = 15")
+	ana.sync()
+	ben.sync()
+	if _, err := ben.db.Import(t.Context(), "seen", path, tabletrail.ImportOptions{}); err == nil || !strings.Contains(err.Error(), "may repeat") {
+		t.Errorf("the same file gave %v", err)
+	}
+	ben.load("seen", sheet(t, "site,species,n|ford,egret,150"), tabletrail.ImportOptions{})
 }

@@ -217,10 +217,6 @@ func TestAReopenedMergeBringsNothingDiscardedToTheHost(t *testing.T) {
 			clash(ana, ben, phone)
 			ana.commit("UPDATE trail_conflicts SET take = 'theirs'")
 		}, correction},
-		"a file's value that lost": {func(ana, ben person) {
-			clash(ana, ben, phone)
-			ana.commit("UPDATE trail_conflicts SET take = 'ours'")
-		}, correction},
 		"a value typed over a file's": {func(ana, ben person) {
 			clash(ana, ben, "Ana")
 			ana.commit("UPDATE trail_conflicts SET value = '" + phone + "'")

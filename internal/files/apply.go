@@ -90,7 +90,7 @@ func (d *draft) apply(ctx context.Context) (err error) {
 	defer task.End()
 	hasTaken := false
 	d.rows, err = d.base.Apply(ctx, func(yield func(tree.Edit, error) bool) {
-		hasTaken = d.yieldEdits(task, yield)
+		hasTaken = d.yieldEdits(ctx, task, yield)
 	})
 	if err == nil && hasTaken {
 		return d.addTakenKeys()
@@ -99,7 +99,7 @@ func (d *draft) apply(ctx context.Context) (err error) {
 }
 
 // yieldEdits passes over the rows whose keys are taken, and reports whether there were any.
-func (d *draft) yieldEdits(task *progress.Task, yield func(tree.Edit, error) bool) (hasTaken bool) {
+func (d *draft) yieldEdits(ctx context.Context, task *progress.Task, yield func(tree.Edit, error) bool) (hasTaken bool) {
 	var last []byte
 	seen := 0
 	for p, err := range d.pairs(d.base, d.deletes) {
@@ -113,7 +113,7 @@ func (d *draft) yieldEdits(task *progress.Task, yield func(tree.Edit, error) boo
 		}
 		var cells []byte
 		if err == nil {
-			cells, err = d.take(p)
+			cells, err = d.take(ctx, p)
 		}
 		if err != nil {
 			yield(tree.Edit{}, err)
@@ -131,10 +131,10 @@ func (d *draft) yieldEdits(task *progress.Task, yield func(tree.Edit, error) boo
 func (d *draft) isTaken(p *pair) bool { return p.old != nil && (d.inserts || p.madeUp) }
 
 // take returns the cells that a pair's row will have, or nil for no row.
-func (d *draft) take(p *pair) ([]byte, error) {
+func (d *draft) take(ctx context.Context, p *pair) ([]byte, error) {
 	switch {
 	case p.old == nil:
-		d.noteAdded(p)
+		d.noteAdded(ctx, p)
 		return p.cells, nil
 	case p.line == 0:
 		return nil, nil

@@ -92,6 +92,11 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *dra
 	return d, nil
 }
 
+func (d *draft) close() {
+	d.odd.wait()
+	d.batch.close()
+}
+
 // wasMadeUp reports whether an earlier save of the file added the row with this key, and gave none.
 func (d *draft) wasMadeUp(key []byte) bool {
 	for s := range d.earlier.all() {

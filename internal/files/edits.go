@@ -14,11 +14,6 @@ import (
 
 // remember tells the next commit that a file was imported. What the file held is noted on this laptop alone.
 func (im *importer) remember(ctx context.Context, d *draft) error {
-	if base := im.base.record; base != nil {
-		if err := im.work.NoteSource(base.Commit, base.Committed); err != nil {
-			return err
-		}
-	}
 	im.adoptSaves(d)
 	r := im.recordOfImport(d)
 	switch {
@@ -72,15 +67,12 @@ func (im *importer) recordOfImport(d *draft) *origin.Record {
 }
 
 // recordImport names the import in the working set.
-func (im *importer) recordImport(d *draft, r *origin.Record) (err error) {
+func (im *importer) recordImport(d *draft, r *origin.Record) error {
 	i := history.Import{Table: d.layout.ID, ID: r.ID, Export: r.Export, IsCopy: im.base.record != nil || im.Mode != Insert && im.mayBeExport()}
 	if i.Unkeyed = d.madeUp > 0; i.Unkeyed {
-		if i.Sample, err = d.firstMadeUpKeys(); err != nil {
-			return err
-		}
+		i.Sample = d.madeUpKeys
 	}
-	im.work.Facts = im.work.Facts.With(i.Field())
-	return nil
+	return im.work.RecordImport(i)
 }
 
 // keepEdits gives r the edits that the import has brought.
@@ -111,21 +103,4 @@ func (d *draft) noteMadeUp(key []byte) {
 	if len(d.madeUpKeys) < history.MostSampled {
 		d.madeUpKeys = append(d.madeUpKeys, slices.Clone(key))
 	}
-}
-
-// firstMadeUpKeys returns those of the keys that hold nothing from the file, and that their rows have kept.
-func (d *draft) firstMadeUpKeys() (keys [][]byte, err error) {
-	if slices.ContainsFunc(d.layout.KeyColumns, func(i int) bool { return !invented(d.layout, i) }) {
-		return nil, nil
-	}
-	for _, key := range d.madeUpKeys {
-		_, isKept, err := d.rows.Get(key)
-		if err != nil {
-			return nil, err
-		}
-		if isKept {
-			keys = append(keys, key)
-		}
-	}
-	return keys, nil
 }

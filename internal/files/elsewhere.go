@@ -105,7 +105,7 @@ func (a *addedBefore) compare() error {
 func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (mayRepeat bool) {
 	d := a.draft
 	switch {
-	case !d.isKnown && isThere && a.hasContent(row):
+	case !d.isKnown && isThere && a.isInFile(row):
 		a.repeated++
 		return true
 	case !d.isKnown:
@@ -117,6 +117,11 @@ func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (m
 	mayRepeat = !isThere && d.Holds(key) || a.Unkeyed && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
 	a.matters = a.matters || mayRepeat
 	return mayRepeat
+}
+
+// isInFile reports whether the file has a sampled row, as far as that was committed as its own file had it.
+func (a *addedBefore) isInFile(row []value.Value) bool {
+	return a.hasContent(row) || len(a.Rewritten) > 0 && a.draft.addsRowWith(row, a.Rewritten)
 }
 
 // gather fills in the trees, and reports whether the file has every row as it was added. If not, nothing tells a row
@@ -142,6 +147,15 @@ func (a *addedBefore) gather(ctx context.Context) (hasAll bool, err error) {
 	}
 	a.after, err = added.Flush(ctx)
 	return true, err
+}
+
+// addsRowWith reports whether one of the first rows that the file adds has a row's values, but for some columns.
+func (d *draft) addsRowWith(row []value.Value, except []table.ID) bool {
+	columns := slices.DeleteFunc(d.contentColumns(), func(i int) bool { return slices.Contains(except, d.layout.Columns[i].ID) })
+	stored := d.layout.NewRow()
+	return len(columns) > 0 && slices.ContainsFunc(d.added[:min(len(d.added), mostHeldOfPlain)], func(a *addedRow) bool {
+		return a.madeUp && stored.Reset(a.key, a.cells) == nil && !slices.ContainsFunc(columns, func(i int) bool { return !stored.Column(i).Equal(row[i]) })
+	})
 }
 
 // baseHas reports whether the draft's base has a row with this key.

@@ -25,6 +25,9 @@ const (
 	rowOverhead = 100
 )
 
+// mostHeldOfPlain is how many rows are held of a file that only adds. They serve to tell whether it was imported before.
+const mostHeldOfPlain = 1000
+
 // following is what a draft knows of the rows that its file adds.
 type following struct {
 	added     []*addedRow
@@ -56,13 +59,13 @@ type lackedRow struct {
 	paired, contested bool
 }
 
-func (d *draft) noteAdded(p *pair) {
+func (d *draft) noteAdded(ctx context.Context, p *pair) {
 	if p.madeUp {
 		d.noteMadeUp(p.key)
 	} else {
-		d.odd.note(p.key, p.cells)
+		d.odd.noteAdded(ctx, p.key, p.cells, d.current)
 	}
-	if d.inserts || d.base.Root().IsZero() && !d.isKnown {
+	if isPlain := d.inserts || d.base.Root().IsZero() && !d.isKnown; isPlain && len(d.added) == mostHeldOfPlain {
 		return
 	}
 	d.addedSize += len(p.key) + len(p.cells) + rowOverhead
@@ -77,7 +80,7 @@ func (d *draft) follow(ctx context.Context, catalog *table.Catalog) error {
 	count, err := d.base.Count()
 	d.lacking = count - (d.Rows - d.Added)
 	d.unpaired = !d.isKnown && !d.deletes && d.earlier == nil && d.lacking > max(history.Bulk, d.Rows)
-	if err != nil || len(d.added) == 0 || d.lacking == 0 || d.unpaired {
+	if err != nil || len(d.added) == 0 || d.lacking == 0 || d.unpaired || d.inserts {
 		return err
 	}
 	d.rekeyed = map[string][]byte{}

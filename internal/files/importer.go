@@ -227,7 +227,7 @@ func (im *importer) lay(ctx context.Context) error {
 			return err
 		}
 	}
-	questions := []func(context.Context, *draft) error{im.refuseCopy, im.askBase, im.askRespelled, im.askPassedKeys, im.askRemoved, im.askAlikeKeys}
+	questions := []func(context.Context, *draft) error{im.refuseCopy, im.askBase, im.askRespelled, im.askPassedKeys, im.askAlikeKeys, im.askRemoved}
 	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {
 			return err

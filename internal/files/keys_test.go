@@ -1,8 +1,14 @@
 package files
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"tabletrail/internal/base/must"
 )
 
 func TestAKeyThatLooksLikeAnotherIsRefused(t *testing.T) {
@@ -114,4 +120,49 @@ func TestAnExportWithoutAKeyUnderUpdate(t *testing.T) {
 	d.colleague("INSERT INTO t VALUES ('coot', 9)")
 	d.answer("t", d.save("t.csv", "t.csv", "rail,1", "rail,2"), update, AskRemoved, "whole table")
 	d.expect("SELECT * FROM t ORDER BY n", "'rail',2 'ibis',5 'coot',9")
+}
+
+// The table's keys are not all read, so this compares with reading them all.
+func TestNoKeyThatLooksAlikeIsMissed(t *testing.T) {
+	pieces := []string{"abcde", "0123abcd-0000-4000-8000-0123456789ab", "a", "b", "B", "~", " ", " ", "\t", "é", "e\u0301", "e", "ø", "\u00a0", "\u200b", "ｂ"}
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		key := []string{"name", "year, name", "name, year", "site, name"}[seed%4]
+		d := newDB(t, "CREATE TABLE t (year INTEGER, site TEXT, name TEXT, PRIMARY KEY ("+key+"))")
+		isNew := map[string]bool{}
+		byPlain := map[string][]string{}
+		var files [2]string
+		for n := range 42 {
+			name := ""
+			for range 1 + random.IntN(3) {
+				name += pieces[random.IntN(len(pieces))]
+			}
+			year := []int{1, 200}[random.IntN(2)*min(int(seed%4), 1)]
+			row := fmt.Sprintf(`{"year":%d,"site":"s%[1]d","name":%s}`+"\n", year, must.Get(json.Marshal(name)))
+			if _, isThere := isNew[row]; !isThere {
+				isNew[row] = n >= 40
+				files[n/40] += row
+				plain := fmt.Sprint(year, string(plainText([]byte(name))))
+				byPlain[plain] = append(byPlain[plain], row)
+			}
+		}
+		want := false
+		for _, rows := range byPlain {
+			want = want || len(rows) > 1 && isNew[rows[len(rows)-1]]
+		}
+		d.load("t", d.write("old.jsonl", files[0]), ImportOptions{ExactKeys: true})
+		_, err := ImportFile(t.Context(), d.repo, "t", d.path(d.write("new.jsonl", files[1])), ImportOptions{})
+		if _, asks := errors.AsType[*Question](err); asks != want {
+			t.Fatalf("seed %d: %v\n%s\n%s", seed, err, files[0], files[1])
+		}
+	}
+}
+
+func TestAKeyThatLooksAlikeAmongVeryManyNewOnes(t *testing.T) {
+	d := newDB(t, "CREATE TABLE t (name TEXT PRIMARY KEY); INSERT INTO t VALUES (' plot9999')")
+	var text strings.Builder
+	for i := range mostSought + 10 {
+		fmt.Fprintf(&text, "plot%d\n", i)
+	}
+	d.ask("t", d.write("f.csv", "name\n"+text.String()), ImportOptions{}, AskKeys, "plot9999")
 }

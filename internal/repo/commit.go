@@ -122,6 +122,9 @@ func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) (
 	if draft.Data, err = moves.Prune(ctx, w.Repo.Graph, w.Data, draft); err != nil {
 		return err
 	}
+	if draft.Fields, err = w.withSamplesChecked(draft.Fields); err != nil {
+		return err
+	}
 	draft.Author = who.Author
 	draft.Time = who.Time
 	head, err := w.Repo.Graph.Write(ctx, draft)

@@ -138,21 +138,11 @@ func (n *Metadata) noteTakenBack(commits []*history.Commit) error {
 	return errors.Join(n.addUnsent(passed...), n.Remember(takenBackNote, all))
 }
 
-// NoteSource says that the working set has taken something from the tables of a commit, as an import does from the
-// version that its file began as. If that had uncommitted changes, they may have been those of any commit that was taken back.
-func (w *Work) NoteSource(commit chunk.Hash, committed bool) error {
-	var all []chunk.Hash
-	_, err := w.Metadata.Recall(takenBackNote, &all)
-	if slices.Contains(all, commit) || !committed && len(all) > 0 {
-		w.Facts = w.Facts.WithTakenBack()
-	}
-	return err
-}
-
-// notesOf returns the notes of the commit that ends an open merge. After an Undo they hold nothing that was discarded.
+// notesOf returns the notes of the commit that ends an open merge. After an Undo or an import they hold nothing that was
+// discarded, since no commit has that.
 func (w *Work) notesOf(ctx context.Context, open *conflict.Open) (chunk.Hash, error) {
 	notes, err := open.Notes(ctx, w.Data)
-	if err != nil || len(w.Facts.Tagged(history.TagTakenBack)) == 0 {
+	if err != nil || len(w.Facts.Tagged(history.TagTakenBack)) == 0 && !w.Facts.HasImports() {
 		return notes, err
 	}
 	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)

@@ -25,10 +25,11 @@ type Import struct {
 	ID, Export string
 	// IsCopy says that the file began as some version of the table, or may have.
 	IsCopy bool
-	// Unkeyed says that it added rows whose keys were made up. Sample has the first of those keys, in order, unless
-	// a part of them came from the file.
+	// Unkeyed says that it added rows whose keys were made up. Sample has the first of those keys, in order.
 	Unkeyed bool
 	Sample  [][]byte
+	// Rewritten are the columns in which those rows no longer had the file's values when they were committed.
+	Rewritten []table.ID
 }
 
 // Samples reports whether a row that the import's commit adds is among those that stand for the file.
@@ -49,6 +50,10 @@ func (i Import) Field() Field {
 	w.Text(i.Export)
 	w.Bool(i.IsCopy)
 	w.Bool(i.Unkeyed)
+	w.Count(len(i.Rewritten))
+	for _, column := range i.Rewritten {
+		w.Text(string(column))
+	}
 	for _, key := range i.Sample {
 		w.Text(string(key))
 	}
@@ -84,6 +89,9 @@ func (fields Fields) Imports() (imports []Import, err error) {
 func appendImport(imports []Import, f Field) ([]Import, error) {
 	r := wire.NewReader(f.Bytes)
 	i := Import{Table: f.Table, ID: r.Text(), Export: r.Text(), IsCopy: r.Bool(), Unkeyed: r.Bool()}
+	for range r.Count() {
+		i.Rewritten = append(i.Rewritten, table.ID(r.Text()))
+	}
 	for r.More() {
 		i.Sample = append(i.Sample, r.Raw(r.Count()))
 	}

@@ -27,7 +27,7 @@ func (in Input) CheckCells(bytes int64) error {
 const CellOverhead = 4
 
 func (in Input) checkUnpacked(what string, bytes, least, ratio int64) error {
-	if bytes <= least || bytes/ratio <= in.Data.Size() {
+	if bytes <= max(least, ratio*in.Data.Size()) {
 		return nil
 	}
 	return fmt.Errorf("%s would unpack to more than the limit, which is %d MB or %d times the file's size: save it as CSV", what, least>>20, ratio)
@@ -36,6 +36,7 @@ func (in Input) checkUnpacked(what string, bytes, least, ratio int64) error {
 // Bound makes the scans of a file end once they have passed the limit of CheckCells.
 func (in Input) Bound(f *File) {
 	scan := f.Scan
+	most := max(leastCells, cellsRatio*in.Data.Size())
 	f.Scan = func(ctx context.Context, start func() Visitor) error {
 		return scan(ctx, func() Visitor {
 			visit := start()
@@ -44,8 +45,8 @@ func (in Input) Bound(f *File) {
 				for i := range cells {
 					bytes += int64(len(cells[i].Bytes()) + CellOverhead)
 				}
-				if err := in.CheckCells(bytes); err != nil {
-					return err
+				if bytes > most {
+					return in.CheckCells(bytes)
 				}
 				return visit(line, cells)
 			}

@@ -96,11 +96,11 @@ type boundedCodec struct {
 func boundedCodecs() []compress.Codec {
 	var forGzip gzip.Reader
 	var forBrotli brotli.Reader
-	forZstd, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeBuffersBelow(0)) // the options are valid
+	forZstd, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)) // the options are valid
 	return []compress.Codec{
 		boundedCodec{&pq.Gzip, func(r io.Reader) (io.Reader, error) { return &forGzip, forGzip.Reset(r) }},
 		boundedCodec{&pq.Brotli, func(r io.Reader) (io.Reader, error) { return &forBrotli, forBrotli.Reset(r) }},
-		boundedCodec{&pq.Zstd, func(r io.Reader) (io.Reader, error) { return forZstd, forZstd.Reset(r) }},
+		boundedZstd{&pq.Zstd, forZstd},
 	}
 }
 
@@ -116,6 +116,16 @@ func (c boundedCodec) Decode(dst, src []byte) ([]byte, error) {
 	page := &fullBuffer{dst[:0]}
 	_, err = io.Copy(page, r)
 	return page.data, err
+}
+
+// A boundedZstd is a boundedCodec whose decoder keeps to the room that it is given.
+type boundedZstd struct {
+	compress.Codec
+	decoder *zstd.Decoder
+}
+
+func (c boundedZstd) Decode(dst, src []byte) ([]byte, error) {
+	return c.decoder.DecodeAll(src, dst[:0])
 }
 
 // A fullBuffer takes only as much as it has room for.

@@ -27,8 +27,8 @@ type batch struct {
 	// The rest is filled in by read. edited has the keys of all the rows that it wrote, and rows are those that it added.
 	edited map[string]bool
 	rows   []*row
-	// samples has the hashes of the sampled rows, for each import that made up keys.
-	samples [][]uint64
+	// samples has the sampled rows of each import, with only the columns that are as its file had them.
+	samples [][]*row
 }
 
 // A row is a new one. Its hashes say nothing of which column holds what, since the sides may have changed the columns.
@@ -72,6 +72,11 @@ func (b *batch) isInTableOf(other *batch) bool {
 	return b.layout.ID == other.layout.ID || strings.EqualFold(b.layout.Name, other.layout.Name)
 }
 
+// isPartial reports whether rows of other batches may have more of a file's values than the sampled ones do.
+func (b *batch) isPartial() bool {
+	return slices.ContainsFunc(b.imports, func(i history.Import) bool { return len(i.Rewritten) > 0 })
+}
+
 // read fills in the rows, the first time that it is called.
 func (b *batch) read(ctx context.Context, g *history.Graph) error {
 	if b.edited != nil {
@@ -82,7 +87,7 @@ func (b *batch) read(ctx context.Context, g *history.Graph) error {
 		return err
 	}
 	b.edited = map[string]bool{}
-	b.samples = make([][]uint64, len(b.imports))
+	b.samples = make([][]*row, len(b.imports))
 	for _, t := range delta.Tables {
 		if t.To != nil && t.To.ID == b.layout.ID {
 			return b.readChanges(t.Rows)
@@ -107,10 +112,9 @@ func (b *batch) readChanges(changes tree.Changes) error {
 		if err := stored.Reset(change.Key, change.New); err != nil {
 			return err
 		}
-		r := b.hashRow(change.Key, stored)
-		b.rows = append(b.rows, r)
+		b.rows = append(b.rows, b.hashRow(change.Key, stored, nil))
 		for _, at := range samplers {
-			b.samples[at] = append(b.samples[at], r.hash)
+			b.samples[at] = append(b.samples[at], b.hashRow(change.Key, stored, b.imports[at].Rewritten))
 		}
 	}
 	return nil
@@ -129,7 +133,7 @@ func (b *batch) samplersOf(key []byte) (places []int) {
 // seed may differ from run to run, since hashes are only compared.
 var seed = maphash.MakeSeed()
 
-func (b *batch) hashRow(key []byte, stored *table.Row) *row {
+func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row {
 	l := b.layout
 	r := &row{key: bytes.Clone(key)}
 	for i := range l.Columns {
@@ -139,7 +143,7 @@ func (b *batch) hashRow(key []byte, stored *table.Row) *row {
 		switch {
 		case l.InKey(i) && !b.unkeyed:
 			r.keyParts = append(r.keyParts, hash)
-		case !v.IsNull() && !isMadeUp:
+		case !v.IsNull() && !isMadeUp && !slices.Contains(without, l.Columns[i].ID):
 			r.values = append(r.values, hash)
 			r.hash += hash
 		}

@@ -45,11 +45,20 @@ func (b *batch) mayShareExport(other *batch) bool {
 
 // hasSampleOf reports whether b has half of the rows that stand for one of another batch's files.
 func (b *batch) hasSampleOf(other *batch) bool {
-	has := hashesOf(b.rows)
-	return slices.ContainsFunc(other.samples, func(sample []uint64) bool {
-		lacked := slices.DeleteFunc(slices.Clone(sample), func(hash uint64) bool { return has[hash] })
-		return len(sample) > 0 && 2*len(lacked) <= len(sample)
-	})
+	for at, sample := range other.samples {
+		isPartial := len(other.imports[at].Rewritten) > 0
+		found := 0
+		for _, sampled := range sample {
+			isIn := func(r *row) bool { return r.hash == sampled.hash || isPartial && r.hasAllOf(sampled) }
+			if slices.ContainsFunc(b.rows, isIn) {
+				found++
+			}
+		}
+		if found > 0 && 2*found >= len(sample) {
+			return true
+		}
+	}
+	return false
 }
 
 func hashesOf(rows []*row) map[uint64]bool {
@@ -126,7 +135,16 @@ func (r *row) hasKeyLike(other *row) bool {
 
 // mayBeEditOf reports whether two rows differ in one value at most, or in no more than they have in common.
 func (r *row) mayBeEditOf(other *row) bool {
-	shared := 0
+	shared := r.sharedWith(other)
+	return max(len(r.values), len(other.values))-shared <= max(shared, 1)
+}
+
+func (r *row) hasAllOf(part *row) bool {
+	return len(part.values) > 0 && r.sharedWith(part) == len(part.values)
+}
+
+// sharedWith counts the values that two rows have in common.
+func (r *row) sharedWith(other *row) (shared int) {
 	for a, b := r.values, other.values; len(a) > 0 && len(b) > 0; {
 		switch {
 		case a[0] < b[0]:
@@ -138,5 +156,5 @@ func (r *row) mayBeEditOf(other *row) bool {
 			shared++
 		}
 	}
-	return max(len(r.values), len(other.values))-shared <= max(shared, 1)
+	return shared
 }

@@ -26,6 +26,8 @@ type Index struct {
 	unread []*batch
 	// withRow and withSample hold batches by the hashes of their new rows, and of the sampled ones.
 	withRow, withSample map[uint64][]*batch
+	// unkeyed are all those that made up keys, and partial those of them whose samples no hash finds.
+	unkeyed, partial []*batch
 	// ofExport holds those that began as a copy of the table, by the name of the export or else under "".
 	ofExport map[string][]*batch
 }
@@ -129,15 +131,19 @@ func (x *Index) relatedTo(ctx context.Context, b *batch) (related []*batch, err 
 			consider(x.ofExport[export])
 		}
 	}
-	if !b.unkeyed || len(x.withRow) == 0 {
+	if !b.unkeyed || len(x.unkeyed) == 0 {
 		return related, nil
+	}
+	consider(x.partial)
+	if b.isPartial() {
+		consider(x.unkeyed)
 	}
 	err = b.read(ctx, x.graph)
 	for _, row := range b.rows {
 		consider(x.withSample[row.hash])
 	}
-	for _, hash := range slices.Concat(b.samples...) {
-		consider(x.withRow[hash])
+	for _, row := range slices.Concat(b.samples...) {
+		consider(x.withRow[row.hash])
 	}
 	return related, err
 }
@@ -164,19 +170,28 @@ func (x *Index) enter(ctx context.Context, b *batch) error {
 				x.ofExport[i.Export] = append(x.ofExport[i.Export], ours)
 			}
 		}
-		if !ours.unkeyed {
-			continue
-		}
-		if err := ours.read(ctx, x.graph); err != nil {
+		if err := x.enterRows(ctx, ours); err != nil {
 			return err
-		}
-		for _, row := range ours.rows {
-			x.withRow[row.hash] = append(x.withRow[row.hash], ours)
-		}
-		for _, hash := range slices.Concat(ours.samples...) {
-			x.withSample[hash] = append(x.withSample[hash], ours)
 		}
 	}
 	x.unread = slices.DeleteFunc(x.unread, b.isInTableOf)
 	return nil
+}
+
+func (x *Index) enterRows(ctx context.Context, ours *batch) error {
+	if !ours.unkeyed {
+		return nil
+	}
+	err := ours.read(ctx, x.graph)
+	x.unkeyed = append(x.unkeyed, ours)
+	if ours.isPartial() {
+		x.partial = append(x.partial, ours)
+	}
+	for _, row := range ours.rows {
+		x.withRow[row.hash] = append(x.withRow[row.hash], ours)
+	}
+	for _, row := range slices.Concat(ours.samples...) {
+		x.withSample[row.hash] = append(x.withSample[row.hash], ours)
+	}
+	return err
 }
