@@ -120,37 +120,43 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	return b.from.row(l, key)
 }
 
-// bothVersions returns the change from the working set's row with a key to the version's. If there is set, or the
-// working set has no such row, the key is taken for the version's.
+// bothVersions returns the change from the working set's row with a key to the version's. If there is set, the key is
+// the version's. Without a row under the key it returns nothing.
 func (b *bridge) bothVersions(l *table.Layout, key []byte, there bool) (c rowops.Change, err error) {
-	if c.Was, err = b.open.rowAt(l, bytes.Clone(key)); err != nil {
+	if there {
+		if c.Now, err = b.from.row(l, key); c.Now.Data == nil {
+			return rowops.Change{}, err
+		}
+		c.Was, err = b.rowNow(l, key)
 		return c, err
 	}
-	if c.Was.Data != nil && !there {
-		c.Now, err = b.rowThen(l, key)
-		return c, err
-	}
-	if c.Now, err = b.from.row(l, key); c.Now.Data == nil {
+	if c.Was, err = b.open.rowAt(l, bytes.Clone(key)); c.Was.Data == nil {
 		return rowops.Change{}, err
 	}
-	c.Was, err = b.rowNow(l, key)
+	c.Now, err = b.rowThen(l, key)
 	return c, err
 }
 
 // restate returns one of the version's rows, with each reference as the working set has that parent. It leaves the
 // references alone for which given is true.
 func (b *bridge) restate(ctx context.Context, l *table.Layout, row rowops.Row, given func(reference) bool) (rowops.Row, error) {
-	values, err := rowops.Decode(l, row.Key, row.Data)
-	for _, link := range b.open.editor.Catalog().Links() {
-		if link.Child != l || link.Broken != nil || values == nil || err != nil {
-			continue
+	return b.open.redirected(l, row, func(r reference) ([]value.Value, error) {
+		if given(r) {
+			return nil, nil
 		}
-		r := reference{link, rowops.Pick(values, link.ChildColumns)}
-		if rowops.HasNull(r.values) || given(r) {
+		return b.parentNow(ctx, r)
+	})
+}
+
+// redirected returns a row with each of its references changed to the values that to returns, unless those are nil.
+func (o *Open) redirected(l *table.Layout, row rowops.Row, to func(reference) ([]value.Value, error)) (rowops.Row, error) {
+	values, err := rowops.Decode(l, row.Key, row.Data)
+	for _, link := range o.editor.Catalog().Links() {
+		if link.Child != l || link.Broken != nil || values == nil || err != nil || rowops.HasNull(rowops.Pick(values, link.ChildColumns)) {
 			continue
 		}
 		var now []value.Value
-		if now, err = b.parentNow(ctx, r); now != nil {
+		if now, err = to(reference{link, rowops.Pick(values, link.ChildColumns)}); now != nil {
 			row, err = rowops.WithReference(link, row, now)
 		}
 	}

@@ -83,15 +83,9 @@ func (e *enforcer) dropConstraint(ctx context.Context, v *table.Violation) error
 
 // putInvolved puts the rows that a violation involves.
 func (e *enforcer) putInvolved(ctx context.Context, v *table.Violation, columns []int) error {
-	var parent []byte
-	if link := v.Link; link != nil && link.Broken == nil {
-		child, err := e.readRow(v.Table, v.Key)
-		if child != nil {
-			parent, err = e.from.parentOf(ctx, reference{link, rowops.Pick(child, link.ChildColumns)})
-		}
-		if err != nil {
-			return err
-		}
+	parent, err := e.parentThere(ctx, v)
+	if err != nil {
+		return err
 	}
 	for _, key := range [...][]byte{v.Key, v.Other} {
 		if err := e.put(ctx, v.Table, key, false, columns); err != nil {
@@ -102,6 +96,26 @@ func (e *enforcer) putInvolved(ctx context.Context, v *table.Violation, columns 
 		return nil
 	}
 	return e.put(ctx, v.Link.Target, parent, true, v.Link.TargetColumns)
+}
+
+// parentThere returns the key of the parent that the version has for an orphan, or nil. The orphan may be a row that
+// only its own conflict can bring into the tables.
+func (e *enforcer) parentThere(ctx context.Context, v *table.Violation) ([]byte, error) {
+	if v.Link == nil || v.Link.Broken != nil {
+		return nil, nil
+	}
+	child, err := e.rowAt(v.Table, v.Key)
+	if err == nil && child.Data == nil {
+		child, err = e.from.row(v.Table, v.Key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	values, err := rowops.Decode(v.Table, child.Key, child.Data)
+	if values == nil {
+		return nil, err
+	}
+	return e.from.parentOf(ctx, reference{v.Link, rowops.Pick(values, v.Link.ChildColumns)})
 }
 
 // put gives a row the version's values in these columns. If only one of them has the row, it is put or removed whole.

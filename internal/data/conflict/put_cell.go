@@ -35,7 +35,7 @@ func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []val
 	return rows.Set(key, l.AppendCells(make([]byte, 0, 4*len(row)), row))
 }
 
-// putCell settles a conflict in one cell, and touches no other. If both sides inserted the row, the base has none.
+// putCell settles a conflict in one cell, and touches no other.
 func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choice) error {
 	c, ok := stored.In(o.toCurrent)
 	if !ok {
@@ -47,12 +47,6 @@ func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choi
 		return err
 	case chosen.how == record.ByValue:
 		return o.putValue(ctx, c, key, chosen)
-	case chosen.Data == nil && c.Kind != record.Schema:
-		rows, err := o.editor.Table(c.Table.Name)
-		if err != nil {
-			return err
-		}
-		return rows.Set(key, nil)
 	default:
 		return o.putSideCell(ctx, c, key, chosen)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -169,17 +170,15 @@ func (p *placer) vacate() error {
 	return nil
 }
 
-// put writes one row under a key that must be free.
+// put writes one row.
 func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layout, []value.Value) (*versionReader, error)) error {
 	l := p.toCurrent.From(row.table).To // an earlier row may have changed a type
 	values, err := rowops.Decode(l, row.Now.Key, row.Now.Data)
 	if values == nil {
 		return err
 	}
-	if other, err := p.rowAt(l, row.Now.Key); err != nil {
+	if err := p.requireRoom(ctx, l, row.Now.Key, values); err != nil {
 		return err
-	} else if other.Data != nil {
-		return fmt.Errorf("in %s, another row has %s by now: %w", l.Name, l.DescribeKey(row.Now.Key), errInTheWay)
 	}
 	var from *versionReader
 	if !row.follows {
@@ -188,6 +187,20 @@ func (p *placer) put(ctx context.Context, row *placement, types func(*table.Layo
 		}
 	}
 	return p.write(ctx, l, row.Now.Key, values, from)
+}
+
+// requireRoom refuses a row whose key another has, or any values by which children refer to it.
+func (o *Open) requireRoom(ctx context.Context, l *table.Layout, key []byte, values []value.Value) error {
+	other, err := o.rowAt(l, key)
+	if other.Data != nil {
+		return fmt.Errorf("in %s, another row has %s by now: %w", l.Name, l.DescribeKey(key), errInTheWay)
+	}
+	for _, link := range o.editor.Catalog().Links() {
+		if err == nil && link.Target == l && link.Broken == nil {
+			err = o.requireNoParent(ctx, reference{link, rowops.Pick(values, link.TargetColumns)})
+		}
+	}
+	return err
 }
 
 // requireNoParent is for a reference whose parent is gone. It may be left for a constraint to find, as long as no
@@ -201,7 +214,8 @@ func (o *Open) requireNoParent(ctx context.Context, r reference) error {
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("a row of %s would belong to another row of %s, which has %s by now: %w", r.link.Child.Name, parents.Name, parents.DescribeKey(key), errInTheWay)
+		return fmt.Errorf("in %s, the row with %s has the same %s by now, and would get another's rows of %s: %w",
+			parents.Name, parents.DescribeKey(key), strings.Join(parents.Names(r.link.TargetColumns), ", "), r.link.Child.Name, errInTheWay)
 	}
 	return nil
 }

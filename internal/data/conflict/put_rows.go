@@ -1,9 +1,7 @@
 package conflict
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"tabletrail/internal/data/merge/record"
@@ -24,7 +22,9 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 		if err != nil {
 			return err
 		}
-		members[0].Sides[chosen.side] = row
+		if chosen.side != Ours {
+			members[0].Sides[chosen.side] = row
+		}
 	}
 	placements, err := o.placementsOf(ctx, c, members, chosen)
 	if err != nil {
@@ -45,13 +45,17 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 	if err != nil {
 		return nil, err
 	}
-	given, err := o.referencesAmong(members, chosen.side)
+	targets, err := o.targetsAmong(members, chosen.side)
 	if err != nil {
 		return nil, err
 	}
-	for n, m := range members {
+	given := func(r reference) bool {
+		_, found := targets[r.target()]
+		return found
+	}
+	for _, m := range members {
 		p := &placement{table: m.Table, Change: rowops.Change{Now: m.Sides[chosen.side]}}
-		if p.Was, err = ourRow(b, c, c.Rows()[n]); err != nil {
+		if p.Was, err = ourRow(b, c, m); err != nil {
 			return nil, err
 		}
 		switch {
@@ -73,27 +77,34 @@ func (o *Open) placementsOf(ctx context.Context, c *record.Conflict, members []r
 
 // ourRow returns what the working set has of a conflict's row.
 func ourRow(b *bridge, c *record.Conflict, m record.Member) (rowops.Row, error) {
-	switch {
-	case m.Sides[Ours].Key != nil:
+	if m.Sides[Ours].Key != nil {
 		return b.rowNow(m.Table, m.Sides[Ours].Key)
-	case c.Kind == record.Delete && !c.OverTrackedRow():
-		return b.rowNow(m.Table, c.Key)
 	}
-	row, err := b.rowNow(m.Table, m.Vacated)
-	if row.Data != nil { // another row has come there
+	key := m.Vacated
+	if c.Kind == record.Delete && !c.OverTrackedRow() {
+		key = c.Key
+	}
+	if key == nil {
+		return rowops.Row{}, nil
+	}
+	if other, err := b.from.row(m.Table, key); other.Data != nil || err != nil { // the merge put another row there
 		return rowops.Row{}, err
 	}
-	return row, err
+	return b.rowNow(m.Table, key)
 }
 
-// referencesAmong returns a test of whether a reference is to one of these rows, as a side has them.
-func (o *Open) referencesAmong(members []record.Member, side Side) (func(reference) bool, error) {
-	type target struct {
-		link   *table.Link
-		values string
-	}
-	targets := map[target]bool{}
-	for _, m := range members {
+// A target is a parent as a reference names it.
+type target struct {
+	link   *table.Link
+	values string
+}
+
+func (r reference) target() target { return target{r.link, r.link.AsParent(r.values)} }
+
+// targetsAmong returns the positions of some rows, by each reference that a side could have to them.
+func (o *Open) targetsAmong(members []record.Member, side Side) (map[target]int, error) {
+	targets := map[target]int{}
+	for n, m := range members {
 		for _, link := range o.editor.Catalog().Links() {
 			if link.Target != m.Table || link.Broken != nil || m.Sides[side].Data == nil {
 				continue
@@ -102,10 +113,10 @@ func (o *Open) referencesAmong(members []record.Member, side Side) (func(referen
 			if err != nil {
 				return nil, err
 			}
-			targets[target{link, link.AsParent(values)}] = true
+			targets[reference{link, values}.target()] = n
 		}
 	}
-	return func(r reference) bool { return targets[target{r.link, r.link.AsParent(r.values)}] }, nil
+	return targets, nil
 }
 
 // typesOf returns a function that returns a reader of a side if a row of its needs that side's types, and otherwise nil.
@@ -118,35 +129,4 @@ func (o *Open) typesOf(ctx context.Context, source int, side Side) func(*table.L
 		}
 		return nil, nil
 	}
-}
-
-// TakeBoth is the answer that keeps both sides' rows, where two rows were only taken for one.
-const TakeBoth = "both"
-
-// ErrOneRow refuses to keep both sides of a conflict that is not between two rows. It leaves the merge as it was.
-var ErrOneRow = errors.New("both can be kept only where the sides have a row under different keys")
-
-// keepBoth settles a delete conflict by keeping each side's row under its own key.
-func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
-	if !stored.HasTwoRows() {
-		return fmt.Errorf("%s: %w", stored, ErrOneRow)
-	}
-	shown := stored.Sides[Theirs]
-	if shown.Data == nil {
-		shown = stored.Sides[Ours]
-	}
-	if err := cmp.Or(o.logResolution(stored, TakeBoth, shown), o.conflicts.Remove(stored)); err != nil {
-		return err
-	}
-	c, ok := stored.In(o.toCurrent)
-	if !ok || c.Sides[Theirs].Data == nil {
-		return nil // the tables hold ours already
-	}
-	placements, err := o.placementsOf(ctx, c, c.Rows(), choiceOf(c, Theirs))
-	if err != nil {
-		return err
-	}
-	placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
-	_, err = o.place(ctx, placements, o.typesOf(ctx, c.Source, Theirs))
-	return err
 }

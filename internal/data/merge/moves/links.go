@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -64,7 +65,7 @@ func (l *link) passedBy(ctx context.Context, side Side) (map[string]*passedValue
 }
 
 func (l *link) notePassed(ctx context.Context, side Side, c tree.Change) error {
-	was, now, err := rowops.TargetsOf(l.Link, rowops.Change{Was: rowops.Row{Key: c.Key, Data: c.Old}, Now: rowops.Row{Key: c.Key, Data: c.New}})
+	was, now, err := rowops.TargetsOf(l.Link, changeOf(c))
 	if err != nil {
 		return err
 	}
@@ -143,7 +144,7 @@ func (l *link) parentOf(side Side, values []value.Value) *row {
 // trackChildren tracks the children whose references may not mean in the merged tables what they did on their side.
 func (m *merger) trackChildren(ctx context.Context) error {
 	for _, l := range m.links {
-		if err := l.trackTheirChildren(ctx); err != nil {
+		if err := cmp.Or(l.trackPassedValues(ctx), l.trackTheirChildren(ctx)); err != nil {
 			return err
 		}
 		if err := l.trackOurChildren(ctx); err != nil {
@@ -151,6 +152,56 @@ func (m *merger) trackChildren(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// trackPassedValues tracks the parents that had a value which one side disturbed, if the other changed one of them.
+func (l *link) trackPassedValues(ctx context.Context) error {
+	if l.byKey || l.searched != nil {
+		return nil
+	}
+	for c, err := range l.parent.changesOf(Theirs) {
+		if err != nil {
+			return err
+		}
+		was, now, err := rowops.TargetsOf(l.Link, changeOf(c))
+		for _, values := range [...][]value.Value{was, now} {
+			if err == nil && values != nil {
+				err = l.trackRivals(ctx, c.Key, values)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackRivals tracks a parent that theirs changed, if another row had or gained its values.
+func (l *link) trackRivals(ctx context.Context, key []byte, values []value.Value) error {
+	for _, side := range l.parent.sidesThatMatter(key) {
+		passed, err := l.passedBy(ctx, side)
+		if err != nil {
+			return err
+		}
+		isOther := func(other []byte) bool { return !bytes.Equal(other, key) }
+		if rivals := passed[l.AsParent(values)]; rivals != nil && slices.ContainsFunc(rivals.keys, isOther) {
+			_, err := l.trackParents(ctx, values, Ours, Theirs)
+			return cmp.Or(err, l.parent.track(key))
+		}
+	}
+	return nil
+}
+
+// sidesThatMatter returns the sides whose moves bear on one of their changes. Their own do if ours changed the row too.
+func (t *tracker) sidesThatMatter(key []byte) []Side {
+	if t.isContested(key) {
+		return bothSides[:]
+	}
+	return bothSides[:1]
+}
+
+func changeOf(c tree.Change) rowops.Change {
+	return rowops.Change{Was: rowops.Row{Key: c.Key, Data: c.Old}, Now: rowops.Row{Key: c.Key, Data: c.New}}
 }
 
 // trackTheirChildren goes through their changes to the child table.
@@ -180,12 +231,8 @@ func (l *link) trackTheirChildren(ctx context.Context) error {
 	return nil
 }
 
-// trackTheirChild is for one of their changes. If ours changed the child too, their own cascade matters as well.
+// trackTheirChild is for one of their changes.
 func (l *link) trackTheirChild(ctx context.Context, key []byte, versions ...*table.Row) error {
-	sides := bothSides[:1]
-	if l.child.isContested(key) {
-		sides = bothSides[:]
-	}
 	values := make([]value.Value, len(l.ChildColumns))
 	for _, version := range versions {
 		if version == nil {
@@ -194,7 +241,7 @@ func (l *link) trackTheirChild(ctx context.Context, key []byte, versions ...*tab
 		for n, i := range l.ChildColumns {
 			values[n] = version.Column(i)
 		}
-		tracked, err := l.trackParents(ctx, values, sides...)
+		tracked, err := l.trackParents(ctx, values, l.child.sidesThatMatter(key)...)
 		if err != nil {
 			return err
 		}

@@ -168,6 +168,14 @@ func (r *row) findParents(ctx context.Context, side Side) error {
 		}
 		v.parents[n] = l.parentOf(side, values)
 	}
+	for _, l := range r.table.referred { // and any other row that had its values
+		if l.byKey || !r.has(side) {
+			continue
+		}
+		if _, err := l.trackParents(ctx, rowops.Pick(v.values, l.TargetColumns), Ours, Theirs); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

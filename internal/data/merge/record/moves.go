@@ -85,11 +85,18 @@ func (c *Conflict) Rows() []Member {
 	}
 }
 
-// HasTwoRows reports whether a conflict is over rows under different keys, one of which is not the base's.
+// HasTwoRows reports whether both sides can be kept. That is so if a delete conflict is over rows under different
+// keys, one of which is not the base's, and if no row of a tangle was changed by both.
 func (c *Conflict) HasTwoRows() bool {
+	if c.Kind == Tangle {
+		return !slices.ContainsFunc(c.Members, func(m Member) bool { return m.Changed(Ours) && m.Changed(Theirs) })
+	}
 	isNew := func(side Side) bool { return c.Sides[side].Key != nil && !bytes.Equal(c.Sides[side].Key, c.Key) }
 	return c.Kind == Delete && !rowops.Same(c.Sides[Ours].Key, c.Sides[Theirs].Key) && (isNew(Ours) || isNew(Theirs))
 }
+
+// Changed reports whether a side has the row otherwise than the base.
+func (m Member) Changed(side Side) bool { return !m.Sides[side].Equal(m.Sides[Base]) }
 
 // membersIn returns members in the terms of another catalog, without those whose tables are gone.
 func membersIn(catalog *rowops.Converters, members []Member) (converted []Member, err error) {

@@ -1,0 +1,89 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/value"
+)
+
+// TakeBoth is the answer that keeps both sides' rows, where two rows were only taken for one, or what each side did
+// to the rows of a tangle.
+const TakeBoth = "both"
+
+// ErrOneRow refuses to keep both sides of a conflict that is not between two rows. It leaves the merge as it was.
+var ErrOneRow = errors.New("both can be kept only where the sides have a row under different keys, or changed different rows of a tangle")
+
+// keepBoth adds their side of a conflict to ours.
+func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
+	if !stored.HasTwoRows() {
+		return fmt.Errorf("%s: %w", stored, ErrOneRow)
+	}
+	shown := stored.Sides[Theirs]
+	if shown.Data == nil {
+		shown = stored.Sides[Ours]
+	}
+	if err := cmp.Or(o.logResolution(stored, TakeBoth, shown), o.conflicts.Remove(stored)); err != nil {
+		return err
+	}
+	c, ok := stored.In(o.toCurrent)
+	if !ok || c.Sides[Theirs].Data == nil {
+		return nil // the tables hold ours already
+	}
+	members, err := o.theirPart(c)
+	if err != nil {
+		return err
+	}
+	placements, err := o.placementsOf(ctx, c, members, choiceOf(c, Theirs))
+	if err != nil {
+		return err
+	}
+	if c.Kind == record.Delete { // theirs is another row
+		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
+	}
+	_, err = o.place(ctx, placements, o.typesOf(ctx, c.Source, Theirs))
+	return err
+}
+
+// theirPart returns the rows of a conflict that theirs changed. Where those refer to the others, they do so as ours has them.
+func (o *Open) theirPart(c *record.Conflict) ([]record.Member, error) {
+	if c.Kind == record.Delete {
+		return c.Rows(), nil
+	}
+	targets, err := o.targetsAmong(c.Members, Theirs)
+	members := slices.Clone(c.Members)
+	parentNow := func(r reference) ([]value.Value, error) {
+		n, found := targets[r.target()]
+		if !found {
+			return nil, nil
+		}
+		parent := members[n].Sides[Ours]
+		if c.Members[n].Changed(Theirs) {
+			parent = members[n].Sides[Theirs]
+		}
+		if parent.Data == nil {
+			return nil, fmt.Errorf("%s: ours has deleted the parent of their rows in %s: take a side", c, r.link.Child.Name)
+		}
+		_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
+		return now, err
+	}
+	for range o.editor.Catalog().Links() { // a key may hold a reference, and so pass the change on
+		for n, m := range c.Members {
+			if err == nil && m.Changed(Theirs) {
+				members[n].Sides[Theirs], err = o.redirected(m.Table, m.Sides[Theirs], parentNow)
+			}
+		}
+	}
+	var part []record.Member
+	for n, m := range c.Members {
+		if m.Changed(Theirs) {
+			part = append(part, members[n])
+		}
+	}
+	return part, err
+}
