@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,24 +89,34 @@ func (b *bridge) rowNow(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil || key == nil {
 		return rowops.Row{}, err
 	}
-	now, err := t.Went(key)
-	if now == nil && err == nil {
-		// A row that is new since the commit where the route turns has no trail. It is there unless another has come.
-		var origin []byte
-		if origin, err = t.Came(key); origin == nil && b.isOfTheMerge() {
-			now = key
-		}
+	if same, err := b.isUnlinked(l, key); same || err != nil {
+		row, failure := b.open.rowAt(l, key)
+		return row, cmp.Or(err, failure)
 	}
+	now, err := t.Went(key)
 	if err != nil {
 		return rowops.Row{}, err
 	}
 	return b.open.rowAt(l, now)
 }
 
-// isOfTheMerge reports whether the bridge starts from merged tables, and not from a side.
-func (b *bridge) isOfTheMerge() bool {
-	data := b.from.version.Data
-	return !data.IsZero() && (data == b.open.Opened || data == b.open.Played)
+// isUnlinked reports whether the working set's row with a key is the version's, though no moves lead from one to the
+// other. A merge can't record any for a new row under a key that the other side's rows have passed.
+func (b *bridge) isUnlinked(l *table.Layout, key []byte) (bool, error) {
+	t, err := b.trail(l)
+	if err != nil {
+		return false, err
+	}
+	if origin, err := t.Came(key); origin != nil || err != nil {
+		return false, err
+	}
+	if data := b.from.version.Data; !data.IsZero() && (data == b.open.Opened || data == b.open.Played) {
+		went, err := t.Went(key)
+		return went == nil, err
+	}
+	then, errThen := b.from.row(l, key)
+	now, errNow := b.open.rowAt(l, key)
+	return now.Data != nil && then.Equal(now), errors.Join(errThen, errNow)
 }
 
 // rowThen returns the version's row for the working set's row with a key, or nothing.
@@ -114,7 +125,11 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil {
 		return rowops.Row{}, err
 	}
-	if key, err = t.Came(key); key == nil {
+	same, err := b.isUnlinked(l, key)
+	if !same && err == nil {
+		key, err = t.Came(key)
+	}
+	if key == nil || err != nil {
 		return rowops.Row{}, err
 	}
 	return b.from.row(l, key)

@@ -33,15 +33,40 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) error {
 	err := moves.Merge(ctx, in)
 	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {
 		s.unmatched = append(s.unmatched, s.planOf(unmatched.Table.Layout).Sides[Base].ID)
-		return errUnmatched
+		return errAgain
 	}
 	return err
+}
+
+// noteOrphans has the step start again if it left rows without a parent. An answer for those may bring back rows, or
+// give them other parents, whose keys have passed to others. Such rows must be part of a tangle instead.
+func (s *step) noteOrphans() error {
+	if s.trying || s.orphans != nil || s.found.BrokenConstraints() == s.conflicts.BrokenConstraints() {
+		return nil
+	}
+	s.orphans = map[table.ID]map[string]bool{}
+	for c, err := range s.found.All(nil) {
+		if err != nil {
+			return err
+		}
+		if c.Kind != record.ForeignKey || c.Source != len(s.sources) {
+			continue
+		}
+		if s.orphans[c.Table.ID] == nil {
+			s.orphans[c.Table.ID] = map[string]bool{}
+		}
+		s.orphans[c.Table.ID][string(c.Key)] = true
+	}
+	if len(s.orphans) > 0 {
+		return errAgain
+	}
+	return nil
 }
 
 // movesTable describes a table to package moves. One that is taken whole from a side is all new rows of that side,
 // unless the other side merely left it alone.
 func (s *step) movesTable(ctx context.Context, p *tablePlan) *moves.Table {
-	t := &moves.Table{Layout: p.Layout}
+	t := &moves.Table{Layout: p.Layout, Orphans: s.orphans[p.Layout.ID]}
 	t.Ours = func(key []byte) ([]byte, error) {
 		rows, err := s.unmerged.Table(p.Layout.Name)
 		if err != nil || p.Only == Theirs {

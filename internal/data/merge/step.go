@@ -41,6 +41,8 @@ type step struct {
 	logs   [3]*moves.Log
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
+	// orphans has, by table and key, the rows that the first try left without a parent.
+	orphans map[table.ID]map[string]bool
 	// oursRekeyed is set if one of our tables was converted to their key, so that its constraints must be checked again.
 	oursRekeyed bool
 }
@@ -58,7 +60,7 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.findRoutes(ctx); err != nil {
 		return err
 	}
-	return s.mergeUntilMatched(ctx)
+	return s.mergeUntilDone(ctx)
 }
 
 // mergeTables merges the definitions and then the rows, and checks the outcome.
@@ -79,7 +81,10 @@ func (s *step) mergeTables(ctx context.Context) error {
 	if s.joining && s.conflicts.Count() > 0 { // those are unknown cells by now, on which no constraint can be checked
 		return nil
 	}
-	return s.checkConstraints(ctx)
+	if err := s.checkConstraints(ctx); err != nil {
+		return err
+	}
+	return s.noteOrphans()
 }
 
 // compare finds their changes, and the three catalogs.
@@ -187,12 +192,12 @@ func (s *step) snapshotOf(ctx context.Context, side Side) (table.Snapshot, error
 	return [3]Version{Base: s.base, Theirs: s.theirs}[side].Snapshot(ctx, s.graph)
 }
 
-// mergeUntilMatched merges the tables. If one's rows turn out not to match, it starts again with that as one conflict.
-func (s *step) mergeUntilMatched(ctx context.Context) error {
+// mergeUntilDone merges the tables, and starts again whenever that has taught the step something.
+func (s *step) mergeUntilDone(ctx context.Context) error {
 	for {
 		merged := s.merged.Clone()
 		found := s.found.Clone()
-		if err := s.mergeTables(ctx); !errors.Is(err, errUnmatched) {
+		if err := s.mergeTables(ctx); !errors.Is(err, errAgain) {
 			return err
 		}
 		s.merged = merged
@@ -201,9 +206,8 @@ func (s *step) mergeUntilMatched(ctx context.Context) error {
 	}
 }
 
-// errUnmatched means that both sides touched a row of a rebuilt table without a key, and that one side's version of the
-// row can't be found.
-var errUnmatched = errors.New("the rows of a rebuilt table can't be matched")
+// errAgain means that the step has noted a table whose rows can't be matched, or orphans, and must start again.
+var errAgain = errors.New("the tables must be merged again")
 
 // planOf returns the plan of a merged table.
 func (s *step) planOf(l *table.Layout) *tablePlan {

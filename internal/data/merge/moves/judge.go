@@ -14,6 +14,8 @@ type group struct {
 	leader *row
 	// joined says that the group has more than one row, and tangled that something in it clashes. The leader's count.
 	joined, tangled bool
+	// hasNewRow says that one side has a new row in the group. That may be a row of the base, which lost its trail.
+	hasNewRow bool
 	// cause says that the clash was found in this very row.
 	cause bool
 }
@@ -61,12 +63,16 @@ func (m *merger) judge(context.Context) error {
 	}
 	for _, r := range rows {
 		r.findChanges()
+		if !r.has(Base) && r.has(Ours) != r.has(Theirs) {
+			r.lead().hasNewRow = true
+		}
 	}
 	for _, r := range rows {
 		if r.clashes() {
 			r.tangle()
 			r.cause = true
 		}
+		r.needy = r.table.Orphans != nil && slices.ContainsFunc(r.keys(), func(key []byte) bool { return r.table.Orphans[string(key)] })
 	}
 	for again := true; again; {
 		again = false
@@ -78,8 +84,24 @@ func (m *merger) judge(context.Context) error {
 		}
 	}
 	for _, r := range rows {
-		for _, key := range r.keys() {
-			if err := r.table.trackIfUsed(key); err != nil {
+		if err := r.trackNeeds(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackNeeds tracks the keys that a row may come to. If an answer may put it, it also tracks the parents that are gone.
+func (r *row) trackNeeds() error {
+	for _, key := range r.keys() {
+		if err := r.table.trackIfUsed(key); err != nil {
+			return err
+		}
+	}
+	for _, side := range bothSides {
+		for i := 0; i < len(r.table.links) && r.has(side) && (r.needy || r.isTangled()); i++ {
+			l := r.table.links[i]
+			if err := l.trackIfGone(rowops.Pick(r.sides[side].values, l.ChildColumns)); err != nil {
 				return err
 			}
 		}
@@ -114,12 +136,12 @@ func (r *row) place() []byte {
 // depends on. A move against an edit is such a clash: the edit may have been meant for what the old key stood for.
 func (r *row) clashes() bool {
 	switch {
-	case r.misfit || r.succeeds && !r.spelled(Theirs, as(Ours)).Equal(r.sides[Ours].Row):
+	case r.misfit:
 		return true
 	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
 		return false
 	case !r.has(Ours) || !r.has(Theirs):
-		return r.has(Base) && (r.has(Ours) || r.has(Theirs) || r.doubted[Ours] || r.doubted[Theirs])
+		return r.has(Base) && (r.has(Ours) || r.has(Theirs) || r.lead().hasNewRow)
 	default:
 		return r.isDisputed()
 	}
@@ -162,14 +184,19 @@ func (r *row) goes() bool {
 
 // joinParents makes a tangle of a row and each parent that it can't simply follow. It reports whether that is news.
 func (r *row) joinParents() (news bool) {
-	if r.goes() {
+	if r.goes() && !r.needy {
 		return false
 	}
 	for _, side := range bothSides {
 		for n, p := range r.sides[side].parents {
-			if p != nil && !r.canFollow(side, n) {
+			switch {
+			case p == nil:
+			case !r.canFollow(side, n):
 				news = p.tangle() || news
 				news = join(p, r) || news
+			case r.needy && !p.needy && p.goes():
+				p.needy = true
+				news = true
 			}
 		}
 	}
@@ -182,9 +209,9 @@ func (r *row) canFollow(side Side, link int) bool {
 	p := r.sides[side].parents[link]
 	other := side.Other()
 	switch {
-	case p.isTangled() && !p.has(other):
+	case !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
 		return false
-	case !r.gave(side, link) && !r.isTangled():
+	case !r.gave(side, link) && !r.needy:
 		return true
 	case !p.has(other):
 		return !p.has(Base) || !p.lead().joined // a parent that was only deleted leaves an orphan, which a constraint finds

@@ -130,6 +130,23 @@ func (l *link) trackParents(ctx context.Context, values []value.Value, sides ...
 	return tracked, nil
 }
 
+// trackIfGone tracks the key of a reference's parent, if the merged table lacks that. Any other values that are gone
+// count as disturbed.
+func (l *link) trackIfGone(values []value.Value) error {
+	if !l.byKey || rowops.HasNull(values) {
+		return nil
+	}
+	parents, err := l.parent.merger.Merged.Table(l.Target.Name)
+	key := rowops.ParentKey(l.Link, values)
+	if err != nil || key == nil {
+		return err
+	}
+	if cells, err := parents.Get(key); cells != nil || err != nil {
+		return err
+	}
+	return l.parent.track(key)
+}
+
 // parentOf returns the tracked row that a side has for the values of a reference, or nil.
 func (l *link) parentOf(side Side, values []value.Value) *row {
 	if !l.byKey {

@@ -49,6 +49,8 @@ type Table struct {
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte
 	Removals  bool
+	// Orphans has the keys of the rows that an earlier try left without a parent.
+	Orphans map[string]bool
 	// Misfits are the values that don't fit a new type, by key.
 	Misfits map[string][]Misfit
 

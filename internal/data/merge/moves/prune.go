@@ -107,7 +107,7 @@ func (p *pruner) changesIn(was, now table.Table) (kept []table.KeyChange, err er
 		switch {
 		case errBefore != nil || errAfter != nil:
 			return nil, errors.Join(errBefore, errAfter)
-		case had && arrived:
+		case arrived && (had || c.Replaced && p.sources != nil):
 			kept = append(kept, c)
 		case arrived && !c.Replaced:
 			unknown = append(unknown, c)

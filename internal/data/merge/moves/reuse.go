@@ -13,8 +13,8 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A key that is deleted in one commit and used again in a later one names a new row, unless a later commit brings the
-// deleted values back. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
+// A key that is deleted in one commit and used again in a later one names a new row, unless the deleted values
+// are brought back. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
 // Hardly any key is used again. A Log tells that of most keys without reading a row.
 
 // A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
@@ -115,67 +115,97 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 // editsOf yields the changes that a commit with one parent made to a table, if that had the same form of key.
 func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		delta, err := g.OwnDelta(ctx, c)
-		if err != nil {
+		if changes, err := findEdits(ctx, g, c, l); err != nil {
 			yield(tree.Change{}, err)
-			return
-		}
-		own := history.RefTo(l).In(delta.To)
-		for _, t := range delta.Tables {
-			if own == nil || t.To != own {
-				continue
-			}
-			to := table.NewConverter(own, l)
-			to.Lenient = true
-			if to.SameKeys() {
-				rowops.ConvertChanges(to, t.Rows)(yield)
-			}
+		} else if changes != nil {
+			changes(yield)
 		}
 	}
 }
 
-// reusedKeys returns the keys of a table that some commits, which are given oldest first, used again.
-func reusedKeys(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (map[string]bool, error) {
-	f := reuseFinder{deleted: map[string][]chunk.Hash{}, reused: map[string]bool{}}
+func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) (tree.Changes, error) {
+	catalog, err := g.Catalog(c)
+	if err != nil {
+		return nil, err
+	}
+	own := history.RefTo(l).In(catalog)
+	if own == nil {
+		return nil, nil
+	}
+	to := table.NewConverter(own, l)
+	to.Lenient = true
+	if !to.SameKeys() {
+		return nil, nil
+	}
+	edits, stored, err := g.StoredEdits(c, own)
+	if stored || err != nil {
+		return rowops.ConvertChanges(to, edits), err
+	}
+	delta, err := g.OwnDelta(ctx, c)
+	for _, t := range delta.Tables {
+		if t.To != nil && t.To.ID == own.ID {
+			return rowops.ConvertChanges(to, t.Rows), nil
+		}
+	}
+	return nil, err
+}
+
+// keyUses is what some commits did with the keys of one table.
+type keyUses struct {
+	graph *history.Graph
+	// reused has the keys that were deleted, and the commits that then gave them to rows with other values.
+	reused map[string]*history.Commit
+	// fresh has the keys that were inserted before any row had left them.
+	fresh map[string]bool
+	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
+	left map[string][]chunk.Hash
+}
+
+// usesIn reads the edits of some commits, which are given oldest first.
+func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (*keyUses, error) {
+	uses := &keyUses{graph: g, reused: map[string]*history.Commit{}, fresh: map[string]bool{}, left: map[string][]chunk.Hash{}}
 	for _, c := range commits {
-		if len(commits) == 1 || len(c.Parents) != 1 || len(f.deleted) == 0 && c.Rows().Deleted == 0 {
+		if len(c.Parents) != 1 {
 			continue
 		}
 		moves := g.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
 		for edit, err := range editsOf(ctx, g, c, l) {
 			if err == nil {
-				err = f.read(edit, moves, c.Holding() != nil)
+				err = uses.read(c, edit, moves)
 			}
 			if err != nil {
 				return nil, err
 			}
 		}
 	}
-	return f.reused, nil
+	return uses, nil
 }
 
-// A reuseFinder goes through the edits of one commit after another.
-type reuseFinder struct {
-	// deleted has, by key, the hashes of the cells with which the old row there was deleted.
-	deleted map[string][]chunk.Hash
-	reused  map[string]bool
-}
-
-// read takes in one edit, given its commit's moves. The commits of a split only take work back or repeat it.
-func (f reuseFinder) read(edit tree.Change, moves *table.Moves, inSplit bool) error {
+// read takes in one edit of a commit that has these moves. The commits of a split only take work back or repeat it.
+func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) error {
 	key := string(edit.Key)
-	if edit.New != nil && f.deleted[key] == nil {
+	deleted, left := u.left[key]
+	if user := u.reused[key]; user != nil && edit.New != nil && slices.Contains(deleted, chunk.Sum(edit.New)) {
+		undone, err := u.graph.IsAncestor(user, c)
+		if undone {
+			delete(u.reused, key)
+		}
+		return err
+	}
+	if c.Holding() != nil || u.reused[key] != nil || edit.Old != nil && edit.New != nil {
 		return nil
 	}
 	move, moved, err := moves.Get(edit.Key)
 	switch {
-	case edit.New != nil && slices.Contains(f.deleted[key], chunk.Sum(edit.New)):
-		delete(f.reused, key)
-	case inSplit || f.reused[key]:
-	case edit.New == nil && (!moved || move.Went == nil):
-		f.deleted[key] = append(f.deleted[key], chunk.Sum(edit.Old))
-	case edit.Old == nil && (!moved || move.Came == nil):
-		f.reused[key] = true
+	case edit.New == nil && moved && move.Went != nil:
+		u.left[key] = deleted
+	case edit.New == nil:
+		u.left[key] = append(deleted, chunk.Sum(edit.Old))
+	case moved && move.Came != nil:
+	case !left:
+		u.fresh[key] = true
+	case len(deleted) > 0 && !slices.Contains(deleted, chunk.Sum(edit.New)):
+		u.reused[key] = c
 	}
 	return err
 }
@@ -190,13 +220,17 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 	if err != nil {
 		return nil, err
 	}
-	if deleted, err := LogOf(commits).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
+	if deleted, err := LogOf(commits[:max(0, len(commits)-1)]).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
 		return changes, err
 	}
-	reused, err := reusedKeys(ctx, g, commits, t.Layout())
-	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return reused[string(c.From)] || reused[string(c.To)] })
+	uses, err := usesIn(ctx, g, commits, t.Layout())
+	if err != nil {
+		return nil, err
+	}
+	reused := uses.reused
+	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return cmp.Or(reused[string(c.From)], reused[string(c.To)]) != nil })
 	for _, key := range slices.Sorted(maps.Keys(reused)) {
 		changes = append(changes, table.Replacement([]byte(key)))
 	}
-	return changes, err
+	return changes, nil
 }

@@ -13,12 +13,12 @@ import (
 type row struct {
 	table *tracker
 	sides [3]version
-	// doubted says that a side used the row's key again, and so may yet have meant this row.
-	doubted [3]bool
 	// misfit says that a side has a value in it that doesn't fit a new type.
 	misfit bool
-	// succeeds says that both sides put it under the key of a row of the base, so that it may well be two rows.
-	succeeds bool
+	// followsBase says that it is a new row among keys that a row of the base had, and so may be that row after all.
+	followsBase bool
+	// needy says that it lacks a parent, or is such a parent. An answer may then put either side's version of it.
+	needy bool
 	// changed says which columns each side changed. A reference that only followed its parent is no change.
 	changed [3][]bool
 	group
@@ -86,6 +86,7 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	}
 	for _, r := range t.rows[first:] {
 		join(t.rows[first], r)
+		r.followsBase = !r.has(Base) && t.rows[first].has(Base)
 	}
 	return nil
 }
@@ -110,17 +111,42 @@ func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
 	if !r.has(Base) {
 		return nil
 	}
-	end, err := t.trails[side].Went(r.sides[Base].Key)
-	at := t.slots[string(end)]
-	if err != nil || at == nil || at.cells[side] == nil {
+	base := r.sides[Base]
+	path, err := t.trails[side].path(base.Key)
+	if err != nil {
 		return err
 	}
-	for _, key := range [...][]byte{r.sides[Base].Key, end} {
-		if r.doubted[side], err = t.reuses(ctx, side, key); r.doubted[side] || err != nil {
+	misled, err := t.misleads(ctx, side, path)
+	if err != nil {
+		return err
+	}
+	at := t.slots[string(path[len(path)-1])]
+	if misled { // the row can then be known only by being just as it was
+		at = t.slots[string(base.Key)]
+		origin, err := t.trails[side].Came(at.key)
+		if err != nil || !rowops.Same(at.cells[side], base.Data) || origin != nil && !bytes.Equal(origin, at.key) {
 			return err
 		}
 	}
+	if at == nil || at.cells[side] == nil {
+		return nil
+	}
 	return r.hold(side, at)
+}
+
+// misleads reports whether a path through a side's moves may be that of another row than the base's. That is so if the
+// side used one of its keys again. It is also so if somebody who lacked the row gave its key to their own:
+// the route may then have come that way while the row was not yet merged in.
+func (t *tracker) misleads(ctx context.Context, side Side, path [][]byte) (bool, error) {
+	if len(path) == 1 {
+		return t.reuses(ctx, side, path[0])
+	}
+	uses, err := t.usesBy(ctx, side)
+	if err != nil {
+		return false, err
+	}
+	turning, err := t.trails[side].turningKey(path[0])
+	return uses.fresh[string(turning)] || slices.ContainsFunc(path, func(key []byte) bool { return uses.reused[string(key)] != nil }), err
 }
 
 // hold makes what a side has under a key that side's version of the row.
@@ -213,9 +239,11 @@ func (t *tracker) pairInserts() bool {
 			return false
 		}
 		ours := at.holders[Ours]
+		if (ours.followsBase || r.followsBase) && !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
+			return false
+		}
 		ours.sides[Theirs] = r.sides[Theirs]
 		ours.misfit = ours.misfit || r.misfit
-		ours.succeeds = at.holders[Base] != nil
 		t.slots[string(r.sides[Theirs].Key)].holders[Theirs] = ours
 		join(ours, r)
 		return true

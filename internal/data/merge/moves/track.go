@@ -27,9 +27,9 @@ type tracker struct {
 	rows   []*row
 	// contested has the keys of Contested, once the table has a reason to look them up.
 	contested map[string]bool
-	// ties are the trails of all of each side's moves, and reused the keys that it used again, once they are needed.
-	ties   [3]*Trail
-	reused [3]map[string]bool
+	// ties are the trails of all of each side's moves, and uses what its commits did with keys, once they are needed.
+	ties [3]*Trail
+	uses [3]*keyUses
 	// removed are the tracked rows that may have been typed in again.
 	removed []*row
 }
@@ -75,17 +75,25 @@ func (t *tracker) deleted(ctx context.Context, side Side) (map[uint32]bool, erro
 	return log.deletedFrom(ctx, t.merger.Graph, t.Layout)
 }
 
-// reusedBy returns the keys that a side deleted and used again.
-func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, error) {
-	deleted, err := t.deleted(ctx, side)
-	if len(deleted) == 0 || t.reused[side] != nil {
-		return t.reused[side], err
-	}
+// usesBy returns what a side's commits did with the table's keys.
+func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
 	commits, err := t.merger.commitsOf(side)
-	if err == nil {
-		t.reused[side], err = reusedKeys(ctx, t.merger.Graph, commits, t.Layout)
+	if err == nil && t.uses[side] == nil {
+		t.uses[side], err = usesIn(ctx, t.merger.Graph, commits, t.Layout)
 	}
-	return t.reused[side], err
+	return t.uses[side], err
+}
+
+// reusedBy returns the keys that a side deleted and used again.
+func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]*history.Commit, error) {
+	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 {
+		return nil, err
+	}
+	uses, err := t.usesBy(ctx, side)
+	if err != nil {
+		return nil, err
+	}
+	return uses.reused, nil
 }
 
 // reuses reports whether a side deleted a key and used it again.
@@ -94,7 +102,7 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 		return false, err
 	}
 	reused, err := t.reusedBy(ctx, side)
-	return reused[string(key)], err
+	return reused[string(key)] != nil, err
 }
 
 // disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
@@ -127,6 +135,11 @@ func (t *tracker) trackContested(ctx context.Context) error {
 	}
 	for _, key := range keys {
 		if err := t.trackIfDisturbed(ctx, key, Ours, Theirs); err != nil {
+			return err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(t.Orphans)) {
+		if err := t.track([]byte(key)); err != nil {
 			return err
 		}
 	}

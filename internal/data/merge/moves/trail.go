@@ -124,10 +124,30 @@ func (t *Trail) keys() iter.Seq2[[]byte, error] {
 // Went returns the key at the end of the trail of the row that had key at its start, or nil if another row took its
 // place. The row may have been deleted since.
 func (t *Trail) Went(key []byte) ([]byte, error) {
-	if touched, err := t.Touches(key); !touched {
-		return key, err
+	path, err := t.path(key)
+	return path[len(path)-1], err
+}
+
+// path returns the keys that the row of a key has along the trail. The last is nil if another row took its place.
+func (t *Trail) path(key []byte) ([][]byte, error) {
+	path := [][]byte{key}
+	touched, err := t.Touches(key)
+	for i := 0; touched && i < len(t.legs) && key != nil && err == nil; i++ {
+		var move table.Move
+		if move, err = t.legs[i].at(key); !bytes.Equal(move.Went, key) {
+			key = move.Went
+			path = append(path, key)
+		}
 	}
+	return path, err
+}
+
+// turningKey returns the key that the row of a key has where the route turns from undoing moves to making them.
+func (t *Trail) turningKey(key []byte) ([]byte, error) {
 	for _, l := range t.legs {
+		if !l.undone {
+			break
+		}
 		move, err := l.at(key)
 		if key = move.Went; key == nil || err != nil {
 			return nil, err

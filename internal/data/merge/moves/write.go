@@ -145,8 +145,7 @@ func (m *merger) report(rows []*row) error {
 		if err != nil {
 			return err
 		}
-		agreed := member.Sides[Ours].Equal(member.Sides[Theirs]) && member.Sides[Ours].Equal(member.Sides[Base])
-		if r.cause || !agreed && !r.goes() {
+		if r.cause || !r.goes() && (!r.has(Base) || r.touched(Ours) || r.touched(Theirs)) {
 			members = append(members, member)
 		}
 	}
