@@ -16,6 +16,7 @@ import (
 // its rows, and one that a decision broke gets some. So the tables are valid whenever none remains.
 func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 	if !o.stale && data.Hash() == o.checked.Hash() {
+		o.checked = data // which has its moves
 		return nil
 	}
 	o.Reaching = o.Reaching || !o.stale

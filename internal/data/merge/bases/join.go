@@ -2,7 +2,6 @@ package bases
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -126,10 +125,6 @@ func markRows(e *table.Editor, c *record.Conflict) error {
 		if c.Kind == record.Tangle || c.OverTrackedRow() {
 			keys = keys[:1]
 		}
-		if len(rowops.CellColumns(m.Table)) == 0 {
-			err = putBack(e, rows, m.Sides[record.Ours].Key, m.Sides[record.Base])
-			keys = nil
-		}
 		for i := 0; i < len(keys) && err == nil; i++ {
 			err = rows.Set(keys[i], rowops.UnknownRow(m.Table))
 		}
@@ -138,18 +133,4 @@ func markRows(e *table.Editor, c *record.Conflict) error {
 		}
 	}
 	return nil
-}
-
-// putBack is for a row that is all key, and so has no cell to mark. It is put as the old base had it, so that it
-// clashes again.
-func putBack(e *table.Editor, rows *table.Rows, ours []byte, base rowops.Row) error {
-	if other, err := rows.Get(base.Key); base.Key == nil || other != nil || err != nil {
-		return err
-	}
-	if ours != nil {
-		if err := errors.Join(rows.Set(ours, nil), e.RecordMoves(rows.Layout, table.KeyChange{From: ours, To: base.Key})); err != nil {
-			return err
-		}
-	}
-	return rows.Set(base.Key, base.Data)
 }
