@@ -98,7 +98,7 @@ func (o *Open) take(ctx context.Context, c *record.Conflict, side Side) error {
 	case side == Base && rowops.HasUnknown(c.Sides[Base].Data):
 		return fmt.Errorf("%s %w", c, errNoOneBase)
 	case side == Base && c.Kind == record.Cell && c.Sides[Base].Data == nil:
-		return fmt.Errorf("%s has no base, since both sides added the row: take a side, or delete the row", c)
+		return fmt.Errorf("%s has no one base, since both sides added the row: take a side, or delete the row", c)
 	case c.Kind.IsConstraint():
 		return o.enforce(ctx, c, side)
 	case c.Aspects&record.OfDependency != 0:

@@ -135,6 +135,16 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	return b.from.row(l, key)
 }
 
+// counterpart is rowThen, but goes by the key alone for a row that the working set lacks.
+func (b *bridge) counterpart(l *table.Layout, key []byte) (rowops.Row, error) {
+	if own, err := b.open.rowAt(l, key); err != nil {
+		return rowops.Row{}, err
+	} else if own.Data == nil {
+		return b.from.row(l, key)
+	}
+	return b.rowThen(l, key)
+}
+
 // bothVersions returns the change from the working set's row with a key to the version's. If there is set, the key is
 // the version's. Without a row under the key it returns nothing.
 func (b *bridge) bothVersions(l *table.Layout, key []byte, there bool) (c rowops.Change, err error) {

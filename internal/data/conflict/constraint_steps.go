@@ -98,16 +98,16 @@ func (e *enforcer) putInvolved(ctx context.Context, v *table.Violation, columns 
 	return e.put(ctx, v.Link.Target, parent, true, v.Link.TargetColumns)
 }
 
-// parentThere returns the key of the parent that the version has for an orphan, or nil. The orphan may be a row that
-// only its own conflict can bring into the tables.
+// parentThere returns the key of the parent that the version has for an orphan, or nil.
 func (e *enforcer) parentThere(ctx context.Context, v *table.Violation) ([]byte, error) {
 	if v.Link == nil || v.Link.Broken != nil {
 		return nil, nil
 	}
-	child, err := e.rowAt(v.Table, v.Key)
-	if err == nil && child.Data == nil {
-		child, err = e.from.row(v.Table, v.Key)
+	b, err := e.bridgeFrom(ctx, e.from)
+	if err != nil {
+		return nil, err
 	}
+	child, err := b.counterpart(v.Table, v.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -114,20 +114,18 @@ func (r *versionReader) column(l *table.Layout, i int) *table.Column {
 	return nil
 }
 
-// fillSides looks up a conflict's row on these sides. A row that the working set lacks is looked up by its key.
+// fillSides looks up a conflict's row on these sides.
 func (o *Open) fillSides(ctx context.Context, c *record.Conflict, sides ...Side) error {
-	own, err := o.rowAt(c.Table, c.Key)
-	for i := 0; i < len(sides) && err == nil; i++ {
-		var b *bridge
-		switch b, err = o.sideBridge(ctx, c.Source, sides[i]); {
-		case err != nil:
-		case own.Data == nil:
-			c.Sides[sides[i]], err = b.from.row(c.Table, c.Key)
-		default:
-			c.Sides[sides[i]], err = b.rowThen(c.Table, c.Key)
+	for _, side := range sides {
+		b, err := o.sideBridge(ctx, c.Source, side)
+		if err == nil {
+			c.Sides[side], err = b.counterpart(c.Table, c.Key)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // sideBridge returns the bridge from one side of a source.

@@ -42,6 +42,15 @@ func join(a, b *row) bool {
 	return true
 }
 
+// share is join for two rows that have had one key or referenced value, unless they are one row.
+func share(a, b *row) bool {
+	if a != b {
+		a.passed = true
+		b.passed = true
+	}
+	return join(a, b)
+}
+
 func (r *row) isTangled() bool { return r.lead().tangled }
 
 // tangle makes a tangle of a row's group, and reports whether it was none.
@@ -282,7 +291,7 @@ func (t *tracker) joinRivals() (news bool) {
 			if first[string(key)] == nil {
 				first[string(key)] = r
 			}
-			news = join(first[string(key)], r) || news
+			news = share(first[string(key)], r) || news
 		}
 	}
 	taken := map[claim]*row{}
@@ -293,7 +302,7 @@ func (t *tracker) joinRivals() (news bool) {
 		for _, c := range r.claims() {
 			if rival := taken[c]; rival != nil {
 				rival.tangle()
-				join(rival, r)
+				share(rival, r)
 				news = true
 			}
 			taken[c] = r

@@ -192,16 +192,16 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 		}
 		return err
 	}
-	if c.Holding() != nil || u.reused[key] != nil || edit.Old != nil && edit.New != nil {
+	if c.Holding() != nil || u.reused[key] != nil {
 		return nil
 	}
 	move, moved, err := moves.Get(edit.Key)
 	switch {
 	case edit.New == nil && moved && move.Went != nil:
 		u.left[key] = deleted
-	case edit.New == nil:
+	case edit.New == nil || edit.Old != nil && moved && move.Went == nil:
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
-	case moved && move.Came != nil:
+	case edit.Old != nil || moved && move.Came != nil:
 	case !left:
 		u.fresh[key] = true
 	case len(deleted) > 0 && !slices.Contains(deleted, chunk.Sum(edit.New)):

@@ -17,6 +17,8 @@ type row struct {
 	misfit bool
 	// followsBase says that it is a new row among keys that a row of the base had, and so may be that row after all.
 	followsBase bool
+	// passed says that it has changed its key, or shares a key or a referenced value with another row.
+	passed bool
 	// needy says that it lacks a parent, or is such a parent. An answer may then put either side's version of it.
 	needy bool
 	// changed says which columns each side changed. A reference that only followed its parent is no change.
@@ -86,6 +88,7 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	}
 	for _, r := range t.rows[first:] {
 		join(t.rows[first], r)
+		r.passed = len(chain) > 1 || len(t.rows) > first+1
 		r.followsBase = !r.has(Base) && t.rows[first].has(Base)
 	}
 	return nil
@@ -222,7 +225,7 @@ func (l *link) listHolders() {
 			if first[text] == nil {
 				first[text] = p
 			}
-			join(first[text], p)
+			share(first[text], p)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package moves
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -15,27 +14,55 @@ func (m *merger) write() error {
 	var tangles []*row
 	members := map[*row][]*row{}
 	for _, t := range m.tables {
-		if err := t.write(); err != nil {
-			return err
-		}
 		for _, r := range t.rows {
-			switch {
-			case r.isTangled() && members[r.lead()] == nil:
+			if r.isTangled() && members[r.lead()] == nil {
 				tangles = append(tangles, r.lead())
-				fallthrough
-			case r.isTangled():
+			}
+			if r.isTangled() {
 				members[r.lead()] = append(members[r.lead()], r)
-			case !r.has(Ours) && !r.has(Theirs):
-				t.removed = append(t.removed, r)
 			}
 		}
 	}
 	for _, leader := range tangles {
+		if !slices.ContainsFunc(members[leader], (*row).isUnsteady) {
+			release(members[leader])
+			delete(members, leader)
+		}
+	}
+	for _, t := range m.tables {
+		if err := t.write(); err != nil {
+			return err
+		}
+	}
+	for _, leader := range tangles {
+		if members[leader] == nil {
+			continue
+		}
 		if err := m.report(members[leader]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isUnsteady reports whether a row has had to do with a move, or has a reference that a side spells otherwise.
+func (r *row) isUnsteady() bool {
+	for _, side := range allSides {
+		for i := range r.sides[side].values {
+			if !r.value(side, i, as(Ours)).Equal(r.value(side, i, as(Theirs))) {
+				return true
+			}
+		}
+	}
+	return r.passed
+}
+
+// release stops tracking rows that clash, but whose keys and references mean the same on all sides. The merge by key
+// has the conflicts for them.
+func release(rows []*row) {
+	for _, r := range rows {
+		delete(r.table.slots, string(r.place()))
+	}
 }
 
 // write writes the rows of one table, and records the moves that ours gets.
@@ -45,15 +72,16 @@ func (t *tracker) write() error {
 		return err
 	}
 	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return t.Tracks(c.From) })
-	for _, at := range slices.Concat(t.chains...) {
-		if t.isContested(at.key) {
-			err = t.Forget(at.key)
-		}
-		if err := cmp.Or(err, t.Write(at.key, nil)); err != nil {
-			return err
-		}
+	if err := t.clear(); err != nil {
+		return err
 	}
 	for _, r := range t.rows {
+		if !t.Tracks(r.place()) {
+			continue
+		}
+		if !r.isTangled() && !r.has(Ours) && !r.has(Theirs) {
+			t.removed = append(t.removed, r)
+		}
 		now, err := r.outcome()
 		if err == nil && now.Data != nil {
 			err = t.Write(now.Key, now.Data)
@@ -66,6 +94,24 @@ func (t *tracker) write() error {
 		}
 	}
 	return t.merger.Merged.RecordMoves(t.Layout, changes...)
+}
+
+// clear removes what the merge by key left under the tracked keys.
+func (t *tracker) clear() error {
+	for _, at := range slices.Concat(t.chains...) {
+		if !t.Tracks(at.key) {
+			continue
+		}
+		if t.isContested(at.key) {
+			if err := t.Forget(at.key); err != nil {
+				return err
+			}
+		}
+		if err := t.Write(at.key, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // outcome returns the row as the merged table has it, or nothing.

@@ -35,7 +35,7 @@ theirs: UPDATE t SET b = 'z'; UPDATE k SET b = 'z'
 first marks ours:
 ours merges theirs: UPDATE trail_conflicts SET take = 'ours'
 theirs merges first: UPDATE trail_conflicts SET take = 'ours'
-conflicts: delete,k,["S","x"],- / delete,t,["S","z"],-
+conflicts: delete,k,["S","z"],- / delete,t,["S","z"],-
 want: SELECT {ours} ->> 'b', {theirs} ->> 'b' FROM trail_conflicts => y,z / y,z
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
