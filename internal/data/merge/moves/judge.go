@@ -145,7 +145,7 @@ func (r *row) place() []byte {
 // depends on. A move against an edit is such a clash: the edit may have been meant for what the old key stood for.
 func (r *row) clashes() bool {
 	switch {
-	case r.misfit:
+	case r.misfit || r.lead().hasNewRow && rowops.HasUnknown(r.sides[Base].Data):
 		return true
 	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
 		return false

@@ -22,7 +22,7 @@ type Log struct {
 	// floor is a commit below which nothing has been read, and above says of those read which descend from it.
 	floor *history.Commit
 	above map[chunk.Hash]bool
-	// deleters are the commits that deleted rows.
+	// deleters are the commits that deleted rows, or whose decisions may have.
 	deleters []*history.Commit
 	tables   map[table.ID]*deletedKeys
 }
@@ -76,7 +76,7 @@ func (log *Log) Add(commits []*history.Commit) {
 		if log.above != nil {
 			log.above[c.Hash] = slices.ContainsFunc(c.Parents, func(p chunk.Hash) bool { return log.above[p] })
 		}
-		if c.Rows().Deleted > 0 && c.Holding() == nil {
+		if (c.Rows().Deleted > 0 || !c.Resolutions.IsZero()) && c.Holding() == nil {
 			log.deleters = append(log.deleters, c)
 		}
 	}
@@ -112,7 +112,7 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 	return t.digests, nil
 }
 
-// editsOf yields the changes that a commit with one parent made to a table, if that had the same form of key.
+// editsOf yields the changes that a commit itself made to a table, if that had the same form of key.
 func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
 		if changes, err := findEdits(ctx, g, c, l); err != nil {
@@ -141,7 +141,11 @@ func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *tabl
 	if stored || err != nil {
 		return rowops.ConvertChanges(to, edits), err
 	}
-	delta, err := g.OwnDelta(ctx, c)
+	parent, err := g.Load(c.Against())
+	if err != nil {
+		return nil, err
+	}
+	delta, err := g.Delta(ctx, parent, c)
 	for _, t := range delta.Tables {
 		if t.To != nil && t.To.ID == own.ID {
 			return rowops.ConvertChanges(to, t.Rows), nil
@@ -165,7 +169,7 @@ type keyUses struct {
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (*keyUses, error) {
 	uses := &keyUses{graph: g, reused: map[string]*history.Commit{}, fresh: map[string]bool{}, left: map[string][]chunk.Hash{}}
 	for _, c := range commits {
-		if len(c.Parents) != 1 {
+		if len(c.Parents) != 1 && c.Resolutions.IsZero() {
 			continue
 		}
 		moves := g.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
@@ -201,7 +205,7 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 		u.left[key] = deleted
 	case edit.New == nil || edit.Old != nil && moved && move.Went == nil:
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
-	case edit.Old != nil || moved && move.Came != nil:
+	case edit.Old != nil || len(c.Parents) > 1 || moved && move.Came != nil:
 	case !left:
 		u.fresh[key] = true
 	case len(deleted) > 0 && !slices.Contains(deleted, chunk.Sum(edit.New)):

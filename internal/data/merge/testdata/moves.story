@@ -425,3 +425,114 @@ ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
 ours: INSERT INTO t VALUES (7, 'tern', 0)
 ours merges ana
 conflicts: tangle,t,[1],-
+
+== a key that is used again in a later commit names a new row
+main: CREATE TABLE traps (id TEXT PRIMARY KEY, place TEXT, visits COUNTER); INSERT INTO traps VALUES ('T1', 'weir', 10);
+  CREATE TABLE catches (id TEXT PRIMARY KEY, trap TEXT REFERENCES traps)
+ours: DELETE FROM traps
+ours: INSERT INTO traps VALUES ('T1', 'ford', 0)
+theirs: INSERT INTO catches VALUES ('c1', 'T1')
+conflicts: tangle,traps,["T1"],-
+refuse: UPDATE trail_conflicts SET take = 'both'
+do: SAVEPOINT a; UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT place, (SELECT count(*) FROM catches) FROM traps => ford,0
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
+done:
+want: SELECT place, catches.id FROM traps, catches => weir,c1
+
+== a row that is deleted and brought back is the same row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0)
+ours: DELETE FROM t
+ours reverts ours
+ours: UPDATE t SET a = 1
+theirs: UPDATE t SET b = 2
+conflicts:
+want: SELECT * FROM t => 1,1,2
+
+== a row that one commit deletes and inserts again is the same row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0)
+ours: DELETE FROM t WHERE id = 2
+ours: DELETE FROM t; INSERT INTO t VALUES (1, 1, 0)
+theirs: UPDATE t SET b = 2 WHERE id = 1
+conflicts:
+want: SELECT * FROM t => 1,1,2
+
+== both takes a new child to its renumbered parent
+main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
+  CREATE TABLE visits (site INT REFERENCES sites, day INT, PRIMARY KEY (site, day));
+  CREATE TABLE finds (site INT, day INT, name TEXT, FOREIGN KEY (site, day) REFERENCES visits)
+ours: UPDATE sites SET id = 3
+theirs: INSERT INTO visits VALUES (1, 7); INSERT INTO finds VALUES (1, 7, 'newt')
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = 'both'
+done:
+want: SELECT * FROM sites, visits, finds => 3,weir,3,7,3,7,newt
+
+== two parents that are given one key keep their own children
+main: CREATE TABLE sites (id TEXT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES ('S1', 'weir'), ('S2', 'marsh');
+  CREATE TABLE samples (name TEXT PRIMARY KEY, site TEXT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES ('weir', 'S1'), ('marsh', 'S2')
+ours: UPDATE sites SET id = 'S9' WHERE name = 'weir'
+theirs: UPDATE sites SET id = 'S9' WHERE name = 'marsh'
+conflicts: tangle,sites,["S1"],-
+refuse: UPDATE trail_conflicts SET take = 'both'
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM samples => marsh,S9 / weir,S1
+
+== two new parents with one code are both kept once one has another
+main: CREATE TABLE species (id INT PRIMARY KEY, code TEXT UNIQUE);
+  CREATE TABLE finds (id INT PRIMARY KEY, code TEXT REFERENCES species (code) ON UPDATE CASCADE)
+ours: INSERT INTO species VALUES (1, 'A'); INSERT INTO finds VALUES (1, 'A')
+theirs: INSERT INTO species VALUES (2, 'A'); INSERT INTO finds VALUES (2, 'A')
+conflicts: tangle,species,[1],-
+refuse: UPDATE trail_conflicts SET take = 'both'
+do: UPDATE species SET code = 'B'; UPDATE trail_conflicts SET take = 'both'
+done:
+want: SELECT species.id, finds.id FROM species JOIN finds USING (code) ORDER BY 1 => 1,1 / 2,2
+
+== a new child doesn't go to the parent that was given its code
+main: CREATE TABLE sites (id INT PRIMARY KEY, code TEXT UNIQUE); INSERT INTO sites VALUES (1, 'A'), (2, 'B');
+  CREATE TABLE samples (id INT PRIMARY KEY, code TEXT REFERENCES sites (code))
+ours: UPDATE sites SET code = 'Z' WHERE id = 1; UPDATE sites SET code = 'A' WHERE id = 2
+theirs: INSERT INTO samples VALUES (9, 'A')
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = 'both'
+done:
+want: SELECT sites.id FROM sites JOIN samples USING (code) => 1
+
+== a side of a broken constraint is found under the key that it has there
+main: CREATE TABLE t (id INT PRIMARY KEY, ring TEXT UNIQUE); INSERT INTO t VALUES (1, 'a')
+ours: INSERT INTO t VALUES (2, 'x')
+theirs: UPDATE t SET id = 5, ring = 'x'
+conflicts: unique,t,[2],ring / unique,t,[5],ring
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 2,x / 5,a
+
+== a row that comes back with its child finds its own parent under a new key
+main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (2, 'marsh');
+  CREATE TABLE samples (id INT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE); INSERT INTO samples VALUES (7, 1);
+  CREATE TABLE finds (id INT PRIMARY KEY, sample INT REFERENCES samples)
+ours: DELETE FROM samples; UPDATE sites SET id = 3 WHERE id = 1; UPDATE sites SET id = 1 WHERE id = 2
+theirs: INSERT INTO finds VALUES (1, 7)
+conflicts: foreign_key,finds,[1],sample
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT name FROM sites JOIN samples ON site = sites.id => weir
+
+== a laptop's new row is not taken for another that had its key meanwhile
+main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); CREATE TABLE samples (id INT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ours: INSERT INTO sites VALUES (5, 'weir')
+ours: UPDATE sites SET id = 6
+theirs: INSERT INTO sites VALUES (5, 'marsh')
+ours merges theirs
+theirs: INSERT INTO samples VALUES (1, 5)
+conflicts:
+want: SELECT name FROM sites JOIN samples ON site = sites.id => marsh
+
+== two inserts of one key have no base to take
+main: CREATE TABLE t (id INT PRIMARY KEY, n INT)
+ours: INSERT INTO t VALUES (1, 1)
+theirs: INSERT INTO t VALUES (1, 2)
+conflicts: cell,t,[1],n
+refuse: UPDATE trail_conflicts SET take = 'base'
