@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -188,28 +189,36 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 // read takes in one edit of a commit that has these moves. The commits of a split only take work back or repeat it.
 func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) error {
 	key := string(edit.Key)
+	if u.reused[key] != nil {
+		return u.clearIfUndone(c, edit)
+	}
+	move, _, err := moves.Get(edit.Key)
+	stays := bytes.Equal(move.Went, edit.Key)
 	deleted, left := u.left[key]
-	if user := u.reused[key]; user != nil && edit.New != nil && slices.Contains(deleted, chunk.Sum(edit.New)) {
-		undone, err := u.graph.IsAncestor(user, c)
-		if undone {
-			delete(u.reused, key)
-		}
-		return err
-	}
-	if c.Holding() != nil || u.reused[key] != nil {
-		return nil
-	}
-	move, moved, err := moves.Get(edit.Key)
 	switch {
-	case edit.New == nil && moved && move.Went != nil:
-		u.left[key] = deleted
-	case edit.New == nil || edit.Old != nil && moved && move.Went == nil:
+	case c.Holding() != nil:
+	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
-	case edit.Old != nil || len(c.Parents) > 1 || moved && move.Came != nil:
+	case edit.New == nil:
+		u.left[key] = deleted
+	case edit.Old != nil || len(c.Parents) > 1 || !stays && move.Came != nil: // no row is inserted
 	case !left:
 		u.fresh[key] = true
 	case len(deleted) > 0 && !slices.Contains(deleted, chunk.Sum(edit.New)):
 		u.reused[key] = c
+	}
+	return err
+}
+
+// clearIfUndone is for an edit under a key that was used again. It may put the deleted row back in the new one's place.
+func (u *keyUses) clearIfUndone(c *history.Commit, edit tree.Change) error {
+	key := string(edit.Key)
+	if edit.New == nil || !slices.Contains(u.left[key], chunk.Sum(edit.New)) {
+		return nil
+	}
+	undone, err := u.graph.IsAncestor(u.reused[key], c)
+	if undone {
+		delete(u.reused, key)
 	}
 	return err
 }

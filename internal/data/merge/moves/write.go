@@ -11,22 +11,12 @@ import (
 
 // write puts the tracked rows in place of whatever the merge by key left under their keys, and reports the tangles.
 func (m *merger) write() error {
-	var tangles []*row
-	members := map[*row][]*row{}
-	for _, t := range m.tables {
-		for _, r := range t.rows {
-			if r.isTangled() && members[r.lead()] == nil {
-				tangles = append(tangles, r.lead())
-			}
-			if r.isTangled() {
-				members[r.lead()] = append(members[r.lead()], r)
-			}
-		}
-	}
-	for _, leader := range tangles {
-		if !slices.ContainsFunc(members[leader], (*row).isUnsteady) {
-			release(members[leader])
-			delete(members, leader)
+	var tangles [][]*row
+	for _, rows := range m.tangles() {
+		if slices.ContainsFunc(rows, (*row).isUnsteady) {
+			tangles = append(tangles, rows)
+		} else {
+			release(rows)
 		}
 	}
 	for _, t := range m.tables {
@@ -34,15 +24,32 @@ func (m *merger) write() error {
 			return err
 		}
 	}
-	for _, leader := range tangles {
-		if members[leader] == nil {
-			continue
-		}
-		if err := m.report(members[leader]); err != nil {
+	for _, rows := range tangles {
+		if err := m.report(rows); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// tangles returns the rows of each tangle, in order of table and key.
+func (m *merger) tangles() (tangles [][]*row) {
+	positions := map[*row]int{}
+	for _, t := range m.tables {
+		for _, r := range t.rows {
+			if !r.isTangled() {
+				continue
+			}
+			at, known := positions[r.lead()]
+			if !known {
+				at = len(tangles)
+				positions[r.lead()] = at
+				tangles = append(tangles, nil)
+			}
+			tangles[at] = append(tangles[at], r)
+		}
+	}
+	return tangles
 }
 
 // isUnsteady reports whether a row has had to do with a move, or has a reference that a side spells otherwise.
