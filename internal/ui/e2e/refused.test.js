@@ -16,6 +16,7 @@ test("fifty new rows of which two are bad add none, until both are corrected", a
   await see("None of the 50 rows was saved. 2 rows have a problem.");
   await see("No rows here yet");
   await shot("block-refused");
+  assert.equal(await page.locator(".scroller").evaluate((scroller) => scroller.scrollTop), 0);
   await page.locator(".refused").getByLabel("Value of n").first().fill("2");
   await press("Save all 50 rows");
   await see("1 row has a problem");

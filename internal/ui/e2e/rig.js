@@ -68,10 +68,11 @@ export const numbered = (rows) => `CREATE TABLE t (id INTEGER PRIMARY KEY, a INT
 /**
  * Gives a test a folder and a browser. It fails if a page throws, breaks its policy, opens an alert or asks another host.
  * @param {import("node:test").TestContext} t
+ * @param {Parameters<typeof launch>[0]} [browserOptions]
  */
-export async function rig(t) {
+export async function rig(t, browserOptions) {
   const root = mkdtempSync(join(tmpdir(), "tabletrail-page-"));
-  const browser = await launch();
+  const browser = await launch(browserOptions);
   /** @type {(() => Promise<unknown>)[]} */
   const servers = [];
   /** @type {unknown[]} */

@@ -282,6 +282,7 @@ export function grid(table, listing, signal, on) {
     const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
     select(isSame && before && sameColumns(before.columns, page.columns) ? { ...selected, at, anchor, corner } : selectionOf(at));
     editor.element.hidden = false;
+    editor.follow();
   }
 
   /** @param {MouseEvent} event */
