@@ -97,11 +97,12 @@ func BenchmarkDesk(b *testing.B) {
 			laptop.commit("UPDATE t SET n = " + strconv.Itoa(n+1))
 			ask[syncResult](laptop, "sync", nil)
 		}
+		ask[[]waitingWork](l, "waiting", object{"fetch": true})
 		ask[reviewResult](l, "review", nil)
 		first := ask[clashesPage](l, "clashes", nil).Clashes[0]
 		b.Run("keep this/"+strconv.Itoa(count), func(b *testing.B) {
 			for b.Loop() {
-				l.settle(object{"filter": object{"id": first.ID, "seen": first.Seen}, "take": "theirs"})
+				l.settle(object{"filter": object{"parts": []object{{"id": first.ID, "seen": first.Seen}}}, "take": "theirs"})
 				b.StopTimer()
 				ask[nothing](l, "unsettle", object{"seen": l.now().Version})
 				b.StartTimer()

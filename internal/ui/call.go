@@ -115,6 +115,8 @@ func errorKind(err error) string {
 		return "unknown"
 	case errors.Is(err, tabletrail.ErrUnreachable):
 		return "unreachable"
+	case errors.Is(err, tabletrail.ErrWhichHome):
+		return "which-home"
 	case needsRecovery(err):
 		return "lost"
 	case errors.Is(err, context.Canceled):

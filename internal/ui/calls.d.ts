@@ -29,56 +29,70 @@ interface DiffSummary { tables: Summary[] | null; views: { view: string; change:
 interface RowChange { old: Cell[] | null; new: Cell[] | null; changed: number[] | null; titles: Record<number, string> }
 interface TableChanges { table: string; columns: Column[]; rows: RowChange[]; more: boolean }
 
-interface Effects extends DiffSummary {
-  tables: Summary[]; views: { view: string; change: ChangeKind }[]; dropped_columns: string[];
+interface DroppedColumn { table: string; column: string; values: number; more: boolean }
+interface Losing extends DiffSummary { dropped_columns: DroppedColumn[] }
+
+interface Effects extends Losing {
+  tables: Summary[]; views: { view: string; change: ChangeKind }[];
   clashes_before: number; clashes_after: number; preview: TableChanges[] | null; seen: string;
 }
 
 interface Entry { commit: string; parents: string[] | null; author: string; date: string; message: string }
 interface SpineEntry extends Entry { brought: number; authors: number; merged: Entry[] | null }
-interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean }
+interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" }
+interface News { id: string; kind: "decided" | "accepted" | "rejected" | "unknown"; commit: Entry; count: number; why?: string }
 
-type Safety = "merging" | "uncommitted" | "laptop-only" | "unknown" | "in-review" | "saved";
+type Safety = "merging" | "uncommitted" | "laptop-only" | "on-carrier" | "unknown" | "in-review" | "saved";
 type SyncStage = "" | "saving" | "merging" | "downloading" | "helping";
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
+  home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string;
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
-  tables: { name: string; rows: number }[]; views: string[]; rules: Rules;
-  named: boolean; author: string; user_name: string; user_email: string; remote: string; endpoint: string; reached: boolean;
-  has_key: boolean; start?: { surveys: Survey[]; copying: string; problem: string };
+  tables: { name: string; rows: number }[]; views: string[]; rules: Rules; news: News[];
+  named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string;
+  start?: { surveys: Survey[]; copying: string; problem: string };
 }
+interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean }
+interface HostAddress { remote: string; endpoint: string; keyID: string; secret: string }
+interface RowCounts { added: number; changed: number; deleted: number }
 interface Survey { name: string; folder: string }
 interface Invited { title: string; name: string; url: string }
 interface Task { label: string; unit: string; done: number; total: number }
-interface SyncResult { outcome: "landed" | "nothing-to-save" | "queued" | "in-review"; held: number; waits_whole: boolean; decided: number; behind: string }
+interface SyncResult {
+  outcome: "landed" | "nothing-to-save" | "queued" | "in-review"; home: boolean; carried: number; rows: RowCounts;
+  held: number; waits_whole: boolean; rest_landed: boolean; behind: string;
+}
 interface HeldRow extends RowChange {
   table: string; kind: ChangeKind | ""; definition: string; edited: boolean; key: string | null; name: string;
   author: string; own: boolean; reason: string; branch: string; since: string;
 }
 interface HeldRows { rows: HeldRow[]; columns: Record<string, Column[]>; more: boolean }
-interface MergeResult { outcome: string; conflicts: number; notes?: string[] | null }
+interface MergeResult { outcome: string; conflicts: number }
 
-interface Review extends DiffSummary {
+interface Review extends Losing {
   branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; added: number; changed: number; deleted: number;
+  holds: { authors: string[] }[]; reviewed: boolean;
 }
-interface Rejection { branch: string; head: string; why: string; commit: Entry }
+interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
 interface Rules { values: Record<string, string>; may_review: boolean }
-interface ClashFilter { id?: string; seen?: string; facets?: Record<string, string>; text?: string }
+interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
-  id: string; seen: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean;
+  id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean;
   key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[] }[];
-  absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null;
+  absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
+  tangle: TangledTable[][] | null;
 }
+interface TangledTable { table: string; rows: Clash["key"][]; more: number }
 interface ClashesPage {
-  clashes: Clash[]; total: number; matching: number; facets: Record<string, Record<string, number>>;
+  clashes: Clash[]; total: number; matching: number; in_bulk: number; addable: boolean; facets: Record<string, Record<string, number>>;
   kinds: Record<string, string>; take_back: number; version: string;
 }
-interface Choice { take: Side | "both" | "value"; value?: Cell }
-interface Settlement extends Effects { settled: number }
+interface Choice { take: Side | "both" | "add" | "value"; value?: Cell }
+interface Settlement extends Effects { settled: number; not_added: { reason: string; conflicts: number }[] | null }
 interface Decision extends Clash { by: Entry; take: string; result: Cell; mine: "" | Side; kept: boolean[]; fate: "" | "deleted" | "revived" }
 
 interface Imported {
@@ -100,7 +114,11 @@ interface Calls {
   stop: [{}, {}];
   quit: [{}, {}];
   sign: [{ name: string; email: string }, {}];
-  connect: [{ remote: string; endpoint: string; keyID: string; secret: string }, {}];
+  connect: [HostAddress, {}];
+  "add-place": [HostAddress & { name: string }, {}];
+  "forget-place": [{ name: string }, {}];
+  "name-home": [{ name: string }, {}];
+  pull: [{ name: string }, MergeResult];
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
   "whole-rows": [{ table: string; left: number; right: number } & Search & Spot, { key: string; cells: Cell[] }[]];
   "parent-key": [{ table: string; column: string; text: string }, string];
@@ -114,10 +132,10 @@ interface Calls {
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
   discard: [{ table: string; seen: string }, {}];
-  sync: [{}, SyncResult];
+  sync: [{ place: string }, SyncResult];
   "stop-sync": [{}, {}];
   "sync-step": [{ after: number }, {}];
-  recover: [{}, { lost: number; damage: string[] }];
+  recover: [{ place: string }, { lost: number; damage: string[] }];
   held: [{ table: string }, HeldRows];
   "sql-count": [{ sql: string }, number];
   "sql-whole": [{ sql: string }, SQLResult];
@@ -132,18 +150,20 @@ interface Calls {
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];
   revert: [{ commit: string }, MergeResult & { would_be_held: string[] | null }];
   waiting: [{ fetch: boolean }, Review[]];
-  review: [{ branches: string[]; accept?: boolean }, MergeResult];
-  reject: [{ branch: string; why: string }, Rejection[]];
+  review: [{ heads: Record<string, string>; accept: boolean }, MergeResult & { opened: boolean }];
+  reject: [{ branch: string; head: string; why: string }, Rejection[]];
+  "mark-read": [{ ids: string[] }, {}];
   rejections: [object, Rejection[] | null];
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];
+  "keep-both": [{ filter: ClashFilter; key: Cell[]; seen?: string }, Effects];
   abort: [{ seen: string }, {}];
   decisions: [{ mine: boolean; skip: number }, { decisions: Decision[]; more: boolean }];
 }
 
-/** A cell as the grid has it. title is that of the row that it refers to. */
-interface ShownCell { value: Cell; title?: string; clipped: boolean }
+/** A cell as the grid has it. title is that of the row that it refers to. adds means that its value is an addition on its way, such as +3. */
+interface ShownCell { value: Cell; title?: string; clipped: boolean; adds?: boolean }
 /**
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
  * picked means that it came along with a parent that was picked in another cell.

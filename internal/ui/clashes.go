@@ -2,6 +2,7 @@ package ui
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,7 +22,8 @@ const namingCells = 6
 var kindWords = map[string]string{
 	"cell": "Both changed this cell", "delete": "The row was deleted, or given another key", "unique": "Two rows share a value that must be unique",
 	"foreign_key": "It refers to a row that is gone", "check": "Together the edits break a rule", "not_null": "A required value is missing",
-	"schema": "The table's design clashes", "size": "Together the edits make the row too large",
+	"schema": "The table's design clashes", "tangle": "These rows traded keys or depend on each other, so they take one answer",
+	"rule": "Held by a rule", "size": "Together the edits make the row too large",
 }
 
 // digestClash changes with anything that a conflict row shows.
@@ -35,6 +37,8 @@ type clash struct {
 	ID   []byte `json:"id"`
 	Seen string `json:"seen"`
 
+	// Row is the same for the clashes over one row.
+	Row    string `json:"row"`
 	Source string `json:"source"`
 	Table  string `json:"table"`
 	Column string `json:"column"`
@@ -46,6 +50,8 @@ type clash struct {
 	Title string    `json:"title"`
 	// Lines compare base, ours and theirs: one for a cell or a definition, and one for each column of a whole row.
 	Lines []clashLine `json:"lines"`
+	// Tangle takes their place for that kind, with the rows of each side.
+	Tangle [][]tangledTable `json:"tangle"`
 	// Absent says which of the three lack the row or the definition.
 	Absent      [3]bool `json:"absent"`
 	OurAuthor   string  `json:"our_author"`
@@ -55,6 +61,9 @@ type clash struct {
 	// Settable means that it is about one cell, for which a person may give another value. Parent is that cell's foreign key.
 	Settable bool  `json:"settable"`
 	Parent   *link `json:"parent"`
+	// Sum is set for a count whose two changes may be added up, and WhyNoSum for any other count.
+	Sum      cell   `json:"sum"`
+	WhyNoSum string `json:"why_no_sum"`
 }
 
 type keyPart struct {
@@ -73,6 +82,10 @@ type clashesPage struct {
 	// Total counts all conflict rows, and Matching those that the filter picks.
 	Total    int `json:"total"`
 	Matching int `json:"matching"`
+	// InBulk counts those of them that can be settled at once: all but those of rules.
+	InBulk int `json:"in_bulk"`
+	// Addable means that some of those are counts that may be added up.
+	Addable bool `json:"addable"`
 	// Facets counts all conflict rows by each value of each facet.
 	Facets map[string]map[string]int `json:"facets"`
 	Kinds  map[string]string         `json:"kinds"`
@@ -94,6 +107,7 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 	}
 	data := state.Working()
 	picks := in.Filter.in(data)
+	var last string
 	for row, err := range state.Conflicts(ctx) {
 		if err != nil {
 			return page, err
@@ -106,21 +120,36 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 			continue
 		}
 		page.Matching++
-		if page.Matching <= in.Skip || len(page.Clashes) == clashPage {
+		if row.Kind != "rule" {
+			page.InBulk++
+		}
+		page.Addable = page.Addable || row.CanAdd
+		endsPage := len(page.Clashes) >= clashPage && rowOf(row) != last // a row's cells stay together
+		if page.Matching <= in.Skip || endsPage {
 			continue
 		}
+		last = rowOf(row)
 		page.Clashes = append(page.Clashes, clashOf(data, row))
 	}
 	return page, nil
 }
 
+// rowOf names the row that a conflict row is about, in its merge.
+func rowOf(c *tabletrail.Conflict) string {
+	return fmt.Sprintf("%q %q %q", c.Source, c.Table, cmp.Or(c.RowKey, string(c.ID)))
+}
+
 func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 	c := clash{
-		ID: bytes.Clone(row.ID), Seen: digestClash(row), Absent: row.Absent,
+		ID: bytes.Clone(row.ID), Seen: digestClash(row), Row: digest(rowOf(row)), Absent: row.Absent,
 		Source: row.Source, Table: row.Table, Column: row.Column, Kind: row.Kind, About: kindWords[row.Kind], Revised: row.Revised,
 		OurAuthor: row.OurAuthor, TheirAuthor: row.TheirAuthor, Key: []keyPart{}, Lines: []clashLine{},
 		Settable: row.RowKey != "" && row.Column != "",
 	}
+	if row.CanAdd {
+		c.Sum = cellOf(row.Sum)
+	}
+	c.WhyNoSum = row.WhyNotAdd
 	c.addSides(row)
 	if t, err := data.Table(row.Table); err == nil && row.RowKey != "" { // the table may have been dropped since
 		c.describeRow(t.Schema, row.RowKey)
@@ -135,6 +164,16 @@ func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 
 // addSides fills in the lines that compare the three sides.
 func (c *clash) addSides(row *tabletrail.Conflict) {
+	if row.Kind == "rule" {
+		c.line("").Sides[tabletrail.Theirs] = new(plainReason(row.Sides[tabletrail.Theirs].Text()))
+		return
+	}
+	if row.Kind == "tangle" {
+		for _, v := range row.Sides {
+			c.Tangle = append(c.Tangle, tangledTables(v.Text()))
+		}
+		return
+	}
 	wholeRow := row.RowKey != "" && row.Column == ""
 	for side, v := range row.Sides {
 		if v.IsNull() && !c.Settable {
@@ -202,7 +241,7 @@ func valuesOf(t *tabletrail.Table, c *tabletrail.Conflict) []tabletrail.Value {
 		return row.Values
 	}
 	for _, side := range c.Sides {
-		if c.Column == "" && !side.IsNull() {
+		if c.Column == "" && c.Kind != "tangle" && !side.IsNull() {
 			return rowFromJSON(t.Schema, side.Text())
 		}
 	}

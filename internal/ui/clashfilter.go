@@ -20,19 +20,26 @@ func facets(c *tabletrail.Conflict) iter.Seq2[string, string] {
 	}
 }
 
-// A clashFilter picks one conflict row by its ID, if it is still as it was Seen. Without an ID, it picks those that
-// have some values of the facets, and whose cards have all the words of a text.
+// A shownClash names a conflict row as it was Seen.
+type shownClash struct {
+	ID   []byte
+	Seen string
+}
+
+// A clashFilter picks the conflict rows that are its Parts, if they are still as they were seen. Without those, it picks
+// those that have some values of the facets, and whose cards have all the words of a text.
 type clashFilter struct {
-	ID     []byte
-	Seen   string
+	Parts  []shownClash
 	Facets map[string]string
 	Text   string
 }
 
 // in returns the function that picks, among the conflict rows of some tables.
 func (f clashFilter) in(data *tabletrail.Snapshot) func(*tabletrail.Conflict) bool {
-	if f.ID != nil {
-		return func(c *tabletrail.Conflict) bool { return bytes.Equal(f.ID, c.ID) && f.Seen == digestClash(c) }
+	if len(f.Parts) > 0 {
+		return func(c *tabletrail.Conflict) bool {
+			return slices.ContainsFunc(f.Parts, func(part shownClash) bool { return bytes.Equal(part.ID, c.ID) && part.Seen == digestClash(c) })
+		}
 	}
 	words := searchWords(f.Text)
 	return func(c *tabletrail.Conflict) bool {
@@ -46,9 +53,8 @@ func (f clashFilter) in(data *tabletrail.Snapshot) func(*tabletrail.Conflict) bo
 	}
 }
 
-// mentions reports whether a card has each of some words, which are in lower case. A word must begin one of the card's,
-// and one with a digit must be all of it. After the name of one of the key's columns, that is the key's value: "id 21".
-func mentions(c clash, words []string) bool {
+// textsOf returns all that a card shows.
+func textsOf(c clash) []string {
 	texts := []string{c.Table, c.Column, c.Kind, c.About, c.Title, c.OurAuthor, c.TheirAuthor}
 	for _, part := range c.Key {
 		texts = append(texts, part.Column, part.Value)
@@ -61,7 +67,18 @@ func mentions(c clash, words []string) bool {
 			}
 		}
 	}
-	all := searchWords(strings.Join(texts, " "))
+	for _, t := range slices.Concat(c.Tangle...) {
+		for _, part := range slices.Concat(t.Rows...) {
+			texts = append(texts, part.Value)
+		}
+	}
+	return texts
+}
+
+// mentions reports whether a card has each of some words, which are in lower case. A word must begin one of the card's,
+// and one with a digit must be all of it. After the name of one of the key's columns, that is the key's value: "id 21".
+func mentions(c clash, words []string) bool {
+	all := searchWords(strings.Join(textsOf(c), " "))
 	for n, word := range words {
 		if !strings.ContainsFunc(word, unicode.IsDigit) {
 			if !slices.ContainsFunc(all, func(has string) bool { return strings.HasPrefix(has, word) }) {

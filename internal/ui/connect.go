@@ -29,25 +29,41 @@ func acceptInvitation(ctx context.Context, db *tabletrail.DB, in struct{ Invitat
 	return nothing{}, db.Accept(ctx, inv)
 }
 
-// connect sets origin's address and, if one is given, the key to it.
-func connect(ctx context.Context, db *tabletrail.DB, in struct{ Remote, Endpoint, KeyID, Secret string }) (nothing, error) {
+// An address is where a host is, with a key to it if one was typed.
+type address struct{ Remote, Endpoint, KeyID, Secret string }
+
+func (a address) key() tabletrail.Key {
+	return tabletrail.Key{ID: strings.TrimSpace(a.KeyID), Secret: strings.TrimSpace(a.Secret)}
+}
+
+func (a address) addAs(ctx context.Context, db *tabletrail.DB, name string) error {
+	url := unquoted(a.Remote)
+	if err := tabletrail.RequireAbsolute(url); err != nil {
+		return err
+	}
+	if a.key() == (tabletrail.Key{}) {
+		return db.AddRemote(ctx, name, url, a.Endpoint)
+	}
+	return db.AddRemoteWithKey(ctx, name, url, a.Endpoint, a.key())
+}
+
+// connect sets the address that a plain sync goes to and, if one is given, the key to it.
+func connect(ctx context.Context, db *tabletrail.DB, in address) (nothing, error) {
+	remotes, err := db.Remotes()
+	if err != nil {
+		return nothing{}, err
+	}
+	name := mainPlace(remotes)
+	if !slices.ContainsFunc(remotes, func(r tabletrail.Remote) bool { return r.Name == name }) {
+		return nothing{}, in.addAs(ctx, db, name)
+	}
 	url := unquoted(in.Remote)
 	if err := tabletrail.RequireAbsolute(url); err != nil {
 		return nothing{}, err
 	}
 	change := tabletrail.RemoteChange{URL: &url, Endpoint: &in.Endpoint}
-	if key := (tabletrail.Key{ID: strings.TrimSpace(in.KeyID), Secret: strings.TrimSpace(in.Secret)}); key != (tabletrail.Key{}) {
-		change.Key = &key
+	if in.key() != (tabletrail.Key{}) {
+		change.Key = new(in.key())
 	}
-	remotes, err := db.Remotes()
-	if err != nil {
-		return nothing{}, err
-	}
-	if slices.ContainsFunc(remotes, func(r tabletrail.Remote) bool { return r.Name == tabletrail.Origin }) {
-		return nothing{}, db.ChangeRemote(ctx, tabletrail.Origin, change)
-	}
-	if change.Key == nil {
-		return nothing{}, db.AddRemote(ctx, tabletrail.Origin, url, in.Endpoint)
-	}
-	return nothing{}, db.AddRemoteWithKey(ctx, tabletrail.Origin, url, in.Endpoint, *change.Key)
+	return nothing{}, db.ChangeRemote(ctx, name, change)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"tabletrail"
 )
@@ -120,15 +122,19 @@ func (w rowWriter) apply(ctx context.Context, edit rowEdit) (editOutcome, error)
 	return editOutcome{Row: &shown, Before: before}, err
 }
 
-// write adds or updates a row, and changes nothing if it fails.
+// write adds or updates a row.
 func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID, before []cell, err error) {
 	state := w.editor.State()
 	t, err := state.Working().Table(w.table)
 	if err != nil {
 		return nil, nil, err
 	}
+	var amounts map[int]int64
 	if len(edit.Key) > 0 {
 		if before, err = w.replaced(state, edit); err != nil {
+			return nil, nil, err
+		}
+		if edit.Cells, amounts, err = takeAdditions(t, edit.Cells, w.finder == nil); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -136,12 +142,26 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(edit.Key) > 0 {
-		id, err = w.editor.Update(ctx, w.table, edit.Key, cells)
-	} else {
-		id, err = w.editor.Insert(ctx, w.table, cells)
-	}
+	id, err = w.store(ctx, edit.Key, cells, amounts)
 	return id, before, attempt{state.Working(), t, edit.Key, cells}.reword(err)
+}
+
+// store inserts a row if id is empty. Otherwise it sets some of that row's cells, and adds amounts to others.
+func (w rowWriter) store(ctx context.Context, id tabletrail.RowID, cells map[int]tabletrail.Value, amounts map[int]int64) (_ tabletrail.RowID, err error) {
+	switch {
+	case len(id) == 0:
+		return w.editor.Insert(ctx, w.table, cells)
+	case len(cells) > 0:
+		if id, err = w.editor.Update(ctx, w.table, id, cells); err != nil {
+			return nil, err
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(amounts)) {
+		if err := w.editor.Add(ctx, w.table, id, i, amounts[i]); err != nil {
+			return nil, err
+		}
+	}
+	return id, nil
 }
 
 // replaced returns the values that an edit would replace. The error wraps ErrStale unless they are those that were seen.

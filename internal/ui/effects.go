@@ -17,7 +17,7 @@ var errTried = errors.New("it was only tried")
 type effects struct {
 	Tables         []tabletrail.Summary  `json:"tables"`
 	Views          []tabletrail.ViewDiff `json:"views"`
-	DroppedColumns []string              `json:"dropped_columns"`
+	DroppedColumns []droppedColumn       `json:"dropped_columns"`
 	ClashesBefore  int                   `json:"clashes_before"`
 	ClashesAfter   int                   `json:"clashes_after"`
 	// Preview has the first rows of each table. Only a trial has it.
@@ -35,9 +35,8 @@ func (e *effects) approve(ctx context.Context, before, after *tabletrail.State, 
 		return err
 	}
 	e.Views = diff.Views
-	e.DroppedColumns = []string{}
-	for _, t := range diff.Tables {
-		e.DroppedColumns = append(e.DroppedColumns, t.DroppedColumns()...)
+	if e.DroppedColumns, err = droppedColumns(ctx, diff, before.Working()); err != nil {
+		return err
 	}
 	if e.Tables, err = diff.Summarize(ctx); err != nil {
 		return err

@@ -2,44 +2,110 @@ package ui
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
 
 	"tabletrail"
 )
 
+// waitingWork is a branch that waits for a curator.
+type waitingWork struct {
+	tabletrail.Review
+	DroppedColumns []droppedColumn `json:"dropped_columns"`
+	// Reviewed means that this laptop has merged it, and has yet to sync.
+	Reviewed bool `json:"reviewed"`
+}
+
 // waiting lists the work that waits for a curator, after asking the host if Fetch is set.
-func waiting(ctx context.Context, db *tabletrail.DB, in struct{ Fetch bool }) ([]tabletrail.Review, error) {
+func waiting(ctx context.Context, db *tabletrail.DB, in struct{ Fetch bool }) ([]waitingWork, error) {
 	if in.Fetch {
 		if _, err := db.Fetch(ctx, ""); err != nil {
 			return nil, err
 		}
 	}
 	reviews, err := db.WaitingContext(ctx, tabletrail.ReviewOptions{})
-	for i := range reviews {
-		reviews[i].Why = plainReasons(reviews[i].Why)
+	if err != nil {
+		return nil, err
 	}
-	return reviews, err
+	state, err := db.State()
+	if err != nil {
+		return nil, err
+	}
+	all := make([]waitingWork, len(reviews))
+	for i, r := range reviews {
+		if all[i], err = describeWaiting(ctx, state, r); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func describeWaiting(ctx context.Context, state *tabletrail.State, r tabletrail.Review) (work waitingWork, err error) {
+	r.Why = plainReasons(r.Why)
+	work = waitingWork{Review: r, DroppedColumns: []droppedColumn{}}
+	if work.Reviewed, err = state.HasReviewed(ctx, r); err != nil {
+		return work, err
+	}
+	if !slices.ContainsFunc(r.Tables, func(t tabletrail.Summary) bool { return len(t.Schema) > 0 }) {
+		return work, nil
+	}
+	shared := mainPlace(state.Remotes()) + "/" + state.Branch()
+	diff, err := state.DiffFromBase(ctx, shared, r.Head)
+	if err != nil {
+		return work, err
+	}
+	data, err := state.At(ctx, shared)
+	if err != nil {
+		return work, err
+	}
+	work.DroppedColumns, err = droppedColumns(ctx, diff, data)
+	return work, err
 }
 
 type reviewResult struct {
 	tabletrail.MergeResult
-	Notes []string `json:"notes"`
+	// Opened is false if this laptop's own commits clash with the shared branch, which comes first.
+	Opened bool `json:"opened"`
 }
 
+// review opens the branches that Heads names, if they are as they were shown. It needs no host.
 func review(ctx context.Context, db *tabletrail.DB, in struct {
-	Branches []string
-	Accept   bool
-}) (reviewResult, error) {
-	result, err := db.Review(ctx, tabletrail.ReviewOptions{Branches: in.Branches, Accept: in.Accept})
-	return reviewResult{result, result.Notes}, err
+	Heads  map[string]string
+	Accept bool
+}) (result reviewResult, err error) {
+	o := tabletrail.ReviewOptions{Branches: slices.Sorted(maps.Keys(in.Heads)), Heads: in.Heads, Accept: in.Accept, Offline: true}
+	if result.MergeResult, err = db.Review(ctx, o); err != nil {
+		return result, err
+	}
+	state, err := db.State()
+	if err != nil {
+		return result, err
+	}
+	result.Opened = result.Conflicts == 0
+	for c, err := range state.Conflicts(ctx) {
+		result.Opened = err == nil && strings.Contains(c.Source, "review/")
+		return result, err
+	}
+	return result, nil
 }
 
-func reject(ctx context.Context, db *tabletrail.DB, in struct{ Branch, Why string }) ([]tabletrail.Rejection, error) {
-	return db.Reject(ctx, tabletrail.ReviewOptions{Branches: []string{in.Branch}}, in.Why)
+// reject turns down all of a branch, if its Head is still the one that was shown.
+func reject(ctx context.Context, db *tabletrail.DB, in struct{ Branch, Head, Why string }) ([]tabletrail.Rejection, error) {
+	if in.Head == "" || strings.TrimSpace(in.Why) == "" {
+		return nil, errors.New("say in a few words why")
+	}
+	return db.Reject(ctx, tabletrail.ReviewOptions{Branches: []string{in.Branch}, Heads: map[string]string{in.Branch: in.Head}}, in.Why)
 }
 
 // rejections lists those of this laptop's author's work, newest first.
 func rejections(_ context.Context, state *tabletrail.State, _ nothing) ([]tabletrail.Rejection, error) {
-	return state.OwnRejections()
+	all, err := state.OwnRejections()
+	for i := range all {
+		all[i].What = plainReasons(all[i].What)
+	}
+	return all, err
 }
 
 // abortMerge drops the open merge, unless more has been decided or edited than the person saw.

@@ -21,6 +21,7 @@ func TestADecisionIsTakenBackWholeAfterACleanup(t *testing.T) {
 	ask[syncResult](ana, "sync", nil)
 	ben.commit("DELETE FROM t WHERE id = 1; UPDATE t SET id = 7, n = 2 WHERE id = 3; UPDATE t SET n = 2 WHERE id = 2")
 	ask[syncResult](ben, "sync", nil)
+	ask[[]waitingWork](ana, "waiting", object{"fetch": true})
 	ask[reviewResult](ana, "review", nil)
 	ana.refuses("unsettle", object{"seen": ana.now().Version}, "no decision")
 
@@ -28,7 +29,7 @@ func TestADecisionIsTakenBackWholeAfterACleanup(t *testing.T) {
 	settleAll := func() {
 		for page := ask[clashesPage](ana, "clashes", nil); page.Total > 0; page = ask[clashesPage](ana, "clashes", nil) {
 			versions = append(versions, page.Version)
-			ana.settle(object{"filter": object{"id": page.Clashes[0].ID, "seen": page.Clashes[0].Seen}, "take": "theirs"})
+			ana.settle(object{"filter": object{"parts": []object{{"id": page.Clashes[0].ID, "seen": page.Clashes[0].Seen}}}, "take": "theirs"})
 		}
 	}
 	settleAll()
@@ -72,7 +73,7 @@ func TestSafetyFollowsTheWork(t *testing.T) {
 	ana.is(tabletrail.SafetySaved)
 
 	ben.commit("UPDATE t SET n = 11 WHERE id = 1")
-	equal(t, ask[syncResult](ben, "sync", nil), `{"outcome":"in-review","decided":0,"held":1,"waits_whole":false,"behind":""}`)
+	equal(t, ask[syncResult](ben, "sync", nil), `{"outcome":"in-review","home":true,"carried":0,"rows":{"added":0,"changed":1,"deleted":0},"rest_landed":false,"held":1,"waits_whole":false,"behind":""}`)
 	ben.is(tabletrail.SafetyInReview)
 	serve(t, ben.db.Dir()).is(tabletrail.SafetyInReview)
 	ben.commit("UPDATE t SET n = 12 WHERE id = 2")
@@ -141,7 +142,7 @@ func TestTheDesk(t *testing.T) {
 	ana.refuses("settle", object{"take": "value", "value": "5"}, "one cell")
 	trial := ask[settlement](ana, "settle", object{"filter": cells, "take": "theirs"})
 	equal(t, []any{trial.Settled, trial.ClashesAfter, trial.Preview[0].Rows[0].New}, `[3,1,["1","21",null]]`)
-	one := object{"filter": object{"id": first.ID, "seen": first.Seen}, "take": "value", "value": "many"}
+	one := object{"filter": object{"parts": []object{{"id": first.ID, "seen": first.Seen}}}, "take": "value", "value": "many"}
 	ana.refuses("settle", one, "many")
 	one["value"] = "16"
 	ana.settle(one)
@@ -152,9 +153,8 @@ func TestTheDesk(t *testing.T) {
 	ana.commitSeen("Settle")
 	ask[syncResult](ana, "sync", nil)
 
-	if result := ask[syncResult](ben, "sync", nil); result.Decided != 4 {
-		t.Errorf("Ben's sync: %+v", result)
-	}
+	ask[syncResult](ben, "sync", nil)
+	equal(t, len(ask[decisionsPage](ben, "decisions", object{"mine": true}).Decisions), "4")
 	ben.is(tabletrail.SafetySaved)
 	ben.holds("SELECT group_concat(n) || max(note) FROM t", "16,22,23,9007199254741015checked")
 	d := ask[decisionsPage](ben, "decisions", object{"mine": true}).Decisions[0]
@@ -184,7 +184,7 @@ func TestEveryKindOfClashIsShownAndSettled(t *testing.T) {
 			if c.Kind != kind || len(c.Lines) == 0 {
 				t.Errorf("%s is shown as %+v", kind, c)
 			}
-			if left := l.settle(object{"filter": object{"id": c.ID, "seen": c.Seen}, "take": take}).ClashesAfter; left != 0 {
+			if left := l.settle(object{"filter": object{"parts": []object{{"id": c.ID, "seen": c.Seen}}}, "take": take}).ClashesAfter; left != 0 {
 				t.Errorf("%s: taking %s leaves %d", kind, take, left)
 			}
 			l.commitSeen("Settle")

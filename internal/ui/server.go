@@ -124,6 +124,11 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"accept":     inDB(s, stoppable(&s.waits, acceptInvitation)),
 		"connect":    inDB(s, stoppable(&s.waits, connect)),
 
+		"add-place":    inDB(s, stoppable(&s.waits, addPlace)),
+		"forget-place": inDB(s, forgetPlace),
+		"name-home":    inDB(s, stoppable(&s.waits, nameHome)),
+		"pull":         inDB(s, signed(pull)),
+
 		"rows":       viewing(s, s.rows),
 		"whole-rows": viewing(s, s.wholeRows),
 		"parent-key": viewing(s, parentKey),
@@ -162,12 +167,14 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"review":    inDB(s, signed(review)),
 		"clashes":   viewing(s, clashes),
 		"settle":    inDB(s, settle),
+		"keep-both": inDB(s, keepBothRows),
 		"unsettle":  inDB(s, takeBackDecision),
 		"abort":     inDB(s, abortMerge),
 		"decisions": viewing(s, decisions),
 
 		"set-rules":  inDB(s, setRules),
 		"reject":     inDB(s, signed(stoppable(&s.waits, reject))),
+		"mark-read":  inDB(s, markRead),
 		"rejections": viewing(s, rejections),
 	}
 }

@@ -27,7 +27,8 @@ func (r settleRequest) asked() string {
 
 type settlement struct {
 	effects
-	Settled int `json:"settled"`
+	Settled  int                   `json:"settled"`
+	NotAdded []tabletrail.NotAdded `json:"not_added"`
 }
 
 // settle decides the clashes that a filter picks, all or nothing.
@@ -36,8 +37,15 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	if err != nil {
 		return result, err
 	}
-	picks := in.Filter.in(state.Working())
-	o := tabletrail.ResolveOptions{Take: in.Take, ID: in.Filter.ID, Pick: picks, DryRun: in.Seen == ""}
+	filtered := in.Filter.in(state.Working())
+	// Work that a rule holds is taken or turned down only by name, since to keep ours would show no effect at all.
+	picks := func(c *tabletrail.Conflict) bool {
+		return (c.Kind != "rule" || len(in.Filter.Parts) > 0) && filtered(c)
+	}
+	o := tabletrail.ResolveOptions{Take: in.Take, Pick: picks, DryRun: in.Seen == ""}
+	if len(in.Filter.Parts) == 1 {
+		o.ID = in.Filter.Parts[0].ID
+	}
 	if in.Take == "value" {
 		o.Take = ""
 		o.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return parseCell(c, in.Value) }
@@ -52,9 +60,12 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	}
 	resolved, err := db.Resolve(ctx, o)
 	result.Settled = resolved.Settled
+	result.NotAdded = resolved.NotAdded
 	switch {
 	case err != nil || resolved.Settled > 0:
 		return result, err
+	case len(resolved.NotAdded) > 0:
+		return result, errors.New("these can't be added up: " + resolved.NotAdded[0].Reason)
 	case in.Take == "both":
 		return result, tabletrail.ErrOneRow
 	default:

@@ -31,6 +31,8 @@ type pageStatus struct {
 	Unmerged bool `json:"unmerged"`
 	// HostVersion changes with what is known of the host.
 	HostVersion string `json:"host_version"`
+	// News is what the author has yet to read of the decisions about their work.
+	News []tabletrail.News `json:"news"`
 	// Drafts changes with the refused values that are kept.
 	Drafts string `json:"drafts"`
 	// Author signs commits, and Named means that someone chose it. UserName and UserEmail are the settings.
@@ -38,11 +40,10 @@ type pageStatus struct {
 	Author    string `json:"author"`
 	UserName  string `json:"user_name"`
 	UserEmail string `json:"user_email"`
-	// Remote and Endpoint are origin's. Reached means that it has been synced with.
-	Remote   string `json:"remote"`
-	Endpoint string `json:"endpoint"`
-	Reached  bool   `json:"reached"`
-	HasKey   bool   `json:"has_key"`
+	// MainPlace names the place that a plain sync goes to, which need not be among Places yet. SyncPlace is that of the last sync.
+	Places    []place `json:"places"`
+	MainPlace string  `json:"main_place"`
+	SyncPlace string  `json:"sync_place"`
 }
 
 type tableSize struct {
@@ -65,6 +66,7 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	}
 	status.Safety = memory.safetyOf(status.Status)
 	status.Sync = memory.stage
+	status.SyncPlace = memory.place
 	status.Step = memory.step
 	status.HeldRows = memory.heldRows(status.Status)
 	status.Unmerged = memory.isUnmerged(status.Status)
@@ -89,13 +91,10 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 	status.Named = isNamed(config)
 	status.UserName = config["user.name"]
 	status.UserEmail = config["user.email"]
-	for _, remote := range state.Remotes() {
-		if remote.Name == tabletrail.Origin {
-			status.Remote = remote.URL
-			status.Endpoint = remote.Endpoint
-			status.Reached = remote.Reached
-			status.HasKey = remote.HasKey
-		}
+	status.Places = placesOf(state)
+	status.MainPlace = mainPlace(state.Remotes())
+	if status.News, err = newsOf(state); err != nil {
+		return pageStatus{}, err
 	}
 	drafts, err := db.Drafts().Names()
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 type syncMemory struct {
 	// stage is empty unless one is running.
 	stage syncStage
+	// place names the remote of the last one.
+	place string
 	// step counts the changes to this memory.
 	step int
 	// saved is the last that reached the host. The link may have died before this laptop's picture of the host caught up.
@@ -40,7 +42,7 @@ func (m syncMemory) safetyOf(status *tabletrail.Status) tabletrail.Safety {
 
 // isAhead reports whether the last sync knows more of a status's work than the database has learnt yet.
 func (m syncMemory) isAhead(status *tabletrail.Status) bool {
-	return m.saved.Commit == status.Head.String() && (status.Unsaved > 0 || m.stage != "")
+	return m.saved.Home && m.saved.Commit == status.Head.String() && (status.Unsaved > 0 || m.stage != "")
 }
 
 func (m syncMemory) heldRows(status *tabletrail.Status) int {
@@ -108,9 +110,17 @@ func (s *syncs) noteUnanswered(err error) {
 	}
 }
 
+// A syncRequest names the remote to sync with.
+type syncRequest struct{ Place string }
+
 type syncResult struct {
 	Outcome tabletrail.SyncOutcome `json:"outcome"`
-	Decided int                    `json:"decided"`
+	// Home is false if it was with a carrier. Carried counts the syncs of the crew that it took along.
+	Home    bool `json:"home"`
+	Carried int  `json:"carried"`
+	// Rows are those that it sent. RestLanded means that not all of them wait.
+	Rows       tabletrail.RowCounts `json:"rows"`
+	RestLanded bool                 `json:"rest_landed"`
 	// Held counts this author's rows that wait, if any of that is news. WaitsWhole means that none of the work has landed.
 	Held       int  `json:"held"`
 	WaitsWhole bool `json:"waits_whole"`
@@ -119,21 +129,25 @@ type syncResult struct {
 }
 
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.
-func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletrail.DB, nothing) (syncResult, error) {
-	return func(_ context.Context, db *tabletrail.DB, _ nothing) (syncResult, error) {
+func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletrail.DB, syncRequest) (syncResult, error) {
+	return func(_ context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
 		ctx, cancel := context.WithCancel(lifetime)
 		defer cancel()
-		if !s.begin(cancel) {
+		if !s.begin(in.Place, cancel) {
 			return syncResult{}, errors.New("a sync is under way already")
 		}
 		report, err := db.Sync(ctx, tabletrail.SyncOptions{
+			Remote:   in.Place,
 			Saved:    s.reached(merging),
 			Merged:   s.reached(downloading),
 			UpToDate: s.reached(helping),
 		})
 		s.noteUnanswered(cmp.Or(err, report.Behind))
 		s.note(func(m *syncMemory) { m.stage = "" })
-		result := syncResult{Outcome: report.Outcome, Decided: report.Decided, WaitsWhole: report.WaitsWhole}
+		result := syncResult{
+			Outcome: report.Outcome, Home: report.Home, Carried: len(report.Carried), Rows: report.RowCounts,
+			RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole,
+		}
 		if report.Outcome == tabletrail.InReview || len(report.Held) > 0 {
 			result.Held = max(report.HeldRows, report.OwnHeld)
 		}
@@ -155,11 +169,12 @@ func (s *syncs) reached(stage syncStage) func(tabletrail.SyncReport) {
 	}
 }
 
-func (s *syncs) begin(cancel func()) (began bool) {
+func (s *syncs) begin(place string, cancel func()) (began bool) {
 	s.note(func(m *syncMemory) {
 		began = m.stage == ""
 		if began {
 			m.stage = saving
+			m.place = place
 			s.cancel = cancel
 		}
 	})
@@ -174,8 +189,8 @@ type recovery struct {
 }
 
 // recoverHost lets everyone go on with a host that was restored from a backup.
-func recoverHost(ctx context.Context, db *tabletrail.DB, _ nothing) (recovery, error) {
-	done, err := db.RecoverRemote(ctx, tabletrail.Origin)
+func recoverHost(ctx context.Context, db *tabletrail.DB, in syncRequest) (recovery, error) {
+	done, err := db.RecoverRemote(ctx, in.Place)
 	if err != nil {
 		return recovery{}, err
 	}

@@ -6,7 +6,7 @@ import (
 
 // What a reason for holding work says for the sake of the command line, and of those who filter trail_held.
 var (
-	conflictKind = regexp.MustCompile(`(^|; )[a-z_]+ conflict: `)
+	conflictKind = regexp.MustCompile(`(^|; )([a-z_]+ conflict|rule [a-z-]+): `)
 	mostRowsRule = regexp.MustCompile(`, and most-rows is (\d+)`)
 )
 

@@ -18,8 +18,9 @@ function onPath(...names) {
 /** @param {Pick<import("playwright-core").LaunchOptions, "headless" | "env">} [options] */
 export function launch(options) {
   if (isFirefox) {
-    // This channel drives a stock Firefox, through WebDriver BiDi. The preference lets a test use the clipboard unasked.
-    const firefoxUserPrefs = { "dom.events.testing.asyncClipboard": true };
+    // This channel drives a stock Firefox, through WebDriver BiDi.
+    // The preferences let a test use the clipboard unasked, and keep the list of downloads from taking the focus.
+    const firefoxUserPrefs = { "dom.events.testing.asyncClipboard": true, "browser.download.alwaysOpenPanel": false, "browser.download.panel.shown": true };
     return firefox.launch({ channel: "moz-firefox", executablePath: process.env.FIREFOX ?? onPath("firefox-esr", "firefox"), firefoxUserPrefs, ...options });
   }
   const args = ["--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update", "--disable-sync"];

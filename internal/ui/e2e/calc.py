@@ -27,7 +27,7 @@ def connect(pipe: str, office: subprocess.Popen) -> Any:
     sys.exit("LibreOffice has ended")
 
 
-def copy(document: Any, rows: list[list[list[str]]]) -> None:
+def select_cells(document: Any, rows: list[list[list[str]]]) -> None:
     sheet = document.Sheets[0]
     formats = document.NumberFormats
     english = Locale("en", "US", "")
@@ -55,7 +55,7 @@ def contents(document: Any) -> list[list[str]]:
 def main() -> None:
     pipe = f"calc{os.getpid()}"
     settings = f"-env:UserInstallation=file://{sys.argv[1]}"
-    office = subprocess.Popen(["soffice", settings, "--norestore", "--nologo", "--nodefault", f"--accept=pipe,name={pipe};urp;"], stdout=subprocess.DEVNULL)
+    office = subprocess.Popen(["soffice", settings, "--norestore", "--nologo", "--nodefault", f"--accept=pipe,name={pipe};urp;"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     context = connect(pipe, office)
     desktop = context.ServiceManager.createInstanceWithContext("com.sun.star.frame.Desktop", context)
     dispatcher = context.ServiceManager.createInstanceWithContext("com.sun.star.frame.DispatchHelper", context)
@@ -64,7 +64,9 @@ def main() -> None:
             request = json.loads(line)
             document = desktop.loadComponentFromURL("private:factory/scalc", "_blank", 0, ())
             if "copy" in request:
-                copy(document, request["copy"])
+                select_cells(document, request["copy"])
+            else:  # Calc asks in which language to read the cells, and Return takes the usual one
+                subprocess.Popen(["xdotool", "search", "--sync", "--onlyvisible", "--name", "Import Options", "windowfocus", "--sync", "sleep", "1", "key", "--window", "0", "Return"])
             dispatcher.executeDispatch(document.CurrentController.Frame, ".uno:Copy" if "copy" in request else ".uno:Paste", "", 0, ())
             print(json.dumps(contents(document)), flush=True)
     finally:

@@ -4,6 +4,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { comesToHold, query, rig } from "./rig.js";
 
@@ -24,8 +25,8 @@ async function desktop(t) {
   const answers = createInterface(calc.stdout)[Symbol.asyncIterator]();
   tools.atEnd(async () => {
     calc.stdin.end();
-    await ended;
-    display.kill();
+    await Promise.race([ended, setTimeout(20_000, null, { ref: false })]);
+    display.kill(); // which also ends a Calc that hangs
   });
 
   /** @param {object} request */
@@ -36,7 +37,7 @@ async function desktop(t) {
   return { ...tools, ask };
 }
 
-test("cells that Calc copied are pasted as it showed them, and come back to it as they are stored", async (t) => {
+test("cells that Calc copied are pasted as it showed them, and come back to it as they are stored", { timeout: 180_000 }, async (t) => {
   const { database, open, ask } = await desktop(t);
   const dir = database("ana", table);
   const { page, cell, type, inGrid, see } = await open(dir);
@@ -50,7 +51,7 @@ test("cells that Calc copied are pasted as it showed them, and come back to it a
   });
   await page.locator("tfoot td").first().click();
   await type("{Control+v}");
-  await comesToHold(dir, "SELECT id, code, day, grams, sure + 0 FROM t", ["1,007,2026-01-31,1234.5,1", "2,=1+1,2026-05-01,-0.25,0", "3,1-2,2026-04-03,,"]);
+  await comesToHold(dir, "SELECT id, '<' || code, day, grams, sure + 0 FROM t", ["1,<007,2026-01-31,1234.5,1", "2,<=1+1,2026-05-01,-0.25,0", "3,<1-2,2026-04-03,,"]);
   assert.deepEqual(query(dir, `SELECT id FROM t WHERE note IN ('two' || char(10) || 'lines, "quoted"', '5" étang 🐟')`), ["1", "2"]);
 
   await cell(0, 0).click();
@@ -61,4 +62,9 @@ test("cells that Calc copied are pasted as it showed them, and come back to it a
     ["value 2", "text =1+1", "value 2026-05-01", "value -0.25", "value 0", 'text 5" étang 🐟'],
     ["value 3", "text 1-2", "value 2026-04-03", "empty", "empty", "empty"],
   ]);
+
+  await ask({ copy: [[["one cell\nof two lines", "@"]]] });
+  await cell(0, 5).click();
+  await type("{Control+v}{Enter}");
+  await comesToHold(dir, "SELECT length(note) FROM t", ["21", "10", ""]);
 });

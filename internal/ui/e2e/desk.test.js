@@ -143,3 +143,40 @@ test("a rule shows the values that it would give, and editing it withdraws Save"
   await see("Everything is settled");
   assert.deepEqual(query(dir, "SELECT high FROM visits"), ["15", "20"]);
 });
+
+test("two rows that were added under one key make one card, and both can be kept, each with its own children", async (t) => {
+  const { dir, side, see, press, type, confirm, page, shot } = await desk(t,
+    "INSERT INTO sites VALUES (4, 'B', 'Bridge'); INSERT INTO visits VALUES (3, 4, 1, 2)", "INSERT INTO sites VALUES (4, 'D', 'Dam'); INSERT INTO visits VALUES (4, 4, 3, 4)");
+  await see("Two people each added a row with this key");
+  await see("Dam", side("In review").first());
+  assert.equal(await page.locator(".clash:visible").count(), 1);
+  await shot("desk-twice");
+  await press("They are two rows: keep both…");
+  await type("{Enter}");
+  await see("There is a row with that key already");
+  await type("{Control+a}5{Enter}");
+  await see("This is all that would change");
+  await shot("desk-twice-both");
+  await press("Keep both rows");
+  await see("Everything is settled");
+  const all = "SELECT sites.id, name, visits.id FROM sites JOIN visits ON site = sites.id WHERE sites.id > 3 ORDER BY 1";
+  assert.deepEqual(query(dir, all), ["4,Bridge,3", "5,Dam,4"]);
+
+  await press("Take back the last decision");
+  await page.getByRole("button", { name: /^Keep neither/ }).click();
+  await confirm("Delete 1 row");
+  assert.deepEqual(query(dir, "SELECT count(*) FROM sites WHERE id > 3"), ["0"]);
+});
+
+test("rows that traded keys make one card, which shows them all and takes one answer", async (t) => {
+  const { dir, side, see, press, page, shot } = await desk(t,
+    "UPDATE sites SET id = 9 WHERE id = 2; UPDATE sites SET id = 2 WHERE id = 3; UPDATE sites SET id = 3 WHERE id = 9", "UPDATE sites SET name = 'Old ford' WHERE id = 2");
+  await see("they take one answer");
+  await see("id 3, code F, name Ford", side("Shared"));
+  await see("id 2, code F, name Old ford", side("In review"));
+  assert.equal(await page.locator(".clash").count(), 1);
+  await shot("desk-tangle");
+  await press("Keep this", side("In review"));
+  await see("Everything is settled");
+  assert.deepEqual(query(dir, "SELECT id, name FROM sites WHERE id > 1"), ["2,Old ford", "3,Mill"]);
+});

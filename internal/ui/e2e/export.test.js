@@ -126,3 +126,18 @@ test("a renamed export goes back to its table, and a typed name takes one click"
   await see("Imported: 1,234 added");
   assert.deepEqual(query(dir, "SELECT count(*) FROM spare"), ["1234"]);
 });
+
+test("a table with a photo and no key goes out and comes back under the choices that are offered first", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE visits (site TEXT, photo BLOB); INSERT INTO visits VALUES ('Weir', randomblob(100000)), ('Ford', x'00ff')");
+  const { page, press, confirm, see, go } = await open(dir);
+  await press("Export");
+  const [file] = await Promise.all([page.waitForEvent("download"), confirm("Export")]);
+  assert.equal(file.suggestedFilename(), "visits.xlsx");
+  assert.doesNotMatch(await page.locator("body").innerText(), /--\w/);
+  await go("Import");
+  await page.getByLabel("File to import").setInputFiles({ name: "visits.xlsx", mimeType: "application/octet-stream", buffer: readFileSync(await file.path()) });
+  await page.getByRole("button", { name: /^It is the whole table/ }).click();
+  assert.doesNotMatch(await page.locator("main").innerText(), /--\w/);
+  await see("It would change nothing");
+});

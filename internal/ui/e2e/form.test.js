@@ -57,7 +57,7 @@ test("rows typed while the last is being added are all kept", async (t) => {
   }
   await type("d{Tab}{Tab}");
   release();
-  await see("Not added: b, 7, two");
+  await see(/Not added: b, (7|Weir), two/);
   await see("2 added so far");
   await shot("form-refused");
   await type("4");

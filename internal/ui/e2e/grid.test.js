@@ -116,7 +116,7 @@ test("picking a parent sets every column of its key", async (t) => {
     INSERT INTO plots VALUES ('A', 1, 'Alder'), ('A', 2, 'Ash'), ('B', 1, 'Beech'), ('B', 2, 'Birch');
     CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, plot INTEGER, FOREIGN KEY (site, plot) REFERENCES plots);
     INSERT INTO t VALUES (1, 'A', 1), (2, 'A', 1), (3, 'A', 1)`);
-  const { page, cell, type, saved, shot } = await open(dir, "#/table?name=t");
+  const { page, cell, type, saved, shot, openCell } = await open(dir, "#/table?name=t");
   const birch = page.getByRole("option", { name: "Birch" });
   await cell(0, 1).click();
   await type("birch");
@@ -126,7 +126,7 @@ test("picking a parent sets every column of its key", async (t) => {
   await type("{Enter}birch");
   await birch.waitFor();
   await type("{ArrowDown}{Tab}");
-  await cell(2, 2).dblclick();
+  await openCell(2, 2);
   await birch.click();
   await type("{Enter}");
   await saved();

@@ -37,7 +37,7 @@ test("a script's preview shows all that it would delete", async (t) => {
   await page.getByLabel("SQL").click();
   for (const [script, button, shown] of [
     ["DROP TABLE visits", "the table visits and 3 rows", "table removed"],
-    ["ALTER TABLE sites DROP COLUMN depth", "the column depth", "dropped column depth"],
+    ["ALTER TABLE sites DROP COLUMN depth", "the column depth with 2 values", "dropped column depth"],
     ["DROP VIEW deep", "the view deep", "view deleted"],
     ["BEGIN; DELETE FROM sites WHERE id = 2; COMMIT", "2 rows", "Ford"],
     ["REPLACE INTO sites VALUES (1, 'New', 2)", "2 rows", "Weir"],

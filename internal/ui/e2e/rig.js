@@ -6,6 +6,7 @@ import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { after } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { isFirefox, launch, pageOptions } from "./browser.js";
 
@@ -17,6 +18,10 @@ export const program = process.env.TABLETRAIL ?? assert.fail("set TABLETRAIL to 
 const settings = mkdtempSync(join(tmpdir(), "tabletrail-settings-"));
 process.on("exit", () => rmSync(settings, { recursive: true }));
 export const env = { ...process.env, TABLETRAIL_AUTHOR: "", XDG_CONFIG_HOME: settings };
+
+/** @type {ReturnType<typeof launch> | undefined} A file's tests share it, each in a context of its own. */
+let sharedBrowser;
+after(async () => (await sharedBrowser)?.close());
 
 /**
  * Runs a command in a folder. Exit code 3, for a clash, is no failure.
@@ -72,13 +77,14 @@ export const numbered = (rows) => `CREATE TABLE t (id INTEGER PRIMARY KEY, a INT
  */
 export async function rig(t, browserOptions) {
   const root = mkdtempSync(join(tmpdir(), "tabletrail-page-"));
-  const browser = await launch(browserOptions);
+  const browser = await (browserOptions ? launch(browserOptions) : (sharedBrowser ??= launch()));
   /** @type {(() => Promise<unknown>)[]} */
   const servers = [];
   /** @type {unknown[]} */
   const faults = [];
   t.after(async () => {
-    await browser.close();
+    await Promise.all(browser.contexts().map((context) => context.close()));
+    if (browserOptions) await browser.close();
     await Promise.all(servers.map((stop) => stop()));
     rmSync(root, { recursive: true });
     assert.deepEqual(faults, []);
@@ -157,7 +163,7 @@ export async function rig(t, browserOptions) {
     const page = await browser.newPage({ ...pageOptions, ...options });
     page.setDefaultTimeout(20_000);
     // Firefox also reports the failures that the page has caught to show as messages.
-    page.on("pageerror", (error) => (isFirefox && error.name === "Error") || faults.push(error.stack));
+    page.on("pageerror", (error) => (isFirefox && ["Error", "AbortError"].includes(error.name)) || faults.push(error.stack));
     page.on("dialog", (dialog) => (faults.push(`alert: ${dialog.message()}`), dialog.dismiss()));
     page.on("request", (request) => request.url().replace(/^blob:/, "").startsWith(new URL(url).origin) || faults.push(`request: ${request.url()}`));
     page.on("console", (message) => message.type() === "error" && !message.text().startsWith("Failed to load resource") && faults.push(message.text()));
@@ -178,8 +184,10 @@ function helpers(page) {
   const cell = (row, column) => page.locator(".editable tbody tr").nth(row).locator("td").nth(column);
   /** Waits until no cell is being typed in or saved. */
   const saved = () => page.locator(".editor, td.saving").first().waitFor({ state: "detached" });
+  /** @type {(row: number, column: number) => Promise<void>} Firefox's driver has no double click. */
+  const openCell = (row, column) => (isFirefox ? cell(row, column).click().then(() => page.keyboard.press("F2")) : cell(row, column).dblclick());
   return {
-    page, press, cell, saved,
+    page, press, cell, saved, openCell,
     /** @type {(text: string | RegExp, within?: Within) => Promise<void>} */
     see: (text, within = page) => within.getByText(text).filter({ visible: true }).first().waitFor(),
     /** @param {string} name */
@@ -229,7 +237,7 @@ function helpers(page) {
     },
     /** @type {(row: number, column: number, text: string) => Promise<void>} */
     async edit(row, column, text) {
-      await cell(row, column).dblclick();
+      await openCell(row, column);
       await page.locator(".editor").getByLabel(/^Value of/).fill(text);
       await page.keyboard.press("Enter");
       await saved();

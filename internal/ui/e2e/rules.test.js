@@ -49,18 +49,18 @@ test("a curator sets the rules, rejects a mistake and accepts a change that was 
   await ines.see("3 deleted", card("Ana"));
   await ines.see("It changes species, which is locked.", card("Ben"));
   await ines.shot("rules-desk");
-  await ines.press("Reject…", card("Ana"));
+  await ines.press("Reject all…", card("Ana"));
   await ines.page.getByLabel("Why?").fill("Those <b>counts</b> are real");
   await ines.confirm("Reject");
   await card("Ana").waitFor({ state: "detached" });
-  await ines.press("Accept…", card("Ben"));
+  await ines.press("Accept all…", card("Ben"));
   await ines.confirm("Accept");
-  await ines.press("Sync");
+  await ines.press("Sync to finish");
   await ines.see("Nothing waits for review");
 
   await ana.press("Sync");
-  await ana.page.getByRole("link", { name: "See 1 decision about your work" }).click();
-  await ana.see("Ines rejected your work: Those <b>counts</b> are real");
+  await ana.page.getByRole("link", { name: "See what was decided" }).click();
+  await ana.see("Ines turned down your work: Those <b>counts</b> are real");
   await ana.shot("rules-rejected");
   assert.deepEqual(query(anaDir, "SELECT count(*) FROM counts UNION ALL SELECT count(*) FROM species"), ["3", "3"]);
 });

@@ -102,7 +102,8 @@ test("a survey goes from a spreadsheet to two laptops, through a clash, to a set
 
   await ben.press("Sync");
   await ben.safety("Saved");
-  await ben.page.getByRole("link", { name: "See 3 decisions about your work" }).click();
+  await ben.see("settled 3 clashes over your work");
+  await ben.page.getByRole("link", { name: "See what was decided" }).click();
   await ben.see("Ana gave another value: 13");
   await ben.see("Ana kept yours: 9");
   await ben.shot("decisions");

@@ -6,14 +6,14 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT);
     INSERT INTO t VALUES (9007199254740993, 1, 'a'), (9007199254740994, 2, 'b'), (9007199254740995, 3, 'two' || char(13, 10) || 'lines')`);
-  const { page, cell, edit, see, press, safety, stop } = await open(dir);
+  const { page, cell, edit, openCell, see, press, safety, stop } = await open(dir);
   assert.equal(await cell(0, 0).textContent(), "9007199254740993");
 
   await edit(2, 2, "two\nlines"); // as the browser holds it
   assert.match(run(dir, "status", "--json"), /"clean":true/);
   await edit(0, 1, "9223372036854775807");
   await edit(0, 2, "");
-  await cell(1, 2).dblclick();
+  await openCell(1, 2);
   await page.getByLabel("Value of note").fill("");
   await page.getByLabel("empty text, not").check();
   await press("Save");
@@ -21,7 +21,7 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   await cell(0, 2).getByLabel("no value").waitFor();
   assert.deepEqual(query(dir, "SELECT * FROM t LIMIT 2"), ["9007199254740993,9223372036854775807,", '9007199254740994,2,""']);
 
-  await cell(1, 1).dblclick();
+  await openCell(1, 1);
   await page.keyboard.type("many\n");
   await see("many", page.getByRole("alert"));
   await page.getByLabel("Value of n").fill("20");

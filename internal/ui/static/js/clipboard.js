@@ -27,6 +27,26 @@ export function readBlock(text) {
   }
 }
 
+/** @type {Record<string, string>} */
+const entities = { quot: '"', amp: "&", lt: "<", gt: ">", "#39": "'" };
+
+/**
+ * Reads the block that was pasted. LibreOffice's text has spaces for a cell's line ends, or else no quotes around them,
+ * so those are taken from its table.
+ * @param {DataTransfer} pasted
+ * @returns {Cell[][] | undefined}
+ */
+export function pastedBlock(pasted) {
+  const [text, html] = [pasted.getData("text/plain"), pasted.getData("text/html")];
+  if (!text) return undefined;
+  const block = readBlock(text);
+  if (!html.includes('content="LibreOffice')) return block;
+  const table = html.split("<tr").slice(1).map((row) => [...row.matchAll(/<td[^>]*>([^]*?)<\/td>/g)]
+    .map(([, cell]) => cell.replaceAll("<br>", "\n").replace(/<[^>]*>/g, "").replace(/&(quot|amp|lt|gt|#39);/g, (_, name) => entities[name])));
+  if (table.flat().length === 1 && table[0][0].trim().includes("\n")) return [[table[0][0]]];
+  return block.map((cells, r) => cells.map((cell, c) => (table[r]?.[c]?.replaceAll("\n", " ") === cell ? table[r][c] : cell)));
+}
+
 /** @param {Cell} cell */
 const spell = (cell) => (cell === "" || /^"|[\t\r\n]/.test(cell ?? "") ? `"${cell?.replaceAll('"', '""')}"` : cell ?? "");
 
@@ -46,6 +66,8 @@ function asTable(rows, types) {
   function td(cell, i) {
     const text = (cell ?? "").replace(/[&<>"]/g, (c) => `&#${c.charCodeAt(0)};`).replace(/\r\n?|\n/g, '<br style="mso-data-placement:same-cell">');
     const isPlain = (!types[i] || isNumber(types[i]) || /^(DATE|BOOLEAN)/.test(types[i])) && /^(-?(0|[1-9]\d{0,14})(\.\d+)?(e[+-]?\d+)?|\d{4}-\d\d-\d\d)?$/.test(text);
+    const day = isPlain && types[i] === "DATE" ? (Date.parse(text) - Date.UTC(1899, 11, 30)) / 86_400_000 : 0;
+    if (day > 0) return `<td sdval="${day}" sdnum="1033;1033;YYYY-MM-DD">${text}</td>`; // or LibreOffice takes it for text
     return isPlain ? `<td>${text}</td>` : `<td style='mso-number-format:"\\@";white-space:pre' sdnum="1033;0;@">${text}</td>`;
   }
   return `<meta charset="utf-8"><table>${rows.map((row) => `<tr>${row.map(td).join("")}</tr>`).join("")}</table>`;

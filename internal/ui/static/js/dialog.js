@@ -71,9 +71,11 @@ export function ask({ title, body, confirm, action, also, look, stop }) {
       dialog.close("done");
       if (stopped) toast("note", "It was too late to cancel, so that has been done.");
     } catch (error) {
-      if (!stopped || kindOf(error) !== "stopped" && !wasAborted(error)) throw error;
+      const isUnknown = kindOf(error) === "unknown";
+      if (!isUnknown && !(stopped && (kindOf(error) === "stopped" || wasAborted(error)))) throw error;
       dialog.close();
-      toast("good", "It was stopped, and nothing was done.");
+      if (isUnknown) toast("bad", "No answer came from the host, so that may or may not have been done. Sync to find out.");
+      else toast("good", "It was stopped, and nothing was done.");
     } finally {
       running = false;
       said.hidden = true;
@@ -100,7 +102,7 @@ export function ask({ title, body, confirm, action, also, look, stop }) {
 }
 
 /**
- * Shows something that needs no answer.
+ * Shows something that needs no answer, and returns the function that closes it.
  * @param {string} title
  * @param {Child} body
  */
@@ -109,6 +111,10 @@ export function tell(title, body) {
   fill(dialog, h("h2", {}, title), h("div", "stack", body, h("div", "buttons", button("Close", () => dialog.close()))));
   document.body.append(dialog);
   dialog.showModal();
+  return () => {
+    dialog.close();
+    dialog.remove();
+  };
 }
 
 export const toasts = h("div", { className: "toasts", role: "status" });

@@ -7,40 +7,52 @@ import { count, showCounts, visible } from "./format.js";
 import { changing } from "./state.js";
 
 /**
- * @param {Effects} effects
+ * @param {DiffSummary} effects
  * @param {(table: Summary) => number} of
  */
-const total = (effects, of) => effects.tables.reduce((sum, table) => sum + of(table), 0);
+const total = (effects, of) => (effects.tables ?? []).reduce((sum, table) => sum + of(table), 0);
 
 /** @param {Effects} effects */
 export const rowsTouched = (effects) => total(effects, (t) => t.added + t.changed + t.deleted);
 
 /**
+ * Counts what some columns hold, as in "300 values".
+ * @param {DroppedColumn[]} columns
+ */
+function valuesIn(columns) {
+  const values = columns.reduce((sum, column) => sum + column.values, 0);
+  if (!columns.some((column) => column.more)) return count(values, "value");
+  return values > 0 ? `over ${count(values, "value")}` : "all values";
+}
+
+/**
  * Says what would be deleted, as in "the table sites and 12 rows". It is empty if nothing would.
- * @param {Effects} effects
+ * @param {Losing} effects
  */
 export function losses(effects) {
   const rows = total(effects, (t) => t.deleted);
-  const tables = effects.tables.filter((t) => t.change === "deleted").map((t) => t.table);
-  const views = effects.views.filter((v) => v.change === "deleted").map((v) => v.view);
+  const tables = (effects.tables ?? []).filter((t) => t.change === "deleted").map((t) => t.table);
+  const views = (effects.views ?? []).filter((v) => v.change === "deleted").map((v) => v.view);
   /**
    * @param {string} noun
    * @param {string[]} names
    */
   const some = (noun, names) => (names.length === 1 ? `the ${noun} ${visible(names[0])}` : names.length > 1 && count(names.length, noun));
-  const parts = [some("table", tables), some("column", effects.dropped_columns), some("view", views), rows > 0 && count(rows, "row")];
+  const columns = some("column", effects.dropped_columns.map((c) => c.column));
+  const parts = [some("table", tables), columns && `${columns} with ${valuesIn(effects.dropped_columns)}`, some("view", views), rows > 0 && count(rows, "row")];
   return new Intl.ListFormat("en-GB").format(parts.filter((part) => typeof part === "string"));
 }
 
 /**
  * Lists each table's counts, and what happens to its design.
- * @param {DiffSummary} summary
+ * @param {DiffSummary & Partial<Losing>} summary
  */
-export function showSummary({ tables, views }) {
+export function showSummary({ tables, views, dropped_columns: dropped = [] }) {
   return h("ul", "summaries",
     tables?.map((t) => h("li", {},
       h("span", {}, visible(t.table), t.schema?.map((line) => h("small", "schema-line", visible(line)))),
       t.change !== "changed" && h("span", `chip ${t.change}`, t.change === "added" ? "new table" : "table removed"),
+      dropped.map((c) => c.table === t.table && h("span", "chip deleted", `${valuesIn([c])} of ${visible(c.column)} deleted`)),
       showCounts(t))),
     views?.map((v) => h("li", {}, h("span", {}, visible(v.view)), h("span", `chip ${v.change}`, `view ${v.change}`))));
 }

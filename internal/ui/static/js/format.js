@@ -19,6 +19,9 @@ export const clashes = (n) => count(n, "clash", "clashes");
 /** @param {string} author as in "Name <mail>" */
 export const person = (author) => visible(author.replace(/\s*<[^<>]*>$/, "") || author);
 
+/** @param {string[]} authors of whom some may be the same */
+export const people = (authors) => new Intl.ListFormat("en-GB").format(new Set(authors.map(person)));
+
 /** @param {string} message */
 export const subject = (message) => visible(message.split("\n")[0]);
 

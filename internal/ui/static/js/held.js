@@ -37,9 +37,8 @@ function card(rows, columns, maySettle) {
   const groups = Map.groupBy(rows, (row) => JSON.stringify([row.table, row.reason, !row.kind]));
 
   async function settle() {
-    // What a rule holds is accepted or rejected under Review, and not merged unseen.
-    const isByRule = (await call("waiting", { fetch: false })).some((review) => review.branch === branch && review.held_by_rule);
-    if (isByRule || await openReview([branch])) location.hash = address("review");
+    const review = (await call("waiting", { fetch: false })).find((other) => other.branch === branch);
+    if (!review || review.reviewed || await openReview([review])) location.hash = address("review");
   }
   return h("article", "card waiting",
     h("div", "row", h("div", {}, h("b", { title: author }, own ? "Your work" : person(author)), h("small", { title: branch }, `${count(rows.length, "row")} · since ${when(since)}`)),

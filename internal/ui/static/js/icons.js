@@ -20,6 +20,7 @@ const strokes = {
   open: "M14 5h5v5M19 5l-6 6M10 19H5v-5M5 19l6-6",
   keyboard: "M3 6h18v12H3zM7 10h.1M12 10h.1M17 10h.1M8 14h8",
   clock: "M12 7v5l3 2M12 21a9 9 0 1 0 0-18 9 9 0 0 0 0 18z",
+  stick: "M9 9V3h6v6M7 9h10v10a2 2 0 0 1-2 2H9a2 2 0 0 1-2-2z",
   lock: "M6 11h12v9H6zM8.5 11V8a3.5 3.5 0 0 1 7 0v3",
   key: "M7 16a4 4 0 1 0 0-8 4 4 0 0 0 0 8zM11 12h10v4M17 12v3",
 };

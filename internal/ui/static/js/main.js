@@ -7,6 +7,7 @@ import { Refusal, report, toast, toasts } from "./dialog.js";
 import { address, fill, h, placeholder } from "./dom.js";
 import { importView } from "./files/import.js";
 import { sentence } from "./format.js";
+import { newsBar } from "./frame/news.js";
 import { progressBar } from "./frame/progress.js";
 import { drawSafety, safetyBar } from "./frame/safety.js";
 import { findTable, sidebar } from "./frame/sidebar.js";
@@ -62,7 +63,7 @@ function follow() {
   if (stage === "setup") fill(document.body, startView(), progress, toasts);
   if (stage === "database") {
     document.title = `${now.name} · tabletrail`;
-    fill(document.body, h("div", "frame", sidebar(), safetyBar(), main, refusedEdits(), toasts, progress));
+    fill(document.body, h("div", "frame", sidebar(), h("div", {}, safetyBar(), newsBar()), main, refusedEdits(), toasts, progress));
     addEventListener("hashchange", show);
     show();
   }

@@ -1,5 +1,6 @@
 // Keeps the database's status, which the command line or another tab may change at any time.
 import { call } from "./api.js";
+import { visible } from "./format.js";
 
 /** The last status. It is set before any view is made. */
 export let now = /** @type {PageStatus} */ ({});
@@ -12,6 +13,21 @@ const listeners = [];
 
 /** @param {() => void} listener is called whenever now or trouble has changed */
 export const onStatus = (listener) => listeners.push(listener);
+
+/** Returns the place that a plain sync goes to, if there is one yet. */
+export const mainPlace = () => now.places?.find((place) => place.name === now.main_place);
+
+/**
+ * Reports whether a place is a carrier, as far as that is known. Work that is saved there is not yet in the survey.
+ * @param {string} name
+ */
+export const isCarrier = (name) => name !== now.main_place || Boolean(mainPlace()?.carrier);
+
+/**
+ * Returns what to call a carrier. The first remote has a name that nobody chose.
+ * @param {string} name
+ */
+export const carrierName = (name) => (name === "origin" ? "your crew's carrier" : visible(name));
 
 let asked = 0;
 let answered = 0;

@@ -1,6 +1,6 @@
 // One clash, with its three versions side by side.
 import { h, rowsAddress } from "../dom.js";
-import { person, showCell, visible } from "../format.js";
+import { count, person, showCell, visible } from "../format.js";
 
 /** @type {Side[]} */
 export const sides = ["base", "ours", "theirs"];
@@ -33,15 +33,31 @@ export function sideNames(source, settled = false) {
 export const nullIsUnclear = (clash) => "by" in clash && clash.settable && ["unique", "foreign_key", "check", "not_null"].includes(clash.kind);
 
 /**
+ * Lists one side's rows of a tangle. Those that it didn't begin with are marked.
+ * @param {TangledTable[][]} tangle
+ * @param {number} n the side's position
+ */
+function tangledRows(tangle, n) {
+  const spell = (/** @type {Clash["key"]} */ row) => visible(row.map((part) => `${part.column} ${part.value}`).join(", "));
+  const isAsBefore = (/** @type {string} */ table, /** @type {string} */ text) => tangle[0].some((t) => t.table === table && t.rows.some((row) => spell(row) === text));
+  if (tangle[n].length === 0) return h("i", "muted", "None of these rows");
+  return h("dl", "tangle", tangle[n].map(({ table, rows, more }) => [
+    table && h("dt", {}, visible(table)), rows.map(spell).map((text) => h("dd", isAsBefore(table, text) ? "" : "changed", text)),
+    more > 0 && h("dd", "muted", `and ${count(more, "more row")}`),
+  ]));
+}
+
+/**
  * @param {Clash | Decision} clash
  * @param {number} n the side's position
  * @returns {Child}
  */
 function version(clash, n) {
   const { lines, absent, kind, settable } = clash;
+  if (clash.tangle) return tangledRows(clash.tangle, n);
   if (absent[n]) return h("i", "muted", kind === "schema" ? (n === 0 || absent[0] ? "Not there" : "Removed") : n === 0 || absent[0] ? "No such row" : "Row deleted");
   if (nullIsUnclear(clash) && lines[0].sides[n] === null) return h("i", "muted", "No such row, or no value");
-  if (settable || lines.length === 1) return h("div", settable ? "one" : "", showCell(lines[0].sides[n], lines[0].type));
+  if (settable || lines.length === 1 && kind !== "cell") return h("div", settable ? "one" : "", showCell(lines[0].sides[n], lines[0].type));
   const compared = absent[0] ? 3 - n : 0;
   return h("dl", {}, lines.map(({ column, type, sides }) =>
     h("div", n > 0 && !absent[compared] && sides[n] !== sides[compared] ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, showCell(sides[n], type)))));

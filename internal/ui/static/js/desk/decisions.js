@@ -1,8 +1,9 @@
 // What curators decided.
 import { call, latest } from "../api.js";
 import { address, button, fill, h, placeholder, select } from "../dom.js";
-import { person, showCell, when } from "../format.js";
+import { person, showCell, subject, when } from "../format.js";
 import { clashCard, nullIsUnclear, sideNames, sides } from "./clash.js";
+import { ruledAuthors, whatIsRuled } from "./ruled.js";
 import { rejectionCard } from "./rules.js";
 
 /**
@@ -21,13 +22,25 @@ function outcome(decision) {
   const winner = sides.findLast((_, n) => kept[n]);
   let how = take === "value" ? "gave another value" : "chose another value in the end";
   if (winner && source) how = `kept “${sideNames(source, true)[winner]}”`;
+  if (take === "add") how = "added both up";
   if (take === "edit") how = "settled it by editing the tables";
   return [how, stood, mine && stood && ["; yours was ", show(lines[0].sides[sides.indexOf(mine)])]];
+}
+
+/** @param {Decision} decision about work that a rule held, or all of a branch */
+function ruledDecisionCard(decision) {
+  const { by, take, mine } = decision;
+  const what = whatIsRuled(decision);
+  return h("article", "card waiting",
+    h("p", {}, h("b", { title: by.author }, person(by.author)), take === "ours" ? " turned down " : " accepted ",
+      mine ? "your work" : `the work of ${ruledAuthors(decision)}`, what && `, which ${what}`, take === "ours" ? [": ", h("q", {}, subject(by.message).replace(/^Reject: /, ""))] : "."),
+    h("small", {}, h("a", { href: address("history", { commit: by.commit }) }, when(by.date))));
 }
 
 /** @param {Decision} decision */
 function decisionCard(decision) {
   const { by, mine, kept } = decision;
+  if (decision.kind === "rule") return ruledDecisionCard(decision);
   return clashCard(decision,
     (side) => h("div", "row", kept[sides.indexOf(side)] && h("span", "chip added", "Kept"), side === mine && h("span", "chip", "Yours")),
     h("p", {}, h("b", { title: by.author }, person(by.author)), " ", outcome(decision), " · ",

@@ -108,8 +108,8 @@ export async function warnIfHeld(reasons, syncing) {
 }
 
 /** @param {Rejection} rejection */
-export function rejectionCard({ head, why, commit: by }) {
+export function rejectionCard({ head, why, what, commit: by }) {
   return h("article", "card waiting",
-    h("p", {}, h("b", { title: by.author }, person(by.author)), " rejected your work: ", h("q", {}, visible(why))),
-    h("small", {}, `${when(by.date)} · `, h("a", { href: address("history", { commit: head }) }, "See what was rejected")));
+    h("p", {}, h("b", { title: by.author }, person(by.author)), ` turned down ${what ? `the part of your work that ${visible(what.join("; that "))}` : "your work"}: `, h("q", {}, visible(why))),
+    h("small", {}, `${when(by.date)} · `, h("a", { href: address("history", { commit: head }) }, "See that work")));
 }

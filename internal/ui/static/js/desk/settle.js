@@ -17,24 +17,24 @@ const namedRows = 3;
 let deciding = Promise.resolve();
 
 /**
- * @param {Clash} clash
+ * @param {Clash[]} clashes which are settled together
  * @param {Choice} choice
  * @param {string} [seen] that of the trial; without it, this is the trial
  * @param {AbortSignal} [signal]
  */
-function settle(clash, choice, seen, signal) {
+export function settle(clashes, choice, seen, signal) {
   if (seen) stopUndoAt("a decision");
-  return call("settle", { filter: { id: clash.id, seen: clash.seen }, ...choice, seen }, signal);
+  return call("settle", { filter: { parts: clashes.map(({ id, seen }) => ({ id, seen })) }, ...choice, seen }, signal);
 }
 
 /**
- * Settles a clash at once if that deletes nothing, and otherwise asks first.
- * @param {Clash} clash
+ * Settles clashes at once if that deletes nothing, and otherwise asks first.
+ * @param {Clash[]} clashes
  * @param {Choice} choice
  */
-async function decide(clash, choice) {
+export async function decide(clashes, choice) {
   /** @param {string} [seen] */
-  const make = (seen) => settle(clash, choice, seen);
+  const make = (seen) => settle(clashes, choice, seen);
   const turn = deciding.then(async () => {
     const trial = await make();
     if (!losses(trial)) await make(trial.seen);
@@ -89,7 +89,7 @@ function askValue(clash) {
 
   async function action() {
     try {
-      return await decide(clash, { take: "value", value: value() });
+      return await decide([clash], { take: "value", value: value() });
     } catch (error) {
       input.blur();
       input.focus(); // which opens the list again
@@ -99,62 +99,96 @@ function askValue(clash) {
   return ask({ title: "Settle with another value", body, confirm: "Use this value", action });
 }
 
+/** @type {WeakMap<Element, (signal: AbortSignal) => Promise<void>>} What each button finds out once its card is in sight. */
+const trials = new WeakMap();
+
 /**
+ * @param {HTMLButtonElement} element
+ * @param {(signal: AbortSignal) => Promise<void>} trial
+ */
+export const onSight = (element, trial) => trials.set(element, trial);
+
+/**
+ * Returns the button that takes a side. It comes to say what that deletes.
+ * @param {Clash[]} clashes
+ * @param {Side} take
+ */
+export function keepButton(clashes, take, label = "Keep this") {
+  const element = button(label, () => decide(clashes, { take }), "small");
+  const fates = h("ul", "fates");
+  const isPlainCell = clashes[0].kind === "cell" && !clashes[0].absent[sides.indexOf(take)];
+  if (isPlainCell) return element;
+  onSight(element, async (signal) => {
+    // A side that can't be taken says why when it is pressed.
+    const effects = await settle(clashes, { take }, undefined, signal).catch(() => undefined);
+    if (!effects) return;
+    fill(fates, showFates(effects));
+    if (losses(effects)) fill(element, `${label}, and delete ${losses(effects)}`).classList.add("deletes");
+  });
+  return [fates, element];
+}
+
+/**
+ * Offers to keep both rows, if a trial shows that they may be two.
  * @param {Clash} clash
+ */
+function keepBoth(clash) {
+  const element = button("They are two rows: keep both", () => decide([clash], { take: "both" }), "small both");
+  element.hidden = true;
+  onSight(element, (signal) => settle([clash], { take: "both" }, undefined, signal).then(() => void (element.hidden = false), () => {}));
+  return element;
+}
+
+/**
+ * Offers to add up both sides' changes to a count, or says why that could count something twice.
+ * @param {Clash} clash
+ */
+function addUp(clash) {
+  if (clash.sum !== null) return button(`Add both: ${clash.sum}`, () => decide([clash], { take: "add" }), "small both");
+  return clash.why_no_sum && h("small", {}, `They can't be added up, since ${clash.why_no_sum}.`);
+}
+
+/**
+ * Readies a card, whose buttons make their trials when it comes into sight.
+ * @param {HTMLElement} card
  * @param {AbortSignal} signal
  */
-export function openClash(clash, signal) {
-  /** @type {(() => Promise<void>)[]} */
-  const trials = [];
-
-  /** @param {Side} take */
-  function keep(take) {
-    const element = button("Keep this", () => decide(clash, { take }), "small");
-    const fates = h("ul", "fates");
-    trials.push(async () => {
-      // A side that can't be taken says why when it is pressed.
-      const effects = await settle(clash, { take }, undefined, signal).catch(() => undefined);
-      if (!effects) return;
-      fill(fates, showFates(effects));
-      if (losses(effects)) fill(element, `Keep this, and delete ${losses(effects)}`).classList.add("deletes");
-    });
-    return [fates, element];
-  }
-
-  /** Offers to keep both rows, if a trial shows that they may be two. */
-  function keepBoth() {
-    const element = button("They are two rows: keep both", () => decide(clash, { take: "both" }), "small both");
-    element.hidden = true;
-    trials.push(() => settle(clash, { take: "both" }, undefined, signal).then(() => void (element.hidden = false), () => {}));
-    return element;
-  }
-
-  const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), clash.kind === "delete" && keepBoth()];
-  const card = clashCard(clash, keep, others);
+export function whenSeen(card, signal) {
   // The next clash slides under the pointer, where the second half of a double click would settle it unseen.
   card.addEventListener("click", (event) => event.detail > 1 && event.stopPropagation(), { capture: true });
   const watcher = new IntersectionObserver(async (entries) => {
     if (!entries.some((entry) => entry.isIntersecting)) return;
     watcher.disconnect();
-    for (const trial of trials) await trial();
+    for (const element of card.querySelectorAll("button")) await trials.get(element)?.(signal);
   });
-  if (clash.kind !== "cell") watcher.observe(card);
+  watcher.observe(card);
   signal.addEventListener("abort", () => watcher.disconnect());
   return card;
 }
 
 /**
+ * @param {Clash} clash
+ * @param {AbortSignal} signal
+ */
+export function openClash(clash, signal) {
+  // To keep no row is an answer about all of it, which the card of that row offers.
+  const keep = (/** @type {Side} */ side) => !(clash.kind === "cell" && side === "base" && clash.absent[0]) && keepButton([clash], side);
+  const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), addUp(clash), clash.kind === "delete" && keepBoth(clash)];
+  return whenSeen(clashCard(clash, keep, h("div", "row", others)), signal);
+}
+
+/**
  * Shows what a choice would do to all the clashes that a filter picks, and then does just that.
  * @param {ClashFilter} filter
- * @param {string} source of one of them
- * @param {boolean} ofRows whether any clash is about a whole row
+ * @param {ClashesPage} page some of them
  */
-export async function askBulk(filter, source, ofRows) {
-  const names = sideNames(source);
+export async function askBulk(filter, page) {
+  const names = sideNames(page.clashes[0].source);
   /** @type {[string, string][]} */
   const choices = sides.map((side) => [side, `Keep “${names[side]}”`]);
   choices.push(["value", "Use one value for all"]);
-  if (ofRows) choices.push(["both", "Keep both rows, where they are two"]);
+  if (page.addable) choices.push(["add", "Add up both changes, where that is safe"]);
+  if (page.facets.kind.delete > 0) choices.push(["both", "Keep both rows, where they are two"]);
   const take = select([["", "Choose…"], ...choices]);
   const value = h("input");
   const valueField = labelled("Value", value, "Leave it blank for no value.");
@@ -177,7 +211,8 @@ export async function askBulk(filter, source, ofRows) {
       previewed = { ...choice, seen: trial.seen };
       sayLosses(confirm, trial, "Settle them");
       const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables hold these values already, so they stay as they are.";
-      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(trial.settled)}, and leaves ${trial.clashes_after}. `), then), showEffects(trial));
+      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(trial.settled)}, and leaves ${trial.clashes_after}. `), then),
+        trial.not_added?.map((left) => h("p", "muted", `It leaves ${clashes(left.conflicts)}, since ${left.reason}.`)), showEffects(trial));
     } catch (error) {
       if (!wasAborted(error)) fill(outcome, h("p", "problem", sentence(error)));
     }
@@ -186,8 +221,8 @@ export async function askBulk(filter, source, ofRows) {
   async function action() {
     if (!previewed) throw new Error("Choose what to keep, and look at the preview first.");
     stopUndoAt("a decision");
-    await changing(call("settle", { filter, ...previewed })).catch((error) => {
-      preview();
+    await changing(call("settle", { filter, ...previewed })).catch(async (error) => {
+      await preview();
       throw error;
     });
   }

@@ -8,7 +8,9 @@ import { sqlBox } from "../sql.js";
 import { changing, now } from "../state.js";
 import { stopUndoAt } from "../table/undo.js";
 import { sourceName } from "./clash.js";
+import { ruledCard } from "./ruled.js";
 import { askBulk, openClash } from "./settle.js";
+import { addedTwiceCard, isAddedTwice } from "./twice.js";
 import { showWaiting } from "./waiting.js";
 
 const facetNames = { table: "All tables", column: "All columns", kind: "All kinds", author: "Everyone", source: "All branches" };
@@ -21,6 +23,18 @@ function askAbort(seen) {
   return ask({
     title: "Abort this merge?", confirm: "Abort", look: "danger", action: () => changing(call("abort", { seen })).then(() => stopUndoAt("the aborting of the merge")),
     body: h("p", {}, "The tables go back to how they were before it. Your decisions, and any edits made since it began, are dropped. The work that was being merged in is not lost."),
+  });
+}
+
+/**
+ * @param {Clash[]} clashes
+ * @param {AbortSignal} signal
+ */
+function cardsOf(clashes, signal) {
+  const groups = Map.groupBy(clashes, (clash) => (isAddedTwice(clash) ? clash.row : clash));
+  return [...groups.values()].map((some) => {
+    if (some[0].kind === "rule") return ruledCard(some[0], signal);
+    return isAddedTwice(some[0]) ? addedTwiceCard(some, signal) : openClash(some[0], signal);
   });
 }
 
@@ -45,7 +59,7 @@ export function deskView(_, signal) {
   rule.input.oninput = () => sessionStorage.setItem("settling", rule.input.value);
   box.ontoggle = () => (kept.ruleShown = box.open);
   list.addEventListener("click", ({ target }) => {
-    const card = target instanceof Element && target.closest("button")?.closest(".clash");
+    const card = target instanceof Element && target.closest("button")?.closest(".stack > .clash:not(.clash *)");
     if (card) decidedAt = { card: [...list.children].indexOf(card), side: target.closest(".version")?.classList[1] ?? "theirs" };
   });
   // A key that is held down would settle card after card unseen.
@@ -54,7 +68,7 @@ export function deskView(_, signal) {
   /** Gives the focus to the card that has taken the place of the one that was settled, or else to what comes next. */
   function refocus() {
     if (!decidedAt || document.activeElement !== document.body) return;
-    const cards = list.querySelectorAll(".clash");
+    const cards = list.querySelectorAll(":scope > .clash");
     const card = cards[Math.min(decidedAt.card, cards.length - 1)];
     /** @type {HTMLElement | null} */ (card ? card.querySelector(`.version.${decidedAt.side} button`) : head.querySelector(".primary"))?.focus({ preventScroll: !card });
   }
@@ -100,7 +114,8 @@ export function deskView(_, signal) {
       return go(0);
     }
     if (!head.isConnected) fill(element, head, filters, box, list);
-    const finish = button(shared ? "Finish and sync" : "Finish", shared ? sync : () => askCommit(false), "primary");
+    const from = now.places.find((place) => place.carrier && merging[0].startsWith(`${place.name}/`))?.name;
+    const finish = button(shared ? "Finish and sync" : "Finish", shared ? () => sync(from) : () => askCommit(false), "primary");
     finish.disabled = page.total > 0;
     fill(head, h("h1", {}, page.total > 0 ? `${clashes(page.total)} to settle` : "Review"),
       h("small", { title: merging.join("\n") }, merging.length === 1 ? sourceName(merging[0]) : `Merging ${merging.length} branches`),
@@ -108,9 +123,9 @@ export function deskView(_, signal) {
       button("Abort", () => askAbort(page.version), "danger quiet"), bulk, finish);
     filters.hidden = box.hidden = page.total === 0;
     fill(selects, Object.entries(facetNames).map(([facet, all]) => facetSelect(facet, all, page)));
-    fill(bulk, page.matching > 1 && button(`Settle ${page.matching === page.total ? "all" : "these"} ${number(page.matching)}…`, () => askBulk(filter, page.clashes[0].source, page.facets.kind.delete > 0)));
+    fill(bulk, page.in_bulk > 1 && button(`Settle ${page.in_bulk === page.total ? "all" : "these"} ${number(page.in_bulk)}…`, () => askBulk(filter, page)));
     const end = skip + page.clashes.length;
-    fill(list, page.clashes.map((clash) => openClash(clash, signal)),
+    fill(list, cardsOf(page.clashes, signal),
       page.total === 0 ? placeholder("Everything is settled", h("p", {}, h("a", { href: address("changes") }, "Look over the result"), " if you like, then finish."))
         : page.matching === 0 && placeholder("No clashes match"),
       page.matching > page.clashes.length && h("div", "row", h("span", "muted", `${number(skip + 1)}–${number(end)} of ${number(page.matching)}`),

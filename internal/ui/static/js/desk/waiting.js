@@ -1,70 +1,112 @@
-// The work that waits for a curator.
-import { call } from "../api.js";
+// The work that waits for a curator. Each deed names the head that was shown, so that it takes no work that came since.
+import { call, kindOf, stopWaiting } from "../api.js";
 import { ask, toast } from "../dialog.js";
 import { showDiff } from "../diff.js";
-import { button, fill, h, labelled, placeholder } from "../dom.js";
-import { showSummary } from "../effects.js";
-import { count, person, visible, when } from "../format.js";
+import { address, button, fill, h, labelled, placeholder } from "../dom.js";
+import { losses, showSummary } from "../effects.js";
+import { count, people, person, sentence, visible, when } from "../format.js";
 import { haveName } from "../frame/settings.js";
+import { sync } from "../frame/sync.js";
 import { icon } from "../icons.js";
 import { changing, now } from "../state.js";
+import { stopUndoAt } from "../table/undo.js";
 import { rulesCard } from "./rules.js";
 
 /**
- * Opens a merge of some branches, and reports whether it did.
- * @param {string[]} branches or none for all
+ * Opens a merge of some branches as they were last fetched, which needs no host.
+ * @param {Review[]} reviews
  */
-export async function openReview(branches, accept = false) {
+export async function openReview(reviews, accept = false) {
   if (!(await haveName())) return false;
-  const { notes, conflicts } = await changing(call("review", { branches, accept }));
-  if (conflicts === 0 && notes?.length) toast("note", notes.join(" "));
+  const heads = Object.fromEntries(reviews.map((review) => [review.branch, review.head]));
+  const { conflicts, opened } = await changing(call("review", { heads, accept }));
+  stopUndoAt("the review");
+  if (!opened) toast("note", "This laptop's own commits clash with the shared tables. Settle that first, and then review the work that waits.");
+  else if (conflicts === 0) toast("note", "It is merged on this laptop. Sync to finish the review.");
   return true;
 }
 
 /** @param {Review} review */
+const authorsOf = (review) => people([review.author, ...review.holds.flatMap((hold) => hold.authors)]);
+
+/**
+ * Asks about some work, and acts on just what it shows. If that has moved on, it shows the work again.
+ * @param {Review} review
+ * @param {object} o
+ * @param {string} o.title
+ * @param {(review: Review) => Child} o.show
+ * @param {(review: Review) => string} o.label the button's
+ * @param {(review: Review) => Promise<unknown>} o.act
+ * @param {Child} [o.first] goes above the work
+ * @param {() => unknown} [o.stop]
+ */
+function askAbout(review, { title, show, label, act, first, stop }) {
+  const [shown, confirm] = [h("div", "stack"), h("button", "danger")];
+
+  function draw() {
+    fill(shown, show(review));
+    fill(confirm, label(review));
+  }
+
+  async function action() {
+    try {
+      return await act(review);
+    } catch (error) {
+      if (kindOf(error) !== "stale") throw error;
+      review = (await call("waiting", { fetch: false })).find((other) => other.branch === review.branch) ?? review;
+      draw();
+      /** @type {HTMLElement | null} */ (confirm.form?.querySelector('.buttons [type="button"]'))?.focus(); // or a second Enter would take it unread
+      throw new Error("More work has come since this was opened, so nothing was done. This is all of it now.", { cause: error });
+    }
+  }
+  draw();
+  return ask({ title, body: [first, shown], confirm, action, stop });
+}
+
+/** @param {Review} review */
 function askAccept(review) {
-  return ask({
-    title: `Accept ${person(review.author)}'s work?`, action: () => openReview([review.branch], true),
-    confirm: review.deleted > 0 ? `Accept, and delete ${count(review.deleted, "row")}` : "Accept", look: review.deleted > 0 ? "danger" : undefined,
-    body: [showSummary(review), h("p", "muted", "It is merged on this laptop. Nothing changes for others until you sync.")],
+  return askAbout(review, {
+    title: "Accept all of this work?", act: (shown) => openReview([shown], true),
+    label: (shown) => (losses(shown) ? `Accept, and delete ${losses(shown)}` : shown.changed > 0 ? `Accept, and overwrite ${count(shown.changed, "row")}` : "Accept"),
+    show: (shown) => [h("p", {}, `It is the work of ${authorsOf(shown)}.`), showSummary(shown), h("p", "muted", "It is merged on this laptop. Nothing changes for others until you sync.")],
   });
 }
 
 /** @param {Review} review */
 async function askReject(review) {
   if (!(await haveName())) return;
-  const why = h("input", { required: true, placeholder: "Those counts are real" });
-  const rejected = await ask({
-    title: `Reject ${person(review.author)}'s work?`, confirm: "Reject", action: () => changing(call("reject", { branch: review.branch, why: why.value })),
-    body: [labelled("Why? They will be told.", why), showSummary(review), h("p", "muted", "It is closed on the host at once, and none of it is merged. It stays readable in the history.")],
+  const why = h("input", { required: true, autofocus: true, placeholder: "Those counts are real" });
+  const act = (/** @type {Review} */ { branch, head }) => changing(call("reject", { branch, head, why: why.value }));
+  const rejected = await askAbout(review, {
+    title: "Reject all of this work?", first: labelled("Why? They will be told.", why), act, stop: stopWaiting, label: () => "Reject",
+    show: (shown) => [h("p", {}, `It is the work of ${authorsOf(shown)}.`), showSummary(shown),
+      h("p", "muted", "It is closed on the host at once, and none of it is merged. It stays readable in the history. To reject only a part, review it.")],
   });
-  if (rejected) toast("good", "It is rejected.");
+  if (rejected && !document.querySelector(".toast")) toast("good", "It is rejected.");
 }
 
 /**
  * @param {Review} review
- * @param {boolean} mayReview
  * @param {AbortSignal} signal
  */
-function waitingCard(review, mayReview, signal) {
-  const { branch, head, author, time, commits, why, held_by_rule: held } = review;
+function waitingCard(review, signal) {
+  const { branch, head, author, time, commits, why, held_by_rule: held, reviewed } = review;
   const changes = h("div", "stack");
   const ref = { commit: head, since: now.status.upstream };
   const look = async () => fill(changes, !changes.hasChildNodes() && showDiff(ref, await call("diff", ref, signal), signal));
+  const deeds = reviewed ? button("Sync to finish", () => sync(), "primary")
+    : [button("Reject all…", () => askReject(review), "quiet"), held && button("Accept all…", () => askAccept(review), "quiet"), button("Review", () => openReview([review]))];
   return h("article", "card waiting",
     h("div", "row", h("div", {}, h("b", { title: author }, person(author)), h("small", {}, `${count(commits, "commit")} · ${when(time)} · ${visible(branch)}`)),
-      h("span", "spacer"), button("See the changes", look, "quiet"),
-      mayReview && [button("Reject…", () => askReject(review), "quiet"),
-        held ? button("Accept…", () => askAccept(review)) : button("Review", () => openReview([branch]))]),
-    h("p", {}, held && [h("span", "chip changed", "Held by a rule"), " "], `It ${visible(why.join("; "))}.`),
+      h("span", "spacer"), button("See the changes", look, "quiet"), now.rules.may_review && deeds),
+    reviewed && h("p", "callout", "You have reviewed this on this laptop. To decide otherwise, take that back under ", h("a", { href: address("changes") }, "Changes"), "."),
+    why.map((reason, n) => h("p", {}, n < review.holds.length && [h("span", "chip changed", "Held by a rule"), " "], sentence(`it ${reason}.`))),
     showSummary(review), changes);
 }
 
-/** @param {boolean} mayReview */
-function advice(mayReview) {
-  if (!mayReview) return "This work is safe on the host, and waits for a curator. Only they can review it.";
-  if (now.status.unsaved > 0) return "If you have reviewed this work already, Sync to finish.";
-  return "This work is safe on the host, but is not in the shared tables. Reviewing it changes nothing for others until you finish.";
+function advice() {
+  if (!now.rules.may_review) return "This work is safe on the host, and waits for a curator. Only they can review it.";
+  return "This work is safe on the host, but is not in the shared tables. Reviewing it needs no network, and changes nothing for others until you finish.";
 }
 
 /**
@@ -72,16 +114,16 @@ function advice(mayReview) {
  * @param {AbortSignal} signal
  */
 export async function showWaiting(into, signal, fetch = false) {
-  const { shared } = now.status;
+  const { shared, home } = now.status;
   const reviews = shared ? await call("waiting", { fetch }, signal) : [];
-  const { rules } = now;
-  const clashing = reviews.filter((review) => !review.held_by_rule).length;
+  const clashing = reviews.filter((review) => !review.held_by_rule && !review.reviewed);
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),
-      shared && button([icon("sync"), "Check the host"], () => changing(showWaiting(into, signal, true))),
-      rules.may_review && clashing > 1 && button(`Review all ${clashing}${clashing < reviews.length ? " that clash" : ""}`, () => openReview([]), "primary")),
+      home && button([icon("sync"), "Check the host"], () => changing(showWaiting(into, signal, true))),
+      now.rules.may_review && clashing.length > 1 &&
+        button(`Review all ${clashing.length}${clashing.length < reviews.length ? " that clash" : ""}`, () => openReview(clashing), "primary")),
     reviews.length === 0
       ? placeholder("Nothing waits for review", h("p", {}, "Rows that clash with a colleague's, or that a rule holds, show here for a curator. This is as of the last sync or check."))
-      : [h("p", "muted", advice(rules.may_review)), reviews.map((review) => waitingCard(review, rules.may_review, signal))],
-    rulesCard(rules));
+      : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],
+    rulesCard(now.rules));
 }

@@ -4,8 +4,9 @@ import { dismissNews } from "../dialog.js";
 import { address, button, fill, h } from "../dom.js";
 import { clashes, count, sentence, visible } from "../format.js";
 import { icon, named } from "../icons.js";
-import { now, onStatus, trouble } from "../state.js";
+import { carrierName, isCarrier, now, onStatus, trouble } from "../state.js";
 import { onEdit, refused, waiting } from "../table/edits.js";
+import { otherPlaces, settleWithCrew } from "./places.js";
 import { stalledFor } from "./progress.js";
 import { askCommit, askRecover, sync } from "./sync.js";
 
@@ -33,6 +34,9 @@ function steps() {
 /** @returns {Answer} */
 function answerSaved() {
   const { status, elsewhere, unmerged } = now;
+  if (status.to_carry > 0 && !now.sync) {
+    return ["warn", "stick", "Saved", `All your own work is on the host. Your crew has ${count(status.to_carry, "sync")} that the survey lacks, which your next sync with its home takes along.`];
+  }
   if (now.sync === "saving") return ["good", "sync", "Saved", "All your work is on the host. Looking for your colleagues' work…"];
   const later = status.behind > 0 ? ` Sync to take in ${count(status.behind, "newer commit")}.` : status.queued > 0 && " Sync to take in your colleagues' work.";
   if (now.safety === "in-review") {
@@ -47,16 +51,26 @@ function answerSaved() {
 }
 
 /** @returns {Answer} */
+function answerOnCarrier() {
+  const { carriers, waits_on: waitsOn, home } = now.status;
+  const where = (carriers.length > 0 ? carriers : [now.sync_place]).map(carrierName).join(" and ");
+  const next = home ? "Sync when you are online, or anyone of your crew can." : "It gets there once anyone of your crew syncs with the survey's home.";
+  const clash = waitsOn && ["It clashes with your crew's. ", button("Settle the clashes", () => settleWithCrew(waitsOn), "small")];
+  return ["warn", "stick", "Not yet in the survey", [`Your work is on ${where}. `, clash || next]];
+}
+
+/** @returns {Answer} */
 function answer() {
   const { status } = now;
   if (trouble) return ["bad", "question", "Unknown", sentence(trouble)];
   if (refused.length > 0) return ["bad", "question", "Not saved", `${refused.some((edit) => edit.block) ? "Something" : count(refused.length, "value")} that you typed couldn't be saved: see below.`];
   if (waiting.length > 0 && now.safety !== "merging") return ["warn", "changes", "Not committed", "Writing what you typed to this laptop…"];
   if (now.sync === "saving" && stalledFor()) {
-    const stands = ["saved", "in-review"].includes(now.safety) ? "You had nothing new to save" : "Your work isn't on the host yet, but is safe on this laptop";
+    const stands = ["saved", "in-review"].includes(now.safety) ? "You had nothing new to save" : "Your work isn't saved there yet, but is safe on this laptop";
     return ["warn", "question", "No answer yet", `Nothing has moved for over ${Math.floor(stalledFor() / 10) * 10} seconds. ${stands}. You can stop, and sync later.`];
   }
-  if (now.sync === "saving" && ["laptop-only", "unknown"].includes(now.safety)) return ["busy", "sync", "Saving…", "Your work isn't on the host yet. Stay online."];
+  if (now.sync && isCarrier(now.sync_place)) return ["busy", "sync", `Syncing with ${carrierName(now.sync_place)}…`, "Leave it connected. This doesn't reach the survey's home."];
+  if (now.sync === "saving" && ["laptop-only", "on-carrier", "unknown"].includes(now.safety)) return ["busy", "sync", "Saving…", "Your work isn't on the host yet. Stay online."];
   switch (now.safety) {
     case "merging":
       return ["warn", "review", "Not committed: a merge is open",
@@ -68,7 +82,9 @@ function answer() {
     }
     case "laptop-only":
       return ["warn", "laptop", "Only on this laptop",
-        status.shared ? `${count(status.unsaved, "commit")} to save on the host. Sync when you are online.` : "This survey isn't shared yet. Sync sets that up."];
+        status.shared ? `${count(status.unsaved - status.on_carrier, "commit")} to save. ${status.home ? "Sync when you are online." : "Sync shares them with your crew."}` : "This survey isn't shared yet. Sync sets that up."];
+    case "on-carrier":
+      return answerOnCarrier();
     case "unknown":
       return ["bad", "question", "Unknown", status.rewound
         ? "The host has lost work that it had, as after a restore from a backup. Yours is still on this laptop. Someone must press Recover, and then everyone syncs."
@@ -87,10 +103,11 @@ export function safetyBar() {
   const said = h("div", { className: "safety", role: "status", "aria-label": "Is my work safe?" });
   const menu = named("Menu", button(icon("menu"), () => document.body.classList.toggle("menu-open"), "quiet menu"));
   const commit = button("Commit", () => askCommit(false));
-  const recover = button("Recover", askRecover);
-  const start = button([icon("sync"), "Sync"], sync, "primary");
+  const recover = button("Recover", () => askRecover(now.main_place));
+  const start = button([icon("sync"), "Sync"], () => sync(), "primary");
+  const others = h("span", "facets");
   const stop = button("Stop", () => call("stop-sync", {}));
-  const element = h("header", {}, menu, said, recover, commit, stop, start);
+  const element = h("header", {}, menu, said, recover, commit, stop, others, start);
   commit.title = "Ctrl+S";
   start.title = "Ctrl+Shift+S";
   let was = "";
@@ -103,6 +120,9 @@ export function safetyBar() {
     commit.hidden = now.safety !== "uncommitted";
     recover.hidden = !now.status.rewound || Boolean(now.sync);
     stop.hidden = !now.sync;
+    const names = now.sync ? [] : otherPlaces().slice(0, 2).map((place) => place.name);
+    if (names.join() !== others.dataset.names) fill(others, names.map((name) => button([icon("stick"), `Sync with ${visible(name)}`], () => sync(name), "tip")));
+    others.dataset.names = names.join();
     start.disabled = Boolean(now.sync);
     // A message about how things stood would now contradict the bar.
     const stands = JSON.stringify([now.safety, now.status.head, now.sync, now.held_rows]);

@@ -6,13 +6,13 @@ import { button, fill, h, labelled, placeholder } from "../dom.js";
 import { visible } from "../format.js";
 import { icon } from "../icons.js";
 import { invitationPicker } from "../start/invitation.js";
-import { changing, now } from "../state.js";
+import { changing, mainPlace, now } from "../state.js";
 import { allSent, refused } from "../table/edits.js";
 import { keepDrafts } from "../table/kept.js";
 
-export function remoteFields() {
-  const remote = h("input", { required: true, spellcheck: false, value: now.remote, placeholder: "s3://surveys/rivers" });
-  const endpoint = h("input", { spellcheck: false, value: now.endpoint, placeholder: "https://storage.example.org" });
+export function remoteFields(url = mainPlace()?.url, server = mainPlace()?.endpoint) {
+  const remote = h("input", { required: true, spellcheck: false, value: url, placeholder: "s3://surveys/rivers" });
+  const endpoint = h("input", { spellcheck: false, value: server, placeholder: "https://storage.example.org" });
   return {
     element: [
       labelled("Shared address", remote, "A bucket, or the full path of a folder on a network drive or a USB stick."),
@@ -47,10 +47,11 @@ export function askAuthor() {
 /** Reports whether commits would be signed with a name, after asking for one if they wouldn't. */
 export const haveName = async () => now.named || askAuthor();
 
-function keyFields() {
+/** @param {boolean} hasKey */
+export function keyFields(hasKey) {
   const id = h("input", { spellcheck: false, autocomplete: "off" });
   const secret = h("input", { type: "password", autocomplete: "off" });
-  const hint = now.has_key ? "Leave both empty to keep the key that you have." : "It is kept in your own settings, and not with the survey.";
+  const hint = hasKey ? "Leave both empty to keep the key that you have." : "It is kept in your own settings, and not with the survey.";
   return {
     element: [labelled("Key ID (optional)", id), labelled("Secret key (optional)", secret, hint)],
     value: () => ({ keyID: id.value, secret: secret.value }),
@@ -58,9 +59,10 @@ function keyFields() {
 }
 
 export function askRemote() {
-  const [fields, key] = [remoteFields(), keyFields()];
+  const place = mainPlace();
+  const [fields, key] = [remoteFields(), keyFields(Boolean(place?.has_key))];
   const connect = () => changing(call("connect", { ...fields.value(), ...key.value() }));
-  if (!now.reached) {
+  if (!place?.reached) {
     const about = h("p", "muted", "Sync saves your work there, and colleagues join from the same address. Choose a place that is empty.");
     return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect, stop: stopWaiting });
   }
@@ -70,7 +72,7 @@ export function askRemote() {
     invitation = found?.text ?? "";
     byHand.hidden = Boolean(found);
   });
-  const about = h("p", "muted", `Shared at ${visible(now.remote)}. Your work stays as it is, and nothing changes unless the host takes the key and holds this survey.`);
+  const about = h("p", "muted", `Shared at ${visible(place.url)}. Your work stays as it is, and nothing changes unless the host takes the key and holds this survey.`);
   const action = () => (invitation ? changing(call("accept", { invitation })) : connect());
   return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action, stop: stopWaiting });
 }

@@ -4,7 +4,8 @@ import { address, button, fill, h } from "../dom.js";
 import { askExportAll } from "../files/export.js";
 import { brief, count, person, visible } from "../format.js";
 import { icon } from "../icons.js";
-import { now, onStatus } from "../state.js";
+import { mainPlace, now, onStatus } from "../state.js";
+import { showPlaces } from "./places.js";
 import { askAuthor, askRemote, quitButton } from "./settings.js";
 
 const find = h("input", { type: "search", placeholder: "Find a table (Ctrl+K)", "aria-label": "Find a table" });
@@ -55,7 +56,7 @@ export function sidebar() {
       link("history", {}, icon("history"), h("span", {}, "History")),
       link("review", {}, icon("review"), h("span", {}, "Review"), badge(status.merging.length > 0 ? status.conflicts : status.reviews.length)),
       status.held_rows > 0 && link("held", {}, icon("clock"), h("span", {}, "Rows that wait"), badge(now.held_rows)),
-      link("decisions", {}, icon("check"), h("span", {}, "Decisions")),
+      link("decisions", now.news.length > 0 ? { mine: "yes" } : {}, icon("check"), h("span", {}, "Decisions"), badge(now.news.length)),
       link("import", {}, icon("import"), h("span", {}, "Import")),
       now.tables.length > 0 && exportAll,
       link("sql", {}, icon("sql"), h("span", {}, "SQL")));
@@ -67,7 +68,8 @@ export function sidebar() {
       now.tables.length === 0 && h("p", "muted", "None yet."));
     fill(foot,
       button([icon("settings"), h("span", {}, now.named ? person(now.author) : "Give your name")], askAuthor, "quiet"),
-      button([icon("key"), h("span", {}, now.remote ? "Address and key" : "Share this survey")], askRemote, "quiet"),
+      button([icon("key"), h("span", {}, mainPlace() ? "Address and key" : "Share this survey")], askRemote, "quiet"),
+      mainPlace()?.reached && button([icon("stick"), h("span", {}, "Sticks and crew")], showPlaces, "quiet"),
       quitButton());
   }
 

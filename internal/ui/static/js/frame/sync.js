@@ -1,12 +1,15 @@
 // Committing and syncing, and what is said afterwards.
 import { call, kindOf, stopWaiting } from "../api.js";
+import { reasonsGiven } from "../desk/ruled.js";
 import { warnIfHeld } from "../desk/rules.js";
-import { ask, dismissNews, news, toast } from "../dialog.js";
-import { address, button, fill, h, labelled } from "../dom.js";
+import { ask, dismissNews, toast } from "../dialog.js";
+import { address, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
 import { clashes, count, sentence } from "../format.js";
 import { changing, followSync, now, refreshStatus } from "../state.js";
-import { allSent, finishTyping, isTyping, refused } from "../table/edits.js";
+import { allSent, finishTyping, refused } from "../table/edits.js";
+import { tellFailure, tellOutcome } from "./outcome.js";
+import { askHome } from "./places.js";
 import { askRemote, authorFields, haveName } from "./settings.js";
 
 /**
@@ -17,7 +20,7 @@ import { askRemote, authorFields, haveName } from "./settings.js";
 export async function askCommit(syncing) {
   finishTyping();
   const merging = now.status.merging.length > 0;
-  const message = h("input", { required: true, placeholder: "Three days at the weir", value: merging ? "Settle the clashes" : "" });
+  const message = h("input", { required: true, placeholder: "Three days at the weir", value: merging ? reasonsGiven() || "Settle the clashes" : "" });
   const author = now.named ? null : authorFields();
   const summary = h("div", "stack");
   let seen = "";
@@ -43,7 +46,7 @@ export async function askCommit(syncing) {
       throw new Error("Something was changed while this was open, so nothing was committed. The list now shows all that would be.", { cause: error });
     }
   }
-  const body = [labelled("What did you do?", message), author?.element, summary];
+  const body = [labelled("What did you do?", message, merging && reasonsGiven() && "Those whose work you turned down are shown this."), author?.element, summary];
   const committed = await ask({ title: merging ? "Finish the merge" : "Commit your changes", body, confirm: syncing ? "Commit and sync" : "Commit", action });
   return committed && warnIfHeld(held, syncing);
 }
@@ -54,8 +57,12 @@ export async function commitTyped() {
   else toast("good", "There is nothing to commit.");
 }
 
-/** Syncs, after whatever has to come first. */
-export async function sync() {
+/**
+ * Syncs, after whatever has to come first.
+ * @param {string} [place] one other than that of a plain sync
+ * @returns {Promise<void>}
+ */
+export async function sync(place) {
   const typed = finishTyping();
   if (!typed && now.safety !== "uncommitted") await refreshStatus();
   if (now.sync) return;
@@ -68,54 +75,29 @@ export async function sync() {
   if (!(await haveName())) return; // a sync may make a merge commit
   if (!now.status.shared && !(await askRemote())) return;
   dismissNews();
-  const syncing = changing(call("sync", {}));
+  const syncing = changing(call("sync", { place: place ?? now.main_place }));
   followSync(syncing);
-  await syncing.then(tellOutcome, tellFailure);
+  try {
+    tellOutcome(await syncing, place ?? now.main_place);
+  } catch (error) {
+    if (kindOf(error) !== "which-home") tellFailure(error, place ?? now.main_place);
+    else if (await askHome()) await sync(place);
+  }
 }
 
-/** Reports whether anything was typed or committed that a sync which has just ended didn't take. */
-const hasWorkLeft = () => isTyping() || refused.length > 0 || !now.status.clean || now.safety === "laptop-only";
-
-/** @param {SyncResult} result */
-function tellOutcome({ outcome, held, waits_whole: waitsWhole, decided, behind }) {
-  const work = hasWorkLeft() ? "What you had committed" : "Your work";
-  const said = {
-    landed: `${work} is saved on the host, and merged.`,
-    "nothing-to-save": `${work} was on the host already.`,
-    queued: `${work} is saved on the host. Anyone's next sync merges it.`,
-    "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
-  }[outcome];
-  const isCurrent = !behind && !waitsWhole && outcome !== "queued";
-  news(held > 0 || !isCurrent || decided > 0 || hasWorkLeft() ? "note" : "good", h("b", {}, said),
-    hasWorkLeft() && h("p", {}, "What you have typed since is only on this laptop."),
-    held > 0 && h("p", {}, h("a", { href: address("held") }, `See the ${count(held, "row")} that ${held === 1 ? "waits" : "wait"} for review`), waitsWhole ? "." : ". The rest is merged."),
-    isCurrent ? h("p", {}, "This laptop is up to date.") : behind && h("p", {}, `This laptop isn't up to date yet: ${behind}`),
-    decided > 0 && h("p", {}, h("a", { href: address("decisions", { mine: "yes" }) }, `See ${count(decided, "decision")} about your work`)));
-}
-
-/** @param {unknown} error */
-function tellFailure(error) {
-  const kind = kindOf(error);
-  const isSafe = now.safety === "saved" || now.safety === "in-review";
-  const said = {
-    unreachable: `The host can't be reached${isSafe ? "" : ", so this sync saved nothing there"}. Try again when you are online, or the drive is plugged in.`,
-    unknown: "No answer came from the host. Sync again to learn whether your work was saved.",
-    stopped: "The sync was stopped.",
-  }[kind];
-  news(kind === "stopped" ? "note" : "bad", h("b", {}, said ?? "The sync failed."), h("p", {}, isSafe ? "You had nothing new to save." : "Your work is still on this laptop."),
-    kind !== "stopped" && h("small", {}, sentence(error)), kind === "lost" && !now.status.rewound && h("p", {}, button("Recover", askRecover, "small")));
-}
-
-/** Lets everyone go on with a host that has lost work. */
-export async function askRecover() {
+/**
+ * Lets everyone go on with a host that has lost work.
+ * @param {string} place
+ */
+export async function askRecover(place) {
   /** @type {string[]} */
   let damage = [];
   const body = [
     h("p", {}, "Do this if the host was restored from a backup, or emptied. It is needed once, on any one laptop. Each laptop's next sync then puts back the work that it has."),
     h("p", "muted", "If nobody knows why the host lost work, ask whoever looks after it first. This reads all that the host holds, so use a good link."),
   ];
-  const action = async () => void ({ damage } = await changing(call("recover", {})));
+  const action = async () => void ({ damage } = await changing(call("recover", { place })));
   if (!(await ask({ title: "Recover the host?", body, confirm: "Recover and sync", action, stop: stopWaiting }))) return;
-  if (damage.length === 0) await sync();
+  if (damage.length === 0) await sync(place);
   else toast("bad", h("b", {}, "This laptop can't mend all of it. Try on a colleague's."), damage.slice(0, 5).map((text) => h("p", {}, sentence(text))));
 }

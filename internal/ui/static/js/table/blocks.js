@@ -28,11 +28,20 @@ export function valuesOf(table, rows, { top, bottom, left, right }) {
     const edits = editsOf(row);
     return from(left, right).map((position) => latestCell(row, position, edits));
   });
+  if (block.some((cells) => cells.some((cell) => cell.adds))) throw new Refusal("An addition to one of those counts isn't saved yet. Try again once it is.");
   if (!block.some((cells) => cells.some((cell) => cell.clipped))) return block.map((cells) => cells.map((cell) => cell.value));
   return Promise.all(block.map(async (cells, r) => {
     const whole = cells.some((cell) => cell.clipped) ? await call("row", { table, key: picked[r].key }) : undefined;
     return cells.map((cell, c) => (whole && cell.clipped ? whole.cells[left + c] : cell.value));
   }));
+}
+
+/**
+ * Returns a block's value if it has only one, which can be typed as any other.
+ * @param {Cell[][]} block
+ */
+export function singleValue([row, ...others]) {
+  return others.length === 0 && row.length === 1 && /^[^\t\r\n]/.test(row[0] ?? " ") ? row[0] ?? "" : undefined;
 }
 
 /**

@@ -1,5 +1,5 @@
 // What a grid's keys do beyond moving and typing: the clipboard, filling, undo, and finding what was refused.
-import { copyBlock, readBlock } from "../clipboard.js";
+import { copyBlock } from "../clipboard.js";
 import { Refusal } from "../dialog.js";
 import { count, number } from "../format.js";
 import { layOut, mostRows, overwriting, refuseDoubtful, repeat, valuesOf } from "./blocks.js";
@@ -57,19 +57,9 @@ export function gridCommands(table, draft, listing, g) {
     saving.then((saved) => saved && say(`Pasted ${count(rows, "row")}. Ctrl+Z takes that back.`));
   }
 
-  /**
-   * Returns a pasted text's value if it has only one, which can be typed as any other.
-   * @param {string} text
-   */
-  function singleValue(text) {
-    const [row, ...others] = readBlock(text);
-    return others.length === 0 && row.length === 1 && /^[^\t\r\n]/.test(row[0] ?? " ") ? row[0] ?? "" : undefined;
-  }
-
-  /** @param {string} text */
-  async function paste(text) {
+  /** @param {Cell[][]} block */
+  async function paste(block) {
     if (!hasCell()) throw new Refusal("Nothing was pasted: first click the cell where it should begin.");
-    const block = readBlock(text);
     const { left, right } = range();
     const fills = block.length === 1 && [1, right - left + 1].includes(block[0].length) && at().row !== blankRow;
     const laid = fills ? repeat(block[0], changeable()) : layOut(block, g.page().columns, left);
@@ -161,5 +151,5 @@ export function gridCommands(table, draft, listing, g) {
     else /** @type {HTMLElement | null} */ (document.querySelector(".refused form :is(textarea, select)"))?.focus();
   }
 
-  return { singleValue, paste, copy, fillDown, clear, undo, nextProblem, fillWith: (/** @type {Cell} */ value) => void fillRange([value]) };
+  return { paste, copy, fillDown, clear, undo, nextProblem, fillWith: (/** @type {Cell} */ value) => void fillRange([value]) };
 }

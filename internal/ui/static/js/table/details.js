@@ -85,10 +85,11 @@ export function details(table, signal, on) {
     fill(value, showCell(cell && cell.length > 1e5 ? `${cell.slice(0, 1e5)}…` : cell, type));
 
     /** @param {CellEvent} event */
-    const entry = (event) => h("li", {},
+    const entry = (event) => h("li", event.standing && "aside",
       h("div", "was", event.kind === "deleted" ? h("i", {}, "The row was deleted") : h("b", {}, showCell(event.value, type)),
-        event.kind !== "deleted" && event.value !== cell && !event.clipped &&
-          button("Put back", () => save({ table, columns: page.columns, row, kind: "set", cells: [{ position: i, was: cell, value: event.value }], problem: "" }), "small")),
+        event.kind !== "deleted" && event.value !== cell && !event.clipped && event.standing !== "waits" &&
+          button("Put back", () => save({ table, columns: page.columns, row, kind: "set", cells: [{ position: i, was: cell, value: event.value }], exact: true, problem: "" }), "small")),
+      event.standing && h("span", `chip ${event.standing === "waits" ? "held" : "deleted"}`, event.standing === "waits" ? "Waits for review" : "Turned down"),
       byline(event), h("a", { href: address("history", { commit: event.commit }) }, subject(event.message)));
     const events = await call("past", { ...ref, column: name }, signal);
     fill(past,

@@ -1,6 +1,7 @@
 // The box in which a grid's cells are typed. It holds the focus even while it is out of sight, over the selected cell.
 // So the first character reaches it as every other does, from a key, an input method or the clipboard.
 import { call } from "../api.js";
+import { pastedBlock } from "../clipboard.js";
 import { button, fill, h } from "../dom.js";
 import { visible } from "../format.js";
 import { hintFor, isComposing, textBox } from "./field.js";
@@ -21,7 +22,7 @@ import { isOnward, moveOf } from "./selection.js";
  * @param {(event: KeyboardEvent) => boolean} grid.press is given the keys while the box is closed, and reports whether it took one
  * @param {(cells: EditedCell[], move: string, blind: boolean) => void} grid.closed has no cells if nothing was typed. blind means that
  *   the person asked to amend a value which couldn't be shown
- * @param {(text: string) => string | undefined} grid.paste is given what is pasted while the box is closed, and returns what to type of it
+ * @param {(block: Cell[][]) => string | undefined} grid.paste is given what is pasted while the box is closed, and returns what to type of it
  * @param {(needed: boolean) => HTMLElement | undefined} grid.cell the selected one
  */
 export function cellEditor(table, grid) {
@@ -66,7 +67,7 @@ export function cellEditor(table, grid) {
     picked = [];
     title = undefined;
     const { page, position, value, late } = target;
-    blind = !typing && (late || target.clipped);
+    blind = !typing && (late || target.clipped || Boolean(target.adds));
     const column = page.columns[position];
     const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
     parents = link && picker(input, link, column.name, (values, named) => pick(page, link, position, values, named));
@@ -186,7 +187,7 @@ export function cellEditor(table, grid) {
     if (target) return;
     event.preventDefault();
     event.stopPropagation();
-    const pasted = event.clipboardData?.getData("text/plain");
+    const pasted = event.clipboardData && pastedBlock(event.clipboardData);
     const single = pasted ? grid.paste(pasted) : undefined;
     if (single !== undefined) type(single);
   }, { capture: true });

@@ -98,6 +98,13 @@ export const asSeen = (row, position) => row.clipped?.[position] ?? row.cells[po
 export const cellOf = (edit, position) => edit.cells.find((cell) => cell.position === position);
 
 /**
+ * Reports whether a value adds to a count, as +3 does.
+ * @param {Edit} edit
+ * @param {EditedCell} cell
+ */
+export const isAddition = ({ kind, columns }, { position, value }) => kind === "set" && columns[position].type === "COUNTER" && /^\s*\+/.test(value ?? "");
+
+/**
  * Returns a row's edits that aren't saved, the latest last.
  * @param {Row} row
  */
@@ -110,8 +117,9 @@ export const editsOf = (row) => [refused, waiting].flatMap((edits) => edits.filt
  * @returns {ShownCell}
  */
 export function latestCell(row, position, edits = editsOf(row)) {
-  const typed = edits.map((edit) => cellOf(edit, position)).findLast(Boolean);
-  if (typed) return { value: typed.value, title: typed.title, clipped: false };
+  const latest = edits.findLast((edit) => cellOf(edit, position));
+  const typed = latest && cellOf(latest, position);
+  if (typed) return { value: typed.value, title: typed.title, clipped: false, adds: isAddition(latest, typed) && !latest.problem };
   return { value: row.cells[position], title: row.titles?.[position], clipped: Boolean(row.clipped?.[position]) };
 }
 
@@ -296,7 +304,7 @@ async function explainStale(edits) {
       const which = edit.cells.length === 1 ? "This cell" : edit.columns[cell.position].name;
       return `${which} was changed meanwhile, and now holds ${held === null ? "no value" : `“${held}”`}.`;
     });
-    edit.problem = `${sentences.join(" ")} Save replaces that.`;
+    edit.problem = `${sentences.join(" ")} Save ${changed.every((cell) => isAddition(edit, cell)) ? "adds to" : "replaces"} that.`;
     edit.wrong = changed.map((cell) => edit.columns[cell.position].name);
   });
 }

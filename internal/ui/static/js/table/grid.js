@@ -1,6 +1,7 @@
 // A table's rows, with selected cells that move as in a spreadsheet. A finished cell becomes an edit in the queue, and the
 // selection moves on at once. Each key takes its turn after those before it, so it does the same whether or not rows are late.
 import { Refusal } from "../dialog.js";
+import { singleValue } from "./blocks.js";
 import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
@@ -185,11 +186,11 @@ export function grid(table, listing, signal, on) {
 
   /**
    * Takes what is pasted while the editor is closed. It returns a single value, which is to be typed as any other.
-   * @param {string} text
+   * @param {Cell[][]} block
    */
-  function paste(text) {
-    const single = keysWait() || isBlock(selected) ? undefined : commands.singleValue(text);
-    if (single === undefined) act(() => commands.paste(text));
+  function paste(block) {
+    const single = keysWait() || isBlock(selected) ? undefined : singleValue(block);
+    if (single === undefined) act(() => commands.paste(block));
     return single;
   }
 

@@ -1,6 +1,6 @@
 // Undo and redo, for each table. Taking back a step is one more step in the queue, so it keeps its place among the keys,
 // and it is refused as any edit is if a cell has been changed from elsewhere since.
-import { enqueue, refused, toggleRefused, waiting } from "./edits.js";
+import { enqueue, isAddition, refused, toggleRefused, waiting } from "./edits.js";
 
 /** How many steps of a table are kept. */
 const remembered = 500;
@@ -60,6 +60,15 @@ export function rememberedEdits(table) {
 }
 
 /**
+ * Returns what takes a cell's edit back. An addition is taken away again, since to set the count would clash with colleagues' additions.
+ * @param {Edit} edit
+ * @param {EditedCell} cell
+ * @param {Cell} before
+ * @param {Cell} after
+ */
+const reversal = (edit, cell, before, after) => (isAddition(edit, cell) && before !== null ? `+${BigInt(before) - BigInt(after ?? 0)}` : before);
+
+/**
  * Returns the edit that takes another back. That one may still wait, so this is filled in when its own turn comes.
  * @param {Edit} done
  * @returns {Edit}
@@ -80,7 +89,7 @@ function inverse(done) {
     }
     if (done.kind === "add") Object.assign(edit, { kind: "remove", seen: saved.seen });
     else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value }));
-    else edit.cells = done.cells.map(({ position }, n) => ({ position, value: saved.before[n], was: saved.after[n] }));
+    else edit.cells = done.cells.map((cell, n) => ({ position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n] }));
     return true;
   }
   return edit;

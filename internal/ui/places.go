@@ -1,0 +1,64 @@
+package ui
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"tabletrail"
+)
+
+// A place is a remote: the survey's home, or a carrier such as a crew's stick. It is neither until it has been reached.
+type place struct {
+	Name     string `json:"name"`
+	URL      string `json:"url"`
+	Endpoint string `json:"endpoint"`
+	Home     bool   `json:"home"`
+	Carrier  bool   `json:"carrier"`
+	Reached  bool   `json:"reached"`
+	HasKey   bool   `json:"has_key"`
+}
+
+func placesOf(state *tabletrail.State) []place {
+	places := []place{}
+	for _, r := range state.Remotes() {
+		places = append(places, place{Name: r.Name, URL: r.URL, Endpoint: r.Endpoint, Home: r.Home, Carrier: r.Carrier, Reached: r.Reached, HasKey: r.HasKey})
+	}
+	return places
+}
+
+// mainPlace names the remote that a plain sync goes to: the home if this laptop has it, or else origin.
+func mainPlace(remotes []tabletrail.Remote) string {
+	for _, r := range remotes {
+		if r.Home {
+			return r.Name
+		}
+	}
+	return tabletrail.Origin
+}
+
+// addPlace adds a remote beside the first. What it is to the survey shows with the first sync.
+func addPlace(ctx context.Context, db *tabletrail.DB, in struct {
+	Name string
+	address
+}) (nothing, error) {
+	name := strings.TrimSpace(in.Name)
+	if name == "" {
+		return nothing{}, errors.New("give it a name")
+	}
+	return nothing{}, in.addAs(ctx, db, name)
+}
+
+func forgetPlace(_ context.Context, db *tabletrail.DB, in struct{ Name string }) (nothing, error) {
+	return nothing{}, db.RemoveRemote(in.Name)
+}
+
+// nameHome answers which of an older survey's remotes is its home.
+func nameHome(ctx context.Context, db *tabletrail.DB, in struct{ Name string }) (nothing, error) {
+	return nothing{}, db.SetHome(ctx, in.Name, tabletrail.HomeOptions{})
+}
+
+// pull brings a carrier's work to this laptop with its clashes, since no curator works there.
+func pull(ctx context.Context, db *tabletrail.DB, in struct{ Name string }) (tabletrail.MergeResult, error) {
+	return db.Pull(ctx, in.Name, "")
+}
