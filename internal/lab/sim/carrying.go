@@ -46,7 +46,7 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 	for _, work := range c.due {
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
-			return a.holdsSaved(work.branch, work.tip)
+			return a.holdsSaved(work.branch, work.tip) || a.refs[work.branch].IsZero() && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}
 }

@@ -25,11 +25,14 @@ func (l *Ledger) meet(ours, theirs set) meeting {
 // brought returns the stories to which theirs adds.
 func (m meeting) brought() []*story { return m.storiesIn(m.theirs.minus(m.ours)) }
 
+// touched returns those to which either side adds.
+func (m meeting) touched() []*story { return m.storiesIn(m.both.minus(m.base)) }
+
 // Clashes returns the places where a merge of two commits may or must have a conflict row.
 func (l *Ledger) Clashes(ours, theirs string, pulls bool) map[Place]Clash {
 	m := l.meet(l.history(ours), l.history(theirs))
 	found := map[Place]Clash{}
-	for _, s := range l.storiesIn(m.both.minus(m.base)) {
+	for _, s := range m.touched() {
 		if c := m.clashByHand(s, pulls); c != Never {
 			found[s.Place] = c
 		}

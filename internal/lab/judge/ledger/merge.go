@@ -112,12 +112,22 @@ func (m *step) eventAt(s *story) *event {
 	case m.deed.Curator && m.held[s] != Never:
 		e = &event{}
 	default:
-		return nil
+		return m.keepOut(s)
 	}
 	if m.deed.Curator {
 		e.vouches = s.at(m.theirs).standing()
 	}
 	return e
+}
+
+// keepOut is for a write that one side has left out, while the other held it and wrote it again. Where the second side
+// has both of those commits to itself they come to nothing, and the write stays out. It returns nil if there is none.
+func (m *step) keepOut(s *story) *event {
+	dropped := s.at(m.base).in.minus(s.at(m.ours).in.and(s.at(m.theirs).in))
+	if off := dropped.and(s.at(m.both).in); !off.isEmpty() {
+		return &event{off: off}
+	}
+	return nil
 }
 
 func (m *step) rejectsAll() bool {
@@ -166,8 +176,7 @@ func (m *step) decide(s *story, a Answer) *event {
 	e.on = kept.in.and(lost.seen).minus(lost.in.and(merged))
 	if a.Take == turnDown { // what ours did since is not the rejection's to uphold
 		e.on = kept.in.minus(merged)
-	} else {
-		e.stillHeld = e.off.and(kept.seen)
 	}
+	e.stillHeld = e.off.and(kept.seen)
 	return e
 }

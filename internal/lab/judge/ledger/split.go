@@ -79,15 +79,15 @@ func (m meeting) rowsThatWait(guarded bool) map[Place]Clash {
 	if guarded {
 		held = m.heldByRules(false)
 	}
-	for _, s := range m.brought() {
+	for _, s := range m.touched() {
 		rows[s.row()] = max(rows[s.row()], m.clashAt(s), held[s])
 	}
 	// A copy of a folder may have another version of a row that waits already.
 	for _, sp := range m.splits {
 		if sp.isOpenIn(m.ours) && !m.theirs.has(sp.first.number) && sp.backlog.meets(m.theirs) {
-			for row := range sp.rows {
-				if clash, touched := rows[row]; touched {
-					rows[row] = max(clash, May)
+			for _, s := range m.brought() {
+				if sp.rows[s.row()] {
+					rows[s.row()] = max(rows[s.row()], May)
 				}
 			}
 		}
@@ -117,8 +117,9 @@ func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
 
 func (m meeting) mayWaitWhole(b Branch) bool {
 	waits := m.rowsThatWait(b.Guarded)
-	return slices.ContainsFunc(m.brought(), func(s *story) bool {
-		return waits[s.row()] != Never && (!b.Splits || m.isDecided(s) || m.hasUnknownBase(s))
+	return slices.ContainsFunc(m.touched(), func(s *story) bool {
+		ours, theirs := m.sides(s)
+		return waits[s.row()] != Never && (!b.Splits || theirs.decides() || ours.turnsDown(theirs.in) || m.hasUnknownBase(s))
 	})
 }
 
