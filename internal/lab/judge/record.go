@@ -25,6 +25,7 @@ type Record struct {
 	Works   []*Work
 	Commits map[string]Commit
 	Views   []View
+	Pasts   []Past `json:",omitempty"`
 	Merges  []Merge
 	Faults  map[string]int // how often each kind was injected
 	Skew    time.Duration  // how far apart the laptops' clocks may be
@@ -90,6 +91,12 @@ type Contents struct {
 	// Rows and Sum are of the samples, and Values has the other tables.
 	Rows, Sum int64
 	Values    ledger.Values
+}
+
+// A Past is what one laptop gave as main for a date, which was the second that ends At.
+type Past struct {
+	Laptop, Head string
+	At           time.Duration
 }
 
 // A HeldRow is one of trail_held.

@@ -41,6 +41,7 @@ func (r *run) settle(staff []*laptop) {
 		return last.call(last.online("verify", "--remote")).Exit != judge.Unreachable
 	})
 	r.compare(last, staff[0], withRole(staff, field)[0])
+	r.onEach([]*laptop{last, staff[1]}, (*laptop).askDates)
 	r.viewSplits(last, staff[0], staff[1])
 }
 
@@ -56,6 +57,17 @@ func (r *run) endCarriers(crews []*laptop) {
 		}
 	}
 	r.note(func(rec *judge.Record) { rec.FinalCarriers = final })
+}
+
+// askDates records what main was at ten moments of the storm.
+func (l *laptop) askDates() {
+	for i := range time.Duration(10) {
+		second := l.began.Add(l.stormBegan + l.For*i/10).Truncate(time.Second).Add(time.Second)
+		var answer struct{ Commits [1]struct{ Commit string } }
+		l.ask(&answer, "log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
+		past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
+		l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
+	}
 }
 
 // viewSplits has these laptops read the first commit of every split on main, which shows the rows that it put back.
