@@ -81,8 +81,9 @@ func (j *judge) namesItsCommit(c *Call) bool {
 }
 
 // namesItsHead allows for a lander that fetched more than it could take in, for its user's edits or its work in review.
+// On a carrier, a sync also fetches once more when it is up to date, to leave word of the home there.
 func (j *judge) namesItsHead(c *Call) bool {
-	return c.Report.Head == c.Seen[c.Branch] || (c.Editing || j.waitsWhole(c)) && j.has(c.Seen[c.Branch], c.Report.Head)
+	return c.Report.Head == c.Seen[c.Branch] || (c.Editing || j.waitsWhole(c) || c.Remote != "") && j.has(c.Seen[c.Branch], c.Report.Head)
 }
 
 // goesOn reports whether a sync left its laptop at the survey's main, without work that waits whole. That is only for

@@ -54,15 +54,16 @@ type Settings struct {
 // A run is the state that all actors share.
 type run struct {
 	Settings
-	ctx      context.Context
-	fail     context.CancelCauseFunc // ends a run that can't go on
-	began    time.Time
-	deadEnd  string // a URL that refuses connections
-	host     *host
-	carriers []*carrier
-	calm     atomic.Bool // set while no fault is injected
-	serial   atomic.Uint64
-	culled   atomic.Int64 // the blocks of stock that somebody has set out to delete
+	ctx        context.Context
+	fail       context.CancelCauseFunc // ends a run that can't go on
+	began      time.Time
+	stormBegan time.Duration
+	deadEnd    string // a URL that refuses connections
+	host       *host
+	carriers   []*carrier
+	calm       atomic.Bool // set while no fault is injected
+	serial     atomic.Uint64
+	culled     atomic.Int64 // the blocks of stock that somebody has set out to delete
 
 	mu      sync.Mutex
 	record  judge.Record
@@ -102,6 +103,7 @@ func (r *run) play() {
 	founder.found(withRole(staff, curator))
 	r.onEach(staff, func(l *laptop) { l.setUp() })
 
+	r.stormBegan = r.now()
 	r.calm.Store(false)
 	acting := []func(){r.host.torment, func() {
 		r.sleep(r.For)

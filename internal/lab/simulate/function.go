@@ -16,6 +16,8 @@ type function struct {
 	// name is that of a function of the package in folder, or TYPE.METHOD.
 	folder, name string
 	body         string
+	// goesOn says that its own body is still run, after this one.
+	goesOn bool
 }
 
 // takeOut replaces the functions that hold a rule, in the module at root.
@@ -57,7 +59,7 @@ func (o overlay) replace(root string, f function) error {
 
 // replacement returns the body, ending in a return.
 func (f function) replacement() string {
-	if strings.Contains(f.body, "return") {
+	if f.goesOn || strings.Contains(f.body, "return") {
 		return f.body
 	}
 	return f.body + "\nreturn"

@@ -23,20 +23,29 @@ func findRule(name string) (rule, error) {
 
 // The packages that hold rules.
 const (
-	simPackage     = "internal/lab/sim"
-	storePackage   = "internal/storage/store"
-	historyPackage = "internal/data/history"
-	mergePackage   = "internal/data/merge"
-	repoPackage    = "internal/repo"
-	remotePackage  = "internal/remote"
-	formatPackage  = "internal/remote/format"
-	landPackage    = "internal/remote/land"
-	upkeepPackage  = "internal/remote/upkeep"
+	simPackage      = "internal/lab/sim"
+	storePackage    = "internal/storage/store"
+	historyPackage  = "internal/data/history"
+	mergePackage    = "internal/data/merge"
+	disputePackage  = mergePackage + "/dispute"
+	conflictPackage = "internal/data/conflict"
+	splitPackage    = "internal/data/split"
+	rulesPackage    = "internal/data/rules"
+	repoPackage     = "internal/repo"
+	remotePackage   = "internal/remote"
+	formatPackage   = "internal/remote/format"
+	landPackage     = "internal/remote/land"
+	upkeepPackage   = "internal/remote/upkeep"
 )
 
 // without returns the rule that one function holds, given a body that doesn't.
 func without(name, folder, function, body string) rule {
 	return rule{name: name}.and(folder, function, body)
+}
+
+// despite returns the rule that one function holds, given a first statement that misleads it.
+func despite(name, folder, misled, statement string) rule {
+	return rule{name, []function{{folder: folder, name: misled, body: statement, goesOn: true}}}
 }
 
 func (r rule) and(folder, name, body string) rule {
@@ -120,6 +129,17 @@ var rules = []rule{
 	without("joined-queue", formatPackage, "Summary.QueuedAfter", "return nil"),
 	without("joined-queue-once", formatPackage, "Summary.QueuedAfter", "return s.Queued"),
 	without("join-last", landPackage, "syncer.mayJoin", "return len(s.claimed) > 0"),
+
+	// Holding and deciding.
+	despite("only-main-splits", splitPackage, "Splitter.divide", "s.Elsewhere = false"),
+	despite("only-home-splits", landPackage, "newLane", "atHome = true"),
+	without("only-additions-add", mergePackage+"/counts", "addUp", "return Sum(cell.Values)"),
+	without("carry", landPackage, "syncer.cargo", "return nil, nil"),
+	without("decided-stays", splitPackage, "backlog.holdsDecidedRow", "return false, nil"),
+	without("decisions-meet", disputePackage, "Merge.compareAnswers", "return base, nil"),
+	without("rejections-meet", disputePackage, "Merge.markDisputedWork", "return base, nil"),
+	without("rules-hold", rulesPackage, "Rules.Guarded", "return false"),
+	without("rules-ask", conflictPackage, "series.holdsOn", "return branch, nil, nil"),
 
 	// Merging, and the laptop.
 	without("nonce", historyPackage, "Graph.makeUnique", "return nil"),
