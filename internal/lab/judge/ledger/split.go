@@ -16,14 +16,21 @@ type Hold struct {
 
 type split struct {
 	first, second *node
-	backlog       set
-	rows          map[Place]bool
+	// behind is its backlog, and that of each earlier split whose rows it holds anew.
+	backlog, behind set
+	rows            map[Place]bool
 }
 
 func (l *Ledger) hold(hash string, c Commit) *node {
 	m := l.meet(l.history(c.Holds.Onto...), l.history(c.Parents...))
 	n := l.newNode(hash, m.theirs)
 	sp := &split{first: n, backlog: m.theirs.minus(m.ours), rows: map[Place]bool{}}
+	sp.behind = sp.backlog
+	for _, earlier := range l.splits {
+		if earlier.second != nil && sp.backlog.has(earlier.second.number) {
+			sp.behind = sp.behind.or(earlier.behind)
+		}
+	}
 	waits := m.rowsThatWait(true)
 	stories := m.brought()
 	for _, s := range stories {
@@ -84,7 +91,7 @@ func (m meeting) rowsThatWait(guarded bool) map[Place]Clash {
 	}
 	// A copy of a folder may have another version of a row that waits already.
 	for _, sp := range m.splits {
-		if sp.isOpenIn(m.ours) && !m.theirs.has(sp.first.number) && sp.backlog.meets(m.theirs) {
+		if sp.isOpenIn(m.ours) && !m.theirs.has(sp.first.number) && sp.behind.meets(m.theirs) {
 			for _, s := range m.brought() {
 				if sp.rows[s.row()] {
 					rows[s.row()] = max(rows[s.row()], May)

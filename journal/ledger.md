@@ -1,0 +1,60 @@
+# One ledger for both checks
+
+This replaces "The graph is the oracle" in promise-check.md, "The tables tell their own story" in simulation.md, and the last section of held-rows.md.
+
+## Problem
+
+At e862b83 the long outside check failed whenever two curators settled one cell at once. The program held the second curator's row, and the judge expected it to land.
+Teaching the judge that one case would have hidden a worse one: a curator who keeps ours changes no value, so nothing was held, and the decision was lost.
+The judge's curators always typed a new value, so it could never see that.
+
+The simulation had the opposite fault. It read the held rows from the split's own record, so it could not see a needless hold, and it let anything pass whose base was unknown.
+Neither played a merge of two shared branches, a carrier, a rule or a rejection.
+
+## The old rule and the new
+
+| | at e862b83 | now |
+| --- | --- | --- |
+| what a curator answers | a new value | ours, theirs, a value or `add`, and either side of a rule |
+| two decisions of one cell | clash as any two writes do, so only if their values are new | clash unless the sides agree, even if one of them changed nothing |
+| the second curator's sync | must be split, with the decided row put back | must not be split: no decided row, and none with an unknown base, is ever put back |
+| a sync that waits whole | never, under `hold rows` | on `main` at home only if a row that may wait is decided or has an unknown base; elsewhere only for a clash or a rule |
+| which rows a split holds | exactly those with two last writers | all that must clash, and none that can't; read from its tables, not its record |
+| what `main` has | is the sum of its ancestors | is also never taken back, but by an answer to a conflict row |
+
+The new rule refuses every record that the old one refused for a lost or wrong value. It differs in two ways that let something pass, and each is narrow:
+
+- A sync may wait whole, for the causes above. The old judge demanded the split that loses decisions.
+- Such a sync may move its laptop to `main`, if that laptop had made nothing but merges. Its commits must still be on the review branch in every later fetch.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| add the case of two curators to each check | The two would go on knowing different things, and neither could express a rejection |
+| port the three-way merge of one cell, with its virtual bases | Exact and short, but it is the product's algorithm again, so a wrong design passes. It would also fail each time that a clash is made wider |
+| check each merge against its observed parents alone | Needs the tables of every commit, which the outside check can't afford, and can't say that a hold was needless |
+| **follow each cell's writes, and which of them are left out** | Chosen. One mechanism covers holds, decisions, rejections and rules, and it needs only the graph |
+
+A hold leaves writes out, and the commit that waits brings them back. Taking a side leaves out the other side's writes, and a rejection does that in every cell.
+The value is what remains, less what a later write had seen.
+
+## Three answers, not two
+
+The first plan was to predict each clash exactly. That can't be done from the history alone. If Ines and Tom both keep `ann` and Eve then edits Ines's version, a three-way merge clashes or not
+by whether the two decisions had been merged first. Both are safe. So a cell must clash, must never, or may. Where it may, the value is still fixed if nobody is asked.
+
+"Never" is as wide as the design's list, since a wide "may" would hide needless holds. That paid at once: see the power cut below.
+
+## Wrong guesses
+
+Each showed as a false alarm in the simulation, within a few hundred seeds.
+
+- **A decision outweighs any split that it hasn't seen.** Not if the side that it took was only holding that write, which also waits on a second review branch. Those sightings must still arrive.
+- **So writing rows again outweighs a decision.** Not if the decision had the write in effect and chose against it. The ledger now tells those two apart.
+- **A tip that was synced to a stick is somebody's work.** It may be a lander's merge, which nobody needs to carry.
+- **Only the cells that a backlog writes can make it wait.** A rejection on `main` disputes cells that the other curator merged cleanly.
+
+## What it found
+
+FOUND
