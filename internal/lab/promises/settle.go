@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -64,7 +65,10 @@ func (l *laptop) askDates() {
 	for i := range time.Duration(10) {
 		second := l.began.Add(l.stormBegan + l.For*i/10).Truncate(time.Second).Add(time.Second)
 		var answer struct{ Commits [1]struct{ Commit string } }
-		l.ask(&answer, "log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
+		p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
+		if out := l.execute(p); p.Exit == judge.Done { // a refusal names no commit, which the judge then misses
+			l.must(json.Unmarshal(out, &answer))
+		}
 		past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}
 		l.note(func(r *judge.Record) { r.Pasts = append(r.Pasts, past) })
 	}
