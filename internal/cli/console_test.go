@@ -106,6 +106,9 @@ func TestEveryCommandHasAnExampleAndIsInTheReference(t *testing.T) {
 	var visit func(*cobra.Command)
 	visit = func(parent *cobra.Command) {
 		for _, cmd := range parent.Commands() {
+			if cmd.Hidden { // the program alone runs it
+				continue
+			}
 			path := strings.TrimPrefix(cmd.CommandPath(), "tabletrail ")
 			if cmd.Runnable() && !strings.Contains(cmd.Example, path) || !strings.Contains(reference, "`"+path) {
 				t.Errorf("%s lacks an example, or a line in docs/commands.md", path)
