@@ -44,7 +44,7 @@ The value is what remains, less what a later write had seen.
 The first plan was to predict each clash exactly. That can't be done from the history alone. If Ines and Tom both keep `ann` and Eve then edits Ines's version, a three-way merge clashes or not
 by whether the two decisions had been merged first. Both are safe. So a cell must clash, must never, or may. Where it may, the value is still fixed if nobody is asked.
 
-"Never" is as wide as the design's list, since a wide "may" would hide needless holds. That paid at once: see the power cut below.
+"Never" is as wide as the design's list, since a wide "may" would hide needless holds.
 
 ## Wrong guesses
 
@@ -54,7 +54,3 @@ Each showed as a false alarm in the simulation, within a few hundred seeds.
 - **So writing rows again outweighs a decision.** Not if the decision had the write in effect and chose against it. The ledger now tells those two apart.
 - **A tip that was synced to a stick is somebody's work.** It may be a lander's merge, which nobody needs to carry.
 - **Only the cells that a backlog writes can make it wait.** A rejection on `main` disputes cells that the other curator merged cleanly.
-
-## What it found
-
-FOUND

@@ -17,10 +17,17 @@ func (f forger) splitSync() *Call {
 	return f.call(func(c *Call) bool { return c.ForReview && c.Report.UpToDate && !c.Editing })
 }
 
-// splitOfACell is a split that holds a row of the table in which works clash.
+// splitOfACell is a split that holds a row of the table in which works clash, and that a laptop saw while it was open.
 func (f forger) splitOfACell() ledger.Split {
 	splits := f.ledger.Splits()
-	return splits[slices.IndexFunc(splits, func(s ledger.Split) bool { return s.Rows[0].Table == aCell.Table })]
+	return splits[slices.IndexFunc(splits, func(s ledger.Split) bool { return s.Rows[0].Table == aCell.Table && f.viewDuring(s) >= 0 })]
+}
+
+// viewDuring returns the position of a view in which a split's rows are held back, or -1.
+func (f forger) viewDuring(s ledger.Split) int {
+	return slices.IndexFunc(f.Views, func(v View) bool {
+		return v.Commit != s.First && f.has(v.Commit, s.First) && !f.has(v.Commit, s.Second)
+	})
 }
 
 func (f forger) viewOf(commit string) *Contents { return f.shown[commit] }
@@ -51,9 +58,7 @@ var forgedParts = []forgery{
 	{"a split against the rule", "plain sight", func(f forger) { f.HoldsRows = false }},
 	{"a held value lands", "rows, counts", func(f forger) {
 		split := f.splitOfACell()
-		view := f.Views[slices.IndexFunc(f.Views, func(v View) bool {
-			return v.Commit != split.First && f.has(v.Commit, split.First) && !f.has(v.Commit, split.Second)
-		})]
+		view := f.Views[f.viewDuring(split)]
 		for p, held := range f.ledger.ValuesAt(split.Second) {
 			if p.Table == aCell.Table && p.Row == split.Rows[0].Row {
 				view.Values[p] = held
