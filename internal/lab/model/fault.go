@@ -50,7 +50,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := records[f].against(has[f]); harm != "" && !m.isMoot(f, has) {
+		if harm, by := m.against(records[f], has[f]); harm != "" && !m.isMoot(f, has) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
@@ -67,17 +67,32 @@ func (m *Model) isMoot(f Fact, has map[Fact]bool) bool {
 }
 
 // against returns the harm, if there is any, of a fact's being true or false, and the events that say otherwise.
-func (r record) against(truth bool) (Harm, Events) {
+func (m *Model) against(r record, truth bool) (Harm, Events) {
 	switch {
 	case !truth && r.latest.yes != 0 && r.latest.no == 0:
 		return Lost, r.latest.yes
 	case truth && r.latest.no != 0 && r.latest.yes == 0:
 		return Back, r.latest.no
-	case r.decided.yes != 0 && r.decided.no != 0:
+	case r.decided.yes != 0 && r.decided.no != 0 && !m.overtaken(r.decided.of(!truth), r.latest.of(truth)):
 		return Overruled, r.decided.yes | r.decided.no
 	default:
 		return "", 0
 	}
+}
+
+// overtaken reports whether any of some events is a plain edit that some decisions had not seen. Such an edit may change
+// what they chose without a clash, so it is the edit that has overruled them.
+func (m *Model) overtaken(decisions, by Events) bool {
+	var edits Events
+	for _, e := range m.events {
+		if e.kind == Edit {
+			edits |= e.bit
+		}
+		if e.bit&decisions != 0 {
+			by &^= e.past
+		}
+	}
+	return by&edits != 0
 }
 
 // summed finds the counts that hold a typed value and a sighting, though nobody who wrote either had seen the other.
