@@ -1,0 +1,134 @@
+package play
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/lab/model"
+)
+
+// meaning says what an answer asks for. A bulk answer to many branches also settles what it causes in the later ones.
+func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
+	d.joinStrangers(c)
+	if isAboutCell(c) && !manyAtOnce && (take != "base" || !c.Absent[tabletrail.Base]) {
+		answer := cellAnswer(c, take)
+		answer.Rows = d.rowsOf(c)
+		return answer
+	}
+	answer := model.Answer{Rows: d.rowsOf(c), Both: take == "both"}
+	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
+	if answer.Everything {
+		d.forgetTallies(^model.Events(0))
+	}
+	theirs := d.theirs(c, manyAtOnce)
+	switch take {
+	case "ours":
+		answer.Took = []model.Version{d.ours.Version, d.now.Version}
+	case "theirs":
+		answer.Took = theirs
+	}
+	answer.Disputed = d.disputed(c, answer.Rows, theirs)
+	if c.Kind == "rule" {
+		answer.TurnsDown = take != "theirs"
+		answer.Accepted = d.brought(stem(c.Table), theirs)
+	}
+	return answer
+}
+
+// theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.
+func (d desk) theirs(c tabletrail.Conflict, all bool) (versions []model.Version) {
+	if strings.Contains(c.Source, "wait for review") {
+		for _, h := range d.holds {
+			versions = append(versions, d.tablesAt(h.head).Version)
+		}
+		return versions
+	}
+	for _, s := range d.sides {
+		if all || strings.Contains(c.Source, s.source) {
+			versions = append(versions, s.tables.Version)
+		}
+	}
+	return versions
+}
+
+// brought returns the values in a table that only their sides have.
+func (d desk) brought(table string, theirs []model.Version) (facts []model.Fact) {
+	for _, version := range theirs {
+		for f, truth := range model.Changes(d.ours.Version, version) {
+			if truth && strings.HasPrefix(f.Row, letters[table]) {
+				facts = append(facts, f)
+			}
+		}
+	}
+	return facts
+}
+
+// disputed returns what the sides of a conflict about some rows disagree on, as far as that is sure.
+func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Version) (facts []model.Fact) {
+	if isAboutCell(c) {
+		return cellAnswer(c, "").Disputed
+	}
+	if c.Kind != "delete" && c.Kind != "tangle" || len(theirs) != 1 {
+		return nil
+	}
+	for f := range model.Changes(d.now.Version, theirs[0]) {
+		if slices.Contains(rows, f.Row) {
+			facts = append(facts, f)
+		}
+	}
+	return facts
+}
+
+func cellAnswer(c tabletrail.Conflict, take string) model.Answer {
+	answer := model.Answer{Column: stem(c.Column)}
+	shown := map[string][]string{}
+	for i, v := range c.Sides {
+		values, _ := valuesIn(answer.Column, v.Text())
+		shown[tabletrail.Side(i).String()] = values
+		answer.Shown = append(answer.Shown, values...)
+	}
+	answer.Chosen = shown[take]
+	for _, value := range answer.Shown {
+		ours, theirs := slices.Contains(shown["ours"], value), slices.Contains(shown["theirs"], value)
+		if ours != theirs {
+			answer.Disputed = append(answer.Disputed, model.Fact{Column: answer.Column, Value: value})
+		}
+		if take == "add" && (ours && theirs || !slices.Contains(shown["base"], value)) {
+			answer.Chosen = append(answer.Chosen, value)
+		}
+	}
+	return answer
+}
+
+// rowsOf returns the rows that a conflict shows, and those that have its key on any side.
+func (d desk) rowsOf(c tabletrail.Conflict) []string {
+	rows := namesIn(fmt.Sprint(c.Sides))
+	if t, err := d.state().Working().Table(c.Table); err == nil && c.RowKey != "" {
+		if row, _ := t.RowByKey(c.RowKey); row != nil {
+			rows = append(rows, namesIn(fmt.Sprint(row.Values))...)
+		}
+	}
+	for _, s := range d.sides {
+		rows = append(rows, s.tables.namesAt(c.Table, c.Key)...)
+	}
+	return append(rows, d.ours.namesAt(c.Table, c.Key)...)
+}
+
+// joinStrangers follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
+// that either side has ever had together.
+func (d desk) joinStrangers(c tabletrail.Conflict) {
+	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
+	if c.Kind != "cell" || c.Column != model.Name || !c.Sides[tabletrail.Base].IsNull() || ours == "" || theirs == "" {
+		return
+	}
+	for commit, version := range d.versions {
+		t := version.table(stem(c.Table))
+		known := d.ancestry(d.head())[commit] || slices.ContainsFunc(d.sides, func(s side) bool { return d.ancestry(s.head)[commit] })
+		if known && t.where(model.Name, ours) != nil && t.where(model.Name, theirs) != nil {
+			return
+		}
+	}
+	d.model.Join(ours, theirs)
+}

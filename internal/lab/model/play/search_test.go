@@ -1,0 +1,51 @@
+package play
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+)
+
+// search runs one, and fails with its report if it finds anything.
+func search(t *testing.T, run func(*Search)) *Search {
+	t.Helper()
+	s := &Search{Dir: QuickFolder(), Jobs: runtime.GOMAXPROCS(0), Examples: 2}
+	run(s)
+	if len(s.Failed) > 0 {
+		var report strings.Builder
+		s.Report(&report)
+		t.Errorf("`go run ./cmd/lab model play STORY` shows more:\n%s", &report)
+	}
+	return s
+}
+
+func TestWhatMustNotClash(t *testing.T) {
+	s := search(t, func(s *Search) { s.PlayCalm(t.Context()) })
+	for name, text := range mustNotClash {
+		story := parse(text)
+		for i, taken := range Play(t.Context(), s.Dir, story, false).Taken {
+			if !taken && !strings.HasPrefix(story.Steps[i].What, "import") {
+				t.Errorf("%s: %s does nothing", name, story.Steps[i])
+			}
+		}
+	}
+}
+
+func TestEverySmallStory(t *testing.T) {
+	for _, space := range Spaces {
+		t.Run(space.Name, func(t *testing.T) {
+			if s := search(t, func(s *Search) { s.Exhaust(t.Context(), space, space.Depth-2) }); s.Stories == 0 {
+				t.Error("there was nothing to play")
+			}
+		})
+	}
+}
+
+func TestRandomStories(t *testing.T) {
+	s := search(t, func(s *Search) {
+		s.Sweep(t.Context(), 1, 200, func(seed uint64) Story { return Invent(seed, Features()) })
+	})
+	if s.Holds == 0 || s.Answers == 0 {
+		t.Errorf("the stories had %d holds and %d answers", s.Holds, s.Answers)
+	}
+}
