@@ -34,6 +34,7 @@ type link struct {
 	mu         sync.Mutex
 	read       latency // small requests on an open connection
 	write      latency // the same for those that wait for the host's disks
+	list       latency // listings, which may be far slower than all else
 	cold       latency // small requests that had to connect first
 	uploadRate float64 // bytes a second that the last upload achieved
 	reached    bool    // the host has answered something
@@ -48,14 +49,14 @@ type link struct {
 
 // attemptState is the link's record of one attempt.
 type attemptState struct {
-	write, hedge   bool
-	upload         int64
-	cold, answered bool
-	paused, done   bool
-	opening        bool
-	began, heard   time.Time // heard: its last sign of life
-	movedThen      int64     // link.moved at that time
-	ahead          int64     // the most that others have had to send before it
+	write, list, hedge bool
+	upload             int64
+	cold, answered     bool
+	paused, done       bool
+	opening            bool
+	began, heard       time.Time // heard: its last sign of life
+	movedThen          int64     // link.moved at that time
+	ahead              int64     // the most that others have had to send before it
 }
 
 // A latency is a smoothed time to the first byte, kept as TCP keeps its own.
@@ -176,6 +177,8 @@ func (l *link) answer(s *attemptState) {
 	}
 	switch {
 	case s.upload > smallUpload:
+	case s.list:
+		l.list.add(took)
 	case s.cold:
 		l.cold.add(took)
 	case s.write:
@@ -204,6 +207,9 @@ func (l *link) patience(s *attemptState) time.Duration {
 	d := l.read.limit()
 	if s.write {
 		d = max(d, l.write.limit())
+	}
+	if s.list {
+		d = max(d, l.list.limit())
 	}
 	switch {
 	case s.cold && !s.answered && l.cold.mean == 0:

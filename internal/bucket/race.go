@@ -13,16 +13,18 @@ const (
 	stallScale = 4
 	// Abandoning an attempt throws its work away, so it is never done sooner than this.
 	leastStall = 2 * time.Second
+	// leastListStall takes its place for a listing, which a sound host may take seconds over.
+	leastListStall = 10 * time.Second
 	// At most this many attempts at one call are out at once.
 	mostRivals = 3
 )
 
 // A call is one request, which may be attempted many times.
 type call[T any] struct {
-	what   string
-	write  bool
-	upload int64
-	do     func(context.Context) (T, error)
+	what        string
+	write, list bool
+	upload      int64
+	do          func(context.Context) (T, error)
 }
 
 // A plan says how to watch one round of attempts at a call.
@@ -82,7 +84,7 @@ func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
 
 // start sends another attempt, unless the link has too many hedges out.
 func (rc *race[T]) start(ctx context.Context) {
-	trace := rc.link.begin(attemptState{write: rc.write, upload: rc.upload, hedge: rc.started > 0}, rc.detour+rc.started)
+	trace := rc.link.begin(attemptState{write: rc.write, list: rc.list, upload: rc.upload, hedge: rc.started > 0}, rc.detour+rc.started)
 	if trace == nil {
 		return
 	}

@@ -50,6 +50,7 @@ type retrier struct {
 	inner      Bucket
 	opt        RetryOptions
 	link       link
+	pace       pace
 	draws      atomic.Uint64
 	swapStalls atomic.Int32 // stalled swaps since answers were last quick
 }
@@ -65,15 +66,27 @@ type tries struct {
 // sees each failed attempt's value, and says whether it brought the call nearer.
 func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) bool) (T, error) {
 	t := tries{since: time.Now()}
+	floor := leastStall
+	if c.list {
+		floor = leastListStall
+	}
 	for {
+		if err := r.pace.await(ctx); err != nil {
+			var none T
+			return none, err
+		}
+		sentAt := time.Now()
 		value, err := c.run(ctx, r, plan{
 			hedge:  true,
 			detour: max(t.failures-1, 0) + t.stalls,
 			scale:  stallScale << min(t.stalls, 2),
-			floor:  leastStall << min(t.stalls, 3),
+			floor:  floor << min(t.stalls, 3),
 		})
 		if settled(err) {
 			return value, err
+		}
+		if errors.Is(err, ErrThrottled) {
+			r.pace.throttled(sentAt)
 		}
 		if progress != nil && progress(value) && ctx.Err() == nil {
 			t = tries{since: time.Now(), sent: true}
@@ -139,7 +152,7 @@ func (r *retrier) Delete(ctx context.Context, name string) error {
 
 func (r *retrier) List(ctx context.Context, prefix string) (Listing, error) {
 	return ListPages(func(token string) (Page, error) {
-		return repeat(ctx, r, call[Page]{what: "list " + prefix, do: func(ctx context.Context) (Page, error) {
+		return repeat(ctx, r, call[Page]{what: "list " + prefix, list: true, do: func(ctx context.Context) (Page, error) {
 			if pager, ok := r.inner.(Pager); ok {
 				return pager.ListPage(ctx, prefix, token)
 			}

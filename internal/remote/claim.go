@@ -61,9 +61,14 @@ func (client *Client) ClaimJoining(v *View, next *format.Manifest) (claim []Stre
 		next.Joining.Time = v.Now().Unix()
 		return claim
 	}
-	first := max(next.Joining.Claimed, next.Generation-min(next.Generation, longestClaim)) + 1
+	first := firstUnclaimed(next)
 	TakeOn(next, v.Now())
 	return append(claim, Stretch{first, next.Generation})
+}
+
+// firstUnclaimed returns where the next claim starts.
+func firstUnclaimed(m *format.Manifest) uint64 {
+	return max(m.Joining.Claimed, m.Generation-min(m.Generation, longestClaim)) + 1
 }
 
 // IsJoinDue reports whether the end of the log is worth a claim, if it takes this effort.

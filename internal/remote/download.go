@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tabletrail/internal/base/progress"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/storage/chunk"
 )
@@ -55,7 +56,7 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 		results[i] = make(chan downloaded, 1)
 	}
 	task := progress.Start(ctx, "downloading", progress.Bytes, totalSize(packs))
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(bucket.CanWait(ctx))
 	var running sync.WaitGroup
 	running.Go(func() {
 		for i, s := range packs {

@@ -73,6 +73,10 @@ func (client *Client) CatchUp(ctx context.Context, v *View) (history.Refs, error
 
 // CatchUpUntil is CatchUp that stops after the first record for whose generation and queue enough, if set, is true.
 func (client *Client) CatchUpUntil(ctx context.Context, v *View, enough func(uint64, format.Queue) bool) (Fetched, error) {
+	return client.catchUpTo(ctx, v, target{enough: enough})
+}
+
+func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetched, error) {
 	select {
 	case client.fetching <- struct{}{}:
 		defer func() { <-client.fetching }()
@@ -80,16 +84,20 @@ func (client *Client) CatchUpUntil(ctx context.Context, v *View, enough func(uin
 		return Fetched{}, context.Cause(ctx)
 	}
 	m := client.Mirror
-	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, enough) })
+	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
 	return Fetched{Mark: m.Fetched, Refs: maps.Clone(m.Refs), Queue: m.Queue}, err
 }
 
-func (client *Client) catchUp(ctx context.Context, v *View, enough func(uint64, format.Queue) bool) error {
+func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 	m := client.Mirror
 	resumed := m.begun > 0 || m.early.count() > 0
 	for m.Fetched.Generation < v.Generation {
 		began := time.Now()
-		steps, err := client.plan(ctx, v, enough)
+		steps, err := client.plan(ctx, v, to.enough)
+		planned := len(steps)
+		if err == nil && to.patient {
+			steps = client.beforeJobs(v, steps)
+		}
 		if err == nil {
 			err = client.takeSteps(ctx, steps, began)
 		}
@@ -101,6 +109,8 @@ func (client *Client) catchUp(ctx context.Context, v *View, enough func(uint64, 
 			m.early.clear()
 		case err != nil:
 			return err
+		case len(steps) < planned:
+			return client.lookAgain(ctx, began)
 		default:
 			m.early.clear()
 			client.pieces.allUsed()

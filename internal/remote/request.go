@@ -18,6 +18,8 @@ type Request struct {
 	Searched uint64
 	// SavedAt is the generation of the first record that has its entry or its verdict, once that has been found.
 	SavedAt uint64
+	// Job is the joining that came with its verdict, if any did.
+	Job Stretch
 	// inFlight is the generation that a swap of its own would make, if that swap may have been or may yet be applied.
 	inFlight uint64
 	// PostedAt is when a ticket for it was last sent to the host, if one ever was.
@@ -48,6 +50,11 @@ func (client *Client) VerdictOn(ctx context.Context, q *Request, v *View) (found
 		}
 		if q.SavedAt == 0 {
 			q.SavedAt = savedAt(records, q.ID)
+		}
+		for _, rec := range records {
+			if rec.Job.Request == q.ID {
+				q.Job = Stretch{rec.Job.First, rec.Generation}
+			}
 		}
 		found = findVerdict(records, q.ID)
 		if found == nil {

@@ -53,6 +53,8 @@ type record struct {
 	moves    []move
 	verdicts []verdict
 	entries  []entry
+	// joiner is the request whose owner is asked to join the log, if any is.
+	joiner id
 }
 
 // An entry is work in the queue: one pack, or a list of them.
@@ -162,7 +164,12 @@ func readRecord(r *wire.Reader) record {
 	}
 	rec.entries = readEntries(r)
 	r.Require(r.Count() == 0) // stranded moves: no host is recovered in this world
-	skipFields(r)
+	for range r.Count() {
+		const jobTag = 4
+		if tag, data := r.Uint(), r.Text(); tag == jobTag {
+			copy(rec.joiner[:], data)
+		}
+	}
 	return rec
 }
 

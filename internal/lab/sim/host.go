@@ -160,7 +160,7 @@ func (w *World) postBadTicket(d dice) {
 		pack = withoutChunk(pack, d.with("chunk"))
 	}
 	sum := chunk.Sum(pack)
-	ticket := fmt.Sprintf("%s%d-%020x-%s-%d-%x-%t-0-%020x", inboxFolder, generation, uint64(d.with("request")), name, max(len(pack), 1), sum[:16], kind == 8, 0)
+	ticket := fmt.Sprintf("%s%d/%d-%020x-%s-%d-%x-%t-0-%020x", inboxFolder, generation/256, generation, uint64(d.with("request")), name, max(len(pack), 1), sum[:16], kind == 8, 0)
 	switch kind {
 	case 0:
 		name += "0"

@@ -39,10 +39,12 @@ func (n joinedName) of(data []byte) string {
 	return fmt.Sprintf(joinedNameFormat, n.identity, n.last, n.lastID, n.after, n.afterID, sum[:len(n.sum)])
 }
 
-// checkJoined holds a laptop's joined file to the log, and the laptop to having finished its own sync first.
+// checkJoined holds a laptop's joined file to the log, and the laptop to having finished its own sync first,
+// unless a lander gave it the job.
 func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 	a.world.result.Counts["joined files written by "+by.verb]++
-	if by.verb == "sync" && !by.upToDate {
+	hasJob := slices.ContainsFunc(a.log, func(rec record) bool { return a.world.drawers[rec.joiner] == by })
+	if by.verb == "sync" && !by.upToDate && !hasJob {
 		return fmt.Errorf("%s joined before it was up to date", by)
 	}
 	n, err := readJoinedName(name)

@@ -20,6 +20,7 @@ const (
 	tagTime     = 1
 	tagTips     = 2
 	tagLandings = 3
+	tagJob      = 4
 )
 
 // writeFields writes those that have any bytes.
@@ -56,7 +57,7 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings wire.Writer
+	var time, tips, landings, job wire.Writer
 	if rec.Time != 0 {
 		time.Int(rec.Time)
 	}
@@ -66,7 +67,11 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	if len(rec.landings) > 0 {
 		writeLandings(&landings, rec.landings)
 	}
-	writeFields(w, []field{{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}}, rec.fields)
+	if rec.Job != (Job{}) {
+		job.Raw(rec.Job.Request[:])
+		job.Uint(rec.Job.First)
+	}
+	writeFields(w, []field{{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)}}, rec.fields)
 }
 
 func (rec *Record) readFields(r *wire.Reader) {
@@ -77,6 +82,8 @@ func (rec *Record) readFields(r *wire.Reader) {
 			rec.Time = inner.Int()
 		case tagTips:
 			rec.Tips = readMoves(inner)
+		case tagJob:
+			rec.Job = Job{Request: ReadID(inner), First: inner.Uint()}
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

@@ -82,11 +82,11 @@ func FuzzIndex(f *testing.F) {
 func FuzzTicket(f *testing.F) {
 	f.Add(Ticket{7, Entry{Request: ID{1}, File: File{FileName: FileName{2, ID{3}}, Size: 9}}, Mark{4, ID{5}}}.String())
 	f.Add(FileName{2, ID{3}}.String())
-	f.Add(OfferName(ID{4}))
+	f.Add(OfferName(7, ID{4}))
 	f.Fuzz(func(t *testing.T, name string) {
 		asked, isTicket := ParseTicket(name)
 		_, isFile := ParseFileName(name)
-		if (isTicket || isFile || IsOffer(name)) && bucket.CheckName(name) != nil || isTicket && (isFile || bucket.CheckName(asked.Entry.File.String()) != nil) {
+		if isFile && bucket.CheckName(name) != nil || isTicket && bucket.CheckName(asked.String()) != nil || isTicket && (isFile || bucket.CheckName(asked.Entry.File.String()) != nil) {
 			t.Fatalf("%q was accepted", name)
 		}
 	})

@@ -33,6 +33,8 @@ type Record struct {
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.
 	// The home's records have none.
 	Tips []Move
+	// Job, if set, asks a laptop to join the records up to this one.
+	Job Job
 	// landings is set only in a summary.
 	landings []Landing
 	fields   []field

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,10 @@ import (
 // anyone may delete any of it at any time.
 const (
 	InboxFolder = "inbox/"
-	OfferPrefix = InboxFolder + "offer-"
+	// A bucket that keeps versions walks a marker for every deleted file that a listing passes. So the inbox has a folder
+	// for each folderSpan generations. For the first folderOverlap of them, files may still be live in the one before.
+	folderSpan    = 256
+	folderOverlap = 16
 
 	// LeastPoll is the shortest time between two reads of the manifest or of the inbox.
 	LeastPoll = 40 * time.Millisecond
@@ -42,9 +46,21 @@ type Ticket struct {
 	Base Mark
 }
 
-const ticketName = InboxFolder + "%d-%x-%d-%x-%d-%x-%t-%d-%x"
+// FolderOf returns the inbox's folder for a generation.
+func FolderOf(generation uint64) string {
+	return fmt.Sprintf("%s%d/", InboxFolder, generation/folderSpan)
+}
 
-func (t Ticket) String() string {
+// LiveFolders returns those that a lander lists.
+func LiveFolders(generation uint64) []string {
+	return slices.Compact([]string{FolderOf(generation), FolderOf(generation - min(generation, folderOverlap))})
+}
+
+func (t Ticket) String() string { return FolderOf(t.Searched) + t.baseName() }
+
+const ticketName = "%d-%x-%d-%x-%d-%x-%t-%d-%x"
+
+func (t Ticket) baseName() string {
 	e, f := t.Entry, t.Entry.File
 	return fmt.Sprintf(ticketName, t.Searched, e.Request[:], f.Epoch, f.ID[:], f.Size, f.Sum[:], e.IsList, t.Base.Generation, t.Base.ID[:])
 }
@@ -61,7 +77,7 @@ func (t Ticket) Compare(u Ticket) int {
 
 // ParseTicket reads a file's name, and reports whether it is a ticket's.
 func ParseTicket(name string) (t Ticket, ok bool) {
-	parts := strings.Split(strings.TrimPrefix(name, InboxFolder), "-")
+	parts := strings.Split(path.Base(name), "-")
 	if len(parts) != 9 {
 		return t, false
 	}
@@ -77,7 +93,7 @@ func ParseTicket(name string) (t Ticket, ok bool) {
 	t.Entry.IsList, _ = strconv.ParseBool(parts[6])
 	t.Base.Generation, _ = strconv.ParseUint(parts[7], 10, 64)
 	t.Base.ID = ParseID(parts[8])
-	return t, t.String() == name && f.Size > 0 && f.Size <= bucket.MaxFileSize
+	return t, t.baseName() == path.Base(name) && f.Size > 0 && f.Size <= bucket.MaxFileSize
 }
 
 // ParseFileName reads a file's name, and reports whether it is that of a pack or an index file.
@@ -97,11 +113,16 @@ func ParseID(text string) (i ID) {
 }
 
 // OfferName is the file by which a laptop that is caught up asks to be the lander.
-func OfferName(laptop ID) string { return OfferPrefix + laptop.String() }
+func OfferName(generation uint64, laptop ID) string {
+	return FolderOf(generation) + offerPrefix + laptop.String()
+}
 
-// IsOffer reports whether a file of the inbox is an offer.
-func IsOffer(name string) bool {
-	return len(name) > len(OfferPrefix) && name == OfferName(ParseID(name[len(OfferPrefix):]))
+const offerPrefix = "offer-"
+
+// ParseOffer reads a file's name, and reports whether it is an offer's.
+func ParseOffer(name string) (laptop ID, ok bool) {
+	laptop = ParseID(strings.TrimPrefix(path.Base(name), offerPrefix))
+	return laptop, path.Base(name) == offerPrefix+laptop.String()
 }
 
 // IsLive reports whether a file of the inbox was renewed lately, by the host's clock.

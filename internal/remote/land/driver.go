@@ -25,7 +25,9 @@ type job struct {
 	// host's refs once those have all that is needed.
 	saved, leading func()
 	decided        func(format.Verdict)
-	update         func(context.Context, history.Refs) error
+	// given, if set, is told of the joining that came with the verdict.
+	given  func(remote.Stretch)
+	update func(context.Context, history.Refs) error
 }
 
 // A driver does a sync's I/O. It turns what happens into events for the policy, and carries out the actions that come
@@ -115,6 +117,7 @@ func (d *driver) start(ctx context.Context) error {
 	v := d.client.Current()
 	if d.own != nil {
 		d.own.request.Searched = v.Generation
+		d.swapper.own = d.own.request.ID
 		d.inbox.close(d.own.request.ID)
 		d.gate.hasBase(ctx, v, d.own.ticket())
 	}
@@ -154,7 +157,7 @@ func (d *driver) doInInbox(ctx context.Context, action policy.Action) {
 	case policy.WithdrawTicket:
 		d.deletes = append(d.deletes, d.ticket.withdraw(ctx, d.client))
 	case policy.PostOffer:
-		d.offer.post(ctx, d.client, format.OfferName(d.me))
+		d.offer.post(ctx, d.client, format.OfferName(d.view.Generation, d.me))
 	case policy.WithdrawOffer:
 		d.deletes = append(d.deletes, d.offer.withdraw(ctx, d.client))
 	case policy.CountTickets:

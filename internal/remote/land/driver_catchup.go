@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/policy"
@@ -46,9 +47,13 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	if g, known := d.goal(); known && !build {
 		enough = g.isMet
 	}
+	catchUp := d.client.Follow
+	if build || d.state.Role() == policy.Landing || d.merging.queue {
+		catchUp = d.client.CatchUpUntil
+	}
 	v, began := d.view, time.Now()
 	d.catchingUp = async.Start(func() (caughtUp, error) {
-		fetched, err := d.client.CatchUpUntil(ctx, v, enough)
+		fetched, err := catchUp(ctx, v, enough)
 		if err == nil && build {
 			_, err = d.client.Build(ctx, fetched.Refs[d.branch])
 		}
@@ -88,10 +93,14 @@ func (d *driver) prefetch(ctx context.Context, g goal, queue format.Queue) {
 	if g.isMet(g.saved, queue) {
 		return
 	}
-	for _, e := range queue {
-		if g.needs(e) || e.Generation <= g.saved && !remote.IsLarge(e) {
-			d.download(ctx, e)
-		}
+	wanted := slices.DeleteFunc(slices.Clone(queue), func(e format.Entry) bool {
+		return !g.needs(e) && (e.Generation > g.saved || remote.IsLarge(e))
+	})
+	if len(wanted) > d.client.Options.JoinAfter { // so many will be joined
+		wanted = slices.DeleteFunc(wanted, func(e format.Entry) bool { return !remote.IsLarge(e) })
+	}
+	for _, e := range wanted {
+		d.download(bucket.CanWait(ctx), e)
 	}
 }
 

@@ -18,6 +18,7 @@ func (d *driver) unsaved() bool { return d.own != nil && d.own.request.SavedAt =
 func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	v := d.client.Current()
 	d.view = v
+	d.inbox.generation.Store(v.Generation)
 	if err := d.findVerdict(ctx); err != nil {
 		return err
 	}
@@ -35,6 +36,7 @@ func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	seen.Lander = v.Lander.ID
 	seen.LanderGeneration = v.Lander.Generation
 	seen.LanderAt = v.Local(v.Lander.Time)
+	seen.Streak = v.Lander.Streak
 	seen.Merges = v.Lander.Merges
 	seen.Leaving = v.Lander.Leaving
 	seen.RoundTrip = d.client.RoundTrip()
@@ -55,6 +57,9 @@ func (d *driver) findVerdict(ctx context.Context) error {
 		return err
 	}
 	d.hasVerdict = true
+	if job := d.own.request.Job; job.First > 0 && d.given != nil {
+		d.given(job)
+	}
 	d.decided(*found)
 	if found.Outcome == format.SetAside {
 		d.client.NoteVerdicts(*found)
@@ -77,7 +82,7 @@ func (d *driver) noteWork(ctx context.Context) (err error) {
 		return err
 	}
 	seen := policy.WorkSeen{Tickets: len(d.tickets), Offer: d.inbox.offer()}
-	seen.Listed, seen.ListedIn = d.inbox.lastListing()
+	d.inbox.describeListings(&seen)
 	if slices.ContainsFunc(d.tickets, d.isOwn) {
 		seen.Own = true
 		seen.Tickets--

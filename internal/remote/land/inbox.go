@@ -1,24 +1,27 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land/policy"
 )
 
 const (
 	// crowd is the number of files from which a listing is so long that it gets in the way of swaps.
 	crowd = 96
-	// mostListings may be on their way at once, so that a ticket waits half as long to be seen, and one slow answer
-	// holds up nothing.
-	mostListings = 3
+	// mostListings may be on their way at once, evenly spread, so that a ticket is seen soon even if each is slow.
+	mostListings = 6
 	// A laptop that is closed once it is saved leaves its ticket, which every listing then carries. The lander removes
 	// one that it has queued at leftoverAge, by which a waiting owner would have renewed it, and any file that has expired.
 	leftoverAge = format.RenewEvery + time.Second
@@ -31,8 +34,10 @@ type inbox struct {
 	client *remote.Client
 	// changed is signalled when there may be something new to do.
 	changed chan struct{}
-	running sync.WaitGroup
-	stop    func()
+	// generation is the newest that the laptop has seen, which says where tickets are.
+	generation atomic.Uint64
+	running    sync.WaitGroup
+	stop       func()
 
 	mu sync.Mutex
 	// tickets are the live ones, by request.
@@ -41,10 +46,11 @@ type inbox struct {
 	closed map[format.ID]bool
 	offers []format.ID
 	swept  map[string]bool
-	// listings counts those on their way. The last one had files, and took listedIn if it was short.
+	// listings counts those on their way. The last one had files.
 	listings, files int
-	listedIn        time.Duration
-	everListed      bool
+	// listTime is about how long one takes, and quickest the least that one took. heldUp is what a short one took more.
+	listTime, quickest, heldUp time.Duration
+	everListed                 bool
 }
 
 type listedTicket struct {
@@ -81,7 +87,10 @@ func (in *inbox) watch(ctx context.Context) {
 func (in *inbox) startListing(sinceLast time.Duration) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	due := in.listings < mostListings
+	due := in.listings < mostListings && sinceLast >= in.listTime/mostListings
+	if !in.everListed {
+		due = due && sinceLast >= in.client.RoundTrip()<<in.listings/4
+	}
 	if in.files > crowd {
 		due = in.listings == 0 && (len(in.tickets) <= crowd || sinceLast > format.RenewEvery)
 	}
@@ -104,9 +113,28 @@ func (in *inbox) unwatch() {
 	in.everListed = false
 }
 
+// listFolders lists the folders in which there may be a live ticket.
+func (in *inbox) listFolders(ctx context.Context) (bucket.Listing, error) {
+	folders := format.LiveFolders(in.generation.Load())
+	listings := make([]bucket.Listing, len(folders))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, folder := range folders {
+		group.Go(func() (err error) {
+			listings[i], err = in.client.Bucket.List(ctx, folder)
+			return err
+		})
+	}
+	err := group.Wait()
+	all := listings[0]
+	for _, more := range listings[1:] {
+		all.Files = append(all.Files, more.Files...)
+	}
+	return all, err
+}
+
 // listOnce notes the tickets that wait, and leaves the inbox as it is.
 func (in *inbox) listOnce(ctx context.Context) error {
-	listing, err := in.client.Bucket.List(ctx, format.InboxFolder)
+	listing, err := in.listFolders(ctx)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, f := range listing.Files {
@@ -119,7 +147,7 @@ func (in *inbox) listOnce(ctx context.Context) error {
 // list is one listing of the watch.
 func (in *inbox) list(ctx context.Context) {
 	began := time.Now()
-	listing, err := in.client.Bucket.List(ctx, format.InboxFolder)
+	listing, err := in.listFolders(ctx)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.listings--
@@ -128,9 +156,7 @@ func (in *inbox) list(ctx context.Context) {
 	}
 	in.everListed = true
 	in.files = len(listing.Files)
-	if in.files <= crowd {
-		in.listedIn = time.Since(began)
-	}
+	in.noteTime(time.Since(began))
 	in.offers = nil
 	sweeps := 0
 	for _, f := range listing.Files {
@@ -144,13 +170,22 @@ func (in *inbox) list(ctx context.Context) {
 	async.Signal(in.changed)
 }
 
+// noteTime learns from a listing that has ended. The lock must be held.
+func (in *inbox) noteTime(took time.Duration) {
+	in.listTime = (3*cmp.Or(in.listTime, took) + took) / 4
+	in.quickest = min(cmp.Or(in.quickest, took), took)
+	if in.files <= crowd {
+		in.heldUp = max(took-in.quickest, time.Millisecond)
+	}
+}
+
 // take notes what a listed file asks for, and reports whether its owner may still need it. The lock must be held.
 func (in *inbox) take(f bucket.File, listing bucket.Listing) (needed bool) {
 	if !format.IsLive(f, listing) {
 		return false
 	}
-	if format.IsOffer(f.Name) {
-		in.offers = append(in.offers, format.ParseID(strings.TrimPrefix(f.Name, format.OfferPrefix)))
+	if laptop, ok := format.ParseOffer(f.Name); ok {
+		in.offers = append(in.offers, laptop)
 		return true
 	}
 	t, ok := format.ParseTicket(f.Name)
@@ -199,11 +234,12 @@ func (in *inbox) offer() format.ID {
 	return format.ID{}
 }
 
-// lastListing reports whether any listing has ended, and returns, once, how long the last took if it was short.
-func (in *inbox) lastListing() (listed bool, took time.Duration) {
+// describeListings says how listings go. It tells of each that was held up just once.
+func (in *inbox) describeListings(seen *policy.WorkSeen) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	took = in.listedIn
-	in.listedIn = 0
-	return in.everListed, took
+	seen.Listed = in.everListed
+	seen.ListTime = in.listTime
+	seen.HeldUp = in.heldUp
+	in.heldUp = 0
 }

@@ -18,8 +18,12 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// batchTime is how long a merger goes on adding entries to one batch, while those already in it wait.
-const batchTime = 500 * time.Millisecond
+const (
+	// batchTime is how long a merger goes on adding entries to one batch, while those already in it wait.
+	batchTime = 500 * time.Millisecond
+	// batchBytes bounds the small packs of a batch, since one laptop must soon upload them again as a joined file.
+	batchBytes = 192 << 10
+)
 
 // A merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next
 // batch on top of the last, while that one is still on its way.
@@ -148,8 +152,12 @@ func smallFirst(entries []format.Entry) []format.Entry {
 
 func (m *merger) fill(ctx context.Context, b *batch, entries []format.Entry) error {
 	began := time.Now()
+	size := int64(0)
 	for _, e := range entries {
-		if len(b.record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime) {
+		if !remote.IsLarge(e) {
+			size += e.File.Size
+		}
+		if len(b.record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime || size > batchBytes) {
 			return nil
 		}
 		if why := m.crashed[e.Request]; why != nil {

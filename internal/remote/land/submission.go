@@ -109,7 +109,7 @@ func (s *submission) ticket() format.Ticket {
 // name for as long as it can, and so its place in the line and one line in each listing.
 func (s *submission) ticketToPost() format.Ticket {
 	fresh := s.ticket()
-	if fresh.Entry != s.posted.Entry || fresh.Searched > s.posted.Searched+format.TicketHorizon/4 {
+	if fresh.Entry != s.posted.Entry || format.FolderOf(fresh.Searched) != format.FolderOf(s.posted.Searched) {
 		s.posted = fresh
 	}
 	s.request.PostedAt = time.Now()

@@ -15,7 +15,8 @@ import (
 // A swapper makes a sync's swaps.
 type swapper struct {
 	client *remote.Client
-	me     format.ID
+	// me names the sync as a lander, and own its request, if it has one.
+	me, own format.ID
 	// flushing uploads the manifest's tail beside a lander's swaps.
 	flushing *async.Task[*format.Flush]
 	// claimed is the joining that its swaps have taken on.
@@ -32,12 +33,13 @@ func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Requ
 	var claim []remote.Stretch
 	if next.ID != s.me {
 		claim = s.client.ClaimJoining(v, m)
+	} else {
+		s.client.GiveJob(v, m, rec, s.own)
 	}
-	result := policy.Swapped{SentAt: time.Now()}
+	result := policy.Swapped{SentAt: time.Now(), Chance: s.client.Chance()}
 	newer, err := s.client.Swap(ctx, request, v, m)
 	if errors.Is(err, bucket.ErrThrottled) {
 		result.Throttled = true
-		result.Chance = s.client.Chance()
 		return result, nil
 	}
 	result.Won = err == nil && s.client.HasSeen(rec)

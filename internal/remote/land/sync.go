@@ -101,6 +101,8 @@ type syncer struct {
 	savedSome bool
 	// claimed is the joining that its swaps have taken on.
 	claimed []remote.Stretch
+	// jobs does the joining that landers have given it, beside the sync.
+	jobs sync.WaitGroup
 
 	// mu guards what follows, and is held while the options' functions are called.
 	mu     sync.Mutex
@@ -127,6 +129,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	s.report.Commit = w.Head.Hash
 	stopBuilding := client.BuildAhead(ctx, s.branch)
 	defer stopBuilding()
+	defer s.jobs.Wait()
 	err = s.run(ctx)
 	if errors.Is(err, errSetAside) || errors.Is(err, errBranchGone) {
 		err = s.run(ctx)
@@ -177,6 +180,7 @@ func (s *syncer) run(ctx context.Context) error {
 		own:        own,
 		began:      s.client.Current().Generation,
 		sign:       s.sign,
+		given:      func(job remote.Stretch) { s.startJob(ctx, job) },
 		understudy: s.options.Understudy,
 		saved:      s.noteSaved,
 		decided:    s.noteVerdict,
@@ -232,6 +236,19 @@ func (s *syncer) join(ctx context.Context) {
 		s.client.Options.Trace("joining: %v", err)
 	}
 }
+
+// startJob joins at once, since other laptops of the storm are waiting for the file.
+func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
+	s.jobs.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, longestJob)
+		defer cancel()
+		err := s.client.DoJob(ctx, job)
+		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
+	})
+}
+
+// longestJob bounds how long a job may keep a sync from ending.
+const longestJob = 15 * time.Second
 
 func (s *syncer) mayJoin() bool { return len(s.claimed) > 0 && s.upToDate }
 

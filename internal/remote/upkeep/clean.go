@@ -339,10 +339,11 @@ func (c *cleaner) listInbox(ctx context.Context) error {
 	c.asked = map[format.FileName]bool{}
 	c.expired = nil
 	for _, f := range listing.Files {
+		_, isOffer := format.ParseOffer(f.Name)
 		switch t, isTicket := format.ParseTicket(f.Name); {
 		case isTicket && format.IsLive(f, listing):
 			c.asked[t.Entry.File.FileName] = true
-		case (isTicket || format.IsOffer(f.Name)) && !format.IsLive(f, listing):
+		case (isTicket || isOffer) && !format.IsLive(f, listing):
 			c.expired = append(c.expired, f.Name)
 		}
 	}

@@ -31,6 +31,8 @@ type ManifestSeen struct {
 	Lander           format.ID
 	LanderGeneration uint64
 	LanderAt         time.Time
+	// Streak counts the swaps that it has made on end.
+	Streak uint64
 	// Merges is set if the lander merges the queue, and Leaving if it asks for a successor.
 	Merges, Leaving bool
 	// RoundTrip is about how long a small request takes on an idle link.
@@ -57,8 +59,9 @@ type WorkSeen struct {
 	Offer format.ID
 	// Listed is set once a listing has ended since the watch began.
 	Listed bool
-	// ListedIn is how long a short listing took, if one has just ended.
-	ListedIn time.Duration
+	// ListTime is how long listings take. HeldUp is how much longer than the quickest a short one took, if one has
+	// just ended.
+	ListTime, HeldUp time.Duration
 }
 
 // TicketsCounted answers CountTickets.
@@ -90,9 +93,10 @@ type Swapped struct {
 	// entries that it decided.
 	Won               bool
 	Tickets, Verdicts int
-	// Throttled is set if the host wants fewer swaps. Chance is then a random number from 0 up to 1.
+	// Throttled is set if the host wants fewer swaps.
 	Throttled bool
-	Chance    float64
+	// Chance is a random number from 0 up to 1.
+	Chance float64
 }
 
 // Updated answers Update.
@@ -139,8 +143,8 @@ func (e ManifestSeen) note(s *State) {
 
 func (e WorkSeen) note(s *State) {
 	s.work = e
-	if e.ListedIn > 0 && s.role == Landing {
-		s.adaptDownloads(e.ListedIn)
+	if e.HeldUp > 0 && s.role == Landing {
+		s.adaptDownloads(s.host.RoundTrip + e.HeldUp)
 	}
 }
 
@@ -174,7 +178,7 @@ func (e Swapped) note(s *State) {
 	case e.Throttled:
 		s.throttled(e)
 	default:
-		s.sawRivals = true
+		s.lost(e)
 	}
 }
 

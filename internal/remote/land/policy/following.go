@@ -56,7 +56,7 @@ func (s *State) pollForMerge() {
 	switch {
 	case !s.catchingUp || s.expectsVerdict():
 		s.poll()
-	case s.host.Lander != format.ID{} && (!s.decided || !s.onPoorLink()):
+	case s.host.Lander != format.ID{} && !s.decided:
 		s.pollAfter(2*s.host.RoundTrip + format.LeastPoll)
 	}
 }

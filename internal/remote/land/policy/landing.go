@@ -11,6 +11,8 @@ const (
 	longestIdle = format.LanderLife / 2
 	// longestShift is how long a lander works before it asks for a successor.
 	longestShift = 2 * time.Minute
+	// longestBlind is how long a lander stays if no listing ends.
+	longestBlind = 12 * time.Second
 	// yieldEvery is how many swaps a lander makes on end before it leaves a gap for other writers.
 	yieldEvery = 24
 	// checkpointEvery is how often a lander saves what it has fetched and built.
@@ -54,7 +56,7 @@ func (s *State) stepLanding() {
 	s.keepCatchingUp()
 	s.tendShift()
 
-	if s.hasBacklog() || s.work.Batch || s.work.Tickets > 0 {
+	if s.work.Batch || s.work.Tickets > 0 {
 		s.shift.busyAt = s.now
 	}
 	due := latest(s.shift.wonAt.Add(s.shift.pace), s.shift.restUntil)
@@ -74,6 +76,8 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	switch {
 	case s.work.Offer != format.ID{} && (!s.merging || s.wantsToLeave()):
 		return Swap{Lander: s.work.Offer, Merges: true}, s.now
+	case s.isUnproven():
+		return stay, s.shift.answeredAt.Add(2 * format.LeastPoll) // by which a sync that ends on saved has ended
 	case s.work.Batch && s.isAlone() && s.work.Listed:
 		return Swap{}, s.now
 	case s.work.Tickets > 0 && !s.work.Batch && s.hasBacklog():
@@ -81,12 +85,25 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 		return stay, s.shift.answeredAt.Add(s.host.RoundTrip / 3)
 	case s.work.Tickets > 0 || s.work.Batch:
 		return stay, s.now
-	case s.hasBacklog():
-		// While it merges it swaps now and then with nothing, so that those who wait don't take it for stalled.
-		return stay, latest(s.shift.wonAt, s.roleAt).Add(s.patience() / 2)
-	default:
-		return Swap{}, s.shift.busyAt.Add(s.stay())
 	}
+	// While it merges or lists it swaps now and then with nothing, so that those who wait don't take it for stalled.
+	lastSign := latest(s.shift.wonAt, s.roleAt)
+	if s.hasBacklog() {
+		return stay, lastSign.Add(s.patience() / 2)
+	}
+	leaveAt := s.shift.busyAt.Add(s.stay() + s.listingLag())
+	if signAt := lastSign.Add(s.patience() / 4); s.listingLag() > s.host.RoundTrip && signAt.Before(leaveAt) {
+		return stay, signAt
+	}
+	return Swap{}, leaveAt
+}
+
+// listingLag returns how much longer than another request it takes the lander to see a ticket.
+func (s *State) listingLag() time.Duration {
+	if !s.work.Listed {
+		return longestBlind
+	}
+	return min(max(0, s.work.ListTime-2*s.host.RoundTrip), longestBlind)
 }
 
 // tendShift does what a lander does now and then.
@@ -129,7 +146,9 @@ func (s *State) won(e Swapped) {
 	s.shift.onEnd++
 	s.shift.wonAt = e.SentAt
 	s.shift.answeredAt = s.now
-	s.shift.busyAt = s.now
+	if e.Tickets+e.Verdicts > 0 {
+		s.shift.busyAt = s.now
+	}
 	s.shift.pace = s.shift.pace * 99 / 100
 	s.shift.tickets += e.Tickets
 	s.shift.verdicts += e.Verdicts
@@ -143,5 +162,19 @@ func (s *State) throttled(e Swapped) {
 		return
 	}
 	s.sawRivals = true
-	s.readAfter = s.now.Add(time.Duration(e.Chance * float64(format.LeastPoll+s.host.RoundTrip)))
+	s.sawThrottle = true
+	s.backOff(e.Chance, format.LeastPoll+s.host.RoundTrip)
+}
+
+// lost has a laptop that swaps for itself wait longer after each loss, since no lander puts it and its rivals in order.
+func (s *State) lost(e Swapped) {
+	s.sawRivals = true
+	if !s.saved && s.isPassedOver() {
+		s.losses++
+		s.backOff(e.Chance, min(s.host.RoundTrip<<min(s.losses+2, 16), longestBackOff))
+	}
+}
+
+func (s *State) backOff(chance float64, most time.Duration) {
+	s.readAfter = s.now.Add(time.Duration(chance * float64(most)))
 }

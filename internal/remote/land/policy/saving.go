@@ -12,7 +12,9 @@ const (
 	soloTime = 400 * time.Millisecond
 	// A ticket that a working lander has passed over for ticketTimeout, and a random part as long again, makes its
 	// owner swap by itself.
-	ticketTimeout = time.Minute
+	ticketTimeout = 15 * time.Second
+	// longestBackOff bounds the wait after it has lost such a swap.
+	longestBackOff = 30 * time.Second
 	// leastStream is how many swaps of others it takes to suspect that more are coming.
 	leastStream = 3
 )
@@ -55,7 +57,7 @@ func (s *State) stepCandidate() {
 	switch {
 	case s.manifestIsStale():
 		s.poll()
-	case s.work.Own && s.onPoorLink():
+	case s.work.Own && (s.onPoorLink() || s.isPassedOver() && !s.work.Listed):
 		s.swap(Swap{})
 	case s.work.Own:
 		s.swap(Swap{Lander: s.config.Me})

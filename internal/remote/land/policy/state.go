@@ -51,8 +51,10 @@ type State struct {
 	overtaken bool
 	// readAfter is a time before which a manifest is too old to swap on, since the host asked for a pause.
 	readAfter time.Time
-	// sawRivals is set once a swap has been lost or throttled.
-	sawRivals bool
+	// sawRivals is set once a swap has been lost or throttled, and sawThrottle in the second case.
+	sawRivals, sawThrottle bool
+	// losses counts the swaps that it lost after its ticket had been passed over.
+	losses int
 
 	ticket, offer notice
 	line          line

@@ -50,23 +50,31 @@ func (s *State) anotherLeads() bool {
 	if s.ticket.firstAt.IsZero() {
 		return true
 	}
-	if s.now.Sub(s.beganAt) > ticketTimeout+s.share(ticketTimeout) {
+	if s.isPassedOver() {
 		return false
 	}
 	silence := s.silence(s.ticket.firstAt)
 	patience := s.patience()
-	if !s.host.Merges {
-		// Nothing is lost with such a lander, and its user may well have closed it on seeing that it was saved.
-		patience -= time.Second
+	switch {
+	case s.isUnproven() && !s.sawThrottle:
+		patience = 0 // if it stays, its next swap comes before the count ends
+	case !s.host.Merges:
+		patience -= time.Second // nothing is lost with such a lander
 	}
-	if silence < patience*2/3 {
+	if patience > 0 && silence < patience*2/3 {
 		return true
 	}
 	ahead, known := s.ticketsAhead()
-	if !known {
-		return silence < 2*patience
-	}
-	return silence < patience+s.turn(ahead)
+	return !known || max(silence, 0) < patience+s.turn(ahead)
+}
+
+// isUnproven reports whether the lander has yet to show that it stays. Its user may have closed it on seeing that its
+// first swap saved its work, so it soon makes a second one.
+func (s *State) isUnproven() bool { return s.host.Streak == 1 && !s.host.Merges }
+
+// isPassedOver reports whether the laptop's ticket has waited so long that listings seem not to work.
+func (s *State) isPassedOver() bool {
+	return !s.ticket.firstAt.IsZero() && s.now.Sub(s.ticket.firstAt) > ticketTimeout+s.share(ticketTimeout)
 }
 
 // ticketsAhead returns how many tickets come before this laptop's, and has them counted if that is not known.

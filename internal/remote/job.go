@@ -1,0 +1,87 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tabletrail/internal/remote/format"
+)
+
+// In a storm each laptop needs the packs of all before it, so reading them one by one would grow with the square of the
+// storm. The lander therefore has the log joined as it grows, by laptops whose work it has just merged.
+
+const (
+	// In a thin storm, half of the usual effort is worth a job once the last is jobEvery old.
+	jobEvery = 3 * time.Second
+	// jobTime is the age by which a job has been done, unless its laptop was closed.
+	jobTime = 5 * time.Second
+	// holeReach is how many generations back a laptop with a job looks for those that were never done.
+	holeReach = 256
+)
+
+// GiveJob changes the manifest of a lander's swap, which follows v, so that it hands out any joining that is due. own is
+// the lander's request.
+func (client *Client) GiveJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
+	effort := next.Joining.Effort
+	if v.Now().Sub(time.Unix(next.Joining.Time, 0)) >= jobEvery {
+		effort *= 2
+	}
+	if !client.IsJoinDue(effort) {
+		return
+	}
+	for _, verdict := range slices.Backward(rec.Verdicts) { // the last to come is the least likely to have gone
+		if verdict.Request != own && verdict.Outcome != format.SetAside {
+			rec.Job = format.Job{Request: verdict.Request, First: firstUnclaimed(next)}
+			TakeOn(next, v.Now())
+			return
+		}
+	}
+}
+
+// DoJob joins the stretch that a lander has given this laptop, and then the holes that others have left before it.
+func (client *Client) DoJob(ctx context.Context, job Stretch) error {
+	if client.RoundTrip() > slowestJoiner {
+		return nil
+	}
+	job.First = max(job.First, job.Last-min(job.Last, longestClaim)+1)
+	if err := client.Join(ctx, []Stretch{job}); err != nil {
+		return err
+	}
+	holes, err := client.holesBefore(ctx, job.First)
+	if err != nil {
+		return err
+	}
+	return client.Join(ctx, holes)
+}
+
+// holesBefore returns the stretches, shortly before a generation, that should have a joined file by now and have none.
+func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes []Stretch, err error) {
+	v := client.Current()
+	after := generation - min(generation, holeReach)
+	files, err := client.ListJoined(ctx, v, after, generation)
+	if err != nil {
+		return nil, err
+	}
+	cover, err := client.Cover(ctx, v, files, after)
+	if err != nil {
+		return nil, err
+	}
+	for _, gap := range Gaps(cover, after, generation-1) {
+		records, err := client.RecordsBetween(ctx, v, gap.First, gap.Last)
+		if err != nil {
+			return nil, err
+		}
+		for _, rec := range records {
+			if rec.Job.First > 0 && !isJobUnderWay(v, rec) {
+				holes = append(holes, Stretch{max(rec.Job.First, gap.First), rec.Generation})
+			}
+		}
+	}
+	return holes, nil
+}
+
+// isJobUnderWay reports whether a record has given out a job so lately that its file may yet come.
+func isJobUnderWay(v *View, rec *format.Record) bool {
+	return rec.Job.First > 0 && v.Now().Sub(time.Unix(rec.Time, 0)).Abs() < jobTime
+}
