@@ -9,7 +9,7 @@ import (
 	"os/exec"
 	"sync/atomic"
 
-	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/land/merging"
 )
 
 // rehearsalCommand is what RehearseWith was given.
@@ -22,7 +22,7 @@ func RehearseWith(command ...string) { rehearsalCommand.Store(&command) }
 
 // Rehearse makes the merges that a sync has written to the standard input of the command of RehearseWith. It saves nothing.
 func (db *DB) Rehearse(ctx context.Context, input io.Reader) error {
-	var rehearsal land.Rehearsal
+	var rehearsal merging.Rehearsal
 	if err := json.NewDecoder(input).Decode(&rehearsal); err != nil {
 		return err
 	}
@@ -33,12 +33,12 @@ func (db *DB) Rehearse(ctx context.Context, input io.Reader) error {
 	return nil
 }
 
-func (db *DB) understudy() land.Understudy {
+func (db *DB) understudy() merging.Understudy {
 	command := rehearsalCommand.Load()
 	if command == nil || len(*command) == 0 {
 		return nil
 	}
-	return func(ctx context.Context, rehearsal land.Rehearsal) (died bool) {
+	return func(ctx context.Context, rehearsal merging.Rehearsal) (died bool) {
 		input, _ := json.Marshal(rehearsal) // it has only plain values
 		child := exec.CommandContext(ctx, (*command)[0], (*command)[1:]...)
 		child.Dir = db.Dir()

@@ -10,14 +10,15 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/repo"
 )
 
 // syncWith syncs a laptop whose understudy dies of any rehearsal for which dies is true.
-func syncWith(l *sim.Rig, dies func(land.Rehearsal) bool) (report land.Report) {
+func syncWith(l *sim.Rig, dies func(merging.Rehearsal) bool) (report land.Report) {
 	l.T.Helper()
 	l.Must(l.Online(func(ctx context.Context, r *repo.Repo, client *remote.Client) (err error) {
-		understudy := func(ctx context.Context, rehearsal land.Rehearsal) bool {
+		understudy := func(ctx context.Context, rehearsal merging.Rehearsal) bool {
 			rehearsal.Perform(ctx, r.Graph)
 			return dies(rehearsal)
 		}
@@ -36,7 +37,7 @@ func TestEntryThatKillsItsMergerGoesToReviewAndStopsNobody(t *testing.T) {
 		saveAndClose(laptops[1], o.change(packRows))
 
 		o.Must(laptops[2].Commit(o.change(inlineRows)))
-		report := syncWith(laptops[2], func(r land.Rehearsal) bool {
+		report := syncWith(laptops[2], func(r merging.Rehearsal) bool {
 			return slices.ContainsFunc(r.Work, func(m format.Move) bool { return m.Head == tip })
 		})
 		o.check()
@@ -52,7 +53,7 @@ func TestUnderstudyThatAlwaysDiesCondemnsNoEntry(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		laptops := o.stale(2)
 		saveAndClose(laptops[0], o.change(packRows))
-		syncWith(laptops[1], func(land.Rehearsal) bool { return true })
+		syncWith(laptops[1], func(merging.Rehearsal) bool { return true })
 		o.check()
 	})
 }

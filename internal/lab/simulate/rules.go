@@ -35,6 +35,7 @@ const (
 	remotePackage   = "internal/remote"
 	formatPackage   = "internal/remote/format"
 	landPackage     = "internal/remote/land"
+	mergingPackage  = landPackage + "/merging"
 	upkeepPackage   = "internal/remote/upkeep"
 )
 
@@ -87,14 +88,14 @@ var rules = []rule{
 	without("ticket-unknown", remotePackage, "Request.ticketMayLand", "return false"),
 	without("distrust-expiry", remotePackage, "Request.ticketMayLand", "return time.Since(q.PostedAt) <= format.TicketLife"),
 	without("one-entry", landPackage, "savedRequests", "return map[format.ID]bool{}"),
-	without("one-verdict", landPackage, "batch.isDecidedBy", "return false"),
+	without("one-verdict", mergingPackage, "Batch.isDecidedBy", "return false"),
 	without("horizon", landPackage, "firstUnsearched", "return max(oldest.Searched+1, v.FirstInTail())"),
-	without("lander-recheck", landPackage, "checkPackIsWhole", "return nil"),
-	without("retry-unmoved", landPackage, "batch.restsOn", "return false"),
+	without("lander-recheck", mergingPackage, "checkPackIsWhole", "return nil"),
+	without("retry-unmoved", mergingPackage, "Batch.restsOn", "return false"),
 	without("fetch-queue", remotePackage, "Client.bringQueue", "return nil"),
 	without("earlier-entries", landPackage, "goal.needs", "return e.Request == g.own"),
-	without("own-trouble", landPackage, "isEntrysFault", "return ctx.Err() == nil"),
-	without("set-aside", landPackage, "isEntrysFault", "return false"),
+	without("own-trouble", mergingPackage, "isEntrysFault", "return ctx.Err() == nil"),
+	without("set-aside", mergingPackage, "isEntrysFault", "return false"),
 	without("running-base", mergePackage, "Merger.advanceBase", ""),
 	without("review-removal", remotePackage, "isSettled", "return len(gained) > 0"),
 
@@ -132,7 +133,7 @@ var rules = []rule{
 
 	// Holding and deciding.
 	despite("only-main-splits", splitPackage, "Splitter.divide", "s.Elsewhere = false"),
-	despite("only-home-splits", landPackage, "newLane", "atHome = true"),
+	despite("only-home-splits", mergingPackage, "newLane", "atHome = true"),
 	without("only-additions-add", mergePackage+"/counts", "addUp", "return Sum(cell.Values)"),
 	without("carry", landPackage, "syncer.cargo", "return nil, nil"),
 	without("decided-stays", splitPackage, "backlog.holdsDecidedRow", "return false, nil"),
@@ -162,7 +163,7 @@ var plainRules = []rule{
 	without("one-joiner", remotePackage, "TakeOn", ""),
 	without("repack-floor", upkeepPackage, "rewrite.nameable", "return true"),
 	without("repack-recheck", upkeepPackage, "rewrite.isCurrent", "return true"),
-	without("retry-floor", landPackage, "batch.nameable", "return true"),
+	without("retry-floor", mergingPackage, "Batch.nameable", "return true"),
 	without("send-only-durable", remotePackage, "Client.notePushing", "return nil"),
 	without("probe", remotePackage, "Client.probe", "return nil"),
 	without("rescue-entries", upkeepPackage, "audit.wreckEntries", "return nil"),

@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/remote/land/policy"
 	"tabletrail/internal/repo"
 )
@@ -20,7 +21,7 @@ type job struct {
 	// began is the first manifest that the sync read. All that is in its queue must be merged.
 	began      uint64
 	sign       func() repo.Authorship
-	understudy Understudy
+	understudy merging.Understudy
 	// saved, decided and leading are called at most once each. update is called, on another goroutine, with the
 	// host's refs once those have all that is needed.
 	saved, leading func()
@@ -44,7 +45,7 @@ type driver struct {
 	// view is the last manifest that the policy was told of. A swap of it could carry tickets and batch.
 	view    *remote.View
 	tickets []format.Ticket
-	batch   *batch
+	batch   *merging.Batch
 	// fetched is where the last catch-up ended, and hasVerdict is set once own has one.
 	fetched    remote.Fetched
 	hasVerdict bool
@@ -61,7 +62,7 @@ type driver struct {
 	counting      *async.Task[struct{}]
 	updating      *async.Task[struct{}]
 	ticket, offer notice
-	merging       merging
+	merges        merges
 	// What runs in the background, and is only waited for at the end.
 	checkpoint *async.Task[struct{}]
 	deletes    []*async.Task[struct{}]
@@ -212,9 +213,9 @@ func (d *driver) await(ctx context.Context) error {
 	case <-d.offer.writing.Ended():
 		d.offer.writing = nil
 		d.push(policy.OfferPosted{})
-	case <-d.merging.task.Ended():
+	case <-d.merges.task.Ended():
 		d.push(policy.Tick{})
-		return d.merging.ended()
+		return d.merges.ended()
 	case d.batch = <-d.nextBatch():
 		return d.noteWork(ctx)
 	case <-d.inbox.changed:
@@ -247,7 +248,7 @@ func (d *driver) stop(cancel func()) {
 	d.wake.Stop()
 	d.inbox.unwatch()
 	d.stopMerging()
-	d.merging.join()
+	d.merges.join()
 	d.gate.join()
 	d.reading.Join()
 	d.catchingUp.Join()

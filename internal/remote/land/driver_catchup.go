@@ -48,7 +48,7 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 		enough = g.isMet
 	}
 	catchUp := d.client.Follow
-	if build || d.state.Role() == policy.Landing || d.merging.queue {
+	if build || d.state.Role() == policy.Landing || d.merges.queue {
 		catchUp = d.client.CatchUpUntil
 	}
 	v, began := d.view, time.Now()

@@ -5,12 +5,13 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/remote/land/policy"
 )
 
-// merging is the driver's hold on a merger.
-type merging struct {
-	merger *merger
+// merges is the driver's hold on a merger.
+type merges struct {
+	merger *merging.Merger
 	// queue is set if it merges the queue, and not the laptop's own work alone.
 	queue  bool
 	task   *async.Task[struct{}]
@@ -20,47 +21,44 @@ type merging struct {
 }
 
 func (d *driver) mergeOwn(ctx context.Context) {
-	own, commits := item{request: d.own.request.ID, Work: d.own.work()}, d.own.commits
-	d.startMerger(ctx, func(ctx context.Context, m *merger) error {
-		return async.Guard(func() error { return m.mergeOwn(ctx, own, commits) })
+	request, work, commits := d.own.request.ID, d.own.work(), d.own.commits
+	d.startMerger(ctx, func(m *merging.Merger, ctx context.Context) error {
+		return async.Guard(func() error { return m.MergeOwn(ctx, request, work, commits) })
 	})
 }
 
 func (d *driver) mergeQueue(ctx context.Context) {
-	d.startMerger(ctx, func(ctx context.Context, m *merger) error { return m.run(ctx) })
-	d.merging.queue = true
+	d.startMerger(ctx, (*merging.Merger).Run)
+	d.merges.queue = true
 }
 
-func (d *driver) startMerger(ctx context.Context, run func(context.Context, *merger) error) {
-	m := &merger{
-		client:     d.client,
-		sign:       d.sign,
-		wake:       d.mergerWake,
-		changed:    d.inbox.changed,
-		batches:    make(chan *batch),
-		reachable:  d.client.Repo.Graph.Ancestry(),
-		suspects:   map[format.ID]bool{},
-		crashed:    map[format.ID]error{},
-		rehearsals: rehearsals{understudy: d.understudy, last: d.began},
-	}
-	// Downloads outlive the merger, since the laptop needs the packs whoever merges them.
-	m.download = func(e format.Entry) bool { return d.download(ctx, e) }
+func (d *driver) startMerger(ctx context.Context, run func(*merging.Merger, context.Context) error) {
+	m := merging.New(merging.Config{
+		Client: d.client,
+		Sign:   d.sign,
+		// Downloads outlive the merger, since the laptop needs the packs whoever merges them.
+		Download:   func(e format.Entry) bool { return d.download(ctx, e) },
+		Wake:       d.mergerWake,
+		Changed:    d.inbox.changed,
+		Understudy: d.understudy,
+		Began:      d.began,
+	})
 	own, cancel := context.WithCancel(ctx)
-	d.merging.merger = m
-	d.merging.cancel = cancel
-	d.merging.task = async.Start(func() (struct{}, error) { return struct{}{}, run(own, m) })
+	d.merges.merger = m
+	d.merges.cancel = cancel
+	d.merges.task = async.Start(func() (struct{}, error) { return struct{}{}, run(m, own) })
 }
 
 func (d *driver) stopMerging() {
 	d.dropBatch()
-	if d.merging.merger != nil {
-		d.merging.cancel()
-		d.merging = merging{stopped: append(d.merging.stopped, d.merging.task)}
+	if d.merges.merger != nil {
+		d.merges.cancel()
+		d.merges = merges{stopped: append(d.merges.stopped, d.merges.task)}
 	}
 }
 
 // ended returns the error of a merger that has ended. If the laptop's own work can't be merged, it is queued instead.
-func (m *merging) ended() error {
+func (m *merges) ended() error {
 	_, err := async.Take(&m.task)
 	if !m.queue {
 		return nil
@@ -68,32 +66,32 @@ func (m *merging) ended() error {
 	return err
 }
 
-func (m *merging) join() {
+func (m *merges) join() {
 	for _, task := range m.stopped {
 		task.Join()
 	}
 }
 
 // nudge has the merger look at the host again.
-func (m *merging) nudge() {
+func (m *merges) nudge() {
 	if m.merger != nil {
-		async.Signal(m.merger.wake)
+		async.Signal(m.merger.Wake)
 	}
 }
 
 // nextBatch returns the channel on which a batch may come, if the driver has room for one.
-func (d *driver) nextBatch() <-chan *batch {
-	if d.batch != nil || d.merging.merger == nil {
+func (d *driver) nextBatch() <-chan *merging.Batch {
+	if d.batch != nil || d.merges.merger == nil {
 		return nil
 	}
-	return d.merging.merger.batches
+	return d.merges.merger.Batches()
 }
 
 func (d *driver) dropBatch() {
 	if d.batch != nil {
-		d.batch.spent.Store(true)
+		d.batch.Drop()
 		d.batch = nil
-		d.merging.nudge()
+		d.merges.nudge()
 	}
 }
 
@@ -102,11 +100,11 @@ func (d *driver) noteBatchWon() (others int) {
 	if d.batch == nil {
 		return 0
 	}
-	others = len(d.batch.record.Verdicts)
-	if d.own != nil && d.batch.decides(d.own.request.ID) {
+	others = len(d.batch.Record.Verdicts)
+	if d.own != nil && d.batch.Decides(d.own.request.ID) {
 		others--
 	}
-	d.batch.won.Store(true)
+	d.batch.Win()
 	d.dropBatch()
 	return others
 }
@@ -119,23 +117,23 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 	}
 	decided := 0
 	if d.batch != nil {
-		stands, err := d.batch.standsAt(ctx, d.view)
+		stands, err := d.batch.StandsAt(ctx, d.view)
 		if err != nil {
 			return err
 		}
 		if stands {
-			decided = len(d.batch.record.Verdicts)
+			decided = len(d.batch.Record.Verdicts)
 		} else {
 			d.dropBatch()
 		}
 	}
 	seen.Batch = d.batch != nil
-	if !d.merging.queue {
+	if !d.merges.queue {
 		return nil
 	}
-	progress := d.merging.merger.lastProgress()
-	seen.Backlog = progress.generation < d.view.Generation || progress.entries > decided
-	seen.Slow = progress.slow
+	progress := d.merges.merger.Progress()
+	seen.Backlog = progress.Generation < d.view.Generation || progress.Entries > decided
+	seen.Slow = progress.Slow
 	// A ticket's packs come down while its entry goes up.
 	for _, t := range d.tickets {
 		d.download(ctx, t.Entry)

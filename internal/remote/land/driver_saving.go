@@ -41,7 +41,7 @@ func (d *driver) observe(ctx context.Context, seen policy.ManifestSeen) error {
 	seen.Leaving = v.Lander.Leaving
 	seen.RoundTrip = d.client.RoundTrip()
 	d.push(seen)
-	d.merging.nudge()
+	d.merges.nudge()
 	return d.noteWork(ctx)
 }
 
@@ -141,11 +141,11 @@ func (d *driver) postTicket(ctx context.Context) error {
 func (d *driver) swap(ctx context.Context, a policy.Swap) error {
 	rec := &format.Record{}
 	if d.batch != nil {
-		*rec = d.batch.record
+		*rec = d.batch.Record
 	}
 	others := 0
 	for _, t := range d.tickets {
-		if d.batch != nil && d.batch.decides(t.Entry.Request) {
+		if d.batch != nil && d.batch.Decides(t.Entry.Request) {
 			continue
 		}
 		rec.Entries = append(rec.Entries, t.Entry)

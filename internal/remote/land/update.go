@@ -9,7 +9,60 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
+
+// update brings the laptop's branch to the shared one, unless all its work is in review. If nothing was sent, the
+// shared branch was taken to hold that work.
+func (s *syncer) update(ctx context.Context, refs history.Refs, sent *submission) error {
+	s.mu.Lock()
+	inReview := s.report.Outcome == InReview
+	review := refs[s.report.ReviewBranch]
+	s.mu.Unlock()
+	waitsWhole := false
+	if inReview || sent == nil && len(s.tip.Parents) > 0 {
+		landed, err := s.client.Reaches(history.Refs{s.branch: refs[s.branch]}, s.tip.Hash)
+		if err != nil || !landed && (!inReview || s.holdsOnlyRows(review)) {
+			return cmp.Or(err, errBranchGone)
+		}
+		waitsWhole = !landed
+	}
+	var err error
+	wentOn := false
+	if waitsWhole {
+		wentOn, err = s.goOnWithoutDecisions(ctx, refs)
+	} else {
+		err = s.moveTo(ctx, refs)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.client.Remember(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report.Head = refs[s.branch]
+	s.report.WaitsWhole = waitsWhole
+	s.report.WentOn = wentOn
+	s.countCarried(refs)
+	s.reach(upToDate)
+	return nil
+}
+
+// holdsOnlyRows reports whether a review branch's head is that of a split, whose other rows were merged.
+func (s *syncer) holdsOnlyRows(review chunk.Hash) bool {
+	head, err := s.client.Repo.Graph.Load(review)
+	return err == nil && head.WaitsForReview()
+}
+
+func (s *syncer) moveTo(ctx context.Context, refs history.Refs) error {
+	head, err := s.client.Build(ctx, refs[s.branch])
+	if head == nil || err != nil {
+		return err
+	}
+	return s.moveBranch(context.WithoutCancel(ctx), refs, head)
+}
 
 // moveBranch brings a local branch up to the shared one's head. People may have gone on working during the sync, so the
 // branch simply moves only if it and the working set allow that; otherwise their work is merged, or left as it is.

@@ -86,7 +86,12 @@ func (s *State) nextSwap() (next Swap, at time.Time) {
 	case s.work.Tickets > 0 || s.work.Batch:
 		return stay, s.now
 	}
-	// While it merges or lists it swaps now and then with nothing, so that those who wait don't take it for stalled.
+	return s.idleSwap(stay)
+}
+
+// idleSwap is nextSwap with nothing to carry. While the lander merges or lists it swaps now and then all the same, so
+// that those who wait don't take it for stalled.
+func (s *State) idleSwap(stay Swap) (next Swap, at time.Time) {
 	lastSign := latest(s.shift.wonAt, s.roleAt)
 	if s.hasBacklog() {
 		return stay, lastSign.Add(s.patience() / 2)

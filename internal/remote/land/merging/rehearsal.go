@@ -1,4 +1,4 @@
-package land
+package merging
 
 import (
 	"context"
@@ -77,10 +77,6 @@ func (r Rehearsal) killers(ctx context.Context, understudy Understudy) (tips []c
 
 // rehearsals is what a merger knows of the entries that may have killed another.
 type rehearsals struct {
-	// understudy is nil if the program has none.
-	understudy Understudy
-	// last is the last generation whose entries are rehearsed.
-	last uint64
 	// running rehearses the requests in pending. Those in done have been, and killers are the tips that failed.
 	running       *async.Task[[]chunk.Hash]
 	pending, done []format.ID
@@ -88,7 +84,7 @@ type rehearsals struct {
 }
 
 // rehearsed returns the entries that need no rehearsal or have had one, and starts one for the others.
-func (m *merger) rehearsed(ctx context.Context, refs history.Refs, entries []format.Entry) (ready []format.Entry, err error) {
+func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []format.Entry) (ready []format.Entry, err error) {
 	r := &m.rehearsals
 	if r.running != nil && !r.running.Running() {
 		killers, _ := async.Take(&r.running) // it never fails
@@ -96,13 +92,13 @@ func (m *merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 		r.done = append(r.done, r.pending...)
 		r.pending = nil
 	}
-	next := Rehearsal{AtHome: m.client.AtHome(), Refs: refs}
+	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs}
 	for _, e := range entries {
-		if r.understudy == nil || e.Generation > r.last || slices.Contains(r.done, e.Request) {
+		if m.Understudy == nil || e.Generation > m.Began || slices.Contains(r.done, e.Request) {
 			ready = append(ready, e)
 		} else if r.running != nil {
 			continue
-		} else if work, queued, err := m.client.OpenEntry(e); !queued || err != nil {
+		} else if work, queued, err := m.Client.OpenEntry(e); !queued || err != nil {
 			ready = append(ready, e) // it won't be merged
 		} else {
 			next.Work = append(next.Work, format.Move{Ref: work.Branch, Head: work.Tip.Hash})
@@ -112,11 +108,10 @@ func (m *merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 	if len(next.Work) == 0 {
 		return ready, nil
 	}
-	if err := m.client.MakeDurable(); err != nil {
+	if err := m.Client.MakeDurable(); err != nil {
 		return nil, err
 	}
-	understudy := r.understudy
-	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, understudy), nil }
-	r.running = async.StartThen(rehearse, func() { async.Signal(m.wake) })
+	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, m.Understudy), nil }
+	r.running = async.StartThen(rehearse, func() { async.Signal(m.Wake) })
 	return ready, nil
 }

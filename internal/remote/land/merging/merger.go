@@ -1,4 +1,6 @@
-package land
+// Package merging turns the host's queue into batches: the merges, splits and verdicts that one swap carries. It makes
+// no swap, and doesn't know who the lander is.
+package merging
 
 import (
 	"cmp"
@@ -25,19 +27,28 @@ const (
 	batchBytes = 192 << 10
 )
 
-// A merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next
+// Config is all that a Merger has of the sync that runs it.
+type Config struct {
+	Client *remote.Client
+	Sign   func() repo.Authorship
+	// Download starts an entry's download, and reports whether that has ended.
+	Download func(format.Entry) bool
+	// The sync signals Wake when the queue, a download or a batch has moved on. The merger signals Changed when its
+	// Progress has.
+	Wake, Changed chan struct{}
+	// Understudy, if there is one, first merges the entries that were queued by the generation Began.
+	Understudy Understudy
+	Began      uint64
+}
+
+// A Merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next
 // batch on top of the last, while that one is still on its way.
-type merger struct {
-	client *remote.Client
-	sign   func() repo.Authorship
-	// download starts an entry's download, and reports whether that has ended.
-	download func(format.Entry) bool
-	// wake is signalled when the queue, a download or a batch has moved on, and changed when progress has.
-	wake, changed chan struct{}
-	batches       chan *batch
+type Merger struct {
+	Config
+	batches chan *Batch
 
 	// last is the batch that was handed over last.
-	last *batch
+	last *Batch
 	// reachable holds all that the tracked refs lead to, so that each of the host's commits is walked once.
 	reachable *history.Ancestry
 	tracked   history.Refs
@@ -49,18 +60,34 @@ type merger struct {
 	rehearsals rehearsals
 
 	mu       sync.Mutex
-	progress progress
+	progress Progress
 }
 
-// progress is what a merger knows of the queue.
-type progress struct {
-	generation uint64
-	entries    int
-	slow       bool
+// Progress is what a merger knows of the queue.
+type Progress struct {
+	// Entries were in the queue at Generation.
+	Generation uint64
+	Entries    int
+	// Slow is set during a merge that takes far longer than a batch.
+	Slow bool
 }
 
-// run hands over batches until ctx ends. Any other error is the laptop's own trouble, and condemns no entry.
-func (m *merger) run(ctx context.Context) error {
+// New returns a merger, for one call of Run or MergeOwn.
+func New(c Config) *Merger {
+	return &Merger{
+		Config:    c,
+		batches:   make(chan *Batch),
+		reachable: c.Client.Repo.Graph.Ancestry(),
+		suspects:  map[format.ID]bool{},
+		crashed:   map[format.ID]error{},
+	}
+}
+
+// Batches returns the channel on which each batch is handed over. Its taker must call Drop or Win.
+func (m *Merger) Batches() <-chan *Batch { return m.batches }
+
+// Run hands over batches until ctx ends. Any other error is the laptop's own trouble, and condemns no entry.
+func (m *Merger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
 		m.slow.task.Join()
@@ -72,7 +99,7 @@ func (m *merger) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		batches, wake := m.batches, m.wake
+		batches, wake := m.batches, m.Wake
 		if b == nil {
 			batches = nil
 		} else {
@@ -90,7 +117,7 @@ func (m *merger) run(ctx context.Context) error {
 
 // noteHandedOver makes a batch the one to build on, unless it rests on one that was dropped, which is known by now.
 // Otherwise every batch could be built on a doomed one, for ever.
-func (m *merger) noteHandedOver(b *batch) {
+func (m *Merger) noteHandedOver(b *Batch) {
 	doomed := b.stacked && !m.last.won.Load()
 	m.last = b
 	if doomed {
@@ -99,10 +126,10 @@ func (m *merger) noteHandedOver(b *batch) {
 }
 
 // next catches up, and merges the entries that have arrived. It returns nil if there are none.
-func (m *merger) next(ctx context.Context) (*batch, error) {
+func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	began := time.Now()
 	onItsWay := m.last != nil && !m.last.spent.Load()
-	host, err := m.client.CatchUpUntil(ctx, m.client.Current(), nil)
+	host, err := m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
 	if err == nil {
 		err = m.track(host.Refs)
 	}
@@ -115,26 +142,26 @@ func (m *merger) next(ctx context.Context) (*batch, error) {
 		before = m.last.refs
 	}
 	arrived := slices.DeleteFunc(slices.Clone(host.Queue), func(e format.Entry) bool {
-		return onItsWay && m.last.decides(e.Request) || !m.download(e)
+		return onItsWay && m.last.Decides(e.Request) || !m.Download(e)
 	})
 	if arrived, err = m.rehearsed(ctx, before, arrived); err != nil {
 		return nil, err
 	}
 	m.report(host)
-	b := newBatch(m.client, host, before)
+	b := newBatch(m.Client, host, before)
 	b.stacked = onItsWay
 	err = m.fill(ctx, b, smallFirst(arrived))
 	if errors.Is(err, async.ErrPanic) { // the batch may be half changed, so it is made again
-		async.Signal(m.wake)
+		async.Signal(m.Wake)
 		return nil, nil
 	}
-	if err != nil || len(b.record.Verdicts) == 0 {
+	if err != nil || len(b.Record.Verdicts) == 0 {
 		return nil, err
 	}
-	if err := async.Guard(func() error { return b.seal(ctx, m.sign()) }); err != nil {
+	if err := async.Guard(func() error { return b.seal(ctx, m.Sign()) }); err != nil {
 		return m.afterFailedSeal(ctx, b, host, err)
 	}
-	m.client.Options.Trace("decided %d requests in %v", len(b.record.Verdicts), time.Since(began))
+	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
 	return b, b.ship(ctx)
 }
 
@@ -150,14 +177,14 @@ func smallFirst(entries []format.Entry) []format.Entry {
 	return entries
 }
 
-func (m *merger) fill(ctx context.Context, b *batch, entries []format.Entry) error {
+func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) error {
 	began := time.Now()
 	size := int64(0)
 	for _, e := range entries {
 		if !remote.IsLarge(e) {
 			size += e.File.Size
 		}
-		if len(b.record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime || size > batchBytes) {
+		if len(b.Record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime || size > batchBytes) {
 			return nil
 		}
 		if why := m.crashed[e.Request]; why != nil {
@@ -175,7 +202,7 @@ func (m *merger) fill(ctx context.Context, b *batch, entries []format.Entry) err
 		if err != nil {
 			b.setAside(e.Request, err)
 		}
-		if m.suspects[e.Request] && b.decides(e.Request) {
+		if m.suspects[e.Request] && b.Decides(e.Request) {
 			return nil
 		}
 	}
@@ -183,8 +210,8 @@ func (m *merger) fill(ctx context.Context, b *batch, entries []format.Entry) err
 }
 
 // addEntry adds an entry to the batch, unless it is one that must first be merged apart.
-func (m *merger) addEntry(ctx context.Context, b *batch, e format.Entry) error {
-	work, queued, err := m.client.OpenEntry(e)
+func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
+	work, queued, err := m.Client.OpenEntry(e)
 	if err != nil && !errors.Is(err, remote.ErrBadEntry) {
 		return ownTrouble{err}
 	}
@@ -201,7 +228,7 @@ func (m *merger) addEntry(ctx context.Context, b *batch, e format.Entry) error {
 	} else if e.IsList || isSlow(commits) {
 		return m.addSlowly(ctx, b, it, commits)
 	}
-	if err := checkEntry(m.client.Repo.Graph, work, commits); err != nil {
+	if err := checkEntry(m.Client.Repo.Graph, work, commits); err != nil {
 		return err
 	}
 	return b.add(ctx, it)
@@ -251,30 +278,30 @@ func isEntrysFault(ctx context.Context, err error) bool {
 }
 
 // afterFailedSeal finds the entry that spoils a batch, by giving each a batch of its own, and sets that one aside.
-func (m *merger) afterFailedSeal(ctx context.Context, failed *batch, host remote.Fetched, err error) (*batch, error) {
+func (m *Merger) afterFailedSeal(ctx context.Context, failed *Batch, host remote.Fetched, err error) (*Batch, error) {
 	if !isEntrysFault(ctx, err) {
 		return nil, err
 	}
-	if verdicts := failed.record.Verdicts; len(verdicts) == 1 {
-		b := newBatch(m.client, host, failed.before)
+	if verdicts := failed.Record.Verdicts; len(verdicts) == 1 {
+		b := newBatch(m.Client, host, failed.before)
 		b.stacked = failed.stacked
 		b.setAside(verdicts[0].Request, err)
 		return b, nil
 	}
-	for _, v := range failed.record.Verdicts {
+	for _, v := range failed.Record.Verdicts {
 		m.suspects[v.Request] = true
 	}
-	async.Signal(m.wake)
+	async.Signal(m.Wake)
 	return nil, nil
 }
 
 // track adds to reachable what the host's refs have gained.
-func (m *merger) track(refs history.Refs) error {
+func (m *Merger) track(refs history.Refs) error {
 	for ref, head := range refs {
 		if m.tracked[ref] == head {
 			continue
 		}
-		c, err := m.client.Repo.Graph.Load(head)
+		c, err := m.Client.Repo.Graph.Load(head)
 		if err != nil {
 			return err
 		}
@@ -284,37 +311,38 @@ func (m *merger) track(refs history.Refs) error {
 	return nil
 }
 
-func (m *merger) report(host remote.Fetched) {
+func (m *Merger) report(host remote.Fetched) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := progress{generation: host.Generation, entries: len(host.Queue), slow: m.slow.task != nil || m.rehearsals.running != nil}
+	now := Progress{Generation: host.Generation, Entries: len(host.Queue), Slow: m.slow.task != nil || m.rehearsals.running != nil}
 	if now != m.progress {
 		m.progress = now
-		async.Signal(m.changed)
+		async.Signal(m.Changed)
 	}
 }
 
-func (m *merger) lastProgress() progress {
+// Progress may be called from any goroutine.
+func (m *Merger) Progress() Progress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.progress
 }
 
-// mergeOwn hands over one batch, of this laptop's own work, which is not in the queue.
-func (m *merger) mergeOwn(ctx context.Context, own item, commits []*history.Commit) error {
+// MergeOwn hands over one batch, of this laptop's own work, which is not in the queue.
+func (m *Merger) MergeOwn(ctx context.Context, request format.ID, work remote.Work, commits []*history.Commit) error {
 	began := time.Now()
-	host, err := m.client.CatchUpUntil(ctx, m.client.Current(), nil)
+	host, err := m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
 	if err != nil {
 		return err
 	}
-	b := newBatch(m.client, host, host.Refs)
-	if err := b.addUnqueued(ctx, own, commits); err != nil {
+	b := newBatch(m.Client, host, host.Refs)
+	if err := b.addUnqueued(ctx, item{request: request, Work: work}, commits); err != nil {
 		return err
 	}
-	if err := b.seal(ctx, m.sign()); err != nil {
+	if err := b.seal(ctx, m.Sign()); err != nil {
 		return err
 	}
-	m.client.Options.Trace("decided %d requests in %v", 1, time.Since(began))
+	m.Client.Options.Trace("decided %d requests in %v", 1, time.Since(began))
 	if err := b.ship(ctx); err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package land
+package merging
 
 import (
 	"context"
@@ -88,7 +88,7 @@ func reviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*h
 }
 
 // decide lands what it can of an item, whose commits the branch lacks, and saves the rest for review.
-func (b *batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
+func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
 	verdict := format.Verdict{Request: it.request, Outcome: format.Landed}
 	gainedBefore := len(l.gained)
 	outcomes, err := l.admitItem(ctx, it, commits)
@@ -138,7 +138,7 @@ func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit
 
 // review saves commits, given oldest first, on a review branch, and returns its name. That sorts after the name of any
 // review whose head is follows.
-func (b *batch) review(shared string, commits []*history.Commit, follows *history.Commit) (string, error) {
+func (b *Batch) review(shared string, commits []*history.Commit, follows *history.Commit) (string, error) {
 	wanted := remote.ReviewBranch(b.refs, shared, commits)
 	if follows != nil {
 		wanted = remote.ReviewBranch(b.refs, shared, []*history.Commit{follows})

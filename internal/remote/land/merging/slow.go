@@ -1,4 +1,4 @@
-package land
+package merging
 
 import (
 	"context"
@@ -46,7 +46,7 @@ func (s *slowMerge) drop() {
 }
 
 // addSlowly adds an entry to the batch if its slow merge has ended, and otherwise starts that once no other runs.
-func (m *merger) addSlowly(ctx context.Context, b *batch, it item, commits []*history.Commit) error {
+func (m *Merger) addSlowly(ctx context.Context, b *Batch, it item, commits []*history.Commit) error {
 	if m.slow.task == nil {
 		refs := m.tracked
 		ctx, cancel := context.WithCancel(ctx)
@@ -57,7 +57,7 @@ func (m *merger) addSlowly(ctx context.Context, b *batch, it item, commits []*hi
 			})
 			return absorbed, err
 		}
-		m.slow = slowMerge{request: it.request, head: refs[it.Branch], cancel: cancel, task: async.StartThen(absorb, func() { async.Signal(m.wake) })}
+		m.slow = slowMerge{request: it.request, head: refs[it.Branch], cancel: cancel, task: async.StartThen(absorb, func() { async.Signal(m.Wake) })}
 		return nil
 	}
 	if m.slow.request != it.request || m.slow.task.Running() {
@@ -69,10 +69,10 @@ func (m *merger) addSlowly(ctx context.Context, b *batch, it item, commits []*hi
 	}
 	// The branch may have been deleted and made anew, and must then not get its old commits back.
 	if !m.slow.head.IsZero() {
-		held, err := m.client.Reaches(history.Refs{it.Branch: b.refs[it.Branch]}, m.slow.head)
+		held, err := m.Client.Reaches(history.Refs{it.Branch: b.refs[it.Branch]}, m.slow.head)
 		if !held || err != nil {
 			m.slow.drop()
-			async.Signal(m.wake)
+			async.Signal(m.Wake)
 			return err
 		}
 	}
@@ -80,12 +80,12 @@ func (m *merger) addSlowly(ctx context.Context, b *batch, it item, commits []*hi
 }
 
 // absorb checks an entry, splits it if it must, and merges a head of its branch into what lands.
-func (m *merger) absorb(ctx context.Context, it item, commits []*history.Commit, refs history.Refs) (item, error) {
-	g := m.client.Repo.Graph
+func (m *Merger) absorb(ctx context.Context, it item, commits []*history.Commit, refs history.Refs) (item, error) {
+	g := m.Client.Repo.Graph
 	if err := checkEntry(g, it.Work, commits); err != nil {
 		return it, err
 	}
-	l, err := newLane(g, m.client.AtHome(), refs, it.Branch)
+	l, err := newLane(g, m.Client.AtHome(), refs, it.Branch)
 	if err != nil {
 		return it, err
 	}
@@ -96,7 +96,7 @@ func (m *merger) absorb(ctx context.Context, it item, commits []*history.Commit,
 	l.waivesRules = it.Judged
 	out, err := l.admit(ctx, gained, false)
 	if err == nil && l.merged > 0 {
-		out.Lands, err = l.commit(ctx, m.sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))
+		out.Lands, err = l.commit(ctx, m.Sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))
 		out.Made = append(out.Made, out.Lands)
 	}
 	it.apart = &out

@@ -1,4 +1,4 @@
-package land
+package merging
 
 import (
 	"context"
@@ -19,14 +19,15 @@ import (
 // mostReason bounds the text that says why an entry was set aside.
 const mostReason = 300
 
-// A batch is the merges that one swap will carry. It decides requests one after another, and merges those for each
+// A Batch is the merges that one swap will carry. It decides requests one after another, and merges those for each
 // shared branch into one commit.
-type batch struct {
+type Batch struct {
+	// Record is what a swap adds to the log for it.
+	Record format.Record
 	client *remote.Client
 	// before are the refs that it starts from, and refs what it makes of them. They may include an earlier batch's moves.
 	before, refs history.Refs
 	lanes        map[string]*lane
-	record       format.Record
 	// fresh are the commits that the record's packs don't hold yet, parents first.
 	fresh []*history.Commit
 	// unnamed are those of the record's packs that the queue doesn't name.
@@ -49,8 +50,8 @@ type item struct {
 	apart *split.Outcome
 }
 
-func newBatch(client *remote.Client, host remote.Fetched, before history.Refs) *batch {
-	return &batch{
+func newBatch(client *remote.Client, host remote.Fetched, before history.Refs) *Batch {
+	return &Batch{
 		client:  client,
 		before:  before,
 		refs:    maps.Clone(before),
@@ -61,19 +62,19 @@ func newBatch(client *remote.Client, host remote.Fetched, before history.Refs) *
 }
 
 // addUnqueued decides this laptop's own work, which is not in the queue. Its commits are in its packs, if it has any.
-func (b *batch) addUnqueued(ctx context.Context, own item, commits []*history.Commit) error {
+func (b *Batch) addUnqueued(ctx context.Context, own item, commits []*history.Commit) error {
 	if err := b.add(ctx, own); err != nil {
 		return err
 	}
-	b.unnamed = slices.Clone(b.record.Packs)
-	if len(own.Packs) == 0 && b.record.Verdicts[0].Outcome != format.AlreadyThere {
+	b.unnamed = slices.Clone(b.Record.Packs)
+	if len(own.Packs) == 0 && b.Record.Verdicts[0].Outcome != format.AlreadyThere {
 		b.fresh = slices.Concat(commits, b.fresh)
 	}
 	return nil
 }
 
 // add lands work on its shared branch, and saves for review what must wait. It changes nothing if it fails.
-func (b *batch) add(ctx context.Context, it item) error {
+func (b *Batch) add(ctx context.Context, it item) error {
 	l, err := b.lane(it.Branch)
 	if err != nil {
 		return err
@@ -88,22 +89,22 @@ func (b *batch) add(ctx context.Context, it item) error {
 		if err != nil {
 			return err
 		}
-		b.record.Packs = append(b.record.Packs, it.Packs...)
-		b.record.Tips = append(b.record.Tips, format.Move{Ref: it.Branch, Head: it.Tip.Hash})
+		b.Record.Packs = append(b.Record.Packs, it.Packs...)
+		b.Record.Tips = append(b.Record.Tips, format.Move{Ref: it.Branch, Head: it.Tip.Hash})
 	}
-	b.record.Verdicts = append(b.record.Verdicts, verdict)
+	b.Record.Verdicts = append(b.Record.Verdicts, verdict)
 	return nil
 }
 
 // setAside takes a request out of the queue unmerged.
-func (b *batch) setAside(request format.ID, why error) {
+func (b *Batch) setAside(request format.ID, why error) {
 	b.client.Options.Trace("setting %s aside: %v", request, why)
 	reason := fmt.Sprintf("%.*s", mostReason, why.Error())
 	spoilt := errors.Is(why, remote.ErrSpoiltEntry)
-	b.record.Verdicts = append(b.record.Verdicts, format.Verdict{Request: request, Outcome: format.SetAside, Reason: reason, Spoilt: spoilt})
+	b.Record.Verdicts = append(b.Record.Verdicts, format.Verdict{Request: request, Outcome: format.SetAside, Reason: reason, Spoilt: spoilt})
 }
 
-func (b *batch) lane(branch string) (*lane, error) {
+func (b *Batch) lane(branch string) (*lane, error) {
 	if l := b.lanes[branch]; l != nil {
 		return l, nil
 	}
@@ -115,7 +116,7 @@ func (b *batch) lane(branch string) (*lane, error) {
 }
 
 // seal makes each lane's merge commit, and completes the record but for the pack of the fresh commits.
-func (b *batch) seal(ctx context.Context, who repo.Authorship) error {
+func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 	for _, branch := range slices.Sorted(maps.Keys(b.lanes)) {
 		l := b.lanes[branch]
 		if l.merged > 0 {
@@ -138,32 +139,32 @@ func (b *batch) seal(ctx context.Context, who repo.Authorship) error {
 	if heard := format.HeardPrefix + repo.MainBranch; b.client.IsCopyOfHome() && b.refs[heard].IsZero() && !b.before[repo.MainBranch].IsZero() {
 		b.refs[heard] = b.before[repo.MainBranch] // so far it has had only what home has
 	}
-	b.record.Moves = remote.MovesBetween(b.before, b.refs)
+	b.Record.Moves = remote.MovesBetween(b.before, b.refs)
 	return nil
 }
 
 // closeReview removes a review branch whose work has landed. That may be work which this very batch had sent there.
-func (b *batch) closeReview(name string) {
+func (b *Batch) closeReview(name string) {
 	delete(b.refs, name)
-	for i, v := range b.record.Verdicts {
+	for i, v := range b.Record.Verdicts {
 		if v.Branch == name {
-			b.record.Verdicts[i] = format.Verdict{Request: v.Request, Outcome: format.Landed}
+			b.Record.Verdicts[i] = format.Verdict{Request: v.Request, Outcome: format.Landed}
 		}
 	}
 }
 
 // ship gives the sealed record the pack of the fresh commits.
-func (b *batch) ship(ctx context.Context) error {
+func (b *Batch) ship(ctx context.Context) error {
 	parcel, err := b.client.Ship(ctx, b.fresh, b.client.Current().Epoch)
-	b.record.Packs = append(b.record.Packs, parcel.Files...)
-	b.record.Inline = parcel.Rest
+	b.Record.Packs = append(b.Record.Packs, parcel.Files...)
+	b.Record.Inline = parcel.Rest
 	b.unnamed = append(b.unnamed, parcel.Files...)
 	return err
 }
 
-// standsAt reports whether a swap of v may carry the batch: the refs that it rests on are as it took them to be, and
+// StandsAt reports whether a swap of v may carry the batch: the refs that it rests on are as it took them to be, and
 // none of its requests has a verdict. Swaps that only add to the queue, or move other branches, leave it standing.
-func (b *batch) standsAt(ctx context.Context, v *remote.View) (bool, error) {
+func (b *Batch) StandsAt(ctx context.Context, v *remote.View) (bool, error) {
 	decided := false
 	_, err := b.client.RetryAfterCleanup(ctx, v, func(v *remote.View) error {
 		records, err := b.client.Records(ctx, v, b.checked+1)
@@ -178,19 +179,29 @@ func (b *batch) standsAt(ctx context.Context, v *remote.View) (bool, error) {
 }
 
 // nameable reports whether a swap of m may name the batch's packs.
-func (b *batch) nameable(m *format.Manifest) bool { return remote.Parcel{Files: b.unnamed}.Nameable(m) }
+func (b *Batch) nameable(m *format.Manifest) bool { return remote.Parcel{Files: b.unnamed}.Nameable(m) }
 
 // isDecidedBy reports whether a record has a verdict on any of the batch's requests.
-func (b *batch) isDecidedBy(rec *format.Record) bool {
-	return slices.ContainsFunc(rec.Verdicts, func(v format.Verdict) bool { return b.decides(v.Request) })
+func (b *Batch) isDecidedBy(rec *format.Record) bool {
+	return slices.ContainsFunc(rec.Verdicts, func(v format.Verdict) bool { return b.Decides(v.Request) })
 }
 
-func (b *batch) decides(request format.ID) bool {
-	return slices.ContainsFunc(b.record.Verdicts, func(v format.Verdict) bool { return v.Request == request })
+// Drop says that no swap will carry the batch.
+func (b *Batch) Drop() { b.spent.Store(true) }
+
+// Win says that a swap has carried it.
+func (b *Batch) Win() {
+	b.won.Store(true)
+	b.spent.Store(true)
+}
+
+// Decides reports whether the batch has a verdict on a request.
+func (b *Batch) Decides(request format.ID) bool {
+	return slices.ContainsFunc(b.Record.Verdicts, func(v format.Verdict) bool { return v.Request == request })
 }
 
 // restsOn reports whether the batch would have come out differently after a move.
-func (b *batch) restsOn(m format.Move) bool {
+func (b *Batch) restsOn(m format.Move) bool {
 	return b.lanes[m.Ref] != nil || strings.HasPrefix(m.Ref, remote.ReviewPrefix)
 }
 

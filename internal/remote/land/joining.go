@@ -1,0 +1,35 @@
+package land
+
+import (
+	"context"
+	"tabletrail/internal/remote"
+	"time"
+)
+
+// join does the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
+func (s *syncer) join(ctx context.Context) {
+	if !s.mayJoin() {
+		return
+	}
+	if s.options.Joining != nil {
+		s.options.Joining()
+	}
+	if err := s.client.Join(ctx, s.claimed); err != nil {
+		s.client.Options.Trace("joining: %v", err)
+	}
+}
+
+func (s *syncer) mayJoin() bool { return len(s.claimed) > 0 && s.stage == upToDate }
+
+// startJob joins at once, since other laptops of the storm are waiting for the file.
+func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
+	s.jobs.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, longestJob)
+		defer cancel()
+		err := s.client.DoJob(ctx, job)
+		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
+	})
+}
+
+// longestJob bounds how long a job may keep a sync from ending.
+const longestJob = 15 * time.Second
