@@ -46,7 +46,7 @@ func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) 
 		if v == nil {
 			return o.close(ctx, c, side.String())
 		}
-		if again, err := e.attempt(ctx, c, v, side); !again || err != nil {
+		if again, err := e.attempt(ctx, v, side); !again || err != nil {
 			return err
 		}
 	}
@@ -54,7 +54,7 @@ func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) 
 
 // attempt takes one step against a conflict's violation, and deals with what that breaks. It reports whether anything
 // has changed, so that the conflict is worth another look.
-func (e *enforcer) attempt(ctx context.Context, c *record.Conflict, v *table.Violation, side Side) (again bool, err error) {
+func (e *enforcer) attempt(ctx context.Context, v *table.Violation, side Side) (again bool, err error) {
 	steps := e.steps
 	if err := e.step(ctx, v); err != nil {
 		return false, err
@@ -68,8 +68,6 @@ func (e *enforcer) attempt(ctx context.Context, c *record.Conflict, v *table.Vio
 		return false, err
 	case e.steps > steps:
 		return true, nil
-	case c.Awaits != nil && e.awaited(c):
-		return false, e.close(ctx, c, side.String()) // the row is no orphan on that side
 	case side == Ours && e.from != first:
 		e.from = first // ours with the earlier sources in it breaks the constraint too
 		return true, nil
@@ -85,14 +83,8 @@ func (o *Open) close(ctx context.Context, c *record.Conflict, how string) error 
 	if err := o.dismiss(ctx, c, how); err != nil {
 		return err
 	}
-	c.Awaits = nil
 	c.Revision = 1
 	return o.mended.Add(c)
-}
-
-func (o *Open) awaited(c *record.Conflict) bool {
-	parent, err := o.conflicts.Get(c.Awaits)
-	return parent != nil && err == nil
 }
 
 // current returns a conflict in the working set's terms, and how its row breaks the constraint, if it still does.

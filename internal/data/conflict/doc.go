@@ -14,8 +14,7 @@
 //
 // Read the files in this order:
 //
-//   - The open merge: open.go, start.go, listing.go and refresh.go. A conflict gets its authors in authors.go, and
-//     orphans.go lists the rows that a decision would leave without a parent.
+//   - The open merge: open.go, start.go, listing.go and refresh.go. A conflict gets its authors in authors.go.
 //   - Carrying out an answer: answer.go. It goes on in put_*.go for a cell, a row or a definition, in constraint*.go
 //     for a broken constraint, and in dependencies.go and repair_view.go for a broken view or foreign key. They read
 //     the sides through sides.go, and change schemas through alter.go.

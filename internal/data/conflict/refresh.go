@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -232,9 +233,7 @@ func (o *Open) violation(ctx context.Context, checker *table.Checker, c *record.
 		return nil, err
 	}
 	cells, err := rows.Get(c.Key)
-	if cells == nil && err == nil && c.Awaits != nil {
-		return o.orphanIfRowReturns(ctx, checker, c)
-	} else if cells == nil {
+	if cells == nil {
 		return nil, err
 	}
 	var unlisted *table.Violation
@@ -252,12 +251,5 @@ func (o *Open) violation(ctx context.Context, checker *table.Checker, c *record.
 		}
 		return err
 	})
-	switch {
-	case err != nil || found != nil:
-		return found, err
-	case unlisted != nil || c.Awaits == nil:
-		return unlisted, nil
-	default:
-		return o.orphanIfParentGoes(ctx, c, cells)
-	}
+	return cmp.Or(found, unlisted), err
 }

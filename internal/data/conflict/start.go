@@ -112,11 +112,6 @@ func openMerge(ctx context.Context, g *history.Graph, merged merge.Result, inTur
 			return nil, err
 		}
 	}
-	if !inTurn { // otherwise each turn has added its own
-		if err := o.addWouldBeOrphans(ctx); err != nil {
-			return nil, err
-		}
-	}
 	if len(merged.Inputs) > 1 {
 		if err := o.markMasked(ctx); err != nil {
 			return nil, err

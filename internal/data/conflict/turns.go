@@ -118,7 +118,7 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 		}
 	}
 	if len(answers) == 0 {
-		if needed, err := s.needsOpening(ctx); !needed || err != nil {
+		if needed, err := s.needsOpening(); !needed || err != nil {
 			return err
 		}
 	}
@@ -161,19 +161,11 @@ func (s *series) doubtVoidAnswers(ctx context.Context, theirs *history.Commit, a
 }
 
 // needsOpening reports whether the last source's conflicts need the tables as they are in its turn. Those over a cell
-// don't, nor do those over a row on which no other depends.
-func (s *series) needsOpening(ctx context.Context) (needed bool, err error) {
-	editor, conflicts := s.merger.State()
-	f := orphanFinder{editor, conflicts, func(context.Context, *record.Conflict, *table.Violation) error {
-		needed = true
-		return nil
-	}}
+// or a deleted row don't.
+func (s *series) needsOpening() (bool, error) {
+	_, conflicts := s.merger.State()
 	for _, id := range conflicts.Noted() {
-		c, err := conflicts.Get(id)
-		if c == nil || c.Kind != record.Delete {
-			return true, err
-		}
-		if err := f.find(ctx, c); needed || err != nil {
+		if c, err := conflicts.Get(id); c == nil || c.Kind != record.Delete {
 			return true, err
 		}
 	}
@@ -229,7 +221,7 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor) (*turn, er
 			return nil, err
 		}
 	}
-	return t, o.addWouldBeOrphans(ctx)
+	return t, nil
 }
 
 // endTurn hands the tables, and the conflicts that remain, back to the Merger.

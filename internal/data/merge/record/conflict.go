@@ -69,8 +69,6 @@ type Conflict struct {
 	Aspects Aspect
 	// Adding says whether the sides of a cell may be added up.
 	Adding Adding
-	// Awaits is the ID of the delete conflict that may yet make this row an orphan.
-	Awaits []byte
 	// Source is the position, among all that was merged in, of the one that is theirs.
 	Source int
 	// Revision counts the decisions for other sources that have changed our side of it. For a constraint it is 1 if

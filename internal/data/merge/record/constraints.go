@@ -68,7 +68,6 @@ func (c *Conflict) WithViolation(v *table.Violation) *Conflict {
 	now.Authors = c.Authors
 	now.Source = c.Source
 	now.Stamp = c.Stamp
-	now.Awaits = c.Awaits
 	now.Revision = c.Revision
 	return now
 }

@@ -26,7 +26,7 @@ func (l *Ledger) Update(c *Conflict) error {
 	}
 	w.Text(c.Subject)
 	WriteOptional(&w, c.Key)
-	WriteOptional(&w, c.Awaits)
+	WriteOptional(&w, nil)
 	for side, own := range c.Sides {
 		WriteOptional(&w, own.Key)
 		WriteOptional(&w, own.Data)
@@ -65,7 +65,7 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	c.Revision = r.Below(most)
 	c.Subject = r.Text()
 	c.Key = ReadOptional(r)
-	c.Awaits = ReadOptional(r)
+	ReadOptional(r) // the conflict that a row waited for, which only format 2 had
 	for side := range c.Sides {
 		c.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
 		c.Authors[side] = r.Text()

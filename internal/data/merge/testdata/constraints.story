@@ -88,15 +88,15 @@ do: UPDATE trail_conflicts_samples SET take = '{theirs}' WHERE code = 'S'
 done:
 want: SELECT * FROM visits, sites => V,fen,fen
 
-== the new children of a row in a delete conflict are listed in both directions
+== the new children of a row in a delete conflict are asked about once it goes
 main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 1);
   CREATE TABLE c (code TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES ('old', 'V')
 ours: DELETE FROM p
 theirs: UPDATE p SET n = 2; INSERT INTO c VALUES ('new', 'V')
-conflicts: foreign_key,c,["new"],p / delete,p,["V"],-
+conflicts: {foreign_key,c,["new"],p / |}delete,p,["V"],-
 do: SAVEPOINT a; UPDATE trail_conflicts SET take = '{ours}' WHERE kind = 'delete'
 want: SELECT kind FROM trail_conflicts => foreign_key
-do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{ours}'
+do: UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT (SELECT count(*) FROM trail_conflicts), count(*) FROM c => 0,0
 do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'delete'; RELEASE a
 done:
@@ -140,14 +140,14 @@ main: CREATE TABLE p (code TEXT PRIMARY KEY, n INT); INSERT INTO p VALUES ('V', 
   CREATE TABLE c (code TEXT PRIMARY KEY, p TEXT REFERENCES p ON DELETE CASCADE, n INT); INSERT INTO c VALUES ('S', 'V', 1), ('T', 'W', 1)
 ours: DELETE FROM p
 theirs: UPDATE c SET n = 2; UPDATE p SET n = 2 WHERE code = 'W'
-conflicts: delete,c,["S"],- / foreign_key,c,["S"],p / delete,c,["T"],- / delete,p,["W"],-
+conflicts: delete,c,["S"],- / {|foreign_key,c,["S"],p / }delete,c,["T"],- / delete,p,["W"],-
 do: SAVEPOINT a; UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT (SELECT count(*) FROM trail_conflicts), count(*) FROM c => 0,0
 do: ROLLBACK TO a; INSERT INTO p VALUES ('V', 5)
 want: SELECT DISTINCT kind FROM trail_conflicts => delete
-do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'foreign_key'
+do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; UPDATE trail_conflicts SET take = '{theirs}' WHERE kind = 'foreign_key'
 want: SELECT count(*) FROM p WHERE code = 'V' => 1
-do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
+do: RELEASE a
 done:
 want: SELECT * FROM c JOIN p ON p.code = c.p => S,V,2,V,1 / T,W,2,W,2
 
