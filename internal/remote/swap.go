@@ -68,7 +68,7 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *format.Manifest) (*View, error) {
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
-	if err := client.complete(ctx, next); err != nil {
+	if err := client.complete(ctx, next, v.exactNow()); err != nil {
 		return nil, err
 	}
 	next, err := client.keepSmall(ctx, next)
@@ -87,14 +87,14 @@ func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *forma
 }
 
 // complete gives a manifest the survey's home, and its new record what depends on that or on the time.
-func (client *Client) complete(ctx context.Context, next *format.Manifest) error {
+func (client *Client) complete(ctx context.Context, next *format.Manifest, now time.Time) error {
 	atHome, err := client.writeHome(ctx, next)
 	rec := next.Tail[len(next.Tail)-1]
 	if atHome {
 		rec.Tips = nil
 	}
 	if len(rec.Landings()) > 0 {
-		rec.Time = cmp.Or(client.Options.Date, time.Unix(next.Time, 0)).Unix()
+		rec.Time = cmp.Or(client.Options.Date, now).Unix()
 	}
 	return err
 }
@@ -113,7 +113,7 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		version, err := client.sendSwap(ctx, q, v, data)
 		client.Options.Trace("swap to generation %d, %d bytes: %v", next.Generation, len(data), err)
 		if err == nil {
-			swapped := &View{Manifest: next, Version: version, hostTime: v.Now(), ReadAt: time.Now()}
+			swapped := &View{Manifest: next, Version: version, hostTime: v.Now(), ReadAt: time.Now(), lag: v.lag}
 			_, err := client.accept(swapped, 0)
 			return swapped, err
 		}

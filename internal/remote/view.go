@@ -17,6 +17,8 @@ type View struct {
 	Version bucket.Version
 	// hostTime is what the host's clock said at ReadAt.
 	hostTime, ReadAt time.Time
+	// lag is how far hostTime may be behind: hosts round it down, and their answers take time.
+	lag time.Duration
 }
 
 // Local returns when, by this laptop's clock, the host's showed a Unix time.
@@ -26,6 +28,12 @@ func (v *View) Local(hostTime int64) time.Time {
 
 // Now estimates the host's clock.
 func (v *View) Now() time.Time { return v.hostTime.Add(time.Since(v.ReadAt)) }
+
+// exactNow is the time by this laptop's clock, as far as the host's bears that out.
+func (v *View) exactNow() time.Time {
+	earliest := v.Now()
+	return earliest.Add(min(max(time.Since(earliest.Round(0)), 0), v.lag))
+}
 
 const (
 	// landersShare is how many swaps other writers let a lander make before they try one.
@@ -49,7 +57,7 @@ func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
 		unchanged = known.Version
 	}
 	got, err := client.GetManifest(ctx, unchanged)
-	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now()}
+	v := &View{Version: got.Version, hostTime: got.Now, ReadAt: time.Now(), lag: time.Second + time.Since(began)}
 	switch {
 	case errors.Is(err, bucket.ErrNotModified):
 		v.Manifest = known.Manifest
