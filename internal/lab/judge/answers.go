@@ -99,13 +99,20 @@ func (j *judge) goesOn(c *Call) bool {
 	return j.has(c.After, hash)
 }
 
+// reviewsItsOwn reports whether a review began at the shared head, since all that its laptop had waits for review.
+func (j *judge) reviewsItsOwn(c *Call) bool {
+	return c.Verb == "review" && slices.ContainsFunc(j.lanes(), func(l lane) bool {
+		return l.remote == "" && c.After == c.Seen[l.branch] && j.onLane(l).isInReview(c.Seen, c.Before)
+	})
+}
+
 // localCommits checks that no call, however it ends, takes a commit off the laptop's branch, and that a failure moves nothing.
 func (j *judge) localCommits() {
 	for _, c := range j.Calls {
 		if c.Before == "" {
 			continue
 		}
-		j.want(j.has(c.After, c.Before) || j.goesOn(c), "%v dropped the laptop's commit %.12s", c, c.Before)
+		j.want(j.has(c.After, c.Before) || j.goesOn(c) || j.reviewsItsOwn(c), "%v dropped the laptop's commit %.12s", c, c.Before)
 		if c.Verb == "commit" && c.Exit == Done {
 			j.want(j.has(c.After, c.Report.Commit), "the commit that %v reported is gone", c)
 		}

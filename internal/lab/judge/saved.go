@@ -52,14 +52,15 @@ func (j *judge) fetchShowsTheQueue(read *Call) {
 	j.want(len(lacked) <= read.Report.Queued, "%v lacks %d saved syncs, and found %d in the queue", read, len(lacked), read.Report.Queued)
 }
 
-// asOfItsHead returns the branches that a read saw, but for a sync with the head that it says the laptop has.
-func asOfItsHead(read *Call) map[string]string {
-	if !read.Report.UpToDate || read.Report.Head == read.Seen[read.Branch] {
-		return read.Seen
+// keepsAsOfItsHead is keeps for the branches that a read saw, but for a sync with the head that it says the laptop has.
+// Work that waited whole is no part of that head, and may have left its review branch for a later one.
+func (j *judge) keepsAsOfItsHead(read, c *Call) bool {
+	if !read.Report.UpToDate || j.waitsWhole(c) {
+		return j.keeps(read.Seen, c)
 	}
 	seen := maps.Clone(read.Seen)
 	seen[read.Branch] = read.Report.Head
-	return seen
+	return j.keeps(seen, c)
 }
 
 // savedStays checks acknowledged work for a shared branch, in review or not. Other branches may be deleted: order checks those.
@@ -76,7 +77,7 @@ func (j *judge) savedStays() {
 		j.want(j.keeps(j.final(), c), "the final clone lacks what %v saved", c)
 		for _, read := range j.reads {
 			if j.owes(read, c) {
-				j.want(j.keeps(asOfItsHead(read), c), "%v lacks what %v saved", read, c)
+				j.want(j.keepsAsOfItsHead(read, c), "%v lacks what %v saved", read, c)
 			}
 		}
 	}

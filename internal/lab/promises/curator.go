@@ -67,9 +67,10 @@ func (l *laptop) review(branches ...string) {
 	if len(branches) > 0 && l.plays(Rules) && l.chance(0.3) {
 		args = append(args, "--accept")
 	}
-	p := l.online(args...)
-	p.Tolerated = len(branches) > 0 && !l.calm.Load()
-	l.finishMerge(l.call(p), false)
+	before := l.branches.Remote
+	c := l.call(l.online(args...))
+	c.Tolerated = slices.ContainsFunc(branches, func(name string) bool { return l.branches.Remote[name] != before[name] })
+	l.finishMerge(c, false)
 }
 
 // reject turns a branch down. To the host that is a push, of a commit that the laptop names only if all goes well.

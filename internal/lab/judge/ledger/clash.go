@@ -75,12 +75,24 @@ func (m meeting) clashAt(s *story) Clash {
 			return May
 		}
 		return Never
-	case s.at(m.both).hasRivals(), !agree && decideDifferently(ours, theirs):
+	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
 	case passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
 		return Never
 	}
 	return May
+}
+
+// dropped returns the writes that the base has, and that a side has left out. A merge keeps them out, even if the other
+// side held them and wrote them again: those two commits come to nothing.
+func (m meeting) dropped(s *story) set {
+	return s.at(m.base).in.minus(s.at(m.ours).in.and(s.at(m.theirs).in))
+}
+
+// outcome is a place as the merge leaves it, unless somebody decides otherwise.
+func (m meeting) outcome(s *story) state {
+	both := s.at(m.both)
+	return s.with(both.seen, both.in.minus(m.dropped(s)))
 }
 
 func (a side) onlyDecides() bool { return a.own.within(a.decisions) }

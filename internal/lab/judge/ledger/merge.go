@@ -120,11 +120,9 @@ func (m *step) eventAt(s *story) *event {
 	return e
 }
 
-// keepOut is for a write that one side has left out, while the other held it and wrote it again. Where the second side
-// has both of those commits to itself they come to nothing, and the write stays out. It returns nil if there is none.
+// keepOut returns the event that leaves out what the merge drops, or nil if that is out already.
 func (m *step) keepOut(s *story) *event {
-	dropped := s.at(m.base).in.minus(s.at(m.ours).in.and(s.at(m.theirs).in))
-	if off := dropped.and(s.at(m.both).in); !off.isEmpty() {
+	if off := m.dropped(s).and(s.at(m.both).in); !off.isEmpty() {
 		return &event{off: off}
 	}
 	return nil

@@ -94,7 +94,10 @@ type state struct {
 
 func (s *story) at(nodes set) state {
 	seen := s.seenIn(nodes)
-	in := seen.and(s.writes.or(s.decisions)).minus(s.leftOut(seen.and(s.switches)))
+	return s.with(seen, seen.and(s.writes.or(s.decisions)).minus(s.leftOut(seen.and(s.switches))))
+}
+
+func (s *story) with(seen, in set) state {
 	live := in.and(s.writes)
 	for _, e := range s.among(live.minus(s.additions)) {
 		live = live.minus(e.knew)
