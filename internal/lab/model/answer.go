@@ -20,6 +20,8 @@ type Answer struct {
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
 	TurnsDown bool
+	// Accepts says that it let in work which a rule held. That may overrule a decision, but nobody's edit.
+	Accepts bool
 
 	// Disputed has what the sides disagreed on, and Accepted what it let in from work that a rule held.
 	Disputed, Accepted []Fact
@@ -109,6 +111,8 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 	case a.Column != "":
 		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
 	case !a.Everything && !m.Tangle(a.Rows)[f.Fact.Row]:
+		return false
+	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
 	case a.Both:
 		return f.Fact.Column == Key || f.Harm == Back

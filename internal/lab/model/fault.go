@@ -57,11 +57,16 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 	return append(faults, m.summed(seen, has)...)
 }
 
-// isMoot reports whether a fact may be as it is, whatever was said of it. A column's name may go with its table. And a row
-// that was joined with another may have the key or the parent which that one gave up.
+// isMoot reports whether a fact may be as it is, whatever was said of it. A column's name may go with its table, what is
+// unwritten with its row, and a NULL with its row or its column. A row that was joined with another may have the key or
+// the parent which that one gave up.
 func (m *Model) isMoot(f Fact, has map[Fact]bool) bool {
-	if isDefinition(f) {
-		return !has[Fact{f.Row, Name, f.Row}]
+	gone := !has[Fact{f.Row, Name, f.Row}]
+	if table, isNull := f.nullIn(); isNull {
+		return gone || !slices.ContainsFunc(sortedFacts(has), func(d Fact) bool { return d.Row == table && d.Column == Definition+f.Column })
+	}
+	if isDefinition(f) || m.isAmong(m.unwritten, f) {
+		return gone
 	}
 	return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 }
@@ -83,16 +88,12 @@ func (m *Model) against(r record, truth bool) (Harm, Events) {
 // overtaken reports whether any of some events is a plain edit that some decisions had not seen. Such an edit may change
 // what they chose without a clash, so it is the edit that has overruled them.
 func (m *Model) overtaken(decisions, by Events) bool {
-	var edits Events
 	for _, e := range m.events {
-		if e.kind == Edit {
-			edits |= e.bit
-		}
 		if e.bit&decisions != 0 {
 			by &^= e.past
 		}
 	}
-	return by&edits != 0
+	return by&m.ofKind(Edit) != 0
 }
 
 // summed finds the counts that hold a typed value and a sighting, though nobody who wrote either had seen the other.
@@ -123,12 +124,7 @@ func (m *Model) summed(seen Events, has map[Fact]bool) (faults []Fault) {
 
 // TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection.
 func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
-	var rejections Events
-	for _, e := range m.events {
-		if e.kind == Rejection {
-			rejections |= e.bit
-		}
-	}
+	rejections := m.ofKind(Rejection)
 	records := m.records(seen)
 	changes := Changes(Version{facts: m.plainAll(before.facts)}, Version{facts: m.plainAll(after.facts)})
 	for _, f := range sortedFacts(changes) {

@@ -53,6 +53,8 @@ type Model struct {
 	joined map[string]string
 	// added has the sightings that were added to a count. Any other is part of a number that someone typed.
 	added map[string]bool
+	// unwritten has the facts that came about without a write to their row.
+	unwritten []Fact
 }
 
 // New returns a model in which nothing has happened.
@@ -60,6 +62,10 @@ func New() *Model { return &Model{joined: map[string]string{}, added: map[string
 
 // Add notes that a sighting is added to a count, and not typed as part of its value.
 func (m *Model) Add(amount int64) { m.added[strconv.FormatInt(amount, 10)] = true }
+
+// Unwritten notes that a child has got another parent though its reference is as it was. That is no edit of the child, so
+// it need not clash with a deletion.
+func (m *Model) Unwritten(parent Fact) { m.unwritten = append(m.unwritten, parent) }
 
 // Full reports whether there is room for fewer than n more events.
 func (m *Model) Full(n int) bool { return len(m.events)+n > MostEvents }
@@ -98,6 +104,15 @@ func (m *Model) Repeated(column, value string, truth bool) bool {
 	return times > 1
 }
 
+func (m *Model) ofKind(kind Kind) (events Events) {
+	for _, e := range m.events {
+		if e.kind == kind {
+			events |= e.bit
+		}
+	}
+	return events
+}
+
 func (e event) orderedWith(other event) bool { return e.past&other.bit != 0 || other.past&e.bit != 0 }
 
 // row returns the one name that stands for a row and all those joined with it.
@@ -113,6 +128,9 @@ func (m *Model) plain(f Fact) Fact {
 	f.Row = m.row(f.Row)
 	if f.Column == Parent {
 		f.Value = m.row(f.Value)
+	}
+	if table, isNull := f.nullIn(); isNull {
+		f.Value = Null(table, f.Row)
 	}
 	return f
 }

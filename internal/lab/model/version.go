@@ -19,7 +19,20 @@ const (
 	Count = "n"
 	// Definition starts the columns of a row that stands for a table, and whose cells are the names of that one's columns.
 	Definition = "column "
+	// MadeUp holds a value that the product draws by itself. Nobody says what it is, but no two rows may share one.
+	MadeUp = "u"
 )
+
+// Null returns the value that stands for a row's NULL in a column that has a default. There, it is the default that needs no fact.
+func Null(table, row string) string { return table + nullMark + row }
+
+const nullMark = " NULL "
+
+// nullIn returns the table of a fact whose value is a [Null].
+func (f Fact) nullIn() (table string, isNull bool) {
+	table, _, isNull = strings.Cut(f.Value, nullMark)
+	return table, isNull
+}
 
 // A Fact says that a row has a value in a column or, for a count, that the value is among its sightings.
 type Fact struct{ Row, Column, Value string }
@@ -87,7 +100,9 @@ func NewVersion(rows []Row) Version {
 			v.flaws = append(v.flaws, Fault{Harm: Miscounted, Fact: Fact{row[Name], Count, row[Count]}})
 		}
 		for _, f := range facts {
-			v.facts[f] = true
+			if _, isNull := f.nullIn(); isNull || f.Column != MadeUp {
+				v.facts[f] = true
+			}
 			value := Fact{Column: f.Column, Value: f.Value}
 			if used[value] && !passes(f.Column) && !isDefinition(f) {
 				v.flaws = append(v.flaws, Fault{Harm: Doubled, Fact: f})

@@ -11,15 +11,22 @@ import (
 
 // alterations are the edits that change a definition.
 var alterations = map[string]func(editor) string{
-	"widen":   editor.widen,   // widen TABLE: a new column, x
+	"widen":   editor.widen,   // widen TABLE [COLUMN]: a new column, x or one of the [defaults]
 	"narrow":  editor.narrow,  // narrow TABLE COLUMN
 	"rename":  editor.rename,  // rename TABLE [COLUMN]
 	"retype":  editor.retype,  // retype TABLE: its count from COUNTER to INTEGER, or back
 	"require": editor.require, // require TABLE COLUMN: NOT NULL
-	"rekey":   editor.rekey,   // rekey TABLE: the rows' names become its key
+	"rekey":   editor.rekey,   // rekey TABLE: the rows' names become its key or, if they are, it gets its first key back
+	"unkey":   editor.unkey,   // unkey TABLE: it has no key
 	"rebuild": editor.rebuild, // rebuild TABLE: a copy of it takes its place
 	"drop":    editor.drop,    // drop TABLE
 }
+
+// usual is the default of the column d.
+const usual = "usual"
+
+// defaults has the clauses of the columns that have one.
+var defaults = map[string]string{"d": " DEFAULT '" + usual + "'", model.MadeUp: " DEFAULT (uuid())"}
 
 func (e editor) alter(format string, args ...any) string {
 	if slices.Contains(args, "") {
@@ -29,10 +36,11 @@ func (e editor) alter(format string, args ...any) string {
 }
 
 func (e editor) widen() string {
-	if e.t.column("x") != "" {
+	column := cmp.Or(e.arg, "x")
+	if e.t.column(column) != "" {
 		return ""
 	}
-	return e.alter("ADD COLUMN x TEXT")
+	return e.alter("ADD COLUMN %s", column+" TEXT"+defaults[column])
 }
 
 func (e editor) narrow() string { return e.alter("DROP COLUMN %s", e.t.column(e.arg)) }
@@ -57,10 +65,21 @@ func (e editor) require() string {
 }
 
 func (e editor) rekey() string {
-	if len(e.t.key) == 0 {
-		return e.alter("ADD PRIMARY KEY (tag)")
+	key := model.Name
+	if slices.Equal(e.t.key, []string{model.Name}) {
+		key = e.t.column(model.Key)
+		if stem(e.t.name) == samples && e.story.has(childKey) {
+			key = model.Parent + ", " + key
+		}
 	}
-	return e.alter("DROP PRIMARY KEY") + e.alter("ADD PRIMARY KEY (tag)")
+	return e.unkey() + e.alter("ADD PRIMARY KEY (%s)", key)
+}
+
+func (e editor) unkey() string {
+	if len(e.t.key) == 0 {
+		return ""
+	}
+	return e.alter("DROP PRIMARY KEY")
 }
 
 // rebuild follows SQLite's own recipe for changing a table.
@@ -88,7 +107,7 @@ func (e editor) constraintOn(column string) string {
 	case model.Parent:
 		return e.references(parent.name, parent.column(e.referred))
 	default:
-		return ""
+		return defaults[column]
 	}
 }
 

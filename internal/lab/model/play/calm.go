@@ -27,6 +27,7 @@ var mustNotClash = map[string]string{
 	"new children, with that key in their own":   "survey cascade child-key; bob move site1 3; ann sample site1; end: none",
 	"new children under a code that cascades":    "survey cascade by-code; ann recode site1 3; bob sample site1; end: none",
 	"a column added beside edits":                "ann widen sites, edit site1 x; bob edit site1, add site1, insert sites; end: none",
+	"columns with defaults beside edits":         "ann widen sites d, widen sites u; bob edit site1, delete site2, insert sites; cy insert sites; end: none",
 	"a column renamed beside edits":              "ann rename sites v, rename sites n; bob edit site1, add site1; cy add site1; end: none",
 	"a table renamed beside edits":               "ann rename sites; bob edit site1, sample site2; end: none",
 	"a stale laptop's rows after a rebuild":      "ann rebuild sites, rebuild notes; bob edit site1, add site2, insert sites, edit note1, insert notes; end: none",
@@ -45,7 +46,7 @@ const calm = "calm"
 var (
 	calmEdits = []string{"add site1", "add site1", "add note1", "insert sites", "insert notes"}
 	ownEdits  = map[string][]string{
-		"office": {"widen TABLE", "rename TABLE", "rename TABLE v", "rename TABLE n", "edit site1 x"},
+		"office": {"widen TABLE", "widen TABLE d", "widen TABLE u", "rename TABLE", "rename TABLE v", "rename TABLE n", "edit site1 x"},
 		"ann":    {"edit site1 v", "edit note1 v", "edit sample1 v"},
 		"bob":    {"edit site1 w", "edit note1 w", "edit sample1 w"},
 		"cy":     {"move site2 3", "move site3 2"},

@@ -27,6 +27,7 @@ var edits = map[string]func(editor) string{
 	"edit":    editor.edit,    // edit ROW [COLUMN]: a new value in a plain cell
 	"agree":   editor.agree,   // agree ROW [COLUMN]: the value that anyone last wrote there
 	"clear":   editor.clear,   // clear ROW [COLUMN]: NULL
+	"reset":   editor.reset,   // reset ROW: the default of d
 	"add":     editor.add,     // add ROW: n = n + a new sighting
 	"less":    editor.less,    // less ROW: n = n - its newest sighting, which nobody else takes away so
 	"type":    editor.typeIn,  // type ROW: n = a new number
@@ -114,6 +115,8 @@ func (e editor) agree() string {
 }
 
 func (e editor) clear() string { return e.set(cmp.Or(e.arg, "v"), "NULL") }
+
+func (e editor) reset() string { return e.set("d", "'"+usual+"'") }
 
 // plus returns the row's count with a new sighting, and that sighting.
 func (e editor) plus() (sum string, amount int64) {

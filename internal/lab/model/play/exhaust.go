@@ -61,6 +61,17 @@ var Spaces = []Space{
 		},
 	},
 	{
+		Name: "defaults", Depth: 4, perPerson: 2, cast: pair, answers: sideAnswers, surveys: []string{"offline cascade"}, finish: "ann merge bob: ANSWER",
+		moves: []string{
+			"widen sites d", "widen sites u", "edit site1 d", "clear site1 d", "narrow sites d", "insert site1", "insert site3", "move site1 3", "delete site1",
+			"revert 1: ANSWER",
+		},
+	},
+	{
+		Name: "keys", Depth: 4, perPerson: 3, cast: pair, answers: sideAnswers, surveys: []string{"offline"}, finish: "ann merge bob: ANSWER",
+		moves: []string{"rekey samples", "unkey samples", "delete sample1", "add sample1", "move sample1 2", "sample site1", "revert 1: ANSWER", "revert 2: ANSWER"},
+	},
+	{
 		Name: "files", Depth: 4, cast: pair, answers: countAnswers[:3], surveys: []string{"offline"}, finish: "ann merge bob: ANSWER",
 		start: "ann export; ann file add site1, insert notes",
 		moves: []string{"import: ANSWER", "file add site1; WHO import: ANSWER", "file move site1 3; WHO import: ANSWER", "add site1", "revert 1: ANSWER", "merge ann: ANSWER"},

@@ -28,6 +28,17 @@ var features = map[string]feature{
 		"widen TABLE", "edit ROW x", "narrow TABLE w", "narrow TABLE v", "edit ROW w", "rename TABLE", "rename TABLE v", "rename TABLE n",
 		"retype TABLE", "require TABLE", "rekey TABLE", "rebuild TABLE", "drop TABLE",
 	}},
+	"defaults": {
+		edits: []string{
+			"widen TABLE d", "widen sites d", "widen sites d", "widen TABLE u", "widen sites u", "edit ROW d", "clear ROW d", "clear ROW u", "reset ROW",
+			"narrow sites d", "insert site#", "insert site#", "sample site#", "delete ROW", "move site# #",
+		},
+		deeds: []string{"revert #"},
+	},
+	"keys": {
+		edits: []string{"rekey TABLE", "rekey samples", "rekey samples", "unkey TABLE", "unkey samples", "delete sample#", "delete ROW", "add sample#", "sample site#", "move sample# #"},
+		deeds: []string{"revert #"},
+	},
 	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "unmerge #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},
 	"files":      {deeds: []string{"export", "keep", "file EDIT", "file EDIT", "file EDIT", "import", "import", "import", "import EDIT"}},
 	"copies":     {deeds: []string{"close", "close", "twice EDIT"}},

@@ -13,13 +13,11 @@ import (
 func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
 	d.joinStrangers(c)
 	if isAboutCell(c) && !manyAtOnce && (take != "base" || !c.Absent[tabletrail.Base]) {
-		answer := cellAnswer(c, take)
-		answer.Rows = d.rowsOf(c)
-		return answer
+		return d.cellAnswer(c, take)
 	}
 	answer := model.Answer{Rows: d.rowsOf(c), Both: take == "both"}
 	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
-	if answer.Everything {
+	if answer.Everything && (c.Kind != "rule" || take != "theirs") {
 		d.forgetTallies(^model.Events(0))
 	}
 	theirs := d.theirs(c, manyAtOnce)
@@ -31,7 +29,8 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	if c.Kind == "rule" {
-		answer.TurnsDown = take != "theirs"
+		answer.Accepts = take == "theirs"
+		answer.TurnsDown = !answer.Accepts
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
 	return answer
@@ -68,7 +67,7 @@ func (d desk) brought(table string, theirs []model.Version) (facts []model.Fact)
 // disputed returns what the sides of a conflict about some rows disagree on, as far as that is sure.
 func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Version) (facts []model.Fact) {
 	if isAboutCell(c) {
-		return cellAnswer(c, "").Disputed
+		return d.cellAnswer(c, "").Disputed
 	}
 	if c.Kind != "delete" && c.Kind != "tangle" || len(theirs) != 1 {
 		return nil
@@ -81,11 +80,16 @@ func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Vers
 	return facts
 }
 
-func cellAnswer(c tabletrail.Conflict, take string) model.Answer {
-	answer := model.Answer{Column: stem(c.Column)}
+func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
+	answer := model.Answer{Column: stem(c.Column), Rows: d.rowsOf(c)}
 	shown := map[string][]string{}
 	for i, v := range c.Sides {
 		values, _ := valuesIn(answer.Column, v.Text())
+		if v.IsNull() && defaults[answer.Column] != "" {
+			for _, row := range answer.Rows {
+				values = append(values, model.Null(stem(c.Table), row))
+			}
+		}
 		shown[tabletrail.Side(i).String()] = values
 		answer.Shown = append(answer.Shown, values...)
 	}

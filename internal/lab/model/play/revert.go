@@ -116,6 +116,9 @@ func (l *laptop) restore(args string) bool {
 	after := l.working()
 	l.say("the tables are now:\n%s", after)
 	l.forgetTallies(^model.Events(0))
+	for _, parent := range after.unwritten(before) {
+		l.model.Unwritten(parent)
+	}
 	return l.commit(before, after)
 }
 

@@ -62,8 +62,28 @@ func (l *laptop) openReview(number string, accept bool) bool {
 
 func (l *laptop) reviewAtOnce(sides []side, options tabletrail.ReviewOptions) bool {
 	was := l.head()
+	accepted := l.accepted(sides, options)
 	_, err := l.db.Review(l.ctx, options)
-	return !l.forbidden(err) && l.settle(was, sides...)
+	return !l.forbidden(err) && l.settle(was, accepted, sides...)
+}
+
+// accepted returns the answers that --accept is short for. It opens the review without it to learn them.
+func (l *laptop) accepted(sides []side, options tabletrail.ReviewOptions) (answers []model.Answer) {
+	if !options.Accept || !l.story.hasRules() {
+		return nil
+	}
+	trial := l.copy()
+	ours := trial.working()
+	if _, err := trial.db.Review(l.ctx, tabletrail.ReviewOptions{Branches: options.Branches}); l.forbidden(err) {
+		return nil
+	}
+	d := desk{laptop: trial, ours: ours, now: ours, sides: sides}
+	for _, c := range trial.conflicts() {
+		if c.Kind == "rule" {
+			answers = append(answers, d.meaning(c, "theirs", false))
+		}
+	}
+	return answers
 }
 
 // reviewSingly reviews one branch after another, and returns the tables then.

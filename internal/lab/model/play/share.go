@@ -6,6 +6,7 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/lab/model"
 )
 
 // remote returns the host that a word names, which is home unless it is the stick.
@@ -53,13 +54,13 @@ func (l *laptop) sideAt(source string, head tabletrail.Hash) side {
 	return side{source, head, l.tablesAt(head)}
 }
 
-// settle ends a merge that began at a commit, and judges it. It reports whether the branch has moved.
-func (l *laptop) settle(was tabletrail.Hash, sides ...side) bool {
-	if !l.state().Merging() {
+// settle ends a merge that began at a commit, with some answers already given, and judges it. It reports whether the branch has moved.
+func (l *laptop) settle(was tabletrail.Hash, answers []model.Answer, sides ...side) bool {
+	if !l.state().Merging() && len(answers) == 0 {
 		l.checkHead()
 		return l.noteMerge(was)
 	}
-	answers := l.answerAll(l.tablesAt(was), sides...)
+	answers = append(answers, l.answerAll(l.tablesAt(was), sides...)...)
 	l.save()
 	head := l.head()
 	at, got := l.viewpoint(head), l.tablesAt(head)
@@ -92,7 +93,7 @@ func (l *laptop) pull(word string) bool {
 	if _, err := l.db.Pull(l.ctx, remote, branch); l.forbidden(err) {
 		return false
 	}
-	return l.settle(was, l.sideAt("", theirs))
+	return l.settle(was, nil, l.sideAt("", theirs))
 }
 
 // show pushes this laptop's head as a branch of its own, and returns a name for that. It returns none if a rule forbids it.
@@ -110,7 +111,7 @@ func (l *laptop) merge(who string) bool {
 	if l.story.has(offline) {
 		theirs := l.state().Branches()[who]
 		must.Get(l.db.Merge(l.ctx, l.fresh("merge "), who))
-		return l.settle(was, l.sideAt("", theirs))
+		return l.settle(was, nil, l.sideAt("", theirs))
 	}
 	other := l.laptops[who]
 	if other == nil || l.ancestry(was)[other.head()] {
@@ -127,7 +128,7 @@ func (l *laptop) merge(who string) bool {
 	if len(l.unmerged(was)) == 0 { // otherwise the merge may also bring rows that this branch has waiting
 		other.repeat(ours, theirs, l)
 	}
-	return l.settle(was, l.sideAt("", other.head()))
+	return l.settle(was, nil, l.sideAt("", other.head()))
 }
 
 // repeat makes the merge that another laptop has just made, and demands the same tables and conflict rows.

@@ -126,11 +126,38 @@ func newTables(all []*table, referred string) tables {
 		}
 		rows = append(rows, definition)
 		for _, row := range t.rows {
-			rows = append(rows, ts.withParent(row, referred))
+			rows = append(rows, t.withoutDefaults(ts.withParent(row, referred)))
 		}
 	}
 	ts.Version = model.NewVersion(rows)
 	return ts
+}
+
+// withoutDefaults returns a row in which a default is no value, and a NULL in its place is one.
+func (t *table) withoutDefaults(row model.Row) model.Row {
+	row = maps.Clone(row)
+	for column := range defaults {
+		switch {
+		case row[column] == usual:
+			delete(row, column)
+		case row[column] == "" && t.column(column) != "":
+			row[column] = model.Null(stem(t.name), row[model.Name])
+		}
+	}
+	return row
+}
+
+// unwritten returns the parents that children have got since an earlier version, without a change of their references.
+func (ts tables) unwritten(before tables) (parents []model.Fact) {
+	for f, truth := range model.Changes(before.Version, ts.Version) {
+		for first, t := range ts.byStem {
+			was, is := before.table(first).where(model.Name, f.Row), t.where(model.Name, f.Row)
+			if truth && f.Column == model.Parent && was != nil && was[model.Parent] == is[model.Parent] && was[ofSample] == is[ofSample] {
+				parents = append(parents, f)
+			}
+		}
+	}
+	return parents
 }
 
 // withParent returns a row with its parent's name in place of its reference.
@@ -202,7 +229,7 @@ func spell(column, cell string) string {
 
 // valuesIn returns a cell's value or, for a count, its sightings.
 func valuesIn(column, cell string) (values []string, ok bool) {
-	if cell == "" {
+	if cell == "" || cell == usual {
 		return nil, true
 	}
 	facts, ok := model.Row{column: cell}.Facts()
