@@ -66,5 +66,5 @@ test("cells that Calc copied are pasted as it showed them, and come back to it a
   await ask({ copy: [[["one cell\nof two lines", "@"]]] });
   await cell(0, 5).click();
   await type("{Control+v}{Enter}");
-  await comesToHold(dir, "SELECT length(note) FROM t", ["21", "10", ""]);
+  await comesToHold(dir, "SELECT id, length(note) FROM t", ["1,21", "2,10", "3,"]);
 });

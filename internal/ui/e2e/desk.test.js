@@ -163,9 +163,14 @@ test("two rows that were added under one key make one card, and both can be kept
   assert.deepEqual(query(dir, all), ["4,Bridge,3", "5,Dam,4"]);
 
   await press("Take back the last decision");
-  await page.getByRole("button", { name: /^Keep neither/ }).click();
-  await confirm("Delete 1 row");
-  assert.deepEqual(query(dir, "SELECT count(*) FROM sites WHERE id > 3"), ["0"]);
+  await page.getByText("They are one row: decide cell by cell").click();
+  assert.equal(await page.getByRole("region", { name: "Before" }).getByRole("button").count(), 0);
+  await press("Settle all 2…");
+  await page.getByLabel("For each of them").selectOption("base");
+  await see(/^The clash in sites, id = 4.*both sides added the row/);
+  await press("Settle them");
+  await see("look at the preview first");
+  assert.deepEqual(query(dir, "SELECT id, code, name FROM sites WHERE id > 3"), ["4,B,Bridge"]);
 });
 
 test("rows that traded keys make one card, which shows them all and takes one answer", async (t) => {
@@ -175,8 +180,21 @@ test("rows that traded keys make one card, which shows them all and takes one an
   await see("id 3, code F, name Ford", side("Shared"));
   await see("id 2, code F, name Old ford", side("In review"));
   assert.equal(await page.locator(".clash").count(), 1);
+  assert.equal(await page.getByRole("button", { name: "Keep what both did" }).count(), 0);
   await shot("desk-tangle");
   await press("Keep this", side("In review"));
   await see("Everything is settled");
   assert.deepEqual(query(dir, "SELECT id, name FROM sites WHERE id > 1"), ["2,Old ford", "3,Mill"]);
+});
+
+test("a tangle whose sides changed different rows can keep what both did", async (t) => {
+  const { dir, side, see, press, shot } = await desk(t, "UPDATE sites SET id = 7 WHERE id = 2",
+    "INSERT INTO visits VALUES (3, 2, 1, 9); INSERT INTO counts VALUES (3, 'mayfly', 4)");
+  await see("id 7, code F, name Ford", side("Shared"));
+  await see("id 3, site 2", side("In review"));
+  await see("Keep what both did");
+  await shot("desk-tangle-both");
+  await press("Keep what both did");
+  await see("Everything is settled");
+  assert.deepEqual(query(dir, "SELECT site, species FROM visits JOIN counts ON visit = id"), ["7,mayfly"]);
 });

@@ -113,8 +113,8 @@ export const onSight = (element, trial) => trials.set(element, trial);
  * @param {Clash[]} clashes
  * @param {Side} take
  */
-export function keepButton(clashes, take, label = "Keep this") {
-  const element = button(label, () => decide(clashes, { take }), "small");
+function keepButton(clashes, take) {
+  const element = button("Keep this", () => decide(clashes, { take }), "small");
   const fates = h("ul", "fates");
   const isPlainCell = clashes[0].kind === "cell" && !clashes[0].absent[sides.indexOf(take)];
   if (isPlainCell) return element;
@@ -123,17 +123,17 @@ export function keepButton(clashes, take, label = "Keep this") {
     const effects = await settle(clashes, { take }, undefined, signal).catch(() => undefined);
     if (!effects) return;
     fill(fates, showFates(effects));
-    if (losses(effects)) fill(element, `${label}, and delete ${losses(effects)}`).classList.add("deletes");
+    if (losses(effects)) fill(element, `Keep this, and delete ${losses(effects)}`).classList.add("deletes");
   });
   return [fates, element];
 }
 
 /**
- * Offers to keep both rows, if a trial shows that they may be two.
+ * Offers to keep both sides, if a trial shows that they are two rows, or changes to different rows of a tangle.
  * @param {Clash} clash
  */
 function keepBoth(clash) {
-  const element = button("They are two rows: keep both", () => decide([clash], { take: "both" }), "small both");
+  const element = button(clash.tangle ? "Keep what both did" : "They are two rows: keep both", () => decide([clash], { take: "both" }), "small both");
   element.hidden = true;
   onSight(element, (signal) => settle([clash], { take: "both" }, undefined, signal).then(() => void (element.hidden = false), () => {}));
   return element;
@@ -171,9 +171,9 @@ export function whenSeen(card, signal) {
  * @param {AbortSignal} signal
  */
 export function openClash(clash, signal) {
-  // To keep no row is an answer about all of it, which the card of that row offers.
+  // A row that both sides added has no earlier value to keep.
   const keep = (/** @type {Side} */ side) => !(clash.kind === "cell" && side === "base" && clash.absent[0]) && keepButton([clash], side);
-  const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), addUp(clash), clash.kind === "delete" && keepBoth(clash)];
+  const others = [clash.settable && button("Use another value…", () => askValue(clash), "small quiet"), addUp(clash), ["delete", "tangle"].includes(clash.kind) && keepBoth(clash)];
   return whenSeen(clashCard(clash, keep, h("div", "row", others)), signal);
 }
 
@@ -188,7 +188,7 @@ export async function askBulk(filter, page) {
   const choices = sides.map((side) => [side, `Keep “${names[side]}”`]);
   choices.push(["value", "Use one value for all"]);
   if (page.addable) choices.push(["add", "Add up both changes, where that is safe"]);
-  if (page.facets.kind.delete > 0) choices.push(["both", "Keep both rows, where they are two"]);
+  if (page.facets.kind.delete > 0 || page.facets.kind.tangle > 0) choices.push(["both", "Keep both, where they are different rows"]);
   const take = select([["", "Choose…"], ...choices]);
   const value = h("input");
   const valueField = labelled("Value", value, "Leave it blank for no value.");

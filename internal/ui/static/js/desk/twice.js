@@ -6,7 +6,7 @@ import { askEffects } from "../effects.js";
 import { person, visible } from "../format.js";
 import { stopUndoAt } from "../table/undo.js";
 import { clashCard } from "./clash.js";
-import { decide, keepButton, openClash, whenSeen } from "./settle.js";
+import { decide, openClash, whenSeen } from "./settle.js";
 
 /**
  * Reports whether a clash is over a cell of a row that both sides added.
@@ -40,8 +40,8 @@ export function addedTwiceCard(cells, signal) {
   const lines = cells.flatMap((cell) => cell.lines);
   const row = { ...first, column: "", settable: false, lines, about: "Two people each added a row with this key" };
   const oneByOne = h("details", "one-by-one", h("summary", {}, "They are one row: decide cell by cell"), h("div", "stack", cells.map((cell) => openClash(cell, signal))));
-  const card = clashCard(row, (side) => (side === "base" ? keepButton(cells, "base", "Keep neither") : button("Keep only this row", () => decide(cells, { take: side }), "small")),
+  const card = clashCard(row, (side) => side !== "base" && button("Keep only this row", () => decide(cells, { take: side }), "small"),
     [button("They are two rows: keep both…", () => askOtherKey(first), "small both"),
-      h("small", "schema-line", "If you keep only one, the rows that either person hung on this key belong to that one."), oneByOne]);
+      h("small", "schema-line", "If you keep only one, the rows that either person hung on this key belong to that one. To keep neither, keep one and then delete it."), oneByOne]);
   return whenSeen(card, signal);
 }
