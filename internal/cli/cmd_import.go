@@ -42,7 +42,7 @@ that it began as, the error lists the flags that settle it.`,
   tabletrail import --all survey.gpkg`,
 		Args: func(cmd *cobra.Command, args []string) error { return fileArgs(f.all)(cmd, args) },
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
-			stayUnderAGigabyte()
+			suitAnImport()
 			return a.runImport(ctx, db, args[0], args[len(args)-1], &f)
 		}),
 	}

@@ -78,3 +78,9 @@ func stayUnderAGigabyte() {
 		debug.SetMemoryLimit(700 << 20)
 	}
 }
+
+// suitAnImport also collects eagerly, which costs little since an import's memory is a few large buffers.
+func suitAnImport() {
+	stayUnderAGigabyte()
+	collector.choose(40)
+}

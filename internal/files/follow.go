@@ -25,7 +25,7 @@ const (
 	rowOverhead = 100
 )
 
-// mostHeldOfPlain is how many rows are held of a file that only adds. They serve to tell whether it was imported before.
+// mostHeldOfPlain is how many rows without a key are held of a file that only adds. They tell whether it was imported before.
 const mostHeldOfPlain = 1000
 
 // following is what a draft knows of the rows that its file adds.
@@ -65,7 +65,7 @@ func (d *draft) noteAdded(ctx context.Context, p *pair) {
 	} else {
 		d.odd.noteAdded(ctx, p.key, p.cells, d.current)
 	}
-	if isPlain := d.inserts || d.base.Root().IsZero() && !d.isKnown; isPlain && len(d.added) == mostHeldOfPlain {
+	if isPlain := d.inserts || d.base.Root().IsZero() && !d.isKnown; isPlain && (!p.madeUp || len(d.added) == mostHeldOfPlain) {
 		return
 	}
 	d.addedSize += len(p.key) + len(p.cells) + rowOverhead

@@ -54,6 +54,23 @@ func TestBlocksOfAnySizeReadAlike(t *testing.T) {
 	}
 }
 
+func TestOneVisitorGetsAllTheLongRows(t *testing.T) {
+	text := strings.Repeat("a,b\nc,"+strings.Repeat("d", 100)+"\n", 500)
+	r := &reader{dialect: dialect{separator: ','}, data: io.NewSectionReader(strings.NewReader(text), 0, int64(len(text))), line: 1, width: 2, blockSize: 16}
+	var counts []*int
+	err := r.scan(t.Context(), func() grid.Visitor {
+		long := new(0)
+		counts = append(counts, long)
+		return func(_ int64, cells []grid.Cell) error {
+			*long += len(cells[1].Bytes()) / 100
+			return nil
+		}
+	})
+	if err != nil || !slices.ContainsFunc(counts, func(long *int) bool { return *long == 500 }) {
+		t.Fatalf("the long rows were spread over the visitors, or lost: %v", err)
+	}
+}
+
 func TestAppendRow(t *testing.T) {
 	row := []value.Value{{}, value.Text(""), value.Text("a b"), value.Text(`a"b`), value.Text("a\nb"), value.Real(1), value.Blob([]byte{0xab}), value.Blob(nil)}
 	if out, _ := AppendRow(nil, ',', row, false); string(out) != ",\"\",a b,\"a\"\"b\",\"a\nb\",1.0,ab,\"\"\n" {

@@ -41,6 +41,10 @@ type scan struct {
 	*reader
 	task *progress.Task
 
+	// long reads the records that no block holds, one at a time, so that only one parser and one visitor grow to their size.
+	long      *parser
+	visitLong grid.Visitor
+
 	mu        sync.Mutex
 	offset    int64
 	line      int64
@@ -53,6 +57,9 @@ func (r *reader) scan(ctx context.Context, start func() grid.Visitor) error {
 	size := r.data.Size() - r.start
 	s := &scan{reader: r, offset: r.start, line: r.line, task: progress.Start(ctx, r.label, progress.Bytes, size)}
 	defer s.task.End()
+	if size > int64(r.blockSize) {
+		s.long, s.visitLong = &parser{dialect: r.dialect}, start()
+	}
 	var workers sync.WaitGroup
 	for range min(int64(runtime.GOMAXPROCS(0)), mostWorkers, size/int64(r.blockSize)+1) {
 		visit := start()
@@ -83,40 +90,52 @@ func (s *scan) fail(line int64, err error) {
 func (s *scan) take(ctx context.Context, p *parser) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failure != nil || s.offset >= s.data.Size() {
-		return false
+	for s.failure == nil && s.offset < s.data.Size() {
+		line := s.line
+		found, err := s.readBlock(p, s.blockSize)
+		if err == nil && !found {
+			err = s.visitLongRecord()
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			s.fail(line, err)
+		} else if found {
+			return true
+		}
 	}
-	block, err := s.readBlock(p.data)
-	if err = errors.Join(err, ctx.Err()); err != nil {
-		s.fail(s.line, err)
-		return false
-	}
-	p.data = block
-	p.at = 0
-	p.line = s.line
-	s.offset += int64(len(block))
-	s.line += countLines(block)
-	s.task.Add(int64(len(block)))
-	return true
+	return false
 }
 
-func (s *scan) readBlock(buffer []byte) ([]byte, error) {
+// readBlock gives the parser the whole records among the next size bytes, and reports whether there are any.
+func (s *scan) readBlock(p *parser, size int) (found bool, err error) {
 	left := s.data.Size() - s.offset
-	for size := int64(s.blockSize); ; size = min(4*size, maxRecord) {
-		buffer = slices.Grow(buffer[:0], int(min(size, left)))[:min(size, left)]
-		if n, err := s.data.ReadAt(buffer, s.offset); n < len(buffer) {
-			return nil, fmt.Errorf("reading from line %d: %w", s.line, err)
+	size = int(min(int64(size), left))
+	p.data = slices.Grow(p.data[:0], size)[:size]
+	if n, err := s.data.ReadAt(p.data, s.offset); n < size {
+		return false, fmt.Errorf("reading from line %d: %w", s.line, err)
+	}
+	if int64(size) < left {
+		p.data = p.data[:s.wholeRecords(p.data)]
+	}
+	p.at = 0
+	p.line = s.line
+	s.offset += int64(len(p.data))
+	s.line += countLines(p.data)
+	s.task.Add(int64(len(p.data)))
+	return len(p.data) > 0, nil
+}
+
+func (s *scan) visitLongRecord() error {
+	for size := s.blockSize; size < maxRecord; {
+		size = min(4*size, maxRecord)
+		found, err := s.readBlock(s.long, size)
+		if err != nil {
+			return err
 		}
-		if size >= left {
-			return buffer, nil
-		}
-		if whole := s.wholeRecords(buffer); whole > 0 {
-			return buffer[:whole], nil
-		}
-		if size == maxRecord {
-			return nil, fmt.Errorf("line %d starts a row of more than %d MB: is a closing quote missing?", s.line, maxRecord>>20)
+		if found {
+			return s.visitAll(s.long, s.visitLong)
 		}
 	}
+	return fmt.Errorf("line %d starts a row of more than %d MB: is a closing quote missing?", s.line, maxRecord>>20)
 }
 
 func (r *reader) visitAll(p *parser, visit grid.Visitor) error {

@@ -48,6 +48,8 @@ func (a *blockStart) reachedBy(key []byte, in blockStart) bool {
 type keyRange struct {
 	from, to *blockStart
 	blocks   []blockRange
+	// shares is how many ranges of the usual size it counts for. It is more than one if it has a large entry.
+	shares int
 }
 
 // A blockRange is the blocks of one run that may have entries in a range. Only its first and last can have others.
@@ -60,10 +62,12 @@ func (m merger) ranges(runs []*run) iter.Seq[keyRange] {
 		ends := make([]int32, len(runs))
 		for next := 0; next < len(firsts); {
 			r := keyRange{from: &firsts[next]}
-			for size := 0; next < len(firsts) && size < m.limit; next++ {
+			size := 0
+			for ; next < len(firsts) && size < m.limit; next++ {
 				size += int(runs[firsts[next].run].blocks[firsts[next].block].footprint)
 				ends[firsts[next].run]++
 			}
+			r.shares = max(1, (size+m.limit/2)/m.limit)
 			if next < len(firsts) {
 				r.to = &firsts[next]
 			}
@@ -105,6 +109,7 @@ func blocksFrom(key string, runs []*run, starts, ends []int32) (found []blockRan
 type gatherer struct {
 	batch
 	buffer, key []byte
+	shares      int
 	err         error
 	done        sync.WaitGroup
 }
@@ -159,10 +164,12 @@ func (m merger) merge(runs []*run) tree.Edits {
 		var running sync.WaitGroup
 		defer running.Wait()
 		var queue []*gatherer
+		shares := 0
 		// deliver yields the oldest range, and returns its gatherer unless the stream is over.
 		deliver := func() *gatherer {
 			g := queue[0]
-			queue = queue[1:]
+			queue = slices.Delete(queue, 0, 1)
+			shares -= g.shares
 			g.done.Wait()
 			if g.err != nil {
 				yield(tree.Edit{}, g.err)
@@ -173,11 +180,17 @@ func (m merger) merge(runs []*run) tree.Edits {
 		}
 		for r := range m.ranges(runs) {
 			g := &gatherer{}
-			if len(queue) > m.sorters {
-				if g = deliver(); g == nil {
+			for len(queue) > 0 && shares+r.shares > m.sorters+1 {
+				delivered := deliver()
+				if delivered == nil {
 					return
 				}
+				if delivered.shares <= r.shares { // or its buffers would outgrow its shares
+					g = delivered
+				}
 			}
+			g.shares = r.shares
+			shares += r.shares
 			queue = append(queue, g)
 			g.done.Add(1)
 			running.Go(func() {

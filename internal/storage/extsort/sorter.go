@@ -101,7 +101,7 @@ func (s *Sorter) newBatch() (b *batch, limit int) {
 	return b, limit
 }
 
-// flush turns the writer's batch into a run, in the background.
+// flush turns the writer's batch into a run: in the background, unless a large entry has swollen it far past its limit.
 func (w *Writer) flush() {
 	s, b := w.sorter, w.batch
 	w.batch = nil
@@ -109,11 +109,19 @@ func (w *Writer) flush() {
 	s.mu.Lock()
 	s.runs = append(s.runs, r) // now, so that runs are in the order of their entries
 	s.mu.Unlock()
-	s.turns <- struct{}{}
-	s.running.Go(func() {
+	write := func() {
 		b.sort()
 		s.failure.Set(r.write(&s.spill, b.entries))
 		b.reset()
+	}
+	if b.footprint() > 2*w.limit {
+		write()
+		w.batch = b
+		return
+	}
+	s.turns <- struct{}{}
+	s.running.Go(func() {
+		write()
 		s.mu.Lock()
 		s.spare = append(s.spare, b)
 		s.mu.Unlock()
@@ -127,9 +135,10 @@ func (w *Writer) flush() {
 func (s *Sorter) Sorted() tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		for _, w := range s.writers {
-			if w.batch != nil {
+			if w.batch != nil && w.batch.count > 0 {
 				w.flush()
 			}
+			w.batch = nil
 		}
 		s.running.Wait()
 		s.spare = nil

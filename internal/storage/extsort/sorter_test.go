@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -202,5 +203,33 @@ func BenchmarkSort(b *testing.B) {
 				must.Do(s.Close())
 			}
 		})
+	}
+}
+
+func TestLargeEntriesDontMultiplyTheMemory(t *testing.T) {
+	const memory, entries = 8 << 20, 40
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	value := make([]byte, 4<<20)
+	s := newTestSorter(t, t.TempDir(), memory)
+	s.sorters, s.turns = maxSorters, make(chan struct{}, maxSorters)
+	most := live() + memory + 3*len(value)
+	for i := range entries {
+		must.Do(s.Add([]byte{byte(i * 7 % entries)}, value))
+	}
+	next := byte(0)
+	for e, err := range s.Sorted() {
+		must.Do(err)
+		if over := live() - most; over > 0 || e.Key[0] != next || len(e.Value) != len(value) {
+			t.Fatalf("entry %d has the key %d and %d bytes, and memory is %d bytes over its bound", next, e.Key, len(e.Value), over)
+		}
+		next++
+	}
+	if next != entries {
+		t.Fatalf("%d entries came out", next)
 	}
 }
