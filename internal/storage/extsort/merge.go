@@ -159,47 +159,63 @@ func (g *gatherer) unpack(data []byte, block blockStart, bounds keyRange) {
 	}
 }
 
+// A gathering is the ranges that are under way, oldest first.
+type gathering struct {
+	queue  []*gatherer
+	shares int
+	yield  func(tree.Edit, error) bool
+}
+
+// deliver yields the oldest range, and returns its gatherer unless the stream is over.
+func (q *gathering) deliver() *gatherer {
+	g := q.queue[0]
+	q.queue = slices.Delete(q.queue, 0, 1)
+	q.shares -= g.shares
+	g.done.Wait()
+	if g.err != nil {
+		q.yield(tree.Edit{}, g.err)
+	} else if g.yieldAll(q.yield) {
+		return g
+	}
+	return nil
+}
+
+// admit queues a gatherer once its shares fit among the most, and returns it unless the stream is over.
+func (q *gathering) admit(shares, most int) *gatherer {
+	g := &gatherer{}
+	for len(q.queue) > 0 && q.shares+shares > most {
+		delivered := q.deliver()
+		if delivered == nil {
+			return nil
+		}
+		if delivered.shares <= shares { // or its buffers would outgrow its shares
+			g = delivered
+		}
+	}
+	g.shares = shares
+	q.shares += shares
+	q.queue = append(q.queue, g)
+	return g
+}
+
 func (m merger) merge(runs []*run) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()
-		var queue []*gatherer
-		shares := 0
-		// deliver yields the oldest range, and returns its gatherer unless the stream is over.
-		deliver := func() *gatherer {
-			g := queue[0]
-			queue = slices.Delete(queue, 0, 1)
-			shares -= g.shares
-			g.done.Wait()
-			if g.err != nil {
-				yield(tree.Edit{}, g.err)
-			} else if g.yieldAll(yield) {
-				return g
-			}
-			return nil
-		}
+		q := gathering{yield: yield}
 		for r := range m.ranges(runs) {
-			g := &gatherer{}
-			for len(queue) > 0 && shares+r.shares > m.sorters+1 {
-				delivered := deliver()
-				if delivered == nil {
-					return
-				}
-				if delivered.shares <= r.shares { // or its buffers would outgrow its shares
-					g = delivered
-				}
+			g := q.admit(r.shares, m.sorters+1)
+			if g == nil {
+				return
 			}
-			g.shares = r.shares
-			shares += r.shares
-			queue = append(queue, g)
 			g.done.Add(1)
 			running.Go(func() {
 				defer g.done.Done()
 				g.err = g.gather(m.spill, runs, r)
 			})
 		}
-		for len(queue) > 0 {
-			if deliver() == nil {
+		for len(q.queue) > 0 {
+			if q.deliver() == nil {
 				return
 			}
 		}

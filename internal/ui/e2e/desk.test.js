@@ -145,7 +145,7 @@ test("a rule shows the values that it would give, and editing it withdraws Save"
 });
 
 test("two rows that were added under one key make one card, and both can be kept, each with its own children", async (t) => {
-  const { dir, side, see, press, type, confirm, page, shot } = await desk(t,
+  const { dir, side, see, press, type, page, shot } = await desk(t,
     "INSERT INTO sites VALUES (4, 'B', 'Bridge'); INSERT INTO visits VALUES (3, 4, 1, 2)", "INSERT INTO sites VALUES (4, 'D', 'Dam'); INSERT INTO visits VALUES (4, 4, 3, 4)");
   await see("Two people each added a row with this key");
   await see("Dam", side("In review").first());
