@@ -84,6 +84,7 @@ linters:
             - tabletrail/internal/storage/wire
             - tabletrail/internal/storage/tree
             - tabletrail/internal/storage/extsort
+            - tabletrail/internal/storage/graphindex
             - tabletrail/internal/data/value
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history

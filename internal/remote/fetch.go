@@ -85,6 +85,9 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 	}
 	m := client.Mirror
 	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
+	if err == nil && client.AtHome() {
+		client.Repo.IndexHistory(ctx, m.Refs[repo.MainBranch])
+	}
 	return Fetched{Mark: m.Fetched, Refs: maps.Clone(m.Refs), Queue: m.Queue}, err
 }
 

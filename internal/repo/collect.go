@@ -138,7 +138,7 @@ func (r *Repo) collect(ctx context.Context, drop func(context.Context) (store.Fr
 			return store.Freed{}, err
 		}
 	}
-	return drop(ctx)
+	return r.despiteHistoryIndex(ctx, drop)
 }
 
 func forgetLitter(s *State) error {

@@ -104,6 +104,7 @@ func Create(dir string, o Options) (*Repo, error) {
 
 // Begin gives a database that Create opened its main branch.
 func (r *Repo) Begin(ctx context.Context, head *history.Commit) error {
+	r.IndexHistory(ctx, head.Hash)
 	data, err := r.Graph.Snapshot(ctx, head)
 	if err != nil {
 		return err
@@ -196,6 +197,7 @@ func open(dir string, o Options) (*Repo, error) {
 	r.Env.DrawDefault = o.Defaults
 	r.writable = sync.OnceValue(func() error { return checkUnsynced(dir, o) })
 	r.Graph = history.New(r.Env)
+	r.Graph.KeepIndexIn(healingStore{chunks})
 	if o.Random != nil {
 		r.Graph.Random = o.Random
 	}
@@ -220,7 +222,11 @@ func (r *Repo) state() (*State, error) {
 	if err := r.Store.Refresh(); err != nil {
 		return nil, err
 	}
-	return loadState(r.Store, r.Store.Root())
+	s, err := loadState(r.Store, r.Store.Root())
+	if err == nil {
+		r.Graph.AdoptIndex(s.History)
+	}
+	return s, err
 }
 
 // update changes the state in one durable step. change must be quick.
@@ -236,6 +242,7 @@ func (r *Repo) update(change func(*State) error) error {
 		if err != nil {
 			return root, err
 		}
+		s.History = r.Graph.AdoptIndex(s.History)
 		return s.save()
 	})
 }

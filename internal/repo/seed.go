@@ -39,6 +39,7 @@ func CreateFrom(dir, seed string, o Options) (*Repo, error) {
 			r.Env.Indexes.Restore([]table.Stamp{stamp})
 		}
 	}
+	r.Graph.AdoptIndex(s.History)
 	branches, err := history.LoadRefs(from.Store, s.Branches)
 	r.Graph.Anchor(branches[s.Branch])
 	return r, err

@@ -29,6 +29,8 @@ type State struct {
 	Branches         chunk.Hash    `json:"branches"`
 	Tags             chunk.Hash    `json:"tags,omitzero"`
 	Indexes          []table.Stamp `json:"indexes,omitempty"`
+	// History is the root of the index of the shared branch's history, or zero.
+	History chunk.Hash `json:"history,omitzero"`
 	// Additions is the identity of the file that goes with the uncommitted additions to counts, if there are any.
 	Additions string `json:"additions,omitempty"`
 	// Lag counts the bytes of chunks that were saved since the indexes were all up to date, and Litter those that small
@@ -120,7 +122,7 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 
 func (s *State) save() (chunk.Hash, error) {
 	s.Format = stateFormat
-	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.Heard}
+	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Heard}
 	for _, stamp := range s.Indexes {
 		refs = append(refs, stamp.Roots()...)
 	}

@@ -137,6 +137,10 @@ type Repaired struct {
 // Repair mends what Verify found, and verifies again. It builds the head's tables and the indexes anew, and only if
 // that is not enough asks supply, which may be nil, for the history. It drops nothing that can still be read.
 func (r *Repo) Repair(ctx context.Context, supply Supplier) (done Repaired, err error) {
+	if err := r.dropHistoryIndex(); err != nil {
+		return done, err
+	}
+	defer r.rebuildHistoryIndex(ctx)
 	if done.Reset, err = r.forget(r.dropHostMemory); err != nil {
 		return done, err
 	}

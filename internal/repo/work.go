@@ -105,6 +105,7 @@ func (w *Work) Save(ctx context.Context) error {
 	}
 	defer func() { w.notes = nil }()
 	r := w.Repo
+	w.indexHistory(ctx)
 	written := r.activity.newlyWritten(r.Store)
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head

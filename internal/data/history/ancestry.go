@@ -1,146 +1,172 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
 	"container/heap"
 	"errors"
-	"iter"
 	"maps"
 	"slices"
 
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
 )
 
-// NewestFirst orders commits so that children come before parents, and the same on every machine.
-func NewestFirst(a, b *Commit) int {
-	return cmp.Or(cmp.Compare(b.Height, a.Height), b.Time.Compare(a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
+// An Ancestry is some commits and all their ancestors. It reads the graph only as deep as it is asked about, only once,
+// and no further than to a commit whose ancestors the index knows. It is not safe for concurrent use.
+type Ancestry struct {
+	heads []*Commit
+	// The set is the commits below floor in the index, and those that the walk has seen or will. index may be nil.
+	walk  *frontier
+	index *graphindex.Index
+	floor int
 }
-
-// A frontier is a walk down the graph in the order of NewestFirst.
-type frontier struct {
-	graph *Graph
-	queue []*Commit
-	seen  map[chunk.Hash]bool
-}
-
-func (f *frontier) Len() int           { return len(f.queue) }
-func (f *frontier) Less(i, j int) bool { return NewestFirst(f.queue[i], f.queue[j]) < 0 }
-func (f *frontier) Swap(i, j int)      { f.queue[i], f.queue[j] = f.queue[j], f.queue[i] }
-func (f *frontier) Push(c any)         { f.queue = append(f.queue, c.(*Commit)) }
-func (f *frontier) Pop() any {
-	c := f.queue[len(f.queue)-1]
-	f.queue = f.queue[:len(f.queue)-1]
-	return c
-}
-
-func (g *Graph) frontier(heads ...*Commit) *frontier {
-	f := &frontier{graph: g, seen: map[chunk.Hash]bool{}}
-	for _, c := range heads {
-		f.add(c)
-	}
-	return f
-}
-
-func (f *frontier) add(c *Commit) {
-	if !f.seen[c.Hash] {
-		f.seen[c.Hash] = true
-		heap.Push(f, c)
-	}
-}
-
-func (f *frontier) next() *Commit { return heap.Pop(f).(*Commit) }
-
-func (f *frontier) addParents(c *Commit) error {
-	for _, h := range c.Parents {
-		if f.seen[h] {
-			continue
-		}
-		parent, err := f.graph.Load(h)
-		if err != nil {
-			return err
-		}
-		f.add(parent)
-	}
-	return nil
-}
-
-// Log yields the heads and all their ancestors, each after all its children.
-func (g *Graph) Log(heads ...*Commit) iter.Seq2[*Commit, error] {
-	return func(yield func(*Commit, error) bool) {
-		for f := g.frontier(heads...); f.Len() > 0; {
-			c := f.next()
-			if !yield(c, nil) {
-				return
-			}
-			if err := f.addParents(c); err != nil {
-				yield(nil, err)
-				return
-			}
-		}
-	}
-}
-
-// An Ancestry is some commits and all their ancestors. It reads the graph only as deep as it is asked about, and
-// only once, so many questions cost little more than one. It is not safe for concurrent use.
-type Ancestry struct{ walk *frontier }
 
 // Ancestry returns the set of the heads and their ancestors.
-func (g *Graph) Ancestry(heads ...*Commit) *Ancestry { return &Ancestry{g.frontier(heads...)} }
+func (g *Graph) Ancestry(heads ...*Commit) *Ancestry {
+	a := &Ancestry{walk: g.frontier(), index: g.index.Load()}
+	for _, c := range heads {
+		a.Add(c)
+	}
+	return a
+}
 
 // Add puts a commit and its ancestors in the set.
-func (a *Ancestry) Add(c *Commit) { a.walk.add(c) }
+func (a *Ancestry) Add(c *Commit) {
+	if !a.walk.seen[c.Hash] {
+		a.heads = append(a.heads, c)
+		a.enter(c)
+	}
+}
+
+func (a *Ancestry) enter(c *Commit) {
+	place, found := a.place(c)
+	if found && place.Closed {
+		a.floor = max(a.floor, place.Position+1)
+	}
+	if !found || place.Position >= a.floor {
+		a.walk.add(c)
+	}
+}
+
+// place looks a commit up in the index. If that is damaged, the set begins again without it.
+func (a *Ancestry) place(c *Commit) (_ graphindex.Place, found bool) {
+	if a.index == nil {
+		return graphindex.Place{}, false
+	}
+	place, found, err := a.index.Place(c.Height, c.Hash)
+	if err != nil {
+		g := a.walk.graph
+		g.dropIndex()
+		*a.walk = *g.frontier(a.heads...)
+		a.index = nil
+		a.floor = 0
+	}
+	return place, found
+}
 
 // Clone returns an independent copy, which need not read again what this one has.
 func (a *Ancestry) Clone() *Ancestry {
-	return &Ancestry{&frontier{graph: a.walk.graph, queue: slices.Clone(a.walk.queue), seen: maps.Clone(a.walk.seen)}}
+	clone := *a
+	clone.heads = slices.Clip(a.heads)
+	clone.walk = &frontier{graph: a.walk.graph, queue: slices.Clone(a.walk.queue), seen: maps.Clone(a.walk.seen)}
+	return &clone
 }
 
 // Contains reports whether c is in the set.
 func (a *Ancestry) Contains(c *Commit) (bool, error) {
-	for f := a.walk; !f.seen[c.Hash] && f.Len() > 0 && f.queue[0].Height > c.Height; {
-		top := f.next()
-		if err := f.addParents(top); err != nil {
-			heap.Push(f, top) // so that no later answer rests on half a walk
+	if a.walk.seen[c.Hash] {
+		return true, nil
+	}
+	place, found := a.place(c)
+	for {
+		if a.walk.seen[c.Hash] || found && place.Position < a.floor {
+			return true, nil
+		}
+		if more, err := a.readOneAbove(c.Height); !more {
 			return false, err
 		}
 	}
-	return a.walk.seen[c.Hash], nil
 }
 
-// split walks down from the heads. It returns the commits outside the set, and those in it at which the walk stopped.
-func (a *Ancestry) split(heads []*Commit) (outside, edge []*Commit, err error) {
-	for f := a.walk.graph.frontier(heads...); f.Len() > 0; {
-		c := f.next()
-		inside, err := a.Contains(c)
-		if err == nil && !inside {
-			outside = append(outside, c)
-			err = f.addParents(c)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
-		if inside {
-			edge = append(edge, c)
+// readOneAbove takes a step of the walk, unless it is done with all the commits above a height.
+func (a *Ancestry) readOneAbove(height uint64) (stepped bool, err error) {
+	if a.walk.Len() == 0 || a.walk.queue[0].Height <= height {
+		return false, nil
+	}
+	top := a.walk.next()
+	if err := a.walk.addParents(top, a.enter); err != nil {
+		heap.Push(a.walk, top) // so that no later answer rests on half a walk
+		return false, err
+	}
+	return true, nil
+}
+
+func (a *Ancestry) readAbove(height uint64) error {
+	for {
+		if more, err := a.readOneAbove(height); !more {
+			return err
 		}
 	}
-	return outside, edge, nil
 }
 
 // Missing returns the heads and their ancestors that are not in the set, each after its parents.
-func (a *Ancestry) Missing(heads ...*Commit) ([]*Commit, error) {
-	outside, _, err := a.split(heads)
-	slices.Reverse(outside)
-	return outside, err
+func (a *Ancestry) Missing(heads ...*Commit) ([]*Commit, error) { return a.MissingOf(nil, heads...) }
+
+// MissingOf is Missing for a caller that wants only the commits which pass a filter. It may return others too.
+func (a *Ancestry) MissingOf(filter Filter, heads ...*Commit) (missing []*Commit, err error) {
+	for c, err := range a.Outside(filter, heads...) {
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, c)
+	}
+	slices.Reverse(missing)
+	return missing, nil
+}
+
+// edge returns commits in the set whose ancestors are all that the heads share with it.
+//
+// It walks down from the heads to the set. If it meets a closed commit first, the rest of that walk may be as long as
+// the history. The walk from the set down to that commit's ancestors ends at the same place, and is short.
+func (a *Ancestry) edge(heads []*Commit) (edge []*Commit, err error) {
+	g := a.walk.graph
+	passed := &Ancestry{walk: g.frontier(), index: a.index}
+	for f := g.frontier(heads...); f.Len() > 0; {
+		c := f.next()
+		inside, err := a.Contains(c)
+		if err != nil {
+			return nil, err
+		}
+		if inside {
+			edge = append(edge, c)
+			continue
+		}
+		isPassed, err := passed.Contains(c)
+		place, _ := a.place(c)
+		switch {
+		case isPassed || err != nil:
+		case place.Closed:
+			var below []*Commit
+			passed.Add(c)
+			below, err = passed.edge(a.heads)
+			edge = append(edge, below...)
+		default:
+			err = f.addParents(c, f.add)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return edge, nil
 }
 
 // Bases returns the nearest ancestors that the heads share with the set, a head included if it is in the set. None
 // is an ancestor of another. Their order is the same on every machine, and from either side.
 func (a *Ancestry) Bases(heads ...*Commit) ([]*Commit, error) {
-	_, edge, err := a.split(heads)
+	edge, err := a.edge(heads)
 	if err != nil {
 		return nil, err
 	}
+	slices.SortFunc(edge, NewestFirst)
 	var bases []*Commit
 	nearer := a.walk.graph.Ancestry()
 	for _, c := range edge {

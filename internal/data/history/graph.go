@@ -6,9 +6,12 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
+	"tabletrail/internal/storage/tree"
 )
 
 // cachedCommits bounds the decoded commits that are kept.
@@ -20,32 +23,44 @@ type Graph struct {
 	// Random gives commits their nonces. A simulation may replace it before first use.
 	Random io.Reader
 
-	mu      sync.Mutex
-	commits map[chunk.Hash]*Commit
-	anchors []chunk.Hash
+	// index may be nil. indexing is held while it is extended.
+	index      atomic.Pointer[graphindex.Index]
+	indexTrees *tree.Store
+	indexing   sync.Mutex
+
+	mu sync.Mutex
+	// commits are those that were used lately, and older those that were used before them.
+	commits, older map[chunk.Hash]*Commit
+	anchors        []chunk.Hash
+	// storedIndex is the root that AdoptIndex was given last.
+	storedIndex chunk.Hash
 }
 
 // New returns the graph in env's store.
 func New(env *table.Env) *Graph {
-	return &Graph{Env: env, Random: rand.Reader, commits: map[chunk.Hash]*Commit{}}
+	return &Graph{Env: env, Random: rand.Reader, indexTrees: env.Trees, commits: map[chunk.Hash]*Commit{}}
 }
 
 // Load reads a commit.
 func (g *Graph) Load(h chunk.Hash) (*Commit, error) {
 	g.mu.Lock()
 	c := g.commits[h]
+	older := g.older[h]
 	g.mu.Unlock()
 	if c != nil {
 		return c, nil
 	}
-	c, err := g.LoadUncached(h)
-	if err != nil {
-		return nil, err
+	if c = older; c == nil {
+		var err error
+		if c, err = g.LoadUncached(h); err != nil {
+			return nil, err
+		}
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.commits) >= cachedCommits {
-		clear(g.commits)
+	if len(g.commits) >= cachedCommits/2 {
+		g.older = g.commits
+		g.commits = make(map[chunk.Hash]*Commit, cachedCommits/2)
 	}
 	g.commits[h] = c
 	return c, nil

@@ -1,0 +1,201 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"iter"
+
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
+)
+
+// NewestFirst orders commits so that children come before parents, and the same on every machine.
+func NewestFirst(a, b *Commit) int {
+	return cmp.Or(cmp.Compare(b.Height, a.Height), b.Time.Compare(a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
+}
+
+// A frontier is a walk down the graph in the order of NewestFirst.
+type frontier struct {
+	graph *Graph
+	queue []*Commit
+	seen  map[chunk.Hash]bool
+}
+
+func (f *frontier) Len() int           { return len(f.queue) }
+func (f *frontier) Less(i, j int) bool { return NewestFirst(f.queue[i], f.queue[j]) < 0 }
+func (f *frontier) Swap(i, j int)      { f.queue[i], f.queue[j] = f.queue[j], f.queue[i] }
+func (f *frontier) Push(c any)         { f.queue = append(f.queue, c.(*Commit)) }
+func (f *frontier) Pop() any {
+	c := f.queue[len(f.queue)-1]
+	f.queue = f.queue[:len(f.queue)-1]
+	return c
+}
+
+func (g *Graph) frontier(heads ...*Commit) *frontier {
+	f := &frontier{graph: g, seen: map[chunk.Hash]bool{}}
+	for _, c := range heads {
+		f.add(c)
+	}
+	return f
+}
+
+func (f *frontier) add(c *Commit) {
+	if !f.seen[c.Hash] {
+		f.seen[c.Hash] = true
+		heap.Push(f, c)
+	}
+}
+
+func (f *frontier) next() *Commit { return heap.Pop(f).(*Commit) }
+
+// addParents calls add with each parent of c that the frontier has not seen.
+func (f *frontier) addParents(c *Commit, add func(*Commit)) error {
+	for _, h := range c.Parents {
+		if f.seen[h] {
+			continue
+		}
+		parent, err := f.graph.Load(h)
+		if err != nil {
+			return err
+		}
+		add(parent)
+	}
+	return nil
+}
+
+// Log yields the heads and all their ancestors, each after all its children.
+func (g *Graph) Log(heads ...*Commit) iter.Seq2[*Commit, error] { return g.LogOf(nil, heads...) }
+
+// LogOf is Log for a caller that wants only the commits which pass a filter. It may yield others too.
+func (g *Graph) LogOf(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
+	return func(yield func(*Commit, error) bool) { g.Ancestry().Outside(filter, heads...)(yield) }
+}
+
+// Outside yields the heads and their ancestors that are not in the set, in the order of NewestFirst. It may leave out
+// any that don't pass the filter, and so costs about what those that pass do.
+func (a *Ancestry) Outside(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
+	return func(yield func(*Commit, error) bool) {
+		w := &walk{frontier: a.walk.graph.frontier(heads...), set: a, index: a.index, ranges: graphindex.Join(filter)}
+		for {
+			c, err := w.step()
+			if c == nil && err == nil || !yield(c, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// A walk goes down from some heads, and stops at the commits of a set. It follows parents until it meets a closed commit
+// whose ancestors all have their marks. From there on, if it has a filter, it takes from the index just those that pass.
+type walk struct {
+	*frontier
+	set    *Ancestry
+	index  *graphindex.Index
+	ranges []graphindex.Range
+
+	// The index supplies the ancestors of from, which are at the positions below top. Those below unread are still to
+	// come, and none of them is higher than highest.
+	from        *Commit
+	top, unread int
+	highest     uint64
+	// last is the commit that was taken last. Its parents have yet to be added.
+	last *Commit
+	// done is the commit that was returned last. A walk that goes back returns none up to it again.
+	done *Commit
+}
+
+// step returns the next commit, or nil at the end.
+func (w *walk) step() (*Commit, error) {
+	for {
+		if err := w.refill(); err != nil || w.Len() == 0 {
+			return nil, err
+		}
+		c := w.next()
+		inside, err := w.set.Contains(c)
+		if err != nil {
+			return nil, err
+		}
+		if inside {
+			continue
+		}
+		w.last = c
+		if w.done == nil || NewestFirst(w.done, c) < 0 {
+			w.done = c
+			return c, nil
+		}
+	}
+}
+
+// refill makes sure that the frontier has the commit that comes next.
+func (w *walk) refill() error {
+	if c := w.last; c != nil && !w.leavesToIndex(c) {
+		if err := w.addParents(c, w.add); err != nil {
+			return err
+		}
+	}
+	w.last = nil
+	for w.unread > 0 && (w.Len() == 0 || w.queue[0].Height <= w.highest) {
+		if err := w.set.readAbove(w.highest); err != nil {
+			return err
+		}
+		if err := w.readStretch(); err != nil {
+			w.doWithoutIndex()
+		}
+	}
+	return nil
+}
+
+// leavesToIndex reports whether the index supplies the ancestors of a commit.
+func (w *walk) leavesToIndex(c *Commit) bool {
+	if len(w.ranges) == 0 || w.index == nil {
+		return false
+	}
+	place, found, _ := w.index.Place(c.Height, c.Hash) // following its parents is right in any case
+	if found && w.from == nil && place.Closed && place.Position <= w.index.Marked {
+		w.from = c
+		w.top = place.Position
+		w.unread = place.Position
+		w.highest = c.Height
+	}
+	return found && w.from != nil && place.Position <= w.top
+}
+
+// readStretch adds the commits that pass the filter, from the last stretch that is unread.
+func (w *walk) readStretch() error {
+	floor := 0
+	if w.set.index == w.index {
+		floor = w.set.floor
+	}
+	if w.unread <= floor {
+		w.unread = 0
+		return nil
+	}
+	stretch := graphindex.StretchOf(w.unread - 1)
+	positions, err := w.index.Find(stretch, w.ranges)
+	if err != nil {
+		return err
+	}
+	for _, position := range positions {
+		if position < floor || position >= w.unread {
+			continue
+		}
+		c, err := w.graph.commitAt(w.index, position)
+		if err != nil {
+			return err
+		}
+		w.add(c)
+	}
+	w.unread = stretch.From
+	below, err := w.index.At(max(0, w.unread-1))
+	w.highest = below.Highest
+	return err
+}
+
+// doWithoutIndex goes back to the commit at which the index took over, and follows its parents.
+func (w *walk) doWithoutIndex() {
+	w.graph.dropIndex()
+	w.frontier = w.graph.frontier(append(w.queue, w.from)...)
+	w.index = nil
+	w.unread = 0
+}

@@ -1,0 +1,132 @@
+package graphindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"tabletrail/internal/storage/tree"
+)
+
+// A Mark is a number of at most 48 bits that says something of a node.
+type Mark uint64
+
+// A Range is the marks from First to Last.
+type Range struct{ First, Last Mark }
+
+// Join returns the same marks as ranges that rise and don't overlap, which is what Find takes.
+func Join(ranges []Range) (joined []Range) {
+	for _, r := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return cmp.Compare(a.First, b.First) }) {
+		if n := len(joined); n > 0 && r.First <= joined[n-1].Last {
+			joined[n-1].Last = max(joined[n-1].Last, r.Last)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// Stretches double in length up to the longest, so that a short history is read in the same way as a long one.
+const (
+	shortestStretch = 4
+	offsetBits      = 10
+	longestStretch  = 1 << offsetBits
+)
+
+// A Stretch is the positions from From up to, and without, To.
+type Stretch struct{ From, To int }
+
+// StretchOf returns the stretch that has a position.
+func StretchOf(position int) Stretch {
+	if position < shortestStretch {
+		return Stretch{0, shortestStretch}
+	}
+	length := min(longestStretch, 1<<(bits.Len(uint(position))-1))
+	from := position / length * length
+	return Stretch{from, from + length}
+}
+
+// Unmarked returns the stretches that are full and have no marks yet.
+func (x *Index) Unmarked() (stretches []Stretch) {
+	for s := StretchOf(x.Marked); s.To <= x.Len; s = StretchOf(s.To) {
+		stretches = append(stretches, s)
+	}
+	return stretches
+}
+
+// Postings are the marks of one stretch. Each is a mark, followed by its node's offset in the stretch.
+type Postings struct {
+	Stretch
+	all []uint64
+}
+
+// Add gives a mark to the node at a position.
+func (p *Postings) Add(position int, m Mark) {
+	p.all = append(p.all, uint64(m)<<offsetBits|uint64(position-p.From))
+}
+
+// postingsInBlock keeps a block small enough to sit in a leaf.
+const postingsInBlock = 128
+
+// A block's key is its stretch and its last posting, so a seek for any posting finds the block that would have it.
+func blockKey(dst []byte, s Stretch, posting uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst[:0], uint32(s.From)), posting)
+}
+
+// WithMarks returns the index with the marks of the first of the Unmarked stretches, in order.
+func (x *Index) WithMarks(ctx context.Context, stretches []Postings) (_ *Index, err error) {
+	next := *x
+	next.Marked = stretches[len(stretches)-1].To
+	next.marks, err = x.marks.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		var key, value []byte
+		for _, p := range stretches {
+			slices.Sort(p.all)
+			for block := range slices.Chunk(slices.Compact(p.all), postingsInBlock) {
+				value = value[:0]
+				last := uint64(0)
+				for _, posting := range block {
+					value = binary.AppendUvarint(value, posting-last)
+					last = posting
+				}
+				key = blockKey(key, p.Stretch, last)
+				if !yield(tree.Edit{Key: key, Value: value}, nil) {
+					return
+				}
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return next.saved()
+}
+
+// Find returns, in rising order, the positions in a marked stretch whose nodes have a mark in any of some joined ranges.
+func (x *Index) Find(s Stretch, ranges []Range) (positions []int, err error) {
+	cursor := x.marks.Sweeper()
+	var key []byte
+	for from := uint64(0); len(ranges) > 0; from++ {
+		key = blockKey(key, s, max(from, uint64(ranges[0].First)<<offsetBits))
+		if !cursor.Seek(key) || !bytes.HasPrefix(cursor.Key(), key[:4]) {
+			break
+		}
+		from = 0
+		for block := cursor.Value(); len(block) > 0 && len(ranges) > 0; {
+			rise, n := binary.Uvarint(block)
+			block = block[max(n, 1):]
+			from += rise
+			m := Mark(from >> offsetBits)
+			for len(ranges) > 0 && ranges[0].Last < m {
+				ranges = ranges[1:]
+			}
+			if len(ranges) > 0 && ranges[0].First <= m {
+				positions = append(positions, s.From+int(from%longestStretch))
+			}
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions), cursor.Err()
+}
