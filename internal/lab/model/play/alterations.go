@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"tabletrail"
 
 	"tabletrail/internal/lab/model"
 )
@@ -14,7 +15,7 @@ var alterations = map[string]func(editor) string{
 	"widen":   editor.widen,   // widen TABLE [COLUMN]: a new column, x or one of the [defaults]
 	"narrow":  editor.narrow,  // narrow TABLE COLUMN
 	"rename":  editor.rename,  // rename TABLE [COLUMN]
-	"retype":  editor.retype,  // retype TABLE: its count from COUNTER to INTEGER, or back
+	"retype":  editor.retype,  // retype TABLE [id]: its count from COUNTER to INTEGER, or its id from INTEGER to TEXT, or back
 	"require": editor.require, // require TABLE COLUMN: NOT NULL
 	"rekey":   editor.rekey,   // rekey TABLE: the rows' names become its key or, if they are, it gets its first key back
 	"unkey":   editor.unkey,   // unkey TABLE: it has no key
@@ -53,11 +54,15 @@ func (e editor) rename() string {
 }
 
 func (e editor) retype() string {
-	to := "COUNTER"
-	if e.t.isCounter() {
-		to = "INTEGER"
+	column, other := e.t.column(model.Count), "COUNTER"
+	if e.arg == model.Key {
+		column, other = e.t.column(model.Key), "TEXT"
 	}
-	return e.alter("ALTER COLUMN %s TYPE %s", e.t.column(model.Count), to)
+	to := "INTEGER"
+	if slices.ContainsFunc(e.t.columns, func(c tabletrail.Column) bool { return c.Name == column && c.Type == to }) {
+		to = other
+	}
+	return e.alter("ALTER COLUMN %s TYPE %s", column, to)
 }
 
 func (e editor) require() string {

@@ -171,7 +171,7 @@ func (d desk) isOneChange(c tabletrail.Conflict) bool {
 	})
 }
 
-var rowName = regexp.MustCompile(`\b[SCJN]\d\d+\b`)
+var rowName = regexp.MustCompile(`\b[SCJNL]\d\d+\b`)
 
 // namesIn returns the names of the rows that some text shows.
 func namesIn(text string) []string { return rowName.FindAllString(text, -1) }

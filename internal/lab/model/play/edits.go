@@ -32,7 +32,7 @@ var edits = map[string]func(editor) string{
 	"less":    editor.less,    // less ROW: n = n - its newest sighting, which nobody else takes away so
 	"type":    editor.typeIn,  // type ROW: n = a new number
 	"count":   editor.count,   // count ROW: n = its sightings and a new one, typed as one number
-	"insert":  editor.insert,  // insert siteKEY, or sites for a made-up key, or notes
+	"insert":  editor.insert,  // insert siteKEY, or sites for a made-up key, or notes or labels
 	"sample":  editor.sample,  // sample SITE: a new child
 	"jar":     editor.jar,     // jar SAMPLE: a new grandchild
 	"delete":  editor.delete,  // delete ROW, and its children
@@ -176,7 +176,7 @@ func codeOf(key string) string { return "code" + key }
 
 func (e editor) insert() string {
 	switch {
-	case stem(e.t.name) == notes:
+	case stem(e.t.name) == notes || stem(e.t.name) == labels:
 		return e.insertRow(e.t, model.Row{})
 	case stem(e.t.name) != sites || e.row != nil:
 		return ""

@@ -24,6 +24,7 @@ var features = map[string]feature{
 	"references": {edits: []string{"sample site#", "sample site#", "sample site#", "rehome sample# #", "recode site# #", "move sample# #", "delete site#"}},
 	"jars":       {edits: []string{"jar sample#", "jar sample#", "add jar#", "delete sample#", "move sample# #", "move site# #", "rehome sample# #", "sample site#"}},
 	"keyless":    {edits: []string{"insert notes", "edit note#", "add note#", "delete note#"}},
+	"labels":     {edits: []string{"insert labels", "insert labels", "delete label#"}},
 	"schema": {edits: []string{
 		"widen TABLE", "edit ROW x", "narrow TABLE w", "narrow TABLE v", "edit ROW w", "rename TABLE", "rename TABLE v", "rename TABLE n",
 		"retype TABLE", "require TABLE", "rekey TABLE", "rebuild TABLE", "drop TABLE",
@@ -36,7 +37,7 @@ var features = map[string]feature{
 		deeds: []string{"revert #"},
 	},
 	"keys": {
-		edits: []string{"rekey TABLE", "rekey samples", "rekey samples", "unkey TABLE", "unkey samples", "delete sample#", "delete ROW", "add sample#", "sample site#", "move sample# #"},
+		edits: []string{"rekey TABLE", "rekey samples", "rekey samples", "unkey TABLE", "unkey samples", "retype TABLE id", "swap site# #", "delete sample#", "delete ROW", "add sample#", "sample site#", "move sample# #"},
 		deeds: []string{"revert #"},
 	},
 	"reverts":    {deeds: []string{"revert #", "revert #", "revert #", "unmerge #", "restore #", "restore # TABLE", "undo", "undo EDIT"}},

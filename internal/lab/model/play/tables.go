@@ -14,18 +14,19 @@ import (
 	"tabletrail/internal/lab/model"
 )
 
-// The survey's tables. Jars are the children of samples, and always follow them. Notes have no key.
+// The survey's tables. Jars are the children of samples, and always follow them. Notes have no key, and labels nothing else.
 // Tallies are outside the model: see [tally].
 const (
 	sites   = "sites"
 	samples = "samples"
 	jars    = "jars"
 	notes   = "notes"
+	labels  = "labels"
 	tallies = "tallies"
 )
 
 // letters start the names of each table's rows.
-var letters = map[string]string{sites: "S", samples: "C", jars: "J", notes: "N"}
+var letters = map[string]string{sites: "S", samples: "C", jars: "J", notes: "N", labels: "L"}
 
 // ofSample is the column in which a jar has its sample's id.
 const ofSample = "sample"
@@ -53,10 +54,6 @@ func (t *table) column(first string) string {
 		}
 	}
 	return ""
-}
-
-func (t *table) isCounter() bool {
-	return slices.ContainsFunc(t.columns, func(c tabletrail.Column) bool { return c.Type == "COUNTER" })
 }
 
 // where returns the first row with a value in a column, or nil.

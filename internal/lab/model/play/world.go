@@ -257,7 +257,7 @@ func (s Story) mentions(start string) bool {
 	return slices.ContainsFunc(s.Steps, func(step Step) bool { return strings.Contains(" "+step.What, " "+start) })
 }
 
-// firstTables makes two sites, the first of which has a sample. Jars, notes and tallies are there if the story needs them.
+// firstTables makes two sites, the first of which has a sample. The other tables are there if the story needs them.
 func (w *world) firstTables() string {
 	var code, first, second string
 	reference, site := "INTEGER", "1"
@@ -292,6 +292,9 @@ func (w *world) firstTables() string {
 	if w.story.mentions("note") {
 		sql += fmt.Sprintf("CREATE TABLE notes (%s); INSERT INTO notes VALUES (%s), (%s);", cells, row("N"), row("N"))
 	}
+	if w.story.mentions("label") {
+		sql += fmt.Sprintf("CREATE TABLE labels (tag TEXT PRIMARY KEY); INSERT INTO labels VALUES ('%s');", w.fresh("L"))
+	}
 	if w.story.mentions("tally") {
 		sql += "CREATE TABLE tallies (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO tallies VALUES (1, 0);"
 	}
@@ -301,8 +304,12 @@ func (w *world) firstTables() string {
 
 func (w *world) setRules(office *laptop) {
 	const curators = "office@example.org, cy@example.org"
+	guarded := sites
+	if w.story.mentions("label") {
+		guarded += ", " + labels
+	}
 	rules := map[string]map[string]string{
-		locked:   {"curators": curators, "locked": sites},
+		locked:   {"curators": curators, "locked": guarded},
 		mostRows: {"curators": curators, "most-rows": "1"},
 		backlog:  {"hold": "backlog"},
 	}
