@@ -225,6 +225,7 @@ func (o *Open) use(e *table.Editor) {
 	o.editor = e
 	if o.toCurrent == nil || o.toCurrent.Catalog != e.Catalog() {
 		o.toCurrent = rowops.NewConverters(e.Catalog())
+		o.toCurrent.Late = e.Env().LateDefault
 	}
 }
 

@@ -67,8 +67,7 @@ func (r *versionReader) table(l *table.Layout) (*table.Rows, *table.Converter) {
 		return nil, nil
 	}
 	if r.back[l] == nil {
-		r.back[l] = table.NewConverter(there.To, l)
-		r.back[l].Lenient = true
+		r.back[l] = r.data.Env.NewMergeConverter(there.To, l)
 	}
 	rows, _ := r.editor.Table(there.To.Name) // the layout is of this catalog
 	return rows, r.back[l]

@@ -145,10 +145,13 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 	theirs := now.Raw(i)
 	var base []byte
 	column := r.plan.Columns[i]
-	if was != nil {
+	switch {
+	case was != nil:
 		base = was.Raw(i)
-	} else if column.Sides[Ours] == nil || column.Sides[Theirs] == nil {
-		base = rowops.EncodeCell(rowops.DecodeCell(column.Merged.Fill)) // the side without the column wrote nothing in it
+	case column.Sides[Ours] == nil: // the side without the column wrote nothing in it
+		base = ours
+	case column.Sides[Theirs] == nil:
+		base = theirs
 	}
 	switch {
 	case bytes.Equal(theirs, base):

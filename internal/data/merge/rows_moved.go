@@ -134,12 +134,6 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 			return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
 		})
 	}
-	t.Added = func(side Side, i int) *table.Column {
-		if column := r.plan.Columns[i]; column.Sides[Base] == nil {
-			return column.Sides[side]
-		}
-		return nil
-	}
 }
 
 // forget drops this source's conflicts in a row.

@@ -2,13 +2,14 @@ package table
 
 import (
 	"encoding/hex"
+	"strings"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 )
 
-// What ADD COLUMN puts in the rows that are there is nobody's edit. A merge must be able to tell that later, so it is
-// the column's Fill, or its Backfill, or else a UUID that follows from the row's key.
+// What ADD COLUMN puts in the rows that are there is nobody's edit. A merge must be able to work it out later, so it is
+// the column's Fill, or its Backfill, or else it follows from the row's key.
 
 // DerivedUUID returns a UUID that is the same on every machine for the same bytes.
 func DerivedUUID(from []byte) value.Value {
@@ -24,20 +25,21 @@ func (c *Column) BackfillUUID(key []byte) value.Value {
 	return DerivedUUID(append([]byte(c.ID), key...))
 }
 
-// IsBackfill reports whether v is what ADD COLUMN gave the row with a key, if that was not the present Fill.
-func (c *Column) IsBackfill(key []byte, v value.Value) bool {
-	is := func(given value.Value) bool {
-		fitted, err := c.Type.Coerce(given)
-		return err == nil && fitted.Equal(v)
-	}
-	var scratch []byte
-	return len(c.Backfill) > 0 && value.CellSize(c.Backfill) == len(c.Backfill) && is(value.DecodeCell(c.Backfill, &scratch)) ||
-		is(c.BackfillUUID(key))
+// HasLateDefault reports whether the column's default is not constant.
+func (c *Column) HasLateDefault() bool { return c.Default != "" && len(c.Fill) == 0 }
+
+// DefaultsToUUID reports whether the column's default is uuid() and no more.
+func (c *Column) DefaultsToUUID() bool {
+	return strings.EqualFold(strings.Trim(c.Default, "() "), "uuid")
 }
 
 // LateDefault returns the value of a default that is not constant, for a row that was written without knowing of the
 // column. Chance is drawn from the row's key, and the clock stands where it did for ADD COLUMN.
 func (env *Env) LateDefault(c *Column, key []byte) value.Value {
+	if c.DefaultsToUUID() {
+		v, _ := c.Type.Coerce(c.BackfillUUID(key)) // what doesn't fit the type is NULL
+		return v
+	}
 	if env.DrawDefault != nil {
 		if v, err := env.DrawDefault(c, key); err == nil {
 			return v

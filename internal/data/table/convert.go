@@ -27,6 +27,8 @@ type Converter struct {
 	// Lenient keeps a value outside the key as it is if it doesn't fit its new type. Otherwise that is an error,
 	// which wraps *value.MisfitError.
 	Lenient bool
+	// Late, if it is set, gives a new column's value where the default is not constant. That is no part of the format.
+	Late func(c *Column, key []byte) value.Value
 
 	row                 *Row
 	values              []value.Value
@@ -38,6 +40,21 @@ func NewConverter(from, to *Layout) *Converter {
 	return &Converter{From: from, To: to, Sources: MatchColumns(from, to), row: from.NewRow()}
 }
 
+// NewMergeConverter returns a lenient converter that gives every new column its default.
+func (env *Env) NewMergeConverter(from, to *Layout) *Converter {
+	c := NewConverter(from, to)
+	c.Lenient = true
+	c.Late = env.LateDefault
+	return c
+}
+
+// FillsLate reports whether Late is asked for any column.
+func (c *Converter) FillsLate() bool { return slices.ContainsFunc(c.To.cells, c.isLate) }
+
+func (c *Converter) isLate(to int) bool {
+	return c.Late != nil && c.Sources[to] < 0 && c.To.Columns[to].HasLateDefault()
+}
+
 // SameKeys reports whether every row keeps its encoded key.
 func (c *Converter) SameKeys() bool {
 	return slices.EqualFunc(c.To.KeyColumns, c.From.KeyColumns, func(to, from int) bool {
@@ -47,7 +64,7 @@ func (c *Converter) SameKeys() bool {
 
 // SameRows reports whether every row keeps all its bytes, as after a rename or when a column of NULLs is added.
 func (c *Converter) SameRows() bool {
-	if !c.SameKeys() || len(c.To.cells) < len(c.From.cells) {
+	if !c.SameKeys() || len(c.To.cells) < len(c.From.cells) || c.FillsLate() {
 		return false
 	}
 	for n, to := range c.To.cells {
@@ -114,6 +131,11 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 	}
 	if len(c.key) > tree.MaxKeySize {
 		return nil, nil, fmt.Errorf("%w: a key of %s would take %d bytes, and the most is %d", ErrRekey, c.To.Name, len(c.key), tree.MaxKeySize)
+	}
+	for _, to := range c.To.cells {
+		if c.isLate(to) {
+			c.values[to] = c.Late(&c.To.Columns[to], c.key)
+		}
 	}
 	c.cells = c.To.AppendCells(c.cells[:0], c.values)
 	return c.key, c.cells, nil

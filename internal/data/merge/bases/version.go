@@ -2,13 +2,17 @@ package bases
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // A Version is a commit or, if Data is set, tables that need not be any commit's. The zero Version has no tables.
@@ -58,8 +62,34 @@ func (v Version) Snapshot(ctx context.Context, g *history.Graph) (table.Snapshot
 	return g.Snapshot(ctx, v.Commit)
 }
 
-// ChangesTo returns what changed from v to another version.
+// ChangesTo returns what changed from v to another version. What a new column's default put in the rows is no change.
 func (v Version) ChangesTo(ctx context.Context, g *history.Graph, to Version) (table.Delta, error) {
+	delta, err := v.storedChangesTo(ctx, g, to)
+	delta.Tables = slices.Clone(delta.Tables)
+	for i, t := range delta.Tables {
+		if t.From != nil && t.To != nil && t.From != t.To && g.Env.NewMergeConverter(t.From, t.To).FillsLate() {
+			delta.Tables[i].Rows = v.changesBeyondDefaults(ctx, g, to, t)
+		}
+	}
+	return delta, err
+}
+
+// changesBeyondDefaults compares a table with v's, once that has been given the new columns' defaults. This rewrites the
+// table, and so waits until the changes are read.
+func (v Version) changesBeyondDefaults(ctx context.Context, g *history.Graph, to Version, t table.TableDelta) tree.Changes {
+	compare := sync.OnceValues(func() (tree.Changes, error) {
+		was, errWas := v.Snapshot(ctx, g)
+		now, errNow := to.Snapshot(ctx, g)
+		if err := errors.Join(errWas, errNow); err != nil {
+			return nil, err
+		}
+		rows, err := g.Env.Convert(ctx, g.Env.NewMergeConverter(t.From, t.To), was.At(was.Catalog.Position(t.From.Name)).Rows)
+		return tree.Diff(rows, now.At(now.Catalog.Position(t.To.Name)).Rows), err
+	})
+	return rowops.Lazily(compare)
+}
+
+func (v Version) storedChangesTo(ctx context.Context, g *history.Graph, to Version) (table.Delta, error) {
 	if v.Data == nil && to.Data == nil && to.Commit != nil {
 		return g.Delta(ctx, v.Commit, to.Commit)
 	}

@@ -103,6 +103,7 @@ func (m *merger) planColumn(ctx context.Context, p *Table, c *Column) (kept bool
 			base = nil
 		}
 		c.mergeDefinitions(base, ours, theirs)
+		p.Materialize = p.Materialize || p.Sides[Base] != nil && c.isFilledTwice()
 		return true, nil
 	}
 	side := Ours

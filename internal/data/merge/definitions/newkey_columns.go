@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 
 	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
@@ -97,7 +95,7 @@ func (k *rekeying) addedCells(oldKey []byte) (cells []value.Value, err error) {
 func (k *rekeying) makesUpKeys() bool {
 	changed := k.tables[k.changer]
 	return len(k.added) == 1 && len(changed.Key) == 1 &&
-		(changed.MadeUpKey() >= 0 || strings.Trim(schemaops.NormalSQL(changed.Columns[k.added[0]].Default), "() ") == "uuid")
+		(changed.MadeUpKey() >= 0 || changed.Columns[k.added[0]].DefaultsToUUID())
 }
 
 // derivedKey makes up an integer of 15 digits or a UUID for a row, the same on every machine.

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -19,6 +21,7 @@ type Plan struct {
 
 // A Table says what becomes of one table.
 type Table struct {
+	env *table.Env
 	// Sides are nil where the table isn't.
 	Sides [3]*table.Layout
 	// Only is the side whose table is taken as it is, or Base if the two are merged.
@@ -45,12 +48,20 @@ func (p *Table) takeWhole(side Side) {
 
 // Converter returns a lenient converter from a side's layout to the merged one.
 func (p *Table) Converter(side Side) *table.Converter {
-	c := table.NewConverter(p.Sides[side], p.Layout)
-	c.Lenient = true
+	c := p.env.NewMergeConverter(p.Sides[side], p.Layout)
 	if p.Only == Base {
 		c.Sources = p.sources(side)
+		c.Late = p.lateDefault
 	}
 	return c
+}
+
+// lateDefault is the value that a row gets in a merged column which its version lacks.
+func (p *Table) lateDefault(c *table.Column, key []byte) value.Value {
+	if p.Columns[p.Layout.Position(c.Name)].isFilledTwice() {
+		return rowops.Unknown()
+	}
+	return p.env.LateDefault(c, key)
 }
 
 // sources returns where each merged column is in a side's layout, or -1.
@@ -84,4 +95,9 @@ type Column struct {
 	Sides   [3]*table.Column
 	Merged  table.Column
 	Clashes record.Aspect
+}
+
+// isFilledTwice reports whether both sides added the column, and may each have made up other values for it.
+func (c *Column) isFilledTwice() bool {
+	return c.Sides[Base] == nil && c.Sides[Ours] != nil && c.Sides[Theirs] != nil && c.Merged.HasLateDefault()
 }

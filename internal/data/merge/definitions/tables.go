@@ -19,7 +19,7 @@ func (in Input) Align() (plans []*Table) {
 		sides[side] = catalog.Tables
 	}
 	for _, line := range align(sides, schemaops.IdentifyTable) {
-		p := &Table{}
+		p := &Table{env: in.Env}
 		for side, i := range line {
 			if i >= 0 {
 				p.Sides[side] = sides[side][i]

@@ -260,12 +260,6 @@ func (g *guesser) guess(row Versions, like likeness) (guessed Versions) {
 // mergeRemoval decides one row that a side removed, and that the other side touched too.
 func (g *guesser) mergeRemoval(r removal) error {
 	row := r.Versions
-	if r.tracked == nil && g.onlyBackfilled(row, Ours) {
-		return g.Write(row[Ours].Key, nil)
-	}
-	if r.tracked == nil && g.onlyBackfilled(row, Theirs) {
-		return nil
-	}
 	like, err := g.likeness(row[Base])
 	if err != nil {
 		return err
@@ -280,19 +274,6 @@ func (g *guesser) mergeRemoval(r removal) error {
 		return nil
 	}
 	return g.addDeleteConflict(r, guessed)
-}
-
-// onlyBackfilled reports whether all that a side changed in a row is what it got when that side added columns.
-func (g *guesser) onlyBackfilled(row Versions, side Side) bool {
-	// Whoever reads the row next reports any damage.
-	was, _ := rowops.Decode(g.Layout, row[Base].Key, row[Base].Data)
-	now, _ := rowops.Decode(g.Layout, row[side].Key, row[side].Data)
-	for i, v := range now {
-		if was == nil || !v.Equal(was[i]) && !g.isBackfill(side, row[side].Key, i, v) {
-			return false
-		}
-	}
-	return now != nil
 }
 
 // addDeleteConflict makes the conflict over a removed row, with the new rows that may stand for it as its sides.

@@ -43,8 +43,6 @@ type Table struct {
 	Layouts [3][]*table.Layout
 	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
 	Rebuilt, Realigned [3]bool
-	// Added returns a side's definition of a column if it added that. It is nil if no column was added.
-	Added func(side Side, column int) *table.Column
 
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte

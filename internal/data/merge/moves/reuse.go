@@ -115,13 +115,7 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 
 // editsOf yields the changes that a commit itself made to a table, if that had the same form of key.
 func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
-	return func(yield func(tree.Change, error) bool) {
-		if changes, err := findEdits(ctx, g, c, l); err != nil {
-			yield(tree.Change{}, err)
-		} else if changes != nil {
-			changes(yield)
-		}
-	}
+	return rowops.Lazily(func() (tree.Changes, error) { return findEdits(ctx, g, c, l) })
 }
 
 func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) (tree.Changes, error) {

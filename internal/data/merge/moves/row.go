@@ -316,18 +316,14 @@ func (r *row) spelled(side Side, names naming) rowops.Row {
 	return rowops.Row{Key: r.key(side, names), Data: r.table.AppendCells(nil, values)}
 }
 
-// findChanges fills in what each side changed. What ADD COLUMN put in the row is no change.
+// findChanges fills in what each side changed.
 func (r *row) findChanges() {
 	for _, side := range bothSides {
 		r.changed[side] = make([]bool, len(r.table.Columns))
 		for i, v := range r.sides[side].values {
-			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v) && !r.table.isBackfill(side, r.sides[side].Key, i, v)
+			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v)
 		}
 	}
-}
-
-func (t *Table) isBackfill(side Side, key []byte, i int, v value.Value) bool {
-	return t.Added != nil && t.Added(side, i) != nil && t.Added(side, i).IsBackfill(key, v)
 }
 
 // touched reports whether a side did anything to a row of the base. A hidden key is no part of a row.

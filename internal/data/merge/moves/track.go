@@ -54,13 +54,7 @@ func (t *tracker) isContested(key []byte) bool {
 
 // changesOf is Changes, with an error in the stream.
 func (t *tracker) changesOf(side Side) tree.Changes {
-	return func(yield func(tree.Change, error) bool) {
-		if changes, err := t.Changes(side); err != nil {
-			yield(tree.Change{}, err)
-		} else if changes != nil {
-			changes(yield)
-		}
-	}
+	return rowops.Lazily(func() (tree.Changes, error) { return t.Changes(side) })
 }
 
 // deleted returns the digests of the keys that a side may have deleted since the base.

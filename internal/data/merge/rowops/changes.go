@@ -46,6 +46,18 @@ func ListChanges(changes ...tree.Change) tree.Changes {
 	}
 }
 
+// Lazily returns a stream that is opened each time that it is read. An error of open's goes into the stream, and open may
+// return nil for no changes.
+func Lazily(open func() (tree.Changes, error)) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		if changes, err := open(); err != nil {
+			yield(tree.Change{}, err)
+		} else if changes != nil {
+			changes(yield)
+		}
+	}
+}
+
 // AsDeletesAndInserts gives each changed row as its old self deleted and its present self inserted, so that all of it is checked.
 func AsDeletesAndInserts(rows *table.Rows, changes tree.Changes) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {

@@ -12,7 +12,9 @@ import (
 
 // Converters convert rows, whatever layout they were recorded in, to the layouts of one catalog.
 type Converters struct {
-	Catalog  *table.Catalog
+	Catalog *table.Catalog
+	// Late is given to each converter, and may be nil.
+	Late     func(*table.Column, []byte) value.Value
 	byLayout map[*table.Layout]*table.Converter
 }
 
@@ -28,6 +30,7 @@ func (set *Converters) From(from *table.Layout) *table.Converter {
 		if i := table.Match(set.Catalog.Tables, []*table.Layout{from}, schemaops.IdentifyTable)[0]; i >= 0 {
 			c = table.NewConverter(from, set.Catalog.Tables[i])
 			c.Lenient = true
+			c.Late = set.Late
 		}
 		set.byLayout[from] = c
 	}
