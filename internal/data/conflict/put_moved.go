@@ -21,6 +21,8 @@ type placement struct {
 	rowops.Change
 	// follows says that the row was not chosen, and only follows a parent.
 	follows bool
+	// orphaned says that its parent goes.
+	orphaned bool
 }
 
 // A rowName finds a placement.
@@ -113,10 +115,11 @@ func (p *placer) redirect(changed []*placement, from reference, key []byte, to [
 		if err != nil {
 			return nil, err
 		}
-		child = &placement{name.table, rowops.Change{Was: row, Now: row}, true}
+		child = &placement{table: name.table, Change: rowops.Change{Was: row, Now: row}, follows: true}
 		p.byRow[name] = child
 		p.all = append(p.all, child)
 	}
+	child.orphaned = child.orphaned || to == nil && child.follows
 	if !child.follows {
 		return changed, nil
 	}

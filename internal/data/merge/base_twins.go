@@ -13,8 +13,8 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// markTwins puts into a source's base, as unknown, the rows that both sides may have taken from one file. Each side then seems
-// to have changed its own and removed the other's, so taking a side keeps one of each pair.
+// markTwins puts into a source's base, as unknown, the rows that both sides may have taken from one file. They
+// become one tangle, which no split can put back.
 func (m *Merger) markTwins(ctx context.Context, src *source) error {
 	if !slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return c.Fields.HasImports() }) {
 		return nil
@@ -33,8 +33,13 @@ func (m *Merger) markTwins(ctx context.Context, src *source) error {
 	if err != nil || len(found) == 0 {
 		return err
 	}
+	src.twins = map[table.ID]map[string]bool{}
 	src.base, err = bases.MarkUnknown(ctx, m.graph, src.base, func(marker *bases.Marker) error {
 		return marker.Each(twins.Delta(found), func(rows *table.Rows, key []byte, _, _ *table.Row) error {
+			if src.twins[rows.ID] == nil {
+				src.twins[rows.ID] = map[string]bool{}
+			}
+			src.twins[rows.ID][string(key)] = true
 			return rows.Set(key, rowops.UnknownRow(rows.Layout))
 		})
 	})

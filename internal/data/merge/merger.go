@@ -66,6 +66,8 @@ type source struct {
 	asked []*history.Commit
 	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
 	rekeyed []table.ID
+	// twins has, by the base's table and key, the rows that both sides may have taken from one file.
+	twins map[table.ID]map[string]bool
 	// movesBefore is the tree of moves that ours had when it was merged in.
 	movesBefore chunk.Hash
 	// withdraws says that theirs is a revert which was made for this merge.

@@ -33,7 +33,7 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 	if err != nil {
 		return 0, false, err
 	}
-	ours := source{base: src.base, theirs: m.ours, bases: src.bases, brought: own}
+	ours := source{base: src.base, theirs: m.ours, bases: src.bases, brought: own, twins: src.twins}
 	clashes, err = reversed.runStep(ctx, ours, trying)
 	if err != nil || trying && clashes > 0 {
 		return clashes, true, err

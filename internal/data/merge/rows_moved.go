@@ -126,6 +126,9 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.Contested = r.contested
 	t.Removals = r.removals
 	t.Misfits = r.misfits()
+	if base := r.plan.Sides[Base]; base != nil {
+		t.Twins = r.twins[base.ID]
+	}
 	t.Forget = r.forget
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
 	for _, side := range [...]Side{Ours, Theirs} {

@@ -160,7 +160,7 @@ func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept b
 		return true, nil
 	}
 	p.Clashes = record.OfExistence
-	if base.Name != p.Sides[side].Name || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
+	if !table.SameSchema(base, p.Sides[side]) || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
 		m.newlyViewed(p, side, "") {
 		return true, nil
 	}

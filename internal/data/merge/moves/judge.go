@@ -14,8 +14,9 @@ type group struct {
 	leader *row
 	// joined says that the group has more than one row, and tangled that something in it clashes. The leader's count.
 	joined, tangled bool
-	// hasNewRow says that one side has a new row in the group. That may be a row of the base, which lost its trail.
-	hasNewRow bool
+	// hasNewRow says which sides have a new row of their own in the group. That may be a row of the base which lost its
+	// trail, or the one that the other side has.
+	hasNewRow [3]bool
 	// cause says that the clash was found in this very row.
 	cause bool
 }
@@ -72,8 +73,10 @@ func (m *merger) judge(context.Context) error {
 	}
 	for _, r := range rows {
 		r.findChanges()
-		if !r.has(Base) && r.has(Ours) != r.has(Theirs) {
-			r.lead().hasNewRow = true
+		for _, side := range bothSides {
+			if !r.has(Base) && !r.has(side.Other()) {
+				r.lead().hasNewRow[side] = true
+			}
 		}
 	}
 	for _, r := range rows {
@@ -144,13 +147,17 @@ func (r *row) place() []byte {
 // clashes reports whether the sides did things to a row that don't go together, other than in cells that nothing
 // depends on. A move against an edit is such a clash: the edit may have been meant for what the old key stood for.
 func (r *row) clashes() bool {
+	isNew := r.lead().hasNewRow
+	anyNew := isNew[Ours] || isNew[Theirs]
 	switch {
-	case r.misfit || r.lead().hasNewRow && rowops.HasUnknown(r.sides[Base].Data):
+	case r.misfit || r.twin || !r.has(Base) && isNew[Ours] && isNew[Theirs]:
+		return true
+	case anyNew && rowops.HasUnknown(r.sides[Base].Data):
 		return true
 	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
 		return false
 	case !r.has(Ours) || !r.has(Theirs):
-		return r.has(Base) && (r.has(Ours) || r.has(Theirs) || r.lead().hasNewRow)
+		return r.has(Base) && (r.has(Ours) || r.has(Theirs) || anyNew)
 	default:
 		return r.isDisputed()
 	}

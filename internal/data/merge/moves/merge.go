@@ -49,6 +49,8 @@ type Table struct {
 	Removals  bool
 	// Orphans has the keys of the rows that an earlier try left without a parent.
 	Orphans map[string]bool
+	// Twins has the keys of the new rows that both sides may have taken from one file. The base has a stand-in for each.
+	Twins map[string]bool
 	// Misfits are the values that don't fit a new type, by key.
 	Misfits map[string][]Misfit
 

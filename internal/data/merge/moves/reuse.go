@@ -14,8 +14,8 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A key that is deleted in one commit and used again in a later one names a new row, unless the deleted values
-// are brought back. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
+// A key that one commit deletes names a new row if another, which the first doesn't descend from, inserts other values
+// under it. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
 // Hardly any key is used again. A Log tells that of most keys without reading a row.
 
 // A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
@@ -77,11 +77,14 @@ func (log *Log) Add(commits []*history.Commit) {
 		if log.above != nil {
 			log.above[c.Hash] = slices.ContainsFunc(c.Parents, func(p chunk.Hash) bool { return log.above[p] })
 		}
-		if (c.Rows().Deleted > 0 || !c.Resolutions.IsZero()) && c.Holding() == nil {
+		if (c.Rows().Deleted > 0 || !c.Resolutions.IsZero()) && !putsBack(c) {
 			log.deleters = append(log.deleters, c)
 		}
 	}
 }
+
+// putsBack reports whether a commit is the first of a split. The rows that it removes or restores are nobody's edits.
+func putsBack(c *history.Commit) bool { return c.Holding() != nil && !c.WaitsForReview() }
 
 // deletedFrom returns the digests of the keys that were deleted from a table.
 func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layout) (map[uint32]bool, error) {
@@ -152,8 +155,10 @@ func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *tabl
 // keyUses is what some commits did with the keys of one table.
 type keyUses struct {
 	graph *history.Graph
-	// reused has the keys that were deleted, and the commits that then gave them to rows with other values.
-	reused map[string]*history.Commit
+	// reused has the keys that were deleted, and given to rows with other values.
+	reused map[string]bool
+	// inserted has the last commit that inserted each key.
+	inserted map[string]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
 	fresh map[string]bool
 	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
@@ -162,9 +167,9 @@ type keyUses struct {
 
 // usesIn reads the edits of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (*keyUses, error) {
-	uses := &keyUses{graph: g, reused: map[string]*history.Commit{}, fresh: map[string]bool{}, left: map[string][]chunk.Hash{}}
+	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}, left: map[string][]chunk.Hash{}}
 	for _, c := range commits {
-		if len(c.Parents) != 1 && c.Resolutions.IsZero() {
+		if len(c.Parents) != 1 && c.Resolutions.IsZero() || putsBack(c) {
 			continue
 		}
 		moves := g.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
@@ -180,39 +185,38 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 	return uses, nil
 }
 
-// read takes in one edit of a commit that has these moves. The commits of a split only take work back or repeat it.
+// read takes in one edit of a commit that has these moves.
 func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) error {
 	key := string(edit.Key)
-	if u.reused[key] != nil {
-		return u.clearIfUndone(c, edit)
-	}
 	move, _, err := moves.Get(edit.Key)
 	stays := bytes.Equal(move.Went, edit.Key)
 	deleted, left := u.left[key]
 	switch {
-	case c.Holding() != nil:
+	case err != nil:
 	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
+		return u.noteUnseenInsert(c, key)
 	case edit.New == nil:
 		u.left[key] = deleted
 	case edit.Old != nil || len(c.Parents) > 1 || !stays && move.Came != nil: // no row is inserted
-	case !left:
-		u.fresh[key] = true
-	case len(deleted) > 0 && !slices.Contains(deleted, chunk.Sum(edit.New)):
-		u.reused[key] = c
+	case !slices.Contains(deleted, chunk.Sum(edit.New)):
+		u.inserted[key] = c
+		u.fresh[key] = u.fresh[key] || !left
+		if len(deleted) > 0 {
+			u.reused[key] = true
+		}
 	}
 	return err
 }
 
-// clearIfUndone is for an edit under a key that was used again. It may put the deleted row back in the new one's place.
-func (u *keyUses) clearIfUndone(c *history.Commit, edit tree.Change) error {
-	key := string(edit.Key)
-	if edit.New == nil || !slices.Contains(u.left[key], chunk.Sum(edit.New)) {
+// noteUnseenInsert is for a key that a commit deletes. A row that was inserted there unknown to it is another row.
+func (u *keyUses) noteUnseenInsert(c *history.Commit, key string) error {
+	if u.inserted[key] == nil {
 		return nil
 	}
-	undone, err := u.graph.IsAncestor(u.reused[key], c)
-	if undone {
-		delete(u.reused, key)
+	seen, err := u.graph.IsAncestor(u.inserted[key], c)
+	if !seen {
+		u.reused[key] = true
 	}
 	return err
 }
@@ -227,7 +231,10 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 	if err != nil {
 		return nil, err
 	}
-	if deleted, err := LogOf(commits[:max(0, len(commits)-1)]).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
+	if len(commits) < 2 {
+		return changes, nil
+	}
+	if deleted, err := LogOf(commits).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
 		return changes, err
 	}
 	uses, err := usesIn(ctx, g, commits, t.Layout())
@@ -235,7 +242,7 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 		return nil, err
 	}
 	reused := uses.reused
-	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return cmp.Or(reused[string(c.From)], reused[string(c.To)]) != nil })
+	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return reused[string(c.From)] || reused[string(c.To)] })
 	for _, key := range slices.Sorted(maps.Keys(reused)) {
 		changes = append(changes, table.Replacement([]byte(key)))
 	}

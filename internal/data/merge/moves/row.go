@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,6 +16,8 @@ type row struct {
 	sides [3]version
 	// misfit says that a side has a value in it that doesn't fit a new type.
 	misfit bool
+	// twin says that the other side may have it under another key, from the same file.
+	twin bool
 	// followsBase says that it is a new row among keys that a row of the base had, and so may be that row after all.
 	followsBase bool
 	// passed says that it has changed its key, or shares a key or a referenced value with another row.
@@ -50,6 +53,7 @@ func (m *merger) findRows(ctx context.Context) error {
 				return err
 			}
 		}
+		t.joinTwins()
 	}
 	if err := m.findParents(ctx); err != nil || m.grew {
 		return err
@@ -70,10 +74,8 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	first := len(t.rows)
 	for _, at := range chain {
 		at.holders = [3]*row{}
-		if at.cells[Base] == nil {
-			if err := t.reviveBase(at); err != nil {
-				return err
-			}
+		if t.Twins[string(at.key)] {
+			at.cells[Base] = nil
 		}
 	}
 	for _, side := range allSides {
@@ -89,9 +91,22 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	for _, r := range t.rows[first:] {
 		join(t.rows[first], r)
 		r.passed = len(chain) > 1 || len(t.rows) > first+1
+		r.twin = slices.ContainsFunc(chain, func(at *slot) bool { return t.Twins[string(at.key)] })
 		r.followsBase = !r.has(Base) && t.rows[first].has(Base)
 	}
 	return nil
+}
+
+// joinTwins makes one group of the table's twins, since nothing says for sure which goes with which.
+func (t *tracker) joinTwins() {
+	var first *row
+	for _, r := range t.rows {
+		if r.twin {
+			first = cmp.Or(first, r)
+			r.passed = true
+			join(first, r)
+		}
+	}
 }
 
 // addRows adds a row for each of a side's keys whose cells belong to none yet.
@@ -149,7 +164,7 @@ func (t *tracker) misleads(ctx context.Context, side Side, path [][]byte) (bool,
 		return false, err
 	}
 	turning, err := t.trails[side].turningKey(path[0])
-	return uses.fresh[string(turning)] || slices.ContainsFunc(path, func(key []byte) bool { return uses.reused[string(key)] != nil }), err
+	return uses.fresh[string(turning)] || slices.ContainsFunc(path, func(key []byte) bool { return uses.reused[string(key)] }), err
 }
 
 // hold makes what a side has under a key that side's version of the row.

@@ -79,7 +79,7 @@ func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
 }
 
 // reusedBy returns the keys that a side deleted and used again.
-func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]*history.Commit, error) {
+func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, error) {
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 		return false, err
 	}
 	reused, err := t.reusedBy(ctx, side)
-	return reused[string(key)] != nil, err
+	return reused[string(key)], err
 }
 
 // disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
@@ -132,7 +132,7 @@ func (t *tracker) trackContested(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(t.Orphans)) {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(t.Orphans)), slices.Sorted(maps.Keys(t.Twins))) {
 		if err := t.track([]byte(key)); err != nil {
 			return err
 		}
@@ -287,27 +287,6 @@ func (t *tracker) readChanges(side Side, unread map[string]*slot) error {
 		if len(unread) == 0 {
 			break
 		}
-	}
-	return nil
-}
-
-// reviveBase is for a key at which the base has no row. A decision or a revert may have brought a deleted row back on
-// both sides. If their moves lead from this key to two others, the base gets a row that equals nothing, so that they clash.
-func (t *tracker) reviveBase(at *slot) error {
-	var ends [3][]byte
-	for _, side := range bothSides {
-		end, err := t.trails[side].Went(at.key)
-		there := t.slots[string(end)]
-		if err != nil || there == nil || there.cells[side] == nil || there.cells[Base] != nil {
-			return err
-		}
-		if !slices.ContainsFunc(t.merger.commits[side], (*history.Commit).MayRevive) {
-			return nil
-		}
-		ends[side] = end
-	}
-	if !bytes.Equal(ends[Ours], ends[Theirs]) {
-		at.cells[Base] = rowops.UnknownRow(t.Layout)
 	}
 	return nil
 }

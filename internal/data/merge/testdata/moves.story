@@ -194,7 +194,7 @@ want: SELECT * FROM c => 1,new,4 / 2,new,3
 
 == what ADD COLUMN put in a row fights neither a delete nor a move
 main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3), (4)
-ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6; ALTER TABLE t ADD b INT; ALTER TABLE t ALTER b SET DEFAULT 7;
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ADD b INT;
   ALTER TABLE t ADD u UUID NOT NULL DEFAULT (uuid()); ALTER TABLE t ADD at TIMESTAMP DEFAULT CURRENT_TIMESTAMP;
   UPDATE t SET u = uuid() WHERE id = 2; UPDATE t SET a = 1 WHERE id = 3
 theirs: DELETE FROM t WHERE id < 4; UPDATE t SET id = 9
@@ -202,6 +202,22 @@ conflicts: delete,t,[2],- / delete,t,[3],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT id, a, b, length(u), at > '2020' FROM t => 9,5,-,36,1
+
+== a value that is no longer its new column's default counts as an edit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
+ours: ALTER TABLE t ADD a INT DEFAULT 5; ALTER TABLE t ALTER a SET DEFAULT 6
+theirs: DELETE FROM t
+conflicts: delete,t,[1],-
+
+== both sides insert one key, and one of them then corrects it
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
+ours: INSERT INTO t VALUES (107, 4)
+ours: UPDATE t SET id = 3
+theirs: INSERT INTO t VALUES (107, 4)
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM t => 3,4
 
 == edits follow a rebuild that renames a column and the table
 main: CREATE TABLE fish (id INTEGER PRIMARY KEY, mass INT); INSERT INTO fish VALUES (1, 9999), (2, 20), (3, 30)
@@ -368,7 +384,7 @@ ours: UPDATE t SET id = 2
 ours merges gone: UPDATE trail_conflicts SET take = 'ours'
 theirs: UPDATE t SET id = 3
 theirs merges gone: UPDATE trail_conflicts SET take = 'ours'
-conflicts: delete,t,[1],-
+conflicts: tangle,t,[2],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t => 2,7
@@ -525,7 +541,7 @@ main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); CREATE TABLE samples (
 ours: INSERT INTO sites VALUES (5, 'weir')
 ours: UPDATE sites SET id = 6
 theirs: INSERT INTO sites VALUES (5, 'marsh')
-ours merges theirs
+ours merges theirs: UPDATE trail_conflicts SET take = 'both'
 theirs: INSERT INTO samples VALUES (1, 5)
 conflicts:
 want: SELECT name FROM sites JOIN samples ON site = sites.id => marsh

@@ -47,9 +47,21 @@ want: SELECT * FROM t => 1,2,1 / 2,2,20 / 4,-,4 / 5,5,5
 == a dropped table that only lost rows goes quietly
 main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE u (id INTEGER PRIMARY KEY)
 ours: DROP TABLE t; DROP TABLE u
-theirs: DELETE FROM t WHERE id = 1; ALTER TABLE t ADD a INT; DROP TABLE u
+theirs: DELETE FROM t WHERE id = 1; DROP TABLE u
 conflicts:
 refuse: SELECT * FROM t
+
+== a new column against a dropped table
+main: CREATE TABLE t (id INTEGER PRIMARY KEY)
+ours: DROP TABLE t
+theirs: ALTER TABLE t ADD a INT
+conflicts: schema,t,-,-
+
+== both sides add a column of UUIDs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
+ours: ALTER TABLE t ADD u UUID DEFAULT (uuid()); UPDATE t SET u = NULL
+theirs: ALTER TABLE t ADD u UUID DEFAULT (uuid())
+conflicts: cell,t,[1],u
 
 == a rename against a drop
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1); CREATE TABLE u (id INTEGER PRIMARY KEY)
