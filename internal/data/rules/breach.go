@@ -7,7 +7,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A Breach is a reason for which a backlog's changes to one table or view wait for a curator. MostRows holds only those
@@ -29,12 +28,12 @@ func (b Breach) Is(other Breach) bool { return b.Rule == other.Rule && b.Name ==
 // Judge returns what the rules hold of a backlog. Its commits are those that the shared branch lacks, each after its
 // parents, and delta gives what they change together. delta is not called if nothing can be held.
 //
-// Curators' commits are held by no rule, and neither is what a curator has merged in. If the backlog has others'
-// commits too, the tables that those change are judged.
+// Curators' commits are held by no rule, and neither is what a curator has merged in, or what has landed on main at
+// home. If the backlog has others' commits too, the tables that those write are judged.
 func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error)) ([]Breach, error) {
-	suspects := r.unvouched(commits)
-	if len(suspects) == 0 {
-		return nil, nil
+	suspects, err := r.unvouched(g, commits)
+	if len(suspects) == 0 || err != nil {
+		return nil, err
 	}
 	changes, err := delta()
 	if err != nil {
@@ -44,79 +43,8 @@ func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.C
 	if len(breaches) == 0 || len(suspects) == len(commits) || err != nil {
 		return breaches, err
 	}
-	touched, err := namesChanged(ctx, g, suspects)
+	touched, err := namesWritten(ctx, g, suspects)
 	return slices.DeleteFunc(breaches, func(b Breach) bool { return !touched[table.Fold(b.Name)] }), err
-}
-
-// unvouched returns the commits that no curator made or merged in.
-func (r Rules) unvouched(commits []*history.Commit) (suspects []*history.Commit) {
-	if !r.Guarded() {
-		return nil
-	}
-	merged := map[chunk.Hash]bool{}
-	for _, c := range slices.Backward(commits) {
-		var vouched []chunk.Hash
-		switch {
-		case merged[c.Hash]:
-			vouched = c.Parents
-		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
-			suspects = append(suspects, c)
-		case c.IsChosen():
-			vouched = c.Parents[1:]
-		}
-		for _, h := range vouched {
-			merged[h] = true
-		}
-	}
-	return suspects
-}
-
-// namesChanged returns the folded names of the tables and views that differ between any of the commits and all its parents.
-func namesChanged(ctx context.Context, g *history.Graph, commits []*history.Commit) (map[string]bool, error) {
-	changed := map[string]bool{}
-	for _, c := range commits {
-		if len(c.Parents) > 1 && c.Resolutions.IsZero() && c.Holding() == nil { // a clean merge writes nothing
-			continue
-		}
-		differs := map[string]int{}
-		sides := max(1, len(c.Parents))
-		if c.Holding() != nil { // its second parent only saves bytes
-			sides = 1
-		}
-		for i := range sides {
-			delta, err := deltaFromParent(ctx, g, c, i)
-			if err != nil {
-				return nil, err
-			}
-			for name := range namesIn(delta) {
-				differs[name]++
-				changed[name] = changed[name] || differs[name] >= sides
-			}
-		}
-	}
-	return changed, nil
-}
-
-func deltaFromParent(ctx context.Context, g *history.Graph, c *history.Commit, n int) (table.Delta, error) {
-	if len(c.Parents) == 0 {
-		return g.Delta(ctx, nil, c)
-	}
-	parent, err := g.Load(c.Parents[n])
-	if err != nil {
-		return table.Delta{}, err
-	}
-	return g.Delta(ctx, parent, c)
-}
-
-func namesIn(delta table.Delta) map[string]bool {
-	names := map[string]bool{}
-	for _, name := range changedViews(delta) {
-		names[table.Fold(name)] = true
-	}
-	for _, t := range delta.Tables {
-		names[table.Fold(t.Layout().Name)] = true
-	}
-	return names
 }
 
 // Breaches returns what the rules hold of changes that no curator made: at most one Breach for each table and rule.
