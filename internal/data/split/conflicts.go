@@ -32,7 +32,11 @@ func tryMerge(ctx context.Context, m *merge.Merger, c *history.Commit) (*trial, 
 // holdConflicts picks what a trial's conflicts name. If a conflict names nothing that the backlog changed and that
 // doesn't wait already, it picks the tables involved.
 func (s *selection) holdConflicts(ctx context.Context, t *trial) error {
-	before := s.size
+	return s.holdConflictsBeyond(ctx, t, s.size)
+}
+
+// holdConflictsBeyond is holdConflicts for a trial that did without only the first things picked, which number before.
+func (s *selection) holdConflictsBeyond(ctx context.Context, t *trial, before int) error {
 	var unexplained []*record.Conflict
 	rows := newRowFinder(s)
 	for c, err := range t.conflicts.All(nil) {

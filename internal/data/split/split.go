@@ -204,7 +204,7 @@ const patience = 6
 
 // divide returns the two commits of the split.
 func (b *backlog) divide(ctx context.Context) (first, second *history.Commit, err error) {
-	if err := b.held.holdConflicts(ctx, b.clashes); err != nil {
+	if err := b.held.holdConflictsBeyond(ctx, b.clashes, 0); err != nil {
 		return nil, nil, err
 	}
 	err = b.pickUntil(ctx, func(ctx context.Context) (bool, error) {

@@ -206,7 +206,7 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 		}
 	}
 	for _, review := range rivals {
-		if err := b.holdAfter(review); err != nil {
+		if err := b.holdAfter(ctx, review); err != nil {
 			return nil, err
 		}
 	}
@@ -239,18 +239,29 @@ func (s *Splitter) rejoin(ctx context.Context, b *backlog, review *history.Commi
 }
 
 // holdAfter is for two copies of one folder that disagree on a row that waits. The second's version is reviewed after the first's.
-func (b *backlog) holdAfter(review *history.Commit) error {
+func (b *backlog) holdAfter(ctx context.Context, review *history.Commit) error {
+	const reason = "another version of it waits already"
 	b.follows = review
-	return eachHeld(b.graph, review, b.change, func(i int, key []byte) bool {
-		const reason = "another version of it waits already"
-		p := b.held.parts[i]
-		if key == nil {
-			b.held.holdTables([]*part{p}, reason)
-		} else {
-			b.held.holdRow(p, key, reason)
+	first, err := b.graph.Load(review.Parents[0])
+	if err != nil {
+		return err
+	}
+	waiting, err := b.graph.Delta(ctx, first, review)
+	for _, t := range waiting.Tables {
+		for _, p := range b.held.partsOf(t.Layout()) {
+			if p.redefined() || !table.SameSchema(t.From, t.To) || !table.SameSchema(p.To, t.To) {
+				b.held.holdTables([]*part{p}, reason)
+				continue
+			}
+			for change, err := range tree.Common(p.Rows, t.Rows) {
+				if err != nil {
+					return err
+				}
+				b.held.holdRow(p, change.Key, reason)
+			}
 		}
-		return true
-	})
+	}
+	return err
 }
 
 // Holder returns the review that holds rows which a commit changed, and which a head therefore lacks, or nil.
@@ -281,50 +292,29 @@ func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*histor
 
 // Touches reports whether a change is to any row, table or view that a split holds, or to any definition at all.
 func Touches(g *history.Graph, review *history.Commit, change table.Delta) (touches bool, err error) {
-	if change.From.Hash() != change.To.Hash() {
-		return true, nil
+	touches = change.From.Hash() != change.To.Hash()
+	reasons := g.Env.Trees.Open(review.Holding().Reasons)
+	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
+		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
 	}
-	err = eachHeld(g, review, change, func(int, []byte) bool {
-		touches = true
-		return false
-	})
 	return touches, err
 }
 
-// eachHeld visits the rows of a change that a split holds, for as long as visit returns true. It is given the position
-// of the table in the change, and a nil key if that is held whole.
-func eachHeld(g *history.Graph, review *history.Commit, change table.Delta, visit func(i int, key []byte) bool) error {
-	reasons := g.Env.Trees.Open(review.Holding().Reasons)
-	for i, t := range change.Tables {
-		name := t.Layout().Name
-		if t.From != nil {
-			name = t.From.Name
-		}
-		more, err := eachHeldIn(reasons, name, t.Rows, func(key []byte) bool { return visit(i, key) })
-		if !more || err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func eachHeldIn(reasons tree.Tree, name string, rows tree.Changes, visit func(key []byte) bool) (more bool, err error) {
+// holdsAnyIn reports whether a split's reasons name any of some rows of a table, or all of it.
+func holdsAnyIn(reasons tree.Tree, name string, rows tree.Changes) (bool, error) {
 	_, whole, err := reasons.Get(record.RowPlace(name, nil))
 	if err != nil {
 		return false, err
 	}
 	finder := reasons.Edit().Finder()
 	for change, err := range rows {
-		if err != nil {
-			return false, err
+		held := whole
+		if err == nil && !whole {
+			_, held, err = finder.Get(record.RowPlace(name, change.Key))
 		}
-		if whole {
-			return visit(nil), nil
-		}
-		_, held, err := finder.Get(record.RowPlace(name, change.Key))
-		if err != nil || held && !visit(change.Key) {
-			return false, err
+		if held || err != nil {
+			return err == nil, err
 		}
 	}
-	return true, nil
+	return false, nil
 }
