@@ -66,14 +66,16 @@ func (j *judge) reviewsClash() {
 }
 
 // tipsOf returns the commits that a sync may mean when it says that its work waits. Beside its own, those are the
-// earlier ones that its laptop had synced to a carrier.
+// earlier ones that its laptop had synced to a carrier, and that the lane lacked.
 func (j *judge) tipsOf(c *Call) []string {
 	tips := []string{c.offered()}
 	if c.Exit < 0 && c.Meanwhile != "" {
 		tips = append(tips, c.Meanwhile)
 	}
+	before := j.headBefore(c)
 	for _, early := range j.Calls {
-		if early.Verb == "sync" && early.Remote != c.Remote && early.Laptop == c.Laptop && early.End <= c.Start && early.Remote != "" {
+		onCarrier := early.Verb == "sync" && early.Remote != c.Remote && early.Remote != ""
+		if onCarrier && early.Laptop == c.Laptop && early.End <= c.Start && !j.has(before, early.offered()) {
 			tips = append(tips, early.offered())
 		}
 	}

@@ -148,6 +148,7 @@ func (g *Graph) deedOf(hash string) (deed ledger.Deed) {
 		deed = w.Deed
 	} else {
 		deed.Reviews = strings.HasPrefix(c.Message, cleanReview)
+		deed.Pulls = !deed.Reviews && findCall(g.record.Calls, func(c *Call) bool { return c.Verb == "merge" && c.After == hash && c.Before != hash }) == nil
 		deed.Accepts = g.record.Accepted[hash]
 	}
 	deed.Curator = strings.HasPrefix(c.Author, CuratorPrefix) && !landersMerge.MatchString(c.Message)

@@ -44,11 +44,28 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 		return
 	}
 	for _, work := range c.due {
+		if c.goesOnFrom(work, tip) {
+			continue
+		}
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
 			return a.holdsSaved(work.branch, work.tip) || a.refs[work.branch].IsZero() && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}
+}
+
+// goesOnFrom reports whether a tip has earlier work of its own author's, which then needs no entry of its own.
+func (c carrying) goesOnFrom(work queued, tip chunk.Hash) bool {
+	early, err := c.repo.Graph.Load(work.tip)
+	if err != nil || work.branch != c.laptop.branch || early.Author != c.sign().Author {
+		return false
+	}
+	own, err := c.repo.Graph.Load(tip)
+	has := false
+	if err == nil {
+		has, _ = c.repo.Graph.IsAncestor(early, own) // after an error the work is asked for by itself
+	}
+	return has
 }
 
 // noteUpToDate is called once the sync has got all that it could.

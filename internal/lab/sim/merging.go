@@ -26,11 +26,12 @@ func (l *Laptop) mergeFrom(host string, wanted func(branch string) bool) error {
 		if err != nil || len(sources) == 0 {
 			return err
 		}
-		outcome, err := w.MergeShared(ctx, sources, branches, p.sign(), p.describe("Merge by hand", ledger.Deed{}))
+		deed := ledger.Deed{Pulls: len(sources) == 1 && sources[0].Name == host+"/"+l.branch}
+		outcome, err := w.MergeShared(ctx, sources, branches, p.sign(), p.describe("Merge by hand", deed))
 		if err != nil || outcome.Conflicts == 0 {
 			return err
 		}
-		return p.settle(ctx, w, sources, ledger.Deed{Pulls: len(sources) == 1 && sources[0].Name == host+"/"+l.branch})
+		return p.settle(ctx, w, sources, deed)
 	})
 }
 

@@ -70,8 +70,8 @@ func (m meeting) clashAt(s *story) Clash {
 	switch {
 	case agree && (!s.isCount || ours.onlyDecides() && theirs.onlyDecides()):
 		return Never
-	case ours.own.isEmpty() || theirs.own.isEmpty():
-		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
+	case ours.isIdle(s.at(m.base), theirs) || theirs.isIdle(s.at(m.base), ours):
+		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || !agree && m.hasUnknownBase(s) {
 			return May
 		}
 		return Never
@@ -95,6 +95,11 @@ func (m meeting) outcome(s *story) state {
 	return s.with(both.seen, both.in.minus(m.dropped(s)))
 }
 
+// isIdle reports whether the side did nothing, or only made writes that it holds back, and that the other has never seen.
+func (a side) isIdle(base state, other side) bool {
+	return a.own.isEmpty() || !a.decides() && a.in.equals(base.in) && !a.leavesOut(other.seen)
+}
+
 func (a side) onlyDecides() bool { return a.own.within(a.decisions) }
 
 func (a side) decides() bool { return a.own.meets(a.decisions) }
@@ -107,6 +112,11 @@ func (a side) turnsDown(events set) bool {
 // leavesOut reports whether the side has ever left out any of these events.
 func (a side) leavesOut(events set) bool {
 	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.off.meets(events) })
+}
+
+// decidesFor reports whether a decision of the side's has brought back any of these events.
+func (a side) decidesFor(events set) bool {
+	return slices.ContainsFunc(a.among(a.own.and(a.decisions)), func(e *event) bool { return e.on.meets(events) })
 }
 
 // decideDifferently reports whether the sides' last decisions, which haven't seen each other, disagree.
@@ -137,19 +147,45 @@ func passEachOther(base state, ours, theirs side) bool {
 	if ours.leavesOut(base.in.or(theirs.in)) || theirs.leavesOut(base.in.or(ours.in)) {
 		return false
 	}
+	if out := base.seen.minus(base.in); ours.decidesFor(out) || theirs.decidesFor(out) {
+		return false
+	}
 	mine, yours := ours.standing().minus(was), theirs.standing().minus(was)
 	return mine.isEmpty() || yours.isEmpty() || !mine.meets(yours) && mine.or(yours).within(base.additions)
 }
 
 // hasUnknownBase reports whether the sides have several nearest ancestors, which may clash at a place.
 func (m meeting) hasUnknownBase(s *story) bool {
-	var merged set
-	for left := m.base; !left.isEmpty(); left = left.minus(merged) {
-		next := m.nodes[left.last()].history
-		if !merged.isEmpty() && m.meet(merged, next).clashAt(s) != Never {
-			return true
+	if s.seenIn(m.base).within(s.additions) {
+		return false
+	}
+	key := m.base.key()
+	unknown, found := s.unknownBases[key]
+	if !found {
+		unknown = m.mayClashAmong(m.nearest(), s)
+		s.unknownBases[key] = unknown
+	}
+	return unknown
+}
+
+// nearest returns the histories of the sides' nearest common ancestors.
+func (m meeting) nearest() (histories []set) {
+	for left := m.base; !left.isEmpty(); left = left.minus(histories[len(histories)-1]) {
+		histories = append(histories, m.nodes[left.last()].history)
+	}
+	return histories
+}
+
+// mayClashAmong reports whether some histories may clash at a place. The product merges them in an order of its own, so
+// each meets each other one, those before it, and all others.
+func (l *Ledger) mayClashAmong(histories []set, s *story) bool {
+	for i, one := range histories {
+		before := union(histories[:i])
+		for _, other := range append([]set{before, before.or(union(histories[i+1:]))}, histories[:i]...) {
+			if !other.isEmpty() && l.meet(other, one).clashAt(s) != Never {
+				return true
+			}
 		}
-		merged = merged.or(next)
 	}
 	return false
 }

@@ -165,7 +165,7 @@ func (l *Ledger) Add(hash string, c Commit) {
 
 func (l *Ledger) write(n *node, p Place, w Write, curator bool) {
 	if l.stories[p] == nil {
-		l.stories[p] = &story{Place: p, isCount: w.Kind != Sets}
+		l.stories[p] = &story{Place: p, isCount: w.Kind != Sets, unknownBases: map[string]bool{}}
 	}
 	s := l.stories[p]
 	before := s.at(n.history)

@@ -109,7 +109,7 @@ func (m *step) eventAt(s *story) *event {
 		e = m.decide(s, answer)
 	case ruled:
 		e = m.decide(s, Answer{Take: letThrough})
-	case m.deed.Curator && m.held[s] != Never:
+	case m.deed.Curator && !m.deed.Pulls && m.held[s] != Never:
 		e = &event{}
 	default:
 		return m.keepOut(s)
@@ -172,7 +172,8 @@ func (m *step) decide(s *story, a Answer) *event {
 	merged := s.at(m.both).in
 	e.off = merged.or(lost.in).minus(kept.in)
 	e.on = kept.in.and(lost.seen).minus(lost.in.and(merged))
-	if a.Take == turnDown { // what ours did since is not the rejection's to uphold
+	if a.Take == turnDown { // what ours did since is not the rejection's to uphold, nor to do again
+		e.off = merged.minus(kept.in)
 		e.on = kept.in.minus(merged)
 	}
 	e.stillHeld = e.off.and(kept.seen)

@@ -25,51 +25,76 @@ func (s state) unvouched(writes set) []*event {
 	return slices.DeleteFunc(s.among(writes), func(e *event) bool { return e.trusted })
 }
 
+// A tally is what a backlog does to one table.
+type tally struct {
+	deletes int
+	// isSuspect says that a rule may judge it, and mayExceed that most-rows may hold it whatever deletes is.
+	isSuspect, mayExceed bool
+}
+
 // heldByRules says where rules may or must hold what theirs brings. They may hold a curator's changes beside those of
-// others in the same table. In a review they may also ask again about what has been let through meanwhile.
+// others in the same table, and rows that theirs takes out again. In a review they may also ask again about what has
+// been let through meanwhile, and about whatever is left of a table that they held.
 func (m meeting) heldByRules(inReview bool) map[*story]Clash {
 	if m.rules == (Rules{}) {
 		return nil
 	}
-	type tally struct {
-		deletes   int
-		isSuspect bool
-	}
-	tables := map[string]tally{}
+	tables := map[string]*tally{}
 	held := map[*story]Clash{}
 	for _, s := range m.brought() {
-		theirs, base := s.at(m.theirs), s.at(m.base)
-		fresh := theirs.standing().minus(base.in)
-		t := tables[s.Table]
-		for _, e := range s.among(fresh) {
-			t.deletes += e.write.Deletes
-			if s.Table == m.rules.Locked || e.write.Deletes > 0 {
-				held[s] = May
-			}
+		if tables[s.Table] == nil {
+			tables[s.Table] = &tally{isSuspect: inReview}
 		}
-		t.isSuspect = t.isSuspect || inReview || len(theirs.unvouched(fresh)) > 0
-		for _, e := range theirs.unvouched(fresh.minus(s.at(m.ours).in)) {
-			if m.rules.forbids(s.Place, e.write) {
-				held[s] = Must
-			}
+		if clash := m.countFor(tables[s.Table], s, inReview); clash != Never {
+			held[s] = clash
 		}
-		tables[s.Table] = t
 	}
 	for s := range held {
-		if t := tables[s.Table]; !t.isSuspect || s.Table != m.rules.Locked && !m.rules.isExceededBy(t.deletes) {
+		if t := tables[s.Table]; !t.isSuspect || s.Table != m.rules.Locked && !t.mayExceed && !m.rules.isExceededBy(t.deletes) {
 			delete(held, s)
 		}
 	}
 	return held
 }
 
+// countFor adds to a tally what theirs does at a place, and says whether that waits if a rule holds the table.
+func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
+	_, theirs := m.sides(s)
+	base := s.at(m.base)
+	isLocked := s.Table == m.rules.Locked
+	fresh := theirs.standing().minus(base.in)
+	for _, e := range s.among(fresh) {
+		t.deletes += e.write.Deletes
+		if isLocked || e.write.Deletes > 0 {
+			held = May
+		}
+	}
+	for _, e := range s.among(base.standing().minus(theirs.in)) {
+		if s.Column == "" && e.write.Deletes == 0 { // rows go, and the ledger doesn't know how many
+			t.isSuspect = true
+			t.mayExceed = true
+			held = May
+		}
+	}
+	writesAgain := func(e *event) bool { return e.take == "" && slices.ContainsFunc(s.among(e.on), (*event).deletes) }
+	t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(theirs.own), writesAgain)
+	t.isSuspect = t.isSuspect || len(theirs.unvouched(fresh)) > 0
+	isForbidden := func(e *event) bool { return m.rules.forbids(s.Place, e.write) }
+	if slices.ContainsFunc(theirs.unvouched(fresh.minus(s.at(m.ours).in)), isForbidden) {
+		return Must
+	}
+	return held
+}
+
+func (e *event) deletes() bool { return e.write != nil && e.write.Deletes > 0 }
+
 // CheckGuarded notes a fault if a branch that applies the rules gained, between two of its heads, a change that they
 // forbid and that no curator let through.
 func (l *Ledger) CheckGuarded(branch, from, to string) {
-	after := l.history(to)
-	for _, s := range l.storiesIn(after.minus(l.history(from))) {
+	before, after := l.history(from), l.history(to)
+	for _, s := range l.storiesIn(after.minus(before)) {
 		now := s.at(after)
-		forbidden := slices.ContainsFunc(now.unvouched(now.standing()), func(e *event) bool { return l.rules.forbids(s.Place, e.write) })
+		forbidden := slices.ContainsFunc(now.unvouched(now.standing().minus(s.at(before).in)), func(e *event) bool { return l.rules.forbids(s.Place, e.write) })
 		l.want(RulesHold, !forbidden, "%s has a change of %v at %.12s, which a rule holds and no curator let through", branch, s.Place, to)
 	}
 }
@@ -84,6 +109,9 @@ func (l *Ledger) CheckKept(from, to string) {
 		for _, e := range s.among(after.own) {
 			if e.take == Ours || e.take == Theirs {
 				lost = lost.minus(e.off)
+			}
+			if e.take == Value {
+				lost = lost.minus(e.knew)
 			}
 		}
 		isKept := !before.live.meets(lost)

@@ -53,3 +53,13 @@ func (a set) members() iter.Seq[int] {
 		}
 	}
 }
+
+func union(sets []set) (all set) {
+	for _, s := range sets {
+		all = all.or(s)
+	}
+	return all
+}
+
+// key returns a set as a map's key.
+func (s set) key() string { return string(s.bits.Bytes()) }

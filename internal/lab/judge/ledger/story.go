@@ -14,6 +14,8 @@ type story struct {
 	events  []*event
 	// These sort the events.
 	writes, additions, decisions, switches set
+	// unknownBases remembers, for a set of nodes, whether it is an unknown base.
+	unknownBases map[string]bool
 }
 
 // An event is what one node does at a place. Its sets are of the same story's events.
