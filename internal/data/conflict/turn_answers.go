@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -118,13 +118,17 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 }
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
-func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (_ dispute.Doubt, ok bool) {
+func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (d bases.Doubt, ok bool) {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == a.table })
 	if at < 0 || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
-		return dispute.Doubt{}, false
+		return d, false
 	}
-	d := dispute.Doubt{Table: catalog.Tables[at], Key: a.key}
+	d.Table = catalog.Tables[at]
+	d.Name = d.Table.Name
 	d.Column = slices.IndexFunc(d.Table.Columns, func(column table.Column) bool { return column.ID == a.column })
+	if a.key != nil {
+		d.Keys = [][]byte{a.key}
+	}
 	return d, a.key != nil || a.aspects == record.OfExistence
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -136,7 +136,7 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 // brought back its row, say. It has the next merge clash there all the same, so that the change is asked about again.
 func (s *series) doubtVoidAnswers(ctx context.Context, theirs *history.Commit, answers []storedAnswer) error {
 	tables, _ := s.merger.State()
-	doubts := map[record.Identity]dispute.Doubt{}
+	doubts := map[record.Identity]bases.Doubt{}
 	for _, a := range answers {
 		if d, ok := a.turnsDownIn(tables.Catalog()); ok && s.overturned[a.location()] > 0 {
 			doubts[a.stamp.Identity] = d

@@ -2,20 +2,19 @@ package merge
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/twins"
 	"tabletrail/internal/data/table"
 )
 
 // markTwins puts into a source's base, as unknown, the rows that both sides may have taken from one file. They
-// become one tangle, which no split can put back.
-func (m *Merger) markTwins(ctx context.Context, src *source) error {
+// become one tangle, which no split can put back. If each side made the table from the file, the two tables are one if
+// they are equal, and otherwise they clash as a whole.
+func (m *Merger) markTwins(ctx context.Context, src *source, marker *bases.Marker) error {
 	if !slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return c.Fields.HasImports() }) {
 		return nil
 	}
@@ -30,41 +29,27 @@ func (m *Merger) markTwins(ctx context.Context, src *source) error {
 		return err
 	}
 	found, err := m.imports.Find(ctx, src.theirs.Commit, src.brought)
-	if err != nil || len(found) == 0 {
+	if len(found) == 0 || err != nil {
 		return err
 	}
-	src.twins = map[table.ID]map[string]bool{}
-	src.base, err = bases.MarkUnknown(ctx, m.graph, src.base, func(marker *bases.Marker) error {
-		return marker.Each(twins.Delta(found), func(rows *table.Rows, key []byte, _, _ *table.Row) error {
-			if src.twins[rows.ID] == nil {
-				src.twins[rows.ID] = map[string]bool{}
-			}
-			src.twins[rows.ID][string(key)] = true
-			return rows.Set(key, rowops.UnknownRow(rows.Layout))
-		})
-	})
+	catalog, err := src.base.Catalog(m.graph)
 	if err != nil {
 		return err
 	}
-	return m.markTwinTables(src, found)
-}
-
-// markTwinTables is for twins in a table that the base lacks, since each side made it from the file. The two tables are
-// then one if they are equal, and otherwise they clash as a whole.
-func (m *Merger) markTwinTables(src *source, found []twins.Twin) error {
-	data := *src.base.Data
+	toBase := rowops.NewConverters(catalog)
+	src.twins = map[table.ID]map[string]bool{}
 	for _, twin := range found {
-		if rowops.NewConverters(data.Catalog).From(twin.Table) != nil {
+		d, ok := bases.Doubt{Name: twin.Table.Name, Table: twin.Table, Keys: [][]byte{twin.Key}, Column: -1, Existence: true}.In(toBase)
+		if !ok {
 			continue
 		}
-		var err error
-		empty := table.Table{Layout: twin.Table, Rows: rowops.EmptyTree(m.graph.Env)}
-		if data, err = data.Reassemble(append(data.Tables(), empty), data.Catalog.Views); err != nil {
+		if src.twins[d.Table.ID] == nil {
+			src.twins[d.Table.ID] = map[string]bool{}
+		}
+		src.twins[d.Table.ID][string(d.Keys[0])] = true
+		if err := marker.Mark(ctx, d); err != nil {
 			return err
 		}
-		unknown := map[table.ID]record.Aspect{twin.Table.ID: record.OfWhole}
-		maps.Copy(unknown, src.base.Unknown)
-		src.base.Data, src.base.Unknown = &data, unknown
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
@@ -16,15 +17,15 @@ import (
 func (m *Merger) Guard() { m.guarded = true }
 
 // Doubt has the merge of a commit clash in some places, wherever the sides differ there.
-func (m *Merger) Doubt(theirs *history.Commit, places []dispute.Doubt) {
+func (m *Merger) Doubt(theirs *history.Commit, places []bases.Doubt) {
 	m.doubted = theirs
 	m.doubts = places
 }
 
-// markDisputes makes a source's base unknown wherever the sides have decided differently.
-func (m *Merger) markDisputes(ctx context.Context, src *source) (err error) {
-	if src.theirs.Commit == m.doubted {
-		if src.base, err = dispute.MarkDoubts(ctx, m.graph, src.base, m.doubts); err != nil {
+// markDisputes marks a source's base wherever both sides have decided.
+func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Marker) error {
+	for i := 0; i < len(m.doubts) && src.theirs.Commit == m.doubted; i++ {
+		if err := marker.Mark(ctx, m.doubts[i]); err != nil {
 			return err
 		}
 	}
@@ -35,8 +36,10 @@ func (m *Merger) markDisputes(ctx context.Context, src *source) (err error) {
 	if err != nil {
 		return err
 	}
-	sides := dispute.Merge{Graph: m.graph, Common: m.graph.Ancestry(src.bases...), Ours: own, Theirs: src.brought, Guarded: m.guarded}
-	sides.Catalog = m.editor.Catalog()
+	sides := dispute.Merge{
+		Graph: m.graph, Base: src.base, Marker: marker, Catalog: m.editor.Catalog(), Guarded: m.guarded,
+		Common: m.graph.Ancestry(src.bases...), Ours: own, Theirs: src.brought,
+	}
 	if slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return !c.Resolutions.IsZero() }) {
 		if sides.Open, err = m.settledSoFar(); err != nil {
 			return err
@@ -45,7 +48,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source) (err error) {
 	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
 		return m.movesBetween(ctx, from, to, delta)
 	}
-	src.base, src.asked, err = dispute.Mark(ctx, sides, src.base)
+	src.asked, err = sides.Mark(ctx)
 	return err
 }
 

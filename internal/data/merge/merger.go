@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
-	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/twins"
@@ -28,7 +27,7 @@ type Merger struct {
 	guarded bool
 	// doubted and doubts are set by Doubt.
 	doubted *history.Commit
-	doubts  []dispute.Doubt
+	doubts  []bases.Doubt
 	// known holds the history of ours and of every commit that was added.
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
@@ -201,13 +200,15 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	if src.base, err = m.finder.Base(ctx, src.bases); err != nil {
 		return src, fmt.Errorf("joining the nearest ancestors of %s: %w", theirs.Hash.Short(), err)
 	}
-	if err := m.markDisputes(ctx, &src); err != nil {
+	marker := bases.NewMarker(m.graph, src.base)
+	if err := m.markDisputes(ctx, &src, marker); err != nil {
 		return src, fmt.Errorf("comparing the decisions in %s: %w", theirs.Hash.Short(), err)
 	}
-	if err := m.markTwins(ctx, &src); err != nil {
+	if err := m.markTwins(ctx, &src, marker); err != nil {
 		return src, fmt.Errorf("comparing the files that %s imported: %w", theirs.Hash.Short(), err)
 	}
-	return src, nil
+	src.base, err = marker.Base(ctx)
+	return src, err
 }
 
 // advanceBase enters a source's history as merged, so that what a later source shares with it is not merged again.

@@ -47,7 +47,7 @@ func (s *selection) holdConflictsBeyond(ctx context.Context, t *trial, before in
 			unexplained = append(unexplained, c)
 		}
 		if c.Key == nil {
-			err = s.holdDefinition(c, t.tables.Catalog())
+			err = s.holdDefinition(c)
 		} else {
 			s.holdIfRedefinedFor(c)
 			err = rows.add(c, t.tables)
@@ -94,10 +94,10 @@ func (s *selection) holdInvolved(c *record.Conflict, catalog *table.Catalog) {
 }
 
 // holdDefinition picks the backlog's part in a conflict over a definition.
-func (s *selection) holdDefinition(c *record.Conflict, catalog *table.Catalog) error {
+func (s *selection) holdDefinition(c *record.Conflict) error {
 	reason := tableReason(c)
-	if c.Aspects&record.OfDependency != 0 || c.Table == nil {
-		s.holdDependency(c, catalog, reason)
+	if c.Table == nil {
+		s.holdView(c.Subject, reason)
 		return nil
 	}
 	parts := s.partsOf(c.Table)
@@ -124,30 +124,6 @@ func (s *selection) holdDefinition(c *record.Conflict, catalog *table.Catalog) e
 // fills reports whether a change writes a value in column i. A new row's default is none.
 func fills(column table.Column, i int, was, now *table.Row) bool {
 	return rowops.Wrote(was, now, i) && !now.Column(i).IsNull() && (was != nil || !bytes.Equal(now.Raw(i), column.Fill))
-}
-
-// holdDependency picks a view or foreign key that clashes or doesn't work, or else the changes to what it reads.
-func (s *selection) holdDependency(c *record.Conflict, catalog *table.Catalog, reason string) {
-	before := s.size
-	var read []*table.Layout
-	if c.Table == nil {
-		var views []*table.View
-		views, read = schemaops.ReadBy(catalog, c.Subject)
-		s.holdView(c.Subject, reason)
-		for i := 0; i < len(views) && s.size == before; i++ {
-			s.holdView(views[i].Name, reason)
-		}
-		_, formerly := schemaops.ReadBy(s.change.From, c.Subject)
-		read = append(read, formerly...)
-	} else {
-		read = []*table.Layout{c.Table}
-		if link := c.LinkIn(catalog); link != nil && s.change.From.Table(link.Parent) != nil {
-			read = append(read, s.change.From.Table(link.Parent))
-		}
-	}
-	for i := 0; i < len(read) && s.size == before; i++ {
-		s.holdTables(slices.DeleteFunc(s.partsOf(read[i]), func(p *part) bool { return !p.redefined() }), reason)
-	}
 }
 
 // A rowFinder finds the backlog's rows among those that conflicts name.

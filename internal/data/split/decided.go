@@ -3,25 +3,26 @@ package split
 import (
 	"context"
 	"slices"
-
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A decision is a write, though it may change no value. Putting its row back would land the decision without what it
 // decided, and a later one that differs would find nothing to clash with. So a decided row is never put back.
 
+func isDecision(c *history.Commit) bool { return len(c.Parents) > 1 && !c.Resolutions.IsZero() }
+
 // holdsDecidedRow reports whether anything has been picked that a decision in the backlog touched.
 func (b *backlog) holdsDecidedRow(ctx context.Context) (bool, error) {
-	for _, c := range b.input.Brought {
-		for place, err := range dispute.Places(b.graph, c) {
-			held := false
-			if err == nil {
-				held, err = b.holdsPlace(ctx, place)
-			}
-			if held || err != nil {
-				return held, err
-			}
+	for place, err := range dispute.Places(b.graph, b.input.Brought...) {
+		held := false
+		if err == nil {
+			held, err = b.holdsPlace(ctx, place)
+		}
+		if held || err != nil {
+			return held, err
 		}
 	}
 	return false, nil
@@ -34,8 +35,8 @@ func (b *backlog) holdsPlace(ctx context.Context, place dispute.Place) (bool, er
 	for _, p := range b.held.partsOf(place.Table) {
 		switch {
 		case !p.holdsAny():
-		case place.IsOverRule():
-			if held, err := b.holdsReviewedRow(ctx, p, place); held || err != nil {
+		case place.Answer.IsOverRule():
+			if held, err := b.holdsReviewedRow(ctx, p, place.Commit.Parents[0], place.Answer.TheirCommit); held || err != nil {
 				return held, err
 			}
 		case len(place.Keys) == 0 || p.existing != "" || slices.ContainsFunc(place.Keys, p.holds):
@@ -45,13 +46,13 @@ func (b *backlog) holdsPlace(ctx context.Context, place dispute.Place) (bool, er
 	return false, nil
 }
 
-// holdsReviewedRow reports whether a part holds any row of the branch that a rule's conflict row was about.
-func (b *backlog) holdsReviewedRow(ctx context.Context, p *part, place dispute.Place) (bool, error) {
-	shared, err := b.graph.Load(place.Commit.Parents[0])
+// holdsReviewedRow reports whether a part holds any row of a branch that was reviewed.
+func (b *backlog) holdsReviewedRow(ctx context.Context, p *part, ours, branch chunk.Hash) (bool, error) {
+	shared, err := b.graph.Load(ours)
 	if err != nil {
 		return false, err
 	}
-	head, err := b.graph.Load(place.TheirCommit)
+	head, err := b.graph.Load(branch)
 	if err != nil {
 		return false, err
 	}

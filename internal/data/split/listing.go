@@ -8,7 +8,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -64,10 +63,10 @@ func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Com
 	if input.Brought, err = landed.Missing(review); err != nil {
 		return input, err
 	}
-	onlyHeld := len(input.Brought) == 1 && review.WaitsForReview()
+	onlyHeld := len(input.Brought) == 1 && review.WaitsForReview() && review.Holding().Unknown.IsZero()
 	if len(input.Bases) == 1 && (onlyHeld || !dispute.Possible(input.Brought)) {
-		input.Base, err = bases.Of(ctx, g, input.Bases[0])
-		return input, err
+		input.Base.Commit = input.Bases[0]
+		return input, nil
 	}
 	m, err := merge.Start(ctx, g, shared)
 	if err != nil {
@@ -119,15 +118,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit) (err error) 
 	if !l.review.WaitsForReview() {
 		return l.openWhole(ctx, shared)
 	}
-	first, err := l.graph.Load(l.review.Parents[0])
-	if err != nil {
-		return err
-	}
-	base, err := bases.Of(ctx, l.graph, first)
-	if err != nil {
-		return err
-	}
-	if l.change, err = (merge.Input{Base: base, Theirs: merge.Version{Commit: l.review}}).Changes(ctx, l.graph); err != nil {
+	if l.change, err = Changes(ctx, l.graph, shared, l.review); err != nil {
 		return err
 	}
 	l.reasons = l.graph.Env.Trees.Open(l.review.Holding().Reasons)
@@ -173,7 +164,7 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 			return err
 		}
 	}
-	for _, name := range changedViews(l.change) {
+	for _, name := range l.change.ChangedViews() {
 		if !wanted(name) {
 			continue
 		}

@@ -63,7 +63,7 @@ func (b *backlog) putPartBack(ctx context.Context, d *draft, p *part, tables map
 		tables[p.To.ID] = t
 		return err
 	}
-	rows, err := countChanges(ctx, table.Delta{Tables: []table.TableDelta{p.TableDelta}})
+	rows, err := countChangesTo(ctx, p.TableDelta)
 	d.rows += rows
 	if p.To != nil {
 		delete(tables, p.To.ID)
@@ -154,31 +154,24 @@ func (s *selection) viewsPutBack() []table.View {
 	return views
 }
 
-// countChanges counts a change's rows and definitions. The rows of a dropped table count.
-func countChanges(ctx context.Context, change table.Delta) (count int, err error) {
+// countChanges counts a change's rows and definitions.
+func countChanges(ctx context.Context, change table.Delta) (int, error) {
+	count := len(change.ChangedViews())
 	for _, t := range change.Tables {
-		if !table.SameSchema(t.From, t.To) {
-			count++
-		}
-		rows, err := table.CountChanges(ctx, t.Rows)
+		own, err := countChangesTo(ctx, t)
 		if err != nil {
 			return 0, err
 		}
-		count += int(rows.Total())
+		count += own
 	}
-	return count + len(changedViews(change)), nil
+	return count, nil
 }
 
-// changedViews returns the folded names of the views that a change makes, drops or alters, in order.
-func changedViews(change table.Delta) (names []string) {
-	if change.From == change.To {
-		return nil
+// countChangesTo is countChanges for one table. The rows of a dropped table count.
+func countChangesTo(ctx context.Context, t table.TableDelta) (int, error) {
+	rows, err := table.CountChanges(ctx, t.Rows)
+	if !table.SameSchema(t.From, t.To) {
+		return int(rows.Total()) + 1, err
 	}
-	for _, v := range slices.Concat(change.From.Views, change.To.Views) {
-		if name := table.Fold(v.Name); viewIn(change.From, name) != viewIn(change.To, name) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return int(rows.Total()), err
 }

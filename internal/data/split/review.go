@@ -234,7 +234,7 @@ func (b *backlog) holdsWorkOf(ctx context.Context, c *history.Commit) (bool, err
 			}
 		}
 	}
-	return slices.ContainsFunc(changedViews(own), func(name string) bool { return b.held.views[name] != "" }), nil
+	return slices.ContainsFunc(own.ChangedViews(), func(name string) bool { return b.held.views[table.Fold(name)] != "" }), nil
 }
 
 // Without returns a commit that follows the branch and takes some of its holds out. If nothing on the branch can stand

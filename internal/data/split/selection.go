@@ -47,12 +47,7 @@ type part struct {
 func newSelection(change table.Delta, moves [][]table.KeyChange) *selection {
 	s := &selection{change: change, views: map[string]string{}, claimed: map[claim]string{}}
 	for i, t := range change.Tables {
-		p := &part{TableDelta: t, moves: moves[i], moved: map[string]bool{}, rows: map[string]string{}}
-		for _, move := range p.moves {
-			p.moved[string(move.From)] = true
-			p.moved[string(move.To)] = true
-		}
-		s.parts = append(s.parts, p)
+		s.parts = append(s.parts, &part{TableDelta: t, moves: moves[i], moved: table.KeysOf(moves[i]), rows: map[string]string{}})
 	}
 	return s
 }
@@ -164,10 +159,10 @@ func (s *selection) holdView(name, reason string) {
 	}
 }
 
-// viewIn returns the view with a folded name, or the zero value.
+// viewIn returns the view with a name, or the zero value.
 func viewIn(catalog *table.Catalog, name string) table.View {
 	for _, v := range catalog.Views {
-		if table.Fold(v.Name) == name {
+		if table.Fold(v.Name) == table.Fold(name) {
 			return v
 		}
 	}
@@ -179,7 +174,7 @@ func viewIn(catalog *table.Catalog, name string) table.View {
 func (s *selection) widen() bool {
 	const reason = "it can't be told apart from other changes that wait"
 	before := s.size
-	for _, name := range changedViews(s.change) {
+	for _, name := range s.change.ChangedViews() {
 		s.holdView(name, reason)
 	}
 	for _, picks := range []func(*part) bool{(*part).redefined, (*part).holdsAny, func(*part) bool { return true }} {

@@ -156,6 +156,7 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 	}
 	for _, review := range unheard {
 		bears, err := Touches(s.Graph, review, b.change)
+		bears = bears || slices.ContainsFunc(b.input.Brought, isDecision) // that may be about those rows, and change none
 		if !bears && err == nil && b.clashes.count > 0 {
 			bears, err = s.sharesClashes(ctx, b, review)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"reflect"
+	"slices"
 
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -35,6 +36,18 @@ func (d TableDelta) Layout() *Layout {
 		return d.From
 	}
 	return d.To
+}
+
+// ChangedViews returns the names of the views that were made, altered or dropped, in order.
+func (d Delta) ChangedViews() (names []string) {
+	for _, v := range slices.Concat(d.To.Views, d.From.Views) {
+		listed := slices.ContainsFunc(names, func(name string) bool { return Fold(name) == Fold(v.Name) })
+		if !listed && slices.Contains(d.From.Views, v) != slices.Contains(d.To.Views, v) {
+			names = append(names, v.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // SameSchema reports whether two layouts were declared alike, identities included.

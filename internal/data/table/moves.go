@@ -44,6 +44,16 @@ type KeyChange struct {
 // Replacement returns the change by which a new row comes to a key, in place of any that doesn't leave it.
 func Replacement(key []byte) KeyChange { return KeyChange{From: key, To: key, Replaced: true} }
 
+// KeysOf returns the keys at both ends of some changes.
+func KeysOf(changes []KeyChange) map[string]bool {
+	keys := map[string]bool{}
+	for _, c := range changes {
+		keys[string(c.From)] = true
+		keys[string(c.To)] = true
+	}
+	return keys
+}
+
 // A KeySpace is equal for two layouts if they are of one table, and the same bytes are the same key in both.
 type KeySpace [8]byte
 

@@ -41,15 +41,12 @@ func (f *Finder) Base(ctx context.Context, ancestors []*history.Commit) (Version
 	case len(ancestors) == 0:
 		return Version{}, nil
 	case !needsVirtualBase(ancestors):
-		return Of(ctx, f.graph, ancestors[0])
+		return Version{Commit: ancestors[0]}, nil
 	}
 	if base, ok := f.virtual[history.KeyOf(ancestors)]; ok {
 		return base, nil
 	}
 	base, err := f.join(ctx, ancestors)
-	for i := 0; i < len(ancestors) && err == nil; i++ {
-		base, err = withUnknownCellsOf(ctx, f.graph, ancestors[i], base)
-	}
 	if err == nil {
 		f.virtual[history.KeyOf(ancestors)] = base
 	}

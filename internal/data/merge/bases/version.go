@@ -33,8 +33,8 @@ func (v Version) IsPartlyUnknown(l *table.Layout) bool {
 	return v.Unknown[l.ID] != 0 || slices.ContainsFunc(l.Columns, func(c table.Column) bool { return v.Unknown[c.ID] != 0 })
 }
 
-// WithUnknown returns the version with one more definition that equals nothing.
-func (v Version) WithUnknown(id table.ID, aspects record.Aspect) Version {
+// withUnknown returns the version with one more definition that equals nothing.
+func (v Version) withUnknown(id table.ID, aspects record.Aspect) Version {
 	all := map[table.ID]record.Aspect{}
 	maps.Copy(all, v.Unknown)
 	all[id] |= aspects

@@ -183,7 +183,7 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 		return record.NoOneBase, nil
 	case !fits:
 		return record.NoSum, nil
-	case cell.Inserted && ours.has(mayRevive) && theirs.has(mayRevive):
+	case cell.Inserted && ours.mayRevive() && theirs.mayRevive():
 		return record.MayBeOneRow, nil
 	case cell.Inserted:
 		return record.CanAdd, nil
@@ -200,7 +200,7 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 	return record.CanAdd, nil
 }
 
-// mayRevive reports whether a commit may have brought a row back, as one that holds a deletion does too.
-func mayRevive(c *history.Commit) bool {
-	return c.MayRevive() || c.Holding() != nil && !c.WaitsForReview()
+// mayRevive reports whether a side may have brought a row back. A revert may, and so may the hold of a deletion.
+func (s *side) mayRevive() bool {
+	return len(s.Undone) > 0 || s.has(func(c *history.Commit) bool { return c.MayRevive() || c.Holding() != nil && !c.WaitsForReview() })
 }

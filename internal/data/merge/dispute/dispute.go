@@ -1,8 +1,8 @@
-// Package dispute finds where the two sides of a merge have decided differently.
+// Package dispute finds where the two sides of a merge have both decided.
 //
 // A three-way merge sees only values, and a decision may change none: keeping ours doesn't, and neither does accepting
-// work that the base has. So decisions count as writes, and [Mark] makes the base unknown wherever two of them meet and
-// differ. The sides then clash there unless they are equal. There are three such places:
+// work that the base has. So decisions count as writes, and [Merge.Mark] makes the base unknown wherever two of them
+// meet. The sides then clash there unless they are equal. There are three such places:
 //
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go).
 //   - One side has turned work down, and the other has merged it (rejections.go).
@@ -10,9 +10,9 @@
 package dispute
 
 import (
+	"cmp"
 	"context"
 	"slices"
-
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
@@ -22,6 +22,9 @@ import (
 // A Merge is what Mark needs to know of one.
 type Merge struct {
 	Graph *history.Graph
+	// Base is the one to be marked, and Marker marks it.
+	Base   bases.Version
+	Marker *bases.Marker
 	// Common holds the commits that both sides have. Ours and Theirs are those that only one has.
 	Common       *history.Ancestry
 	Ours, Theirs []*history.Commit
@@ -39,34 +42,20 @@ func Possible(theirs []*history.Commit) bool {
 	return slices.ContainsFunc(theirs, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })
 }
 
-// Mark returns the base of a merge, unknown wherever the sides have decided differently. Where they have decided alike,
-// it has what they decided. It also returns the commits that take disputed work out, for the merge's commit to record.
-func Mark(ctx context.Context, m Merge, base bases.Version) (_ bases.Version, asked []*history.Commit, err error) {
-	if base, err = m.compareAnswers(ctx, base); err != nil {
-		return base, nil, err
+// Mark marks each place in dispute. It returns the commits that take disputed work out, for the merge's commit to record.
+func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
+	if err := m.markAnswers(ctx); err != nil {
+		return nil, err
 	}
-	return m.markDisputedWork(ctx, base)
-}
-
-// A Doubt is a cell, a row if Column is -1, or a whole table if Key is nil.
-type Doubt struct {
-	Table  *table.Layout
-	Key    []byte
-	Column int
-}
-
-// MarkDoubts returns a base that is unknown in some places, as far as it has them.
-func MarkDoubts(ctx context.Context, g *history.Graph, base bases.Version, doubts []Doubt) (bases.Version, error) {
-	base, err := bases.MarkUnknown(ctx, g, base, func(m *bases.Marker) (err error) {
-		for i := 0; i < len(doubts) && err == nil; i++ {
-			err = m.Mark(doubts[i].Table, doubts[i].Key, func(column int) bool { return doubts[i].Column < 0 || column == doubts[i].Column })
+	for i, c := range slices.Concat(m.Ours, m.Theirs) {
+		why, err := m.standsBy(c, i >= len(m.Ours))
+		if why != undisputed {
+			asked = append(asked, c)
+			err = m.markTakenOut(ctx, c, why)
 		}
-		return err
-	})
-	for _, d := range doubts {
-		if d.Key == nil && err == nil {
-			base, err = withUnknownDefinition(base, d.Table.Name, d.Table)
+		if err := cmp.Or(err, m.markListedCells(ctx, c)); err != nil {
+			return nil, err
 		}
 	}
-	return base, err
+	return asked, nil
 }

@@ -2,29 +2,51 @@ package dispute
 
 import (
 	"iter"
-
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
 
-// A Place is what a commit's resolution is about, in the terms of the tables as they were then.
+// A Place is an answer, and what it is about in the terms of the tables as they were then.
 type Place struct {
-	record.Resolution
+	bases.Doubt
+	Answer record.Resolution
 	// Commit is nil if the merge is still open.
 	Commit *history.Commit
-	// Name is that of the table or view, and Table is nil for a view. Column is -1 unless just one is involved.
-	Name   string
-	Table  *table.Layout
-	Column int
 }
 
-// Places yields where a commit decided: at each conflict row that it settled, and in each row that this reached.
-func Places(g *history.Graph, c *history.Commit) iter.Seq2[Place, error] {
-	notes := func(yield func(record.Resolution, error) bool) {
-		// A conflict over a whole row speaks for all its keys, though it may leave the row under just one.
+// Places yields where some commits decided: at each conflict row that they settled, and in each row that this reached.
+func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
+	return func(yield func(Place, error) bool) {
+		for _, c := range commits {
+			layouts := map[string]*table.Layout{}
+			for r, err := range notesOf(g, c) {
+				if err != nil {
+					yield(Place{}, err)
+					return
+				}
+				name := rowops.TextOf(r.Get("table_name"))
+				if layouts[name] == nil {
+					layouts[name], err = layoutIn(g, c, name)
+				}
+				if !yield(placeOf(r, c, layouts[name]), err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// notesOf yields a commit's resolutions, and its consequences in other rows. A conflict over a whole row speaks for all
+// its keys, though it may leave the row under just one.
+func notesOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
+	return func(yield func(record.Resolution, error) bool) {
+		if c.Resolutions.IsZero() {
+			return
+		}
 		named := map[string]bool{}
 		for r, err := range record.Resolutions(g, c) {
 			if !yield(r, err) {
@@ -40,31 +62,15 @@ func Places(g *history.Graph, c *history.Commit) iter.Seq2[Place, error] {
 			}
 		}
 	}
-	return func(yield func(Place, error) bool) {
-		layouts := map[string]*table.Layout{}
-		for r, err := range notes {
-			if err != nil {
-				yield(Place{}, err)
-				return
-			}
-			name := rowops.TextOf(r.Get("table_name"))
-			if layouts[name] == nil {
-				layouts[name], err = layoutIn(g, c, name)
-			}
-			p := placeOf(r, c, layouts[name])
-			if !yield(p, err) || err != nil {
-				return
-			}
-		}
-	}
 }
 
 func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
-	p := Place{Resolution: r, Commit: c, Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
+	d := bases.Doubt{Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
 	if l != nil {
-		p.Column = l.Position(rowops.TextOf(r.Get("column_name")))
+		d.Keys = r.Keys
+		d.Column = l.Position(rowops.TextOf(r.Get("column_name")))
 	}
-	return p
+	return Place{d, r, c}
 }
 
 // layoutIn returns a table as a commit has it or, if that dropped it, as a parent does.

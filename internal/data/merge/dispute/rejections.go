@@ -1,7 +1,7 @@
 package dispute
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -18,21 +19,6 @@ import (
 
 // TakesOut reports whether a commit takes out work that it follows, in a way that must not reach the survey unasked.
 func TakesOut(c *history.Commit) bool { return c.TurnsDown() || c.MayHoldElsewhere() }
-
-// markDisputedWork makes unknown whatever one side takes out, and the other stands by. It returns the commits that do so.
-func (m Merge) markDisputedWork(ctx context.Context, base bases.Version) (_ bases.Version, asked []*history.Commit, err error) {
-	for i, c := range slices.Concat(m.Ours, m.Theirs) {
-		why, err := m.standsBy(c, i >= len(m.Ours))
-		if why != undisputed {
-			asked = append(asked, c)
-			base, err = m.markTakenOut(ctx, base, c, why)
-		}
-		if err != nil {
-			return base, nil, err
-		}
-	}
-	return base, asked, nil
-}
 
 // A reason says why one side stands by work that the other takes out.
 type reason int
@@ -53,16 +39,16 @@ func (m Merge) standsBy(c *history.Commit, isTheirs bool) (reason, error) {
 	if len(work) == 0 || err != nil {
 		return undisputed, err
 	}
-	own, other := m.Ours, m.Theirs
+	other := m.Theirs
 	if isTheirs {
-		own, other = other, own
+		other = m.Ours
 	}
 	if merged, err := m.merged(other, work); merged {
 		return chosen, nil
 	} else if !guarded || err != nil {
 		return undisputed, err
 	}
-	if settled, err := m.wasSettled(c, work, own); settled || err != nil {
+	if settled, err := m.wasSettled(c, work); settled || err != nil {
 		return undisputed, err
 	}
 	return landed, nil
@@ -108,10 +94,10 @@ func (m Merge) merged(commits, work []*history.Commit) (bool, error) {
 	return false, nil
 }
 
-// wasSettled reports whether one of some merges has asked about a commit already, between it and a parent with all of
+// wasSettled reports whether a merge of theirs has asked about a commit already, between it and a parent with all of
 // some work. Whatever it still takes out of that work has been decided.
-func (m Merge) wasSettled(c *history.Commit, work, merges []*history.Commit) (bool, error) {
-	for _, merge := range merges {
+func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, error) {
+	for _, merge := range m.Theirs {
 		if !merge.AskedAbout(c) {
 			continue
 		}
@@ -132,99 +118,82 @@ func (m Merge) wasSettled(c *history.Commit, work, merges []*history.Commit) (bo
 	return false, nil
 }
 
-// markTakenOut makes unknown what the base has of the work that a commit takes out.
-func (m Merge) markTakenOut(ctx context.Context, base bases.Version, c *history.Commit, why reason) (bases.Version, error) {
-	heads := c.RejectedHeads()
-	if h := c.Holding(); h != nil {
-		heads = []chunk.Hash{h.Tip}
-	}
-	for _, h := range heads {
-		with, err := m.Graph.Load(h)
-		if err != nil {
-			return base, err
-		}
-		without, err := m.without(c, with)
-		if err != nil {
-			return base, err
-		}
-		if base, err = m.markWork(ctx, base, without, with, why); err != nil {
-			return base, err
-		}
-	}
-	return base, nil
-}
-
-// without returns a commit that differs from a head just in what c takes out of that.
-func (m Merge) without(c, head *history.Commit) (*history.Commit, error) {
-	if c.Holding() != nil {
-		return c, nil
-	}
-	shared, err := m.Graph.Load(c.Parents[0])
+// markTakenOut marks the work that a commit takes out.
+func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, why reason) error {
+	first, err := m.Graph.Load(c.Parents[0])
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return m.Graph.Ancestry(shared).FirstBase(head)
+	if c.Holding() != nil {
+		return m.markWork(ctx, c, first, why)
+	}
+	for _, h := range c.RejectedHeads() {
+		head, err := m.Graph.Load(h)
+		if err != nil {
+			return err
+		}
+		base, err := m.Graph.Ancestry(first).FirstBase(head)
+		if err == nil {
+			err = m.markWork(ctx, base, head, why)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// markWork makes unknown whatever differs between two commits. Of work that has landed, that is only what the base has.
-func (m Merge) markWork(ctx context.Context, base bases.Version, without, with *history.Commit, why reason) (bases.Version, error) {
+// markWork marks whatever differs between two commits. Of work that has landed, that is only what the base has.
+func (m Merge) markWork(ctx context.Context, without, with *history.Commit, why reason) error {
 	work, err := m.Graph.Delta(ctx, without, with)
 	if err != nil {
-		return base, err
+		return err
 	}
 	moves, err := m.Moves(without, with, work)
-	if err != nil {
-		return base, err
-	}
-	base, err = bases.MarkUnknown(ctx, m.Graph, base, func(marker *bases.Marker) (err error) {
-		for i := 0; i < len(work.Tables) && err == nil; i++ {
-			err = markTable(marker, work.Tables[i], moves[i], why)
-		}
-		return err
-	})
-	if err != nil || work.From.Hash() == work.To.Hash() {
-		return base, err
-	}
-	return markDefinitions(base, work)
-}
-
-func markTable(marker *bases.Marker, t table.TableDelta, moves []table.KeyChange, why reason) error {
-	if t.To == nil {
-		return nil
-	}
-	moved := map[string]bool{}
-	for _, move := range moves {
-		moved[string(move.From)] = true
-		moved[string(move.To)] = true
-	}
-	return marker.Each(table.Delta{Tables: []table.TableDelta{t}}, func(rows *table.Rows, key []byte, was, now *table.Row) error {
-		row, err := rowops.Read(rows, key)
-		switch {
-		case err != nil || row == nil && (moved[string(key)] || was != nil && now != nil):
-			return err // the base may have the row under another key, and must not get it twice
-		case was != nil && now != nil:
-			return rowops.MarkUnknown(rows, key, slices.DeleteFunc(rowops.CellColumns(rows.Layout), func(i int) bool {
-				return !rowops.Wrote(was, now, i) || why == landed && bytes.Equal(was.Raw(i), rowops.EncodeCell(row[i]))
-			}))
-		case why == landed && (row == nil) == (was == nil):
-			return nil
-		default:
-			return rows.Set(key, rowops.UnknownRow(rows.Layout))
-		}
-	})
-}
-
-// markDefinitions makes unknown the tables and views that some work made, dropped or altered.
-func markDefinitions(base bases.Version, work table.Delta) (_ bases.Version, err error) {
-	for _, t := range work.Tables {
+	for i, t := range work.Tables {
 		if err == nil && !table.SameSchema(t.From, t.To) {
-			base, err = withUnknownDefinition(base, t.Layout().Name, t.Layout())
+			err = m.Marker.Mark(ctx, bases.Doubt{Name: t.Layout().Name, Table: t.Layout()})
+		}
+		if err == nil && t.From != nil && t.To != nil {
+			err = m.markRows(ctx, t, moves[i], why)
 		}
 	}
-	for _, v := range slices.Concat(work.From.Views, work.To.Views) {
-		if err == nil && slices.Contains(work.From.Views, v) != slices.Contains(work.To.Views, v) {
-			base, err = withUnknownDefinition(base, v.Name, nil)
+	for _, name := range work.ChangedViews() {
+		err = cmp.Or(err, m.Marker.Mark(ctx, bases.Doubt{Name: name}))
+	}
+	return err
+}
+
+func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.KeyChange, why reason) error {
+	moved := table.KeysOf(moves)
+	for change, err := range t.Rows {
+		was, errWas := rowops.Decode(t.To, change.Key, change.Old)
+		now, errNow := rowops.Decode(t.To, change.Key, change.New)
+		if err = cmp.Or(err, errWas, errNow); err != nil {
+			return err
+		}
+		mark := func(column int, without value.Value) error {
+			d := bases.Doubt{Name: t.To.Name, Table: t.To, Keys: [][]byte{change.Key}, Cells: change.Old, Column: column}
+			if now != nil {
+				d.Cells = change.New
+			}
+			d.Existence = column < 0 && !moved[string(change.Key)] // the base may have a moved row under another key
+			if why == landed {
+				d.Unless = &without
+			}
+			return m.Marker.Mark(ctx, d)
+		}
+		if was == nil || now == nil {
+			err = mark(-1, rowops.Shown(t.To, was))
+		}
+		for i := 0; i < min(len(was), len(now)) && err == nil; i++ {
+			if !was[i].Equal(now[i]) {
+				err = mark(i, was[i])
+			}
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return base, err
+	return nil
 }

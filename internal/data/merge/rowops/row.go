@@ -122,6 +122,14 @@ func RowAsJSON(l *table.Layout, row []value.Value) []byte {
 	return text
 }
 
+// Shown returns a row as a conflict row shows it: a JSON object, or NULL for no row.
+func Shown(l *table.Layout, row []value.Value) value.Value {
+	if row == nil {
+		return value.Value{}
+	}
+	return value.TextBytes(RowAsJSON(l, row))
+}
+
 // TextOf returns a value as text.
 func TextOf(v value.Value) string { return string(v.AppendText(nil)) }
 

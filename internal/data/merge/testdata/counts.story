@@ -157,7 +157,7 @@ ours: UPDATE t SET n = n + 1000
 conflicts: cell,t,[1],n
 want: SELECT n FROM t => {1011|111} / 1121
 
-== two curators take one side of a change of key
+== two curators take one side of a change of key, and then both add
 main: CREATE TABLE t (code TEXT PRIMARY KEY, n COUNTER); INSERT INTO t VALUES ('a', 10)
 ours: UPDATE t SET code = 'b'
 work: UPDATE t SET code = 'c', n = n + 5
@@ -166,8 +166,8 @@ ours merges work: UPDATE trail_conflicts SET take = 'theirs'
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'
 ours: UPDATE t SET n = n + 100
 theirs: UPDATE t SET n = n + 1000
-conflicts:
-want: SELECT * FROM t => c,1115
+conflicts: cell,t,["c"],n
+want: SELECT {ours}, {theirs} FROM trail_conflicts => 115,1015
 
 == a counter that was settled alike, in a table that is then rebuilt
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER)
@@ -327,7 +327,7 @@ work: UPDATE t SET n = n + 5
 theirs marks ours:
 ours merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
 theirs merges work: UPDATE trail_conflicts SET take = 'theirs'; UPDATE t SET n = n + 1 WHERE id < 3
-conflicts: cell,t,[1],n / cell,t,[2],n
+conflicts: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n
 want: SELECT n FROM t => 16 / 26 / 35
 
 == both fill a counter, and then move its row alike

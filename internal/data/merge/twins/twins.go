@@ -11,9 +11,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // An Index holds the imports of our side. It reads a commit's rows once, and only if the other side has imported into the
@@ -58,16 +56,6 @@ func (x *Index) Add(commits []*history.Commit) error {
 type Twin struct {
 	Table *table.Layout
 	Key   []byte
-}
-
-// Delta returns twins as rows that were added, each of which has only its key.
-func Delta(twins []Twin) (delta table.Delta) {
-	for _, t := range twins {
-		blank := t.Table.AppendCells(nil, make([]value.Value, len(t.Table.Columns)))
-		rows := func(yield func(tree.Change, error) bool) { yield(tree.Change{Key: t.Key, New: blank}, nil) }
-		delta.Tables = append(delta.Tables, table.TableDelta{To: t.Table, Rows: rows})
-	}
-	return delta
 }
 
 // Find returns the twins, of both sides, between our commits and those that only theirs has.

@@ -1,0 +1,159 @@
+package bases
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// A Doubt is a place in which a base is to be unknown, so that the sides clash there unless they are equal. It may be
+// given in the terms of any version.
+type Doubt struct {
+	// Name is that of a table or, if Table is nil, of a view.
+	Name  string
+	Table *table.Layout
+	// Keys are those that a row may have. Without any, the doubt is about the definition.
+	Keys [][]byte
+	// Cells, if they are known, find the row under another form of key.
+	Cells []byte
+	// Column is -1 for all of the row.
+	Column int
+	// Existence says that the row may be on one side only. If the base lacks it, or its table, it then gets that.
+	Existence bool
+	// Unless, if it is set, is what the base may have there and stay known: a cell, or a row as rowops.Shown gives it.
+	Unless *value.Value
+	// Settled says that the cell is not to be unknown, but as Unless has it.
+	Settled bool
+}
+
+// In returns a doubt in the terms of a catalog, or as it is if that lacks its table. It reports false for a row or a
+// cell that the table can't have there.
+func (d Doubt) In(catalog *rowops.Converters) (Doubt, bool) {
+	to := catalog.From(d.Table)
+	if to == nil {
+		return d, true
+	}
+	in := d
+	in.Name = to.To.Name
+	in.Table = to.To
+	in.Keys = nil
+	in.Column = -1
+	if d.Keys == nil {
+		return in, true
+	}
+	if d.Column >= 0 && !d.Table.InKey(d.Column) {
+		if in.Column = slices.Index(to.Sources, d.Column); in.Column < 0 {
+			return in, false
+		}
+	}
+	for _, key := range d.Keys {
+		row, err := rowops.ConvertRow(to, rowops.Row{Key: key, Data: append([]byte{}, d.Cells...)})
+		if err == nil && to.To.NewRow().Reset(row.Key, nil) == nil {
+			in.Keys = append(in.Keys, row.Key)
+		}
+	}
+	return in, in.Keys != nil
+}
+
+// A Marker makes places of a base unknown. It builds the base's tables only once there is one.
+type Marker struct {
+	graph  *history.Graph
+	base   Version
+	editor *table.Editor
+	toBase *rowops.Converters
+	// definitions are marked last, since they may give the base another table.
+	definitions []Doubt
+}
+
+// NewMarker returns a marker that has marked nothing.
+func NewMarker(g *history.Graph, base Version) *Marker { return &Marker{graph: g, base: base} }
+
+// Mark makes one place unknown.
+func (m *Marker) Mark(ctx context.Context, d Doubt) error {
+	if m.editor == nil {
+		data, err := m.base.Snapshot(ctx, m.graph)
+		if err != nil {
+			return err
+		}
+		m.editor = data.Edit()
+		m.toBase = rowops.NewConverters(data.Catalog)
+	}
+	lacked := m.toBase.From(d.Table) == nil
+	switch d, ok := d.In(m.toBase); {
+	case !ok:
+	case d.Keys != nil && !lacked:
+		return m.markRow(d)
+	case d.Keys == nil || d.Existence:
+		if !slices.ContainsFunc(m.definitions, func(known Doubt) bool { return known.Name == d.Name }) {
+			m.definitions = append(m.definitions, d)
+		}
+	}
+	return nil
+}
+
+// markRow marks a row under whichever of its keys the base has it.
+func (m *Marker) markRow(d Doubt) error {
+	rows, err := m.editor.Table(d.Name)
+	if err != nil {
+		return err
+	}
+	columns := []int{d.Column}
+	if d.Column < 0 {
+		columns = rowops.CellColumns(d.Table)
+	}
+	found := false
+	for _, key := range d.Keys {
+		own, err := rowops.Read(rows, key)
+		switch {
+		case own == nil || d.excuses(own):
+		case d.Settled:
+			own[d.Column] = *d.Unless
+			err = rows.Carry(key, rows.AppendCells(nil, own))
+		default:
+			err = rowops.MarkUnknown(rows, key, columns)
+		}
+		if err != nil {
+			return err
+		}
+		found = found || own != nil
+	}
+	if found || !d.Existence || d.excuses(nil) {
+		return nil
+	}
+	return rows.Set(d.Keys[0], rowops.UnknownRow(d.Table))
+}
+
+// excuses reports whether a row of the base, which may be nil, is as Unless has it.
+func (d Doubt) excuses(row []value.Value) bool {
+	if d.Unless != nil && d.Column >= 0 && row != nil {
+		return d.Unless.Equal(row[d.Column])
+	}
+	return d.Unless != nil && d.Unless.Equal(rowops.Shown(d.Table, row))
+}
+
+// Base returns the base as it is marked.
+func (m *Marker) Base(ctx context.Context) (Version, error) {
+	base := m.base
+	if m.editor == nil {
+		return base, nil
+	}
+	data, err := m.editor.Snapshot(ctx)
+	for i := 0; i < len(m.definitions) && err == nil; i++ {
+		switch d := m.definitions[i]; {
+		case d.Table == nil:
+			base = base.withUnknown(record.NamedID(d.Name), record.OfView)
+		case m.toBase.From(d.Table) == nil:
+			data, err = data.With(table.Table{Layout: d.Table, Rows: rowops.EmptyTree(data.Env)})
+			fallthrough
+		case !base.IsPartlyUnknown(d.Table): // otherwise the nearest ancestors clash there, which asks a narrower question
+			base = base.withUnknown(d.Table.ID, record.OfWhole)
+		}
+	}
+	base.Data = &data
+	return base, err
+}
