@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 )
 
@@ -49,7 +47,6 @@ func (s *selection) holdConflictsBeyond(ctx context.Context, t *trial, before in
 		if c.Key == nil {
 			err = s.holdDefinition(c)
 		} else {
-			s.holdIfRedefinedFor(c)
 			err = rows.add(c, t.tables)
 		}
 		if err != nil {
@@ -63,22 +60,6 @@ func (s *selection) holdConflictsBeyond(ctx context.Context, t *trial, before in
 		s.holdInvolved(c, t.tables.Catalog())
 	}
 	return nil
-}
-
-// holdIfRedefinedFor picks a table whole if a conflict in one of its rows may be over a type or a constraint that the
-// backlog gave it. Taking the other side takes that away again, which it couldn't once that had landed.
-func (s *selection) holdIfRedefinedFor(c *record.Conflict) {
-	if s.change.From.Hash() == s.change.To.Hash() || !c.Kind.IsConstraint() && c.Kind != record.Schema {
-		return
-	}
-	if s.stricter == nil {
-		s.stricter = append([]*table.Layout{}, schemaops.StricterTables(s.change.From, s.change.To)...)
-	}
-	for _, p := range s.partsOf(c.Table) {
-		if p.From != nil && p.redefined() && (c.Kind == record.Schema || slices.Contains(s.stricter, p.To)) {
-			s.holdTables([]*part{p}, tableReason(c))
-		}
-	}
 }
 
 // holdInvolved picks the table of a conflict whole or, if that is nothing new, the parent of its foreign key.

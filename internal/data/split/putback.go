@@ -1,13 +1,13 @@
 package split
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -17,20 +17,16 @@ type draft struct {
 	tip, data table.Snapshot
 	// rows counts the rows and definitions that were put back.
 	rows int
-	// virtual says that the base is one that nobody made. Its cells may be unknown, or not fit their types.
-	virtual bool
-	// misfits are the parts in which a row of the base doesn't fit the backlog's definition.
-	misfits []*part
 }
 
 // putBack returns the backlog's tables with what has been picked as the base has it. If there can be no such tables
-// it returns nil, and may pick more.
+// it returns nil.
 func (b *backlog) putBack(ctx context.Context) (*draft, error) {
 	tip, err := b.graph.Snapshot(ctx, b.tip())
 	if err != nil {
 		return nil, err
 	}
-	d := &draft{virtual: b.input.Base.Data != nil, tip: tip, rows: len(b.held.views)}
+	d := &draft{tip: tip, rows: len(b.held.views)}
 	tables := map[table.ID]table.Table{}
 	for _, t := range tip.Tables() {
 		tables[t.ID] = t
@@ -40,10 +36,6 @@ func (b *backlog) putBack(ctx context.Context) (*draft, error) {
 			return nil, err
 		}
 	}
-	if len(d.misfits) > 0 {
-		b.held.holdTables(d.misfits, "a row that waits would not fit the new definition")
-		return nil, nil
-	}
 	d.data, err = tip.Env.Assemble(slices.Collect(maps.Values(tables)), b.held.viewsPutBack())
 	if err != nil { // a name is taken twice
 		return nil, nil
@@ -52,46 +44,40 @@ func (b *backlog) putBack(ctx context.Context) (*draft, error) {
 }
 
 func (b *backlog) putPartBack(ctx context.Context, d *draft, p *part, tables map[table.ID]table.Table) (err error) {
-	switch {
-	case !p.holdsAny():
+	if !p.holdsAny() {
 		return nil
-	case p.whole != "" && p.From != nil && b.input.Base.IsPartlyUnknown(p.From):
-		return errInseparable
-	case p.whole == "" || !p.redefined() && d.virtual:
+	}
+	rows, err := countChangesTo(ctx, table.TableDelta{From: p.From, To: p.To, Rows: p.heldChanges()})
+	if err != nil {
+		return err
+	}
+	d.rows += rows
+	if p.whole == "" || !p.redefined() && b.input.Base.Data != nil {
 		t := tables[p.To.ID]
-		t.Rows, err = t.Rows.Apply(ctx, d.rowsPutBack(p))
+		t.Rows, err = t.Rows.Apply(ctx, b.oldRows(p.To, p.heldChanges()))
 		tables[p.To.ID] = t
 		return err
 	}
-	rows, err := countChangesTo(ctx, p.TableDelta)
-	d.rows += rows
 	if p.To != nil {
 		delete(tables, p.To.ID)
 	}
-	if p.From != nil && err == nil {
-		tables[p.From.ID], err = b.baseTable(ctx, p.From.Name)
+	if p.From != nil {
+		tables[p.From.ID], err = b.baseTable(ctx, p.From)
 	}
 	return err
 }
 
 // baseTable returns a table of the base, if that is one which a commit can have.
-func (b *backlog) baseTable(ctx context.Context, name string) (table.Table, error) {
+func (b *backlog) baseTable(ctx context.Context, l *table.Layout) (table.Table, error) {
 	base, err := b.input.BaseTables(ctx, b.graph)
-	if err != nil {
-		return table.Table{}, err
+	if err != nil || b.input.Base.IsPartlyUnknown(l) {
+		return table.Table{}, cmp.Or(err, errInseparable)
 	}
-	t, err := base.Table(name)
+	t, err := base.Table(l.Name)
 	if err != nil || b.input.Base.Data == nil {
 		return t, err
 	}
-	for row, err := range tree.Diff(rowops.EmptyTree(base.Env), t.Rows) {
-		var values []value.Value
-		if err == nil {
-			values, err = rowops.Decode(t.Layout, row.Key, row.New)
-		}
-		if err == nil && (rowops.HasUnknown(row.New) || !fits(t.Layout, values)) {
-			err = errInseparable
-		}
+	for _, err := range b.oldRows(l, tree.Diff(t.Rows, rowops.EmptyTree(base.Env))) {
 		if err != nil {
 			return t, err
 		}
@@ -99,47 +85,32 @@ func (b *backlog) baseTable(ctx context.Context, name string) (table.Table, erro
 	return t, nil
 }
 
-// rowsPutBack yields the edits that put a table's held rows back.
-func (d *draft) rowsPutBack(p *part) tree.Edits {
+// oldRows yields the edits that undo some changes. The error is errInseparable if no commit can have an old row.
+func (b *backlog) oldRows(l *table.Layout, changes tree.Changes) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
-		for change, err := range p.heldChanges() {
-			var cells []byte
-			if err == nil {
-				cells, err = d.baseRow(p, change)
+		for c, err := range changes {
+			if err == nil && b.input.Base.Data != nil {
+				err = requireReal(l, c.Key, c.Old)
 			}
-			d.rows++
-			if !yield(tree.Edit{Key: change.Key, Value: cells, Delete: cells == nil}, err) || err != nil {
+			if !yield(tree.Edit{Key: c.Key, Value: c.Old, Delete: c.Old == nil}, err) || err != nil {
 				return
 			}
 		}
 	}
 }
 
-// baseRow returns the old row of a change. The error is errInseparable if no commit can have that row.
-func (d *draft) baseRow(p *part, change tree.Change) ([]byte, error) {
-	if change.Old == nil || !d.virtual && !p.redefined() {
-		return change.Old, nil
-	}
-	old, err := rowops.Decode(p.To, change.Key, change.Old)
-	switch {
-	case err != nil:
-		return nil, err
-	case rowops.HasUnknown(change.Old) || !p.redefined() && !fits(p.To, old):
-		return nil, errInseparable
-	case !fits(p.To, old):
-		d.misfits = append(d.misfits, p)
-	}
-	return p.To.AppendCells([]byte{}, old), nil
-}
-
-// fits reports whether each value of a row is as its column would store it.
-func fits(l *table.Layout, row []value.Value) bool {
+// requireReal is for a row of a base that nobody made. Its cells may be unknown, or not fit their types.
+func requireReal(l *table.Layout, key, cells []byte) error {
+	row, err := rowops.Decode(l, key, cells)
 	for i, v := range row {
 		if fitted, err := l.Columns[i].Type.Coerce(v); err != nil || !fitted.Equal(v) {
-			return false
+			return errInseparable
 		}
 	}
-	return true
+	if rowops.HasUnknown(cells) {
+		return errInseparable
+	}
+	return err
 }
 
 // viewsPutBack returns the backlog's views, with those that wait as the base has them.

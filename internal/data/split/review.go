@@ -186,6 +186,9 @@ func (b *backlog) count(ctx context.Context, h *Hold) error {
 			}
 			continue
 		}
+		if p.redefined() && h.Rule != rules.Curators {
+			h.Along = append(h.Along, "the definition of "+h.Name)
+		}
 		rows, err := table.CountChanges(ctx, p.heldChanges())
 		if err != nil {
 			return err

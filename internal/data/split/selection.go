@@ -16,8 +16,6 @@ type selection struct {
 	parts  []*part
 	// views holds the reasons of the views that wait, by folded name.
 	views map[string]string
-	// stricter are the tables that the backlog gave constraints, once that has been asked.
-	stricter []*table.Layout
 	// size grows with each thing that is picked.
 	size int
 	// claimed holds the values that rows which wait lay claim to, with the reason for a row that yields: see ties.go.
@@ -101,9 +99,10 @@ func named(name string) func(*table.Layout) bool {
 // longestReason is the length past which a row's reason gains no more.
 const longestReason = 200
 
-// holdRow picks one row. A row of a dropped table can't come back without that table.
+// holdRow picks one row. In a table that the backlog made, dropped or altered, it picks all: the base's row may not
+// fit the new definition, and an answer may have to take that away again.
 func (s *selection) holdRow(p *part, key []byte, reason string) {
-	if p.To == nil {
+	if p.redefined() {
 		s.holdTables([]*part{p}, reason)
 		return
 	}
@@ -139,7 +138,7 @@ func (s *selection) holdBreach(b rules.Breach) {
 	for _, p := range parts {
 		p.breached = append(p.breached, reason)
 	}
-	if b.Rule != rules.MostRows || len(parts) != 1 || parts[0].To == nil {
+	if b.Rule != rules.MostRows || len(parts) != 1 || parts[0].redefined() {
 		s.holdTables(parts, reason)
 		return
 	}
