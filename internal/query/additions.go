@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/syntax"
@@ -63,10 +64,10 @@ func assignedTo(set []syntax.Assignment, name string) *syntax.Expr {
 // adds reports whether an expression is a column's own value, or that with an amount added or taken away which doesn't
 // depend on it.
 func (m *modification) adds(e *syntax.Expr, name string) bool {
-	addsTo := func(own, amount *syntax.Expr) bool { return m.adds(own, name) && !m.reads(amount, name) }
+	addsTo := func(own, amount *syntax.Expr) bool { return m.adds(own, name) && !m.mayRead(amount, name) }
 	switch {
 	case e.Kind == syntax.Column:
-		return m.reads(e, name)
+		return m.isOwn(e) && syntax.SameName(e.Name(), name)
 	case e.Kind == syntax.Operation && e.Op == "+" && len(e.Args) == 2:
 		return addsTo(e.Args[0], e.Args[1]) || addsTo(e.Args[1], e.Args[0])
 	case e.Kind == syntax.Operation && e.Op == "-" && len(e.Args) == 2:
@@ -76,12 +77,46 @@ func (m *modification) adds(e *syntax.Expr, name string) bool {
 	return len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(e *syntax.Expr) bool { return !m.adds(e, name) })
 }
 
-// reads reports whether an expression, outside its subqueries, names a column of the row that is being changed.
-func (m *modification) reads(e *syntax.Expr, name string) bool {
-	if e.Kind == syntax.Column {
-		return syntax.SameName(e.Name(), name) && (e.Table == "" || syntax.SameName(e.Table, m.Alias))
+// isOwn reports whether an expression names a column of the row that is being changed, if nothing hides that.
+func (m *modification) isOwn(column *syntax.Expr) bool {
+	return (column.Table == "" || syntax.SameName(column.Table, m.Alias)) && m.table.Position(column.Name()) >= 0
+}
+
+// mayRead reports whether an amount may depend on a count. It does if it names that, and it may if it takes anything from
+// a query that reads the count's table again.
+func (m *modification) mayRead(amount *syntax.Expr, name string) (reads bool) {
+	catalog := m.next.Editor.Catalog()
+	sources := namedIn(catalog, m.Sources(amount), map[string]bool{})
+	hidden := slices.ContainsFunc(catalog.Tables, func(l *table.Layout) bool { return sources[table.Fold(l.Name)] && l.Position(name) >= 0 })
+	again := sources[table.Fold(m.Table)]
+	syntax.Visitor{Expr: func(e *syntax.Expr, scope *syntax.Scope) {
+		switch {
+		case e.Query != nil, e.Kind == syntax.Column && !m.isOwn(e):
+			reads = reads || again
+		case e.Kind == syntax.Column && syntax.SameName(e.Name(), name):
+			reads = reads || e.Table != "" || scope == nil || !hidden
+		}
+	}}.WalkExpr(amount, nil)
+	return reads
+}
+
+// namedIn adds to a set the folded names in some SQL, and in the views that it names. One that only qualifies another
+// is left out.
+func namedIn(catalog *table.Catalog, sql string, names map[string]bool) map[string]bool {
+	tokens := append(sqltext.Tokens(sql), sqltext.Token{})
+	for i, t := range tokens {
+		name := table.Fold(t.Unquoted())
+		if !t.IsName() || tokens[i+1].Is(".") || names[name] {
+			continue
+		}
+		names[name] = true
+		for _, v := range catalog.Views {
+			if table.Fold(v.Name) == name {
+				namedIn(catalog, v.SQL, names)
+			}
+		}
 	}
-	return slices.ContainsFunc(e.Args, func(arg *syntax.Expr) bool { return m.reads(arg, name) })
+	return names
 }
 
 // outcomesOf returns the parts that an expression picks its value from, if it does no more than that. What stands in

@@ -3,6 +3,7 @@
 package dml
 
 import (
+	"strings"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
@@ -52,4 +53,13 @@ func (s *Statement) SourceQuery() string {
 	default:
 		return s.With.In(s.sql) + " " + s.Source.In(s.sql)
 	}
+}
+
+// Sources returns the text of one of the statement's expressions, and of the clauses that this may take values from.
+func (s *Statement) Sources(e *syntax.Expr) string {
+	parts := []string{s.With.In(s.sql), s.From.In(s.sql), e.In(s.sql)}
+	if s.Source != nil {
+		parts = append(parts, s.Source.In(s.sql))
+	}
+	return strings.Join(parts, "\n")
 }
