@@ -32,6 +32,9 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err != nil {
 		return err
 	}
+	if len(w.Metadata.Remotes) == 1 && chosen.IsNamedHome(ctx) {
+		return chosen.Remember()
+	}
 	if len(w.Metadata.Home) > 0 && !w.Metadata.Remotes[name].IsSurelyHome() {
 		shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
 		if err == nil {

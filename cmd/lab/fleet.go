@@ -23,6 +23,7 @@ func fleetCommand() *cobra.Command {
 		{fleet.SlowListings, "100 laptops start within 20 seconds, and each listing takes 1.5 seconds more", true},
 		{fleet.CappedReads, "200 laptops start within 10 seconds, on a host that takes 900 reads a second", true},
 		{fleet.EveryLid, "The storm, in which each laptop is closed once it is saved", true},
+		{fleet.NodeLost, "The storm on five bucket nodes, whose leader falls silent for good in the middle", false},
 		{fleet.RoughStorm, "The storm with a cap on swaps, stalls, EDGE links and kills", true},
 		{fleet.LongAbsence, "20 laptops, each with 120 days of work, start within 12 seconds", true},
 		{fleet.OneCell, "Two laptops each change one cell of a huge table, and sync in turn", false},

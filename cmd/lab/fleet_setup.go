@@ -27,7 +27,11 @@ func setupFlags(cmd *cobra.Command) func(action) func(*cobra.Command, []string) 
 	f := cmd.Flags()
 	f.StringVar(&s.Program, "program", "", "the build to test (default: build ./cmd/tabletrail)")
 	f.StringVar(&s.HostProgram, "host-program", "", "the build that serves the bucket (default: the same)")
-	f.IntVar(&s.Nodes, "nodes", 1, "serve the bucket as a cluster of this many nodes")
+	nodes := 1
+	if cmd.Name() == fleet.NodeLost {
+		nodes = 5
+	}
+	f.IntVar(&s.Nodes, "nodes", nodes, "serve the bucket as a cluster of this many nodes")
 	f.StringSliceVar(&s.Endpoints, "endpoint", nil, "use the running host at these HOST:PORT addresses, with the key in the AWS variables")
 	f.StringVar(&s.URL, "url", "s3://fleet/runs", "with --endpoint, the bucket and prefix to write under")
 	f.StringVar(&s.Work, "work", "", "keep generated data and caches in this folder (default: keep nothing)")

@@ -12,8 +12,6 @@ import (
 // storm. The lander therefore has the log joined as it grows, by laptops whose work it has just merged.
 
 const (
-	// In a thin storm, half of the usual effort is worth a job once the last is jobEvery old.
-	jobEvery = 3 * time.Second
 	// jobTime is the age by which a job has been done, unless its laptop was closed.
 	jobTime = 5 * time.Second
 	// holeReach is how many generations back a laptop with a job looks for those that were never done.
@@ -23,11 +21,7 @@ const (
 // GiveJob changes the manifest of a lander's swap, which follows v, so that it hands out any joining that is due. own is
 // the lander's request.
 func (client *Client) GiveJob(v *View, next *format.Manifest, rec *format.Record, own format.ID) {
-	effort := next.Joining.Effort
-	if v.Now().Sub(time.Unix(next.Joining.Time, 0)) >= jobEvery {
-		effort *= 2
-	}
-	if !client.IsJoinDue(effort) {
+	if !client.IsJoinDue(next.Joining.Effort) {
 		return
 	}
 	for _, verdict := range slices.Backward(rec.Verdicts) { // the last to come is the least likely to have gone

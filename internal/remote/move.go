@@ -48,6 +48,13 @@ func (client *Client) NameHome(ctx context.Context, others []*Client, oldIsGone 
 	return client.becomeHome(ctx, others, namings, known.Host)
 }
 
+// IsNamedHome reports whether the host's manifest names it as the home, and the laptop knows of nothing else. It
+// downloads no work.
+func (client *Client) IsNamedHome(ctx context.Context) bool {
+	v, err := client.ReadManifest(ctx)
+	return err == nil && v.Home.IsNamed() && v.Holds(client.Mirror.Identity) && client.FindRole(ctx) == nil && client.AtHome()
+}
+
 // visit fetches from a host, and fails unless that holds this laptop's survey.
 func (client *Client) visit(ctx context.Context) error {
 	if err := client.Fetch(ctx); err != nil {

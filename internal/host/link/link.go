@@ -13,6 +13,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,11 +70,11 @@ type Stats struct {
 
 // A Link carries requests to a host. It is safe for concurrent use.
 type Link struct {
-	settings Settings
-	limits   *Limits
-	host     http.Handler
-	listener net.Listener
-	server   *http.Server // nil unless made by Listen
+	settings  Settings
+	limits    *Limits
+	host      http.Handler
+	listeners []net.Listener
+	server    *http.Server // nil unless made by Listen
 
 	ctx    context.Context // ends at Close
 	cancel context.CancelFunc
@@ -96,29 +98,56 @@ type Link struct {
 // on to the next when one fails. Every header is kept, Host included, so
 // signatures hold. limits may be nil.
 func Listen(upstream []string, s Settings, limits *Limits) (*Link, error) {
-	if len(upstream) == 0 {
+	return listenFor([][]string{upstream}, s, limits)
+}
+
+// ListenForEach is Listen with a port for each node, so that the client chooses among them.
+func ListenForEach(upstream []string, s Settings, limits *Limits) (*Link, error) {
+	return listenFor(slices.Collect(slices.Chunk(upstream, 1)), s, limits)
+}
+
+// listenFor opens a port for each group of nodes.
+func listenFor(groups [][]string, s Settings, limits *Limits) (*Link, error) {
+	if len(slices.Concat(groups...)) == 0 {
 		return nil, errors.New("a link needs the address of a host")
 	}
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	ln, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, fmt.Errorf("open a link: %w", err)
+	var proxies []*proxy
+	var ports []string
+	route := func(w http.ResponseWriter, r *http.Request) {
+		proxies[max(slices.Index(ports, r.Host), 0)].ServeHTTP(w, r)
 	}
-	p := newProxy(upstream, s.Seed)
-	l := Shape(ln, p, s, limits)
-	p.accidents = &l.accidents
+	l := newLink(http.HandlerFunc(route), s, limits)
+	for _, nodes := range groups {
+		ln, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			l.Close()
+			return nil, fmt.Errorf("open a link: %w", err)
+		}
+		l.listeners = append(l.listeners, ln)
+		ports = append(ports, ln.Addr().String())
+		proxies = append(proxies, newProxy(nodes, s.Seed, &l.accidents))
+	}
 	l.server = &http.Server{Handler: l, ReadHeaderTimeout: time.Hour}
-	go func() { _ = l.server.Serve(l.Listener()) }() // ends at Close
+	for _, ln := range l.listeners {
+		go func() { _ = l.server.Serve(listener{ln, l}) }() // ends at Close
+	}
 	return l, nil
 }
 
 // Shape puts a link in front of host. The caller serves the link, which is an
 // http.Handler, on the link's Listener. Each IP address has its own bandwidth.
 func Shape(ln net.Listener, host http.Handler, s Settings, limits *Limits) *Link {
+	l := newLink(host, s, limits)
+	l.listeners = []net.Listener{ln}
+	return l
+}
+
+func newLink(host http.Handler, s Settings, limits *Limits) *Link {
 	l := &Link{
-		settings: s, limits: limits, host: host, listener: ln,
+		settings: s, limits: limits, host: host,
 		dice:  rand.New(rand.NewPCG(s.Seed, 1)),
 		conns: map[*conn]struct{}{}, clients: map[string]*client{},
 	}
@@ -127,10 +156,16 @@ func Shape(ln net.Listener, host http.Handler, s Settings, limits *Limits) *Link
 }
 
 // Listener returns the listener whose connections cross the link.
-func (l *Link) Listener() net.Listener { return listener{l.listener, l} }
+func (l *Link) Listener() net.Listener { return listener{l.listeners[0], l} }
 
 // URL returns the endpoint that a client should use.
-func (l *Link) URL() string { return "http://" + l.listener.Addr().String() }
+func (l *Link) URL() string {
+	var urls []string
+	for _, ln := range l.listeners {
+		urls = append(urls, "http://"+ln.Addr().String())
+	}
+	return strings.Join(urls, ",")
+}
 
 // Stats returns the counts so far.
 func (l *Link) Stats() Stats {
@@ -171,7 +206,9 @@ func (l *Link) Close() {
 	if l.server != nil {
 		_ = l.server.Close()
 	}
-	_ = l.listener.Close()
+	for _, ln := range l.listeners {
+		_ = ln.Close()
+	}
 	l.Cut(true)
 	l.late.Wait()
 }

@@ -144,7 +144,8 @@ func TestReadsAndWritesAreCappedApart(t *testing.T) {
 	var statuses []int
 	for range 2 {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, l.URL()+"/b?list-type=2", nil))
-		response := must.Get(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		must.Do(err)
 		_ = response.Body.Close()
 		statuses = append(statuses, response.StatusCode)
 	}

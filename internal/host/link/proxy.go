@@ -36,8 +36,8 @@ type proxy struct {
 	accidents *atomic.Int64
 }
 
-func newProxy(nodes []string, seed uint64) *proxy {
-	p := &proxy{nodes: nodes}
+func newProxy(nodes []string, seed uint64, accidents *atomic.Int64) *proxy {
+	p := &proxy{nodes: nodes, accidents: accidents}
 	p.turn.Store(rand.New(rand.NewPCG(seed, 2)).Uint64N(uint64(len(nodes))))
 	return p
 }

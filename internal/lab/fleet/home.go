@@ -28,9 +28,20 @@ func (r *run) founder(s *site) *proc.Laptop { return r.laptop(s, r.scratch, "fou
 
 // nameHome must follow each upload of a manifest, which has the home of the run that cached it.
 func (r *run) nameHome(ctx context.Context, s *site) error {
-	help, err := r.founder(s).Must(ctx, proc.Command{Args: []string{"remote", "--help"}})
+	return askForHome(ctx, r.founder(s), "--force")
+}
+
+// learnHome gives a laptop what it would have from a clone that was made after the home was named.
+func learnHome(ctx context.Context, l *proc.Laptop, s *site) error {
+	defer func(endpoint string) { l.Endpoint = endpoint }(l.Endpoint)
+	l.Endpoint = s.direct
+	return askForHome(ctx, l)
+}
+
+func askForHome(ctx context.Context, l *proc.Laptop, flags ...string) error {
+	help, err := l.Must(ctx, proc.Command{Args: []string{"remote", "--help"}})
 	if err != nil || !strings.Contains(help, "home") { // an older program knows no home
 		return err
 	}
-	return r.founder(s).Do(ctx, "remote", "home", "origin", "--force")
+	return l.Do(ctx, append([]string{"remote", "home", "origin"}, flags...)...)
 }

@@ -60,6 +60,8 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	var laptops, extras sync.WaitGroup
 	extras.Go(func() { r.tellProgress(racing) })
 	extras.Go(func() { r.killSwappers(racing) })
+	var lost error
+	extras.Go(func() { lost = r.loseLeader(racing) })
 	extras.Go(func() { r.cleanHost(racing, &report) })
 	for _, m := range r.members {
 		laptops.Go(func() { r.follow(ctx, racing, m, opened) })
@@ -73,7 +75,7 @@ func (c crew) race(ctx context.Context, zero time.Time) (Report, error) {
 	for _, m := range r.members {
 		m.addTo(&report)
 	}
-	return report, context.Cause(ctx)
+	return report, errors.Join(lost, context.Cause(ctx))
 }
 
 // awaitWindow sets the epoch, waits for it, and returns when this part's window opened.
@@ -120,14 +122,16 @@ func (r *race) enrol(ctx context.Context) error {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"
 		}
-		if m.wire, err = link.Listen(r.site.addrs, settings, limits); err != nil {
+		if m.wire, err = link.ListenForEach(r.site.addrs, settings, limits); err != nil {
 			return err
 		}
 		m.laptop.Endpoint = m.wire.URL()
 		m.wire.OnSwap(func() { r.lastSwapper.Store(m) })
 		r.members = append(r.members, m)
 	}
-	return forEach(ctx, r.members, func(ctx context.Context, m *member) error { return m.findWork(ctx) })
+	return forEach(ctx, r.members, func(ctx context.Context, m *member) error {
+		return errors.Join(learnHome(ctx, m.laptop, r.site), m.findWork(ctx))
+	})
 }
 
 // newMember returns the nth laptop of the fleet, counted from 1, and the link that it is to have.

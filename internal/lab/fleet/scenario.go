@@ -34,6 +34,9 @@ type Scenario struct {
 	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE
 	KillEvery time.Duration `json:"kill_every_ns,omitempty"` // the laptop that made the last swap is killed
 
+	// LoseLeader freezes the leader of the bucket's nodes in the middle of the window, if the run has started them.
+	LoseLeader bool `json:"lose_leader,omitempty"`
+
 	GC    bool          `json:"gc,omitempty"` // `gc --remote` runs in a loop
 	Grace time.Duration `json:"grace_ns,omitempty"`
 }
@@ -48,6 +51,7 @@ const (
 	SlowListings = "slow-listings"
 	CappedReads  = "capped-reads"
 	EveryLid     = "every-lid"
+	NodeLost     = "node-lost"
 	RoughStorm   = "rough-storm"
 	LongAbsence  = "long-absence"
 	OneCell      = "one-cell"
@@ -62,7 +66,7 @@ func Standard(run string) Scenario {
 		Link: Links()["field"], Rates: link.S3Rates(), Window: time.Minute, Deadline: 10 * time.Minute,
 	}
 	sc.Link.Faults = 0.02
-	if slices.Contains([]string{Storm, BigStorm, RoughStorm, EveryLid, Morning}, run) {
+	if slices.Contains([]string{Storm, BigStorm, RoughStorm, EveryLid, NodeLost, Morning}, run) {
 		sc.Shape.Earlier = 1000
 	}
 	switch run {
@@ -83,6 +87,8 @@ func Standard(run string) Scenario {
 		sc.Rates.Reads = 900
 	case EveryLid:
 		sc.Lids = 1
+	case NodeLost:
+		sc.LoseLeader = true
 	case LongAbsence:
 		sc.Shape.Laptops = 20
 		sc.Shape.Days = 120

@@ -166,7 +166,8 @@ func readRecord(r *wire.Reader) record {
 	r.Require(r.Count() == 0) // stranded moves: no host is recovered in this world
 	for range r.Count() {
 		const jobTag = 4
-		if tag, data := r.Uint(), r.Text(); tag == jobTag {
+		tag, data := r.Uint(), r.Text()
+		if tag == jobTag {
 			copy(rec.joiner[:], data)
 		}
 	}

@@ -96,15 +96,11 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			clashes := r.IntN(20) == 0
 			start := time.Duration(r.Int64N(int64(s.Window)))
 			u.late = s.Recovery > 0 && start > s.Recovery
+			u.visits = []Visit{{Site: site, Count: 1, Bytes: backlogBytes}, {SetStatus: clashes}}
+			u.pushes = i >= s.Laptops
 			w.Go(quiet+start, func() {
 				l := away.Copy(fmt.Sprint("n", i))
-				l.Link = cmp.Or(s.Link, Field)
-				for range backlogCommits {
-					w.Check(l.Commit(Visit{Site: site, Count: 1, Bytes: backlogBytes}, Visit{SetStatus: clashes}))
-				}
-				if i >= s.Laptops {
-					out.push(l)
-				} else if outcome := out.sync(l, u); outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog) {
+				if s.play(l, u, &out) {
 					w.locked(func() { landed = append(landed, l) })
 				}
 				w.locked(func() { l.disk = w.gone })
@@ -126,6 +122,20 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		slices.Sort(times)
 	}
 	return out
+}
+
+// play has one laptop make its backlog and send it. It reports whether the laptop heard that any of it had landed.
+func (s Storm) play(l *Laptop, u user, out *Stormed) (landed bool) {
+	l.Link = cmp.Or(s.Link, Field)
+	for range backlogCommits {
+		l.world.Check(l.Commit(u.visits...))
+	}
+	if u.pushes {
+		out.push(l)
+		return false
+	}
+	outcome := out.sync(l, u)
+	return outcome != land.Queued && (outcome != land.InReview || !s.HoldBacklog)
 }
 
 // playHistory has two laptops make the earlier syncs by turns, so that each is a merge.
@@ -164,8 +174,9 @@ func (out *Stormed) push(l *Laptop) {
 
 // A user is how one laptop of a storm is treated.
 type user struct {
-	stays, closesLid, late bool
-	linger                 time.Duration
+	visits                         []Visit
+	pushes, stays, closesLid, late bool
+	linger                         time.Duration
 }
 
 func (w *World) requests() (n int) {

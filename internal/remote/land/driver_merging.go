@@ -21,9 +21,9 @@ type merges struct {
 }
 
 func (d *driver) mergeOwn(ctx context.Context) {
-	request, work, commits := d.own.request.ID, d.own.work(), d.own.commits
+	own, work := d.own, d.own.work()
 	d.startMerger(ctx, func(m *merging.Merger, ctx context.Context) error {
-		return async.Guard(func() error { return m.MergeOwn(ctx, request, work, commits) })
+		return async.Guard(func() error { return m.MergeOwn(ctx, own.request.ID, work, own.commits) })
 	})
 }
 

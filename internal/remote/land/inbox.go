@@ -239,7 +239,7 @@ func (in *inbox) describeListings(seen *policy.WorkSeen) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	seen.Listed = in.everListed
-	seen.ListTime = in.listTime
+	seen.ListTime = in.quickest
 	seen.HeldUp = in.heldUp
 	in.heldUp = 0
 }

@@ -72,3 +72,17 @@ func TestRenewalKeepsItsNameUntilTheLogHasMovedFar(t *testing.T) {
 		}
 	})
 }
+
+func TestListingFindsATicketAcrossTheTurnOfAFolderAndNoOlderOne(t *testing.T) {
+	host := bucket.NewMemory()
+	ticket := format.Ticket{Searched: 255, Entry: entryOf(format.ID{1})}
+	must.Do(host.Put(t.Context(), ticket.String(), nil))
+	for generation, want := range map[uint64]int{255: 1, 256: 1, 271: 1, 272: 0, 100_000: 0} {
+		in := newInbox(&remote.Client{Bucket: host})
+		in.generation.Store(generation)
+		must.Do(in.listOnce(t.Context()))
+		if found := len(in.listed()); found != want {
+			t.Errorf("at generation %d a listing found %d tickets, want %d", generation, found, want)
+		}
+	}
+}

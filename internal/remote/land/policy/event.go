@@ -59,7 +59,7 @@ type WorkSeen struct {
 	Offer format.ID
 	// Listed is set once a listing has ended since the watch began.
 	Listed bool
-	// ListTime is how long listings take. HeldUp is how much longer than the quickest a short one took, if one has
+	// ListTime is how long the quickest listing took. HeldUp is how much longer than that a short one took, if one has
 	// just ended.
 	ListTime, HeldUp time.Duration
 }

@@ -1,0 +1,45 @@
+package remote_test
+
+import (
+	"testing"
+	"time"
+
+	"tabletrail/internal/lab/sim"
+)
+
+// These storms run in virtual time, so their waits don't depend on the machine.
+
+func playStorm(t *testing.T, s sim.Storm, mostWait time.Duration) sim.Stormed {
+	t.Helper()
+	out := s.Play(t)
+	if out.Err != nil {
+		t.Fatal(out.Err)
+	}
+	if wait := sim.Percentile(out.Saved, 99); len(out.Saved) != s.Laptops || wait > mostWait {
+		t.Errorf("%d of %d were saved, with a p99 of %v", len(out.Saved), s.Laptops, wait)
+	}
+	return out
+}
+
+func TestSlowListingsSetNobodyRacing(t *testing.T) {
+	playStorm(t, sim.Storm{Laptops: 60, Window: 12 * time.Second, Staying: 1, Limits: sim.Limits{List: 1500 * time.Millisecond}}, 6*time.Second)
+}
+
+func TestSavingComesFirstWhenReadsAreCapped(t *testing.T) {
+	out := playStorm(t, sim.Storm{Laptops: 60, Window: 3 * time.Second, Staying: 1, Limits: sim.Limits{Reads: 270}}, 5*time.Second)
+	if out.Counts["throttled"] == 0 || len(out.UpToDate) != 60 {
+		t.Errorf("%d requests were throttled, and %d laptops are up to date", out.Counts["throttled"], len(out.UpToDate))
+	}
+}
+
+func TestClosedLidsHoldUpNobodyForLong(t *testing.T) {
+	playStorm(t, sim.Storm{Laptops: 60, Window: 12 * time.Second, Lids: 1}, 3*time.Second)
+}
+
+// Reading each other's packs one by one would take 80 requests on average, besides all else.
+func TestLaptopsOfAStormReadEachOthersWorkJoined(t *testing.T) {
+	out := playStorm(t, sim.Storm{Laptops: 160, Window: 32 * time.Second, Staying: 1}, 3*time.Second)
+	if each := out.Requests / 160; each > 60 {
+		t.Errorf("each laptop made %d requests", each)
+	}
+}
