@@ -66,6 +66,16 @@ Eight samples of the published survey files (six CSV, one xlsx, one JSON Lines) 
 
 The nine were a row of units that became a row (5), and NULL turned into an empty text by a writer that quotes every field (4).
 
+A later run, with keys in doubt and rows of statistics refused too, rewrote eight samples in 485 ways. Each was imported as a new table, and into the sample's own typed table. The differences are model-labelled.
+
+| of 485 imports | new table | typed table |
+| --- | --- | --- |
+| the same result | 330 | 323 |
+| refused | 36 | 76 |
+| a change made on purpose | 87 | 78 |
+| different, and true to the file: spaces in a text, column order, a new column or its type | 32 | 8 |
+| misread | 0 | 0 |
+
 ## Speed
 Two million rows of CSV, median of 15 on four cores of a busy machine: 0.89 s and 1.93 CPU s before, 0.86 s and 2.06 after. Sending UTF-8 with a byte-order mark through the decoder, as other
 encodings go, took its import from 0.39 to 0.63 s, for the copy. It is read where it lies.

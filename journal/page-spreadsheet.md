@@ -1,5 +1,7 @@
 # A grid that works like a spreadsheet
 
+**Partly replaced by [page-whole.md](page-whole.md).** Enter now returns after Tabs in every row, and a paste is all or nothing.
+
 ## The problem
 
 A tally sheet is thirty lines of "species, count". Each needed the mouse twice: to pick the species, and to press "Add, then another", which then cleared the day.
