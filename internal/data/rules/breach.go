@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A Breach is a reason for which a backlog's changes to one table or view wait for a curator. MostRows holds only those
@@ -53,7 +55,7 @@ func (r Rules) Breaches(ctx context.Context, delta table.Delta) (breaches []Brea
 		return nil, nil
 	}
 	for _, t := range delta.Tables {
-		n, err := table.CountChanges(ctx, t.Rows)
+		n, err := table.CountChanges(ctx, knownChanges(t))
 		if err != nil {
 			return nil, err
 		}
@@ -67,6 +69,27 @@ func (r Rules) Breaches(ctx context.Context, delta table.Delta) (breaches []Brea
 		breaches = append(breaches, viewBreach(name))
 	}
 	return breaches, nil
+}
+
+// knownChanges leaves out the rows that differ from the base only where that is unknown. There the backlog either agrees
+// with the shared branch, or clashes with it.
+func knownChanges(t table.TableDelta) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		reader := rowops.NewChangeReader(t.Layout())
+		for change, err := range t.Rows {
+			known := true
+			if err == nil && rowops.HasUnknown(change.Old) {
+				var was, now *table.Row
+				was, now, err = reader.Read(change, nil)
+				known = err != nil || slices.ContainsFunc(rowops.CellColumns(t.Layout()), func(i int) bool {
+					return !rowops.HasUnknown(was.Raw(i)) && (now == nil || rowops.Wrote(was, now, i))
+				})
+			}
+			if known && !yield(change, err) {
+				return
+			}
+		}
+	}
 }
 
 // breachesIn judges the changes to one table, which has this many changed rows.

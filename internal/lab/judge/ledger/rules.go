@@ -76,8 +76,12 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 			held = May
 		}
 	}
-	writesAgain := func(e *event) bool { return e.take == "" && slices.ContainsFunc(s.among(e.on), (*event).deletes) }
-	t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(theirs.own), writesAgain)
+	for _, e := range s.among(theirs.own) {
+		if e.take == "" && !e.on.isEmpty() { // held rows are written again
+			t.isSuspect = true
+			t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(e.on), (*event).deletes)
+		}
+	}
 	t.isSuspect = t.isSuspect || len(theirs.unvouched(fresh)) > 0
 	isForbidden := func(e *event) bool { return m.rules.forbids(s.Place, e.write) }
 	if slices.ContainsFunc(theirs.unvouched(fresh.minus(s.at(m.ours).in)), isForbidden) {
