@@ -85,7 +85,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		s.playHistory(first)
 		w.SetLimits(s.Limits)
 		if s.Recovery > 0 {
-			w.Go(quiet+s.Recovery, func() { w.SetLimits(S3Limits()) })
+			w.Go(quiet+s.Recovery, w.recover)
 		}
 		out.Requests = -w.requests()
 		lids := w.Random("lids")
@@ -122,6 +122,15 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 		slices.Sort(times)
 	}
 	return out
+}
+
+// recover makes the host as it usually is.
+func (w *World) recover() {
+	w.SetLimits(S3Limits())
+	w.locked(func() {
+		w.Faults = FieldFaults
+		w.SwapGap = 0
+	})
 }
 
 // play has one laptop make its backlog and send it. It reports whether the laptop heard that any of it had landed.

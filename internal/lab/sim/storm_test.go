@@ -16,7 +16,7 @@ var (
 	lids     = flag.Float64("lids", 0, "the share that are closed the moment that they are saved")
 	failing  = flag.Float64("failing", 0.02, "the share of requests that fail")
 	stalling = flag.Float64("stalling", 0, "the share of requests that are never answered")
-	recovery = flag.Duration("recovery", 0, "the time after which the host's delays and caps are S3's again")
+	recovery = flag.Duration("recovery", 0, "the time after which the host's delays, caps and failures are as usual again")
 	limits   = limitFlags()
 	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
 	link     = flag.String("link", "field", "field, 3g or edge")
