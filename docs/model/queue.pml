@@ -15,6 +15,7 @@
  *   RESTORE  the host is restored from a backup
  *   PUSH     a laptop pushes C
  *   AGAIN    A's laptop syncs A a second time
+ *   TURN     the inbox turns to a new folder, in which no earlier ticket is listed
  *   DISK     the first lander's disk fails
  *   READER   in that lander's place, a laptop that fetches and then syncs
  *
@@ -22,7 +23,7 @@
  *
  * The host. A swap is applied only to the manifest that it was made from, so making it and applying it are one step
  * here. What a laptop has worked out before, such as a batch, may be of any age. A ticket that was ever posted may be
- * listed at any time. A file counts as gone from the moment that its delete is sent.
+ * listed at any time until the inbox turns. A file counts as gone from the moment that its delete is sent.
  *
  * Left out: trees and edits, index files, lists of packs, who lands, branches other than main, and recovery. A restore
  * takes back the manifest alone, and comes before any cleanup, as docs/cleanup.md asks.
@@ -69,6 +70,7 @@ byte kept;       /* the commits in the packs that pushes and merges name, joined
 byte stored;     /* packs */
 byte uploading;  /* packs that the host has not acknowledged */
 byte tickets;    /* each by its pack */
+byte left_behind; /* requests that had a ticket when the inbox turned */
 byte asks[REQUESTS], holds[REQUESTS]; /* the head to merge, and the commits in its pack */
 byte has_base;   /* requests that build on some record */
 byte lost_base;  /* those whose record the log no longer has */
@@ -114,6 +116,14 @@ inline copy_batch(to, from) {
 #define IS_DURABLE(pack) true
 #else
 #define IS_DURABLE(pack) ((uploading & (pack)) == 0)
+#endif
+
+/* Its owner posts it again, in the folder that landers list by then. */
+#ifdef NO_TICKET_FOLLOWS
+#define TURN
+#define MAY_POST(request) (!HAS(left_behind, request))
+#else
+#define MAY_POST(request) true
 #endif
 
 /* A pack leaves out only what the branches reach, and never what is in the queue. */
@@ -255,7 +265,7 @@ inline copy_batch(to, from) {
 /* ---- The promises ---- */
 
 hidden byte missing_file, missing_commit, lost_commit, wrong_count, saved_untruly, queued_twice, decided_twice;
-hidden byte condemned, fetched_too_little, up_to_date_untruly, left_unmerged;
+hidden byte condemned, fetched_too_little, up_to_date_untruly, left_unsaved, left_unmerged;
 #define NEVER(broken, condition) broken = (condition); assert(!broken)
 
 #define IS_DAMAGED(request) (damaged && (request) == SYNC_A)
@@ -302,7 +312,7 @@ proctype owner(byte request) {
   }
   do
   :: d_step { uploading & pack -> uploading = uploading & ~pack; stored = stored | pack }
-  :: d_step { IS_DURABLE(pack) && !(tickets & pack) -> tickets = tickets | pack; printf("request %d posts a ticket\n", request) }
+  :: d_step { IS_DURABLE(pack) && !(tickets & pack) && MAY_POST(request) -> tickets = tickets | pack; printf("request %d posts a ticket\n", request) }
   :: d_step { floor && pack & FIRST_EPOCH & ~uploading && !HAS(log.queued, request) -> upload(request) }
   :: atomic {
        IS_SAVED(request) ->
@@ -479,6 +489,14 @@ proctype cleaner() {
   od
 }
 
+proctype turner() {
+  d_step {
+    left_behind = OWNERS_OF(tickets) & ~log.queued;
+    tickets = 0;
+    printf("the inbox turns\n")
+  }
+}
+
 /* The landers stop when they find the log changed, and new ones take their places. The tickets stay. */
 proctype restorer() {
   d_step {
@@ -501,6 +519,9 @@ init {
 #ifdef RESTORE
     run restorer();
 #endif
+#ifdef TURN
+    run turner();
+#endif
 #ifdef PUSH
     run pusher();
 #endif
@@ -520,5 +541,6 @@ init {
   :: timeout -> break
   od;
   /* Nobody has anything left to do, and the owners have long gone. */
+  NEVER(left_unsaved, !restored && !WITHIN(BIT(SYNC_A) | BIT(SYNC_B), told_saved));
   NEVER(left_unmerged, QUEUE(log) != 0)
 }
