@@ -118,3 +118,13 @@ func (s *syncer) noteLeading() {
 		s.options.Leading()
 	}
 }
+
+// endMerged tells of a verdict that was waiting for update to count the carried work, in a sync that didn't get so far.
+func (s *syncer) endMerged() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stage == saved && s.report.Outcome != Queued {
+		s.countCarried(s.client.Mirror.Refs)
+		s.reach(merged)
+	}
+}

@@ -109,6 +109,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	if s.stage == upToDate {
 		s.tidyCarriers(ctx)
 	} else {
+		s.endMerged()
 		s.report.Behind = cmp.Or(err, saving)
 		s.report.Head = client.Mirror.Refs[s.branch]
 	}
