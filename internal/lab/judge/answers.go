@@ -119,7 +119,7 @@ func (j *judge) localCommits() {
 		if c.Meanwhile != "" {
 			j.want(j.has(c.After, c.Meanwhile), "%v dropped a commit made while it ran", c)
 		}
-		inReview := c.Verb == "sync" && c.Exit == Conflict && j.waitsWhole(c) && !j.goesOn(c)
+		inReview := c.Verb == "sync" && c.Exit == Conflict && j.waitsWhole(c) && !j.goesOn(c) && !j.wasSettledMeanwhile(c)
 		if !c.Editing && (c.changedNothing() || inReview) {
 			j.want(c.After == c.Before, "%v moved the laptop's branch", c)
 		}

@@ -54,15 +54,20 @@ func (j *judge) reviewsClash() {
 		}
 		tips := j.tipsOf(c)
 		isSplit := j.splits(j.lane) && !c.Report.WaitsWhole && slices.ContainsFunc(tips, j.wasSplit)
-		if c.Report.UpToDate && c.Report.HeldRows != nil && !c.Report.WaitsWhole {
-			j.want(isSplit, "%v was sent to review and is up to date, but it was not split, or not by main at home", c)
-			continue
+		if c.Report.UpToDate && c.Report.HeldRows != nil && !c.Report.WaitsWhole && !isSplit {
+			j.want(j.wasSettledMeanwhile(c), "%v was sent to review and is up to date, but it was not split, or not by main at home", c)
 		}
 		from, to := j.headBefore(c), j.headAfterDeciding(c)
 		branch := ledger.Branch{Guarded: j.remote == "", Splits: j.splits(j.lane)}
 		hasCause := isSplit || slices.ContainsFunc(tips, func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) })
 		j.want(hasCause, "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
 	}
+}
+
+// wasSettledMeanwhile reports whether work that a sync had sent to review was merged, by somebody who settled it,
+// before that sync ended.
+func (j *judge) wasSettledMeanwhile(c *Call) bool {
+	return c.Report.UpToDate && j.has(c.Report.Head, c.offered())
 }
 
 // tipsOf returns the commits that a sync may mean when it says that its work waits. Beside its own, those are the

@@ -26,9 +26,10 @@ func (j *judge) waitsWhole(c *Call) bool {
 	return c.ForReview && (c.Report.WaitsWhole || !j.splits(c.lane()))
 }
 
-// mayWaitWhole is waitsWhole, but also for a call that ended before it said how much waits.
+// mayWaitWhole is waitsWhole, but also for a call that ended before it said how much waits, or after
+// somebody had settled it.
 func (j *judge) mayWaitWhole(c *Call) bool {
-	return j.waitsWhole(c) || c.ForReview && !c.Report.UpToDate
+	return j.waitsWhole(c) || c.ForReview && (!c.Report.UpToDate || !j.wasSplit(c.offered()))
 }
 
 // owes reports whether a read must show a call's work on a branch. Any must once that is merged. From the moment that

@@ -55,12 +55,26 @@ func (j *judge) listsHeldRows(read *Call) {
 			continue
 		}
 		for _, row := range s.Rows {
+			if j.isDecidedOnItsBranch(read, s, row) {
+				continue
+			}
 			listed := slices.ContainsFunc(read.Held, func(h HeldRow) bool {
 				return h.Row == row && j.has(read.Seen[h.Branch], s.Second) && j.wrote(h.Author, row, read.Seen[h.Branch])
 			})
 			j.want(listed, "after %v, trail_held lacks %v of %.12s, or has it under the name of another", read, row, s.Second)
 		}
 	}
+}
+
+// isDecidedOnItsBranch reports whether a held row has been reviewed, and now only that decision waits. If it kept ours,
+// nothing is left to list.
+func (j *judge) isDecidedOnItsBranch(read *Call, s ledger.Split, row ledger.Place) bool {
+	for name, head := range read.Seen {
+		if j.isInReview(map[string]string{name: head}, s.Second) && !j.ledger.Decides(head, s, row) {
+			return false
+		}
+	}
+	return true
 }
 
 // wrote reports whether a head's history has a work of this author's that writes a row.

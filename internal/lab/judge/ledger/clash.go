@@ -71,7 +71,7 @@ func (m meeting) clashAt(s *story) Clash {
 	case agree && (!s.isCount || ours.onlyDecides() && theirs.onlyDecides()):
 		return Never
 	case ours.isIdle(s.at(m.base), theirs) || theirs.isIdle(s.at(m.base), ours):
-		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || !agree && m.hasUnknownBase(s) {
+		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || (!agree || s.isCount) && m.hasUnknownBase(s) {
 			return May
 		}
 		return Never

@@ -166,3 +166,12 @@ func (l *Ledger) Divides(sp Split, hash string) bool {
 	n := l.byHash[hash]
 	return n != nil && sp.backlog.has(n.number)
 }
+
+// Decides reports whether a head's history has a decision about a row, which was made after a split had held that.
+func (l *Ledger) Decides(head string, sp Split, row Place) bool {
+	second := l.byHash[sp.Second]
+	isLater := func(e *event) bool { return e.node.history.has(second.number) }
+	return slices.ContainsFunc(second.stories, func(s *story) bool {
+		return s.row() == row && slices.ContainsFunc(s.among(s.seenIn(l.history(head)).and(s.decisions)), isLater)
+	})
+}
