@@ -20,6 +20,9 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	if answer.Everything && (c.Kind != "rule" || take != "theirs") {
 		d.forgetTallies(^model.Events(0))
 	}
+	if manyAtOnce && stem(c.Table) == labels {
+		answer.Rows = append(answer.Rows, d.labels()...)
+	}
 	theirs := d.theirs(c, manyAtOnce)
 	switch take {
 	case "ours":
@@ -34,6 +37,16 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
 	return answer
+}
+
+// labels returns those of the sides. Any new one may be a deleted one under another key, so they are tangled.
+func (d desk) labels() (names []string) {
+	for _, s := range d.sides {
+		for _, row := range s.tables.table(labels).rows {
+			names = append(names, row[model.Name])
+		}
+	}
+	return names
 }
 
 // theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.
