@@ -77,7 +77,7 @@ func (b *bridge) trail(l *table.Layout) (t *moves.Trail, err error) {
 		if rows, _ := b.from.table(l); rows != nil {
 			was = rows.Layout
 		}
-		t, err = b.route.Trail(moves.LayoutsOf(was, l)...)
+		t, err = b.route.Trail(l, was)
 		b.trails[l] = t
 	}
 	return t, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
@@ -15,7 +16,7 @@ import (
 )
 
 // mergeMoves hands the rows that can't be merged by key to package moves.
-func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) error {
+func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
 	in.Earlier = func() (roots []chunk.Hash) {
 		for _, src := range s.sources {
@@ -24,13 +25,15 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) error {
 		return slices.Compact(roots)
 	}
 	for _, p := range s.plans {
-		p.moves = s.movesTable(ctx, p)
+		if p.moves, err = s.movesTable(ctx, p); err != nil {
+			return err
+		}
 		in.Tables = append(in.Tables, p.moves)
 	}
 	for _, r := range mergers {
 		r.describe(ctx, r.plan.moves)
 	}
-	err := moves.Merge(ctx, in)
+	err = moves.Merge(ctx, in)
 	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {
 		s.unmatched = append(s.unmatched, s.planOf(unmatched.Table.Layout).Sides[Base].ID)
 		return errAgain
@@ -65,8 +68,8 @@ func (s *step) noteOrphans() error {
 
 // movesTable describes a table to package moves. One that is taken whole from a side is all new rows of that side,
 // unless the other side merely left it alone.
-func (s *step) movesTable(ctx context.Context, p *tablePlan) *moves.Table {
-	t := &moves.Table{Layout: p.Layout, Orphans: s.orphans[p.Layout.ID]}
+func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, err error) {
+	t = &moves.Table{Layout: p.Layout, Orphans: s.orphans[p.Layout.ID]}
 	t.Ours = func(key []byte) ([]byte, error) {
 		rows, err := s.unmerged.Table(p.Layout.Name)
 		if err != nil || p.Only == Theirs {
@@ -93,11 +96,30 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) *moves.Table {
 		return tree.Diff(rowops.EmptyTree(s.graph.Env), rows), err
 	}
 	for _, side := range [...]Side{Ours, Theirs} {
-		if p.Only != side.Other() && p.hasBase() {
-			t.Layouts[side] = p.trailLayouts(side)
+		if p.Only == side.Other() || !p.hasBase() || p.Sides[Base] == nil || p.Realigned(side) {
+			continue
+		}
+		t.Layouts[side] = []*table.Layout{p.Sides[Base], p.Sides[side]}
+		if t.Remade[side], err = s.madeAgain(p, side); err != nil {
+			return nil, err
 		}
 	}
-	return t
+	return t, nil
+}
+
+// madeAgain reports whether a side dropped a table in one commit, and made it again in another.
+func (s *step) madeAgain(p *tablePlan, side Side) (bool, error) {
+	if p.Sides[side].ID == p.Sides[Base].ID {
+		return false, nil
+	}
+	commits, err := s.commitsOf(side)
+	for _, c := range commits {
+		catalog, err := s.graph.Catalog(c)
+		if err != nil || history.RefTo(p.Sides[Base]).In(catalog) == nil {
+			return err == nil, err
+		}
+	}
+	return false, err
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.
@@ -105,20 +127,7 @@ func (p *tablePlan) hasBase() bool {
 	if p.Only != Ours || p.Clashes&(record.OfWhole|record.OfExistence) != 0 || slices.Contains(p.Sides[:], nil) {
 		return p.Only == Base
 	}
-	return table.SameSchema(p.Sides[Base], p.Sides[Ours]) || p.Converter(Base).SameKeys()
-}
-
-// trailLayouts returns the layouts in which a side's moves lead to the merged keys.
-func (p *tablePlan) trailLayouts(side Side) (layouts []*table.Layout) {
-	if p.Sides[Base] == nil || p.Realigned(side) {
-		return nil
-	}
-	for _, version := range [...]Side{Base, side} {
-		if l := p.Sides[version]; l.KeySpace() == p.Layout.KeySpace() || p.Converter(version).SameKeys() {
-			layouts = append(layouts, l)
-		}
-	}
-	return layouts
+	return p.Converter(Base).SameKeyColumns()
 }
 
 // describe adds what is known only of a table that was merged row by row.

@@ -62,6 +62,11 @@ func (c *Converter) SameKeys() bool {
 	})
 }
 
+// SameKeyColumns reports whether the key has the same columns, whatever their types.
+func (c *Converter) SameKeyColumns() bool {
+	return slices.EqualFunc(c.To.KeyColumns, c.From.KeyColumns, func(to, from int) bool { return c.Sources[to] == from })
+}
+
 // SameRows reports whether every row keeps all its bytes, as after a rename or when a column of NULLs is added.
 func (c *Converter) SameRows() bool {
 	if !c.SameKeys() || len(c.To.cells) < len(c.From.cells) || c.FillsLate() {

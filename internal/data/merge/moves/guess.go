@@ -270,7 +270,7 @@ func (g *guesser) mergeRemoval(r removal) error {
 		return nil
 	}
 	guessed := g.guess(row, like)
-	if bothRemoved && g.harmless(guessed) {
+	if bothRemoved && guessed[Ours].Key == nil && guessed[Theirs].Key == nil && g.hasUnmatchedRows == [3]bool{} {
 		return nil
 	}
 	return g.addDeleteConflict(r, guessed)
@@ -302,16 +302,4 @@ func (g *guesser) addDeleteConflict(r removal, guessed Versions) error {
 		}
 	}
 	return g.merger.Clash(c)
-}
-
-// harmless reports whether a row that both sides removed needs no conflict. Without a key, rows that look alike are
-// common, so there it takes one on each side.
-func (g *guesser) harmless(guessed Versions) bool {
-	if g.hasUnmatchedRows[Ours] || g.hasUnmatchedRows[Theirs] {
-		return false
-	}
-	if g.Keyless() {
-		return guessed[Ours].Key == nil || guessed[Theirs].Key == nil
-	}
-	return guessed[Ours].Key == nil && guessed[Theirs].Key == nil
 }

@@ -43,6 +43,8 @@ type Table struct {
 	Layouts [3][]*table.Layout
 	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
 	Rebuilt, Realigned [3]bool
+	// Remade says which sides dropped the table and later made it again, and so have used all its keys again.
+	Remade [3]bool
 
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte
@@ -75,6 +77,14 @@ type Misfit struct {
 
 // Versions are one row in the three versions, each under its own key. A side that lacks the row holds nothing.
 type Versions [3]rowops.Row
+
+// trailOn returns the trail of a side's version of the table.
+func (t *Table) trailOn(r *Route, side Side) (*Trail, error) {
+	if t.Layouts[side] == nil {
+		return nil, nil
+	}
+	return r.Trail(t.Layout, t.Layouts[side]...)
+}
 
 // Tracks reports whether Merge has dealt with the rows under a key.
 func (t *Table) Tracks(key []byte) bool { return t.slots[string(key)] != nil }
@@ -130,7 +140,7 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 	byLayout := map[string]*tracker{}
 	for _, t := range in.Tables {
 		for _, side := range bothSides {
-			if t.trails[side], err = in.Routes[side].Trail(t.Layouts[side]...); err != nil {
+			if t.trails[side], err = t.trailOn(in.Routes[side], side); err != nil {
 				return nil, err
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -73,9 +74,13 @@ func (p *pruner) prune(ctx context.Context, from *history.Commit, data table.Sna
 	data.Moves = chunk.Hash{}
 	e := data.Edit()
 	for i, source := range table.MatchTables(before.Catalog, data.Catalog) {
-		was := table.Table{Rows: data.Env.Trees.Open(chunk.Hash{})}
+		was := table.Table{Rows: rowops.EmptyTree(data.Env)}
 		if source >= 0 {
 			was = before.At(source)
+			was.Rows, err = keysFor(ctx, data.Env, was, data.At(i).Layout)
+		}
+		if err != nil {
+			return data, err
 		}
 		changes, err := p.changesIn(was, data.At(i))
 		if err == nil {
@@ -88,9 +93,21 @@ func (p *pruner) prune(ctx context.Context, from *history.Commit, data table.Sna
 	return e.Snapshot(ctx)
 }
 
+// keysFor returns a table's rows under the keys that another layout gives them, or none if those don't fit it.
+func keysFor(ctx context.Context, env *table.Env, t table.Table, l *table.Layout) (tree.Tree, error) {
+	if table.NewConverter(t.Layout, l).SameKeys() {
+		return t.Rows, nil
+	}
+	rows, err := env.Carry(ctx, t, l)
+	if errors.Is(err, table.ErrRekey) {
+		return rowops.EmptyTree(env), nil
+	}
+	return rows, err
+}
+
 // changesIn returns the changes of key that may be recorded for one table.
 func (p *pruner) changesIn(was, now table.Table) (kept []table.KeyChange, err error) {
-	trail, err := p.route.Trail(LayoutsOf(was.Layout, now.Layout)...)
+	trail, err := p.route.Trail(now.Layout, was.Layout)
 	if err != nil {
 		return nil, err
 	}

@@ -223,7 +223,7 @@ func (u *keyUses) noteUnseenInsert(c *history.Commit, key string) error {
 
 // Changes returns the route's net moves in one table, and a replacement for each key that its commits used again.
 func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*history.Commit, t table.TableDelta) ([]table.KeyChange, error) {
-	trail, err := r.Trail(LayoutsOf(t.From, t.Layout())...)
+	trail, err := r.Trail(t.Layout(), t.From)
 	if err != nil {
 		return nil, err
 	}

@@ -80,6 +80,9 @@ func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
 
 // reusedBy returns the keys that a side deleted and used again.
 func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, error) {
+	if t.Remade[side] {
+		return t.overwrittenBy(side)
+	}
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 {
 		return nil, err
 	}
@@ -90,8 +93,25 @@ func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, err
 	return uses.reused, nil
 }
 
+// overwrittenBy returns the keys under which a side has other values than the base.
+func (t *tracker) overwrittenBy(side Side) (map[string]bool, error) {
+	keys := map[string]bool{}
+	for c, err := range t.changesOf(side) {
+		if err != nil {
+			return nil, err
+		}
+		if c.Old != nil && c.New != nil {
+			keys[string(c.Key)] = true
+		}
+	}
+	return keys, nil
+}
+
 // reuses reports whether a side deleted a key and used it again.
 func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, error) {
+	if t.Remade[side] {
+		return true, nil
+	}
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
 		return false, err
 	}
@@ -242,7 +262,7 @@ func (t *tracker) findTies() (err error) {
 		if _, err := t.merger.commitsOf(side); err != nil {
 			return err
 		}
-		if t.ties[side], err = t.merger.all[side].Trail(t.Layouts[side]...); err != nil {
+		if t.ties[side], err = t.trailOn(t.merger.all[side], side); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,13 @@ package moves
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"iter"
 	"slices"
 
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Trail follows the rows of one table along a route. It looks keys up, so that a few rows are quick to follow
@@ -28,22 +31,26 @@ type leg struct {
 // shortLeg is the most keys of a leg that are held in memory.
 const shortLeg = 256
 
-// Trail returns the trail of a table, or nil if no row of it moves. The layouts are those that the table has along the
-// route, and the same bytes must be the same key in them all.
-func (r *Route) Trail(layouts ...*table.Layout) (*Trail, error) {
+// Trail returns the trail of a table, or nil if no row of it moves. earlier are other layouts that the table has along the
+// route, and may be nil. Moves under a key of other columns are left out.
+func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error) {
 	var legs []leg
 	var spaces []table.KeySpace
-	for _, l := range layouts {
-		if slices.Contains(spaces, l.KeySpace()) {
+	for _, was := range append(slices.Clip(earlier), l) {
+		if was == nil || slices.Contains(spaces, was.KeySpace()) {
 			continue
 		}
-		spaces = append(spaces, l.KeySpace())
-		stages, err := r.stagesIn(l.KeySpace())
+		spaces = append(spaces, was.KeySpace())
+		stages, err := r.stagesIn(was.KeySpace())
 		if err != nil {
 			return nil, err
 		}
 		for _, i := range stages {
-			legs = append(legs, leg{r.env.OpenMoves(r.stages[i].root, l.KeySpace()), i, r.stages[i].undone})
+			moves, err := r.respelled(r.stages[i].root, table.NewConverter(was, l))
+			if err != nil {
+				return nil, err
+			}
+			legs = append(legs, leg{moves, i, r.stages[i].undone})
 		}
 	}
 	if len(legs) == 0 {
@@ -76,12 +83,33 @@ func (t *Trail) list(l leg) error {
 	return nil
 }
 
-// LayoutsOf returns the layouts for the trail of a table that had one layout and now has another.
-func LayoutsOf(was, now *table.Layout) []*table.Layout {
-	if was == nil || !table.NewConverter(was, now).SameKeys() {
-		return []*table.Layout{now}
+// respelled opens a table's moves with their keys converted. It leaves out those whose keys don't convert.
+func (r *Route) respelled(root chunk.Hash, to *table.Converter) (*table.Moves, error) {
+	moves := r.env.OpenMoves(root, to.From.KeySpace())
+	if to.SameKeys() {
+		return moves, nil
 	}
-	return []*table.Layout{was, now}
+	var changes []table.KeyChange
+	for move, err := range moves.All() {
+		if err != nil {
+			return nil, err
+		}
+		change := table.KeyChange{From: move.Key, To: move.Went}
+		if move.Went == nil {
+			change = table.Replacement(move.Key)
+		}
+		from, errFrom := rowops.ConvertKey(to, change.From)
+		key, errTo := rowops.ConvertKey(to, change.To)
+		if to.SameKeyColumns() && errFrom == nil && errTo == nil {
+			changes = append(changes, table.KeyChange{From: from, To: key, Replaced: change.Replaced})
+		}
+	}
+	e := r.env.Empty().Edit()
+	if err := e.RecordMoves(to.To, changes...); err != nil {
+		return nil, err
+	}
+	root, err := e.Moves(context.Background())
+	return r.env.OpenMoves(root, to.To.KeySpace()), err
 }
 
 func (l leg) at(key []byte) (table.Move, error) {

@@ -49,6 +49,12 @@ func ConvertRow(c *table.Converter, row Row) (Row, error) {
 	return Row{bytes.Clone(key), bytes.Clone(cells)}, err
 }
 
+// ConvertKey converts a key alone, into memory of its own.
+func ConvertKey(c *table.Converter, key []byte) ([]byte, error) {
+	row, err := ConvertRow(c, Row{Key: key, Data: []byte{}})
+	return row.Key, err
+}
+
 // ConvertChanges converts both rows of each change. Their order is no longer that of the keys if those are retyped.
 func ConvertChanges(c *table.Converter, changes tree.Changes) tree.Changes {
 	if c.From == c.To || c.SameRows() {
