@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // rearrange makes the working set what change makes of its tables and views. It checks no rows; Refresh does.
@@ -195,6 +196,8 @@ func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *ver
 		}
 		if errors.Is(err, table.ErrRekey) {
 			others, err = o.matchByOldKey(ctx, l, i, from)
+		} else if err == nil {
+			others, err = o.underPresentKeys(ctx, l, others, from)
 		}
 		if err != nil {
 			return err
@@ -205,6 +208,23 @@ func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *ver
 		t.Rows, err = rowops.CopyColumns(ctx, *t, others, []int{i}, only)
 		return err
 	})
+}
+
+// underPresentKeys returns a version's rows under the keys that the working set has for them.
+func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.Tree, from *versionReader) (tree.Tree, error) {
+	b, err := o.bridgeFrom(ctx, from)
+	if err != nil {
+		return rows, err
+	}
+	trail, err := b.trail(l)
+	if err != nil {
+		return rows, err
+	}
+	changes, err := trail.Changes()
+	if err != nil {
+		return rows, err
+	}
+	return rowops.Rearranged(ctx, rows, changes)
 }
 
 // dropTable removes a table.

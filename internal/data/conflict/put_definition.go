@@ -225,8 +225,6 @@ func (o *Open) putAttributes(ctx context.Context, c *record.Conflict, side Side,
 	})
 	switch {
 	case err != nil || l.InKey(i):
-	case c.Aspects&record.OfExistence != 0 && side == Base:
-		err = o.copyColumn(ctx, l, i, from, nil)
 	case c.Aspects&record.OfDefault != 0 && c.Sides[Base].Data == nil && !oldFill.Equal(rowops.DecodeCell(l.Columns[i].Fill)):
 		err = o.copyColumn(ctx, l, i, from, oldFill.Equal) // both sides added it, and filled it differently
 	}

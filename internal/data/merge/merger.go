@@ -63,8 +63,8 @@ type source struct {
 	bases, brought []*history.Commit
 	// asked are the commits that take out work which the other side stands by.
 	asked []*history.Commit
-	// rekeyed are the base's tables that were given a side's new key, in base and in theirs or before.
-	rekeyed []table.ID
+	// rekeyed has, as they were, the base's tables that were given a side's new key, in base and in theirs or before.
+	rekeyed map[table.ID]*table.Layout
 	// twins has, by the base's table and key, the rows that both sides may have taken from one file.
 	twins map[table.ID]map[string]bool
 	// movesBefore is the tree of moves that ours had when it was merged in.

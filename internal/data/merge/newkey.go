@@ -14,6 +14,7 @@ func (s *step) followNewKeys(ctx context.Context) error {
 	if s.catalogs[Ours].Hash() == s.catalogs[Base].Hash() && s.catalogs[Theirs].Hash() == s.catalogs[Base].Hash() {
 		return nil
 	}
+	s.rekeyed = map[table.ID]*table.Layout{}
 	for _, p := range s.definitions().Align() {
 		changer, err := s.definitions().KeyToFollow(ctx, p)
 		if err == nil && changer != Base {
@@ -63,6 +64,6 @@ func (s *step) rekey(ctx context.Context, p *definitions.Table, changer Side) (e
 		s.before.Data = &data[Ours]
 		s.oursRekeyed = true
 	}
-	s.rekeyed = append(s.rekeyed, p.Sides[Base].ID)
+	s.rekeyed[p.Sides[Base].ID] = p.Sides[Base]
 	return s.compare(ctx)
 }

@@ -2,6 +2,8 @@ package merge
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
@@ -29,7 +31,8 @@ func (s *step) definitions() definitions.Input {
 		Catalogs:  s.catalogs,
 		Unknown:   s.base.Unknown,
 		Earlier:   s.conflicts,
-		Rekeyed:   s.rekeyed,
+		Rekeyed:   slices.Collect(maps.Keys(s.rekeyed)),
+		Moves:     s.movesOf,
 		Unmatched: s.unmatched,
 		Changes:   s.changesOf,
 		Rows:      s.treeOf,

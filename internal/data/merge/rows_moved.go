@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
@@ -100,26 +99,11 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			continue
 		}
 		t.Layouts[side] = []*table.Layout{p.Sides[Base], p.Sides[side]}
-		if t.Remade[side], err = s.madeAgain(p, side); err != nil {
+		if t.Untraced[side], err = s.isUntraced(ctx, p, side); err != nil {
 			return nil, err
 		}
 	}
 	return t, nil
-}
-
-// madeAgain reports whether a side dropped a table in one commit, and made it again in another.
-func (s *step) madeAgain(p *tablePlan, side Side) (bool, error) {
-	if p.Sides[side].ID == p.Sides[Base].ID {
-		return false, nil
-	}
-	commits, err := s.commitsOf(side)
-	for _, c := range commits {
-		catalog, err := s.graph.Catalog(c)
-		if err != nil || history.RefTo(p.Sides[Base]).In(catalog) == nil {
-			return err == nil, err
-		}
-	}
-	return false, err
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.

@@ -110,3 +110,11 @@ func (env *Env) Carry(ctx context.Context, t Table, to *Layout) (tree.Tree, erro
 	}
 	return rows, err
 }
+
+// CarryWithDefaults is Carry, but gives every new column its default.
+func (env *Env) CarryWithDefaults(ctx context.Context, t Table, to *Layout) (tree.Tree, error) {
+	if c := env.NewMergeConverter(t.Layout, to); c.FillsLate() {
+		return env.Convert(ctx, c, t.Rows)
+	}
+	return env.Carry(ctx, t, to)
+}

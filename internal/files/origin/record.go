@@ -188,7 +188,7 @@ func (r *Record) Load(ctx context.Context, w *repo.Work, now table.Table) (tree.
 			return tree.Tree{}, err
 		}
 	}
-	return env.Carry(ctx, table.Table{Layout: r.Layout, Rows: env.Trees.Open(r.Rows)}, now.Layout)
+	return env.CarryWithDefaults(ctx, table.Table{Layout: r.Layout, Rows: env.Trees.Open(r.Rows)}, now.Layout)
 }
 
 // IsInEffect reports whether the working set has the edits that an import brought.
@@ -213,5 +213,5 @@ func LoadIn(ctx context.Context, w *repo.Work, catalog, rows chunk.Hash, now *ta
 	if then == nil {
 		return tree.Tree{}, table.ErrRekey
 	}
-	return env.Carry(ctx, table.Table{Layout: then, Rows: env.Trees.Open(rows)}, now)
+	return env.CarryWithDefaults(ctx, table.Table{Layout: then, Rows: env.Trees.Open(rows)}, now)
 }

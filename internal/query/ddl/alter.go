@@ -34,7 +34,6 @@ func (c *change) alter() error {
 		c.dropConstraint(s)
 	case c.Accept("DROP", "PRIMARY", "KEY"):
 		s.Key = nil
-		s.ID = table.NewID() // its rows get new hidden keys, as in a rebuild, and a merge must know that
 	case c.Accept("DROP"):
 		c.dropColumn(s)
 	default:

@@ -83,7 +83,7 @@ func (v Version) changesBeyondDefaults(ctx context.Context, g *history.Graph, to
 		if err := errors.Join(errWas, errNow); err != nil {
 			return nil, err
 		}
-		rows, err := g.Env.Convert(ctx, g.Env.NewMergeConverter(t.From, t.To), was.At(was.Catalog.Position(t.From.Name)).Rows)
+		rows, err := g.Env.CarryWithDefaults(ctx, was.At(was.Catalog.Position(t.From.Name)), t.To)
 		return tree.Diff(rows, now.At(now.Catalog.Position(t.To.Name)).Rows), err
 	})
 	return rowops.Lazily(compare)

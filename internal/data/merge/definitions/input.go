@@ -36,6 +36,8 @@ type Input struct {
 	Changes func(context.Context, *Table, Side) (Changes, error)
 	// Rows returns all of a side's rows, in its own layout, or none if it lacks the table.
 	Rows func(context.Context, *Table, Side) (tree.Tree, error)
+	// Moves returns the changes of key that lead from the base to a side.
+	Moves func(context.Context, *Table, Side) ([]table.KeyChange, error)
 	// MayChange reports whether a table must be merged row by row even though theirs changed none of its rows.
 	MayChange func(*Table) bool
 }

@@ -34,7 +34,7 @@ func (in Input) Materialize(ctx context.Context, p *Table) (_ tree.Tree, err err
 			rows, err = realign(ctx, in.Env, table.Table{Layout: p.Layout, Rows: rows}, p.Materialized[Base], common)
 		}
 		if err == nil && len(dropped) > 0 {
-			rows, err = rowops.CopyColumns(ctx, table.Table{Layout: p.Layout, Rows: rows}, p.Materialized[Base], dropped, nil)
+			rows, err = in.undrop(ctx, p, side, rows, dropped)
 		}
 		if err == nil && side == Base {
 			rows, err = p.withoutMisfits(ctx, rows)
@@ -45,6 +45,19 @@ func (in Input) Materialize(ctx context.Context, p *Table) (_ tree.Tree, err err
 		p.Materialized[side] = rows
 	}
 	return p.Materialized[Ours], nil
+}
+
+// undrop gives a side's rows the values that the base has for them, in the columns that the side dropped.
+func (in Input) undrop(ctx context.Context, p *Table, side Side, rows tree.Tree, dropped []int) (tree.Tree, error) {
+	moves, err := in.Moves(ctx, p, side)
+	if err != nil {
+		return rows, err
+	}
+	base, err := rowops.Rearranged(ctx, p.Materialized[Base], moves)
+	if err != nil {
+		return rows, err
+	}
+	return rowops.CopyColumns(ctx, table.Table{Layout: p.Layout, Rows: rows}, base, dropped, nil)
 }
 
 // withoutMisfits returns the base's rows without the values that no longer fit a column which one side retyped and the

@@ -43,8 +43,8 @@ type Table struct {
 	Layouts [3][]*table.Layout
 	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
 	Rebuilt, Realigned [3]bool
-	// Remade says which sides dropped the table and later made it again, and so have used all its keys again.
-	Remade [3]bool
+	// Untraced says for which sides nothing is known of the rows that they changed: any may be any of the base's.
+	Untraced [3]bool
 
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte
@@ -139,13 +139,16 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 	m := &merger{Input: in}
 	byLayout := map[string]*tracker{}
 	for _, t := range in.Tables {
+		byLayout[t.Name] = &tracker{Table: t, merger: m}
+		m.tables = append(m.tables, byLayout[t.Name])
 		for _, side := range bothSides {
 			if t.trails[side], err = t.trailOn(in.Routes[side], side); err != nil {
 				return nil, err
 			}
+			if err := byLayout[t.Name].listUntraced(side); err != nil {
+				return nil, err
+			}
 		}
-		byLayout[t.Name] = &tracker{Table: t, merger: m}
-		m.tables = append(m.tables, byLayout[t.Name])
 	}
 	for _, l := range in.Merged.Catalog().Links() {
 		if l.Broken == nil {

@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -84,13 +85,39 @@ func (p *pruner) prune(ctx context.Context, from *history.Commit, data table.Sna
 		}
 		changes, err := p.changesIn(was, data.At(i))
 		if err == nil {
-			err = e.RecordMoves(data.Catalog.Tables[i], changes...)
+			err = cmp.Or(e.RecordMoves(data.Catalog.Tables[i], changes...), p.markFormerKeys(e, was.Layout, before, data.Catalog.Tables[i]))
 		}
 		if err != nil {
 			return data, err
 		}
 	}
 	return e.Snapshot(ctx)
+}
+
+// markFormerKeys is for a table whose key now has other columns. It records from which of its committed keys rows moved
+// before that, but not where to.
+func (p *pruner) markFormerKeys(e *table.Editor, was *table.Layout, before table.Snapshot, now *table.Layout) error {
+	if was == nil || table.NewConverter(was, now).SameKeyColumns() {
+		return nil
+	}
+	trail, err := p.route.Trail(was)
+	if err != nil {
+		return err
+	}
+	rows := before.At(before.Catalog.Position(was.Name)).Rows.Edit().Finder()
+	for key, err := range trail.keys() {
+		had := false
+		if err == nil {
+			_, had, err = rows.Get(key)
+		}
+		if had {
+			err = e.RecordMoves(was, table.Replacement(key))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // keysFor returns a table's rows under the keys that another layout gives them, or none if those don't fit it.

@@ -18,8 +18,8 @@ type row struct {
 	misfit bool
 	// twin says that the other side may have it under another key, from the same file.
 	twin bool
-	// followsBase says that it is a new row among keys that a row of the base had, and so may be that row after all.
-	followsBase bool
+	// doubtful says that its key has to do with a move or with a row of the base. If it is new, it is no plain insert.
+	doubtful bool
 	// passed says that it has changed its key, or shares a key or a referenced value with another row.
 	passed bool
 	// needy says that it lacks a parent, or is such a parent. An answer may then put either side's version of it.
@@ -92,7 +92,7 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 		join(t.rows[first], r)
 		r.passed = len(chain) > 1 || len(t.rows) > first+1
 		r.twin = slices.ContainsFunc(chain, func(at *slot) bool { return t.Twins[string(at.key)] })
-		r.followsBase = !r.has(Base) && t.rows[first].has(Base)
+		r.doubtful = len(chain) > 1 || t.rows[first].has(Base)
 	}
 	return nil
 }
@@ -156,6 +156,9 @@ func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
 // side used one of its keys again. It is also so if somebody who lacked the row gave its key to their own:
 // the route may then have come that way while the row was not yet merged in.
 func (t *tracker) misleads(ctx context.Context, side Side, path [][]byte) (bool, error) {
+	if len(path) > 1 && t.Untraced[side] {
+		return true, nil
+	}
 	if len(path) == 1 {
 		return t.reuses(ctx, side, path[0])
 	}
@@ -257,7 +260,7 @@ func (t *tracker) pairInserts() bool {
 			return false
 		}
 		ours := at.holders[Ours]
-		if (ours.followsBase || r.followsBase) && !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
+		if (ours.doubtful || r.doubtful) && !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
 			return false
 		}
 		ours.sides[Theirs] = r.sides[Theirs]

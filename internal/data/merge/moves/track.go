@@ -30,6 +30,8 @@ type tracker struct {
 	// ties are the trails of all of each side's moves, and uses what its commits did with keys, once they are needed.
 	ties [3]*Trail
 	uses [3]*keyUses
+	// untraced has the keys that a side changed, if it is Untraced. They are one chain.
+	untraced [3]map[string]bool
 	// removed are the tracked rows that may have been typed in again.
 	removed []*row
 }
@@ -80,8 +82,8 @@ func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
 
 // reusedBy returns the keys that a side deleted and used again.
 func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, error) {
-	if t.Remade[side] {
-		return t.overwrittenBy(side)
+	if t.Untraced[side] {
+		return t.untraced[side], nil
 	}
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 {
 		return nil, err
@@ -93,24 +95,25 @@ func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, err
 	return uses.reused, nil
 }
 
-// overwrittenBy returns the keys under which a side has other values than the base.
-func (t *tracker) overwrittenBy(side Side) (map[string]bool, error) {
-	keys := map[string]bool{}
+// listUntraced lists the keys that a side changed, if it is Untraced.
+func (t *tracker) listUntraced(side Side) error {
+	if !t.Untraced[side] {
+		return nil
+	}
+	t.untraced[side] = map[string]bool{}
 	for c, err := range t.changesOf(side) {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if c.Old != nil && c.New != nil {
-			keys[string(c.Key)] = true
-		}
+		t.untraced[side][string(c.Key)] = true
 	}
-	return keys, nil
+	return nil
 }
 
 // reuses reports whether a side deleted a key and used it again.
 func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, error) {
-	if t.Remade[side] {
-		return true, nil
+	if t.Untraced[side] {
+		return t.untraced[side][string(key)], nil
 	}
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
 		return false, err
@@ -232,6 +235,7 @@ func (t *tracker) track(start []byte) error {
 		return err
 	}
 	var chain []*slot
+	var chained [3]bool
 	for keys := [][]byte{start}; len(keys) > 0; keys = keys[1:] {
 		if keys[0] == nil || t.Tracks(keys[0]) {
 			continue
@@ -245,6 +249,12 @@ func (t *tracker) track(start []byte) error {
 				return err
 			}
 			keys = append(keys, next...)
+			if t.untraced[side][string(at.key)] && !chained[side] {
+				chained[side] = true
+				for key := range t.untraced[side] {
+					keys = append(keys, []byte(key))
+				}
+			}
 		}
 	}
 	slices.SortFunc(chain, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })

@@ -3,6 +3,7 @@ package rowops
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
@@ -87,6 +88,26 @@ func convertChange(c *table.Converter, change tree.Change) (tree.Change, error) 
 		now.Key = was.Key
 	}
 	return tree.Change{Key: now.Key, Old: was.Data, New: now.Data}, err
+}
+
+// Rearranged returns rows under the keys that some changes give them, without those that the changes replace.
+func Rearranged(ctx context.Context, rows tree.Tree, changes []table.KeyChange) (tree.Tree, error) {
+	moved := rows.Edit()
+	for _, c := range changes {
+		if err := errors.Join(moved.Delete(c.From), moved.Delete(c.To)); err != nil {
+			return rows, err
+		}
+	}
+	for _, c := range changes {
+		cells, found, err := rows.Get(c.From)
+		if found && !c.Replaced {
+			err = moved.Put(c.To, cells)
+		}
+		if err != nil {
+			return rows, err
+		}
+	}
+	return moved.Flush(ctx)
 }
 
 // CopyColumns copies these columns into a table from other rows of its layout. A row that isn't among those gets the

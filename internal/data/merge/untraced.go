@@ -1,0 +1,104 @@
+package merge
+
+import (
+	"context"
+	"slices"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// Moves are recorded in terms of a table's key. So they can't say which row is which once that key has come and gone.
+
+// isUntraced reports whether the rows that a side changed in a table may be any of the base's. That is so if the side
+// changed the table's key twice, dropped the table and made it again, or moved rows under a key that the merge doesn't use.
+func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
+	if passed, err := s.changesFormerKey(ctx, p, side); passed || err != nil {
+		return passed, err
+	}
+	commits, err := s.reshapersOf(side)
+	if err != nil {
+		return false, err
+	}
+	breaks := 0
+	for _, c := range commits {
+		was, now, err := s.layoutsAround(c, p.Sides[Base])
+		if err != nil {
+			return false, err
+		}
+		if len(c.Parents) == 1 && was != now && !hasKeyOf(was, now) {
+			breaks++
+		}
+		spaces, err := s.graph.Env.MovedSpaces(c.Fields.Moves())
+		isLost := func(l *table.Layout) bool {
+			return l != nil && slices.Contains(spaces, l.KeySpace()) && !hasKeyOf(l, p.Layout)
+		}
+		if isLost(was) || isLost(now) || err != nil {
+			return err == nil, err
+		}
+	}
+	return breaks > 1, nil
+}
+
+// hasKeyOf reports whether two layouts are both there, and their keys have the same columns.
+func hasKeyOf(a, b *table.Layout) bool {
+	return a != nil && b != nil && table.NewConverter(a, b).SameKeyColumns()
+}
+
+// layoutsAround returns a table as a commit found it and left it, or nil where it isn't.
+func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *table.Layout, err error) {
+	after, err := s.graph.Catalog(c)
+	if err != nil || len(c.Parents) == 0 {
+		return nil, nil, err
+	}
+	parent, err := s.graph.Load(c.Parents[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	before, err := s.graph.Catalog(parent)
+	if err != nil {
+		return nil, nil, err
+	}
+	return history.RefTo(l).In(before), history.RefTo(l).In(after), nil
+}
+
+// reshapersOf returns at least those commits of a side's work that changed a definition or moved a row.
+func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
+	commits, err := s.commitsOf(side)
+	if err != nil {
+		return nil, err
+	}
+	return s.graph.WorkIn(commits)
+}
+
+// changesFormerKey is for a table that was converted to a new key. It reports whether a side has, under one new key, another
+// old key than the base. The two keys then disagree on which row that is.
+func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (bool, error) {
+	if !p.Rekeyed {
+		return false, nil
+	}
+	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
+	changes, err := s.mergedChanges(ctx, p, side)
+	if err != nil {
+		return false, err
+	}
+	reader := rowops.NewChangeReader(p.Layout)
+	for c, err := range changes {
+		was, now, err := reader.Read(c, err)
+		differs := func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }
+		if err != nil || was != nil && slices.ContainsFunc(rowops.Pick(former.Sources, former.To.KeyColumns), differs) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// movesOf returns the net changes of key that a side made in a table, and the keys that it used again.
+func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]table.KeyChange, error) {
+	commits, err := s.commitsOf(side)
+	if err != nil {
+		return nil, err
+	}
+	return s.routes[side].Changes(ctx, s.graph, commits, table.TableDelta{From: p.Sides[Base], To: p.Sides[side]})
+}
