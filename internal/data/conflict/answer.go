@@ -101,6 +101,8 @@ func (o *Open) take(ctx context.Context, c *record.Conflict, side Side) error {
 		return fmt.Errorf("%s has no one base, since both sides added the row: take a side, or delete the row", c)
 	case c.Kind.IsConstraint():
 		return o.enforce(ctx, c, side)
+	case c.Aspects&record.OfWhole != 0:
+		return o.takeFamily(ctx, c, side)
 	case c.Aspects&record.OfDependency != 0:
 		return o.repairDefinition(ctx, c, side)
 	default:

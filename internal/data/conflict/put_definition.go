@@ -108,6 +108,27 @@ func (o *Open) changeRules(ctx context.Context, r *record.TableRule, change func
 	return o.reschema(ctx, schema)
 }
 
+// takeFamily settles a conflict over a whole table, and alike those over the tables that foreign keys join it with.
+func (o *Open) takeFamily(ctx context.Context, c *record.Conflict, side Side) error {
+	if err := o.settle(ctx, c, choiceOf(c, side)); err != nil {
+		return err
+	}
+	refersTo := func(child, parent *table.Layout) bool {
+		return slices.ContainsFunc(child.ForeignKeys, func(fk table.ForeignKey) bool { return table.Fold(fk.Parent) == table.Fold(parent.Name) })
+	}
+	for other, err := range o.conflicts.All(nil) {
+		if err == nil && other.Source == c.Source && other.Aspects&record.OfWhole != 0 && (refersTo(c.Table, other.Table) || refersTo(other.Table, c.Table)) {
+			if other, err = o.conflicts.Get(other.ID); other != nil { // it may have been settled by now
+				err = o.takeFamily(ctx, other, side)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // defineTable gives a table the wanted name and, if it needs them, a side's rows. If wanted is nil, it drops the table.
 func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, wanted *record.TableDefinition) error {
 	l := o.currentTable(c.Table)

@@ -20,6 +20,8 @@ type tablePlan struct {
 	writtenBytes int
 	rewritten    bool
 
+	// contested says that both sides changed a row.
+	contested bool
 	// moves is what package moves knows of the table.
 	moves *moves.Table
 }

@@ -112,6 +112,7 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 		r.deletes = r.deletes || c.New == nil
 		return r.write(c.Key, ours, c.New)
 	}
+	r.plan.contested = true
 	r.contested = append(r.contested, bytes.Clone(c.Key))
 	if ours == nil || now == nil {
 		r.removals = true

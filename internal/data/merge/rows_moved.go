@@ -99,6 +99,9 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			continue
 		}
 		t.Layouts[side] = []*table.Layout{p.Sides[Base], p.Sides[side]}
+		if !s.isAtStake(p) {
+			continue
+		}
 		if t.Untraced[side], err = s.isUntraced(ctx, p, side); err != nil {
 			return nil, err
 		}

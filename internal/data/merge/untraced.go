@@ -41,6 +41,11 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 	return breaks > 1, nil
 }
 
+// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, or it has children.
+func (s *step) isAtStake(p *tablePlan) bool {
+	return p.contested || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
+}
+
 // hasKeyOf reports whether two layouts are both there, and their keys have the same columns.
 func hasKeyOf(a, b *table.Layout) bool {
 	return a != nil && b != nil && table.NewConverter(a, b).SameKeyColumns()
@@ -64,12 +69,21 @@ func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *tabl
 }
 
 // reshapersOf returns at least those commits of a side's work that changed a definition or moved a row.
-func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
-	commits, err := s.commitsOf(side)
-	if err != nil {
-		return nil, err
+func (s *step) reshapersOf(side Side) (_ []*history.Commit, err error) {
+	if s.reshapers[side] != nil {
+		return s.reshapers[side], nil
 	}
-	return s.graph.WorkIn(commits)
+	var commits []*history.Commit
+	if side == Ours && len(s.bases) > 0 {
+		commits, err = s.graph.Ancestry(s.bases...).MissingOf(history.Reshaping().Or(history.Moving(), history.Tagged(history.TagHolding)), s.heads()...)
+	} else {
+		commits, err = s.commitsOf(side)
+	}
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
+	s.reshapers[side] = append([]*history.Commit{}, commits...)
+	return commits, err
 }
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether a side has, under one new key, another

@@ -56,7 +56,7 @@ func (p *Table) tableConflict() *record.Conflict {
 			continue
 		}
 		definition := record.TableDefinition{Name: l.Name, Side: Ours}
-		if Side(side) == Base && p.Clashes != record.OfName || Side(side) == Theirs && p.Clashes&record.OfWhole != 0 {
+		if p.Clashes&record.OfWhole != 0 {
 			definition.Side = Side(side)
 		}
 		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l))

@@ -33,6 +33,8 @@ type Table struct {
 	// Clashes are what the sides disagree on about the table as a whole.
 	Clashes record.Aspect
 
+	// unmatched says that both sides have the table, and their rows can't be matched.
+	unmatched bool
 	// Rekeyed says that a side's rows were converted to the other's key.
 	Rekeyed bool
 	// Materialize asks for all three versions of the rows, which are then in Materialized.

@@ -57,6 +57,9 @@ func (m *merger) plan(ctx context.Context) ([]table.View, error) {
 			m.plans = append(m.plans, p)
 		}
 	}
+	if err := m.clashFamilies(ctx); err != nil {
+		return nil, err
+	}
 	changesOurs := func(p *Table) bool { return p.Clashes != 0 || p.Materialize || p.Only == Theirs }
 	if !onlyRows || slices.ContainsFunc(m.plans, changesOurs) {
 		return m.finishPlans(ctx)
@@ -186,6 +189,7 @@ func (in Input) hasEarlierConflicts(l *table.Layout) bool {
 
 // planWholeTable is for a table whose rows can't be matched across the sides, as when their keys differ.
 func (m *merger) planWholeTable(ctx context.Context, p *Table) error {
+	p.unmatched = true
 	p.Columns = nil
 	p.Materialize = false
 	for _, side := range [...]Side{Theirs, Ours} {

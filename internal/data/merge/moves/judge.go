@@ -203,6 +203,9 @@ func (r *row) joinParents() (news bool) {
 	if r.goes() && !r.needy {
 		return false
 	}
+	if r.needy && r.lead().joined { // an answer could put it in another row's way
+		news = r.tangle()
+	}
 	for _, side := range bothSides {
 		for n, p := range r.sides[side].parents {
 			switch {

@@ -164,7 +164,7 @@ func (m *merger) trackChildren(ctx context.Context) error {
 		if err := cmp.Or(l.trackPassedValues(ctx), l.trackTheirChildren(ctx)); err != nil {
 			return err
 		}
-		if err := l.trackOurChildren(ctx); err != nil {
+		if err := cmp.Or(l.trackOurFormerChildren(ctx), l.trackOurChildren(ctx)); err != nil {
 			return err
 		}
 	}
@@ -235,11 +235,31 @@ func (l *link) trackTheirChildren(ctx context.Context) error {
 	if calm && len(l.parent.chains) == 0 || err != nil {
 		return err
 	}
+	return l.trackChanged(ctx, changes, l.child.sidesThatMatter)
+}
+
+// trackOurFormerChildren goes through our changes to the child table, if theirs passed a value from one parent to another.
+// A child that has that value on their side then has another parent, though no cell shows it.
+func (l *link) trackOurFormerChildren(ctx context.Context) error {
+	if calm, err := l.isCalm(ctx, Theirs); calm || err != nil || l.searched != nil {
+		return err
+	}
+	passed, err := l.passedBy(ctx, Theirs)
+	for _, v := range passed {
+		if len(v.keys) > 1 && err == nil {
+			return l.trackChanged(ctx, l.child.changesOf(Ours), func([]byte) []Side { return []Side{Theirs} })
+		}
+	}
+	return err
+}
+
+// trackChanged tracks each changed child that has or had a reference which one of some sides disturbs.
+func (l *link) trackChanged(ctx context.Context, changes tree.Changes, sidesFor func(key []byte) []Side) error {
 	reader := rowops.NewChangeReader(l.Child)
 	for c, err := range changes {
 		was, now, err := reader.Read(c, err)
 		if err == nil {
-			err = l.trackTheirChild(ctx, c.Key, was, now)
+			err = l.trackChild(ctx, c.Key, sidesFor(c.Key), was, now)
 		}
 		if err != nil {
 			return err
@@ -248,8 +268,8 @@ func (l *link) trackTheirChildren(ctx context.Context) error {
 	return nil
 }
 
-// trackTheirChild is for one of their changes.
-func (l *link) trackTheirChild(ctx context.Context, key []byte, versions ...*table.Row) error {
+// trackChild is for one change.
+func (l *link) trackChild(ctx context.Context, key []byte, sides []Side, versions ...*table.Row) error {
 	values := make([]value.Value, len(l.ChildColumns))
 	for _, version := range versions {
 		if version == nil {
@@ -258,7 +278,7 @@ func (l *link) trackTheirChild(ctx context.Context, key []byte, versions ...*tab
 		for n, i := range l.ChildColumns {
 			values[n] = version.Column(i)
 		}
-		tracked, err := l.trackParents(ctx, values, l.child.sidesThatMatter(key)...)
+		tracked, err := l.trackParents(ctx, values, sides...)
 		if err != nil {
 			return err
 		}

@@ -120,9 +120,9 @@ func (p *pruner) markFormerKeys(e *table.Editor, was *table.Layout, before table
 	return nil
 }
 
-// keysFor returns a table's rows under the keys that another layout gives them, or none if those don't fit it.
+// keysFor returns a table's rows under the types that another layout gives its key, or none if they don't fit those.
 func keysFor(ctx context.Context, env *table.Env, t table.Table, l *table.Layout) (tree.Tree, error) {
-	if table.NewConverter(t.Layout, l).SameKeys() {
+	if to := table.NewConverter(t.Layout, l); to.SameKeys() || !to.SameKeyColumns() {
 		return t.Rows, nil
 	}
 	rows, err := env.Carry(ctx, t, l)

@@ -117,7 +117,10 @@ conflicts: schema,t,-,a
 main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2), (2, 1); CREATE TABLE c (id INTEGER PRIMARY KEY, t INT REFERENCES t)
 ours: CREATE TABLE x (a INT, b INT PRIMARY KEY); INSERT INTO x SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
 theirs: INSERT INTO c VALUES (7, 1)
-conflicts: schema,t,-,-
+conflicts: schema,c,-,- / schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}' WHERE table_name = 't'
+done:
+want: SELECT b FROM c JOIN t ON c.t = a => 2
 
 == a new child still finds the columns that its foreign key names
 main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2), (2, 1); CREATE TABLE c (id INTEGER PRIMARY KEY, t INT REFERENCES t (a))
@@ -161,5 +164,7 @@ main: CREATE TABLE notes (tag TEXT, v TEXT); INSERT INTO notes VALUES ('a', 'x')
 ours: DELETE FROM notes WHERE tag = 'a'
 theirs: ALTER TABLE notes ADD PRIMARY KEY (tag)
 theirs: ALTER TABLE notes DROP PRIMARY KEY
-conflicts:
+conflicts: tangle,notes,*,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT tag FROM notes => b

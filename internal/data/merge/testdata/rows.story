@@ -129,11 +129,13 @@ want: SELECT n FROM t => -1
 do: UPDATE trail_conflicts SET value = 0
 done:
 
-== without a key, each side may delete another of two equal rows
+== without a key, a row that one side typed in again may be one that the other deleted
 main: CREATE TABLE t (a TEXT, n INT); INSERT INTO t VALUES ('x', 1), ('x', 1), ('y', 2)
 ours: DELETE FROM t WHERE a = 'x'; INSERT INTO t VALUES ('x', 1); UPDATE t SET n = 3 WHERE a = 'y'
 theirs: DELETE FROM t WHERE a = 'x'; UPDATE t SET a = 'z'
-conflicts:
+conflicts: delete,t,*,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
 want: SELECT * FROM t ORDER BY a => x,1 / z,3
 
 == the author is whoever wrote the value that stands

@@ -39,7 +39,7 @@ theirs: UPDATE t SET a = a + 1 WHERE id = 1; INSERT INTO t VALUES (5, 5, 5)
 conflicts: schema,t,-,a
 want: SELECT {ours}, {theirs}, {our_author}, {their_author} FROM trail_conflicts => -,a COUNTER,ours,theirs
 do: SAVEPOINT a; UPDATE trail_conflicts SET take = 'base'
-want: SELECT a FROM t => 1 / 2 / - / -
+want: SELECT a FROM t => 2 / 2 / - / 5
 do: ROLLBACK TO a; UPDATE trail_conflicts SET take = '{theirs}'; RELEASE a
 done:
 want: SELECT * FROM t => 1,2,1 / 2,2,20 / 4,-,4 / 5,5,5
