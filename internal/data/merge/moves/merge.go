@@ -91,7 +91,14 @@ func (t *Table) Tracks(key []byte) bool { return t.slots[string(key)] != nil }
 
 // Moved reports whether a key is tracked, or either side moved a row from or to it. It is for after Merge.
 func (t *Table) Moved(key []byte) (bool, error) {
-	if touched, err := t.trails[Ours].Touches(key); touched || err != nil || t.Tracks(key) {
+	if t.Tracks(key) {
+		return true, nil
+	}
+	return t.isMoved(key)
+}
+
+func (t *Table) isMoved(key []byte) (bool, error) {
+	if touched, err := t.trails[Ours].Touches(key); touched || err != nil {
 		return err == nil, err
 	}
 	return t.trails[Theirs].Touches(key)

@@ -88,13 +88,14 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 			return err
 		}
 	}
+	moved, err := t.isMoved(chain[0].key)
 	for _, r := range t.rows[first:] {
 		join(t.rows[first], r)
 		r.passed = len(chain) > 1 || len(t.rows) > first+1
 		r.twin = slices.ContainsFunc(chain, func(at *slot) bool { return t.Twins[string(at.key)] })
-		r.doubtful = len(chain) > 1 || t.rows[first].has(Base)
+		r.doubtful = moved || len(chain) > 1 || t.rows[first].has(Base)
 	}
-	return nil
+	return err
 }
 
 // joinTwins makes one group of the table's twins, since nothing says for sure which goes with which.
