@@ -18,8 +18,8 @@ import (
 const (
 	mergeCost = 15 * time.Millisecond
 	buildCost = 5 * time.Millisecond
-	// backlogCommits of backlogBytes each pack into about 9.5 KB, as three days of the survey do.
-	backlogCommits, backlogBytes = 2, 4300
+	// backlogCommits of backlogBytes each pack into about 5.9 KB, as three days of the survey do.
+	backlogCommits, backlogBytes = 2, 2600
 	// quiet is how long the host has been idle when a storm starts.
 	quiet = time.Minute
 )
