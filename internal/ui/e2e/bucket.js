@@ -20,14 +20,25 @@ const address = "s3://surveys/rivers";
 export const runBehindGate = (dir, ...args) => promisify(execFile)(program, ["-C", dir, ...args], { env });
 
 /**
+ * Runs a bucket server until the test ends, and returns its address.
+ * @param {Awaited<ReturnType<typeof import("./rig.js").rig>>} tools
+ */
+export async function serveBucket({ folder, atEnd }) {
+  const bucket = spawn(program, ["bucket", "serve", "--dir", folder("bucket"), "--listen", "127.0.0.1:0"], { stdio: ["ignore", "pipe", "ignore"] });
+  atEnd(() => (bucket.kill(), once(bucket, "exit")));
+  const [endpoint] = await once(createInterface(bucket.stdout), "line");
+  return String(endpoint);
+}
+
+/**
  * Runs a bucket, and shares a database on it.
  * @param {Awaited<ReturnType<typeof import("./rig.js").rig>>} tools
  * @param {string} dir
  * @param {number} delay the milliseconds that each request on the link takes
  */
-export async function gatedBucket({ root, folder, atEnd }, dir, delay = 0) {
-  const bucket = spawn(program, ["bucket", "serve", "--dir", folder("bucket"), "--listen", "127.0.0.1:0"], { stdio: ["ignore", "pipe", "ignore"] });
-  const [direct] = await once(createInterface(bucket.stdout), "line");
+export async function gatedBucket(tools, dir, delay = 0) {
+  const { root, atEnd } = tools;
+  const direct = await serveBucket(tools);
   /** @type {{pattern: RegExp, answers: boolean, reach: () => void, open: Promise<unknown>}[]} */
   const gates = [];
   const proxy = createServer(async (from, to) => {
@@ -43,11 +54,7 @@ export async function gatedBucket({ root, folder, atEnd }, dir, delay = 0) {
     from.pipe(onward.on("error", () => to.destroy()));
   }).listen(0, "127.0.0.1");
   await once(proxy, "listening");
-  atEnd(() => {
-    proxy.close().closeAllConnections();
-    bucket.kill();
-    return once(bucket, "exit");
-  });
+  atEnd(async () => proxy.close().closeAllConnections());
   run(dir, "remote", "add", "origin", address, "--endpoint", direct);
   run(dir, "sync");
 

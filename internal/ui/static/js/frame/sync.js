@@ -6,7 +6,7 @@ import { ask, dismissNews, toast } from "../dialog.js";
 import { address, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
 import { clashes, count, sentence } from "../format.js";
-import { changing, followSync, now, refreshStatus } from "../state.js";
+import { carrierName, changing, followSync, isCarrier, now, refreshStatus } from "../state.js";
 import { allSent, finishTyping, refused } from "../table/edits.js";
 import { tellFailure, tellOutcome } from "./outcome.js";
 import { askHome } from "./places.js";
@@ -92,12 +92,13 @@ export async function sync(place) {
 export async function askRecover(place) {
   /** @type {string[]} */
   let damage = [];
+  const host = isCarrier(place) ? carrierName(place) : "the host";
   const body = [
-    h("p", {}, "Do this if the host was restored from a backup, or emptied. It is needed once, on any one laptop. Each laptop's next sync then puts back the work that it has."),
-    h("p", "muted", "If nobody knows why the host lost work, ask whoever looks after it first. This reads all that the host holds, so use a good link."),
+    h("p", {}, `Do this if ${host} was restored from a backup, or emptied. It is needed once, on any one laptop. Each laptop's next sync then puts back the work that it has.`),
+    h("p", "muted", `If nobody knows why ${host} lost work, ask whoever looks after it first. This reads all that it holds, so use a good link.`),
   ];
   const action = async () => void ({ damage } = await changing(call("recover", { place })));
-  if (!(await ask({ title: "Recover the host?", body, confirm: "Recover and sync", action, stop: stopWaiting }))) return;
+  if (!(await ask({ title: `Recover ${host}?`, body, confirm: "Recover and sync", action, stop: stopWaiting }))) return;
   if (damage.length === 0) await sync(place);
   else toast("bad", h("b", {}, "This laptop can't mend all of it. Try on a colleague's."), damage.slice(0, 5).map((text) => h("p", {}, sentence(text))));
 }
