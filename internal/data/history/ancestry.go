@@ -52,7 +52,7 @@ func (a *Ancestry) place(c *Commit) (_ graphindex.Place, found bool) {
 	if a.index == nil {
 		return graphindex.Place{}, false
 	}
-	place, found, err := a.index.Place(c.Height, c.Hash)
+	place, found, err := c.placeIn(a.index)
 	if err != nil {
 		g := a.walk.graph
 		g.dropIndex()

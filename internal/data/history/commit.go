@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
 	"tabletrail/internal/storage/wire"
 )
 
@@ -42,6 +43,8 @@ type Commit struct {
 	format1 bool
 	against int           // the parent whose snapshot the edits start from
 	tables  []TableChange // in order of position
+	// place may be nil.
+	place *graphindex.Memo
 }
 
 const nonceSize = 12
@@ -140,7 +143,7 @@ func decodeCommit(h chunk.Hash, data []byte) (*Commit, error) {
 		return nil, fmt.Errorf("%w: chunk %s is of kind %d, and no commit", chunk.ErrCorrupt, h, kind)
 	}
 	r := newChunkReader(refs, payload)
-	c := &Commit{Hash: h, format1: kind == chunk.KindCommit1}
+	c := &Commit{Hash: h, place: new(graphindex.Memo), format1: kind == chunk.KindCommit1}
 	for range r.Below(refs.Len()) {
 		c.Parents = append(c.Parents, r.ref())
 	}

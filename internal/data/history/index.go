@@ -62,6 +62,10 @@ func (g *Graph) ForgetIndex(stored chunk.Hash) {
 
 func (g *Graph) dropIndex() { g.index.Store(nil) }
 
+func (c *Commit) placeIn(x *graphindex.Index) (_ graphindex.Place, found bool, err error) {
+	return x.Place(c.Height, c.Hash, c.place)
+}
+
 func (g *Graph) commitAt(x *graphindex.Index, position int) (*Commit, error) {
 	node, err := x.At(position)
 	if err != nil {
@@ -87,7 +91,7 @@ func (g *Graph) extendIndex(ctx context.Context, x *graphindex.Index, head *Comm
 	if x == nil {
 		x = graphindex.Empty(g.indexTrees, marksVersion)
 	}
-	if _, found, err := x.Place(head.Height, head.Hash); found || err != nil {
+	if _, found, err := head.placeIn(x); found || err != nil {
 		return err
 	}
 	e := &indexer{graph: g, index: x, entered: map[chunk.Hash]bool{}, closed: x.Last.Hash}
@@ -148,7 +152,7 @@ func (e *indexer) has(c *Commit) (bool, error) {
 	if e.entered[c.Hash] {
 		return true, nil
 	}
-	_, found, err := e.index.Place(c.Height, c.Hash)
+	_, found, err := c.placeIn(e.index)
 	return found, err
 }
 

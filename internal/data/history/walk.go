@@ -12,8 +12,14 @@ import (
 
 // NewestFirst orders commits so that children come before parents, and the same on every machine.
 func NewestFirst(a, b *Commit) int {
-	return cmp.Or(cmp.Compare(b.Height, a.Height), b.Time.Compare(a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
+	if a.Height != b.Height {
+		return cmp.Compare(b.Height, a.Height)
+	}
+	return cmp.Or(b.Time.Compare(a.Time), bytes.Compare(a.Hash[:], b.Hash[:]))
 }
+
+// OldestFirst is the reverse of NewestFirst.
+func OldestFirst(a, b *Commit) int { return NewestFirst(b, a) }
 
 // A frontier is a walk down the graph in the order of NewestFirst.
 type frontier struct {
@@ -151,7 +157,7 @@ func (w *walk) leavesToIndex(c *Commit) bool {
 	if len(w.ranges) == 0 || w.index == nil {
 		return false
 	}
-	place, found, _ := w.index.Place(c.Height, c.Hash) // following its parents is right in any case
+	place, found, _ := c.placeIn(w.index) // following its parents is right in any case
 	if found && w.from == nil && place.Closed && place.Position <= w.index.Marked {
 		w.from = c
 		w.top = place.Position

@@ -55,6 +55,8 @@ type Index struct {
 
 	root    chunk.Hash
 	version uint64
+	// family is shared by the indexes that came from each other by Append. They agree as far as the shorter goes.
+	family uint64
 	// places goes from a node's height and hash to its position. New nodes are high, so they change only its end.
 	places, row, marks tree.Tree
 }
@@ -62,7 +64,7 @@ type Index struct {
 // Empty returns an index of nothing. The version stands for the meaning of the caller's marks.
 func Empty(trees *tree.Store, version uint64) *Index {
 	none := trees.Open(chunk.Hash{})
-	return &Index{version: version, places: none, row: none, marks: none}
+	return &Index{version: version, family: newFamily(), places: none, row: none, marks: none}
 }
 
 // Open returns the index under a root. If that is zero, or the index is of another version, it returns an empty one.
@@ -134,17 +136,27 @@ func placeKeyOf(height uint64, h chunk.Hash) (key placeKey) {
 
 func positionKey(position int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(position)) }
 
-// Place returns where a node is, if it is in the index.
-func (x *Index) Place(height uint64, h chunk.Hash) (_ Place, found bool, err error) {
+// Place returns where a node is, if it is in the index. The memo, which may be nil, must be that node's own.
+func (x *Index) Place(height uint64, h chunk.Hash, memo *Memo) (_ Place, found bool, err error) {
 	if height > x.Last.Highest {
 		return Place{}, false, nil
 	}
-	key := placeKeyOf(height, h)
-	value, found, err := x.places.Get(key[:])
-	if !found {
-		return Place{}, false, err
+	n, known := memo.recall(x)
+	if !known {
+		key := placeKeyOf(height, h)
+		value, found, err := x.places.Get(key[:])
+		if err != nil {
+			return Place{}, false, err
+		}
+		n = uint64(x.Len) << 1
+		if found {
+			n, _ = binary.Uvarint(value)
+		}
+		memo.remember(x, n, found)
 	}
-	n, _ := binary.Uvarint(value)
+	if int(n>>1) >= x.Len {
+		return Place{}, false, nil
+	}
 	return Place{Position: int(n >> 1), Closed: n&1 == 1}, true, nil
 }
 
@@ -193,7 +205,7 @@ func (x *Index) NextClosed(position int) (Node, error) {
 	}
 }
 
-// Append returns the index with more nodes at its end.
+// Append returns the index with more nodes at its end. If it is called twice on one index, only one result may be used.
 func (x *Index) Append(ctx context.Context, nodes []Node) (_ *Index, err error) {
 	next := *x
 	next.row, err = x.row.Apply(ctx, func(yield func(tree.Edit, error) bool) {
@@ -253,6 +265,7 @@ func (x *Index) Cut(ctx context.Context, n int) (*Index, error) {
 		return nil, err
 	}
 	next := *x
+	next.family = newFamily()
 	next.Len = n
 	next.Last = nodes[0]
 	next.Marked = min(x.Marked, StretchOf(n).From)

@@ -26,7 +26,7 @@ type Book struct {
 	backlogs map[chunk.Hash][]*history.Commit
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
-	window window
+	window *history.Window
 }
 
 // A column holds the additions to one column, as one version of its table declares it.
@@ -51,7 +51,18 @@ type largeAddition struct {
 
 // NewBook returns a book that has read nothing.
 func NewBook(g *history.Graph) *Book {
-	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
+	b := &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
+	b.window = g.Window(telling(), tells)
+	return b
+}
+
+// tells reports whether a commit may bear on a count in any other way than by setting it. Such commits pass telling.
+func tells(c *history.Commit) bool {
+	return Recorded(c.Fields) || mayOmit(c) || mayRevive(c) || len(c.Fields.Tagged(history.TagCopied)) > 0
+}
+
+func telling() history.Filter {
+	return history.Deciding().Or(history.Tagged(history.TagAdded, history.TagHolding, history.TagWentBack, history.TagCommitActs, history.TagCopied))
 }
 
 // read returns a commit's number, or -1 if it has nothing to do with counts.

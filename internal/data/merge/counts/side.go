@@ -18,7 +18,7 @@ import (
 type Work struct {
 	// Commits are those that the side has and the base lacks. Undone are those that only the base has, as in a revert.
 	Commits, Undone []*history.Commit
-	// Heads and Bases may be given in place of Commits, for a side that many comparisons share.
+	// Heads and Bases may be given in place of Commits, for a side that may be long, or that many comparisons share.
 	Heads, Bases []*history.Commit
 	// Facts were recorded with its uncommitted changes, and Catalog declares their tables.
 	Facts   history.Fields
@@ -28,7 +28,7 @@ type Work struct {
 	Choices func(row []byte) ([]Choice, error)
 }
 
-// A side is Work that the book has read.
+// A side is Work that the book has read. If it has Heads, its Commits are only those that tell of counts.
 type side struct {
 	Work
 	gained, lost span
@@ -43,9 +43,10 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		s.open.parents = append(s.open.parents, c.Hash)
 	}
 	if work.Heads != nil {
-		s.Commits, s.gained, err = b.between(work.Bases, work.Heads)
-	} else {
-		s.gained, err = b.span(work.Commits)
+		s.Commits, err = b.window.Between(work.Bases, b.graph.Ancestry(work.Heads...))
+	}
+	if err == nil {
+		s.gained, err = b.span(s.Commits)
 	}
 	if err != nil {
 		return nil, err
@@ -179,17 +180,43 @@ func (s *side) turnedDownSharedWork(cell cellHistory) (bool, error) {
 	if len(decisions) == 0 {
 		return false, nil
 	}
-	own := map[chunk.Hash]bool{}
-	for _, c := range s.Commits {
-		own[c.Hash] = true
-	}
 	for _, o := range decisions {
 		left, err := o.left()
-		if err != nil || slices.ContainsFunc(left, func(c *history.Commit) bool { return !own[c.Hash] }) {
+		var own bool
+		if err == nil {
+			own, err = s.hasAll(left)
+		}
+		if !own {
 			return true, err
 		}
 	}
 	return false, nil
+}
+
+// hasAll reports whether some ancestors of the side are all its own.
+func (s *side) hasAll(commits []*history.Commit) (bool, error) {
+	if s.Heads == nil {
+		own := map[chunk.Hash]bool{}
+		for _, c := range s.Commits {
+			own[c.Hash] = true
+		}
+		return !slices.ContainsFunc(commits, func(c *history.Commit) bool { return !own[c.Hash] }), nil
+	}
+	shared := s.gained.book.graph.Ancestry(s.Bases...)
+	for _, c := range commits {
+		if has, err := shared.Contains(c); has || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// editing returns those of the side's commits that may have edited a table.
+func (s *side) editing(l *table.Layout) ([]*history.Commit, error) {
+	if s.Heads == nil {
+		return s.Commits, nil
+	}
+	return s.gained.book.graph.Ancestry(s.Bases...).MissingOf(history.Editing(history.RefTo(l)).Or(history.Tagged(history.TagHolding)), s.Heads...)
 }
 
 // wrote reports whether anything but a merge and its decisions may have changed a cell's row on this side.
@@ -213,8 +240,12 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, l *
 	if s.Catalog != nil || slices.ContainsFunc(s.Commits, editedByHand) {
 		return nil, nil
 	}
+	commits, err := s.editing(l)
+	if err != nil {
+		return nil, err
+	}
 	written := map[string]bool{}
-	for _, c := range s.Commits {
+	for _, c := range commits {
 		if len(c.Parents) > 1 && c.Holding() == nil {
 			continue
 		}

@@ -1,4 +1,4 @@
-package counts
+package history_test
 
 import (
 	"math/rand/v2"
@@ -27,14 +27,15 @@ func TestAWindowFindsWhatAWalkDoes(t *testing.T) {
 		for range 60 {
 			all = append(all, must.Get(g.Write(t.Context(), history.Draft{Parents: some(8), Data: g.Env.Empty()})))
 		}
-		book := NewBook(g)
+		must.Do(g.Index(t.Context(), all[random.IntN(len(all))]))
+		isLow := func(c *history.Commit) bool { return c.Hash[0] < 0x80 }
+		window := g.Window(history.HashedBetween(chunk.Hash{}, chunk.Hash{0x80}), isLow)
 		for round := range 40 {
 			heads := some(10 + round)
 			bases := must.Get(g.Ancestry(heads...).Bases(some(10 + round)...))
 			want := must.Get(g.Ancestry(bases...).Missing(heads...))
-			got, _, err := book.between(bases, heads)
-			slices.SortFunc(want, history.NewestFirst)
-			slices.SortFunc(got, history.NewestFirst)
+			want = slices.DeleteFunc(want, func(c *history.Commit) bool { return !isLow(c) })
+			got, err := window.Between(bases, g.Ancestry(heads...))
 			if err != nil || !slices.Equal(got, want) {
 				t.Fatalf("seed %d, round %d: %d commits, want %d: %v", seed, round, len(got), len(want), err)
 			}
