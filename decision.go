@@ -72,7 +72,7 @@ func ownDecisionOf(v conflict.Decision) *Decision {
 // ends the sequence.
 func (s *State) Decisions(ctx context.Context) iter.Seq2[*Decision, error] {
 	return func(yield func(*Decision, error) bool) {
-		for c, err := range s.work.Repo.Graph.Log(s.work.Head) {
+		for c, err := range s.work.Repo.Graph.LogOf(history.Deciding(), s.work.Head) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(nil, err)
 				return

@@ -69,8 +69,8 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 			return
 		}
 		defer standings.Close()
-		picker := &commitPicker{HistoryOptions: o, standings: standings, graph: s.work.Repo.Graph, follower: inspect.Follow(s.work.Repo.Graph, o.Table)}
-		for c, err := range picker.graph.Log(head) {
+		picker := &commitPicker{HistoryOptions: o, standings: standings, graph: s.work.Repo.Graph}
+		for c, err := range picker.candidates(head) {
 			var entry *HistoryEntry
 			if err = cmp.Or(err, ctx.Err()); err == nil {
 				entry, err = picker.entry(ctx, c)
@@ -94,6 +94,22 @@ type commitPicker struct {
 	graph     *history.Graph
 	follower  *inspect.Follower
 	standings *inspect.Standings
+}
+
+// candidates yields the commits of a head's history that entry may pick, and perhaps others.
+func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commit, error] {
+	var filter history.Filter
+	if p.Table != "" {
+		var err error
+		if p.follower, err = inspect.Follow(p.graph, head, p.Table); err != nil {
+			return failed[*history.Commit](err)
+		}
+		filter = p.follower.Filter()
+	}
+	if !p.Since.IsZero() || !p.Until.IsZero() {
+		filter = history.MadeBetween(p.Since, p.Until)
+	}
+	return p.graph.LogOf(filter, head)
 }
 
 // entry returns nil for a commit that is not picked.

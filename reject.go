@@ -151,7 +151,7 @@ func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (
 	if was != nil {
 		known.Add(was)
 	}
-	commits, err := known.Missing(now)
+	commits, err := known.MissingOf(history.Deciding(), now)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files/origin"
-	"tabletrail/internal/storage/chunk"
 )
 
 // askRenamed returns a Question if one of the file's headings has named another of the table's columns, as when two
@@ -17,15 +16,11 @@ func (im *importer) askRenamed(d *draft) error {
 	if d.edits() == 0 || !im.hasLeft() {
 		return nil
 	}
-	seen := map[chunk.Hash]bool{}
-	for c, err := range im.work.Repo.Graph.Log(im.work.Head) {
-		if err != nil {
-			return err
-		}
-		if seen[c.Catalog] {
-			continue
-		}
-		seen[c.Catalog] = true
+	commits, err := im.work.Repo.Graph.Catalogs(im.work.Head)
+	if err != nil {
+		return err
+	}
+	for _, c := range commits {
 		catalog, err := im.work.Repo.Graph.Catalog(c)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -26,7 +27,7 @@ func resolutionTable(name string, _ *table.Catalog) *Virtual {
 func resolutionRows(ctx context.Context, s *State, _ []value.Value) iter.Seq2[VirtualRow, error] {
 	return func(yield func(VirtualRow, error) bool) {
 		g := s.Work.Repo.Graph
-		for c, err := range g.Log(s.Work.Head) {
+		for c, err := range g.LogOf(history.Deciding(), s.Work.Head) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(VirtualRow{}, err)
 				return

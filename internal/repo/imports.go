@@ -26,7 +26,7 @@ func (w *Work) Imports(since *history.Commit) ([]Import, error) {
 	if since != nil {
 		known.Add(since)
 	}
-	commits, err := known.Missing(w.Head)
+	commits, err := known.MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), w.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (w *Work) deltaOf(ctx context.Context, c *history.Commit) (table.Delta, err
 // takeBackImports records that the working set has lost the imports which from has and to lacks, so that their files
 // can be imported again. If tables are named, it is only about those.
 func (w *Work) takeBackImports(from, to *history.Commit, tables ...table.ID) error {
-	commits, err := w.Repo.Graph.Ancestry(to).Missing(from)
+	commits, err := w.Repo.Graph.Ancestry(to).MissingOf(history.Tagged(history.TagImport, history.TagFileAct), from)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,7 @@ func (w *Work) revertTarget(c *history.Commit, n int) (*history.Commit, error) {
 
 // refuseUndone returns an error if a commit has reverted c, and has not been reverted itself.
 func (w *Work) refuseUndone(c *history.Commit) error {
-	later, err := w.Repo.Graph.Ancestry(c).Missing(w.Head)
+	later, err := w.Repo.Graph.Ancestry(c).MissingOf(history.Tagged(history.TagWentBack), w.Head)
 	if err != nil {
 		return err
 	}

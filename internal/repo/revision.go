@@ -90,7 +90,7 @@ func (w *Work) byHash(name string) (found *history.Commit, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for c, err := range w.Repo.Graph.Log(heads...) {
+	for c, err := range w.Repo.Graph.LogOf(history.HashedBetween(padded(prefix, "0"), padded(prefix, "f")), heads...) {
 		switch {
 		case err != nil:
 			return nil, err
@@ -107,6 +107,12 @@ func (w *Work) byHash(name string) (found *history.Commit, err error) {
 		return nil, unknown
 	}
 	return found, nil
+}
+
+// padded returns the hash that has some digits, and then one digit over and over.
+func padded(digits, filler string) (h chunk.Hash) {
+	_ = h.UnmarshalText([]byte((digits + strings.Repeat(filler, 2*chunk.HashSize))[:2*chunk.HashSize])) // they are hexadecimal
+	return h
 }
 
 // Heads returns the commits of every branch, tag and remote branch.

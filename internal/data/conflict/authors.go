@@ -13,7 +13,6 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -33,16 +32,11 @@ type authorFinder struct {
 
 // findAuthors fills in the authors of the conflicts.
 func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
-	commits, err := commitsSinceBases(o.graph, merged)
+	f := &authorFinder{Open: o, related: map[string][][]byte{}}
+	commits, sole, err := f.commitsToRead(merged)
 	if err != nil {
 		return err
 	}
-	// Where a side has one author, that is the answer, and its edits need not be read.
-	var sole map[int]string
-	if len(merged.Inputs) == 1 {
-		sole = soleAuthors(commits)
-	}
-	f := &authorFinder{Open: o, related: map[string][][]byte{}}
 	for c, err := range o.conflicts.All(nil) {
 		if err != nil {
 			return err
@@ -52,7 +46,7 @@ func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 		}
 		c.Authors[Ours] = cmp.Or(sole[ourCommits], merged.Ours.Author)
 		c.Authors[Theirs] = cmp.Or(sole[c.Source], merged.Inputs[c.Source].Theirs.Author)
-		if err := cmp.Or(o.conflicts.Update(c), f.relate(c)); err != nil {
+		if err := o.conflicts.Update(c); err != nil {
 			return err
 		}
 	}
@@ -97,27 +91,91 @@ func soleAuthors(commits []sourcedCommit) map[int]string {
 	return sole
 }
 
-// commitsSinceBases returns the commits that some source's base lacks, by source, and each after its parents.
-func commitsSinceBases(g *history.Graph, merged merge.Result) (commits []sourcedCommit, err error) {
-	listed := map[chunk.Hash]bool{}
-	walked := map[string]bool{}
-	for i, src := range merged.Inputs {
-		for _, c := range src.Brought {
-			commits = append(commits, sourcedCommit{Commit: c, source: i})
+// commitsToRead returns the commits that may have written a side of a conflict. Where a side has one author, that is the
+// answer, and its edits need not be read: sole has it then.
+func (f *authorFinder) commitsToRead(merged merge.Result) (commits []sourcedCommit, sole map[int]string, err error) {
+	var bases [][]*history.Commit
+	heads := []*history.Commit{merged.Ours.Commit}
+	for _, src := range merged.Inputs {
+		if src.Brought != nil {
+			bases = append(bases, src.Bases)
+			heads = append(heads, src.Theirs.Commit)
 		}
-		if src.Brought == nil || walked[history.KeyOf(src.Bases)] {
+	}
+	keys, tables, err := f.disputed()
+	if len(bases) == 0 || err != nil {
+		return nil, nil, err
+	}
+	common, err := f.graph.Common(bases...)
+	if err != nil {
+		return nil, nil, err
+	}
+	filter, err := common.EditingRowsSince(keys, heads...)
+	if err != nil {
+		return nil, nil, err
+	}
+	filter = filter.Or(history.Editing(tables...), history.Deciding(), history.Tagged(history.TagHolding))
+	own, whole, err := ownCommits(common, merged.Ours.Commit, filter)
+	if err != nil {
+		return nil, nil, err
+	}
+	commits, err = withSources(f.graph, own, merged.Inputs)
+	if len(merged.Inputs) == 1 {
+		sole = soleAuthors(commits)
+	}
+	if !whole {
+		delete(sole, ourCommits)
+	}
+	return commits, sole, err
+}
+
+// disputed returns the keys of the rows that have a part in a conflict, and the tables whose definitions have.
+func (f *authorFinder) disputed() (keys [][]byte, tables []history.TableRef, err error) {
+	for c, err := range f.conflicts.All(nil) {
+		var parent []byte
+		if err == nil && c.Kind != record.Rule {
+			parent, err = f.relate(c)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		keys = append(keys, c.Key, parent)
+		if c.Key == nil && c.Table != nil {
+			tables = append(tables, history.RefTo(c.Table))
+		}
+	}
+	return keys, tables, nil
+}
+
+// ownCommits returns the commits that a head has and a set lacks: all of them, if one person may have made them, and
+// otherwise at least those that pass a filter.
+func ownCommits(common *history.Ancestry, head *history.Commit, filter history.Filter) (own []*history.Commit, whole bool, err error) {
+	author := ""
+	for c, err := range common.Outside(nil, head) {
+		if err != nil {
+			return nil, false, err
+		}
+		own = append(own, c)
+		if c.Holding() != nil || c.IsLanders() {
 			continue
 		}
-		walked[history.KeyOf(src.Bases)] = true
-		own, err := g.Ancestry(src.Bases...).Missing(merged.Ours.Commit)
-		if err != nil {
-			return nil, err
+		if author = cmp.Or(author, c.Author); author != c.Author {
+			own, err = common.MissingOf(filter, head)
+			return own, false, err
 		}
-		for _, c := range own {
-			if !listed[c.Hash] {
-				commits = append(commits, sourcedCommit{Commit: c, source: ourCommits})
-				listed[c.Hash] = true
-			}
+	}
+	slices.Reverse(own)
+	return own, true, nil
+}
+
+// withSources returns our commits and those that the sources brought, by source, and each after its parents.
+func withSources(g *history.Graph, own []*history.Commit, sources []merge.Input) (commits []sourcedCommit, err error) {
+	for _, c := range own {
+		commits = append(commits, sourcedCommit{Commit: c, source: ourCommits})
+	}
+	for i, src := range sources {
+		for _, c := range src.Brought {
+			commits = append(commits, sourcedCommit{Commit: c, source: i})
 		}
 	}
 	if commits, err = behindSplits(g, commits); err != nil {
@@ -129,25 +187,27 @@ func commitsSinceBases(g *history.Graph, merged merge.Result) (commits []sourced
 	return commits, nil
 }
 
-// relate notes that whoever changed the parent of a foreign key conflict's row has a part in it.
-func (f *authorFinder) relate(c *record.Conflict) error {
+// relate notes that whoever changed the parent of a foreign key conflict's row has a part in it. It returns the
+// parent's key.
+func (f *authorFinder) relate(c *record.Conflict) ([]byte, error) {
 	if c.Kind != record.ForeignKey || c.Masked {
-		return nil
+		return nil, nil
 	}
 	rows, err := f.editor.Table(c.Table.Name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	row, err := rowops.Read(rows, c.Key)
 	if row == nil && err == nil {
 		row, err = rowops.Decode(c.Table, c.Key, c.Sides[Theirs].Data)
 	}
 	link := record.LinkOf(f.editor.Catalog(), c)
-	if key := parentKey(link, row); key != nil {
+	key := parentKey(link, row)
+	if key != nil {
 		place := string(record.RowPlace(link.Target.Name, key))
 		f.related[place] = append(f.related[place], c.ID)
 	}
-	return err
+	return key, err
 }
 
 // read assigns the author of one commit to what it wrote. A merge wrote only the values that its author set.

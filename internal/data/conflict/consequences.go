@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -39,8 +38,9 @@ type consequenceFinder struct {
 	*Open
 	notes *tree.Editor
 	final table.Snapshot
-	// decided holds the places of the rows that had a conflict.
-	decided map[string]bool
+	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
+	decided     map[string]bool
+	decidedKeys [][]byte
 	// tables are by their layouts as the merge opened.
 	tables map[*table.Layout]*tableOutcome
 }
@@ -88,6 +88,7 @@ func (f *consequenceFinder) reviseResults() error {
 			continue
 		}
 		f.decided[string(r.RowPlace())] = true
+		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
 		if err != nil || r.Get("column_name").IsNull() {
 			continue
@@ -112,31 +113,53 @@ func (f *consequenceFinder) reviseResults() error {
 	return log.Err()
 }
 
-// workSinceBases returns the ordinary commits that ours and some source don't share, oldest first.
+// workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
+// that edit no row which was decided or changed.
 func (f *consequenceFinder) workSinceBases() ([]*history.Commit, error) {
 	parents, err := f.loadParents()
 	if err != nil {
 		return nil, err
 	}
-	work, err := f.graph.Ancestry(parents[0]).Missing(parents[1:]...)
+	var lists [][]*history.Commit
+	for _, c := range parents {
+		lists = append(lists, []*history.Commit{c})
+	}
+	common, err := f.graph.Common(lists...)
 	if err != nil {
 		return nil, err
 	}
-	ours := map[chunk.Hash]*history.Commit{}
-	for _, theirs := range parents[1:] {
-		unseen, err := f.graph.Ancestry(theirs).Missing(parents[0])
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range unseen {
-			ours[c.Hash] = c
-		}
+	filter, err := f.reachedRows(common, parents)
+	if err != nil {
+		return nil, err
 	}
-	work = slices.AppendSeq(work, maps.Values(ours))
+	work, err := common.MissingOf(filter, parents...)
+	if err != nil {
+		return nil, err
+	}
 	slices.SortFunc(work, func(a, b *history.Commit) int {
 		return cmp.Or(cmp.Compare(a.Height, b.Height), bytes.Compare(a.Hash[:], b.Hash[:]))
 	})
 	return slices.DeleteFunc(work, func(c *history.Commit) bool { return len(c.Parents) > 1 }), nil
+}
+
+// reachedRows returns a filter for the commits that edit a row which was decided, or has changed since the merge opened.
+func (f *consequenceFinder) reachedRows(common *history.Ancestry, parents []*history.Commit) (history.Filter, error) {
+	keys := slices.Clip(f.decidedKeys)
+	var tables []history.TableRef
+	for _, l := range f.opened.Catalog.Tables {
+		t, err := f.outcome(l)
+		if err != nil {
+			return nil, err
+		}
+		if t.changed == nil {
+			tables = append(tables, history.RefTo(l))
+		}
+		for key := range t.changed {
+			keys = append(keys, []byte(key))
+		}
+	}
+	filter, err := common.EditingRowsSince(keys, parents...)
+	return filter.Or(history.Editing(tables...)), err
 }
 
 // outcome compares one table as the merge opened with that table as it is committed, once.

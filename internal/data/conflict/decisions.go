@@ -106,7 +106,7 @@ type rowFate struct {
 }
 
 func (d *decisionList) read(head *history.Commit) error {
-	commits, err := d.known.Missing(head)
+	commits, err := d.known.MissingOf(history.Deciding().Or(history.Tagged(history.TagHolding)), head)
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,23 @@ func (a *Ancestry) MissingOf(filter Filter, heads ...*Commit) (missing []*Commit
 	return missing, nil
 }
 
+// MissingUpTo is Missing, unless those commits weigh more than most. It then stops, and reports false.
+func (a *Ancestry) MissingUpTo(most uint64, heads ...*Commit) (missing []*Commit, light bool, err error) {
+	var weight uint64
+	for c, err := range a.Outside(nil, heads...) {
+		if err != nil {
+			return nil, false, err
+		}
+		weight += c.Weight
+		if weight > most {
+			return nil, false, nil
+		}
+		missing = append(missing, c)
+	}
+	slices.Reverse(missing)
+	return missing, true, nil
+}
+
 // edge returns commits in the set whose ancestors are all that the heads share with it.
 //
 // It walks down from the heads to the set. If it meets a closed commit first, the rest of that walk may be as long as
@@ -180,6 +197,15 @@ func (a *Ancestry) Bases(heads ...*Commit) ([]*Commit, error) {
 		}
 	}
 	return bases, nil
+}
+
+// Common returns the set of the commits that are behind each of some lists of heads. There must be one at least.
+func (g *Graph) Common(lists ...[]*Commit) (_ *Ancestry, err error) {
+	heads := lists[0]
+	for i := 1; i < len(lists) && err == nil; i++ {
+		heads, err = g.Ancestry(lists[i]...).Bases(heads...)
+	}
+	return g.Ancestry(heads...), err
 }
 
 // FirstBase returns the first of Bases, or nil if there is none.

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/graphindex"
 )
@@ -20,7 +19,7 @@ import (
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 1
+const marksVersion = 2
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark
@@ -32,15 +31,18 @@ const (
 	markTable
 	markHash
 	markRow
+	markJudged
 )
 
 // The traits.
 const (
-	traitReshapes = iota // its catalog differs from a parent's, or it holds a table whole
+	traitReshapes = iota // see Graph.Reshapes
+	traitRekeys          // see Graph.rekeys
 	traitBulk            // it has too many edits for each row to get a mark
 	traitDecides         // it has Resolutions
 	traitDeletes
 	traitMoves
+	traitChosen
 	traitCrooked // it is closed, but its edits don't start from the closed commit before it
 )
 
@@ -57,10 +59,19 @@ func (k markKind) only(numbers ...uint32) (f Filter) {
 	return f
 }
 
-// Or returns the filter that passes what any of them does. None may be empty.
-func (f Filter) Or(others ...Filter) Filter { return slices.Concat(f, slices.Concat(others...)) }
+// Or returns the filter that passes what any of them does.
+func (f Filter) Or(others ...Filter) Filter {
+	all := append([]Filter{f}, others...)
+	if slices.ContainsFunc(all, func(f Filter) bool { return len(f) == 0 }) {
+		return nil
+	}
+	return slices.Concat(all...)
+}
 
-// Reshaping passes the commits whose catalog differs from a parent's, or that hold a table whole.
+// Joined returns the filter in a form that is equal for equal filters.
+func (f Filter) Joined() Filter { return graphindex.Join(f) }
+
+// Reshaping passes the commits of which Graph.Reshapes is true.
 func Reshaping() Filter { return markTrait.only(traitReshapes) }
 
 // Deciding passes the commits that have Resolutions, or that turn work down.
@@ -68,6 +79,9 @@ func Deciding() Filter { return markTrait.only(traitDecides).Or(Tagged(TagTurnsD
 
 // Deleting passes the commits whose own edits delete a row, and those that are Reshaping.
 func Deleting() Filter { return markTrait.only(traitDeletes, traitBulk, traitReshapes) }
+
+// Chosen passes the merges that somebody asked for: see [Commit.IsChosen].
+func Chosen() Filter { return markTrait.only(traitChosen) }
 
 // Moving passes the commits that have a tree of moves.
 func Moving() Filter { return markTrait.only(traitMoves) }
@@ -119,70 +133,33 @@ func EditingRows(keys ...[]byte) Filter {
 	return f
 }
 
-func markOfRow(key []byte) graphindex.Mark { return markRow.of(uint32(xxh3.Hash(key))) }
-
-// mark calls add with each of a commit's marks.
-func (g *Graph) mark(c *Commit, node graphindex.Node, add func(graphindex.Mark)) error {
-	reshapes, err := g.reshapes(c)
-	if err != nil {
-		return err
-	}
-	for trait, has := range [...]bool{
-		traitReshapes: reshapes,
-		traitDecides:  !c.Resolutions.IsZero(),
-		traitMoves:    !c.Fields.Moves().IsZero(),
-		traitCrooked:  node.Closed && !node.Straight,
-	} {
-		if has {
-			add(markTrait.of(uint32(trait)))
+// EditingRowsSince is EditingRows for keys as some heads encode them, and for the commits that the set lacks. If one of
+// those encodes keys anew, rows can't be told by their keys, and it returns the filter that passes everything.
+func (a *Ancestry) EditingRowsSince(keys [][]byte, heads ...*Commit) (Filter, error) {
+	for c, err := range a.Outside(markTrait.only(traitRekeys), heads...) {
+		rekeys := false
+		if err == nil {
+			rekeys, err = a.walk.graph.rekeys(c)
+		}
+		if rekeys || err != nil {
+			return nil, err
 		}
 	}
-	add(markHour.of(hourOf(c.Time)))
-	add(markHash.of(binary.BigEndian.Uint32(c.Hash[:])))
-	for _, f := range c.Fields {
-		add(markTag.of(uint32(f.Tag)))
-	}
-	if len(c.tables) == 0 {
-		return nil
-	}
-	catalog, err := g.Catalog(c)
-	for i := 0; i < len(c.tables) && err == nil; i++ {
-		if t := c.tables[i]; !t.Whole && t.position < len(catalog.Tables) {
-			err = g.markEdits(catalog.Tables[t.position], t.Root, add)
-		}
-	}
-	return err
+	return EditingRows(keys...), nil
 }
 
-func (g *Graph) reshapes(c *Commit) (bool, error) {
-	for _, h := range c.Parents {
-		if parent, err := g.Load(h); err != nil || !plain(c, parent) {
-			return true, err
-		}
+// Judging passes the commits that hold back, settle or turn down the work in any of some commits.
+func Judging(work ...*Commit) Filter {
+	f := Tagged(TagTurnsDown, TagVerdict)
+	for _, c := range work {
+		f = append(f, markJudged.only(binary.BigEndian.Uint32(c.Hash[:]))...)
 	}
-	return len(c.Parents) == 0, nil
+	return f
 }
 
-// markEdits calls add with the marks for a tree of edits to a table.
-func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.Mark)) error {
-	for _, digest := range RefTo(l).digests() {
-		add(markTable.of(digest))
-	}
-	edits := g.Env.Trees.Open(root)
-	if count, err := edits.Count(); count > Bulk || err != nil {
-		add(markTrait.of(traitBulk))
-		return err
-	}
-	cursor := edits.Cursor()
-	for cursor.Next() {
-		key := cursor.Key()
-		add(markOfRow(key))
-		if len(l.KeyColumns) > 1 {
-			add(markOfRow(key[:value.KeySize(key, l.Columns[l.KeyColumns[0]].Type.Class())]))
-		}
-		if edit, _ := DecodeEdit(key, cursor.Value()); edit.New == nil { // whoever reads a malformed one says so
-			add(markTrait.of(traitDeletes))
-		}
-	}
-	return cursor.Err()
+// longestMarked is how much of a key counts for its mark, so that a key which was cut short finds its row too.
+const longestMarked = 512
+
+func markOfRow(key []byte) graphindex.Mark {
+	return markRow.of(uint32(xxh3.Hash(key[:min(len(key), longestMarked)])))
 }

@@ -242,6 +242,7 @@ func (e *indexer) flush(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.graph.index.Store(x) // making marks takes a few walks
 	for stretches := range slices.Chunk(x.Unmarked(), markedAtOnce) {
 		postings := make([]graphindex.Postings, len(stretches))
 		err = table.Each(ctx, len(stretches), func(_ context.Context, i int) (err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -101,11 +102,15 @@ func (g *Graph) planMerge(c *Commit, d Draft) error {
 		return err
 	}
 	if len(parents) == 2 && (d.AgainstSecond || Weigh(brought) > Bulk) {
-		own, err := g.Ancestry(parents[1]).Missing(parents[0])
+		most := Weigh(brought) - 1
+		if d.AgainstSecond {
+			most = math.MaxUint64
+		}
+		own, lighter, err := g.Ancestry(parents[1]).MissingUpTo(most, parents[0])
 		if err != nil {
 			return err
 		}
-		if d.AgainstSecond || Weigh(own) < Weigh(brought) {
+		if lighter {
 			c.against = 1
 			brought = own
 		}

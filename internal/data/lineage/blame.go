@@ -16,14 +16,15 @@ import (
 // newest commit has no such row.
 //
 // A merge is named only for a value that none of its parents has, such as the sum in a counter. If several have it,
-// the newest of their writers is named. A rename or a change of type writes no cell.
+// the newest of their writers is named, unless the first parent has that commit and names another.
+// A rename or a change of type writes no cell.
 func (l *Lineage) Blame(ctx context.Context, key []value.Value) ([]*history.Commit, error) {
 	t, err := l.trace(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	writers := make([][]*history.Commit, len(l.stages))
-	for i := range l.stages {
+	writers := make([][]*history.Commit, len(t.stages))
+	for i := range t.stages {
 		if t.states[i].cells == nil {
 			continue
 		}
@@ -60,7 +61,10 @@ func (t *trace) writers(i int, earlier [][]*history.Commit) ([]*history.Commit, 
 		}
 		for column, source := range table.MatchColumns(parent.layout, s.layout) {
 			if source >= 0 && bytes.Equal(was.Raw(column), now.Raw(column)) {
-				list[column] = newer(list[column], earlier[parent.place][source])
+				list[column], err = t.better(s, list[column], earlier[parent.place][source])
+			}
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -83,19 +87,23 @@ func (t *trace) sourcesOf(s *stage) []*stage {
 	}
 	var sources []*stage
 	for _, hash := range from {
-		if source := t.byHash[hash]; source != nil && source.place < s.place {
-			sources = append(sources, source)
-		}
+		sources = append(sources, t.byHash[hash])
 	}
 	return sources
 }
 
-// newer returns the newer of two commits. The first may be nil.
-func newer(a, b *history.Commit) *history.Commit {
-	if a == nil || history.NewestFirst(b, a) < 0 {
-		return b
+// better returns which of two writers of a value is to be named in a stage. The first is an earlier parent's, or nil.
+func (t *trace) better(s *stage, first, other *history.Commit) (*history.Commit, error) {
+	if first == nil {
+		return other, nil
 	}
-	return a
+	if history.NewestFirst(other, first) >= 0 {
+		return first, nil
+	}
+	if passedOver, err := t.graph.IsAncestor(other, s.parents[0].Commit); passedOver && s.Holding() == nil || err != nil {
+		return first, err
+	}
+	return other, nil
 }
 
 // sharedWriters returns the writers of the row in the parents of s, if they and s all agree. Most stages end here.

@@ -14,19 +14,25 @@ import (
 )
 
 // A Lineage is one table followed back through a commit's ancestors, across renames and merges. It answers questions
-// about rows from the commits' own edit trees, so their cost grows with the number of commits and not with the table.
-// The first question reads the commits. It is not safe for concurrent use.
+// about rows from the commits' own edit trees, and reads few commits but those that edit the rows. It is not safe for
+// concurrent use.
 type Lineage struct {
 	// Layout is the table as the newest commit has it.
 	Layout *table.Layout
 
 	graph *history.Graph
+	head  *history.Commit
 	eras  map[chunk.Hash]*era // by catalog
-	// stages has the commits that have been found, and byHash finds them. The first walked of them know their
-	// parents. Once all do, they are put in order, each after its parents.
+}
+
+// A past is the stages that bear on one question. Where the graph has a shortcut, the stage at its end stands for all the
+// commits that it passes over: the wanted rows are the same in those.
+type past struct {
+	*Lineage
+	shortcuts *history.Shortcuts
+	// stages are in order, each after its parents, and byHash has the one that stands for each commit that was met.
 	stages []*stage
 	byHash map[chunk.Hash]*stage
-	walked int
 }
 
 // A stage is the table in one commit.
@@ -35,19 +41,16 @@ type stage struct {
 	*era
 	own     history.TableChange
 	parents []*stage
-	// place is its position in the lineage.
+	// place is its position in the past.
 	place int
 }
 
 // base returns the stage that this one's edits start from, or nil.
 func (s *stage) base() *stage {
-	against := s.Against()
-	for _, parent := range s.parents {
-		if parent.Hash == against {
-			return parent
-		}
+	if len(s.parents) == 0 {
+		return nil
 	}
-	return nil
+	return s.parents[slices.Index(s.Parents, s.Against())]
 }
 
 // An era is the table in all the commits that have one catalog.
@@ -68,85 +71,123 @@ func Of(g *history.Graph, head *history.Commit, name string) (*Lineage, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Lineage{Layout: catalog.Table(name), graph: g}
+	l := &Lineage{Layout: catalog.Table(name), graph: g, head: head}
 	if l.Layout == nil {
 		return nil, fmt.Errorf("%w in commit %s: %s", table.ErrNoTable, head.Hash.Short(), name)
 	}
 	l.eras = map[chunk.Hash]*era{head.Catalog: l.newEra(catalog, catalog.Position(name))}
-	l.byHash = make(map[chunk.Hash]*stage, min(head.Height, 1<<20))
-	l.add(head)
 	return l, nil
 }
 
-// walk finds every stage, and passes them to visit in batches as it goes. visit may keep a batch, and read the
-// commits, eras and own changes in it on another goroutine.
-func (l *Lineage) walk(ctx context.Context, visit func([]*stage)) error {
-	const batch = 256
-	complete := l.walked == len(l.stages)
-	for next := 0; next < len(l.stages); next += batch {
-		for ; l.walked < min(next+batch, len(l.stages)); l.walked++ {
-			if err := cmp.Or(ctx.Err(), l.addParents(l.stages[l.walked])); err != nil {
-				return err
-			}
+// pastOf returns the past of the rows whose keys start with some values, or of the one with a hidden key.
+func (l *Lineage) pastOf(ctx context.Context, key []value.Value, hidden []byte) (*past, error) {
+	for {
+		filter := l.filterFor(key, hidden)
+		p := &past{Lineage: l, shortcuts: l.graph.Shortcuts(filter), byHash: map[chunk.Hash]*stage{}}
+		if err := p.walk(ctx); err != nil || slices.Equal(filter, l.filterFor(key, hidden)) {
+			return p, err
 		}
-		visit(slices.Clone(l.stages[next:min(next+batch, len(l.stages))]))
 	}
-	if complete {
-		return nil
+}
+
+// filterFor returns the filter that passes each commit which edits those rows, in any of the eras that are known.
+func (l *Lineage) filterFor(key []value.Value, hidden []byte) history.Filter {
+	if len(key) < len(l.Layout.KeyColumns) {
+		key = key[:min(1, len(key))]
 	}
-	slices.Reverse(l.stages) // nearly in order already
-	slices.SortFunc(l.stages, func(a, b *stage) int {
-		if a.Height != b.Height {
-			return cmp.Compare(a.Height, b.Height)
+	var tables []history.TableRef
+	keys := [][]byte{hidden}
+	byKey := true
+	for _, e := range l.eras {
+		if e.layout != nil {
+			tables = append(tables, history.RefTo(e.layout))
+			keys = append(keys, l.encodeKey(e, key))
+			byKey = byKey && e.sameKeys
 		}
-		return history.NewestFirst(b.Commit, a.Commit)
-	})
-	for i, s := range l.stages {
+	}
+	if byKey && len(key)+len(hidden) > 0 {
+		return history.EditingRows(keys...).Joined()
+	}
+	return history.Editing(tables...).Joined()
+}
+
+// walk finds the stages.
+func (p *past) walk(ctx context.Context) error {
+	if _, err := p.stageFor(p.head.Hash, nil); err != nil {
+		return err
+	}
+	for i := 0; i < len(p.stages); i++ {
+		if err := cmp.Or(ctx.Err(), p.link(p.stages[i])); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(p.stages, func(a, b *stage) int { return history.OldestFirst(a.Commit, b.Commit) })
+	for i, s := range p.stages {
 		s.place = i
 	}
 	return nil
 }
 
-func (l *Lineage) add(c *history.Commit) *stage {
-	s := &stage{Commit: c, era: l.eras[c.Catalog]}
-	s.own = c.ChangeAt(s.position)
-	l.stages = append(l.stages, s)
-	l.byHash[c.Hash] = s
-	return s
-}
-
-func (l *Lineage) addParents(s *stage) error {
-	s.parents = s.parents[:0]
-	for _, h := range s.Parents {
-		parent := l.byHash[h]
-		if parent == nil {
-			c, err := l.graph.LoadUncached(h)
-			if err == nil && l.eras[c.Catalog] == nil {
-				l.eras[c.Catalog], err = l.eraBefore(c, s.era)
-			}
-			if err != nil {
-				return err
-			}
-			parent = l.add(c)
+// link finds the stages of a stage's parents, and of the other ancestors that its commit names.
+func (p *past) link(s *stage) error {
+	named := slices.Clone(s.Parents)
+	for _, r := range s.Borrowed {
+		named = append(named, r.Tip)
+	}
+	if h := s.Holding(); h != nil {
+		named = append(append(named, h.Tip), h.Bases...)
+	}
+	for i, h := range named {
+		earlier, err := p.stageFor(h, s.era)
+		if err != nil {
+			return err
 		}
-		if parent.Height >= s.Height {
-			return fmt.Errorf("%w: commit %s is no higher than its parent", chunk.ErrCorrupt, s.Hash.Short())
+		if earlier.Height >= s.Height {
+			return fmt.Errorf("%w: commit %s is no higher than its ancestor", chunk.ErrCorrupt, s.Hash.Short())
 		}
-		s.parents = append(s.parents, parent)
+		if i < len(s.Parents) {
+			s.parents = append(s.parents, earlier)
+		}
 	}
 	return nil
 }
 
-// eraBefore finds the table in c, given where a child has it. If the child lacks it, only its identity counts.
-func (l *Lineage) eraBefore(c *history.Commit, child *era) (*era, error) {
-	catalog, err := l.graph.Catalog(c)
+// stageFor returns the stage that stands for a commit, given where a later one has the table.
+func (p *past) stageFor(h chunk.Hash, later *era) (*stage, error) {
+	if s := p.byHash[h]; s != nil {
+		return s, nil
+	}
+	c, err := p.graph.Load(h)
+	if err == nil && p.eras[c.Catalog] == nil {
+		err = p.addEra(c, later)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if child.layout != nil {
-		return l.newEra(catalog, table.MatchTables(catalog, child.catalog)[child.position]), nil
+	c = p.shortcuts.From(c)
+	s := p.byHash[c.Hash]
+	if s == nil {
+		s = &stage{Commit: c, era: p.eras[c.Catalog]}
+		s.own = c.ChangeAt(s.position)
+		p.stages = append(p.stages, s)
+		p.byHash[c.Hash] = s
 	}
-	return l.newEra(catalog, slices.IndexFunc(catalog.Tables, func(t *table.Layout) bool { return t.ID == l.Layout.ID })), nil
+	p.byHash[h] = s
+	return s, nil
+}
+
+// addEra finds the table in c, given where a child has it. If the child lacks it, only its identity counts.
+func (l *Lineage) addEra(c *history.Commit, child *era) error {
+	catalog, err := l.graph.Catalog(c)
+	if err != nil {
+		return err
+	}
+	position := slices.IndexFunc(catalog.Tables, func(t *table.Layout) bool { return t.ID == l.Layout.ID })
+	if child.layout != nil {
+		position = table.MatchTables(catalog, child.catalog)[child.position]
+	}
+	l.eras[c.Catalog] = l.newEra(catalog, position)
+	return nil
 }
 
 func (l *Lineage) newEra(catalog *table.Catalog, position int) *era {

@@ -43,8 +43,10 @@ func modelWriter(all map[chunk.Hash]historytest.Version, memo map[*history.Commi
 		}
 	}
 	memo[v.Commit] = v.Commit
-	if len(writers) > 0 {
-		memo[v.Commit] = slices.MinFunc(writers, history.NewestFirst)
+	for i, writer := range writers {
+		if i == 0 || history.NewestFirst(writer, memo[v.Commit]) < 0 && !all[v.Commit.Parents[0]].Ancestors[writer.Hash] {
+			memo[v.Commit] = writer
+		}
 	}
 	return memo[v.Commit]
 }
@@ -59,7 +61,10 @@ func TestBlameAgreesWithSnapshotsAndBuildsNone(t *testing.T) {
 			historytest.CopyReachable(chunks, copied, v.Commit.Hash)
 		}
 		g := history.New(table.NewEnv(copied, t.TempDir, nil))
-		for _, head := range all[len(all)-4:] {
+		for i, head := range all[len(all)-4:] {
+			if i > 0 {
+				must.Do(g.Index(t.Context(), head.Commit))
+			}
 			lineage := must.Get(Of(g, must.Get(g.Load(head.Commit.Hash)), "t"))
 			for k := range int64(12) {
 				key := value.AppendKey(nil, value.Int(k))
@@ -85,6 +90,9 @@ func TestVersionsHoldEveryEditWithOrWithoutAKey(t *testing.T) {
 		g := history.New(table.NewEnv(&chunk.Memory{}, t.TempDir, nil))
 		all := historytest.Random(t, rand.New(rand.NewPCG(seed, 3)), g)
 		head := all[len(all)-1]
+		if seed%4 > 0 {
+			must.Do(g.Index(t.Context(), head.Commit))
+		}
 		lineage := must.Get(Of(g, head.Commit, "t"))
 		list := func(k int64, key ...value.Value) (lines []string, commits []chunk.Hash) {
 			for v, err := range lineage.Versions(t.Context(), key) {

@@ -5,12 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"runtime"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -19,9 +14,9 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A trace is one row in every stage of a lineage.
+// A trace is one row in every stage of its past.
 type trace struct {
-	*Lineage
+	*past
 	// keys has the row's key in the eras where it can be told.
 	keys   map[*era][]byte
 	states []rowState
@@ -39,46 +34,23 @@ type rowState struct {
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
 func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
-	t := &trace{Lineage: l, keys: map[*era][]byte{}}
-	edits, err := t.findEdits(ctx, key)
-	t.states = make([]rowState, len(l.stages))
-	for i := 0; i < len(l.stages) && err == nil; i++ {
-		t.states[i].edit = edits[l.stages[i]]
-		err = t.step(ctx, l.stages[i])
+	p, err := l.pastOf(ctx, key, nil)
+	if err != nil {
+		return nil, err
 	}
-	return t, err
-}
-
-// findEdits looks the row up in every commit's own tree. The walk needs one core, and the lookups take the others.
-func (t *trace) findEdits(ctx context.Context, key []value.Value) (map[*stage]*tree.Change, error) {
-	var mu sync.Mutex
-	var lookups errgroup.Group
-	edits := map[*stage]*tree.Change{}
-	lookups.SetLimit(runtime.GOMAXPROCS(0))
-	err := t.walk(ctx, func(batch []*stage) {
-		keys := make([][]byte, len(batch))
-		for i, s := range batch {
-			if _, known := t.keys[s.era]; !known {
-				t.keys[s.era] = t.encodeKey(s.era, key)
-			}
-			keys[i] = t.keys[s.era]
+	t := &trace{past: p, keys: map[*era][]byte{}, states: make([]rowState, len(p.stages))}
+	for _, e := range l.eras {
+		t.keys[e] = l.encodeKey(e, key)
+	}
+	for i, s := range p.stages {
+		if t.states[i].edit, err = t.lookUp(s, t.keys[s.era]); err != nil {
+			return nil, err
 		}
-		lookups.Go(func() error {
-			for i, s := range batch {
-				edit, err := t.lookUp(s, keys[i])
-				if err != nil {
-					return err
-				}
-				if edit != nil {
-					mu.Lock()
-					edits[s] = edit
-					mu.Unlock()
-				}
-			}
-			return nil
-		})
-	})
-	return edits, cmp.Or(lookups.Wait(), err, ctx.Err())
+		if err := cmp.Or(t.step(ctx, s), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
 }
 
 func (t *trace) lookUp(s *stage, key []byte) (*tree.Change, error) {
@@ -126,11 +98,11 @@ func (t *trace) lastEdited(s *stage) *stage {
 // lastBorrowed returns the last edit of the row among those that a merge takes over, or nil.
 func (t *trace) lastBorrowed(s *stage) (*tree.Change, error) {
 	for _, r := range slices.Backward(s.Borrowed) {
-		tip := t.byHash[r.Tip]
-		if tip == nil {
-			return nil, fmt.Errorf("%w: commit %s borrows from one that is no ancestor", chunk.ErrCorrupt, s.Hash.Short())
+		tip, err := t.graph.Load(r.Tip)
+		if err != nil {
+			return nil, err
 		}
-		for lender := t.lastEdited(tip); lender != nil && lender.Height+uint64(r.Count) > tip.Height; lender = t.lastEdited(lender.base()) {
+		for lender := t.lastEdited(t.byHash[r.Tip]); lender != nil && lender.Height+uint64(r.Count) > tip.Height; lender = t.lastEdited(lender.base()) {
 			if !lender.own.Whole && table.SameSchema(lender.layout, s.layout) {
 				return t.states[lender.place].edit, nil
 			}
@@ -190,7 +162,11 @@ func (l *Lineage) startOf(ctx context.Context, s *stage) (rows tree.Tree, err er
 	if source < 0 {
 		return none, nil
 	}
-	data, err := l.graph.Snapshot(ctx, parent.Commit)
+	var data table.Snapshot
+	against, err := l.graph.Load(s.Against())
+	if err == nil {
+		data, err = l.graph.Snapshot(ctx, against)
+	}
 	if err == nil {
 		rows, err = l.graph.Env.Carry(ctx, data.At(source), s.layout)
 	}

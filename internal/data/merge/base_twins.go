@@ -21,7 +21,7 @@ func (m *Merger) markTwins(ctx context.Context, src *source, marker *bases.Marke
 	if m.imports == nil {
 		m.imports = twins.NewIndex(m.graph)
 	}
-	ours, err := m.commitsSince(src.bases)
+	ours, err := m.since.importing.Between(src.bases, m.known)
 	if err == nil {
 		err = m.imports.Add(ours)
 	}

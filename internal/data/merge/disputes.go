@@ -32,7 +32,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 	if len(src.bases) == 0 || !dispute.Possible(src.brought) {
 		return nil
 	}
-	own, err := m.commitsSince(src.bases)
+	own, err := m.since.disputable.Between(src.bases, m.known)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 )
@@ -104,25 +105,13 @@ func (m *Merger) heads() []*history.Commit {
 	return heads
 }
 
-// commitsSince returns the commits of ours and of the earlier sources that some bases lack, each after its parents. The
-// sources of a batch mostly share their bases, and so one walk.
-func (m *Merger) commitsSince(since []*history.Commit) (_ []*history.Commit, err error) {
-	var brought []*history.Commit
-	for _, src := range m.sources {
-		brought = append(brought, src.brought...)
+// windows hold the commits of ours and of the earlier sources that steps have asked for.
+type windows struct{ all, disputable, importing *history.Window }
+
+func newWindows(g *history.Graph) windows {
+	return windows{
+		all:        g.Window(nil, func(*history.Commit) bool { return true }),
+		disputable: dispute.Window(g),
+		importing:  g.Window(history.Tagged(history.TagImport, history.TagFileAct), func(c *history.Commit) bool { return c.Fields.HasImports() }),
 	}
-	for _, base := range since {
-		if slices.ContainsFunc(brought, func(c *history.Commit) bool { return c.Hash == base.Hash }) {
-			return m.graph.Ancestry(since...).Missing(m.heads()...)
-		}
-	}
-	key := history.KeyOf(since)
-	own, ok := m.ownSince[key]
-	if !ok {
-		if own, err = m.graph.Ancestry(since...).Missing(m.ours.Commit); err != nil {
-			return nil, err
-		}
-		m.ownSince[key] = own
-	}
-	return slices.Concat(own, brought), nil
 }

@@ -37,9 +37,8 @@ type Merger struct {
 	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
 	finder  *bases.Finder
 	joining bool
-	// ownSince holds, by the key of some bases, the commits of ours that they lack.
-	ownSince map[string][]*history.Commit
-	book     *counts.Book
+	since   windows
+	book    *counts.Book
 	// imports is nil until a source has imported a file.
 	imports *twins.Index
 	// converted holds the bases' tables that were given a new key.
@@ -109,7 +108,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		finder: bases.NewFinder(g, func(ctx context.Context, f *bases.Finder, c *history.Commit) (bases.Merge, error) {
 			return startJoin(ctx, g, f, c)
 		}),
-		ownSince:  map[string][]*history.Commit{},
+		since:     newWindows(g),
 		book:      counts.NewBook(g),
 		deletions: &moves.Log{},
 		former:    map[table.ID]*formerRows{},

@@ -25,11 +25,11 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 	if len(m.sources) > 0 || weight < reversalWeight {
 		return 0, false, nil
 	}
-	own, err := m.graph.Ancestry(src.theirs.Commit).Missing(m.ours.Commit)
-	if err != nil || 2*history.Weigh(own) > weight {
+	own, light, err := m.graph.Ancestry(src.theirs.Commit).MissingUpTo(weight/2, m.ours.Commit)
+	if !light {
 		return 0, false, err
 	}
-	reversed, err := startFrom(ctx, m.graph, src.theirs)
+	reversed, err := Start(ctx, m.graph, src.theirs.Commit)
 	if err != nil {
 		return 0, false, err
 	}

@@ -224,5 +224,5 @@ func (s *step) commitsOf(side Side) ([]*history.Commit, error) {
 	case side == Theirs:
 		return s.brought, nil
 	}
-	return s.commitsSince(s.bases)
+	return s.since.all.Between(s.bases, s.known)
 }

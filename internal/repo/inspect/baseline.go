@@ -85,17 +85,14 @@ func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Valu
 	if followed.Layout.Keyless() {
 		versions = followed.HiddenVersions(ctx, encoded)
 	}
-	standings, err := StandingsOf(b.work, b.work.Head)
+	all, standings, err := withStandings(b.work, b.work.Head, versions)
 	if err != nil {
 		return nil, err
 	}
 	defer standings.Close()
 	source := b.sources[column]
 	var events []CellEvent
-	for v, err := range versions {
-		if err != nil {
-			return nil, err
-		}
+	for _, v := range all {
 		standing, err := standings.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
 		if err != nil {
 			return nil, err

@@ -18,16 +18,43 @@ type Follower struct {
 	layouts map[chunk.Hash]*table.Layout
 }
 
-// Follow follows the table that has a name in the newest commit that has one.
-func Follow(g *history.Graph, name string) *Follower {
-	return &Follower{graph: g, name: name, layouts: map[chunk.Hash]*table.Layout{}}
+// Follow follows the table that has a name in the newest commit that has one, in the history of a head.
+func Follow(g *history.Graph, head *history.Commit, name string) (*Follower, error) {
+	f := &Follower{graph: g, name: name, layouts: map[chunk.Hash]*table.Layout{}}
+	if _, err := f.Changed(head); err != nil {
+		return nil, err
+	}
+	for c, err := range g.LogOf(history.Reshaping(), head) {
+		reshapes := false
+		if err == nil {
+			reshapes, err = g.Reshapes(c)
+		}
+		if reshapes && err == nil {
+			_, err = f.Changed(c)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
 }
 
-// Found reports whether any commit so far has had the table.
+// Filter returns one that passes each commit which changed the table.
+func (f *Follower) Filter() history.Filter {
+	var tables []history.TableRef
+	for _, l := range f.layouts {
+		if l != nil {
+			tables = append(tables, history.RefTo(l))
+		}
+	}
+	return history.Editing(tables...)
+}
+
+// Found reports whether any commit has had the table.
 func (f *Follower) Found() bool { return f.found != nil }
 
 // Changed returns the table's name in a commit, if that changed its rows or its definition, and otherwise nothing. A merge
-// changes a table only with edits of its own. Each commit must be asked about after its children.
+// changes a table only with edits of its own.
 func (f *Follower) Changed(c *history.Commit) (name string, err error) {
 	catalog, err := f.graph.Catalog(c)
 	if err != nil {

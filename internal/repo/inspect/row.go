@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -160,19 +161,16 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	if err != nil {
 		return nil, err
 	}
-	standings, err := StandingsOf(w, head)
-	if err != nil {
-		return nil, err
-	}
-	defer standings.Close()
 	key, err := ParseKey(followed.Layout, keyTexts)
 	if err != nil {
 		return nil, err
 	}
-	for v, err := range followed.Versions(ctx, key) {
-		if err != nil {
-			return nil, err
-		}
+	versions, standings, err := withStandings(w, head, followed.Versions(ctx, key))
+	if err != nil {
+		return nil, err
+	}
+	defer standings.Close()
+	for _, v := range versions {
 		e := Event{Commit: v.Commit, RowDiff: RowDiff{Layout: followed.Layout, Old: v.Old, New: v.New}}
 		for _, i := range e.Layout.KeyColumns {
 			e.Key = append(e.Key, v.Row()[i])
@@ -185,4 +183,18 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	}
 	slices.Reverse(events)
 	return events, nil
+}
+
+// withStandings returns some versions, and the standings of their commits.
+func withStandings(w *repo.Work, head *history.Commit, versions iter.Seq2[lineage.Version, error]) (all []lineage.Version, _ *Standings, err error) {
+	var commits []*history.Commit
+	for v, err := range versions {
+		if err != nil {
+			return nil, nil, err
+		}
+		all = append(all, v)
+		commits = append(commits, v.Commit)
+	}
+	standings, err := StandingsOf(w, head, commits...)
+	return all, standings, err
 }

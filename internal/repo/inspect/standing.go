@@ -36,14 +36,19 @@ type Standings struct {
 	closed map[chunk.Hash]bool
 }
 
-// StandingsOf is for head and its ancestors. What waits on the host counts as of the last fetch.
-func StandingsOf(w *repo.Work, head *history.Commit) (*Standings, error) {
+// StandingsOf is for head and its ancestors. What waits on the host counts as of the last fetch. If commits are given, it
+// is only for those, and is quick however old they are.
+func StandingsOf(w *repo.Work, head *history.Commit, only ...*history.Commit) (*Standings, error) {
 	g := w.Repo.Graph
 	s := &Standings{graph: g, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}}
 	if err := s.readReviews(w); err != nil {
 		return nil, err
 	}
-	s.next, s.Close = iter.Pull2(g.Log(head))
+	filter := history.Deciding().Or(history.Tagged(history.TagHolding))
+	if len(only) > 0 {
+		filter = history.Judging(only...)
+	}
+	s.next, s.Close = iter.Pull2(g.LogOf(filter, head))
 	return s, nil
 }
 

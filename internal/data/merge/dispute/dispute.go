@@ -37,6 +37,13 @@ type Merge struct {
 	Moves func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error)
 }
 
+// Window returns one of the commits that can be in dispute, which are all that Merge.Ours need have.
+func Window(g *history.Graph) *history.Window {
+	return g.Window(history.Deciding().Or(history.Chosen(), history.Tagged(history.TagHolding)), func(c *history.Commit) bool {
+		return !c.Resolutions.IsZero() || c.TurnsDown() || c.IsChosen() || c.Holding() != nil
+	})
+}
+
 // Possible reports whether the commits that theirs brings can be in dispute with anything. Plain edits can't.
 func Possible(theirs []*history.Commit) bool {
 	return slices.ContainsFunc(theirs, func(c *history.Commit) bool { return len(c.Parents) > 1 || c.Holding() != nil })

@@ -183,7 +183,7 @@ func appendReplaced(kept []table.KeyChange, c table.KeyChange, had, arrived bool
 
 // fromKnownKeys returns those changes whose old keys are in the moves of a commit behind the sources.
 func (p *pruner) fromKnownKeys(l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
-	for c, err := range p.graph.Log(slices.DeleteFunc(slices.Clone(p.sources), func(c *history.Commit) bool { return c.Movers() == 0 })...) {
+	for c, err := range p.graph.LogOf(history.Moving(), slices.DeleteFunc(slices.Clone(p.sources), func(c *history.Commit) bool { return c.Movers() == 0 })...) {
 		if err != nil || len(changes) == 0 {
 			return known, err
 		}

@@ -20,9 +20,8 @@ import (
 
 // A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
 type Log struct {
-	// floor is a commit below which nothing has been read, and above says of those read which descend from it.
+	// floor is a commit below which nothing has been read. It is nil until Reach is called.
 	floor *history.Commit
-	above map[chunk.Hash]bool
 	// deleters are the commits that deleted rows, or whose decisions may have.
 	deleters []*history.Commit
 	tables   map[table.ID]*deletedKeys
@@ -43,7 +42,7 @@ func LogOf(commits []*history.Commit) *Log {
 
 // Clone returns a log that has the same commits, and that the caller's additions leave as it is.
 func (log *Log) Clone() *Log {
-	clone := &Log{floor: log.floor, above: maps.Clone(log.above), deleters: slices.Clip(log.deleters), tables: map[table.ID]*deletedKeys{}}
+	clone := &Log{floor: log.floor, deleters: slices.Clip(log.deleters), tables: map[table.ID]*deletedKeys{}}
 	for id, t := range log.tables {
 		clone.tables[id] = &deletedKeys{t.digests, t.read} // a digest too many only makes a merge look twice
 	}
@@ -52,31 +51,26 @@ func (log *Log) Clone() *Log {
 
 // Reach makes the log have all that is behind heads and not behind base. It may have more.
 func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*history.Commit) (err error) {
-	if log.above[base.Hash] {
-		return nil
-	}
 	if log.floor != nil {
-		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil {
+		if base, err = g.Ancestry(log.floor).FirstBase(base); err != nil || base != nil && base.Hash == log.floor.Hash {
 			return err
 		}
 	}
-	*log = Log{floor: base, above: map[chunk.Hash]bool{}}
 	known := g.Ancestry()
 	if base != nil {
 		known.Add(base)
-		log.above[base.Hash] = true
 	}
-	commits, err := known.Missing(heads()...)
-	log.Add(commits)
+	commits, err := known.MissingOf(history.Deleting().Or(history.Deciding()), heads()...)
+	if err == nil {
+		*log = Log{floor: base}
+		log.Add(commits)
+	}
 	return err
 }
 
-// Add enters more commits, each after its parents.
+// Add enters more commits.
 func (log *Log) Add(commits []*history.Commit) {
 	for _, c := range commits {
-		if log.above != nil {
-			log.above[c.Hash] = slices.ContainsFunc(c.Parents, func(p chunk.Hash) bool { return log.above[p] })
-		}
 		if (c.Rows().Deleted > 0 || !c.Resolutions.IsZero()) && !putsBack(c) {
 			log.deleters = append(log.deleters, c)
 		}

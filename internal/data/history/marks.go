@@ -1,0 +1,113 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
+)
+
+// mark calls add with each of a commit's marks.
+func (g *Graph) mark(c *Commit, node graphindex.Node, add func(graphindex.Mark)) error {
+	reshapes, errReshapes := g.Reshapes(c)
+	rekeys, errRekeys := g.rekeys(c)
+	if err := errors.Join(errReshapes, errRekeys, g.markJudged(c, add)); err != nil {
+		return err
+	}
+	for trait, has := range [...]bool{
+		traitReshapes: reshapes,
+		traitRekeys:   rekeys,
+		traitDecides:  !c.Resolutions.IsZero(),
+		traitChosen:   c.IsChosen(),
+		traitMoves:    !c.Fields.Moves().IsZero(),
+		traitCrooked:  node.Closed && !node.Straight,
+	} {
+		if has {
+			add(markTrait.of(uint32(trait)))
+		}
+	}
+	add(markHour.of(hourOf(c.Time)))
+	add(markHash.of(binary.BigEndian.Uint32(c.Hash[:])))
+	for _, f := range c.Fields {
+		add(markTag.of(uint32(f.Tag)))
+	}
+	if len(c.tables) == 0 {
+		return nil
+	}
+	catalog, err := g.Catalog(c)
+	for i := 0; i < len(c.tables) && err == nil; i++ {
+		if t := c.tables[i]; !t.Whole && t.position < len(catalog.Tables) {
+			err = g.markEdits(catalog.Tables[t.position], t.Root, add)
+		}
+	}
+	return err
+}
+
+// Reshapes reports whether a commit differs by more than row edits from the parent that it is built on: it has another
+// catalog, holds a table whole, or has no parent.
+func (g *Graph) Reshapes(c *Commit) (bool, error) {
+	parent, err := g.parent(c)
+	return !plain(c, parent), err
+}
+
+// rekeys reports whether a commit encodes the keys of a table otherwise than the parent that it is built on.
+func (g *Graph) rekeys(c *Commit) (bool, error) {
+	parent, err := g.parent(c)
+	if parent == nil || parent.Catalog == c.Catalog {
+		return false, err
+	}
+	was, errWas := g.Catalog(parent)
+	now, errNow := g.Catalog(c)
+	if err := errors.Join(errWas, errNow); err != nil {
+		return false, err
+	}
+	for i, source := range table.MatchTables(was, now) {
+		if source >= 0 && !table.NewConverter(was.Tables[source], now.Tables[i]).SameKeys() {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// markJudged calls add with a mark for each commit whose work c holds back, or brings in with decisions.
+func (g *Graph) markJudged(c *Commit, add func(graphindex.Mark)) error {
+	work, err := g.WorkBehind(c)
+	if len(c.Parents) > 1 && !c.Resolutions.IsZero() && err == nil {
+		var brought []*Commit
+		if brought, err = g.BroughtBy(c); err == nil {
+			brought, err = g.WorkIn(brought)
+		}
+		work = append(work, brought...)
+	}
+	for _, judged := range work {
+		add(markJudged.of(binary.BigEndian.Uint32(judged.Hash[:])))
+	}
+	return err
+}
+
+// markEdits calls add with the marks for a tree of edits to a table.
+func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.Mark)) error {
+	for _, digest := range RefTo(l).digests() {
+		add(markTable.of(digest))
+	}
+	edits := g.Env.Trees.Open(root)
+	if count, err := edits.Count(); count > Bulk || err != nil {
+		add(markTrait.of(traitBulk))
+		return err
+	}
+	cursor := edits.Cursor()
+	for cursor.Next() {
+		key := cursor.Key()
+		add(markOfRow(key))
+		if len(l.KeyColumns) > 1 {
+			add(markOfRow(key[:value.KeySize(key, l.Columns[l.KeyColumns[0]].Type.Class())]))
+		}
+		if edit, _ := DecodeEdit(key, cursor.Value()); edit.New == nil { // whoever reads a malformed one says so
+			add(markTrait.of(traitDeletes))
+		}
+	}
+	return cursor.Err()
+}

@@ -1,0 +1,79 @@
+package history
+
+import (
+	"slices"
+
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/graphindex"
+)
+
+// Shortcuts let a walk that needs the shape of the graph pass over long stretches with nothing that it wants.
+type Shortcuts struct {
+	graph *Graph
+	index *graphindex.Index
+	// stops are the positions of the commits that can't be passed over, in order.
+	stops []int
+}
+
+// Shortcuts returns those that pass over no commit which passes a filter.
+func (g *Graph) Shortcuts(filter Filter) *Shortcuts {
+	s := &Shortcuts{graph: g, index: g.index.Load(), stops: []int{0}}
+	ranges := graphindex.Join(filter.Or(markTrait.only(traitCrooked)))
+	if s.index == nil || len(ranges) == 0 {
+		return &Shortcuts{}
+	}
+	for at := graphindex.StretchOf(0); at.To <= s.index.Marked; at = graphindex.StretchOf(at.To) {
+		stops, err := s.index.Find(at, ranges)
+		if err != nil {
+			g.dropIndex()
+			return &Shortcuts{}
+		}
+		s.stops = append(s.stops, stops...)
+	}
+	return s
+}
+
+// From returns a commit that c is built on, by way of first parents, or c itself. Of the commits that c has and it lacks,
+// none passes the filter.
+func (s *Shortcuts) From(c *Commit) *Commit {
+	if s.index == nil {
+		return c
+	}
+	place, _, _ := c.placeIn(s.index) // c itself is always a right answer
+	if !place.Closed || place.Position >= s.index.Marked {
+		return c
+	}
+	after, _ := slices.BinarySearch(s.stops, place.Position+1)
+	node, err := s.index.NextClosed(s.stops[after-1])
+	if err != nil {
+		return c
+	}
+	if lower, err := s.graph.Load(node.Hash); err == nil {
+		return lower
+	}
+	return c
+}
+
+// Catalogs returns a commit for each catalog in a history, newest first: the head, or one that a change was made to or by.
+func (g *Graph) Catalogs(head *Commit) ([]*Commit, error) {
+	commits := []*Commit{head}
+	for c, err := range g.LogOf(Reshaping(), head) {
+		var parent *Commit
+		if err == nil {
+			parent, err = g.parent(c)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if parent != nil && parent.Catalog != c.Catalog {
+			commits = append(commits, c, parent)
+		}
+	}
+	slices.SortFunc(commits, NewestFirst)
+	seen := map[chunk.Hash]bool{}
+	return slices.DeleteFunc(commits, func(c *Commit) bool {
+		again := seen[c.Catalog]
+		seen[c.Catalog] = true
+		return again
+	}), nil
+}
