@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -25,17 +26,8 @@ func (g *Graph) Snapshot(ctx context.Context, c *Commit) (table.Snapshot, error)
 		return table.Snapshot{}, err
 	}
 	s, err := g.Snapshot(ctx, from)
-	// Edits are joined into one batch until a commit changes a schema or brings a table whole.
-	for first := true; err == nil && (first || len(r.redo) > 0); first = false {
-		n := 0
-		if len(r.undo) == 0 {
-			n = 1
-		}
-		for n < len(r.redo) && r.redo[n].Catalog == catalogBefore(r, n, s) && !r.redo[n].hasWhole() {
-			n++
-		}
-		s, err = g.follow(ctx, s, route{r.undo, r.redo[:n]})
-		r = route{redo: r.redo[n:]}
+	if err == nil {
+		s, err = g.travel(ctx, s, r)
 	}
 	if err == nil {
 		err = g.matches(s, c)
@@ -50,11 +42,37 @@ func (g *Graph) Snapshot(ctx context.Context, c *Commit) (table.Snapshot, error)
 	return s, nil
 }
 
-func catalogBefore(r route, n int, s table.Snapshot) chunk.Hash {
-	if n == 0 {
-		return s.Catalog.Hash()
+// travel applies any route to a snapshot. Edits are joined into one batch until a commit changes a schema or brings a
+// table whole.
+func (g *Graph) travel(ctx context.Context, s table.Snapshot, r route) (_ table.Snapshot, err error) {
+	for i := len(r.undo) - 1; i >= 0; i-- {
+		if parent := r.below(r.undo, i); !plain(r.undo[i], parent) {
+			if s, err = g.unshape(ctx, s, r.undo[i:], parent); err != nil {
+				return s, err
+			}
+			r.undo = r.undo[:i]
+		}
 	}
-	return r.redo[n-1].Catalog
+	for err == nil && len(r.undo)+len(r.redo) > 0 {
+		n := 0
+		if len(r.undo) == 0 {
+			n = 1
+		}
+		for n < len(r.redo) && plain(r.redo[n], r.below(r.redo, n)) {
+			n++
+		}
+		s, err = g.follow(ctx, s, route{undo: r.undo, redo: r.redo[:n]}, nil)
+		r = route{redo: r.redo[n:]}
+	}
+	return s, err
+}
+
+// below returns the commit that one of the route's two lists has, or would have, before a position.
+func (r route) below(list []*Commit, position int) *Commit {
+	if position == 0 {
+		return r.fork
+	}
+	return list[position-1]
 }
 
 func (g *Graph) matches(s table.Snapshot, c *Commit) error {
@@ -66,7 +84,7 @@ func (g *Graph) matches(s table.Snapshot, c *Commit) error {
 
 // Replay applies one commit's edits to the snapshot of its Against parent, checking old values and the resulting hash.
 func (g *Graph) Replay(ctx context.Context, from table.Snapshot, c *Commit) (table.Snapshot, error) {
-	s, err := g.follow(ctx, from, route{redo: []*Commit{c}})
+	s, err := g.follow(ctx, from, route{redo: []*Commit{c}}, nil)
 	if err == nil {
 		err = g.matches(s, c)
 	}
@@ -77,38 +95,40 @@ func (g *Graph) Replay(ctx context.Context, from table.Snapshot, c *Commit) (tab
 }
 
 // follow applies a route to a snapshot, all tables at once. Every commit on it must be plain, except that a route
-// with nothing to undo may start with any.
-func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route) (_ table.Snapshot, err error) {
-	catalog, whole := s.Catalog, map[int]chunk.Hash{}
+// with nothing to undo may start with any. If only is set, the tables at its false positions come out empty.
+func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route, only []bool) (_ table.Snapshot, err error) {
+	catalog := s.Catalog
+	first := &Commit{}
 	if len(r.undo) == 0 {
-		if catalog, err = g.Catalog(r.redo[0]); err != nil {
+		first = r.redo[0]
+		if catalog, err = g.Catalog(first); err != nil {
 			return s, err
 		}
-		for _, t := range r.redo[0].tables {
-			if t.Whole {
-				whole[t.position] = t.Root
-			}
-		}
+	}
+	list, err := g.sourcesAlong(r, catalog)
+	if err != nil {
+		return s, err
 	}
 	sources := table.MatchTables(s.Catalog, catalog)
-	rows := make([]tree.Tree, len(catalog.Tables))
+	rows := slices.Repeat([]tree.Tree{g.Env.Trees.Open(chunk.Hash{})}, len(sources))
+	var due []int
+	for i, l := range catalog.Tables {
+		switch {
+		case only != nil && !only[i]:
+		case sources[i] >= 0 && s.Catalog.Tables[sources[i]] == l && len(list.tables[i]) == 0 && !first.ChangeAt(i).Whole:
+			rows[i] = s.At(sources[i]).Rows
+		default:
+			due = append(due, i)
+		}
+	}
 	// Each patch works on all cores, so more of them at once would only take memory.
 	turns := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
-	err = table.Each(ctx, len(rows), func(ctx context.Context, i int) (err error) {
+	err = table.Each(ctx, len(due), func(ctx context.Context, n int) (err error) {
 		turns <- struct{}{}
 		defer func() { <-turns }()
-		l, r := catalog.Tables[i], r
-		root, isWhole := whole[i]
-		rows[i] = g.Env.Trees.Open(root)
-		if isWhole {
-			r.redo = r.redo[1:]
-		} else if sources[i] >= 0 {
-			if rows[i], err = g.Env.Carry(ctx, s.At(sources[i]), l); err != nil {
-				return err
-			}
-		}
-		changes, err := g.changes(r, l)
-		if changes != nil {
+		i := due[n]
+		rows[i], err = g.startingRows(ctx, s, sources[i], catalog.Tables[i], first.ChangeAt(i))
+		if changes := list.changes(i); changes != nil && err == nil {
 			rows[i], err = rows[i].Patch(ctx, changes)
 		}
 		return err
@@ -120,4 +140,15 @@ func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route) (_ table.
 		return s, err
 	}
 	return g.Env.NewSnapshot(catalog, rows), nil
+}
+
+// startingRows returns the rows to which a table's edits are applied. It comes from a position in s, unless that is -1.
+func (g *Graph) startingRows(ctx context.Context, s table.Snapshot, source int, l *table.Layout, own TableChange) (tree.Tree, error) {
+	switch {
+	case own.Whole:
+		return g.Env.Trees.Open(own.Root), nil
+	case source < 0:
+		return g.Env.Trees.Open(chunk.Hash{}), nil
+	}
+	return g.Env.Carry(ctx, s.At(source), l)
 }

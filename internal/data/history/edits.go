@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -52,41 +51,6 @@ func DecodeEdit(key, edit []byte) (tree.Change, error) {
 
 // SameRow reports whether two states of a row are equal; nil, for no row, differs from a row with no cells.
 func SameRow(a, b []byte) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
-
-// A source is one edit tree in a list of those that are applied in turn.
-type source struct {
-	root chunk.Hash
-	// overrides is how many sources just before this one don't count for a row that this one has.
-	overrides int
-}
-
-// sources appends the edit trees that commit c applies to one of its tables: what it borrows, then its own.
-func (g *Graph) sources(list []source, c *Commit, l *table.Layout) ([]source, error) {
-	start := len(list)
-	for _, r := range c.Borrowed {
-		first := len(list)
-		for h, n := r.Tip, 0; n < r.Count; n++ {
-			lender, err := g.Load(h)
-			if err != nil {
-				return nil, err
-			}
-			own, err := g.changeOf(lender, l)
-			if err != nil {
-				return nil, err
-			}
-			if !own.Whole && !own.Root.IsZero() {
-				list = append(list, source{root: own.Root})
-			}
-			h = lender.Against()
-		}
-		slices.Reverse(list[first:])
-	}
-	own, err := g.changeOf(c, l)
-	if !own.Whole && !own.Root.IsZero() {
-		list = append(list, source{own.Root, len(list) - start})
-	}
-	return list, err
-}
 
 // changeOf returns what c itself holds for a table, or nothing unless c declares that table alike.
 func (g *Graph) changeOf(c *Commit, l *table.Layout) (TableChange, error) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ const (
 	markTable
 	markHash
 	markRow
+	markCells
 	markJudged
 )
 
@@ -147,6 +149,37 @@ func (a *Ancestry) EditingRowsSince(keys [][]byte, heads ...*Commit) (Filter, er
 	}
 	return EditingRows(keys...), nil
 }
+
+// MissingOverwriting is MissingOf for the commits that themselves change or delete a row of a table, whose cells were one
+// of these. It also returns those that are Reshaping.
+func (a *Ancestry) MissingOverwriting(l *table.Layout, cells iter.Seq[string], head *Commit) ([]*Commit, error) {
+	f := markTrait.only(traitBulk, traitReshapes)
+	for row := range cells {
+		m := markOfCells([]byte(row))
+		f = append(f, graphindex.Range{First: m, Last: m})
+	}
+	commits, err := a.MissingOf(f, head)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[chunk.Hash]bool{}
+	for _, c := range slices.Concat(commits, a.heads) {
+		if seen[c.Catalog] {
+			continue
+		}
+		seen[c.Catalog] = true
+		catalog, err := a.walk.graph.Catalog(c)
+		if err != nil {
+			return nil, err
+		}
+		if then := RefTo(l).In(catalog); then != nil && !table.NewConverter(then, l).SameRows() {
+			return a.MissingOf(Editing(RefTo(l)), head)
+		}
+	}
+	return commits, nil
+}
+
+func markOfCells(cells []byte) graphindex.Mark { return markCells.of(uint32(xxh3.Hash(cells))) }
 
 // Judging passes the commits that hold back, settle or turn down the work in any of some commits.
 func Judging(work ...*Commit) Filter {

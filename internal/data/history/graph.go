@@ -66,6 +66,20 @@ func (g *Graph) Load(h chunk.Hash) (*Commit, error) {
 	return c, nil
 }
 
+// loadOnce is Load for a commit that won't be wanted again, and so is not put in the cache.
+func (g *Graph) loadOnce(h chunk.Hash) (*Commit, error) {
+	g.mu.Lock()
+	c := g.commits[h]
+	if c == nil {
+		c = g.older[h]
+	}
+	g.mu.Unlock()
+	if c != nil {
+		return c, nil
+	}
+	return g.LoadUncached(h)
+}
+
 // LoadUncached is Load without the cache.
 func (g *Graph) LoadUncached(h chunk.Hash) (*Commit, error) {
 	data, err := g.Env.Trees.Chunks().Get(h)

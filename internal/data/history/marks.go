@@ -53,19 +53,25 @@ func (g *Graph) Reshapes(c *Commit) (bool, error) {
 	return !plain(c, parent), err
 }
 
-// rekeys reports whether a commit encodes the keys of a table otherwise than the parent that it is built on.
-func (g *Graph) rekeys(c *Commit) (bool, error) {
-	parent, err := g.parent(c)
-	if parent == nil || parent.Catalog == c.Catalog {
-		return false, err
+// rekeys reports whether a commit encodes the keys of a table otherwise than one of its parents.
+func (g *Graph) rekeys(c *Commit) (rekeys bool, err error) {
+	for i := 0; i < len(c.Parents) && !rekeys && err == nil; i++ {
+		var parent *Commit
+		if parent, err = g.Load(c.Parents[i]); err == nil && parent.Catalog != c.Catalog {
+			rekeys, err = g.keysDiffer(parent, c)
+		}
 	}
+	return rekeys, err
+}
+
+func (g *Graph) keysDiffer(parent, c *Commit) (bool, error) {
 	was, errWas := g.Catalog(parent)
 	now, errNow := g.Catalog(c)
 	if err := errors.Join(errWas, errNow); err != nil {
 		return false, err
 	}
 	for i, source := range table.MatchTables(was, now) {
-		if source >= 0 && !table.NewConverter(was.Tables[source], now.Tables[i]).SameKeys() {
+		if source >= 0 && !table.SameSchema(was.Tables[source], now.Tables[i]) && !table.NewConverter(was.Tables[source], now.Tables[i]).SameKeys() {
 			return true, nil
 		}
 	}
@@ -105,7 +111,11 @@ func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.
 		if len(l.KeyColumns) > 1 {
 			add(markOfRow(key[:value.KeySize(key, l.Columns[l.KeyColumns[0]].Type.Class())]))
 		}
-		if edit, _ := DecodeEdit(key, cursor.Value()); edit.New == nil { // whoever reads a malformed one says so
+		edit, _ := DecodeEdit(key, cursor.Value()) // whoever reads a malformed one says so
+		if edit.Old != nil {
+			add(markOfCells(edit.Old))
+		}
+		if edit.New == nil {
 			add(markTrait.of(traitDeletes))
 		}
 	}

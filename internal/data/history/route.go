@@ -6,12 +6,15 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // Each commit's edits start from one parent, so those parents make a tree. A route leads through it from one commit
 // to another: down to the fork, undoing edits, and then up, applying them. Both lists start next to the fork.
-type route struct{ undo, redo []*Commit }
+type route struct {
+	undo, redo []*Commit
+	// fork is nil for the empty database below the first commit.
+	fork *Commit
+}
 
 // plain reports whether c differs from its parent by row edits alone, which can be joined with others and undone.
 func plain(c, parent *Commit) bool {
@@ -32,33 +35,16 @@ func (g *Graph) plainRoute(from, to *Commit) (r route, ok bool, err error) {
 		*list = append(*list, *at)
 		*at = parent
 	}
+	r.fork = from
 	slices.Reverse(r.undo)
 	slices.Reverse(r.redo)
 	return r, true, nil
 }
 
-// changes returns the net changes to one table along a route, or nil if no commit on it edits the table.
-func (g *Graph) changes(r route, l *table.Layout) (changes tree.Changes, err error) {
-	var sources []source
-	undone := 0
-	for i, c := range slices.Concat(r.undo, r.redo) {
-		if sources, err = g.sources(sources, c, l); err != nil {
-			return nil, err
-		}
-		if i < len(r.undo) {
-			undone = len(sources)
-		}
-	}
-	if len(sources) == 0 {
-		return nil, nil
-	}
-	return g.netChanges(sources, undone), nil
-}
-
 // Delta returns what changed from one commit to another; a nil from stands for no tables at all. Unless a schema
 // change or a bulk load lies between them, it comes from their edits and builds no snapshot.
 func (g *Graph) Delta(ctx context.Context, from, to *Commit) (table.Delta, error) {
-	if from != nil && (!g.Built(from) || !g.Built(to) || max(from.Height, to.Height)-min(from.Height, to.Height) <= 64) {
+	if from != nil && !g.isFarAndAtHand(from, to) {
 		if delta, ok, err := g.Edits(from, to); ok || err != nil {
 			return delta, err
 		}
@@ -72,6 +58,14 @@ func (g *Graph) Delta(ctx context.Context, from, to *Commit) (table.Delta, error
 		return table.Delta{}, err
 	}
 	return table.Diff(ctx, was, now)
+}
+
+// isFarAndAtHand reports whether two commits are far apart, and each is built or is nearer to the start of history.
+func (g *Graph) isFarAndAtHand(a, b *Commit) bool {
+	const near = 64
+	apart := max(a.Height, b.Height) - min(a.Height, b.Height)
+	atHand := func(c *Commit) bool { return c.Height < apart/2 || g.Built(c) }
+	return apart > near && atHand(a) && atHand(b)
 }
 
 // Edits is Delta from the commits' edits alone. If a schema change or a bulk load lies between them, ok is false.
@@ -98,13 +92,13 @@ func (g *Graph) deltaAlong(r route, to *Commit) (table.Delta, error) {
 	if err != nil {
 		return table.Delta{}, err
 	}
+	list, err := g.sourcesAlong(r, catalog)
+	if err != nil {
+		return table.Delta{}, err
+	}
 	delta := table.Delta{From: catalog, To: catalog}
-	for _, l := range catalog.Tables {
-		rows, err := g.changes(r, l)
-		if err != nil {
-			return table.Delta{}, err
-		}
-		if rows != nil {
+	for i, l := range catalog.Tables {
+		if rows := list.changes(i); rows != nil {
 			delta.Tables = append(delta.Tables, table.TableDelta{From: l, To: l, Rows: rows})
 		}
 	}
@@ -119,15 +113,13 @@ func (g *Graph) nearestBuilt(target *Commit) (*Commit, route, error) {
 	for {
 		at := own.last()
 		if g.Built(at) {
-			return at, route{redo: own.upward(len(own.commits) - 1)}, nil
+			return at, route{redo: own.upward(len(own.commits) - 1), fork: at}, nil
 		}
 		for _, other := range others {
 			if r, met := other.routeTo(own); met {
 				return other.commits[0], r, nil
 			}
-			if parent, err := g.parent(other.last()); err == nil && plain(other.last(), parent) {
-				other.add(parent)
-			}
+			other.stepBack(g)
 		}
 		parent, err := g.parent(at)
 		if parent == nil {
@@ -153,10 +145,12 @@ func (g *Graph) descentsFromAnchors() (descents []*descent) {
 type descent struct {
 	commits []*Commit
 	depth   map[chunk.Hash]int // each commit's position in commits
+	// waited counts the turns that it has stayed at the last of them.
+	waited uint64
 }
 
 func newDescent(from *Commit) *descent {
-	return &descent{[]*Commit{from}, map[chunk.Hash]int{from.Hash: 0}}
+	return &descent{commits: []*Commit{from}, depth: map[chunk.Hash]int{from.Hash: 0}}
 }
 
 func (d *descent) last() *Commit { return d.commits[len(d.commits)-1] }
@@ -164,6 +158,21 @@ func (d *descent) last() *Commit { return d.commits[len(d.commits)-1] }
 func (d *descent) add(parent *Commit) {
 	d.depth[parent.Hash] = len(d.commits)
 	d.commits = append(d.commits, parent)
+}
+
+// rowsPerStep is how many rows are converted in the time that it takes to undo an ordinary commit.
+const rowsPerStep = 32
+
+// stepBack takes a turn of a descent whose commits will be undone. One that rewrote a table's rows takes many turns.
+func (d *descent) stepBack(g *Graph) {
+	c := d.last()
+	parent, _ := g.parent(c) // another descent may do without it
+	if parent == nil || parent.Catalog != c.Catalog && !c.hasWhole() && d.waited < c.Weight/rowsPerStep {
+		d.waited++
+		return
+	}
+	d.waited = 0
+	d.add(parent)
 }
 
 // upward returns the first n commits, oldest first.
@@ -178,7 +187,7 @@ func (d *descent) routeTo(target *descent) (r route, met bool) {
 	for _, fork := range [2]chunk.Hash{target.last().Hash, d.last().Hash} {
 		down, passed := d.depth[fork]
 		if up, reached := target.depth[fork]; passed && reached {
-			return route{undo: d.upward(down), redo: target.upward(up)}, true
+			return route{undo: d.upward(down), redo: target.upward(up), fork: d.commits[down]}, true
 		}
 	}
 	return route{}, false

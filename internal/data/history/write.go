@@ -153,12 +153,23 @@ type tableRecord struct {
 func (g *Graph) recordTables(ctx context.Context, c *Commit, from, to table.Snapshot) error {
 	sources := table.MatchTables(from.Catalog, to.Catalog)
 	records := make([]tableRecord, len(sources))
-	err := table.Each(ctx, len(sources), func(ctx context.Context, i int) (err error) {
+	borrowed, err := g.sourcesAlong(route{redo: []*Commit{c}}, to.Catalog)
+	if err != nil {
+		return err
+	}
+	var due []int
+	for i, source := range sources {
+		if source < 0 || from.At(source) != to.At(i) || len(borrowed.tables[i]) > 0 {
+			due = append(due, i)
+		}
+	}
+	err = table.Each(ctx, len(due), func(ctx context.Context, n int) (err error) {
+		i := due[n]
 		was := table.Table{Layout: to.Catalog.Tables[i], Rows: g.Env.Trees.Open(chunk.Hash{})}
 		if sources[i] >= 0 {
 			was = from.At(sources[i])
 		}
-		records[i], err = g.recordTable(ctx, c, was, to.At(i))
+		records[i], err = g.recordTable(ctx, c, was, to.At(i), borrowed.tables[i])
 		return err
 	})
 	if err != nil {
@@ -184,7 +195,7 @@ var errMostRows = errors.New("most rows changed")
 
 // recordTable returns what c must hold for one table. Edits hold each row twice, so a table goes whole if most of its
 // rows changed.
-func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table) (tableRecord, error) {
+func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table, borrowed []source) (tableRecord, error) {
 	count, err := now.Rows.Count()
 	if err != nil {
 		return tableRecord{}, err
@@ -204,7 +215,7 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 			return whole, err
 		}
 	}
-	record, err := g.editsOf(ctx, c, start, now, most)
+	record, err := g.editsOf(ctx, c, start, now, borrowed, most)
 	if errors.Is(err, errMostRows) {
 		whole.rows, err = c.countRows(ctx, start, now.Rows)
 		return whole, err
@@ -216,11 +227,7 @@ func (g *Graph) recordTable(ctx context.Context, c *Commit, was, now table.Table
 }
 
 // editsOf returns c's own edits to a table. The error is errMostRows if there are more than most.
-func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, most int64) (tableRecord, error) {
-	borrowed, err := g.sources(nil, c, now.Layout)
-	if err != nil {
-		return tableRecord{}, err
-	}
+func (g *Graph) editsOf(ctx context.Context, c *Commit, start tree.Tree, now table.Table, borrowed []source, most int64) (tableRecord, error) {
 	var rows table.Counts
 	changes := counted(overrides(start, now.Rows, g.steps(borrowed)), &rows)
 	edits, weight, err := g.recordEdits(ctx, changes, most)

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -90,7 +89,6 @@ func (m *Merger) Fork() *Merger {
 	for id, list := range m.former {
 		// The rows that the fork lists only make m look twice. How far each has read is its own affair.
 		own := *list
-		own.bases = maps.Clone(list.bases)
 		fork.former[id] = &own
 	}
 	return &fork

@@ -57,9 +57,8 @@ func (s *step) appliedWork(v Version) (work counts.Work, err error) {
 	if v.Commit == nil || s.base.Commit == nil {
 		return work, nil
 	}
-	if work.Commits, err = s.graph.Ancestry(s.base.Commit).Missing(v.Commit); err != nil {
-		return work, err
-	}
+	work.Heads = []*history.Commit{v.Commit}
+	work.Bases = []*history.Commit{s.base.Commit}
 	work.Undone, err = s.graph.Ancestry(v.Commit).Missing(s.base.Commit)
 	return work, err
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"maps"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -23,9 +24,8 @@ type formerRows struct {
 	keys map[uint64][][]byte
 	// incomplete says that rows may have gone which it doesn't have.
 	incomplete bool
-	// These say what has been read: the commits, the bases down to which ours was, and how many sources.
+	// These say what has been read: the commits, and how many sources.
 	commits map[chunk.Hash]bool
-	bases   map[string]bool
 	sources int
 }
 
@@ -34,7 +34,7 @@ func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]
 	if r.base.Data != nil || r.bases == nil {
 		return true, nil
 	}
-	list, err := r.listFormerRows(ctx)
+	list, err := r.listFormerRows(ctx, contents)
 	if err != nil || list.incomplete {
 		return true, err
 	}
@@ -52,18 +52,16 @@ func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]
 	return false, nil
 }
 
-// listFormerRows makes the table's list complete down to the source's bases.
-func (r *rowMerger) listFormerRows(ctx context.Context) (list *formerRows, err error) {
+// listFormerRows makes the table's list complete down to the source's bases, for rows with some contents.
+func (r *rowMerger) listFormerRows(ctx context.Context, contents map[string][][]byte) (list *formerRows, err error) {
 	list = r.former[r.rows.ID]
 	if list == nil || !table.SameSchema(list.layout, r.rows.Layout) {
-		list = &formerRows{layout: r.rows.Layout, seed: maphash.MakeSeed(), keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}, bases: map[string]bool{}}
+		list = &formerRows{layout: r.rows.Layout, seed: maphash.MakeSeed(), keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}
 		r.former[r.rows.ID] = list
 	}
-	var unread []*history.Commit
-	if !list.bases[history.KeyOf(r.bases)] {
-		if unread, err = r.graph.Ancestry(r.bases...).Missing(r.ours.Commit); err != nil {
-			return nil, err
-		}
+	unread, err := r.graph.Ancestry(r.bases...).MissingOverwriting(r.rows.Layout, maps.Keys(contents), r.ours.Commit)
+	if err != nil {
+		return nil, err
 	}
 	for _, src := range r.sources[list.sources:] {
 		unread = append(unread, src.brought...)
@@ -73,7 +71,6 @@ func (r *rowMerger) listFormerRows(ctx context.Context) (list *formerRows, err e
 			return nil, err
 		}
 	}
-	list.bases[history.KeyOf(r.bases)] = true
 	list.sources = len(r.sources)
 	return list, nil
 }

@@ -58,7 +58,7 @@ func NewBook(g *history.Graph) *Book {
 
 // tells reports whether a commit may bear on a count in any other way than by setting it. Such commits pass telling.
 func tells(c *history.Commit) bool {
-	return Recorded(c.Fields) || mayOmit(c) || mayRevive(c) || len(c.Fields.Tagged(history.TagCopied)) > 0
+	return Recorded(c.Fields) || mayOmit(c) || c.MayRevive() || len(c.Fields.Tagged(history.TagCopied)) > 0
 }
 
 func telling() history.Filter {
