@@ -86,7 +86,7 @@ func (s *step) logOf(side Side) (*moves.Log, error) {
 		s.logs[side] = s.deletions
 		return s.deletions, s.deletions.Reach(s.graph, s.bases[0], s.heads)
 	}
-	commits, err := s.commitsOf(side)
+	commits, err := s.commitsOf(side, moves.MayDelete())
 	s.logs[side] = moves.LogOf(commits)
 	return s.logs[side], err
 }

@@ -31,10 +31,11 @@ type formerRows struct {
 
 // mayHaveRemoved reports whether ours may have removed a row with one of these contents.
 func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]byte) (bool, error) {
-	if r.base.Data != nil || r.bases == nil {
-		return true, nil
+	bases, err := r.basesBehindOurs()
+	if bases == nil {
+		return true, err
 	}
-	list, err := r.listFormerRows(ctx, contents)
+	list, err := r.listFormerRows(ctx, bases, contents)
 	if err != nil || list.incomplete {
 		return true, err
 	}
@@ -52,14 +53,28 @@ func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]
 	return false, nil
 }
 
-// listFormerRows makes the table's list complete down to the source's bases, for rows with some contents.
-func (r *rowMerger) listFormerRows(ctx context.Context, contents map[string][][]byte) (list *formerRows, err error) {
+// basesBehindOurs returns the commits from which ours made all its changes, or nil if it didn't make them by commits.
+func (s *step) basesBehindOurs() ([]*history.Commit, error) {
+	if s.base.Data != nil {
+		return nil, nil
+	}
+	if s.bases != nil || s.base.Commit == nil || s.ours.Commit == nil || s.ours.Data != nil {
+		return s.bases, nil
+	}
+	if behind, err := s.graph.IsAncestor(s.base.Commit, s.ours.Commit); !behind {
+		return nil, err
+	}
+	return []*history.Commit{s.base.Commit}, nil
+}
+
+// listFormerRows makes the table's list complete down to some bases, for rows with some contents.
+func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit, contents map[string][][]byte) (list *formerRows, err error) {
 	list = r.former[r.rows.ID]
 	if list == nil || !table.SameSchema(list.layout, r.rows.Layout) {
 		list = &formerRows{layout: r.rows.Layout, seed: maphash.MakeSeed(), keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}
 		r.former[r.rows.ID] = list
 	}
-	unread, err := r.graph.Ancestry(r.bases...).MissingOverwriting(r.rows.Layout, maps.Keys(contents), r.ours.Commit)
+	unread, err := r.graph.Ancestry(bases...).MissingOverwriting(r.rows.Layout, maps.Keys(contents), r.ours.Commit)
 	if err != nil {
 		return nil, err
 	}

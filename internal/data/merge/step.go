@@ -213,16 +213,19 @@ func (s *step) planOf(l *table.Layout) *tablePlan {
 	return s.plans[slices.IndexFunc(s.plans, func(p *tablePlan) bool { return p.Layout.Name == l.Name })]
 }
 
-// commitsOf returns the commits that a side has and the base lacks, as far as they are known.
-func (s *step) commitsOf(side Side) ([]*history.Commit, error) {
+// commitsOf returns the commits that a side has and the base lacks, as far as they are known. It may leave out those that
+// don't pass a filter.
+func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, error) {
 	own := [3]*history.Commit{Ours: s.ours.Commit, Theirs: s.theirs.Commit}[side]
 	switch {
 	case s.brought == nil && (own == nil || s.base.Commit == nil):
 		return nil, nil
 	case s.brought == nil:
-		return s.graph.Ancestry(s.base.Commit).Missing(own)
+		return s.graph.Ancestry(s.base.Commit).MissingOf(filter, own)
 	case side == Theirs:
 		return s.brought, nil
+	case filter != nil:
+		return s.graph.Ancestry(s.bases...).MissingOf(filter, s.heads()...)
 	}
 	return s.since.all.Between(s.bases, s.known)
 }

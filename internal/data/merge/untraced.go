@@ -77,7 +77,7 @@ func (s *step) reshapersOf(side Side) (_ []*history.Commit, err error) {
 	if side == Ours && len(s.bases) > 0 {
 		commits, err = s.graph.Ancestry(s.bases...).MissingOf(history.Reshaping().Or(history.Moving(), history.Tagged(history.TagHolding)), s.heads()...)
 	} else {
-		commits, err = s.commitsOf(side)
+		commits, err = s.commitsOf(side, nil)
 	}
 	if err == nil {
 		commits, err = s.graph.WorkIn(commits)
@@ -110,7 +110,7 @@ func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (b
 
 // movesOf returns the net changes of key that a side made in a table, and the keys that it used again.
 func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]table.KeyChange, error) {
-	commits, err := s.commitsOf(side)
+	commits, err := s.commitsOf(side, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 // plainDeletes returns the keys of the rows that a side removed in a commit which added nothing like them. A row
 // that came in another commit is another row.
 func (g *guesser) plainDeletes(ctx context.Context, side Side, batch []removal) (map[string]bool, error) {
-	commits, err := g.merger.commitsOf(side)
+	commits, err := g.merger.Commits(side, nil)
 	if err != nil || len(commits) < 2 {
 		return nil, err
 	}

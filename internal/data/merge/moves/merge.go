@@ -22,8 +22,9 @@ type Input struct {
 	Routes [3]*Route
 	// Earlier returns the trees of moves that ours had after each earlier source. They stand for the commits not made.
 	Earlier func() []chunk.Hash
-	// Commits returns the commits that a side has and the base lacks, oldest first.
-	Commits func(Side) ([]*history.Commit, error)
+	// Commits returns the commits that a side has and the base lacks, oldest first. It may leave out those that
+	// don't pass a filter.
+	Commits func(Side, history.Filter) ([]*history.Commit, error)
 	// Log returns a log that has those commits.
 	Log func(Side) (*Log, error)
 	// Clash records a conflict.
@@ -137,9 +138,8 @@ type merger struct {
 	links  []*link
 	// grew is set whenever a key is tracked.
 	grew bool
-	// commits and all are each side's commits and the moves in all of them, once they are needed.
-	commits [3][]*history.Commit
-	all     [3]*Route
+	// all are the moves in all of each side's commits, once they are needed.
+	all [3]*Route
 }
 
 func start(ctx context.Context, in Input) (_ *merger, err error) {
@@ -165,21 +165,25 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 	return m, ctx.Err()
 }
 
-// commitsOf is Commits, asked once.
-func (m *merger) commitsOf(side Side) (_ []*history.Commit, err error) {
-	if m.all[side] == nil {
-		m.commits[side], err = m.Commits(side)
-		m.all[side] = m.Routes[side].Then(&Route{})
-		for _, c := range m.commits[side] {
-			m.all[side].add(c.Fields.Moves(), false)
-		}
-		if side == Ours {
-			for _, root := range m.Earlier() {
-				m.all[side].add(root, false)
-			}
+// allMoves returns the moves in all of a side's commits.
+func (m *merger) allMoves(side Side) (*Route, error) {
+	if m.all[side] != nil {
+		return m.all[side], nil
+	}
+	commits, err := m.Commits(side, history.Moving())
+	if err != nil {
+		return nil, err
+	}
+	m.all[side] = m.Routes[side].Then(&Route{})
+	for _, c := range commits {
+		m.all[side].add(c.Fields.Moves(), false)
+	}
+	if side == Ours {
+		for _, root := range m.Earlier() {
+			m.all[side].add(root, false)
 		}
 	}
-	return m.commits[side], err
+	return m.all[side], nil
 }
 
 // trackAll tracks keys and judges their rows, until that calls for no more keys.

@@ -33,6 +33,9 @@ type deletedKeys struct {
 	read    int
 }
 
+// MayDelete passes the commits that a Log needs.
+func MayDelete() history.Filter { return history.Deleting().Or(history.Deciding()) }
+
 // LogOf returns the log of some commits.
 func LogOf(commits []*history.Commit) *Log {
 	log := &Log{}
@@ -60,7 +63,7 @@ func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*hi
 	if base != nil {
 		known.Add(base)
 	}
-	commits, err := known.MissingOf(history.Deleting().Or(history.Deciding()), heads()...)
+	commits, err := known.MissingOf(MayDelete(), heads()...)
 	if err == nil {
 		*log = Log{floor: base}
 		log.Add(commits)

@@ -32,6 +32,8 @@ type tracker struct {
 	uses [3]*keyUses
 	// untraced has the keys that a side changed, if it is Untraced. They are one chain.
 	untraced [3]map[string]bool
+	// asked counts the keys whose uses were looked for one at a time.
+	asked [3]int
 	// removed are the tracked rows that may have been typed in again.
 	removed []*row
 }
@@ -73,8 +75,11 @@ func (t *tracker) deleted(ctx context.Context, side Side) (map[uint32]bool, erro
 
 // usesBy returns what a side's commits did with the table's keys.
 func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
-	commits, err := t.merger.commitsOf(side)
-	if err == nil && t.uses[side] == nil {
+	if t.uses[side] != nil {
+		return t.uses[side], nil
+	}
+	commits, err := t.merger.Commits(side, history.Editing(history.RefTo(t.Layout)))
+	if err == nil {
 		t.uses[side], err = usesIn(ctx, t.merger.Graph, commits, t.Layout)
 	}
 	return t.uses[side], err
@@ -110,6 +115,9 @@ func (t *tracker) listUntraced(side Side) error {
 	return nil
 }
 
+// mostAsked is how many keys are looked for one at a time, before all of a side's edits to the table are read.
+const mostAsked = 8
+
 // reuses reports whether a side deleted a key and used it again.
 func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, error) {
 	if t.Untraced[side] {
@@ -118,8 +126,17 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
 		return false, err
 	}
-	reused, err := t.reusedBy(ctx, side)
-	return reused[string(key)], err
+	if t.uses[side] != nil || t.asked[side] >= mostAsked {
+		reused, err := t.reusedBy(ctx, side)
+		return reused[string(key)], err
+	}
+	t.asked[side]++
+	commits, err := t.merger.Commits(side, history.EditingRows(key))
+	if err != nil {
+		return false, err
+	}
+	uses, err := usesIn(ctx, t.merger.Graph, commits, t.Layout)
+	return err == nil && uses.reused[string(key)], err
 }
 
 // disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
@@ -263,16 +280,17 @@ func (t *tracker) track(start []byte) error {
 	return nil
 }
 
-func (t *tracker) findTies() (err error) {
+func (t *tracker) findTies() error {
 	if t.slots != nil {
 		return nil
 	}
 	t.slots = map[string]*slot{}
 	for _, side := range bothSides {
-		if _, err := t.merger.commitsOf(side); err != nil {
+		all, err := t.merger.allMoves(side)
+		if err != nil {
 			return err
 		}
-		if t.ties[side], err = t.trailOn(t.merger.all[side], side); err != nil {
+		if t.ties[side], err = t.trailOn(all, side); err != nil {
 			return err
 		}
 	}
