@@ -115,7 +115,7 @@ func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route, only []bo
 	for i, l := range catalog.Tables {
 		switch {
 		case only != nil && !only[i]:
-		case sources[i] >= 0 && s.Catalog.Tables[sources[i]] == l && len(list.tables[i]) == 0 && !first.ChangeAt(i).Whole:
+		case isAt(s, sources[i], l) && len(list.tables[i]) == 0 && !first.ChangeAt(i).Whole:
 			rows[i] = s.At(sources[i]).Rows
 		default:
 			due = append(due, i)
@@ -140,6 +140,11 @@ func (g *Graph) follow(ctx context.Context, s table.Snapshot, r route, only []bo
 		return s, err
 	}
 	return g.Env.NewSnapshot(catalog, rows), nil
+}
+
+// isAt reports whether a snapshot has a layout at a position, which may be -1.
+func isAt(s table.Snapshot, position int, l *table.Layout) bool {
+	return position >= 0 && s.Catalog.Tables[position] == l
 }
 
 // startingRows returns the rows to which a table's edits are applied. It comes from a position in s, unless that is -1.
