@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -68,17 +69,17 @@ func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *tabl
 	return history.RefTo(l).In(before), history.RefTo(l).In(after), nil
 }
 
-// reshapersOf returns at least those commits of a side's work that changed a definition or moved a row.
-func (s *step) reshapersOf(side Side) (_ []*history.Commit, err error) {
+// reshapersOf returns the commits of a side that changed a definition or moved a row, or the work behind them if they are of a split.
+func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
 	if s.reshapers[side] != nil {
 		return s.reshapers[side], nil
 	}
-	var commits []*history.Commit
-	if side == Ours && len(s.bases) > 0 {
-		commits, err = s.graph.Ancestry(s.bases...).MissingOf(history.Reshaping().Or(history.Moving(), history.Tagged(history.TagHolding)), s.heads()...)
-	} else {
-		commits, err = s.commitsOf(side, nil)
-	}
+	commits, err := s.commitsOf(side, history.Reshaping().Or(history.Moving()))
+	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
+		reshapes, failure := s.graph.Reshapes(c)
+		err = cmp.Or(err, failure)
+		return !reshapes && c.Fields.Moves().IsZero()
+	})
 	if err == nil {
 		commits, err = s.graph.WorkIn(commits)
 	}
