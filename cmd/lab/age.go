@@ -13,7 +13,7 @@ import (
 )
 
 func ageCommand() *cobra.Command {
-	return group("age", "Make a survey that is years old", ageMakeCommand())
+	return group("age", "Make a survey that is years old, and time commands in it", ageMakeCommand(), ageTimeCommand())
 }
 
 func ageMakeCommand() *cobra.Command {
@@ -55,6 +55,35 @@ As WORK/cache/NAME/survey-SCALE-SEED, it is where "lab fleet --work WORK --reuse
 			}
 		}
 		return age.Make(ctx, age.Folder(dir), s)
+	}
+	return cmd
+}
+
+func ageTimeCommand() *cobra.Command {
+	var program string
+	var groups []string
+	cmd := &cobra.Command{Use: "time FOLDER", Short: "Time commands in a survey that \"lab age make\" made", Args: cobra.ExactArgs(1)}
+	cmd.Flags().StringVar(&program, "program", "", "the tabletrail to time (default: build the module around the current folder)")
+	cmd.Flags().StringSliceVar(&groups, "groups", age.Groups(), "the groups of commands to time")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, stop := interruptible(cmd)
+		defer stop()
+		dir, err := filepath.Abs(args[0])
+		if err != nil {
+			return err
+		}
+		if program == "" {
+			program, err = build(ctx, dir)
+		} else {
+			program, err = filepath.Abs(program)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%-44s %8s %8s %10s\n", "", "CPU s", "peak MB", "written MB")
+		return age.Time(ctx, age.Folder(dir), program, groups, func(f age.Figure) {
+			fmt.Printf("%-44s %8.2f %8d %10d\n", f.Name, f.CPU.Seconds(), f.PeakRSS>>20, f.Written>>20)
+		})
 	}
 	return cmd
 }

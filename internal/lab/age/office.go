@@ -2,10 +2,9 @@ package age
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"tabletrail/internal/base/disk"
-	"tabletrail/internal/bucket/folder"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/check"
@@ -18,6 +17,7 @@ import (
 // An office is the one laptop that writes the host's files, for all the others.
 type office struct {
 	repo   *repo.Repo
+	host   *quickHost
 	client *remote.Client
 	// claimed is the joining that its swaps have taken on.
 	claimed []remote.Stretch
@@ -41,11 +41,8 @@ func (o *office) connect(ctx context.Context, f Folder) error {
 	if err != nil {
 		return err
 	}
-	host, err := folder.Open(f.Host(), folder.Options{FS: unsyncedFS{disk.OS}})
-	if err != nil {
-		return err
-	}
-	if o.client, err = remote.New(o.repo, repo.Origin, host, usual.Options); err != nil {
+	o.host = &quickHost{Bucket: usual.Bucket, dir: f.Host()}
+	if o.client, err = remote.New(o.repo, repo.Origin, o.host, usual.Options); err != nil {
 		return err
 	}
 	return o.client.Fetch(ctx)
@@ -55,7 +52,7 @@ func (o *office) close() { _ = o.repo.Close() } // catchUp has saved all that ma
 
 // catchUp moves the office's branch to the shared head.
 func (o *office) catchUp(ctx context.Context, head *history.Commit) error {
-	if err := o.client.Fetch(ctx); err != nil {
+	if err := errors.Join(o.client.Fetch(ctx), o.host.flush()); err != nil {
 		return err
 	}
 	return o.repo.Edit(ctx, func(w *repo.Work) error { return w.MoveTo(ctx, head) })
@@ -113,17 +110,3 @@ func (o *office) join(ctx context.Context) error {
 	o.claimed = nil
 	return table.Each(ctx, len(claimed), func(ctx context.Context, i int) error { return o.client.Join(ctx, claimed[i:i+1]) })
 }
-
-// An unsyncedFS never waits for the disk.
-type unsyncedFS struct{ disk.FS }
-
-func (unsyncedFS) SyncDir(string) error { return nil }
-
-func (fs unsyncedFS) Create(path string) (disk.File, error) {
-	f, err := fs.FS.Create(path)
-	return unsyncedFile{f}, err
-}
-
-type unsyncedFile struct{ disk.File }
-
-func (unsyncedFile) Sync() error { return nil }
