@@ -131,6 +131,9 @@ func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) (
 	if err == nil {
 		err = w.noteUnsent(head)
 	}
+	if err == nil {
+		err = w.oweFiles(ctx, head)
+	}
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"tabletrail/internal/base/disk"
+	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -50,6 +51,8 @@ type Repo struct {
 	Store *store.Store
 	Env   *table.Env
 	Graph *history.Graph
+	// Files has the bytes of FILE cells.
+	Files *filestore.Store
 
 	indexes  stampCache
 	ahead    indexesAhead
@@ -198,6 +201,7 @@ func open(dir string, o Options) (*Repo, error) {
 	r.writable = sync.OnceValue(func() error { return checkUnsynced(dir, o) })
 	r.Graph = history.New(r.Env)
 	r.Graph.KeepIndexIn(healingStore{chunks})
+	r.openFiles()
 	if o.Random != nil {
 		r.Graph.Random = o.Random
 	}

@@ -55,6 +55,8 @@ type Metadata struct {
 	Heard chunk.Hash `json:"heard,omitzero"`
 	// Signers are the authors of the commits that were made on this laptop, the latest first.
 	Signers []string `json:"signers,omitempty"`
+	// Owed is the tree of the files that this laptop must send: see Debt.
+	Owed chunk.Hash `json:"owed,omitzero"`
 
 	store chunk.Store
 }
@@ -85,6 +87,10 @@ type Remote struct {
 	Delivered chunk.Hash `json:"delivered,omitzero"`
 	// Landings is the newest chunk of the list of when its shared branches moved.
 	Landings chunk.Hash `json:"landings,omitzero"`
+	// Shipments is the newest chunk of the list of the files that it has. LostShipments are the lists from before it was
+	// recovered, until this laptop has looked for files that it can put back.
+	Shipments     chunk.Hash   `json:"shipments,omitzero"`
+	LostShipments []chunk.Hash `json:"lostShipments,omitempty"`
 }
 
 // Sent is a sync whose work may be in a host's queue. Its laptop may be closed before it hears what became of it.
@@ -122,12 +128,13 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 
 func (s *State) save() (chunk.Hash, error) {
 	s.Format = stateFormat
-	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Heard}
+	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Heard, s.Owed}
 	for _, stamp := range s.Indexes {
 		refs = append(refs, stamp.Roots()...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
 		refs = append(refs, s.Remotes[name].Branches, s.Remotes[name].Tags, s.Remotes[name].Seen, s.Remotes[name].Landings)
+		refs = append(append(refs, s.Remotes[name].Shipments), s.Remotes[name].LostShipments...)
 	}
 	for _, name := range s.Recorded("") {
 		refs = append(refs, s.Records[name])

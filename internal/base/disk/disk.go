@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 )
 
 // ErrLocked is what TryLock returns when someone else holds the lock.
@@ -43,6 +44,10 @@ type FS interface {
 	TryLock(path string) (unlock func(), err error)
 	// Identity returns text that stays the same while a file is left alone, and that differs for any copy of it.
 	Identity(path string) (string, error)
+	// Stat returns a file's size, and when it was last written or touched.
+	Stat(path string) (size int64, modified time.Time, err error)
+	// Touch sets that time to now.
+	Touch(path string) error
 	// CheckUnsynced returns a *SyncedError if a file-syncing service is known to keep dir, which need not exist yet.
 	CheckUnsynced(dir string) error
 }

@@ -50,6 +50,16 @@ func (osFS) SyncDir(path string) error    { return syncDir(path) }
 
 func (osFS) Identity(path string) (string, error) { return identity(path) }
 
+func (osFS) Stat(path string) (int64, time.Time, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, time.Time{}, err
+	}
+	return info.Size(), info.ModTime(), nil
+}
+
+func (osFS) Touch(path string) error { return os.Chtimes(path, time.Time{}, time.Now()) }
+
 func (osFS) CheckUnsynced(dir string) error { return checkUnsynced(dir) }
 
 func (osFS) ReadDir(path string) ([]string, error) {

@@ -29,6 +29,8 @@ type Converter struct {
 	Lenient bool
 	// Late, if it is set, gives a new column's value where the default is not constant. That is no part of the format.
 	Late func(c *Column, key []byte) value.Value
+	// Fit, if set, takes the place of Type.Coerce. It must be safe for concurrent use.
+	Fit func(value.Type, value.Value) (value.Value, error)
 
 	row                 *Row
 	values              []value.Value
@@ -113,7 +115,7 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 		}
 		// A lenient conversion may have left any value outside the key, so what enters the key is always checked.
 		if from >= 0 && (!holdsAll(column.Type, c.From.Columns[from].Type) || c.entersKey(from, to)) {
-			switch fitted, err := column.Type.Coerce(v); {
+			switch fitted, err := c.fit(column.Type, v); {
 			case err == nil:
 				v = fitted
 			case c.To.InKey(to):
@@ -144,6 +146,13 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 	}
 	c.cells = c.To.AppendCells(c.cells[:0], c.values)
 	return c.key, c.cells, nil
+}
+
+func (c *Converter) fit(t value.Type, v value.Value) (value.Value, error) {
+	if c.Fit != nil {
+		return c.Fit(t, v)
+	}
+	return t.Coerce(v)
 }
 
 func (c *Converter) entersKey(from, to int) bool { return c.To.InKey(to) && !c.From.InKey(from) }

@@ -48,7 +48,7 @@ type conversion struct {
 }
 
 func (b *conversion) run(like *Converter) {
-	c := &Converter{From: like.From, To: like.To, Sources: like.Sources, Lenient: like.Lenient, Late: like.Late, row: like.From.NewRow()}
+	c := &Converter{From: like.From, To: like.To, Sources: like.Sources, Lenient: like.Lenient, Fit: like.Fit, Late: like.Late, row: like.From.NewRow()}
 	b.out.reset()
 	for key, cells := range b.in.each {
 		if key, cells, b.err = c.Row(key, cells); b.err != nil {

@@ -35,6 +35,9 @@ type Env struct {
 	// DrawDefault must be set before first use, or else no default can be drawn.
 	DrawDefault DefaultDrawer
 
+	// KeepBlob must be set before first use, or else no blob fits a FILE column.
+	KeepBlob BlobKeeper
+
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog
 	checks        sync.Map // *Layout to CheckFunc

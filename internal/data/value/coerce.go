@@ -64,6 +64,8 @@ func (t Type) Coerce(v Value) (Value, error) {
 		out, why = toTimestamp(v)
 	case KindUUID:
 		out, why = toUUID(v)
+	case KindFile:
+		out, why = toFile(v)
 	}
 	if why != "" {
 		return Value{}, t.misfit(v, why)

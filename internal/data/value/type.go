@@ -22,12 +22,13 @@ const (
 	KindTimestamp
 	KindJSON
 	KindUUID
+	KindFile // the name, size and hash of bytes that lie outside the tables
 )
 
 // MaxPrecision is the most digits of a DECIMAL: all that survive SQL's floating point.
 const MaxPrecision = 15
 
-var kindNames = [...]string{"", "INTEGER", "COUNTER", "REAL", "DECIMAL", "TEXT", "BLOB", "BOOLEAN", "DATE", "TIMESTAMP", "JSON", "UUID"}
+var kindNames = [...]string{"", "INTEGER", "COUNTER", "REAL", "DECIMAL", "TEXT", "BLOB", "BOOLEAN", "DATE", "TIMESTAMP", "JSON", "UUID", "FILE"}
 
 // A Type says which values a column takes. Types are comparable.
 type Type struct {

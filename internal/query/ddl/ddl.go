@@ -12,6 +12,7 @@ import (
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/storage/chunk"
 )
@@ -125,7 +126,9 @@ func (c *change) reshape(at int, s *table.Schema) error {
 	if err != nil {
 		return err
 	}
-	rows, err := c.before.Env.Convert(c.ctx, table.NewConverter(c.tables[at].Layout, l), c.tables[at].Rows)
+	converter := table.NewConverter(c.tables[at].Layout, l)
+	converter.Fit = func(t value.Type, v value.Value) (value.Value, error) { return c.before.Env.Fit(c.ctx, t, v) }
+	rows, err := c.before.Env.Convert(c.ctx, converter, c.tables[at].Rows)
 	c.tables[at] = table.Table{Layout: l, Rows: rows}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"tabletrail/internal/base/disk"
 )
@@ -199,6 +200,21 @@ func (f *FS) Identity(name string) (identity string, err error) {
 		return nil
 	})
 	return identity, err
+}
+
+// Stat implements disk.FS. This disk has no clock, so every file has the zero time.
+func (f *FS) Stat(name string) (size int64, modified time.Time, err error) {
+	file, err := f.Open(name)
+	if err != nil {
+		return 0, modified, err
+	}
+	size, err = file.Size()
+	return size, modified, errors.Join(err, file.Close())
+}
+
+// Touch implements disk.FS.
+func (f *FS) Touch(name string) error {
+	return f.existing("touch", name, func(place) error { return nil })
 }
 
 // CheckUnsynced implements disk.FS.

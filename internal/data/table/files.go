@@ -1,0 +1,111 @@
+package table
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
+)
+
+// A BlobKeeper stores a blob's bytes outside the tables, and returns the FILE cell that stands for them.
+type BlobKeeper func(ctx context.Context, blob []byte) (value.Value, error)
+
+// Fit is Type.Coerce for a value that a person writes: a blob also fits a FILE, since this laptop then sends its bytes.
+// A merge uses Coerce alone, as nobody would send them.
+func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
+	if t.Kind == value.KindFile && v.Class() == value.ClassBlob && env.KeepBlob != nil {
+		return env.KeepBlob(ctx, v.Bytes())
+	}
+	return t.Coerce(v)
+}
+
+// ColumnsOf returns the positions of the columns of a kind.
+func (l *Layout) ColumnsOf(kind value.Kind) (columns []int) {
+	for i, c := range l.Columns {
+		if c.Type.Kind == kind {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// Uses reports whether any column is of a kind.
+func (c *Catalog) Uses(kind value.Kind) bool {
+	return slices.ContainsFunc(c.Tables, func(l *Layout) bool { return len(l.ColumnsOf(kind)) > 0 })
+}
+
+// A WrittenCell is a value that a table has gained. It is valid until the next one.
+type WrittenCell struct {
+	Table  *Layout
+	Column int
+	Value  value.Value
+}
+
+// Written yields the values, NULL aside, that the columns of a kind have in to, and didn't have in from. All those
+// of a column that was of another kind count.
+func Written(ctx context.Context, from, to Snapshot, kind value.Kind) iter.Seq2[WrittenCell, error] {
+	return func(yield func(WrittenCell, error) bool) {
+		for i, source := range MatchTables(from.Catalog, to.Catalog) {
+			now := to.At(i)
+			was := Table{Layout: now.Layout, Rows: to.Env.Trees.Open(zeroRoot)}
+			if source >= 0 && keepsKind(from.At(source).Layout, now.Layout, kind) {
+				was = from.At(source)
+			}
+			if !writtenIn(ctx, was, now, kind, yield) {
+				return
+			}
+		}
+	}
+}
+
+// keepsKind reports whether each column of a kind is new, or was of that kind before.
+func keepsKind(from, to *Layout, kind value.Kind) bool {
+	sources := MatchColumns(from, to)
+	return !slices.ContainsFunc(to.ColumnsOf(kind), func(i int) bool {
+		return sources[i] >= 0 && from.Columns[sources[i]].Type.Kind != kind
+	})
+}
+
+func writtenIn(ctx context.Context, was, now Table, kind value.Kind, yield func(WrittenCell, error) bool) bool {
+	columns := now.ColumnsOf(kind)
+	if len(columns) == 0 {
+		return true
+	}
+	sources := MatchColumns(was.Layout, now.Layout)
+	before, after := was.NewRow(), now.NewRow()
+	for change, err := range tree.Diff(was.Rows, now.Rows) {
+		if err == nil {
+			err = resetBoth(ctx, change, before, after)
+		}
+		if err != nil {
+			yield(WrittenCell{}, err)
+			return false
+		}
+		if change.New == nil {
+			continue
+		}
+		for _, i := range columns {
+			v := after.Column(i)
+			kept := change.Old != nil && sources[i] >= 0 && before.Column(sources[i]).Equal(v)
+			if !kept && !v.IsNull() && !yield(WrittenCell{Table: now.Layout, Column: i, Value: v}, nil) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func resetBoth(ctx context.Context, change tree.Change, before, after *Row) (err error) {
+	if change.Old != nil {
+		err = before.Reset(change.Key, change.Old)
+	}
+	if change.New != nil && err == nil {
+		err = after.Reset(change.Key, change.New)
+	}
+	if err != nil {
+		return err
+	}
+	return ctx.Err()
+}

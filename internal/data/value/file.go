@@ -1,0 +1,130 @@
+package value
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	// MaxFileSize is the most bytes of one file in a FILE cell.
+	MaxFileSize = 16 << 30
+	maxFileName = 255
+)
+
+// A File is what a FILE cell holds. The cell is text, as in {"name":"weir.jpg","size":3012877,"sha256":"9f86…"}.
+type File struct {
+	// Name is text from whoever attached the file. Only SafeName may become part of a path.
+	Name string
+	Size int64
+	Sum  [sha256.Size]byte
+}
+
+// Value returns the cell.
+func (f File) Value() Value {
+	text := appendString([]byte(`{"name":`), []byte(f.Name))
+	return TextBytes(fmt.Appendf(text, `,"size":%d,"sha256":"%x"}`, f.Size, f.Sum))
+}
+
+// String names the file in a message.
+func (f File) String() string {
+	if f.Name == "" {
+		return fmt.Sprintf("the file %x", f.Sum[:6])
+	}
+	return fmt.Sprintf("%q (%x)", f.Name, f.Sum[:6])
+}
+
+// FileOf reads a FILE cell, and reports whether v is one.
+func FileOf(v Value) (f File, ok bool) {
+	var cell struct {
+		Name   *string `json:"name"`
+		Size   *int64  `json:"size"`
+		SHA256 string  `json:"sha256"`
+	}
+	if v.class != ClassText || !strings.HasPrefix(strings.TrimSpace(v.b), "{") {
+		return f, false
+	}
+	decoder := json.NewDecoder(bytes.NewReader(v.Bytes()))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&cell) != nil || strings.TrimSpace(v.b[decoder.InputOffset():]) != "" {
+		return f, false
+	}
+	sum, err := hex.DecodeString(cell.SHA256)
+	if err != nil || len(sum) != len(f.Sum) || cell.Name == nil || cell.Size == nil || *cell.Size < 0 || *cell.Size > MaxFileSize {
+		return f, false
+	}
+	return File{Name: *cell.Name, Size: *cell.Size, Sum: [sha256.Size]byte(sum)}, true
+}
+
+func toFile(v Value) (Value, string) {
+	f, ok := FileOf(v)
+	switch {
+	case v.class == ClassBlob:
+		return v, "it is a blob"
+	case !ok:
+		return v, "attach a file, as with attach('weir.jpg')"
+	case f.Name != CleanFileName(f.Name):
+		return v, fmt.Sprintf("a file's name has 1 to %d bytes, is more than dots, and has no slash or control character", maxFileName)
+	default:
+		return f.Value(), ""
+	}
+}
+
+// CleanFileName returns the nearest name that a FILE cell takes.
+func CleanFileName(name string) string {
+	name = strings.Map(func(r rune) rune {
+		if r == '/' || r == '\\' || r == utf8.RuneError || unicode.In(r, unicode.Cc, unicode.Bidi_Control) {
+			return '_'
+		}
+		return r
+	}, name)
+	if strings.Trim(name, ". ") == "" {
+		return "file"
+	}
+	return shortened(name, maxFileName)
+}
+
+// shortened cuts a name down to so many bytes, and keeps its extension.
+func shortened(name string, most int) string {
+	const longestExtension = 16
+	if len(name) <= most {
+		return name
+	}
+	extension := name[max(strings.LastIndexByte(name, '.'), 0):]
+	if len(extension) > longestExtension {
+		extension = ""
+	}
+	return strings.ToValidUTF8(name[:most-len(extension)], "") + extension
+}
+
+// SafeName returns a name for the file that is one ordinary, visible entry of a folder on every system, and that no
+// spreadsheet takes for a formula.
+func (f File) SafeName() string {
+	const longest = 120
+	name := strings.Map(func(r rune) rune {
+		if strings.ContainsRune(`<>:"|?*`, r) {
+			return '_'
+		}
+		return r
+	}, CleanFileName(f.Name))
+	name = strings.TrimRight(shortened(name, longest), ". ")
+	if name == "" || strings.ContainsAny(name[:1], ".-=+@~ ") || isDeviceName(name) {
+		return "_" + name
+	}
+	return name
+}
+
+// isDeviceName reports whether Windows takes a name for a device, as it does "con.txt" and "COM1".
+func isDeviceName(name string) bool {
+	stem, _, _ := strings.Cut(strings.ToUpper(name), ".")
+	switch strings.TrimRight(stem, "0123456789¹²³ ") {
+	case "CON", "PRN", "AUX", "NUL", "COM", "LPT", "CONIN$", "CONOUT$":
+		return true
+	}
+	return false
+}

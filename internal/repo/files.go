@@ -1,0 +1,175 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/extsort"
+	"tabletrail/internal/storage/tree"
+)
+
+// A laptop owes the survey's home the bytes of each file that one of its commits brought in. That is recorded with the
+// commit, in a tree whose keys are a file's hash and the commit's, and whose values are the cells. A file is due only
+// once its commit has left, so one that was taken back never reaches a host.
+
+// CacheSetting names the setting that bounds the cache of files, in megabytes, and DefaultCache is its value unless set.
+const (
+	CacheSetting = "files.cache"
+	DefaultCache = 2000
+)
+
+// A Debt is a file that this laptop holds until the survey's home has it.
+type Debt struct {
+	value.File
+	// Commit brought it in. It is zero for a file that is carried for someone else, or that a host has lost.
+	Commit chunk.Hash
+}
+
+func (d Debt) key() []byte { return slices.Concat(d.Sum[:], d.Commit[:]) }
+
+func (r *Repo) openFiles() {
+	r.Files = filestore.New(r.FS, r.Path("files"), r.Store.TempDir, r.cacheLimit)
+	r.Env.KeepBlob = r.Files.AddBlob
+}
+
+func (r *Repo) cacheLimit() int64 {
+	megabytes := int64(DefaultCache)
+	if notes, err := r.Metadata(); err == nil {
+		if set, err := strconv.ParseInt(notes.Config[CacheSetting], 10, 32); err == nil {
+			megabytes = set
+		}
+	}
+	return megabytes * 1e6
+}
+
+// Debts yields what is owed, in order of the files' hashes.
+func (r *Repo) Debts(n *Metadata) iter.Seq2[Debt, error] {
+	return func(yield func(Debt, error) bool) {
+		cursor := r.Env.Trees.Open(n.Owed).Cursor()
+		for cursor.Next() {
+			f, ok := value.FileOf(value.TextBytes(cursor.Value()))
+			if !ok || len(cursor.Key()) != 2*chunk.HashSize {
+				yield(Debt{}, fmt.Errorf("%w: the list of files to send", chunk.ErrCorrupt))
+				return
+			}
+			if !yield(Debt{File: f, Commit: chunk.Hash(cursor.Key()[chunk.HashSize:])}, nil) {
+				return
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			yield(Debt{}, err)
+		}
+	}
+}
+
+// Owe records debts, durably. The files must be held.
+func (r *Repo) Owe(ctx context.Context, debts []Debt) error { return r.changeDebts(ctx, debts, false) }
+
+// Forgive drops debts.
+func (r *Repo) Forgive(ctx context.Context, debts []Debt) error {
+	return r.changeDebts(ctx, debts, true)
+}
+
+func (r *Repo) changeDebts(ctx context.Context, debts []Debt, drop bool) error {
+	if len(debts) == 0 {
+		return nil
+	}
+	return r.ChangeMetadata(func(n *Metadata) error {
+		editor := r.Env.Trees.Open(n.Owed).Edit()
+		var err error
+		for _, d := range debts {
+			if drop {
+				err = cmp.Or(err, editor.Delete(d.key()))
+			} else {
+				err = cmp.Or(err, editor.Put(d.key(), d.Value().Bytes()))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		owed, err := editor.Flush(ctx)
+		n.Owed = owed.Root()
+		return err
+	})
+}
+
+// oweFiles records, with a new commit, the files that it brings in and that this laptop has.
+func (w *Work) oweFiles(ctx context.Context, commit *history.Commit) error {
+	r := w.Repo
+	if r.Files.IsUnused() {
+		return nil
+	}
+	added, err := w.newFiles(ctx, commit.Hash, r.Files.Hold)
+	if added.Root().IsZero() || err != nil {
+		return err
+	}
+	w.ChangeMetadata(func(n *Metadata) error {
+		owed, err := r.Env.Trees.Open(n.Owed).Apply(ctx, entriesOf(added))
+		n.Owed = owed.Root()
+		return err
+	})
+	return nil
+}
+
+func entriesOf(t tree.Tree) tree.Edits {
+	return func(yield func(tree.Edit, error) bool) {
+		cursor := t.Cursor()
+		for cursor.Next() {
+			if !yield(tree.Edit{Key: cursor.Key(), Value: cursor.Value()}, nil) {
+				return
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			yield(tree.Edit{}, err)
+		}
+	}
+}
+
+// newFiles returns, as a tree of debts to a commit, those of the working set's uncommitted files that are wanted.
+func (w *Work) newFiles(ctx context.Context, commit chunk.Hash, wanted func(value.File) (bool, error)) (tree.Tree, error) {
+	const sortMemory = 16 << 20
+	empty := w.Repo.Env.Trees.Open(chunk.Hash{})
+	if !w.Data.Catalog.Uses(value.KindFile) {
+		return empty, nil
+	}
+	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return empty, err
+	}
+	sorter := extsort.New(w.Repo.Env.TempDir(), sortMemory)
+	defer sorter.Close()
+	for cell, err := range table.Written(ctx, committed, w.Data, value.KindFile) {
+		f, ok := value.FileOf(cell.Value)
+		if ok {
+			ok, err = wanted(f)
+		}
+		if ok && err == nil {
+			err = sorter.Add(Debt{File: f, Commit: commit}.key(), cell.Value.Bytes())
+		}
+		if err != nil {
+			return empty, err
+		}
+	}
+	return empty.Apply(ctx, withoutRepeats(sorter.Sorted()))
+}
+
+func withoutRepeats(sorted tree.Edits) tree.Edits {
+	return func(yield func(tree.Edit, error) bool) {
+		var last []byte
+		for e, err := range sorted {
+			if (err != nil || !slices.Equal(e.Key, last)) && !yield(e, err) {
+				return
+			}
+			last = append(last[:0], e.Key...)
+		}
+	}
+}
