@@ -147,6 +147,7 @@ linters:
             - tabletrail/internal/storage/chunk
             - tabletrail/internal/storage/wire
             - tabletrail/internal/data/history
+            - tabletrail/internal/data/value
             - tabletrail/internal/bucket$
         policy:
           files: ["**/internal/remote/land/policy/**", "!$test"]

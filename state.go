@@ -34,7 +34,7 @@ func (s *State) Version() string { return s.work.Version() }
 
 // HostVersion changes whenever what this copy knows of its hosts does.
 func (s *State) HostVersion() string {
-	known, _ := json.Marshal([]any{s.work.Metadata.Remotes, s.work.Metadata.Unsent}) // they were read from JSON
+	known, _ := json.Marshal([]any{s.work.Metadata.Remotes, s.work.Metadata.Unsent, s.work.Metadata.Owed}) // they were read from JSON
 	return chunk.Sum(known).String()
 }
 

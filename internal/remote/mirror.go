@@ -196,6 +196,7 @@ func (client *Client) saveMirror() error {
 		stored.Sent = client.sent.update(stored.Sent, merged.Queue, other.Identity != merged.Identity)
 		err = errors.Join(
 			merged.savePassed(n, &stored, other),
+			merged.saveShipments(client.Repo.Store, &stored, other),
 			merged.save(client.Repo.Store, &stored),
 			client.rememberRole(n, &stored),
 		)

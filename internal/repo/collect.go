@@ -138,7 +138,11 @@ func (r *Repo) collect(ctx context.Context, drop func(context.Context) (store.Fr
 			return store.Freed{}, err
 		}
 	}
-	return r.despiteHistoryIndex(ctx, drop)
+	freed, err := r.despiteHistoryIndex(ctx, drop)
+	if err != nil {
+		return freed, err
+	}
+	return freed, r.ReleaseFiles(ctx)
 }
 
 func forgetLitter(s *State) error {

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -69,6 +70,16 @@ func (r *Repo) Debts(n *Metadata) iter.Seq2[Debt, error] {
 			yield(Debt{}, err)
 		}
 	}
+}
+
+// Owes reports whether a file whose hash starts with prefix is owed.
+func (r *Repo) Owes(n *Metadata, prefix []byte) (bool, error) {
+	return hasPrefix(r.Env.Trees.Open(n.Owed), prefix)
+}
+
+func hasPrefix(t tree.Tree, prefix []byte) (bool, error) {
+	cursor := t.Cursor()
+	return cursor.Seek(prefix) && bytes.HasPrefix(cursor.Key(), prefix), cursor.Err()
 }
 
 // Owe records debts, durably. The files must be held.

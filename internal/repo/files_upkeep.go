@@ -1,11 +1,12 @@
 package repo
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"slices"
 
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/data/filestore"
@@ -95,9 +96,8 @@ func (w *Work) releaseUnneeded(ctx context.Context) error {
 
 func anyHasFile(f value.File, debts ...tree.Tree) (bool, error) {
 	for _, t := range debts {
-		cursor := t.Cursor()
-		if found := cursor.Seek(f.Sum[:]) && bytes.HasPrefix(cursor.Key(), f.Sum[:]); found || cursor.Err() != nil {
-			return found, cursor.Err()
+		if found, err := hasPrefix(t, f.Sum[:]); found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
@@ -170,4 +170,26 @@ func (r *Repo) addUnpaid(bad []BadFile) ([]BadFile, error) {
 		}
 	}
 	return bad, nil
+}
+
+func (r *Repo) canReadShipments(known Remote) bool {
+	chains := append([]chunk.Hash{known.Shipments}, known.LostShipments...)
+	return !slices.ContainsFunc(chains, func(h chunk.Hash) bool { return !r.canRead(h, math.MaxInt) })
+}
+
+// mendDebts replaces a list of debts that can't be read by one of every held file.
+func (r *Repo) mendDebts(n *Metadata) {
+	if r.canRead(n.Owed, math.MaxInt) {
+		return
+	}
+	owed, err := r.Env.Trees.Open(chunk.Hash{}).Apply(context.Background(), func(yield func(tree.Edit, error) bool) {
+		for f, err := range r.Files.All(filestore.Held) {
+			if !yield(tree.Edit{Key: Debt{File: f}.key(), Value: f.Value().Bytes()}, err) {
+				return
+			}
+		}
+	})
+	if err == nil { // or else the damage stays, and is reported
+		n.Owed = owed.Root()
+	}
 }

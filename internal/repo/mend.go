@@ -58,7 +58,7 @@ func (r *Repo) dropHostMemory(s *State) (dropped []error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
 		known := s.Remotes[name]
-		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) && s.canReadLandings(name) {
+		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) && s.canReadLandings(name) && r.canReadShipments(known) {
 			continue
 		}
 		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Rewound: known.Rewound, Role: known.Role, Naming: known.Naming}
@@ -73,6 +73,7 @@ func (r *Repo) dropLostNotes(s *State) (dropped []error) {
 		s.Tags = chunk.Hash{}
 		dropped = append(dropped, errors.New("this laptop's own tags"))
 	}
+	r.mendDebts(&s.Metadata)
 	for _, name := range s.Recorded("") {
 		if !r.canRead(s.Records[name], 0) {
 			s.Forget(name)

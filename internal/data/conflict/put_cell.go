@@ -17,7 +17,7 @@ import (
 // write puts a row. A column that can't hold its value first gets the type that it has in from.
 func (o *Open) write(ctx context.Context, l *table.Layout, key []byte, row []value.Value, from *versionReader) error {
 	for i, v := range row {
-		fitted, err := l.Columns[i].Type.Coerce(v)
+		fitted, err := o.graph.Env.Fit(ctx, l.Columns[i].Type, v)
 		if (err != nil || rowops.LosesMeaning(v, l.Columns[i].Type)) && from != nil && from.column(l, i) != nil {
 			if l, err = o.retype(ctx, l, i, from.column(l, i).Type, from, false); err == nil {
 				fitted, err = l.Columns[i].Type.Coerce(v)

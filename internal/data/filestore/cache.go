@@ -122,6 +122,9 @@ func (s *Store) trim(spared value.File) error {
 // Room returns how much may be fetched at once without any of it being dropped for the rest.
 func (s *Store) Room() int64 { return s.Limit() - s.Limit()/slack }
 
+// LimitFor returns the least limit that leaves so much Room.
+func LimitFor(room int64) int64 { return room + room/(slack-1) }
+
 // Refresh makes a cached file the last to be dropped.
 func (s *Store) Refresh(f value.File) { _ = s.fs.Touch(s.path(Cached, f)) }
 

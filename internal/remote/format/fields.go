@@ -17,10 +17,11 @@ type field struct {
 const (
 	tagHome = 1
 
-	tagTime     = 1
-	tagTips     = 2
-	tagLandings = 3
-	tagJob      = 4
+	tagTime      = 1
+	tagTips      = 2
+	tagLandings  = 3
+	tagJob       = 4
+	tagShipments = 8
 )
 
 // writeFields writes those that have any bytes.
@@ -71,7 +72,10 @@ func (rec *Record) writeFields(w *wire.Writer) {
 		job.Raw(rec.Job.Request[:])
 		job.Uint(rec.Job.First)
 	}
-	writeFields(w, []field{{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)}}, rec.fields)
+	writeFields(w, []field{
+		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
+		{tagShipments, string(EncodeShipments(rec.Shipments...))},
+	}, rec.fields)
 }
 
 func (rec *Record) readFields(r *wire.Reader) {
@@ -84,6 +88,8 @@ func (rec *Record) readFields(r *wire.Reader) {
 			rec.Tips = readMoves(inner)
 		case tagJob:
 			rec.Job = Job{Request: ReadID(inner), First: inner.Uint()}
+		case tagShipments:
+			rec.Shipments = ReadShipments(inner)
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

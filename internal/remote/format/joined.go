@@ -77,7 +77,7 @@ func ParseJoined(f bucket.File) (j Joined, ok bool) {
 type Summary struct {
 	// After is the place before the run.
 	After Mark
-	// Net has the place of the run's last record, the last move of each ref, and every verdict, tip and landing.
+	// Net has the place of the run's last record, the last move of each ref, and every verdict, tip, landing and shipment.
 	Net *Record
 	// Queued are the run's entries that have no verdict in it.
 	Queued Queue
@@ -87,6 +87,7 @@ type Summary struct {
 func Summarize(after Mark, records []*Record) Summary {
 	last := records[len(records)-1]
 	s := Summary{After: after, Net: &Record{Generation: last.Generation, ID: last.ID, landings: timedLandings(records)}}
+	s.Net.Shipments = ShipmentsOf(records)
 	heads := map[string]chunk.Hash{}
 	for _, rec := range records {
 		for _, m := range rec.Moves {

@@ -35,6 +35,8 @@ type Record struct {
 	Tips []Move
 	// Job, if set, asks a laptop to join the records up to this one.
 	Job Job
+	// Shipments are whole on the host from this record on.
+	Shipments []Shipment
 	// landings is set only in a summary.
 	landings []Landing
 	fields   []field

@@ -22,6 +22,7 @@ type job struct {
 	began      uint64
 	sign       func() repo.Authorship
 	understudy merging.Understudy
+	hurried    bool
 	// saved, decided and leading are called at most once each. update is called, on another goroutine, with the
 	// host's refs once those have all that is needed.
 	saved, leading func()
@@ -42,10 +43,11 @@ type driver struct {
 	gate    *gate
 	swapper *swapper
 
-	// view is the last manifest that the policy was told of. A swap of it could carry tickets and batch.
-	view    *remote.View
-	tickets []format.Ticket
-	batch   *merging.Batch
+	// view is the last manifest that the policy was told of. A swap of it could carry tickets, shipments and batch.
+	view      *remote.View
+	tickets   []format.Ticket
+	shipments []format.Shipment
+	batch     *merging.Batch
 	// fetched is where the last catch-up ended, and hasVerdict is set once own has one.
 	fetched    remote.Fetched
 	hasVerdict bool
@@ -78,7 +80,7 @@ func newDriver(client *remote.Client, j job) *driver {
 		job:        j,
 		client:     client,
 		me:         me,
-		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests}),
+		state:      policy.New(policy.Config{Me: me, Chance: client.Chance(), MostDownloads: remote.MostRequests, Hurried: j.hurried}),
 		inbox:      in,
 		gate:       &gate{client: client, inbox: in, searches: map[format.Mark]*async.Task[struct{}]{}},
 		swapper:    &swapper{client: client, me: me},

@@ -81,7 +81,8 @@ func (d *driver) noteWork(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	seen := policy.WorkSeen{Tickets: len(d.tickets), Offer: d.inbox.offer()}
+	d.shipments = d.inbox.shipments.admit(d.view)
+	seen := policy.WorkSeen{Tickets: len(d.tickets) + len(d.shipments), Offer: d.inbox.offer()}
 	d.inbox.describeListings(&seen)
 	if slices.ContainsFunc(d.tickets, d.isOwn) {
 		seen.Own = true
@@ -143,6 +144,7 @@ func (d *driver) swap(ctx context.Context, a policy.Swap) error {
 	if d.batch != nil {
 		*rec = d.batch.Record
 	}
+	rec.Shipments = d.shipments
 	others := 0
 	for _, t := range d.tickets {
 		if d.batch != nil && d.batch.Decides(t.Entry.Request) {

@@ -37,6 +37,7 @@ type inbox struct {
 	// generation is the newest that the laptop has seen, which says where tickets are.
 	generation atomic.Uint64
 	running    sync.WaitGroup
+	shipments  shipmentTickets
 	stop       func()
 
 	mu sync.Mutex
@@ -160,7 +161,8 @@ func (in *inbox) list(ctx context.Context) {
 	in.offers = nil
 	sweeps := 0
 	for _, f := range listing.Files {
-		if in.take(f, listing) || in.swept[f.Name] || sweeps == mostSweeps {
+		needed := in.take(f, listing) && !in.takeShipment(ctx, f)
+		if needed || in.swept[f.Name] || sweeps == mostSweeps {
 			continue
 		}
 		sweeps++

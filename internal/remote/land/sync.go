@@ -27,6 +27,8 @@ type Options struct {
 	Who repo.Authorship
 	// Understudy first merges the entries that another laptop may have died of.
 	Understudy merging.Understudy
+	// Hurried says that the laptop has files to send afterwards, so it lands for others no longer than it must.
+	Hurried bool
 	// Saved is called the moment that the work is safe, and Merged once it is on the shared branch or in review.
 	Saved, Merged func(Report)
 	// UpToDate is called once the laptop's branch has moved. The sync may then go on, but only for others' sake.
@@ -138,6 +140,7 @@ func (s *syncer) run(ctx context.Context) error {
 		sign:       s.sign,
 		given:      func(job remote.Stretch) { s.startJob(ctx, job) },
 		understudy: s.options.Understudy,
+		hurried:    s.options.Hurried,
 		saved:      s.noteSaved,
 		decided:    s.noteVerdict,
 		leading:    s.noteLeading,

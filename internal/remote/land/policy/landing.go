@@ -142,7 +142,9 @@ func (s *State) isAlone() bool {
 	return !s.work.Backlog && s.work.Tickets == 0 && s.shift.tickets == 0 && !s.sawRivals
 }
 
-func (s *State) wantsToLeave() bool { return s.now.Sub(s.roleAt) > longestShift && !s.work.Slow }
+func (s *State) wantsToLeave() bool {
+	return (s.now.Sub(s.roleAt) > longestShift || s.config.Hurried && s.updated) && !s.work.Slow
+}
 
 func (s *State) won(e Swapped) {
 	if e.SentAt.Sub(s.shift.wonAt) > 2*s.host.RoundTrip+format.LeastPoll {

@@ -30,6 +30,8 @@ type Config struct {
 	Chance float64
 	// MostDownloads is how many may be on their way when nothing must pass them.
 	MostDownloads int
+	// Hurried is set if the laptop needs its uplink for something else once it is up to date.
+	Hurried bool
 }
 
 // A State is all that one sync knows, as far as its decisions go.

@@ -1,0 +1,173 @@
+package ship
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/base/progress"
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Whoever next syncs with home takes a crew's rows along, and may have left the carrier in camp. So a sync with a
+// carrier downloads the files that were sent there and that home lacks, and owes them as if they were its own. A laptop
+// that knows home to have a shipment's files leaves a receipt, so that nobody carries them again.
+
+// Carry is for a laptop that has caught up with a carrier. It counts the files that it took on.
+func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) {
+	r := client.Repo
+	n, err := r.Metadata()
+	if err != nil || n.Remotes[client.Name].Shipments.IsZero() {
+		return taken, err
+	}
+	unlock, err := r.LockFiles(ctx)
+	if err != nil {
+		return taken, err
+	}
+	defer unlock()
+	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool { return s.ForHome && !delivered })
+	task := progress.Start(ctx, "fetching the crew's files", progress.Bytes, 0)
+	defer task.End()
+	var receipts []format.Shipment
+	var damage error
+	err = eachWithLacking(waiting, atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
+		if len(lacking) == 0 {
+			receipts = append(receipts, s.Receipt())
+			return nil
+		}
+		err := takeOn(ctx, client, s, lacking, func(f value.File) {
+			taken.Add(f)
+			task.Add(f.Size)
+		})
+		if format.IsDamage(err) {
+			damage, err = cmp.Or(damage, err), nil
+		}
+		return err
+	})
+	if err == nil {
+		err = leaveReceipts(ctx, client, receipts)
+	}
+	return taken, cmp.Or(err, settle(ctx, r), damage)
+}
+
+// eachWithLacking passes each of some shipments to use, with those of its keys that another ledger lacks.
+func eachWithLacking(shipments, other remote.Ledger, use func(format.Shipment, map[format.FileKey]bool) error) error {
+	var batch []format.Shipment
+	var keys []format.FileKey
+	flush := func() error {
+		found, err := locate(other, keys)
+		for i := 0; i < len(batch) && err == nil; i++ {
+			lacking := map[format.FileKey]bool{}
+			for _, key := range batch[i].Keys {
+				if len(found[key]) == 0 {
+					lacking[key] = true
+				}
+			}
+			err = use(batch[i], lacking)
+		}
+		batch, keys = nil, nil
+		return err
+	}
+	for s, err := range shipments {
+		batch, keys = append(batch, s), append(keys, s.Keys...)
+		if err == nil && len(keys) >= batchSize {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return flush()
+}
+
+// takeOn holds and owes the wanted files of a shipment, as far as it can get them. The files' lock must be held.
+func takeOn(ctx context.Context, client *remote.Client, s format.Shipment, wanted map[format.FileKey]bool, took func(value.File)) error {
+	r := client.Repo
+	n, err := r.Metadata()
+	if err != nil {
+		return err
+	}
+	for key := range wanted {
+		if owed, err := r.Owes(n, key[:]); err != nil {
+			return err
+		} else if owed {
+			delete(wanted, key)
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	files, err := readList(ctx, client.Bucket, s)
+	if err != nil {
+		return err
+	}
+	var debts []repo.Debt
+	var failure error
+	for _, f := range slices.DeleteFunc(placeAll(files), func(f placed) bool { return !wanted[format.KeyOf(f.File)] }) {
+		_, err := r.Files.Hold(f.File)
+		if err == nil {
+			err = receive(ctx, client, s, f, filestore.Held)
+		}
+		if failure = cmp.Or(failure, err); err == nil {
+			debts = append(debts, repo.Debt{File: f.File})
+			took(f.File)
+		} else if !format.IsDamage(err) {
+			failure = err
+			break
+		}
+	}
+	return errors.Join(failure, r.Owe(context.WithoutCancel(ctx), debts))
+}
+
+func leaveReceipts(ctx context.Context, client *remote.Client, receipts []format.Shipment) error {
+	if len(receipts) == 0 {
+		return nil
+	}
+	_, err := client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
+		return client.Successor(ctx, v, &format.Record{Shipments: receipts})
+	})
+	return err
+}
+
+// Copy sends to one host the files that another has and it lacks, as after the survey has moved home. It goes through
+// the laptop a shipment at a time, and goes on where an earlier call was cut. Both clients must have caught up.
+func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error) {
+	r := from.Repo
+	n, err := r.Metadata()
+	if err != nil {
+		return copied, err
+	}
+	send := func() error {
+		sent, err := Send(ctx, to, chunk.Hash{}, nil)
+		copied = Tally{Files: copied.Files + sent.Saved.Files, Bytes: copied.Bytes + sent.Saved.Bytes}
+		return err
+	}
+	var damage error
+	all := distinct(ledgerOf(r, n, from.Name), anyShipment)
+	err = eachWithLacking(all, ledgerOf(r, n, to.Name), func(s format.Shipment, lacking map[format.FileKey]bool) error {
+		if len(lacking) == 0 {
+			return nil
+		}
+		unlock, err := r.LockFiles(ctx)
+		if err != nil {
+			return err
+		}
+		err = takeOn(ctx, from, s, lacking, func(value.File) {})
+		unlock()
+		if format.IsDamage(err) {
+			damage, err = cmp.Or(damage, err), nil
+		}
+		if err != nil {
+			return err
+		}
+		return send()
+	})
+	return copied, cmp.Or(err, damage)
+}

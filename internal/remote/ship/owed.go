@@ -1,0 +1,253 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// due yields each file that is owed for a commit which has reached any host, or which tip has.
+func due(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) iter.Seq2[value.File, error] {
+	return func(yield func(value.File, error) bool) {
+		if n.Owed.IsZero() {
+			return
+		}
+		hasLeft, err := leaving(r, n, tip)
+		if err != nil {
+			yield(value.File{}, err)
+			return
+		}
+		var last value.File
+		for d, err := range r.Debts(n) {
+			isDue := false
+			if err == nil && d.Sum != last.Sum {
+				isDue, err = hasLeft(d.Commit)
+			}
+			if !isDue && err == nil {
+				continue
+			}
+			last = d.File
+			if !yield(d.File, err) {
+				return
+			}
+		}
+	}
+}
+
+// dueOrLost is due, and then the cached files that a host may have lost, until Send has looked into that.
+func dueOrLost(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) iter.Seq2[value.File, error] {
+	all := []iter.Seq2[value.File, error]{due(r, n, tip)}
+	for _, name := range slices.Sorted(maps.Keys(n.Remotes)) {
+		all = append(all, maybeLost(r, n.Remotes[name]))
+	}
+	return joined(all...)
+}
+
+// maybeLost yields the cached files that a host had before it was recovered.
+func maybeLost(r *repo.Repo, stored repo.Remote) iter.Seq2[value.File, error] {
+	return func(yield func(value.File, error) bool) {
+		var lost []remote.Ledger
+		for _, h := range stored.LostShipments {
+			lost = append(lost, remote.LedgerAt(r.Store, h))
+		}
+		if len(lost) == 0 {
+			return
+		}
+		err := sift(r.Files.All(filestore.Cached), itself, joined(lost...), func(f value.File, had bool) error {
+			if had && !yield(f, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(value.File{}, err)
+		}
+	}
+}
+
+var errStopped = errors.New("the caller has had enough")
+
+// leaving returns a function that reports whether a commit has reached any host, or is among tip's.
+func leaving(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (func(chunk.Hash) (bool, error), error) {
+	heads := map[chunk.Hash]bool{tip: true}
+	for _, stored := range n.Remotes {
+		for _, list := range []chunk.Hash{stored.Branches, stored.Tags} {
+			refs, err := history.LoadRefs(r.Store, list)
+			if err != nil {
+				return nil, err
+			}
+			for _, head := range refs {
+				heads[head] = true
+			}
+		}
+		for _, sent := range stored.Sent {
+			heads[sent.Tip] = heads[sent.Tip] || sent.Saved
+		}
+	}
+	maps.DeleteFunc(heads, func(head chunk.Hash, left bool) bool { return !left || !r.Store.Has(head) })
+	gone := r.Graph.Ancestry()
+	for head := range heads {
+		c, err := r.Graph.Load(head)
+		if err != nil {
+			return nil, err
+		}
+		gone.Add(c)
+	}
+	known := map[chunk.Hash]bool{{}: true}
+	return func(commit chunk.Hash) (bool, error) {
+		if left, ok := known[commit]; ok || !r.Store.Has(commit) {
+			return left, nil
+		}
+		c, err := r.Graph.Load(commit)
+		if err == nil {
+			known[commit], err = gone.Contains(c)
+		}
+		return known[commit], err
+	}, nil
+}
+
+func countLacking(files iter.Seq2[value.File, error], ledger remote.Ledger) (t Tally, err error) {
+	err = sift(files, itself, ledger, func(f value.File, has bool) error {
+		if !has {
+			t.Add(f)
+		}
+		return nil
+	})
+	return t, err
+}
+
+// Unsent counts the files that a sync of tip with a remote would send, as far as the laptop knows.
+func Unsent(r *repo.Repo, n *repo.Metadata, name string, tip chunk.Hash) (Tally, error) {
+	return countLacking(dueOrLost(r, n, tip), ledgerOf(r, n, name))
+}
+
+// NotAtHome calls found for each file that the laptop owes for tip or for work that has left, and that the survey's
+// home is not known to have.
+func NotAtHome(r *repo.Repo, n *repo.Metadata, tip chunk.Hash, found func(value.File)) error {
+	return sift(dueOrLost(r, n, tip), itself, atHome(r, n), func(f value.File, has bool) error {
+		if !has {
+			found(f)
+		}
+		return nil
+	})
+}
+
+// OnlyHere counts those of them that no carrier has either.
+func OnlyHere(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (Tally, error) {
+	ledgers := []remote.Ledger{atHome(r, n)}
+	for _, name := range n.RemotesThatAre(repo.Carrier) {
+		ledgers = append(ledgers, ledgerOf(r, n, name))
+	}
+	return countLacking(dueOrLost(r, n, tip), joined(ledgers...))
+}
+
+// settle moves to the cache the files that home is known to have, and drops their debts.
+func settle(ctx context.Context, r *repo.Repo) error {
+	n, err := r.Metadata()
+	if err != nil {
+		return err
+	}
+	var paid []repo.Debt
+	err = sift(r.Debts(n), fileOfDebt, atHome(r, n), func(d repo.Debt, has bool) error {
+		if !has {
+			return nil
+		}
+		if err := r.Files.Release(d.File); err != nil {
+			return err
+		}
+		if paid = append(paid, d); len(paid) < batchSize {
+			return nil
+		}
+		defer func() { paid = nil }()
+		return r.Forgive(ctx, paid)
+	})
+	return errors.Join(err, r.Forgive(ctx, paid))
+}
+
+// oweAgain holds the files that the laptop has, that a host had before it was recovered, and that it may now lack.
+func oweAgain(ctx context.Context, r *repo.Repo, name string) error {
+	n, err := r.Metadata()
+	if err != nil || len(n.Remotes[name].LostShipments) == 0 {
+		return err
+	}
+	var debts []repo.Debt
+	for f, err := range maybeLost(r, n.Remotes[name]) {
+		if err != nil {
+			return err
+		}
+		debts = append(debts, repo.Debt{File: f})
+	}
+	// The debts come first: a file that is held without one would be taken for unneeded, and never be looked for again.
+	if err := r.Owe(ctx, debts); err != nil {
+		return err
+	}
+	for _, d := range debts {
+		if _, err := r.Files.Hold(d.File); err != nil {
+			return err
+		}
+	}
+	return r.ChangeMetadata(func(n *repo.Metadata) error {
+		if stored, ok := n.Remotes[name]; ok {
+			stored.LostShipments = nil
+			n.Remotes[name] = stored
+		}
+		return nil
+	})
+}
+
+// Drop removes some files from the cache, or with nil all, and counts them.
+// It refuses while a host has lost changes, since the cache may then have the only copy.
+func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error) {
+	n, err := r.Metadata()
+	if err != nil {
+		return t, err
+	}
+	for name, stored := range n.Remotes {
+		if stored.Rewound || len(stored.LostShipments) > 0 {
+			return t, errors.New(name + " has lost changes, and this laptop may have the only copy of some files: sync first")
+		}
+	}
+	if files == nil {
+		files = r.Files.All(filestore.Cached)
+	}
+	for f, err := range files {
+		var place filestore.Place
+		if err == nil {
+			place, err = r.Files.Find(f)
+		}
+		if place == filestore.Cached && err == nil {
+			t.Add(f)
+			err = r.Files.Remove(place, f)
+		}
+		if err != nil {
+			return t, err
+		}
+	}
+	return t, r.Files.DropParts()
+}
+
+// A Standing says where a file is, as far as the laptop knows.
+type Standing struct {
+	value.File
+	Here, AtHome bool
+}
+
+// Survey calls found with the standing of each of some files.
+func Survey(r *repo.Repo, n *repo.Metadata, files iter.Seq2[value.File, error], found func(Standing) error) error {
+	return sift(files, itself, atHome(r, n), func(f value.File, has bool) error {
+		place, err := r.Files.Find(f)
+		if err != nil {
+			return err
+		}
+		return found(Standing{File: f, Here: place != filestore.Absent, AtHome: has})
+	})
+}

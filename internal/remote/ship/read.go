@@ -1,0 +1,111 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
+)
+
+// readAhead is how many pieces of one file are downloaded at once.
+const readAhead = 6
+
+// readList returns the files of a shipment, in order.
+func readList(ctx context.Context, b bucket.Bucket, s format.Shipment) ([]value.File, error) {
+	name := s.List.ListName()
+	got, err := b.Get(ctx, name, bucket.GetOptions{Length: s.List.Size})
+	if err != nil {
+		return nil, asDamage(name, err)
+	}
+	if format.Checksum(got.Data) != s.List.Sum {
+		return nil, format.Damagef("%w: %s does not match its checksum", chunk.ErrCorrupt, name)
+	}
+	return format.DecodeShipmentList(got.Data, s.List.FileName)
+}
+
+// asDamage is for a file that the log names, which cleanup never takes.
+func asDamage(name string, err error) error {
+	if errors.Is(err, bucket.ErrNotFound) {
+		return format.Damagef("%w: %s is not on the host", chunk.ErrMissing, name)
+	}
+	return err
+}
+
+// copyRange writes a shipment's bytes between two offsets, in order.
+func copyRange(ctx context.Context, b bucket.Bucket, s format.Shipment, w io.Writer, from, to int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var ahead []*async.Task[[]byte]
+	defer func() {
+		cancel()
+		for _, task := range ahead {
+			task.Join()
+		}
+	}()
+	for from < to || len(ahead) > 0 {
+		for from < to && len(ahead) < readAhead {
+			name := s.List.PieceName(from / format.PieceSize)
+			part := bucket.GetOptions{Offset: from % format.PieceSize}
+			part.Length = min(format.PieceSize-part.Offset, to-from)
+			from += part.Length
+			ahead = append(ahead, async.Start(func() ([]byte, error) { return readPart(ctx, b, name, part) }))
+		}
+		data, err := ahead[0].Wait()
+		ahead = ahead[1:]
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readPart(ctx context.Context, b bucket.Bucket, name string, part bucket.GetOptions) ([]byte, error) {
+	got, err := b.Get(ctx, name, part)
+	if err == nil && int64(len(got.Data)) != part.Length {
+		return nil, format.Damagef("%w: %s is cut short", chunk.ErrCorrupt, name)
+	}
+	if err != nil {
+		return nil, asDamage(name, err)
+	}
+	return got.Data, nil
+}
+
+// A placed file is one of a shipment's, at its offset.
+type placed struct {
+	value.File
+	offset int64
+}
+
+func placeAll(files []value.File) []placed {
+	all := make([]placed, len(files))
+	var offset int64
+	for i, f := range files {
+		all[i] = placed{f, offset}
+		offset += f.Size
+	}
+	return all
+}
+
+// receive downloads one of a shipment's files into the laptop's store.
+func receive(ctx context.Context, client *remote.Client, s format.Shipment, f placed, into filestore.Place) error {
+	err := client.Repo.Files.Receive(ctx, into, f.File, func(w io.Writer, from int64) error {
+		return copyRange(ctx, client.Bucket, s, w, f.offset+from, f.offset+f.Size)
+	})
+	if errors.Is(err, filestore.ErrDamaged) {
+		err = format.Damagef("%w: its bytes in %s don't match its hash", chunk.ErrCorrupt, s.List.PiecesPrefix())
+	}
+	if format.IsDamage(err) {
+		return fmt.Errorf("%s is damaged on %s: %w", f.File, client.Name, err)
+	}
+	return err
+}
