@@ -6,6 +6,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 	"tabletrail/internal/storage/store"
@@ -60,6 +61,8 @@ var (
 	ErrWhichHome = remote.ErrWhichHome
 	// ErrHostDamaged means that a file on the host is damaged. RecoverRemote mends what it can.
 	ErrHostDamaged = format.ErrDamaged
+	// ErrFileNotSent means that no host has the bytes of a FILE cell yet.
+	ErrFileNotSent = ship.ErrNotSent
 	// ErrJournal means that this copy's journal is damaged, so that it doesn't open. Repair mends it.
 	ErrJournal = store.ErrJournal
 )

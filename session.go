@@ -9,7 +9,10 @@ import (
 
 // A Session runs SQL as a shell does: a script may return several results, and a transaction may last from one script
 // to the next. Most programs want [DB.SQL]. A session is not safe for concurrent use.
-type Session struct{ session *query.Session }
+type Session struct {
+	session *query.Session
+	files   *sqlFiles
+}
 
 // SessionOptions say what a Session may do. The zero value reads and writes the working set.
 type SessionOptions struct {
@@ -18,6 +21,9 @@ type SessionOptions struct {
 	ReadOnly bool
 	// Confirm, if it is set, is called for each transaction that wrote.
 	Confirm ConfirmFunc
+	// Files lets statements call attach and writefile, which read and write any file that the program may. Set it only
+	// for SQL that the machine's own user gave.
+	Files bool
 }
 
 // A ScriptResult says what a script did.
@@ -33,12 +39,18 @@ type ScriptResult struct {
 
 // Session returns a new session, which costs nothing until it is used. The caller closes it.
 func (db *DB) Session(o SessionOptions) *Session {
-	return &Session{query.NewSession(db.repo, query.Options{At: o.At, ReadOnly: o.ReadOnly, Approve: db.forWork(o.Confirm)})}
+	options := query.Options{At: o.At, ReadOnly: o.ReadOnly, Approve: db.forWork(o.Confirm)}
+	files := &sqlFiles{db: db}
+	if o.Files {
+		options.Files = files
+	}
+	return &Session{session: query.NewSession(db.repo, options), files: files}
 }
 
 // Run runs one statement or several, all or nothing. It passes the result of each that has columns to read, which must
 // not use the session. The arguments, which [ValueOf] must accept, go to the parameters in turn.
 func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error, args ...any) (ScriptResult, error) {
+	s.files.fetcher = nil // a host that failed the last script is asked again
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
 	return ScriptResult{Changed: done.Changed, Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded)}, err
 }

@@ -36,7 +36,7 @@ func (a *app) sqlCommand() *cobra.Command {
 			if err != nil {
 				return usageError{err}
 			}
-			session := db.Session(tabletrail.SessionOptions{At: at})
+			session := db.Session(tabletrail.SessionOptions{At: at, Files: true})
 			defer session.Close()
 			if len(args) > 0 {
 				return a.runScript(ctx, session, args[0], format, verbatim)

@@ -37,10 +37,11 @@ type engine struct {
 	broken   bool // it ran out of memory
 
 	// For the statement that is running:
-	ctx      context.Context
-	state    *State
-	running  []compiled
-	old, new []value.Value // what dml.OldFunction and dml.NewFunction read
+	ctx       context.Context
+	state     *State
+	running   []compiled
+	fileError error         // with which attach or writefile failed
+	old, new  []value.Value // what dml.OldFunction and dml.NewFunction read
 }
 
 // A compiled statement is kept for another run under a key.
@@ -113,7 +114,7 @@ func (e *engine) addFunctions() (err error) {
 		}
 		return value.Blob(cells)
 	})
-	return errors.Join(err, preagg.Register(e.conn), e.conn.CreateFunction(preagg.CountFunction, 1, sqlite3.INNOCUOUS, e.countRows))
+	return errors.Join(err, e.addFileFunctions(), preagg.Register(e.conn), e.conn.CreateFunction(preagg.CountFunction, 1, sqlite3.INNOCUOUS, e.countRows))
 }
 
 // release ends the statement, and keeps the engine for another.
@@ -136,6 +137,7 @@ func (e *engine) release() {
 	}
 	e.tables.End()
 	e.ctx = nil
+	e.fileError = nil
 	e.state = nil
 	e.running = e.running[:0]
 	e.old = nil
@@ -167,6 +169,8 @@ func (e *engine) translateError(err *error) {
 		*err = e.tables.Err()
 	case e.ctx.Err() != nil:
 		*err = e.ctx.Err()
+	case e.fileError != nil:
+		*err = e.fileError
 	default:
 		*err = errors.New(withHint(lite.Message(*err)))
 	}

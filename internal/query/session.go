@@ -18,6 +18,8 @@ type Options struct {
 	// At is a revision to read in place of the working set. It makes the session read-only.
 	At       string
 	ReadOnly bool
+	// Files, if it is set, lets statements call attach and writefile.
+	Files Files
 	// Approve, if it is set, is shown the database before and after a transaction that wrote, just before that is saved.
 	// If it returns an error, so does the call, and nothing is saved.
 	Approve func(before, after *repo.Work) error

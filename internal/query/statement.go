@@ -110,6 +110,9 @@ func withHint(message string) string {
 			return message + " (tables have no rowid: use the primary key)"
 		}
 	}
+	if strings.Contains(message, "unsafe use of ") {
+		return message + ": a view may come from someone else, so it can't reach this machine's files"
+	}
 	if strings.HasPrefix(message, "no such index: ") {
 		return "INDEXED BY is not supported"
 	}

@@ -107,3 +107,14 @@ func (client *Client) ShipmentsAfter(ctx context.Context, v *View, generation ui
 	})
 	return shipments, err
 }
+
+// WithShipments returns the manifest that adds to m the records which name some shipments, however many.
+func (client *Client) WithShipments(ctx context.Context, m *format.Manifest, shipments []format.Shipment) (_ *format.Manifest, err error) {
+	const inRecord = 64
+	for some := range slices.Chunk(shipments, inRecord) {
+		if m, err = client.keepSmall(ctx, m.FollowedBy(&format.Record{ID: client.NewID(), Shipments: some})); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}

@@ -72,14 +72,11 @@ func (r *Repo) Debts(n *Metadata) iter.Seq2[Debt, error] {
 	}
 }
 
-// Owes reports whether a file whose hash starts with prefix is owed.
-func (r *Repo) Owes(n *Metadata, prefix []byte) (bool, error) {
-	return hasPrefix(r.Env.Trees.Open(n.Owed), prefix)
-}
-
-func hasPrefix(t tree.Tree, prefix []byte) (bool, error) {
-	cursor := t.Cursor()
-	return cursor.Seek(prefix) && bytes.HasPrefix(cursor.Key(), prefix), cursor.Err()
+// Carries reports whether a file whose hash starts with prefix is owed whatever becomes of any commit.
+func (r *Repo) Carries(n *Metadata, prefix []byte) (bool, error) {
+	cursor := r.Env.Trees.Open(n.Owed).Cursor()
+	found := cursor.Seek(prefix) && bytes.HasPrefix(cursor.Key(), prefix)
+	return found && bytes.HasSuffix(cursor.Key(), make([]byte, chunk.HashSize)), cursor.Err()
 }
 
 // Owe records debts, durably. The files must be held.

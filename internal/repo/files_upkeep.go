@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -96,8 +97,9 @@ func (w *Work) releaseUnneeded(ctx context.Context) error {
 
 func anyHasFile(f value.File, debts ...tree.Tree) (bool, error) {
 	for _, t := range debts {
-		if found, err := hasPrefix(t, f.Sum[:]); found || err != nil {
-			return found, err
+		cursor := t.Cursor()
+		if found := cursor.Seek(f.Sum[:]) && bytes.HasPrefix(cursor.Key(), f.Sum[:]); found || cursor.Err() != nil {
+			return found, cursor.Err()
 		}
 	}
 	return false, nil

@@ -18,6 +18,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"path/filepath"
 
 	"tabletrail/internal/base/disk"
@@ -96,7 +97,7 @@ func (s *Store) Add(ctx context.Context, name string, r io.Reader) (value.File, 
 	err := disk.WriteNew(s.fs, temp, func(w io.Writer) (err error) {
 		f.Size, err = io.Copy(io.MultiWriter(w, hash), interruptible{ctx, io.LimitReader(r, value.MaxFileSize+1)})
 		if err == nil {
-			err = CheckSize(name, f.Size)
+			err = checkSize(name, f.Size)
 		}
 		return err
 	})
@@ -110,8 +111,27 @@ func (s *Store) Add(ctx context.Context, name string, r io.Reader) (value.File, 
 	return f, s.fs.RemoveAll(s.path(Cached, f))
 }
 
-// CheckSize refuses a file that is too large for a cell.
-func CheckSize(name string, size int64) error {
+// AddPath is Add for one of the machine's own files.
+func (s *Store) AddPath(ctx context.Context, path string) (value.File, error) {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not an ordinary file", path)
+	}
+	if err == nil {
+		err = checkSize(path, info.Size())
+	}
+	if err != nil {
+		return value.File{}, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return value.File{}, err
+	}
+	defer file.Close()
+	return s.Add(ctx, filepath.Base(path), file)
+}
+
+func checkSize(name string, size int64) error {
 	if size > value.MaxFileSize {
 		return fmt.Errorf("%s has more than %d GiB, which is the most for a FILE", name, value.MaxFileSize>>30)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
 func (c *change) alter() error {
@@ -74,7 +75,11 @@ func (c *change) alterColumn(d definition) {
 	default:
 		c.Accept("SET", "DATA")
 		c.Expect("TYPE")
+		wasFile := column.Type.Kind == value.KindFile
 		column.Type = d.columnType(column.Name)
+		if wasFile && column.Type.Kind == value.KindBlob {
+			c.Fail(fmt.Errorf("column %s has only the names and hashes of its files, so it can't become a BLOB", column.Name))
+		}
 		if c.Accept("COLLATE") {
 			column.Collate = d.collation()
 		}

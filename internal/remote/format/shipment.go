@@ -3,6 +3,7 @@ package format
 import (
 	"fmt"
 	"path"
+	"strconv"
 	"strings"
 
 	"tabletrail/internal/data/value"
@@ -60,6 +61,12 @@ func (n FileName) PiecesPrefix() string { return PiecesFolder + n.base() + "/" }
 
 // PieceName returns the name of one.
 func (n FileName) PieceName(piece int64) string { return fmt.Sprint(n.PiecesPrefix(), piece) }
+
+// HasPiece reports whether a file's name is that of one.
+func (n FileName) HasPiece(name string) bool {
+	piece, _ := strconv.ParseInt(strings.TrimPrefix(name, n.PiecesPrefix()), 10, 64) // if it fails, the name differs
+	return n.PieceName(piece) == name
+}
 
 // ParseListName reads a file's name, and reports whether it is that of a shipment's list.
 func ParseListName(name string) (n FileName, ok bool) {

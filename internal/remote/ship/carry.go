@@ -95,7 +95,7 @@ func takeOn(ctx context.Context, client *remote.Client, s format.Shipment, wante
 		return err
 	}
 	for key := range wanted {
-		if owed, err := r.Owes(n, key[:]); err != nil {
+		if owed, err := r.Carries(n, key[:]); err != nil {
 			return err
 		} else if owed {
 			delete(wanted, key)
@@ -108,22 +108,29 @@ func takeOn(ctx context.Context, client *remote.Client, s format.Shipment, wante
 	if err != nil {
 		return err
 	}
-	var debts []repo.Debt
-	var failure error
-	for _, f := range slices.DeleteFunc(placeAll(files), func(f placed) bool { return !wanted[format.KeyOf(f.File)] }) {
-		_, err := r.Files.Hold(f.File)
+	debts, err := holdAll(ctx, client, s, slices.DeleteFunc(placeAll(files), func(f placed) bool { return !wanted[format.KeyOf(f.File)] }), took)
+	return errors.Join(err, r.Owe(context.WithoutCancel(ctx), debts))
+}
+
+// holdAll returns the debts for those of a shipment's files that it could get. A damaged one stops no other.
+func holdAll(ctx context.Context, client *remote.Client, s format.Shipment, files []placed, took func(value.File)) (debts []repo.Debt, damage error) {
+	for _, f := range files {
+		had, err := client.Repo.Files.Hold(f.File)
 		if err == nil {
 			err = receive(ctx, client, s, f, filestore.Held)
 		}
-		if failure = cmp.Or(failure, err); err == nil {
-			debts = append(debts, repo.Debt{File: f.File})
+		switch {
+		case format.IsDamage(err):
+			damage = cmp.Or(damage, err)
+			continue
+		case err != nil:
+			return debts, err
+		case !had:
 			took(f.File)
-		} else if !format.IsDamage(err) {
-			failure = err
-			break
 		}
+		debts = append(debts, repo.Debt{File: f.File})
 	}
-	return errors.Join(failure, r.Owe(context.WithoutCancel(ctx), debts))
+	return debts, damage
 }
 
 func leaveReceipts(ctx context.Context, client *remote.Client, receipts []format.Shipment) error {

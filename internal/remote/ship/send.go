@@ -267,8 +267,8 @@ func (s *sender) complete(ctx context.Context, u *upload, begun bool) error {
 	return s.forgetPlan()
 }
 
-// SendAgain sends some files that the laptop has, whatever the host is known to have.
-func SendAgain(ctx context.Context, client *remote.Client, files []value.File) error {
+// sendAgain sends some files that the laptop has, whatever the host is known to have.
+func sendAgain(ctx context.Context, client *remote.Client, files []value.File) error {
 	unlock, err := client.Repo.LockFiles(ctx)
 	if err != nil {
 		return err

@@ -147,6 +147,9 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 			c.listed[name] = f
 		}
 	}
+	if err := c.listShipments(ctx); err != nil {
+		return nil, err
+	}
 	w := newRewrite(v.Manifest)
 	err = c.addSnapshot(ctx, v.Manifest, w)
 	if err != nil || w.snapshot == nil {
@@ -292,7 +295,11 @@ func (c *cleaner) sweep(ctx context.Context) error {
 			log.names[name] = true
 		}
 	}
-	return c.remove(ctx, c.doomed(log.names, fenceOf(v.Manifest)))
+	doomed := c.doomed(log.names, fenceOf(v.Manifest))
+	if err := c.removePieces(ctx, doomed); err != nil {
+		return err
+	}
+	return c.remove(ctx, doomed)
 }
 
 // doomed counts the listed files that are not named, and returns those below the floor.

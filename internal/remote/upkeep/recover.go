@@ -242,18 +242,27 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	next.Floor = next.Epoch
 	next.Lander = format.Lander{}
 	next.Snapshot = format.Snapshot{}
+	if next, err = r.adoptStrays(ctx, stranger, kept, next); err != nil {
+		return nil, err
+	}
 	return next, r.laptop.KeepHome(ctx, next)
 }
 
 // highestEpoch returns the highest epoch of any file on the host, or least if that is higher.
 func highestEpoch(ctx context.Context, client *remote.Client, least uint64) (uint64, error) {
-	listing, err := client.Bucket.List(ctx, format.FilesFolder)
-	for _, f := range listing.Files {
-		if name, ok := format.ParseFileName(f.Name); ok && name.Epoch < 1<<48 {
-			least = max(least, name.Epoch)
+	parsers := []func(string) (format.FileName, bool){format.ParseFileName, format.ParseListName}
+	for i, folder := range []string{format.FilesFolder, format.ShipmentsFolder} {
+		listing, err := client.Bucket.List(ctx, folder)
+		if err != nil {
+			return 0, err
+		}
+		for _, f := range listing.Files {
+			if name, ok := parsers[i](f.Name); ok && name.Epoch < 1<<48 {
+				least = max(least, name.Epoch)
+			}
 		}
 	}
-	return least, err
+	return least, nil
 }
 
 // epochLeap allows for epochs that left no file behind.

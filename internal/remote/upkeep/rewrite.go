@@ -58,6 +58,9 @@ func readWholeLog(ctx context.Context, client *remote.Client, m *format.Manifest
 	for _, f := range slices.Concat(format.PacksOf(records), format.PacksOf(m.Tail), m.Snapshot.Packs) {
 		log.names[f.FileName] = true
 	}
+	for _, s := range format.ShipmentsOf(slices.Concat(records, m.Tail)) {
+		log.names[s.List.FileName] = true
+	}
 	if err := log.nameEntries(ctx, client, slices.Concat(records, m.Tail)); err != nil {
 		return nil, err
 	}

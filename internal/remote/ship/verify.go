@@ -1,0 +1,246 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/base/progress"
+	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
+)
+
+// VerifyOptions tune Verify.
+type VerifyOptions struct {
+	// SizesOnly checks that each piece is there with its size, and downloads none.
+	SizesOnly bool
+	// Repair sends again the damaged files that the laptop has.
+	Repair bool
+}
+
+// Verified is what Verify found.
+type Verified struct {
+	Checked          Tally
+	Damage, Repaired []error
+}
+
+// An audit is one call of Verify.
+type audit struct {
+	client *remote.Client
+	task   *progress.Task
+	mu     sync.Mutex
+	// faults has, for each file that is damaged somewhere, what is wrong in each such shipment.
+	faults map[format.FileKey]map[format.File]error
+}
+
+// Verify checks every file that a host's log names against its hash. One that is damaged counts as sound if another
+// shipment has it whole. It keeps nothing on the laptop.
+func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found Verified, err error) {
+	v, err := client.ReadManifest(ctx)
+	if err != nil {
+		return found, err
+	}
+	shipments, err := client.ShipmentsAfter(ctx, v, 0)
+	if err != nil || len(shipments) == 0 {
+		return found, err
+	}
+	a := &audit{client: client, faults: map[format.FileKey]map[format.File]error{}}
+	all := distinct(listed(shipments), anyShipment)
+	for s := range all {
+		found.Checked.addShipment(s)
+	}
+	if err := a.checkAll(ctx, all, found.Checked, o.SizesOnly); err != nil {
+		return found, err
+	}
+	damaged := a.damaged(all)
+	if o.Repair && len(damaged) > 0 {
+		found.Repaired, err = repair(ctx, client, damaged)
+	}
+	found.Damage = inOrder(damaged)
+	return found, err
+}
+
+func inOrder(faults map[format.FileKey]error) []error {
+	return slices.SortedFunc(maps.Values(faults), func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+}
+
+func (a *audit) checkAll(ctx context.Context, all remote.Ledger, total Tally, sizesOnly bool) error {
+	a.task = progress.Start(ctx, "checking files", progress.Bytes, total.Bytes)
+	defer a.task.End()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(filesAtOnce)
+	for s := range all {
+		group.Go(func() error {
+			defer a.task.Add(s.Bytes)
+			return a.check(ctx, s, sizesOnly)
+		})
+	}
+	return group.Wait()
+}
+
+func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) error {
+	b := a.client.Bucket
+	files, err := readList(ctx, b, s)
+	if described, _ := format.NewShipment(s.List.FileName, files); err == nil && (described.Bytes != s.Bytes || !slices.Equal(described.Keys, s.Keys)) {
+		err = format.Damagef("%w: %s is not as the log says", chunk.ErrCorrupt, s.List.ListName())
+	}
+	if format.IsDamage(err) {
+		for _, key := range s.Keys {
+			a.note(s, key, fmt.Errorf("the file %x: %w", key[:6], err))
+		}
+		return nil
+	}
+	switch {
+	case err != nil:
+		return err
+	case sizesOnly:
+		return a.checkSizes(ctx, s, files)
+	}
+	if err := matchAll(ctx, b, s, placeAll(files)); !isDamage(err) {
+		return err
+	}
+	for _, f := range placeAll(files) {
+		if err := matchAll(ctx, b, s, []placed{f}); isDamage(err) {
+			a.note(s, format.KeyOf(f.File), fmt.Errorf("%s, in %s: %w", f.File, s.List.PiecesPrefix(), err))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isDamage(err error) bool { return format.IsDamage(err) || errors.Is(err, filestore.ErrDamaged) }
+
+// matchAll checks files that lie end to end, and reads each piece once however small they are.
+func matchAll(ctx context.Context, b bucket.Bucket, s format.Shipment, files []placed) error {
+	last := files[len(files)-1]
+	r, w := io.Pipe()
+	reading := async.Start(func() (struct{}, error) {
+		return struct{}{}, w.CloseWithError(copyRange(ctx, b, s, w, files[0].offset, last.offset+last.Size))
+	})
+	defer reading.Join()
+	defer r.Close()
+	for _, f := range files {
+		if err := filestore.Match(f.File, io.LimitReader(r, f.Size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *audit) checkSizes(ctx context.Context, s format.Shipment, files []value.File) error {
+	found, err := listShipment(ctx, a.client.Bucket, s)
+	if err != nil {
+		return err
+	}
+	for _, f := range placeAll(files) {
+		for at := f.offset; at < f.offset+f.Size; at += format.PieceSize - at%format.PieceSize {
+			if piece := at / format.PieceSize; !found.has(s, piece) {
+				a.note(s, format.KeyOf(f.File), format.Damagef("%s: %w: %s is gone, or has another size", f.File, chunk.ErrMissing, s.List.PieceName(piece)))
+			}
+		}
+	}
+	return nil
+}
+
+func (a *audit) note(s format.Shipment, key format.FileKey, fault error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.faults[key] == nil {
+		a.faults[key] = map[format.File]error{}
+	}
+	a.faults[key][s.List] = fault
+}
+
+// damaged returns what is wrong with each file that no shipment has whole.
+func (a *audit) damaged(all remote.Ledger) map[format.FileKey]error {
+	damaged := map[format.FileKey]error{}
+	found, _ := locate(all, slices.Collect(maps.Keys(a.faults))) // a ledger in memory has no errors
+	for key, shipments := range found {
+		if len(a.faults[key]) == len(shipments) {
+			damaged[key] = a.faults[key][shipments[0].List]
+		}
+	}
+	return damaged
+}
+
+// repair sends the damaged files that the laptop has whole, and takes them out of the map.
+func repair(ctx context.Context, client *remote.Client, damaged map[format.FileKey]error) ([]error, error) {
+	store := client.Repo.Files
+	var files []value.File
+	mended := map[format.FileKey]error{}
+	for _, place := range []filestore.Place{filestore.Held, filestore.Cached} {
+		for f, err := range store.All(place) {
+			if err != nil {
+				return nil, err
+			}
+			if key := format.KeyOf(f); damaged[key] != nil && mended[key] == nil && store.Check(ctx, place, f) == nil {
+				files = append(files, f)
+				mended[key] = damaged[key]
+			}
+		}
+	}
+	if err := sendAgain(ctx, client, files); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(damaged, func(key format.FileKey, _ error) bool { return mended[key] != nil })
+	return inOrder(mended), nil
+}
+
+// Strays returns the whole shipments on a host that some records don't name, and whose epoch is at least floor. After
+// a host has lost its log, or the end of it, they may be the only copy of files that were saved.
+func Strays(ctx context.Context, b bucket.Bucket, records []*format.Record, floor uint64) ([]format.Shipment, error) {
+	listing, err := b.List(ctx, format.ShipmentsFolder)
+	if err != nil {
+		return nil, err
+	}
+	named := map[format.FileName]bool{}
+	for _, s := range format.ShipmentsOf(records) {
+		named[s.List.FileName] = true
+	}
+	strays := make([]format.Shipment, len(listing.Files))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(remote.MostRequests / 2)
+	for i, f := range listing.Files {
+		if name, ok := format.ParseListName(f.Name); ok && !named[name] && name.Epoch >= floor {
+			group.Go(func() (err error) {
+				strays[i], err = readStray(ctx, b, name)
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(strays, format.Shipment.IsReceipt), err
+}
+
+// readStray returns a shipment without keys unless it is whole.
+func readStray(ctx context.Context, b bucket.Bucket, name format.FileName) (none format.Shipment, err error) {
+	got, err := b.Get(ctx, name.ListName(), bucket.GetOptions{Length: format.MaxShipmentList})
+	var files []value.File
+	if err == nil {
+		files, err = format.DecodeShipmentList(got.Data, name)
+	}
+	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
+		return none, nil
+	}
+	if err != nil {
+		return none, err
+	}
+	s, _ := format.NewShipment(name, files)
+	if found, err := listShipment(ctx, b, s); err != nil || !found.isWhole(s) {
+		return none, err
+	}
+	return s, nil
+}
