@@ -15,6 +15,8 @@ type CommitResult struct {
 	Rows *RowCounts `json:"rows,omitempty"`
 	// WouldBeHeld says why a rule would hold part of the next sync for a curator, as in "drops the table counts".
 	WouldBeHeld []string `json:"would_be_held,omitempty"`
+	// LargeBlobs are the BLOB columns in which it put megabytes, which every copy will download.
+	LargeBlobs []LargeBlobs `json:"large_blobs,omitempty"`
 }
 
 // RowCounts are numbers of rows. One whose key changed was deleted and added.
@@ -51,6 +53,7 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 			return err
 		}
 		was := w.Head
+		blobs, _ := findLargeBlobs(ctx, w) // only a warning, which must not cost the commit
 		if err := w.Commit(ctx, who, message); err != nil {
 			return err
 		}
@@ -61,7 +64,7 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 			}
 			keepNews(w, who.Author, was, pulled)
 		}
-		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch}
+		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch, LargeBlobs: blobs}
 		if len(w.Head.Parents) == 1 {
 			result.Rows = new(RowCounts(w.Head.Rows()))
 		}

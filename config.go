@@ -3,28 +3,36 @@ package tabletrail
 import (
 	"fmt"
 	"maps"
+	"strconv"
 	"strings"
 	"unicode"
 
 	"tabletrail/internal/repo"
 )
 
-// Configure sets "user.name" and "user.email", which sign this copy's commits, all or nothing. An empty text removes
-// a setting.
+// Configure sets "user.name" and "user.email", which sign this copy's commits, and "files.cache", the megabytes of
+// fetched files that it keeps, all or nothing. An empty text removes a setting.
 func (db *DB) Configure(settings map[string]string) error {
 	if err := checkSettings(settings); err != nil {
 		return err
 	}
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+	err := db.repo.ChangeMetadata(func(n *repo.Metadata) error {
 		applySettings(n, settings)
 		return nil
 	})
+	if _, resized := settings[repo.CacheSetting]; resized && err == nil {
+		return db.repo.Files.Trim()
+	}
+	return err
 }
 
 func checkSettings(settings map[string]string) error {
 	for name, text := range settings {
-		if name != "user.name" && name != "user.email" {
-			return fmt.Errorf("there is no setting %s, only user.name and user.email", name)
+		if megabytes, err := strconv.ParseInt(text, 10, 32); name == repo.CacheSetting && text != "" && (err != nil || megabytes < 1) {
+			return fmt.Errorf("%s is a whole number of megabytes, such as 5000, and not %.40q", name, text)
+		}
+		if name != "user.name" && name != "user.email" && name != repo.CacheSetting {
+			return fmt.Errorf("there is no setting %s, only user.name, user.email and %s", name, repo.CacheSetting)
 		}
 		if strings.ContainsFunc(text, func(r rune) bool { return r == '<' || r == '>' || unicode.In(r, unicode.Cc, unicode.Bidi_Control) }) {
 			return fmt.Errorf("%s can't hold a control character, < or >; the name and the address are set apart", name)

@@ -27,6 +27,9 @@ type ExportOptions struct {
 	// Points name the columns of which a GeoPackage's points are made. Other tables get points if their columns have the
 	// usual names, such as longitude and latitude.
 	Points []Point
+	// Files writes the bytes of FILE cells in a folder beside the file, and their paths in the cells. It fetches those
+	// that this copy lacks. One that can't be had keeps its cell, and a note says so.
+	Files bool
 	// Spell is as in ImportOptions.
 	Spell func(Setting) string
 }
@@ -39,8 +42,10 @@ type Exported struct {
 	Table string `json:"table"`
 	Rows  int64  `json:"rows"`
 	// Tables and Views count those that ExportAll wrote.
-	Tables int      `json:"tables,omitempty"`
-	Views  int      `json:"views,omitempty"`
+	Tables int `json:"tables,omitempty"`
+	Views  int `json:"views,omitempty"`
+	// Files counts those in the folder beside it.
+	Files  int      `json:"files,omitempty"`
 	Format Format   `json:"format"`
 	Notes  []string `json:"notes,omitempty"`
 }
@@ -80,6 +85,7 @@ func (db *DB) exportOptions(o ExportOptions) files.ExportOptions {
 	return files.ExportOptions{
 		At: o.At, Format: files.Format(o.Format), Name: o.Name, Verbatim: o.Verbatim, Passing: o.Passing, Spell: spellerOf(o.Spell),
 		Points: convertAll(o.Points, func(p Point) files.Point { return files.Point(p) }), Run: db.runner(o.At),
+		Files: o.Files, Open: db.fetcher().Open,
 	}
 }
 
@@ -117,5 +123,5 @@ func exportResult(done *files.Exported, err error) (*Exported, error) {
 	if err != nil {
 		return nil, withSettings(err)
 	}
-	return &Exported{Table: done.Table, Rows: done.Rows, Tables: done.Tables, Views: done.Views, Format: Format(done.Format), Notes: done.Notes}, nil
+	return &Exported{Table: done.Table, Rows: done.Rows, Tables: done.Tables, Views: done.Views, Files: done.Files, Format: Format(done.Format), Notes: done.Notes}, nil
 }

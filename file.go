@@ -3,11 +3,17 @@ package tabletrail
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
+	"tabletrail/internal/base/disk"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
@@ -111,7 +117,7 @@ func (s *sqlFiles) Attach(ctx context.Context, path string) (value.Value, error)
 
 func (s *sqlFiles) Write(ctx context.Context, path string, cell value.Value) (int64, error) {
 	if cell.Class() == value.ClassBlob {
-		return int64(len(cell.Bytes())), s.db.writeOut(path, bytes.NewReader(cell.Bytes()))
+		return int64(len(cell.Bytes())), writeOut(path, bytes.NewReader(cell.Bytes()))
 	}
 	f, ok := value.FileOf(cell)
 	if !ok {
@@ -125,5 +131,28 @@ func (s *sqlFiles) Write(ctx context.Context, path string, cell value.Value) (in
 		return 0, err
 	}
 	defer r.Close()
-	return f.Size, s.db.writeOut(path, r)
+	return f.Size, writeOut(path, r)
+}
+
+// writeOut writes a file whole or not at all, and makes its folder if need be.
+func writeOut(path string, r io.Reader) error {
+	if slices.ContainsFunc(strings.Split(filepath.ToSlash(path), "/"), func(part string) bool { return strings.EqualFold(part, Folder) }) {
+		return fmt.Errorf("%s is among a database's own files", path)
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not an ordinary file: give the name of the file to write", path)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	draft := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp")
+	defer os.Remove(draft)
+	err := disk.WriteNew(disk.OS, draft, func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return os.Rename(draft, path)
 }

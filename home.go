@@ -50,7 +50,10 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 			others = append(others, other)
 		}
 	}
-	return chosen.NameHome(ctx, others, o.Force)
+	if err := chosen.NameHome(ctx, others, o.Force); err != nil {
+		return err
+	}
+	return db.copyFilesHome(ctx, name, o.Force)
 }
 
 // HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.

@@ -1,10 +1,12 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/files"
@@ -47,6 +49,9 @@ type ImportOptions struct {
 	Name string
 	// Format overrides what the name says.
 	Format Format
+	// Files is the folder in which the paths of a FILE column start. They reach nothing outside it. Import and ImportAll
+	// make it the file's own, unless it is set.
+	Files string
 	// Null lists texts that mean no value, such as NA.
 	Null []string
 	// Ignore lists the file's columns that are to be left out, by heading or by number from 1.
@@ -118,6 +123,7 @@ func (db *DB) ImportAll(ctx context.Context, path string, o ImportOptions) (*Imp
 	}
 	defer file.Close()
 	o.Name = path
+	o.Files = cmp.Or(o.Files, filepath.Dir(path))
 	return db.ImportAllFrom(ctx, file, o)
 }
 
@@ -144,7 +150,7 @@ func (o *ImportOptions) forFiles() files.ImportOptions {
 	converted := files.ImportOptions{
 		Mode: files.Mode(o.Mode), Key: o.Key, Types: o.Types, Base: o.Base, SameAs: o.SameAs, Removed: o.Removed, ExactKeys: o.ExactKeys,
 		DryRun: o.DryRun, Name: o.Name, Format: files.Format(o.Format), Null: o.Null, Ignore: o.Ignore, Skip: o.Skip,
-		Decimal: o.Decimal, Dates: o.Dates,
+		Files: o.Files, Decimal: o.Decimal, Dates: o.Dates,
 		Hints: grid.Hints{
 			Encoding: o.Encoding, Separator: o.Separator, Quotes: grid.Quotes(o.Quotes),
 			HeaderLine: o.HeaderLine, Sheet: o.Sheet, Verbatim: o.Verbatim,

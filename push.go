@@ -18,10 +18,12 @@ type PushResult struct {
 	Commit string `json:"commit"`
 	// Moved is false if the host had the commit there already.
 	Moved bool `json:"moved"`
+	// FilesSent counts the files of FILE cells that followed the commits.
+	FilesSent int `json:"files_sent,omitempty"`
 }
 
 // Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch. The error
-// may wrap ErrNotFastForward, ErrNotCurator, ErrUnknownOutcome or ErrUnreachable.
+// may wrap ErrNotFastForward, ErrNotCurator, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
 func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
 	w, err := db.repo.View()
 	if err != nil {
@@ -42,7 +44,9 @@ func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, er
 			}
 		}
 		result.Commit = tip.Hash.String()
-		result.Moved, err = push(ctx, result.Branch, tip)
+		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
+			result.FilesSent, err = pushFiles(ctx, client, tip.Hash)
+		}
 		return err
 	})
 	return result, err

@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"tabletrail/internal/repo"
 )
 
@@ -13,6 +14,7 @@ const (
 	SafetyUncommitted Safety = "uncommitted" // there are uncommitted changes
 	SafetyUnknown     Safety = "unknown"     // the host may or may not have the commits, and the next Sync says which
 	SafetyLaptopOnly  Safety = "laptop-only" // some commits are nowhere else
+	SafetyRowsSaved   Safety = "rows-saved"  // the commits have left, and some of their files are nowhere else
 	SafetyOnCarrier   Safety = "on-carrier"  // some are on a carrier, and not yet in the survey
 	SafetyInReview    Safety = "in-review"   // the host has them all, and some wait for a curator
 	SafetySaved       Safety = "saved"       // the host has them all
@@ -38,10 +40,12 @@ func (s *Status) CommitSafety() Safety {
 		return SafetyLaptopOnly
 	case s.Rewound, unsaved && s.Unanswered:
 		return SafetyUnknown
-	case unsaved && s.OnCarrier == s.Unsaved:
-		return SafetyOnCarrier
-	case unsaved:
+	case unsaved && s.OnCarrier != s.Unsaved:
 		return SafetyLaptopOnly
+	case s.UnsentFiles > s.FilesOnCarrier:
+		return SafetyRowsSaved
+	case unsaved || s.UnsentFiles > 0:
+		return SafetyOnCarrier
 	case s.waitsForReview():
 		return SafetyInReview
 	default:
@@ -63,7 +67,7 @@ func (s *Status) After(report SyncReport) *Status {
 	switch {
 	case report.Commit != s.Head.String():
 	case report.Home:
-		after.acknowledged = report.Outcome
+		after.acknowledged = cmp.Or(report.RowsOutcome, report.Outcome)
 	default:
 		after.OnCarrier = after.Unsaved
 	}

@@ -3,6 +3,8 @@ package tabletrail
 import (
 	"context"
 
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 )
@@ -54,6 +56,11 @@ type Status struct {
 	// Held counts the rows that wait on them, and OwnHeld those that this copy's author wrote.
 	Held    int `json:"held_rows"`
 	OwnHeld int `json:"own_held_rows"`
+	// UnsentFiles counts the committed files that this copy has yet to get to the survey's home, and UnsentBytes their
+	// size. FilesOnCarrier counts those of them that a carrier has.
+	UnsentFiles    int   `json:"unsent_files"`
+	UnsentBytes    int64 `json:"unsent_bytes"`
+	FilesOnCarrier int   `json:"files_on_carrier"`
 	// News counts what State.News has.
 	News int `json:"news"`
 
@@ -92,12 +99,27 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if !found.Shared || s.work.Metadata.Remotes[home].Role == repo.Carrier {
 		home = ""
 	}
-	return &Status{
+	status := &Status{
 		Branch: found.Branch, Head: hashOf(found.Head), Version: found.Version, Clean: found.Clean,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
 		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
 		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own, News: len(news),
-	}, nil
+	}
+	return status, s.countUnsentFiles(status)
+}
+
+func (s *State) countUnsentFiles(status *Status) error {
+	w := s.work
+	err := ship.NotAtHome(w.Repo, w.Metadata, w.Head.Hash, func(f value.File) {
+		status.UnsentFiles++
+		status.UnsentBytes += f.Size
+	})
+	if err != nil || status.UnsentFiles == 0 {
+		return err
+	}
+	onlyHere, err := ship.OnlyHere(w.Repo, w.Metadata, w.Head.Hash)
+	status.FilesOnCarrier = status.UnsentFiles - onlyHere.Files
+	return err
 }

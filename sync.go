@@ -11,10 +11,11 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
-// A SyncOutcome says what became of a copy's commits. With each of them, the work is safe on the host.
+// A SyncOutcome says what became of a copy's commits. With each but RowsSaved, the work is safe on the host.
 type SyncOutcome string
 
 // The outcomes of a sync.
@@ -23,6 +24,7 @@ const (
 	NothingToSave = SyncOutcome(land.NothingToSave) // they were there already
 	Queued        = SyncOutcome(land.Queued)        // they are saved, and the link or the time ran out before they were merged
 	InReview      = SyncOutcome(land.InReview)      // some of their rows wait on a branch of their own, or all do
+	RowsSaved     = SyncOutcome("rows-saved")       // they are saved, and some of their files are not: see ErrFilesUnsent
 )
 
 // SyncOptions say what a sync does, and who listens. The zero value is ready to use.
@@ -33,8 +35,10 @@ type SyncOptions struct {
 	// Committed is called if Message made a commit.
 	Committed func(CommitResult)
 	// Saved is called once, the moment that the work is safe, with the report so far, whose outcome is mostly Queued.
-	// The sync may then go on, and may be cancelled without harm.
+	// The sync may then go on, and may be cancelled without harm. If the work has files, that comes last.
 	Saved func(SyncReport)
+	// RowsSaved is called once the rows are safe, and SendingFiles before the first file is sent.
+	RowsSaved, SendingFiles func(SyncReport)
 	// Merged is called once the work is on the shared branch, or in review.
 	Merged func(SyncReport)
 	// UpToDate is called once this copy's tables have everyone's work. If the sync goes on, it is for others' sake.
@@ -85,15 +89,24 @@ type SyncReport struct {
 	// RowCounts are the rows that were sent, by what was done to them.
 	RowCounts RowCounts
 
+	// FilesSent and UnsentFiles count those of FILE cells that the sync has saved, and those that are left.
+	// FilesToCarry are the crew's that it took from a carrier, for the next Sync with the home.
+	FilesSent, UnsentFiles, FilesToCarry FileCount
+	// AwaitsFiles is set while the rows are safe, and the work as a whole is not.
+	AwaitsFiles bool
+	// RowsOutcome is the Outcome as far as the rows go, and RowsSavedAfter is when they were safe.
+	RowsOutcome    SyncOutcome
+	RowsSavedAfter time.Duration
 	// The three waits: until the work was safe, until it was merged, and until this copy was up to date or gave up.
-	// MergedAfter is zero for Queued.
+	// MergedAfter is zero while the rows are queued, and SavedAfter for RowsSaved.
 	SavedAfter, MergedAfter, Total time.Duration
 	Requests, BytesUp, BytesDown   int64
 	SwapsTried                     int
 }
 
 // Sync saves the current branch's commits on the host, merged with everyone's, and brings this copy up to date.
-// A nil error means that the work is safe. Otherwise the error may wrap ErrUnknownOutcome or ErrUnreachable.
+// A nil error means that the work is safe. Otherwise the error may wrap ErrUnknownOutcome or ErrUnreachable, or
+// ErrFilesUnsent, which comes with a report.
 func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	began := time.Now()
 	stats := &bucket.Stats{}
@@ -113,11 +126,14 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		return SyncReport{}, err
 	}
 	watch := &syncWatch{began: began, stats: stats}
+	files := newFileSync(host, before, watch)
+	defer files.counting.Join()
 	var news []News
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
 		Understudy: db.understudy(),
-		Saved:      watch.listener(&watch.saved, o.Saved),
+		Hurried:    ship.MaySend(before.Metadata, host.Name),
+		Saved:      files.rowsSaved(o),
 		Merged:     watch.listener(&watch.merged, o.Merged),
 		UpToDate:   watch.listener(&watch.upToDate, o.UpToDate),
 		Leading:    o.Leading,
@@ -127,25 +143,37 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err != nil {
 		return SyncReport{}, err
 	}
+	watch.upToDate = cmp.Or(watch.upToDate, time.Since(began))
 	report := watch.describe(done)
-	_ = db.countRows(&report, before, host.Name) // the work is done
+	db.completeReport(ctx, &report, before, host.Name, news)
+	unsent := files.send(ctx, o, done)
+	files.carry(ctx, &report)
+	watch.update(&report)
+	if unsent != nil {
+		report.Outcome = RowsSaved
+	}
+	return report, unsent
+}
+
+// completeReport adds what became of the rows. The work is done, so it has no errors.
+func (db *DB) completeReport(ctx context.Context, report *SyncReport, before *repo.Work, remoteName string, news []News) {
+	_ = db.countRows(report, before, remoteName)
 	report.Notes = NotesOf(news)
 	report.Decided = DecisionsIn(news)
 	report.News = news
-	if after, err := db.State(); err == nil { // the work is done
-		report.RestLanded, _ = after.restLanded(ctx, report, host.Name)
+	if after, err := db.State(); err == nil {
+		report.RestLanded, _ = after.restLanded(ctx, *report, remoteName)
 		if report.Home {
-			report.UnsharedTags, _ = after.UnsharedTags(o.Remote)
+			report.UnsharedTags, _ = after.UnsharedTags(remoteName)
 		}
 		report.Notes = append(report.Notes, after.cameBackNotes(before.Head)...)
 	}
 	if report.Behind != nil {
-		return report, nil
+		return
 	}
-	if err := db.tellHeld(ctx, &report, before.Head); err != nil {
+	if err := db.tellHeld(ctx, report, before.Head); err != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("can't tell which rows wait for review: ", err))
 	}
-	return report, nil
 }
 
 func (db *DB) commitBeforeSync(ctx context.Context, o SyncOptions) error {
@@ -161,9 +189,11 @@ func (db *DB) commitBeforeSync(ctx context.Context, o SyncOptions) error {
 
 // A syncWatch times the steps of one sync.
 type syncWatch struct {
-	began                   time.Time
-	stats                   *bucket.Stats
-	saved, merged, upToDate time.Duration
+	began                              time.Time
+	stats                              *bucket.Stats
+	rowsSaved, saved, merged, upToDate time.Duration
+	filesSent, unsent                  FileCount
+	awaitsFiles                        bool
 }
 
 // listener returns the function that notes when a step was reached, and tells the caller if there is one.
@@ -177,8 +207,9 @@ func (w *syncWatch) listener(after *time.Duration, tell func(SyncReport)) func(l
 }
 
 func (w *syncWatch) describe(r land.Report) SyncReport {
-	return SyncReport{
+	report := SyncReport{
 		Outcome:      SyncOutcome(r.Outcome),
+		RowsOutcome:  SyncOutcome(r.Outcome),
 		Home:         r.AtHome,
 		Carried:      convertAll(r.Carried, carriedWorkOf),
 		Commit:       r.Commit.String(),
@@ -190,12 +221,22 @@ func (w *syncWatch) describe(r land.Report) SyncReport {
 		WentOn:       r.WentOn,
 		SentAgain:    r.SentAgain,
 		Behind:       r.Behind,
-		SavedAfter:   w.saved,
-		MergedAfter:  w.merged,
-		Total:        cmp.Or(w.upToDate, time.Since(w.began)),
-		Requests:     w.stats.Requests.Load(),
-		BytesUp:      w.stats.BytesUp.Load(),
-		BytesDown:    w.stats.BytesDown.Load(),
 		SwapsTried:   r.SwapsTried,
 	}
+	w.update(&report)
+	return report
+}
+
+// update sets what a report says of times, files and traffic.
+func (w *syncWatch) update(report *SyncReport) {
+	report.RowsSavedAfter = w.rowsSaved
+	report.SavedAfter = w.saved
+	report.MergedAfter = w.merged
+	report.Total = cmp.Or(w.upToDate, time.Since(w.began))
+	report.FilesSent = w.filesSent
+	report.UnsentFiles = w.unsent
+	report.AwaitsFiles = w.awaitsFiles
+	report.Requests = w.stats.Requests.Load()
+	report.BytesUp = w.stats.BytesUp.Load()
+	report.BytesDown = w.stats.BytesDown.Load()
 }

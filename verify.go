@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 type Verification struct {
 	// Chunks and Indexes count those that are sound.
 	Chunks, Indexes int
+	// Files counts the sound files of FILE cells that this copy has.
+	Files int
 	// Damage names what is wrong, and Unreadable the tables and commits that it reaches.
 	Damage, Unreadable []error
 
@@ -34,7 +37,7 @@ func (db *DB) Verify(ctx context.Context) (*Verification, error) {
 	}
 	v := &Verification{}
 	v.set(found)
-	return v, nil
+	return v, db.verifyFiles(ctx, v)
 }
 
 func (v *Verification) set(found repo.Verified) {
@@ -77,7 +80,7 @@ func Repair(ctx context.Context, dir string, o RepairOptions) (*Verification, er
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(db.repair(ctx, v, o), db.CloseContext(ctx)); err != nil {
+	if err := errors.Join(cmp.Or(db.repair(ctx, v, o), db.repairFiles(ctx, v, o)), db.CloseContext(ctx)); err != nil {
 		return nil, err
 	}
 	return v, nil

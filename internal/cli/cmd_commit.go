@@ -26,7 +26,7 @@ func (a *app) commitCommand() *cobra.Command {
 			if state, err := db.State(); err == nil && !state.HasName() {
 				a.tell("This commit has no author's name. Before you share the database, run 'tabletrail config user.name \"Your Name\"'.")
 			}
-			a.tellWouldBeHeld(done, ". If that is a mistake, take it back with undo")
+			a.tellWarnings(done, ". If that is a mistake, take it back with undo")
 			return a.report(done, "%s", committedLine(done))
 		}),
 	}
@@ -45,7 +45,12 @@ func committedLine(done tabletrail.CommitResult) string {
 	return line
 }
 
-func (a *app) tellWouldBeHeld(done tabletrail.CommitResult, advice string) {
+func (a *app) tellWarnings(done tabletrail.CommitResult, advice string) {
+	for _, b := range done.LargeBlobs {
+		a.tell("warning: every laptop will download the %s that this commit puts in the BLOB column %s of %s, and keep them for good. "+
+			"A FILE travels only to those who open it. Undo the commit unless it has been synced, and convert the column with this SQL: %s",
+			megabytes(b.Bytes), oneLine(b.Column), oneLine(b.Table), oneLine(b.Convert))
+	}
 	if len(done.WouldBeHeld) > 0 {
 		a.tell("warning: a rule will hold part of this work for a curator, since it %s%s", oneLine(strings.Join(done.WouldBeHeld, "; ")), advice)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func settings() []string { return []string{"user.name", "user.email"} }
+func settings() []string { return []string{"user.name", "user.email", "files.cache"} }
 
 func (a *app) configCommand() *cobra.Command {
 	var unset bool
@@ -21,13 +21,14 @@ func (a *app) configCommand() *cobra.Command {
 		Use:   "config [NAME [VALUE]] [--unset]",
 		Short: "Show or set who signs this laptop's commits",
 		Long: "Show or set user.name and user.email, which sign this database's commits. They stay on this laptop.\n" +
-			"TABLETRAIL_AUTHOR overrides them, and without them the login name is used. One such as root is refused.",
+			"TABLETRAIL_AUTHOR overrides them, and without them the login name is used. One such as root is refused.\n" +
+			"files.cache is how many megabytes of fetched files this laptop keeps. The default is 2000.",
 		Example: "  tabletrail config user.name \"Ana Silva\"\n  tabletrail config user.email ana@example.org\n  tabletrail config",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: a.inDB(func(_ context.Context, db *tabletrail.DB, args []string) error {
 			switch {
 			case len(args) > 0 && !slices.Contains(settings(), args[0]):
-				return usageError{fmt.Errorf("there is no setting %s, only %s", args[0], strings.Join(settings(), " and "))}
+				return usageError{fmt.Errorf("there is no setting %s, only %s", args[0], strings.Join(settings(), ", "))}
 			case unset && len(args) != 1:
 				return usageError{errors.New("name one setting to unset")}
 			case unset || len(args) == 2:

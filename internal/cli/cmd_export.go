@@ -55,6 +55,7 @@ not in the database, is kept as NAME-edited-ID.`,
 	flags.StringArrayVar(&f.points, "point", nil, "in a .gpkg file, make points of these `columns`: [TABLE:]LONGITUDE,LATITUDE")
 	flags.StringVar(&f.At, "at", "", "export this `revision` or date, not the working set")
 	flags.StringVar((*string)(&f.Format), "format", "", "write this `format`, whatever the file's name")
+	flags.BoolVar(&f.Files, "files", false, "write the files of FILE cells in the folder NAME_files beside it, and their paths in the cells")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run as a formula")
 	return cmd
 }
@@ -105,6 +106,9 @@ func (a *app) runExport(ctx context.Context, db *tabletrail.DB, args []string, f
 		what = fmt.Sprintf("%d tables, and %d views,", done.Tables, done.Views)
 	} else if len(args) == 1 {
 		what = "the query"
+	}
+	if done.Files > 0 {
+		path += ", with " + plural(done.Files, "file") + " beside it"
 	}
 	return a.report(done, "exported %d rows of %s to %s", done.Rows, what, path)
 }

@@ -69,6 +69,7 @@ that it began as, the error lists the flags that settle it.`,
 	flags.Int64Var(&f.HeaderLine, "header-line", 0, "the `number` of the line or row that has the columns' names")
 	flags.StringVar(&f.Sheet, "sheet", "", "the `name` of the workbook's sheet, or of the SQLite file's table")
 	flags.StringVar((*string)(&f.Format), "format", "", "read this `format`, whatever the file's name")
+	flags.StringVar(&f.Files, "files", "", "the `folder` in which the paths of a FILE column start, if not the file's own")
 	flags.BoolVar(&f.Verbatim, "verbatim", false, "take cells as they stand: keep a row of totals and an apostrophe before a formula, and take 7 for 007 as an edit")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		return usageIf(f.update && f.replace, "give either --update or --replace")

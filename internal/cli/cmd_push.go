@@ -18,7 +18,8 @@ func (a *app) pushCommand() *cobra.Command {
 		Long: `Save a branch or a tag on the host, without merging. There is no forced push.
 
 Exit codes: 4 if the host's branch has commits that this one lacks, 5 if the host can't be reached
-(nothing was saved), and 6 if it went away before answering (push again to learn the outcome).`,
+(nothing was saved), 6 if it went away before answering (push again to learn the outcome), and 7 if the commits
+are saved and some of their files are not (push again to go on).`,
 		Example: "  tabletrail push\n  tabletrail push origin recode\n  tabletrail push --delete recode",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {

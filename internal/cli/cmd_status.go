@@ -45,6 +45,7 @@ func (p page) status(s *tabletrail.Status) error {
 		p.line("%s", line)
 	}
 	p.carrying(s)
+	p.unsentFiles(s)
 	if len(s.UnsharedTags) > 0 {
 		p.line("%s", unsharedTagsLine(cmp.Or(s.Home, tabletrail.Origin), s.UnsharedTags))
 	}
@@ -106,6 +107,15 @@ func (p page) carrying(s *tabletrail.Status) {
 		p.line("to take home: %s. Any laptop of the crew does that when it syncs with the survey's home", plural(s.ToCarry, "sync"))
 	case s.ToCarry > 0:
 		p.line("to take home: %s from %s, which %s does", plural(s.ToCarry, "sync"), some(s.Carriers), syncWith(s.Home))
+	}
+}
+
+func (p page) unsentFiles(s *tabletrail.Status) {
+	if onlyHere := s.UnsentFiles - s.FilesOnCarrier; onlyHere > 0 && s.Shared {
+		p.line("%s only on this laptop, which the next sync sends", plural(onlyHere, "file"))
+	}
+	if s.FilesOnCarrier > 0 {
+		p.line("%s on a carrier, not yet in the survey", plural(s.FilesOnCarrier, "file"))
 	}
 }
 

@@ -28,7 +28,10 @@ type syncJSON struct {
 	HeldRows     int                    `json:"held_rows"`
 	WaitsWhole   bool                   `json:"waits_whole"`
 	UpToDate     bool                   `json:"up_to_date"`
-	SavedMS      int64                  `json:"saved_ms"`
+	RowsSavedMS  int64                  `json:"rows_saved_ms"`
+	SavedMS      *int64                 `json:"saved_ms"`
+	FilesSent    int                    `json:"files_sent"`
+	UnsentFiles  int                    `json:"unsent_files"`
 	MergedMS     *int64                 `json:"merged_ms"`
 	TotalMS      int64                  `json:"total_ms"`
 	Requests     int64                  `json:"requests"`
@@ -52,13 +55,14 @@ func (a *app) syncCommand() *cobra.Command {
 		Short: "Save this laptop's commits on the host, merged with everyone's, and get up to date",
 		Long: `Save this laptop's commits on the host, merged with everyone's, and get up to date.
 It prints a line that starts with "saved" the moment that the work is safe, and may be closed from then on:
-the next sync of any laptop then merges the work.
+the next sync of any laptop then merges the work. Files in FILE cells follow the rows, and "saved" follows them.
 
 A remote that is not the survey's home is a carrier, such as a crew's stick. A sync with it shares work among
 the crew. The next sync of any of them with the home takes all of that work along, each under its author's name.
 
 Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
-saved), and 6 if it went away or time ran out before the answer came (sync again to learn the outcome).`,
+saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
+and 7 if the rows are saved and some of their files are not (sync again to go on).`,
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
@@ -80,15 +84,20 @@ saved), and 6 if it went away or time ran out before the answer came (sync again
 }
 
 func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
-	var leading, upToDate bool
+	var leading, upToDate, awaitsFiles bool
 	o.Saved = func(report tabletrail.SyncReport) { a.tell("%s", savedLine(report, o.Remote)) }
-	o.Committed = func(done tabletrail.CommitResult) { a.tellWouldBeHeld(done, "") }
+	o.Committed = func(done tabletrail.CommitResult) { a.tellWarnings(done, "") }
 	o.Merged = func(report tabletrail.SyncReport) { a.tellMerged(report, o.Remote) }
-	o.Joining = sync.OnceFunc(func() { a.tell("up to date: you can work now. This goes on only for the others") })
+	tellUnlessFiles := func(line string) {
+		if !awaitsFiles {
+			a.tell("%s", line)
+		}
+	}
+	o.Joining = sync.OnceFunc(func() { tellUnlessFiles("up to date: you can work now. This goes on only for the others") })
 	o.Leading = func() {
 		leading = true
 		useMoreMemory()
-		a.tell("this laptop is now landing others' work, which speeds them up; it may be closed at any time")
+		tellUnlessFiles("this laptop is now landing others' work, which speeds them up; it may be closed at any time")
 		if upToDate {
 			o.Joining()
 		}
@@ -99,33 +108,48 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 			o.Joining()
 		}
 	}
+	o.RowsSaved = func(report tabletrail.SyncReport) {
+		awaitsFiles = report.AwaitsFiles
+		a.tellRowsSaved(report)
+	}
+	o.SendingFiles = a.tellSendingFiles
 	report, err := db.Sync(ctx, o)
 	if errors.Is(err, tabletrail.ErrUncommitted) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, tabletrail.ErrFilesUnsent) {
 		return err
 	}
 	a.tellEnded(db, &report, o.Remote)
+	return errors.Join(a.reportSync(report, o.Remote), err)
+}
+
+func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 	out := syncJSON{
 		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts,
 		UpToDate: report.Behind == nil && (!report.WaitsWhole || report.WentOn),
 		Home:     report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
 		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived, RowCounts: report.RowCounts,
-		SavedMS: report.SavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
+		FilesSent: report.FilesSent.Files, UnsentFiles: report.UnsentFiles.Files,
+		RowsSavedMS: report.RowsSavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
 		Requests: report.Requests, BytesUp: report.BytesUp, BytesDown: report.BytesDown, Decided: report.Decided,
 		HeldRows: report.HeldRows, WaitsWhole: report.WaitsWhole, UnsharedTags: report.UnsharedTags,
 	}
-	if report.Outcome != tabletrail.Queued {
+	if !report.AwaitsFiles {
+		out.SavedMS = new(report.SavedAfter.Milliseconds())
+	}
+	if report.RowsOutcome != tabletrail.Queued {
 		out.MergedMS = new(report.MergedAfter.Milliseconds())
 	}
-	if report.Outcome != tabletrail.InReview {
-		return a.report(out, "%s", lastLine(report, o.Remote))
+	if report.RowsOutcome == tabletrail.InReview {
+		out.ReviewBranch = &report.ReviewBranch
 	}
-	out.ReviewBranch = &report.ReviewBranch
+	if report.Outcome != tabletrail.InReview {
+		return a.report(out, "%s", lastLine(report, remote))
+	}
 	waits := errInReview
 	if !report.Home {
 		waits = errWaitsOnCarrier
 	}
-	return errors.Join(a.report(out, "%s", lastLine(report, o.Remote)), waits)
+	return errors.Join(a.report(out, "%s", lastLine(report, remote)), waits)
 }

@@ -13,12 +13,13 @@ import (
 )
 
 func (a *app) verifyCommand() *cobra.Command {
-	var onHost, repair bool
+	var onHost, repair, sizesOnly bool
 	cmd := &cobra.Command{
 		Use:   "verify [REMOTE] [--remote] [--repair]",
 		Short: "Check every chunk here, or rebuild every commit from the host's files alone",
 		Long: `Read every chunk that any branch, tag or uncommitted change leads to, check its hash, and check each index against its rows.
 With --remote, download all that the host names into a temporary folder, and rebuild every commit from that alone.
+The files of FILE cells are checked against their hashes too: this laptop's, or with --remote all that the host has.
 
 With --repair, this laptop is mended from its own files, and then from the host's. With --remote --repair, this laptop
 repairs the host, as far as it has the data. It exits 1 if damage remains, or if work was lost.`,
@@ -28,19 +29,23 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 			if len(args) > 0 && !onHost && !repair {
 				return usageError{errors.New("a remote's name goes with --remote or --repair")}
 			}
+			if sizesOnly && !onHost {
+				return usageError{errors.New("--file-sizes goes with --remote")}
+			}
 			name := argOr(args, 0, tabletrail.Origin)
 			if repair && !onHost { // the database may not open until it is repaired
 				return a.repairLaptop(cmd.Context(), name)
 			}
 			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
 				if onHost {
-					return a.verifyHost(ctx, db, name, repair)
+					return a.verifyHost(ctx, db, name, tabletrail.FileVerifyOptions{Repair: repair, SizesOnly: sizesOnly})
 				}
 				return a.verifyLaptop(ctx, db)
 			})(cmd, args)
 		},
 	}
 	cmd.Flags().BoolVar(&onHost, "remote", false, "check the host instead of this laptop")
+	cmd.Flags().BoolVar(&sizesOnly, "file-sizes", false, "with --remote, check only that the files of FILE cells are there with their sizes, and download none")
 	cmd.Flags().BoolVar(&repair, "repair", false, "mend what is damaged")
 	return cmd
 }
@@ -67,19 +72,37 @@ func (a *app) reportLaptop(v *tabletrail.Verification, advice string) error {
 		repaired: v.Repaired, reset: v.Reset, damage: v.Damage, unreadable: v.Unreadable, lost: v.Lost,
 		advice: advice, cause: v.Unfinished,
 	}
-	return a.reportFindings(map[string]any{"chunks": v.Chunks, "indexes": v.Indexes},
-		fmt.Sprintf("chunks: %d, indexes: %d", v.Chunks, v.Indexes), found)
+	return a.reportFindings(map[string]any{"chunks": v.Chunks, "indexes": v.Indexes, "attached_files": v.Files},
+		fmt.Sprintf("chunks: %d, indexes: %d%s", v.Chunks, v.Indexes, attachedCount(v.Files)), found)
 }
 
-func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, repair bool) error {
-	v, err := db.VerifyRemote(ctx, name, repair)
+func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o tabletrail.FileVerifyOptions) error {
+	v, err := db.VerifyRemote(ctx, name, o.Repair)
 	if err != nil {
 		return err
 	}
 	found := findings{damage: v.Damage, repaired: v.Repaired}
 	found.advice = "run 'tabletrail verify --remote --repair' on a laptop that has those commits, or 'tabletrail remote recover' to go on without them"
-	return a.reportFindings(map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits},
-		fmt.Sprintf("records: %d, files: %d, commits rebuilt: %d", v.Records, v.Files, v.Commits), found)
+	files, err := db.VerifyRemoteFiles(ctx, name, o)
+	if errors.Is(err, tabletrail.ErrHostDamaged) && len(v.Damage) > 0 { // the log can't be read
+		files = &tabletrail.FileVerification{}
+	} else if err != nil {
+		return err
+	}
+	if len(v.Damage) == 0 {
+		found.advice = "run 'tabletrail verify --remote --repair' on a laptop that has those files, such as the one that attached them"
+	}
+	found.damage = append(found.damage, files.Damage...)
+	found.repaired = append(found.repaired, files.Repaired...)
+	return a.reportFindings(map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "attached_files": files.Checked.Files},
+		fmt.Sprintf("records: %d, files: %d, commits rebuilt: %d%s", v.Records, v.Files, v.Commits, attachedCount(files.Checked.Files)), found)
+}
+
+func attachedCount(files int) string {
+	if files == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", attached files: %d", files)
 }
 
 // findings are what a check found.

@@ -28,6 +28,7 @@ func (a *app) groups() []group {
 		}},
 		{"Every day", list{
 			a.uiCommand(), a.importCommand(), a.exportCommand(), a.sqlCommand(), a.statusCommand(), a.commitCommand(), a.syncCommand(),
+			a.filesCommand(),
 		}},
 		{"Look", list{
 			a.tablesCommand(), a.schemaCommand(), a.diffCommand(), a.logCommand(), a.showCommand(), a.blameCommand(), a.hashCommand(),
@@ -53,7 +54,8 @@ Exit codes:
   3  conflict rows remain, or sync saved the work for review
   4  push refused: not a fast-forward
   5  host unreachable; this call saved nothing there
-  6  no answer came: the work is on the host whole or not at all, and the next sync says which`
+  6  no answer came: the work is on the host whole or not at all, and the next sync says which
+  7  the rows are saved, but some of their files are still only on this laptop`
 
 func (a *app) rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false

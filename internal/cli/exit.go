@@ -18,6 +18,7 @@ const (
 	exitRefused     = 4
 	exitUnreachable = 5
 	exitUnknown     = 6
+	exitFilesUnsent = 7
 	// exitClosedPipe is what a shell reports of a program that was ended because its reader had left.
 	exitClosedPipe = 141
 )
@@ -40,6 +41,8 @@ func exitCode(err error) int {
 		return exitDone
 	case errors.As(err, new(usageError)):
 		return exitUsage
+	case errors.Is(err, tabletrail.ErrFilesUnsent):
+		return exitFilesUnsent
 	case errors.Is(err, tabletrail.ErrConflicts), errors.Is(err, errInReview), errors.Is(err, errWaitsOnCarrier):
 		return exitConflicts
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):

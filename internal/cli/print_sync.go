@@ -12,7 +12,7 @@ func savedLine(report tabletrail.SyncReport, remote string) string {
 	switch {
 	case !report.Home:
 		return fmt.Sprintf("saved on %s, a carrier: work that is only there is not yet in the survey", remote)
-	case report.Outcome == tabletrail.NothingToSave && len(report.Carried) == 0:
+	case report.Outcome == tabletrail.NothingToSave && len(report.Carried) == 0 && report.FilesSent.Files == 0:
 		return "saved already: the host has all of this laptop's commits"
 	default:
 		return "saved: this laptop's work is safe on the host"
@@ -20,15 +20,33 @@ func savedLine(report tabletrail.SyncReport, remote string) string {
 }
 
 func (a *app) tellMerged(report tabletrail.SyncReport, remote string) {
+	kept := "saved"
+	if report.AwaitsFiles { // no line may start with "saved" yet
+		kept = "kept"
+	}
 	switch {
 	case report.Outcome == tabletrail.InReview && report.Home:
-		a.tell("saved for review on %s, %s: %s", report.ReviewBranch, whyItWaits(report), plural(report.HeldRows, "row"))
+		a.tell("%s for review on %s, %s: %s", kept, report.ReviewBranch, whyItWaits(report), plural(report.HeldRows, "row"))
 	case report.Outcome == tabletrail.InReview:
-		a.tell("saved for review on %s of %s, %s: all %s", report.ReviewBranch, remote, whyItWaits(report), plural(report.HeldRows, "row"))
+		a.tell("%s for review on %s of %s, %s: all %s", kept, report.ReviewBranch, remote, whyItWaits(report), plural(report.HeldRows, "row"))
 	case report.Outcome == tabletrail.Landed && report.Home:
 		a.tell("merged into the shared branch")
 	case report.Outcome == tabletrail.Landed:
 		a.tell("merged with the crew's work on %s", remote)
+	}
+}
+
+func (a *app) tellRowsSaved(report tabletrail.SyncReport) {
+	if report.UnsentFiles.Files > 0 {
+		a.tell("rows saved, with %s still to send: keep this laptop open", countFiles(report.UnsentFiles))
+	}
+}
+
+func (a *app) tellSendingFiles(report tabletrail.SyncReport) {
+	if report.Behind == nil && !report.WaitsWhole {
+		a.tell("up to date: you can work now, while this sends %s", countFiles(report.UnsentFiles))
+	} else {
+		a.tell("sending %s", countFiles(report.UnsentFiles))
 	}
 }
 
@@ -45,6 +63,12 @@ func (a *app) tellEnded(db *tabletrail.DB, report *tabletrail.SyncReport, remote
 		a.tell("this work was sent again, since an earlier try had been set aside: %s", oneLine(report.SentAgain))
 	}
 	a.tellCarried(report.Carried)
+	if report.FilesSent.Files > 0 {
+		a.tell("sent %s", countFiles(report.FilesSent))
+	}
+	if report.FilesToCarry.Files > 0 {
+		a.tell("took along %s of the crew's, which the next sync with the survey's home sends", countFiles(report.FilesToCarry))
+	}
 	if report.RowsSent+report.RowsReceived > 0 {
 		a.tell("sent %s, received %d", plural(report.RowsSent, "row"), report.RowsReceived)
 	}
@@ -113,7 +137,7 @@ func (a *app) tellCarried(carried []tabletrail.CarriedWork) {
 func lastLine(report tabletrail.SyncReport, remote string) string {
 	const left = "this laptop's branch is left as it is"
 	switch {
-	case report.Outcome == tabletrail.Queued:
+	case report.RowsOutcome == tabletrail.Queued:
 		return "not merged yet, which the next sync of any laptop will do: " + explain(report.Behind)
 	case report.Behind != nil:
 		return "not up to date yet: " + explain(report.Behind)

@@ -59,6 +59,9 @@ func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
 	if s.isNull(cell, t.Kind == value.KindText || t.Kind == value.KindBlob) {
 		return value.Value{}, nil
 	}
+	if t.Kind == value.KindFile && cell.Form != grid.Broken {
+		return s.attachments.read(cell.Value, t)
+	}
 	switch cell.Form {
 	case grid.Broken:
 		return value.Value{}, setting.Errorf("the file has %s here, which no table holds: mend it, or read it as no value with %v",

@@ -34,10 +34,15 @@ type ExportOptions struct {
 	// All exports every table and view, and Query the rows of one statement. Either takes the place of a table's name.
 	All   bool
 	Query string
+	// Files writes the bytes of FILE cells in a folder beside the file, which then has their paths. It needs Open.
+	Files bool
+	Open  FileOpener
 	// Run is needed for a view or a query.
 	Run Runner
 	// Spell words the settings that errors and notes name.
 	Spell setting.Speller
+
+	isFile bool
 }
 
 // Exported is what an export did.
@@ -45,8 +50,10 @@ type Exported struct {
 	Table string `json:"table"`
 	Rows  int64  `json:"rows"`
 	// Tables and Views count those of an export of all.
-	Tables int      `json:"tables,omitempty"`
-	Views  int      `json:"views,omitempty"`
+	Tables int `json:"tables,omitempty"`
+	Views  int `json:"views,omitempty"`
+	// Files counts those in the folder beside it.
+	Files  int      `json:"files,omitempty"`
 	Format Format   `json:"format"`
 	Notes  []string `json:"notes,omitempty"`
 }
@@ -60,6 +67,7 @@ func Export(ctx context.Context, r *repo.Repo, name string, w io.Writer, o Expor
 // database lacks is kept under another name. An SQLite file that takes one table keeps its others.
 func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOptions) (*Exported, error) {
 	o.Name = path
+	o.isFile = true
 	return export(ctx, r, name, o, func(e *exporter) error { return e.toFile(ctx, path) })
 }
 
@@ -73,7 +81,9 @@ type exporter struct {
 	tables []grid.Table
 	// whole is set if the tables go into a new SQLite file with labels.
 	whole *sqlitefile.Whole
-	notes []setting.Message
+	// folder is set once the files of FILE cells have been written.
+	folder *fileFolder
+	notes  []setting.Message
 }
 
 func (e *exporter) note(format string, args ...any) {
@@ -197,6 +207,9 @@ func (e *exporter) withView(ctx context.Context, name string, use func(grid.Tabl
 }
 
 func (e *exporter) write(ctx context.Context, write func(*exporter) error) error {
+	if err := e.attachFiles(ctx); err != nil {
+		return err
+	}
 	if e.All || e.format == GeoPackage {
 		e.whole = &sqlitefile.Whole{IsGeo: e.format == GeoPackage, Tables: e.tables, Note: func(m setting.Message) { e.notes = append(e.notes, m) }}
 	}
@@ -219,7 +232,7 @@ func (e *exporter) write(ctx context.Context, write func(*exporter) error) error
 }
 
 func (e *exporter) result() *Exported {
-	done := &Exported{Format: e.format, Notes: e.Spell.Texts(e.notes)}
+	done := &Exported{Format: e.format, Files: e.folder.count(), Notes: e.Spell.Texts(e.notes)}
 	for _, t := range e.tables {
 		done.Rows += t.Count
 	}

@@ -1,10 +1,12 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -49,6 +51,8 @@ type ImportOptions struct {
 	// Name is what the file is called. ImportFile sets it.
 	Name   string
 	Format Format
+	// Files is the folder in which the paths of a FILE column start. ImportFile makes it the file's own, unless it is set.
+	Files string
 	// Null lists texts that mean no value, such as NA.
 	Null []string
 	// Ignore lists the file's columns that are to be left out, by heading or by number from 1.
@@ -128,6 +132,7 @@ func ImportFile(ctx context.Context, r *repo.Repo, name, path string, o ImportOp
 	}
 	defer file.Close()
 	o.Name = path
+	o.Files = cmp.Or(o.Files, filepath.Dir(path))
 	return Import(ctx, r, name, file, o)
 }
 

@@ -31,6 +31,7 @@ type sheet struct {
 	layout *table.Layout
 	fresh  bool // the table is being made from the file, so no key is made up
 	reading
+	attachments *attachments
 	// tallies are those of the last scan, for refuseTotals.
 	tallies []*tally
 	bad     badRows

@@ -110,6 +110,20 @@ func (r *Repo) changeDebts(ctx context.Context, debts []Debt, drop bool) error {
 	})
 }
 
+// forgiveCommits drops the debts of commits that are taken back.
+func (r *Repo) forgiveCommits(ctx context.Context, n *Metadata, commits []*history.Commit) error {
+	owed, err := r.Env.Trees.Open(n.Owed).Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		for d, err := range r.Debts(n) {
+			isUndone := slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == d.Commit })
+			if (isUndone || err != nil) && !yield(tree.Edit{Key: d.key(), Delete: true}, err) {
+				return
+			}
+		}
+	})
+	n.Owed = owed.Root()
+	return err
+}
+
 // oweFiles records, with a new commit, the files that it brings in and that this laptop has.
 func (w *Work) oweFiles(ctx context.Context, commit *history.Commit) error {
 	r := w.Repo

@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,7 @@ func (w *Work) Undo(ctx context.Context, n int) ([]*history.Commit, error) {
 		if n.Unsent.Seal != sealed {
 			return remedy.Retry.For(fmt.Errorf("a sync or push has begun meanwhile, so %w", ErrStale), ": try again")
 		}
-		return n.noteTakenBack(commits)
+		return cmp.Or(w.Repo.forgiveCommits(ctx, n, commits), n.noteTakenBack(commits))
 	})
 	return commits, nil
 }

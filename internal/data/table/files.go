@@ -15,10 +15,15 @@ type BlobKeeper func(ctx context.Context, blob []byte) (value.Value, error)
 // Fit is Type.Coerce for a value that a person writes: a blob also fits a FILE, since this laptop then sends its bytes.
 // A merge uses Coerce alone, as nobody would send them.
 func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
-	if t.Kind == value.KindFile && v.Class() == value.ClassBlob && env.KeepBlob != nil {
+	if BecomesFile(v, t) && env.KeepBlob != nil {
 		return env.KeepBlob(ctx, v.Bytes())
 	}
 	return t.Coerce(v)
+}
+
+// BecomesFile reports whether Fit would store a value's bytes as a file.
+func BecomesFile(v value.Value, t value.Type) bool {
+	return t.Kind == value.KindFile && v.Class() == value.ClassBlob
 }
 
 // ColumnsOf returns the positions of the columns of a kind.

@@ -20,6 +20,7 @@ var (
 	Dates      = Setting{Name: "dates"}
 	Decimal    = Setting{Name: "decimal"}
 	Encoding   = Setting{Name: "encoding"}
+	Files      = Setting{Name: "files"}
 	Format     = Setting{Name: "format"}
 	HeaderLine = Setting{Name: "header-line"}
 	Ignore     = Setting{Name: "ignore"}

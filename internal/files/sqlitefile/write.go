@@ -28,7 +28,7 @@ func Write(path string, t grid.Table) error {
 	var parts []string
 	for i, name := range t.Names {
 		part := sqltext.Quote(name) + " " + t.Types[i].String()
-		if kind := t.Types[i].Kind; kind == value.KindJSON || kind == value.KindUUID {
+		if kind := t.Types[i].Kind; kind == value.KindJSON || kind == value.KindUUID || kind == value.KindFile {
 			part += textAffinity
 		}
 		parts = append(parts, part)

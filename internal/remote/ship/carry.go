@@ -144,16 +144,14 @@ func leaveReceipts(ctx context.Context, client *remote.Client, receipts []format
 }
 
 // Copy sends to one host the files that another has and it lacks, as after the survey has moved home. It goes through
-// the laptop a shipment at a time, and goes on where an earlier call was cut. Both clients must have caught up.
-func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error) {
+// the laptop a shipment at a time, and goes on where an earlier call was cut.
+func Copy(ctx context.Context, from, to *remote.Client) error {
+	if err := cmp.Or(from.Fetch(ctx), to.Fetch(ctx)); err != nil {
+		return err
+	}
 	r := from.Repo
 	n, err := r.Metadata()
 	if err != nil {
-		return copied, err
-	}
-	send := func() error {
-		sent, err := Send(ctx, to, chunk.Hash{}, nil)
-		copied = Tally{Files: copied.Files + sent.Saved.Files, Bytes: copied.Bytes + sent.Saved.Bytes}
 		return err
 	}
 	var damage error
@@ -171,10 +169,10 @@ func Copy(ctx context.Context, from, to *remote.Client) (copied Tally, err error
 		if format.IsDamage(err) {
 			damage, err = cmp.Or(damage, err), nil
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = Send(ctx, to, chunk.Hash{}, nil)
 		}
-		return send()
+		return err
 	})
-	return copied, cmp.Or(err, damage)
+	return cmp.Or(err, damage)
 }

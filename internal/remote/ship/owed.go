@@ -204,8 +204,8 @@ func oweAgain(ctx context.Context, r *repo.Repo, name string) error {
 	})
 }
 
-// Drop removes some files from the cache, or with nil all, and counts them.
-// It refuses while a host has lost changes, since the cache may then have the only copy.
+// Drop removes some files from the cache, and counts them. It refuses while a host has lost changes, since the cache
+// may then have the only copy.
 func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error) {
 	n, err := r.Metadata()
 	if err != nil {
@@ -215,9 +215,6 @@ func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error)
 		if stored.Rewound || len(stored.LostShipments) > 0 {
 			return t, errors.New(name + " has lost changes, and this laptop may have the only copy of some files: sync first")
 		}
-	}
-	if files == nil {
-		files = r.Files.All(filestore.Cached)
 	}
 	for f, err := range files {
 		var place filestore.Place

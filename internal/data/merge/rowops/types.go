@@ -11,6 +11,9 @@ import (
 // Fits reports whether a value that was written for one type says the same in another. If exact, it must also come
 // back as it was.
 func Fits(v value.Value, from, to value.Type, exact bool) bool {
+	if from.Kind == value.KindFile && to.Kind == value.KindBlob { // the cell has none of the bytes
+		return v.IsNull()
+	}
 	fitted, err := to.Coerce(v)
 	switch {
 	case err != nil:

@@ -1,0 +1,161 @@
+package files
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/tree"
+)
+
+// A FILE column of a table's file may have paths, as ODK and QField write them. The table may come from anyone, so a
+// path reaches only the visible files of one folder: the table's own, unless the user names another.
+
+// attachments turns such paths into cells. It is safe for concurrent use.
+type attachments struct {
+	ctx  context.Context
+	repo *repo.Repo
+	// folder is empty if there is none, as for a stream.
+	folder string
+	dryRun bool
+	// cells has the answer for each path, since a file may be read twice.
+	cells sync.Map
+	// exported returns the table's files by the end of the path that an export gives them.
+	exported func() (map[string]value.File, error)
+}
+
+func (im *importer) newAttachments(ctx context.Context) *attachments {
+	a := &attachments{ctx: ctx, repo: im.work.Repo, folder: im.Files, dryRun: im.DryRun}
+	a.exported = sync.OnceValues(func() (map[string]value.File, error) {
+		found := map[string]value.File{}
+		if im.sheet.fresh {
+			return found, nil
+		}
+		return found, errors.Join(addExported(found, im.table.Layout, im.table.Rows), addExported(found, im.table.Layout, im.sheet.exported))
+	})
+	return a
+}
+
+func addExported(found map[string]value.File, l *table.Layout, rows tree.Tree) error {
+	if rows.Root().IsZero() {
+		return nil
+	}
+	columns := l.ColumnsOf(value.KindFile)
+	row := l.NewRow()
+	cursor := rows.Cursor()
+	for cursor.Next() {
+		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+			return err
+		}
+		for _, i := range columns {
+			if f, ok := value.FileOf(row.Column(i)); ok {
+				found[placeInFolder(f)] = f
+			}
+		}
+	}
+	return cursor.Err()
+}
+
+// read returns the FILE cell that a table's cell stands for: itself, the bytes that it holds, or the file at its path.
+func (a *attachments) read(cell value.Value, t value.Type) (value.Value, error) {
+	if cell.Class() == value.ClassBlob {
+		return a.repo.Env.Fit(a.ctx, t, cell)
+	}
+	text := strings.TrimSpace(string(cell.AppendText(nil)))
+	if strings.HasPrefix(text, `{"`) {
+		return t.Coerce(cell)
+	}
+	read, _ := a.cells.LoadOrStore(text, sync.OnceValues(func() (value.File, error) { return a.atPath(text) }))
+	f, err := read.(func() (value.File, error))()
+	return f.Value(), err
+}
+
+// atPath gives a file that an export wrote its old cell, unless its bytes have been changed. It need not be there.
+func (a *attachments) atPath(text string) (value.File, error) {
+	name := path.Clean(strings.ReplaceAll(text, `\`, "/"))
+	var was value.File
+	wasExported := false
+	if parent := path.Base(path.Dir(name)); len(parent) == 2*placeBytes {
+		exported, err := a.exported()
+		if err != nil {
+			return was, err
+		}
+		was, wasExported = exported[parent+"/"+path.Base(name)]
+	}
+	file, err := a.open(name)
+	if wasExported && (a.folder == "" || errors.Is(err, fs.ErrNotExist)) {
+		return was, nil
+	}
+	if err != nil {
+		return was, a.explain(text, err)
+	}
+	defer file.Close()
+	if wasExported && filestore.Match(was, io.NewSectionReader(file, 0, was.Size+1)) == nil {
+		return was, nil
+	}
+	if !a.dryRun {
+		return a.repo.Files.Add(a.ctx, path.Base(name), file)
+	}
+	hash := sha256.New()
+	size, err := io.Copy(hash, file)
+	return value.File{Name: value.CleanFileName(path.Base(name)), Size: size, Sum: [sha256.Size]byte(hash.Sum(nil))}, err
+}
+
+var errOutside = errors.New("it is hidden, or outside the folder")
+
+func (a *attachments) open(name string) (*os.File, error) {
+	if a.folder == "" {
+		return nil, fs.ErrNotExist
+	}
+	if folder, err := filepath.Abs(a.folder); filepath.IsAbs(name) && err == nil {
+		inside, _ := filepath.Rel(folder, name) // if it fails, the name is empty
+		name = filepath.ToSlash(inside)
+	}
+	if slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return part == "" || part[0] == '.' }) {
+		return nil, errOutside
+	}
+	root, err := os.OpenRoot(a.folder)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	info, err := root.Stat(name)
+	if errors.Is(err, fs.ErrNotExist) && !strings.Contains(name, "/") { // ODK Central leaves this folder out
+		name = "media/" + name
+		info, err = root.Stat(name)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return nil, errors.New("it is not an ordinary file")
+	}
+	return root.Open(name)
+}
+
+func (a *attachments) explain(text string, err error) error {
+	shown := grid.Show([]byte(text))
+	switch {
+	case a.folder == "":
+		return setting.Errorf("%s is the path of a file, so the import needs the folder that it is in: give %v", shown, setting.Files)
+	case errors.Is(err, fs.ErrNotExist):
+		return setting.Errorf("there is no file %s in the folder %s; %v names another", shown, a.folder, setting.Files)
+	default:
+		return fmt.Errorf("can't attach %s from the folder %s: %w", shown, a.folder, err)
+	}
+}

@@ -1,0 +1,132 @@
+package tabletrail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"tabletrail/internal/base/async"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+	"time"
+)
+
+// ErrFilesUnsent means that the rows are safe on the host, but that some of their files are still only on this copy.
+// The next Sync or Push goes on from where this one stopped.
+var ErrFilesUnsent = errors.New("the rows are saved, but not all of their files")
+
+// unsentError wraps only ErrFilesUnsent, since other errors say that nothing was saved.
+func unsentError(left ship.Tally, cause error) error {
+	return fmt.Errorf("%w (%d left, which the next sync goes on with): %s", ErrFilesUnsent, left.Files, cause.Error())
+}
+
+// A fileSync is the part of one sync that follows the rows.
+type fileSync struct {
+	host   *remote.Client
+	before *repo.Work
+	watch  *syncWatch
+	// counting finds the files that are due, beside the saving of the rows.
+	counting *async.Task[ship.Tally]
+	// told is set if the work had no files to wait for.
+	told bool
+}
+
+func newFileSync(host *remote.Client, before *repo.Work, watch *syncWatch) *fileSync {
+	return &fileSync{host: host, before: before, watch: watch, counting: async.Start(func() (ship.Tally, error) {
+		return ship.Unsent(before.Repo, before.Metadata, host.Name, before.Head.Hash)
+	})}
+}
+
+// rowsSaved returns the function that hears that the rows are safe. With no file to send, all the work is.
+func (f *fileSync) rowsSaved(o SyncOptions) func(land.Report) {
+	known := f.host.Mirror.Identity
+	return func(r land.Report) {
+		w := f.watch
+		due, err := f.counting.Wait()
+		mayHaveLost := f.host.Current().Identity != known && !f.before.Metadata.Remotes[f.host.Name].Shipments.IsZero()
+		f.told = due.Files == 0 && err == nil && !mayHaveLost
+		w.rowsSaved = time.Since(w.began)
+		w.unsent = FileCount(due)
+		w.awaitsFiles = !f.told
+		if f.told {
+			w.saved = w.rowsSaved
+		}
+		if o.RowsSaved != nil {
+			o.RowsSaved(w.describe(r))
+		}
+		if o.Saved != nil && f.told {
+			o.Saved(w.describe(r))
+		}
+	}
+}
+
+// send sends the files, unless the link has ended. The error wraps ErrFilesUnsent.
+func (f *fileSync) send(ctx context.Context, o SyncOptions, rows land.Report) error {
+	w := f.watch
+	sent := ship.Sent{Left: ship.Tally(w.unsent)}
+	err := context.Cause(ctx)
+	if errors.Is(rows.Behind, ErrUnreachable) {
+		err = rows.Behind
+	}
+	if err == nil {
+		sent, err = ship.Send(ctx, f.host, rows.Commit, func(left ship.Tally) {
+			w.unsent = FileCount(left)
+			if o.SendingFiles != nil {
+				o.SendingFiles(w.describe(rows))
+			}
+		})
+	}
+	w.filesSent, w.unsent = FileCount(sent.Saved), FileCount(sent.Left)
+	switch {
+	case f.told:
+	case err != nil:
+		return unsentError(sent.Left, err)
+	default:
+		w.awaitsFiles = false
+		w.listener(&w.saved, o.Saved)(rows)
+	}
+	return nil
+}
+
+// carry takes on the files that a carrier has and the survey's home lacks.
+func (f *fileSync) carry(ctx context.Context, report *SyncReport) {
+	if report.Home || report.Behind != nil || ctx.Err() != nil {
+		return
+	}
+	taken, err := ship.Carry(ctx, f.host)
+	report.FilesToCarry = FileCount(taken)
+	if err != nil {
+		report.Notes = append(report.Notes, fmt.Sprint("this laptop can't take all of the crew's files along: ", err))
+	}
+}
+
+// pushFiles sends the files of a tip that has been pushed.
+func pushFiles(ctx context.Context, client *remote.Client, tip chunk.Hash) (int, error) {
+	sent, err := ship.Send(ctx, client, tip, nil)
+	if err != nil {
+		err = unsentError(sent.Left, err)
+	}
+	return sent.Saved.Files, err
+}
+
+// copyFilesHome gives a new home the files of the other remotes. With force, it passes over one that can't be reached.
+func (db *DB) copyFilesHome(ctx context.Context, name string, force bool) error {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	for _, other := range remotesOf(notes) {
+		if other.Name == name || notes.Remotes[other.Name].Shipments.IsZero() {
+			continue
+		}
+		err := db.onRemote(ctx, other.Name, func(from *remote.Client) error {
+			return db.onRemote(ctx, name, func(to *remote.Client) error { return ship.Copy(ctx, from, to) })
+		})
+		if err != nil && (!force || !errors.Is(err, ErrUnreachable)) {
+			return fmt.Errorf("%s is the home now, but may lack files that %s has. Name the home again to go on copying them: %s", name, other.Name, err.Error())
+		}
+	}
+	return nil
+}
