@@ -318,7 +318,8 @@ func (src *source) list(ctx context.Context, f *Fetcher, s format.Shipment) ([]p
 		return list, nil
 	}
 	files, err := readList(ctx, src.client.Bucket, s)
-	if src.noteFailure(ctx, err); err != nil {
+	if err != nil {
+		src.noteFailure(ctx, err)
 		return nil, err
 	}
 	if src.lists == nil || len(src.lists) == mostLists {

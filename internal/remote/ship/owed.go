@@ -76,8 +76,8 @@ func maybeLost(r *repo.Repo, stored repo.Remote) iter.Seq2[value.File, error] {
 
 var errStopped = errors.New("the caller has had enough")
 
-// leaving returns a function that reports whether a commit has reached any host, or is among tip's.
-func leaving(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (func(chunk.Hash) (bool, error), error) {
+// departed returns tip's commits, and those that have reached any host.
+func departed(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (*history.Ancestry, error) {
 	heads := map[chunk.Hash]bool{tip: true}
 	for _, stored := range n.Remotes {
 		for _, list := range []chunk.Hash{stored.Branches, stored.Tags} {
@@ -101,6 +101,15 @@ func leaving(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (func(chunk.Hash) (
 			return nil, err
 		}
 		gone.Add(c)
+	}
+	return gone, nil
+}
+
+// leaving returns a function that reports whether a debt's commit is among those, or is zero.
+func leaving(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (func(chunk.Hash) (bool, error), error) {
+	gone, err := departed(r, n, tip)
+	if err != nil {
+		return nil, err
 	}
 	known := map[chunk.Hash]bool{{}: true}
 	return func(commit chunk.Hash) (bool, error) {

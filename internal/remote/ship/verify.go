@@ -57,14 +57,18 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 		return found, err
 	}
 	a := &audit{client: client, faults: map[format.FileKey]map[format.File]error{}}
-	all := distinct(listed(shipments), anyShipment)
-	for s := range all {
+	var all []format.Shipment
+	for s, err := range distinct(listed(shipments), anyShipment) {
+		if err != nil {
+			return found, err
+		}
+		all = append(all, s)
 		found.Checked.addShipment(s)
 	}
 	if err := a.checkAll(ctx, all, found.Checked, o.SizesOnly); err != nil {
 		return found, err
 	}
-	damaged := a.damaged(all)
+	damaged := a.damaged(listed(all))
 	if o.Repair && len(damaged) > 0 {
 		found.Repaired, err = repair(ctx, client, damaged)
 	}
@@ -76,12 +80,12 @@ func inOrder(faults map[format.FileKey]error) []error {
 	return slices.SortedFunc(maps.Values(faults), func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
 }
 
-func (a *audit) checkAll(ctx context.Context, all remote.Ledger, total Tally, sizesOnly bool) error {
+func (a *audit) checkAll(ctx context.Context, all []format.Shipment, total Tally, sizesOnly bool) error {
 	a.task = progress.Start(ctx, "checking files", progress.Bytes, total.Bytes)
 	defer a.task.End()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(filesAtOnce)
-	for s := range all {
+	for _, s := range all {
 		group.Go(func() error {
 			defer a.task.Add(s.Bytes)
 			return a.check(ctx, s, sizesOnly)
