@@ -42,12 +42,13 @@ interface SpineEntry extends Entry { brought: number; authors: number; merged: E
 interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" }
 interface News { id: string; kind: "decided" | "accepted" | "rejected" | "unknown"; commit: Entry; count: number; why?: string }
 
-type Safety = "merging" | "uncommitted" | "laptop-only" | "on-carrier" | "unknown" | "in-review" | "saved";
-type SyncStage = "" | "saving" | "merging" | "downloading" | "helping";
+type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-carrier" | "unknown" | "in-review" | "saved";
+type SyncStage = "" | "saving" | "merging" | "downloading" | "helping" | "sending";
 interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string;
+  unsent_files: number; unsent_bytes: number; files_on_carrier: number;
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
@@ -61,10 +62,12 @@ interface HostAddress { remote: string; endpoint: string; keyID: string; secret:
 interface RowCounts { added: number; changed: number; deleted: number }
 interface Survey { name: string; folder: string }
 interface Invited { title: string; name: string; url: string }
+/** What a FILE cell holds. */
+interface Attached { name: string; size: number; sha256: string }
 interface Task { label: string; unit: string; done: number; total: number }
 interface SyncResult {
-  outcome: "landed" | "nothing-to-save" | "queued" | "in-review"; home: boolean; carried: number; rows: RowCounts;
-  held: number; waits_whole: boolean; rest_landed: boolean; behind: string;
+  outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved"; home: boolean; carried: number; rows: RowCounts;
+  held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent: number; files_left: string;
 }
 interface HeldRow extends RowChange {
   table: string; kind: ChangeKind | ""; definition: string; edited: boolean; key: string | null; name: string;
@@ -133,6 +136,7 @@ interface Calls {
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
   discard: [{ table: string; seen: string }, {}];
   sync: [{ place: string }, SyncResult];
+  "fetch-file": [Attached, { picture: boolean }];
   "stop-sync": [{}, {}];
   "sync-step": [{ after: number }, {}];
   recover: [{ place: string }, { lost: number; damage: string[] }];

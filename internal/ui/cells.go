@@ -50,7 +50,18 @@ func hasBytes(v tabletrail.Value) bool {
 	return v.Class() == tabletrail.ClassText || v.Class() == tabletrail.ClassBlob
 }
 
-func tooLong(v tabletrail.Value, limit int) bool { return hasBytes(v) && len(v.Bytes()) > limit }
+// tooLong is false for a FILE cell, which the page must have whole to show its file.
+func tooLong(v tabletrail.Value, limit int) bool {
+	const longestFileCell = 1000
+	if !hasBytes(v) || len(v.Bytes()) <= limit {
+		return false
+	}
+	if len(v.Bytes()) > longestFileCell {
+		return true
+	}
+	_, isFile := v.File()
+	return !isFile
+}
 
 func clipAll(values []tabletrail.Value, limit int) (cells []cell) {
 	for _, v := range values {

@@ -83,6 +83,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /", serveFile)
 	mux.HandleFunc("GET /download/{id}", s.downloads.serve)
+	mux.Handle("GET /picture/{sha256}/{size}", s.streaming(servePicture))
+	mux.Handle("GET /save/{sha256}/{size}", s.streaming(serveSaved))
 	for name, handler := range s.calls(ctx, cancel) {
 		mux.Handle("POST /api/"+name, handler)
 	}
@@ -139,6 +141,8 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"update":     inDB(s, s.editRows),
 		"drafts":     inDB(s, exchangeDrafts),
 		"delete":     inDB(s, deleteRow),
+		"attach":     s.streaming(attachFile),
+		"fetch-file": inDB(s, fetchFile),
 		"import":     s.streaming(importFile),
 		"export":     s.streaming(s.downloads.exporter(lifetime)),
 

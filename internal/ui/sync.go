@@ -11,12 +11,13 @@ import (
 
 type syncStage string
 
-// The stages of a sync. The work is safe from the second on.
+// The stages of a sync. The rows are safe from the second on. The last is only for their files.
 const (
 	saving      syncStage = "saving"
 	merging     syncStage = "merging"
 	downloading syncStage = "downloading"
 	helping     syncStage = "helping"
+	sending     syncStage = "sending"
 )
 
 // syncMemory is what the page's own syncs have shown that the database doesn't record.
@@ -126,6 +127,9 @@ type syncResult struct {
 	WaitsWhole bool `json:"waits_whole"`
 	// Behind says why the laptop is not up to date, if it isn't.
 	Behind string `json:"behind"`
+	// FilesSent counts the files that it saved. FilesLeft says why some are not, if the outcome is rows-saved.
+	FilesSent int    `json:"files_sent"`
+	FilesLeft string `json:"files_left"`
 }
 
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.
@@ -137,22 +141,27 @@ func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletra
 			return syncResult{}, errors.New("a sync is under way already")
 		}
 		report, err := db.Sync(ctx, tabletrail.SyncOptions{
-			Remote:   in.Place,
-			Saved:    s.reached(merging),
-			Merged:   s.reached(downloading),
-			UpToDate: s.reached(helping),
+			Remote:       in.Place,
+			RowsSaved:    s.reached(merging),
+			Merged:       s.reached(downloading),
+			UpToDate:     s.reached(helping),
+			SendingFiles: s.reached(sending),
 		})
 		s.noteUnanswered(cmp.Or(err, report.Behind))
 		s.note(func(m *syncMemory) { m.stage = "" })
 		result := syncResult{
 			Outcome: report.Outcome, Home: report.Home, Carried: len(report.Carried), Rows: report.RowCounts,
-			RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole,
+			RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole, FilesSent: report.FilesSent.Files,
 		}
-		if report.Outcome == tabletrail.InReview || len(report.Held) > 0 {
+		if report.RowsOutcome == tabletrail.InReview || len(report.Held) > 0 {
 			result.Held = max(report.HeldRows, report.OwnHeld)
 		}
 		if report.Behind != nil {
 			result.Behind = explain(report.Behind)
+		}
+		if errors.Is(err, tabletrail.ErrFilesUnsent) {
+			result.FilesLeft = explain(err)
+			return result, nil
 		}
 		return result, err
 	}

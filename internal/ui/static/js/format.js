@@ -1,4 +1,5 @@
 // Turns values into what people read.
+import { fileOf, showFile } from "./attached/cell.js";
 import { h } from "./dom.js";
 
 /** @param {number} n */
@@ -55,6 +56,8 @@ export function showCell(cell, type) {
   if (cell === null) return h("span", { className: "null", title: "No value (NULL)", "aria-label": "no value" });
   if (cell === "") return h("span", { className: "blank", title: "Empty text", "aria-label": "empty text" });
   if (type === "BOOLEAN" && /^[01]$/.test(cell)) return cell === "1" ? "yes" : "no";
+  const file = type === "FILE" && fileOf(cell);
+  if (file) return showFile(file);
   const text = visible(cell);
   const start = text.length - text.trimStart().length;
   const end = Math.max(start, text.trimEnd().length);

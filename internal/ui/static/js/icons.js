@@ -21,6 +21,7 @@ const strokes = {
   keyboard: "M3 6h18v12H3zM7 10h.1M12 10h.1M17 10h.1M8 14h8",
   clock: "M12 7v5l3 2M12 21a9 9 0 1 0 0-18 9 9 0 0 0 0 18z",
   stick: "M9 9V3h6v6M7 9h10v10a2 2 0 0 1-2 2H9a2 2 0 0 1-2-2z",
+  file: "M6 3h8l4 4v14H6zM14 3v4h4",
   lock: "M6 11h12v9H6zM8.5 11V8a3.5 3.5 0 0 1 7 0v3",
   key: "M7 16a4 4 0 1 0 0-8 4 4 0 0 0 0 8zM11 12h10v4M17 12v3",
 };

@@ -1,4 +1,5 @@
 // One clash, with its three versions side by side.
+import { showOpened } from "../attached/open.js";
 import { h, rowsAddress } from "../dom.js";
 import { count, person, showCell, visible } from "../format.js";
 
@@ -54,13 +55,14 @@ function tangledRows(tangle, n) {
  */
 function version(clash, n) {
   const { lines, absent, kind, settable } = clash;
+  const show = n > 0 && !("by" in clash) ? showOpened : showCell; // only the files that are to be chosen between are fetched
   if (clash.tangle) return tangledRows(clash.tangle, n);
   if (absent[n]) return h("i", "muted", kind === "schema" ? (n === 0 || absent[0] ? "Not there" : "Removed") : n === 0 || absent[0] ? "No such row" : "Row deleted");
   if (nullIsUnclear(clash) && lines[0].sides[n] === null) return h("i", "muted", "No such row, or no value");
-  if (settable || lines.length === 1 && kind !== "cell") return h("div", settable ? "one" : "", showCell(lines[0].sides[n], lines[0].type));
+  if (settable || lines.length === 1 && kind !== "cell") return h("div", settable ? "one" : "", show(lines[0].sides[n], lines[0].type));
   const compared = absent[0] ? 3 - n : 0;
   return h("dl", {}, lines.map(({ column, type, sides }) =>
-    h("div", n > 0 && !absent[compared] && sides[n] !== sides[compared] ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, showCell(sides[n], type)))));
+    h("div", n > 0 && !absent[compared] && sides[n] !== sides[compared] ? "changed" : "", h("dt", {}, visible(column)), h("dd", {}, (sides[n] === sides[compared] ? showCell : show)(sides[n], type)))));
 }
 
 /**

@@ -25,7 +25,7 @@ function showSent(rows) {
 function atCarrier({ outcome, behind }, work, place) {
   const isInSurvey = ["saved", "in-review"].includes(now.safety);
   return [
-    h("b", {}, `${work} is on ${carrierName(place)}${isInSurvey ? "." : ", and not yet in the survey."}`),
+    h("b", {}, outcome === "rows-saved" ? `Your rows are on ${carrierName(place)}, but not all of their files.` : `${work} is on ${carrierName(place)}${isInSurvey ? "." : ", and not yet in the survey."}`),
     outcome === "in-review" && h("p", {}, "It clashes with your crew's, so they don't see it yet. ", button("Settle the clashes", () => settleWithCrew(place), "small")),
     outcome === "queued" && h("p", {}, "Anyone's next sync with it merges it."),
     behind && h("p", {}, `This laptop doesn't have all of your crew's work yet: ${behind}`),
@@ -36,10 +36,11 @@ function atCarrier({ outcome, behind }, work, place) {
  * @param {SyncResult} result
  * @param {string} work
  */
-function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind }, work) {
+function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind, files_sent: filesSent }, work) {
   const said = {
+    "rows-saved": "Your rows are saved on the host, but not all of their files.",
     landed: `${work} is saved on the host, and merged.`,
-    "nothing-to-save": `${work} was on the host already.`,
+    "nothing-to-save": filesSent > 0 ? `${work} is saved on the host.` : `${work} was on the host already.`,
     queued: `${work} is saved on the host. Anyone's next sync merges it.`,
     "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
   }[outcome];
@@ -61,6 +62,7 @@ export function tellOutcome(result, place) {
   const work = left ? "What you had committed" : "Your work";
   const isAllWell = result.home && !left && result.held === 0 && !result.behind && ["landed", "nothing-to-save"].includes(result.outcome);
   news(isAllWell ? "good" : "note", result.home ? atHome(result, work) : atCarrier(result, work, place), showSent(result.rows),
+    result.files_sent > 0 && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
     left && h("p", {}, "What you have typed since is only on this laptop."));
 }
 

@@ -16,7 +16,7 @@ const heldLink = () => h("a", { href: address("held") }, now.held_rows > 0 ? cou
 
 /** Says how far a sync has come since it saved the work. */
 function steps() {
-  const stage = ["merging", "downloading", "helping"].indexOf(now.sync);
+  const stage = ["merging", "downloading", "helping", "sending"].indexOf(now.sync);
   /**
    * @param {number} n
    * @param {string} during
@@ -53,10 +53,21 @@ function answerSaved() {
 /** @returns {Answer} */
 function answerOnCarrier() {
   const { carriers, waits_on: waitsOn, home } = now.status;
+  if (now.status.unsaved === 0 && now.status.files_on_carrier > 0) {
+    return ["warn", "stick", "Not yet in the survey", `Your rows are, but its home still lacks ${count(now.status.files_on_carrier, "file")} from a carrier. Sync when you are online.`];
+  }
   const where = (carriers.length > 0 ? carriers : [now.sync_place]).map(carrierName).join(" and ");
   const next = home ? "Sync when you are online, or anyone of your crew can." : "It gets there once anyone of your crew syncs with the survey's home.";
   const clash = waitsOn && ["It clashes with your crew's. ", button("Settle the clashes", () => settleWithCrew(waitsOn), "small")];
   return ["warn", "stick", "Not yet in the survey", [`Your work is on ${where}. `, clash || next]];
+}
+
+/** @returns {Answer} */
+function answerRowsSaved() {
+  const left = now.status.unsent_files - now.status.files_on_carrier;
+  const files = `${count(left, "file")} ${left === 1 ? "is" : "are"} still only on this laptop`;
+  if (now.sync) return ["busy", "sync", "Sending files…", `Your rows are saved, and ${files}. Stay online. You can go on working.`];
+  return ["warn", "laptop", "Files not saved yet", `Your rows are saved, but ${files}. Sync again to go on.`];
 }
 
 /** @returns {Answer} */
@@ -83,6 +94,8 @@ function answer() {
     case "laptop-only":
       return ["warn", "laptop", "Only on this laptop",
         status.shared ? `${count(status.unsaved - status.on_carrier, "commit")} to save. ${status.home ? "Sync when you are online." : "Sync shares them with your crew."}` : "This survey isn't shared yet. Sync sets that up."];
+    case "rows-saved":
+      return answerRowsSaved();
     case "on-carrier":
       return answerOnCarrier();
     case "unknown":

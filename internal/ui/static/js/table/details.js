@@ -1,5 +1,6 @@
 // The panel beside the grid: one cell's value and its past, the rows related to its row, and deleting that row.
 import { call, latest } from "../api.js";
+import { showOpened } from "../attached/open.js";
 import { toast } from "../dialog.js";
 import { address, button, fill, h, rowsAddress } from "../dom.js";
 import { askEffects, losses, rowsTouched } from "../effects.js";
@@ -82,7 +83,7 @@ export function details(table, signal, on) {
       h("footer", {}, button("Delete this row", () => askDelete(table, page.columns, row).then(on.deleted), "danger quiet")));
     if (focused >= 0) links[focused]?.focus();
     const cell = row.clipped?.[i] ? (await call("row", ref, signal)).cells[i] : row.cells[i];
-    fill(value, showCell(cell && cell.length > 1e5 ? `${cell.slice(0, 1e5)}…` : cell, type));
+    fill(value, showOpened(cell && cell.length > 1e5 ? `${cell.slice(0, 1e5)}…` : cell, type));
 
     /** @param {CellEvent} event */
     const entry = (event) => h("li", event.standing && "aside",

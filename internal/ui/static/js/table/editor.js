@@ -23,6 +23,7 @@ import { isOnward, moveOf } from "./selection.js";
  * @param {(cells: EditedCell[], move: string, blind: boolean) => void} grid.closed has no cells if nothing was typed. blind means that
  *   the person asked to amend a value which couldn't be shown
  * @param {(block: Cell[][]) => string | undefined} grid.paste is given what is pasted while the box is closed, and returns what to type of it
+ * @param {(files: File[]) => boolean} grid.takeFiles is given the files that are pasted, and reports whether it took them
  * @param {(needed: boolean) => HTMLElement | undefined} grid.cell the selected one
  */
 export function cellEditor(table, grid) {
@@ -187,6 +188,7 @@ export function cellEditor(table, grid) {
     if (target) return;
     event.preventDefault();
     event.stopPropagation();
+    if (grid.takeFiles([...(event.clipboardData?.files ?? [])])) return;
     const pasted = event.clipboardData && pastedBlock(event.clipboardData);
     const single = pasted ? grid.paste(pasted) : undefined;
     if (single !== undefined) type(single);

@@ -1,5 +1,6 @@
 // The control for typing one column's value. Every value is typed as plain text, and only the program reads it:
 // a browser's date and number controls make another value of the keys, differently in each language.
+import { fileField } from "../attached/attach.js";
 import { h, select } from "../dom.js";
 import { isText } from "../format.js";
 
@@ -9,6 +10,7 @@ export function hintFor(type) {
   return {
     INTEGER: "A whole number", COUNTER: "A tally: a whole number, or +3 to add 3", REAL: "A number, such as 3.5", DECIMAL: `A number with up to ${scale ?? 0} decimals`,
     VARCHAR: `Text, up to ${size} characters`, BOOLEAN: "Yes or no", DATE: "A date, such as 2026-03-01", JSON: "JSON", UUID: "A UUID",
+    FILE: "A photo or another file: drop it here, or paste it. ",
     BLOB: "Bytes, in hexadecimal", TIMESTAMP: "Such as 2026-03-01 14:30+02:00; UTC without an offset",
   }[name] ?? "Text";
 }
@@ -22,7 +24,7 @@ export const isComposing = (event) => event.isComposing || event.keyCode === 229
 /**
  * @typedef {object} Field
  * @property {HTMLTextAreaElement | HTMLSelectElement} input
- * @property {HTMLElement | false} extra the box that asks for empty text
+ * @property {HTMLElement | false} extra the box that asks for empty text, or the button that chooses a file
  * @property {(cell: Cell) => void} set
  * @property {() => Cell} value
  * @property {() => void} [breakLine]
@@ -112,7 +114,7 @@ function yesOrNo() {
 export function field(type, initial) {
   const fitsChoice = type === "BOOLEAN" && [null, "0", "1"].includes(initial);
   /** @type {Field} */
-  const made = fitsChoice ? yesOrNo() : textBox(type);
+  const made = fitsChoice ? yesOrNo() : type === "FILE" ? fileField() : textBox(type);
   made.set(initial);
   /** @type {HTMLElement} */
   const control = made.input;

@@ -1,5 +1,8 @@
 // A table's rows, with selected cells that move as in a spreadsheet. A finished cell becomes an edit in the queue, and the
 // selection moves on at once. Each key takes its turn after those before it, so it does the same whether or not rows are late.
+import { attach, choose } from "../attached/attach.js";
+import { fileOf } from "../attached/cell.js";
+import { openFile } from "../attached/open.js";
 import { Refusal } from "../dialog.js";
 import { singleValue } from "./blocks.js";
 import { gridCommands } from "./commands.js";
@@ -54,7 +57,7 @@ export function grid(table, listing, signal, on) {
   const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say };
   const moves = gridMoves(listing, parts);
   const commands = gridCommands(table, draft, listing, parts);
-  const editor = cellEditor(table, { target, press, closed, paste, cell: currentCell });
+  const editor = cellEditor(table, { target, press, closed, paste, takeFiles, cell: currentCell });
 
   /**
    * Does something once all earlier keys have been dealt with.
@@ -181,7 +184,53 @@ export function grid(table, listing, signal, on) {
 
   function edit() {
     const { row, isNew, late } = target();
-    if (row || isNew || late) editor.edit();
+    if (!row && !isNew && !late) return;
+    if (isOnFile()) act(openOrChoose);
+    else editor.edit();
+  }
+
+  const isOnFile = () => page.columns[selected.at.column].type === "FILE";
+
+  function openOrChoose() {
+    const file = fileOf(target(false).value);
+    const replace = () => choose(!file, takeFiles);
+    if (!isOnFile()) return;
+    if (file) openFile(file, replace);
+    else replace();
+  }
+
+  /**
+   * Puts files into the selected cell and those below it, if that is a FILE, and reports whether it is.
+   * @param {File[]} files
+   */
+  function takeFiles(files) {
+    if (files.length === 0 || !isOnFile()) return false;
+    act(() => putFiles(files));
+    return true;
+  }
+
+  /** @param {File[]} files */
+  async function putFiles(files) {
+    if (!isOnFile()) throw new Refusal("A file goes into a column of the type FILE.");
+    const block = [];
+    for (const file of files) block.push([await attach(file)]);
+    await commands.paste(block);
+  }
+
+  /** @param {DragEvent} event */
+  function drop(event) {
+    const place = cells.placeOf(event);
+    const files = [...(event.dataTransfer?.files ?? [])];
+    if (files.length === 0) return;
+    event.preventDefault(); // the browser would leave the page for the file
+    const row = place && page.rows[place.row];
+    editor.finish("");
+    editor.input.focus({ preventScroll: true });
+    act(() => {
+      if (!place?.isCell) throw new Refusal("Drop the file on its cell.");
+      select(selectionOf({ row: row ? page.rows.indexOf(row) : blankRow, column: place.column }));
+      return putFiles(files);
+    });
   }
 
   /**
@@ -304,6 +353,8 @@ export function grid(table, listing, signal, on) {
   }
 
   cells.element.onmousedown = click;
+  cells.scroller.addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
+  cells.scroller.ondrop = drop;
   cells.element.onmousemove = (event) => {
     const place = event.buttons === 1 && !editor.isOpen() && !keysWait() && document.activeElement === editor.input && cells.placeOf(event);
     if (!place || !place.isCell) return;

@@ -1,5 +1,6 @@
 // One table: search it, page through it, and change it.
 import { latest, wasAborted } from "../api.js";
+import { fetchListed } from "../attached/open.js";
 import { lockChip } from "../desk/rules.js";
 import { address, button, fill, h, placeholder } from "../dom.js";
 import { askExport } from "../files/export.js";
@@ -40,6 +41,7 @@ export function tableView(params, signal) {
   const [chips, paging, notice] = [h("div", "row chips"), h("div", "row paging"), h("div", "notice")];
   const said = h("small", { className: "said", role: "status" });
   const openCell = button([icon("history"), "This cell's past"], () => select(...selection, true), "quiet");
+  const fetchFiles = button([icon("file"), "Fetch files"], () => fetchListed(rows.page(), (text) => fill(said, text), signal));
   /** @type {[Row | undefined, number]} */
   let selection = [undefined, 0];
   const panel = details(table, signal, { edit: () => rows.edit(), deleted: () => rows.focus() });
@@ -171,6 +173,7 @@ export function tableView(params, signal) {
     if (isFirst || differs || !found.resume) rows.draw(page, search, held);
     if (isFirst && !document.activeElement?.closest("main, dialog")) rows.focus();
     drawChips(found);
+    fetchFiles.hidden = !found.columns.some((column) => column.type === "FILE");
     fill(notice, !found.resume && rows.rows().length + held.absent.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet",
       h("p", {}, "Type new rows in the blank one above, or paste them there from a spreadsheet.")));
     if (!found.resume) drawPager(shown);
@@ -282,11 +285,13 @@ export function tableView(params, signal) {
     return page && askFilter(table, page, page.columns[selection[1]]?.name, add);
   }
   openCell.hidden = true;
+  fetchFiles.hidden = true;
+  fetchFiles.title = "Get the files of the rows that are listed, to see their thumbnails and to have them offline";
   rows.element.append(notice);
   const element = h("section", "table-view",
     h("div", "toolbar", h("h1", {}, visible(table)), box,
       button([icon("filter"), "Filter"], filter),
-      h("span", "spacer"),
+      h("span", "spacer"), fetchFiles,
       h("a", { className: "button", href: address("import", { table }) }, icon("import"), "Import"),
       button([icon("export"), "Export"], () => askExport(table)),
       button([icon("plus"), "Add row"], () => page && askNewRow(table, page, search.filters))),
