@@ -67,7 +67,7 @@ interface Attached { name: string; size: number; sha256: string }
 interface Task { label: string; unit: string; done: number; total: number }
 interface SyncResult {
   outcome: "landed" | "nothing-to-save" | "queued" | "in-review" | "rows-saved"; home: boolean; carried: number; rows: RowCounts;
-  held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent: number; files_left: string;
+  held: number; waits_whole: boolean; rest_landed: boolean; behind: string; files_sent?: number; files_left?: string;
 }
 interface HeldRow extends RowChange {
   table: string; kind: ChangeKind | ""; definition: string; edited: boolean; key: string | null; name: string;

@@ -128,8 +128,8 @@ type syncResult struct {
 	// Behind says why the laptop is not up to date, if it isn't.
 	Behind string `json:"behind"`
 	// FilesSent counts the files that it saved. FilesLeft says why some are not, if the outcome is rows-saved.
-	FilesSent int    `json:"files_sent"`
-	FilesLeft string `json:"files_left"`
+	FilesSent int    `json:"files_sent,omitempty"`
+	FilesLeft string `json:"files_left,omitempty"`
 }
 
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.

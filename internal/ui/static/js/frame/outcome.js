@@ -40,7 +40,7 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
   const said = {
     "rows-saved": "Your rows are saved on the host, but not all of their files.",
     landed: `${work} is saved on the host, and merged.`,
-    "nothing-to-save": filesSent > 0 ? `${work} is saved on the host.` : `${work} was on the host already.`,
+    "nothing-to-save": filesSent ? `${work} is saved on the host.` : `${work} was on the host already.`,
     queued: `${work} is saved on the host. Anyone's next sync merges it.`,
     "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
   }[outcome];
@@ -62,7 +62,7 @@ export function tellOutcome(result, place) {
   const work = left ? "What you had committed" : "Your work";
   const isAllWell = result.home && !left && result.held === 0 && !result.behind && ["landed", "nothing-to-save"].includes(result.outcome);
   news(isAllWell ? "good" : "note", result.home ? atHome(result, work) : atCarrier(result, work, place), showSent(result.rows),
-    result.files_sent > 0 && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
+    result.files_sent !== undefined && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
     left && h("p", {}, "What you have typed since is only on this laptop."));
 }
 
