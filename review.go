@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/repo"
 )
 
@@ -115,6 +116,10 @@ func (d *desk) sort(ctx context.Context, chosen []repo.Source, named bool) (open
 	for i, r := range reviews {
 		if r.HeldByRule && !named {
 			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. A rule holds it until it is reviewed by name, accepted or rejected.", r.Branch, strings.Join(r.Why, "; ")))
+			continue
+		}
+		if r.Untried && !named {
+			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. Review it by name on a larger machine, or reject it.", r.Branch, split.UntriedReason))
 			continue
 		}
 		opened = append(opened, chosen[i])

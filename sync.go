@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -60,8 +61,10 @@ type SyncReport struct {
 	Commit, Head string
 	// ReviewBranch, Conflicts and HeldRows, which counts what waits there, are set for InReview.
 	ReviewBranch string
-	Conflicts    int
-	HeldRows     int
+	// Untried says that the work waits unmerged, because merging it killed a process.
+	Untried   bool
+	Conflicts int
+	HeldRows  int
 	// WaitsWhole says that none of the work has landed. This copy's branch is then left as it is, unless WentOn is set:
 	// the work was only decisions, and the branch has moved to the shared head without them.
 	WaitsWhole, WentOn bool
@@ -215,6 +218,7 @@ func (w *syncWatch) describe(r land.Report) SyncReport {
 		Commit:       r.Commit.String(),
 		Head:         r.Head.String(),
 		ReviewBranch: r.ReviewBranch,
+		Untried:      remote.IsUntried(r.ReviewBranch),
 		Conflicts:    r.Conflicts,
 		HeldRows:     r.HeldRows,
 		WaitsWhole:   r.WaitsWhole,

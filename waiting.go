@@ -30,6 +30,8 @@ type Review struct {
 	// the reasons, so that only a review that names it opens it.
 	Why        []string `json:"why"`
 	HeldByRule bool     `json:"held_by_rule"`
+	// Untried says that merging it killed a process, so that nobody knows whether it clashes.
+	Untried bool `json:"untried"`
 	// RowCounts are the rows that it would add, change and delete, and Tables and Views say where.
 	RowCounts
 	Tables []Summary  `json:"tables"`
@@ -161,7 +163,9 @@ func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds 
 		Why: convertAll(holds, func(h RuleHold) string { return h.Reason }), HeldByRule: len(holds) > 0, Holds: holds,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
 	}
-	if found.Clashes || !r.HeldByRule {
+	if r.Untried = remote.IsUntried(branch); r.Untried {
+		r.Why = append(r.Why, split.UntriedReason)
+	} else if found.Clashes || !r.HeldByRule {
 		r.Why = append(r.Why, "clashes with others' work")
 	}
 	for _, t := range r.Tables {

@@ -22,6 +22,9 @@ But a working queue is empty within seconds, so an entry that predates the sync 
 The whole set is rehearsed at once. Only after a death is the child run with nothing to do, which tells a broken laptop from a bad entry, and then with each entry alone.
 The entry goes to review, and is not set aside, since its owner may never come back and a larger machine may well merge it.
 
+The branch's name records this, by ending in `.untried`. Without that, `review --list` said that the work clashed, which nobody knew. Worse, `trail_held` merges a whole backlog on trial to find its reasons,
+and a plain `review` opened it with all the others, so either could die as the lander had. A commit on top of the work would hold the fact as well, but its owner's next sync would then no longer continue that branch.
+
 ## Tried
 
 An update of 3 million rows that clashes in 30,000, under `ulimit -t 6`. Its owner's sync was killed after `saved`. The next laptop, under the same limit, was merged and up to date in 10 s, and the entry was in review.

@@ -51,6 +51,9 @@ func (a *app) tellSendingFiles(report tabletrail.SyncReport) {
 }
 
 func whyItWaits(report tabletrail.SyncReport) string {
+	if report.Untried {
+		return "unmerged, since merging it crashed a laptop or took all its memory"
+	}
 	if report.Conflicts == 0 {
 		return "under the survey's rules"
 	}

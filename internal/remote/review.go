@@ -15,6 +15,13 @@ import (
 // ReviewPrefix starts the name of every branch that sync saved for review.
 const ReviewPrefix = format.ReviewPrefix
 
+// UntriedMark is in the name of a review branch whose work was set aside because merging it killed a process. Nothing
+// is known of its clashes, and only a review merges it again.
+const UntriedMark = ".untried"
+
+// IsUntried reports whether a review branch has that mark.
+func IsUntried(branch string) bool { return strings.Contains(path.Base(branch), UntriedMark) }
+
 // reviewFolder is where clashes with a shared branch are saved.
 func reviewFolder(shared string) string {
 	if shared == repo.MainBranch {

@@ -158,9 +158,6 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 
 // adopt takes over one of the Merger's conflicts.
 func (o *Open) adopt(ctx context.Context, c *record.Conflict) error {
-	if o.InTurn && c.Stamp == (record.Stamp{}) {
-		c.Stamp = stampOf(c, nil)
-	}
 	var err error
 	switch {
 	case c.Masked:

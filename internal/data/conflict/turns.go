@@ -104,25 +104,12 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 	}
 	s.inTurn = s.inTurn || len(ruled) > 0
 	s.heads = append(s.heads, src.Commit.Hash)
-	before, conflicts := s.merger.State()
-	if s.inTurn {
-		conflicts.StartNoting()
-	}
-	if _, err := s.merger.Add(ctx, theirs, src.Name); err != nil || !s.inTurn {
+	before, _ := s.merger.State()
+	clashes, err := s.merger.Add(ctx, theirs, src.Name)
+	if err != nil || !s.inTurn || clashes+len(ruled) == 0 {
 		return err
 	}
-	_, conflicts = s.merger.State()
-	for _, c := range ruled {
-		if err := conflicts.Add(c); err != nil {
-			return err
-		}
-	}
-	if len(answers) == 0 {
-		if needed, err := s.needsOpening(); !needed || err != nil {
-			return err
-		}
-	}
-	t, err := s.beginTurn(ctx, before)
+	t, err := s.beginTurn(ctx, before, ruled)
 	if err != nil {
 		return err
 	}
@@ -160,18 +147,6 @@ func (s *series) doubtVoidAnswers(ctx context.Context, theirs *history.Commit, a
 	return nil
 }
 
-// needsOpening reports whether the last source's conflicts need the tables as they are in its turn. Those over a cell
-// or a deleted row don't.
-func (s *series) needsOpening() (bool, error) {
-	_, conflicts := s.merger.State()
-	for _, id := range conflicts.Noted() {
-		if c, err := conflicts.Get(id); c == nil || c.Kind != record.Delete {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // A turn is the merge of one source into all that came before it.
 type turn struct {
 	*Open
@@ -186,7 +161,7 @@ type turn struct {
 }
 
 // beginTurn opens the source that was just added, as if it were the only one.
-func (s *series) beginTurn(ctx context.Context, before *table.Editor) (*turn, error) {
+func (s *series) beginTurn(ctx context.Context, before *table.Editor, ruled []*record.Conflict) (*turn, error) {
 	merged, err := s.result(ctx)
 	if err != nil {
 		return nil, err
@@ -221,7 +196,10 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor) (*turn, er
 			return nil, err
 		}
 	}
-	return t, nil
+	for i := 0; i < len(ruled) && err == nil; i++ {
+		err = o.conflicts.Add(ruled[i])
+	}
+	return t, err
 }
 
 // endTurn hands the tables, and the conflicts that remain, back to the Merger.

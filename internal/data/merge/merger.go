@@ -56,7 +56,7 @@ type Merger struct {
 type source struct {
 	name         string
 	base, theirs Version
-	// before is ours with the earlier sources in it. It is kept only where conflict rows need it.
+	// before is ours with the earlier sources in it. It is kept only where the step gave that a new key.
 	before Version
 	// bases are the nearest ancestors, and brought the commits that only this source had.
 	bases, brought []*history.Commit
@@ -222,13 +222,6 @@ func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes 
 	clashes = s.found.Count() - m.conflicts.Count()
 	if trying && clashes > 0 {
 		return clashes, nil
-	}
-	if s.needsBefore && len(m.sources) > 0 {
-		before, err := s.editor.Snapshot(ctx)
-		if err != nil {
-			return 0, err
-		}
-		s.before.Data = &before
 	}
 	m.editor = s.merged
 	m.conflicts = s.found

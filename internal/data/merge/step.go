@@ -29,8 +29,6 @@ type step struct {
 	// mu guards found while tables are merged side by side.
 	mu    sync.Mutex
 	found *record.Ledger
-	// needsBefore is set by a conflict that can't be settled without our tables as they were before this step.
-	needsBefore bool
 
 	catalogs [3]*table.Catalog
 	// deltas lead from the base to each side. Ours is nil until something needs it.
@@ -99,7 +97,6 @@ func (s *step) clash(c *record.Conflict) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.Source = len(s.sources)
-	s.needsBefore = s.needsBefore || c.Kind.IsConstraint() || c.Kind == record.Schema
 	return s.found.Add(c)
 }
 

@@ -89,14 +89,17 @@ type listing struct {
 	work []*history.Commit
 }
 
+// UntriedReason says of a branch why it waits, if that is for Outcome.Untried.
+const UntriedReason = "was set aside unmerged, since merging it crashed a laptop or took all its memory"
+
 var errEnough = errors.New("no more rows are wanted")
 
 // Rows yields what waits on a review branch, in order of table and key. If a name is given, it yields only what is in
-// that table. The branch may hold a whole backlog.
-func Rows(ctx context.Context, g *history.Graph, shared, review *history.Commit, name string) iter.Seq2[Row, error] {
+// that table. The branch may hold a whole backlog, which is merged on trial unless it is untried.
+func Rows(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool, name string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		l := &listing{graph: g, review: review}
-		err := l.open(ctx, shared)
+		err := l.open(ctx, shared, untried)
 		if err == nil {
 			err = l.each(ctx, name, func(row Row) error {
 				if !yield(row, nil) {
@@ -111,46 +114,52 @@ func Rows(ctx context.Context, g *history.Graph, shared, review *history.Commit,
 	}
 }
 
-func (l *listing) open(ctx context.Context, shared *history.Commit) (err error) {
+func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool) (err error) {
 	if l.shared, err = l.graph.Snapshot(ctx, shared); err != nil {
 		return err
 	}
-	if !l.review.WaitsForReview() {
-		return l.openWhole(ctx, shared)
-	}
-	if l.change, err = Changes(ctx, l.graph, shared, l.review); err != nil {
+	input, err := inputFor(ctx, l.graph, shared, l.review)
+	if err != nil {
 		return err
 	}
-	l.reasons = l.graph.Env.Trees.Open(l.review.Holding().Reasons)
-	l.otherwise = "it goes with other changes that wait"
-	l.work, err = l.graph.WorkBehind(l.review)
+	if l.change, err = input.Changes(ctx, l.graph); err != nil {
+		return err
+	}
+	if l.work, err = l.graph.WorkIn(input.Brought); err != nil {
+		return err
+	}
+	switch {
+	case l.review.WaitsForReview():
+		l.reasons = l.graph.Env.Trees.Open(l.review.Holding().Reasons)
+		l.otherwise = "it goes with other changes that wait"
+	case untried:
+		l.reasons = rowops.EmptyTree(l.graph.Env)
+		l.otherwise = "its sync " + UntriedReason
+	default:
+		l.reasons, err = l.reasonsOfWhole(ctx, shared)
+		l.otherwise = "it waits with the rest of its sync"
+	}
 	return err
 }
 
-// openWhole is for a branch that holds a whole backlog, and so doesn't say why. That is worked out as for a split.
-func (l *listing) openWhole(ctx context.Context, shared *history.Commit) error {
+// reasonsOfWhole is for a branch that holds a whole backlog, and so doesn't say why. That is worked out as for a split.
+func (l *listing) reasonsOfWhole(ctx context.Context, shared *history.Commit) (none tree.Tree, err error) {
 	m, err := merge.Start(ctx, l.graph, shared)
 	if err != nil {
-		return err
+		return none, err
 	}
 	s := &Splitter{Graph: l.graph}
 	if s.Rules, err = rules.Of(l.shared); err != nil {
-		return err
+		return none, err
 	}
 	b, err := s.open(ctx, m, l.review)
 	if err != nil {
-		return err
+		return none, err
 	}
 	if err := cmp.Or(s.applyRules(ctx, b), b.held.holdConflicts(ctx, b.clashes)); err != nil {
-		return err
+		return none, err
 	}
-	l.change = b.change
-	l.otherwise = "it waits with the rest of its sync"
-	if l.reasons, err = b.held.saveReasons(ctx, l.graph.Env); err != nil {
-		return err
-	}
-	l.work, err = l.graph.WorkIn(b.input.Brought)
-	return err
+	return b.held.saveReasons(ctx, l.graph.Env)
 }
 
 func (l *listing) each(ctx context.Context, only string, emit func(Row) error) error {

@@ -56,6 +56,8 @@ type Outcome struct {
 	Waits *history.Commit
 	// Follows, if it is set, is the head of a review branch with work that this must be reviewed after.
 	Follows *history.Commit
+	// Untried says that all of it waits because merging it killed a process.
+	Untried bool
 	// Made are the commits that were written for it, each after its parents.
 	Made []*history.Commit
 	// Clashes counts the conflict rows that a merge of the whole backlog has.

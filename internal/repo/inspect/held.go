@@ -64,7 +64,7 @@ type HeldRow struct {
 func HeldRows(ctx context.Context, g *history.Graph, reviews []Review, tableName string) iter.Seq2[HeldRow, error] {
 	return func(yield func(HeldRow, error) bool) {
 		for _, review := range reviews {
-			for row, err := range split.Rows(ctx, g, review.Shared, review.Head, tableName) {
+			for row, err := range split.Rows(ctx, g, review.Shared, review.Head, remote.IsUntried(review.Branch), tableName) {
 				held := HeldRow{Row: row, Branch: review.Branch, Since: review.Head.Time.UTC()}
 				if row.Table != nil {
 					var text []byte

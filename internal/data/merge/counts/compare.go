@@ -157,7 +157,7 @@ func (c *Comparison) readSide(s record.Side) error {
 // onlyDecided reports whether nothing but decisions changed a cell, on either side. Two that agree count once.
 func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
 	ours, theirs := c.sides[record.Ours], c.sides[record.Theirs]
-	if !slices.ContainsFunc(theirs.Commits, decides) || !slices.ContainsFunc(ours.Commits, decides) {
+	if !slices.ContainsFunc(theirs.Commits, decides) || ours.Choices == nil && !slices.ContainsFunc(ours.Commits, decides) {
 		return false, nil
 	}
 	for _, s := range [...]*side{ours, theirs} {

@@ -33,12 +33,12 @@ type side struct {
 	Work
 	gained, lost span
 	open         *chooser
-	// written holds, for the tables that were asked about, what writtenRows returns.
-	written map[*table.Layout]map[string]bool
+	// written holds, for the columns that were asked about, what writtenRows returns.
+	written map[*table.Column]map[string]bool
 }
 
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Layout]map[string]bool{}}
+	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Column]map[string]bool{}}
 	for _, c := range work.Heads {
 		s.open.parents = append(s.open.parents, c.Hash)
 	}
@@ -219,28 +219,29 @@ func (s *side) editing(l *table.Layout) ([]*history.Commit, error) {
 	return s.gained.book.graph.Ancestry(s.Bases...).MissingOf(history.Editing(history.RefTo(l)).Or(history.Tagged(history.TagHolding)), s.Heads...)
 }
 
-// wrote reports whether anything but a merge and its decisions may have changed a cell's row on this side.
+// wrote reports whether anything but a merge and its decisions may have changed a cell on this side.
 func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell) (_ bool, err error) {
-	written, ok := s.written[cell.Table]
+	column := &cell.Table.Columns[cell.Column]
+	written, ok := s.written[column]
 	if !ok {
-		if written, err = s.writtenRows(ctx, toMerged, cell.Table); err != nil {
+		if written, err = s.writtenRows(ctx, toMerged, cell); err != nil {
 			return false, err
 		}
-		s.written[cell.Table] = written
+		s.written[column] = written
 	}
 	wrote := func(row *table.Row) bool { return row != nil && written[string(row.Key())] }
 	return written == nil || slices.ContainsFunc(cell.Rows[:], wrote), nil
 }
 
-// writtenRows returns the keys of the rows that people changed in a table, or nil if those can't be told.
-func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, l *table.Layout) (map[string]bool, error) {
+// writtenRows returns the keys of the rows in which people changed a cell's column, or nil if those can't be told.
+func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cell Cell) (map[string]bool, error) {
 	editedByHand := func(c *history.Commit) bool {
 		return !c.Resolutions.IsZero() && len(c.Parents) > 1 && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
 	}
 	if s.Catalog != nil || slices.ContainsFunc(s.Commits, editedByHand) {
 		return nil, nil
 	}
-	commits, err := s.editing(l)
+	commits, err := s.editing(cell.Table)
 	if err != nil {
 		return nil, err
 	}
@@ -251,8 +252,8 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, l *
 		}
 		delta, err := s.gained.book.graph.OwnDelta(ctx, c)
 		for _, t := range delta.Tables {
-			if to := toMerged.From(t.To); to != nil && to.To.Name == l.Name && err == nil {
-				err = addKeys(written, rowops.ConvertChanges(to, t.Rows))
+			if to := toMerged.From(t.To); to != nil && to.To.Name == cell.Table.Name && err == nil {
+				err = addKeys(written, to.To, cell.Column, rowops.ConvertChanges(to, t.Rows))
 			}
 		}
 		if errors.Is(err, table.ErrRekey) {
@@ -265,12 +266,16 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, l *
 	return written, nil
 }
 
-func addKeys(keys map[string]bool, changes tree.Changes) error {
+func addKeys(keys map[string]bool, l *table.Layout, column int, changes tree.Changes) error {
+	reader := rowops.NewChangeReader(l)
 	for change, err := range changes {
+		was, now, err := reader.Read(change, err)
 		if err != nil {
 			return err
 		}
-		keys[string(change.Key)] = true
+		if now == nil || rowops.Wrote(was, now, column) {
+			keys[string(change.Key)] = true
+		}
 	}
 	return nil
 }

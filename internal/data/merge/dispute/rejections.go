@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Once both sides have some work, the base has it too, and a commit that takes it out looks like the only change since.
@@ -35,8 +34,8 @@ func (m Merge) standsBy(c *history.Commit, isTheirs bool) (reason, error) {
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
 		return undisputed, nil
 	}
-	work, err := m.commonWorkLeftOut(c)
-	if len(work) == 0 || err != nil {
+	work, err := m.workLeftOut(c)
+	if err != nil {
 		return undisputed, err
 	}
 	other := m.Theirs
@@ -48,50 +47,46 @@ func (m Merge) standsBy(c *history.Commit, isTheirs bool) (reason, error) {
 	} else if !guarded || err != nil {
 		return undisputed, err
 	}
+	unshared, err := m.Common.Missing(work...)
+	work = slices.DeleteFunc(work, func(c *history.Commit) bool { return isAmong(unshared, c) })
+	if len(work) == 0 || err != nil {
+		return undisputed, err
+	}
 	if settled, err := m.wasSettled(c, work); settled || err != nil {
 		return undisputed, err
 	}
 	return landed, nil
 }
 
-// commonWorkLeftOut returns the commits that c takes out, wholly or in part, and that both sides have.
-func (m Merge) commonWorkLeftOut(c *history.Commit) (common []*history.Commit, err error) {
-	work, err := m.Graph.Rejected(c)
+func isAmong(commits []*history.Commit, c *history.Commit) bool {
+	return slices.ContainsFunc(commits, func(other *history.Commit) bool { return other.Hash == c.Hash })
+}
+
+// workLeftOut returns the commits that c takes out, wholly or in part.
+func (m Merge) workLeftOut(c *history.Commit) ([]*history.Commit, error) {
 	if h := c.Holding(); h != nil {
-		work, err = m.Graph.BacklogOf(h)
+		return m.Graph.BacklogOf(h)
 	}
-	for i := 0; i < len(work) && err == nil; i++ {
-		var has bool
-		if has, err = m.Common.Contains(work[i]); has {
-			common = append(common, work[i])
-		}
-	}
-	return common, err
+	return m.Graph.Rejected(c)
 }
 
 // merged reports whether somebody chose, in one of some commits, to merge any of some work, or held rows of the same.
 func (m Merge) merged(commits, work []*history.Commit) (bool, error) {
-	work, err := m.Graph.WorkIn(work)
-	if err != nil {
-		return false, err
-	}
-	wanted := map[chunk.Hash]bool{}
-	for _, c := range work {
-		wanted[c.Hash] = true
-	}
-	for _, c := range commits {
-		if !c.IsChosen() || c.TurnsDown() {
+	behind, err := m.Graph.WorkIn(work)
+	for i := 0; i < len(commits) && err == nil; i++ {
+		if !commits[i].IsChosen() || commits[i].TurnsDown() {
 			continue
 		}
-		brought, err := m.Graph.BroughtBy(c)
-		if err == nil {
-			brought, err = m.Graph.WorkIn(brought)
+		brought, err := m.Graph.BroughtBy(commits[i])
+		if err != nil || slices.ContainsFunc(work, func(c *history.Commit) bool { return isAmong(brought, c) }) {
+			return err == nil, err
 		}
-		if err != nil || slices.ContainsFunc(brought, func(c *history.Commit) bool { return wanted[c.Hash] }) {
+		held, err := m.Graph.WorkIn(slices.DeleteFunc(brought, func(c *history.Commit) bool { return !c.WaitsForReview() }))
+		if err != nil || slices.ContainsFunc(behind, func(c *history.Commit) bool { return isAmong(held, c) }) {
 			return err == nil, err
 		}
 	}
-	return false, nil
+	return false, err
 }
 
 // wasSettled reports whether a merge of theirs has asked about a commit already, between it and a parent with all of
@@ -118,29 +113,27 @@ func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, erro
 	return false, nil
 }
 
-// markTakenOut marks the work that a commit takes out.
+// markTakenOut marks the work that a commit takes out: what it puts back, or what each commit that it rejects wrote.
 func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, why reason) error {
-	first, err := m.Graph.Load(c.Parents[0])
-	if err != nil {
-		return err
-	}
 	if c.Holding() != nil {
-		return m.markWork(ctx, c, first, why)
-	}
-	for _, h := range c.RejectedHeads() {
-		head, err := m.Graph.Load(h)
+		tip, err := m.Graph.Load(c.Parents[0])
 		if err != nil {
 			return err
 		}
-		base, err := m.Graph.Ancestry(first).FirstBase(head)
-		if err == nil {
-			err = m.markWork(ctx, base, head, why)
+		return m.markWork(ctx, c, tip, why)
+	}
+	rejected, err := m.Graph.Rejected(c)
+	for i := 0; i < len(rejected) && err == nil; i++ {
+		own := rejected[i]
+		if len(own.Parents) == 0 || len(own.Parents) > 1 && own.Resolutions.IsZero() && own.Holding() == nil { // a clean merge writes nothing
+			continue
 		}
-		if err != nil {
-			return err
+		var parent *history.Commit
+		if parent, err = m.Graph.Load(own.Parents[0]); err == nil {
+			err = m.markWork(ctx, parent, own, why)
 		}
 	}
-	return nil
+	return err
 }
 
 // markWork marks whatever differs between two commits. Of work that has landed, that is only what the base has.
@@ -164,31 +157,24 @@ func (m Merge) markWork(ctx context.Context, without, with *history.Commit, why 
 	return err
 }
 
+// markRows marks the rows that came or went in a table, and the cells that changed.
 func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.KeyChange, why reason) error {
 	moved := table.KeysOf(moves)
 	for change, err := range t.Rows {
 		was, errWas := rowops.Decode(t.To, change.Key, change.Old)
 		now, errNow := rowops.Decode(t.To, change.Key, change.New)
-		if err = cmp.Or(err, errWas, errNow); err != nil {
-			return err
+		err = cmp.Or(err, errWas, errNow)
+		d := bases.Doubt{Name: t.To.Name, Table: t.To, Keys: [][]byte{change.Key}, Cells: change.New, Column: -1}
+		if now == nil {
+			d.Cells = change.Old
 		}
-		mark := func(column int, without value.Value) error {
-			d := bases.Doubt{Name: t.To.Name, Table: t.To, Keys: [][]byte{change.Key}, Cells: change.Old, Column: column}
-			if now != nil {
-				d.Cells = change.New
-			}
-			d.Existence = column < 0 && !moved[string(change.Key)] // the base may have a moved row under another key
-			if why == landed {
-				d.Unless = &without
-			}
-			return m.Marker.Mark(ctx, d)
+		if err == nil && (was == nil || now == nil) {
+			d.Existence = !moved[string(change.Key)] // the base may have a moved row under another key
+			err = m.markUnless(ctx, d, rowops.Shown(t.To, was), why)
 		}
-		if was == nil || now == nil {
-			err = mark(-1, rowops.Shown(t.To, was))
-		}
-		for i := 0; i < min(len(was), len(now)) && err == nil; i++ {
-			if !was[i].Equal(now[i]) {
-				err = mark(i, was[i])
+		for d.Column = 0; d.Column < min(len(was), len(now)) && err == nil; d.Column++ {
+			if !was[d.Column].Equal(now[d.Column]) {
+				err = m.markUnless(ctx, d, was[d.Column], why)
 			}
 		}
 		if err != nil {
@@ -196,4 +182,12 @@ func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.K
 		}
 	}
 	return nil
+}
+
+// markUnless marks a place, unless that is for work that has landed, and the base is as it would be without the work.
+func (m Merge) markUnless(ctx context.Context, d bases.Doubt, without value.Value, why reason) error {
+	if why == landed {
+		d.Unless = &without
+	}
+	return m.Marker.Mark(ctx, d)
 }

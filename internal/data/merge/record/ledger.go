@@ -18,9 +18,6 @@ type Ledger struct {
 	layouts []*table.Layout
 	// count is the number of conflicts, and broken of those over a constraint.
 	count, broken int
-	// noted holds the IDs of the new conflicts, other than over a cell, for as long as noting is set.
-	noted  [][]byte
-	noting bool
 	// sources is one more than the highest source of any conflict.
 	sources int
 }
@@ -48,15 +45,6 @@ func (l *Ledger) Layouts() []*table.Layout { return l.layouts }
 // IDs returns a cursor whose keys are the IDs of the conflicts, as they are now.
 func (l *Ledger) IDs() *tree.Cursor { return l.rows.Cursor() }
 
-// StartNoting begins a new list for Noted.
-func (l *Ledger) StartNoting() {
-	l.noted = nil
-	l.noting = true
-}
-
-// Noted returns the IDs of the conflicts, other than those of kind Cell, that were added since StartNoting.
-func (l *Ledger) Noted() [][]byte { return l.noted }
-
 // Clone returns an independent copy, in constant time.
 func (l *Ledger) Clone() *Ledger {
 	clone := *l
@@ -82,9 +70,6 @@ func (l *Ledger) Add(c *Conflict) error {
 func (l *Ledger) Keep(c *Conflict) error {
 	if _, ok, err := l.rows.Get(c.ID); ok || err != nil {
 		return err
-	}
-	if l.noting && c.Kind != Cell {
-		l.noted = append(l.noted, c.ID)
 	}
 	l.tally(c, 1)
 	l.sources = max(l.sources, c.Source+1)

@@ -102,7 +102,7 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 		}
 		waiting, err := l.held.Missing(out.Waits)
 		if err == nil {
-			verdict.Branch, err = b.review(it.Branch, slices.Concat(l.gained[gainedBefore:], waiting), out.Follows)
+			verdict.Branch, err = b.review(it.Branch, slices.Concat(l.gained[gainedBefore:], waiting), out)
 		}
 		if err != nil {
 			return verdict, err
@@ -137,11 +137,14 @@ func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit
 }
 
 // review saves commits, given oldest first, on a review branch, and returns its name. That sorts after the name of any
-// review whose head is follows.
-func (b *Batch) review(shared string, commits []*history.Commit, follows *history.Commit) (string, error) {
+// review that the work follows.
+func (b *Batch) review(shared string, commits []*history.Commit, out split.Outcome) (string, error) {
 	wanted := remote.ReviewBranch(b.refs, shared, commits)
-	if follows != nil {
-		wanted = remote.ReviewBranch(b.refs, shared, []*history.Commit{follows})
+	if out.Follows != nil {
+		wanted = remote.ReviewBranch(b.refs, shared, []*history.Commit{out.Follows})
+	}
+	if out.Untried && !remote.IsUntried(wanted) {
+		wanted += remote.UntriedMark
 	}
 	tip := commits[len(commits)-1].Hash
 	for name, n := wanted, 2; ; name, n = fmt.Sprint(wanted, "-", n), n+1 {

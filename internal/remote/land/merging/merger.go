@@ -224,7 +224,7 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 	}
 	it := item{request: e.Request, Work: work}
 	if slices.Contains(m.rehearsals.killers, work.Tip.Hash) {
-		it.apart = &split.Outcome{Waits: work.Tip}
+		it.apart = &split.Outcome{Waits: work.Tip, Untried: true}
 	} else if e.IsList || isSlow(commits) {
 		return m.addSlowly(ctx, b, it, commits)
 	}
