@@ -1,30 +1,20 @@
 package tabletrail_test
 
 import (
-	"context"
-	"os/exec"
 	"strings"
 	"testing"
 
 	"tabletrail"
 )
 
-func TestWorkThatKillsItsRehearsalIsListedAsUntried(t *testing.T) {
-	if _, err := exec.LookPath("sh"); err != nil {
-		t.Skip("the stand-in for a merge that dies is a shell command")
-	}
+// Package remote tests that work whose rehearsal dies gets a branch with such a name.
+func TestUntriedWorkIsListedAsThatAndOpenedOnlyByName(t *testing.T) {
 	team := newTeam(t, 2, "CREATE TABLE t (id INTEGER PRIMARY KEY)")
 	ann, bob := person{t, team[0]}, person{t, team[1]}
-	bob.exec("INSERT INTO t VALUES (1)")
-	bob.sync()
-	ann.exec("INSERT INTO t VALUES (2)")
-	ctx, closeLid := context.WithCancel(t.Context())
-	defer closeLid()
-	_, _ = ann.db.Sync(ctx, tabletrail.SyncOptions{Message: "Work", Saved: func(tabletrail.SyncReport) { closeLid() }})
-
-	tabletrail.RehearseWith("sh", "-c", `if grep -q '"Head"'; then exit 2; fi`)
-	defer tabletrail.RehearseWith()
-	bob.exec("INSERT INTO t VALUES (3)")
+	ann.commit("INSERT INTO t VALUES (2)")
+	must(ann.db.AddBranch(t.Context(), "review/ann-1.untried", "HEAD"))
+	must(ann.db.Push(t.Context(), "", "review/ann-1.untried"))
+	bob.exec("INSERT INTO t VALUES (1), (3)")
 	bob.sync()
 	waiting := must(bob.db.Waiting(tabletrail.ReviewOptions{}))
 	if len(waiting) != 1 || !waiting[0].Untried || len(waiting[0].Why) != 1 || !strings.Contains(waiting[0].Why[0], "set aside unmerged") {

@@ -165,7 +165,7 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 		}
 		state := fmt.Sprintf("%s %d %x", data.Hash(), open.Count(), asked.Sum(nil))
 		gone := r.Filter.Table != "" && data.Catalog.Table(r.Filter.Table) == nil
-		once := r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
+		once := r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
 		if once || count == 0 || open.Count() == 0 || gone || slices.Contains(states, state) {
 			return settled, nil
 		}

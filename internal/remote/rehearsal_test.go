@@ -42,7 +42,7 @@ func TestEntryThatKillsItsMergerGoesToReviewAndStopsNobody(t *testing.T) {
 		})
 		o.check()
 		branches := hostBranches(o.Rig)
-		if report.Outcome != land.Landed || len(branches) != 2 {
+		if report.Outcome != land.Landed || len(branches) != 2 || !remote.IsUntried(branches[1]) {
 			t.Fatalf("the sync says %+v, and the host has %v", report, branches)
 		}
 		o.Clone().Expect("origin/"+branches[1], o.saved[0], deadly)

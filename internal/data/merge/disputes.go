@@ -38,7 +38,9 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 	}
 	sides := dispute.Merge{
 		Graph: m.graph, Base: src.base, Marker: marker, Catalog: m.editor.Catalog(), Guarded: m.guarded,
-		Common: m.graph.Ancestry(src.bases...), Ours: own, Theirs: src.brought,
+		Common:  m.graph.Ancestry(src.bases...),
+		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
+		Heads:   [3][]*history.Commit{Ours: m.heads(), Theirs: {src.theirs.Commit}},
 	}
 	if slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return !c.Resolutions.IsZero() }) {
 		if sides.Open, err = m.settledSoFar(); err != nil {

@@ -3,7 +3,6 @@ package split
 import (
 	"context"
 	"slices"
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -11,8 +10,6 @@ import (
 
 // A decision is a write, though it may change no value. Putting its row back would land the decision without what it
 // decided, and a later one that differs would find nothing to clash with. So a decided row is never put back.
-
-func isDecision(c *history.Commit) bool { return len(c.Parents) > 1 && !c.Resolutions.IsZero() }
 
 // holdsDecidedRow reports whether anything has been picked that a decision in the backlog touched.
 func (b *backlog) holdsDecidedRow(ctx context.Context) (bool, error) {

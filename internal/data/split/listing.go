@@ -82,6 +82,8 @@ type listing struct {
 	review *history.Commit
 	shared table.Snapshot
 	change table.Delta
+	// route leads from its base to the shared head.
+	route *moves.Route
 	// reasons are by record.RowPlace, and otherwise is for what they lack.
 	reasons   tree.Tree
 	otherwise string
@@ -126,6 +128,10 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		return err
 	}
 	if l.work, err = l.graph.WorkIn(input.Brought); err != nil {
+		return err
+	}
+	base := append(input.Bases, shared)[0]
+	if l.route, err = moves.Between(l.graph, moves.Position{Commit: base}, moves.Position{Commit: shared}); err != nil {
 		return err
 	}
 	switch {
@@ -198,7 +204,10 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 	if err != nil {
 		return err
 	}
-	sharedRow := l.sharedRows(layout, shared)
+	sharedRow, err := l.sharedRows(layout, shared)
+	if err != nil {
+		return err
+	}
 	for change, err := range t.Rows {
 		if err != nil {
 			return err
@@ -225,23 +234,29 @@ func definitionOf(l *table.Layout) string {
 	return "CREATE TABLE " + schemaops.DescribeTable(l)
 }
 
-// sharedRows returns a function that gives the shared branch's version of a changed row, as JSON.
-func (l *listing) sharedRows(own, shared *table.Layout) func(tree.Change) (string, error) {
+// sharedRows returns a function that gives the shared branch's version of a changed row, as JSON. It may have moved there.
+func (l *listing) sharedRows(own, shared *table.Layout) (func(tree.Change) (string, error), error) {
 	if shared == nil {
-		return func(tree.Change) (string, error) { return "", nil }
+		return func(tree.Change) (string, error) { return "", nil }, nil
 	}
 	to := table.NewConverter(own, shared)
 	to.Lenient = true
 	rows := l.shared.At(l.shared.Catalog.Position(shared.Name)).Rows.Edit().Finder()
+	trail, err := l.route.Trail(moves.LayoutsOf(own, shared)...)
 	return func(change tree.Change) (string, error) {
 		key := keyIn(to, change.Key, change.Old, change.New)
+		if went, err := trail.Went(key); err != nil {
+			return "", err
+		} else if went != nil && change.Old != nil {
+			key = went
+		}
 		cells, found, err := rows.Get(key)
 		if !found {
 			return "", err
 		}
 		values, err := rowops.Decode(shared, key, append([]byte{}, cells...))
 		return string(rowops.RowAsJSON(shared, values)), err
-	}
+	}, err
 }
 
 // authorsIn returns who last changed each row of a table, unless the work has only one author.

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A curator answers each of the rules' holds on a review branch by itself. Those that are not accepted are taken out
@@ -256,14 +257,33 @@ func (r Branch) Without(ctx context.Context, shared *history.Commit, holds []Hol
 	if !errors.Is(err, errInseparable) {
 		return first, false, err
 	}
-	tip := b.tip()
-	draft := history.Draft{
-		Parents: []*history.Commit{shared, tip}, Author: tip.Author, Time: tip.Time, Derived: true,
-		Message: "Take out work that a curator turned down", Fields: history.Fields{{Tag: history.TagTurnsDown}},
-	}
-	if draft.Data, err = b.graph.Snapshot(ctx, shared); err != nil {
-		return nil, false, err
-	}
-	all, err := b.graph.Write(ctx, draft)
+	all, err := b.takeAllOut(ctx, shared)
 	return all, true, err
+}
+
+// takeAllOut returns a commit that turns down whatever only this branch brings. Earlier branches of the review may have
+// brought some of its commits too. Those are among its bases, and stay.
+func (b *backlog) takeAllOut(ctx context.Context, shared *history.Commit) (*history.Commit, error) {
+	m, err := merge.Start(ctx, b.graph, shared)
+	for i := 0; i < len(b.input.Bases) && err == nil; i++ {
+		_, err = m.Add(ctx, b.input.Bases[i], "")
+	}
+	if err != nil {
+		return nil, err
+	}
+	kept, err := m.Result(ctx)
+	d := history.Draft{Parents: kept.Parents, Data: kept.Data, Author: b.tip().Author, Time: b.tip().Time, Derived: true}
+	if len(kept.Parents) > 1 && err == nil {
+		d.Message = "Keep the work that other branches have too"
+		d.Fields = history.Fields{{Tag: history.TagJoined}}
+		shared, err = b.graph.Write(ctx, d)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.Parents = []*history.Commit{shared, b.tip()}
+	d.Data.Moves = chunk.Hash{}
+	d.Message = "Take out work that a curator turned down"
+	d.Fields = history.Fields{{Tag: history.TagTurnsDown}}
+	return b.graph.Write(ctx, d)
 }

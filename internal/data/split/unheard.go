@@ -7,7 +7,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -79,7 +79,7 @@ func (s *Splitter) unheard(shared func(*history.Commit) (bool, error), tip *hist
 	}
 	own := s.Graph.Ancestry(tip)
 	for _, review := range s.Reviews {
-		has, err := s.stillHas(own, review)
+		has, err := dispute.StillHas(s.Graph, own, review)
 		if err != nil {
 			return nil, err
 		}
@@ -110,29 +110,6 @@ func (s *Splitter) isOpen(has func(*history.Commit) (bool, error), second *histo
 	return !settled, err
 }
 
-// stillHas reports whether a history has work whose rows a review holds, without the commit that takes them back.
-func (s *Splitter) stillHas(own *history.Ancestry, review *history.Commit) (bool, error) {
-	if !review.WaitsForReview() {
-		return false, nil
-	}
-	if first, err := own.Find(review.Parents[0]); first != nil || err != nil {
-		return false, err
-	}
-	backlog, err := s.Graph.BacklogOf(review.Holding())
-	for i := 0; i < len(backlog) && err == nil; i++ {
-		var has bool
-		if backlog[i].Holding() == nil {
-			has, err = own.Contains(backlog[i])
-		} else {
-			has, err = s.stillHas(own, backlog[i])
-		}
-		if has {
-			return true, nil
-		}
-	}
-	return false, err
-}
-
 // Overtaken returns those of the Unheard reviews that the work bears on, and must be joined with.
 func (s *Splitter) Overtaken(ctx context.Context, shared, tip *history.Commit) ([]*history.Commit, error) {
 	if unheard, err := s.Unheard(shared, tip); len(unheard) == 0 || err != nil {
@@ -155,8 +132,10 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 		return nil, err
 	}
 	for _, review := range unheard {
-		bears, err := Touches(s.Graph, review, b.change)
-		bears = bears || slices.ContainsFunc(b.input.Brought, isDecision) // that may be about those rows, and change none
+		bears, err := dispute.Touches(s.Graph, review, b.change)
+		for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
+			bears, err = dispute.BearsOn(ctx, s.Graph, review, b.input.Brought[i])
+		}
 		if !bears && err == nil && b.clashes.count > 0 {
 			bears, err = s.sharesClashes(ctx, b, review)
 		}
@@ -280,7 +259,7 @@ func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*histor
 		if err != nil {
 			return nil, err
 		}
-		touches, err := Touches(s.Graph, review, change)
+		touches, err := dispute.Touches(s.Graph, review, change)
 		if err != nil {
 			return nil, err
 		}
@@ -289,33 +268,4 @@ func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*histor
 		}
 	}
 	return nil, nil
-}
-
-// Touches reports whether a change is to any row, table or view that a split holds, or to any definition at all.
-func Touches(g *history.Graph, review *history.Commit, change table.Delta) (touches bool, err error) {
-	touches = change.From.Hash() != change.To.Hash()
-	reasons := g.Env.Trees.Open(review.Holding().Reasons)
-	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
-		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
-	}
-	return touches, err
-}
-
-// holdsAnyIn reports whether a split's reasons name any of some rows of a table, or all of it.
-func holdsAnyIn(reasons tree.Tree, name string, rows tree.Changes) (bool, error) {
-	_, whole, err := reasons.Get(record.RowPlace(name, nil))
-	if err != nil {
-		return false, err
-	}
-	finder := reasons.Edit().Finder()
-	for change, err := range rows {
-		held := whole
-		if err == nil && !whole {
-			_, held, err = finder.Get(record.RowPlace(name, change.Key))
-		}
-		if held || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -39,14 +39,14 @@ func (p Place) keepsRow() bool {
 // markAnswers marks whatever both sides have given an answer about.
 func (m Merge) markAnswers(ctx context.Context) error {
 	decides := func(c *history.Commit) bool { return !c.Resolutions.IsZero() || c.WaitsForReview() }
-	if len(m.Open) == 0 && !slices.ContainsFunc(m.Ours, decides) {
+	if len(m.Open) == 0 && !slices.ContainsFunc(m.Commits[record.Ours], decides) {
 		return nil
 	}
-	theirs, err := m.answersIn(m.Theirs, nil)
+	theirs, err := m.answersIn(m.Commits[record.Theirs], nil)
 	if len(theirs) == 0 || err != nil {
 		return err
 	}
-	ours, err := m.answersIn(m.Ours, m.Open)
+	ours, err := m.answersIn(m.Commits[record.Ours], m.Open)
 	for at, answers := range theirs {
 		for _, a := range answers {
 			for _, b := range ours[at] {

@@ -2,11 +2,12 @@
 //
 // A three-way merge sees only values, and a decision may change none: keeping ours doesn't, and neither does accepting
 // work that the base has. So decisions count as writes, and [Merge.Mark] makes the base unknown wherever two of them
-// meet. The sides then clash there unless they are equal. There are three such places:
+// meet. The sides then clash there unless they are equal. There are four such places:
 //
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go).
 //   - One side has turned work down, and the other has merged it (rejections.go).
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).
+//   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go).
 package dispute
 
 import (
@@ -25,9 +26,9 @@ type Merge struct {
 	// Base is the one to be marked, and Marker marks it.
 	Base   bases.Version
 	Marker *bases.Marker
-	// Common holds the commits that both sides have. Ours and Theirs are those that only one has.
-	Common       *history.Ancestry
-	Ours, Theirs []*history.Commit
+	// Common holds the commits that both sides have. Commits are those that only one has, and Heads the last of those.
+	Common         *history.Ancestry
+	Commits, Heads [3][]*history.Commit
 	// Open holds the answers that ours has given in a merge that is not committed yet, and Catalog its tables.
 	Open    []record.Resolution
 	Catalog *table.Catalog
@@ -54,15 +55,29 @@ func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
 	if err := m.markAnswers(ctx); err != nil {
 		return nil, err
 	}
-	for i, c := range slices.Concat(m.Ours, m.Theirs) {
-		why, err := m.standsBy(c, i >= len(m.Ours))
-		if why != undisputed {
-			asked = append(asked, c)
-			err = m.markTakenOut(ctx, c, why)
-		}
-		if err := cmp.Or(err, m.markListedCells(ctx, c)); err != nil {
-			return nil, err
+	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
+		for _, c := range m.Commits[side] {
+			why, err := m.standsBy(c, side)
+			if why != undisputed {
+				asked = append(asked, c)
+				err = m.markTakenOut(ctx, c, why)
+			}
+			if c.WaitsForReview() && err == nil {
+				err = m.markWrittenAgain(ctx, c, side)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
 	return asked, nil
+}
+
+// markWrittenAgain marks the held rows that a commit of one side writes again, if the other went on with them.
+func (m Merge) markWrittenAgain(ctx context.Context, review *history.Commit, side record.Side) error {
+	wentOn, err := m.wentOn(ctx, side.Other(), review)
+	if wentOn {
+		err = m.markOwnWork(ctx, review, chosen)
+	}
+	return cmp.Or(err, m.markListedCells(ctx, review))
 }

@@ -24,7 +24,7 @@ func (m Merge) decidersOf(c *history.Commit) ([]*history.Commit, error) {
 
 // markListedCells marks the cells that a commit which writes held rows again lists as having had an unknown base.
 func (m Merge) markListedCells(ctx context.Context, c *history.Commit) error {
-	if !c.WaitsForReview() || c.Holding().Unknown.IsZero() {
+	if c.Holding().Unknown.IsZero() {
 		return nil
 	}
 	catalog, err := m.Graph.Catalog(c)

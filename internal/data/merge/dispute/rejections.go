@@ -3,10 +3,10 @@ package dispute
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -28,71 +28,65 @@ const (
 	landed            // it is guarded, and has some of it
 )
 
-// standsBy says whether the other side stands by any work that a commit takes out, and why.
-func (m Merge) standsBy(c *history.Commit, isTheirs bool) (reason, error) {
-	guarded := m.Guarded && isTheirs
+// standsBy says whether the other side stands by any work that a commit of one side takes out, and why.
+func (m Merge) standsBy(c *history.Commit, side record.Side) (reason, error) {
+	guarded := m.Guarded && side == record.Theirs
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
 		return undisputed, nil
 	}
-	work, err := m.workLeftOut(c)
-	if err != nil {
-		return undisputed, err
-	}
-	other := m.Theirs
-	if isTheirs {
-		other = m.Ours
-	}
-	if merged, err := m.merged(other, work); merged {
-		return chosen, nil
-	} else if !guarded || err != nil {
-		return undisputed, err
-	}
-	unshared, err := m.Common.Missing(work...)
-	work = slices.DeleteFunc(work, func(c *history.Commit) bool { return isAmong(unshared, c) })
-	if len(work) == 0 || err != nil {
-		return undisputed, err
-	}
-	if settled, err := m.wasSettled(c, work); settled || err != nil {
-		return undisputed, err
-	}
-	return landed, nil
-}
-
-func isAmong(commits []*history.Commit, c *history.Commit) bool {
-	return slices.ContainsFunc(commits, func(other *history.Commit) bool { return other.Hash == c.Hash })
-}
-
-// workLeftOut returns the commits that c takes out, wholly or in part.
-func (m Merge) workLeftOut(c *history.Commit) ([]*history.Commit, error) {
+	work, err := m.Graph.Rejected(c)
 	if h := c.Holding(); h != nil {
-		return m.Graph.BacklogOf(h)
+		work, err = m.Graph.BacklogOf(h)
 	}
-	return m.Graph.Rejected(c)
+	stands := false
+	if c.TurnsDown() && err == nil {
+		stands, err = m.chose(side.Other(), work)
+	}
+	if stands {
+		return chosen, nil
+	}
+	if guarded && err == nil {
+		stands, err = m.takesBackUnasked(c, work)
+	}
+	if stands {
+		return landed, nil
+	}
+	return undisputed, err
 }
 
-// merged reports whether somebody chose, in one of some commits, to merge any of some work, or held rows of the same.
-func (m Merge) merged(commits, work []*history.Commit) (bool, error) {
-	behind, err := m.Graph.WorkIn(work)
-	for i := 0; i < len(commits) && err == nil; i++ {
-		if !commits[i].IsChosen() || commits[i].TurnsDown() {
-			continue
-		}
-		brought, err := m.Graph.BroughtBy(commits[i])
-		if err != nil || slices.ContainsFunc(work, func(c *history.Commit) bool { return isAmong(brought, c) }) {
-			return err == nil, err
-		}
-		held, err := m.Graph.WorkIn(slices.DeleteFunc(brought, func(c *history.Commit) bool { return !c.WaitsForReview() }))
-		if err != nil || slices.ContainsFunc(behind, func(c *history.Commit) bool { return isAmong(held, c) }) {
-			return err == nil, err
+// chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
+func (m Merge) chose(side record.Side, work []*history.Commit) (bool, error) {
+	for _, c := range m.Commits[side] {
+		if len(c.Parents) > 1 && (c.IsChosen() || !c.Resolutions.IsZero()) && !c.TurnsDown() {
+			if shows, err := showsAny(m.Graph, m.Graph.Ancestry(c), work); shows || err != nil {
+				return shows, err
+			}
 		}
 	}
-	return false, err
+	return false, nil
+}
+
+// takesBackUnasked reports whether both sides have any of the work that a commit takes out, and nobody has decided that.
+func (m Merge) takesBackUnasked(c *history.Commit, work []*history.Commit) (bool, error) {
+	var common []*history.Commit
+	for _, own := range work {
+		if has, err := m.Common.Contains(own); err != nil {
+			return false, err
+		} else if has {
+			common = append(common, own)
+		}
+	}
+	if len(common) == 0 {
+		return false, nil
+	}
+	settled, err := m.wasSettled(c, common)
+	return !settled && err == nil, err
 }
 
 // wasSettled reports whether a merge of theirs has asked about a commit already, between it and a parent with all of
 // some work. Whatever it still takes out of that work has been decided.
 func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, error) {
-	for _, merge := range m.Theirs {
+	for _, merge := range m.Commits[record.Theirs] {
 		if !merge.AskedAbout(c) {
 			continue
 		}
@@ -124,16 +118,21 @@ func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, why reason) 
 	}
 	rejected, err := m.Graph.Rejected(c)
 	for i := 0; i < len(rejected) && err == nil; i++ {
-		own := rejected[i]
-		if len(own.Parents) == 0 || len(own.Parents) > 1 && own.Resolutions.IsZero() && own.Holding() == nil { // a clean merge writes nothing
-			continue
-		}
-		var parent *history.Commit
-		if parent, err = m.Graph.Load(own.Parents[0]); err == nil {
-			err = m.markWork(ctx, parent, own, why)
-		}
+		err = m.markOwnWork(ctx, rejected[i], why)
 	}
 	return err
+}
+
+// markOwnWork marks what a commit wrote. A clean merge writes nothing.
+func (m Merge) markOwnWork(ctx context.Context, c *history.Commit, why reason) error {
+	if len(c.Parents) == 0 || len(c.Parents) > 1 && c.Resolutions.IsZero() && c.Holding() == nil {
+		return nil
+	}
+	parent, err := m.Graph.Load(c.Parents[0])
+	if err != nil {
+		return err
+	}
+	return m.markWork(ctx, parent, c, why)
 }
 
 // markWork marks whatever differs between two commits. Of work that has landed, that is only what the base has.

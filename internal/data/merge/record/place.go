@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"tabletrail/internal/data/table"
@@ -34,6 +35,12 @@ func RowPlace(name string, key []byte) []byte {
 		sum := chunk.Sum(key)
 		return append(append(append(place, 1), key[:longestKey]...), sum[:]...)
 	}
+}
+
+// KeyIn returns the key in the place of a row, and reports whether that has one whole.
+func KeyIn(place []byte) (key []byte, whole bool) {
+	_, key, found := bytes.Cut(place, []byte{0, 1})
+	return key, found && len(key) <= longestKey
 }
 
 // IsHeld reports whether a tree whose keys are row places has that of a row, or of its whole table.

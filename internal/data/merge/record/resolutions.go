@@ -214,7 +214,7 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 		r.Keys = append(r.Keys, []byte(keys.Text()))
 	}
 	if r.Keys == nil && !r.Get("row_key").IsNull() {
-		_, key, _ := bytes.Cut(r.RowPlace(), []byte{0, 1})
+		key, _ := KeyIn(r.RowPlace())
 		r.Keys = [][]byte{key}
 	}
 	return r, keys.End("a resolution") == nil
