@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -242,7 +243,7 @@ func (l *listing) sharedRows(own, shared *table.Layout) (func(tree.Change) (stri
 	to := table.NewConverter(own, shared)
 	to.Lenient = true
 	rows := l.shared.At(l.shared.Catalog.Position(shared.Name)).Rows.Edit().Finder()
-	trail, err := l.route.Trail(moves.LayoutsOf(own, shared)...)
+	trail, err := l.route.Trail(shared, own)
 	return func(change tree.Change) (string, error) {
 		key := keyIn(to, change.Key, change.Old, change.New)
 		if went, err := trail.Went(key); err != nil {

@@ -236,7 +236,7 @@ func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell
 // writtenRows returns the keys of the rows in which people changed a cell's column, or nil if those can't be told.
 func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cell Cell) (map[string]bool, error) {
 	editedByHand := func(c *history.Commit) bool {
-		return !c.Resolutions.IsZero() && len(c.Parents) > 1 && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
+		return decides(c) && !c.TurnsDown() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
 	}
 	if s.Catalog != nil || slices.ContainsFunc(s.Commits, editedByHand) {
 		return nil, nil
