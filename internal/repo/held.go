@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 )
@@ -83,7 +82,7 @@ func (w *Work) EditsHeldRows(ctx context.Context, theirs *history.Commit, branch
 	for _, review := range reviews {
 		touches := false
 		if err == nil {
-			touches, err = dispute.Touches(w.Repo.Graph, review, edits)
+			touches, err = split.Touches(w.Repo.Graph, review, edits)
 		}
 		if touches || err != nil {
 			return touches, err

@@ -132,10 +132,7 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 		return nil, err
 	}
 	for _, review := range unheard {
-		bears, err := dispute.Touches(s.Graph, review, b.change)
-		for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
-			bears, err = dispute.BearsOn(ctx, s.Graph, review, b.input.Brought[i])
-		}
+		bears, err := s.bearsOn(ctx, b, review)
 		if !bears && err == nil && b.clashes.count > 0 {
 			bears, err = s.sharesClashes(ctx, b, review)
 		}
@@ -147,6 +144,34 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 		}
 	}
 	return overtaken, nil
+}
+
+// bearsOn reports whether any commit of a backlog edits what a review holds, or decides anything. Such a commit counts
+// though it may leave the rows as they were.
+func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Commit) (bears bool, err error) {
+	bears, err = Touches(s.Graph, review, b.change)
+	for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
+		if c := b.input.Brought[i]; len(c.Parents) == 1 {
+			bears, err = s.edits(ctx, c, review)
+		} else {
+			bears = !c.Resolutions.IsZero()
+		}
+	}
+	return bears, err
+}
+
+// edits reports whether a commit itself changes what a review holds.
+func (s *Splitter) edits(ctx context.Context, c, review *history.Commit) (bool, error) {
+	own, err := s.Graph.OwnDelta(ctx, c)
+	if err != nil {
+		return false, err
+	}
+	return Touches(s.Graph, review, own)
+}
+
+// Touches reports whether a change is to anything that a review holds, or to any definition at all.
+func Touches(g *history.Graph, review *history.Commit, change table.Delta) (bool, error) {
+	return dispute.Touches(g.Env.Trees.Open(review.Holding().Reasons), change)
 }
 
 // sharesClashes reports whether a backlog's clashes belong with a review. One author's do. A crew's laptops also have
@@ -255,11 +280,7 @@ func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*histor
 		if len(c.Parents) != 1 || !slices.ContainsFunc(work, func(held *history.Commit) bool { return held.Hash == c.Hash }) {
 			continue
 		}
-		change, err := s.Graph.OwnDelta(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		touches, err := dispute.Touches(s.Graph, review, change)
+		touches, err := s.edits(ctx, c, review)
 		if err != nil {
 			return nil, err
 		}

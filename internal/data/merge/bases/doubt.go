@@ -25,10 +25,10 @@ type Doubt struct {
 	Column int
 	// Existence says that the row may be on one side only. If the base lacks it, or its table, it then gets that.
 	Existence bool
-	// Unless, if it is set, is what the base may have there and stay known: a cell, or a row as rowops.Shown gives it.
-	Unless *value.Value
-	// Settled says that the cell is not to be unknown, but as Unless has it.
-	Settled bool
+	// Unless, if it is set, says what the base may have there and stay as it is: a cell, or a row as rowops.Shown gives it.
+	Unless func(value.Value) bool
+	// Becomes, if it is set, is what the cell gets in place of an unknown value.
+	Becomes *value.Value
 }
 
 // In returns a doubt in the terms of a catalog, or as it is if that lacks its table. It reports false for a row or a
@@ -111,8 +111,8 @@ func (m *Marker) markRow(d Doubt) error {
 		own, err := rowops.Read(rows, key)
 		switch {
 		case own == nil || d.excuses(own):
-		case d.Settled:
-			own[d.Column] = *d.Unless
+		case d.Becomes != nil:
+			own[d.Column] = *d.Becomes
 			err = rows.Carry(key, rows.AppendCells(nil, own))
 		default:
 			err = rowops.MarkUnknown(rows, key, columns)
@@ -128,12 +128,12 @@ func (m *Marker) markRow(d Doubt) error {
 	return rows.Set(d.Keys[0], rowops.UnknownRow(d.Table))
 }
 
-// excuses reports whether a row of the base, which may be nil, is as Unless has it.
+// excuses reports whether a row of the base, which may be nil, is one that Unless allows.
 func (d Doubt) excuses(row []value.Value) bool {
 	if d.Unless != nil && d.Column >= 0 && row != nil {
-		return d.Unless.Equal(row[d.Column])
+		return d.Unless(row[d.Column])
 	}
-	return d.Unless != nil && d.Unless.Equal(rowops.Shown(d.Table, row))
+	return d.Unless != nil && d.Unless(rowops.Shown(d.Table, row))
 }
 
 // Base returns the base as it is marked.

@@ -1,7 +1,6 @@
 package dispute
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -62,7 +61,7 @@ func (m Merge) markAnswers(ctx context.Context) error {
 // markMeeting marks what two answers are both about. If they agree on a cell, the base gets its value, so that what
 // either side has done since is the only change. But equal counts may hold different people's work, so for that one of
 // the two must have decided about nothing but what both have.
-func (m Merge) markMeeting(ctx context.Context, a, b Place) (err error) {
+func (m Merge) markMeeting(ctx context.Context, a, b Place) error {
 	d := a.Doubt
 	d.Keys = slices.Concat(a.Keys, b.Keys)
 	d.Column = max(a.Column, b.Column)
@@ -74,13 +73,18 @@ func (m Merge) markMeeting(ctx context.Context, a, b Place) (err error) {
 	case a.Answer.IsConsequence() && b.Answer.IsConsequence():
 		return nil
 	}
-	d.Unless = &result
+	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
-		if !d.Settled && err == nil && p.Commit != nil && p.Column >= 0 && !p.Answer.Amended && !p.Answer.IsConsequence() {
-			d.Settled, err = m.hasOnlyCommonWork(p.Commit)
+		if p.Commit == nil || p.Column < 0 || p.Answer.Amended || p.Answer.IsConsequence() {
+			continue
+		}
+		if common, err := m.hasOnlyCommonWork(p.Commit); err != nil {
+			return err
+		} else if common {
+			d.Becomes = &result
 		}
 	}
-	return cmp.Or(err, m.Marker.Mark(ctx, d))
+	return m.Marker.Mark(ctx, d)
 }
 
 func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {

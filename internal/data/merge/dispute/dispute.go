@@ -57,13 +57,13 @@ func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
 	}
 	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
 		for _, c := range m.Commits[side] {
-			why, err := m.standsBy(c, side)
-			if why != undisputed {
+			unless, err := m.standsBy(c, side)
+			if unless != nil {
 				asked = append(asked, c)
-				err = m.markTakenOut(ctx, c, why)
+				err = m.markTakenOut(ctx, c, unless)
 			}
 			if c.WaitsForReview() && err == nil {
-				err = m.markWrittenAgain(ctx, c, side)
+				err = cmp.Or(m.markWentOn(ctx, side.Other(), c), m.markListedCells(ctx, c))
 			}
 			if err != nil {
 				return nil, err
@@ -71,13 +71,4 @@ func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
 		}
 	}
 	return asked, nil
-}
-
-// markWrittenAgain marks the held rows that a commit of one side writes again, if the other went on with them.
-func (m Merge) markWrittenAgain(ctx context.Context, review *history.Commit, side record.Side) error {
-	wentOn, err := m.wentOn(ctx, side.Other(), review)
-	if wentOn {
-		err = m.markOwnWork(ctx, review, chosen)
-	}
-	return cmp.Or(err, m.markListedCells(ctx, review))
 }

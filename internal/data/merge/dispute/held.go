@@ -38,41 +38,62 @@ func showsAny(g *history.Graph, own *history.Ancestry, work []*history.Commit) (
 	return shows, err
 }
 
-// BearsOn reports whether a commit decides anything, or edits what a split holds.
-func BearsOn(ctx context.Context, g *history.Graph, review, c *history.Commit) (bool, error) {
-	if len(c.Parents) != 1 || c.Holding() != nil {
-		return !c.Resolutions.IsZero(), nil
-	}
-	own, err := g.OwnDelta(ctx, c)
-	if err != nil {
-		return false, err
-	}
-	return Touches(g, review, own)
-}
-
-// wentOn reports whether a side went on with the rows that a split holds, before it heard of that.
-func (m Merge) wentOn(ctx context.Context, side record.Side, review *history.Commit) (bears bool, err error) {
+// markWentOn marks what a side did before it heard of a split, and that the second commit would overwrite unseen: its
+// decisions about the held rows, and its edits to what the base has.
+func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history.Commit) error {
 	if first, err := m.Common.Find(review.Parents[0]); first == nil {
-		return false, err
+		return err
 	}
-	filter, err := m.filterFor(review)
+	held := m.Graph.Env.Trees.Open(review.Holding().Reasons)
+	filter, err := filterFor(held)
 	if err != nil {
-		return false, err
+		return err
 	}
 	commits, err := m.Common.MissingOf(filter, m.Heads[side]...)
-	for i := 0; i < len(commits) && !bears && err == nil; i++ {
-		if bears, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review); bears {
-			bears, err = BearsOn(ctx, m.Graph, review, commits[i])
+	for i := 0; i < len(commits) && err == nil; i++ {
+		var unheard bool
+		if unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review); unheard && commits[i].Holding() == nil {
+			err = m.markHeldIn(ctx, commits[i], held)
 		}
 	}
-	return bears, err
+	return err
 }
 
-// filterFor returns a filter that passes all commits which may bear on a split.
-func (m Merge) filterFor(review *history.Commit) (history.Filter, error) {
+// markHeldIn is markWentOn for one commit.
+func (m Merge) markHeldIn(ctx context.Context, c *history.Commit, held tree.Tree) error {
+	if len(c.Parents) == 1 {
+		own, err := m.Graph.OwnDelta(ctx, c)
+		if err != nil {
+			return err
+		}
+		if touches, err := Touches(held, own); !touches {
+			return err
+		}
+		return m.markOwnWork(ctx, c, showsIt)
+	}
+	for p, err := range Places(m.Graph, c) {
+		isHeld := false
+		for _, key := range append(p.Keys, nil) {
+			if !isHeld && err == nil {
+				isHeld, err = record.IsHeld(held, p.Name, key)
+			}
+		}
+		if isHeld {
+			p.Existence = p.Column < 0
+			err = m.Marker.Mark(ctx, p.Doubt)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// filterFor returns a filter that passes all commits which may bear on some held rows.
+func filterFor(held tree.Tree) (history.Filter, error) {
 	const mostKeys = 1000
 	var keys [][]byte
-	places := m.Graph.Env.Trees.Open(review.Holding().Reasons).Cursor()
+	places := held.Cursor()
 	for places.Next() {
 		key, whole := record.KeyIn(places.Key())
 		if !whole || len(keys) == mostKeys {
@@ -83,10 +104,9 @@ func (m Merge) filterFor(review *history.Commit) (history.Filter, error) {
 	return history.Deciding().Or(history.EditingRows(keys...)), places.Err()
 }
 
-// Touches reports whether a change is to any row, table or view that a split holds, or to any definition at all.
-func Touches(g *history.Graph, review *history.Commit, change table.Delta) (touches bool, err error) {
+// Touches reports whether a change is to any row, table or view that a split's reasons name, or to any definition at all.
+func Touches(reasons tree.Tree, change table.Delta) (touches bool, err error) {
 	touches = change.From.Hash() != change.To.Hash()
-	reasons := g.Env.Trees.Open(review.Holding().Reasons)
 	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
 		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
 	}

@@ -1,15 +1,10 @@
 package dispute
 
 import (
-	"cmp"
 	"context"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
-	"tabletrail/internal/data/merge/rowops"
-	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 )
 
 // Once both sides have some work, the base has it too, and a commit that takes it out looks like the only change since.
@@ -19,20 +14,12 @@ import (
 // TakesOut reports whether a commit takes out work that it follows, in a way that must not reach the survey unasked.
 func TakesOut(c *history.Commit) bool { return c.TurnsDown() || c.MayHoldElsewhere() }
 
-// A reason says why one side stands by work that the other takes out.
-type reason int
-
-const (
-	undisputed reason = iota
-	chosen            // it has merged that work
-	landed            // it is guarded, and has some of it
-)
-
-// standsBy says whether the other side stands by any work that a commit of one side takes out, and why.
-func (m Merge) standsBy(c *history.Commit, side record.Side) (reason, error) {
+// standsBy returns nil unless the other side stands by work that a commit of one side takes out. If that side has chosen
+// the work, nothing excuses the base. If it is guarded, only what it has of the work is in dispute.
+func (m Merge) standsBy(c *history.Commit, side record.Side) (excuse, error) {
 	guarded := m.Guarded && side == record.Theirs
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
-		return undisputed, nil
+		return nil, nil
 	}
 	work, err := m.Graph.Rejected(c)
 	if h := c.Holding(); h != nil {
@@ -40,18 +27,16 @@ func (m Merge) standsBy(c *history.Commit, side record.Side) (reason, error) {
 	}
 	stands := false
 	if c.TurnsDown() && err == nil {
-		stands, err = m.chose(side.Other(), work)
-	}
-	if stands {
-		return chosen, nil
+		if stands, err = m.chose(side.Other(), work); stands {
+			return never, nil
+		}
 	}
 	if guarded && err == nil {
-		stands, err = m.takesBackUnasked(c, work)
+		if stands, err = m.takesBackUnasked(c, work); stands {
+			return lacksIt, nil
+		}
 	}
-	if stands {
-		return landed, nil
-	}
-	return undisputed, err
+	return nil, err
 }
 
 // chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
@@ -108,85 +93,17 @@ func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, erro
 }
 
 // markTakenOut marks the work that a commit takes out: what it puts back, or what each commit that it rejects wrote.
-func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, why reason) error {
+func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, unless excuse) error {
 	if c.Holding() != nil {
 		tip, err := m.Graph.Load(c.Parents[0])
 		if err != nil {
 			return err
 		}
-		return m.markWork(ctx, c, tip, why)
+		return m.markWork(ctx, c, tip, unless)
 	}
 	rejected, err := m.Graph.Rejected(c)
 	for i := 0; i < len(rejected) && err == nil; i++ {
-		err = m.markOwnWork(ctx, rejected[i], why)
+		err = m.markOwnWork(ctx, rejected[i], unless)
 	}
 	return err
-}
-
-// markOwnWork marks what a commit wrote. A clean merge writes nothing.
-func (m Merge) markOwnWork(ctx context.Context, c *history.Commit, why reason) error {
-	if len(c.Parents) == 0 || len(c.Parents) > 1 && c.Resolutions.IsZero() && c.Holding() == nil {
-		return nil
-	}
-	parent, err := m.Graph.Load(c.Parents[0])
-	if err != nil {
-		return err
-	}
-	return m.markWork(ctx, parent, c, why)
-}
-
-// markWork marks whatever differs between two commits. Of work that has landed, that is only what the base has.
-func (m Merge) markWork(ctx context.Context, without, with *history.Commit, why reason) error {
-	work, err := m.Graph.Delta(ctx, without, with)
-	if err != nil {
-		return err
-	}
-	moves, err := m.Moves(without, with, work)
-	for i, t := range work.Tables {
-		if err == nil && !table.SameSchema(t.From, t.To) {
-			err = m.Marker.Mark(ctx, bases.Doubt{Name: t.Layout().Name, Table: t.Layout()})
-		}
-		if err == nil && t.From != nil && t.To != nil {
-			err = m.markRows(ctx, t, moves[i], why)
-		}
-	}
-	for _, name := range work.ChangedViews() {
-		err = cmp.Or(err, m.Marker.Mark(ctx, bases.Doubt{Name: name}))
-	}
-	return err
-}
-
-// markRows marks the rows that came or went in a table, and the cells that changed.
-func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.KeyChange, why reason) error {
-	moved := table.KeysOf(moves)
-	for change, err := range t.Rows {
-		was, errWas := rowops.Decode(t.To, change.Key, change.Old)
-		now, errNow := rowops.Decode(t.To, change.Key, change.New)
-		err = cmp.Or(err, errWas, errNow)
-		d := bases.Doubt{Name: t.To.Name, Table: t.To, Keys: [][]byte{change.Key}, Cells: change.New, Column: -1}
-		if now == nil {
-			d.Cells = change.Old
-		}
-		if err == nil && (was == nil || now == nil) {
-			d.Existence = !moved[string(change.Key)] // the base may have a moved row under another key
-			err = m.markUnless(ctx, d, rowops.Shown(t.To, was), why)
-		}
-		for d.Column = 0; d.Column < min(len(was), len(now)) && err == nil; d.Column++ {
-			if !was[d.Column].Equal(now[d.Column]) {
-				err = m.markUnless(ctx, d, was[d.Column], why)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// markUnless marks a place, unless that is for work that has landed, and the base is as it would be without the work.
-func (m Merge) markUnless(ctx context.Context, d bases.Doubt, without value.Value, why reason) error {
-	if why == landed {
-		d.Unless = &without
-	}
-	return m.Marker.Mark(ctx, d)
 }
