@@ -206,9 +206,9 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 		}
 		return e.nameTable(ctx, parent, there.Name, e.first, Ours) // no table has the name
 	}
-	if rows, back := e.from.table(parent); rows != nil {
+	if rows, _ := e.from.table(parent); rows != nil {
 		own := schemaops.RulesOf(parent.Schema)
-		for _, r := range append(keyAsRule(parent, back), e.rulesThere(parent)...) {
+		for _, r := range e.rulesThere(parent) {
 			if r.Index != nil && r.Index.Unique && !slices.ContainsFunc(own, func(had schemaops.Rule) bool { return had.Meaning() == r.Meaning() }) {
 				e.steps++
 				schema := parent.Clone()
@@ -218,16 +218,4 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 		}
 	}
 	return e.dropConstraint(ctx, v)
-}
-
-// keyAsRule returns a UNIQUE constraint on the columns that were a table's key, if it has them and another key.
-func keyAsRule(l *table.Layout, was *table.Converter) []schemaops.Rule {
-	var columns []int
-	for _, i := range was.From.KeyColumns {
-		columns = append(columns, slices.Index(was.Sources, i))
-	}
-	if was.From.Keyless() || was.SameKeyColumns() || slices.Contains(columns, -1) {
-		return nil
-	}
-	return []schemaops.Rule{{Index: &table.Index{Columns: l.Names(columns), Unique: true, Constraint: true}}}
 }

@@ -150,12 +150,12 @@ func (a *Ancestry) EditingRowsSince(keys [][]byte, heads ...*Commit) (Filter, er
 	return EditingRows(keys...), nil
 }
 
-// MissingOverwriting is MissingOf for the commits that themselves change or delete a row of a table, whose cells were one
-// of these. It also returns those that are Reshaping.
-func (a *Ancestry) MissingOverwriting(l *table.Layout, cells iter.Seq[string], head *Commit) ([]*Commit, error) {
+// MissingOverwriting is MissingOf for the commits that themselves change or delete a row of a table, whose cells had one
+// of these digests. It also returns those that are Reshaping.
+func (a *Ancestry) MissingOverwriting(l *table.Layout, digests iter.Seq[uint64], head *Commit) ([]*Commit, error) {
 	f := markTrait.only(traitBulk, traitReshapes)
-	for row := range cells {
-		m := markOfCells([]byte(row))
+	for digest := range digests {
+		m := markCells.of(uint32(digest))
 		f = append(f, graphindex.Range{First: m, Last: m})
 	}
 	commits, err := a.MissingOf(f, head)
@@ -179,7 +179,10 @@ func (a *Ancestry) MissingOverwriting(l *table.Layout, cells iter.Seq[string], h
 	return commits, nil
 }
 
-func markOfCells(cells []byte) graphindex.Mark { return markCells.of(uint32(xxh3.Hash(cells))) }
+// CellsDigest returns what stands for the cells of a row, which may be large.
+func CellsDigest(cells []byte) uint64 { return xxh3.Hash(cells) }
+
+func markOfCells(cells []byte) graphindex.Mark { return markCells.of(uint32(CellsDigest(cells))) }
 
 // Judging passes the commits that hold back, settle or turn down the work in any of some commits.
 func Judging(work ...*Commit) Filter {

@@ -5,14 +5,19 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A duplicatePair is two rows that are equal but for a key that is hidden or one column. Each side kept one and removed the other.
-type duplicatePair struct{ cells, ours, theirs []byte }
+type duplicatePair struct {
+	cells        uint64
+	ours, theirs []byte
+}
 
 // findDuplicateDeletes is for a table that holds one row twice. If each side removed the copy that the other kept, both
 // may have meant to keep one, and merging the deletes would lose it. Our copy stays, and the pair is a conflict.
@@ -28,7 +33,7 @@ func (r *rowMerger) findDuplicateDeletes(ctx context.Context) error {
 		return err
 	}
 	for _, pair := range pairs {
-		if err := r.keepOneDuplicate(pair.cells, pair.ours, pair.theirs); err != nil {
+		if err := r.keepOneDuplicate(pair); err != nil {
 			return err
 		}
 	}
@@ -41,7 +46,7 @@ func hasMadeUpKey(l *table.Layout) bool {
 }
 
 func (r *rowMerger) duplicatePairs(ctx context.Context) (pairs []duplicatePair, err error) {
-	theirs, contested, err := r.theirDeletes()
+	theirs, err := r.theirDeletes()
 	if err != nil || len(theirs) == 0 {
 		return nil, err
 	}
@@ -56,44 +61,35 @@ func (r *rowMerger) duplicatePairs(ctx context.Context) (pairs []duplicatePair, 
 		if err != nil {
 			return nil, err
 		}
-		kept := theirs[string(c.Old)]
-		if c.New != nil || len(kept) == 0 || contested[string(c.Key)] {
+		if c.New != nil || r.plan.moves.IsContested(c.Key) {
 			continue
 		}
+		cells := history.CellsDigest(c.Old)
 		moved, err := r.plan.moves.Moved(c.Key)
 		if err != nil {
 			return nil, err
 		}
-		if !moved {
-			theirs[string(c.Old)] = kept[1:]
-			pairs = append(pairs, duplicatePair{slices.Clone(c.Old), kept[0], bytes.Clone(c.Key)})
+		if kept := theirs[cells]; len(kept) > 0 && !moved && isTelling(r.rows.Layout, c) {
+			theirs[cells] = kept[1:]
+			pairs = append(pairs, duplicatePair{cells, kept[0], bytes.Clone(c.Key)})
 		}
 	}
 	return pairs, nil
 }
 
-// isTelling reports whether two rows with these cells have enough in common to be one row that was entered twice. That
-// is one value under a made-up key, and two under a key that somebody typed.
-func isTelling(l *table.Layout, pair duplicatePair) (bool, error) {
-	row, err := rowops.Decode(l, pair.ours, pair.cells)
-	if err != nil {
-		return false, err
-	}
+// isTelling reports whether two rows with the cells of a deleted one have enough in common to be one row that was entered
+// twice. That is one value under a made-up key, and two under a key that somebody typed.
+func isTelling(l *table.Layout, deleted tree.Change) bool {
+	row, err := rowops.Decode(l, deleted.Key, deleted.Old)
 	values := len(slices.DeleteFunc(row, value.Value.IsNull)) - len(l.KeyColumns)
-	return values > 1 || values == 1 && hasMadeUpKey(l), nil
+	return l.Keyless() || err != nil || values > 1 || values == 1 && hasMadeUpKey(l)
 }
 
-// withoutSurvivors leaves out the pairs that hold too little, and those of which the merged table has a third copy.
+// withoutSurvivors leaves out the pairs of which the merged table has a third copy.
 func (r *rowMerger) withoutSurvivors(ctx context.Context, pairs []duplicatePair) ([]duplicatePair, error) {
-	lost := map[string]bool{}
+	lost := map[uint64]bool{}
 	for _, pair := range pairs {
-		telling, err := isTelling(r.rows.Layout, pair)
-		if err != nil {
-			return nil, err
-		}
-		if telling {
-			lost[string(pair.cells)] = true
-		}
+		lost[pair.cells] = true
 	}
 	merged, err := r.rows.Tree(ctx)
 	if err != nil {
@@ -101,47 +97,42 @@ func (r *rowMerger) withoutSurvivors(ctx context.Context, pairs []duplicatePair)
 	}
 	rows := merged.Cursor()
 	for ok := rows.Seek(nil); ok && len(lost) > 0; ok = rows.Next() {
-		delete(lost, string(rows.Value()))
+		delete(lost, history.CellsDigest(rows.Value()))
 	}
-	return slices.DeleteFunc(pairs, func(pair duplicatePair) bool { return !lost[string(pair.cells)] }), rows.Err()
+	return slices.DeleteFunc(pairs, func(pair duplicatePair) bool { return !lost[pair.cells] }), rows.Err()
 }
 
-// theirDeletes returns the keys of the rows that only they deleted, by their cells, and the keys that both sides changed.
-func (r *rowMerger) theirDeletes() (deleted map[string][][]byte, contested map[string]bool, err error) {
-	before, err := r.unmerged.Table(r.rows.Name)
-	if err != nil {
-		return nil, nil, err
-	}
-	deleted, contested = map[string][][]byte{}, map[string]bool{}
+// theirDeletes returns the keys of the rows that only they deleted, by the hashes of their cells.
+func (r *rowMerger) theirDeletes() (map[uint64][][]byte, error) {
+	deleted := map[uint64][][]byte{}
 	for c, err := range r.changes {
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if c.Old == nil {
+		if c.New != nil || r.plan.moves.IsContested(c.Key) {
 			continue
 		}
-		ours, err := before.Get(c.Key)
-		if err != nil {
-			return nil, nil, err
-		}
 		moved, err := r.plan.moves.Moved(c.Key)
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case !rowops.Same(ours, c.Old):
-			contested[string(c.Key)] = true
-		case c.New == nil && !moved:
-			deleted[string(c.Old)] = append(deleted[string(c.Old)], bytes.Clone(c.Key))
+		if err != nil {
+			return nil, err
+		}
+		if cells := history.CellsDigest(c.Old); !moved {
+			deleted[cells] = append(deleted[cells], bytes.Clone(c.Key))
 		}
 	}
-	return deleted, contested, nil
+	return deleted, nil
 }
 
-func (r *rowMerger) keepOneDuplicate(cells, ours, theirs []byte) error {
-	if err := r.rewrite(ours, cells); err != nil {
+// keepOneDuplicate brings back the copy that ours kept.
+func (r *rowMerger) keepOneDuplicate(pair duplicatePair) error {
+	cells, err := r.plan.moves.Ours(pair.ours)
+	if err != nil {
 		return err
 	}
-	first := slices.MinFunc([][]byte{ours, theirs}, bytes.Compare)
-	sides := [3]rowops.Row{{Key: first, Data: cells}, {Key: ours, Data: cells}, {Key: theirs, Data: cells}}
+	if err := r.rewrite(pair.ours, cells); err != nil {
+		return err
+	}
+	first := slices.MinFunc([][]byte{pair.ours, pair.theirs}, bytes.Compare)
+	sides := [3]rowops.Row{{Key: first, Data: cells}, {Key: pair.ours, Data: cells}, {Key: pair.theirs, Data: cells}}
 	return r.clash(&record.Conflict{Kind: record.Delete, Table: r.rows.Layout, Key: first, Column: -1, Sides: sides})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"hash/maphash"
 	"maps"
 
 	"tabletrail/internal/data/history"
@@ -19,7 +18,6 @@ import (
 // A formerRows holds the rows of one table that ours has changed or removed since the bases of the sources so far.
 type formerRows struct {
 	layout *table.Layout
-	seed   maphash.Seed
 	// keys holds the keys of those rows, by a hash of the cells that they had.
 	keys map[uint64][][]byte
 	// incomplete says that rows may have gone which it doesn't have.
@@ -30,7 +28,7 @@ type formerRows struct {
 }
 
 // mayHaveRemoved reports whether ours may have removed a row with one of these contents.
-func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]byte) (bool, error) {
+func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[uint64][][]byte) (bool, error) {
 	bases, err := r.basesBehindOurs()
 	if bases == nil {
 		return true, err
@@ -44,7 +42,7 @@ func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[string][][]
 		return false, err
 	}
 	for cells := range contents {
-		for _, key := range list.keys[maphash.String(list.seed, cells)] {
+		for _, key := range list.keys[cells] {
 			if now, err := ours.Get(key); now == nil || err != nil {
 				return true, err
 			}
@@ -68,10 +66,10 @@ func (s *step) basesBehindOurs() ([]*history.Commit, error) {
 }
 
 // listFormerRows makes the table's list complete down to some bases, for rows with some contents.
-func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit, contents map[string][][]byte) (list *formerRows, err error) {
+func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit, contents map[uint64][][]byte) (list *formerRows, err error) {
 	list = r.former[r.rows.ID]
 	if list == nil || !table.SameSchema(list.layout, r.rows.Layout) {
-		list = &formerRows{layout: r.rows.Layout, seed: maphash.MakeSeed(), keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}
+		list = &formerRows{layout: r.rows.Layout, keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}
 		r.former[r.rows.ID] = list
 	}
 	unread, err := r.graph.Ancestry(bases...).MissingOverwriting(r.rows.Layout, maps.Keys(contents), r.ours.Commit)
@@ -117,7 +115,7 @@ func (list *formerRows) read(g *history.Graph, c *history.Commit) error {
 			return err
 		}
 		if change.Old != nil {
-			hash := maphash.Bytes(list.seed, change.Old)
+			hash := history.CellsDigest(change.Old)
 			list.keys[hash] = append(list.keys[hash], bytes.Clone(change.Key))
 		}
 	}

@@ -42,9 +42,10 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 	return breaks > 1, nil
 }
 
-// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, or it has children.
+// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, it has children, or
+// it has no key by which one row that both sides inserted would be known.
 func (s *step) isAtStake(p *tablePlan) bool {
-	return p.contested || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
+	return p.contested || p.Layout.Keyless() || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
 }
 
 // hasKeyOf reports whether two layouts are both there, and their keys have the same columns.

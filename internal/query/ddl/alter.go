@@ -34,7 +34,7 @@ func (c *change) alter() error {
 	case c.Accept("DROP", "CONSTRAINT"):
 		c.dropConstraint(s)
 	case c.Accept("DROP", "PRIMARY", "KEY"):
-		s.Key = nil
+		c.dropKey(c.tables[at].Layout, s)
 	case c.Accept("DROP"):
 		c.dropColumn(s)
 	default:
@@ -45,6 +45,19 @@ func (c *change) alter() error {
 		return err
 	}
 	return c.reshape(at, s)
+}
+
+// dropKey refuses to leave a foreign key without its target, even if no row uses it: another laptop's may.
+func (c *change) dropKey(l *table.Layout, s *table.Schema) {
+	s.Key = nil
+	for _, link := range c.before.Catalog.Links() {
+		staysUnique := len(link.ParentColumns) > 0 && slices.ContainsFunc(l.Paths[1:], func(p *table.Path) bool {
+			return p.Unique && slices.Equal(slices.Sorted(slices.Values(p.Columns)), slices.Sorted(slices.Values(link.TargetColumns)))
+		})
+		if link.Target == l && !staysUnique {
+			c.Fail(fmt.Errorf("can't drop the primary key of %s: a foreign key of %s refers to it", l.Name, link.Child.Name))
+		}
+	}
 }
 
 // column reads a column's name, and returns its position. After a failure that is 0.

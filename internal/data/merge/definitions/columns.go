@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/chunk"
 )
 
 // planColumns merges the columns and the key of a table that both sides have. It reports whether their rows can
@@ -159,11 +158,11 @@ func (m *merger) clearsSuccessor(ctx context.Context, p *Table, side Side, i int
 // row kept when its key was corrected.
 func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (bool, error) {
 	l := p.Sides[side]
-	removed := map[chunk.Hash]int{}
+	removed := map[uint64]int{}
 	filled, err := m.anyChange(ctx, p, side, func(was, now *table.Row) bool {
 		if now == nil && !was.Column(i).IsNull() {
-			for _, text := range rowops.Resemblances(l, was) {
-				removed[chunk.Sum([]byte(text))]++
+			for _, digest := range rowops.Resemblances(l, was) {
+				removed[digest]++
 			}
 		}
 		return was != nil && rowops.Wrote(was, now, i) && !now.Column(i).IsNull()
@@ -175,9 +174,9 @@ func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (b
 		if was != nil || now.Column(i).IsNull() || bytes.Equal(now.Raw(i), l.Columns[i].Fill) {
 			return false
 		}
-		for _, text := range rowops.Resemblances(l, now) {
-			if sum := chunk.Sum([]byte(text)); removed[sum] > 0 {
-				removed[sum]--
+		for _, digest := range rowops.Resemblances(l, now) {
+			if removed[digest] > 0 {
+				removed[digest]--
 				return false
 			}
 		}

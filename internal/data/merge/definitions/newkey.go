@@ -26,10 +26,12 @@ func (in Input) KeyToFollow(ctx context.Context, p *Table) (changer Side, err er
 	if misread, err := in.refersByOldKey(ctx, p, keeper); misread || err != nil {
 		return Base, err
 	}
-	// Its children can follow a parent only if that is known in all three versions.
-	isParent := slices.ContainsFunc(in.Catalogs[keeper].Links(), func(link *table.Link) bool { return link.Target == p.Sides[keeper] })
+	// References can be followed only between rows that are known in all three versions.
+	isLinked := slices.ContainsFunc(in.Catalogs[keeper].Links(), func(link *table.Link) bool {
+		return link.Target == p.Sides[keeper] || link.Child == p.Sides[keeper]
+	})
 	changed, err := in.changedRows(ctx, p, keeper)
-	if err != nil || !changed && !isParent && table.SameSchema(p.Sides[Base], p.Sides[keeper]) {
+	if err != nil || !changed && !isLinked && table.SameSchema(p.Sides[Base], p.Sides[keeper]) {
 		return Base, err
 	}
 	return changer, nil

@@ -29,7 +29,7 @@ type guesser struct {
 	// shared holds the keys that both sides inserted, and claimed those that stand for some row already.
 	shared, claimed map[string]bool
 	// candidates are the new rows that resemble a removed one, by resemblances.
-	candidates map[string]*candidates
+	candidates map[uint64]*candidates
 	// hasUnmatchedRows says which sides rebuilt a table without a key and have new rows, any of which may be an old one.
 	hasUnmatchedRows [3]bool
 	// plain has the keys of the rows that each side plainly deleted, once that has been looked up.
@@ -45,8 +45,8 @@ type removal struct {
 
 // candidates are the new rows that are alike in one way.
 type candidates struct {
-	// rows are those of each side, and under Base those that both sides inserted.
-	rows [3][]rowops.Row
+	// keys are those of each side's rows, and under Base of those that both sides inserted.
+	keys [3][][]byte
 	// surplus is how many more such rows each side added than it removed.
 	surplus [3]int
 }
@@ -66,7 +66,7 @@ func (m *merger) mergeRemovals(ctx context.Context, t *tracker) error {
 		batch = append(batch, removal{Versions{r.sides[Base].Row, r.sides[Ours].Row, r.sides[Theirs].Row}, r})
 	}
 	for c, err := range t.changesOf(Theirs) {
-		if err == nil && c.Old != nil && t.isContested(c.Key) && !t.Tracks(c.Key) {
+		if err == nil && c.Old != nil && t.IsContested(c.Key) && !t.Tracks(c.Key) {
 			batch, err = g.appendRemoval(batch, c)
 			size += rowOverhead + len(c.Old) + len(c.New)
 		}
@@ -88,7 +88,7 @@ func (g *guesser) findShared() error {
 		if err != nil {
 			return err
 		}
-		if c.Old == nil && g.isContested(c.Key) {
+		if c.Old == nil && g.IsContested(c.Key) {
 			g.shared[string(c.Key)] = true
 		}
 	}
@@ -113,7 +113,7 @@ func (g *guesser) appendRemoval(batch []removal, c tree.Change) ([]removal, erro
 
 // mergeBatch finds the candidates for some removed rows, in one pass over each side's changes, and decides those rows.
 func (g *guesser) mergeBatch(ctx context.Context, batch []removal) error {
-	g.candidates = map[string]*candidates{}
+	g.candidates = map[uint64]*candidates{}
 	g.plain = [3]map[string]bool{}
 	var removers [3]bool
 	for _, r := range batch {
@@ -126,8 +126,8 @@ func (g *guesser) mergeBatch(ctx context.Context, batch []removal) error {
 		if err != nil {
 			return err
 		}
-		for _, text := range like.all() {
-			g.candidates[text] = new(candidates)
+		for _, digest := range like.all() {
+			g.candidates[digest] = new(candidates)
 		}
 		removers[Ours] = removers[Ours] || row[Ours].Data == nil
 		removers[Theirs] = removers[Theirs] || row[Theirs].Data == nil
@@ -181,8 +181,8 @@ func (g *guesser) isFree(side Side, key []byte) bool {
 
 func (g *guesser) countRemoved(side Side, row rowops.Row) error {
 	like, err := g.likeness(row)
-	for _, text := range like.all() {
-		if list := g.candidates[text]; list != nil {
+	for _, digest := range like.all() {
+		if list := g.candidates[digest]; list != nil {
 			list.surplus[side]--
 		}
 	}
@@ -196,8 +196,8 @@ func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	for _, text := range like.all() {
-		list := g.candidates[text]
+	for _, digest := range like.all() {
+		list := g.candidates[digest]
 		if list == nil {
 			continue
 		}
@@ -209,37 +209,37 @@ func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
 			owner = Base
 		}
 		list.surplus[side]++
-		list.rows[owner] = append(list.rows[owner], rowops.Row{Key: bytes.Clone(row.Key), Data: slices.Clone(row.Data)})
+		list.keys[owner] = append(list.keys[owner], bytes.Clone(row.Key))
 		found = true
 	}
 	return found, nil
 }
 
-// candidate returns the first free candidate of a side with one of these resemblances, or nothing.
-func (g *guesser) candidate(texts []string, side Side) rowops.Row {
-	for _, text := range texts {
-		for found := g.candidates[text]; found != nil && len(found.rows[side]) > 0; found.rows[side] = found.rows[side][1:] {
-			if row := found.rows[side][0]; !g.claimed[string(row.Key)] {
-				return row
+// candidate returns the key of a side's first free candidate with one of these resemblances, or nil.
+func (g *guesser) candidate(digests []uint64, side Side) []byte {
+	for _, digest := range digests {
+		for found := g.candidates[digest]; found != nil && len(found.keys[side]) > 0; found.keys[side] = found.keys[side][1:] {
+			if key := found.keys[side][0]; !g.claimed[string(key)] {
+				return key
 			}
 		}
 	}
-	return rowops.Row{}
+	return nil
 }
 
-// guess returns the new rows that may stand for a row, on the sides that removed it.
-func (g *guesser) guess(row Versions, like likeness) (guessed Versions) {
-	look := func(texts []string, side Side) rowops.Row {
+// guess returns the keys of the new rows that may stand for a row, on the sides that removed it.
+func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte) {
+	look := func(digests []uint64, side Side) []byte {
 		if row[side].Data != nil || g.plain[side][string(row[Base].Key)] {
-			return rowops.Row{}
+			return nil
 		}
 		if row[side.Other()].Data != nil {
 			// It clashes anyway. Naming one of many new rows would only put that row at risk.
-			texts = slices.DeleteFunc(slices.Clone(texts), func(text string) bool {
-				return g.candidates[text] != nil && g.candidates[text].surplus[side] > 0
+			digests = slices.DeleteFunc(slices.Clone(digests), func(digest uint64) bool {
+				return g.candidates[digest] != nil && g.candidates[digest].surplus[side] > 0
 			})
 		}
-		return g.candidate(texts, side)
+		return g.candidate(digests, side)
 	}
 	for _, side := range bothSides {
 		guessed[side] = look(like.close, side)
@@ -247,10 +247,10 @@ func (g *guesser) guess(row Versions, like likeness) (guessed Versions) {
 	// A loose likeness counts only where the row would otherwise live on under two new keys.
 	loose := guessed
 	for _, side := range bothSides {
-		if loose[side].Key == nil {
+		if loose[side] == nil {
 			loose[side] = look(like.loose, side)
 		}
-		if loose[side].Key == nil && (row[side].Key == nil || bytes.Equal(row[side].Key, row[Base].Key)) {
+		if loose[side] == nil && (row[side].Key == nil || bytes.Equal(row[side].Key, row[Base].Key)) {
 			return guessed
 		}
 	}
@@ -265,19 +265,19 @@ func (g *guesser) mergeRemoval(r removal) error {
 		return err
 	}
 	bothRemoved := row[Ours].Data == nil && row[Theirs].Data == nil
-	if alike := g.candidate(like.all(), Base); bothRemoved && alike.Key != nil {
-		g.claimed[string(alike.Key)] = true
+	if alike := g.candidate(like.all(), Base); bothRemoved && alike != nil {
+		g.claimed[string(alike)] = true
 		return nil
 	}
 	guessed := g.guess(row, like)
-	if bothRemoved && guessed[Ours].Key == nil && guessed[Theirs].Key == nil && g.hasUnmatchedRows == [3]bool{} {
+	if bothRemoved && guessed[Ours] == nil && guessed[Theirs] == nil && g.hasUnmatchedRows == [3]bool{} {
 		return nil
 	}
 	return g.addDeleteConflict(r, guessed)
 }
 
 // addDeleteConflict makes the conflict over a removed row, with the new rows that may stand for it as its sides.
-func (g *guesser) addDeleteConflict(r removal, guessed Versions) error {
+func (g *guesser) addDeleteConflict(r removal, guessed [3][]byte) error {
 	c := &record.Conflict{Kind: record.Delete, Table: g.Layout, Key: r.Versions[Base].Key, Column: -1, Sides: r.Versions}
 	if r.tracked != nil {
 		member, err := r.tracked.member()
@@ -287,19 +287,32 @@ func (g *guesser) addDeleteConflict(r removal, guessed Versions) error {
 		c = record.ForTrackedRow(member, c.Key)
 	}
 	for _, side := range bothSides {
-		if guessed[side].Key != nil {
-			c.Sides[side] = guessed[side]
-			c.Subject = ""
-			g.claimed[string(guessed[side].Key)] = true
+		if guessed[side] != nil {
+			if err := g.claim(c, side, guessed[side]); err != nil {
+				return err
+			}
 		} else if c.Sides[side].Data == nil && g.hasUnmatchedRows[side] {
 			return &UnmatchedError{g.Table}
 		}
 	}
-	// The tables hold our side, so their corrected row waits in the conflict.
-	if key := guessed[Theirs].Key; key != nil {
-		if err := g.Write(key, nil); err != nil {
-			return err
-		}
-	}
 	return g.merger.Clash(c)
+}
+
+// claim makes a side's new row that side of a conflict. The tables hold ours, so one of theirs waits in the conflict.
+func (g *guesser) claim(c *record.Conflict, side Side, key []byte) (err error) {
+	g.claimed[string(key)] = true
+	c.Subject = ""
+	c.Sides[side].Key = key
+	if side == Ours {
+		c.Sides[side].Data, err = g.Ours(key)
+		return err
+	}
+	rows, err := g.merger.Merged.Table(g.Name)
+	if err != nil {
+		return err
+	}
+	if c.Sides[side].Data, err = rows.Get(key); err != nil {
+		return err
+	}
+	return g.Write(key, nil)
 }

@@ -4,18 +4,20 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/storage/tree"
 )
 
-// likeness is the texts that a row shares with those that look like it.
+// likeness is the digests that a row shares with those that look like it.
 type likeness struct {
-	close []string
+	close []uint64
 	// loose is shared by rows whose keys differ in the last of several columns alone, whatever their cells.
-	loose []string
+	loose []uint64
 }
 
-func (l likeness) all() []string { return slices.Concat(l.close, l.loose) }
+func (l likeness) all() []uint64 { return slices.Concat(l.close, l.loose) }
 
 func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 	if err := g.reader.Reset(row.Key, row.Data); err != nil {
@@ -24,7 +26,7 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 	like.close = rowops.Resemblances(g.Layout, g.reader)
 	if key := g.KeyColumns; len(key) > 1 {
 		last := g.reader.Raw(key[len(key)-1])
-		like.loose = []string{"\x00" + string(row.Key[:len(row.Key)-len(last)])}
+		like.loose = []uint64{xxh3.Hash(row.Key[:len(row.Key)-len(last)])}
 	}
 	return like, nil
 }
@@ -53,7 +55,7 @@ func (g *guesser) plainDeletes(ctx context.Context, side Side, batch []removal) 
 
 // noteDeletes says, of the keys in deleted that one commit removes, whether it adds nothing like them.
 func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]bool) error {
-	removed := map[string][]string{}
+	removed := map[uint64][]string{}
 	for c, err := range changes {
 		if err != nil {
 			return err
@@ -66,8 +68,8 @@ func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]bool) err
 			return err
 		}
 		deleted[string(c.Key)] = true
-		for _, text := range like.all() {
-			removed[text] = append(removed[text], string(c.Key))
+		for _, digest := range like.all() {
+			removed[digest] = append(removed[digest], string(c.Key))
 		}
 	}
 	return g.noteInserts(changes, removed, deleted)
@@ -75,7 +77,7 @@ func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]bool) err
 
 // noteInserts clears, in deleted, each removed row that resembles one which the same changes add. removed holds the
 // keys of the removed rows, by their likenesses.
-func (g *guesser) noteInserts(changes tree.Changes, removed map[string][]string, deleted map[string]bool) error {
+func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]string, deleted map[string]bool) error {
 	for c, err := range changes {
 		if err != nil || len(removed) == 0 {
 			return err
@@ -87,11 +89,11 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[string][]string,
 		if err != nil {
 			return err
 		}
-		for _, text := range like.all() {
-			for _, key := range removed[text] {
+		for _, digest := range like.all() {
+			for _, key := range removed[digest] {
 				deleted[key] = false
 			}
-			delete(removed, text)
+			delete(removed, digest)
 		}
 	}
 	return nil

@@ -211,7 +211,7 @@ func (l *link) trackRivals(ctx context.Context, key []byte, values []value.Value
 
 // sidesThatMatter returns the sides whose moves bear on one of their changes. Their own do if ours changed the row too.
 func (t *tracker) sidesThatMatter(key []byte) []Side {
-	if t.isContested(key) {
+	if t.IsContested(key) {
 		return bothSides[:]
 	}
 	return bothSides[:1]

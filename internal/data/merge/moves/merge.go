@@ -67,6 +67,8 @@ type Table struct {
 	// slots are the tracked keys.
 	slots  map[string]*slot
 	trails [3]*Trail
+	// contested has the keys of Contested, once there is a reason to look them up.
+	contested map[string]bool
 }
 
 // A Misfit is a value as one side wrote it.
@@ -89,6 +91,17 @@ func (t *Table) trailOn(r *Route, side Side) (*Trail, error) {
 
 // Tracks reports whether Merge has dealt with the rows under a key.
 func (t *Table) Tracks(key []byte) bool { return t.slots[string(key)] != nil }
+
+// IsContested reports whether a key is one of Contested.
+func (t *Table) IsContested(key []byte) bool {
+	if t.contested == nil {
+		t.contested = map[string]bool{}
+		for _, key := range t.Contested {
+			t.contested[string(key)] = true
+		}
+	}
+	return t.contested[string(key)]
+}
 
 // Moved reports whether a key is tracked, or either side moved a row from or to it. It is for after Merge.
 func (t *Table) Moved(key []byte) (bool, error) {

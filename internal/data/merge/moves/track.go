@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -25,8 +26,6 @@ type tracker struct {
 	chains [][]*slot
 	read   int
 	rows   []*row
-	// contested has the keys of Contested, once the table has a reason to look them up.
-	contested map[string]bool
 	// ties are the trails of all of each side's moves, and uses what its commits did with keys, once they are needed.
 	ties [3]*Trail
 	uses [3]*keyUses
@@ -34,6 +33,8 @@ type tracker struct {
 	untraced [3]map[string]bool
 	// asked counts the keys whose uses were looked for one at a time.
 	asked [3]int
+	// suspects are those among them that the other side inserted.
+	suspects []string
 	// removed are the tracked rows that may have been typed in again.
 	removed []*row
 }
@@ -44,16 +45,6 @@ type slot struct {
 	cells [3][]byte
 	// holders are the rows that those cells belong to.
 	holders [3]*row
-}
-
-func (t *tracker) isContested(key []byte) bool {
-	if t.contested == nil {
-		t.contested = map[string]bool{}
-		for _, key := range t.Contested {
-			t.contested[string(key)] = true
-		}
-	}
-	return t.contested[string(key)]
 }
 
 // changesOf is Changes, with an error in the stream.
@@ -100,17 +91,31 @@ func (t *tracker) reusedBy(ctx context.Context, side Side) (map[string]bool, err
 	return uses.reused, nil
 }
 
-// listUntraced lists the keys that a side changed, if it is Untraced.
+// listUntraced lists the keys that a side changed, if it is Untraced. It adds the other side's new rows that equal
+// one of those in all but a hidden key.
 func (t *tracker) listUntraced(side Side) error {
 	if !t.Untraced[side] {
 		return nil
 	}
 	t.untraced[side] = map[string]bool{}
+	written := map[chunk.Hash]bool{}
 	for c, err := range t.changesOf(side) {
 		if err != nil {
 			return err
 		}
 		t.untraced[side][string(c.Key)] = true
+		if t.Keyless() && c.New != nil {
+			written[chunk.Sum(c.New)] = true
+		}
+	}
+	for c, err := range t.changesOf(side.Other()) {
+		if err != nil || len(written) == 0 {
+			return err
+		}
+		if c.Old == nil && written[chunk.Sum(c.New)] {
+			t.untraced[side][string(c.Key)] = true
+			t.suspects = append(t.suspects, string(c.Key))
+		}
 	}
 	return nil
 }
@@ -172,7 +177,7 @@ func (t *tracker) trackContested(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, key := range slices.Concat(slices.Sorted(maps.Keys(t.Orphans)), slices.Sorted(maps.Keys(t.Twins))) {
+	for _, key := range slices.Concat(slices.Sorted(maps.Keys(t.Orphans)), slices.Sorted(maps.Keys(t.Twins)), t.suspects) {
 		if err := t.track([]byte(key)); err != nil {
 			return err
 		}
@@ -236,7 +241,7 @@ func (t *tracker) trackIfUsed(key []byte) error {
 	merged, errMerged := rows.Get(key)
 	ours, errOurs := t.Ours(key)
 	moved, err := t.Moved(key)
-	if err := errors.Join(errMerged, errOurs, err); err != nil || merged == nil && ours == nil && !moved && !t.isContested(key) {
+	if err := errors.Join(errMerged, errOurs, err); err != nil || merged == nil && ours == nil && !moved && !t.IsContested(key) {
 		return err
 	}
 	return t.track(key)

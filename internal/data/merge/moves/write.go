@@ -109,7 +109,7 @@ func (t *tracker) clear() error {
 		if !t.Tracks(at.key) {
 			continue
 		}
-		if t.isContested(at.key) {
+		if t.IsContested(at.key) {
 			if err := t.Forget(at.key); err != nil {
 				return err
 			}
