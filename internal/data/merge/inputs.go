@@ -104,12 +104,13 @@ func (m *Merger) heads() []*history.Commit {
 }
 
 // windows hold the commits of ours and of the earlier sources that steps have asked for.
-type windows struct{ all, disputable, importing *history.Window }
+type windows struct{ all, disputable, importing, reshaping *history.Window }
 
 func newWindows(g *history.Graph) windows {
 	return windows{
 		all:        g.Window(nil, func(*history.Commit) bool { return true }),
 		disputable: dispute.Window(g),
+		reshaping:  reshapingWindow(g),
 		importing:  g.Window(history.Tagged(history.TagImport, history.TagFileAct), func(c *history.Commit) bool { return c.Fields.HasImports() }),
 	}
 }

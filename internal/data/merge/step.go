@@ -37,8 +37,6 @@ type step struct {
 	// routes lead from the base to each side, and logs have the keys that each deleted, once they are needed.
 	routes [3]*moves.Route
 	logs   [3]*moves.Log
-	// reshapers are what reshapersOf has found.
-	reshapers [3][]*history.Commit
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
 	// orphans has, by table and key, the rows that the first try left without a parent.

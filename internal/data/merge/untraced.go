@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -70,22 +69,30 @@ func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *tabl
 	return history.RefTo(l).In(before), history.RefTo(l).In(after), nil
 }
 
-// reshapersOf returns the commits of a side that changed a definition or moved a row, or the work behind them if they are of a split.
-func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
-	if s.reshapers[side] != nil {
-		return s.reshapers[side], nil
+// reshapersOf returns the commits of a side that may have changed a definition or moved a row. For a commit that writes
+// held rows again, it returns the work behind that.
+func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
+	if side == Ours && s.brought != nil {
+		commits, err = s.since.reshaping.Between(s.bases, s.known)
+	} else {
+		commits, err = s.commitsOf(side, mayReshape())
 	}
-	commits, err := s.commitsOf(side, history.Reshaping().Or(history.Moving()))
-	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
-		reshapes, failure := s.graph.Reshapes(c)
-		err = cmp.Or(err, failure)
-		return !reshapes && c.Fields.Moves().IsZero()
+	if err != nil {
+		return nil, err
+	}
+	return s.graph.WorkIn(commits)
+}
+
+func mayReshape() history.Filter {
+	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagHolding))
+}
+
+// reshapingWindow returns the window for our side of reshapersOf.
+func reshapingWindow(g *history.Graph) *history.Window {
+	return g.Window(mayReshape(), func(c *history.Commit) bool {
+		reshapes, err := g.Reshapes(c)
+		return reshapes || err != nil || !c.Fields.Moves().IsZero() || c.WaitsForReview() // whoever reads it next reports the error
 	})
-	if err == nil {
-		commits, err = s.graph.WorkIn(commits)
-	}
-	s.reshapers[side] = append([]*history.Commit{}, commits...)
-	return commits, err
 }
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether a side has, under one new key, another

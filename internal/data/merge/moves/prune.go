@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -17,7 +16,7 @@ import (
 // keys that were committed before, and only to keys that it has.
 
 // Prune returns the tables of a draft, with only such moves. A merge or an undoing may move rows that its parent lacks,
-// from keys that earlier moves name.
+// from keys that earlier commits had.
 func Prune(ctx context.Context, g *history.Graph, data table.Snapshot, d history.Draft) (table.Snapshot, error) {
 	head := d.Parents[0]
 	at, err := At(g, head, data.Moves)
@@ -83,7 +82,7 @@ func (p *pruner) prune(ctx context.Context, from *history.Commit, data table.Sna
 		if err != nil {
 			return data, err
 		}
-		changes, err := p.changesIn(was, data.At(i))
+		changes, err := p.changesIn(ctx, was, data.At(i))
 		if err == nil {
 			err = cmp.Or(e.RecordMoves(data.Catalog.Tables[i], changes...), p.markFormerKeys(e, was.Layout, before, data.Catalog.Tables[i]))
 		}
@@ -133,7 +132,7 @@ func keysFor(ctx context.Context, env *table.Env, t table.Table, l *table.Layout
 }
 
 // changesIn returns the changes of key that may be recorded for one table.
-func (p *pruner) changesIn(was, now table.Table) (kept []table.KeyChange, err error) {
+func (p *pruner) changesIn(ctx context.Context, was, now table.Table) (kept []table.KeyChange, err error) {
 	trail, err := p.route.Trail(now.Layout, was.Layout)
 	if err != nil {
 		return nil, err
@@ -160,7 +159,10 @@ func (p *pruner) changesIn(was, now table.Table) (kept []table.KeyChange, err er
 			return nil, err
 		}
 	}
-	known, err := p.fromKnownKeys(now.Layout, unknown)
+	if len(unknown) == 0 {
+		return kept, nil
+	}
+	known, err := p.fromKnownKeys(ctx, now.Layout, unknown)
 	return append(kept, known...), err
 }
 
@@ -181,26 +183,27 @@ func appendReplaced(kept []table.KeyChange, c table.KeyChange, had, arrived bool
 	return kept, err
 }
 
-// fromKnownKeys returns those changes whose old keys are in the moves of a commit behind the sources.
-func (p *pruner) fromKnownKeys(l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
-	for c, err := range p.graph.LogOf(history.Moving(), slices.DeleteFunc(slices.Clone(p.sources), func(c *history.Commit) bool { return c.Movers() == 0 })...) {
-		if err != nil || len(changes) == 0 {
+// fromKnownKeys returns those changes whose old keys some commit behind the sources has written or deleted.
+func (p *pruner) fromKnownKeys(ctx context.Context, l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
+	unknown := map[string]table.KeyChange{}
+	var keys [][]byte
+	for _, c := range changes {
+		unknown[string(c.From)] = c
+		keys = append(keys, c.From)
+	}
+	for c, err := range p.graph.LogOf(history.EditingRows(keys...), p.sources...) {
+		if err != nil || len(unknown) == 0 {
 			return known, err
 		}
-		earlier := p.graph.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
-		var rest []table.KeyChange
-		for _, change := range changes {
-			_, found, err := earlier.Get(change.From)
-			switch {
-			case err != nil:
+		for edit, err := range editsOf(ctx, p.graph, c, l) {
+			if err != nil {
 				return nil, err
-			case found:
+			}
+			if change, found := unknown[string(edit.Key)]; found {
 				known = append(known, change)
-			default:
-				rest = append(rest, change)
+				delete(unknown, string(edit.Key))
 			}
 		}
-		changes = rest
 	}
 	return known, nil
 }
