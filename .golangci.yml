@@ -75,7 +75,7 @@ linters:
             - tabletrail/internal/data/value
             - tabletrail/internal/data/sqltext
         history:
-          files: ["**/internal/data/history/**", "**/internal/data/lineage/**", "**/internal/data/rules/**", "!$test"]
+          files: ["**/internal/data/history/**", "**/internal/data/lineage/**", "**/internal/data/rules/**", "**/internal/members/*.go", "!$test"]
           list-mode: lax
           deny: *module
           allow:
@@ -88,6 +88,13 @@ linters:
             - tabletrail/internal/data/value
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
+            - tabletrail/internal/members$
+            - tabletrail/internal/members/signature
+        signature:
+          files: ["**/internal/members/signature/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow: [tabletrail/internal/storage]
         merge:
           files: ["**/internal/data/merge/**", "!$test"]
           list-mode: lax
@@ -121,6 +128,7 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
+            - tabletrail/internal/members
             - tabletrail/internal/data
         inspect:
           files: ["**/internal/repo/inspect/**", "!$test"]
@@ -129,9 +137,19 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
+            - tabletrail/internal/members
             - tabletrail/internal/data
             - tabletrail/internal/repo$
             - tabletrail/internal/remote$
+        oversight:
+          files: ["**/internal/members/audit/**", "**/internal/members/census/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/storage
+            - tabletrail/internal/data
+            - tabletrail/internal/members
+            - tabletrail/internal/repo
         bucket:
           files: ["**/internal/bucket/**", "!$test"]
           list-mode: lax
@@ -162,6 +180,7 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
+            - tabletrail/internal/members
             - tabletrail/internal/data
             - tabletrail/internal/repo$
             - tabletrail/internal/bucket
@@ -173,6 +192,7 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
+            - tabletrail/internal/members
             - tabletrail/internal/data
             - tabletrail/internal/repo
             - tabletrail/internal/query
@@ -194,6 +214,7 @@ linters:
           allow:
             - tabletrail/internal/base
             - tabletrail/internal/storage
+            - tabletrail/internal/members
             - tabletrail/internal/data
             - tabletrail/internal/repo
             - tabletrail/internal/bucket

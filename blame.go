@@ -24,10 +24,14 @@ func (s *State) Blame(ctx context.Context, revision, table string, key ...string
 	if err != nil {
 		return nil, err
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return nil, err
+	}
 	return convertAll(cells, func(c inspect.Cell) BlamedCell {
 		cell := BlamedCell{Column: c.Column, Value: Value(c.Value)}
 		if c.Commit != nil {
-			cell.Commit = new(commitOf(c.Commit))
+			cell.Commit = new(marker.commitOf(c.Commit))
 		}
 		return cell
 	}), nil
@@ -52,11 +56,15 @@ func (s *State) RowLog(ctx context.Context, revision, table string, key ...strin
 	if err != nil || len(found) == 0 {
 		return nil, err
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return nil, err
+	}
 	schema := schemaOf(found[0].Layout)
 	var events []RowEvent
 	for i := range found {
 		if i == 0 || found[i].Commit != found[i-1].Commit {
-			events = append(events, RowEvent{Commit: commitOf(found[i].Commit)})
+			events = append(events, RowEvent{Commit: marker.commitOf(found[i].Commit)})
 		}
 		row := &RowDiff{Schema: schema}
 		row.set(&found[i].RowDiff)
@@ -88,10 +96,14 @@ func (s *State) CellLog(ctx context.Context, t *Table, row *Row, column int) ([]
 	if err != nil {
 		return nil, err
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return nil, err
+	}
 	key := convertAll(t.Key, func(i int) value.Value { return value.Value(row.Values[i]) })
 	events, err := baseline.CellLog(ctx, row.ID, key, column)
 	return convertAll(events, func(e inspect.CellEvent) CellEvent {
-		return CellEvent{Commit: commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value), Standing: Standing(e.Standing)}
+		return CellEvent{Commit: marker.commitOf(e.Commit), Kind: ChangeKind(e.Kind), Value: Value(e.Value), Standing: Standing(e.Standing)}
 	}), err
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/repo"
@@ -72,6 +73,7 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 			stored.Branches = earlier.Branches
 			stored.Tags = earlier.Tags
 			stored.Seen = earlier.Seen
+			stored.Landings = earlier.Landings
 		}
 		n.Remotes[repo.Origin] = stored
 		applySettings(n, settings)
@@ -87,5 +89,8 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 	if err = host.Clone(ctx); errors.Is(err, remote.ErrEmpty) {
 		return fmt.Errorf("%w: check the address, or sync the first copy to it", remote.ErrEmpty)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return audit.CatchUp(context.WithoutCancel(ctx), r, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"tabletrail/internal/members"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/lite"
@@ -38,7 +39,8 @@ type DB struct {
 }
 
 func repoOptions() repo.Options {
-	return repo.Options{Checks: check.Compile, Views: ddl.BrokenViews, Defaults: lite.Draw}
+	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: Version}
+	return repo.Options{Signer: signer, Checks: check.Compile, Views: ddl.BrokenViews, Defaults: lite.Draw}
 }
 
 func opened(r *repo.Repo, err error) (*DB, error) {

@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -89,7 +90,8 @@ func (s *State) Show(ctx context.Context, revision string) (Commit, *Diff, error
 		return Commit{}, nil, err
 	}
 	diff, err := diffOf(inspect.Commit(ctx, s.work.Repo.Graph, c))
-	return commitOf(c), diff, err
+	marker, unread := s.nameMarker()
+	return marker.commitOf(c), diff, cmp.Or(err, unread)
 }
 
 // DiffFromBase returns what a revision has changed since it parted from another, such as the branch that it is to be merged into.

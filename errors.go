@@ -4,6 +4,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
@@ -46,6 +47,11 @@ var (
 	ErrCannotUndo = repo.ErrCannotUndo
 	// ErrNotCurator means that the survey's rules keep something for its curators. Nothing was changed.
 	ErrNotCurator = rules.ErrNotCurator
+	// ErrLockedOut means that a change would leave no curator with a laptop that is admitted. Nothing was changed.
+	ErrLockedOut = rules.ErrLockedOut
+	// ErrUsedInvitation and ErrRevokedInvitation mean that Join refused an invitation. Nothing was changed.
+	ErrUsedInvitation    = members.ErrUsedInvitation
+	ErrRevokedInvitation = members.ErrRevokedInvitation
 	// ErrNotFastForward means that a push was refused, since the host has commits that it lacks. Nothing changed.
 	ErrNotFastForward = remote.ErrNotFastForward
 	// ErrUnreachable means that the host could not be reached. The call saved nothing there, and never will.

@@ -35,7 +35,13 @@ func (db *DB) Queued(remote string) (int, error) {
 }
 
 func (db *DB) fetch(ctx context.Context, name string) (history.Refs, error) {
-	err := db.onRemote(ctx, name, func(client *remote.Client) error { return client.Fetch(ctx) })
+	before, err := db.repo.View()
+	if err == nil {
+		err = db.onRemote(ctx, name, func(client *remote.Client) error { return client.Fetch(ctx) })
+	}
+	if err == nil {
+		err = db.checkArrivals(ctx, before)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -62,6 +62,10 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 	if err != nil {
 		return failed[HistoryEntry](err)
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return failed[HistoryEntry](err)
+	}
 	return func(yield func(HistoryEntry, error) bool) {
 		standings, err := inspect.StandingsOf(s.work, head)
 		if err != nil {
@@ -69,7 +73,7 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 			return
 		}
 		defer standings.Close()
-		picker := &commitPicker{HistoryOptions: o, standings: standings, graph: s.work.Repo.Graph}
+		picker := &commitPicker{HistoryOptions: o, marker: marker, standings: standings, graph: s.work.Repo.Graph}
 		for c, err := range picker.candidates(head) {
 			var entry *HistoryEntry
 			if err = cmp.Or(err, ctx.Err()); err == nil {
@@ -91,6 +95,7 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 
 type commitPicker struct {
 	HistoryOptions
+	marker    *nameMarker
 	graph     *history.Graph
 	follower  *inspect.Follower
 	standings *inspect.Standings
@@ -129,7 +134,7 @@ func (p *commitPicker) entry(ctx context.Context, c *history.Commit) (_ *History
 		}
 	}
 	standing, err := p.standings.Of(ctx, c)
-	entry := &HistoryEntry{Commit: commitOf(c), Standing: Standing(standing)}
+	entry := &HistoryEntry{Commit: p.marker.commitOf(c), Standing: Standing(standing)}
 	if !p.Stat || err != nil {
 		return entry, err
 	}

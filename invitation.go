@@ -15,11 +15,12 @@ import (
 
 	"tabletrail/internal/base/userdir"
 	"tabletrail/internal/files"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
 
 const (
-	invitationFormat = 1
+	invitationFormat = 2
 	// MaxInvitation is the most bytes that an invitation's file has.
 	MaxInvitation = 64 << 10
 )
@@ -35,7 +36,12 @@ type Invitation struct {
 	// Survey tells the database at that address from any other.
 	Survey string `json:"survey"`
 	Key    Key    `json:"key,omitzero"`
+	// Pass lets one laptop of the person's join the members. It is empty if the invitation admits nobody.
+	Pass Pass `json:"pass,omitempty"`
 }
+
+// A Pass is the secret of an invitation. It is never printed.
+type Pass = members.Secret
 
 // invitationFile is an Invitation as it is written. Check shows whether it has been changed by accident.
 type invitationFile struct {
@@ -47,7 +53,18 @@ type invitationFile struct {
 
 func (inv Invitation) check() string {
 	fields := []string{inv.Name, inv.Email, inv.URL, inv.Endpoint, inv.Survey, inv.Key.ID, inv.Key.Secret, inv.Key.Region}
+	if inv.Pass != "" {
+		fields = append(fields, string(inv.Pass))
+	}
 	return chunk.Sum([]byte(strings.Join(fields, "\x00"))).Short()
+}
+
+// author returns the person as their commits name them.
+func (inv Invitation) author() string {
+	if inv.Email == "" {
+		return inv.Name
+	}
+	return inv.Name + " <" + inv.Email + ">"
 }
 
 // Title returns a name for the survey that can also be a folder's: the last part of its address.
@@ -67,15 +84,33 @@ func (inv Invitation) Save(path string) error {
 	if _, err := ReadInvitation(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is there already, and is no invitation: choose another name", path)
 	}
+	return userdir.WritePrivate(path, inv.Text())
+}
+
+// Text returns what Save writes.
+func (inv Invitation) Text() []byte {
 	var text bytes.Buffer
 	out := json.NewEncoder(&text)
 	out.SetEscapeHTML(false)
 	out.SetIndent("", "  ")
 	note := "Start tabletrail, and drop this file on its page. It is for you alone: delete it afterwards."
-	if err := out.Encode(invitationFile{invitationFormat, note, inv, inv.check()}); err != nil {
-		return err
+	_ = out.Encode(invitationFile{invitationFormat, note, inv, inv.check()}) // it has only plain values
+	return text.Bytes()
+}
+
+// FileName returns a name for the invitation's file, which differs for each address and is the same on every system.
+func (inv Invitation) FileName() string {
+	address := members.Address(inv.author())
+	plain := strings.Map(func(r rune) rune {
+		if r >= 'a' && r <= 'z' || r >= '0' && r <= '9' || strings.ContainsRune("@.-_", r) {
+			return r
+		}
+		return '_'
+	}, address)
+	if plain != address || len(plain) > 100 || !strings.Contains(plain, "@") || plain[0] == '.' || plain[0] == '-' {
+		plain = fmt.Sprintf("%s-%.60s", chunk.Sum([]byte(address)).Short(), plain)
 	}
-	return userdir.WritePrivate(path, text.Bytes())
+	return plain + ".invitation"
 }
 
 // ReadInvitation reads the file that Save wrote.
@@ -106,7 +141,7 @@ func ParseInvitation(text []byte) (Invitation, error) {
 	switch {
 	case file.Format > invitationFormat:
 		return Invitation{}, errors.New("this invitation was made by a newer tabletrail: upgrade this one")
-	case err != nil || file.Format != invitationFormat || file.Check != file.check():
+	case err != nil || file.Format < 1 || file.Check != file.check():
 		return Invitation{}, errors.New("this invitation has been damaged or edited: ask for it to be sent again")
 	}
 	return file.Invitation, nil

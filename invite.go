@@ -8,9 +8,15 @@ import (
 	"strings"
 
 	"tabletrail/internal/bucket/open"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 )
 
 // A Key lets one person use a bucket. ID and Secret are S3's access key, or Azure's account and its shared access signature.
@@ -26,14 +32,108 @@ type InviteOptions struct {
 	Person string
 	// Remote is the one to join. URL and Endpoint replace its address, if the person reaches it by another.
 	Remote, URL, Endpoint string
-	// Key is the person's. If it has no secret, it comes from the environment's variables, and never from a key that this
-	// user has joined with. NoKey is for a host that needs none, or a person who has their own.
-	Key   Key
-	NoKey bool
+	// Key is the person's. NoKey is for a host that needs none, or a person who has their own. EnvironmentKey hands on
+	// the one in the environment's variables instead, which is likely this user's own.
+	Key                   Key
+	NoKey, EnvironmentKey bool
 }
 
-// Invite makes an invitation to this database, which must have been synced. It needs no network.
+// Invite makes an invitation to this database, which must have been synced. It needs no network. It lists the person
+// among the members, in a commit of its own: see ShareMembers. A new survey's first invitation also has names proved.
+//
+// While names are not proved, one who can't change the members gets an invitation that lists nobody.
 func (db *DB) Invite(ctx context.Context, o InviteOptions) (inv Invitation, err error) {
+	err = db.InviteAll(ctx, []InviteOptions{o}, func(made Invitation) error {
+		inv = made
+		return nil
+	})
+	return inv, err
+}
+
+// InviteAll is Invite for many, in one commit. It checks all of them, and then gives each invitation to keep. If that
+// fails, nobody is listed.
+func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(Invitation) error) error {
+	invitations := make([]Invitation, len(people))
+	addresses := map[string]bool{}
+	for i, o := range people {
+		inv, err := db.invitationFor(ctx, o)
+		if address := members.Address(inv.author()); addresses[address] && err == nil {
+			err = fmt.Errorf("%s is in the list twice", address)
+		} else {
+			addresses[address] = true
+		}
+		if err != nil && len(people) > 1 {
+			return fmt.Errorf("%s: %w", o.Person, err)
+		}
+		if err != nil {
+			return err
+		}
+		invitations[i] = inv
+	}
+	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		err := db.listInvited(ctx, w, who, invitations)
+		for i := 0; i < len(invitations) && err == nil; i++ {
+			err = keep(invitations[i])
+		}
+		return err
+	})
+}
+
+// listInvited gives each invitation a pass, and commits the rows that list those.
+func (db *DB) listInvited(ctx context.Context, w *repo.Work, who repo.Authorship, invitations []Invitation) error {
+	inForce, err := rules.At(ctx, w.Repo.Graph, w.Head, w.Head)
+	if err != nil {
+		return err
+	}
+	proves, err := isFirstInvitation(w)
+	if err != nil {
+		return err
+	}
+	if err := db.requireKeeper(ctx, "invite", w, who); err != nil || who.Refused && !proves && !inForce.NamesProved {
+		if inForce.NamesProved || proves {
+			return err
+		}
+		return nil
+	}
+	var rows []members.Row
+	if proves {
+		if rows, err = db.firstKeys(ctx, w, who.Author); err != nil {
+			return err
+		}
+	}
+	for i, inv := range invitations {
+		invitations[i].Pass = members.NewSecret()
+		key, _ := invitations[i].Pass.Key() // a new one is sound
+		rows = append(rows, members.Row{Address: members.Address(inv.author()), Key: signature.KeyOf(key), Name: inv.Name, Kind: members.Invitation})
+	}
+	list := func(data table.Snapshot) (_ table.Snapshot, err error) {
+		if data, err = members.Put(ctx, data, rows...); !proves || err != nil {
+			return data, err
+		}
+		return rules.Set(ctx, data, rules.Names, rules.Proved)
+	}
+	message := "Invite " + fewOf(convertAll(invitations, Invitation.author))
+	return w.CommitApart(ctx, who, message, list, history.Field{Tag: history.TagMembers})
+}
+
+// isFirstInvitation reports whether the survey was begun by a release that proves names, has no members, and has not
+// set that rule.
+func isFirstInvitation(w *repo.Work) (bool, error) {
+	set, err := rules.Stored(w.Data)
+	if set[rules.Names] != "" || w.Data.Catalog.Table(table.KeysTable) != nil || err != nil {
+		return false, err
+	}
+	c := w.Head
+	for len(c.Parents) > 0 {
+		if c, err = w.Repo.Graph.LoadUncached(c.Parents[0]); err != nil {
+			return false, err
+		}
+	}
+	return len(c.Fields.Tagged(history.TagFounds)) > 0, nil
+}
+
+// invitationFor returns all of an invitation but its pass.
+func (db *DB) invitationFor(ctx context.Context, o InviteOptions) (inv Invitation, err error) {
 	if inv.Name, inv.Email, err = splitPerson(o.Person); err != nil {
 		return inv, err
 	}
@@ -57,6 +157,8 @@ func (db *DB) Invite(ctx context.Context, o InviteOptions) (inv Invitation, err 
 		return inv, nil
 	case o.Key.ID != "" || o.Key.Secret != "":
 		inv.Key = Key{ID: o.Key.ID, Secret: o.Key.Secret}
+	case !o.EnvironmentKey:
+		return inv, ErrNoKey
 	case unusable != nil:
 		return inv, fmt.Errorf("%w: %w", ErrNoKey, unusable)
 	case found.Secret == "":
@@ -76,13 +178,16 @@ func checkFolderInvitation(o InviteOptions) error {
 	return nil
 }
 
+// longestPerson bounds a name with its address.
+const longestPerson = 500
+
 // splitPerson reads "Name <mail>".
 func splitPerson(person string) (name, email string, err error) {
 	name, email, hasEmail := strings.Cut(strings.TrimSpace(person), "<")
 	email, closed := strings.CutSuffix(email, ">")
 	name = strings.TrimSpace(name)
 	email = strings.TrimSpace(email)
-	if name == "" || hasEmail != closed || checkSettings(personSettings(name, email)) != nil {
+	if name == "" || len(person) > longestPerson || hasEmail != closed || checkSettings(personSettings(name, email)) != nil {
 		return "", "", fmt.Errorf("%q is not a person like \"Ana Silva <ana@example.org>\"", person)
 	}
 	return name, email, nil

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
@@ -20,7 +23,8 @@ type JoinOptions struct {
 
 // Join clones the survey of an invitation into dir, and opens it. The copy signs commits with the person's name. Their key is
 // kept in this user's own settings folder. If it is cut short, the same call goes on from where it was. If dir holds a copy
-// already, Join is Accept.
+// already, Join is Accept. It writes nothing to the host: the invitation is used up when the person's first work lands.
+// The error may wrap ErrUsedInvitation or ErrRevokedInvitation.
 func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, error) {
 	if db, err := opened(repo.Open(dir, repoOptions())); err == nil {
 		if err := db.Accept(ctx, inv); err != nil {
@@ -36,11 +40,65 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 	if err != nil {
 		return nil, fmt.Errorf("can't keep the key: %w", err)
 	}
+	made := firstMissing(dir)
 	db, err := clone(ctx, stored, dir, o.Seed, personSettings(inv.Name, inv.Email))
 	if err != nil {
 		undo() // the next try brings it again
+		return nil, err
 	}
-	return db, err
+	if err := db.keepPass(ctx, inv); err != nil {
+		undo()
+		err = errors.Join(err, db.Close(), os.RemoveAll(filepath.Join(dir, Folder)))
+		if made != "" {
+			_ = os.Remove(made)
+		}
+		return nil, err
+	}
+	return db, nil
+}
+
+// keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are
+// proved, it refuses one that the survey is known to have no use for.
+func (db *DB) keepPass(ctx context.Context, inv Invitation) error {
+	if inv.Pass == "" {
+		return nil
+	}
+	pass, err := inv.Pass.Key()
+	if err != nil {
+		return err
+	}
+	key, err := db.repo.OwnKey()
+	if err != nil {
+		return err
+	}
+	row := members.Join(pass, inv.author(), key)
+	if err := db.checkJoin(ctx, row); err != nil {
+		return err
+	}
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row) })
+}
+
+func (db *DB) checkJoin(ctx context.Context, row members.Row) error {
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if shared == nil {
+		return err
+	}
+	inForce, err := w.RulesAt(ctx, shared)
+	if !inForce.NamesProved || err != nil {
+		return err
+	}
+	person, err := inForce.Members.Person(row.Address)
+	if person.MaySign(row.Key) || err != nil {
+		return err
+	}
+	if refusal := person.CheckJoin(row); refusal != nil && !errors.Is(refusal, members.ErrUnknownInvitation) { // its curator may not have synced yet
+		return fmt.Errorf("%w: ask for a new one", refusal)
+	}
+	return nil
 }
 
 // Accept gives a copy the name, the address and the key in an invitation, once the host has taken the key. The error wraps
@@ -63,6 +121,9 @@ func (db *DB) Accept(ctx context.Context, inv Invitation) error {
 		if err = dial.Try(ctx, stored, inv.Key, own); errors.Is(err, ErrOtherDatabase) {
 			return another
 		}
+	}
+	if err == nil {
+		err = db.keepPass(ctx, inv)
 	}
 	if err != nil {
 		return err

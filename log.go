@@ -19,6 +19,9 @@ type Commit struct {
 	// Time is in the author's own zone.
 	Time    time.Time `json:"date"`
 	Message string    `json:"message"`
+	// Unproved is set if the survey has names proved, and no key of Author's signed the commit. Only logs, blame and
+	// the commit of a diff set it.
+	Unproved bool `json:"unproved,omitempty"`
 }
 
 func commitOf(c *history.Commit) Commit {
@@ -44,13 +47,17 @@ func (s *State) walk(ctx context.Context, revision string, from func(*history.Co
 	if err != nil {
 		return failed[Commit](err)
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return failed[Commit](err)
+	}
 	return func(yield func(Commit, error) bool) {
 		for c, err := range from(head) {
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				yield(Commit{}, err)
 				return
 			}
-			if !yield(commitOf(c), nil) {
+			if !yield(marker.commitOf(c), nil) {
 				return
 			}
 		}
@@ -81,6 +88,10 @@ func (s *State) MergedBy(merge Hash) ([]Commit, error) {
 	if err != nil {
 		return nil, err
 	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return nil, err
+	}
 	merged, err := inspect.MergedBy(s.work.Repo.Graph, c)
-	return convertAll(merged, commitOf), err
+	return convertAll(merged, marker.commitOf), err
 }

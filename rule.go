@@ -11,6 +11,8 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
@@ -23,8 +25,8 @@ type Rule struct {
 	Set   bool   `json:"set"`
 }
 
-// RuleNames returns those of all rules: "hold", "curators", "locked" and "most-rows".
-func RuleNames() []string { return rules.Names() }
+// RuleNames returns those of all rules: "hold", "curators", "locked", "most-rows" and "names".
+func RuleNames() []string { return rules.All() }
 
 // Rules returns every rule, in the order of RuleNames.
 func (s *Snapshot) Rules() ([]Rule, error) {
@@ -32,7 +34,7 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 	if err != nil {
 		return nil, err
 	}
-	return convertAll(rules.Names(), func(name string) Rule {
+	return convertAll(rules.All(), func(name string) Rule {
 		if text, ok := set[name]; ok {
 			return Rule{Name: name, Value: text, Set: true}
 		}
@@ -42,8 +44,12 @@ func (s *Snapshot) Rules() ([]Rule, error) {
 
 // SetRules sets rules in the working set, by their names, all or nothing. An empty value puts one back to its default.
 // It commits nothing.
+//
+// To have names proved also admits this laptop, and everybody but a curator who has synced from just one. The error
+// wraps ErrLockedOut if no curator would be left with a laptop that is admitted.
 func (db *DB) SetRules(ctx context.Context, values map[string]string) error {
-	return db.repo.Edit(ctx, func(w *repo.Work) error {
+	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		before := w.Data
 		committed, err := db.repo.Graph.Catalog(w.Head)
 		for _, name := range slices.Sorted(maps.Keys(values)) {
 			switch {
@@ -54,8 +60,33 @@ func (db *DB) SetRules(ctx context.Context, values map[string]string) error {
 				w.Data, err = rules.Set(ctx, w.Data, name, values[name])
 			}
 		}
-		return err
+		if err == nil {
+			err = db.admitFirst(ctx, w, before, who.Author)
+		}
+		if err != nil {
+			return err
+		}
+		return rules.CheckWayIn(before, w.Data)
 	})
+}
+
+// admitFirst lists the first keys in a working set that has just come to have names proved.
+func (db *DB) admitFirst(ctx context.Context, w *repo.Work, before table.Snapshot, author string) error {
+	was, err := rules.Of(before)
+	if was.NamesProved || err != nil {
+		return err
+	}
+	if now, err := rules.Of(w.Data); !now.NamesProved || err != nil {
+		return err
+	}
+	if committed, err := rules.At(ctx, w.Repo.Graph, w.Head, w.Head); committed.NamesProved || err != nil {
+		return err
+	}
+	rows, err := db.firstKeys(ctx, w, author)
+	if err == nil {
+		w.Data, err = members.Put(ctx, w.Data, rows...)
+	}
+	return err
 }
 
 // SetRule is SetRules for one rule.
@@ -96,10 +127,10 @@ func (db *DB) requireCuratorTo(ctx context.Context, deed string, w *repo.Work, s
 		return err
 	}
 	inForce, err := w.RulesAt(ctx, shared)
-	if inForce.Trusts(who.Author) || err != nil {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w %s: the curators are %s, and this laptop signs as %s", ErrNotCurator, deed, strings.Join(inForce.Curators, ", "), who.Author)
+	return db.requireCuratorUnder(inForce, deed, who.Author)
 }
 
 // requireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.

@@ -16,11 +16,11 @@ type Snapshot struct {
 	work *repo.Work
 }
 
-// Tables returns every table but that of the rules.
+// Tables returns every table but those of the rules and the members.
 func (s *Snapshot) Tables() []*Table {
 	var tables []*Table
 	for _, t := range s.data.Tables() {
-		if !t.IsRules() {
+		if !t.IsReserved() {
 			tables = append(tables, s.tableOf(t))
 		}
 	}

@@ -63,6 +63,8 @@ type Status struct {
 	FilesOnCarrier int   `json:"files_on_carrier"`
 	// News counts what State.News has.
 	News int `json:"news"`
+	// Warnings are those of State.Warnings.
+	Warnings []Warning `json:"warnings,omitempty"`
 
 	// acknowledged is what a sync said of Head, if After has been told.
 	acknowledged SyncOutcome
@@ -96,6 +98,10 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
+	warnings, err := s.Warnings()
+	if err != nil {
+		return nil, err
+	}
 	if !found.Shared || s.work.Metadata.Remotes[home].Role == repo.Carrier {
 		home = ""
 	}
@@ -106,6 +112,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
 		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own, News: len(news),
+		Warnings: warnings,
 	}
 	return status, s.countUnsentFiles(status)
 }

@@ -33,6 +33,8 @@ type SyncOptions struct {
 	Remote string
 	// Message, if it is set, first commits any changes. Otherwise they are an error that wraps ErrUncommitted.
 	Message string
+	// KeepEdits allows uncommitted changes without a Message. They stay on this copy, on top of what arrives.
+	KeepEdits bool
 	// Committed is called if Message made a commit.
 	Committed func(CommitResult)
 	// Saved is called once, the moment that the work is safe, with the report so far, whose outcome is mostly Queued.
@@ -86,6 +88,8 @@ type SyncReport struct {
 	// News has those decisions too. State.News goes on giving it until it is marked as read.
 	News []News
 
+	// Warnings are all that stand. They are set only when the sync has ended.
+	Warnings []Warning
 	// RowsSent and RowsReceived count the rows that this copy's commits changed, and those of the commits that its
 	// branch gained. A row counts once for each commit. Both are set only when the sync has ended.
 	RowsSent, RowsReceived int64
@@ -117,6 +121,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err == nil && o.Message != "" {
 		err = db.commitBeforeSync(ctx, o)
 	}
+	if err == nil {
+		err = db.joinBeforeSending(ctx)
+	}
 	if err != nil {
 		return SyncReport{}, err
 	}
@@ -134,6 +141,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	var news []News
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
+		KeepEdits:  o.KeepEdits,
 		Understudy: db.understudy(),
 		Hurried:    ship.MaySend(before.Metadata, host.Name),
 		Saved:      files.rowsSaved(o),
@@ -164,7 +172,11 @@ func (db *DB) completeReport(ctx context.Context, report *SyncReport, before *re
 	report.Notes = NotesOf(news)
 	report.Decided = DecisionsIn(news)
 	report.News = news
+	if err := db.checkArrivals(ctx, before); err != nil {
+		report.Notes = append(report.Notes, err.Error())
+	}
 	if after, err := db.State(); err == nil {
+		report.Warnings, _ = after.Warnings()
 		report.RestLanded, _ = after.restLanded(ctx, *report, remoteName)
 		if report.Home {
 			report.UnsharedTags, _ = after.UnsharedTags(remoteName)

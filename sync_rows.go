@@ -2,6 +2,7 @@ package tabletrail
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
@@ -18,13 +19,14 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 	if err != nil {
 		return err
 	}
-	if report.RowsReceived, err = g.RowsIn(gained); report.Outcome == NothingToSave || err != nil {
+	if report.RowsReceived, err = g.RowsIn(slices.DeleteFunc(gained, isAboutMembers)); report.Outcome == NothingToSave || err != nil {
 		return err
 	}
 	unsaved, _, err := inspect.Unsaved(before, remoteName)
 	if err != nil {
 		return err
 	}
+	unsaved = slices.DeleteFunc(unsaved, isAboutMembers)
 	for _, c := range unsaved {
 		if c.Holding() == nil {
 			n := c.Rows()

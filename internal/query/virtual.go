@@ -22,6 +22,7 @@ func providers() []Provider {
 		conflictTables,
 		resolutionTable,
 		heldTable,
+		membersTable,
 	}
 }
 

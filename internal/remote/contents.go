@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -69,4 +70,25 @@ func listCommit(g *history.Graph, c *history.Commit, list func(chunk.Hash, error
 		}
 	}
 	return list(c.Hash, nil)
+}
+
+// SignedContentsOf is ContentsOf for commits that are to be sent. Each is followed by the chunks of its signatures.
+func SignedContentsOf(g *history.Graph, commits []*history.Commit, extra ...chunk.Hash) iter.Seq2[chunk.Hash, error] {
+	return func(yield func(chunk.Hash, error) bool) {
+		signatures, err := members.ToSend(g, commits)
+		if err != nil {
+			yield(chunk.Hash{}, err)
+			return
+		}
+		for h, err := range ContentsOf(g, commits, extra...) {
+			if !yield(h, err) || err != nil {
+				return
+			}
+			for _, s := range signatures[h] {
+				if stored, err := g.Env.Trees.Chunks().Put(s.Encode()); !yield(stored, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/progress"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/storage/chunk"
@@ -191,7 +192,7 @@ func (client *Client) downloadRun(ctx context.Context, r Run) ([][]byte, error) 
 	return slices.DeleteFunc(packs, func(data []byte) bool { return len(data) == 0 }), err
 }
 
-// needed returns the first copy of each chunk that the moves lead to.
+// needed returns the first copy of each chunk that the moves lead to, and of the signatures of those.
 func needed(chunks []pack.Chunk, moves []format.Move) []pack.Chunk {
 	wanted := map[chunk.Hash]bool{}
 	for _, m := range moves {
@@ -204,6 +205,11 @@ func needed(chunks []pack.Chunk, moves []format.Move) []pack.Chunk {
 		refs := c.Refs()
 		for i := range refs.Len() {
 			wanted[refs.At(i)] = true
+		}
+	}
+	for _, c := range chunks {
+		if signature.IsChunk(c.Data) && c.Refs().Len() == 1 && wanted[c.Refs().At(0)] {
+			wanted[c.Hash] = true
 		}
 	}
 	return slices.DeleteFunc(chunks, func(c pack.Chunk) bool {

@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"slices"
 
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
@@ -35,10 +37,12 @@ func (client *Client) PutLeaves(data []byte, what string) ([][]byte, error) {
 	return linked.load(client.Repo.Store)
 }
 
-// PutAll stores the chunks that PutLeaves left, less any that refers to one which is missing.
+// PutAll stores the chunks that PutLeaves left, less any that refers to one which is missing. Signatures go in the book.
 func (client *Client) PutAll(chunks [][]byte) error {
 	for _, data := range chunks {
-		if err := PutClosed(client.Repo.Store, data); err != nil {
+		if signature.IsChunk(data) {
+			members.Receive(client.Repo.Graph, data)
+		} else if err := PutClosed(client.Repo.Store, data); err != nil {
 			return err
 		}
 	}

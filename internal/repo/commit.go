@@ -110,9 +110,19 @@ func (w *Work) Commit(ctx context.Context, who Authorship, message string) error
 	return w.write(ctx, draft, who)
 }
 
-// write commits the working set.
-func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) (err error) {
-	if err := w.prepareRules(ctx); err != nil {
+// write commits the working set. If it is its author's first work, the commit that lists this laptop's key goes first.
+func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) error {
+	if len(draft.Parents) == 1 {
+		if err := w.Join(ctx, who); err != nil {
+			return err
+		}
+		draft.Parents = []*history.Commit{w.Head}
+	}
+	return w.writeAlone(ctx, draft, who)
+}
+
+func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorship) (err error) {
+	if err := w.prepareRules(ctx, len(draft.Parents) > 1); err != nil {
 		return err
 	}
 	if who.Refused {
@@ -144,7 +154,7 @@ func (w *Work) write(ctx context.Context, draft history.Draft, who Authorship) (
 	return nil
 }
 
-func (w *Work) prepareRules(ctx context.Context) error {
+func (w *Work) prepareRules(ctx context.Context, merges bool) error {
 	if w.Data.Catalog.Table(table.RulesTable) == nil {
 		return nil
 	}
@@ -152,8 +162,10 @@ func (w *Work) prepareRules(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.Data, err = rules.Prepare(ctx, committed, w.Data)
-	return err
+	if w.Data, err = rules.Prepare(ctx, committed, w.Data); merges || err != nil {
+		return err
+	}
+	return rules.CheckWayIn(committed, w.Data)
 }
 
 // RequireClean returns an error that wraps ErrDirty if there are uncommitted changes or an open merge.

@@ -17,6 +17,7 @@ import (
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/store"
 )
@@ -41,6 +42,8 @@ type Options struct {
 	// FS and Random are the machine's own unless they are set.
 	FS     disk.FS
 	Random io.Reader
+	// Signer signs commits, if it has a Key.
+	Signer members.Signer
 }
 
 // A Repo is an open database. It is safe for concurrent use, and any number of processes may open one at once.
@@ -54,6 +57,8 @@ type Repo struct {
 	// Files has the bytes of FILE cells.
 	Files *filestore.Store
 
+	signer   members.Signer
+	book     savedBook
 	indexes  stampCache
 	ahead    indexesAhead
 	activity activity
@@ -77,7 +82,9 @@ func Init(ctx context.Context, dir string, who Authorship, o Options) (*Repo, er
 	if err != nil {
 		return nil, err
 	}
-	head, err := r.Graph.Write(ctx, history.Draft{Data: r.Env.Empty(), Author: who.Author, Time: who.Time, Message: "Create the database"})
+	head, err := r.Graph.Write(ctx, history.Draft{
+		Data: r.Env.Empty(), Author: who.Author, Time: who.Time, Message: "Create the database", Fields: history.Fields{{Tag: history.TagFounds}},
+	})
 	if err == nil {
 		err = r.Begin(ctx, head)
 	}
@@ -202,6 +209,7 @@ func open(dir string, o Options) (*Repo, error) {
 	r.Graph = history.New(r.Env)
 	r.Graph.KeepIndexIn(healingStore{chunks})
 	r.openFiles()
+	r.keepSignatures(o.Signer)
 	if o.Random != nil {
 		r.Graph.Random = o.Random
 	}
@@ -238,10 +246,14 @@ func (r *Repo) update(change func(*State) error) error {
 	if err := r.Writable(); err != nil {
 		return err
 	}
-	return r.Store.Update(func(root chunk.Hash) (chunk.Hash, error) {
+	saved := func() {}
+	err := r.Store.Update(func(root chunk.Hash) (chunk.Hash, error) {
 		s, err := loadState(r.Store, root)
 		if err == nil {
 			err = change(s)
+		}
+		if err == nil {
+			s.Signatures, saved, err = r.Graph.Signatures.Save(context.Background(), s.Signatures)
 		}
 		if err != nil {
 			return root, err
@@ -249,6 +261,10 @@ func (r *Repo) update(change func(*State) error) error {
 		s.History = r.Graph.AdoptIndex(s.History)
 		return s.save()
 	})
+	if err == nil {
+		saved()
+	}
+	return err
 }
 
 // Metadata returns the bookkeeping as it is on disk now. It works before Begin too.

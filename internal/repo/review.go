@@ -113,16 +113,24 @@ func (r *Repo) TakesBack(ctx context.Context, shared, tip *history.Commit) (bool
 	return clashes > 0, err
 }
 
-// RulesAt returns the rules of a commit. It seldom has to build that commit's tables.
+// RulesAt returns the rules of a commit. It seldom has to build that commit's tables. Names go by the survey's main.
 func (w *Work) RulesAt(ctx context.Context, c *history.Commit) (rules.Rules, error) {
-	return rules.At(ctx, w.Repo.Graph, c, w.Head)
+	inForce, err := rules.At(ctx, w.Repo.Graph, c, w.Head)
+	if err != nil {
+		return inForce, err
+	}
+	main, err := w.RemoteHead(Survey, MainBranch)
+	if main == nil || main.Hash == c.Hash {
+		return inForce, err
+	}
+	return inForce.WithNamesAt(ctx, w.Repo.Graph, main)
 }
 
 // Breaches returns what the rules of a shared commit would hold of the work that leads to tip.
 func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rules.Breach, error) {
 	g := w.Repo.Graph
 	inForce, err := w.RulesAt(ctx, shared)
-	if !inForce.Guarded() || err != nil {
+	if !inForce.Guarded() && !inForce.NamesProved || err != nil {
 		return nil, err
 	}
 	commits, err := g.Ancestry(shared).Missing(tip)

@@ -42,5 +42,5 @@ func CreateFrom(dir, seed string, o Options) (*Repo, error) {
 	r.Graph.AdoptIndex(s.History)
 	branches, err := history.LoadRefs(from.Store, s.Branches)
 	r.Graph.Anchor(branches[s.Branch])
-	return r, err
+	return r, errors.Join(err, r.Graph.Signatures.Adopt(s.Signatures))
 }

@@ -37,6 +37,8 @@ type State struct {
 	// offline commands have saved since the last collection.
 	Lag    int64 `json:"lag,omitempty"`
 	Litter int64 `json:"litter,omitempty"`
+	// Signatures is the root of the tree of a signature.Book.
+	Signatures chunk.Hash `json:"signatures,omitzero"`
 	// Synced is set once work from a host has been saved, a clone aside.
 	Synced bool `json:"synced,omitempty"`
 	Metadata
@@ -128,7 +130,7 @@ func loadState(store chunk.Store, root chunk.Hash) (*State, error) {
 
 func (s *State) save() (chunk.Hash, error) {
 	s.Format = stateFormat
-	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Heard, s.Owed}
+	refs := []chunk.Hash{s.Committed, s.Working, s.Merge, s.Facts, s.FactsBeforeMerge, s.Branches, s.Tags, s.Unsent.Newest, s.History, s.Signatures, s.Heard, s.Owed}
 	for _, stamp := range s.Indexes {
 		refs = append(refs, stamp.Roots()...)
 	}

@@ -147,11 +147,16 @@ func (r *Repo) Repair(ctx context.Context, supply Supplier) (done Repaired, err 
 	if done.Lost, err = r.forget(r.dropLostNotes); err != nil {
 		return done, err
 	}
-	done.Verified, err = r.rebuild(ctx)
-	if err != nil || len(done.Damage) == 0 || supply == nil {
+	unsigned, err := r.forget(r.dropDamagedSignatures)
+	if err != nil {
 		return done, err
 	}
-	if err := supply(ctx, healingStore{r.Store}); err != nil {
+	done.Reset = append(done.Reset, unsigned...)
+	done.Verified, err = r.rebuild(ctx)
+	if err != nil || len(done.Damage)+len(unsigned) == 0 || supply == nil {
+		return done, err
+	}
+	if err := r.supplied(ctx, supply); err != nil {
 		return done, err
 	}
 	done.Verified, err = r.rebuild(ctx)

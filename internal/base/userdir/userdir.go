@@ -3,6 +3,7 @@
 package userdir
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -84,4 +85,28 @@ func Remove(name string) error {
 		return nil // nothing can have been written
 	}
 	return os.RemoveAll(path)
+}
+
+// ReadOrMake fills in v from a file. If there is none it first writes v there, and of two programs that do so at once,
+// both get the first one's.
+func ReadOrMake(name string, v any) error {
+	if found, err := Read(name, v); found || err != nil {
+		return err
+	}
+	path, err := Path(name)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	release, err := disk.OS.Lock(context.Background(), filepath.Join(filepath.Dir(path), "making.lock"))
+	if err != nil {
+		return err
+	}
+	defer release()
+	if found, err := Read(name, v); found || err != nil {
+		return err
+	}
+	return Write(name, v)
 }

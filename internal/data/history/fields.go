@@ -33,6 +33,11 @@ const (
 	TagHeldAtHome  Tag = 28 // the split was made on main at home, as all are since format 3
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
+
+	TagFounds  Tag = 50 // it is the first commit of a survey whose first invitation has names proved
+	TagJoins   Tag = 51 // it lists the key of a laptop that was invited
+	TagSettles Tag = 52 // a curator has dealt with the warnings about its ancestors
+	TagMembers Tag = 53 // it only invites, admits or revokes people
 )
 
 // A Field is a fact that a commit records beside its edits. A field whose tag this release doesn't know is kept,

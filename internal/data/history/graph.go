@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/graphindex"
 	"tabletrail/internal/storage/tree"
@@ -22,6 +23,10 @@ type Graph struct {
 	Env *table.Env
 	// Random gives commits their nonces. A simulation may replace it before first use.
 	Random io.Reader
+	// Signatures are those that have been made here or received. Sign, if it is set before first use, is given each
+	// commit that is written and is not derived, with its tables.
+	Signatures *signature.Book
+	Sign       func(*Graph, *Commit, table.Snapshot) error
 
 	// index may be nil. indexing is held while it is extended.
 	index      atomic.Pointer[graphindex.Index]
@@ -38,7 +43,7 @@ type Graph struct {
 
 // New returns the graph in env's store.
 func New(env *table.Env) *Graph {
-	return &Graph{Env: env, Random: rand.Reader, indexTrees: env.Trees, commits: map[chunk.Hash]*Commit{}}
+	return &Graph{Env: env, Random: rand.Reader, Signatures: signature.NewBook(env.Trees), indexTrees: env.Trees, commits: map[chunk.Hash]*Commit{}}
 }
 
 // Load reads a commit.

@@ -59,6 +59,9 @@ func (g *Graph) Write(ctx context.Context, d Draft) (*Commit, error) {
 	if c, err = g.put(c); err == nil {
 		_, err = g.Replay(ctx, from, c)
 	}
+	if err == nil {
+		err = g.sign(c, d)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -344,4 +347,13 @@ func (g *Graph) makeUnique(c *Commit, d Draft) error {
 	}
 	_, err := io.ReadFull(g.Random, c.nonce[:])
 	return err
+}
+
+func (g *Graph) sign(c *Commit, d Draft) error {
+	if d.Derived {
+		g.Signatures.NoteDerived(c.Hash)
+	} else if g.Sign != nil {
+		return g.Sign(g, c, d.Data)
+	}
+	return nil
 }

@@ -14,7 +14,7 @@ import (
 // A Breach is a reason for which a backlog's changes to one table or view wait for a curator. MostRows holds only those
 // to rows that were there before. The other rules hold all.
 type Breach struct {
-	// Rule is Locked, MostRows, or else Curators, for a change to a definition or a rule.
+	// Rule is Names, Locked, MostRows, or else Curators, for a change to a definition or a rule.
 	Rule string
 	// From and To are the table before and after the backlog, as in a table.TableDelta. Both are nil for a view.
 	From, To *table.Layout
@@ -31,22 +31,44 @@ func (b Breach) Is(other Breach) bool { return b.Rule == other.Rule && b.Name ==
 // parents, and delta gives what they change together. delta is not called if nothing can be held.
 //
 // Curators' commits are held by no rule, and neither is what a curator has merged in, or what has landed on main at
-// home. If the backlog has others' commits too, the tables that those write are judged.
+// home. If the backlog has others' commits too, the tables that those write are judged. Before all that, each name must
+// pass the rule of names.
 func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.Commit, delta func() (table.Delta, error)) ([]Breach, error) {
-	suspects, err := r.unvouched(g, commits)
-	if len(suspects) == 0 || err != nil {
+	names, err := r.checkNames(ctx, g, commits)
+	if err != nil {
+		return nil, err
+	}
+	suspects, err := r.unvouched(g, commits, names.passed)
+	if len(suspects) == 0 && names.doubt == "" || err != nil {
 		return nil, err
 	}
 	changes, err := delta()
 	if err != nil {
 		return nil, err
 	}
+	if names.doubt != "" {
+		return names.breaches(changes), nil
+	}
 	breaches, err := r.Breaches(ctx, changes)
 	if len(breaches) == 0 || len(suspects) == len(commits) || err != nil {
 		return breaches, err
 	}
+	return r.ofSuspects(ctx, g, breaches, commits, suspects)
+}
+
+// ofSuspects returns those of a backlog's breaches that are in the tables which the suspects among its commits change.
+// Where names are proved, so is a change that no commit accounts for, which only a false merge can make.
+func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, breaches []Breach, commits, suspects []*history.Commit) ([]Breach, error) {
 	touched, err := namesWritten(ctx, g, suspects)
-	return slices.DeleteFunc(breaches, func(b Breach) bool { return !touched[table.Fold(b.Name)] }), err
+	var accounted map[string]bool
+	if r.NamesProved && err == nil {
+		others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
+		accounted, err = namesWritten(ctx, g, others)
+	}
+	return slices.DeleteFunc(breaches, func(b Breach) bool {
+		name := table.Fold(b.Name)
+		return !touched[name] && (accounted[name] || !r.NamesProved)
+	}), err
 }
 
 // Breaches returns what the rules hold of changes that no curator made: at most one Breach for each table and rule.
@@ -99,10 +121,10 @@ func (r Rules) breachesIn(t table.TableDelta, n table.Counts) (breaches []Breach
 		breaches = append(breaches, Breach{Rule: rule, From: t.From, To: t.To, Name: l.Name, Reason: reason})
 	}
 	redefined := !table.SameSchema(t.From, t.To)
-	if redefined || l.IsRules() && n.Total() > 0 {
+	if redefined || l.IsReserved() && n.Total() > 0 {
 		add(Curators, describe(t))
 	}
-	if l.IsRules() || t.From == nil || t.To == nil {
+	if l.IsReserved() || t.From == nil || t.To == nil {
 		return breaches
 	}
 	if n.Total() > 0 && (has(r.Locked, l.Name) || slices.Contains(r.lockedIDs, l.ID)) {
@@ -131,6 +153,8 @@ func describe(t table.TableDelta) string {
 	switch {
 	case t.Layout().IsRules():
 		return "changes the rules"
+	case t.Layout().IsKeys():
+		return "changes the members"
 	case t.From == nil:
 		return "adds the table " + name
 	case t.To == nil:

@@ -1,8 +1,8 @@
 // Package rules keeps a survey's rules, and says which changes they hold for a curator.
 //
 // The rules are the rows of one table, trail_rules, which is there once any has been set. So they are committed,
-// synced, merged, blamed and reverted by the code that does so for every table. They guard against mistakes, not
-// malice: nothing proves an author's name.
+// synced, merged, blamed and reverted by the code that does so for every table. They go by authors' names, which
+// package members proves if the rule of names says so.
 package rules
 
 import (
@@ -13,7 +13,9 @@ import (
 	"strconv"
 	"strings"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
 )
 
 // ErrNotCurator marks something that only a curator may do.
@@ -25,10 +27,11 @@ const (
 	Curators = "curators"
 	Locked   = "locked"
 	MostRows = "most-rows"
+	Names    = "names"
 )
 
-// Names returns those of all rules, in the order in which they are shown.
-func Names() []string { return []string{Hold, Curators, Locked, MostRows} }
+// All returns the names of all rules, in the order in which they are shown.
+func All() []string { return []string{Hold, Curators, Locked, MostRows, Names} }
 
 // Rules are the rules in force.
 type Rules struct {
@@ -40,7 +43,12 @@ type Rules struct {
 	Locked []string
 	// MostRows is how many existing rows of one table a sync may delete or overwrite.
 	MostRows int64
+	// NamesProved says that work waits unless a key of its author's made it. Members lists the keys.
+	NamesProved bool
+	Members     members.Roster
 
+	// main, if it is set, is the head of main, for the rules of another branch.
+	main *history.Commit
 	// lockedIDs know a locked table on a laptop that has it under an older name.
 	lockedIDs []table.ID
 }
@@ -55,6 +63,10 @@ func (r Rules) Text(name string) string {
 		return "backlog"
 	case name == Hold:
 		return "rows"
+	case name == Names && r.NamesProved:
+		return Proved
+	case name == Names:
+		return Trusted
 	case name == Curators:
 		return strings.Join(r.Curators, ",")
 	case name == Locked:
@@ -79,6 +91,11 @@ func (r *Rules) parse(name, text string) error {
 			return err
 		}
 		r.Curators = addresses
+	case Names:
+		if !strings.EqualFold(text, Trusted) && !strings.EqualFold(text, Proved) {
+			return fmt.Errorf("%s is %s or %s, not %q", name, Trusted, Proved, text)
+		}
+		r.NamesProved = strings.EqualFold(text, Proved)
 	case Locked:
 		r.Locked = items(text)
 	case MostRows:
@@ -95,8 +112,8 @@ func (r *Rules) parse(name, text string) error {
 
 // CheckName returns an error unless there is a rule of this name.
 func CheckName(name string) error {
-	if !slices.Contains(Names(), name) {
-		return fmt.Errorf("there is no rule %s, only %s", name, strings.Join(Names(), ", "))
+	if !slices.Contains(All(), name) {
+		return fmt.Errorf("there is no rule %s, only %s", name, strings.Join(All(), ", "))
 	}
 	return nil
 }
@@ -134,6 +151,5 @@ func (r Rules) Guarded() bool { return len(r.Curators) > 0 }
 
 // Trusts reports whether an author, given as "Name <address>", may review and is held by no rule.
 func (r Rules) Trusts(author string) bool {
-	address := strings.TrimSuffix(strings.TrimSpace(author[strings.LastIndexByte(author, '<')+1:]), ">")
-	return !r.Guarded() || slices.Contains(r.Curators, strings.ToLower(strings.TrimSpace(address)))
+	return !r.Guarded() || slices.Contains(r.Curators, members.Address(author))
 }

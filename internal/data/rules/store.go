@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -25,9 +26,13 @@ func schema() table.Schema {
 	}
 }
 
+// Layout returns that of the table of rules.
+func Layout() (*table.Layout, error) { return table.Compile(schema()) }
+
 // Of returns the rules of a snapshot. It passes over a row that it can't read, as one of a later release would be.
 func Of(data table.Snapshot) (Rules, error) {
 	r := Defaults()
+	r.Members = members.RosterOf(data)
 	set, err := Stored(data)
 	for name, text := range set {
 		_ = r.parse(name, text) // Prepare keeps this release from committing such a row
@@ -40,20 +45,24 @@ func Of(data table.Snapshot) (Rules, error) {
 	return r, err
 }
 
-// In is Of for tables that are being edited. It builds none but that of the rules.
+// In is Of for tables that are being edited. It builds none but those of the rules and the members.
 func In(ctx context.Context, tables *table.Editor) (Rules, error) {
 	catalog := tables.Catalog()
-	at := catalog.Position(table.RulesTable)
-	if at < 0 {
+	if catalog.Table(table.RulesTable) == nil {
 		return Defaults(), nil
 	}
-	stored, err := tables.Table(table.RulesTable)
-	if err != nil {
-		return Rules{}, err
-	}
 	rows := slices.Repeat([]tree.Tree{tables.Env().Trees.Open(chunk.Hash{})}, len(catalog.Tables))
-	if rows[at], err = stored.Tree(ctx); err != nil {
-		return Rules{}, err
+	for at, l := range catalog.Tables {
+		if !l.IsReserved() {
+			continue
+		}
+		stored, err := tables.Table(l.Name)
+		if err == nil {
+			rows[at], err = stored.Tree(ctx)
+		}
+		if err != nil {
+			return Rules{}, err
+		}
 	}
 	return Of(tables.Env().NewSnapshot(catalog, rows))
 }
@@ -69,7 +78,7 @@ func At(ctx context.Context, g *history.Graph, c, near *history.Commit) (Rules, 
 		if err != nil {
 			return Rules{}, err
 		}
-		if !slices.ContainsFunc(delta.Tables, func(t table.TableDelta) bool { return t.Layout().IsRules() }) {
+		if !slices.ContainsFunc(delta.Tables, func(t table.TableDelta) bool { return t.Layout().IsReserved() }) {
 			c = near
 		}
 	}
@@ -138,7 +147,7 @@ func Unset(ctx context.Context, data table.Snapshot, name string, committed *tab
 // put writes a rule's row, or deletes it if the text is empty.
 func put(ctx context.Context, data table.Snapshot, name, text string) (table.Snapshot, error) {
 	if data.Catalog.Table(table.RulesTable) == nil {
-		l, err := table.Compile(schema())
+		l, err := Layout()
 		if err != nil || text == "" {
 			return data, err
 		}

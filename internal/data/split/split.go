@@ -102,7 +102,7 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 		return Outcome{}, err
 	}
 	out := Outcome{Lands: b.tip(), Made: b.made, Follows: b.follows, Clashes: b.clashes.count}
-	if out.Clashes == 0 && b.held.size == 0 {
+	if out.Clashes == 0 && b.held.size == 0 && !b.unproved {
 		return out, nil
 	}
 	first, second, err := s.divide(ctx, b)
@@ -124,7 +124,7 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 
 // divide returns the two commits of a split, or errInseparable if the backlog must wait whole.
 func (s *Splitter) divide(ctx context.Context, b *backlog) (first, second *history.Commit, err error) {
-	if s.Rules.HoldBacklog || s.Elsewhere {
+	if s.Rules.HoldBacklog || s.Elsewhere || b.unproved {
 		return nil, nil, errInseparable
 	}
 	return b.divide(ctx)
@@ -142,6 +142,8 @@ type backlog struct {
 	clashes *trial
 	held    *selection
 	rules   []string
+	// unproved says that the rule of names holds it, and so all of it.
+	unproved bool
 	// turnsDown says that what is picked will not wait, but be taken out for good.
 	turnsDown bool
 
@@ -195,6 +197,7 @@ func (b *backlog) holdBreaches(breaches []rules.Breach) {
 	for _, breach := range breaches {
 		b.held.holdBreach(breach)
 		b.rules = append(b.rules, breach.Reason)
+		b.unproved = b.unproved || breach.Rule == rules.Names
 	}
 }
 

@@ -40,10 +40,19 @@ func Compile(s Schema) (*Layout, error) {
 	return l, nil
 }
 
-// RulesTable is the name, and the ID, of the one table that may have a reserved name. Package rules keeps it.
-const RulesTable = "trail_rules"
+// These are the names, and the IDs, of the two tables that may have a reserved name. Packages rules and members keep them.
+const (
+	RulesTable = "trail_rules"
+	KeysTable  = "trail_keys"
+)
 
-// IsRules reports whether the table holds the survey's rules, and so is none of its own.
+// IsKeys reports whether the table holds the keys of the survey's members.
+func (s *Schema) IsKeys() bool { return s.ID == KeysTable && s.Name == KeysTable }
+
+// IsReserved reports whether the table is one of those two, and so is none of the survey's own.
+func (s *Schema) IsReserved() bool { return s.IsRules() || s.IsKeys() }
+
+// IsRules reports whether the table holds the survey's rules.
 func (s *Schema) IsRules() bool { return s.ID == RulesTable && s.Name == RulesTable }
 
 // CheckName refuses a name that no table, view or index may have.
@@ -59,7 +68,7 @@ func CheckName(name string) error {
 }
 
 func (l *Layout) compile() (err error) {
-	if err := CheckName(l.Name); err != nil && !l.IsRules() {
+	if err := CheckName(l.Name); err != nil && !l.IsReserved() {
 		return err
 	}
 	if len(l.Columns) == 0 || len(l.Columns) > MaxColumns {

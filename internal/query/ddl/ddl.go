@@ -73,6 +73,9 @@ func Apply(ctx context.Context, engine Engine, data table.Snapshot, sql string) 
 	if !table.SameSchema(data.Catalog.Table(table.RulesTable), after.Catalog.Table(table.RulesTable)) {
 		return Outcome{}, fmt.Errorf("%s holds the survey's rules, and can't be altered or dropped", table.RulesTable)
 	}
+	if !table.SameSchema(data.Catalog.Table(table.KeysTable), after.Catalog.Table(table.KeysTable)) {
+		return Outcome{}, fmt.Errorf("%s holds the keys of the survey's members, and can't be altered or dropped", table.KeysTable)
+	}
 	if err := guardNewChecks(data.Catalog, after.Catalog); err != nil {
 		return Outcome{}, err
 	}

@@ -17,7 +17,7 @@ type Object struct {
 // Objects returns a catalog as statements, in an order in which they can be run.
 func Objects(c *table.Catalog) (objects []Object) {
 	for _, l := range c.Tables {
-		if !l.IsRules() {
+		if !l.IsReserved() {
 			objects = append(objects, TableObjects(l.Schema)...)
 		}
 	}

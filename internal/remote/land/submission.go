@@ -52,7 +52,7 @@ func (s *submission) pack(ctx context.Context, epoch uint64) (remote.Parcel, err
 	if err != nil {
 		return remote.Parcel{}, err
 	}
-	return s.client.Pack(ctx, remote.ContentsOf(s.client.Repo.Graph, s.commits, asks), epoch)
+	return s.client.Pack(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, asks), epoch)
 }
 
 // upload packs and sends the commits, unless they are few enough to go in a record.

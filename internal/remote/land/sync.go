@@ -25,6 +25,8 @@ import (
 type Options struct {
 	// Who signs the merges that this laptop makes. Its time is that of the call's start.
 	Who repo.Authorship
+	// KeepEdits allows uncommitted changes. They stay on the laptop, as those do that are made during a sync.
+	KeepEdits bool
 	// Understudy first merges the entries that another laptop may have died of.
 	Understudy merging.Understudy
 	// Hurried says that the laptop has files to send afterwards, so it lands for others no longer than it must.
@@ -80,7 +82,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	if err != nil {
 		return Report{}, err
 	}
-	if err := w.RequireClean(); err != nil {
+	if err := w.RequireClean(); err != nil && (!o.KeepEdits || !w.Merge.IsZero()) {
 		return Report{}, err
 	}
 	s := &syncer{client: client, options: o, began: time.Now(), branch: w.Branch, tip: w.Head}

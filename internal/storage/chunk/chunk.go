@@ -41,6 +41,8 @@ const (
 	KindCommit   Kind = 10
 	KindFields   Kind = 11 // the fields that the next commit will have
 	KindSpliced  Kind = 12 // a large value that copies stretches of others
+
+	KindSignature Kind = 14 // a key's word that it made some commits
 )
 
 // IsCommit reports whether the kind is that of a commit, of any format.

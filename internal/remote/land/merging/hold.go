@@ -60,6 +60,14 @@ func (l *lane) rules(ctx context.Context) (rules.Rules, error) {
 	if l.head == nil || l.onCarrier || l.waivesRules {
 		return rules.Defaults(), nil
 	}
+	own, err := l.ownRules(ctx)
+	if l.main == nil || err != nil {
+		return own, err
+	}
+	return own.WithNamesAt(ctx, l.graph, l.main)
+}
+
+func (l *lane) ownRules(ctx context.Context) (rules.Rules, error) {
 	if l.merger != nil {
 		tables, _ := l.merger.State()
 		return rules.In(ctx, tables)

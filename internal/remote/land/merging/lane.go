@@ -14,6 +14,8 @@ import (
 type lane struct {
 	graph *history.Graph
 	head  *history.Commit // nil for a branch that the host lacks
+	// main is set for another branch, since its members decide there too.
+	main *history.Commit
 	// held is the head and all that has been merged into it so far, and gained what of that is new to the branch.
 	held   *history.Ancestry
 	gained []*history.Commit
@@ -30,6 +32,9 @@ func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*
 	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
 	l.onCarrier = !atHome
 	l.splitter.Elsewhere = l.onCarrier || branch != repo.MainBranch
+	if main := refs[repo.MainBranch]; branch != repo.MainBranch && !main.IsZero() && err == nil {
+		l.main, err = g.Load(main)
+	}
 	if refs[branch].IsZero() || err != nil {
 		return l, err
 	}

@@ -1,0 +1,101 @@
+package history
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// longestDescent is how far OneTable follows edits down, before it builds all tables instead.
+const longestDescent = 5000
+
+// OneTable builds, at any commit, a small table whose definition never changes, and builds no other table.
+type OneTable struct {
+	Graph  *Graph
+	Layout *table.Layout
+	// Known has the rows at some commits, and gains those that are worked out.
+	Known map[chunk.Hash]tree.Tree
+}
+
+// At returns the rows at a commit. There are none if it lacks the table, or declares it otherwise.
+func (t OneTable) At(ctx context.Context, c *Commit) (rows tree.Tree, err error) {
+	var path []*Commit
+	for found := false; ; {
+		if rows, found, err = t.atHand(ctx, c, len(path) == longestDescent); found || err != nil {
+			break
+		}
+		path = append(path, c)
+		if c, err = t.Graph.parent(c); err != nil {
+			break
+		}
+	}
+	for _, c := range slices.Backward(path) {
+		var changes tree.Changes
+		if err == nil {
+			changes, err = t.changesBy(c)
+		}
+		if changes != nil {
+			rows, err = rows.Apply(ctx, asEdits(changes))
+		}
+		if err != nil {
+			return rows, err
+		}
+		t.Known[c.Hash] = rows
+	}
+	return rows, err
+}
+
+// atHand returns the rows at a commit if that takes no edits, or else if build is set.
+func (t OneTable) atHand(ctx context.Context, c *Commit, build bool) (rows tree.Tree, found bool, err error) {
+	trees := t.Graph.Env.Trees
+	if c == nil {
+		return trees.Open(chunk.Hash{}), true, nil
+	}
+	if rows, found = t.Known[c.Hash]; found {
+		return rows, true, nil
+	}
+	catalog, err := t.Graph.Catalog(c)
+	if err != nil {
+		return rows, false, err
+	}
+	at := catalog.Position(t.Layout.Name)
+	switch {
+	case at < 0 || !table.SameSchema(catalog.Tables[at], t.Layout):
+		return trees.Open(chunk.Hash{}), true, nil
+	case c.ChangeAt(at).Whole:
+		return trees.Open(c.ChangeAt(at).Root), true, nil
+	case !build && !t.Graph.Built(c):
+		return rows, false, nil
+	}
+	data, err := t.Graph.Snapshot(ctx, c)
+	if err != nil {
+		return rows, false, err
+	}
+	return data.At(at).Rows, true, nil
+}
+
+// changesBy returns what a commit that has the table does to it, or nil.
+func (t OneTable) changesBy(c *Commit) (tree.Changes, error) {
+	catalog, err := t.Graph.Catalog(c)
+	if err != nil {
+		return nil, err
+	}
+	list, err := t.Graph.sourcesAlong(route{redo: []*Commit{c}}, catalog)
+	if err != nil {
+		return nil, err
+	}
+	return list.changes(catalog.Position(t.Layout.Name)), nil
+}
+
+func asEdits(changes tree.Changes) tree.Edits {
+	return func(yield func(tree.Edit, error) bool) {
+		for c, err := range changes {
+			if !yield(tree.Edit{Key: c.Key, Value: c.New, Delete: c.New == nil}, err) {
+				return
+			}
+		}
+	}
+}

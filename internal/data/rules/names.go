@@ -1,0 +1,195 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
+	"tabletrail/internal/storage/chunk"
+)
+
+// The values of the rule Names.
+const (
+	Trusted = "trusted"
+	Proved  = "proved"
+)
+
+// WithNamesAt returns the rules of another branch, with the rule of names and the members that main has at its head.
+// What main has already is not judged by those again.
+func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.Commit) (Rules, error) {
+	charter, err := NewCharter(g)
+	if err != nil {
+		return r, err
+	}
+	tables, err := charter.At(ctx, main)
+	if err != nil {
+		return r, err
+	}
+	mains, err := charter.Rules(tables)
+	r.NamesProved = mains.NamesProved
+	r.Members = mains.Members
+	r.main = main
+	return r, err
+}
+
+// A nameCheck is what the rule of names makes of a backlog.
+type nameCheck struct {
+	// doubt says why all of it waits. It is empty if it need not.
+	doubt string
+	// passed are the commits that no other rule holds: those that main has, and those that only list a laptop's key,
+	// which is for anybody to do who has an invitation.
+	passed map[chunk.Hash]bool
+}
+
+func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*history.Commit) (check nameCheck, err error) {
+	check.passed = map[chunk.Hash]bool{}
+	if !r.NamesProved {
+		for i := 0; i < len(commits) && r.Guarded() && err == nil; i++ {
+			_, check.passed[commits[i].Hash], err = members.JoinedBy(ctx, g, commits[i])
+		}
+		return check, err
+	}
+	judged, err := r.notOnMain(g, commits, check.passed)
+	if err != nil {
+		return check, err
+	}
+	gate, err := members.NewProver(g).Gate(ctx, r.Members, judged)
+	if err != nil {
+		return check, err
+	}
+	for _, c := range judged {
+		check.passed[c.Hash] = gate.LetsJoin(c)
+	}
+	check.doubt, err = r.firstDoubt(g, gate, judged)
+	return check, err
+}
+
+// notOnMain returns those of some commits that main lacks, and notes the others.
+func (r Rules) notOnMain(g *history.Graph, commits []*history.Commit, onMain map[chunk.Hash]bool) (rest []*history.Commit, err error) {
+	if r.main == nil {
+		return commits, nil
+	}
+	main := g.Ancestry(r.main)
+	for _, c := range commits {
+		if onMain[c.Hash], err = main.Contains(c); err != nil {
+			return nil, err
+		}
+		if !onMain[c.Hash] {
+			rest = append(rest, c)
+		}
+	}
+	return rest, nil
+}
+
+func (r Rules) firstDoubt(g *history.Graph, gate *members.Gate, commits []*history.Commit) (string, error) {
+	vouched, err := r.Vouched(g, gate, commits)
+	if err != nil {
+		return "", err
+	}
+	for _, c := range commits {
+		if vouched[c.Hash] || g.Signatures.HasDerived(c.Hash) {
+			continue
+		}
+		if len(c.Parents) == 0 {
+			return "has the history of another survey", nil
+		}
+		repeats, err := members.RepeatsItsWork(g, c)
+		doubt := ""
+		if !repeats && err == nil {
+			doubt, err = gate.Doubt(c)
+		}
+		if doubt != "" || err != nil {
+			return "has " + doubt, err
+		}
+	}
+	return "", nil
+}
+
+// Vouched returns those of some commits that a curator, whose key proves it, has taken in or turned down by a review
+// among them.
+func (r Rules) Vouched(g *history.Graph, gate *members.Gate, commits []*history.Commit) (map[chunk.Hash]bool, error) {
+	vouched := map[chunk.Hash]bool{}
+	for _, c := range slices.Backward(commits) {
+		isReview := len(c.Parents) > 1 && c.Holding() == nil && (c.IsReview() || c.TurnsDown())
+		if vouched[c.Hash] || !isReview || !r.Trusts(c.Author) {
+			continue
+		}
+		doubt, err := gate.Doubt(c)
+		var brought []*history.Commit
+		if doubt == "" && err == nil {
+			brought, err = g.BroughtBy(c)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, other := range brought {
+			vouched[other.Hash] = true
+		}
+	}
+	return vouched, nil
+}
+
+// breaches returns a Breach of Names for each table and view that the backlog changes, and at least one.
+func (check nameCheck) breaches(delta table.Delta) (all []Breach) {
+	changes := Changes(delta)
+	if len(changes) == 0 {
+		changes = []Breach{{}}
+	}
+	for _, b := range changes {
+		b.Rule = Names
+		b.Reason = check.doubt
+		if l := cmp.Or(b.To, b.From); l != nil && l.IsKeys() {
+			b.Reason += ", and it changes the members"
+		}
+		if !slices.ContainsFunc(all, b.Is) {
+			all = append(all, b)
+		}
+	}
+	return all
+}
+
+// ErrLockedOut marks a change after which nobody could act as a curator.
+var ErrLockedOut = errors.New("the survey would lock itself out")
+
+// CheckWayIn returns an error that wraps ErrLockedOut if going from head to data leaves no curator with a laptop whose
+// key may sign.
+func CheckWayIn(head, data table.Snapshot) error {
+	after, err := Of(data)
+	if !after.NamesProved || err != nil {
+		return err
+	}
+	before, err := Of(head)
+	if before.NamesProved && before.Members.Is(after.Members) && slices.Equal(before.Curators, after.Curators) || err != nil {
+		return err
+	}
+	if open, err := after.hasWayIn(); open || err != nil {
+		return err
+	}
+	if open, err := before.hasWayIn(); before.NamesProved && !open || err != nil { // this change is not to blame
+		return err
+	}
+	if !after.Guarded() {
+		return fmt.Errorf("%w: names are proved, and no laptop would be admitted", ErrLockedOut)
+	}
+	return fmt.Errorf("%w: names are proved, and none of the curators (%s) would have a laptop that is admitted", ErrLockedOut, after.Text(Curators))
+}
+
+func (r Rules) hasWayIn() (bool, error) {
+	for row, err := range r.Members.All() {
+		if err != nil {
+			return false, err
+		}
+		if !r.Trusts(row.Address) {
+			continue
+		}
+		if person, err := r.Members.Person(row.Address); person.HasLaptop() || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,240 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A hearing judges one move of main.
+type hearing struct {
+	*auditor
+	repo.Arrival
+	// after are the rules and the members once it has been made.
+	after rules.CharterRows
+	// doubts has each commit that has not passed, with the reason.
+	doubts map[chunk.Hash]string
+	// heeded has the commits that may change the rules and the members, and wishes what they wrote there.
+	heeded map[chunk.Hash]bool
+	wishes wishes
+}
+
+// take checks one move of main, and goes on from there.
+func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
+	after, err := a.charter.At(ctx, arrival.Head)
+	if err != nil {
+		return err
+	}
+	warned := len(a.Findings) > 0
+	if a.trusted.NamesProved {
+		h := &hearing{auditor: a, Arrival: arrival, after: after, doubts: map[chunk.Hash]string{}, heeded: map[chunk.Hash]bool{}}
+		if err := h.run(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(arrival.Commits, func(c *history.Commit) bool { return c.Hash == a.Believed }) {
+		warned = true
+		a.Findings = nil
+	}
+	if after.Roots() != a.Roots || warned || len(a.Findings) > 0 {
+		a.trusted, err = a.rulesWith(ctx, after, nil)
+	}
+	a.rows = after
+	a.Roots = after.Roots()
+	a.Head = arrival.Head.Hash
+	return err
+}
+
+// run judges by the members before the move. A lander goes by what its batch has so far, so a commit that fails is tried
+// again with what the curators among the others have changed.
+func (h *hearing) run(ctx context.Context) error {
+	for _, c := range h.Commits {
+		h.doubts[c.Hash] = "unheard"
+	}
+	var wrong []Row
+	for inForce := h.trusted; ; {
+		heeded := len(h.heeded)
+		if err := h.hear(ctx, inForce); err != nil {
+			return err
+		}
+		var err error
+		if wrong, err = h.wrongRows(); err != nil {
+			return err
+		}
+		if len(h.doubts)+len(wrong) == 0 || len(h.heeded) == heeded {
+			break
+		}
+		if inForce, err = h.rulesWith(ctx, h.after, wrong); err != nil {
+			return err
+		}
+	}
+	if err := h.excuseLanders(ctx); err != nil {
+		return err
+	}
+	return h.report(wrong)
+}
+
+// hear passes the commits that some rules let in.
+func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
+	gate, err := h.prover.Gate(ctx, inForce.Members, h.Commits)
+	if err != nil {
+		return err
+	}
+	vouched, err := inForce.Vouched(h.graph, gate, h.Commits)
+	if err != nil {
+		return err
+	}
+	for _, c := range h.Commits {
+		doubt := ""
+		if !vouched[c.Hash] {
+			if doubt, err = h.doubtOf(gate, c); err != nil {
+				return err
+			}
+		}
+		if doubt == "" {
+			delete(h.doubts, c.Hash)
+		} else if h.doubts[c.Hash] != "" {
+			h.doubts[c.Hash] = doubt
+		}
+		byCurator := doubt == "" && !vouched[c.Hash] && inForce.Trusts(c.Author) && !c.IsLanders() && c.Holding() == nil
+		if (byCurator || vouched[c.Hash] || gate.LetsJoin(c)) && !h.heeded[c.Hash] {
+			if err := h.heed(c, byCurator && !members.IsJoining(c)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (h *hearing) doubtOf(gate *members.Gate, c *history.Commit) (string, error) {
+	if len(c.Parents) == 0 {
+		return "the start of another survey", nil
+	}
+	if repeats, err := members.RepeatsItsWork(h.graph, c); repeats || err != nil {
+		return "", err
+	}
+	return gate.Doubt(c)
+}
+
+// heed takes note of what a commit wishes for the rules and the members. A curator's wishes must come true.
+func (h *hearing) heed(c *history.Commit, byCurator bool) error {
+	h.heeded[c.Hash] = true
+	if byCurator && len(c.Fields.Tagged(history.TagSettles)) > 0 {
+		if err := h.settle(c); err != nil {
+			return err
+		}
+	}
+	return h.wishes.add(h.graph, h.charter, c, byCurator && len(c.Parents) == 1)
+}
+
+// excuseLanders passes the commits that are nobody's work. A lander that is a member answers for the splits in its
+// batch. Anybody may land, so the merge of one who is not passes if it comes out alike when it is made again.
+func (h *hearing) excuseLanders(ctx context.Context) error {
+	answered := map[chunk.Hash]bool{}
+	for _, c := range slices.Backward(h.Commits) {
+		doubted := h.doubts[c.Hash] != ""
+		isJoin := doubted && len(c.Fields.Tagged(history.TagJoined)) > 0
+		if answered[c.Hash] || c.IsLanders() && !doubted {
+			for _, parent := range c.Parents {
+				answered[parent] = true
+			}
+		}
+		if answered[c.Hash] && (c.Holding() != nil || isJoin) && h.followsItsAuthor(c) {
+			delete(h.doubts, c.Hash)
+		}
+		if c.IsLanders() && doubted || h.remerges && (c.IsLanders() || isJoin) {
+			if err := h.remerge(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// followsItsAuthor reports whether a commit's first parent has just arrived, under the same name.
+func (h *hearing) followsItsAuthor(c *history.Commit) bool {
+	return slices.ContainsFunc(h.Commits, func(parent *history.Commit) bool { return parent.Hash == c.Parents[0] && parent.Author == c.Author })
+}
+
+// remerge makes a merge again, and passes or doubts it by that.
+func (h *hearing) remerge(ctx context.Context, c *history.Commit) error {
+	alike, err := comesOutAlike(ctx, h.graph, c)
+	if !alike {
+		h.doubts[c.Hash] = fmt.Sprintf("a merge under the name %s that has other rows than its parents give", c.Author)
+	} else if c.IsLanders() {
+		delete(h.doubts, c.Hash)
+	}
+	return err
+}
+
+func comesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
+	var m *merge.Merger
+	for _, hash := range c.Parents {
+		parent, err := g.Load(hash)
+		clashes := 0
+		switch {
+		case err != nil:
+		case m == nil:
+			m, err = merge.Start(ctx, g, parent)
+		default:
+			clashes, err = m.TryAdd(ctx, parent)
+		}
+		if clashes > 0 || err != nil {
+			return false, err
+		}
+	}
+	if len(c.Parents) < 2 {
+		return false, nil
+	}
+	result, err := m.Result(ctx)
+	return err == nil && result.Data.Hash() == c.Snapshot, err
+}
+
+// report makes findings of what has not passed.
+func (h *hearing) report(wrong []Row) error {
+	h.forgetMended()
+	if len(h.doubts)+len(wrong) == 0 {
+		return nil
+	}
+	by, err := h.lander()
+	if err != nil {
+		return err
+	}
+	for _, c := range h.Commits {
+		if doubt := h.doubts[c.Hash]; doubt != "" {
+			h.note(Finding{Commit: c.Hash, Text: fmt.Sprintf("commit %s is %s. Main moved there with a commit of %s", c.Hash.Short(), doubt, by)})
+		}
+	}
+	if len(wrong) > 0 {
+		text := fmt.Sprintf("commit %s leaves %s otherwise than the curators did. Main moved there with a commit of %s", h.Head.Hash.Short(), h.describe(wrong), by)
+		h.note(Finding{Commit: h.Head.Hash, Text: text, Rows: wrong})
+	}
+	return nil
+}
+
+// lander says whose key made the head that main moved to.
+func (h *hearing) lander() (string, error) {
+	person, err := h.trusted.Members.Person(members.Address(h.Head.Author))
+	if err != nil {
+		return "", err
+	}
+	proof, err := h.prover.ByAnyone(h.Head, person)
+	if proof.Key == "" || err != nil {
+		return "a laptop that left no true signature", err
+	}
+	owner := members.Address(h.Head.Author)
+	if _, listed := person.Row(proof.Key); !listed {
+		owner, err = h.trusted.Members.OwnerOf(proof.Key)
+	}
+	if owner == "" {
+		return fmt.Sprintf("the laptop %s, which is no member's", proof.Key.Short()), err
+	}
+	return fmt.Sprintf("the laptop %s of %s", proof.Key.Short(), owner), err
+}

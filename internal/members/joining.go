@@ -1,0 +1,100 @@
+package members
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members/signature"
+	"tabletrail/internal/storage/wire"
+)
+
+// An invitation holds a key of its own, whose public half a curator lists. With it, a laptop signs the row that lists
+// the laptop's own key. That row goes in a commit by itself, ahead of the person's first work, and so it travels
+// wherever the work does. Whichever laptop's row lands first has used the invitation up.
+
+// Why an invitation can't be used.
+var (
+	ErrUsedInvitation    = errors.New("another laptop has used the invitation")
+	ErrRevokedInvitation = errors.New("the invitation is revoked")
+	ErrUnknownInvitation = errors.New("the survey lists no such invitation")
+)
+
+// Join returns the row with which an invitation to a person vouches for a laptop's key.
+func Join(invitation ed25519.PrivateKey, author string, laptop signature.Key) Row {
+	row := Row{Address: Address(author), Key: laptop, Name: Name(author), Kind: Joined, Invitation: signature.KeyOf(invitation)}
+	row.Proof = ed25519.Sign(invitation, row.vouched())
+	return row
+}
+
+// vouched returns what an invitation signs.
+func (row Row) vouched() []byte {
+	w := wire.Writer("tabletrail: I let this laptop join\x00")
+	w.Text(row.Address)
+	w.Text(string(row.Key))
+	return w
+}
+
+// HasJoined reports whether the person's rows have one that Join returned.
+func (p Person) HasJoined(row Row) bool {
+	listed, found := p.Row(row.Key)
+	return found && listed.Invitation == row.Invitation
+}
+
+// CheckJoin returns why a row that Join returned may not be added to the person's, or nil.
+func (p Person) CheckJoin(row Row) error {
+	invitation, found := p.Row(row.Invitation)
+	switch {
+	case invitation.Revoked:
+		return ErrRevokedInvitation
+	case slices.ContainsFunc(p, func(other Row) bool { return other.Invitation == row.Invitation && other.Key != row.Key }):
+		return ErrUsedInvitation
+	case !found || invitation.Kind != Invitation || invitation.Name != row.Name || !row.Invitation.Signed(row.vouched(), row.Proof):
+		return ErrUnknownInvitation
+	}
+	listed, isListed := p.Row(row.Key)
+	switch {
+	case isListed && listed.Kind == Invitation:
+		return ErrUnknownInvitation
+	case isListed && listed.Invitation == row.Invitation && listed.Revoked:
+		return ErrRevokedInvitation
+	}
+	return nil
+}
+
+// JoinField marks the commit that lists a laptop's key.
+func JoinField() history.Field { return history.Field{Tag: history.TagJoins} }
+
+// IsJoining reports whether a commit has that mark.
+func IsJoining(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagJoins)) > 0 }
+
+// JoinedBy returns the row that a marked commit writes. It reports false if the commit does anything else.
+func JoinedBy(ctx context.Context, g *history.Graph, c *history.Commit) (row Row, ok bool, err error) {
+	if !IsJoining(c) || len(c.Parents) != 1 {
+		return row, false, nil
+	}
+	delta, err := g.OwnDelta(ctx, c)
+	if err != nil || !slices.Equal(delta.From.Views, delta.To.Views) {
+		return row, false, err
+	}
+	var rows []Row
+	for _, t := range delta.Tables {
+		isKeys := table.SameSchema(t.To, Layout())
+		if !isKeys && !table.SameSchema(t.From, t.To) {
+			return row, false, nil
+		}
+		for change, err := range t.Rows {
+			if err != nil || !isKeys || change.New == nil || len(rows) > 0 {
+				return row, false, err
+			}
+			if row, err = DecodeRow(change.Key, change.New); err != nil {
+				return row, false, err
+			}
+			rows = append(rows, row)
+		}
+	}
+	return row, len(rows) == 1 && row.Kind == Joined && !row.Revoked && row.Address == Address(c.Author), nil
+}

@@ -1,0 +1,270 @@
+// Package members says who belongs to a survey, and whose keys made which commits. docs/members.md says whom that
+// stops, and whom it doesn't.
+//
+// The members are the rows of one table, trail_keys, which is committed, synced and merged like any other. A [Roster]
+// reads it. A [Signer] signs each commit as it is written, and a [Prover] holds signatures against a roster.
+package members
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/members/signature"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// A Kind says what a key is, and how it came to be listed.
+type Kind string
+
+// The kinds of key.
+const (
+	// Invitation is the key in an invitation. It signs no commit, and vouches for one laptop.
+	Invitation Kind = "invitation"
+	// Joined is a laptop's key that an invitation vouched for. It is revoked if that is.
+	Joined Kind = "joined"
+	// Admitted is a laptop's key that a curator let in.
+	Admitted Kind = "admitted"
+)
+
+// A Row is one key of one person.
+type Row struct {
+	Address string
+	Key     signature.Key
+	Name    string
+	Kind    Kind
+	Revoked bool
+	// Invitation is the one that the laptop used up, and Proof is that key's signature of this row.
+	Invitation signature.Key
+	Proof      []byte
+}
+
+// Layout returns the table's. It has fixed IDs, so that two laptops that each write a first row make the same table.
+var Layout = sync.OnceValue(func() *table.Layout {
+	column := func(name string, kind value.Kind, notNull bool) table.Column {
+		return table.Column{ID: table.ID("key_" + name), Name: name, Type: value.Type{Kind: kind}, NotNull: notNull}
+	}
+	l, err := table.Compile(table.Schema{
+		ID:   table.KeysTable,
+		Name: table.KeysTable,
+		Columns: []table.Column{
+			column("email", value.KindText, false),
+			column("key", value.KindText, false),
+			column("name", value.KindText, true),
+			column("kind", value.KindText, true),
+			column("revoked", value.KindInteger, true),
+			column("invitation", value.KindText, false),
+			column("proof", value.KindBlob, false),
+		},
+		Key: []string{"email", "key"},
+	})
+	if err != nil {
+		panic(err) // the schema is a constant
+	}
+	return l
+})
+
+func (row Row) values() []value.Value {
+	values := []value.Value{value.Text(row.Address), value.Text(string(row.Key)), value.Text(row.Name), value.Text(string(row.Kind)), value.Int(0), {}, {}}
+	if row.Revoked {
+		values[4] = value.Int(1)
+	}
+	if row.Invitation != "" {
+		values[5] = value.Text(string(row.Invitation))
+		values[6] = value.Blob(row.Proof)
+	}
+	return values
+}
+
+// DecodeRow reads an entry of the table's tree.
+func DecodeRow(key, cells []byte) (Row, error) {
+	stored := Layout().NewRow()
+	if err := stored.Reset(key, cells); err != nil {
+		return Row{}, err
+	}
+	text := func(i int) string { return string(stored.Column(i).Bytes()) }
+	return Row{
+		Address:    text(0),
+		Key:        signature.Key(text(1)),
+		Name:       text(2),
+		Kind:       Kind(text(3)),
+		Revoked:    !stored.Column(4).Equal(value.Int(0)),
+		Invitation: signature.Key(text(5)),
+		Proof:      []byte(text(6)),
+	}, nil
+}
+
+// A Roster is the members as one version of the survey has them. The zero Roster has none.
+type Roster struct {
+	rows *tree.Tree
+}
+
+// RosterIn returns the roster whose table has these rows.
+func RosterIn(rows tree.Tree) Roster { return Roster{&rows} }
+
+// RosterOf returns that of a snapshot. A table that is declared otherwise than it should be lists nobody.
+func RosterOf(data table.Snapshot) Roster {
+	at := data.Catalog.Position(table.KeysTable)
+	if at < 0 || !table.SameSchema(data.Catalog.Tables[at], Layout()) {
+		return Roster{}
+	}
+	return RosterIn(data.At(at).Rows)
+}
+
+// Is reports whether two rosters are alike.
+func (r Roster) Is(other Roster) bool { return r.root() == other.root() }
+
+func (r Roster) root() chunk.Hash {
+	if r.rows == nil {
+		return chunk.Hash{}
+	}
+	return r.rows.Root()
+}
+
+// All yields every row, in order of address. An error ends the sequence.
+func (r Roster) All() iter.Seq2[Row, error] { return r.withPrefix(nil) }
+
+func (r Roster) withPrefix(prefix []byte) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if r.rows == nil {
+			return
+		}
+		cursor := r.rows.Cursor()
+		for more := cursor.Seek(prefix); more && bytes.HasPrefix(cursor.Key(), prefix); more = cursor.Next() {
+			row, err := DecodeRow(cursor.Key(), cursor.Value())
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			yield(Row{}, err)
+		}
+	}
+}
+
+// Person returns the rows of one address.
+func (r Roster) Person(address string) (p Person, err error) {
+	for row, err := range r.withPrefix(value.AppendKey(nil, value.Text(address))) {
+		if err != nil {
+			return nil, err
+		}
+		if row.Address == address {
+			p = append(p, row)
+		}
+	}
+	return p, nil
+}
+
+// A Person is the rows of one address.
+type Person []Row
+
+// Row returns the one with a key.
+func (p Person) Row(key signature.Key) (Row, bool) {
+	at := slices.IndexFunc(p, func(row Row) bool { return row.Key == key })
+	if at < 0 {
+		return Row{}, false
+	}
+	return p[at], true
+}
+
+// Laptops returns the rows of laptops' keys, revoked ones too.
+func (p Person) Laptops() Person {
+	return slices.DeleteFunc(slices.Clone(p), func(row Row) bool { return row.Kind != Joined && row.Kind != Admitted })
+}
+
+// MaySign reports whether a laptop's key is the person's, and is not revoked.
+func (p Person) MaySign(key signature.Key) bool {
+	row, found := p.Laptops().Row(key)
+	if !found || row.Revoked {
+		return false
+	}
+	invitation, _ := p.Row(row.Invitation)
+	return row.Kind == Admitted || !invitation.Revoked
+}
+
+// HasLaptop reports whether any key may sign for the person.
+func (p Person) HasLaptop() bool {
+	return slices.ContainsFunc(p, func(row Row) bool { return p.MaySign(row.Key) })
+}
+
+// Put returns a snapshot with these rows written, and with the table if it lacked that.
+func Put(ctx context.Context, data table.Snapshot, rows ...Row) (_ table.Snapshot, err error) {
+	if data.Catalog.Table(table.KeysTable) == nil {
+		if data, err = data.With(table.Table{Layout: Layout(), Rows: data.Env.Trees.Open(chunk.Hash{})}); err != nil {
+			return data, err
+		}
+	}
+	t, err := data.Table(table.KeysTable)
+	if err != nil {
+		return data, err
+	}
+	if !table.SameSchema(t.Layout, Layout()) {
+		return data, fmt.Errorf("%w: %s has other columns than it should", chunk.ErrCorrupt, t.Name)
+	}
+	editor := t.Rows.Edit()
+	for _, row := range rows {
+		values := row.values()
+		key, err := t.AppendKey(nil, values)
+		if err == nil {
+			err = editor.Put(key, t.AppendCells(nil, values))
+		}
+		if err != nil {
+			return data, err
+		}
+	}
+	if t.Rows, err = editor.Flush(ctx); err != nil {
+		return data, err
+	}
+	return data.With(t)
+}
+
+// Address returns what tells an author, given as "Name <address>", from all others. For one with no address it is the name.
+func Address(author string) string {
+	address := strings.TrimSuffix(strings.TrimSpace(author[strings.LastIndexByte(author, '<')+1:]), ">")
+	return strings.ToLower(strings.TrimSpace(address))
+}
+
+// Name returns what stands before an author's address.
+func Name(author string) string {
+	if at := strings.LastIndexByte(author, '<'); at >= 0 {
+		author = author[:at]
+	}
+	return strings.TrimSpace(author)
+}
+
+// plainName returns a name without what a reader would overlook: its case, spaces and signs.
+func plainName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
+
+// borrowsName reports whether a person's commit is under a name that could be taken for somebody else's. People may
+// spell their own name as they like.
+func (r Roster) borrowsName(p Person, author string) (bool, error) {
+	name := Name(author)
+	isAlike := func(row Row) bool { return plainName(row.Name) == plainName(name) }
+	if slices.ContainsFunc(p, isAlike) || strings.EqualFold(name, Address(author)) || name == "" {
+		return false, nil
+	}
+	if strings.ContainsAny(name, "<>@") {
+		return true, nil
+	}
+	for row, err := range r.All() {
+		if err != nil || isAlike(row) {
+			return true, err
+		}
+	}
+	return false, nil
+}

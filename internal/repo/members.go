@@ -1,0 +1,133 @@
+package repo
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
+)
+
+// invitationNote and an address name the record of the row with which an invitation vouches for this laptop's key.
+const invitationNote = "invitation of "
+
+// KeepInvitation keeps a row that members.Join returned, until its person first commits.
+func (n *Metadata) KeepInvitation(row members.Row) error {
+	return n.Remember(invitationNote+row.Address, row)
+}
+
+// Join commits the row with which the author's invitation vouches for this laptop's key, unless the branch has it or
+// knows that it won't do. It comes before the author's first commit, so that one who only reads has nothing to send.
+func (w *Work) Join(ctx context.Context, who Authorship) error {
+	row, due, err := w.JoiningRow(ctx, who.Author)
+	if !due || err != nil {
+		return err
+	}
+	list := func(data table.Snapshot) (table.Snapshot, error) { return members.Put(ctx, data, row) }
+	return w.CommitApart(ctx, who, "Join the survey", list, members.JoinField())
+}
+
+// JoiningRow returns the row that Join would commit, if it would.
+func (w *Work) JoiningRow(ctx context.Context, author string) (row members.Row, due bool, err error) {
+	if found, err := w.Metadata.Recall(invitationNote+members.Address(author), &row); !found || !w.Merge.IsZero() {
+		return row, false, err
+	}
+	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return row, false, err
+	}
+	person, err := members.RosterOf(committed).Person(row.Address)
+	if err != nil || person.HasJoined(row) || person.MaySign(row.Key) {
+		return row, false, err
+	}
+	if own, _ := w.Repo.OwnKey(); own != row.Key { // the folder has gone to another computer
+		return row, false, nil
+	}
+	refusal := person.CheckJoin(row)
+	return row, refusal == nil || errors.Is(refusal, members.ErrUnknownInvitation), nil // its curator may not have synced yet
+}
+
+// CommitApart commits one change by itself. The uncommitted changes stay as they are, on top of it.
+func (w *Work) CommitApart(ctx context.Context, who Authorship, message string, change func(table.Snapshot) (table.Snapshot, error), facts ...history.Field) error {
+	if !w.Merge.IsZero() {
+		return w.RequireClean()
+	}
+	working, uncommitted := w.Data, w.Facts
+	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return err
+	}
+	if w.Data, err = change(committed); err != nil {
+		return err
+	}
+	w.Facts = facts
+	if err := w.writeAlone(ctx, history.Draft{Parents: []*history.Commit{w.Head}, Message: message}, who); err != nil {
+		return err
+	}
+	w.Facts = uncommitted
+	w.Data, err = change(working)
+	return err
+}
+
+// An Arrival is one move of main on the survey's home.
+type Arrival struct {
+	Head *history.Commit
+	// Commits are those that main gained by it, oldest first.
+	Commits []*history.Commit
+	// Time is in Unix seconds, or 0 if the log doesn't say.
+	Time int64
+}
+
+// EachArrival calls visit, oldest first, with each move that this laptop has heard of since main was at a commit, which
+// may be nil. It reads only the commits that are new.
+func (w *Work) EachArrival(ctx context.Context, since *history.Commit, visit func(Arrival) error) error {
+	g := w.Repo.Graph
+	known := g.Ancestry()
+	if since != nil {
+		known.Add(since)
+	}
+	landings, err := w.landingsOutside(known)
+	for _, l := range slices.Backward(landings) {
+		arrival := Arrival{Time: l.Time}
+		if err == nil {
+			arrival.Head, err = g.Load(l.Commit)
+		}
+		if err == nil {
+			arrival.Commits, err = known.Missing(arrival.Head)
+		}
+		if err == nil && len(arrival.Commits) > 0 {
+			known.Add(arrival.Head)
+			err = errors.Join(visit(arrival), ctx.Err())
+		}
+	}
+	return err
+}
+
+// landingsOutside returns, newest first, the moves of home's main to commits that a set lacks. The first is to where it
+// was last heard to be, perhaps through a carrier.
+func (w *Work) landingsOutside(known *history.Ancestry) (landings []Landing, err error) {
+	head, err := w.RemoteHead(Survey, MainBranch)
+	if head == nil {
+		return nil, err
+	}
+	landings = []Landing{{Tip: Tip{Commit: head.Hash}}}
+	home := w.Metadata.HomeRemote()
+	if w.Metadata.Remotes[home].Role == Carrier {
+		return landings, nil
+	}
+	for l, err := range w.Metadata.landingsOn(home, MainBranch) {
+		if err != nil {
+			return nil, err
+		}
+		if !w.Repo.Store.Has(l.Commit) { // it may have gone with a recovery
+			continue
+		}
+		if found, err := known.Find(l.Commit); found != nil || err != nil {
+			return landings, err
+		}
+		landings = append(landings, l)
+	}
+	return landings, nil
+}

@@ -1,0 +1,220 @@
+package tabletrail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/audit"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// A Warning tells of something on main that should not have landed while names are proved: work whose key is not its
+// author's, or a change to the rules or the members that no curator made. It stays until a curator settles it.
+type Warning struct {
+	Commit Hash   `json:"commit"`
+	Text   string `json:"text"`
+}
+
+func warningsOf(findings []audit.Finding) []Warning {
+	return append([]Warning{}, convertAll(findings, func(f audit.Finding) Warning {
+		if f.More > 0 {
+			f.Text += fmt.Sprintf(". %d more came before it", f.More)
+		}
+		return Warning{Commit: hashOf(f.Commit), Text: f.Text}
+	})...)
+}
+
+// Warnings returns, oldest first, those that stood after this copy's last Sync or Fetch.
+func (s *State) Warnings() ([]Warning, error) {
+	findings, err := audit.Findings(s.work.Metadata)
+	return warningsOf(findings), err
+}
+
+// checkArrivals checks what main has gained since the database was as before. It goes on from the same place next
+// time if it fails.
+func (db *DB) checkArrivals(ctx context.Context, before *repo.Work) error {
+	was, err := before.RemoteHead(repo.Survey, repo.MainBranch)
+	if err == nil {
+		err = audit.CatchUp(context.WithoutCancel(ctx), db.repo, was)
+	}
+	if err != nil {
+		return fmt.Errorf("can't check the names on what has arrived: %w", err)
+	}
+	return nil
+}
+
+// VerifyNames checks all of main as each Sync checks what is new, and returns the warnings that stand. With merges, it
+// also makes every lander's merge again, which takes about as long as all those syncs did.
+func (db *DB) VerifyNames(ctx context.Context, merges bool) ([]Warning, error) {
+	findings, err := audit.All(ctx, db.repo, merges)
+	return warningsOf(findings), err
+}
+
+// SettleWarnings is a curator's word that this copy's warnings are dealt with, which ends them on every laptop. Unless
+// keep is set, it also puts back the rules and the members that were changed. It changes no other table: Revert does
+// that. It commits by itself: see ShareMembers.
+func (db *DB) SettleWarnings(ctx context.Context, keep bool) error {
+	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		if err := db.requireKeeper(ctx, "settle warnings", w, who); err != nil {
+			return err
+		}
+		findings, err := audit.Findings(w.Metadata)
+		if len(findings) == 0 {
+			return errors.Join(err, errors.New("this laptop has no warnings to settle"))
+		}
+		if seen, err := w.Repo.Graph.Ancestry(w.Head).Find(findings[len(findings)-1].Commit); seen == nil {
+			return errors.Join(err, errors.New("this laptop's main lacks what it warns of: sync first"))
+		}
+		if keep {
+			findings = nil
+		}
+		putRight := func(data table.Snapshot) (table.Snapshot, error) {
+			return audit.PutRight(ctx, w.Repo.Graph, data, findings)
+		}
+		return w.CommitApart(ctx, who, "Settle the warnings", putRight, audit.SettlesField(), history.Field{Tag: history.TagMembers})
+	})
+}
+
+// BelieveMain ends the warnings on this copy alone, which from then on takes the rules and the members as main has them.
+// It is for one who has heard from a curator, by another way, that all is well.
+func (db *DB) BelieveMain() error { return audit.Believe(db.repo) }
+
+// Reclaim is the way back for a curator when no curator's laptop is admitted any more. It admits this laptop under its
+// author's address and revokes that person's other keys, on the host and at once. It takes a bucket key that may delete
+// packs. Nothing proves such a claim, so every other laptop warns of it until its user calls BelieveMain.
+//
+// It also puts back what this copy warns of. So it serves a curator whom a dishonest lander has shut out, and the
+// other laptops, which still know her key, then have nothing to warn of.
+func (db *DB) Reclaim(ctx context.Context) (err error) {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	home := notes.HomeRemote()
+	for range rejectTries {
+		if err = db.reclaim(ctx, home); !errors.Is(err, ErrNotFastForward) {
+			break
+		}
+	}
+	if err == nil {
+		_, err = db.fetch(ctx, home)
+	}
+	if err != nil {
+		return err
+	}
+	return db.BelieveMain()
+}
+
+func (db *DB) reclaim(ctx context.Context, home string) error {
+	if _, err := db.fetch(ctx, home); err != nil {
+		return err
+	}
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	c, err := db.claim(ctx, w)
+	if err != nil {
+		return err
+	}
+	return db.onRemote(ctx, home, func(client *remote.Client) error {
+		if err := client.RequireKeepersKey(ctx); err != nil {
+			return err
+		}
+		_, err := client.Push(ctx, repo.MainBranch, c)
+		return err
+	})
+}
+
+// claim returns the commit that Reclaim puts on main.
+func (db *DB) claim(ctx context.Context, w *repo.Work) (*history.Commit, error) {
+	who, err := db.sign(w)
+	if err != nil {
+		return nil, err
+	}
+	trusted, checked, err := audit.Trusted(ctx, w)
+	if !checked || !trusted.NamesProved {
+		return nil, errors.Join(err, errors.New("names are not proved in this survey, so nobody is locked out"))
+	}
+	rows, err := db.claimedRows(trusted, who.Author)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := audit.Findings(w.Metadata)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows)+len(findings) == 0 {
+		return nil, errors.New("this laptop is a curator's already")
+	}
+	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if err != nil {
+		return nil, err
+	}
+	draft := history.Draft{
+		Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: "Reclaim the survey",
+		Fields: history.Fields{audit.SettlesField(), {Tag: history.TagMembers}},
+	}
+	if draft.Data, err = w.Repo.Graph.Snapshot(ctx, shared); err != nil {
+		return nil, err
+	}
+	if draft.Data, err = audit.PutRight(ctx, w.Repo.Graph, draft.Data, findings); err != nil {
+		return nil, err
+	}
+	if draft.Data, err = members.Put(ctx, draft.Data, rows...); err != nil {
+		return nil, err
+	}
+	return w.Repo.Graph.Write(ctx, draft)
+}
+
+// claimedRows returns those that make this laptop a curator's only one, or none if it is one of theirs already.
+func (db *DB) claimedRows(trusted rules.Rules, author string) ([]members.Row, error) {
+	if !trusted.Trusts(author) {
+		return nil, db.requireCuratorUnder(trusted, "reclaim a survey", author)
+	}
+	key, err := db.repo.OwnKey()
+	if err != nil {
+		return nil, err
+	}
+	own := members.Row{Address: members.Address(author), Key: key, Name: members.Name(author), Kind: members.Admitted}
+	person, err := trusted.Members.Person(own.Address)
+	if person.MaySign(key) || err != nil {
+		return nil, err
+	}
+	if owner, err := trusted.Members.OwnerOf(key); owner != "" && owner != own.Address || err != nil {
+		return nil, errors.Join(err, fmt.Errorf("%w reclaim a survey, and this laptop is listed under %s", ErrNotCurator, owner))
+	}
+	rows := slices.Clone(person)
+	for i := range rows {
+		rows[i].Revoked = true
+	}
+	return append(rows, own), nil
+}
+
+// A nameMarker marks the commits whose authors' names no key proves. It marks none unless names are proved.
+type nameMarker struct {
+	inForce rules.Rules
+	prover  *members.Prover
+}
+
+func (s *State) nameMarker() (*nameMarker, error) {
+	inForce, err := rules.Of(s.work.Data)
+	return &nameMarker{inForce: inForce, prover: members.NewProver(s.work.Repo.Graph)}, err
+}
+
+// commitOf is the function of that name, with the mark. The first commit and those of a split are nobody's work.
+func (m *nameMarker) commitOf(c *history.Commit) Commit {
+	commit := commitOf(c)
+	if m.inForce.NamesProved && len(c.Parents) > 0 && c.Holding() == nil {
+		proved, _ := m.prover.ProvesName(m.inForce.Members, c) // a signature that can't be read proves nothing
+		commit.Unproved = !proved
+	}
+	return commit
+}
