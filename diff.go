@@ -1,7 +1,6 @@
 package tabletrail
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -90,8 +89,14 @@ func (s *State) Show(ctx context.Context, revision string) (Commit, *Diff, error
 		return Commit{}, nil, err
 	}
 	diff, err := diffOf(inspect.Commit(ctx, s.work.Repo.Graph, c))
-	marker, unread := s.nameMarker()
-	return marker.commitOf(c), diff, cmp.Or(err, unread)
+	if err != nil {
+		return Commit{}, nil, err
+	}
+	marker, err := s.nameMarker()
+	if err != nil {
+		return Commit{}, nil, err
+	}
+	return marker.commitOf(c), diff, nil
 }
 
 // DiffFromBase returns what a revision has changed since it parted from another, such as the branch that it is to be merged into.

@@ -205,7 +205,15 @@ type nameMarker struct {
 }
 
 func (s *State) nameMarker() (*nameMarker, error) {
-	inForce, err := rules.Of(s.work.Data)
+	data := s.work.Data
+	findings, err := audit.Findings(s.work.Metadata)
+	if len(findings) > 0 { // a key that no curator listed proves nothing
+		data, err = audit.PutRight(context.Background(), s.work.Repo.Graph, data, findings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	inForce, err := rules.Of(data)
 	return &nameMarker{inForce: inForce, prover: members.NewProver(s.work.Repo.Graph)}, err
 }
 

@@ -165,5 +165,8 @@ var standingMarks = map[tabletrail.Standing]string{
 // headline is a commit in brief: its hash, its author's own time, its author and the first line of its message.
 func headline(c tabletrail.Commit) []string {
 	subject, _, _ := strings.Cut(c.Message, "\n")
+	if c.Unproved {
+		c.Author += " (unproved)"
+	}
 	return []string{c.Hash.Short(), c.Time.Format("2006-01-02 15:04"), c.Author, subject}
 }

@@ -24,11 +24,14 @@ func (a *app) ruleCommand() *cobra.Command {
   curators   mail addresses, with commas between. Once any is named, only they review, and others'
              work waits if it changes a definition, a rule or a locked table, or passes most-rows
   locked     tables, with commas between
-  most-rows  the existing rows of one table that one sync may delete or overwrite`,
+  most-rows  the existing rows of one table that one sync may delete or overwrite
+  names      trusted: anybody can sign with any name. proved: work waits unless it comes from
+             an admitted laptop of its author's, as the command members shows`,
 		Example:   "  tabletrail rule curators ines@example.org,tom@example.org\n  tabletrail rule locked species,sites\n  tabletrail rule",
 		Args:      cobra.MaximumNArgs(2),
 		ValidArgs: tabletrail.RuleNames(),
 		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) (err error) {
+			proved := namesAreProved(db)
 			switch {
 			case len(args) > 0 && !slices.Contains(tabletrail.RuleNames(), args[0]):
 				return usageError{fmt.Errorf("there is no rule %s, only %s", args[0], strings.Join(tabletrail.RuleNames(), ", "))}
@@ -39,6 +42,9 @@ func (a *app) ruleCommand() *cobra.Command {
 			}
 			if err != nil {
 				return err
+			}
+			if !proved && namesAreProved(db) {
+				a.tellNamesProved(ctx, db)
 			}
 			return a.showRules(db, argOr(args, 0, ""), unset || len(args) == 2)
 		}),
@@ -84,7 +90,7 @@ func (a *app) warnOfRules(state *tabletrail.State, all []tabletrail.Rule, change
 	if trusted, err := state.TrustsAuthor(); !trusted && err == nil {
 		a.tell("note: this laptop's address, which 'tabletrail config user.email' sets, is not among the curators")
 	}
-	if changed != "hold" && isSet(changed) && !isSet("curators") {
+	if changed != "hold" && changed != "names" && isSet(changed) && !isSet("curators") {
 		a.tell("note: that holds nothing until curators are named, as with 'tabletrail rule curators ADDRESS'")
 	}
 }

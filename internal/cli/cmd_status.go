@@ -58,6 +58,9 @@ func (p page) status(s *tabletrail.Status) error {
 	if s.Held > 0 {
 		p.line("held for review: %s, %d of them yours. The table trail_held lists them", plural(s.Held, "row"), s.OwnHeld)
 	}
+	for _, line := range warningLines(s.Warnings) {
+		p.line("%s", line)
+	}
 	if s.News > 0 {
 		p.line("there is news of your work, which the next sync or pull tells")
 	}

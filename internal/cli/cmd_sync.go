@@ -44,7 +44,8 @@ type syncJSON struct {
 	RowsSent     int64 `json:"rows_sent"`
 	RowsReceived int64 `json:"rows_received"`
 	tabletrail.RowCounts
-	Carried []tabletrail.CarriedWork `json:"carried"`
+	Carried  []tabletrail.CarriedWork `json:"carried"`
+	Warnings []tabletrail.Warning     `json:"warnings,omitempty"`
 }
 
 func (a *app) syncCommand() *cobra.Command {
@@ -133,7 +134,7 @@ func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 		FilesSent: report.FilesSent.Files, UnsentFiles: report.UnsentFiles.Files,
 		RowsSavedMS: report.RowsSavedAfter.Milliseconds(), TotalMS: report.Total.Milliseconds(), SwapsTried: report.SwapsTried,
 		Requests: report.Requests, BytesUp: report.BytesUp, BytesDown: report.BytesDown, Decided: report.Decided,
-		HeldRows: report.HeldRows, WaitsWhole: report.WaitsWhole, UnsharedTags: report.UnsharedTags,
+		HeldRows: report.HeldRows, WaitsWhole: report.WaitsWhole, UnsharedTags: report.UnsharedTags, Warnings: report.Warnings,
 	}
 	if !report.AwaitsFiles {
 		out.SavedMS = new(report.SavedAfter.Milliseconds())

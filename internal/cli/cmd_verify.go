@@ -13,11 +13,12 @@ import (
 )
 
 func (a *app) verifyCommand() *cobra.Command {
-	var onHost, repair, sizesOnly bool
+	var onHost, repair, sizesOnly, merges bool
 	cmd := &cobra.Command{
-		Use:   "verify [REMOTE] [--remote] [--repair]",
+		Use:   "verify [REMOTE] [--remote] [--repair] [--merges]",
 		Short: "Check every chunk here, or rebuild every commit from the host's files alone",
 		Long: `Read every chunk that any branch, tag or uncommitted change leads to, check its hash, and check each index against its rows.
+Where names are proved, also check the signatures on all of main. With --merges, make every lander's merge again too.
 With --remote, download all that the host names into a temporary folder, and rebuild every commit from that alone.
 The files of FILE cells are checked against their hashes too: this laptop's, or with --remote all that the host has.
 
@@ -40,20 +41,34 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 				if onHost {
 					return a.verifyHost(ctx, db, name, tabletrail.FileVerifyOptions{Repair: repair, SizesOnly: sizesOnly})
 				}
-				return a.verifyLaptop(ctx, db)
+				return a.verifyLaptop(ctx, db, merges)
 			})(cmd, args)
 		},
 	}
 	cmd.Flags().BoolVar(&onHost, "remote", false, "check the host instead of this laptop")
 	cmd.Flags().BoolVar(&sizesOnly, "file-sizes", false, "with --remote, check only that the files of FILE cells are there with their sizes, and download none")
 	cmd.Flags().BoolVar(&repair, "repair", false, "mend what is damaged")
+	cmd.Flags().BoolVar(&merges, "merges", false, "make every lander's merge again, and compare")
+	cmd.MarkFlagsMutuallyExclusive("merges", "remote")
+	cmd.MarkFlagsMutuallyExclusive("merges", "repair")
 	return cmd
 }
 
-func (a *app) verifyLaptop(ctx context.Context, db *tabletrail.DB) error {
+func (a *app) verifyLaptop(ctx context.Context, db *tabletrail.DB, merges bool) error {
 	v, err := db.Verify(ctx)
 	if err != nil {
 		return err
+	}
+	if len(v.Damage) == 0 {
+		warnings, err := db.VerifyNames(ctx, merges)
+		if err != nil {
+			return err
+		}
+		if len(warnings) > 0 {
+			result := map[string]any{"chunks": v.Chunks, "indexes": v.Indexes, "ok": false, "warnings": warnings}
+			found := errors.New("nothing is damaged, but main has what should not have landed")
+			return errors.Join(a.report(result, "%s", strings.Join(warningLines(warnings), "\n")), found)
+		}
 	}
 	return a.reportLaptop(v, "'tabletrail verify --repair' mends it from this laptop's files or the host's")
 }

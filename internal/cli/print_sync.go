@@ -80,6 +80,7 @@ func (a *app) tellEnded(db *tabletrail.DB, report *tabletrail.SyncReport, remote
 	}
 	report.Decided = a.tellNews(db, report.News, report.Notes)
 	a.tellHeld(*report)
+	a.tellAll(warningLines(report.Warnings))
 	if len(report.UnsharedTags) > 0 {
 		a.tell("%s", unsharedTagsLine(remote, report.UnsharedTags))
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -32,6 +33,9 @@ func TestScripts(t *testing.T) {
 		UpdateScripts: os.Getenv("UPDATE_SCRIPTS") != "",
 		Setup: func(env *testscript.Env) error {
 			env.Vars = append(append(env.Vars, testEnv()...), "TABLETRAIL_AUTHOR=Ana", "ESC=\x1b")
+			for _, name := range []string{"HOME", "LocalAppData"} { // where the signing key is kept
+				env.Setenv(name, filepath.Join(env.Getenv("TMPDIR"), "user"))
+			}
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "field": field},
