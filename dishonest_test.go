@@ -135,18 +135,16 @@ func TestMarksOfTheProgramsOwnCommitsGetNothingPastALander(t *testing.T) {
 		"a review": func(f *forger, main *history.Commit, data table.Snapshot) *history.Commit {
 			return f.write(malloryName, data, history.Fields{{Tag: history.TagReviewed}}, main, f.write(carlaName, data, nil, main))
 		},
+		"a lander's merge": func(f *forger, main *history.Commit, data table.Snapshot) *history.Commit {
+			return f.write(malloryName, data, history.Fields{history.LandedField(false)}, main, f.write(malloryName, data, nil, main))
+		},
 		"a joining": func(f *forger, main *history.Commit, data table.Snapshot) *history.Commit {
 			row := members.Join(f.key, carlaName, signature.KeyOf(f.key))
 			joining := f.write(carlaName, must(members.Put(f.Context(), f.tables(main), row)), history.Fields{members.JoinField()}, main)
 			return f.write(carlaName, must(members.Put(f.Context(), data, row)), nil, joining)
 		},
 		"a clean merge beside a joining": func(f *forger, main *history.Commit, data table.Snapshot) *history.Commit {
-			var own members.Row
-			for row := range members.RosterOf(data).All() {
-				if row.Key == signature.KeyOf(f.key) {
-					own = row
-				}
-			}
+			own := must(members.RosterOf(data).Person("mal@example.org")).Laptops()[0]
 			before := main
 			for members.RosterOf(f.tables(before)).Is(members.RosterOf(data)) {
 				before = must(f.repo.Graph.Load(before.Parents[0]))

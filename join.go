@@ -19,6 +19,9 @@ import (
 type JoinOptions struct {
 	// Seed is as for Clone.
 	Seed string
+	// From is the folder of a carrier, such as a crew's stick, to clone in place of the invitation's host. It needs no
+	// network, and becomes the copy's Origin.
+	From string
 }
 
 // Join clones the survey of an invitation into dir, and opens it. The copy signs commits with the person's name. Their key is
@@ -32,7 +35,10 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 		}
 		return db, nil
 	}
-	stored, err := inv.try(ctx, dir)
+	if o.From != "" {
+		inv.Key = Key{}
+	}
+	stored, err := inv.source(ctx, dir, o.From)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +61,17 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 		return nil, err
 	}
 	return db, nil
+}
+
+// source returns the remote that a new copy in dir is cloned from.
+func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Remote, error) {
+	if carrier == "" {
+		return inv.try(ctx, dir)
+	}
+	if err := checkSettings(personSettings(inv.Name, inv.Email)); err != nil {
+		return repo.Remote{}, err
+	}
+	return dial.Address(ctx, carrier, "", Key{}, dir)
 }
 
 // keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are

@@ -399,7 +399,9 @@ func TestHonestWorkNeverDrawsAWarning(t *testing.T) {
 	if opened := must(g.carla.db.Review(t.Context(), tabletrail.ReviewOptions{})); opened.Conflicts == 0 {
 		t.Fatalf("nothing clashed: %v", opened.Notes)
 	}
-	g.carla.exec("UPDATE trail_conflicts SET take = 'theirs'")
+	for must(g.carla.db.Status(t.Context())).Conflicts > 0 {
+		g.carla.exec("UPDATE trail_conflicts SET take = 'theirs'")
+	}
 	g.carla.lands("")
 	must(g.carla.db.CleanRemote(t.Context(), "", tabletrail.CleanOptions{}))
 	seeded := must(newLaptop(t, func(dir string) (*tabletrail.DB, error) {
@@ -443,9 +445,9 @@ func TestCarriedWorkKeepsItsOwnSignature(t *testing.T) {
 		l.addRemote("stick", stick)
 	}
 	ana.syncWith("stick")
-	ben.commit(note("Ben's first"))
+	ben.commit(note("first of Ben"))
 	ben.syncWith("stick")
-	ana.commit(note("Ana's"))
+	ana.commit(note("of Ana"))
 	ana.syncWith("stick")
 	ana.lands("")
 	g.carla.lands("")
@@ -490,7 +492,7 @@ func TestACommitFromAnotherSurveyWaits(t *testing.T) {
 		other := must(tabletrail.Init(t.Context(), t.TempDir()))
 		defer other.Close()
 		check(other.AddRemote(t.Context(), "origin", lakes, ""))
-		laptop{person: person{t, other}}.lands("CREATE TABLE lakes (k PRIMARY KEY)")
+		laptop{person: person{t, other}}.lands("CREATE TABLE lakes (k TEXT PRIMARY KEY)")
 		t.Setenv("TABLETRAIL_AUTHOR", "")
 	})
 	mallory.addRemote("lakes", lakes)
@@ -501,7 +503,9 @@ func TestACommitFromAnotherSurveyWaits(t *testing.T) {
 
 func TestNamesAreTrustedUntilACuratorSaysSo(t *testing.T) {
 	g := newGuild(t, map[string]string{"names": "trusted", "curators": "carla@example.org,dev@example.org"})
-	ana, dev, late := g.stranger(anaName), g.stranger("Dev <dev@example.org>"), g.stranger("Late <late@example.org>")
+	ana := g.stranger(anaName)
+	dev := g.stranger("Dev <dev@example.org>")
+	late := g.stranger("Late <late@example.org>")
 	ana.lands(note("a"))
 	dev.lands("UPDATE sites SET v = 'Exe'")
 	inv := g.invite("Ben <ben@example.org>")
@@ -514,7 +518,7 @@ func TestNamesAreTrustedUntilACuratorSaysSo(t *testing.T) {
 	g.carla.lands("")
 	ana.lands(note("her one laptop was admitted"))
 	ben.lands(note("and so was his"))
-	dev.waits(note("a curator's must be confirmed"), "not admitted")
+	dev.waits(note("that of a curator must be confirmed"), "not admitted")
 	late.waits(note("late"), "not admitted")
 
 	g.carla.lands("")

@@ -9,12 +9,13 @@ import (
 func (a *app) joinCommand() *cobra.Command {
 	var o tabletrail.JoinOptions
 	cmd := &cobra.Command{
-		Use:   "join FILE DIR [--seed DB]",
+		Use:   "join FILE DIR [--seed DB] [--from STICK]",
 		Short: "Make a full copy of a survey from an invitation",
 		Long: `Make a full copy of a survey from an invitation, and remember your name and your key. The key is kept in your own
 settings folder, and not with the copy. If it is cut short, run it again: it goes on from where it was.
 
-If DIR holds a copy of that survey already, it just takes the invitation's key, address and name.`,
+If DIR holds a copy of that survey already, it just takes the invitation's key, address and name.
+An invitation admits one laptop: the first whose work lands with it.`,
 		Example: "  tabletrail join ana.invitation rivers\n  tabletrail join ana.invitation rivers --seed /media/usb/rivers",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -37,5 +38,6 @@ If DIR holds a copy of that survey already, it just takes the invitation's key, 
 		},
 	}
 	cmd.Flags().StringVar(&o.Seed, "seed", "", "take what can be had from the copy in this `folder`, and fetch only the rest")
+	cmd.Flags().StringVar(&o.From, "from", "", "clone the carrier in this `folder` instead, with no network")
 	return cmd
 }

@@ -43,7 +43,8 @@ func ReadList(ctx context.Context, name string, content []byte, mostRows int, te
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if rows[line] = row; len(rows) > mostRows {
+		rows[line] = row
+		if len(rows) > mostRows {
 			return fmt.Errorf("the list has more than %d rows", mostRows)
 		}
 		return nil

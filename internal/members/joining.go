@@ -77,24 +77,29 @@ func JoinedBy(ctx context.Context, g *history.Graph, c *history.Commit) (row Row
 		return row, false, nil
 	}
 	delta, err := g.OwnDelta(ctx, c)
-	if err != nil || !slices.Equal(delta.From.Views, delta.To.Views) {
+	if err != nil {
 		return row, false, err
 	}
-	var rows []Row
+	row, ok, err = onlyRowIn(delta)
+	return row, ok && row.Kind == Joined && !row.Revoked && row.Address == Address(c.Author), err
+}
+
+// onlyRowIn returns the row of the members that a delta writes, if it does nothing else than that and make their table.
+func onlyRowIn(delta table.Delta) (row Row, ok bool, err error) {
 	for _, t := range delta.Tables {
 		isKeys := table.SameSchema(t.To, Layout())
 		if !isKeys && !table.SameSchema(t.From, t.To) {
 			return row, false, nil
 		}
 		for change, err := range t.Rows {
-			if err != nil || !isKeys || change.New == nil || len(rows) > 0 {
+			if err != nil || !isKeys || change.New == nil || ok {
 				return row, false, err
 			}
 			if row, err = DecodeRow(change.Key, change.New); err != nil {
 				return row, false, err
 			}
-			rows = append(rows, row)
+			ok = true
 		}
 	}
-	return row, len(rows) == 1 && row.Kind == Joined && !row.Revoked && row.Address == Address(c.Author), nil
+	return row, ok && slices.Equal(delta.From.Views, delta.To.Views), nil
 }

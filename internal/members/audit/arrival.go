@@ -92,23 +92,33 @@ func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
 		return err
 	}
 	for _, c := range h.Commits {
-		doubt := ""
-		if !vouched[c.Hash] {
-			if doubt, err = h.doubtOf(gate, c); err != nil {
-				return err
-			}
-		}
-		if doubt == "" {
+		if vouched[c.Hash] {
 			delete(h.doubts, c.Hash)
-		} else if h.doubts[c.Hash] != "" {
+			err = h.heed(c, false)
+		} else {
+			err = h.hearOne(gate, inForce, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *hearing) hearOne(gate *members.Gate, inForce rules.Rules, c *history.Commit) error {
+	doubt, err := h.doubtOf(gate, c)
+	if doubt != "" || err != nil {
+		if h.doubts[c.Hash] != "" { // or else it has passed under the earlier rules
 			h.doubts[c.Hash] = doubt
 		}
-		byCurator := doubt == "" && !vouched[c.Hash] && inForce.Trusts(c.Author) && !c.IsLanders() && c.Holding() == nil
-		if (byCurator || vouched[c.Hash] || gate.LetsJoin(c)) && !h.heeded[c.Hash] {
-			if err := h.heed(c, byCurator && !members.IsJoining(c)); err != nil {
-				return err
-			}
-		}
+		return err
+	}
+	delete(h.doubts, c.Hash)
+	switch {
+	case gate.LetsJoin(c):
+		return h.heed(c, false)
+	case inForce.Trusts(c.Author) && !c.IsLanders() && c.Holding() == nil:
+		return h.heed(c, true)
 	}
 	return nil
 }
@@ -125,6 +135,9 @@ func (h *hearing) doubtOf(gate *members.Gate, c *history.Commit) (string, error)
 
 // heed takes note of what a commit wishes for the rules and the members. A curator's wishes must come true.
 func (h *hearing) heed(c *history.Commit, byCurator bool) error {
+	if h.heeded[c.Hash] {
+		return nil
+	}
 	h.heeded[c.Hash] = true
 	if byCurator && len(c.Fields.Tagged(history.TagSettles)) > 0 {
 		if err := h.settle(c); err != nil {
@@ -137,25 +150,33 @@ func (h *hearing) heed(c *history.Commit, byCurator bool) error {
 // excuseLanders passes the commits that are nobody's work. A lander that is a member answers for the splits in its
 // batch. Anybody may land, so the merge of one who is not passes if it comes out alike when it is made again.
 func (h *hearing) excuseLanders(ctx context.Context) error {
-	answered := map[chunk.Hash]bool{}
-	for _, c := range slices.Backward(h.Commits) {
+	answered := h.underMembersMerges()
+	for _, c := range h.Commits {
 		doubted := h.doubts[c.Hash] != ""
-		isJoin := doubted && len(c.Fields.Tagged(history.TagJoined)) > 0
-		if answered[c.Hash] || c.IsLanders() && !doubted {
-			for _, parent := range c.Parents {
-				answered[parent] = true
-			}
-		}
-		if answered[c.Hash] && (c.Holding() != nil || isJoin) && h.followsItsAuthor(c) {
+		isRejoining := doubted && len(c.Fields.Tagged(history.TagJoined)) > 0
+		if answered[c.Hash] && (c.Holding() != nil || isRejoining) && h.followsItsAuthor(c) {
 			delete(h.doubts, c.Hash)
 		}
-		if c.IsLanders() && doubted || h.remerges && (c.IsLanders() || isJoin) {
+		if c.IsLanders() && doubted || h.remerges && (c.IsLanders() || isRejoining) {
 			if err := h.remerge(ctx, c); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// underMembersMerges returns the commits that are ancestors of a lander's merge which has passed.
+func (h *hearing) underMembersMerges() map[chunk.Hash]bool {
+	under := map[chunk.Hash]bool{}
+	for _, c := range slices.Backward(h.Commits) {
+		if under[c.Hash] || c.IsLanders() && h.doubts[c.Hash] == "" {
+			for _, parent := range c.Parents {
+				under[parent] = true
+			}
+		}
+	}
+	return under
 }
 
 // followsItsAuthor reports whether a commit's first parent has just arrived, under the same name.

@@ -112,7 +112,8 @@ func (h *hearing) unfulfilled() (rows []Row, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if wished := h.wishes.values[at]; !h.wishes.has(at, cells) {
+		if !h.wishes.has(at, cells) {
+			wished := h.wishes.values[at]
 			rows = append(rows, Row{Table: at.table, Key: []byte(at.key), Cells: wished[len(wished)-1]})
 		}
 	}
