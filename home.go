@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"tabletrail/internal/remote"
-	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/repo"
@@ -28,7 +27,7 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err != nil {
 		return err
 	}
-	chosen, err := dial.Host(ctx, db.repo, name, nil)
+	chosen, err := db.dial(ctx, name, nil)
 	if err != nil {
 		return err
 	}
@@ -46,7 +45,7 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	}
 	var others []*remote.Client
 	for _, r := range remotesOf(w.Metadata) {
-		if other, err := dial.Host(ctx, db.repo, r.Name, nil); r.Name != name && err == nil { // or else it counts as unreachable
+		if other, err := db.dial(ctx, r.Name, nil); r.Name != name && err == nil { // or else it counts as unreachable
 			others = append(others, other)
 		}
 	}

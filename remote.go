@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/base/remedy"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
@@ -122,9 +123,24 @@ func (db *DB) RemoveRemote(name string) error {
 
 // onRemote calls use with a client for a remote.
 func (db *DB) onRemote(ctx context.Context, name string, use func(*remote.Client) error) error {
-	client, err := dial.Host(ctx, db.repo, cmp.Or(name, Origin), nil)
+	client, err := db.dial(ctx, cmp.Or(name, Origin), nil)
 	if err != nil {
 		return err
 	}
 	return use(client)
+}
+
+// dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.
+func (db *DB) dial(ctx context.Context, name string, stats *bucket.Stats) (*remote.Client, error) {
+	client, err := dial.Host(ctx, db.repo, name, stats)
+	if err != nil {
+		return nil, err
+	}
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	who, _ := db.sign(&repo.Work{Metadata: notes}) // an error is about the date
+	client.Options.Author = who.Author
+	return client, nil
 }

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
-	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
@@ -117,7 +116,7 @@ type SyncReport struct {
 func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	began := time.Now()
 	stats := &bucket.Stats{}
-	host, err := dial.Host(ctx, db.repo, cmp.Or(o.Remote, repo.Origin), stats)
+	host, err := db.dial(ctx, cmp.Or(o.Remote, repo.Origin), stats)
 	if err == nil && o.Message != "" {
 		err = db.commitBeforeSync(ctx, o)
 	}

@@ -17,6 +17,9 @@ import (
 // MaxFileSize is the most bytes that one call stores or fetches.
 const MaxFileSize = 64 << 20
 
+// RenewedFolder holds the only files that Put writes again, to give them a later time.
+const RenewedFolder = "inbox/"
+
 // A Bucket is a flat set of named files with read-after-write consistency. It is
 // safe for concurrent use. Names are relative to the remote's prefix and must
 // pass [CheckName]. The caller must not change data that it has passed in: an
@@ -24,7 +27,8 @@ const MaxFileSize = 64 << 20
 type Bucket interface {
 	// Put stores a file whole, and durably, before it returns. It is meant for
 	// names that are only ever given one content: an attempt may be repeated,
-	// and may be applied late, even after a Delete.
+	// and may be applied late, even after a Delete. Outside RenewedFolder it need
+	// not replace a file that is there, so that a host may forbid that.
 	Put(ctx context.Context, name string, data []byte) error
 
 	// Get fetches a file or a range of it. It returns ErrNotFound for a missing

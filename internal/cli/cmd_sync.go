@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"tabletrail"
@@ -51,8 +53,9 @@ type syncJSON struct {
 func (a *app) syncCommand() *cobra.Command {
 	var message string
 	var timeout time.Duration
+	var watch bool
 	cmd := &cobra.Command{
-		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D]",
+		Use:   "sync [REMOTE] [-m MESSAGE] [--timeout D] [--watch]",
 		Short: "Save this laptop's commits on the host, merged with everyone's, and get up to date",
 		Long: `Save this laptop's commits on the host, merged with everyone's, and get up to date.
 It prints a line that starts with "saved" the moment that the work is safe, and may be closed from then on:
@@ -61,27 +64,69 @@ the next sync of any laptop then merges the work. Files in FILE cells follow the
 A remote that is not the survey's home is a carrier, such as a crew's stick. A sync with it shares work among
 the crew. The next sync of any of them with the home takes all of that work along, each under its author's name.
 
+With --watch it stays until it is interrupted, and syncs whenever there is a commit and the host can be reached.
+It never sends uncommitted changes, and asks nothing of the host while there is nothing to send.
+
 Exit codes: 3 if some of its rows wait for review, 5 if the host can't be reached (nothing was
 saved), 6 if it went away or time ran out before the answer came (sync again to learn the outcome),
 and 7 if the rows are saved and some of their files are not (sync again to go on).`,
 		Example: "  tabletrail sync\n  tabletrail sync -m \"Three days at the weir\" --timeout 5m\n  tabletrail sync stick",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			o := tabletrail.SyncOptions{Remote: argOr(args, 0, tabletrail.Origin), Message: message}
 			if timeout < 0 {
 				return usageError{fmt.Errorf("a timeout of %v is below zero", timeout)}
 			}
-			if timeout > 0 {
-				var cancel func()
-				ctx, cancel = context.WithTimeout(ctx, timeout)
-				defer cancel()
+			run := func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
+				if timeout > 0 {
+					var cancel func()
+					ctx, cancel = context.WithTimeout(ctx, timeout)
+					defer cancel()
+				}
+				useLittleMemory(db)
+				return a.sync(ctx, db, o)
 			}
-			useLittleMemory(db)
-			return a.sync(ctx, db, tabletrail.SyncOptions{Remote: argOr(args, 0, tabletrail.Origin), Message: message})
-		}),
+			if watch {
+				return a.watch(cmd.Context(), o.Remote, run)
+			}
+			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error { return run(ctx, db, o) })(cmd, args)
+		},
 	}
 	cmd.Flags().StringVarP(&message, "message", "m", "", "first commit any changes, with this message")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long, such as 90s or 5m")
+	cmd.Flags().BoolVar(&watch, "watch", false, "stay, and sync whenever there is a commit")
+	cmd.MarkFlagsMutuallyExclusive("watch", "message")
 	return cmd
+}
+
+// watch syncs whenever there is a commit. It tells of a failure once, however often the next tries meet it too.
+func (a *app) watch(ctx context.Context, remote string, run func(context.Context, *tabletrail.DB, tabletrail.SyncOptions) error) error {
+	ctx, stop := signal.NotifyContext(ctx, syscall.SIGTERM)
+	defer stop()
+	a.tell("watching: each commit is synced with %s as soon as that can be reached. Ctrl-C ends this", remote)
+	told := ""
+	return tabletrail.Watch(ctx, a.dir, tabletrail.WatchOptions{
+		Remote:  remote,
+		AtStart: true,
+		Sync: func(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
+			err := run(ctx, db, o)
+			if err == nil || errors.Is(err, errInReview) || errors.Is(err, errWaitsOnCarrier) { // it is saved
+				told = ""
+				return nil
+			}
+			return err
+		},
+		Failed: func(err error, _ time.Duration) {
+			kind := err.Error()
+			if errors.Is(err, tabletrail.ErrUnreachable) {
+				kind = "unreachable"
+			}
+			if kind != told {
+				a.tell("not saved yet, and this goes on trying: %s", explain(err))
+			}
+			told = kind
+		},
+	})
 }
 
 func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {

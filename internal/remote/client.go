@@ -36,6 +36,8 @@ type Options struct {
 	Address string
 	// Stamps, if set, returns what tells one of the host's files from its copies. The default is when it was stored.
 	Stamps func(name string) ([]string, error)
+	// Author, if set, is who signs this laptop's commits. Unless that is a curator, it upgrades no survey that has any.
+	Author string
 	// Date, if set, is when work lands, in place of the time by the host's clock.
 	Date time.Time
 }

@@ -39,7 +39,7 @@ func (client *Client) Successor(ctx context.Context, v *View, rec *format.Record
 // probe tests the swap of a host that was empty. If a rival has put a database there meanwhile, that rival's probe
 // has passed, and this one proves nothing: cleanup may have deleted its file.
 func (client *Client) probe(ctx context.Context) error {
-	err := bucket.Probe(ctx, client.Bucket, format.FileName{Epoch: 0, ID: client.NewID()}.String())
+	err := bucket.Probe(ctx, client.Bucket, format.InboxFolder+"probe-"+client.NewID().String())
 	if errors.Is(err, bucket.ErrUnsafeHost) {
 		if v, readErr := client.ReadManifest(ctx); readErr != nil || v.Generation > 0 {
 			return readErr
@@ -66,6 +66,9 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 // Swap tries to replace v's manifest, and returns a view that is newer than v: the swap's own, or a rival's. If
 // the host wants fewer swaps, and this one is certainly not applied, the error wraps bucket.ErrThrottled.
 func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *format.Manifest) (*View, error) {
+	if err := client.CheckUpgrade(ctx, v); err != nil {
+		return nil, err
+	}
 	next.Time = v.Now().Unix()
 	added := next.Tail[len(next.Tail)-1:]
 	if err := client.complete(ctx, next, v.exactNow()); err != nil {

@@ -59,7 +59,7 @@ func (d *dialect) Spell(req *http.Request, c rest.Call) {
 		query.Set("uploadType", "media")
 		query.Set("name", c.Key)
 		query.Set("fields", "generation")
-		if c.Op == rest.Swap {
+		if c.Op == rest.Swap || c.Once {
 			query.Set("ifGenerationMatch", cmp.Or(string(c.Version), "0"))
 		}
 		req.Header.Set("Content-Type", "application/octet-stream")

@@ -49,8 +49,11 @@ func (b *Client) write(ctx context.Context, op Op, name string, expect bucket.Ve
 	if err := bucket.CheckWrite(name, data); err != nil {
 		return "", err
 	}
-	c := Call{Op: op, Key: b.prefix + name, Version: expect, Body: data}
+	c := Call{Op: op, Key: b.prefix + name, Version: expect, Body: data, Once: op == Put && !strings.HasPrefix(name, bucket.RenewedFolder)}
 	a, err := b.do(ctx, c, "")
+	if errors.Is(err, errIsThere) { // an earlier attempt has stored it
+		return "", nil
+	}
 	if err != nil {
 		return "", err
 	}

@@ -40,6 +40,7 @@ type Call struct {
 	Version bucket.Version // for Get, the one not wanted; for Swap, the one expected
 	Token   string         // for List, where the page begins
 	Body    []byte
+	Once    bool // for Put, that a file which is there must stay as it is
 }
 
 // MD5 returns the checksum of the body as hosts take it in a header.
@@ -118,7 +119,7 @@ func SetQuery(u *url.URL, query url.Values) {
 // SetConditions adds the standard conditional headers for c, where versions are ETags.
 func SetConditions(h http.Header, c Call) {
 	switch {
-	case c.Op == Swap && c.Version == "":
+	case c.Op == Swap && c.Version == "", c.Once:
 		h.Set("If-None-Match", "*")
 	case c.Op == Swap:
 		h.Set("If-Match", string(c.Version))

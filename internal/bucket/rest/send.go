@@ -17,6 +17,7 @@ import (
 
 var (
 	errCorrected = errors.New("the request's credentials, time or region were not accepted")
+	errIsThere   = errors.New("the file is there already")
 	errNoBucket  = errors.New("there is no such bucket")
 )
 
@@ -178,6 +179,8 @@ func explain(c Call, a Answer, r Refusal) error {
 	switch {
 	case r.Kind == Corrected:
 		kind = errCorrected
+	case r.foundFile(c, a.Status):
+		return errIsThere
 	case r.lostSwap(c):
 		kind = bucket.ErrConflict
 	case r.missing() && (c.Op == Get || c.Op == Delete):
@@ -197,6 +200,12 @@ func explain(c Call, a Answer, r Refusal) error {
 }
 
 func (r Refusal) missing() bool { return r.Kind == NoFile || r.Kind == NoBucket }
+
+// foundFile reports whether the call was to write a file once, and the host has it. On S3 and Google, 409 says only that
+// another attempt overlapped this one, and that may yet fail.
+func (r Refusal) foundFile(c Call, status int) bool {
+	return c.Once && r.Kind == Conflict && (status == http.StatusPreconditionFailed || r.Code == "BlobAlreadyExists")
+}
 
 // lostSwap reports whether the call was a swap, and the file was not at the version that it named.
 func (r Refusal) lostSwap(c Call) bool {

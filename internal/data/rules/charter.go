@@ -45,5 +45,18 @@ func (charter Charter) Rules(rows CharterRows) (Rules, error) {
 	return Of(data)
 }
 
+// Alone returns the rules of a commit, as a Charter reads them.
+func Alone(ctx context.Context, g *history.Graph, c *history.Commit) (Rules, error) {
+	charter, err := NewCharter(g)
+	if err != nil {
+		return Rules{}, err
+	}
+	rows, err := charter.At(ctx, c)
+	if err != nil {
+		return Rules{}, err
+	}
+	return charter.Rules(rows)
+}
+
 // Roots returns the hashes of the two trees.
 func (rows CharterRows) Roots() [2]chunk.Hash { return [2]chunk.Hash{rows[0].Root(), rows[1].Root()} }

@@ -22,15 +22,7 @@ const (
 // WithNamesAt returns the rules of another branch, with the rule of names and the members that main has at its head.
 // What main has already is not judged by those again.
 func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.Commit) (Rules, error) {
-	charter, err := NewCharter(g)
-	if err != nil {
-		return r, err
-	}
-	tables, err := charter.At(ctx, main)
-	if err != nil {
-		return r, err
-	}
-	mains, err := charter.Rules(tables)
+	mains, err := Alone(ctx, g, main)
 	r.NamesProved = mains.NamesProved
 	r.Members = mains.Members
 	r.main = main

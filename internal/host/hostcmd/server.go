@@ -25,6 +25,7 @@ type serverOptions struct {
 	link              link.Settings
 	downMbit, upMbit  float64
 	rates             link.Rates
+	writeOnce         bool
 }
 
 func (o *serverOptions) register(cmd *cobra.Command) {
@@ -34,6 +35,7 @@ func (o *serverOptions) register(cmd *cobra.Command) {
 	f.StringVar(&o.addr, "listen", "127.0.0.1:9000", "the `address` to listen on; port 0 picks a free one")
 	f.StringVar(&o.certFile, "tls-cert", "", "serve HTTPS with this certificate `file` (PEM)")
 	f.StringVar(&o.keyFile, "tls-key", "", "the certificate's private key `file` (PEM)")
+	f.BoolVar(&o.writeOnce, "write-once", false, "refuse to replace any file but a manifest or one in an inbox")
 	f.DurationVar(&o.link.RTT, "rtt", 0, "add this round trip to each request")
 	f.IntVar(&o.link.SetupTrips, "setup-trips", 0, "add this many round trips to opening a connection")
 	f.DurationVar(&o.link.HostDelay, "host-delay", 0, "add this much time inside the host to each request")
@@ -53,11 +55,12 @@ func (o *serverOptions) register(cmd *cobra.Command) {
 
 // A server is an open port with its key, certificate and faults.
 type server struct {
-	listener net.Listener
-	key      *sigv4.Key  // nil on an open, loopback-only host
-	tls      *tls.Config // nil for plain HTTP
-	link     link.Settings
-	limits   *link.Limits
+	listener  net.Listener
+	key       *sigv4.Key  // nil on an open, loopback-only host
+	tls       *tls.Config // nil for plain HTTP
+	link      link.Settings
+	limits    *link.Limits
+	writeOnce bool
 }
 
 func (o *serverOptions) listen() (*server, error) {
@@ -70,7 +73,7 @@ func (o *serverOptions) listen() (*server, error) {
 
 // check returns a server that has no port yet.
 func (o *serverOptions) check() (s *server, err error) {
-	s = &server{link: o.link, limits: link.NewLimits(o.rates)}
+	s = &server{writeOnce: o.writeOnce, link: o.link, limits: link.NewLimits(o.rates)}
 	s.link.DownBits = o.downMbit * 1e6
 	s.link.UpBits = o.upMbit * 1e6
 	if err := s.link.Validate(); err != nil {
@@ -119,7 +122,9 @@ func (s *server) serveClients(ctx context.Context, store host.Store) error {
 	defer runtime.KeepAlive(make([]byte, 64<<20))
 
 	ln := s.listener
-	handler := http.Handler(s3api.New(store, s.key))
+	api := s3api.New(store, s.key)
+	api.WriteOnce = s.writeOnce
+	handler := http.Handler(api)
 	if s.link != (link.Settings{Seed: s.link.Seed}) || s.limits != nil {
 		l := link.Shape(ln, handler, s.link, s.limits)
 		defer l.Close()

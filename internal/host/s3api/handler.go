@@ -27,6 +27,10 @@ const (
 
 // A Handler answers S3 requests, and serves /_status and /_metrics unsigned.
 type Handler struct {
+	// WriteOnce, if it is set before first use, refuses every PUT that could replace an object, as the bucket policy in
+	// the setup guide does. Only a manifest and what is in an inbox are exempt.
+	WriteOnce bool
+
 	store   host.Store
 	key     *sigv4.Key
 	metrics metrics

@@ -33,6 +33,9 @@ func (h *Handler) put(w http.ResponseWriter, r *http.Request, name string) error
 	if err != nil {
 		return err
 	}
+	if h.WriteOnce && !cond.IfAbsent && !mayBeReplaced(name) {
+		return &refusal{status: http.StatusForbidden, Code: "AccessDenied", Message: "this object is written once: send If-None-Match"}
+	}
 	meta, err := metadata(r.Header)
 	if err != nil {
 		return err
@@ -48,6 +51,10 @@ func (h *Handler) put(w http.ResponseWriter, r *http.Request, name string) error
 	h.metrics.bytesIn.Add(o.Size)
 	w.Header().Set("ETag", quote(o.ETag))
 	return nil
+}
+
+func mayBeReplaced(name string) bool {
+	return strings.HasSuffix(name, "/manifest") || strings.Contains(name, "/inbox/")
 }
 
 func (h *Handler) delete(w http.ResponseWriter, r *http.Request, name string) error {

@@ -40,6 +40,8 @@ func ReadID(r *wire.Reader) (i ID) {
 // A Manifest is the one file on the host that changes. It is the end of a log that has a record for every swap,
 // from which the branches, the packs and the outcome of every request follow. Older records are in index files.
 type Manifest struct {
+	// Outdated says that it was read from a file of an earlier format, which a swap would upgrade.
+	Outdated bool
 	Identity ID
 	// Former are the identities that the database had before it was recovered from a backup.
 	Former []ID
@@ -81,6 +83,7 @@ func (m *Manifest) FirstInTail() uint64 { return m.Generation + 1 - uint64(len(m
 // FollowedBy returns the manifest that adds a record to m.
 func (m *Manifest) FollowedBy(rec *Record) *Manifest {
 	next := *m
+	next.Outdated = false
 	next.Generation++
 	rec.Generation = next.Generation
 	next.Joining.Effort += rec.Effort()
@@ -137,7 +140,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 		return nil, Damagef("%w: the manifest does not match its checksum", chunk.ErrCorrupt)
 	}
 	r := wire.NewReader(body)
-	m := &Manifest{Identity: ReadID(r)}
+	m := &Manifest{Outdated: version < Version, Identity: ReadID(r)}
 	for range r.Items(len(ID{})) {
 		m.Former = append(m.Former, ReadID(r))
 	}

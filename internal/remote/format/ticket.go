@@ -16,7 +16,7 @@ import (
 // The inbox holds empty files whose names say everything. Nothing in it is ever needed to read the database, so
 // anyone may delete any of it at any time.
 const (
-	InboxFolder = "inbox/"
+	InboxFolder = bucket.RenewedFolder
 	// A bucket that keeps versions walks a marker for every deleted file that a listing passes. So the inbox has a folder
 	// for each folderSpan generations. For the first folderOverlap of them, files may still be live in the one before.
 	folderSpan    = 256

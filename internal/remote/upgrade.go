@@ -1,0 +1,45 @@
+package remote
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+)
+
+// CheckUpgrade returns an error that wraps rules.ErrNotCurator if a swap of v would be the first to upgrade the survey,
+// and that is not for this laptop's author to do. An upgrade shuts out every laptop that has an earlier release.
+func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
+	if !v.Outdated || client.Options.Author == "" {
+		return nil
+	}
+	_, known, err := client.knownHome()
+	if known.IsMarked() || err != nil { // the home has been upgraded, and this is a carrier or a backup
+		return err
+	}
+	refs, err := client.CatchUp(ctx, v)
+	if format.IsDamage(err) { // a recovery goes by what the laptop has
+		err = nil
+	}
+	if refs[repo.MainBranch].IsZero() || err != nil {
+		return err
+	}
+	inForce, err := client.rulesAt(ctx, refs)
+	if inForce.Trusts(client.Options.Author) || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w upgrade the survey to format %d, since that stops every laptop with an earlier release. Nothing was saved, and this laptop keeps its commits until one of them has synced: %s",
+		rules.ErrNotCurator, format.Version, strings.Join(inForce.Curators, ", "))
+}
+
+func (client *Client) rulesAt(ctx context.Context, refs history.Refs) (rules.Rules, error) {
+	main, err := client.Repo.Graph.Load(refs[repo.MainBranch])
+	if err != nil {
+		return rules.Rules{}, err
+	}
+	return rules.Alone(ctx, client.Repo.Graph, main)
+}
