@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -87,6 +88,55 @@ func TestWorkOfFormat2IsFinishedRightly(t *testing.T) {
 	})
 }
 
+// upgrade has a curator make a host's first swap, with a tag, which changes no table.
+func (p person) upgrade() {
+	must(p.db.AddTag(p.Context(), "upgraded", "HEAD"))
+	must(p.db.Push(p.Context(), "", "upgraded"))
+}
+
+func TestOnlyACuratorUpgradesASurvey(t *testing.T) {
+	host := filepath.Join(unpackReleased(t, "2.zip"), "host")
+	manifest := func() string { return string(must(os.ReadFile(filepath.Join(host, "manifest")))) }
+	before := manifest()
+	jo := cloneAs(t, "jo", host, "")
+	must(jo.db.Sync(t.Context(), tabletrail.SyncOptions{})) // with nothing to send, though work is in the queue
+	jo.commit("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
+	_, syncing := jo.db.Sync(t.Context(), tabletrail.SyncOptions{})
+	_, pushing := jo.db.Push(t.Context(), "", "")
+	for _, err := range []error{syncing, pushing} {
+		if !errors.Is(err, tabletrail.ErrNotCurator) || errors.Is(err, tabletrail.ErrUnknownOutcome) {
+			t.Error(err)
+		}
+	}
+	if manifest() != before {
+		t.Fatal("the manifest has changed")
+	}
+	cloneAs(t, "ana", host, "").syncWith("origin")
+	if report := jo.syncWith("origin"); report.Outcome != tabletrail.Landed {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestASurveyFromBeforeGoesOnUntilItsCuratorHasNamesProved(t *testing.T) {
+	host := filepath.Join(unpackReleased(t, "2.zip"), "host")
+	g := &guild{T: t, host: host}
+	g.carla = g.stranger("ana <ana@example.org>")
+	g.carla.lands("")
+	g.invite("Zoe <zoe@example.org>")
+	const count = "UPDATE sites SET checks = checks + 1 WHERE code = 'ford'"
+	jo := g.stranger("jo <jo@example.org>")
+	jo.lands(count)
+	g.carla.lands("")
+	check(g.carla.db.SetRule(t.Context(), "names", "proved"))
+	g.carla.lands("")
+	jo.lands(count)
+	g.stranger("jo <jo@example.org>").waits(count, "not admitted")
+	jo.wantNoWarningsAtAll()
+	if marked := jo.unproved(); !slices.Contains(marked, "ana <ana@example.org>") || slices.Contains(marked, "jo <jo@example.org>") {
+		t.Errorf("the log marks %v", marked)
+	}
+}
+
 func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
 	dir := unpackReleased(t, "2.zip")
 	ida := person{t, openAs(t, dir, "ida", "ida")}
@@ -105,6 +155,7 @@ func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
 
 	// The row that the stick held is held at home, and the rest lands once.
 	check(os.Rename(host+".away", host))
+	cloneAs(t, "ana", host, "").upgrade()
 	if report := ida.syncWith("origin"); !report.Home || report.Outcome != tabletrail.InReview || report.WaitsWhole {
 		t.Errorf("%+v", report)
 	}
@@ -116,6 +167,8 @@ func TestUpgradeAsksWhichOfSeveralRemotesIsTheHome(t *testing.T) {
 func TestUpgradeAsksIfAStickHasBeenTakenForTheHome(t *testing.T) {
 	dir := unpackReleased(t, "2.zip")
 	jo := cloneAs(t, "jo", filepath.Join(dir, "stick"), "") // nothing says that his one remote is a stick
+	cloneAs(t, "ana", filepath.Join(dir, "stick"), "").upgrade()
+	cloneAs(t, "ana", filepath.Join(dir, "host"), "").upgrade()
 	jo.exec("UPDATE sites SET checks = checks + 1 WHERE code = 'ford'")
 	jo.syncWith("origin")
 	person{t, openAs(t, dir, "caz", "caz")}.syncWith("origin")

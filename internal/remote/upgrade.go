@@ -18,7 +18,8 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		return nil
 	}
 	_, known, err := client.knownHome()
-	if known.IsMarked() || err != nil { // the home has been upgraded, and this is a carrier or a backup
+	isCarrier := known.IsNamed() && !v.Holds(known.Host)
+	if isCarrier || known.IsMarked() || err != nil { // a carrier applies no rules, and a marked home has been upgraded
 		return err
 	}
 	refs, err := client.CatchUp(ctx, v)
