@@ -18,6 +18,7 @@ func surveyFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.BoolVar(&spec.Single, "single", spec.Single, "use one big table, with backlogs of one cell")
 	f.BoolVar(&spec.Shuffle, "shuffle", false, "import files that are not in key order")
 	f.BoolVar(&spec.Counter, "counter", false, "add a COUNTER that every laptop bumps")
+	f.BoolVar(&spec.Photos, "photos-table", false, "add an empty table for photos, as --photos-every does")
 }
 
 func workFlags(cmd *cobra.Command, sc *fleet.Scenario) {
@@ -41,6 +42,9 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
 	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
+	f.IntVar(&sc.Photos.Every, "photos-every", sc.Photos.Every, "give one laptop in this many photos to send")
+	f.IntVar(&sc.Photos.Each, "photos", 20, "photos of each such laptop")
+	f.Int64Var(&sc.Photos.Bytes, "photo-bytes", 3e6, "size of each photo")
 	f.IntVar(&sc.EdgeEvery, "edge-every", sc.EdgeEvery, "put one laptop in this many on EDGE")
 	f.Float64Var(&sc.Rates.Reads, "reads-per-second", sc.Rates.Reads, "the host's cap on reads and listings; 0 is none")
 	f.Float64Var(&sc.Rates.Writes, "writes-per-second", sc.Rates.Writes, "the host's cap on writes; 0 is none")
@@ -83,6 +87,7 @@ func scenarioFlags(cmd *cobra.Command, run string) func() (fleet.Scenario, error
 		link.ListDelay = *listDelay
 		sc.Link = link
 		sc.Survey.Counter = sc.Survey.Counter || sc.Shape.HotCounts
+		sc.Survey.Photos = sc.Survey.Photos || sc.Photos.Every > 0
 		sc.GC = f.Changed("gc")
 		return sc, nil
 	}

@@ -22,6 +22,7 @@ var errWaitsOnCarrier = errors.New("the work is on the carrier, and waits there 
 
 type syncJSON struct {
 	Outcome      tabletrail.SyncOutcome `json:"outcome"`
+	RowsOutcome  tabletrail.SyncOutcome `json:"rows_outcome,omitempty"`
 	Home         bool                   `json:"home"`
 	Commit       string                 `json:"commit"`
 	Head         string                 `json:"head"`
@@ -181,7 +182,9 @@ func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 		Requests: report.Requests, BytesUp: report.BytesUp, BytesDown: report.BytesDown, Decided: report.Decided,
 		HeldRows: report.HeldRows, WaitsWhole: report.WaitsWhole, UnsharedTags: report.UnsharedTags, Warnings: report.Warnings,
 	}
-	if !report.AwaitsFiles {
+	if report.AwaitsFiles {
+		out.RowsOutcome = report.RowsOutcome
+	} else {
 		out.SavedMS = new(report.SavedAfter.Milliseconds())
 	}
 	if report.RowsOutcome != tabletrail.Queued {

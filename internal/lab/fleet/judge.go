@@ -19,6 +19,7 @@ import (
 type Verdict struct {
 	Wrong          []string `json:"wrong,omitempty"`
 	RowsChecked    int      `json:"rows_checked"`
+	PhotosChecked  int      `json:"photos_checked,omitempty"`
 	ViewsChecked   int      `json:"views_checked"`
 	RowsHeld       int      `json:"rows_held"`       // of work that was split
 	LandedSilently int      `json:"landed_silently"` // work of stopped laptops that is on the shared branch
@@ -58,6 +59,9 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, result *Result) error {
 	t.holdsBacklog = r.HoldBacklog
 	err := t.hold(ctx, database{clone})
+	if err == nil {
+		r.checkPhotos(ctx, clone, t)
+	}
 	result.Verdict = t.Verdict
 	if err != nil {
 		return err

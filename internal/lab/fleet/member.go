@@ -68,7 +68,7 @@ func (m *member) play(ctx context.Context, epoch time.Time) {
 	for ctx.Err() == nil {
 		call, err := m.attempt(ctx, epoch)
 		switch {
-		case m.closesLid && m.saved.Load():
+		case m.closesLid && m.saved.Load() && m.sample.Photos != never:
 			m.noteClosed(call)
 			return
 		case errors.Is(err, errKilled):
@@ -146,7 +146,10 @@ func (m *member) read(call *judge.Call, line string) {
 	if strings.HasPrefix(line, "up to date") { // a lander goes on for the others
 		m.sample.Done = since(m.began)
 	}
-	if m.closesLid && call.Saved > 0 {
+	if call.AllSaved > 0 && m.sample.Photos == never {
+		m.sample.Photos = since(m.began)
+	}
+	if m.closesLid && call.AllSaved > 0 {
 		m.kill()
 	}
 }
@@ -173,7 +176,7 @@ func (m *member) heard(call *judge.Call) (done bool) {
 	default:
 		m.sample.Outcome = Landed
 	}
-	return call.Report.CaughtUp()
+	return call.Report.CaughtUp() && !call.FilesUnsent
 }
 
 func (m *member) heardSaved() {

@@ -54,6 +54,11 @@ func (c crew) prepare(ctx context.Context, seed string) error {
 	}
 	c.logf("committing their backlogs")
 	return forEach(ctx, mine, func(ctx context.Context, b *survey.Backlog) error {
+		if c.takesPhotos(slices.Index(plan, b), b) {
+			if err := c.commitPhotos(ctx, c.laptop(b.Name)); err != nil {
+				return err
+			}
+		}
 		return commitBacklog(ctx, c.laptop(b.Name), b)
 	})
 }

@@ -57,6 +57,9 @@ func (r Result) describe(out *strings.Builder) {
 		}
 	}
 	line("checked: %d rows, %d up-to-date laptops; %d landed without hearing of it", r.RowsChecked, r.ViewsChecked, r.LandedSilently)
+	if r.Scenario.Photos.Every > 0 {
+		line("checked: %d photos, by their hashes", r.PhotosChecked)
+	}
 	const shown = 10
 	for _, wrong := range r.Wrong[:min(len(r.Wrong), shown)] {
 		line("WRONG: %s", wrong)
@@ -75,6 +78,9 @@ func (g Group) describeLaptops(out *strings.Builder) {
 	}
 	row("", [3]string{"p50", "p99", "max"})
 	row("saved", g.Saved.spell(Seconds.String))
+	if g.Photos.Max > 0 {
+		row("photos saved", g.Photos.spell(Seconds.String))
+	}
 	if g.Outcomes[Closed] == 0 {
 		row("merged", g.Merged.spell(Seconds.String))
 		row("up to date", g.Done.spell(Seconds.String))

@@ -118,6 +118,10 @@ func (r *race) enrol(ctx context.Context) error {
 		}
 		m, settings := r.newMember(b, i-r.Shape.Earlier+1, start)
 		settings.Seed = seed
+		if r.takesPhotos(i, b) {
+			m.sample.Group += " with photos"
+			m.sample.Photos = never
+		}
 		if closes && b.Role == survey.Syncer {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"

@@ -52,6 +52,7 @@ type Sample struct {
 	Outcome   Outcome    `json:"outcome,omitempty"` // empty for a step
 	Start     Seconds    `json:"start_s"`
 	Saved     Seconds    `json:"saved_s"`
+	Photos    Seconds    `json:"photos_s,omitempty"` // until they were saved too, if it has any
 	Merged    Seconds    `json:"merged_s"`
 	Done      Seconds    `json:"done_s"` // for a sync: it is up to date
 	CPU       Seconds    `json:"cpu_s"`
@@ -99,6 +100,7 @@ type Group struct {
 	Outcomes  map[Outcome]int `json:"outcomes,omitempty"`
 	Unsaved   int             `json:"unsaved"`
 	Saved     Spread[Seconds] `json:"saved_s"`
+	Photos    Spread[Seconds] `json:"photos_s,omitzero"`
 	Merged    Spread[Seconds] `json:"merged_s"`
 	Done      Spread[Seconds] `json:"done_s"`
 	CPU       Spread[Seconds] `json:"cpu_s"`
@@ -166,6 +168,7 @@ func (g *Group) sumUp(samples []Sample) {
 		}
 	}
 	g.Saved = spreadOf(samples, func(s Sample) Seconds { return s.Saved })
+	g.Photos = spreadOf(samples, func(s Sample) Seconds { return s.Photos })
 	g.Merged = spreadOf(samples, func(s Sample) Seconds { return s.Merged })
 	g.Done = spreadOf(samples, func(s Sample) Seconds { return s.Done })
 	g.CPU = spreadOf(samples, func(s Sample) Seconds { return s.CPU })

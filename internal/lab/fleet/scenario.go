@@ -28,7 +28,8 @@ type Scenario struct {
 	Stale bool `json:"stale,omitempty"`
 
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
-	HoldBacklog bool `json:"hold_backlog,omitempty"`
+	HoldBacklog bool   `json:"hold_backlog,omitempty"`
+	Photos      Photos `json:"photos,omitzero"`
 
 	Lids      float64       `json:"lids,omitempty"`          // the share of laptops that are switched off for good once they are saved
 	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE
@@ -136,6 +137,8 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 		return nil, errors.New("a window, grace, period or number of cores can't be negative")
 	case !(sc.Lids >= 0 && sc.Lids <= 1):
 		return nil, fmt.Errorf("the share of lids, %v, is not from 0 to 1", sc.Lids)
+	case sc.Photos.Every < 0 || sc.Photos.Every > 0 && (sc.Photos.Each < 1 || sc.Photos.Bytes < 1):
+		return nil, errors.New("the number and size of photos must be above zero")
 	case sc.Deadline <= 0:
 		return nil, fmt.Errorf("the deadline %v is not in the future", sc.Deadline)
 	case sc.Stale && sc.Shape.Earlier == 0:

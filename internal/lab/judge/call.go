@@ -40,13 +40,16 @@ type Call struct {
 	Offline    bool   // its link was cut from start to end
 	Tolerated  bool   // exit 1 is a right answer here
 	Start, End time.Duration
-	Saved      time.Duration // when it printed `saved`, or 0
+	Saved      time.Duration // when it printed `saved` or `rows saved`, or 0
 	SavedLine  string
+	AllSaved   time.Duration `json:",omitempty"` // when it printed `saved`, which speaks of the files too, or 0
 	Merged     time.Duration // when it printed that its work was merged, or is in review, or 0
 	ForReview  bool          // that line said "for review"
 	Exit       int
 	Stderr     string
 	Report     Report
+	// FilesUnsent says that it exited 7. Exit and the report's outcome then speak of the rows alone.
+	FilesUnsent bool `json:",omitempty"`
 
 	// Swaps counts the swaps that a push or a deletion ever put on its link, and Wins those that the host took.
 	Swaps, Wins int64
@@ -62,6 +65,7 @@ type Call struct {
 // A Report is what --json printed.
 type Report struct {
 	Outcome      string `json:"outcome,omitempty"`
+	RowsOutcome  string `json:"rows_outcome,omitempty"`
 	Commit       string `json:"commit,omitempty"`
 	Head         string `json:"head,omitempty"`
 	ReviewBranch string `json:"review_branch,omitempty"`

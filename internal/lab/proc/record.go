@@ -16,6 +16,9 @@ import (
 // crashed is the exit code of a Go program that panics.
 const crashed = 2
 
+// filesUnsent is the exit code of a command that has saved the rows, and not all of their files.
+const filesUnsent = 7
+
 var reviewBranch = regexp.MustCompile(judge.ReviewPrefix + `[\w./@+=-]*\w`)
 
 // reporting lists the verbs whose output is a judge.Report.
@@ -40,6 +43,7 @@ func (l *Laptop) Record(ctx context.Context, epoch time.Time, call *judge.Call, 
 	exit, err := l.Run(ctx, c)
 	call.End = time.Since(epoch)
 	call.Exit = exit.Code
+	defer partRowsFromFiles(call)
 	call.Stderr = exit.Stderr
 	if exit.Code != crashed {
 		call.Stderr = lastLines(exit.Stderr, 3)
@@ -54,13 +58,29 @@ func (l *Laptop) Record(ctx context.Context, epoch time.Time, call *judge.Call, 
 	return exit.Stdout, nil
 }
 
+// partRowsFromFiles makes the answer of a call that left files unsent speak of its rows.
+func partRowsFromFiles(call *judge.Call) {
+	if call.Exit != filesUnsent {
+		return
+	}
+	call.FilesUnsent = true
+	call.Report.Outcome = call.Report.RowsOutcome
+	call.Exit = judge.Done
+	if call.Report.Outcome == judge.InReview {
+		call.Exit = judge.Conflict
+	}
+}
+
 // noteLine takes note of what a line that a sync has just printed says of its work.
 func noteLine(call *judge.Call, line string, now time.Duration) {
-	if call.Saved == 0 && strings.HasPrefix(line, "saved") {
+	if call.AllSaved == 0 && strings.HasPrefix(line, "saved") {
+		call.AllSaved = now
+	}
+	if call.Saved == 0 && strings.HasPrefix(strings.TrimPrefix(line, "rows "), "saved") {
 		call.Saved = now
 		call.SavedLine = line
 	}
-	forReview := strings.HasPrefix(line, "saved for review")
+	forReview := strings.HasPrefix(line, "saved for review") || strings.HasPrefix(line, "kept for review")
 	if call.Merged == 0 && (forReview || strings.HasPrefix(line, "merged") || strings.HasPrefix(line, "saved already")) {
 		call.Merged = now
 	}

@@ -23,7 +23,11 @@ type Spec struct {
 	Single  bool    `json:"single,omitempty"`  // one big table in place of the forty
 	Shuffle bool    `json:"shuffle,omitempty"` // files are not in key order
 	Counter bool    `json:"counter,omitempty"` // adds a COUNTER table that every laptop bumps
+	Photos  bool    `json:"photos,omitempty"`  // adds PhotosTable
 }
+
+// PhotosTable has a FILE for each laptop and number. It starts empty, and is no part of the model.
+const PhotosTable = "photos"
 
 // String names the spec uniquely, in a form fit for a file name.
 func (s Spec) String() string {
@@ -37,6 +41,9 @@ func (s Spec) String() string {
 	}
 	if s.Counter {
 		name += "-counter"
+	}
+	if s.Photos {
+		name += "-photos"
 	}
 	return name
 }
@@ -164,6 +171,9 @@ func (s *Survey) Schema() string {
 		if t.indexed != "" {
 			fmt.Fprintf(&sql, "CREATE INDEX %s_%s ON %[1]s (%[2]s);\n", t.Name, t.indexed)
 		}
+	}
+	if s.Spec.Photos {
+		fmt.Fprintf(&sql, "CREATE TABLE %s (laptop TEXT NOT NULL, n INTEGER NOT NULL, photo FILE, PRIMARY KEY (laptop, n));\n", PhotosTable)
 	}
 	return sql.String()
 }
