@@ -63,12 +63,23 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 func (m *Model) isMoot(f Fact, has map[Fact]bool) bool {
 	gone := !has[Fact{f.Row, Name, f.Row}]
 	if table, isNull := f.nullIn(); isNull {
-		return gone || !slices.ContainsFunc(sortedFacts(has), func(d Fact) bool { return d.Row == table && d.Column == Definition+f.Column })
+		return gone || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(table, f.Column)
 	}
 	if isDefinition(f) || m.isAmong(m.unwritten, f) {
 		return gone
 	}
 	return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
+}
+
+func (m *Model) wasDropped(table, column string) bool {
+	for _, e := range m.events {
+		for f, truth := range e.says {
+			if !truth && f.Row == table && f.Column == Definition+column {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // against returns the harm, if there is any, of a fact's being true or false, and the events that say otherwise.

@@ -104,6 +104,11 @@ func (m *Model) Repeated(column, value string, truth bool) bool {
 	return times > 1
 }
 
+// Said reports whether the latest of some events to touch a fact have made it true, or false.
+func (m *Model) Said(events Events, f Fact, truth bool) bool {
+	return m.records(events)[m.plain(f)].latest.of(truth) != 0
+}
+
 func (m *Model) ofKind(kind Kind) (events Events) {
 	for _, e := range m.events {
 		if e.kind == kind {

@@ -152,10 +152,14 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 }
 
 // areTwoRows reports whether the sides of a conflict show different rows, so that a person might truthfully keep both.
-// In a tangle the product knows which rows are which.
+// In a tangle the product knows the base's rows, so only the new ones must differ.
 func (d desk) areTwoRows(c tabletrail.Conflict) bool {
 	ours, theirs := namesIn(c.Sides[tabletrail.Ours].Text()), namesIn(c.Sides[tabletrail.Theirs].Text())
-	return c.Kind == "tangle" || len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
+	if c.Kind != "tangle" {
+		return len(ours) == 1 && len(theirs) == 1 && !d.model.Same(ours[0], theirs[0])
+	}
+	old := namesIn(c.Sides[tabletrail.Base].Text())
+	return !slices.ContainsFunc(ours, func(name string) bool { return slices.Contains(theirs, name) && !slices.Contains(old, name) })
 }
 
 // isOneChange reports whether people have made one change of a count on both sides, so that nobody could truthfully add them.

@@ -176,10 +176,15 @@ func (l *laptop) bringIn(f *file, into tables) error {
 }
 
 // news returns what a file says, and the events that this follows. What an earlier import has brought may come again, if
-// it was undone, but need not.
+// it was undone, but need not. So may what its exporter had, and this laptop lacks.
 func (l *laptop) news(f *file, got tables) (past model.Events, says map[model.Fact]bool) {
 	past, says = f.seen, maps.Clone(f.edited)
 	seen := l.seen(l.head())
+	for fact, truth := range model.Changes(l.tablesAt(l.head()).Version, got.Version) {
+		if l.model.Has(f.now.Version, fact) == truth && l.model.Said(f.seen&^seen, fact, truth) {
+			says[fact] = truth
+		}
+	}
 	for _, earlier := range f.imports {
 		if earlier.who != l.who && earlier.event&seen == 0 {
 			continue

@@ -23,6 +23,9 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	if manyAtOnce && stem(c.Table) == labels {
 		answer.Rows = append(answer.Rows, d.labels()...)
 	}
+	if c.Kind == "foreign_key" && d.now.table(samples).name == "" {
+		answer.Rows = append(answer.Rows, samples) // a jar's parent comes back with its table
+	}
 	theirs := d.theirs(c, manyAtOnce)
 	switch take {
 	case "ours":
