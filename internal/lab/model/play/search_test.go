@@ -1,8 +1,12 @@
 package play
 
 import (
+	"fmt"
+	"os"
 	"runtime"
+	"slices"
 	"strings"
+	"tabletrail/internal/base/must"
 	"testing"
 )
 
@@ -29,6 +33,14 @@ func TestWhatMustNotClash(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each line of the file is a story that a search has once found to fail.
+func TestStoriesThatOnceFailed(t *testing.T) {
+	stories := slices.Collect(strings.Lines(string(must.Get(os.ReadFile("testdata/found.txt")))))
+	search(t, func(s *Search) {
+		s.each(t.Context(), len(stories), func(i int) { s.Play(t.Context(), fmt.Sprint("line ", i+1), parse(stories[i])) })
+	})
 }
 
 func TestEverySmallStory(t *testing.T) {
