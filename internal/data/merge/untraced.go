@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -95,23 +96,30 @@ func reshapingWindow(g *history.Graph) *history.Window {
 	})
 }
 
-// changesFormerKey is for a table that was converted to a new key. It reports whether a side has, under one new key, another
-// old key than the base. The two keys then disagree on which row that is.
+// changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a
+// side's rows is which: one old key has left a new key and come to another, or a new key has another old one.
 func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	if !p.Rekeyed {
+	if !p.Rekeyed || s.rekeyed[p.Sides[Base].ID].Keyless() {
 		return false, nil
 	}
 	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
+	former.Lenient = true
 	changes, err := s.mergedChanges(ctx, p, side)
 	if err != nil {
 		return false, err
 	}
-	reader := rowops.NewChangeReader(p.Layout)
+	seen := map[string]bool{}
 	for c, err := range changes {
-		was, now, err := reader.Read(c, err)
-		differs := func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) }
-		if err != nil || was != nil && slices.ContainsFunc(rowops.Pick(former.Sources, former.To.KeyColumns), differs) {
-			return err == nil, err
+		was, _ := rowops.ConvertRow(former, rowops.Row{Key: c.Key, Data: c.Old}) // a row without an old key is like no row
+		now, _ := rowops.ConvertRow(former, rowops.Row{Key: c.Key, Data: c.New})
+		switch key := string(was.Key) + string(now.Key); {
+		case err != nil:
+			return false, err
+		case bytes.Equal(was.Key, now.Key):
+		case was.Key != nil && now.Key != nil || seen[key]:
+			return true, nil
+		default:
+			seen[key] = true
 		}
 	}
 	return false, nil

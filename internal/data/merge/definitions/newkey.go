@@ -18,6 +18,9 @@ func (in Input) KeyToFollow(ctx context.Context, p *Table) (changer Side, err er
 	if in.isUnknown(p.Sides[Base].ID) || keeper == Ours && in.hasEarlierConflicts(p.Sides[Ours]) {
 		return Base, nil
 	}
+	if !table.NewConverter(p.Sides[Base], p.Sides[keeper]).SameKeys() { // it changed the key too, if only its type
+		return Base, nil
+	}
 	if slices.ContainsFunc(in.Catalogs[changer].Links(), func(link *table.Link) bool {
 		return link.Broken != nil && table.Fold(link.Parent) == table.Fold(p.Sides[changer].Name)
 	}) {

@@ -189,7 +189,7 @@ func (m *merger) allMoves(side Side) (*Route, error) {
 	}
 	m.all[side] = m.Routes[side].Then(&Route{})
 	for _, c := range commits {
-		m.all[side].add(c.Fields.Moves(), false)
+		m.all[side].addCommit(c, false)
 	}
 	if side == Ours {
 		for _, root := range m.Earlier() {

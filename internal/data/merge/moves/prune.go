@@ -16,15 +16,15 @@ import (
 // keys that were committed before, and only to keys that it has.
 
 // Prune returns the tables of a draft, with only such moves. A merge or an undoing may move rows that its parent lacks,
-// from keys that earlier commits had.
-func Prune(ctx context.Context, g *history.Graph, data table.Snapshot, d history.Draft) (table.Snapshot, error) {
+// from keys that earlier commits had. settled says that the draft ends an open merge.
+func Prune(ctx context.Context, g *history.Graph, data table.Snapshot, d history.Draft, settled bool) (table.Snapshot, error) {
 	head := d.Parents[0]
 	at, err := At(g, head, data.Moves)
 	if err != nil || data.Moves.IsZero() {
 		return data, err
 	}
 	p := &pruner{graph: g, route: &Route{env: g.Env}}
-	if len(d.Parents) > 1 || (&history.Commit{Fields: d.Fields, Resolutions: d.Resolutions}).MayRevive() {
+	if settled || len(d.Parents) > 1 || (&history.Commit{Fields: d.Fields, Resolutions: d.Resolutions}).MayRevive() {
 		p.sources = d.Parents
 	}
 	p.route.add(data.Moves, false)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -94,11 +95,18 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 	t := cmp.Or(log.tables[l.ID], &deletedKeys{digests: map[uint32]bool{}})
 	log.tables[l.ID] = t
 	for ; t.read < len(log.deleters); t.read++ {
-		digests, listed := log.deleters[t.read].DeletedKeys(l.ID)
+		to, err := converterFrom(g, log.deleters[t.read], l)
+		if err != nil {
+			return nil, err
+		}
+		if to == nil {
+			continue
+		}
+		digests, listed := log.deleters[t.read].DeletedKeys(to.From.ID)
 		for _, digest := range digests {
 			t.digests[digest] = true
 		}
-		if listed {
+		if listed && to.SameKeys() {
 			continue
 		}
 		for c, err := range editsOf(ctx, g, log.deleters[t.read], l) {
@@ -113,28 +121,44 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 	return t.digests, nil
 }
 
-// editsOf yields the changes that a commit itself made to a table, if that had the same form of key.
-func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
-	return rowops.Lazily(func() (tree.Changes, error) { return findEdits(ctx, g, c, l) })
-}
-
-func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) (tree.Changes, error) {
+// converterFrom returns the converter from a commit's version of a table, or nil unless that has the same key columns.
+func converterFrom(g *history.Graph, c *history.Commit, l *table.Layout) (*table.Converter, error) {
 	catalog, err := g.Catalog(c)
-	if err != nil {
+	if err != nil || history.RefTo(l).In(catalog) == nil {
 		return nil, err
 	}
-	own := history.RefTo(l).In(catalog)
-	if own == nil {
-		return nil, nil
-	}
-	to := table.NewConverter(own, l)
+	to := table.NewConverter(history.RefTo(l).In(catalog), l)
 	to.Lenient = true
-	if !to.SameKeys() {
+	if !to.SameKeyColumns() {
 		return nil, nil
 	}
-	edits, stored, err := g.StoredEdits(c, own)
-	if stored || err != nil {
-		return rowops.ConvertChanges(to, edits), err
+	return to, nil
+}
+
+// editsOf yields the changes that a commit itself made to a table, but for those whose keys the table can't have now.
+func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
+	return rowops.Lazily(func() (tree.Changes, error) {
+		to, err := converterFrom(g, c, l)
+		if to == nil {
+			return nil, err
+		}
+		edits, err := ownEdits(ctx, g, c, to.From)
+		if edits == nil {
+			return nil, err
+		}
+		return func(yield func(tree.Change, error) bool) {
+			for edit, err := range rowops.ConvertChanges(to, edits) {
+				if !errors.Is(err, table.ErrRekey) && !yield(edit, err) {
+					return
+				}
+			}
+		}, err
+	})
+}
+
+func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Layout) (tree.Changes, error) {
+	if edits, stored, err := g.StoredEdits(c, own); stored || err != nil {
+		return edits, err
 	}
 	parent, err := g.Load(c.Against())
 	if err != nil {
@@ -143,7 +167,7 @@ func findEdits(ctx context.Context, g *history.Graph, c *history.Commit, l *tabl
 	delta, err := g.Delta(ctx, parent, c)
 	for _, t := range delta.Tables {
 		if t.To != nil && t.To.ID == own.ID {
-			return rowops.ConvertChanges(to, t.Rows), nil
+			return t.Rows, nil
 		}
 	}
 	return nil, err
@@ -169,7 +193,17 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 		if len(c.Parents) != 1 && c.Resolutions.IsZero() || putsBack(c) {
 			continue
 		}
-		moves := g.Env.OpenMoves(c.Fields.Moves(), l.KeySpace())
+		to, err := converterFrom(g, c, l)
+		if err != nil {
+			return nil, err
+		}
+		if to == nil {
+			continue
+		}
+		moves, err := respelled(g.Env, c.Fields.Moves(), to)
+		if err != nil {
+			return nil, err
+		}
 		for edit, err := range editsOf(ctx, g, c, l) {
 			if err == nil {
 				err = uses.read(c, edit, moves)

@@ -40,12 +40,37 @@ type stage struct {
 	root chunk.Hash
 	// undone says that the moves are played backwards.
 	undone bool
+	// catalog is the hash of the commit's, or zero.
+	catalog chunk.Hash
 }
 
 func (r *Route) add(root chunk.Hash, undone bool) {
 	if !root.IsZero() {
-		r.stages = append(r.stages, stage{root, undone})
+		r.stages = append(r.stages, stage{root: root, undone: undone})
 	}
+}
+
+func (r *Route) addCommit(c *history.Commit, undone bool) {
+	if root := c.Fields.Moves(); !root.IsZero() {
+		r.stages = append(r.stages, stage{root, undone, c.Catalog})
+	}
+}
+
+// layoutsOf returns the layouts that a table has in the route's commits. Some may be nil.
+func (r *Route) layoutsOf(l *table.Layout) (layouts []*table.Layout, err error) {
+	var seen []chunk.Hash
+	for _, s := range r.stages {
+		if s.catalog.IsZero() || slices.Contains(seen, s.catalog) {
+			continue
+		}
+		seen = append(seen, s.catalog)
+		catalog, err := r.env.LoadCatalog(s.catalog)
+		if err != nil {
+			return nil, err
+		}
+		layouts = append(layouts, history.RefTo(l).In(catalog))
+	}
+	return layouts, nil
 }
 
 // IsEmpty reports whether no row moves along the route.
@@ -59,10 +84,10 @@ func Between(g *history.Graph, from, to Position) (_ *Route, err error) {
 	up.add(to.Moves, false)
 	for a, b := from.Commit, to.Commit; a != nil && b != nil && a.Hash != b.Hash && a.Movers()+b.Movers() > 0; {
 		if a.Height >= b.Height {
-			down.add(a.Fields.Moves(), true)
+			down.addCommit(a, true)
 			a, err = commitBeforeMoves(g, a)
 		} else {
-			up.add(b.Fields.Moves(), false)
+			up.addCommit(b, false)
 			b, err = commitBeforeMoves(g, b)
 		}
 		if err != nil {
@@ -97,7 +122,8 @@ func (r *Route) Then(next *Route) *Route {
 func (r *Route) Reversed() *Route {
 	back := &Route{env: r.env}
 	for _, s := range slices.Backward(r.stages) {
-		back.add(s.root, !s.undone)
+		s.undone = !s.undone
+		back.stages = append(back.stages, s)
 	}
 	return back
 }

@@ -31,13 +31,17 @@ type leg struct {
 // shortLeg is the most keys of a leg that are held in memory.
 const shortLeg = 256
 
-// Trail returns the trail of a table, or nil if no row of it moves. earlier are other layouts that the table has along the
+// Trail returns the trail of a table, or nil if no row of it moves. earlier are other layouts that the table may have along the
 // route, and may be nil. Moves under a key of other columns are left out.
 func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error) {
+	layouts, err := r.layoutsOf(l)
+	if r.IsEmpty() || err != nil {
+		return nil, err
+	}
 	var legs []leg
 	var spaces []table.KeySpace
-	for _, was := range append(slices.Clip(earlier), l) {
-		if was == nil || slices.Contains(spaces, was.KeySpace()) {
+	for _, was := range slices.Concat(earlier, layouts, []*table.Layout{l}) {
+		if was == nil || slices.Contains(spaces, was.KeySpace()) || !table.NewConverter(was, l).SameKeyColumns() {
 			continue
 		}
 		spaces = append(spaces, was.KeySpace())
@@ -46,7 +50,7 @@ func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error)
 			return nil, err
 		}
 		for _, i := range stages {
-			moves, err := r.respelled(r.stages[i].root, table.NewConverter(was, l))
+			moves, err := respelled(r.env, r.stages[i].root, table.NewConverter(was, l))
 			if err != nil {
 				return nil, err
 			}
@@ -84,8 +88,8 @@ func (t *Trail) list(l leg) error {
 }
 
 // respelled opens a table's moves with their keys converted. It leaves out those whose keys don't convert.
-func (r *Route) respelled(root chunk.Hash, to *table.Converter) (*table.Moves, error) {
-	moves := r.env.OpenMoves(root, to.From.KeySpace())
+func respelled(env *table.Env, root chunk.Hash, to *table.Converter) (*table.Moves, error) {
+	moves := env.OpenMoves(root, to.From.KeySpace())
 	if to.SameKeys() {
 		return moves, nil
 	}
@@ -100,16 +104,16 @@ func (r *Route) respelled(root chunk.Hash, to *table.Converter) (*table.Moves, e
 		}
 		from, errFrom := rowops.ConvertKey(to, change.From)
 		key, errTo := rowops.ConvertKey(to, change.To)
-		if to.SameKeyColumns() && errFrom == nil && errTo == nil {
+		if errFrom == nil && errTo == nil {
 			changes = append(changes, table.KeyChange{From: from, To: key, Replaced: change.Replaced})
 		}
 	}
-	e := r.env.Empty().Edit()
+	e := env.Empty().Edit()
 	if err := e.RecordMoves(to.To, changes...); err != nil {
 		return nil, err
 	}
 	root, err := e.Moves(context.Background())
-	return r.env.OpenMoves(root, to.To.KeySpace()), err
+	return env.OpenMoves(root, to.To.KeySpace()), err
 }
 
 func (l leg) at(key []byte) (table.Move, error) {

@@ -66,11 +66,7 @@ func ConvertChanges(c *table.Converter, changes tree.Changes) tree.Changes {
 			if err == nil {
 				change, err = convertChange(c, change)
 			}
-			if err != nil {
-				yield(tree.Change{}, err)
-				return
-			}
-			if !Same(change.Old, change.New) && !yield(change, nil) {
+			if (err != nil || !Same(change.Old, change.New)) && !yield(change, err) {
 				return
 			}
 		}
