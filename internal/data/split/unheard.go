@@ -2,70 +2,18 @@ package split
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
 // A laptop that is closed once its work is saved goes on from T, and so does a copy of its folder. To a merge of that
 // work, H looks like someone who took the held rows back. If the work touches those rows, it is therefore first joined
 // with R, which undoes H, and then split anew. The review so shows the laptop's last word.
-
-// A reviewIndex knows the commits that have rows which wait for review.
-type reviewIndex struct {
-	work map[chunk.Hash]bool
-	// lowest is the least height among them, and read how many reviews are in it.
-	lowest uint64
-	read   int
-}
-
-func (x *reviewIndex) update(g *history.Graph, reviews []*history.Commit) error {
-	if x.work == nil {
-		x.work = map[chunk.Hash]bool{}
-		x.lowest = math.MaxUint64
-	}
-	for ; x.read < len(reviews); x.read++ {
-		work, err := g.WorkBehind(reviews[x.read])
-		if err != nil {
-			return err
-		}
-		for _, c := range work {
-			x.work[c.Hash] = true
-			x.lowest = min(x.lowest, c.Height)
-		}
-	}
-	return nil
-}
-
-// mayBeUnheard reports whether a tip goes on from a backlog that was split. It looks no further down than a lander's
-// merge on main at home, which has the split of every backlog that it has.
-func (s *Splitter) mayBeUnheard(tip *history.Commit) (bool, error) {
-	if err := s.behind.update(s.Graph, s.Reviews); len(s.behind.work) == 0 || err != nil {
-		return false, err
-	}
-	seen := map[chunk.Hash]bool{}
-	for todo := []chunk.Hash{tip.Hash}; len(todo) > 0; todo = todo[1:] {
-		if s.behind.work[todo[0]] {
-			return true, nil
-		}
-		c, err := s.Graph.Load(todo[0])
-		if err != nil {
-			return false, err
-		}
-		landed := c.Holding() != nil || c.LandedAtHome()
-		if !seen[c.Hash] && !landed && c.Height > s.behind.lowest {
-			todo = append(todo, c.Parents...)
-		}
-		seen[c.Hash] = true
-	}
-	return false, nil
-}
 
 // Unheard returns the reviews of the splits that a shared branch has made of some work, and that its tip has not heard of.
 func (s *Splitter) Unheard(shared, tip *history.Commit) ([]*history.Commit, error) {
@@ -74,7 +22,7 @@ func (s *Splitter) Unheard(shared, tip *history.Commit) ([]*history.Commit, erro
 
 // unheard is Unheard, given what the shared branch has.
 func (s *Splitter) unheard(shared func(*history.Commit) (bool, error), tip *history.Commit) (unheard []*history.Commit, err error) {
-	if near, err := s.mayBeUnheard(tip); !near {
+	if near, err := s.behind.MayBeIn(s.Graph, s.Reviews, tip); !near {
 		return nil, err
 	}
 	own := s.Graph.Ancestry(tip)

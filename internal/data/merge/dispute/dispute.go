@@ -38,7 +38,7 @@ type Merge struct {
 	Moves func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error)
 }
 
-// Window returns one of the commits that can be in dispute, which are all that Merge.Ours need have.
+// Window returns one of the commits that can be in dispute, which are all that Merge.Commits of ours need have.
 func Window(g *history.Graph) *history.Window {
 	return g.Window(history.Deciding().Or(history.Chosen(), history.Tagged(history.TagHolding)), func(c *history.Commit) bool {
 		return !c.Resolutions.IsZero() || c.TurnsDown() || c.IsChosen() || c.Holding() != nil

@@ -3,15 +3,67 @@ package dispute
 import (
 	"bytes"
 	"context"
+	"math"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
 // The first commit of a split takes some rows back, and the second writes them again. Whoever has their work without
 // the first may go on with those rows, or decide about them. What that does can't be told from the values: it may leave
 // them as the work had them, or as the first commit has.
+
+// HeldWork knows the commits that have rows which wait on some review branches. Its zero value has read none.
+type HeldWork struct {
+	commits map[chunk.Hash]bool
+	// lowest is the least height among them, and read how many reviews are in it.
+	lowest uint64
+	read   int
+}
+
+func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit) error {
+	if w.commits == nil {
+		w.commits = map[chunk.Hash]bool{}
+		w.lowest = math.MaxUint64
+	}
+	for ; w.read < len(reviews); w.read++ {
+		work, err := g.WorkBehind(reviews[w.read])
+		if err != nil {
+			return err
+		}
+		for _, c := range work {
+			w.commits[c.Hash] = true
+			w.lowest = min(w.lowest, c.Height)
+		}
+	}
+	return nil
+}
+
+// MayBeIn is a quick test of whether a tip StillHas the work of any of some reviews, a list that may only grow. It looks
+// no further down than a lander's merge on main at home, which has the split of every backlog that it has.
+func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *history.Commit) (bool, error) {
+	if err := w.update(g, reviews); len(w.commits) == 0 || err != nil {
+		return false, err
+	}
+	seen := map[chunk.Hash]bool{}
+	for todo := []chunk.Hash{tip.Hash}; len(todo) > 0; todo = todo[1:] {
+		if w.commits[todo[0]] {
+			return true, nil
+		}
+		c, err := g.Load(todo[0])
+		if err != nil {
+			return false, err
+		}
+		landed := c.Holding() != nil || c.LandedAtHome()
+		if !seen[c.Hash] && !landed && c.Height > w.lowest {
+			todo = append(todo, c.Parents...)
+		}
+		seen[c.Hash] = true
+	}
+	return false, nil
+}
 
 // StillHas reports whether a history has work whose rows a review holds, without the commit that takes them back.
 func StillHas(g *history.Graph, own *history.Ancestry, review *history.Commit) (bool, error) {
@@ -41,7 +93,11 @@ func showsAny(g *history.Graph, own *history.Ancestry, work []*history.Commit) (
 // markWentOn marks what a side did before it heard of a split, and that the second commit would overwrite unseen: its
 // decisions about the held rows, and its edits to what the base has.
 func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history.Commit) error {
-	if first, err := m.Common.Find(review.Parents[0]); first == nil {
+	first, err := m.Common.Find(review.Parents[0])
+	if first == nil {
+		return err
+	}
+	if landed, err := m.Graph.IsAncestor(first, m.Heads[side][0]); !landed { // the split is only being tried
 		return err
 	}
 	held := m.Graph.Env.Trees.Open(review.Holding().Reasons)
@@ -50,9 +106,13 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 		return err
 	}
 	commits, err := m.Common.MissingOf(filter, m.Heads[side]...)
+	var work HeldWork
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool
-		if unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review); unheard && commits[i].Holding() == nil {
+		if unheard, err = work.MayBeIn(m.Graph, []*history.Commit{review}, commits[i]); unheard {
+			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
+		}
+		if unheard {
 			err = m.markHeldIn(ctx, commits[i], held)
 		}
 	}
