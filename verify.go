@@ -128,7 +128,8 @@ func (db *DB) supplier(name string) repo.Supplier {
 // A RemoteVerification is what a check of a host found. Damage is a result, and not an error.
 type RemoteVerification struct {
 	// Records counts the log's records, Files the files that they name, and Commits those that were rebuilt.
-	Records, Files, Commits int
+	// Earlier are those among the commits that an earlier call on this copy had rebuilt already.
+	Records, Files, Commits, Earlier int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
 }

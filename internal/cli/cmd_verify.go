@@ -109,8 +109,12 @@ func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o 
 	}
 	found.damage = append(found.damage, files.Damage...)
 	found.repaired = append(found.repaired, files.Repaired...)
-	return a.reportFindings(map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "attached_files": files.Checked.Files},
-		fmt.Sprintf("records: %d, files: %d, commits rebuilt: %d%s", v.Records, v.Files, v.Commits, attachedCount(files.Checked.Files)), found)
+	summary := fmt.Sprintf("records: %d, files: %d, commits rebuilt: %d", v.Records, v.Files, v.Commits)
+	if v.Earlier > 0 {
+		summary += fmt.Sprintf(" (%d of them by an earlier check)", v.Earlier)
+	}
+	fields := map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files}
+	return a.reportFindings(fields, summary+attachedCount(files.Checked.Files), found)
 }
 
 func attachedCount(files int) string {

@@ -45,6 +45,10 @@ func (client *Client) fetchSnapshot(ctx context.Context, s format.Snapshot) erro
 	if len(s.Packs) == 0 || g.Anchored() || !client.Repo.Store.Has(s.Commit) {
 		return nil
 	}
+	packs, err := client.SnapshotPacks(ctx, s)
+	if err != nil {
+		return UnlessUnusable(err)
+	}
 	var had snapshotProgress
 	notes, err := client.Repo.Metadata()
 	if err == nil {
@@ -53,21 +57,18 @@ func (client *Client) fetchSnapshot(ctx context.Context, s format.Snapshot) erro
 	if err != nil {
 		return err
 	}
-	if had.Commit != s.Commit || had.Packs > len(s.Packs) {
+	if had.Commit != s.Commit || had.Packs > len(packs) {
 		had = snapshotProgress{Commit: s.Commit}
 	}
-	next, stop := client.DownloadAll(ctx, s.Packs[had.Packs:])
+	next, stop := client.DownloadAll(ctx, packs[had.Packs:])
 	defer stop()
-	for had.Packs < len(s.Packs) {
+	for had.Packs < len(packs) {
 		linked, err := next()
-		if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
-			return nil
+		if err != nil {
+			return UnlessUnusable(err)
 		}
 		had.Packs++
-		if err == nil {
-			err = client.PutAll(linked)
-		}
-		if err == nil {
+		if err = client.PutAll(linked); err == nil {
 			err = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(snapshotNote, had) })
 		}
 		if err != nil {
@@ -76,4 +77,20 @@ func (client *Client) fetchSnapshot(ctx context.Context, s format.Snapshot) erro
 	}
 	g.Anchor(s.Commit)
 	return nil
+}
+
+// SnapshotPacks returns the packs of a snapshot, which may take reading their list.
+func (client *Client) SnapshotPacks(ctx context.Context, s format.Snapshot) ([]format.File, error) {
+	if !s.IsList {
+		return s.Packs, nil
+	}
+	return client.PacksOf(ctx, format.Entry{File: s.Packs[0], IsList: true})
+}
+
+// UnlessUnusable returns an error, unless it only says that a file of a snapshot is gone or damaged.
+func UnlessUnusable(err error) error {
+	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return err
 }

@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"tabletrail/internal/base/disk/crashfs"
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/lab/sim"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 )
@@ -98,6 +100,38 @@ func TestCloneDoesWithoutADamagedSnapshot(t *testing.T) {
 			l.Audit(true)
 			o.check()
 		})
+	})
+}
+
+func TestASnapshotOfManyPacksIsOneFileInTheManifest(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		large := sim.Noise(1, 1<<30, 9000, 1200)
+		o.saved = append(o.saved, large)
+		o.Save(large)
+		packs := o.snapshot()
+		named := must.Get(format.DecodeManifest(o.files()[format.ManifestName])).Snapshot
+		if len(packs) < 2 || len(named.Packs) != 1 {
+			t.Fatalf("the snapshot has %d packs, and the manifest names %d files", len(packs), len(named.Packs))
+		}
+		o.clean(0)
+		o.work(1)
+		if !built(o.Clone(), "main~1") {
+			t.Error("after a cleanup, a clone did not start from the snapshot")
+		}
+		o.check()
+
+		o.Must(o.Host.Delete(t.Context(), named.Packs[0].String()))
+		o.Clone().Expect("main", o.saved...)
+		if found := errors.Join(o.Audit(false).Damage...); found == nil || !strings.Contains(found.Error(), "snapshot") {
+			t.Error("without its list, verify says: ", found)
+		}
+		o.snapshot()
+		for name := range o.files() {
+			if packs[name] != nil {
+				t.Error("a pack of the snapshot that was replaced is still there")
+			}
+		}
+		o.check()
 	})
 }
 

@@ -15,16 +15,15 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// replayRoom is how many bytes a replay writes before it drops the snapshots that it is done with.
-const replayRoom = 512 << 20
+// replayRoom is how many bytes of tables a replay keeps in memory. Beyond that it writes them to the disk.
+const replayRoom = 640 << 20
 
 var scratches atomic.Int64
 
 // A Scratch is an empty database that lasts until Close, or at most as long as the one that made it.
 type Scratch struct {
 	*Repo
-	room    int64
-	written atomic.Int64
+	room int64
 }
 
 // Scratch makes a database in r's private folder.
@@ -39,98 +38,159 @@ func (r *Repo) Scratch() (*Scratch, error) {
 // Close removes the database.
 func (s *Scratch) Close() error { return errors.Join(s.Repo.Close(), s.FS.RemoveAll(s.Dir)) }
 
-// A countingStore adds up what is put.
-type countingStore struct {
-	chunk.Store
-	bytes *atomic.Int64
-}
-
-func (c countingStore) Put(data []byte) (chunk.Hash, error) {
-	c.bytes.Add(int64(len(data)))
-	return c.Store.Put(data)
-}
-
-func (s *Scratch) countingGraph() *history.Graph {
-	return history.New(table.NewEnv(countingStore{s.Store, &s.written}, s.Env.TempDir, nil))
-}
-
 // A replayNode is a commit in the tree that Against makes of the history.
 type replayNode struct {
 	commit chunk.Hash
-	// from is the snapshot that its edits start from, or zero for none. It is set once that is built.
-	from     chunk.Hash
-	size     int
-	children []*replayNode
+	// done says that it has been replayed before. The tree then leaves out such commits below it, unless they fork.
+	done bool
+	// from is the snapshot that it is built from, or zero for none. It is set once that is built, and is that of below.
+	from, below chunk.Hash
+	size        int
+	children    []*replayNode
 }
 
-// ReplayAll builds the snapshot of each of the heads and their ancestors from its parent's, on all cores. It returns
-// how many gave their hash, and the damage in those that didn't, whose descendants it then leaves out. It keeps few
-// snapshots at a time, and replaces s.Repo as it goes.
-func (s *Scratch) ReplayAll(ctx context.Context, heads []chunk.Hash) (count int, damage []error, err error) {
-	stack, total, err := s.replayTree(heads)
+// Replayed is what ReplayAll found.
+type Replayed struct {
+	// Now counts the commits that gave their hash, and Earlier those that were not replayed again.
+	Now, Earlier int
+	// Damage is in the commits that didn't, whose descendants are then left out.
+	Damage []error
+}
+
+// ReplayAll builds the snapshot of each of the heads and their ancestors from its parent's, on all cores. It passes over
+// the commits in done and their ancestors. It keeps few snapshots at a time, and may replace s.Repo as it goes.
+func (s *Scratch) ReplayAll(ctx context.Context, heads, done []chunk.Hash) (r Replayed, err error) {
+	stack, total, err := s.replayTree(heads, done, &r)
 	if isDamage(err) {
-		return 0, []error{err}, nil
+		return Replayed{Damage: []error{err}}, nil
 	}
 	task := progress.Start(ctx, "rebuilding commits", progress.Chunks, int64(total))
 	defer task.End()
-	for g := s.countingGraph(); err == nil && len(stack) > 0; {
-		rest := max(0, len(stack)-runtime.GOMAXPROCS(0))
-		nodes := slices.Clone(stack[rest:])
-		failed := make([]error, len(nodes))
-		err = table.Each(ctx, len(nodes), func(ctx context.Context, i int) error {
-			if failed[i] = nodes[i].replay(ctx, g); isDamage(failed[i]) {
-				return nil
-			}
-			return failed[i]
-		})
-		stack = stack[:rest]
-		for i, n := range nodes {
-			task.Add(1)
-			if failed[i] != nil {
-				damage = append(damage, failed[i])
-			} else {
-				count++
-				stack = append(stack, n.children...)
-			}
+	p := &replay{Scratch: s, heads: heads, waiting: stack, Replayed: r}
+	p.use(newReplayMemory(s.Store))
+	for err == nil && len(p.waiting) > 0 {
+		before := p.Now
+		if err = p.round(ctx); err == nil && p.memory.isCluttered(s.room) {
+			err = p.tidy(ctx)
 		}
-		if err == nil && s.written.Load() > s.room {
-			err = s.keepOnly(ctx, heads, stack)
-			g = s.countingGraph()
-		}
+		task.Add(int64(p.Now - before))
 	}
-	if err != nil {
-		return 0, nil, err
-	}
-	return count, damage, nil
+	return p.Replayed, err
 }
 
-// replayTree returns the first commits. Each one's largest subtree is its first child, and so is replayed last: then
-// only O(log n) snapshots wait for a child at any time.
-func (s *Scratch) replayTree(heads []chunk.Hash) (roots []*replayNode, total int, err error) {
-	commits := make([]*history.Commit, len(heads))
-	for i, h := range heads {
-		if commits[i], err = s.Graph.Load(h); err != nil {
-			return nil, 0, err
+// A replay is one call of ReplayAll.
+type replay struct {
+	*Scratch
+	Replayed
+	heads   []chunk.Hash
+	waiting []*replayNode
+	memory  *replayMemory
+	graph   *history.Graph
+}
+
+// use has the replay go on in a memory, and forget what it had cached.
+func (p *replay) use(memory *replayMemory) {
+	p.memory = memory
+	p.graph = history.New(table.NewEnv(p.memory, p.Env.TempDir, nil))
+}
+
+// round replays the last few of the commits that wait.
+func (p *replay) round(ctx context.Context) error {
+	rest := max(0, len(p.waiting)-runtime.GOMAXPROCS(0))
+	nodes := slices.Clone(p.waiting[rest:])
+	failed := make([]error, len(nodes))
+	err := table.Each(ctx, len(nodes), func(ctx context.Context, i int) error {
+		if failed[i] = nodes[i].replay(ctx, p.graph); isDamage(failed[i]) {
+			return nil
 		}
+		return failed[i]
+	})
+	p.waiting = p.waiting[:rest]
+	for i, n := range nodes {
+		if failed[i] != nil {
+			p.Damage = append(p.Damage, failed[i])
+			continue
+		}
+		if !n.done {
+			p.Now++
+		}
+		p.waiting = append(p.waiting, n.children...)
 	}
+	return err
+}
+
+// tidy drops the tables that no waiting commit starts from, and moves the rest to the disk if they take too much room.
+func (p *replay) tidy(ctx context.Context) error {
+	var needed []chunk.Hash
+	for _, n := range p.waiting {
+		needed = append(needed, n.from)
+	}
+	p.memory.sweep(needed)
+	if p.memory.size <= p.room {
+		p.use(p.memory)
+		return nil
+	}
+	if err := p.memory.spill(); err != nil {
+		return err
+	}
+	err := p.keepOnly(ctx, slices.Concat(p.heads, needed))
+	p.use(newReplayMemory(p.Store))
+	return err
+}
+
+// replayTree returns the first commits, and how many are to be replayed. Each one's largest subtree is its first child,
+// and so is replayed last: then only O(log n) snapshots wait for a child at any time.
+func (s *Scratch) replayTree(heads, done []chunk.Hash, r *Replayed) (roots []*replayNode, total int, err error) {
+	commits, errHeads := s.loadAll(heads)
+	earlier, errDone := s.loadAll(slices.DeleteFunc(slices.Clone(done), func(h chunk.Hash) bool { return !s.Store.Has(h) }))
+	if err := errors.Join(errHeads, errDone); err != nil {
+		return nil, 0, err
+	}
+	replayed := s.Graph.Ancestry(earlier...)
 	waiting := map[chunk.Hash][]*replayNode{}
 	for c, err := range s.Graph.Log(commits...) {
+		n := &replayNode{size: 1}
 		if err == nil {
+			n.done, err = replayed.Contains(c)
+		}
+		if err == nil && !n.done {
 			err = s.Graph.Check(c)
 		}
 		if err != nil {
 			return nil, 0, err
 		}
-		n := &replayNode{commit: c.Hash, size: 1, children: waiting[c.Hash]}
-		slices.SortStableFunc(n.children, func(a, b *replayNode) int { return b.size - a.size })
-		for _, child := range n.children {
-			n.size += child.size
+		if n.done {
+			r.Earlier++
+		} else {
+			total++
 		}
+		waiting[c.Against()] = append(waiting[c.Against()], n.adopt(c.Hash, waiting[c.Hash])...)
 		delete(waiting, c.Hash)
-		waiting[c.Against()] = append(waiting[c.Against()], n)
-		total++
 	}
 	return waiting[chunk.Hash{}], total, nil
+}
+
+// adopt gives a node its commit and its children. It returns the nodes that take its place among its parent's.
+func (n *replayNode) adopt(commit chunk.Hash, children []*replayNode) []*replayNode {
+	if n.done && (len(children) == 0 || len(children) == 1 && children[0].done) {
+		return children
+	}
+	n.commit = commit
+	n.children = children
+	slices.SortStableFunc(n.children, func(a, b *replayNode) int { return b.size - a.size })
+	for _, child := range n.children {
+		n.size += child.size
+		child.below = commit
+	}
+	return []*replayNode{n}
+}
+
+func (s *Scratch) loadAll(hashes []chunk.Hash) (commits []*history.Commit, err error) {
+	commits = make([]*history.Commit, len(hashes))
+	for i := 0; i < len(hashes) && err == nil; i++ {
+		commits[i], err = s.Graph.Load(hashes[i])
+	}
+	return commits, err
 }
 
 func (n *replayNode) replay(ctx context.Context, g *history.Graph) error {
@@ -140,7 +200,7 @@ func (n *replayNode) replay(ctx context.Context, g *history.Graph) error {
 		data, err = g.Env.Load(n.from)
 	}
 	if err == nil {
-		data, err = g.Replay(ctx, data, c)
+		data, err = g.ReplayFrom(ctx, data, n.below, c)
 	}
 	if err != nil || len(n.children) == 0 {
 		return err
@@ -152,12 +212,8 @@ func (n *replayNode) replay(ctx context.Context, g *history.Graph) error {
 	return err
 }
 
-// keepOnly gives back the space of all but the history, and the snapshots from which waiting commits start.
-func (s *Scratch) keepOnly(ctx context.Context, heads []chunk.Hash, waiting []*replayNode) error {
-	keep := slices.Clone(heads)
-	for _, n := range waiting {
-		keep = append(keep, n.from)
-	}
+// keepOnly gives back the space of all that some chunks don't lead to.
+func (s *Scratch) keepOnly(ctx context.Context, keep []chunk.Hash) error {
 	if err := s.ChangeMetadata(func(n *Metadata) error { return n.Remember("replay", nil, keep...) }); err != nil {
 		return err
 	}
@@ -170,7 +226,6 @@ func (s *Scratch) keepOnly(ctx context.Context, heads []chunk.Hash, waiting []*r
 	}
 	old := s.Repo
 	reopened.Env.TempDir, s.Repo = s.Env.TempDir, reopened
-	s.written.Store(0)
 	return old.Close()
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/lab/sim"
@@ -29,7 +30,7 @@ func withScratch(l *sim.Rig, test func(context.Context, *repo.Scratch, *history.
 	}))
 }
 
-func TestReplayKeepsToItsRoom(t *testing.T) {
+func TestReplayKeepsToItsRoomAndGoesOnFromAnyCommit(t *testing.T) {
 	sim.Bubble(t, func(t *testing.T) {
 		l := sim.Found(t, bucket.NewMemory(), sim.Noise(1, 0, 400, 400))
 		other := l.Copy()
@@ -43,22 +44,32 @@ func TestReplayKeepsToItsRoom(t *testing.T) {
 			}
 		}
 		l.Save(nil)
-		var needs [2]int64
-		for i, room := range []int64{1 << 30, 200 << 10} {
+		// Every sync but the first finds the other laptop's commit, and merges.
+		const commits = 2 + 60 + 59
+		const tableBytes = 400 * 400
+		for room, most := range map[int64]int64{1 << 30: 0, tableBytes * 3: 0, tableBytes / 8: 3 * tableBytes} {
 			l := l.Copy()
 			withScratch(l, func(ctx context.Context, s *repo.Scratch, head *history.Commit) {
 				s.SetRoom(room)
+				l.Must(s.ChangeMetadata(func(*repo.Metadata) error { return nil }))
 				before := l.Disk.Used()
-				// Every sync but the first finds the other laptop's commit, and merges.
-				if count, damage, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}); count != 2+60+59 || damage != nil || err != nil {
-					t.Fatal(count, damage, err)
+				if found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, nil); found.Now != commits || found.Damage != nil || err != nil {
+					t.Fatal(found, err)
 				}
-				needs[i] = l.Disk.Used() - before
+				if grown := l.Disk.Used() - before; grown > most {
+					t.Errorf("with %d bytes of memory, it ended with %d more on the disk", room, grown)
+				}
 			})
 		}
-		if needs[1] > needs[0]/3 {
-			t.Errorf("it ended with %d bytes on the disk, and with %d if it kept everything", needs[1], needs[0])
-		}
+		withScratch(l, func(ctx context.Context, s *repo.Scratch, head *history.Commit) {
+			for old := range s.Graph.Log(head) {
+				later := len(must.Get(s.Graph.Ancestry(old).Missing(head)))
+				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, []chunk.Hash{old.Hash, {1}})
+				if found.Now != later || found.Earlier != commits-later || found.Damage != nil || err != nil {
+					t.Fatalf("going on from commit %d, which lacks %d: %v, %v", old.Height, later, found, err)
+				}
+			}
+		})
 	})
 }
 
@@ -70,9 +81,11 @@ func TestReplayNamesACommitThatIsNotWhatItClaims(t *testing.T) {
 			l.Must(err)
 			forged, err := s.Store.Put(bytes.Replace(data, head.Snapshot[:], head.Hash[:], 1))
 			l.Must(err)
-			count, damage, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash, forged})
-			if count != 2 || err != nil || len(damage) != 1 || !strings.Contains(damage[0].Error(), forged.Short()) {
-				t.Fatal(count, damage, err)
+			for _, done := range [][]chunk.Hash{nil, {head.Hash}} {
+				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash, forged}, done)
+				if found.Now+found.Earlier != 2 || err != nil || len(found.Damage) != 1 || !strings.Contains(found.Damage[0].Error(), forged.Short()) {
+					t.Fatal(found, err)
+				}
 			}
 		})
 	})

@@ -84,7 +84,19 @@ func (g *Graph) matches(s table.Snapshot, c *Commit) error {
 
 // Replay applies one commit's edits to the snapshot of its Against parent, checking old values and the resulting hash.
 func (g *Graph) Replay(ctx context.Context, from table.Snapshot, c *Commit) (table.Snapshot, error) {
-	s, err := g.follow(ctx, from, route{redo: []*Commit{c}}, nil)
+	return g.ReplayFrom(ctx, from, c.Against(), c)
+}
+
+// ReplayFrom is Replay from the snapshot of any commit that c is built on, or from the empty one if that is zero.
+func (g *Graph) ReplayFrom(ctx context.Context, s table.Snapshot, from chunk.Hash, c *Commit) (_ table.Snapshot, err error) {
+	r := route{redo: []*Commit{c}}
+	for at := c; at.Against() != from && err == nil; r.redo = append(r.redo, at) {
+		at, err = g.Load(at.Against())
+	}
+	if err == nil {
+		slices.Reverse(r.redo)
+		s, err = g.travel(ctx, s, r)
+	}
 	if err == nil {
 		err = g.matches(s, c)
 	}

@@ -51,7 +51,7 @@ func timeLooking(t *timer) {
 	t.time("log -n 20", l, "Merge", "log", "-n", "20")
 	t.time("log --stat -n 20", l, "Merge", "log", "--stat", "-n", "20")
 	t.time("log --since", l, "Merge", "log", "--since", lately)
-	t.time("log --until -n 20", l, "commit", "log", "--until", halfway, "-n", "20")
+	t.time("log --until -n 20", l, "Staff", "log", "--until", halfway, "-n", "20")
 	t.time("log --author -n 20", l, "Staff 5 ", "log", "--author", "staff5@", "-n", "20")
 	t.time("log --table, of a quiet table", l, "Import the survey", "log", "--table", "sites")
 	t.time("log --table --key", l, oldMessage, "log", "--table", "plots", "--key", "5")

@@ -156,7 +156,7 @@ var pageAddress = regexp.MustCompile(`http://\S+/`)
 func (t *timer) page(l *proc.Laptop, call, name, body string) {
 	var process *proc.Process
 	var failure error
-	t.run("page: "+name, l, proc.Command{Args: []string{"ui", "--no-browser"}, OnStart: func(p *proc.Process) { process = p }, OnLine: func(line string) {
+	t.run("page: "+name, l, proc.Command{Args: []string{"ui", "--no-browser"}, OnStart: func(p *proc.Process) { process = p }, OnOutput: func(line string) {
 		if address := pageAddress.FindString(line); address != "" {
 			failure = post(t.ctx, address+"api/"+call, body)
 			process.Kill()

@@ -41,6 +41,7 @@ type Command struct {
 	Endpoint string         // if set, takes the place of the laptop's
 	OnStart  func(*Process) // gets the process, before any of its lines
 	OnLine   func(string)   // sees each line of stderr as it is written
+	OnOutput func(string)   // if set, takes each line of stdout, which is then not kept
 }
 
 // An Exit is how a command ended.
@@ -66,6 +67,12 @@ func (l *Laptop) Run(ctx context.Context, c Command) (Exit, error) {
 	}}
 	spec := l.spec(c)
 	spec.Stdout = &stdout
+	if c.OnOutput != nil {
+		spec.Stdout = &lineWriter{onLine: func(line string) {
+			<-started
+			c.OnOutput(line)
+		}}
+	}
 	spec.Stderr = stderr
 	l.Tracef("$ %s", strings.Join(c.Args, " "))
 	p, err := Start(spec)

@@ -32,7 +32,7 @@ func refused(t *testing.T, err error) bool {
 func FuzzManifest(f *testing.F) {
 	m := &Manifest{Identity: ID{1}, Former: []ID{{2}}, Generation: 22, Epoch: 4, Floor: 3}
 	m.Index, m.Tail = sampleLog()
-	m.Snapshot = Snapshot{chunk.Hash{1}, m.Tail[0].Packs}
+	m.Snapshot = Snapshot{Commit: chunk.Hash{1}, Packs: m.Tail[0].Packs}
 	data := m.Encode()
 	f.Add(data[:len(data)-len(Digest{})])
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -154,7 +154,7 @@ func DecodeManifest(data []byte) (*Manifest, error) {
 	m.Time = r.Int()
 	m.Lander.Time = r.Int()
 	m.Lander.Leaving = r.Bool()
-	m.Snapshot = readSnapshot(r)
+	m.Snapshot = readSnapshot(r, version)
 	if version >= 2 {
 		m.Lander.Merges = r.Bool()
 		m.Joining = Joining{Claimed: r.Uint(), Time: r.Int(), Effort: r.Uint()}
@@ -190,7 +190,9 @@ func afterHeader(data []byte, magic, what string) (version int, body []byte, err
 // and it can do without.
 type Snapshot struct {
 	Commit chunk.Hash
+	// Packs are its packs or, if IsList, the one file that lists them.
 	Packs  []File
+	IsList bool
 }
 
 func (s Snapshot) write(w *wire.Writer) {
@@ -200,15 +202,17 @@ func (s Snapshot) write(w *wire.Writer) {
 	}
 	if len(s.Packs) > 0 {
 		w.Hash(s.Commit)
+		w.Bool(s.IsList)
 	}
 }
 
-func readSnapshot(r *wire.Reader) (s Snapshot) {
+func readSnapshot(r *wire.Reader, version int) (s Snapshot) {
 	for range r.Items(len(ID{}) + len(Digest{})) {
 		s.Packs = append(s.Packs, readFile(r))
 	}
 	if len(s.Packs) > 0 {
 		s.Commit = r.Hash()
+		s.IsList = version >= 3 && r.Bool()
 	}
 	return s
 }

@@ -54,8 +54,12 @@ func readWholeLog(ctx context.Context, client *remote.Client, m *format.Manifest
 	if err != nil {
 		return nil, err
 	}
+	snapshot, err := snapshotFiles(ctx, client, m.Snapshot)
+	if err != nil {
+		return nil, err
+	}
 	log := &wholeLog{Manifest: m, names: map[format.FileName]bool{}, unlisted: map[uint64]bool{}}
-	for _, f := range slices.Concat(format.PacksOf(records), format.PacksOf(m.Tail), m.Snapshot.Packs) {
+	for _, f := range slices.Concat(format.PacksOf(records), format.PacksOf(m.Tail), snapshot) {
 		log.names[f.FileName] = true
 	}
 	for _, s := range format.ShipmentsOf(slices.Concat(records, m.Tail)) {

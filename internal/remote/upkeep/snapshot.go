@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
-	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -23,8 +23,6 @@ const (
 	// downloadPerByte is for chunks that compress to half, at 10 Mbit/s.
 	downloadPerByte = 400 * time.Nanosecond
 	leastSaving     = time.Second
-	// mostSnapshot bounds a snapshot's bytes, since the manifest lists its packs.
-	mostSnapshot = 32 * pack.Target
 )
 
 // addSnapshot uploads a snapshot of main as this laptop last fetched it, if that is worth it or asked for, and gives
@@ -47,21 +45,41 @@ func (c *cleaner) addSnapshot(ctx context.Context, m *format.Manifest, w *rewrit
 		return err
 	}
 	w.snapshot = &format.Snapshot{Commit: hash}
-	for _, f := range m.Snapshot.Packs {
+	old, err := snapshotFiles(ctx, c.client, m.Snapshot)
+	for _, f := range old {
 		w.retired[f.FileName] = true
 	}
-	if c.o.DryRun {
-		return nil
+	if c.o.DryRun || err != nil {
+		return err
 	}
+	return c.uploadSnapshot(ctx, chunks, w)
+}
+
+// uploadSnapshot gives w's snapshot its files. The manifest names just one, however many packs there are.
+func (c *cleaner) uploadSnapshot(ctx context.Context, chunks iter.Seq2[chunk.Hash, error], w *rewrite) error {
 	p, err := c.client.Pack(ctx, chunks, w.epoch)
-	if err == nil {
-		p, err = c.client.Send(ctx, p, w.epoch, 0)
+	if err != nil {
+		return err
 	}
-	w.snapshot.Packs = p.Files
-	for _, f := range p.Files {
+	entry, packs, err := c.client.SendEntry(ctx, format.ID{}, p, w.epoch)
+	w.snapshot.Packs = []format.File{entry.File}
+	w.snapshot.IsList = entry.IsList
+	if entry.IsList {
+		w.written.add(entry.File.Size)
+	}
+	for _, f := range packs {
 		w.written.add(f.Size)
 	}
 	return err
+}
+
+// snapshotFiles returns all the files of a snapshot. If its list can't be read, its packs are of no use to anyone.
+func snapshotFiles(ctx context.Context, client *remote.Client, s format.Snapshot) ([]format.File, error) {
+	if !s.IsList {
+		return s.Packs, nil
+	}
+	packs, err := client.SnapshotPacks(ctx, s)
+	return append(packs, s.Packs...), remote.UnlessUnusable(err)
 }
 
 // roomForSnapshot returns the most bytes of chunks for which a snapshot of head is worth having in place of m's.
@@ -71,9 +89,9 @@ func (c *cleaner) roomForSnapshot(m *format.Manifest, head *history.Commit) (int
 	case err != nil || replay == 0:
 		return 0, err
 	case c.o.Snapshot:
-		return mostSnapshot, nil
+		return math.MaxInt64, nil
 	}
-	return min(mostSnapshot, int64(max(0, replay-leastSaving)/downloadPerByte)), nil
+	return int64(max(0, replay-leastSaving) / downloadPerByte), nil
 }
 
 // fitIn reports whether some chunks take at most so many bytes.
@@ -98,8 +116,10 @@ func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (t
 	if err != nil {
 		return 0, err
 	}
-	commits, err := built.Missing(head)
-	for _, c := range commits {
+	for c, err := range built.Outside(nil, head) {
+		if err != nil {
+			return 0, err
+		}
 		rows := int64(c.Weight)
 		for _, root := range c.Loads() {
 			loaded, err := g.Env.Trees.Open(root).Count()
@@ -110,7 +130,7 @@ func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (t
 		}
 		total += replayPerCommit + replayPerRow*time.Duration(max(rows, 0))
 	}
-	return total, err
+	return total, nil
 }
 
 // snapshotChunks lists what a laptop that has head's history lacks of its tables, each chunk after those it refers to.
@@ -118,7 +138,7 @@ func snapshotChunks(ctx context.Context, client *remote.Client, head *history.Co
 	return func(yield func(chunk.Hash, error) bool) {
 		g := client.Repo.Graph
 		var loads []tree.Tree
-		for c, err := range g.Log(head) {
+		for c, err := range g.LogOf(history.Reshaping(), head) {
 			if err != nil {
 				yield(chunk.Hash{}, err)
 				return
@@ -148,13 +168,15 @@ func (a *audit) checkSnapshot(ctx context.Context, client *remote.Client, m *for
 	if len(m.Snapshot.Packs) == 0 || a.broken > 0 {
 		return nil
 	}
-	next, stop := a.client.DownloadAll(ctx, m.Snapshot.Packs)
+	packs, err := a.client.SnapshotPacks(ctx, m.Snapshot)
+	err = unlessMoved(ctx, client, m, m.Snapshot.Packs[0], err)
+	next, stop := a.client.DownloadAll(ctx, packs)
 	defer stop()
-	var err error
-	for _, f := range m.Snapshot.Packs {
+	for _, f := range packs {
 		if err == nil {
 			err = unlessMoved(ctx, client, m, f, a.readPack(next))
 		}
+		a.linked = nil
 	}
 	var c *history.Commit
 	if err == nil {

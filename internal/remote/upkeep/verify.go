@@ -19,7 +19,8 @@ import (
 // Verified is what Verify found.
 type Verified struct {
 	// Records counts the log's records, Files the files that they name, and Commits those that were rebuilt.
-	Records, Files, Commits int
+	// Earlier are those among the commits that an earlier call on this laptop had rebuilt already.
+	Records, Files, Commits, Earlier int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
 }
@@ -70,6 +71,8 @@ func newAudit(client *remote.Client, scratch *repo.Scratch) *audit {
 
 // Verify rebuilds every commit from the host's files alone, and checks each against its hash. With repair, this
 // laptop uploads again what is damaged, as far as it has it.
+//
+// It reads every file each time. But a commit that once gave its hash always will, so each is rebuilt only once.
 func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, error) {
 	v, err := readDatabase(ctx, client)
 	if err != nil {
@@ -108,7 +111,7 @@ func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, 
 		return a.Verified, nil
 	}
 	if err == nil {
-		err = a.replay(ctx, scratch)
+		err = a.replay(ctx, client, scratch)
 	}
 	if err == nil && len(a.Repaired) > 0 {
 		err = replacePacks(ctx, client, a.mended)
@@ -190,7 +193,12 @@ func (a *audit) enterChecked(rec *format.Record, faults []error) error {
 		a.broken++
 		return nil
 	}
-	before := maps.Clone(a.refs)
+	before := history.Refs{}
+	for _, m := range rec.Moves {
+		if old, existed := a.refs[m.Ref]; existed {
+			before[m.Ref] = old
+		}
+	}
 	rec.Apply(a.refs)
 	return a.checkMoves(rec, before)
 }
@@ -226,13 +234,25 @@ func (a *audit) checkMoves(rec *format.Record, before history.Refs) error {
 	return nil
 }
 
-func (a *audit) replay(ctx context.Context, scratch *repo.Scratch) error {
+// replayedNote names the laptop's record of the heads whose history has been rebuilt.
+const replayedNote = "replayed"
+
+func (a *audit) replay(ctx context.Context, client *remote.Client, scratch *repo.Scratch) error {
 	if a.broken > 1 {
 		a.Damage = append(a.Damage, fmt.Errorf("later records whose commits can't be rebuilt either: %d", a.broken-1))
 	}
 	a.Damage = append(a.Damage, a.damagedEntries...)
-	count, failed, err := scratch.ReplayAll(ctx, slices.AppendSeq(slices.Clone(a.waiting), maps.Values(a.refs)))
-	a.Commits = count
-	a.Damage = append(a.Damage, failed...)
-	return err
+	var done []chunk.Hash
+	if notes, err := client.Repo.Metadata(); err == nil {
+		_, _ = notes.Recall(replayedNote, &done) // without it, all are rebuilt
+	}
+	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(a.refs))
+	found, err := scratch.ReplayAll(ctx, heads, done)
+	a.Commits = found.Now + found.Earlier
+	a.Earlier = found.Earlier
+	a.Damage = append(a.Damage, found.Damage...)
+	if err != nil || len(found.Damage) > 0 || found.Now == 0 {
+		return err
+	}
+	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, heads) })
 }
