@@ -62,3 +62,14 @@ func (p *pace) await(ctx context.Context) error {
 	}
 	return nil
 }
+
+// WasThrottled reports whether the host has asked a bucket from Retry for fewer requests.
+func WasThrottled(b Bucket) bool {
+	r, ok := b.(*retrier)
+	if !ok {
+		return false
+	}
+	r.pace.mu.Lock()
+	defer r.pace.mu.Unlock()
+	return !r.pace.throttledAt.IsZero()
+}

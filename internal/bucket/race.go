@@ -33,6 +33,8 @@ type plan struct {
 	detour int
 	scale  int           // abandon an attempt after this many times its patience,
 	floor  time.Duration // but no sooner than this
+	// together has the hedges abandoned with the first attempt.
+	together bool
 }
 
 type attempt[T any] struct {
@@ -106,6 +108,7 @@ func (rc *race[T]) start(ctx context.Context) {
 // watch abandons stalled attempts, hedges a slow one, and says when to look again.
 func (rc *race[T]) watch(ctx context.Context) time.Duration {
 	next, answered := firstPatience, false
+	stalled := false
 	for _, a := range rc.live {
 		if a.abandoned {
 			continue
@@ -114,11 +117,12 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 			answered = true
 			rc.cancelAllBut(a) // don't download it twice
 		}
-		if wait := rc.link.overdue(a.trace, rc.scale, rc.floor); wait > 0 {
+		if wait := rc.link.overdue(a.trace, rc.scale, rc.floor); wait > 0 && !stalled {
 			next = min(next, wait)
 		} else {
 			a.abandoned = true
 			a.cancel(ErrStalled)
+			stalled = rc.together
 		}
 	}
 	last := rc.live[len(rc.live)-1]

@@ -37,7 +37,8 @@ type RetryOptions struct {
 // only if no attempt left this machine; otherwise a Put or Delete that failed
 // may yet be applied.
 //
-// Swap is attempted exactly once, and ends with ErrStalled if it is overdue.
+// A Swap that fails is not repeated, and one that is long overdue ends with ErrStalled.
+// It may be hedged, since the same bytes on the same condition are applied only once.
 // Every call of b must return promptly once its context is done.
 func Retry(b Bucket, opt RetryOptions) Bucket {
 	opt.Patience = cmp.Or(opt.Patience, time.Minute)
@@ -206,9 +207,16 @@ func (r *retrier) Swap(ctx context.Context, name string, expect Version, data []
 		floor = stallScale * firstPatience
 	}
 	began := time.Now()
-	v, err := call[Version]{what: "swap " + name, write: true, upload: int64(len(data)),
-		do: func(ctx context.Context) (Version, error) { return r.inner.Swap(ctx, name, expect, data) },
-	}.run(ctx, r, plan{scale: stallScale / 2 << doubling, floor: floor << doubling})
+	var attempts atomic.Int32
+	send := func(ctx context.Context) (Version, error) {
+		attempts.Add(1)
+		return r.inner.Swap(ctx, name, expect, data)
+	}
+	c := call[Version]{what: "swap " + name, write: true, upload: int64(len(data)), do: send}
+	v, err := c.run(ctx, r, plan{hedge: doubling == 0, together: true, scale: stallScale / 2 << doubling, floor: floor << doubling})
+	if attempts.Load() > 1 && NotApplied(err) && !errors.Is(err, ErrNotSent) { // which is true of all attempts or of none
+		return v, fmt.Errorf("a swap that was sent twice may have been applied: %s", err.Error())
+	}
 	if errors.Is(err, ErrStalled) {
 		r.swapStalls.Add(1)
 	} else if settled(err) && doubling > 0 {

@@ -167,18 +167,38 @@ func TestResumeNeverMixesVersions(t *testing.T) {
 	}
 }
 
-func TestSwapIsAttemptedOnce(t *testing.T) {
+func TestSwapIsSentAgainOnlyIfItIsSilent(t *testing.T) {
 	for f, notApplied := range map[fate]bool{fail: false, lose: false, stall: false, throttle: true, refuse: true, blackHole: true, deny: true} {
 		onLink(t, field, func(t *testing.T, h *simHost, b bucket.Bucket) {
 			warm(t, h, b)
-			h.script(f)
+			h.always(f)
+			most := map[fate]int64{stall: 3, blackHole: 3}[f]
 			var err error
 			took := timed(func() { _, err = b.Swap(t.Context(), "manifest", "", []byte("x")) })
 			limit := map[bool]time.Duration{false: 1200 * time.Millisecond, true: 3 * time.Second}[f == blackHole]
-			if err == nil || bucket.NotApplied(err) != notApplied || h.requests.Load() != 1 || took > limit {
+			if err == nil || bucket.NotApplied(err) != notApplied || h.requests.Load() > max(most, 1) || took > limit {
 				t.Errorf("fate %d: %d requests, %v, %v", f, h.requests.Load(), took, err)
 			}
 		})
+	}
+}
+
+func TestSilentSwapIsHedgedAndNeverCalledNotApplied(t *testing.T) {
+	for _, second := range []fate{fine, fail, throttle, refuse, deny} {
+		for _, taken := range []bool{false, true} {
+			onLink(t, field, func(t *testing.T, h *simHost, b bucket.Bucket) {
+				warm(t, h, b)
+				if taken { // as if by the first attempt
+					check(t, h.files.Put(t.Context(), "manifest", []byte("x")), nil)
+				}
+				h.script(stall)
+				h.always(second)
+				_, err := b.Swap(t.Context(), "manifest", "", []byte("x"))
+				if (err == nil) != (second == fine && !taken) || bucket.NotApplied(err) {
+					t.Errorf("fate %d, taken %t: %v", second, taken, err)
+				}
+			})
+		}
 	}
 }
 

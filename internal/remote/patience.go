@@ -10,6 +10,7 @@ import (
 )
 
 // A laptop that follows a storm would rather have the end of the log in a joined file, than make a request for each pack.
+// It leaves the end for later while it has other things to download, and waits for the file if the host is throttling.
 
 const (
 	// lookAgainAfter is how long it waits for a job's file before it looks again.
@@ -39,6 +40,9 @@ func (client *Client) beforeJobs(v *View, steps []step) []step {
 	}
 	if v.HasLander() && totalSize(slices.Concat(client.packsOf(steps[:end])...)) >= meanwhileBytes {
 		return steps[:end]
+	}
+	if !client.wasThrottled() {
+		return steps
 	}
 	last := uint64(0)
 	first := v.Generation + 1

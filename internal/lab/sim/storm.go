@@ -18,8 +18,8 @@ import (
 const (
 	mergeCost = 15 * time.Millisecond
 	buildCost = 5 * time.Millisecond
-	// backlogCommits of backlogBytes each pack into about 5.9 KB, as three days of the survey do.
-	backlogCommits, backlogBytes = 2, 2600
+	// A backlog has backlogCommits, each of usualBytes unless the storm says otherwise.
+	backlogCommits, usualBytes = 2, 4300
 	// quiet is how long the host has been idle when a storm starts.
 	quiet = time.Minute
 )
@@ -44,6 +44,8 @@ type Storm struct {
 	// Behind is how many syncs the others have made, one after another, while these laptops were away.
 	Behind int
 	Link   Link
+	// CommitBytes is how much each commit has that can't be compressed.
+	CommitBytes int
 	// Pushers are further laptops, which each push a branch of their own.
 	Pushers int
 	SwapGap time.Duration
@@ -96,7 +98,7 @@ func (s Storm) Play(t *testing.T) (out Stormed) {
 			clashes := r.IntN(20) == 0
 			start := time.Duration(r.Int64N(int64(s.Window)))
 			u.late = s.Recovery > 0 && start > s.Recovery
-			u.visits = []Visit{{Site: site, Count: 1, Bytes: backlogBytes}, {SetStatus: clashes}}
+			u.visits = []Visit{{Site: site, Count: 1, Bytes: cmp.Or(s.CommitBytes, usualBytes)}, {SetStatus: clashes}}
 			u.pushes = i >= s.Laptops
 			w.Go(quiet+start, func() {
 				l := away.Copy(fmt.Sprint("n", i))
@@ -155,7 +157,7 @@ func (s Storm) playHistory(first *Laptop) {
 		l.Link = Office
 		l.Sabotage = func(string, string) (Fault, bool) { return none, false }
 		for range backlogCommits {
-			l.world.Check(l.Commit(Visit{Site: int64(i % l.world.Sites), Count: 1, Bytes: backlogBytes}))
+			l.world.Check(l.Commit(Visit{Site: int64(i % l.world.Sites), Count: 1, Bytes: cmp.Or(s.CommitBytes, usualBytes)}))
 		}
 		_, err := l.Sync()
 		l.world.Check(err)

@@ -18,6 +18,7 @@ var (
 	stalling = flag.Float64("stalling", 0, "the share of requests that are never answered")
 	recovery = flag.Duration("recovery", 0, "the time after which the host's delays, caps and failures are as usual again")
 	limits   = limitFlags()
+	size     = flag.Int("commit-bytes", 2600, "the size of each of two commits; by default they pack as three days of the survey do")
 	behind   = flag.Int("behind", 0, "how many earlier syncs they lack")
 	link     = flag.String("link", "field", "field, 3g or edge")
 	goal     = flag.Duration("goal", 5*time.Second, "the most that the saved p99 may be, in virtual time")
@@ -39,7 +40,7 @@ func stormOfFlags() Storm {
 	s := Storm{
 		Seed: *firstSeed, Laptops: *laptops, Pushers: *pushers, Window: *window, Staying: *staying, Linger: *linger, Lids: *lids,
 		Behind: *behind, Link: map[string]Link{"field": Field, "3g": ThreeG, "edge": Edge}[*link], SwapGap: *swapGap, Log: logTo(),
-		Limits: *limits, Recovery: *recovery,
+		Limits: *limits, Recovery: *recovery, CommitBytes: *size,
 	}
 	for fault, share := range FieldFaults {
 		s.Faults[fault] = share * *failing / 0.02
