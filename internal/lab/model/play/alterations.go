@@ -69,7 +69,16 @@ func (e editor) require() string {
 	return e.alter("ALTER COLUMN %s SET NOT NULL", e.t.column(cmp.Or(e.arg, "v")))
 }
 
+// isReferredTo reports whether the table's key is what its children refer to. Once they are dropped it may change, but no
+// foreign key could then come back with them.
+func (e editor) isReferredTo() bool {
+	return stem(e.t.name) == sites && e.referred == model.Key || stem(e.t.name) == samples && e.story.mentions("jar")
+}
+
 func (e editor) rekey() string {
+	if e.isReferredTo() {
+		return ""
+	}
 	key := model.Name
 	if slices.Equal(e.t.key, []string{model.Name}) {
 		key = e.t.column(model.Key)
@@ -81,7 +90,7 @@ func (e editor) rekey() string {
 }
 
 func (e editor) unkey() string {
-	if len(e.t.key) == 0 {
+	if len(e.t.key) == 0 || e.isReferredTo() {
 		return ""
 	}
 	return e.alter("DROP PRIMARY KEY")

@@ -96,7 +96,9 @@ type desk struct {
 func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []model.Answer) {
 	if take, ok := strings.CutPrefix(word, inBulk); ok {
 		for _, c := range conflicts {
-			answers = append(answers, d.meaning(c, take, len(d.sides) > 1))
+			answer := d.meaning(c, take, len(d.sides) > 1)
+			answer.Accepts = false // it also takes that side wherever the accepted work then clashes
+			answers = append(answers, answer)
 		}
 		d.say("all take %s", take)
 		done, err := d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
