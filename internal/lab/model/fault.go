@@ -50,31 +50,35 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := m.against(records[f], has[f]); harm != "" && !m.isMoot(f, has) {
+		if harm, by := m.against(records[f], has[f]); harm != "" && !m.isMoot(f, by, has) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
-	return append(faults, m.summed(seen, has)...)
+	return append(faults, m.summed(seen, got)...)
 }
 
-// isMoot reports whether a fact may be as it is, whatever was said of it. A column's name may go with its table, what is
-// unwritten with its row, and a NULL with its row or its column. A row that was joined with another may have the key or
-// the parent which that one gave up.
-func (m *Model) isMoot(f Fact, has map[Fact]bool) bool {
+// isMoot reports whether a fact may be as it is, whatever some events said of it.
+func (m *Model) isMoot(f Fact, by Events, has map[Fact]bool) bool {
 	gone := !has[Fact{f.Row, Name, f.Row}]
-	if table, isNull := f.nullIn(); isNull {
-		return gone || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(table, f.Column)
-	}
-	if isDefinition(f) || m.isAmong(m.unwritten, f) {
+	table, isNull := f.nullIn()
+	switch {
+	case isNull: // it goes with its row or its column
+		return gone || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(f.Column)
+	case isDefinition(f) || m.isAmong(m.unwritten, f):
 		return gone
+	case gone: // a decision that keeps a column says nothing about which rows there are
+		return by&m.ofKind(Edit) == 0 && m.wasDropped(f.Column)
+	default: // a row that was joined with another may have the key or the parent which that one gave up
+		return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 	}
-	return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 }
 
-func (m *Model) wasDropped(table, column string) bool {
+// wasDropped reports whether anyone has dropped a column, and kept its table.
+func (m *Model) wasDropped(column string) bool {
 	for _, e := range m.events {
 		for f, truth := range e.says {
-			if !truth && f.Row == table && f.Column == Definition+column {
+			_, touchesTable := e.says[Fact{f.Row, Name, f.Row}]
+			if !truth && f.Column == Definition+column && !touchesTable && !passes(column) && column != Name {
 				return true
 			}
 		}
@@ -108,12 +112,12 @@ func (m *Model) overtaken(decisions, by Events) bool {
 }
 
 // summed finds the counts that hold a typed value and a sighting, though nobody who wrote either had seen the other.
-func (m *Model) summed(seen Events, has map[Fact]bool) (faults []Fault) {
+func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 	writers := map[Fact][]event{}
-	for _, e := range m.events {
-		for f, truth := range e.says {
-			if e.bit&seen != 0 && truth && f.Column == Count && has[m.plain(f)] {
-				writers[m.plain(f)] = append(writers[m.plain(f)], e)
+	for f := range got.facts {
+		for _, e := range m.events {
+			if f.Column == Count && e.bit&seen != 0 && m.plainAll(e.says)[m.plain(f)] {
+				writers[f] = append(writers[f], e)
 			}
 		}
 	}

@@ -16,10 +16,10 @@ type Waiting struct {
 	// Heard says that a copy has the shared branch from after the hold.
 	Heard bool
 	// facts are those of the work that the branch answers for, as true or false. Those in putBack were not so on the
-	// shared branch. rows are those of which anything may wait.
-	facts   map[Fact]bool
-	putBack []Fact
-	rows    []string
+	// shared branch. The branch has itself changed those in undone. rows are those of which anything may wait.
+	facts           map[Fact]bool
+	putBack, undone []Fact
+	rows            []string
 }
 
 // A Branch is its events and its tables.
@@ -37,6 +37,7 @@ func (m *Model) Hold(work Events, shared, branch Branch) Waiting {
 		truth := m.Has(branch.Tables, f)
 		if later[f].latest.of(truth) != 0 && r.latest.of(truth) == 0 {
 			truth = !truth
+			w.undone = append(w.undone, f)
 		}
 		if r.latest.of(truth) == 0 {
 			continue
@@ -85,7 +86,8 @@ func (m *Model) waits(at Viewpoint, f Fault) bool {
 // HeldRows returns the rows of which a copy lacks something only because it waits.
 func (m *Model) HeldRows(at Viewpoint, got Version) (rows []string) {
 	for _, f := range m.faults(at.Seen, got) {
-		if m.waits(at, f) {
+		undone := slices.ContainsFunc(at.Waiting, func(w Waiting) bool { return m.isAmong(w.undone, f.Fact) })
+		if m.waits(at, f) && !undone {
 			rows = append(rows, f.Fact.Row)
 		}
 	}

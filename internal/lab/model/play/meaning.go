@@ -42,9 +42,9 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	return answer
 }
 
-// labels returns those of the sides. Any new one may be a deleted one under another key, so they are tangled.
+// labels returns those of every side. Any new one may be a deleted one under another key, so they are tangled.
 func (d desk) labels() (names []string) {
-	for _, s := range d.sides {
+	for _, s := range append([]side{{tables: d.ours}}, d.sides...) {
 		for _, row := range s.tables.table(labels).rows {
 			names = append(names, row[model.Name])
 		}
