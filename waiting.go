@@ -30,14 +30,14 @@ type Review struct {
 	// the reasons, so that only a review that names it opens it.
 	Why        []string `json:"why"`
 	HeldByRule bool     `json:"held_by_rule"`
-	// Untried says that merging it killed a process, so that nobody knows whether it clashes.
-	Untried bool `json:"untried"`
 	// RowCounts are the rows that it would add, change and delete, and Tables and Views say where.
 	RowCounts
 	Tables []Summary  `json:"tables"`
 	Views  []ViewDiff `json:"views"`
 	// Holds are the conflict rows of kind "rule" that a review of it has.
 	Holds []RuleHold `json:"holds"`
+	// Untried says that merging it killed a process, so that nobody knows whether it clashes.
+	Untried bool `json:"untried"`
 }
 
 // A RuleHold is what one rule holds of a branch, in one table or view.

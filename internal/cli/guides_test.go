@@ -25,12 +25,15 @@ func TestGuides(t *testing.T) {
 	defer server.Close()
 	env := append(testEnv(), "AWS_ENDPOINT_URL="+server.URL, "AWS_ACCESS_KEY_ID=AKIAEXAMPLE", "AWS_SECRET_ACCESS_KEY=her-secret", "HOME="+top, "LocalAppData="+top)
 	for _, name := range []string{"setup", "field-day", "review", "units", "crew"} {
-		(&guideReader{t, top, env}).read(filepath.Join("guides", name+".md"))
+		(&guideReader{T: t, dir: top, env: env}).read(filepath.Join("guides", name+".md"))
 	}
 }
 
-func TestTheExampleOfCounts(t *testing.T) {
-	(&guideReader{t, t.TempDir(), append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read("counts.md")
+func TestTheExamplesOfMerges(t *testing.T) {
+	for _, page := range []string{"counts.md", "merging.md"} {
+		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
+	}
+	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
 }
 
 // A guideReader types what a guide shows. What cat shows is what the reader has saved in that file.
@@ -38,10 +41,13 @@ type guideReader struct {
 	*testing.T
 	dir string
 	env []string
+	// reviews has the name of each review branch that a command has printed, by its author.
+	reviews map[string]string
 }
 
 // read follows the console blocks of a page under docs.
 func (r *guideReader) read(page string) {
+	r.reviews = map[string]string{}
 	text := string(must.Get(os.ReadFile(filepath.Join("..", "..", "docs", page))))
 	blocks := regexp.MustCompile("(?s)```console(\n\\$ .*?)\n```").FindAllStringSubmatch(strings.ReplaceAll(text, "\r", ""), -1)
 	if len(blocks) == 0 {
@@ -55,11 +61,16 @@ func (r *guideReader) read(page string) {
 	}
 }
 
+var reviewBranch = regexp.MustCompile(`review/([a-z-]+)-[0-9a-f]{12}`)
+
 func (r *guideReader) follow(command, output string) {
 	command, wantCode, _ := strings.Cut(command, "  # exits ")
 	words := regexp.MustCompile(`"[^"]*"|\S+`).FindAllString(command, -1)
 	for i := range words {
 		words[i] = strings.Trim(words[i], `"`)
+		if branch := reviewBranch.FindStringSubmatch(words[i]); branch != nil {
+			words[i] = r.reviews[branch[1]]
+		}
 	}
 	switch words[0] {
 	case "cd":
@@ -71,6 +82,9 @@ func (r *guideReader) follow(command, output string) {
 		cmd.Dir = r.dir
 		cmd.Env = r.env
 		got, err := cmd.CombinedOutput()
+		for _, branch := range reviewBranch.FindAllStringSubmatch(string(got), -1) {
+			r.reviews[branch[1]] = branch[0]
+		}
 		if want, _ := strconv.Atoi(wantCode); must.Get(exitCodeOf(err)) != want || !shownAs(output).Match(got) {
 			r.Fatalf("$ %s\n%s(%v)\nbut the guide shows\n%s", command, got, err, output)
 		}

@@ -137,8 +137,8 @@ var rules = []rule{
 	without("only-additions-add", mergePackage+"/counts", "addUp", "return Sum(cell.Values)"),
 	without("carry", landPackage, "syncer.cargo", "return nil, nil"),
 	without("decided-stays", splitPackage, "backlog.holdsDecidedRow", "return false, nil"),
-	without("decisions-meet", disputePackage, "Merge.compareAnswers", "return base, nil"),
-	without("rejections-meet", disputePackage, "Merge.markDisputedWork", "return base, nil"),
+	without("decisions-meet", disputePackage, "Merge.markAnswers", "return nil"),
+	without("rejections-meet", disputePackage, "Merge.standsBy", "return nil, nil"),
 	without("rules-hold", rulesPackage, "Rules.Guarded", "return false"),
 	without("rules-ask", conflictPackage, "series.holdsOn", "return branch, nil, nil"),
 
