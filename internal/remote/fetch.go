@@ -112,7 +112,7 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 			m.early.clear()
 		case err != nil:
 			return err
-		case len(steps) < planned:
+		case len(steps) < planned && (to.enough == nil || !to.enough(m.Fetched.Generation, m.Queue)):
 			return client.lookAgain(ctx, began)
 		default:
 			m.early.clear()

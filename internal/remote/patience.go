@@ -17,6 +17,10 @@ const (
 	lookAgainAfter = 600 * time.Millisecond
 	// meanwhileBytes is a download so long that the end of the log will have been joined by its end.
 	meanwhileBytes = 512 << 10
+	// youngAge is that by which the records of a dense storm have been joined.
+	youngAge = 4 * time.Second
+	// fewPacks are not worth waiting for.
+	fewPacks = 6
 )
 
 // Follow is CatchUpUntil for a laptop on which no other waits. It may stop short, at records that are about to be
@@ -41,31 +45,33 @@ func (client *Client) beforeJobs(v *View, steps []step) []step {
 	if v.HasLander() && totalSize(slices.Concat(client.packsOf(steps[:end])...)) >= meanwhileBytes {
 		return steps[:end]
 	}
-	if !client.wasThrottled() {
+	if !client.IsThrottled(v) || !v.HasLander() {
 		return steps
 	}
-	last := uint64(0)
-	first := v.Generation + 1
+	var young []*format.Record
 	for _, s := range steps[end:] {
-		if isJobUnderWay(v, s.rec) {
-			first = min(first, s.rec.Job.First)
-			last = s.rec.Generation
+		if len(young) > 0 || v.Now().Sub(time.Unix(s.rec.Time, 0)).Abs() < youngAge {
+			young = append(young, s.rec)
 		}
 	}
-	var awaited []*format.Record
-	for i, s := range slices.Backward(steps) {
-		if s.rec == nil || s.rec.Generation < first {
-			break
-		}
-		end = i
-		if s.rec.Generation <= last {
-			awaited = append(awaited, s.rec)
-		}
-	}
-	if client.lackedPacks(awaited) < client.Options.JoinAfter*3/4 {
+	if client.lackedPacks(young) <= fewPacks {
 		return steps
 	}
-	return steps[:end]
+	return steps[:len(steps)-len(young)]
+}
+
+// isWorthAListing reports whether a joined file could spare the laptop many requests for some records.
+func (client *Client) isWorthAListing(v *View, records []*format.Record) bool {
+	claimed := slices.DeleteFunc(slices.Clone(records), func(rec *format.Record) bool { return rec.Generation > v.Joining.Claimed })
+	if client.IsThrottled(v) {
+		return client.lackedPacks(claimed) > 0
+	}
+	return client.lackedPacks(claimed) > client.Options.JoinAfter/2
+}
+
+// IsThrottled reports whether the host has asked this laptop, or the lander, for fewer requests.
+func (client *Client) IsThrottled(v *View) bool {
+	return client.wasThrottled() || v.HasLander() && v.Lander.Throttled
 }
 
 // lackedPacks counts the packs of some records that the laptop would have to download.

@@ -41,8 +41,7 @@ func (client *Client) plan(ctx context.Context, v *View, enough func(uint64, for
 		return nil, err
 	}
 	records = m.wanted(records, enough)
-	claimed := slices.DeleteFunc(slices.Clone(records), func(rec *format.Record) bool { return rec.Generation > v.Joining.Claimed })
-	if client.lackedPacks(claimed) > client.Options.JoinAfter/2 {
+	if client.isWorthAListing(v, records) {
 		return client.planJoined(ctx, v)
 	}
 	return stepsOver(records), client.awaitEntries(ctx, records)

@@ -15,7 +15,8 @@ type field struct {
 
 // The tags of the manifest's fields, and those of a record's.
 const (
-	tagHome = 1
+	tagHome      = 1
+	tagThrottled = 3
 
 	tagTime      = 1
 	tagTips      = 2
@@ -42,18 +43,25 @@ func readFields(r *wire.Reader) (fields []field) {
 }
 
 func (m *Manifest) writeFields(w *wire.Writer) {
-	writeFields(w, []field{{tagHome, string(m.Home.Encode())}}, m.fields)
+	var throttled wire.Writer
+	if m.Lander.Throttled {
+		throttled.Bool(true)
+	}
+	writeFields(w, []field{{tagHome, string(m.Home.Encode())}, {tagThrottled, string(throttled)}}, m.fields)
 }
 
 func (m *Manifest) readFields(r *wire.Reader) {
 	for _, f := range readFields(r) {
-		if f.tag != tagHome {
+		switch f.tag {
+		case tagHome:
+			var err error
+			m.Home, err = DecodeHome([]byte(f.data))
+			r.Require(err == nil)
+		case tagThrottled:
+			m.Lander.Throttled = true
+		default:
 			m.fields = append(m.fields, f)
-			continue
 		}
-		var err error
-		m.Home, err = DecodeHome([]byte(f.data))
-		r.Require(err == nil)
 	}
 }
 

@@ -45,7 +45,7 @@ func joinedPrefix(identity ID, generation uint64, without int) string {
 
 // JoinedPrefixes returns what to list, to find the joined files that end between two generations.
 func JoinedPrefixes(identity ID, first, last uint64) (prefixes []string) {
-	digits := 0
+	digits := 2 // a few files too many cost less than a request
 	for last>>(3*digits)-first>>(3*digits) >= mostListings {
 		digits++
 	}

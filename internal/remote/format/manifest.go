@@ -75,6 +75,8 @@ type Lander struct {
 	Leaving bool
 	// Merges is set if it has caught up, and so merges the queue as well as adding to it.
 	Merges bool
+	// Throttled is set if the host has asked it for fewer requests, so that other laptops need not find that out.
+	Throttled bool
 }
 
 // FirstInTail returns the generation of the tail's first record.

@@ -96,7 +96,7 @@ func (d *driver) prefetch(ctx context.Context, g goal, queue format.Queue) {
 	wanted := slices.DeleteFunc(slices.Clone(queue), func(e format.Entry) bool {
 		return !g.needs(e) && (e.Generation > g.saved || remote.IsLarge(e))
 	})
-	if len(wanted) > d.client.Options.JoinAfter { // so many will be joined
+	if len(wanted) > d.client.Options.JoinAfter || d.client.IsThrottled(d.view) { // so many will be joined
 		wanted = slices.DeleteFunc(wanted, func(e format.Entry) bool { return !remote.IsLarge(e) })
 	}
 	for _, e := range wanted {

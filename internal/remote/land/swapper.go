@@ -29,6 +29,7 @@ func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Requ
 	if err != nil {
 		return policy.Swapped{}, err
 	}
+	next.Throttled = s.client.IsThrottled(v)
 	m.Lander = stamp(next, v)
 	var claim []remote.Stretch
 	if next.ID != s.me {
