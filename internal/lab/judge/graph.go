@@ -14,6 +14,7 @@ import (
 const (
 	firstOfSplit  = "Hold back "
 	secondOfSplit = "Held for review: "
+	joinsHeldRows = "Go on with work that waits"
 	rejection     = "Reject: "
 	takesOutSome  = "Take out "
 	takesOutAll   = "Take out work "
@@ -112,6 +113,7 @@ func (g *Graph) enter(hash string) {
 		g.enter(earlier)
 	}
 	entry := ledger.Commit{Parents: c.Parents, Deed: g.deedOf(hash), WritesAgain: strings.HasPrefix(c.Message, secondOfSplit)}
+	entry.Joins = strings.HasPrefix(c.Message, joinsHeldRows)
 	switch {
 	case strings.HasPrefix(c.Message, takesOutAll):
 		entry.StandsFor = c.Parents[1]

@@ -37,6 +37,7 @@ func (w *World) enter(g *history.Graph, c *history.Commit, onto []string) error 
 		return nil
 	}
 	entry := ledger.Commit{Deed: w.deeds[c.Message], WritesAgain: c.WaitsForReview()}
+	entry.Joins = len(c.Fields.Tagged(history.TagJoined)) > 0
 	entry.StandsFor = w.sourceBehind(c)
 	isFirstOfSplit := c.Holding() != nil && !entry.WritesAgain && !c.TurnsDown()
 	for _, hash := range c.Parents {

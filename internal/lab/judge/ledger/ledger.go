@@ -73,6 +73,8 @@ type Commit struct {
 	// Holds is set in the first commit of a split, and WritesAgain in the second.
 	Holds       *Hold
 	WritesAgain bool
+	// Joins is set in a merge by which the product takes rows that wait into a backlog, before it judges that.
+	Joins bool
 	// StandsFor is set in a commit that the product merges in place of a source, without what an answer turned down.
 	// The ledger takes it for that source, since the answer says what must be left out.
 	StandsFor string
@@ -120,6 +122,8 @@ type Ledger struct {
 	byHash  map[string]*node
 	stories map[Place]*story
 	splits  []*split
+	// joins has, for a backlog, the commits that take rows that wait into it.
+	joins map[string][]string
 
 	// Faults are those of the commits that have been added, and Tried counts what was checked of each promise.
 	Faults []Fault
@@ -136,7 +140,7 @@ type node struct {
 
 // New returns an empty ledger for a survey that has had these rules since before its first write.
 func New(rules Rules) *Ledger {
-	return &Ledger{rules: rules, byHash: map[string]*node{}, stories: map[Place]*story{}, Tried: map[Promise]int{}}
+	return &Ledger{rules: rules, byHash: map[string]*node{}, stories: map[Place]*story{}, joins: map[string][]string{}, Tried: map[Promise]int{}}
 }
 
 // Has reports whether a commit has been added.
@@ -159,6 +163,9 @@ func (l *Ledger) Add(hash string, c Commit) {
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(c.Writes), Place.Compare) {
 		l.write(n, p, c.Writes[p], c.Curator)
+	}
+	if c.Joins {
+		l.joins[c.Parents[0]] = append(l.joins[c.Parents[0]], hash)
 	}
 	l.byHash[hash] = n
 }

@@ -112,6 +112,9 @@ type Branch struct{ Guarded, Splits bool }
 // MayWaitWhole reports whether a backlog had cause to wait whole, on a shared branch that went from one commit to
 // another meanwhile. Where work is split, that takes a row which can't be put back.
 func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
+	if slices.ContainsFunc(l.joins[tip], func(joined string) bool { return l.MayWaitWhole(joined, b, from, to) }) {
+		return true
+	}
 	earliest := l.byHash[from]
 	for i := range l.history(to).members() {
 		shared := l.nodes[i].history
@@ -167,11 +170,12 @@ func (l *Ledger) Divides(sp Split, hash string) bool {
 	return n != nil && sp.backlog.has(n.number)
 }
 
-// Decides reports whether a head's history has a decision about a row, which was made after a split had held that.
+// Decides reports whether a head's history has a decision about the writes that a split holds in a row.
 func (l *Ledger) Decides(head string, sp Split, row Place) bool {
 	second := l.byHash[sp.Second]
-	isLater := func(e *event) bool { return e.node.history.has(second.number) }
+	since := l.history(head).minus(second.history)
 	return slices.ContainsFunc(second.stories, func(s *story) bool {
-		return s.row() == row && slices.ContainsFunc(s.among(s.seenIn(l.history(head)).and(s.decisions)), isLater)
+		isAboutIt := func(d *event) bool { return d.knew.or(d.off).meets(s.events[s.seenIn(second.history).last()].on) }
+		return s.row() == row && slices.ContainsFunc(s.among(s.seenIn(since).and(s.decisions)), isAboutIt)
 	})
 }
