@@ -75,6 +75,8 @@ func (m meeting) clashAt(s *story) Clash {
 			return May
 		}
 		return Never
+	case ours.repeats(theirs) || theirs.repeats(ours):
+		return May
 	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
 	case passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
@@ -101,6 +103,12 @@ func (a side) isIdle(base state, other side) bool {
 }
 
 func (a side) onlyDecides() bool { return a.own.within(a.decisions) }
+
+// repeats reports whether the side only decided what the other had decided too, before that went on.
+func (a side) repeats(other side) bool {
+	isAlike := func(d *event) bool { return d.result.equals(a.live) }
+	return !a.own.isEmpty() && a.onlyDecides() && slices.ContainsFunc(other.among(other.own.and(other.decisions)), isAlike)
+}
 
 func (a side) decides() bool { return a.own.meets(a.decisions) }
 
@@ -151,6 +159,9 @@ func passEachOther(base state, ours, theirs side) bool {
 		return false
 	}
 	mine, yours := ours.standing().minus(was), theirs.standing().minus(was)
+	if ours.decides() && !yours.within(base.additions) || theirs.decides() && !mine.within(base.additions) {
+		return false
+	}
 	return mine.isEmpty() || yours.isEmpty() || !mine.meets(yours) && mine.or(yours).within(base.additions)
 }
 

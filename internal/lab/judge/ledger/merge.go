@@ -120,8 +120,16 @@ func (m *step) eventAt(s *story) *event {
 	return e
 }
 
-// keepOut returns the event that leaves out what the merge drops, or nil if that is out already.
+// keepOut returns the event that leaves out what the merge drops, or nil if that is out already. A decision that the
+// other side made too, and has gone on from, gives way.
 func (m *step) keepOut(s *story) *event {
+	ours, theirs := m.sides(s)
+	if ours.repeats(theirs) {
+		ours, theirs = theirs, ours
+	}
+	if merged := s.at(m.both); theirs.repeats(ours) && !merged.live.equals(ours.live) {
+		return &event{off: merged.standing().minus(ours.in), on: ours.in.minus(merged.in)}
+	}
 	if off := m.dropped(s).and(s.at(m.both).in); !off.isEmpty() {
 		return &event{off: off}
 	}
