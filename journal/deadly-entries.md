@@ -29,6 +29,9 @@ and a plain `review` opened it with all the others, so either could die as the l
 
 An update of 3 million rows that clashes in 30,000, under `ulimit -t 6`. Its owner's sync was killed after `saved`. The next laptop, under the same limit, was merged and up to date in 10 s, and the entry was in review.
 
+`internal/cli/testdata/deadly_entry.txt` plays this with real processes under `ulimit -t 3`. Its entry is a costly `CHECK`, which is cheap to make and to fetch, and takes minutes to merge on any machine.
+That test showed that the owner died again at each later sync, since a request of its own is never rehearsed. So work that builds on an untried branch now joins it unmerged, unless it has a merge on top.
+
 ## What it doesn't do
 
 - Laptops that were already syncing when the entry arrived can each die of it once. Their next sync is safe.

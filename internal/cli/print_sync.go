@@ -25,6 +25,8 @@ func (a *app) tellMerged(report tabletrail.SyncReport, remote string) {
 		kept = "kept"
 	}
 	switch {
+	case report.Untried:
+		a.tell("%s for review on %s, unmerged, since merging it crashed a laptop or took all its memory", kept, report.ReviewBranch)
 	case report.Outcome == tabletrail.InReview && report.Home:
 		a.tell("%s for review on %s, %s: %s", kept, report.ReviewBranch, whyItWaits(report), plural(report.HeldRows, "row"))
 	case report.Outcome == tabletrail.InReview:
@@ -51,9 +53,6 @@ func (a *app) tellSendingFiles(report tabletrail.SyncReport) {
 }
 
 func whyItWaits(report tabletrail.SyncReport) string {
-	if report.Untried {
-		return "unmerged, since merging it crashed a laptop or took all its memory"
-	}
 	if report.Conflicts == 0 {
 		return "under the survey's rules"
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"tabletrail": func() { os.Exit(Main(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"tabletrail": func() { os.Exit(Start(os.Args[1:])) }})
 }
 
 // testEnv is what the program under test is given beside PATH. It names no host, and keeps the race detector from

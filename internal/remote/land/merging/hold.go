@@ -17,6 +17,9 @@ import (
 // branch lacks, oldest first. If they have been judged already, only a clash holds any of it.
 func (l *lane) admit(ctx context.Context, commits []*history.Commit, judged bool) (out split.Outcome, err error) {
 	tip := commits[len(commits)-1]
+	if l.goesOnUntried(commits) {
+		return split.Outcome{Waits: tip, Untried: true}, nil
+	}
 	if l.splitter.Rules, err = l.rules(ctx); err != nil {
 		return out, err
 	}
@@ -40,6 +43,12 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit, judged bool
 		return out, err
 	}
 	return out, l.takeClean(ctx, out.Lands)
+}
+
+// goesOnUntried reports whether a backlog has work whose merge killed a process, and nobody has merged that since.
+func (l *lane) goesOnUntried(commits []*history.Commit) bool {
+	at := slices.IndexFunc(commits, func(c *history.Commit) bool { return slices.Contains(l.untried, c.Hash) })
+	return at >= 0 && !slices.ContainsFunc(commits[at+1:], func(c *history.Commit) bool { return len(c.Parents) > 1 })
 }
 
 // takeClean adds a commit that is known to merge cleanly.

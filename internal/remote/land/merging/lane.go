@@ -7,7 +7,9 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A lane is one shared branch in a batch.
@@ -23,6 +25,8 @@ type lane struct {
 	merged int
 	// splitter divides the work that can't land whole.
 	splitter split.Splitter
+	// untried are the heads of the review branches that have that mark.
+	untried []chunk.Hash
 	// No rules apply on a carrier, nor to an item that they have let pass before.
 	onCarrier, waivesRules bool
 }
@@ -30,6 +34,11 @@ type lane struct {
 func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
 	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
+	for _, name := range remote.Reviews(refs, branch) {
+		if remote.IsUntried(name) {
+			l.untried = append(l.untried, refs[name])
+		}
+	}
 	l.onCarrier = !atHome
 	l.splitter.Elsewhere = l.onCarrier || branch != repo.MainBranch
 	if main := refs[repo.MainBranch]; branch != repo.MainBranch && !main.IsZero() && err == nil {
