@@ -18,6 +18,7 @@ const (
 	rejection     = "Reject: "
 	takesOutSome  = "Take out "
 	takesOutAll   = "Take out work "
+	keepsOthers   = "Keep the work that "
 	cleanReview   = "Review the work"
 )
 
@@ -117,7 +118,7 @@ func (g *Graph) enter(hash string) {
 	switch {
 	case strings.HasPrefix(c.Message, takesOutAll):
 		entry.StandsFor = c.Parents[1]
-	case strings.HasPrefix(c.Message, takesOutSome):
+	case strings.HasPrefix(c.Message, takesOutSome), strings.HasPrefix(c.Message, keepsOthers):
 		entry.StandsFor = c.Parents[0]
 	case c.HoldsBack():
 		entry.Holds = &ledger.Hold{Onto: g.onto[hash]}

@@ -55,9 +55,10 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 }
 
 // goesOnFrom reports whether a tip has earlier work of its own author's, which then needs no entry of its own.
+// Everybody signs a bump alike.
 func (c carrying) goesOnFrom(work queued, tip chunk.Hash) bool {
 	early, err := c.repo.Graph.Load(work.tip)
-	if err != nil || work.branch != c.laptop.branch || early.Author != c.sign().Author {
+	if err != nil || work.branch != c.laptop.branch || early.Author != c.sign().Author && early.Message != bumpMessage {
 		return false
 	}
 	own, err := c.repo.Graph.Load(tip)

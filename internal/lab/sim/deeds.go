@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -68,6 +69,8 @@ func (w *World) enter(g *history.Graph, c *history.Commit, onto []string) error 
 // sourceBehind returns the source of a review from which a commit takes out what an answer turned down, or "".
 func (w *World) sourceBehind(c *history.Commit) string {
 	switch {
+	case strings.HasPrefix(c.Message, "Keep the work that"): // it is only ever the first parent of one that takes all out
+		return c.Parents[0].String()
 	case !c.TurnsDown() || w.deeds[c.Message].Rejects:
 		return ""
 	case c.Holding() != nil:

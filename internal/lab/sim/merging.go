@@ -119,12 +119,13 @@ const mostQuestions = 1000
 func (p *process) settle(ctx context.Context, w *repo.Work, sources []repo.Source, deed ledger.Deed) error {
 	err := w.Commit(ctx, p.sign(), "Too soon")
 	p.expect(func(*auditor) bool { return errors.Is(err, repo.ErrConflicts) }, "committed with conflict rows: %v", err)
+	whole := map[int]bool{}
 	for range mostQuestions {
 		open, err := w.OpenMerge(ctx)
 		if err != nil {
 			return err
 		}
-		q, err := firstQuestion(open, w)
+		q, err := firstQuestion(open, w, whole)
 		if err != nil {
 			return err
 		}
@@ -144,9 +145,9 @@ func (p *process) settle(ctx context.Context, w *repo.Work, sources []repo.Sourc
 	return fmt.Errorf("conflict rows keep coming back, last %+v", deed.Answers[mostQuestions-1])
 }
 
-// firstQuestion returns what a curator who goes source by source, and rules first, would answer next.
-func firstQuestion(open *conflict.Open, w *repo.Work) (first question, err error) {
-	whole := map[int]bool{}
+// firstQuestion returns what a curator who goes source by source, and rules first, would answer next. It notes
+// in whole the turns whose source can only be taken or turned down whole.
+func firstQuestion(open *conflict.Open, w *repo.Work, whole map[int]bool) (first question, err error) {
 	for row, err := range open.Rows(w.Data.Catalog, "", nil) {
 		if err != nil {
 			return first, err

@@ -127,7 +127,10 @@ func (m *step) keepOut(s *story) *event {
 	if ours.repeats(theirs) {
 		ours, theirs = theirs, ours
 	}
-	if merged := s.at(m.both); theirs.repeats(ours) && !merged.live.equals(ours.live) {
+	if merged := s.at(m.both); theirs.repeats(ours) {
+		if merged.live.equals(ours.live) {
+			return nil
+		}
 		return &event{off: merged.standing().minus(ours.in), on: ours.in.minus(merged.in)}
 	}
 	if off := m.dropped(s).and(s.at(m.both).in); !off.isEmpty() {
