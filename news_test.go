@@ -124,7 +124,12 @@ func (p person) wantStandings(log, note, count string) {
 func TestHistorySaysWhatBecameOfWork(t *testing.T) {
 	ana, ben := heldAtHome(t)
 	ben.wantStandings("locked:waits clashes:waits lands:", "ana: ben:waits first:", "10: 11:waits")
+	const marked = "SELECT group_concat(message || ':' || standing, ' ') FROM trail_log"
+	ben.wantAnswer(marked, "locked:waits clashes:waits")
+	ben.wantAnswer("SELECT note FROM trail_history_t WHERE commit_standing = 'waits'", "ben")
 	ana.decide("ours", "theirs")
+	ana.wantAnswer(marked, "clashes:turned-down")
+	ana.wantAnswer("SELECT note FROM trail_history_t WHERE k = 'a' AND commit_standing = 'turned-down'", "ben")
 	ana.wantStandings("locked: clashes:turned-down lands:", "ana: ben:turned-down ana: first:", "11: 10:")
 
 	ana, _ = heldAtHome(t)

@@ -73,6 +73,8 @@ Every story of the merge's tests is now also merged split, and random histories 
 
 ## One commit, two shared branches
 
+home.md has replaced this decision.
+
 Each branch's H put the held counts back, so a merge of the two took them away twice until both reviews were done.
 
 | option | why not, or why |
@@ -90,8 +92,6 @@ So both clash, and while they do, the sample refers to the key from which a deci
 Comparing `hold rows` with `hold backlog` can't find such faults, since both are wrong alike. Children that carry their parent's name did: 54 of 500 histories
 ended with a stray. Many had a cell conflict over a cascaded reference, whose sides were each in their own keys, so that taking theirs moved the child twice.
 
-## Open: the judge and unknown bases
+## The judge and unknown bases
 
-`.ci/promises long` failed in two of four storms, with wrong cells and "picked a side". All 638 writes to cells in those records stood, were knowingly replaced, or lost a recorded decision.
-In each case that was traced, two curators had settled the same cells at once, and one of them had been split. The other's cells were then held, since their base is unknown, where the judge expects them to land.
-Having the judge hold every cell that clashes within the common history, and differs between the sides, made one record worse and the other no better.
+`.ci/promises long` failed in two of four storms, where two curators had settled the same cells at once. ledger.md tells how that was settled.

@@ -11,13 +11,14 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/repo/inspect"
 )
 
 // historyTables provides trail_log, trail_branches, trail_tags, trail_diff and trail_history_TABLE.
 func historyTables(name string, catalog *table.Catalog) *Virtual {
 	switch name {
 	case "trail_log":
-		return listing(slices.Concat(commitColumns(""), untyped("parents"), functionArguments("revision")), logRows)
+		return listing(slices.Concat(commitColumns(""), untyped("parents standing"), functionArguments("revision")), logRows)
 	case "trail_branches":
 		return listing(slices.Concat(untyped("name remote is_current"), commitColumns("")), branchRows)
 	case "trail_tags":
@@ -80,12 +81,29 @@ func commitValues(row []value.Value, c *history.Commit) []value.Value {
 	return append(row, value.Text(c.Hash.String()), value.Text(c.Author), value.Text(c.Time.UTC().Format("2006-01-02 15:04:05")), value.Text(c.Message))
 }
 
-func logRows(_ context.Context, s *State, given []value.Value, emit emitter) error {
+// standingValue is NULL for work that landed as it was.
+func standingValue(s inspect.Standing) value.Value {
+	if s == "" {
+		return value.Value{}
+	}
+	return value.Text(string(s))
+}
+
+func logRows(ctx context.Context, s *State, given []value.Value, emit emitter) error {
 	head, err := s.Work.Resolve(textArgument(given[len(given)-1], "HEAD"))
 	if err != nil {
 		return err
 	}
+	standings, err := inspect.StandingsOf(s.Work, head)
+	if err != nil {
+		return err
+	}
+	defer standings.Close()
 	for c, err := range s.Work.Repo.Graph.Log(head) {
+		var standing inspect.Standing
+		if err == nil {
+			standing, err = standings.Of(ctx, c)
+		}
 		if err != nil {
 			return err
 		}
@@ -93,7 +111,7 @@ func logRows(_ context.Context, s *State, given []value.Value, emit emitter) err
 		for _, h := range c.Parents {
 			parents = append(parents, value.Text(h.String()))
 		}
-		if err := emit(append(commitValues(nil, c), value.TextBytes(value.AppendJSONArray(nil, parents)))...); err != nil {
+		if err := emit(append(commitValues(nil, c), value.TextBytes(value.AppendJSONArray(nil, parents)), standingValue(standing))...); err != nil {
 			return err
 		}
 	}

@@ -71,7 +71,7 @@ func rowHistory(l *table.Layout) *Virtual {
 	for i, c := range l.Columns {
 		columns = append(columns, VirtualColumn{Name: c.Name, Type: c.Type, Collate: c.Collate, Searchable: l.InKey(i)})
 	}
-	for _, c := range slices.Concat(untyped("commit_change"), commitColumns("commit_")) {
+	for _, c := range slices.Concat(untyped("commit_change"), commitColumns("commit_"), untyped("commit_standing")) {
 		for l.Position(c.Name) >= 0 {
 			c.Name += "_"
 		}
@@ -103,24 +103,21 @@ func (p *lineageCache) rows(ctx context.Context, s *State, given []value.Value, 
 		}
 	}
 	var row []value.Value
-	for v, err := range followed.Versions(ctx, key) {
-		if err != nil {
-			return err
+	return inspect.EachEvent(ctx, s.Work, s.Work.Head, followed, key, func(e inspect.Event) error {
+		values := e.New
+		if values == nil {
+			values = e.Old
 		}
 		row = row[:0]
 		for _, source := range sources {
 			row = append(row, value.Value{})
 			if source >= 0 {
-				row[len(row)-1] = v.Row()[source]
+				row[len(row)-1] = values[source]
 			}
 		}
-		kind := (&inspect.RowDiff{Old: v.Old, New: v.New}).Kind()
-		row = commitValues(append(row, value.Text(string(kind))), v.Commit)
-		if err := emit(row...); err != nil {
-			return err
-		}
-	}
-	return nil
+		row = append(commitValues(append(row, value.Text(string(e.Kind()))), e.Commit), standingValue(e.Standing))
+		return emit(row...)
+	})
 }
 
 // follow returns the lineage of the table, or nil if no commit has it yet.

@@ -165,24 +165,50 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	if err != nil {
 		return nil, err
 	}
-	versions, standings, err := withStandings(w, head, followed.Versions(ctx, key))
+	err = EachEvent(ctx, w, head, followed, key, func(e Event) error {
+		events = append(events, e)
+		return nil
+	})
+	slices.Reverse(events)
+	return events, err
+}
+
+// EachEvent is Past for a lineage, oldest first. With no key it visits every row's, and holds none of them in memory.
+func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed *lineage.Lineage, key []value.Value, visit func(Event) error) (err error) {
+	versions := followed.Versions(ctx, key)
+	var standings *Standings
+	if len(key) == 0 {
+		standings, err = StandingsOf(w, head)
+	} else {
+		var few []lineage.Version
+		few, standings, err = withStandings(w, head, versions)
+		versions = func(yield func(lineage.Version, error) bool) {
+			for i := 0; i < len(few) && yield(few[i], nil); i++ {
+				continue
+			}
+		}
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer standings.Close()
-	for _, v := range versions {
+	for v, err := range versions {
+		if err != nil {
+			return err
+		}
 		e := Event{Commit: v.Commit, RowDiff: RowDiff{Layout: followed.Layout, Old: v.Old, New: v.New}}
 		for _, i := range e.Layout.KeyColumns {
 			e.Key = append(e.Key, v.Row()[i])
 		}
 		e.findColumns()
 		if e.Standing, err = standings.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
-			return nil, err
+			return err
 		}
-		events = append(events, e)
+		if err := visit(e); err != nil {
+			return err
+		}
 	}
-	slices.Reverse(events)
-	return events, nil
+	return nil
 }
 
 // withStandings returns some versions, and the standings of their commits.
