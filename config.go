@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -31,8 +32,11 @@ func checkSettings(settings map[string]string) error {
 		if megabytes, err := strconv.ParseInt(text, 10, 32); name == repo.CacheSetting && text != "" && (err != nil || megabytes < 1) {
 			return fmt.Errorf("%s is a whole number of megabytes, such as 5000, and not %.40q", name, text)
 		}
-		if name != "user.name" && name != "user.email" && name != repo.CacheSetting {
-			return fmt.Errorf("there is no setting %s, only user.name, user.email and %s", name, repo.CacheSetting)
+		if name == WatchSetting && !slices.Contains([]string{"", "on", "off"}, text) {
+			return fmt.Errorf("%s is on or off, and not %.40q", name, text)
+		}
+		if !slices.Contains([]string{"user.name", "user.email", repo.CacheSetting, WatchSetting}, name) {
+			return fmt.Errorf("there is no setting %s, only user.name, user.email, %s and %s", name, repo.CacheSetting, WatchSetting)
 		}
 		if strings.ContainsFunc(text, func(r rune) bool { return r == '<' || r == '>' || unicode.In(r, unicode.Cc, unicode.Bidi_Control) }) {
 			return fmt.Errorf("%s can't hold a control character, < or >; the name and the address are set apart", name)

@@ -8,12 +8,17 @@ import (
 	"time"
 
 	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/watch"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 )
 
 // reopenWatchedAfter is how long Watch keeps a database open, since that keeps its old files from being removed.
 const reopenWatchedAfter = 10 * time.Minute
+
+// WatchSetting is the setting that is "on" if the page watches this copy.
+const WatchSetting = "page.watch"
 
 // WatchOptions say what Watch does, and who listens. The zero value is ready to use.
 type WatchOptions struct {
@@ -26,7 +31,7 @@ type WatchOptions struct {
 	Failed func(err error, wait time.Duration)
 }
 
-// Watch syncs the database in dir whenever its current branch has a commit that the remote lacks, until ctx ends. It
+// Watch syncs the database in dir whenever its current branch has a commit or a file that the remote lacks, until ctx ends. It
 // commits nothing, so uncommitted changes stay on the laptop, and it waits while a merge is open.
 //
 // It makes no request while there is nothing to send, so others' work arrives only with the next sync. After a failure
@@ -84,12 +89,21 @@ func (w *watched) due() (due bool, err error) {
 	if _, err := dial.Stored(w.db.repo, w.Remote); err != nil {
 		return false, err
 	}
-	unsaved, _, err := inspect.Unsaved(s.work, w.Remote)
-	due = len(unsaved) > 0 || w.AtStart
+	due, err = hasAnythingFor(s.work, w.Remote)
+	due = due || w.AtStart
 	if !due && err == nil {
 		w.idle = version
 	}
 	return due, err
+}
+
+func hasAnythingFor(w *repo.Work, remote string) (bool, error) {
+	unsaved, _, err := inspect.Unsaved(w, remote)
+	if len(unsaved) > 0 || err != nil || !ship.MaySend(w.Metadata, remote) {
+		return len(unsaved) > 0, err
+	}
+	files, err := ship.Unsent(w.Repo, w.Metadata, remote, w.Head.Hash)
+	return files.Files > 0, err
 }
 
 func (w *watched) sync(ctx context.Context) (err error) {

@@ -37,7 +37,7 @@ interface Effects extends Losing {
   clashes_before: number; clashes_after: number; preview: TableChanges[] | null; seen: string;
 }
 
-interface Entry { commit: string; parents: string[] | null; author: string; date: string; message: string }
+interface Entry { commit: string; parents: string[] | null; author: string; unproved?: boolean; date: string; message: string }
 interface SpineEntry extends Entry { brought: number; authors: number; merged: Entry[] | null }
 interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" }
 interface News { id: string; kind: "decided" | "accepted" | "rejected" | "unknown"; commit: Entry; count: number; why?: string }
@@ -48,13 +48,13 @@ interface Status extends DiffSummary {
   branch: string; head: string; clean: boolean; upstream: string; ahead: number; behind: number; unsaved: number;
   shared: boolean; merging: string[]; conflicts: number; reviews: string[]; rewound: boolean; unshared_tags: string[] | null; queued: number; held_rows: number;
   home: string; on_carrier: number; to_carry: number; carriers: string[]; waits_on?: string;
-  unsent_files: number; unsent_bytes: number; files_on_carrier: number;
+  unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number }[]; views: string[]; rules: Rules; news: News[];
-  named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string;
+  named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean }
@@ -81,6 +81,11 @@ interface Review extends Losing {
   holds: { authors: string[] }[]; reviewed: boolean;
 }
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
+interface Member {
+  name: string; email: string; role: "curator" | "member"; state: "invited" | "active" | "revoked" | "unlisted";
+  last_sync: string | null; version: string; held_rows: number; laptops: { key: string; state: "admitted" | "revoked" | "asks" }[];
+}
+interface MemberChange { shared: boolean }
 interface Rules { values: Record<string, string>; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
@@ -158,6 +163,12 @@ interface Calls {
   reject: [{ branch: string; head: string; why: string }, Rejection[]];
   "mark-read": [{ ids: string[] }, {}];
   rejections: [object, Rejection[] | null];
+  members: [{}, { members: Member[]; needs_key: boolean }];
+  invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; file: string }];
+  revoke: [{ email: string; key: string }, MemberChange];
+  admit: [{ email: string; key: string }, MemberChange];
+  "end-warnings": [{ here: boolean }, MemberChange];
+  watch: [{ on: boolean }, {}];
   "set-rules": [{ values: Record<string, string>; seen: Record<string, string> }, object];
   clashes: [{ filter: ClashFilter; skip: number }, ClashesPage];
   settle: [Choice & { filter: ClashFilter; seen?: string }, Settlement];

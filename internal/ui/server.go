@@ -23,7 +23,7 @@ import (
 
 // A Server serves the page for one database.
 type Server struct {
-	// Idle, if it is set before Serve, ends the server once it has had no request for so long.
+	// Idle, if it is set before Serve, ends the server once it has had no request for so long, unless it syncs by itself.
 	Idle time.Duration
 
 	listener net.Listener
@@ -37,6 +37,7 @@ type Server struct {
 	activity  activity
 	setups    setups
 	syncs     syncs
+	watcher   watcher
 	waits     hostWaits
 	statuses  statusCache
 	captions  captionCache
@@ -89,7 +90,13 @@ func (s *Server) Serve(ctx context.Context) error {
 		mux.Handle("POST /api/"+name, handler)
 	}
 	var handling sync.RWMutex
-	guarded := s.guard(endingWhenIdle(s.Idle, cancel, mux))
+	s.watcher.lifetime = ctx
+	endUnlessWatching := func() {
+		if !s.watcher.isOn() {
+			cancel()
+		}
+	}
+	guarded := s.guard(endingWhenIdle(s.Idle, endUnlessWatching, mux))
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			handling.RLock()
@@ -104,6 +111,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	cancel()
 	handling.Lock()
 	defer handling.Unlock()
+	s.watcher.running.Wait()
 	s.databases.close()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
@@ -175,6 +183,13 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"unsettle":  inDB(s, takeBackDecision),
 		"abort":     inDB(s, abortMerge),
 		"decisions": viewing(s, decisions),
+
+		"members":      viewing(s, listMembers),
+		"invite":       inDB(s, signed(stoppable(&s.waits, invite))),
+		"revoke":       inDB(s, signed(stoppable(&s.waits, revoke))),
+		"admit":        inDB(s, signed(stoppable(&s.waits, admit))),
+		"end-warnings": inDB(s, signed(stoppable(&s.waits, endWarnings))),
+		"watch":        inDB(s, setWatch),
 
 		"set-rules":  inDB(s, setRules),
 		"reject":     inDB(s, signed(stoppable(&s.waits, reject))),

@@ -44,6 +44,8 @@ type pageStatus struct {
 	Places    []place `json:"places"`
 	MainPlace string  `json:"main_place"`
 	SyncPlace string  `json:"sync_place"`
+	// Watching says that commits are synced as soon as the main place can be reached.
+	Watching bool `json:"watching"`
 }
 
 type tableSize struct {
@@ -64,6 +66,11 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	if err != nil {
 		return pageStatus{}, err
 	}
+	watched := ""
+	if status.Watching && status.Status.Shared {
+		watched = status.MainPlace
+	}
+	s.watcher.follow(s, status.Folder, watched)
 	status.Safety = memory.safetyOf(status.Status)
 	status.Sync = memory.stage
 	status.SyncPlace = memory.place
@@ -88,6 +95,7 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 	}
 	status.Folder = db.Dir()
 	status.Name = filepath.Base(db.Dir())
+	status.Watching = isWatched(config)
 	status.Named = isNamed(config)
 	status.UserName = config["user.name"]
 	status.UserEmail = config["user.email"]
@@ -122,7 +130,11 @@ func (c *statusCache) get(ctx context.Context, state *tabletrail.State) (pageSta
 	if err != nil {
 		return pageStatus{}, err
 	}
-	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author)
+	warnings, err := state.Warnings()
+	if err != nil {
+		return pageStatus{}, err
+	}
+	of := digest(state.Version(), state.Branches(), tags, state.HostVersion(), author, warnings)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if of == c.of {

@@ -135,36 +135,43 @@ type syncResult struct {
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.
 func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletrail.DB, syncRequest) (syncResult, error) {
 	return func(_ context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
-		ctx, cancel := context.WithCancel(lifetime)
-		defer cancel()
-		if !s.begin(in.Place, cancel) {
-			return syncResult{}, errors.New("a sync is under way already")
-		}
-		report, err := db.Sync(ctx, tabletrail.SyncOptions{
-			Remote:       in.Place,
-			RowsSaved:    s.reached(merging),
-			Merged:       s.reached(downloading),
-			UpToDate:     s.reached(helping),
-			SendingFiles: s.reached(sending),
-		})
-		s.noteUnanswered(cmp.Or(err, report.Behind))
-		s.note(func(m *syncMemory) { m.stage = "" })
-		result := syncResult{
-			Outcome: report.Outcome, Home: report.Home, Carried: len(report.Carried), Rows: report.RowCounts,
-			RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole, FilesSent: report.FilesSent.Files,
-		}
-		if report.RowsOutcome == tabletrail.InReview || len(report.Held) > 0 {
-			result.Held = max(report.HeldRows, report.OwnHeld)
-		}
-		if report.Behind != nil {
-			result.Behind = explain(report.Behind)
-		}
+		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place})
 		if errors.Is(err, tabletrail.ErrFilesUnsent) {
 			result.FilesLeft = explain(err)
 			return result, nil
 		}
 		return result, err
 	}
+}
+
+// run syncs, and notes each stage for the page.
+func (s *syncs) run(lifetime context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) (syncResult, error) {
+	ctx, cancel := context.WithCancel(lifetime)
+	defer cancel()
+	if !s.begin(o.Remote, cancel) {
+		return syncResult{}, errors.New("a sync is under way already")
+	}
+	report, err := db.Sync(ctx, tabletrail.SyncOptions{
+		Remote:       o.Remote,
+		KeepEdits:    o.KeepEdits,
+		RowsSaved:    s.reached(merging),
+		Merged:       s.reached(downloading),
+		UpToDate:     s.reached(helping),
+		SendingFiles: s.reached(sending),
+	})
+	s.noteUnanswered(cmp.Or(err, report.Behind))
+	s.note(func(m *syncMemory) { m.stage = "" })
+	result := syncResult{
+		Outcome: report.Outcome, Home: report.Home, Carried: len(report.Carried), Rows: report.RowCounts,
+		RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole, FilesSent: report.FilesSent.Files,
+	}
+	if report.RowsOutcome == tabletrail.InReview || len(report.Held) > 0 {
+		result.Held = max(report.HeldRows, report.OwnHeld)
+	}
+	if report.Behind != nil {
+		result.Behind = explain(report.Behind)
+	}
+	return result, err
 }
 
 // reached returns the function that notes a sync's report, and the stage that follows it.

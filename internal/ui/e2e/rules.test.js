@@ -71,7 +71,7 @@ test("under hold backlog a clash holds all of a sync, and its owner can settle i
   const [anaDir] = share(dir, "Ana");
   const ines = await open(dir, "#/review");
   await ines.press("Change the rules…");
-  await ines.page.locator("dialog select").selectOption("backlog");
+  await ines.page.getByLabel("What a clash holds back").selectOption("backlog");
   await ines.confirm("Save");
   await ines.see("A clash holds back all of its sync");
   commit(dir, "UPDATE counts SET n = 40 WHERE id = 1; UPDATE counts SET n = 60 WHERE id = 3");

@@ -29,8 +29,8 @@ export const subject = (message) => visible(message.split("\n")[0]);
 /** @param {string} date in RFC 3339 */
 export const when = (date) => new Date(date).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
-/** @param {{author: string, date: string}} entry */
-export const byline = (entry) => h("span", { className: "byline", title: entry.author }, `${person(entry.author)} · ${when(entry.date)}`);
+/** @param {{author: string, date: string, unproved?: boolean}} entry */
+export const byline = (entry) => h("span", { className: "byline", title: entry.author }, `${person(entry.author)}${entry.unproved ? " (unproved)" : ""} · ${when(entry.date)}`);
 
 /** @param {string} type */
 export const isNumber = (type) => /^(INTEGER|COUNTER|REAL|DECIMAL)/.test(type);

@@ -14,6 +14,8 @@ import { findTable, sidebar } from "./frame/sidebar.js";
 import { commitTyped, sync } from "./frame/sync.js";
 import { heldView } from "./held.js";
 import { historyView } from "./history/view.js";
+import { membersView } from "./members/view.js";
+import { warningsBar } from "./members/warnings.js";
 import { sqlView } from "./sql.js";
 import { startView } from "./start/view.js";
 import { now, onStatus, trouble, watchStatus } from "./state.js";
@@ -25,6 +27,7 @@ import { tableView } from "./table/view.js";
 /** @type {Map<string, ViewMaker>} */
 const views = new Map(Object.entries({
   table: tableView, changes: changesView, history: historyView, review: deskView, held: heldView, decisions: decisionsView, sql: sqlView, import: importView,
+  members: membersView,
 }));
 
 const main = h("main");
@@ -63,7 +66,7 @@ function follow() {
   if (stage === "setup") fill(document.body, startView(), progress, toasts);
   if (stage === "database") {
     document.title = `${now.name} · tabletrail`;
-    fill(document.body, h("div", "frame", sidebar(), h("div", {}, safetyBar(), newsBar()), main, refusedEdits(), toasts, progress));
+    fill(document.body, h("div", "frame", sidebar(), h("div", {}, safetyBar(), warningsBar(), newsBar()), main, refusedEdits(), toasts, progress));
     addEventListener("hashchange", show);
     show();
   }

@@ -61,6 +61,7 @@ function askRules({ values, may_review }) {
     locked: h("input", { value: spaced(values.locked), placeholder: "species, sites" }),
     "most-rows": h("input", { value: values["most-rows"], inputMode: "numeric" }),
     hold: select([["rows", "Only the rows concerned"], ["backlog", "All of that sync"]], values.hold),
+    names: select([["trusted", "Trusted: anybody can sign with any name"], ["proved", "Proved by each laptop's key"]], values.names),
   };
   const changed = () => Object.entries(fields).filter(([name, field]) => field.value !== spaced(values[name])).map(([name, field]) => [name, field.value]);
 
@@ -76,6 +77,7 @@ function askRules({ values, may_review }) {
       labelled("Locked tables", fields.locked, "Others' changes to these wait for a curator. A lock holds only once a curator is named."),
       labelled("Most rows", fields["most-rows"], "A sync that deletes or overwrites more rows of one table waits for a curator, once one is named."),
       labelled("What a clash holds back", fields.hold),
+      labelled("Names", fields.names, "Once they are proved, work waits unless it comes from a laptop that Members lists under its author."),
       h("p", may_review ? "muted" : "callout", may_review ? "Rules are committed and synced like any other change." : "You are not a curator, so a change here will wait for one."),
     ],
   });

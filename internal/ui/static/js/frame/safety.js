@@ -73,6 +73,8 @@ function answerRowsSaved() {
 /** @returns {Answer} */
 function answer() {
   const { status } = now;
+  const byHand = status.home ? "Sync when you are online." : "Sync shares them with your crew.";
+  const nextStep = now.watching ? "This laptop syncs by itself once it is online." : byHand;
   if (trouble) return ["bad", "question", "Unknown", sentence(trouble)];
   if (refused.length > 0) return ["bad", "question", "Not saved", `${refused.some((edit) => edit.block) ? "Something" : count(refused.length, "value")} that you typed couldn't be saved: see below.`];
   if (waiting.length > 0 && now.safety !== "merging") return ["warn", "changes", "Not committed", "Writing what you typed to this laptop…"];
@@ -93,7 +95,7 @@ function answer() {
     }
     case "laptop-only":
       return ["warn", "laptop", "Only on this laptop",
-        status.shared ? `${count(status.unsaved - status.on_carrier, "commit")} to save. ${status.home ? "Sync when you are online." : "Sync shares them with your crew."}` : "This survey isn't shared yet. Sync sets that up."];
+        status.shared ? `${count(status.unsaved - status.on_carrier, "commit")} to save. ${nextStep}` : "This survey isn't shared yet. Sync sets that up."];
     case "rows-saved":
       return answerRowsSaved();
     case "on-carrier":

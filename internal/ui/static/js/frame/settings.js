@@ -77,6 +77,13 @@ export function askRemote() {
   return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action, stop: stopWaiting });
 }
 
+export function watchSwitch() {
+  const title = "Sends each commit as soon as the host can be reached. What you haven't committed stays on this laptop.";
+  const box = h("input", { type: "checkbox", role: "switch", checked: now.watching });
+  box.onchange = () => changing(call("watch", { on: box.checked }));
+  return h("label", { className: "switch", title }, box, h("span", {}, "Sync by itself"));
+}
+
 export function quitButton() {
   async function quit() {
     await allSent();

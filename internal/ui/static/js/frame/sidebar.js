@@ -6,7 +6,7 @@ import { brief, count, person, visible } from "../format.js";
 import { icon } from "../icons.js";
 import { mainPlace, now, onStatus } from "../state.js";
 import { showPlaces } from "./places.js";
-import { askAuthor, askRemote, quitButton } from "./settings.js";
+import { askAuthor, askRemote, quitButton, watchSwitch } from "./settings.js";
 
 const find = h("input", { type: "search", placeholder: "Find a table (Ctrl+K)", "aria-label": "Find a table" });
 
@@ -57,6 +57,7 @@ export function sidebar() {
       link("review", {}, icon("review"), h("span", {}, "Review"), badge(status.merging.length > 0 ? status.conflicts : status.reviews.length)),
       status.held_rows > 0 && link("held", {}, icon("clock"), h("span", {}, "Rows that wait"), badge(now.held_rows)),
       link("decisions", now.news.length > 0 ? { mine: "yes" } : {}, icon("check"), h("span", {}, "Decisions"), badge(now.news.length)),
+      mainPlace()?.reached && link("members", {}, icon("people"), h("span", {}, "Members")),
       link("import", {}, icon("import"), h("span", {}, "Import")),
       now.tables.length > 0 && exportAll,
       link("sql", {}, icon("sql"), h("span", {}, "SQL")));
@@ -70,6 +71,7 @@ export function sidebar() {
       button([icon("settings"), h("span", {}, now.named ? person(now.author) : "Give your name")], askAuthor, "quiet"),
       button([icon("key"), h("span", {}, mainPlace() ? "Address and key" : "Share this survey")], askRemote, "quiet"),
       mainPlace()?.reached && button([icon("stick"), h("span", {}, "Sticks and crew")], showPlaces, "quiet"),
+      mainPlace()?.reached && watchSwitch(),
       quitButton());
   }
 

@@ -1,0 +1,201 @@
+// A curator invites, watches and revokes, and a field worker joins and syncs, all without a terminal.
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { serveBucket } from "./bucket.js";
+import { commit, comesToHold, env, program, query, rig, run } from "./rig.js";
+
+const schema = "CREATE TABLE counts (species TEXT PRIMARY KEY, individuals INTEGER)";
+
+/**
+ * Makes a survey that has a curator, and opens her page.
+ * @param {Awaited<ReturnType<typeof rig>>} tools
+ * @param {string[]} address
+ */
+async function survey(tools, ...address) {
+  const office = tools.database("Carla", schema);
+  run(office, "config", "user.email", "carla@example.org");
+  run(office, "rule", "curators", "carla@example.org");
+  run(office, "remote", "add", "origin", ...address);
+  run(office, "sync", "-m", "Rules");
+  return { office, carla: await tools.open(office, "#/members") };
+}
+
+/**
+ * Runs a command as the user who has a home folder, and so a key, of their own.
+ * @param {string} home
+ * @param {string[]} args
+ */
+function runAs(home, ...args) {
+  const { status, stdout, stderr } = spawnSync(program, args, { env: { ...env, XDG_CONFIG_HOME: home }, cwd: home, encoding: "utf8" });
+  assert.ok(status === 0 || status === 3, stderr);
+  return stdout;
+}
+
+/**
+ * Presses Invite in the open dialog, and returns the path of the file that the browser saves.
+ * @param {import("./rig.js").Laptop} carla
+ * @param {string} dir
+ */
+async function invite(carla, dir) {
+  const saving = carla.page.waitForEvent("download");
+  await carla.confirm("Invite");
+  const path = join(dir, (await saving).suggestedFilename());
+  await (await saving).saveAs(path);
+  return path;
+}
+
+/**
+ * @param {import("./rig.js").Laptop} laptop
+ * @param {string} name
+ */
+const lineOf = ({ page }, name) => page.getByRole("row").filter({ hasText: name });
+
+/**
+ * @param {import("./rig.js").Laptop} laptop
+ * @param {"Commit" | "Commit and sync"} how
+ */
+async function commitTyped(laptop, how) {
+  await laptop.saved();
+  await laptop.press(how === "Commit" ? "Commit" : "Sync", laptop.page.locator(".topbar"));
+  await laptop.page.getByLabel("What did you do?").fill("A day at the weir");
+  await laptop.confirm(how);
+}
+
+test("a curator invites someone, sees her work arrive, revokes her and lets her in again", async (t) => {
+  const tools = await rig(t);
+  const { office, carla } = await survey(tools, "s3://surveys/rivers", "--endpoint", await serveBucket(tools));
+  await carla.see("Names are not proved");
+  await carla.press("Invite…");
+  await carla.page.getByLabel("Their name").fill("Ana <b>Silva");
+  await carla.page.getByLabel("Their email").fill("ana@example.org");
+  await carla.press("Invite");
+  await carla.see("is not a person like");
+  await carla.page.getByLabel("Their name").fill("Ana Silva");
+  await carla.press("Invite");
+  await carla.see("Give a key to the bucket");
+  await carla.page.getByLabel("Their key ID").fill("ANAKEY");
+  await carla.page.getByLabel("Their secret key").fill("her-secret");
+  const invitation = await invite(carla, tools.root);
+  assert.match(readFileSync(invitation, "utf8"), /her-secret/);
+  await carla.see("Invited", lineOf(carla, "Ana Silva"));
+  await carla.see("Never", lineOf(carla, "Ana Silva"));
+  await carla.safety("Saved");
+
+  const ana = await tools.doubleClick(tools.folder("home"));
+  await ana.page.getByLabel("Invitation", { exact: true }).setInputFiles(invitation);
+  await ana.press("Join");
+  await ana.safety("Saved");
+  await ana.inGrid();
+  await ana.type("mayfly{Tab}12{Enter}");
+  await commitTyped(ana, "Commit and sync");
+  await ana.safety("Saved");
+  await ana.go("Members");
+  await ana.see("Active", lineOf(ana, "Ana Silva"));
+  assert.equal(await ana.page.getByRole("button", { name: /Revoke|Invite/ }).count(), 0);
+
+  const thief = await tools.doubleClick(tools.folder("elsewhere"));
+  await thief.page.getByLabel("Invitation", { exact: true }).setInputFiles(invitation);
+  await thief.press("Join");
+  await thief.see(/another laptop has used the invitation/i);
+
+  await carla.press("Sync");
+  await carla.see("Active", lineOf(carla, "Ana Silva"));
+  await carla.shot("members");
+  await carla.press("Revoke…", lineOf(carla, "Ana Silva"));
+  await carla.confirm("Revoke");
+  await carla.see("Revoked", lineOf(carla, "Ana Silva"));
+
+  await ana.go("counts");
+  await ana.edit(0, 1, "99");
+  await commitTyped(ana, "Commit and sync");
+  await ana.safety("Saved for review");
+  await carla.press("Sync");
+  await carla.see("1 row", lineOf(carla, "Ana Silva"));
+  assert.deepEqual(query(office, "SELECT individuals FROM counts"), ["12"]);
+  await carla.go("Review");
+  await carla.see("from a laptop that is revoked");
+
+  await carla.go("Members");
+  await carla.press("Admit…", lineOf(carla, "Ana Silva"));
+  await carla.confirm("Admit");
+  await carla.see("Active", lineOf(carla, "Ana Silva"));
+  await ana.press("Sync");
+  await ana.safety("Saved");
+  run(office, "sync");
+  assert.deepEqual(query(office, "SELECT individuals FROM counts"), ["99"]);
+});
+
+test("a staff list is invited in one step, and the curator can't revoke herself", async (t) => {
+  const tools = await rig(t);
+  const { carla } = await survey(tools, tools.folder("host"));
+  const list = join(tools.root, "staff.csv");
+  const staff = Array.from({ length: 250 }, (_, n) => `Person ${n},p${n}@example.org,field`);
+  writeFileSync(list, ["Name,Email,Team", ...staff].join("\n"));
+  await carla.press("Invite a list…");
+  await carla.page.getByLabel("Staff list", { exact: true }).setInputFiles(list);
+  const archive = readFileSync(await invite(carla, tools.root), "latin1");
+  assert.equal(new Set(archive.match(/p\d+@example\.org\.invitation/g)).size, 250);
+  await carla.see("the first 200 of 251");
+  await carla.page.getByLabel("Show").selectOption("Nothing for two weeks");
+  await carla.see("the first 200 of 250");
+  await carla.page.getByLabel("Show").selectOption("Everybody");
+  await carla.page.getByLabel("Find a person").fill("carla");
+  await carla.press("Revoke…");
+  await carla.press("Revoke");
+  await carla.see("would lock itself out");
+});
+
+test("the switch sends commits once the host is back, and never what is only typed", async (t) => {
+  const tools = await rig(t);
+  const dir = tools.database("Ana", schema);
+  const [ben] = tools.share(dir, "Ben");
+  const host = tools.folder("host");
+  const ana = await tools.open(dir);
+  await ana.page.getByLabel("Sync by itself").check();
+  await ana.page.reload();
+  assert.ok(await ana.page.getByLabel("Sync by itself").isChecked());
+
+  renameSync(host, `${host}.away`);
+  await ana.inGrid();
+  await ana.type("mayfly{Tab}12{Enter}");
+  await commitTyped(ana, "Commit");
+  await ana.see("syncs by itself once it is online");
+  run(dir, "sql", "INSERT INTO counts VALUES ('half typed', 1)");
+  await setTimeout(3500); // so that a try has failed
+  renameSync(`${host}.away`, host);
+  const deadline = Date.now() + 60_000;
+  while (JSON.parse(run(dir, "status", "--json")).unsaved > 0 && Date.now() < deadline) await setTimeout(200);
+  run(ben, "sync");
+  assert.deepEqual(query(ben, "SELECT species FROM counts"), ["mayfly"]);
+  await comesToHold(dir, "SELECT species FROM counts", ["half typed", "mayfly"]);
+  await ana.safety("Not committed");
+});
+
+test("a claim that nothing proves is warned of, until a curator settles it", async (t) => {
+  const tools = await rig(t);
+  const host = tools.folder("host");
+  const { office, carla } = await survey(tools, host);
+  run(office, "invite", join(tools.root, "ana.invitation"), "--name", "Ana <ana@example.org>");
+  run(office, "rule", "curators", "carla@example.org,dev@example.org");
+  commit(office, "INSERT INTO counts VALUES ('mayfly', 12)");
+  run(office, "sync");
+  const stranger = join(tools.root, "stranger");
+  mkdirSync(stranger);
+  runAs(stranger, "clone", host, ".");
+  runAs(stranger, "config", "user.email", "dev@example.org");
+  runAs(stranger, "members", "reclaim");
+
+  await carla.press("Sync");
+  await carla.see("leaves a key of dev@example.org otherwise than the curators did");
+  await carla.shot("warning");
+  await carla.go("History");
+  await carla.see("(unproved)");
+  await carla.press("Settle…");
+  await carla.confirm("Settle them");
+  await carla.page.getByLabel("Warnings").waitFor({ state: "hidden" });
+  assert.deepEqual(query(office, "SELECT count(*) FROM trail_keys WHERE email = 'dev@example.org'"), ["0"]);
+});

@@ -1,0 +1,137 @@
+package ui
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+
+	"tabletrail"
+)
+
+type roll struct {
+	Members []tabletrail.Member `json:"members"`
+	// NeedsKey says that the host is a bucket, so that an invitation takes a key to it.
+	NeedsKey bool `json:"needs_key"`
+}
+
+func listMembers(ctx context.Context, state *tabletrail.State, _ nothing) (roll, error) {
+	all, err := state.Members(ctx)
+	shown := roll{Members: all}
+	for _, r := range state.Remotes() {
+		shown.NeedsKey = shown.NeedsKey || r.Name == mainPlace(state.Remotes()) && strings.Contains(r.URL, "://")
+	}
+	return shown, err
+}
+
+// A memberChange is what became of a change to the members, which is committed in any case.
+type memberChange struct {
+	// Shared says that it has landed. Otherwise it goes with the next sync.
+	Shared bool `json:"shared"`
+}
+
+func share(ctx context.Context, db *tabletrail.DB) memberChange {
+	shared, _ := db.ShareMembers(ctx) // the next sync tells of a failure
+	return memberChange{shared}
+}
+
+// An inviteRequest names one person, or has the file of a staff list.
+type inviteRequest struct {
+	Name, Email   string
+	ListName      string
+	List          []byte
+	KeyID, Secret string
+	NoKey         bool
+}
+
+// invitations are a file to save: one invitation, or an archive of several.
+type invitations struct {
+	memberChange
+	People   int    `json:"people"`
+	FileName string `json:"file_name"`
+	File     []byte `json:"file"`
+}
+
+func invite(ctx context.Context, db *tabletrail.DB, in inviteRequest) (out invitations, err error) {
+	people, err := in.people(ctx, db)
+	if err != nil {
+		return out, err
+	}
+	var made []tabletrail.Invitation
+	err = db.InviteAll(ctx, people, func(inv tabletrail.Invitation) error {
+		made = append(made, inv)
+		return nil
+	})
+	if errors.Is(err, tabletrail.ErrNoKey) {
+		return out, errors.New("give a key to the bucket, or say that they have their own")
+	}
+	if err != nil {
+		return out, err
+	}
+	out = invitations{memberChange: share(ctx, db), People: len(made), FileName: made[0].FileName(), File: made[0].Text()}
+	if in.ListName != "" {
+		out.FileName = "invitations.zip"
+		out.File, err = archive(made)
+	}
+	return out, err
+}
+
+func (in inviteRequest) people(ctx context.Context, db *tabletrail.DB) ([]tabletrail.InviteOptions, error) {
+	remotes, err := db.Remotes()
+	if err != nil {
+		return nil, err
+	}
+	o := tabletrail.InviteOptions{Remote: mainPlace(remotes), Key: address{KeyID: in.KeyID, Secret: in.Secret}.key(), NoKey: in.NoKey}
+	if in.ListName != "" {
+		return db.ReadStaff(ctx, in.ListName, bytes.NewReader(in.List), o)
+	}
+	o.Person = in.Name + " <" + in.Email + ">"
+	return []tabletrail.InviteOptions{o}, nil
+}
+
+func archive(made []tabletrail.Invitation) ([]byte, error) {
+	var data bytes.Buffer
+	files := zip.NewWriter(&data)
+	for _, inv := range made {
+		header := &zip.FileHeader{Name: inv.FileName(), Method: zip.Deflate}
+		header.SetMode(0o600)
+		file, err := files.CreateHeader(header)
+		if err == nil {
+			_, err = file.Write(inv.Text())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	err := files.Close()
+	return data.Bytes(), err
+}
+
+// A laptopRequest names a person, and one of their laptops if it has a key.
+type laptopRequest struct{ Email, Key string }
+
+func revoke(ctx context.Context, db *tabletrail.DB, in laptopRequest) (memberChange, error) {
+	if _, err := db.Revoke(ctx, in.Email, in.Key); err != nil {
+		return memberChange{}, err
+	}
+	return share(ctx, db), nil
+}
+
+func admit(ctx context.Context, db *tabletrail.DB, in laptopRequest) (memberChange, error) {
+	if _, err := db.Admit(ctx, in.Email, in.Key); err != nil {
+		return memberChange{}, err
+	}
+	return share(ctx, db), nil
+}
+
+// endWarnings settles them for everyone, or with Here drops them on this laptop.
+func endWarnings(ctx context.Context, db *tabletrail.DB, in struct{ Here bool }) (memberChange, error) {
+	if in.Here {
+		return memberChange{}, db.BelieveMain()
+	}
+	if err := db.SettleWarnings(ctx, false); err != nil {
+		return memberChange{}, err
+	}
+	return share(ctx, db), nil
+}

@@ -1,0 +1,94 @@
+// Inviting one person, or a staff list.
+import { call, stopWaiting } from "../api.js";
+import { ask, toast } from "../dialog.js";
+import { h, labelled } from "../dom.js";
+import { count, visible } from "../format.js";
+import { haveName } from "../frame/settings.js";
+import { changing, now } from "../state.js";
+
+/**
+ * Says that a change to the members is done, or what is left to do.
+ * @param {MemberChange} change
+ * @param {Child} done
+ */
+export function tellChange({ shared }, done) {
+  toast(shared ? "good" : "note", done, !shared && " That counts only once you have synced.");
+}
+
+/**
+ * Returns a file's bytes in base 64.
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+function encoded(file) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result).split(",")[1] ?? "");
+    reader.onerror = () => reject(reader.error);
+    reader.readAsDataURL(file);
+  });
+}
+
+/**
+ * Has the browser save a file.
+ * @param {string} name
+ * @param {string} content in base 64
+ */
+function save(name, content) {
+  const bytes = Uint8Array.from(atob(content), (c) => c.charCodeAt(0));
+  const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
+/**
+ * @param {boolean} needsKey
+ * @param {string} hint
+ */
+function bucketKeyFields(needsKey, hint) {
+  const id = h("input", { spellcheck: false, autocomplete: "off" });
+  const secret = h("input", { type: "password", autocomplete: "off" });
+  const none = h("input", { type: "checkbox" });
+  return {
+    element: needsKey && [labelled("Their key ID", id), labelled("Their secret key", secret, hint), h("label", "row", none, "They have a key to the bucket already")],
+    value: () => ({ keyID: id.value, secret: secret.value, noKey: none.checked }),
+  };
+}
+
+/**
+ * @param {string} title
+ * @param {Child} fields
+ * @param {() => Promise<Calls["invite"][0]>} request
+ */
+async function askAndSave(title, fields, request) {
+  const wasTrusted = now.rules.values.names !== "proved";
+  async function action() {
+    const made = await changing(call("invite", await request()));
+    save(made.file_name, made.file);
+    toast("note", h("b", {}, `Saved ${count(made.people, "invitation")} as ${visible(made.file_name)}.`),
+      h("p", {}, "Each is a secret. Send it privately, and then delete it."),
+      !made.shared && h("p", {}, "Sync before it is used."),
+      wasTrusted && now.rules.values.names === "proved" && h("p", {}, "Names are now proved: work waits unless it comes from a laptop that was invited or admitted."));
+  }
+  return (await haveName()) && ask({ title, body: fields, confirm: "Invite", action, stop: stopWaiting });
+}
+
+/** @param {boolean} needsKey */
+export function askInvite(needsKey) {
+  const name = h("input", { required: true, autocomplete: "off" });
+  const email = h("input", { required: true, type: "email", autocomplete: "off" });
+  const key = bucketKeyFields(needsKey, "Don't hand on your own, which may be able to delete the survey.");
+  const fields = [labelled("Their name", name), labelled("Their email", email, "An invitation admits one laptop."), key.element];
+  return askAndSave("Invite someone", fields, async () => ({ name: name.value, email: email.value, ...key.value() }));
+}
+
+/** @param {boolean} needsKey */
+export function askInviteList(needsKey) {
+  const chooser = h("input", { required: true, type: "file" });
+  const key = bucketKeyFields(needsKey, "For those who have none in the columns key_id and secret.");
+  const fields = [labelled("Staff list", chooser, "A spreadsheet with the columns name and email."), key.element];
+  return askAndSave("Invite a staff list", fields, async () => {
+    const [file] = chooser.files ?? [];
+    return { listName: file.name, list: await encoded(file), ...key.value() };
+  });
+}
