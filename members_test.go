@@ -568,7 +568,10 @@ func TestReclaimingIsTheLoudWayBack(t *testing.T) {
 	check(found.db.Reclaim(t.Context()))
 	found.lands("UPDATE sites SET v = 'Exe'")
 	key := must(found.db.LaptopKey())[:16]
-	ana.warns("a key of carla@example.org", key)
+	ana.warns("a key of carla@example.org", "from the laptop "+key+", which is no member's")
+	if text := fmt.Sprint(ana.send("").Warnings); strings.Contains(text, "no true signature") {
+		t.Error(text)
+	}
 	if len(ana.unproved()) == 0 {
 		t.Error("the log takes the claim for proof")
 	}

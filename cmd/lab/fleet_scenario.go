@@ -41,6 +41,7 @@ func raceFlags(cmd *cobra.Command, sc *fleet.Scenario) {
 	f.IntVar(&sc.Cores, "cores", 0, "cores that each laptop may use while it syncs (default: all)")
 	f.BoolVar(&sc.Stale, "stale", false, "put each laptop a different number of syncs behind, up to --behind")
 	f.BoolVar(&sc.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
+	f.BoolVar(&sc.NamesProved, "names-proved", false, "give each laptop a key of its own, list 1,200 members or more, and have names proved")
 	f.Float64Var(&sc.Lids, "lids", sc.Lids, "share of laptops that are switched off for good once they are saved")
 	f.IntVar(&sc.Photos.Every, "photos-every", sc.Photos.Every, "give one laptop in this many photos to send")
 	f.IntVar(&sc.Photos.Each, "photos", 20, "photos of each such laptop")

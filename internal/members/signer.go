@@ -34,7 +34,9 @@ func (s Signer) Sign(g *history.Graph, c *history.Commit, data table.Snapshot) e
 		return err
 	}
 	made := signature.Signature{Commit: c.Hash, Run: 1, Version: s.Version}
-	if _, listed := person.Row(key); !listed || IsJoining(c) {
+	_, listed := person.Row(key)
+	mayListIt := !c.IsLanders() && !c.ChangeAt(data.Catalog.Position(table.KeysTable)).IsZero() // others don't know it yet
+	if !listed || mayListIt {
 		made.Key = key
 	}
 	before, err := ownRunBefore(g, c, key)

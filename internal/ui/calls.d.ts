@@ -164,7 +164,7 @@ interface Calls {
   "mark-read": [{ ids: string[] }, {}];
   rejections: [object, Rejection[] | null];
   members: [{}, { members: Member[]; needs_key: boolean }];
-  invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; file: string }];
+  invite: [{ name?: string; email?: string; listName?: string; list?: string; keyID: string; secret: string; noKey: boolean }, MemberChange & { people: number; file_name: string; address: string }];
   revoke: [{ email: string; key: string }, MemberChange];
   admit: [{ email: string; key: string }, MemberChange];
   "end-warnings": [{ here: boolean }, MemberChange];

@@ -1,6 +1,7 @@
 package ui
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -45,7 +46,7 @@ type exported struct {
 
 // A download is an exported file that the browser has yet to fetch. sent is closed once it has.
 type download struct {
-	file *os.File
+	file io.ReadSeeker
 	name string
 	sent chan struct{}
 }
@@ -89,6 +90,14 @@ func (d *downloads) exporter(lifetime context.Context) func(*tabletrail.DB, http
 		}
 		return nil
 	}
+}
+
+// offer returns the address at which the browser gets a small file, once.
+func (d *downloads) offer(name string, content []byte) string {
+	id := rand.Text()
+	d.waiting.Store(id, &download{file: bytes.NewReader(content), name: name, sent: make(chan struct{})})
+	time.AfterFunc(downloadWait, func() { d.waiting.Delete(id) })
+	return "download/" + id
 }
 
 // answerAndStay sends a whole answer although its handler goes on, and keeps the browser from waiting behind that on the same connection.

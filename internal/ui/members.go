@@ -50,10 +50,10 @@ type invitations struct {
 	memberChange
 	People   int    `json:"people"`
 	FileName string `json:"file_name"`
-	File     []byte `json:"file"`
+	Address  string `json:"address"`
 }
 
-func invite(ctx context.Context, db *tabletrail.DB, in inviteRequest) (out invitations, err error) {
+func (s *Server) invite(ctx context.Context, db *tabletrail.DB, in inviteRequest) (out invitations, err error) {
 	people, err := in.people(ctx, db)
 	if err != nil {
 		return out, err
@@ -69,12 +69,13 @@ func invite(ctx context.Context, db *tabletrail.DB, in inviteRequest) (out invit
 	if err != nil {
 		return out, err
 	}
-	out = invitations{memberChange: share(ctx, db), People: len(made), FileName: made[0].FileName(), File: made[0].Text()}
+	name, content := made[0].FileName(), made[0].Text()
 	if in.ListName != "" {
-		out.FileName = "invitations.zip"
-		out.File, err = archive(made)
+		name = "invitations.zip"
+		content, err = archive(made)
 	}
-	return out, err
+	change := share(ctx, db)
+	return invitations{memberChange: change, People: len(made), FileName: name, Address: s.downloads.offer(name, content)}, err
 }
 
 func (in inviteRequest) people(ctx context.Context, db *tabletrail.DB) ([]tabletrail.InviteOptions, error) {

@@ -185,7 +185,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"decisions": viewing(s, decisions),
 
 		"members":      viewing(s, listMembers),
-		"invite":       inDB(s, signed(stoppable(&s.waits, invite))),
+		"invite":       inDB(s, signed(stoppable(&s.waits, s.invite))),
 		"revoke":       inDB(s, signed(stoppable(&s.waits, revoke))),
 		"admit":        inDB(s, signed(stoppable(&s.waits, admit))),
 		"end-warnings": inDB(s, signed(stoppable(&s.waits, endWarnings))),

@@ -90,7 +90,7 @@ func (c cache) clone() string        { return filepath.Join(string(c), "clone") 
 func (c cache) earlier(n int) string { return filepath.Join(string(c), fmt.Sprint("earlier-", n)) }
 
 func (r *run) cache() cache {
-	return cache(filepath.Join(r.Work, "cache", cmp.Or(r.Cache, r.build), r.Survey.String()))
+	return cache(filepath.Join(r.Work, "cache", cmp.Or(r.Cache, r.build), r.Survey.String()+r.cacheSuffix()))
 }
 
 // firstDayCache returns the cache, after playing the first day if it is missing.

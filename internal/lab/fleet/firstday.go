@@ -97,6 +97,11 @@ func (r *run) importSurvey(ctx context.Context, office *proc.Laptop, data string
 	if err := office.Exec(ctx, r.survey.Schema()); err != nil {
 		return err
 	}
+	if r.NamesProved {
+		if err := r.proveNames(ctx, office); err != nil {
+			return err
+		}
+	}
 	for _, t := range r.survey.Tables {
 		if err := office.Do(ctx, "import", t.Name, filepath.Join(data, t.Name+".csv")); err != nil {
 			return err

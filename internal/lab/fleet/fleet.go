@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,9 @@ type Setup struct {
 
 // A run is one scenario under way on this machine.
 type run struct {
+	// admitted are the members if names are proved, and keyed is held while a laptop is given its key.
+	admitted []string
+	keyed    sync.Mutex
 	Setup
 	Scenario
 	survey  *survey.Survey
@@ -77,6 +81,11 @@ func within(ctx context.Context, setup Setup, sc Scenario, f func(context.Contex
 	r := &run{Setup: setup, Scenario: sc}
 	if r.survey, err = sc.newSurvey(); err != nil {
 		return err
+	}
+	if sc.NamesProved {
+		if r.admitted, err = r.staff(); err != nil {
+			return err
+		}
 	}
 	if r.Work, err = filepath.Abs(r.Work); err != nil {
 		return err

@@ -66,6 +66,11 @@ func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, 
 	if err != nil {
 		return err
 	}
+	if r.NamesProved {
+		if err := checkNames(ctx, clone); err != nil {
+			return err
+		}
+	}
 	if r.Verify {
 		for _, args := range [][]string{{"verify"}, {"verify", "--remote"}} {
 			if err := clone.Do(ctx, args...); err != nil {

@@ -146,6 +146,9 @@ func (m *member) read(call *judge.Call, line string) {
 	if strings.HasPrefix(line, "up to date") { // a lander goes on for the others
 		m.sample.Done = since(m.began)
 	}
+	if strings.HasPrefix(line, "warning: ") || strings.HasPrefix(line, "can't check the names") { // everybody is honest
+		m.fail(fmt.Errorf("%s: %s", m.laptop.Name, line))
+	}
 	if call.AllSaved > 0 && m.sample.Photos == never {
 		m.sample.Photos = since(m.began)
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"tabletrail/internal/lab/judge"
@@ -149,7 +148,7 @@ func (c crew) playEarlier(ctx context.Context, seed string, earlier, stale []*su
 	defer func() { _ = os.RemoveAll(dir) }() // the race needs the room
 	w := &writers{crew: c, idle: make(chan *proc.Laptop, max(1, c.Writers)), earlier: earlier}
 	for i := range cap(w.idle) {
-		writer := c.run.laptop(c.site, dir, "writer-"+strconv.Itoa(i))
+		writer := c.run.laptop(c.site, dir, writerName(i))
 		if err := writer.Clone(ctx, c.site.url, seed); err != nil {
 			return err
 		}

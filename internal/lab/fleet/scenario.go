@@ -30,6 +30,8 @@ type Scenario struct {
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool   `json:"hold_backlog,omitempty"`
 	Photos      Photos `json:"photos,omitzero"`
+	// NamesProved gives each laptop a key of its own, and has names proved.
+	NamesProved bool `json:"names_proved,omitempty"`
 
 	Lids      float64       `json:"lids,omitempty"`          // the share of laptops that are switched off for good once they are saved
 	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE

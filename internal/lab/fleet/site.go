@@ -151,6 +151,9 @@ func (s *site) size(ctx context.Context) (total int64, err error) {
 // laptop returns a laptop under dir that is wired straight to the site.
 func (r *run) laptop(s *site, dir, name string) *proc.Laptop {
 	l := &proc.Laptop{Name: name, Program: r.Program, Dir: filepath.Join(dir, name), Endpoint: s.direct, Key: s.key}
+	if r.NamesProved {
+		r.giveKey(l)
+	}
 	if r.Trace != "" {
 		l.Trace = traceFile(filepath.Join(r.Trace, fmt.Sprintf("%s-%d", r.Run, r.Seed), name+".log"))
 	}

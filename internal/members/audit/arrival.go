@@ -230,11 +230,11 @@ func (h *hearing) report(wrong []Row) error {
 	}
 	for _, c := range h.Commits {
 		if doubt := h.doubts[c.Hash]; doubt != "" {
-			h.note(Finding{Commit: c.Hash, Text: fmt.Sprintf("commit %s is %s. Main moved there with a commit of %s", c.Hash.Short(), doubt, by)})
+			h.note(Finding{Commit: c.Hash, Text: fmt.Sprintf("commit %s is %s. It came to main with a commit from %s", c.Hash.Short(), doubt, by)})
 		}
 	}
 	if len(wrong) > 0 {
-		text := fmt.Sprintf("commit %s leaves %s otherwise than the curators did. Main moved there with a commit of %s", h.Head.Hash.Short(), h.describe(wrong), by)
+		text := fmt.Sprintf("commit %s leaves %s otherwise than the curators did. It came to main with a commit from %s", h.Head.Hash.Short(), h.describe(wrong), by)
 		h.note(Finding{Commit: h.Head.Hash, Text: text, Rows: wrong})
 	}
 	return nil
@@ -246,7 +246,11 @@ func (h *hearing) lander() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	proof, err := h.prover.ByAnyone(h.Head, person)
+	claimed, err := members.RosterIn(h.after[1]).Person(members.Address(h.Head.Author))
+	if err != nil {
+		return "", err
+	}
+	proof, err := h.prover.ByAnyone(h.Head, slices.Concat(person, claimed))
 	if proof.Key == "" || err != nil {
 		return "a laptop that left no true signature", err
 	}

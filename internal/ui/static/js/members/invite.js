@@ -30,18 +30,6 @@ function encoded(file) {
 }
 
 /**
- * Has the browser save a file.
- * @param {string} name
- * @param {string} content in base 64
- */
-function save(name, content) {
-  const bytes = Uint8Array.from(atob(content), (c) => c.charCodeAt(0));
-  const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
-  h("a", { href, download: name }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
-/**
  * @param {boolean} needsKey
  * @param {string} hint
  */
@@ -64,7 +52,7 @@ async function askAndSave(title, fields, request) {
   const wasTrusted = now.rules.values.names !== "proved";
   async function action() {
     const made = await changing(call("invite", await request()));
-    save(made.file_name, made.file);
+    h("a", { href: made.address, download: made.file_name }).click();
     toast("note", h("b", {}, `Saved ${count(made.people, "invitation")} as ${visible(made.file_name)}.`),
       h("p", {}, "Each is a secret. Send it privately, and then delete it."),
       !made.shared && h("p", {}, "Sync before it is used."),

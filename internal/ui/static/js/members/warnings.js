@@ -2,7 +2,7 @@
 import { call, stopWaiting } from "../api.js";
 import { ask } from "../dialog.js";
 import { address, button, fill, h } from "../dom.js";
-import { count, sentence } from "../format.js";
+import { count, visible } from "../format.js";
 import { changing, now, onStatus } from "../state.js";
 import { tellChange } from "./invite.js";
 
@@ -31,7 +31,7 @@ export function warningsBar() {
     element.hidden = warnings.length === 0;
     fill(element, warnings.length > 0 && [
       h("div", {}, h("b", {}, "Something has landed that should not have. Tell a curator."),
-        warnings.slice(0, mostShown).map(({ commit, text }) => h("p", {}, sentence(text), " ", h("a", { href: address("history", { commit }) }, "See it"))),
+        warnings.slice(0, mostShown).map(({ commit, text }) => h("p", {}, visible(`${text[0].toUpperCase()}${text.slice(1)}.`), " ", h("a", { href: address("history", { commit }) }, "See it"))),
         warnings.length > mostShown && h("small", {}, `and ${count(warnings.length - mostShown, "more warning")}`)),
       now.rules.may_review && button("Settle…", askSettle),
       button("A curator says that all is well…", askBelieve, "quiet"),
