@@ -130,7 +130,7 @@ func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 	for _, typed := range facts {
 		for _, other := range facts {
 			if !m.added[typed.Value] && other.Row == typed.Row && !met(typed, other) {
-				faults = append(faults, Fault{Harm: Summed, Fact: typed})
+				faults = append(faults, Fault{Harm: Summed, Fact: m.plain(typed)})
 			}
 		}
 	}
