@@ -118,6 +118,8 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
 		return f.Harm != Strayed
+	case f.Harm == Back && m.wasDropped(f.Fact.Column) && m.wasRemoved(f.Fact.Row):
+		return true // the row has come back whole, though the side that had it lacks this column
 	default:
 		return f.Harm == Overruled || slices.ContainsFunc(a.Took, func(v Version) bool { return m.Has(v, f.Fact) == truth })
 	}

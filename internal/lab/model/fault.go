@@ -64,13 +64,22 @@ func (m *Model) isMoot(f Fact, by Events, has map[Fact]bool) bool {
 	switch {
 	case isNull: // it goes with its row or its column
 		return gone || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(f.Column)
-	case isDefinition(f) || m.isAmong(m.unwritten, f):
+	case isDefinition(f):
 		return gone
+	case m.isAmong(m.unwritten, f):
+		return gone || m.wasRemoved(f.Row)
 	case gone: // a decision that keeps a column says nothing about which rows there are
 		return by&m.ofKind(Edit) == 0 && m.wasDropped(f.Column)
 	default: // a row that was joined with another may have the key or the parent which that one gave up
 		return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 	}
+}
+
+func (m *Model) wasRemoved(row string) bool {
+	return slices.ContainsFunc(m.events, func(e event) bool {
+		exists, touched := e.says[Fact{row, Name, row}]
+		return touched && !exists
+	})
 }
 
 // wasDropped reports whether anyone has dropped a column, and kept its table.

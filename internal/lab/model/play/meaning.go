@@ -136,19 +136,23 @@ func (d desk) rowsOf(c tabletrail.Conflict) []string {
 	return append(rows, d.ours.namesAt(c.Table, c.Key)...)
 }
 
-// joinStrangers follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
-// that either side has ever had together.
+// joinStrangers takes the two rows of a conflict about a new row's name for one.
 func (d desk) joinStrangers(c tabletrail.Conflict) {
 	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
-	if c.Kind != "cell" || c.Column != model.Name || !c.Sides[tabletrail.Base].IsNull() || ours == "" || theirs == "" {
-		return
+	if c.Kind == "cell" && c.Column == model.Name && c.Sides[tabletrail.Base].IsNull() && ours != "" && theirs != "" {
+		d.joinInserts(stem(c.Table), ours, theirs, append([]side{{head: d.head()}}, d.sides...))
 	}
-	for commit, version := range d.versions {
-		t := version.table(stem(c.Table))
-		known := d.ancestry(d.head())[commit] || slices.ContainsFunc(d.sides, func(s side) bool { return d.ancestry(s.head)[commit] })
-		if known && t.where(model.Name, ours) != nil && t.where(model.Name, theirs) != nil {
+}
+
+// joinInserts follows the rule that two plain inserts of one key are one row, whose cells clash. It doesn't hold for rows
+// that any side has ever had together.
+func (l *laptop) joinInserts(table, a, b string, sides []side) {
+	for commit, version := range l.versions {
+		t := version.table(table)
+		known := slices.ContainsFunc(sides, func(s side) bool { return l.ancestry(s.head)[commit] })
+		if known && t.where(model.Name, a) != nil && t.where(model.Name, b) != nil {
 			return
 		}
 	}
-	d.model.Join(ours, theirs)
+	l.model.Join(a, b)
 }

@@ -121,6 +121,7 @@ func (l *laptop) reject(number string) bool {
 			work |= h.Work
 		}
 	}
+	l.joinRejected(l.sideAt("", was), sides[0])
 	commit := rejected[0].Commit.Hash
 	got := l.tablesAt(commit)
 	rejection, faults := l.model.Reject(l.viewpoint(commit), got.Version, l.model.Hold(work, l.branchAt(was), l.branchAt(sides[0].head)))
@@ -132,6 +133,22 @@ func (l *laptop) reject(number string) bool {
 	}
 	l.observe(home)
 	return true
+}
+
+// joinRejected joins the rows that a rejected branch and the shared one have both inserted under one key.
+func (l *laptop) joinRejected(shared, rejected side) {
+	isNew := func(row model.Row, other side) bool {
+		return !l.model.Said(l.seen(other.head), model.Fact{Row: row[model.Name], Column: model.Name, Value: row[model.Name]}, true)
+	}
+	for first, t := range rejected.tables.byStem {
+		for _, theirs := range t.rows {
+			for _, ours := range shared.tables.table(first).rows {
+				if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && isNew(ours, rejected) && isNew(theirs, shared) {
+					l.joinInserts(first, ours[model.Name], theirs[model.Name], []side{shared, rejected})
+				}
+			}
+		}
+	}
 }
 
 func (s Story) hasRules() bool { return s.has(locked) || s.has(mostRows) }
