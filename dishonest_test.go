@@ -300,3 +300,16 @@ func TestALanderThatIsNoMemberIsHeldToTheMerge(t *testing.T) {
 		}
 	}
 }
+
+func TestAClaimThatWorkHadLandedBeforeARestoreProvesNoName(t *testing.T) {
+	g := newGuild(t, nil)
+	f := g.member(malloryName).turnsForger()
+	main := f.head("main")
+	forged := f.write(carlaName, withRow(f.tables(main), "sites", "weir", "Exe"), nil, main)
+	client := must(dial.Host(t.Context(), f.repo, "origin", nil))
+	client.Mirror.Lost["main "+forged.Hash.String()+" judged"] = forged.Hash
+	check(client.Remember())
+	f.send("")
+	g.carla.lands("")
+	g.carla.wantAnswer("SELECT v || (SELECT count(*) FROM trail_held) FROM sites", "Avon1")
+}

@@ -1,6 +1,8 @@
 package tabletrail_test
 
 import (
+	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -609,4 +611,72 @@ func TestProgramsThatStartAtOnceShareOneKey(t *testing.T) {
 	if len(slices.Compact(keys)) != 1 {
 		t.Error("they made several")
 	}
+}
+
+func TestDamagedSignaturesComeBackFromTheHost(t *testing.T) {
+	g := newGuild(t, nil)
+	ana := g.member(anaName)
+	reader := g.stranger("Reader")
+	must(reader.db.Clean(t.Context())) // which moves the chunks from the journal to a pack
+	dir := reader.db.Dir()
+	var damaged laptop
+	on(t, reader.settings, func() {
+		copied := filepath.Join(t.TempDir(), "copy")
+		check(os.CopyFS(copied, os.DirFS(dir)))
+		key := must(hex.DecodeString(must(g.carla.db.LaptopKey()))) // as only a signature has it
+		for _, path := range filesWith(copied, string(key)) {
+			check(os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), key, make([]byte, len(key))), 0o600))
+		}
+		if v := must(tabletrail.Repair(t.Context(), copied, tabletrail.RepairOptions{})); len(v.Damage) > 0 || len(v.Reset) == 0 {
+			t.Fatalf("%+v", v)
+		}
+		damaged = laptop{person: person{t, must(tabletrail.Open(copied))}}
+	})
+	defer damaged.db.Close()
+	ana.lands(note("a"))
+	damaged.lands("")
+	damaged.wantNoWarningsAtAll()
+	if marked := damaged.unproved(); len(marked) > 0 {
+		t.Errorf("the log marks %v", marked)
+	}
+}
+
+func TestWhatIsPutBackAfterARestoreKeepsItsSignatures(t *testing.T) {
+	g := newGuild(t, nil)
+	ana, ben := g.member(anaName), g.member("Ben <ben@example.org>")
+	restore := func(lost func()) {
+		backup := filepath.Join(t.TempDir(), "backup")
+		check(os.CopyFS(backup, os.DirFS(g.host)))
+		lost()
+		check(os.RemoveAll(g.host))
+		check(os.Rename(backup, g.host))
+		must(ben.db.RecoverRemote(t.Context(), ""))
+	}
+	restore(func() {
+		ana.lands(note("a"))
+		ben.lands(note("b"))
+	})
+	ben.lands("")
+	ana.lands("")
+	g.carla.lands("")
+	g.carla.wantAnswer("SELECT count(*) FROM notes", "5")
+
+	absent := g.member("Di <di@example.org>")
+	var cy laptop
+	restore(func() {
+		cy = g.member("Cy <cy@example.org>")
+		ana.lands("UPDATE notes SET v = 'ana' WHERE k = 'n'")
+		ben.send("UPDATE notes SET v = 'ben' WHERE k = 'n';" + note("beside a clash"))
+		g.carla.lands("")
+		must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
+		g.carla.share()
+		ben.send("")
+	})
+	absent.lands(note("before the rest is put back"))
+	ben.lands("")
+	cy.lands(note("c"))
+	g.carla.lands("")
+	g.carla.wantAnswer("SELECT count(*) || ' ' || (SELECT count(*) FROM trail_held) FROM notes", "10 1")
+	ana.waits(note("revoked"), "revoked")
+	g.stranger("Reader").wantNoWarningsAtAll()
 }

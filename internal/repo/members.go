@@ -80,8 +80,14 @@ type Arrival struct {
 	Time int64
 }
 
+// follows reports whether the arrival descends from the head before it, which may be nil.
+func (a Arrival) follows(before *history.Commit) bool {
+	return slices.ContainsFunc(a.Commits, func(c *history.Commit) bool { return before == nil || slices.Contains(c.Parents, before.Hash) })
+}
+
 // EachArrival calls visit, oldest first, with each move that this laptop has heard of since main was at a commit, which
-// may be nil. It reads only the commits that are new.
+// may be nil. It reads only the commits that are new. A restored host's main may lack the commit for a while. Those
+// moves count as part of the one that has it again.
 func (w *Work) EachArrival(ctx context.Context, since *history.Commit, visit func(Arrival) error) error {
 	g := w.Repo.Graph
 	known := g.Ancestry()
@@ -97,7 +103,8 @@ func (w *Work) EachArrival(ctx context.Context, since *history.Commit, visit fun
 		if err == nil {
 			arrival.Commits, err = known.Missing(arrival.Head)
 		}
-		if err == nil && len(arrival.Commits) > 0 {
+		if err == nil && arrival.follows(since) {
+			since = arrival.Head
 			known.Add(arrival.Head)
 			err = errors.Join(visit(arrival), ctx.Err())
 		}

@@ -61,6 +61,12 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 	return check, err
 }
 
+// DoubtsNames reports whether the rule of names holds a backlog.
+func (r Rules) DoubtsNames(ctx context.Context, g *history.Graph, commits []*history.Commit) (bool, error) {
+	check, err := r.checkNames(ctx, g, commits)
+	return check.doubt != "", err
+}
+
 // notOnMain returns those of some commits that main lacks, and notes the others.
 func (r Rules) notOnMain(g *history.Graph, commits []*history.Commit, onMain map[chunk.Hash]bool) (rest []*history.Commit, err error) {
 	if r.main == nil {

@@ -197,6 +197,28 @@ func All(ctx context.Context, r *repo.Repo, remerge bool) ([]Finding, error) {
 	return a.Findings, nil
 }
 
+// Passes reports whether the commits that lead to tip could land on main without a warning, all at once. It is for work
+// that a restored host had taken before, among which are landers' commits, and changes to the members.
+func Passes(ctx context.Context, g *history.Graph, main, tip *history.Commit, commits []*history.Commit) (bool, error) {
+	base, err := g.Ancestry(main).FirstBase(tip)
+	if base == nil {
+		return false, err
+	}
+	rec, err := startAt(ctx, g, main)
+	if err != nil {
+		return false, err
+	}
+	a, _, err := start(ctx, g, rec)
+	if err != nil {
+		return false, err
+	}
+	if a.rows, err = a.charter.At(ctx, base); err != nil {
+		return false, err
+	}
+	err = a.take(ctx, repo.Arrival{Head: tip, Commits: commits})
+	return len(a.Findings) == 0, err
+}
+
 // Believe drops this laptop's findings, and has it take the rules and the members as main had them when it last checked.
 func Believe(r *repo.Repo) error {
 	w, err := r.View()

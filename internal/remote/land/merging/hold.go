@@ -134,13 +134,18 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 
 // admitItem is admit for an item. One that was merged apart may be split twice: then, and against what has landed since.
 func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit) ([]split.Outcome, error) {
-	l.waivesRules = it.Judged
+	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
+		return nil, err
+	}
 	if it.apart == nil {
 		out, err := l.admit(ctx, commits, false)
 		return []split.Outcome{out}, err
 	}
 	if it.apart.Lands == nil {
 		return []split.Outcome{*it.apart}, nil
+	}
+	if doubted, err := l.doubtsNames(ctx, commits); doubted || err != nil { // somebody was revoked meanwhile
+		return []split.Outcome{{Waits: it.Tip}}, err
 	}
 	rest, err := l.held.Missing(it.apart.Lands)
 	if err != nil {

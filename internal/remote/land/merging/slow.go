@@ -93,7 +93,9 @@ func (m *Merger) absorb(ctx context.Context, it item, commits []*history.Commit,
 	if len(gained) == 0 || err != nil {
 		return it, err
 	}
-	l.waivesRules = it.Judged
+	if err := l.waiveRulesFor(ctx, it, gained); err != nil {
+		return it, err
+	}
 	out, err := l.admit(ctx, gained, false)
 	if err == nil && l.merged > 0 {
 		out.Lands, err = l.commit(ctx, m.Sign(), fmt.Sprint("Merge 1 sync into ", it.Branch))
