@@ -71,7 +71,7 @@ func (b board) post(ctx context.Context, name string, value any) error {
 	if err != nil {
 		return err
 	}
-	return b.notes.Put(ctx, name, data)
+	return replace(ctx, b.notes, name, data)
 }
 
 func (b board) read(ctx context.Context, name string, value any) error {

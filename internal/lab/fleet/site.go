@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -109,8 +110,20 @@ func (s *site) upload(ctx context.Context, dir string) error {
 		if err != nil {
 			return err
 		}
+		if name == "manifest" {
+			return replace(ctx, s.files, name, data)
+		}
 		return s.files.Put(ctx, name, data)
 	})
+}
+
+// replace stores a file that may be there already, which Put would leave as it is.
+func replace(ctx context.Context, b bucket.Bucket, name string, data []byte) error {
+	old, err := b.Get(ctx, name, bucket.GetOptions{})
+	if err == nil || errors.Is(err, bucket.ErrNotFound) {
+		_, err = b.Swap(ctx, name, old.Version, data)
+	}
+	return err
 }
 
 // download writes the remote's files under dir, but for the large ones in have:
