@@ -165,12 +165,16 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 		}
 		state := fmt.Sprintf("%s %d %x", data.Hash(), open.Count(), asked.Sum(nil))
 		gone := r.Filter.Table != "" && data.Catalog.Table(r.Filter.Table) == nil
-		once := r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
-		if once || count == 0 || open.Count() == 0 || gone || slices.Contains(states, state) {
+		if r.isForOneRound() || count == 0 || open.Count() == 0 || gone || slices.Contains(states, state) {
 			return settled, nil
 		}
 		states = append(states, state)
 	}
+}
+
+// isForOneRound reports whether an answer is only to the rows as they are now, and not to those that follow from it.
+func (r Resolution) isForOneRound() bool {
+	return r.ID != nil || r.Take == "" || table.Fold(r.Take) == conflict.TakeAdd
 }
 
 // pickedRows yields the conflict rows that match. They have their Values if r needs those, and otherwise just the source.

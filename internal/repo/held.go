@@ -131,6 +131,7 @@ func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit
 		return MergeOutcome{}, err
 	}
 	w.Data = merged.Data
+	w.Facts = w.Facts.With(history.Field{Tag: history.TagJoined}) // nobody chose the other held rows, so a rule still holds them
 	subject, _, _ := strings.Cut(c.Message, "\n")
 	draft := history.Draft{Parents: merged.Parents, Message: fmt.Sprintf("Withdraw %q from review", subject)}
 	return MergeOutcome{Kind: Merged}, w.write(ctx, draft, who)

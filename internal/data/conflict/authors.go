@@ -321,6 +321,7 @@ func (f *authorFinder) readResolutions() error {
 }
 
 // assign makes the commit's author that of its side in the conflicts at a place, where judge says that it wrote there.
+// One that is sure wrote the very value that the side has, and only another such replaces it. A later source has no side.
 func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (wrote, sure bool)) error {
 	for ok := f.places.Seek(place); ok && bytes.HasPrefix(f.places.Key(), place); ok = f.places.Next() {
 		c, err := f.conflicts.Get(f.places.Key())
@@ -332,7 +333,7 @@ func (f *authorFinder) assign(place []byte, judge func(*record.Conflict, Side) (
 			side = Theirs
 		}
 		wrote, sure := judge(c, side)
-		if wrote && c.Kind != record.Rule && f.replacesAuthor(c, side, sure) {
+		if wrote && c.Kind != record.Rule && f.source <= c.Source && (sure || !c.SureAuthor[side]) {
 			c.Authors[side] = f.commit.Author
 			c.SureAuthor[side] = sure
 			if err := f.conflicts.Update(c); err != nil {
@@ -349,13 +350,4 @@ func parentKey(link *table.Link, child []value.Value) []byte {
 		return nil
 	}
 	return rowops.ParentKey(link, rowops.Pick(child, link.ChildColumns))
-}
-
-// replacesAuthor reports whether the commit, which wrote where a conflict is, has a better claim to a side than the
-// author so far. sure says that it wrote the very value that the side has.
-func (f *authorFinder) replacesAuthor(c *record.Conflict, side Side, sure bool) bool {
-	if f.source > c.Source { // a later source changed ours only if its value stands
-		return sure && c.Kind == record.Cell
-	}
-	return sure || !c.SureAuthor[side]
 }

@@ -158,25 +158,10 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 
 // adopt takes over one of the Merger's conflicts.
 func (o *Open) adopt(ctx context.Context, c *record.Conflict) error {
-	var err error
-	switch {
-	case c.Masked:
-	case c.Kind.IsConstraint():
-		err = o.fillSides(ctx, c, Base, Ours, Theirs)
-	case c.Kind == record.Cell && c.Source < len(o.Sources)-1:
-		err = o.catchUp(c)
-	}
-	if err != nil {
-		return err
+	if c.Kind.IsConstraint() && !c.Masked {
+		if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
+			return err
+		}
 	}
 	return o.conflicts.Add(c)
-}
-
-// catchUp shows as a cell's ours what later sources have made of it, since that is what taking ours comes to.
-func (o *Open) catchUp(c *record.Conflict) error {
-	row, err := o.readRow(c.Table, c.Key)
-	if row != nil {
-		c.Sides[Ours].Data = rowops.EncodeCell(row[c.Column])
-	}
-	return err
 }

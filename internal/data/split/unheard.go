@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
 )
@@ -115,11 +116,6 @@ func (s *Splitter) edits(ctx context.Context, c, review *history.Commit) (bool, 
 		return false, err
 	}
 	return Touches(s.Graph, review, own)
-}
-
-// Touches reports whether a change is to anything that a review holds, or to any definition at all.
-func Touches(g *history.Graph, review *history.Commit, change table.Delta) (bool, error) {
-	return dispute.Touches(g.Env.Trees.Open(review.Holding().Reasons), change)
 }
 
 // sharesClashes reports whether a backlog's clashes belong with a review. One author's do. A crew's laptops also have
@@ -237,4 +233,33 @@ func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*histor
 		}
 	}
 	return nil, nil
+}
+
+// Touches reports whether a change is to any row, table or view that a split holds, or to any definition at all.
+func Touches(g *history.Graph, review *history.Commit, change table.Delta) (touches bool, err error) {
+	touches = change.From.Hash() != change.To.Hash()
+	reasons := g.Env.Trees.Open(review.Holding().Reasons)
+	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
+		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
+	}
+	return touches, err
+}
+
+// holdsAnyIn reports whether a split's reasons name any of some rows of a table, or all of it.
+func holdsAnyIn(reasons tree.Tree, name string, rows tree.Changes) (bool, error) {
+	_, whole, err := reasons.Get(record.RowPlace(name, nil))
+	if err != nil {
+		return false, err
+	}
+	finder := reasons.Edit().Finder()
+	for change, err := range rows {
+		held := whole
+		if err == nil && !whole {
+			_, held, err = finder.Get(record.RowPlace(name, change.Key))
+		}
+		if held || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

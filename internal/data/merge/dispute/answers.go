@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -46,45 +47,68 @@ func (m Merge) markAnswers(ctx context.Context) error {
 		return err
 	}
 	ours, err := m.answersIn(m.Commits[record.Ours], m.Open)
+	if err != nil {
+		return err
+	}
+	doubts := slices.Concat(underWholeTables(ours, theirs), underWholeTables(theirs, ours))
+	var agreed []bases.Doubt
 	for at, answers := range theirs {
 		for _, a := range answers {
 			for _, b := range ours[at] {
-				if err == nil && a.meets(b) {
-					err = m.markMeeting(ctx, a, b)
+				if d, meets, err := m.meeting(a, b); err != nil {
+					return err
+				} else if d.Becomes != nil {
+					agreed = append(agreed, d)
+				} else if meets {
+					doubts = append(doubts, d)
 				}
 			}
 		}
 	}
-	return err
+	for _, d := range append(agreed, doubts...) { // two other answers may differ where these agree
+		if err := m.Marker.Mark(ctx, d); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// markMeeting marks what two answers are both about. If they agree on a cell, the base gets its value, so that what
-// either side has done since is the only change. But equal counts may hold different people's work, so for that one of
-// the two must have decided about nothing but what both have.
-func (m Merge) markMeeting(ctx context.Context, a, b Place) error {
-	d := a.Doubt
+// underWholeTables returns the rows that one side answered about, in the tables that the other answered about as a whole.
+func underWholeTables(own, other map[spot][]Place) (doubts []bases.Doubt) {
+	isWhole := func(p Place) bool { return p.Answer.Get("column_name").IsNull() }
+	for at, answers := range own {
+		if at.key != "" && slices.ContainsFunc(other[spot{name: at.name}], isWhole) {
+			for _, a := range answers {
+				doubts = append(doubts, a.Doubt)
+			}
+		}
+	}
+	return doubts
+}
+
+// meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
+// what either side has done since is the only change. But equal counts may hold different people's work, so for that one
+// of the two must have decided about nothing but what both have.
+func (m Merge) meeting(a, b Place) (d bases.Doubt, meets bool, err error) {
+	d = a.Doubt
 	d.Keys = slices.Concat(a.Keys, b.Keys)
 	d.Column = max(a.Column, b.Column)
 	d.Existence = a.keepsRow() != b.keepsRow()
 	result := a.Answer.Get("result")
-	switch {
-	case d.Existence || !result.Equal(b.Answer.Get("result")):
-		return m.Marker.Mark(ctx, d)
-	case a.Answer.IsConsequence() && b.Answer.IsConsequence():
-		return nil
+	if !a.meets(b) || d.Existence || !result.Equal(b.Answer.Get("result")) {
+		return d, a.meets(b), nil
 	}
 	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
 		if p.Commit == nil || p.Column < 0 || p.Answer.Amended || p.Answer.IsConsequence() {
 			continue
 		}
-		if common, err := m.hasOnlyCommonWork(p.Commit); err != nil {
-			return err
-		} else if common {
+		if common, err := m.hasOnlyCommonWork(p.Commit); common || err != nil {
 			d.Becomes = &result
+			return d, true, err
 		}
 	}
-	return m.Marker.Mark(ctx, d)
+	return d, !a.Answer.IsConsequence() || !b.Answer.IsConsequence(), nil
 }
 
 func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {

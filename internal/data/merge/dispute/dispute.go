@@ -57,10 +57,10 @@ func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
 	}
 	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
 		for _, c := range m.Commits[side] {
-			unless, err := m.standsBy(c, side)
-			if unless != nil {
+			mark, err := m.standsBy(c, side)
+			if mark != nil {
 				asked = append(asked, c)
-				err = m.markTakenOut(ctx, c, unless)
+				err = m.markTakenOut(ctx, c, mark)
 			}
 			if c.WaitsForReview() && err == nil {
 				err = cmp.Or(m.markWentOn(ctx, side.Other(), c), m.markListedCells(ctx, c))

@@ -6,7 +6,7 @@ import (
 	"math"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
-	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -29,16 +29,27 @@ func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit) error {
 		w.lowest = math.MaxUint64
 	}
 	for ; w.read < len(reviews); w.read++ {
-		work, err := g.WorkBehind(reviews[w.read])
-		if err != nil {
+		if err := w.add(g, reviews[w.read]); err != nil {
 			return err
-		}
-		for _, c := range work {
-			w.commits[c.Hash] = true
-			w.lowest = min(w.lowest, c.Height)
 		}
 	}
 	return nil
+}
+
+// add enters the backlog of a commit that writes held rows again, and those of any such commits in that.
+func (w *HeldWork) add(g *history.Graph, review *history.Commit) error {
+	if !review.WaitsForReview() {
+		return nil
+	}
+	backlog, err := g.BacklogOf(review.Holding())
+	for i := 0; i < len(backlog) && err == nil; i++ {
+		if c := backlog[i]; !w.commits[c.Hash] {
+			w.commits[c.Hash] = true
+			w.lowest = min(w.lowest, c.Height)
+			err = w.add(g, c)
+		}
+	}
+	return err
 }
 
 // MayBeIn is a quick test of whether a tip StillHas the work of any of some reviews, a list that may only grow. It looks
@@ -100,8 +111,7 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 	if landed, err := m.Graph.IsAncestor(first, m.Heads[side][0]); !landed { // the split is only being tried
 		return err
 	}
-	held := m.Graph.Env.Trees.Open(review.Holding().Reasons)
-	filter, err := filterFor(held)
+	filter, err := filterFor(m.Graph.Env.Trees.Open(review.Holding().Reasons))
 	if err != nil {
 		return err
 	}
@@ -113,40 +123,31 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
 		}
 		if unheard {
-			err = m.markHeldIn(ctx, commits[i], held)
+			err = m.eachWrite(ctx, commits[i], m.markIfHeld(review.Holding()))
 		}
 	}
 	return err
 }
 
-// markHeldIn is markWentOn for one commit.
-func (m Merge) markHeldIn(ctx context.Context, c *history.Commit, held tree.Tree) error {
-	if len(c.Parents) == 1 {
-		own, err := m.Graph.OwnDelta(ctx, c)
-		if err != nil {
+// markIfHeld passes over what a split doesn't hold, and over an edit that differs from the base, and so clashes anyway.
+func (m Merge) markIfHeld(h *history.Holding) marking {
+	reasons := m.Graph.Env.Trees.Open(h.Reasons)
+	return func(ctx context.Context, w write) (err error) {
+		held := false
+		if w.Keys == nil && h.Definitions > 0 {
+			held, err = record.IsHeld(reasons, w.Name, nil)
+		}
+		for i := 0; i < len(w.Keys) && !held && err == nil; i++ {
+			held, err = record.IsHeld(reasons, w.Name, w.Keys[i])
+		}
+		if !held {
 			return err
 		}
-		if touches, err := Touches(held, own); !touches {
-			return err
+		if w.edited {
+			w.Unless = func(base value.Value) bool { return !base.Equal(w.now) }
 		}
-		return m.markOwnWork(ctx, c, showsIt)
+		return m.Marker.Mark(ctx, w.Doubt)
 	}
-	for p, err := range Places(m.Graph, c) {
-		isHeld := false
-		for _, key := range append(p.Keys, nil) {
-			if !isHeld && err == nil {
-				isHeld, err = record.IsHeld(held, p.Name, key)
-			}
-		}
-		if isHeld {
-			p.Existence = p.Column < 0
-			err = m.Marker.Mark(ctx, p.Doubt)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // filterFor returns a filter that passes all commits which may bear on some held rows.
@@ -162,32 +163,4 @@ func filterFor(held tree.Tree) (history.Filter, error) {
 		keys = append(keys, bytes.Clone(key))
 	}
 	return history.Deciding().Or(history.EditingRows(keys...)), places.Err()
-}
-
-// Touches reports whether a change is to any row, table or view that a split's reasons name, or to any definition at all.
-func Touches(reasons tree.Tree, change table.Delta) (touches bool, err error) {
-	touches = change.From.Hash() != change.To.Hash()
-	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
-		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
-	}
-	return touches, err
-}
-
-// holdsAnyIn reports whether a split's reasons name any of some rows of a table, or all of it.
-func holdsAnyIn(reasons tree.Tree, name string, rows tree.Changes) (bool, error) {
-	_, whole, err := reasons.Get(record.RowPlace(name, nil))
-	if err != nil {
-		return false, err
-	}
-	finder := reasons.Edit().Finder()
-	for change, err := range rows {
-		held := whole
-		if err == nil && !whole {
-			_, held, err = finder.Get(record.RowPlace(name, change.Key))
-		}
-		if held || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -14,9 +14,8 @@ import (
 // TakesOut reports whether a commit takes out work that it follows, in a way that must not reach the survey unasked.
 func TakesOut(c *history.Commit) bool { return c.TurnsDown() || c.MayHoldElsewhere() }
 
-// standsBy returns nil unless the other side stands by work that a commit of one side takes out. If that side has chosen
-// the work, nothing excuses the base. If it is guarded, only what it has of the work is in dispute.
-func (m Merge) standsBy(c *history.Commit, side record.Side) (excuse, error) {
+// standsBy returns how to mark the work that a commit of one side takes out, or nil unless the other side stands by it.
+func (m Merge) standsBy(c *history.Commit, side record.Side) (marking, error) {
 	guarded := m.Guarded && side == record.Theirs
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
 		return nil, nil
@@ -28,12 +27,12 @@ func (m Merge) standsBy(c *history.Commit, side record.Side) (excuse, error) {
 	stands := false
 	if c.TurnsDown() && err == nil {
 		if stands, err = m.chose(side.Other(), work); stands {
-			return never, nil
+			return m.markAlways, nil
 		}
 	}
 	if guarded && err == nil {
 		if stands, err = m.takesBackUnasked(c, work); stands {
-			return lacksIt, nil
+			return m.markIfInBase, nil
 		}
 	}
 	return nil, err
@@ -93,17 +92,17 @@ func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, erro
 }
 
 // markTakenOut marks the work that a commit takes out: what it puts back, or what each commit that it rejects wrote.
-func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, unless excuse) error {
+func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, mark marking) error {
 	if c.Holding() != nil {
 		tip, err := m.Graph.Load(c.Parents[0])
 		if err != nil {
 			return err
 		}
-		return m.markWork(ctx, c, tip, unless)
+		return m.eachChange(ctx, c, tip, mark)
 	}
 	rejected, err := m.Graph.Rejected(c)
 	for i := 0; i < len(rejected) && err == nil; i++ {
-		err = m.markOwnWork(ctx, rejected[i], unless)
+		err = m.eachWrite(ctx, rejected[i], mark)
 	}
 	return err
 }

@@ -10,27 +10,50 @@ import (
 	"tabletrail/internal/data/value"
 )
 
-// An excuse says of one change, from was to now, whether a base that has a value there stays known.
-type excuse func(was, now, base value.Value) bool
-
-func never(_, _, _ value.Value) bool        { return false }
-func lacksIt(was, _, base value.Value) bool { return base.Equal(was) }
-func showsIt(_, now, base value.Value) bool { return !base.Equal(now) }
-
-// markOwnWork marks what a commit wrote. A clean merge writes nothing.
-func (m Merge) markOwnWork(ctx context.Context, c *history.Commit, unless excuse) error {
-	if len(c.Parents) == 0 || len(c.Parents) > 1 && c.Resolutions.IsZero() && c.Holding() == nil {
-		return nil
-	}
-	parent, err := m.Graph.Load(c.Parents[0])
-	if err != nil {
-		return err
-	}
-	return m.markWork(ctx, parent, c, unless)
+// A write is one place that some work changed or decided about.
+type write struct {
+	bases.Doubt
+	// was and now are the cell, or the row as rowops.Shown gives it, if edited says that those are known.
+	was, now value.Value
+	edited   bool
 }
 
-// markWork marks whatever differs between two commits.
-func (m Merge) markWork(ctx context.Context, without, with *history.Commit, unless excuse) error {
+// A marking marks the place of a write, or passes over it.
+type marking func(context.Context, write) error
+
+func (m Merge) markAlways(ctx context.Context, w write) error { return m.Marker.Mark(ctx, w.Doubt) }
+
+// markIfInBase passes over a place in which the base is as it would be without the write.
+func (m Merge) markIfInBase(ctx context.Context, w write) error {
+	if w.edited {
+		w.Unless = w.was.Equal
+	}
+	return m.Marker.Mark(ctx, w.Doubt)
+}
+
+// eachWrite visits what a commit itself wrote. A merge writes only where it settles a clash.
+func (m Merge) eachWrite(ctx context.Context, c *history.Commit, visit marking) error {
+	if len(c.Parents) == 1 || c.Holding() != nil {
+		parent, err := m.Graph.Load(c.Parents[0])
+		if err != nil {
+			return err
+		}
+		return m.eachChange(ctx, parent, c, visit)
+	}
+	for p, err := range Places(m.Graph, c) {
+		if err == nil && !p.Answer.IsOverRule() {
+			p.Existence = p.Column < 0
+			err = visit(ctx, write{Doubt: p.Doubt})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachChange visits whatever differs between two commits.
+func (m Merge) eachChange(ctx context.Context, without, with *history.Commit, visit marking) error {
 	work, err := m.Graph.Delta(ctx, without, with)
 	if err != nil {
 		return err
@@ -38,21 +61,20 @@ func (m Merge) markWork(ctx context.Context, without, with *history.Commit, unle
 	moves, err := m.Moves(without, with, work)
 	for i, t := range work.Tables {
 		if err == nil && !table.SameSchema(t.From, t.To) {
-			err = m.Marker.Mark(ctx, bases.Doubt{Name: t.Layout().Name, Table: t.Layout()})
+			err = visit(ctx, write{Doubt: bases.Doubt{Name: t.Layout().Name, Table: t.Layout()}})
 		}
 		if err == nil && t.From != nil && t.To != nil {
-			err = m.markRows(ctx, t, moves[i], unless)
+			err = eachChangeIn(ctx, t, table.KeysOf(moves[i]), visit)
 		}
 	}
 	for _, name := range work.ChangedViews() {
-		err = cmp.Or(err, m.Marker.Mark(ctx, bases.Doubt{Name: name}))
+		err = cmp.Or(err, visit(ctx, write{Doubt: bases.Doubt{Name: name}}))
 	}
 	return err
 }
 
-// markRows marks the rows that came or went in a table, and the cells that changed.
-func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.KeyChange, unless excuse) error {
-	moved := table.KeysOf(moves)
+// eachChangeIn visits the rows that came or went in a table, and the cells that changed.
+func eachChangeIn(ctx context.Context, t table.TableDelta, moved map[string]bool, visit marking) error {
 	for change, err := range t.Rows {
 		was, errWas := rowops.Decode(t.To, change.Key, change.Old)
 		now, errNow := rowops.Decode(t.To, change.Key, change.New)
@@ -63,11 +85,11 @@ func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.K
 		}
 		if err == nil && (was == nil || now == nil) {
 			d.Existence = !moved[string(change.Key)] // the base may have a moved row under another key
-			err = m.markChange(ctx, d, rowops.Shown(t.To, was), rowops.Shown(t.To, now), unless)
+			err = visit(ctx, write{d, rowops.Shown(t.To, was), rowops.Shown(t.To, now), true})
 		}
 		for d.Column = 0; d.Column < min(len(was), len(now)) && err == nil; d.Column++ {
 			if !was[d.Column].Equal(now[d.Column]) {
-				err = m.markChange(ctx, d, was[d.Column], now[d.Column], unless)
+				err = visit(ctx, write{d, was[d.Column], now[d.Column], true})
 			}
 		}
 		if err != nil {
@@ -75,9 +97,4 @@ func (m Merge) markRows(ctx context.Context, t table.TableDelta, moves []table.K
 		}
 	}
 	return nil
-}
-
-func (m Merge) markChange(ctx context.Context, d bases.Doubt, was, now value.Value, unless excuse) error {
-	d.Unless = func(base value.Value) bool { return unless(was, now, base) }
-	return m.Marker.Mark(ctx, d)
 }
