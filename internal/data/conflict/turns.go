@@ -105,6 +105,9 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 	s.inTurn = s.inTurn || len(ruled) > 0
 	s.heads = append(s.heads, src.Commit.Hash)
 	before, _ := s.merger.State()
+	if theirs != src.Commit && len(theirs.RejectedHeads()) > 0 { // all of it is turned down, so there is nothing to ask
+		s.merger.Pass(theirs, src.Name)
+	}
 	clashes, err := s.merger.Add(ctx, theirs, src.Name)
 	if err != nil || !s.inTurn || clashes+len(ruled) == 0 {
 		return err

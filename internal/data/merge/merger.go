@@ -153,6 +153,12 @@ func (m *Merger) TryAdd(ctx context.Context, theirs *history.Commit) (clashes in
 	return m.add(ctx, theirs, "", true)
 }
 
+// Pass enters a commit as merged, and takes nothing from it.
+func (m *Merger) Pass(theirs *history.Commit, name string) {
+	m.sources = append(m.sources, source{name: name, base: Version{Commit: theirs}, theirs: Version{Commit: theirs}})
+	m.advanceBase(theirs)
+}
+
 // TryRevert is TryAdd for a revert that was made just now, on another branch, to take effect in ours. As with a revert
 // that is made in ours, a count to which only additions have followed loses what the reverted commit added.
 func (m *Merger) TryRevert(ctx context.Context, revert *history.Commit) (clashes int, err error) {

@@ -58,14 +58,14 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT id, n FROM t => 1,14 / 2,0 / 9,0
 
-== ours is what later branches made of the cell
+== ours is what the cell has in its turn, whatever later branches make of it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 9), (2, 8)
 ours: UPDATE t SET n = 12
 ana: UPDATE t SET n = 14
 ben marks ours:
 ben: UPDATE t SET n = 13 WHERE id = 1; DELETE FROM t WHERE id = 2
 conflicts of ana ben: cell,t,[1],n / cell,t,[2],n
-want: SELECT ours, theirs, our_author FROM trail_conflicts => 13,14,ben / 12,14,ours
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 12,14,ours / 12,14,ours
 do: UPDATE trail_conflicts SET take = 'theirs'
 want: SELECT source, kind, ours FROM trail_conflicts => ben,cell,14 / ben,delete,{"id":2,"n":14}
 
@@ -161,14 +161,14 @@ do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,14 / 2,11 / 3,12 / 4,10 / 5,13
 
-== ours is what stands, so it leaves an earlier decision alone
+== ours leaves a later branch's decision alone
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, ring INT UNIQUE); INSERT INTO t VALUES (1, 9, 9)
 ours: UPDATE t SET n = 12, ring = 12
 ana: UPDATE t SET n = 14, ring = 14
 ben: UPDATE t SET n = 15, ring = 15
 conflicts of ana ben: cell,t,[1],n / cell,t,[1],n / cell,t,[1],ring / cell,t,[1],ring
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben'
-want: SELECT ours, theirs, our_author FROM trail_conflicts => 15,14,ben / 15,14,ben
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 12,14,ours / 12,14,ours
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT n, ring FROM t => 15,15
