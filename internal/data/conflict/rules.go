@@ -51,8 +51,10 @@ func (s *series) applyRules(ctx context.Context, head *history.Commit, answers [
 	for _, h := range holds {
 		c := ruleConflict(h, len(s.heads))
 		conflicts = append(conflicts, c)
-		identity := stampOf(c, nil).Identity
-		at := slices.IndexFunc(answers, func(a storedAnswer) bool { return a.stamp.Identity == identity })
+		stamp := stampOf(c, nil)
+		at := slices.IndexFunc(answers, func(a storedAnswer) bool {
+			return a.stamp == stamp || a.stamp.Identity == stamp.Identity && a.standsAnyway(c)
+		})
 		if at >= 0 {
 			answered++
 		}

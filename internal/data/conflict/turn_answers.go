@@ -47,9 +47,12 @@ func stampOf(c *record.Conflict, overturned map[location]int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	if c.Key == nil {
+	switch {
+	case c.Kind == record.Rule:
+		w.Raw(c.Sides[Theirs].Data)
+	case c.Key == nil:
 		w.Count(overturned[at])
-	} else if c.Kind.IsConstraint() {
+	case c.Kind.IsConstraint():
 		w.Count(overturned[location{table: at.table}])
 	}
 	ours := chunk.Sum(w)
