@@ -67,24 +67,19 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 		return failed[HistoryEntry](err)
 	}
 	return func(yield func(HistoryEntry, error) bool) {
-		standings, err := inspect.StandingsOf(s.work, head)
-		if err != nil {
-			yield(HistoryEntry{}, err)
-			return
-		}
-		defer standings.Close()
-		picker := &commitPicker{HistoryOptions: o, marker: marker, standings: standings, graph: s.work.Repo.Graph}
-		for c, err := range picker.candidates(head) {
-			var entry *HistoryEntry
-			if err = cmp.Or(err, ctx.Err()); err == nil {
-				entry, err = picker.entry(ctx, c)
+		picker := &commitPicker{HistoryOptions: o, marker: marker, graph: s.work.Repo.Graph}
+		for batch, err := range picker.batches(ctx, head) {
+			if err == nil {
+				picker.standings, err = inspect.StandingsOf(s.work, head, batch)
 			}
 			if err != nil {
 				yield(HistoryEntry{}, err)
 				return
 			}
-			if entry != nil && !yield(*entry, nil) {
-				return
+			for _, c := range batch {
+				if entry, err := picker.entry(ctx, c); !yield(entry, err) || err != nil {
+					return
+				}
 			}
 		}
 		if _, err := s.work.Data.Table(o.Table); o.Table != "" && !picker.follower.Found() && err != nil {
@@ -101,7 +96,7 @@ type commitPicker struct {
 	standings *inspect.Standings
 }
 
-// candidates yields the commits of a head's history that entry may pick, and perhaps others.
+// candidates yields the commits of a head's history that may be picked, and perhaps others.
 func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commit, error] {
 	var filter history.Filter
 	if p.Table != "" {
@@ -117,28 +112,67 @@ func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commi
 	return p.graph.LogOf(filter, head)
 }
 
-// entry returns nil for a commit that is not picked.
-func (p *commitPicker) entry(ctx context.Context, c *history.Commit) (_ *HistoryEntry, err error) {
-	table := ""
-	if p.Table != "" {
-		if table, err = p.follower.Changed(c); table == "" {
-			return nil, err
+// batches yields the commits that are picked, a few at first and then more at a time.
+func (p *commitPicker) batches(ctx context.Context, head *history.Commit) iter.Seq2[[]*history.Commit, error] {
+	const first = 8
+	const most = 4096
+	return func(yield func([]*history.Commit, error) bool) {
+		batch := make([]*history.Commit, 0, first)
+		for c, err := range p.candidates(head) {
+			picked := false
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				picked, err = p.picks(c)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if picked {
+				batch = append(batch, c)
+			}
+			if len(batch) < cap(batch) {
+				continue
+			}
+			if !yield(batch, nil) {
+				return
+			}
+			batch = make([]*history.Commit, 0, min(2*len(batch), most))
 		}
+		yield(batch, nil)
 	}
-	if !p.admits(c.Author, c.Time) {
-		return nil, nil
+}
+
+func (p *commitPicker) picks(c *history.Commit) (bool, error) {
+	table, err := p.tableIn(c)
+	if p.Table != "" && table == "" || !p.admits(c.Author, c.Time) {
+		return false, err
 	}
 	if p.WithoutSyncs || table != "" && len(c.Parents) > 1 { // such a merge has edits only where it added two counts up
-		if automatic, err := p.graph.MadeBySync(c); automatic || err != nil {
-			return nil, err
-		}
+		automatic, err := p.graph.MadeBySync(c)
+		return !automatic && err == nil, err
 	}
+	return true, nil
+}
+
+// tableIn returns the name that the chosen table has in a commit, if there is one and the commit changed it.
+func (p *commitPicker) tableIn(c *history.Commit) (string, error) {
+	if p.Table == "" {
+		return "", nil
+	}
+	return p.follower.Changed(c)
+}
+
+func (p *commitPicker) entry(ctx context.Context, c *history.Commit) (HistoryEntry, error) {
 	standing, err := p.standings.Of(ctx, c)
-	entry := &HistoryEntry{Commit: p.marker.commitOf(c), Standing: Standing(standing)}
-	if !p.Stat || err != nil {
+	entry := HistoryEntry{Commit: p.marker.commitOf(c), Standing: Standing(standing)}
+	if err = cmp.Or(err, ctx.Err()); !p.Stat || err != nil {
 		return entry, err
 	}
-	return entry, p.count(ctx, c, table, entry)
+	table, err := p.tableIn(c)
+	if err == nil {
+		err = p.count(ctx, c, table, &entry)
+	}
+	return entry, err
 }
 
 func (p *commitPicker) count(ctx context.Context, c *history.Commit, table string, entry *HistoryEntry) error {

@@ -42,6 +42,18 @@ func (s *State) FirstParents(ctx context.Context, revision string) iter.Seq2[Com
 	})
 }
 
+// FirstParentsTo is FirstParents for a caller that looks for where an ancestor came in. Beyond the first n commits, it
+// may leave out those that are more than n above that place.
+func (s *State) FirstParentsTo(ctx context.Context, revision, ancestor string, n int) iter.Seq2[Commit, error] {
+	sought, err := s.work.Resolve(ancestor)
+	if err != nil {
+		return failed[Commit](err)
+	}
+	return s.walk(ctx, revision, func(head *history.Commit) iter.Seq2[*history.Commit, error] {
+		return inspect.FirstParentsTo(s.work.Repo.Graph, head, sought, n)
+	})
+}
+
 func (s *State) walk(ctx context.Context, revision string, from func(*history.Commit) iter.Seq2[*history.Commit, error]) iter.Seq2[Commit, error] {
 	head, err := s.work.Resolve(revision)
 	if err != nil {

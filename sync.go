@@ -45,6 +45,8 @@ type SyncOptions struct {
 	Merged func(SyncReport)
 	// UpToDate is called once this copy's tables have everyone's work. If the sync goes on, it is for others' sake.
 	UpToDate func(SyncReport)
+	// FarBehind is called if this copy has weeks or more to catch up with, which goes quicker with more memory.
+	FarBehind func()
 	// Leading is called if this copy, its own work safe, starts to land that of others who wait.
 	Leading func()
 	// Joining is called if this copy, once up to date, stays to join small files on the host, so that others catch up sooner.
@@ -133,6 +135,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	who, err := db.sign(before)
 	if err != nil {
 		return SyncReport{}, err
+	}
+	if o.FarBehind != nil {
+		host.Options.FarBehind = o.FarBehind
 	}
 	watch := &syncWatch{began: began, stats: stats}
 	files := newFileSync(host, before, watch)

@@ -2,8 +2,10 @@ package tabletrail
 
 import (
 	"context"
+	"iter"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 )
@@ -15,11 +17,8 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 	if err != nil {
 		return err
 	}
-	gained, err := g.Ancestry(before.Head).Missing(after.Head)
-	if err != nil {
-		return err
-	}
-	if report.RowsReceived, err = g.RowsIn(slices.DeleteFunc(gained, isAboutMembers)); report.Outcome == NothingToSave || err != nil {
+	gained := g.Ancestry(before.Head).Outside(nil, after.Head)
+	if report.RowsReceived, err = g.RowsIn(withoutMembers(gained)); report.Outcome == NothingToSave || err != nil {
 		return err
 	}
 	unsaved, _, err := inspect.Unsaved(before, remoteName)
@@ -35,8 +34,19 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 			report.RowCounts.Deleted += n.Deleted
 		}
 	}
-	report.RowsSent, err = g.RowsIn(unsaved)
+	report.RowsSent, err = g.RowsIn(history.Backward(unsaved))
 	return err
+}
+
+// withoutMembers yields the commits that are not about members.
+func withoutMembers(commits iter.Seq2[*history.Commit, error]) iter.Seq2[*history.Commit, error] {
+	return func(yield func(*history.Commit, error) bool) {
+		for c, err := range commits {
+			if (err != nil || !isAboutMembers(c)) && !yield(c, err) {
+				return
+			}
+		}
+	}
 }
 
 // restLanded reports whether a sync whose rows wait has changed the shared branch all the same.

@@ -15,7 +15,7 @@ func (a *app) cloneCommand() *cobra.Command {
 		Example: "  tabletrail clone s3://surveys/rivers rivers\n  tabletrail clone s3://surveys/rivers rivers --seed /media/usb/rivers",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			stayUnderAGigabyte()
+			suitAClone()
 			dir := a.path(args[1])
 			db, err := tabletrail.Clone(cmd.Context(), args[0], dir, o)
 			if err == nil {

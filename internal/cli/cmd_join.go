@@ -23,7 +23,7 @@ An invitation admits one laptop: the first whose work lands with it.`,
 			if err != nil {
 				return err
 			}
-			stayUnderAGigabyte()
+			suitAClone()
 			dir := a.path(args[1])
 			db, err := tabletrail.Join(cmd.Context(), inv, dir, o)
 			if err != nil {

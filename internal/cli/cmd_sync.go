@@ -141,6 +141,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 		}
 	}
 	o.Joining = sync.OnceFunc(func() { tellUnlessFiles("up to date: you can work now. This goes on only for the others") })
+	o.FarBehind = useMoreMemory
 	o.Leading = func() {
 		leading = true
 		useMoreMemory()

@@ -68,7 +68,7 @@ func useLittleMemory(db *tabletrail.DB) {
 	collector.choose(35)
 }
 
-// useMoreMemory suits a sync on which others wait. An eager collector would slow its merging by more than a third.
+// useMoreMemory suits a sync on which others wait, or that has weeks to catch up with. An eager collector would slow its merging by more than a third.
 func useMoreMemory() { collector.choose(150) }
 
 // stayUnderAGigabyte suits the process to an import or a clone. Their sorts hold a few hundred megabytes at any size,
@@ -83,4 +83,10 @@ func stayUnderAGigabyte() {
 func suitAnImport() {
 	stayUnderAGigabyte()
 	collector.choose(40)
+}
+
+// suitAClone also collects seldom, since a long history makes much garbage and little else.
+func suitAClone() {
+	stayUnderAGigabyte()
+	collector.choose(250)
 }

@@ -32,6 +32,8 @@ type Options struct {
 	JoinAfter int
 	// Trace, if set, is told of each step of the protocol.
 	Trace func(format string, args ...any)
+	// FarBehind, if set, is called when a catch-up of weeks or more begins.
+	FarBehind func()
 	// Address is where this laptop reaches the host.
 	Address string
 	// Stamps, if set, returns what tells one of the host's files from its copies. The default is when it was stored.
@@ -106,6 +108,9 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Client, error)
 	}
 	if o.Trace == nil {
 		o.Trace = func(string, ...any) {}
+	}
+	if o.FarBehind == nil {
+		o.FarBehind = func() {}
 	}
 	o.JoinAfter = cmp.Or(o.JoinAfter, 32)
 	notes, err := r.Metadata()

@@ -15,6 +15,8 @@ import (
 const (
 	// checkpointEvery is how often a long fetch saves what it has.
 	checkpointEvery = 2 * time.Second
+	// farBehind is the number of records from which a catch-up spends memory to save time. It is some weeks of a survey.
+	farBehind = 10_000
 )
 
 // Fetch brings this laptop all that was saved on the host before the call. It builds no tables. If it is cut short,
@@ -84,6 +86,10 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 		return Fetched{}, context.Cause(ctx)
 	}
 	m := client.Mirror
+	if v.Generation > m.Fetched.Generation+farBehind {
+		client.Repo.Store.SpendMemory()
+		client.Options.FarBehind()
+	}
 	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
 	if err == nil && client.AtHome() {
 		client.Repo.IndexHistory(ctx, m.Refs[repo.MainBranch])

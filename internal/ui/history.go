@@ -70,7 +70,7 @@ func startFor(ctx context.Context, state *tabletrail.State, revision, sought str
 		err = cmp.Or(err, failed)
 		return !has
 	}
-	for c, err := range state.FirstParents(ctx, revision) {
+	for c, err := range state.FirstParentsTo(ctx, revision, sought, mainLinePage) {
 		if err != nil {
 			return "", false, err
 		}

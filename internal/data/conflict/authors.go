@@ -114,7 +114,7 @@ func (f *authorFinder) commitsToRead(merged merge.Result) (commits []sourcedComm
 	if err != nil {
 		return nil, nil, err
 	}
-	filter = filter.Or(history.Editing(tables...), history.Deciding(), history.Tagged(history.TagHolding))
+	filter = filter.Or(history.Editing(tables...), history.Deciding())
 	own, whole, err := ownCommits(common, merged.Ours.Commit, filter)
 	if err != nil {
 		return nil, nil, err
@@ -160,12 +160,22 @@ func ownCommits(common *history.Ancestry, head *history.Commit, filter history.F
 			continue
 		}
 		if author = cmp.Or(author, c.Author); author != c.Author {
-			own, err = common.MissingOf(filter, head)
+			own, err = withJudges(common, head, filter)
 			return own, false, err
 		}
 	}
 	slices.Reverse(own)
 	return own, true, nil
+}
+
+// withJudges returns the commits that a head has and a set lacks: at least those that pass a filter, and the splits of those.
+func withJudges(common *history.Ancestry, head *history.Commit, filter history.Filter) ([]*history.Commit, error) {
+	own, err := common.MissingOf(filter, head)
+	if err != nil {
+		return nil, err
+	}
+	judges, err := common.MissingOf(history.Judging(own...), head)
+	return history.Union(own, judges), err
 }
 
 // withSources returns our commits and those that the sources brought, by source, and each after its parents.

@@ -106,12 +106,17 @@ type rowFate struct {
 }
 
 func (d *decisionList) read(head *history.Commit) error {
-	commits, err := d.known.MissingOf(history.Deciding().Or(history.Tagged(history.TagHolding)), head)
+	commits, err := d.known.MissingOf(history.Deciding(), head)
+	commits = slices.DeleteFunc(commits, func(c *history.Commit) bool { return c.Resolutions.IsZero() && !c.TurnsDown() })
+	if len(commits) == 0 {
+		return err
+	}
+	judges, err := d.known.MissingOf(history.Judging(commits...), head)
 	if err != nil {
 		return err
 	}
 	// A decision that was turned down is not the last word, and neither is one that format 2 held back.
-	held, err := heldBack(d.graph, history.OpenSplits(commits))
+	held, err := heldBack(d.graph, history.OpenSplits(judges))
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,15 @@ func (a *Ancestry) place(c *Commit) (_ graphindex.Place, found bool) {
 	return place, found
 }
 
+// headsBeyond returns the heads that were added since the set, or another, had these.
+func (a *Ancestry) headsBeyond(earlier []*Commit) []*Commit {
+	n := 0
+	for n < min(len(earlier), len(a.heads)) && earlier[n] == a.heads[n] {
+		n++
+	}
+	return a.heads[n:]
+}
+
 // Clone returns an independent copy, which need not read again what this one has.
 func (a *Ancestry) Clone() *Ancestry {
 	clone := *a
@@ -73,12 +82,9 @@ func (a *Ancestry) Clone() *Ancestry {
 
 // Contains reports whether c is in the set.
 func (a *Ancestry) Contains(c *Commit) (bool, error) {
-	if a.walk.seen[c.Hash] {
-		return true, nil
-	}
 	place, found := a.place(c)
 	for {
-		if a.walk.seen[c.Hash] || found && place.Position < a.floor {
+		if found && place.Position < a.floor || a.walk.seen[c.Hash] {
 			return true, nil
 		}
 		if more, err := a.readOneAbove(c.Height); !more {

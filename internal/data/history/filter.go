@@ -20,7 +20,7 @@ import (
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 2
+const marksVersion = 3
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark
@@ -34,6 +34,7 @@ const (
 	markRow
 	markCells
 	markJudged
+	markRewrites
 )
 
 // The traits.
@@ -45,7 +46,8 @@ const (
 	traitDeletes
 	traitMoves
 	traitChosen
-	traitCrooked // it is closed, but its edits don't start from the closed commit before it
+	traitRewritesOld // see Graph.RewritesOldHold
+	traitCrooked     // it is closed, but its edits don't start from the closed commit before it
 )
 
 func (k markKind) of(n uint32) graphindex.Mark { return graphindex.Mark(k) | graphindex.Mark(n) }
@@ -85,7 +87,7 @@ func Deleting() Filter { return markTrait.only(traitDeletes, traitBulk, traitRes
 // Chosen passes the merges that somebody asked for: see [Commit.IsChosen].
 func Chosen() Filter { return markTrait.only(traitChosen) }
 
-// Moving passes the commits that have a tree of moves.
+// Moving passes the commits that have a tree of moves. With Reshaping, it passes all of which Graph.ReshapesOrMoves is true.
 func Moving() Filter { return markTrait.only(traitMoves) }
 
 // Tagged passes the commits that have a field with one of the tags.
@@ -183,6 +185,18 @@ func (a *Ancestry) MissingOverwriting(l *table.Layout, digests iter.Seq[uint64],
 func CellsDigest(cells []byte) uint64 { return xxh3.Hash(cells) }
 
 func markOfCells(cells []byte) graphindex.Mark { return markCells.of(uint32(CellsDigest(cells))) }
+
+// RewritingUpTo passes the second commit of each split whose first is no higher than one of some commits.
+func RewritingUpTo(commits ...*Commit) Filter {
+	var highest uint64
+	for _, c := range commits {
+		highest = max(highest, c.Height)
+	}
+	return markRewrites.between(0, uint32(min(highest, math.MaxUint32)))
+}
+
+// RewritingOldHolds passes the commits of which Graph.RewritesOldHold is true.
+func RewritingOldHolds() Filter { return markTrait.only(traitRewritesOld) }
 
 // Judging passes the commits that hold back, settle or turn down the work in any of some commits.
 func Judging(work ...*Commit) Filter {

@@ -156,6 +156,5 @@ func (g *Graph) WorkIn(commits []*Commit) (work []*Commit, err error) {
 		}
 		work = append(work, behind...)
 	}
-	slices.SortFunc(work, func(a, b *Commit) int { return NewestFirst(b, a) })
-	return slices.CompactFunc(work, func(a, b *Commit) bool { return a.Hash == b.Hash }), nil
+	return Union(work), nil
 }

@@ -26,7 +26,7 @@ const (
 // KeepIndexIn has the graph keep its index in a store, which must be a view of its own. Call it before first use.
 func (g *Graph) KeepIndexIn(store chunk.Store) {
 	g.indexTrees = tree.NewStore(store)
-	g.indexTrees.LimitCache(8 << 20)
+	g.indexTrees.LimitCache(12 << 20)
 }
 
 // IndexRoot returns what AdoptIndex takes, or zero.

@@ -3,6 +3,8 @@ package history
 import (
 	"encoding/binary"
 	"errors"
+	"math"
+	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -14,7 +16,7 @@ import (
 func (g *Graph) mark(c *Commit, node graphindex.Node, add func(graphindex.Mark)) error {
 	reshapes, errReshapes := g.Reshapes(c)
 	rekeys, errRekeys := g.rekeys(c)
-	if err := errors.Join(errReshapes, errRekeys, g.markJudged(c, add)); err != nil {
+	if err := errors.Join(errReshapes, errRekeys, g.markJudged(c, add), g.markRewriting(c, add)); err != nil {
 		return err
 	}
 	for trait, has := range [...]bool{
@@ -76,6 +78,51 @@ func (g *Graph) keysDiffer(parent, c *Commit) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// markRewriting calls add with the marks that are special to the second commit of a split.
+func (g *Graph) markRewriting(c *Commit, add func(graphindex.Mark)) error {
+	if !c.WaitsForReview() {
+		return nil
+	}
+	first, err := g.Load(c.Parents[0])
+	if err != nil {
+		return err
+	}
+	add(markRewrites.of(uint32(min(first.Height, math.MaxUint32))))
+	if first.MayHoldElsewhere() {
+		add(markTrait.of(traitRewritesOld))
+	}
+	if g.ReshapesOrMoves(c) {
+		add(markTrait.of(traitMoves))
+	}
+	return nil
+}
+
+// ReshapesOrMoves reports whether a commit Reshapes or has moves, or writes held rows of one that does. It is also true if
+// that can't be told, and whoever reads them next will say why.
+func (g *Graph) ReshapesOrMoves(c *Commit) bool {
+	work := []*Commit{c}
+	if c.WaitsForReview() {
+		behind, err := g.WorkBehind(c)
+		if err != nil {
+			return true
+		}
+		work = append(work, behind...)
+	}
+	return slices.ContainsFunc(work, func(c *Commit) bool {
+		reshapes, err := g.Reshapes(c)
+		return reshapes || err != nil || !c.Fields.Moves().IsZero()
+	})
+}
+
+// RewritesOldHold reports whether a commit is the second of a split whose first MayHoldElsewhere, or can't be read.
+func (g *Graph) RewritesOldHold(c *Commit) bool {
+	if !c.WaitsForReview() {
+		return false
+	}
+	first, err := g.Load(c.Parents[0])
+	return err != nil || first.MayHoldElsewhere()
 }
 
 // markJudged calls add with a mark for each commit whose work c holds back, or brings in with decisions.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -144,33 +145,31 @@ func counted(changes tree.Changes, n *table.Counts) tree.Changes {
 }
 
 // RowsIn adds up the rows that some commits change, counting a row once for each commit that changes it. It leaves out
-// rows that were held back among them, and work that was rejected.
-func (g *Graph) RowsIn(commits []*Commit) (int64, error) {
-	counts := make(map[chunk.Hash]int64, len(commits))
-	for _, c := range commits {
-		counts[c.Hash] = c.Rows().Total()
-	}
-	for _, c := range commits {
-		if h := c.Holding(); h != nil && !h.Waits {
-			counts[c.Hash] *= -1
-			if len(c.Parents) > 1 { // as a merge it records none
-				counts[c.Hash] = -int64(h.Rows - h.Definitions)
-			}
-			if _, counted := counts[h.Tip]; !counted {
-				counts[c.Hash] = 0
-			}
+// rows that were held back among them, and work that was rejected. They must come newest first.
+func (g *Graph) RowsIn(commits iter.Seq2[*Commit, error]) (rows int64, err error) {
+	rejected := map[chunk.Hash]bool{}
+	held := map[chunk.Hash]int64{} // by the tip of the backlog
+	for c, err := range commits {
+		var work []*Commit
+		if err == nil {
+			work, err = g.Rejected(c)
 		}
-		rejected, err := g.Rejected(c)
 		if err != nil {
 			return 0, err
 		}
-		for _, r := range rejected {
-			counts[r.Hash] = 0
+		for _, r := range work {
+			rejected[r.Hash] = true
 		}
-	}
-	var rows int64
-	for _, n := range counts {
-		rows += n
+		rows -= held[c.Hash]
+		switch h := c.Holding(); {
+		case rejected[c.Hash]:
+		case h == nil || h.Waits:
+			rows += c.Rows().Total()
+		case len(c.Parents) > 1: // as a merge it records none
+			held[h.Tip] += int64(h.Rows - h.Definitions)
+		default:
+			held[h.Tip] += c.Rows().Total()
+		}
 	}
 	return max(rows, 0), nil
 }

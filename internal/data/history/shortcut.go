@@ -22,7 +22,7 @@ func (g *Graph) Shortcuts(filter Filter) *Shortcuts {
 	if s.index == nil || len(ranges) == 0 {
 		return &Shortcuts{}
 	}
-	for at := graphindex.StretchOf(0); at.To <= s.index.Marked; at = graphindex.StretchOf(at.To) {
+	for at := s.index.StretchOf(0); at.To <= s.index.Marked; at = s.index.StretchOf(at.To) {
 		stops, err := s.index.Find(at, ranges)
 		if err != nil {
 			g.dropIndex()
@@ -52,6 +52,26 @@ func (s *Shortcuts) From(c *Commit) *Commit {
 		return lower
 	}
 	return c
+}
+
+// Above is From, but stays at least n first parents above where that leads.
+func (s *Shortcuts) Above(c *Commit, n int) *Commit {
+	lowest := s.From(c)
+	if lowest.Hash == c.Hash {
+		return c
+	}
+	place, _, _ := lowest.placeIn(s.index)
+	for range n {
+		node, err := s.index.NextClosed(place.Position + 1)
+		if err == nil {
+			lowest, err = s.graph.Load(node.Hash)
+		}
+		if err != nil || lowest.Hash == c.Hash {
+			return c
+		}
+		place, _, _ = lowest.placeIn(s.index)
+	}
+	return lowest
 }
 
 // Catalogs returns a commit for each catalog in a history, newest first: the head, or one that a change was made to or by.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/heap"
 	"iter"
+	"slices"
 
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/graphindex"
@@ -20,6 +21,21 @@ func NewestFirst(a, b *Commit) int {
 
 // OldestFirst is the reverse of NewestFirst.
 func OldestFirst(a, b *Commit) int { return NewestFirst(b, a) }
+
+// Backward yields a list of commits from its end, as a walk would.
+func Backward(commits []*Commit) iter.Seq2[*Commit, error] {
+	return func(yield func(*Commit, error) bool) {
+		for i := len(commits) - 1; i >= 0 && yield(commits[i], nil); i-- {
+		}
+	}
+}
+
+// Union returns the commits in some lists, each once and after its parents.
+func Union(lists ...[]*Commit) []*Commit {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, OldestFirst)
+	return slices.CompactFunc(all, func(a, b *Commit) bool { return a.Hash == b.Hash })
+}
 
 // A frontier is a walk down the graph in the order of NewestFirst.
 type frontier struct {
@@ -105,6 +121,8 @@ type walk struct {
 	from        *Commit
 	top, unread int
 	highest     uint64
+	// found are the positions that pass the filter, in the stretch that is being read.
+	found []int
 	// last is the commit that was taken last. Its parents have yet to be added.
 	last *Commit
 	// done is the commit that was returned last. A walk that goes back returns none up to it again.
@@ -145,7 +163,7 @@ func (w *walk) refill() error {
 		if err := w.set.readAbove(w.highest); err != nil {
 			return err
 		}
-		if err := w.readStretch(); err != nil {
+		if err := w.readMore(); err != nil {
 			w.doWithoutIndex()
 		}
 	}
@@ -167,8 +185,11 @@ func (w *walk) leavesToIndex(c *Commit) bool {
 	return found && w.from != nil && place.Position <= w.top
 }
 
-// readStretch adds the commits that pass the filter, from the last stretch that is unread.
-func (w *walk) readStretch() error {
+// foundAtOnce is how many of the commits that the index has found are read at a time.
+const foundAtOnce = 64
+
+// readMore adds the last few of the unread commits that pass the filter.
+func (w *walk) readMore() (err error) {
 	floor := 0
 	if w.set.index == w.index {
 		floor = w.set.floor
@@ -177,22 +198,26 @@ func (w *walk) readStretch() error {
 		w.unread = 0
 		return nil
 	}
-	stretch := graphindex.StretchOf(w.unread - 1)
-	positions, err := w.index.Find(stretch, w.ranges)
-	if err != nil {
-		return err
-	}
-	for _, position := range positions {
-		if position < floor || position >= w.unread {
-			continue
+	stretch := w.index.StretchOf(w.unread - 1)
+	if len(w.found) == 0 {
+		if w.found, err = w.index.Find(stretch, w.ranges); err != nil {
+			return err
 		}
+		w.found = slices.DeleteFunc(w.found, func(position int) bool { return position < floor || position >= w.unread })
+	}
+	rest := max(0, len(w.found)-foundAtOnce)
+	for _, position := range w.found[rest:] {
 		c, err := w.graph.commitAt(w.index, position)
 		if err != nil {
 			return err
 		}
 		w.add(c)
 	}
+	w.found = w.found[:rest]
 	w.unread = stretch.From
+	if rest > 0 {
+		w.unread = w.found[rest-1] + 1
+	}
 	below, err := w.index.At(max(0, w.unread-1))
 	w.highest = below.Highest
 	return err

@@ -10,9 +10,9 @@ type Window struct {
 	wanted func(*Commit) bool
 
 	// commits are those that read has and floor lacks, each after its parents. read is nil at first.
-	commits []*Commit
-	read    *Ancestry
-	floor   []*Commit
+	commits      []*Commit
+	read         *Ancestry
+	floor, heads []*Commit
 }
 
 // Window returns a window of the commits that are wanted, all of which must pass the filter.
@@ -23,16 +23,13 @@ func (g *Graph) Window(filter Filter, wanted func(*Commit) bool) *Window {
 // Between returns the wanted commits that a set has and some bases lack, each after its parents.
 func (w *Window) Between(bases []*Commit, set *Ancestry) (between []*Commit, err error) {
 	inBases := w.graph.Ancestry(bases...)
-	if err := w.widen(inBases, set.heads); err != nil {
+	if err := w.widen(inBases, set); err != nil {
 		w.read = nil
 		return nil, err
 	}
+	between = make([]*Commit, 0, len(w.commits))
 	for _, c := range w.commits {
-		isOld, err := inBases.Contains(c)
-		has := false
-		if !isOld && err == nil {
-			has, err = set.Contains(c)
-		}
+		has, err := isBetween(c, inBases, set)
 		if err != nil {
 			return nil, err
 		}
@@ -43,10 +40,11 @@ func (w *Window) Between(bases []*Commit, set *Ancestry) (between []*Commit, err
 	return between, nil
 }
 
-// widen makes the window reach down to some bases, and up to some heads.
-func (w *Window) widen(bases *Ancestry, heads []*Commit) error {
+// widen makes the window reach down to some bases, and up to the heads of a set.
+func (w *Window) widen(bases, set *Ancestry) error {
 	if w.read == nil {
 		w.commits = nil
+		w.heads = nil
 		w.floor = bases.heads
 		w.read = w.graph.Ancestry(w.floor...)
 	}
@@ -58,7 +56,8 @@ func (w *Window) widen(bases *Ancestry, heads []*Commit) error {
 		err = w.enter(w.graph.Ancestry(floor...), w.floor)
 		w.floor = floor
 	}
-	heads = slices.DeleteFunc(slices.Clone(heads), func(c *Commit) bool { return w.read.walk.seen[c.Hash] })
+	heads := set.headsBeyond(w.heads)
+	w.heads = set.heads
 	if err == nil {
 		err = w.enter(w.read, heads)
 	}

@@ -79,24 +79,52 @@ func Of(g *history.Graph, head *history.Commit, name string) (*Lineage, error) {
 	return l, nil
 }
 
-// pastOf returns the past of the rows whose keys start with some values, or of the one with a hidden key.
-func (l *Lineage) pastOf(ctx context.Context, key []value.Value, hidden []byte) (*past, error) {
+// pastOf returns the past of the row with a key.
+func (l *Lineage) pastOf(ctx context.Context, key []value.Value) (*past, error) {
 	for {
-		filter := l.filterFor(key, hidden)
-		p := &past{Lineage: l, shortcuts: l.graph.Shortcuts(filter), byHash: map[chunk.Hash]*stage{}}
-		if err := p.walk(ctx); err != nil || slices.Equal(filter, l.filterFor(key, hidden)) {
+		filter := l.filterFor(key, nil)
+		if p, err := l.walk(ctx, filter); err != nil || slices.Equal(filter, l.filterFor(key, nil)) {
 			return p, err
 		}
 	}
 }
 
+// editing returns, each after its parents, at least the stages that edit the rows whose keys start with some values, or
+// are among some encoded ones. Only those that hold the table whole are sure to know their parents.
+func (l *Lineage) editing(ctx context.Context, key []value.Value, encoded [][]byte) ([]*stage, error) {
+	eras, err := l.walk(ctx, history.Reshaping())
+	if err != nil {
+		return nil, err
+	}
+	var stages []*stage
+	for c, err := range l.graph.LogOf(l.filterFor(key, encoded), l.head) {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		s := eras.byHash[c.Hash]
+		if s == nil || s.Hash != c.Hash {
+			s = l.newStage(c)
+		}
+		if !s.own.IsZero() {
+			stages = append(stages, s)
+		}
+	}
+	slices.Reverse(stages)
+	return stages, nil
+}
+
+func (l *Lineage) newStage(c *history.Commit) *stage {
+	e := l.eras[c.Catalog]
+	return &stage{Commit: c, era: e, own: c.ChangeAt(e.position)}
+}
+
 // filterFor returns the filter that passes each commit which edits those rows, in any of the eras that are known.
-func (l *Lineage) filterFor(key []value.Value, hidden []byte) history.Filter {
+func (l *Lineage) filterFor(key []value.Value, encoded [][]byte) history.Filter {
 	if len(key) < len(l.Layout.KeyColumns) {
 		key = key[:min(1, len(key))]
 	}
 	var tables []history.TableRef
-	keys := [][]byte{hidden}
+	keys := slices.Clone(encoded)
 	byKey := true
 	for _, e := range l.eras {
 		if e.layout != nil {
@@ -105,27 +133,25 @@ func (l *Lineage) filterFor(key []value.Value, hidden []byte) history.Filter {
 			byKey = byKey && e.sameKeys
 		}
 	}
-	if byKey && len(key)+len(hidden) > 0 {
+	if byKey && (len(key) > 0 || encoded != nil) {
 		return history.EditingRows(keys...).Joined()
 	}
 	return history.Editing(tables...).Joined()
 }
 
-// walk finds the stages.
-func (p *past) walk(ctx context.Context) error {
-	if _, err := p.stageFor(p.head.Hash, nil); err != nil {
-		return err
-	}
-	for i := 0; i < len(p.stages); i++ {
-		if err := cmp.Or(ctx.Err(), p.link(p.stages[i])); err != nil {
-			return err
-		}
+// walk returns a past that has each commit which passes a filter. That must pass those that are Reshaping, and so every
+// era is known afterwards.
+func (l *Lineage) walk(ctx context.Context, filter history.Filter) (*past, error) {
+	p := &past{Lineage: l, shortcuts: l.graph.Shortcuts(filter), byHash: map[chunk.Hash]*stage{}}
+	_, err := p.stageFor(p.head.Hash, nil)
+	for i := 0; i < len(p.stages) && err == nil; i++ {
+		err = cmp.Or(ctx.Err(), p.link(p.stages[i]))
 	}
 	slices.SortFunc(p.stages, func(a, b *stage) int { return history.OldestFirst(a.Commit, b.Commit) })
 	for i, s := range p.stages {
 		s.place = i
 	}
-	return nil
+	return p, err
 }
 
 // link finds the stages of a stage's parents, and of the other ancestors that its commit names.
@@ -167,8 +193,7 @@ func (p *past) stageFor(h chunk.Hash, later *era) (*stage, error) {
 	c = p.shortcuts.From(c)
 	s := p.byHash[c.Hash]
 	if s == nil {
-		s = &stage{Commit: c, era: p.eras[c.Catalog]}
-		s.own = c.ChangeAt(s.position)
+		s = p.newStage(c)
 		p.stages = append(p.stages, s)
 		p.byHash[c.Hash] = s
 	}

@@ -34,7 +34,7 @@ type rowState struct {
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
 func (l *Lineage) trace(ctx context.Context, key []value.Value) (*trace, error) {
-	p, err := l.pastOf(ctx, key, nil)
+	p, err := l.pastOf(ctx, key)
 	if err != nil {
 		return nil, err
 	}

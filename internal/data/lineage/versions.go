@@ -27,24 +27,27 @@ type Version struct {
 // each other. Merges that only pass on how another settled a row are left out, and so are the commits of a split, which
 // are nobody's work.
 func (l *Lineage) Versions(ctx context.Context, key []value.Value) iter.Seq2[Version, error] {
-	return versions{past: &past{Lineage: l}, key: key}.all(ctx)
+	return versions{Lineage: l, key: key}.all(ctx)
 }
 
 // HiddenVersions is Versions for one row of a table without a declared key, given its encoded hidden key.
 func (l *Lineage) HiddenVersions(ctx context.Context, key []byte) iter.Seq2[Version, error] {
-	return versions{past: &past{Lineage: l}, hiddenKey: key, hidden: true}.all(ctx)
+	return versions{Lineage: l, hiddenKey: key, hidden: true, among: [][]byte{key}}.all(ctx)
 }
 
 // Edits is Versions for all rows, made cheap for a caller who wants few of them. It passes over a bulk load into an
 // empty table, and decodes only the changes that wanted asks for. Changes whose keys are encoded in an older way are
-// always yielded, since wanted could not read them.
-func (l *Lineage) Edits(ctx context.Context, wanted func(*history.Commit, tree.Change) bool) iter.Seq2[Version, error] {
-	return versions{past: &past{Lineage: l}, filter: wanted}.all(ctx)
+// always yielded, since wanted could not read them. If wanted asks only for the rows with some keys, among may list those.
+func (l *Lineage) Edits(ctx context.Context, among [][]byte, wanted func(*history.Commit, tree.Change) bool) iter.Seq2[Version, error] {
+	return versions{Lineage: l, among: among, filter: wanted}.all(ctx)
 }
 
 // versions is one question about rows.
 type versions struct {
-	*past
+	*Lineage
+	stages []*stage
+	// among, unless it is nil, has the encoded keys of the only rows that are needed.
+	among     [][]byte
 	key       []value.Value
 	hidden    bool // the row is named by hiddenKey
 	hiddenKey []byte
@@ -61,10 +64,10 @@ func (v versions) all(ctx context.Context) iter.Seq2[Version, error] {
 		var err error
 		if len(v.key) > 0 && len(v.key) == len(v.Layout.KeyColumns) {
 			if v.row, err = v.trace(ctx, v.key); err == nil {
-				v.past = v.row.past
+				v.stages = v.row.stages
 			}
 		} else {
-			v.past, err = v.pastOf(ctx, v.key, v.hiddenKey)
+			v.stages, err = v.editing(ctx, v.key, v.among)
 		}
 		for i, more := 0, true; err == nil && more && i < len(v.stages); i++ {
 			if v.mayMatter(v.stages[i]) {

@@ -40,8 +40,19 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		Graph: m.graph, Base: src.base, Marker: marker, Catalog: m.editor.Catalog(), Guarded: m.guarded,
 		Common:  m.graph.Ancestry(src.bases...),
 		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
-		Heads:   [3][]*history.Commit{Ours: m.heads(), Theirs: {src.theirs.Commit}},
+		Heads:   [3]*history.Commit{Ours: m.ours.Commit, Theirs: src.theirs.Commit},
 	}
+	sides.Own = func(side Side, filter history.Filter) ([]*history.Commit, error) {
+		if side == Theirs {
+			return src.brought, nil
+		}
+		return m.since.finder.Between(filter, sides.Common, m.known)
+	}
+	held, err := sides.Overtakable(src.bases)
+	if err != nil {
+		return err
+	}
+	sides.Commits[Ours] = history.Union(own, held)
 	if slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return !c.Resolutions.IsZero() }) {
 		if sides.Open, err = m.settledSoFar(); err != nil {
 			return err

@@ -51,6 +51,7 @@ func (s *hotStorm) land(shared *history.Commit, tips ...*history.Commit) *histor
 		}
 		shared, err = m.Commit(s.Context(), history.Draft{Author: "lander"})
 		s.ok(err)
+		s.repo.IndexHistory(s.Context(), shared.Hash)
 	}
 	return shared
 }

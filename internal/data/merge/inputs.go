@@ -104,13 +104,18 @@ func (m *Merger) heads() []*history.Commit {
 }
 
 // windows hold the commits of ours and of the earlier sources that steps have asked for.
-type windows struct{ all, disputable, importing, reshaping *history.Window }
+type windows struct {
+	all, disputable, importing, reshaping *history.Window
+	// finder is for the questions whose filter is new each time.
+	finder *history.Finder
+}
 
 func newWindows(g *history.Graph) windows {
 	return windows{
+		finder:     &history.Finder{},
 		all:        g.Window(nil, func(*history.Commit) bool { return true }),
 		disputable: dispute.Window(g),
-		reshaping:  reshapingWindow(g),
+		reshaping:  g.Window(mayReshape(), g.ReshapesOrMoves),
 		importing:  g.Window(history.Tagged(history.TagImport, history.TagFileAct), func(c *history.Commit) bool { return c.Fields.HasImports() }),
 	}
 }

@@ -77,6 +77,14 @@ func (s *step) retraceTheirTables() error {
 	return nil
 }
 
+// oursIsLong reports whether ours has weeks of commits that the base lacks, and reading their log would serve few sources.
+func (s *step) oursIsLong() bool {
+	const long = 10_000
+	const manySources = 64
+	base := s.baseCommit()
+	return len(s.sources) < manySources && base != nil && s.ours.Commit != nil && s.ours.Commit.Height > base.Height+long
+}
+
 // logOf returns a log of the keys that a side has deleted since the base. Ours is kept from one source to the next.
 func (s *step) logOf(side Side) (*moves.Log, error) {
 	if s.logs[side] != nil {

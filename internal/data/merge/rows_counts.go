@@ -41,7 +41,7 @@ func (s *step) workOf(side Side) (work counts.Work, err error) {
 	if side == Theirs {
 		return counts.Work{Commits: s.brought}, nil
 	}
-	work = counts.Work{Heads: s.heads(), Bases: s.bases}
+	work = counts.Work{Heads: s.heads(), Bases: s.bases, Known: s.known}
 	if len(s.sources) > 0 {
 		work.Choices = s.choicesIn
 	}
@@ -58,6 +58,7 @@ func (s *step) appliedWork(v Version) (work counts.Work, err error) {
 		return work, nil
 	}
 	work.Heads = []*history.Commit{v.Commit}
+	work.Known = s.graph.Ancestry(v.Commit)
 	work.Bases = []*history.Commit{s.base.Commit}
 	work.Undone, err = s.graph.Ancestry(v.Commit).Missing(s.base.Commit)
 	return work, err

@@ -220,7 +220,7 @@ func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, e
 	case side == Theirs:
 		return s.brought, nil
 	case filter != nil:
-		return s.graph.Ancestry(s.bases...).MissingOf(filter, s.heads()...)
+		return s.since.finder.Between(filter, s.graph.Ancestry(s.bases...), s.known)
 	}
 	return s.since.all.Between(s.bases, s.known)
 }

@@ -84,17 +84,7 @@ func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
 	return s.graph.WorkIn(commits)
 }
 
-func mayReshape() history.Filter {
-	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagHolding))
-}
-
-// reshapingWindow returns the window for our side of reshapersOf.
-func reshapingWindow(g *history.Graph) *history.Window {
-	return g.Window(mayReshape(), func(c *history.Commit) bool {
-		reshapes, err := g.Reshapes(c)
-		return reshapes || err != nil || !c.Fields.Moves().IsZero() || c.WaitsForReview() // whoever reads it next reports the error
-	})
-}
+func mayReshape() history.Filter { return history.Reshaping().Or(history.Moving()) }
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a
 // side's rows is which: one old key has left a new key and come to another, or a new key has another old one.

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -108,6 +109,7 @@ func Check(ctx context.Context, w *repo.Work, now table.Table, records Records, 
 	if s.timeline, err = newTimeline(ctx, w, now, file.Record, file.Base, records); err != nil {
 		return nil, err
 	}
+	s.among = s.rowsAtStake()
 	if err := s.each(ctx, s.mayBeAtStake, s.examine); err != nil {
 		return nil, err
 	}
@@ -115,6 +117,7 @@ func Check(ctx context.Context, w *repo.Work, now table.Table, records Records, 
 		return nil, nil
 	}
 	s.spent = 0
+	s.among = nil
 	if err := s.each(ctx, s.mayBeWitness, s.examine); err != nil {
 		return nil, err
 	}
@@ -140,6 +143,22 @@ func (s *search) isTouched(key []byte) bool {
 	}
 	_, found := slices.BinarySearch(s.touched, maphash.Bytes(s.seed, key))
 	return found
+}
+
+// rowsAtStake returns the keys of the only rows for which mayBeAtStake can be true, or nil if those are not a known few.
+func (s *search) rowsAtStake() [][]byte {
+	const most = 10_000
+	if s.file.HasUnkeyed() || s.base == nil && s.counts {
+		return nil
+	}
+	keys := [][]byte{}
+	for change, err := range tree.Diff(s.file.Base, s.file.Edited) {
+		if err != nil || len(keys) == most {
+			return nil
+		}
+		keys = append(keys, bytes.Clone(change.Key))
+	}
+	return keys
 }
 
 func (s *search) mayBeAtStake(st *step, change tree.Change) bool {

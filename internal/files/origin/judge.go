@@ -116,8 +116,8 @@ func (s *search) weighAddedRows(ctx context.Context, st *step, opposed bool) err
 
 // isFirst reports whether no lower commit is known to have written a row.
 func (s *search) isFirst(c *history.Commit) bool {
-	for other := range s.commits {
-		if other.Height < c.Height {
+	for _, other := range s.commits {
+		if other.commit.Height < c.Height {
 			return false
 		}
 	}

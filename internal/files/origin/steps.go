@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -48,8 +49,10 @@ type timeline struct {
 	lowest, highest uint64
 	// loose are the steps that are no commits, with the rows on either side.
 	loose   []looseStep
-	commits map[*history.Commit]*step
+	commits map[chunk.Hash]*step
 	lineage *lineage.Lineage
+	// among, unless it is nil, has the keys of the only rows whose edits are wanted.
+	among [][]byte
 }
 
 type looseStep struct {
@@ -58,7 +61,7 @@ type looseStep struct {
 }
 
 func newTimeline(ctx context.Context, w *repo.Work, now table.Table, base *Record, baseRows tree.Tree, records Records) (_ *timeline, err error) {
-	t := &timeline{work: w, now: now, base: base, baseRows: baseRows, baseCommit: w.Head, lowest: ^uint64(0), commits: map[*history.Commit]*step{}}
+	t := &timeline{work: w, now: now, base: base, baseRows: baseRows, baseCommit: w.Head, lowest: ^uint64(0), commits: map[chunk.Hash]*step{}}
 	if base != nil {
 		if t.baseCommit, err = w.Repo.Graph.Load(base.Commit); err != nil {
 			return nil, err
@@ -183,13 +186,13 @@ func (t *timeline) addUncommitted(ctx context.Context, c *history.Commit, rows t
 func (t *timeline) isShared() bool { return len(t.work.Metadata.Remotes) > 0 }
 
 func (t *timeline) stepOf(c *history.Commit) (*step, error) {
-	if s := t.commits[c]; s != nil {
+	if s := t.commits[c.Hash]; s != nil {
 		return s, nil
 	}
 	inBase, err := t.inBase.Contains(c)
 	exported := inBase && t.lowest < c.Height || !inBase && t.highest >= c.Height
-	t.commits[c] = &step{commit: c, later: !inBase, rival: t.isShared() || exported}
-	return t.commits[c], err
+	t.commits[c.Hash] = &step{commit: c, later: !inBase, rival: t.isShared() || exported}
+	return t.commits[c.Hash], err
 }
 
 // steps returns the steps that have been visited.
@@ -248,7 +251,11 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 		s, err := t.stepOf(c)
 		return err != nil || !sameKeys || wanted(s, change) // the error comes up again below
 	}
-	for v, err := range t.lineage.Edits(ctx, filter) {
+	among := t.among
+	if !sameKeys {
+		among = nil
+	}
+	for v, err := range t.lineage.Edits(ctx, among, filter) {
 		if err != nil {
 			return err
 		}

@@ -85,15 +85,13 @@ func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Valu
 	if followed.Layout.Keyless() {
 		versions = followed.HiddenVersions(ctx, encoded)
 	}
-	all, standings, err := withStandings(b.work, b.work.Head, versions)
-	if err != nil {
-		return nil, err
-	}
-	defer standings.Close()
 	source := b.sources[column]
 	var events []CellEvent
-	for _, v := range all {
-		standing, err := standings.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
+	for v, err := range withStandings(b.work, b.work.Head, versions) {
+		if err != nil {
+			return nil, err
+		}
+		standing, err := v.standings.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,24 @@ import (
 
 // FirstParents yields head, its first parent, and so on. An error ends the sequence.
 func FirstParents(g *history.Graph, head *history.Commit) iter.Seq2[*history.Commit, error] {
+	return firstParents(g, head, func(c *history.Commit) *history.Commit { return c })
+}
+
+// FirstParentsTo is FirstParents. After n commits it may leap, but never past the n above where an ancestor came in.
+func FirstParentsTo(g *history.Graph, head, ancestor *history.Commit, n int) iter.Seq2[*history.Commit, error] {
+	shortcuts := g.Shortcuts(history.HashedBetween(ancestor.Hash, ancestor.Hash))
+	passed := 0
+	return firstParents(g, head, func(c *history.Commit) *history.Commit {
+		passed++
+		if passed <= n {
+			return c
+		}
+		return shortcuts.Above(c, n)
+	})
+}
+
+// firstParents goes on from each parent's leap, which may be that parent.
+func firstParents(g *history.Graph, head *history.Commit, leap func(*history.Commit) *history.Commit) iter.Seq2[*history.Commit, error] {
 	return func(yield func(*history.Commit, error) bool) {
 		c := head
 		for yield(c, nil) && len(c.Parents) > 0 {
@@ -17,7 +35,7 @@ func FirstParents(g *history.Graph, head *history.Commit) iter.Seq2[*history.Com
 				yield(nil, err)
 				return
 			}
-			c = parent
+			c = leap(parent)
 		}
 	}
 }

@@ -173,26 +173,9 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	return events, err
 }
 
-// EachEvent is Past for a lineage, oldest first. With no key it visits every row's, and holds none of them in memory.
-func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed *lineage.Lineage, key []value.Value, visit func(Event) error) (err error) {
-	versions := followed.Versions(ctx, key)
-	var standings *Standings
-	if len(key) == 0 {
-		standings, err = StandingsOf(w, head)
-	} else {
-		var few []lineage.Version
-		few, standings, err = withStandings(w, head, versions)
-		versions = func(yield func(lineage.Version, error) bool) {
-			for i := 0; i < len(few) && yield(few[i], nil); i++ {
-				continue
-			}
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer standings.Close()
-	for v, err := range versions {
+// EachEvent is Past for a lineage, oldest first. With no key it visits every row's, and holds few of them in memory.
+func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed *lineage.Lineage, key []value.Value, visit func(Event) error) error {
+	for v, err := range withStandings(w, head, followed.Versions(ctx, key)) {
 		if err != nil {
 			return err
 		}
@@ -201,7 +184,7 @@ func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed
 			e.Key = append(e.Key, v.Row()[i])
 		}
 		e.findColumns()
-		if e.Standing, err = standings.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
+		if e.Standing, err = v.standings.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
 			return err
 		}
 		if err := visit(e); err != nil {
@@ -211,16 +194,45 @@ func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed
 	return nil
 }
 
-// withStandings returns some versions, and the standings of their commits.
-func withStandings(w *repo.Work, head *history.Commit, versions iter.Seq2[lineage.Version, error]) (all []lineage.Version, _ *Standings, err error) {
-	var commits []*history.Commit
-	for v, err := range versions {
-		if err != nil {
-			return nil, nil, err
+// A judgedVersion comes with standings that know its commit.
+type judgedVersion struct {
+	lineage.Version
+	standings *Standings
+}
+
+// withStandings yields the same versions, for a few thousand of which it finds the standings at a time.
+func withStandings(w *repo.Work, head *history.Commit, versions iter.Seq2[lineage.Version, error]) iter.Seq2[judgedVersion, error] {
+	const most = 4096
+	return func(yield func(judgedVersion, error) bool) {
+		var batch []lineage.Version
+		for v, err := range versions {
+			if err != nil {
+				yield(judgedVersion{}, err)
+				return
+			}
+			batch = append(batch, v)
+			if len(batch) < most {
+				continue
+			}
+			if !yieldJudged(w, head, batch, yield) {
+				return
+			}
+			batch = batch[:0]
 		}
-		all = append(all, v)
-		commits = append(commits, v.Commit)
+		yieldJudged(w, head, batch, yield)
 	}
-	standings, err := StandingsOf(w, head, commits...)
-	return all, standings, err
+}
+
+func yieldJudged(w *repo.Work, head *history.Commit, batch []lineage.Version, yield func(judgedVersion, error) bool) (more bool) {
+	commits := make([]*history.Commit, len(batch))
+	for i, v := range batch {
+		commits[i] = v.Commit
+	}
+	standings, err := StandingsOf(w, head, commits)
+	for _, v := range batch {
+		if !yield(judgedVersion{v, standings}, err) || err != nil {
+			return false
+		}
+	}
+	return true
 }

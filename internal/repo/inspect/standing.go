@@ -2,7 +2,7 @@ package inspect
 
 import (
 	"context"
-	"iter"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -19,16 +19,9 @@ const (
 	TurnedDown Standing = "turned-down"
 )
 
-// Standings says what became of the work in one history. Whatever holds work back or turns it down comes after that
-// work, so it reads the history from its head, only as deep as it is asked about. Close it after use.
+// Standings says what became of the work in some commits.
 type Standings struct {
 	graph *history.Graph
-	next  func() (*history.Commit, error, bool)
-	// Close ends the walk.
-	Close func()
-	// read is the last commit that the walk has passed.
-	read *history.Commit
-
 	// whole has the commits that wait or were turned down whole, and claims what bears on some rows of each of the others.
 	whole  map[chunk.Hash]Standing
 	claims map[chunk.Hash][]*claim
@@ -36,29 +29,44 @@ type Standings struct {
 	closed map[chunk.Hash]bool
 }
 
-// StandingsOf is for head and its ancestors. What waits on the host counts as of the last fetch. If commits are given, it
-// is only for those, and is quick however old they are.
-func StandingsOf(w *repo.Work, head *history.Commit, only ...*history.Commit) (*Standings, error) {
+// StandingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
+func StandingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
 	g := w.Repo.Graph
 	s := &Standings{graph: g, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}}
-	if err := s.readReviews(w); err != nil {
+	if len(commits) == 0 {
+		return s, nil
+	}
+	// Whatever holds work back or turns it down comes after that work.
+	lowest := slices.MinFunc(commits, history.OldestFirst).Height
+	if err := s.readReviews(w, head, lowest); err != nil {
 		return nil, err
 	}
-	filter := history.Deciding().Or(history.Tagged(history.TagHolding))
-	if len(only) > 0 {
-		filter = history.Judging(only...)
+	for c, err := range g.LogOf(history.Judging(commits...), head) {
+		if err == nil && c.Height <= lowest {
+			break
+		}
+		if err == nil {
+			err = s.enter(c)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	s.next, s.Close = iter.Pull2(g.LogOf(filter, head))
 	return s, nil
 }
 
-func (s *Standings) readReviews(w *repo.Work) error {
+// readReviews enters the branches that wait, but for those that are too low to matter, or that head's history tells of.
+func (s *Standings) readReviews(w *repo.Work, head *history.Commit, lowest uint64) error {
 	reviews, err := Reviews(w, repo.Survey)
 	if len(reviews) == 0 || err != nil {
 		return err
 	}
 	landed := s.graph.Ancestry(reviews[0].Shared)
+	own := s.graph.Ancestry(head)
 	for _, review := range reviews {
+		if review.Head.Height < lowest || hasOpenSplit(own, review.Head) {
+			continue
+		}
 		commits := []*history.Commit{review.Head}
 		if !review.Head.WaitsForReview() {
 			commits, err = landed.Missing(review.Head)
@@ -105,19 +113,14 @@ func (s *Standings) add(work []*history.Commit, c *claim) {
 	}
 }
 
-// readAbove reads all that may be a descendant of a commit.
-func (s *Standings) readAbove(c *history.Commit) error {
-	for s.read == nil || s.read.Height > c.Height {
-		next, err, more := s.next()
-		if !more || err != nil {
-			return err
-		}
-		s.read = next
-		if err := s.enter(next); err != nil {
-			return err
-		}
+// hasOpenSplit reports whether a set is known to have the first commit of a split, and to lack this second one.
+func hasOpenSplit(set *history.Ancestry, second *history.Commit) bool {
+	if !second.WaitsForReview() {
+		return false
 	}
-	return nil
+	first, _ := set.Find(second.Parents[0])
+	settled, err := set.Contains(second)
+	return first != nil && !settled && err == nil
 }
 
 func (s *Standings) enter(c *history.Commit) error {
@@ -191,9 +194,6 @@ func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of history.Tab
 }
 
 func (s *Standings) find(c *history.Commit, bears func(*claim) (bool, error)) (Standing, error) {
-	if err := s.readAbove(c); err != nil {
-		return "", err
-	}
 	if bySync, err := s.graph.MadeBySync(c); bySync || err != nil {
 		return "", err
 	}

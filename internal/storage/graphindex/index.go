@@ -268,7 +268,7 @@ func (x *Index) Cut(ctx context.Context, n int) (*Index, error) {
 	next.family = newFamily()
 	next.Len = n
 	next.Last = nodes[0]
-	next.Marked = min(x.Marked, StretchOf(n).From)
+	next.Marked = min(x.Marked, x.StretchOf(n).From)
 	if next.places, err = x.places.Apply(ctx, placesOf(nodes[1:], n, true)); err != nil {
 		return nil, err
 	}

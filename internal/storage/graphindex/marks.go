@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"iter"
 	"math/bits"
 	"slices"
 
@@ -29,29 +30,33 @@ func Join(ranges []Range) (joined []Range) {
 	return joined
 }
 
-// Stretches double in length up to the longest, so that a short history is read in the same way as a long one.
+// Stretches double in length up to shortStretch, so that a short history is read in the same way as a long one. Once the
+// short ones fill a long one they are joined, so that a question about years takes a few dozen look-ups.
 const (
-	shortestStretch = 4
-	offsetBits      = 10
-	longestStretch  = 1 << offsetBits
+	firstStretch = 4
+	shortStretch = 1 << 10
+	offsetBits   = 16
+	longStretch  = 1 << offsetBits
 )
 
 // A Stretch is the positions from From up to, and without, To.
 type Stretch struct{ From, To int }
 
 // StretchOf returns the stretch that has a position.
-func StretchOf(position int) Stretch {
-	if position < shortestStretch {
-		return Stretch{0, shortestStretch}
+func (x *Index) StretchOf(position int) Stretch {
+	length := firstStretch
+	if position < x.Marked/longStretch*longStretch {
+		length = longStretch
+	} else if position >= firstStretch {
+		length = min(shortStretch, 1<<(bits.Len(uint(position))-1))
 	}
-	length := min(longestStretch, 1<<(bits.Len(uint(position))-1))
 	from := position / length * length
 	return Stretch{from, from + length}
 }
 
 // Unmarked returns the stretches that are full and have no marks yet.
 func (x *Index) Unmarked() (stretches []Stretch) {
-	for s := StretchOf(x.Marked); s.To <= x.Len; s = StretchOf(s.To) {
+	for s := x.StretchOf(x.Marked); s.To <= x.Len; s = x.StretchOf(s.To) {
 		stretches = append(stretches, s)
 	}
 	return stretches
@@ -79,8 +84,25 @@ func blockKey(dst []byte, s Stretch, posting uint64) []byte {
 // WithMarks returns the index with the marks of the first of the Unmarked stretches, in order.
 func (x *Index) WithMarks(ctx context.Context, stretches []Postings) (_ *Index, err error) {
 	next := *x
-	next.Marked = stretches[len(stretches)-1].To
-	next.marks, err = x.marks.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+	for len(stretches) > 0 && err == nil {
+		end := (next.Marked/longStretch + 1) * longStretch
+		n, _ := slices.BinarySearchFunc(stretches, end, func(p Postings, end int) int { return cmp.Compare(p.From, end) })
+		next.Marked = stretches[n-1].To
+		next.marks, err = next.marks.Apply(ctx, blocksOf(stretches[:n]...))
+		if next.Marked == end && err == nil {
+			next.marks, err = joinLast(ctx, next.marks, Stretch{end - longStretch, end})
+		}
+		stretches = stretches[n:]
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next.saved()
+}
+
+// blocksOf returns the entries for the marks of some stretches. A block is each posting's rise from the one before.
+func blocksOf(stretches ...Postings) tree.Edits {
+	return func(yield func(tree.Edit, error) bool) {
 		var key, value []byte
 		for _, p := range stretches {
 			slices.Sort(p.all)
@@ -97,34 +119,60 @@ func (x *Index) WithMarks(ctx context.Context, stretches []Postings) (_ *Index, 
 				}
 			}
 		}
-	})
-	if err != nil {
-		return nil, err
 	}
-	return next.saved()
+}
+
+func postingsIn(block []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for posting := uint64(0); len(block) > 0; {
+			rise, n := binary.Uvarint(block)
+			block = block[max(n, 1):]
+			posting += rise
+			if !yield(posting) {
+				return
+			}
+		}
+	}
+}
+
+// joinLast returns a tree of marks in which the last short stretches are one long one.
+func joinLast(ctx context.Context, marks tree.Tree, long Stretch) (tree.Tree, error) {
+	joined := Postings{Stretch: long}
+	cursor := marks.Cursor()
+	for ok := cursor.Seek(positionKey(long.From)); ok; ok = cursor.Next() {
+		shift := uint64(binary.BigEndian.Uint32(cursor.Key())) - uint64(long.From)
+		for posting := range postingsIn(cursor.Value()) {
+			joined.all = append(joined.all, posting+shift)
+		}
+	}
+	older, err := cutFrom(ctx, marks, positionKey(long.From))
+	if err = cmp.Or(cursor.Err(), err); err != nil {
+		return marks, err
+	}
+	return older.Apply(ctx, blocksOf(joined))
 }
 
 // Find returns, in rising order, the positions in a marked stretch whose nodes have a mark in any of some joined ranges.
 func (x *Index) Find(s Stretch, ranges []Range) (positions []int, err error) {
-	cursor := x.marks.Sweeper()
+	cursor := x.marks.Cursor()
 	var key []byte
-	for from := uint64(0); len(ranges) > 0; from++ {
-		key = blockKey(key, s, max(from, uint64(ranges[0].First)<<offsetBits))
+	for unread := uint64(0); len(ranges) > 0; {
+		key = blockKey(key, s, max(unread, uint64(ranges[0].First)<<offsetBits))
 		if !cursor.Seek(key) || !bytes.HasPrefix(cursor.Key(), key[:4]) {
 			break
 		}
-		from = 0
-		for block := cursor.Value(); len(block) > 0 && len(ranges) > 0; {
-			rise, n := binary.Uvarint(block)
-			block = block[max(n, 1):]
-			from += rise
-			m := Mark(from >> offsetBits)
+		for posting := range postingsIn(cursor.Value()) {
+			m := Mark(posting >> offsetBits)
 			for len(ranges) > 0 && ranges[0].Last < m {
 				ranges = ranges[1:]
 			}
-			if len(ranges) > 0 && ranges[0].First <= m {
-				positions = append(positions, s.From+int(from%longestStretch))
+			if len(ranges) == 0 {
+				break
 			}
+			if ranges[0].First <= m {
+				positions = append(positions, s.From+int(posting%longStretch))
+			}
+			unread = posting + 1
 		}
 	}
 	slices.Sort(positions)

@@ -243,7 +243,9 @@ func (c *collection) keep(p *pack, dead []byte, changed bool) error {
 	}
 	c.packs = append(c.packs, info)
 	// Only find may be called on it.
-	c.kept = append(c.kept, &pack{packInfo: info, opened: p.opened, index: p.index, frugal: p.frugal, dead: dead, check: p.check})
+	masked := &pack{packInfo: info, opened: p.opened, index: p.index, dead: dead, check: p.check}
+	masked.frugal.Store(p.frugal.Load())
+	c.kept = append(c.kept, masked)
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 func (p *pack) count() int { return len(p.index) / entrySize }
 
 func (p *pack) entry(i int) entry {
-	if p.frugal {
+	if p.frugal.Load() {
 		return parseEntry(p.readIndex(make([]byte, entrySize), i*entrySize))
 	}
 	return parseEntry(p.index[i*entrySize:])
@@ -30,7 +30,7 @@ func (p *pack) readIndex(buf []byte, at int) []byte {
 // blocks yields the whole index, in stretches of whole entries that are valid only during the yield.
 func (p *pack) blocks(yield func([]byte) bool) {
 	const size = 2048 * entrySize
-	if !p.frugal {
+	if !p.frugal.Load() {
 		yield(p.index)
 		return
 	}
@@ -119,6 +119,19 @@ func (s *Store) SpareMemory() {
 	spare.mapped = 0
 	s.limits = &spare
 	for _, p := range s.current().view.packs {
-		p.frugal = true
+		p.frugal.Store(true)
+	}
+}
+
+// SpendMemory has the store map its packs' indexes from now on, however large they are. That suits work which reads
+// nearly every chunk.
+func (s *Store) SpendMemory() {
+	s.refreshing.Lock()
+	defer s.refreshing.Unlock()
+	s.lavish.Store(true)
+	if v := s.current().view; v != nil {
+		for _, p := range v.packs {
+			p.frugal.Store(false)
+		}
 	}
 }

@@ -62,7 +62,7 @@ type pack struct {
 	index, dead []byte
 	unmap       []func()
 	// frugal is set if the index is read from the file, and not from its mapping.
-	frugal bool
+	frugal atomic.Bool
 	// broken is why the pack can't be used at all. It then seems empty, so that the store can still be repaired.
 	broken error
 	// check reads the whole index, once, and returns any damage.

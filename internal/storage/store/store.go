@@ -50,6 +50,8 @@ type Store struct {
 	gate    gate
 	state   state
 	written atomic.Int64
+	// lavish is set by SpendMemory.
+	lavish atomic.Bool
 
 	refreshing sync.Mutex
 	updating   sync.Mutex

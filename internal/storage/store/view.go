@@ -143,7 +143,7 @@ func (s *Store) load(number uint64, last *view) (*view, error) {
 				closePacks(v.packs, last)
 				return nil, err
 			}
-			p.frugal = chunks > s.limits.mapped
+			p.frugal.Store(chunks > s.limits.mapped && !s.lavish.Load())
 		}
 		v.packs = append(v.packs, p)
 	}

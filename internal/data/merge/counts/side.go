@@ -20,6 +20,8 @@ type Work struct {
 	Commits, Undone []*history.Commit
 	// Heads and Bases may be given in place of Commits, for a side that may be long, or that many comparisons share.
 	Heads, Bases []*history.Commit
+	// Known is the ancestry of the Heads.
+	Known *history.Ancestry
 	// Facts were recorded with its uncommitted changes, and Catalog declares their tables.
 	Facts   history.Fields
 	Catalog *table.Catalog
@@ -43,7 +45,7 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		s.open.parents = append(s.open.parents, c.Hash)
 	}
 	if work.Heads != nil {
-		s.Commits, err = b.window.Between(work.Bases, b.graph.Ancestry(work.Heads...))
+		s.Commits, err = b.window.Between(work.Bases, work.Known)
 	}
 	if err == nil {
 		s.gained, err = b.span(s.Commits)

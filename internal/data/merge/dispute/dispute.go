@@ -18,6 +18,7 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Merge is what Mark needs to know of one.
@@ -26,9 +27,13 @@ type Merge struct {
 	// Base is the one to be marked, and Marker marks it.
 	Base   bases.Version
 	Marker *bases.Marker
-	// Common holds the commits that both sides have. Commits are those that only one has, and Heads the last of those.
-	Common         *history.Ancestry
-	Commits, Heads [3][]*history.Commit
+	// Common holds the commits that both sides have, and Commits are those that only one has. Of ours, they need only be
+	// those of Window and Overtakable.
+	Common  *history.Ancestry
+	Commits [3][]*history.Commit
+	// Heads are each side's first, and Own returns the commits that only it has, or at least those that pass a filter.
+	Heads [3]*history.Commit
+	Own   func(record.Side, history.Filter) ([]*history.Commit, error)
 	// Open holds the answers that ours has given in a merge that is not committed yet, and Catalog its tables.
 	Open    []record.Resolution
 	Catalog *table.Catalog
@@ -38,11 +43,25 @@ type Merge struct {
 	Moves func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error)
 }
 
-// Window returns one of the commits that can be in dispute, which are all that Merge.Commits of ours need have.
+// Window returns one of the commits that decide.
 func Window(g *history.Graph) *history.Window {
-	return g.Window(history.Deciding().Or(history.Chosen(), history.Tagged(history.TagHolding)), func(c *history.Commit) bool {
-		return !c.Resolutions.IsZero() || c.TurnsDown() || c.IsChosen() || c.Holding() != nil
+	return g.Window(history.Deciding().Or(history.Chosen(), history.RewritingOldHolds()), func(c *history.Commit) bool {
+		return !c.Resolutions.IsZero() || c.TurnsDown() || c.IsChosen() || g.RewritesOldHold(c)
 	})
+}
+
+// Overtakable returns our commits that write held rows again, if theirs may have gone on without hearing of their splits.
+// That takes a commit of theirs which lacks part of the bases.
+func (m Merge) Overtakable(bases []*history.Commit) ([]*history.Commit, error) {
+	follows := map[chunk.Hash]bool{bases[0].Hash: len(bases) == 1}
+	for _, c := range m.Commits[record.Theirs] {
+		if !slices.ContainsFunc(c.Parents, func(h chunk.Hash) bool { return follows[h] }) {
+			own, err := m.Own(record.Ours, history.RewritingUpTo(bases...))
+			return slices.DeleteFunc(own, func(c *history.Commit) bool { return !c.WaitsForReview() }), err
+		}
+		follows[c.Hash] = true
+	}
+	return nil, nil
 }
 
 // Possible reports whether the commits that theirs brings can be in dispute with anything. Plain edits can't.

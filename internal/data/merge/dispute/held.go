@@ -108,14 +108,14 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 	if first == nil {
 		return err
 	}
-	if landed, err := m.Graph.IsAncestor(first, m.Heads[side][0]); !landed { // the split is only being tried
+	if landed, err := m.Graph.IsAncestor(first, m.Heads[side]); !landed { // the split is only being tried
 		return err
 	}
 	filter, err := filterFor(m.Graph.Env.Trees.Open(review.Holding().Reasons))
 	if err != nil {
 		return err
 	}
-	commits, err := m.Common.MissingOf(filter, m.Heads[side]...)
+	commits, err := m.Own(side, filter)
 	var work HeldWork
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool

@@ -27,6 +27,8 @@ type Input struct {
 	Commits func(Side, history.Filter) ([]*history.Commit, error)
 	// Log returns a log that has those commits.
 	Log func(Side) (*Log, error)
+	// IsLong says that a side has so many commits that looking for a few keys is quicker than reading its Log.
+	IsLong [3]bool
 	// Clash records a conflict.
 	Clash func(*record.Conflict) error
 	// Trying says that conflicts need only be counted.

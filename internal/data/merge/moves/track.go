@@ -128,10 +128,13 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 	if t.Untraced[side] {
 		return t.untraced[side][string(key)], nil
 	}
-	if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
-		return false, err
+	byItself := t.uses[side] == nil && t.asked[side] < mostAsked
+	if !byItself || !t.merger.IsLong[side] {
+		if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
+			return false, err
+		}
 	}
-	if t.uses[side] != nil || t.asked[side] >= mostAsked {
+	if !byItself {
 		reused, err := t.reusedBy(ctx, side)
 		return reused[string(key)], err
 	}
