@@ -67,13 +67,13 @@ func telling() history.Filter {
 
 // read returns a commit's number, or -1 if it has nothing to do with counts.
 func (b *Book) read(c *history.Commit) (int, error) {
+	if number, ok := b.numbers[c.Hash]; ok {
+		return number, nil
+	}
 	adds := Recorded(c.Fields)
 	omits := mayOmit(c)
 	if !adds && !omits {
 		return -1, nil
-	}
-	if number, ok := b.numbers[c.Hash]; ok {
-		return number, nil
 	}
 	if err := b.readBacklog(c); err != nil {
 		return -1, err
