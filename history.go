@@ -68,18 +68,13 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 	}
 	return func(yield func(HistoryEntry, error) bool) {
 		picker := &commitPicker{HistoryOptions: o, marker: marker, graph: s.work.Repo.Graph}
-		for batch, err := range picker.batches(ctx, head) {
-			if err == nil {
-				picker.standings, err = inspect.StandingsOf(s.work, head, batch)
+		for c, err := range inspect.WithStandings(s.work, head, picker.picked(ctx, head)) {
+			var entry HistoryEntry
+			if err = cmp.Or(err, ctx.Err()); err == nil {
+				entry, err = picker.entry(ctx, c.Item, c.Standings)
 			}
-			if err != nil {
-				yield(HistoryEntry{}, err)
+			if !yield(entry, err) || err != nil {
 				return
-			}
-			for _, c := range batch {
-				if entry, err := picker.entry(ctx, c); !yield(entry, err) || err != nil {
-					return
-				}
 			}
 		}
 		if _, err := s.work.Data.Table(o.Table); o.Table != "" && !picker.follower.Found() && err != nil {
@@ -90,10 +85,9 @@ func (s *State) History(ctx context.Context, o HistoryOptions) iter.Seq2[History
 
 type commitPicker struct {
 	HistoryOptions
-	marker    *nameMarker
-	graph     *history.Graph
-	follower  *inspect.Follower
-	standings *inspect.Standings
+	marker   *nameMarker
+	graph    *history.Graph
+	follower *inspect.Follower
 }
 
 // candidates yields the commits of a head's history that may be picked, and perhaps others.
@@ -112,33 +106,18 @@ func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commi
 	return p.graph.LogOf(filter, head)
 }
 
-// batches yields the commits that are picked, a few at first and then more at a time.
-func (p *commitPicker) batches(ctx context.Context, head *history.Commit) iter.Seq2[[]*history.Commit, error] {
-	const first = 8
-	const most = 4096
-	return func(yield func([]*history.Commit, error) bool) {
-		batch := make([]*history.Commit, 0, first)
+// picked yields the commits of a head's history that the options ask for.
+func (p *commitPicker) picked(ctx context.Context, head *history.Commit) iter.Seq2[*history.Commit, error] {
+	return func(yield func(*history.Commit, error) bool) {
 		for c, err := range p.candidates(head) {
 			picked := false
 			if err = cmp.Or(err, ctx.Err()); err == nil {
 				picked, err = p.picks(c)
 			}
-			if err != nil {
-				yield(nil, err)
+			if (picked || err != nil) && !yield(c, err) || err != nil {
 				return
 			}
-			if picked {
-				batch = append(batch, c)
-			}
-			if len(batch) < cap(batch) {
-				continue
-			}
-			if !yield(batch, nil) {
-				return
-			}
-			batch = make([]*history.Commit, 0, min(2*len(batch), most))
 		}
-		yield(batch, nil)
 	}
 }
 
@@ -162,10 +141,10 @@ func (p *commitPicker) tableIn(c *history.Commit) (string, error) {
 	return p.follower.Changed(c)
 }
 
-func (p *commitPicker) entry(ctx context.Context, c *history.Commit) (HistoryEntry, error) {
-	standing, err := p.standings.Of(ctx, c)
+func (p *commitPicker) entry(ctx context.Context, c *history.Commit, standings *inspect.Standings) (HistoryEntry, error) {
+	standing, err := standings.Of(ctx, c)
 	entry := HistoryEntry{Commit: p.marker.commitOf(c), Standing: Standing(standing)}
-	if err = cmp.Or(err, ctx.Err()); !p.Stat || err != nil {
+	if !p.Stat || err != nil {
 		return entry, err
 	}
 	table, err := p.tableIn(c)

@@ -94,15 +94,11 @@ func logRows(ctx context.Context, s *State, given []value.Value, emit emitter) e
 	if err != nil {
 		return err
 	}
-	standings, err := inspect.StandingsOf(s.Work, head)
-	if err != nil {
-		return err
-	}
-	defer standings.Close()
-	for c, err := range s.Work.Repo.Graph.Log(head) {
+	for judged, err := range inspect.WithStandings(s.Work, head, s.Work.Repo.Graph.Log(head)) {
+		c := judged.Item
 		var standing inspect.Standing
 		if err == nil {
-			standing, err = standings.Of(ctx, c)
+			standing, err = judged.Of(ctx, c)
 		}
 		if err != nil {
 			return err

@@ -87,11 +87,12 @@ func (b *Baseline) CellLog(ctx context.Context, encoded []byte, key []value.Valu
 	}
 	source := b.sources[column]
 	var events []CellEvent
-	for v, err := range withStandings(b.work, b.work.Head, versions) {
+	for judged, err := range withStandings(b.work, b.work.Head, versions) {
 		if err != nil {
 			return nil, err
 		}
-		standing, err := v.standings.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
+		v := judged.Item
+		standing, err := judged.OfRow(ctx, v.Commit, history.RefTo(followed.Layout), v.Key, followed.Layout.Names([]int{source}))
 		if err != nil {
 			return nil, err
 		}

@@ -175,16 +175,17 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 
 // EachEvent is Past for a lineage, oldest first. With no key it visits every row's, and holds few of them in memory.
 func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed *lineage.Lineage, key []value.Value, visit func(Event) error) error {
-	for v, err := range withStandings(w, head, followed.Versions(ctx, key)) {
+	for judged, err := range withStandings(w, head, followed.Versions(ctx, key)) {
 		if err != nil {
 			return err
 		}
+		v := judged.Item
 		e := Event{Commit: v.Commit, RowDiff: RowDiff{Layout: followed.Layout, Old: v.Old, New: v.New}}
 		for _, i := range e.Layout.KeyColumns {
 			e.Key = append(e.Key, v.Row()[i])
 		}
 		e.findColumns()
-		if e.Standing, err = v.standings.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
+		if e.Standing, err = judged.OfRow(ctx, v.Commit, history.RefTo(e.Layout), v.Key, e.Layout.Names(e.Columns)); err != nil {
 			return err
 		}
 		if err := visit(e); err != nil {
@@ -194,45 +195,6 @@ func EachEvent(ctx context.Context, w *repo.Work, head *history.Commit, followed
 	return nil
 }
 
-// A judgedVersion comes with standings that know its commit.
-type judgedVersion struct {
-	lineage.Version
-	standings *Standings
-}
-
-// withStandings yields the same versions, for a few thousand of which it finds the standings at a time.
-func withStandings(w *repo.Work, head *history.Commit, versions iter.Seq2[lineage.Version, error]) iter.Seq2[judgedVersion, error] {
-	const most = 4096
-	return func(yield func(judgedVersion, error) bool) {
-		var batch []lineage.Version
-		for v, err := range versions {
-			if err != nil {
-				yield(judgedVersion{}, err)
-				return
-			}
-			batch = append(batch, v)
-			if len(batch) < most {
-				continue
-			}
-			if !yieldJudged(w, head, batch, yield) {
-				return
-			}
-			batch = batch[:0]
-		}
-		yieldJudged(w, head, batch, yield)
-	}
-}
-
-func yieldJudged(w *repo.Work, head *history.Commit, batch []lineage.Version, yield func(judgedVersion, error) bool) (more bool) {
-	commits := make([]*history.Commit, len(batch))
-	for i, v := range batch {
-		commits[i] = v.Commit
-	}
-	standings, err := StandingsOf(w, head, commits)
-	for _, v := range batch {
-		if !yield(judgedVersion{v, standings}, err) || err != nil {
-			return false
-		}
-	}
-	return true
+func withStandings(w *repo.Work, head *history.Commit, versions iter.Seq2[lineage.Version, error]) iter.Seq2[Judged[lineage.Version], error] {
+	return judge(w, head, versions, func(v lineage.Version) *history.Commit { return v.Commit })
 }

@@ -29,8 +29,8 @@ type Standings struct {
 	closed map[chunk.Hash]bool
 }
 
-// StandingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
-func StandingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
+// standingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
+func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
 	g := w.Repo.Graph
 	s := &Standings{graph: g, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}}
 	if len(commits) == 0 {
