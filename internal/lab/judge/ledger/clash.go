@@ -122,9 +122,10 @@ func (a side) leavesOut(events set) bool {
 	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.off.meets(events) })
 }
 
-// decidesFor reports whether a decision of the side's has brought back any of these events.
-func (a side) decidesFor(events set) bool {
-	return slices.ContainsFunc(a.among(a.own.and(a.decisions)), func(e *event) bool { return e.on.meets(events) })
+// decidesAbout reports whether a decision of the side's has brought back any of these events, or has left one out
+// together with the commit that wrote it.
+func (a side) decidesAbout(events set) bool {
+	return slices.ContainsFunc(a.among(a.own.and(a.decisions)), func(e *event) bool { return e.on.or(e.off.minus(e.stillHeld)).meets(events) })
 }
 
 // decideDifferently reports whether the sides' last decisions, which haven't seen each other, disagree.
@@ -155,7 +156,7 @@ func passEachOther(base state, ours, theirs side) bool {
 	if ours.leavesOut(base.in.or(theirs.in)) || theirs.leavesOut(base.in.or(ours.in)) {
 		return false
 	}
-	if out := base.seen.minus(base.in); ours.decidesFor(out) || theirs.decidesFor(out) {
+	if out := base.seen.minus(base.in); ours.decidesAbout(out) || theirs.decidesAbout(out) {
 		return false
 	}
 	mine, yours := ours.standing().minus(was), theirs.standing().minus(was)
