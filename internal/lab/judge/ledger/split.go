@@ -127,8 +127,15 @@ func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
 
 func (m meeting) mayWaitWhole(b Branch) bool {
 	waits := m.rowsThatWait(b.Guarded)
+	ruled := map[string]bool{} // a rule holds all of the changes to these tables, decided or not
+	for s := range m.heldByRules(false) {
+		ruled[s.Table] = b.Guarded
+	}
 	return slices.ContainsFunc(m.touched(), func(s *story) bool {
 		ours, theirs := m.sides(s)
+		if ruled[s.Table] && theirs.decides() {
+			return true
+		}
 		return waits[s.row()] != Never && (!b.Splits || theirs.decides() || ours.turnsDown(theirs.in) || m.hasUnknownBase(s))
 	})
 }
