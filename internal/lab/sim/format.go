@@ -112,6 +112,7 @@ func readManifest(data []byte) (m manifest, err error) {
 	}
 	if len(m.snapshot) > 0 {
 		r.Hash()
+		r.Require(!r.Bool()) // no snapshot here is so large that a file lists its packs
 	}
 	r.Bool() // whether the lander merges
 	r.Uint() // how far the joining is claimed
