@@ -85,7 +85,7 @@ func (o *Open) alter(ctx context.Context, l *table.Layout, change func(*table.Sc
 				return err
 			}
 			if !table.SameSchema(now, t.Layout) {
-				if (*tables)[i].Rows, err = o.graph.Env.Carry(ctx, t, now); err != nil {
+				if (*tables)[i].Rows, err = o.graph.Env.CarryWithDefaults(ctx, t, now); err != nil {
 					return err
 				}
 				(*tables)[i].Layout = now

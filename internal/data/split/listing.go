@@ -221,6 +221,10 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 		if row.Shared, err = sharedRow(change); err != nil {
 			return err
 		}
+		if row.Held == "" && row.Shared == "" && layout.Keyless() { // a hidden key would tell nobody which row is meant
+			old, _ := rowops.Decode(layout, change.Key, change.Old) // a damaged row shows as nothing
+			row.Shared = string(rowops.RowAsJSON(layout, old))
+		}
 		if err := l.emitWithReason(row, emit); err != nil {
 			return err
 		}

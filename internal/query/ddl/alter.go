@@ -50,6 +50,9 @@ func (c *change) alter() error {
 // dropKey refuses to leave a foreign key without its target, even if no row uses it: another laptop's may.
 func (c *change) dropKey(l *table.Layout, s *table.Schema) {
 	s.Key = nil
+	for i := range s.Columns {
+		s.Columns[i].Remade = table.NewID() // the rows get new hidden keys, as in a rebuild
+	}
 	for _, link := range c.before.Catalog.Links() {
 		staysUnique := len(link.ParentColumns) > 0 && slices.ContainsFunc(l.Paths[1:], func(p *table.Path) bool {
 			return p.Unique && slices.Equal(slices.Sorted(slices.Values(p.Columns)), slices.Sorted(slices.Values(link.TargetColumns)))

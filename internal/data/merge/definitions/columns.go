@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -161,7 +163,7 @@ func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (b
 	removed := map[uint64]int{}
 	filled, err := m.anyChange(ctx, p, side, func(was, now *table.Row) bool {
 		if now == nil && !was.Column(i).IsNull() {
-			for _, digest := range rowops.Resemblances(l, was) {
+			for _, digest := range resemblancesWith(l, was, i) {
 				removed[digest]++
 			}
 		}
@@ -174,7 +176,7 @@ func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (b
 		if was != nil || now.Column(i).IsNull() || bytes.Equal(now.Raw(i), l.Columns[i].Fill) {
 			return false
 		}
-		for _, digest := range rowops.Resemblances(l, now) {
+		for _, digest := range resemblancesWith(l, now, i) {
 			if removed[digest] > 0 {
 				removed[digest]--
 				return false
@@ -182,6 +184,15 @@ func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (b
 		}
 		return true
 	})
+}
+
+// resemblancesWith is rowops.Resemblances for rows that must agree in column i.
+func resemblancesWith(l *table.Layout, row *table.Row, i int) []uint64 {
+	digests := rowops.Resemblances(l, row)
+	for n := range digests {
+		digests[n] ^= xxh3.Hash(row.Raw(i))
+	}
+	return digests
 }
 
 // mergeDefinitions merges a column that both sides have. Where they disagree it keeps ours.

@@ -66,9 +66,9 @@ func (m *merger) disturbs(ctx context.Context, parent *Table, side Side, link *t
 		return true, nil
 	}
 	return m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
-		if now == nil { // a key that is used again is among the moves
+		if was == nil || now == nil { // a key that is used again is among the moves
 			return !slices.Equal(link.TargetColumns, link.Target.KeyColumns)
 		}
-		return was != nil && slices.ContainsFunc(link.TargetColumns, func(i int) bool { return rowops.Wrote(was, now, i) })
+		return slices.ContainsFunc(link.TargetColumns, func(i int) bool { return rowops.Wrote(was, now, i) })
 	})
 }

@@ -96,6 +96,10 @@ func (m *merger) judge(context.Context) error {
 		}
 	}
 	for _, r := range rows {
+		if r.pairedAt != nil && r.isTangled() {
+			r.pairedAt.parted = true
+			m.grew = true
+		}
 		if err := r.trackNeeds(); err != nil {
 			return err
 		}

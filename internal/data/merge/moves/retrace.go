@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"context"
 
 	"tabletrail/internal/data/history"
@@ -25,11 +26,26 @@ func Retrace(ctx context.Context, g *history.Graph, head, to *history.Commit, re
 		if err := e.ForgetMoves(ctx, l); err != nil {
 			return restored, err
 		}
-		if err := route.Repeat(e, l); err != nil {
+		if err := cmp.Or(route.Repeat(e, l), replaceReusedKeys(ctx, g, e, l, head, to)); err != nil {
 			return restored, err
 		}
 	}
 	return e.Snapshot(ctx)
+}
+
+// replaceReusedKeys records that another row has come to each key which was used again between two commits.
+func replaceReusedKeys(ctx context.Context, g *history.Graph, e *table.Editor, l *table.Layout, a, b *history.Commit) error {
+	for _, pair := range [...][2]*history.Commit{{a, b}, {b, a}} {
+		commits, err := g.Ancestry(pair[0]).MissingOf(history.Editing(history.RefTo(l)), pair[1])
+		if err != nil {
+			return err
+		}
+		changes, err := (&Route{env: g.Env}).Changes(ctx, g, commits, table.TableDelta{To: l})
+		if err := cmp.Or(err, e.RecordMoves(l, changes...)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Repeat records the route's net moves in one table.

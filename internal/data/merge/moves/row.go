@@ -20,6 +20,8 @@ type row struct {
 	twin bool
 	// doubtful says that its key has to do with a move or with a row of the base. If it is new, it is no plain insert.
 	doubtful bool
+	// pairedAt is set if it is two rows with other cells, which the sides inserted under that key.
+	pairedAt *slot
 	// passed says that it has changed its key, or shares a key or a referenced value with another row.
 	passed bool
 	// needy says that it lacks a parent, or is such a parent. An answer may then put either side's version of it.
@@ -261,8 +263,11 @@ func (t *tracker) pairInserts() bool {
 			return false
 		}
 		ours := at.holders[Ours]
-		if (ours.doubtful || r.doubtful) && !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
-			return false
+		if !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
+			if ours.doubtful || r.doubtful || at.parted {
+				return false
+			}
+			ours.pairedAt = at
 		}
 		ours.sides[Theirs] = r.sides[Theirs]
 		ours.misfit = ours.misfit || r.misfit

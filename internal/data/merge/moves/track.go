@@ -45,6 +45,8 @@ type slot struct {
 	cells [3][]byte
 	// holders are the rows that those cells belong to.
 	holders [3]*row
+	// parted says that two rows which were inserted under the key are in a tangle, and so not taken for one.
+	parted bool
 }
 
 // changesOf is Changes, with an error in the stream.

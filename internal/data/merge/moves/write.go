@@ -52,9 +52,12 @@ func (m *merger) tangles() (tangles [][]*row) {
 	return tangles
 }
 
-// isUnsteady reports whether a row has had to do with a move, or has a reference that a side spells otherwise.
+// isUnsteady reports whether a row or a parent has had to do with a move, or it has a reference that a side spells otherwise.
 func (r *row) isUnsteady() bool {
 	for _, side := range allSides {
+		if slices.ContainsFunc(r.sides[side].parents, func(p *row) bool { return p != nil && p.passed }) {
+			return true
+		}
 		for i := range r.sides[side].values {
 			if !r.value(side, i, as(Ours)).Equal(r.value(side, i, as(Theirs))) {
 				return true

@@ -107,7 +107,7 @@ func Rearranged(ctx context.Context, rows tree.Tree, changes []table.KeyChange) 
 }
 
 // CopyColumns copies these columns into a table from other rows of its layout. A row that isn't among those gets the
-// column's Fill. If only is set, it says which present values to replace.
+// column's Fill, or keeps a default that is not constant. If only is set, it says which present values to replace.
 func CopyColumns(ctx context.Context, t table.Table, from tree.Tree, columns []int, only func(value.Value) bool) (tree.Tree, error) {
 	others := from.Cursor()
 	return t.Rows.Apply(ctx, RewriteRows(t.Rows, func(stored Row) ([]byte, error) {
@@ -122,7 +122,7 @@ func CopyColumns(ctx context.Context, t table.Table, from tree.Tree, columns []i
 			}
 		}
 		for _, i := range columns {
-			if only == nil || only(row[i]) {
+			if (only == nil || only(row[i])) && (other != nil || !t.Columns[i].HasLateDefault()) {
 				row[i] = cellOrFill(t.Layout, other, i)
 			}
 		}
