@@ -180,6 +180,27 @@ func (e *Editor) RecordMoves(l *Layout, changes ...KeyChange) error {
 	return e.moves.add(l.keySpace, changes)
 }
 
+// RecordDelete is for a row that is deleted. If it had moved to its key, a row that is inserted there later is a new one.
+func (e *Editor) RecordDelete(l *Layout, key []byte) error {
+	// Replacements need not be written first, so that one statement can delete many such rows.
+	if n := len(e.moves.waiting); n > 0 && !e.moves.waiting[n-1].Replaced {
+		if err := e.moves.flush(context.Background()); err != nil {
+			return err
+		}
+	}
+	if e.moves.built.Root().IsZero() {
+		return nil
+	}
+	data, moved, err := e.moves.built.Get(l.keySpace.entry(key))
+	if !moved {
+		return err
+	}
+	if move, err := decodeMove(key, data); move.Came == nil || err != nil {
+		return err
+	}
+	return e.RecordMoves(l, Replacement(key))
+}
+
 // Moves builds the tree of moves as it now stands, and returns its root.
 func (e *Editor) Moves(ctx context.Context) (chunk.Hash, error) {
 	err := e.moves.flush(ctx)

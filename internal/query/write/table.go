@@ -157,6 +157,14 @@ func (t *Table) Update(old Row, columns []int, values []value.Value, mode Mode) 
 
 // Delete removes a row, as it now stands.
 func (t *Table) Delete(old Row) error {
+	if err := t.writer.editor.RecordDelete(t.Layout, old.Key); err != nil {
+		return err
+	}
+	return t.remove(old)
+}
+
+// remove is Delete for a row whose place another takes.
+func (t *Table) remove(old Row) error {
 	if old.Cells == nil {
 		old.Cells = []byte{}
 	}
@@ -284,7 +292,7 @@ func (t *Table) displace(collisions []*table.Violation) error {
 	for _, v := range collisions {
 		cells, err := t.Get(v.Other)
 		if cells != nil {
-			err = t.Delete(Row{v.Other, cells})
+			err = t.remove(Row{v.Other, cells})
 		}
 		if err != nil {
 			return err
