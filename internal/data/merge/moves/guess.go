@@ -3,6 +3,7 @@ package moves
 import (
 	"bytes"
 	"context"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -62,14 +63,9 @@ func (m *merger) mergeRemovals(ctx context.Context, t *tracker) error {
 	}
 	var batch []removal
 	size := 0
-	for _, r := range t.removed {
-		batch = append(batch, removal{Versions{r.sides[Base].Row, r.sides[Ours].Row, r.sides[Theirs].Row}, r})
-	}
-	for c, err := range t.changesOf(Theirs) {
-		if err == nil && c.Old != nil && t.IsContested(c.Key) && !t.Tracks(c.Key) {
-			batch, err = g.appendRemoval(batch, c)
-			size += rowOverhead + len(c.Old) + len(c.New)
-		}
+	for r, err := range g.removals() {
+		batch = append(batch, r)
+		size += rowOverhead + len(r.Versions[Base].Data) + len(r.Versions[Ours].Data) + len(r.Versions[Theirs].Data)
 		if err == nil && size >= removalBatch {
 			err = g.mergeBatch(ctx, batch)
 			batch = nil
@@ -80,6 +76,30 @@ func (m *merger) mergeRemovals(ctx context.Context, t *tracker) error {
 		}
 	}
 	return g.mergeBatch(ctx, batch)
+}
+
+// removals yields the rows that one side lacks and the other touched, each in memory of its own.
+func (g *guesser) removals() iter.Seq2[removal, error] {
+	return func(yield func(removal, error) bool) {
+		for _, r := range g.removed {
+			row, err := g.unshelveAll(Versions{r.sides[Base].Row, r.sides[Ours].Row, r.sides[Theirs].Row})
+			if !yield(removal{row, r}, err) {
+				return
+			}
+		}
+		for c, err := range g.changesOf(Theirs) {
+			if err == nil && (c.Old == nil || !g.IsContested(c.Key) || g.Tracks(c.Key)) {
+				continue
+			}
+			var ours []byte
+			if err == nil {
+				ours, err = g.Ours(c.Key)
+			}
+			if (ours == nil || c.New == nil || err != nil) && !yield(removalOf(c, ours), err) {
+				return
+			}
+		}
+	}
 }
 
 // findShared notes the keys that both sides inserted.
@@ -95,20 +115,15 @@ func (g *guesser) findShared() error {
 	return nil
 }
 
-// appendRemoval appends a copy of the row of one of their changes, if a side removed it.
-func (g *guesser) appendRemoval(batch []removal, c tree.Change) ([]removal, error) {
-	ours, err := g.Ours(c.Key)
-	if ours != nil && c.New != nil || err != nil {
-		return batch, err
-	}
-	var row removal
+// removalOf returns a copy of the row of one of their changes.
+func removalOf(c tree.Change, ours []byte) (r removal) {
 	key := slices.Clone(c.Key)
 	for side, cells := range [...][]byte{c.Old, ours, c.New} {
 		if cells != nil {
-			row.Versions[side] = rowops.Row{Key: key, Data: slices.Clone(cells)}
+			r.Versions[side] = rowops.Row{Key: key, Data: slices.Clone(cells)}
 		}
 	}
-	return append(batch, row), nil
+	return r
 }
 
 // mergeBatch finds the candidates for some removed rows, in one pass over each side's changes, and decides those rows.

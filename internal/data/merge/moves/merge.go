@@ -120,8 +120,8 @@ func (t *Table) isMoved(key []byte) (bool, error) {
 	return t.trails[Theirs].Touches(key)
 }
 
-// An UnmatchedError means that both sides touched a row of a rebuilt table without a key, and that one side's version
-// of the row can't be found.
+// An UnmatchedError means that a table must clash whole. Either it has no key and was rebuilt, and one side's version of a
+// row that both touched can't be found, or a tangle in it is too large.
 type UnmatchedError struct{ Table *Table }
 
 func (e *UnmatchedError) Error() string { return "the rows of " + e.Table.Name + " can't be matched" }
@@ -151,6 +151,9 @@ type merger struct {
 	Input
 	tables []*tracker
 	links  []*link
+	// shelf holds the large values of the tracked rows, and shelved says where, by their hashes.
+	shelf   *tree.Editor
+	shelved map[chunk.Hash]place
 	// grew is set whenever a key is tracked.
 	grew bool
 	// all are the moves in all of each side's commits, once they are needed.
@@ -158,7 +161,7 @@ type merger struct {
 }
 
 func start(ctx context.Context, in Input) (_ *merger, err error) {
-	m := &merger{Input: in}
+	m := &merger{Input: in, shelf: rowops.EmptyTree(in.Graph.Env).Edit(), shelved: map[chunk.Hash]place{}}
 	byLayout := map[string]*tracker{}
 	for _, t := range in.Tables {
 		byLayout[t.Name] = &tracker{Table: t, merger: m}

@@ -314,6 +314,9 @@ func (t *tracker) readSlots() (err error) {
 		if at.cells[Ours], err = t.Ours(at.key); err != nil {
 			return err
 		}
+		if at.cells[Ours], err = t.shelve(at.key, at.cells[Ours]); err != nil {
+			return err
+		}
 		at.cells[Base] = at.cells[Ours]
 		at.cells[Theirs] = at.cells[Ours]
 		unread[string(at.key)] = at
@@ -337,9 +340,14 @@ func (t *tracker) readChanges(side Side, unread map[string]*slot) error {
 			return err
 		}
 		if at := unread[string(c.Key)]; at != nil {
-			at.cells[Base] = slices.Clone(c.Old)
-			at.cells[Theirs] = at.cells[Base]
-			at.cells[side] = slices.Clone(c.New)
+			was, errWas := t.shelve(c.Key, c.Old)
+			now, errNow := t.shelve(c.Key, c.New)
+			if err := errors.Join(errWas, errNow); err != nil {
+				return err
+			}
+			at.cells[Base] = was
+			at.cells[Theirs] = was
+			at.cells[side] = now
 			delete(unread, string(c.Key))
 		}
 		if len(unread) == 0 {

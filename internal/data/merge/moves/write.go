@@ -127,7 +127,11 @@ func (t *tracker) clear() error {
 // outcome returns the row as the merged table has it, or nothing.
 func (r *row) outcome() (rowops.Row, error) {
 	if r.isTangled() {
-		return withoutMisfits(r.table.Layout, r.spelled(Ours, merged(Ours)))
+		ours, err := r.table.unshelve(r.spelled(Ours, merged(Ours)))
+		if err != nil {
+			return ours, err
+		}
+		return withoutMisfits(r.table.Layout, ours)
 	}
 	if r.goes() {
 		return rowops.Row{}, nil
@@ -139,8 +143,12 @@ func (r *row) outcome() (rowops.Row, error) {
 	}
 	for _, side := range bothSides {
 		if rowops.Same(versions[side].Data, versions[Base].Data) {
-			return rowops.Row{Key: key, Data: versions[side.Other()].Data}, nil
+			return r.table.unshelve(rowops.Row{Key: key, Data: versions[side.Other()].Data})
 		}
+	}
+	versions, err := r.table.unshelveAll(versions)
+	if err != nil {
+		return rowops.Row{}, err
 	}
 	cells, err := r.table.MergeCells(key, versions)
 	return rowops.Row{Key: key, Data: cells}, err
@@ -195,19 +203,23 @@ func (r *row) appendMove(changes []table.KeyChange, key []byte) ([]table.KeyChan
 // report makes the conflict of a tangle. If that comes down to one row it is a delete conflict.
 func (m *merger) report(rows []*row) error {
 	first := rows[slices.IndexFunc(rows, func(r *row) bool { return r.cause })]
+	rows = slices.DeleteFunc(rows, func(r *row) bool {
+		return !r.cause && (r.goes() || r.has(Base) && !r.touched(Ours) && !r.touched(Theirs))
+	})
+	if len(rows) == 1 && first.has(Base) && first.has(Ours) != first.has(Theirs) {
+		first.table.removed = append(first.table.removed, first)
+		return nil
+	}
+	if err := refuseLarge(rows); err != nil {
+		return err
+	}
 	var members []record.Member
 	for _, r := range rows {
 		member, err := r.member()
 		if err != nil {
 			return err
 		}
-		if r.cause || !r.goes() && (!r.has(Base) || r.touched(Ours) || r.touched(Theirs)) {
-			members = append(members, member)
-		}
-	}
-	if len(members) == 1 && first.has(Base) && first.has(Ours) != first.has(Theirs) {
-		first.table.removed = append(first.table.removed, first)
-		return nil
+		members = append(members, member)
 	}
 	if len(members) == 1 {
 		return m.Clash(record.ForTrackedRow(members[0], first.place()))
@@ -226,7 +238,7 @@ func (r *row) member() (member record.Member, err error) {
 	for _, side := range allSides {
 		member.Sides[side] = r.spelled(side, r.answer(side))
 	}
-	if !r.has(Ours) {
+	if member.Sides, err = r.table.unshelveAll(member.Sides); err == nil && !r.has(Ours) {
 		member.Vacated, err = r.ourKey()
 	}
 	return member, err
