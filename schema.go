@@ -28,6 +28,8 @@ type ForeignKey struct {
 	Columns       []string
 	Parent        string
 	ParentColumns []string
+	// OnUpdate is CASCADE, SET NULL, SET DEFAULT, RESTRICT or empty.
+	OnUpdate string
 }
 
 // A Column is one column of a table, or of a query's result.
@@ -63,7 +65,7 @@ func schemaOf(l *table.Layout) *Schema {
 		s.Columns = append(s.Columns, c)
 	}
 	for _, fk := range l.ForeignKeys {
-		s.ForeignKeys = append(s.ForeignKeys, ForeignKey{Table: l.Name, Columns: fk.Columns, Parent: fk.Parent, ParentColumns: fk.ParentColumns})
+		s.ForeignKeys = append(s.ForeignKeys, ForeignKey{Table: l.Name, Columns: fk.Columns, Parent: fk.Parent, ParentColumns: fk.ParentColumns, OnUpdate: fk.OnUpdate})
 	}
 	return s
 }

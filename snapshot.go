@@ -51,7 +51,7 @@ func (s *Snapshot) ForeignKeys() []ForeignKey {
 		}
 		keys = append(keys, ForeignKey{
 			Table: link.Child.Name, Columns: link.Child.Names(link.ChildColumns),
-			Parent: link.Target.Name, ParentColumns: link.Target.Names(link.TargetColumns),
+			Parent: link.Target.Name, ParentColumns: link.Target.Names(link.TargetColumns), OnUpdate: link.OnUpdate,
 		})
 	}
 	return keys

@@ -19,6 +19,18 @@ func additionOf(c tabletrail.Column, typed string, exact bool) (text string, isA
 	return strings.TrimPrefix(text, "="), false, nil
 }
 
+// settledValue reads the value that is typed for a clash. A count has several values then, so none can be added to.
+func settledValue(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
+	if c.Type != "COUNTER" || typed == nil {
+		return parseCell(c, typed)
+	}
+	text := strings.TrimSpace(*typed)
+	if strings.HasPrefix(text, "+") || strings.HasPrefix(text, "-") {
+		return tabletrail.Value{}, wrongValue(c, "%s doesn't say which of the counts it changes. Type the count itself, or =-3 for one below zero.", quoted(text))
+	}
+	return parseCell(c, new(strings.TrimPrefix(text, "=")))
+}
+
 // takeAdditions returns a stored row's edits without those that add to a count, and the amounts of those by position.
 func takeAdditions(t *tabletrail.Table, edits []cellEdit, exact bool) (sets []cellEdit, amounts map[int]int64, err error) {
 	amounts = map[int]int64{}

@@ -142,8 +142,10 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 	if err != nil {
 		return nil, nil, err
 	}
-	id, err = w.store(ctx, edit.Key, cells, amounts)
-	return id, before, attempt{state.Working(), t, edit.Key, cells}.reword(err)
+	if id, err = w.store(ctx, edit.Key, cells, amounts); err != nil {
+		return nil, nil, attempt{state.Working(), t, edit.Key, cells}.reword(err)
+	}
+	return id, before, requireLinksKept(ctx, state.Working(), w.editor.State().Working(), t)
 }
 
 // store inserts a row if id is empty. Otherwise it sets some of that row's cells, and adds amounts to others.

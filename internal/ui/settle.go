@@ -48,7 +48,7 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 	}
 	if in.Take == "value" {
 		o.Take = ""
-		o.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return parseCell(c, in.Value) }
+		o.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return settledValue(c, in.Value) }
 	}
 	o.Confirm = func(before, after *tabletrail.State) error {
 		if o.Value != nil {

@@ -17,7 +17,7 @@ var (
 	// oneGroup is a thousand and more to some people, and a number with three decimals to others.
 	oneGroup = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
 	// abbreviated is how a spreadsheet shows a long whole number, such as an id, without its last digits.
-	abbreviated = regexp.MustCompile(`^[+-]?\d([.,]\d{1,10})?E\+1[1-8]$`)
+	abbreviated = regexp.MustCompile(`^[+-]?\d([.,]\d{1,10})?E\+(0\d|1[0-8])$`)
 )
 
 func isText(c tabletrail.Column) bool { return c.Type == "TEXT" || c.BaseType() == "VARCHAR" }

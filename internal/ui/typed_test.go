@@ -23,6 +23,7 @@ func TestANumberIsReadAsItWasMeantOrRefused(t *testing.T) {
 	l.refusesEdit(add("t", object{"n": "3,5"}), "“3,5” doesn't fit n: it is not a whole number")
 	l.refusesEdit(add("t", object{"n": "1.23457E+14"}), "last digits")
 	l.refusesEdit(add("t", object{"n": "1,23457E+14"}), "last digits")
+	l.refusesEdit(add("t", object{"n": "1.2E+08"}), "last digits") // as a narrow column shows 123456789
 	l.refusesEdit(add("t", object{"r": "1,2,3"}), "not a number")
 }
 

@@ -1,7 +1,7 @@
 // What is done to several cells at once: copying, pasting, clearing and filling. Each is one step to undo.
 import { call } from "../api.js";
 import { Refusal } from "../dialog.js";
-import { count, isNumber, number } from "../format.js";
+import { count, isNumber, isText, number } from "../format.js";
 import { editsOf, latestCell } from "./edits.js";
 
 /** The most rows that are changed at once. */
@@ -37,14 +37,6 @@ export function valuesOf(table, rows, { top, bottom, left, right }) {
 }
 
 /**
- * Returns a block's value if it has only one, which can be typed as any other.
- * @param {Cell[][]} block
- */
-export function singleValue([row, ...others]) {
-  return others.length === 0 && row.length === 1 && /^[^\t\r\n]/.test(row[0] ?? " ") ? row[0] ?? "" : undefined;
-}
-
-/**
  * Lays a block over the columns, and returns each row's cells. A first row of column names says where its cells go.
  * @param {Cell[][]} block
  * @param {Column[]} columns
@@ -54,6 +46,9 @@ export function singleValue([row, ...others]) {
 export function layOut(block, columns, left) {
   const named = block[0].map((cell) => columns.findIndex((column) => column.name.toLowerCase() === cell?.trim().toLowerCase()));
   const isHeaded = block.length > 1 && !named.includes(-1) && new Set(named).size === named.length && (named.length > 1 || named[0] === left);
+  if (isHeaded && named.length === 1 && isText(columns[left].type)) {
+    throw new Refusal(`Nothing was pasted: “${block[0][0]}” may be the column's name, or its first value. Copy the cells below that one, and type it if it is a value.`);
+  }
   const rows = isHeaded ? block.slice(1) : block;
   if (rows.length > mostRows) throw new Refusal(`Nothing was pasted: that is ${count(rows.length, "row")}, and the most is ${number(mostRows)}. Import takes a file of any size.`);
   const width = rows.reduce((most, row) => Math.max(most, row.length), 0);
@@ -74,9 +69,9 @@ export function refuseDoubtful(block, columns) {
     throw new Refusal('Nothing was pasted: some cells seem to hold only a ditto mark ("). Write their values out, and copy them again.');
   }
   const numbers = cells.filter(({ position }) => isNumber(columns[position].type)).map(({ value }) => value?.trim() ?? "");
-  const comma = numbers.find((text) => /,(\d{1,2}|\d{4,})$|^[+-]?0?,\d+$|\.\d{3},\d+$/.test(text));
+  const continental = numbers.find((text) => /,(\d{1,2}|\d{4,})$|^[+-]?0?,\d+$|\d{4},\d+$|\.\d{3}[,.]\d+$/.test(text));
   const point = numbers.find((text) => /^[+-]?[1-9]\d{0,2}\.\d{3}$/.test(text));
-  if (comma && point) throw new Refusal(`Nothing was pasted: beside ${comma}, ${point} may mean ${point.replace(".", "")}. Take out the marks between thousands, and copy it again.`);
+  if (continental && point) throw new Refusal(`Nothing was pasted: beside ${continental}, ${point} may mean ${point.replace(".", "")}. Take out the marks between thousands, and copy it again.`);
 }
 
 /**

@@ -22,7 +22,7 @@ import { isOnward, moveOf } from "./selection.js";
  * @param {(event: KeyboardEvent) => boolean} grid.press is given the keys while the box is closed, and reports whether it took one
  * @param {(cells: EditedCell[], move: string, blind: boolean) => void} grid.closed has no cells if nothing was typed. blind means that
  *   the person asked to amend a value which couldn't be shown
- * @param {(block: Cell[][]) => string | undefined} grid.paste is given what is pasted while the box is closed, and returns what to type of it
+ * @param {(block: Cell[][]) => void} grid.paste is given what is pasted while the box is closed
  * @param {(files: File[]) => boolean} grid.takeFiles is given the files that are pasted, and reports whether it took them
  * @param {(needed: boolean) => HTMLElement | undefined} grid.cell the selected one
  */
@@ -73,7 +73,7 @@ export function cellEditor(table, grid) {
     const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
     parents = link && picker(input, link, column.name, (values, named) => pick(page, link, position, values, named));
     box.standFor(column.type, value);
-    fill(hint, link ? `One of ${visible(link.table)}: type a few letters of its name` : hintFor(column.type));
+    fill(hint, link ? `One of ${visible(link.table)}: type a few letters of its name` : [hintFor(column.type), column.type === "COUNTER" && ", or +3 to add 3"]);
     // Whoever types over cell after cell wants to see the rows, and not buttons.
     fill(below, parents?.list, (!typing || link) && hint, box.extra, !typing && buttons);
     input.ariaLabel = `Value of ${column.name}`;
@@ -157,6 +157,10 @@ export function cellEditor(table, grid) {
       return true;
     }
     const isVertical = move === "ArrowUp" || move === "ArrowDown";
+    if (typedOver && move && !isOnward(move) && (withControl || event.shiftKey && isVertical) && !input.value.includes("\n")) {
+      finish("");
+      return grid.press(event); // which jumps, or selects a block
+    }
     const skipsList = event.key === "Escape" ? !touched : isVertical && typedOver && parents?.isWholeKey();
     if (!skipsList && parents?.takes(event)) return true;
     const arrowLeaves = !event.shiftKey && (typedOver ? !input.value.includes("\n") : isVertical && input.rows === 1);
@@ -190,8 +194,7 @@ export function cellEditor(table, grid) {
     event.stopPropagation();
     if (grid.takeFiles([...(event.clipboardData?.files ?? [])])) return;
     const pasted = event.clipboardData && pastedBlock(event.clipboardData);
-    const single = pasted ? grid.paste(pasted) : undefined;
-    if (single !== undefined) type(single);
+    if (pasted) grid.paste(pasted);
   }, { capture: true });
 
   element.onkeydown = (event) => {

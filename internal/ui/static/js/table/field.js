@@ -8,7 +8,7 @@ import { isText } from "../format.js";
 export function hintFor(type) {
   const [, name, size, scale] = /^(\w+)(?:\((\d+)(?:,(\d+))?\))?/.exec(type) ?? [];
   return {
-    INTEGER: "A whole number", COUNTER: "A tally: a whole number, or +3 to add 3", REAL: "A number, such as 3.5", DECIMAL: `A number with up to ${scale ?? 0} decimals`,
+    INTEGER: "A whole number", COUNTER: "A tally: a whole number", REAL: "A number, such as 3.5", DECIMAL: `A number with up to ${scale ?? 0} decimals`,
     VARCHAR: `Text, up to ${size} characters`, BOOLEAN: "Yes or no", DATE: "A date, such as 2026-03-01", JSON: "JSON", UUID: "A UUID",
     FILE: "A photo or another file: drop it here, or paste it. ",
     BLOB: "Bytes, in hexadecimal", TIMESTAMP: "Such as 2026-03-01 14:30+02:00; UTC without an offset",

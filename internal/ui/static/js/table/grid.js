@@ -4,7 +4,7 @@ import { attach, choose } from "../attached/attach.js";
 import { fileOf } from "../attached/cell.js";
 import { openFile } from "../attached/open.js";
 import { Refusal } from "../dialog.js";
-import { singleValue } from "./blocks.js";
+import { refuseDoubtful } from "./blocks.js";
 import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
@@ -234,13 +234,18 @@ export function grid(table, listing, signal, on) {
   }
 
   /**
-   * Takes what is pasted while the editor is closed. It returns a single value, which is to be typed as any other.
+   * Saves what is pasted while the editor is closed. A single value is entered as a typed one is, so a run of Tabs goes on.
    * @param {Cell[][]} block
    */
   function paste(block) {
-    const single = keysWait() || isBlock(selected) ? undefined : singleValue(block);
-    if (single === undefined) act(() => commands.paste(block));
-    return single;
+    act(() => {
+      if (isBlock(selected) || block.flat().length > 1) return commands.paste(block);
+      const cells = [{ position: selected.at.column, value: block[0][0] }];
+      refuseDoubtful([cells], page.columns);
+      on.say("");
+      enter(cells, false);
+      return select(selected);
+    });
   }
 
   /** @type {Record<string, (() => unknown) | undefined>} What keys do with Ctrl, or ⌘. */
