@@ -74,7 +74,7 @@ func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
 				return a.value, a.err
 			}
 			rc.live = slices.DeleteFunc(rc.live, func(b *attempt[T]) bool { return a == b })
-			if failed == nil || errors.Is(failed.err, ErrNotSent) || rc.link.hasAnswer(a.trace) {
+			if failed == nil || errors.Is(failed.err, ErrNotSent) || rc.link.hasAnswer(a.trace) && !errors.Is(a.err, ErrNotSent) {
 				failed = a
 			}
 		case <-timer.C:

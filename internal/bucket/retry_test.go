@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -198,6 +199,28 @@ func TestSilentSwapIsHedgedAndNeverCalledNotApplied(t *testing.T) {
 					t.Errorf("fate %d, taken %t: %v", second, taken, err)
 				}
 			})
+		}
+	}
+}
+
+func TestSwapIsNotAppliedOnlyIfNoAttemptIsInDoubt(t *testing.T) {
+	fates := []fate{fine, refuse, blackHole, fail, throttle, deny, stall, lose, dawdle, portal}
+	isInDoubt := func(f fate) bool { return slices.Contains([]fate{fine, fail, stall, lose, dawdle}, f) }
+	for _, first := range fates {
+		for _, second := range fates {
+			for _, third := range fates {
+				onLink(t, field, func(t *testing.T, h *simHost, b bucket.Bucket) {
+					warm(t, h, b)
+					script := []fate{first, second, third}
+					h.script(script...)
+					_, err := b.Swap(t.Context(), "manifest", "", []byte("x"))
+					sent := script[:h.requests.Load()]
+					_, missing := h.files.Get(t.Context(), "manifest", bucket.GetOptions{})
+					if err == nil && missing != nil || bucket.NotApplied(err) && slices.ContainsFunc(sent, isInDoubt) {
+						t.Errorf("fates %d: %v", sent, err)
+					}
+				})
+			}
 		}
 	}
 }

@@ -35,6 +35,7 @@ const (
 	cut    // half of the body comes, and then an error
 	freeze // half of the body comes, and then nothing
 	dawdle // the host takes five seconds
+	portal // a network's login page answers, slowly, in the host's place
 )
 
 // A simHost is a bucket behind a link on which all requests take turns, 8 KB at a
@@ -113,6 +114,11 @@ func (h *simHost) exchange(ctx context.Context, upload int, apply func() (int, e
 		}
 	}
 	if f == refuse {
+		return 0, bucket.ErrNotSent
+	}
+	if f == portal {
+		trace.Received(256)
+		wait(ctx, 2*time.Second)
 		return 0, bucket.ErrNotSent
 	}
 	h.up.carry(ctx, 400+upload, h.linkShape.up, func(_, left int) {
