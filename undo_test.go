@@ -250,6 +250,24 @@ func TestAReopenedMergeBringsNothingDiscardedToTheHost(t *testing.T) {
 	}
 }
 
+func TestAFileValueThatLostNeverReachesTheHost(t *testing.T) {
+	for _, undoes := range []bool{false, true} {
+		ana, ben := newPair(t)
+		clash(ana, ben, phone)
+		ana.commit("UPDATE trail_conflicts SET take = 'ours'")
+		if undoes {
+			ana.undo(1)
+		}
+		ana.exec("UPDATE t SET note = 'fine' WHERE k = 'a'")
+		ana.sync()
+		ben.sync()
+		if ana.hostHas(phone) {
+			t.Errorf("with undo: %v, the host has the number", undoes)
+		}
+		wantAnswers(t, ben.db, map[string]string{"SELECT count(*) FROM trail_resolutions": "1", "SELECT note FROM t WHERE k = 'a'": "fine"})
+	}
+}
+
 func TestACountThatWasTakenBackStaysOffTheHostAndIsNotCountedAgain(t *testing.T) {
 	const number = 447700900123
 	typed := fmt.Sprint(number)

@@ -53,8 +53,9 @@ type record struct {
 	moves    []move
 	verdicts []verdict
 	entries  []entry
-	// joiner is the request whose owner is asked to join the log, if any is.
-	joiner id
+	// joiner is the request whose owner is asked to join the log, if any is. Its job begins with the record jobFirst.
+	joiner   id
+	jobFirst int
 }
 
 // An entry is work in the queue: one pack, or a list of them.
@@ -169,7 +170,9 @@ func readRecord(r *wire.Reader) record {
 		const jobTag = 4
 		tag, data := r.Uint(), r.Text()
 		if tag == jobTag {
-			copy(rec.joiner[:], data)
+			job := wire.NewReader([]byte(data))
+			rec.joiner = readID(job)
+			rec.jobFirst = int(job.Uint())
 		}
 	}
 	return rec

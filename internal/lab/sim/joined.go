@@ -40,16 +40,15 @@ func (n joinedName) of(data []byte) string {
 }
 
 // checkJoined holds a laptop's joined file to the log, and the laptop to having finished its own sync first,
-// unless a lander gave it the job.
+// unless the file is part of its job.
 func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 	a.world.result.Counts["joined files written by "+by.verb]++
-	hasJob := slices.ContainsFunc(a.log, func(rec record) bool { return a.world.drawers[rec.joiner] == by })
-	if by.verb == "sync" && !by.upToDate && !hasJob {
-		return fmt.Errorf("%s joined before it was up to date", by)
-	}
 	n, err := readJoinedName(name)
 	if err != nil || n.of(data) != name || n.last > len(a.log) || !bytes.Equal(n.lastID, a.log[n.last-1].id[:]) {
 		return fmt.Errorf("%s is not the name of these bytes, in this log: %w", name, err)
+	}
+	if by.verb == "sync" && !by.upToDate && !a.isJobOf(by, n) {
+		return fmt.Errorf("%s joined records %d to %d before it was up to date, and had no such job", by, n.after+1, n.last)
 	}
 	chunks, err := readPack(data)
 	if err != nil {
@@ -64,6 +63,22 @@ func (a *auditor) checkJoined(by *process, name string, data []byte) error {
 		return fmt.Errorf("%s does not say what records %d to %d do", name, n.after+1, n.last)
 	}
 	return a.checkJoinedChunks(name, n, chunks)
+}
+
+// isJobOf reports whether a stretch lies within a job that a lander gave to a process, or within another's job shortly before it.
+func (a *auditor) isJobOf(by *process, n joinedName) bool {
+	const reach = 256
+	for own, given := range a.log {
+		if a.world.drawers[given.joiner] != by {
+			continue
+		}
+		for i := max(0, given.jobFirst-1-reach); i <= own; i++ {
+			if first := a.log[i].jobFirst; first > 0 && first <= n.after+1 && n.last <= i+1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkJoinedChunks checks that a joined file has every chunk that its records made reachable.
