@@ -66,5 +66,5 @@ test("cells that Calc copied are pasted as it showed them, and come back to it a
   await ask({ copy: [[["one cell\nof two lines", "@"]]] });
   await cell(0, 5).click();
   await type("{Control+v}{Enter}");
-  await comesToHold(dir, "SELECT id, replace(replace(note, char(10), '|'), '\"', '*') FROM t", ["1,one cell|of two lines", "2,5* étang 🐟", "3,"]);
+  await comesToHold(dir, "SELECT id, replace(replace(note, char(10), '¶'), '\"', '*') FROM t", ["1,one cell¶of two lines", "2,5* étang 🐟", "3,"]);
 });

@@ -59,17 +59,24 @@ async function drawThumbnail(holder) {
   fill(holder, canvas);
 }
 
-const inSight = new IntersectionObserver((entries) => {
-  for (const { target, isIntersecting } of entries) {
-    if (isIntersecting || !target.isConnected) inSight.unobserve(target);
-    if (isIntersecting) drawThumbnail(target);
-  }
-});
+/** @type {IntersectionObserver | undefined} It is made when first needed, so that this file loads outside a browser too. */
+let inSight;
+
+/** @param {Element} holder */
+function drawInSight(holder) {
+  inSight ??= new IntersectionObserver((entries, observer) => {
+    for (const { target, isIntersecting } of entries) {
+      if (isIntersecting || !target.isConnected) observer.unobserve(target);
+      if (isIntersecting) drawThumbnail(target);
+    }
+  });
+  inSight.observe(holder);
+}
 
 /** @param {Attached} file has just been fetched */
 export function redrawThumbnails(file) {
   for (const holder of document.querySelectorAll(".thumbnail")) {
-    if (shown.get(holder)?.sha256 === file.sha256) inSight.observe(holder);
+    if (shown.get(holder)?.sha256 === file.sha256) drawInSight(holder);
   }
 }
 
@@ -77,6 +84,6 @@ export function redrawThumbnails(file) {
 export function showFile(file) {
   const holder = h("span", "thumbnail", icon("file"));
   shown.set(holder, file);
-  inSight.observe(holder);
+  drawInSight(holder);
   return h("span", "attached", holder, h("span", {}, visible(file.name)), h("small", {}, sizeText(file.size)));
 }
