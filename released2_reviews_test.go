@@ -69,7 +69,8 @@ func TestADecisionThatFormat2PutBackMeetsAnother(t *testing.T) {
 	survey.laptop("tom").syncWith("")
 	ines := survey.curator()
 	must(ines.db.Review(t.Context(), tabletrail.ReviewOptions{}))
-	ines.wantAnswer("SELECT min(ours || ' ' || theirs) FROM trail_conflicts WHERE column_name = 'a'", "ann bob")
+	ines.wantAnswer("SELECT min(ours || ' ' || theirs) FROM trail_conflicts WHERE column_name = 'a'", "bob ann")
+	ines.exec("UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'a'")
 	ines.take("ours")
 	ines.wantAnswer("SELECT a || ' ' || b FROM t WHERE id = 'r'", "ann dan")
 }

@@ -1,5 +1,7 @@
 # A review of many is a series of reviews of one
 
+**The shortcuts that this describes, and the two differences that it allows, are gone.** See [the last section](#no-shortcuts).
+
 Timings are from a shared 32-core machine whose load average was between 40 and 100, so differences under a half mean little.
 
 ## The problem
@@ -99,3 +101,22 @@ the tree's own limit. The cells are held at ours instead, as in a cell conflict.
 **Long index entries.** Refusing them would still leave old hosts that hold one, and merges that make one from two legal values. So they work. Cutting an entry and adding its
 hash loses the order of values that start alike, and with it GROUP BY. They get their rank among those instead, which is rewritten when one comes or goes.
 That is slow only for thousands of values that share their first 16 KB.
+
+## No shortcuts
+
+The answers that skipped their turn could differ from one at a time, and three of the five later fixes were to them. A value that equalled ours was also taken for keeping it, so two equal sums counted once.
+Every answer is now carried out in its turn (b3a07e8), and a constraint that a later branch mends is asked about all the same (747b123).
+
+Two more went later. A turn without answers was opened only if its kind of conflict needed that; now each turn that clashes is (2712ab9). And a cell's `ours` showed what later branches had made of it.
+That went by key, so after a later answer it could show another row, and the model then added a count to itself. It now shows what the cell has in its own turn (4851196).
+
+`BenchmarkAnswers`, with one cell conflict on each branch and 500,000 rows, in ms. These are single runs on a busy machine.
+
+| branches | | open | first answer | all but one of the others |
+| --- | --- | --- | --- | --- |
+| 60 | before 2712ab9 | 12 | 11 | 45 |
+| 60 | after | 21 | 23 | 29 |
+| 400 | before 2712ab9 | 90 | 52 | 216 |
+| 400 | after | 293 | 261 | 269 |
+
+Writing a real commit after each turn would make the two ways equal by construction. I worked it through, and didn't build it: the moves of those commits would have to be joined into the review's own, which took back most of the lines that it saved.

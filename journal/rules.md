@@ -1,5 +1,7 @@
 # Rules, and rejecting work
 
+**Partly replaced by [rule-conflicts.md](rule-conflicts.md) and [decisions.md](decisions.md).** A rule now gives conflict rows, `most-rows` lets new rows land, and there are no verdicts. Where rules live, and how rows are counted, still stand.
+
 A mistyped `WHERE` emptied everyone's table with "up to date", and following the review guide landed 117,357 deletions that nothing mentioned and nobody could refuse.
 
 ## Where rules live

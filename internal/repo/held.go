@@ -25,11 +25,11 @@ func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
 	branches = heard
 	for _, name := range branches.Names() {
 		head, err := w.Repo.Graph.Load(branches[name])
+		if err == nil {
+			err = s.Await(head)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if head.WaitsForReview() {
-			s.Reviews = append(s.Reviews, head)
 		}
 	}
 	return s, nil

@@ -45,7 +45,8 @@ func (h *host) land(tip *history.Commit) split.Outcome {
 	}
 	m, err := merge.Start(h.Context(), h.repo.Graph, h.shared)
 	h.ok(err)
-	splitter := &split.Splitter{Graph: h.repo.Graph, Rules: h.rules, Reviews: h.reviews}
+	splitter := &split.Splitter{Graph: h.repo.Graph, Rules: h.rules}
+	h.ok(splitter.Await(h.reviews...))
 	out, err := splitter.Split(h.Context(), m, tip)
 	h.ok(err)
 	if out.Lands != nil {

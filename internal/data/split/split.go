@@ -39,13 +39,13 @@ import (
 type Splitter struct {
 	Graph *history.Graph
 	Rules rules.Rules
-	// Reviews are the heads of the branches that wait to be merged into it. More may be appended at any time.
-	Reviews []*history.Commit
 	// Elsewhere is set for every branch but main on the survey's home, where work lands or waits whole. H means "not on
 	// this branch yet" only where it was made. On any other branch that it is merged into, it takes the rows back.
 	Elsewhere bool
 
-	behind dispute.HeldWork
+	// reviews are the commits that write held rows again, and that wait to be merged into the branch.
+	reviews []*history.Commit
+	behind  dispute.HeldWork
 }
 
 // An Outcome says what becomes of a backlog.
@@ -69,7 +69,7 @@ type Outcome struct {
 // MayHold reports whether part of a backlog may have to wait even if it merges cleanly. Its commits are those that the
 // merger lacks, oldest first.
 func (s *Splitter) MayHold(ctx context.Context, merger func(context.Context) (*merge.Merger, error), commits []*history.Commit) (bool, error) {
-	if near, err := s.behind.MayBeIn(s.Graph, s.Reviews, commits[len(commits)-1]); near || err != nil {
+	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); near || err != nil {
 		return near, err
 	}
 	if !s.Elsewhere && slices.ContainsFunc(commits, dispute.TakesOut) {

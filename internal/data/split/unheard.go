@@ -16,6 +16,26 @@ import (
 // work, H looks like someone who took the held rows back. If the work touches those rows, it is therefore first joined
 // with R, which undoes H, and then split anew. The review so shows the laptop's last word.
 
+// Await tells the splitter of review branches, by their heads. Work that was joined with held rows may wait whole, and
+// those rows then still wait behind it.
+func (s *Splitter) Await(heads ...*history.Commit) error {
+	for _, head := range heads {
+		if head.WaitsForReview() {
+			s.reviews = append(s.reviews, head)
+		}
+		for i := 0; i < len(head.Parents) && len(head.Fields.Tagged(history.TagJoined)) > 0; i++ {
+			parent, err := s.Graph.Load(head.Parents[i])
+			if err == nil {
+				err = s.Await(parent)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Unheard returns the reviews of the splits that a shared branch has made of some work, and that its tip has not heard of.
 func (s *Splitter) Unheard(shared, tip *history.Commit) ([]*history.Commit, error) {
 	return s.unheard(s.Graph.Ancestry(shared).Contains, tip)
@@ -23,11 +43,11 @@ func (s *Splitter) Unheard(shared, tip *history.Commit) ([]*history.Commit, erro
 
 // unheard is Unheard, given what the shared branch has.
 func (s *Splitter) unheard(shared func(*history.Commit) (bool, error), tip *history.Commit) (unheard []*history.Commit, err error) {
-	if near, err := s.behind.MayBeIn(s.Graph, s.Reviews, tip); !near {
+	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, tip); !near {
 		return nil, err
 	}
 	own := s.Graph.Ancestry(tip)
-	for _, review := range s.Reviews {
+	for _, review := range s.reviews {
 		has, err := dispute.StillHas(s.Graph, own, review)
 		if err != nil {
 			return nil, err
@@ -216,7 +236,7 @@ func (b *backlog) holdAfter(ctx context.Context, review *history.Commit) error {
 // Holder returns the review that holds rows which a commit changed, and which a head therefore lacks, or nil.
 func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*history.Commit, error) {
 	own := s.Graph.Ancestry(head)
-	for _, review := range s.Reviews {
+	for _, review := range s.reviews {
 		work, err := s.Graph.WorkBehind(review)
 		if err != nil {
 			return nil, err

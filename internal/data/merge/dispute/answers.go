@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -12,6 +13,9 @@ import (
 
 // A spot is a row under one of its keys or, with an empty key, the definition of a table or view.
 type spot struct{ name, key string }
+
+// answers are those of one side.
+type answers map[spot][]Place
 
 func (p Place) spots() []spot {
 	spots := slices.Repeat([]spot{{name: table.Fold(p.Name)}}, max(len(p.Keys), 1))
@@ -27,8 +31,15 @@ func (p Place) meets(other Place) bool {
 	if p.Keys != nil {
 		return p.Column < 0 || other.Column < 0 || p.Column == other.Column
 	}
+	if p.Answer.IsOverRule() || other.Answer.IsOverRule() {
+		return false
+	}
 	own, others := p.Answer.Get("column_name"), other.Answer.Get("column_name")
 	return (own.IsNull() || others.IsNull() || own.Equal(others)) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
+}
+
+func (p Place) turnsDown() bool {
+	return p.Answer.IsOverRule() && rowops.TextOf(p.Answer.Get("take")) != record.Theirs.String()
 }
 
 func (p Place) keepsRow() bool {
@@ -50,40 +61,68 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	doubts := slices.Concat(underWholeTables(ours, theirs), underWholeTables(theirs, ours))
-	var agreed []bases.Doubt
-	for at, answers := range theirs {
-		for _, a := range answers {
+	return cmp.Or(m.markPairs(ctx, ours, theirs), m.markUnderTables(ctx, ours, theirs), m.markUnderTables(ctx, theirs, ours))
+}
+
+// markPairs marks where two answers meet. Those that agree go first, since two others may differ in the same place.
+func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) {
+	var agreed, others []bases.Doubt
+	for at, list := range theirs {
+		for _, a := range list {
 			for _, b := range ours[at] {
 				if d, meets, err := m.meeting(a, b); err != nil {
 					return err
 				} else if d.Becomes != nil {
 					agreed = append(agreed, d)
 				} else if meets {
-					doubts = append(doubts, d)
+					others = append(others, d)
 				}
 			}
 		}
 	}
-	for _, d := range append(agreed, doubts...) { // two other answers may differ where these agree
-		if err := m.Marker.Mark(ctx, d); err != nil {
-			return err
+	for _, d := range append(agreed, others...) {
+		err = cmp.Or(err, m.Marker.Mark(ctx, d))
+	}
+	return err
+}
+
+// markUnderTables marks the rows that one side answered about, if the other's answer about their table covers them.
+func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
+	for at, list := range own {
+		for _, a := range list {
+			for _, b := range other[spot{name: at.name}] {
+				covers, err := m.covers(b, a)
+				if covers && at.key != "" {
+					err = m.Marker.Mark(ctx, a.Doubt)
+				}
+				if err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
 }
 
-// underWholeTables returns the rows that one side answered about, in the tables that the other answered about as a whole.
-func underWholeTables(own, other map[spot][]Place) (doubts []bases.Doubt) {
-	isWhole := func(p Place) bool { return p.Answer.Get("column_name").IsNull() }
-	for at, answers := range own {
-		if at.key != "" && slices.ContainsFunc(other[spot{name: at.name}], isWhole) {
-			for _, a := range answers {
-				doubts = append(doubts, a.Doubt)
-			}
-		}
+// covers reports whether an answer about a table is also one to the question that a row's answer settled. It is if it
+// took the table whole, or accepted work which the other had too.
+func (m Merge) covers(whole, row Place) (bool, error) {
+	if !whole.Answer.IsOverRule() {
+		return whole.Answer.Get("column_name").IsNull(), nil
 	}
-	return doubts
+	accepted, err := m.Graph.Load(whole.Answer.TheirCommit)
+	if err != nil {
+		return false, err
+	}
+	had := m.Graph.Ancestry(cmp.Or(row.Commit, m.Heads[record.Ours]))
+	if row.Commit == nil {
+		source, err := m.Graph.Load(row.Answer.TheirCommit)
+		if err != nil {
+			return false, err
+		}
+		had.Add(source)
+	}
+	return showsAny(m.Graph, had, []*history.Commit{accepted})
 }
 
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
@@ -121,19 +160,19 @@ func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {
 }
 
 // answersIn returns the answers that one side gave, in commits and since, in the terms of the base. It leaves out those
-// to rules, which take work in or out.
-func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution) (map[spot][]Place, error) {
+// that turn work down, which a commit of its own takes out.
+func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution) (answers, error) {
 	catalog, err := m.Base.Catalog(m.Graph)
 	if err != nil {
 		return nil, err
 	}
 	toBase := rowops.NewConverters(catalog)
-	answers := map[spot][]Place{}
+	all := answers{}
 	add := func(p Place) {
 		var ok bool
-		if p.Doubt, ok = p.In(toBase); ok && !p.Answer.IsOverRule() {
+		if p.Doubt, ok = p.In(toBase); ok && !p.turnsDown() {
 			for _, at := range p.spots() {
-				answers[at] = append(answers[at], p)
+				all[at] = append(all[at], p)
 			}
 		}
 	}
@@ -152,5 +191,5 @@ func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution) (m
 			add(p)
 		}
 	}
-	return answers, nil
+	return all, nil
 }

@@ -71,6 +71,11 @@ func Possible(theirs []*history.Commit) bool {
 
 // Mark marks each place in dispute. It returns the commits that take disputed work out, for the merge's commit to record.
 func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
+	for side, commits := range m.Commits { // what was turned down whole neither decides nor takes out anything
+		if m.Commits[side], err = m.Graph.Standing(commits); err != nil {
+			return nil, err
+		}
+	}
 	if err := m.markAnswers(ctx); err != nil {
 		return nil, err
 	}

@@ -124,7 +124,9 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 		if err != nil {
 			return verdict, err
 		}
-		l.splitter.Reviews = append(l.splitter.Reviews, out.Waits)
+		if err := l.splitter.Await(out.Waits); err != nil {
+			return verdict, err
+		}
 		verdict.Outcome = format.InReview
 		verdict.Clashes += out.Clashes
 		verdict.Held += out.Rows

@@ -1,6 +1,7 @@
 package merging
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -33,7 +34,8 @@ type lane struct {
 
 func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
-	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g, Reviews: reviews}}
+	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g}}
+	err = cmp.Or(err, l.splitter.Await(reviews...))
 	for _, name := range remote.Reviews(refs, branch) {
 		if remote.IsUntried(name) {
 			l.untried = append(l.untried, refs[name])
