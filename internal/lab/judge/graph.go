@@ -118,6 +118,7 @@ func (g *Graph) enter(hash string) {
 	switch {
 	case strings.HasPrefix(c.Message, takesOutAll):
 		entry.StandsFor = c.Parents[1]
+		entry.TakesAll = true
 	case strings.HasPrefix(c.Message, takesOutSome), strings.HasPrefix(c.Message, keepsOthers):
 		entry.StandsFor = c.Parents[0]
 	case c.HoldsBack():

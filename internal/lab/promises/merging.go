@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,8 +15,8 @@ import (
 )
 
 // placeRow is the row of a conflict row's place. It is empty for one of kind rule.
-const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN table_name IN ('cells', 'tallies') THEN (row_key ->> 0) || ''
-	ELSE coalesce(coalesce(ours, theirs) ->> 'work', 'no row') END`
+const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN row_key IS NULL THEN 'no row' WHEN table_name IN ('cells', 'tallies') THEN (row_key ->> 0) || ''
+	ELSE coalesce(ours, theirs) ->> 'work' END`
 
 // A question is the conflict rows that one source has at one place.
 type question struct {
@@ -28,9 +29,20 @@ func (q question) place() ledger.Place {
 	return ledger.Place{Table: q.Table, Row: q.Row, Column: q.Column}
 }
 
-func (q question) where() string {
-	return fmt.Sprintf("WHERE source = '%s' AND table_name = '%s' AND coalesce(column_name, '') = '%s' AND %s = '%s'",
+// condition picks its rows of trail_conflicts.
+func (q question) condition() string {
+	return fmt.Sprintf("source = '%s' AND table_name = '%s' AND coalesce(column_name, '') = '%s' AND %s = '%s'",
 		q.Source, q.Table, q.Column, placeRow, q.Row)
+}
+
+// answering returns the statement that sets one column of some questions' rows, each to its own value.
+func answering(column string, questions []question, values []string) string {
+	var cases, conditions []string
+	for i, q := range questions {
+		cases = append(cases, fmt.Sprintf("WHEN %s THEN %s", q.condition(), values[i]))
+		conditions = append(conditions, fmt.Sprintf("WHEN %s THEN 1", q.condition()))
+	}
+	return fmt.Sprintf("UPDATE trail_conflicts SET %s = CASE %s END WHERE CASE %s END", column, strings.Join(cases, " "), strings.Join(conditions, " "))
 }
 
 func (l *laptop) questions() []question {
@@ -119,32 +131,38 @@ func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answ
 	return nil
 }
 
+// answer gives all sides in one statement and all values in another, since each statement merges the branches again.
 func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) {
-	var statements []string
+	asked := map[string][]question{}
+	given := map[string][]string{}
 	for _, q := range open {
 		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse)}
 		if at := slices.IndexFunc(answers, func(a ledger.Answer) bool { return a.Place.Row == "" }); at >= 0 && hasWhole(open) {
 			a.Take = answers[at].Take
 		}
-		set := fmt.Sprintf("take = '%s'", a.Take)
+		column, value := "take", fmt.Sprintf("'%s'", a.Take)
 		if a.Take == ledger.Value {
 			a.Value = l.typedCount()
 			if q.Column != "n" {
 				a.Value = name + "-" + a.Value
 			}
-			set = "value = " + literal(a.Place, a.Value)
+			column, value = "value", literal(a.Place, a.Value)
 		}
-		statement := fmt.Sprintf("UPDATE trail_conflicts SET %s %s", set, q.where())
 		if a.Take != ledger.Add {
-			statements = append(statements, statement)
-		} else if l.exitOfLocal("sql", statement) != judge.Done { // it isn't offered where it could count twice
-			continue
+			asked[column] = append(asked[column], q)
+			given[column] = append(given[column], value)
+		} else if l.exitOfLocal("sql", answering(column, []question{q}, []string{value})) != judge.Done {
+			continue // it isn't offered where it could count twice
 		}
 		l.fault("answer: " + string(a.Take))
 		answers = append(answers, a)
 	}
-	if len(statements) > 0 {
-		l.ask(nil, "sql", strings.Join(statements, ";\n"))
+	for _, column := range slices.Sorted(maps.Keys(asked)) {
+		p := l.local("sql")
+		p.stdin = answering(column, asked[column], given[column])
+		if l.exitOfPlan(p) != judge.Done {
+			l.must(fmt.Errorf("%v: %s", p.Call, p.Stderr))
+		}
 	}
 	return answers
 }

@@ -40,6 +40,7 @@ func (w *World) enter(g *history.Graph, c *history.Commit, onto []string) error 
 	entry := ledger.Commit{Deed: w.deeds[c.Message], WritesAgain: c.WaitsForReview()}
 	entry.Joins = len(c.Fields.Tagged(history.TagJoined)) > 0
 	entry.StandsFor = w.sourceBehind(c)
+	entry.TakesAll = entry.StandsFor != "" && c.TurnsDown() && c.Holding() == nil
 	isFirstOfSplit := c.Holding() != nil && !entry.WritesAgain && !c.TurnsDown()
 	for _, hash := range c.Parents {
 		parent, err := g.Load(hash)

@@ -67,11 +67,12 @@ func (m meeting) clashByHand(s *story, pulls bool) Clash {
 func (m meeting) clashAt(s *story) Clash {
 	ours, theirs := m.sides(s)
 	agree := ours.live.equals(theirs.live) || !s.isCount && ours.value() == theirs.value()
+	disputed := ours.rejectsAnyOf(m.theirs) || theirs.rejectsAnyOf(m.ours)
 	switch {
 	case agree && (!s.isCount || ours.onlyDecides() && theirs.onlyDecides()):
 		return Never
 	case ours.isIdle(s.at(m.base), theirs) || theirs.isIdle(s.at(m.base), ours):
-		if ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || (!agree || s.isCount) && m.hasUnknownBase(s) {
+		if disputed || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || (!agree || s.isCount) && m.hasUnknownBase(s) {
 			return May
 		}
 		return Never
@@ -79,7 +80,7 @@ func (m meeting) clashAt(s *story) Clash {
 		return May
 	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
-	case passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
+	case !disputed && passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
 		return Never
 	}
 	return May
@@ -115,6 +116,12 @@ func (a side) decides() bool { return a.own.meets(a.decisions) }
 // turnsDown reports whether the side has a rejection of any of these events.
 func (a side) turnsDown(events set) bool {
 	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && e.off.meets(events) })
+}
+
+// rejectsAnyOf reports whether the side has a rejection of some work, of which another history has a part. All that
+// it turned down may then be asked about again.
+func (a side) rejectsAnyOf(nodes set) bool {
+	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.rejected.meets(nodes) })
 }
 
 // leavesOut reports whether the side has ever left out any of these events.

@@ -78,6 +78,8 @@ type Commit struct {
 	// StandsFor is set in a commit that the product merges in place of a source, without what an answer turned down.
 	// The ledger takes it for that source, since the answer says what must be left out.
 	StandsFor string
+	// TakesAll says of such a commit that it has nothing of the source.
+	TakesAll bool
 }
 
 // A Deed is what a person did in a commit. It is zero for one that the product made.
@@ -123,7 +125,8 @@ type Ledger struct {
 	stories map[Place]*story
 	splits  []*split
 	// joins has, for a backlog, the commits that take rows that wait into it.
-	joins map[string][]string
+	joins    map[string][]string
+	takesAll map[string]bool
 
 	// Faults are those of the commits that have been added, and Tried counts what was checked of each promise.
 	Faults []Fault
@@ -140,7 +143,14 @@ type node struct {
 
 // New returns an empty ledger for a survey that has had these rules since before its first write.
 func New(rules Rules) *Ledger {
-	return &Ledger{rules: rules, byHash: map[string]*node{}, stories: map[Place]*story{}, joins: map[string][]string{}, Tried: map[Promise]int{}}
+	return &Ledger{
+		rules:    rules,
+		byHash:   map[string]*node{},
+		stories:  map[Place]*story{},
+		joins:    map[string][]string{},
+		takesAll: map[string]bool{},
+		Tried:    map[Promise]int{},
+	}
 }
 
 // Has reports whether a commit has been added.
@@ -152,6 +162,7 @@ func (l *Ledger) Add(hash string, c Commit) {
 	switch {
 	case c.StandsFor != "":
 		n = l.byHash[c.StandsFor]
+		l.takesAll[hash] = c.TakesAll
 	case c.Holds != nil:
 		n = l.hold(hash, c)
 	case c.WritesAgain:

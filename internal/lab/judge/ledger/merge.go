@@ -25,7 +25,7 @@ type Answer struct {
 	Place Place
 	Take  Take
 	Value string `json:",omitempty"`
-	// Whole says that the rule's conflict row was about all of the source, of which nothing can land alone.
+	// Whole says that a rule's conflict row warned that nothing of the source can land without what it holds.
 	Whole bool `json:",omitempty"`
 }
 
@@ -46,7 +46,12 @@ func (l *Ledger) merge(hash string, c Commit) (n *node) {
 	for _, source := range c.Parents[1:] {
 		m := l.meet(ours, l.history(source))
 		n = l.newNode(hash, m.both)
-		(&step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews)}).run()
+		turn := &step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews)}
+		if l.takesAll[source] {
+			l.want(NoSideIsPicked, turn.wasWarned(), "%.12s drops all of a branch, and no conflict row said that it would", hash)
+			turn.deed.Rejects = true
+		}
+		turn.run()
 		ours = n.history
 	}
 	return n
@@ -90,7 +95,7 @@ func (m *step) holdsAnyOf(table string) bool {
 
 // eventAt checks the merge at one place, and returns what it decides there, if anything.
 func (m *step) eventAt(s *story) *event {
-	if m.rejectsAll() {
+	if m.deed.Rejects {
 		return m.reject(s)
 	}
 	byRule, ruled := m.ruleAnswer(s)
@@ -139,13 +144,14 @@ func (m *step) keepOut(s *story) *event {
 	return nil
 }
 
-func (m *step) rejectsAll() bool {
+// wasWarned reports whether somebody turned down a conflict row that was about all of the source.
+func (m *step) wasWarned() bool {
 	for _, a := range m.answers {
 		if a.Whole && a.Take == Ours {
 			return true
 		}
 	}
-	return m.deed.Rejects
+	return false
 }
 
 // ruleAnswer returns the answer to the conflict row of a rule that holds a place, if there was one.
@@ -186,6 +192,7 @@ func (m *step) decide(s *story, a Answer) *event {
 	if a.Take == turnDown { // what ours did since is not the rejection's to uphold, nor to do again
 		e.off = merged.minus(kept.in)
 		e.on = kept.in.minus(merged)
+		e.rejected = m.theirs.minus(m.ours)
 	}
 	e.stillHeld = e.off.and(kept.seen)
 	return e
