@@ -142,6 +142,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	watch := &syncWatch{began: began, stats: stats}
 	files := newFileSync(host, before, watch)
 	defer files.counting.Join()
+	stopChecking := db.checkMeanwhile(ctx, before)
 	var news []News
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
@@ -155,6 +156,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		Joining:    o.Joining,
 		Moved:      func(w *repo.Work, was *history.Commit) { news = append(news, keepNews(w, who.Author, was, w.Head)...) },
 	})
+	stopChecking()
 	if err != nil {
 		return SyncReport{}, err
 	}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
@@ -48,6 +51,29 @@ func (db *DB) checkArrivals(ctx context.Context, before *repo.Work) error {
 		return fmt.Errorf("can't check the names on what has arrived: %w", err)
 	}
 	return nil
+}
+
+// checkEvery is how often a long sync checks what it has downloaded so far.
+const checkEvery = 500 * time.Millisecond
+
+// checkMeanwhile calls checkArrivals again and again until it is stopped, so that little is left to check when a sync ends.
+func (db *DB) checkMeanwhile(ctx context.Context, before *repo.Work) (stop func()) {
+	if before.Data.Catalog.Table(table.KeysTable) == nil {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for async.Pause(ctx, checkEvery) {
+			if db.checkArrivals(ctx, before) != nil { // the last check tells of it
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
 // VerifyNames checks all of main as each Sync checks what is new, and returns the warnings that stand. With merges, it
