@@ -32,17 +32,18 @@ type Client struct {
 	label     string // the start of a file's URL, for errors
 	prefix    string
 	endpoints *endpoints
-	transport *http.Transport
-	stats     *bucket.Stats
-	skew      atomic.Int64 // the host's clock minus ours
-	stalls    atomic.Int32 // since the last answer
+	// transports have the usual connections, and under true those for requests that are aside.
+	transports map[bool]*http.Transport
+	stats      *bucket.Stats
+	skew       atomic.Int64 // the host's clock minus ours
+	stalls     atomic.Int32 // since the last answer
 }
 
 // New returns a client for the place, at the given addresses. It sends nothing.
 func New(d Dialect, p Place, addresses []*url.URL) *Client {
 	stats := cmp.Or(p.Stats, new(bucket.Stats))
 	return &Client{dialect: d, label: p.Scheme + "://" + p.Bucket + "/", prefix: p.Prefix,
-		endpoints: newEndpoints(addresses), transport: newTransport(p.Roots, stats), stats: stats}
+		endpoints: newEndpoints(addresses), transports: newTransports(p.Roots, stats), stats: stats}
 }
 
 func (b *Client) write(ctx context.Context, op Op, name string, expect bucket.Version, data []byte) (bucket.Version, error) {

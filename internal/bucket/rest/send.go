@@ -64,7 +64,9 @@ func (b *Client) noteSilence(stalled, answered bool) {
 	if answered {
 		b.stalls.Store(0)
 	} else if stalled && b.stalls.Add(1) > 1 {
-		b.transport.CloseIdleConnections()
+		for _, transport := range b.transports {
+			transport.CloseIdleConnections()
+		}
 	}
 }
 
@@ -88,7 +90,7 @@ func (b *Client) send(ctx context.Context, endpoint *url.URL, c Call, byteRange 
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
 
-	resp, err := b.transport.RoundTrip(req)
+	resp, err := b.transports[bucket.IsAside(ctx)].RoundTrip(req)
 	if err != nil && !connected.Load() {
 		return Answer{}, connectError(req.URL.Hostname(), err)
 	} else if err != nil {

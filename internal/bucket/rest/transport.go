@@ -11,6 +11,11 @@ import (
 	"tabletrail/internal/bucket"
 )
 
+func newTransports(roots *x509.CertPool, stats *bucket.Stats) map[bool]*http.Transport {
+	usual := newTransport(roots, stats)
+	return map[bool]*http.Transport{false: usual, true: usual.Clone()}
+}
+
 // newTransport speaks HTTP/1.1 only. A hedge then gets a connection of its own,
 // and the transport never repeats a write of which any byte was sent.
 func newTransport(roots *x509.CertPool, stats *bucket.Stats) *http.Transport {

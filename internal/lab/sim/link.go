@@ -80,8 +80,8 @@ var errBroken = errors.New("the connection broke")
 // A connection is a process's bucket. Each call is one attempt.
 type connection struct {
 	*process
-	// idle counts the open connections that are free. A new one costs two round trips.
-	idle int
+	// idle counts the open connections that are free. Those under true are aside. A new one costs two round trips.
+	idle map[bool]int
 	// sent holds the requests of the moment sentAt, so that equal ones get different fates.
 	sent   map[dice]uint64
 	sentAt time.Time
@@ -128,7 +128,7 @@ func (c *connection) exchange(ctx context.Context, q request) answer {
 		return answer{err: errBroken}
 	}
 	if fault != Cut {
-		c.world.locked(func() { c.idle++ })
+		c.world.locked(func() { c.idle[bucket.IsAside(ctx)]++ })
 	}
 	return a
 }
@@ -183,7 +183,11 @@ func (c *connection) befall(q request, d dice) (fault Fault) {
 
 func (c *connection) connect(ctx context.Context) bool {
 	cold := false
-	c.world.locked(func() { cold, c.idle = c.idle == 0, max(c.idle-1, 0) })
+	c.world.locked(func() {
+		aside := bucket.IsAside(ctx)
+		cold = c.idle[aside] == 0
+		c.idle[aside] = max(c.idle[aside]-1, 0)
+	})
 	if !cold {
 		return true
 	}

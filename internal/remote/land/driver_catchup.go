@@ -53,7 +53,7 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	}
 	v, began := d.view, time.Now()
 	d.catchingUp = async.Start(func() (caughtUp, error) {
-		fetched, err := catchUp(ctx, v, enough)
+		fetched, err := catchUp(bucket.Aside(ctx), v, enough)
 		if err == nil && build {
 			_, err = d.client.Build(ctx, fetched.Refs[d.branch])
 		}
@@ -106,5 +106,5 @@ func (d *driver) prefetch(ctx context.Context, g goal, queue format.Queue) {
 
 // download starts an entry's download, and reports whether that has ended.
 func (d *driver) download(ctx context.Context, e format.Entry) bool {
-	return d.client.StartEntry(ctx, e, func() { async.Signal(d.mergerWake) })
+	return d.client.StartEntry(bucket.Aside(ctx), e, func() { async.Signal(d.mergerWake) })
 }

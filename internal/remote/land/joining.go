@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"time"
 )
@@ -24,7 +25,7 @@ func (s *syncer) mayJoin() bool { return len(s.claimed) > 0 && s.stage == upToDa
 // startJob joins at once, since other laptops of the storm are waiting for the file.
 func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 	s.jobs.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, longestJob)
+		ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
 		defer cancel()
 		err := s.client.DoJob(ctx, job)
 		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)

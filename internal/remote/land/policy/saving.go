@@ -83,15 +83,13 @@ func (s *State) stepWaiting() {
 		s.become(Candidate)
 		return
 	}
-	// The first ticket goes out before any download can take the open connections.
 	s.keepTicket()
-	if !s.ticket.written {
-		return
-	}
 	if !s.onPoorLink() {
 		s.keepCatchingUp()
 	}
-	s.poll()
+	if s.ticket.written {
+		s.poll()
+	}
 }
 
 func (s *State) keepTicket() {
