@@ -198,6 +198,9 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 	if err != nil {
 		return nil, err
 	}
+	if replaced, err := b.isReplaced(ctx, r.link.Target, key, parent); replaced || err != nil {
+		return nil, cmp.Or(err, b.open.requireNoParent(ctx, r))
+	}
 	_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
 	switch {
 	case err != nil:
@@ -208,6 +211,21 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 		return nil, nil
 	}
 	return now, nil
+}
+
+// isReplaced reports whether the working set's row under one of the version's keys is another that was given that key later.
+func (b *bridge) isReplaced(ctx context.Context, l *table.Layout, key []byte, now rowops.Row) (bool, error) {
+	then, err := b.from.row(l, key)
+	if err != nil || now.Data == nil || rowops.Same(then.Data, now.Data) || b.from.version.Commit.IsZero() || b.open.Ours.Commit.IsZero() {
+		return false, err
+	}
+	since, errSince := b.open.graph.Load(b.from.version.Commit)
+	ours, errOurs := b.open.graph.Load(b.open.Ours.Commit)
+	parents, err := b.open.loadParents()
+	if err := errors.Join(errSince, errOurs, err); err != nil {
+		return false, err
+	}
+	return moves.Reuses(ctx, b.open.graph, since, append(parents, ours), l, key)
 }
 
 // parentOf returns the key of the version's parent for a reference, or nil.

@@ -130,6 +130,11 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }
 	for _, side := range [...]Side{Ours, Theirs} {
 		t.Realigned[side] = r.plan.Realigned(side)
+		for i, c := range r.plan.Columns {
+			if c.Sides[Base] == nil && c.Sides[side] == nil {
+				t.Lacked[side] = append(t.Lacked[side], i)
+			}
+		}
 		t.Rebuilt[side] = slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool {
 			return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
 		})

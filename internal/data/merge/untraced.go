@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -42,10 +43,10 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 	return breaks > 1, nil
 }
 
-// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, it has children, or
-// it has no key by which one row that both sides inserted would be known.
+// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, it has
+// children, or its key is new or hidden.
 func (s *step) isAtStake(p *tablePlan) bool {
-	return p.contested || p.Layout.Keyless() || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
+	return p.contested || p.Rekeyed || p.Layout.Keyless() || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
 }
 
 // hasKeyOf reports whether two layouts are both there, and their keys have the same columns.
@@ -88,9 +89,10 @@ func mayReshape() history.Filter { return history.Reshaping().Or(history.Moving(
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a
 // side's rows is which: one old key has left a new key and come to another, or a new key has another old one.
+// If the table has lost its key, nothing says that they agree.
 func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	if !p.Rekeyed || s.rekeyed[p.Sides[Base].ID].Keyless() {
-		return false, nil
+	if !p.Rekeyed || s.rekeyed[p.Sides[Base].ID].Keyless() || p.Layout.Keyless() {
+		return p.Rekeyed && p.Layout.Keyless(), nil
 	}
 	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
 	former.Lenient = true
@@ -121,5 +123,5 @@ func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]
 	if err != nil {
 		return nil, err
 	}
-	return s.routes[side].Changes(ctx, s.graph, commits, table.TableDelta{From: p.Sides[Base], To: p.Sides[side]})
+	return s.routes[side].Changes(ctx, s.graph, commits, table.TableDelta{From: p.Sides[Base], To: cmp.Or(p.Layout, p.Sides[side])})
 }

@@ -56,7 +56,7 @@ func (m *merger) sharedPlan(l *table.Layout, side Side) *Table {
 
 // disturbs reports whether a side moved or removed a parent, or changed the values that a link refers to.
 func (m *merger) disturbs(ctx context.Context, parent *Table, side Side, link *table.Link) (bool, error) {
-	if parent.Sides[Base] == nil {
+	if parent.Sides[Base] == nil || parent.Rekeyed {
 		return true, nil
 	}
 	if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {

@@ -46,6 +46,8 @@ type Table struct {
 	Layouts [3][]*table.Layout
 	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
 	Rebuilt, Realigned [3]bool
+	// Lacked are the new columns that each side lacks.
+	Lacked [3][]int
 	// Untraced says for which sides nothing is known of the rows that they changed: any may be any of the base's.
 	Untraced [3]bool
 
@@ -63,7 +65,8 @@ type Table struct {
 	Write func(key, cells []byte) error
 	// Forget drops the conflicts that the merge by key found under a contested key.
 	Forget func(key []byte) error
-	// MergeCells merges the cells of a row that both sides changed, and that will have this key.
+	// MergeCells merges the cells of a row that both sides changed, and that will have this key. It is nil if
+	// only one side changed the table.
 	MergeCells func(key []byte, row Versions) ([]byte, error)
 
 	// slots are the tracked keys.

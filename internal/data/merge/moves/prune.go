@@ -154,6 +154,9 @@ func (p *pruner) changesIn(ctx context.Context, was, now table.Table) (kept []ta
 			kept = append(kept, c)
 		case arrived && !c.Replaced:
 			unknown = append(unknown, c)
+		case had && p.sources != nil: // a merge has no edit of its own to say that the row went
+			kept = append(kept, table.Replacement(c.From))
+			continue
 		}
 		if kept, err = appendReplaced(kept, c, had, arrived, before, after); err != nil {
 			return nil, err

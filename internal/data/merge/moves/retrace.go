@@ -3,6 +3,7 @@ package moves
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -37,6 +38,13 @@ func Retrace(ctx context.Context, g *history.Graph, head, to *history.Commit, re
 func replaceReusedKeys(ctx context.Context, g *history.Graph, e *table.Editor, l *table.Layout, a, b *history.Commit) error {
 	for _, pair := range [...][2]*history.Commit{{a, b}, {b, a}} {
 		commits, err := g.Ancestry(pair[0]).MissingOf(history.Editing(history.RefTo(l)), pair[1])
+		for i := len(commits) - 1; i >= 0 && err == nil; i-- {
+			if putsBack(commits[i]) { // which goes back over the work behind it
+				var work []*history.Commit
+				work, err = g.WorkBehind(commits[i])
+				commits = slices.Insert(commits, i, work...)
+			}
+		}
 		if err != nil {
 			return err
 		}

@@ -216,6 +216,19 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 	return uses, nil
 }
 
+// Reuses reports whether the commits that some heads have, and another lacks, deleted a key and used it again.
+func Reuses(ctx context.Context, g *history.Graph, since *history.Commit, heads []*history.Commit, l *table.Layout, key []byte) (bool, error) {
+	commits, err := g.Ancestry(since).MissingOf(history.EditingRows(key), heads...)
+	if err != nil {
+		return false, err
+	}
+	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); !deleted[history.KeyDigest(key)] {
+		return false, err
+	}
+	uses, err := usesIn(ctx, g, commits, l)
+	return err == nil && uses.reused[string(key)], err
+}
+
 // read takes in one edit of a commit that has these moves.
 func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) error {
 	key := string(edit.Key)

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -130,7 +131,8 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 	if t.Untraced[side] {
 		return t.untraced[side][string(key)], nil
 	}
-	byItself := t.uses[side] == nil && t.asked[side] < mostAsked
+	respelled := slices.ContainsFunc(t.Layouts[side], func(l *table.Layout) bool { return l.KeySpace() != t.KeySpace() })
+	byItself := t.uses[side] == nil && t.asked[side] < mostAsked && !respelled
 	if !byItself || !t.merger.IsLong[side] {
 		if deleted, err := t.deleted(ctx, side); len(deleted) == 0 || !deleted[history.KeyDigest(key)] {
 			return false, err

@@ -98,6 +98,8 @@ func (t *tracker) write() error {
 		}
 		if err == nil && now.Data != nil {
 			changes, err = r.appendMove(changes, now.Key)
+		} else if r.passed && r.has(Ours) { // no commit may say that it was deleted under that key
+			changes = append(changes, table.Replacement(r.sides[Ours].Key))
 		}
 		if err != nil {
 			return err
@@ -142,7 +144,8 @@ func (r *row) outcome() (rowops.Row, error) {
 		versions[side] = rowops.Row{Key: r.sides[side].Key, Data: r.spelled(side, merged(Ours)).Data}
 	}
 	for _, side := range bothSides {
-		if rowops.Same(versions[side].Data, versions[Base].Data) {
+		leftAlone := side == Theirs && r.table.MergeCells == nil
+		if leftAlone || rowops.Same(versions[side].Data, versions[Base].Data) {
 			return r.table.unshelve(rowops.Row{Key: key, Data: versions[side.Other()].Data})
 		}
 	}
