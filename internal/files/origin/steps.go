@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/lineage"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
@@ -246,7 +247,8 @@ func (t *timeline) eachLoose(ctx context.Context, wanted func(*step, tree.Change
 
 func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Change) bool, visit func(*step, edit) error) error {
 	sources := table.MatchColumns(t.lineage.Layout, t.now.Layout)
-	sameKeys := table.NewConverter(t.lineage.Layout, t.now.Layout).SameKeys()
+	mayHaveLostKey := t.now.Keyless() && t.now.Columns[0].Remade != ""
+	sameKeys := table.NewConverter(t.lineage.Layout, t.now.Layout).SameKeys() && !mayHaveLostKey
 	filter := func(c *history.Commit, change tree.Change) bool {
 		s, err := t.stepOf(c)
 		return err != nil || !sameKeys || wanted(s, change) // the error comes up again below
@@ -269,11 +271,28 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 				continue
 			}
 		}
+		if mayHaveLostKey {
+			if e.key, err = t.hiddenKey(v.Commit, v.Key); err != nil {
+				return err
+			}
+		}
 		if err := visit(s, e); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// hiddenKey returns the hidden key that the table has for a key of a commit's.
+func (t *timeline) hiddenKey(c *history.Commit, key []byte) ([]byte, error) {
+	catalog, err := t.work.Repo.Graph.Catalog(c)
+	if err != nil {
+		return nil, err
+	}
+	if then := history.RefTo(t.now.Layout).In(catalog); then != nil && !then.Keyless() {
+		return rowops.ConvertKey(table.NewConverter(then, t.now.Layout), key)
+	}
+	return key, nil
 }
 
 // present returns a row of the last commit's layout in that of the working set.

@@ -40,13 +40,20 @@ type stage struct {
 	root chunk.Hash
 	// undone says that the moves are played backwards.
 	undone bool
-	// catalog is the hash of the commit's, or zero.
+	// catalog is the hash of the commit's, or of the one from which uncommitted work started. It may be zero.
 	catalog chunk.Hash
 }
 
 func (r *Route) add(root chunk.Hash, undone bool) {
 	if !root.IsZero() {
 		r.stages = append(r.stages, stage{root: root, undone: undone})
+	}
+}
+
+func (r *Route) addUncommitted(at Position, undone bool) {
+	r.add(at.Moves, undone)
+	if !at.Moves.IsZero() && at.Commit != nil {
+		r.stages[len(r.stages)-1].catalog = at.Commit.Catalog
 	}
 }
 
@@ -80,8 +87,8 @@ func (r *Route) IsEmpty() bool { return len(r.stages) == 0 }
 func Between(g *history.Graph, from, to Position) (_ *Route, err error) {
 	down := &Route{env: g.Env}
 	up := &Route{env: g.Env}
-	down.add(from.Moves, true)
-	up.add(to.Moves, false)
+	down.addUncommitted(from, true)
+	up.addUncommitted(to, false)
 	for a, b := from.Commit, to.Commit; a != nil && b != nil && a.Hash != b.Hash && a.Movers()+b.Movers() > 0; {
 		if a.Height >= b.Height {
 			down.addCommit(a, true)
