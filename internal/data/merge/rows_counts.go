@@ -19,8 +19,7 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 	cell.Rows = [3]*table.Row{was, r.ourRow, now}
 	cell.Values = [3]value.Value{rowops.DecodeCell(base), r.ourRow.Column(i), now.Column(i)}
 	if base == nil {
-		// Moves may bring two rows under a key that only one side changed. Those were not both inserted.
-		_, cell.Inserted = slices.BinarySearchFunc(r.contested, r.key, bytes.Compare)
+		cell.Inserted = r.plan.moves == nil // rows that are merged again by identity may be one row that lost its trail
 		cell.Values[Base] = rowops.Unknown()
 	}
 	for _, declared := range r.plan.Columns[i].Sides {

@@ -20,7 +20,7 @@ type row struct {
 	twin bool
 	// doubtful says that its key has to do with a move or with a row of the base. If it is new, it is no plain insert.
 	doubtful bool
-	// pairedAt is set if it is two rows with other cells or with counts, which the sides inserted under that key.
+	// pairedAt is set if it is two rows with other cells, which the sides inserted under that key.
 	pairedAt *slot
 	// passed says that it has changed its key, or shares a key or a referenced value with another row.
 	passed bool
@@ -268,7 +268,7 @@ func (t *tracker) pairInserts() bool {
 			return false
 		}
 		ours := at.holders[Ours]
-		if t.HasCounter() || !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
+		if !r.spelled(Theirs, as(Ours)).Equal(ours.sides[Ours].Row) {
 			if ours.doubtful || r.doubtful || at.parted {
 				return false
 			}
