@@ -30,7 +30,7 @@ func TestGuides(t *testing.T) {
 }
 
 func TestTheExamplesOfMerges(t *testing.T) {
-	for _, page := range []string{"counts.md", "merging.md"} {
+	for _, page := range []string{"counts.md", "keys.md", "merging.md"} {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}
 	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
