@@ -20,7 +20,7 @@ import (
 func (client *Client) change(ctx context.Context, plan func(*View, history.Refs) (*format.Record, error)) (moved bool, err error) {
 	return client.Amend(ctx, func(v *View, refs history.Refs) (*format.Manifest, error) {
 		rec, err := plan(v, refs)
-		if rec == nil {
+		if rec == nil || err != nil {
 			return nil, err
 		}
 		return client.Successor(ctx, v, rec)
