@@ -49,6 +49,10 @@ type auditor struct {
 	syncs []int
 	// moving is the ref whose new commits are being entered in the ledger.
 	moving string
+
+	// shipments are those that the log names, and photos their files.
+	shipments map[string]shipment
+	photos    map[photoSum]bool
 }
 
 func newAuditor(w *World, h *host) *auditor {
@@ -69,6 +73,8 @@ func newAuditor(w *World, h *host) *auditor {
 		reviewed:  map[id]bool{},
 		wholeOn:   map[string]bool{},
 		syncs:     []int{0},
+		shipments: map[string]shipment{},
+		photos:    map[photoSum]bool{},
 	}
 }
 
@@ -90,7 +96,7 @@ func (a *auditor) changed(name string) error {
 			return err
 		}
 	}
-	return nil
+	return a.shipmentChanged(name)
 }
 
 // swapped checks a new manifest: it must be the old one's log with one more record, and name only what is there.
@@ -121,7 +127,7 @@ func (a *auditor) swapped(by *process, data []byte) (err error) {
 		if err := a.enterMoves(by, rec); err != nil {
 			return err
 		}
-		if err := cmp.Or(a.enterVerdicts(by, rec), a.enterEntries(rec)); err != nil {
+		if err := cmp.Or(a.enterVerdicts(by, rec), a.enterEntries(rec), a.enterShipments(by, rec)); err != nil {
 			return err
 		}
 	}

@@ -44,6 +44,8 @@ type chaos struct {
 	failing float64
 	// typing is the chance that a visit types its site's total.
 	typing float64
+	// photographing is the chance that a visit has a FILE.
+	photographing float64
 	// culled counts the blocks of stock that somebody has set out to delete. The world's lock guards it.
 	culled int64
 	parts  parts
@@ -58,6 +60,8 @@ type Variant struct {
 	JoinAfter int
 	// Curated makes it a seed about what waits, and how that is settled.
 	Curated bool
+	// Photos makes it a seed about the files of FILE cells. Half of those have a stick.
+	Photos bool
 	// Only, if set, names the parts that such a seed may have.
 	Only string
 }
@@ -70,6 +74,7 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		Log:         log,
 		HoldBacklog: variant.HoldBacklog,
 		JoinAfter:   variant.JoinAfter,
+		Photos:      variant.Photos,
 		Sites:       1 + r.IntN(4),
 		SwapGap:     pick(r, 0, 0, 0, time.Second),
 		MergeCost:   pick(r, 0, 15*time.Millisecond, 500*time.Millisecond),
@@ -109,6 +114,9 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		if variant.Curated {
 			c.addCurating()
 		}
+		if variant.Photos {
+			c.addPhotos()
+		}
 		c.start(r)
 		calm := time.AfterFunc(longestChaos, w.Calm)
 		w.actors.Wait()
@@ -133,7 +141,7 @@ func (c *chaos) start(r *rand.Rand) {
 	first := c.Init("a")
 	c.home.skew = pick(r, 0, -48*time.Hour, 20*time.Minute)
 	first.curates = c.Rules
-	if r.IntN(10) > 0 || c.TakesSides {
+	if r.IntN(10) > 0 || c.TakesSides || c.parts.stick {
 		first.Sabotage = func(string, string) (Fault, bool) { return none, false }
 		c.Check(first.Push(repo.MainBranch))
 		first.Sabotage = nil
@@ -209,6 +217,9 @@ func (c *chaos) visit(r *rand.Rand) Visit {
 	}
 	if r.Float64() < c.heavy {
 		v.Bytes = pick(r, 1500, 5000)
+	}
+	if c.Photos && r.Float64() < c.photographing {
+		c.drawPhoto(&v, r)
 	}
 	return v
 }
@@ -379,6 +390,7 @@ func (c *chaos) converge(r *rand.Rand) {
 			c.agree(branch, team)
 		}
 	}
+	c.checkPhotos()
 	if r.IntN(4) == 0 {
 		c.checkCleanup()
 	}

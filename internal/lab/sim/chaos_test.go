@@ -17,13 +17,14 @@ import (
 
 // Command simulate sets these flags, and reads what is logged.
 var (
-	firstSeed = flag.Uint64("first", 0, "the first seed")
-	seeds     = flag.Uint64("seeds", 100, "how many seeds to play")
-	failures  = flag.Int("failures", 3, "stop after this many seeds have failed")
-	traces    = flag.Bool("traces", false, "print the hash of each seed's trace")
-	only      = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
-	curated   = flag.Bool("curated", false, "play some seeds again as ones about curating")
-	logAll    = flag.Bool("log", false, "print everything that happens")
+	firstSeed  = flag.Uint64("first", 0, "the first seed")
+	seeds      = flag.Uint64("seeds", 100, "how many seeds to play")
+	failures   = flag.Int("failures", 3, "stop after this many seeds have failed")
+	traces     = flag.Bool("traces", false, "print the hash of each seed's trace")
+	only       = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
+	curated    = flag.Bool("curated", false, "play some seeds again as ones about curating")
+	onlyPhotos = flag.Bool("photos", false, "play each seed just once, with photos")
+	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
 func logTo() io.Writer {
@@ -75,10 +76,18 @@ const joiningEvery = 8
 // curatedEvery is how many seeds there are to each that is also played as one about curating.
 const curatedEvery = 3
 
-// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs, or one about curating.
+// photosEvery is how many seeds there are to each that is also played with photos.
+const photosEvery = 5
+
+// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs, one about curating, or one
+// with photos.
 func playAll(t *testing.T, seed uint64) Result {
 	if *only != "" {
 		return play(t, seed, Variant{Curated: true, Only: *only})
+	}
+	withPhotos := Variant{Photos: true, JoinAfter: int(seed % 3)}
+	if *onlyPhotos {
+		return play(t, seed, withPhotos)
 	}
 	result := playBoth(t, seed)
 	again := func(how string, variant Variant, counted ...string) {
@@ -99,6 +108,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%joiningEvery == 0 {
 		again("with joined files", Variant{JoinAfter: 1 + int(seed/joiningEvery%3)}, "joined files")
+	}
+	if seed%photosEvery == 0 {
+		again("with photos", withPhotos, "photos")
 	}
 	if *curated && seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -118,10 +119,12 @@ func (l *Laptop) Push(ref string) error {
 		if strings.HasPrefix(ref, "~") {
 			push = h.PushTag
 		}
+		shipping := p.beginShipping()
 		moved, err := push(ctx, strings.TrimPrefix(ref, "~"), w.Head)
 		if err == nil {
 			p.expect(func(a *auditor) bool { return a.everHeld(ref, w.Head.Hash) }, "said saved, and %s never held its commit", ref)
 			p.expect(func(*auditor) bool { return moved == p.landed }, "said that it moved %s: %v, and the log says otherwise", ref, moved)
+			return shipping.send(ctx, h, w.Head.Hash)
 		}
 		return p.answered(err)
 	})
@@ -179,9 +182,10 @@ func (l *Laptop) Sync() (Synced, error) {
 func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 	start := time.Now()
 	err = l.onlineWith(to, "sync", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
-		carrying := p.beginCarrying()
+		carrying, shipping := p.beginCarrying(), p.beginShipping()
 		report, err := land.Sync(ctx, h, land.Options{
 			Who:     p.sign(),
+			Hurried: l.world.Photos && p.dice.with("hurried")%2 == 0,
 			Leading: func() { s.Led = true },
 			Saved: func(r land.Report) {
 				p.expect(func(a *auditor) bool {
@@ -211,7 +215,7 @@ func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 		s.Report = report
 		p.expect(func(*auditor) bool { p.refuseDamage(report.Behind); return s.Saved > 0 }, "never said that its work was saved")
 		if report.Behind != nil {
-			return nil
+			return shipping.send(ctx, h, report.Commit)
 		}
 		p.expect(func(*auditor) bool { return s.Merged > 0 }, "said up to date, and never that its work was merged")
 		p.checkEarlierWork(began, report.Head)
@@ -223,7 +227,13 @@ func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 		if !report.WaitsWhole {
 			err = p.checkUpToDate(began, report.Commit)
 		}
-		return errors.Join(err, p.checkFetched(began))
+		if err = errors.Join(err, p.checkFetched(began)); err == nil {
+			err = shipping.send(ctx, h, report.Commit)
+		}
+		if err == nil {
+			err = shipping.carry(ctx, h)
+		}
+		return err
 	})
 	s.Took = time.Since(start)
 	return s, err
@@ -274,6 +284,11 @@ func (l *Laptop) Verify() error {
 		found, err := upkeep.Verify(ctx, h, false)
 		for _, damage := range found.Damage {
 			p.expect(func(a *auditor) bool { return a.isBadEntry(damage) || a.isSpoiltJoined(damage) }, "found damage: %v", damage)
+		}
+		if err == nil && l.world.Photos {
+			var files ship.Verified
+			files, err = ship.Verify(ctx, h, ship.VerifyOptions{})
+			p.expect(func(*auditor) bool { return len(files.Damage) == 0 }, "found damage: %v", files.Damage)
 		}
 		return err
 	})

@@ -20,6 +20,9 @@ type parts struct {
 }
 
 func drawParts(seed uint64, v Variant) parts {
+	if v.Photos {
+		return parts{stick: dice(seed).with("stick")%2 == 0}
+	}
 	has := func(name string) bool {
 		return v.Curated && dice(seed).with(name)%2 == 0 && (v.Only == "" || strings.Contains(v.Only, name))
 	}

@@ -71,9 +71,11 @@ func addTable(ctx context.Context, data table.Snapshot, name string, count int, 
 }
 
 func (w *World) firstTables(ctx context.Context, data table.Snapshot) table.Snapshot {
-	data = must.Get(addTable(ctx, data, visitsTable, 0,
-		table.Column{Name: "site", Type: integer},
-		table.Column{Name: "photo", Type: value.Type{Kind: value.KindBlob}}))
+	columns := []table.Column{{Name: "site", Type: integer}, {Name: "photo", Type: value.Type{Kind: value.KindBlob}}}
+	if w.Photos {
+		columns = append(columns, table.Column{Name: "file", Type: value.Type{Kind: value.KindFile}})
+	}
+	data = must.Get(addTable(ctx, data, visitsTable, 0, columns...))
 	data = must.Get(addTable(ctx, data, sitesTable, w.Sites,
 		table.Column{Name: "total", Type: counter},
 		table.Column{Name: "status", Type: integer}))

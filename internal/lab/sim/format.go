@@ -56,6 +56,8 @@ type record struct {
 	// joiner is the request whose owner is asked to join the log, if any is. Its job begins with the record jobFirst.
 	joiner   id
 	jobFirst int
+	// shipments is the field that names files of FILE cells.
+	shipments []byte
 }
 
 // An entry is work in the queue: one pack, or a list of them.
@@ -167,12 +169,15 @@ func readRecord(r *wire.Reader) record {
 	rec.entries = readEntries(r)
 	r.Require(r.Count() == 0) // stranded moves: no host is recovered in this world
 	for range r.Count() {
-		const jobTag = 4
+		const jobTag, shipmentsTag = 4, 8
 		tag, data := r.Uint(), r.Text()
 		if tag == jobTag {
 			job := wire.NewReader([]byte(data))
 			rec.joiner = readID(job)
 			rec.jobFirst = int(job.Uint())
+		}
+		if tag == shipmentsTag {
+			rec.shipments = []byte(data)
 		}
 	}
 	return rec
@@ -201,7 +206,8 @@ func readExtent(r *wire.Reader) extent {
 // says reports whether two records are the same but for where their packs are kept.
 func (rec record) says(other record) bool {
 	return rec.id == other.id && bytes.Equal(rec.inline, other.inline) && slices.Equal(rec.moves, other.moves) && slices.Equal(rec.entries, other.entries) &&
-		slices.Equal(rec.verdicts, other.verdicts) && slices.EqualFunc(rec.packs, other.packs, func(a, b extent) bool { return a.sum == b.sum })
+		bytes.Equal(rec.shipments, other.shipments) && slices.Equal(rec.verdicts, other.verdicts) &&
+		slices.EqualFunc(rec.packs, other.packs, func(a, b extent) bool { return a.sum == b.sum })
 }
 
 func readList(data []byte) (packs []extent, err error) {

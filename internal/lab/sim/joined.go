@@ -118,6 +118,7 @@ func sumUp(records []record) (net record, waiting []entry) {
 			heads[m.ref] = m.head
 		}
 		net.verdicts = append(net.verdicts, rec.verdicts...)
+		net.shipments = append(net.shipments, rec.shipments...)
 		waiting = append(waiting, rec.entries...)
 	}
 	for _, ref := range slices.Sorted(maps.Keys(heads)) {

@@ -50,6 +50,8 @@ type Laptop struct {
 	visits map[int64]bool
 	// toCarry is the work that it has brought from the stick, and owes the home.
 	toCarry []queued
+	// broughtPhotos are the files that it has brought from there.
+	broughtPhotos map[photoSum]bool
 }
 
 func (w *World) newLaptop(name string, disk *crashfs.FS) *Laptop {
@@ -165,7 +167,10 @@ func (l *Laptop) work(visits []Visit, commit bool) error {
 			if err != nil {
 				return err
 			}
-			l.world.locked(func() { l.world.visits[key] = written })
+			l.world.locked(func() {
+				l.world.visits[key] = written
+				l.world.notePhoto(key, v)
+			})
 			uncommitted.join(written)
 		}
 		if !commit || !w.Dirty() {

@@ -24,6 +24,9 @@ type Visit struct {
 	SetStatus bool
 	// Bytes is how much it carries that can't be compressed.
 	Bytes int
+	// PhotoBytes is the size of its FILE, if it has one, whose bytes follow from photoSeed.
+	PhotoBytes int
+	photoSeed  uint64
 
 	// typesTotal has it give the site's total a new value instead.
 	typesTotal bool
@@ -88,7 +91,8 @@ func change(ctx context.Context, w *repo.Work, do func(*edit)) (_ writes, err er
 func (v Visit) apply(e *edit, key int64) {
 	photo := make([]byte, v.Bytes)
 	_, _ = rand.NewChaCha8(chunk.Sum(fmt.Append(nil, key))).Read(photo) // it can't fail
-	e.insert(visitsTable, key, value.Int(v.Site), value.Blob(photo))
+	cells := []value.Value{value.Int(v.Site), value.Blob(photo), v.attach(e)}
+	e.insert(visitsTable, key, cells[:len(must.Get(e.Table(visitsTable)).Columns)-1]...)
 	if v.typesTotal {
 		e.write(sitesTable, v.Site, "total", ledger.Types, typedTotal(key))
 	} else if v.Count != 0 {

@@ -25,6 +25,7 @@ import (
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/storage/chunk"
@@ -44,6 +45,8 @@ type Config struct {
 	Rules bool
 	// TakesSides has people answer a clash of cells in any way, and not only with a value of their own.
 	TakesSides bool
+	// Photos gives visits a FILE column, and has files follow the rows of each sync and push.
+	Photos bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
@@ -81,6 +84,8 @@ type World struct {
 	deeds  map[string]ledger.Deed
 	visits map[int64]writes
 	bumps  map[chunk.Hash]bool
+	// photos are the files of visits, by their keys.
+	photos map[int64]value.File
 	// onStick is what syncs have said is saved on the stick.
 	onStick []queued
 	result  Result
@@ -104,6 +109,7 @@ func Run(t *testing.T, c Config, script func(*World)) (result Result) {
 		ledger:  ledger.New(c.rules()),
 		deeds:   map[string]ledger.Deed{bumpMessage: bumpDeed},
 		visits:  map[int64]writes{},
+		photos:  map[int64]value.File{},
 		names:   map[string]bool{},
 		drawers: map[id]*process{},
 		bumps:   map[chunk.Hash]bool{},

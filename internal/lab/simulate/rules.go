@@ -37,6 +37,7 @@ const (
 	landPackage     = "internal/remote/land"
 	mergingPackage  = landPackage + "/merging"
 	upkeepPackage   = "internal/remote/upkeep"
+	shipPackage     = "internal/remote/ship"
 )
 
 // without returns the rule that one function holds, given a body that doesn't.
@@ -131,6 +132,20 @@ var rules = []rule{
 	without("joined-queue-once", formatPackage, "Summary.QueuedAfter", "return s.Queued"),
 	without("join-last", landPackage, "syncer.mayJoin", "return len(s.claimed) > 0"),
 
+	// The files of FILE cells.
+	without("whole-first", shipPackage, "upload.run", `
+		go u.putPieces(ctx, holdings{})
+		return u.client.Bucket.Put(ctx, u.List.ListName(), u.list)`),
+	without("shipment-floor", formatPackage, "Shipment.Nameable", "return true"),
+	without("keep-shipped", upkeepPackage, "wholeLog.nameShipments", ""),
+	without("held-until-home", shipPackage, "atHome", `
+		var ledgers []remote.Ledger
+		for name := range n.Remotes {
+			ledgers = append(ledgers, ledgerOf(r, n, name))
+		}
+		return joined(ledgers...)`),
+	without("carry-files", shipPackage, "takeOn", "return nil"),
+	without("files-in-new-log", shipPackage, "source.readLog", "return nil, nil"),
 	// Holding and deciding.
 	despite("only-main-splits", splitPackage, "Splitter.divide", "s.Elsewhere = false"),
 	despite("only-home-splits", mergingPackage, "newLane", "atHome = true"),

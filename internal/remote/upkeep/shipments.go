@@ -12,6 +12,12 @@ import (
 // To cleanup, a shipment of files is one more file with an epoch, as old as its newest piece and as large as them all.
 // Only the pieces of one that the log doesn't name are ever listed.
 
+func (log *wholeLog) nameShipments(records []*format.Record) {
+	for _, s := range format.ShipmentsOf(records) {
+		log.names[s.List.FileName] = true
+	}
+}
+
 // listShipments adds the host's shipments to the listed files.
 func (c *cleaner) listShipments(ctx context.Context) error {
 	listing, err := c.client.Bucket.List(ctx, format.ShipmentsFolder)
