@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -128,4 +129,23 @@ func TestOversizedFilesAreRefusedInLittleMemory(t *testing.T) {
 			t.Errorf("%s took %d bytes: %v", name, used, err)
 		}
 	}
+}
+
+func FuzzShipment(f *testing.F) {
+	name := FileName{3, ID{1}}
+	s, list := NewShipment(name, []value.File{{Size: 9}, {Size: PieceSize}})
+	f.Add(list)
+	f.Add(s.Ticket())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, ok := DecodeShipmentTicket(data, name); ok && (s.IsReceipt() || !bytes.Equal(s.Ticket(), data)) {
+			t.Fatalf("%+v was accepted", s)
+		}
+		files, err := DecodeShipmentList(data, name)
+		if refused(t, err) {
+			return
+		}
+		if s, _ := NewShipment(name, files); s.IsReceipt() || s.Bytes < 0 {
+			t.Fatalf("%+v was accepted", files)
+		}
+	})
 }
