@@ -50,6 +50,7 @@ var checks = []check{
 	{"no decision is put back, and main loses nothing", ledgerKeeps(ledger.DecisionsStay)},
 	{"rules hold what they are about", ledgerKeeps(ledger.RulesHold)},
 	{"a carrier is not the survey, and its work gets home", (*judge).carriers},
+	{"a saved photo can be opened, and has its bytes", (*judge).photos},
 	{"a date names main as it stood then", (*judge).dates},
 	{"a restored host is noticed and refilled", (*judge).restored},
 	{"local commits survive", (*judge).localCommits},

@@ -21,14 +21,16 @@ const Samples = "samples"
 
 // A Record is all that is known of one run. Times count from its start.
 type Record struct {
-	Calls   []*Call
-	Works   []*Work
-	Commits map[string]Commit
-	Views   []View
-	Pasts   []Past `json:",omitempty"`
-	Merges  []Merge
-	Faults  map[string]int // how often each kind was injected
-	Skew    time.Duration  // how far apart the laptops' clocks may be
+	Calls    []*Call
+	Works    []*Work
+	Commits  map[string]Commit
+	Views    []View
+	Pasts    []Past `json:",omitempty"`
+	Merges   []Merge
+	Photos   []Photo        `json:",omitempty"`
+	Openings []Opening      `json:",omitempty"`
+	Faults   map[string]int // how often each kind was injected
+	Skew     time.Duration  // how far apart the laptops' clocks may be
 
 	// HoldsRows says that a clash holds back only its rows. Otherwise it holds all of a sync.
 	HoldsRows bool

@@ -80,6 +80,9 @@ func (l *laptop) fieldDay() {
 	if c != nil && !c.Answered() {
 		l.reactTo(c)
 	}
+	if l.plays(Photos) {
+		l.lookAtPhotos()
+	}
 	l.idle(time.Second)
 }
 

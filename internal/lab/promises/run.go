@@ -31,10 +31,11 @@ const (
 	Rules      = "rules"      // named curators, a locked table, and most-rows
 	Rejections = "rejections" // `review --reject`
 	Typed      = "typed"      // counts that are typed, and not only added to
+	Photos     = "photos"     // files in a FILE column, which others open
 )
 
 // Parts returns them all.
-func Parts() []string { return []string{Lab, Stick, Crew, Rules, Rejections, Typed} }
+func Parts() []string { return []string{Lab, Stick, Crew, Rules, Rejections, Typed, Photos} }
 
 func (s Settings) plays(part string) bool { return slices.Contains(s.Plays, part) }
 

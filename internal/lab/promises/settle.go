@@ -28,7 +28,10 @@ func (r *run) settle(staff []*laptop) {
 		})
 	})
 	r.onEach(staff, func(l *laptop) {
-		l.eventually("the last sync", func() bool { return l.sync().Exit == judge.Done })
+		l.eventually("the last sync", func() bool {
+			c := l.sync()
+			return c.Exit == judge.Done && !c.FilesUnsent
+		})
 		l.view("")
 		l.call(l.local("verify"))
 	})
@@ -37,6 +40,7 @@ func (r *run) settle(staff []*laptop) {
 	last := r.newLaptop("final")
 	last.clone()
 	r.note(func(rec *judge.Record) { rec.Final = last.branches.Remote })
+	last.openAll()
 	last.call(last.local("verify"))
 	r.eventually("verifying the host", func() bool {
 		return last.call(last.online("verify", "--remote")).Exit != judge.Unreachable

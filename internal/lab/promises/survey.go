@@ -46,6 +46,9 @@ func (l *laptop) found(curators []*laptop) {
 		INSERT INTO cells SELECT i, NULL, 0 FROM %s;
 		INSERT INTO stock (work) SELECT 'block-' || b.i FROM %s b, %s r WHERE r.i <= iif(b.i %% 2, %d, %d)`,
 		upTo(tallies), upTo(cells), upTo(blocks), upTo(mostRows+1), blockSize(1), blockSize(0)))
+	if l.plays(Photos) {
+		l.ask(nil, "sql", "ALTER TABLE samples ADD COLUMN file FILE")
+	}
 	l.setRules(curators)
 	l.ask(nil, "commit", "-m", "Begin the survey")
 	l.ask(nil, "remote", "add", "origin", remoteURL)

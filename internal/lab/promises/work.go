@@ -64,6 +64,9 @@ func (l *laptop) drawEdit(clash float64) *draft {
 	d := &draft{Work: l.newWork()}
 	d.Writes = map[ledger.Place]ledger.Write{}
 	l.drawSamples(d)
+	if l.plays(Photos) {
+		l.drawPhoto(d)
+	}
 	row := 1 + l.rng.IntN(cells)
 	switch {
 	case !l.chance(clash):
