@@ -158,7 +158,7 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	}
 	o.RowsSaved = func(report tabletrail.SyncReport) {
 		awaitsFiles = report.AwaitsFiles
-		a.tellRowsSaved(report)
+		a.tellRowsSaved(report, o.Remote)
 	}
 	o.SendingFiles = a.tellSendingFiles
 	report, err := db.Sync(ctx, o)

@@ -38,9 +38,13 @@ func (a *app) tellMerged(report tabletrail.SyncReport, remote string) {
 	}
 }
 
-func (a *app) tellRowsSaved(report tabletrail.SyncReport) {
+func (a *app) tellRowsSaved(report tabletrail.SyncReport, remote string) {
+	where := ""
+	if !report.Home {
+		where = fmt.Sprintf(" on %s, a carrier, and so not yet in the survey", remote)
+	}
 	if report.UnsentFiles.Files > 0 {
-		a.tell("rows saved, with %s still to send: keep this laptop open", countFiles(report.UnsentFiles))
+		a.tell("rows saved%s, with %s still to send: keep this laptop open", where, countFiles(report.UnsentFiles))
 	}
 }
 
