@@ -31,8 +31,11 @@ type Fault struct {
 
 func (f Fault) String() string { return fmt.Sprintf("%s: %s", f.Harm, f.Fact) }
 
-// Faults returns what is wrong with the tables of a copy.
+// Faults returns what is wrong with the tables of a copy, and remembers how they settle any draw.
 func (m *Model) Faults(at Viewpoint, got Version) []Fault {
+	if len(at.Waiting) == 0 {
+		m.noteDraws(at.Seen, got)
+	}
 	return slices.DeleteFunc(m.faults(at.Seen, got), func(f Fault) bool { return m.waits(at, f) })
 }
 
@@ -50,7 +53,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := m.against(records[f], has[f]); harm != "" && !m.isMoot(f, by, has) {
+		if harm, by := m.against(records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(f, by, has) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
@@ -59,7 +62,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 
 // isMoot reports whether a fact may be as it is, whatever some events said of it.
 func (m *Model) isMoot(f Fact, by Events, has map[Fact]bool) bool {
-	gone := !has[Fact{f.Row, Name, f.Row}]
+	gone := !slices.ContainsFunc(sortedFacts(has), func(other Fact) bool { return other.Row == f.Row })
 	table, isNull := f.nullIn()
 	switch {
 	case isNull: // it goes with its row or its column

@@ -55,6 +55,7 @@ type Model struct {
 	added map[string]bool
 	// unwritten has the facts that came about without a write to their row.
 	unwritten []Fact
+	draws     []draw
 }
 
 // New returns a model in which nothing has happened.

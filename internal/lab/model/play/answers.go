@@ -129,7 +129,7 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 	switch column := stem(c.Column); {
 	case take == "both" && !d.areTwoRows(c):
 		return answer, false
-	case take == "add" && d.isOneChange(c):
+	case take == "add" && (d.isOneChange(c) || d.hasTwin(c)):
 		return answer, false
 	case take == "base" && column == model.Name:
 		return answer, false // a row without a name could not be followed
@@ -174,6 +174,14 @@ func (d desk) isOneChange(c tabletrail.Conflict) bool {
 		has := func(side tabletrail.Side) bool { return slices.Contains(sides[side], sighting) }
 		alike := has(tabletrail.Ours) == has(tabletrail.Theirs) && has(tabletrail.Ours) != has(tabletrail.Base)
 		return alike && (has(tabletrail.Base) || d.model.Repeated(model.Count, sighting, true) || d.typedInFile(sighting))
+	})
+}
+
+// hasTwin reports whether another branch brings the same count to a cell, as a copy of one folder does.
+func (d desk) hasTwin(c tabletrail.Conflict) bool {
+	return slices.ContainsFunc(d.conflicts(), func(other tabletrail.Conflict) bool {
+		samePlace := other.Table == c.Table && other.RowKey == c.RowKey && other.Column == c.Column
+		return samePlace && other.Source != c.Source && other.Sides[tabletrail.Theirs].Text() == c.Sides[tabletrail.Theirs].Text()
 	})
 }
 

@@ -114,6 +114,9 @@ func (l *laptop) reject(number string) bool {
 	if l.refused(err) {
 		return false
 	}
+	if len(rejected) == 0 {
+		l.fail(stuck, "%s is neither rejected nor refused", sides[0].source)
+	}
 	must.Get(l.db.Fetch(l.ctx, home))
 	work := l.seen(sides[0].head) &^ l.seen(was)
 	for _, h := range l.holds {
