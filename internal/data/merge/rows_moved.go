@@ -24,6 +24,9 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 		}
 		return slices.Compact(roots)
 	}
+	if s.name != "" { // one at a time, each earlier source's moves would be those of a commit
+		in.Routes[Ours] = s.routes[Ours].Via(in.Earlier())
+	}
 	for _, p := range s.plans {
 		if p.moves, err = s.movesTable(ctx, p); err != nil {
 			return err

@@ -40,6 +40,8 @@ type stage struct {
 	root chunk.Hash
 	// undone says that the moves are played backwards.
 	undone bool
+	// passed says that they were made and taken back again. They touch their keys, and move no row.
+	passed bool
 	// catalog is the hash of the commit's, or of the one from which uncommitted work started. It may be zero.
 	catalog chunk.Hash
 }
@@ -59,7 +61,7 @@ func (r *Route) addUncommitted(at Position, undone bool) {
 
 func (r *Route) addCommit(c *history.Commit, undone bool) {
 	if root := c.Fields.Moves(); !root.IsZero() {
-		r.stages = append(r.stages, stage{root, undone, c.Catalog})
+		r.stages = append(r.stages, stage{root: root, undone: undone, catalog: c.Catalog})
 	}
 }
 
@@ -123,6 +125,17 @@ func commitBeforeMoves(g *history.Graph, c *history.Commit) (*history.Commit, er
 // Then returns the route that goes along r, and on along next.
 func (r *Route) Then(next *Route) *Route {
 	return &Route{env: r.env, stages: slices.Concat(r.stages, next.stages)}
+}
+
+// Via returns the route that also passes through the states which some trees of moves lead to.
+func (r *Route) Via(roots []chunk.Hash) *Route {
+	via := r.Then(&Route{})
+	for _, root := range roots {
+		if !root.IsZero() {
+			via.stages = append(via.stages, stage{root: root, passed: true})
+		}
+	}
+	return via
 }
 
 // Reversed returns the route that leads back.
