@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -133,6 +134,7 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 		versions:  map[storedVersion]*versionReader{},
 	}
 	o.use(merged.Data.Edit())
+	o.Parents = slices.Grow(o.Parents, len(merged.Parents))
 	for _, c := range merged.Parents {
 		o.Parents = append(o.Parents, c.Hash)
 	}

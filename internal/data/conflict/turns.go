@@ -3,6 +3,7 @@ package conflict
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -32,6 +33,8 @@ type series struct {
 	heads []chunk.Hash
 	// before holds, for each source whose turn was opened, ours with the earlier sources in it.
 	before map[int]*table.Snapshot
+	// stored is room for the sources of a turn. All but the last are zero.
+	stored []storedSource
 	// masked holds the open conflicts for which the tables no longer have a place. The Merger can't keep those.
 	masked []*record.Conflict
 	// log holds what the turns have settled, and logged counts that.
@@ -155,7 +158,7 @@ type turn struct {
 	*Open
 	series *series
 	// earlier holds the conflicts of earlier sources that have no answer yet.
-	earlier []*record.Conflict
+	earlier *record.Ledger
 	// overturned holds where this turn's answers chose anything but ours.
 	overturned []location
 	// arose says in which of the turn's rounds each conflict was first seen, and rounds counts those.
@@ -165,35 +168,37 @@ type turn struct {
 
 // beginTurn opens the source that was just added, as if it were the only one.
 func (s *series) beginTurn(ctx context.Context, before *table.Editor, ruled []*record.Conflict) (*turn, error) {
-	merged, err := s.result(ctx)
+	merged, err := s.merger.LastResult(ctx)
 	if err != nil {
 		return nil, err
 	}
-	last := len(merged.Inputs) - 1
-	if merged.Inputs[last].Before.Data == nil {
+	last := len(merged.Parents) - 2
+	if merged.Inputs[0].Before.Data == nil {
 		data, err := before.Snapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
 		s.before[last] = &data
-		merged.Inputs[last].Before.Data = &data
+		merged.Inputs[0].Before.Data = &data
 	}
-	clear(merged.Inputs[:last]) // storing them again in each turn would cost the square of their number
 	o, err := newOpen(s.graph, merged)
 	if err != nil {
 		return nil, err
 	}
+	// Storing the earlier sources again in each turn would cost the square of their number.
+	clear(s.stored[max(0, len(s.stored)-1):])
+	s.stored = append(s.stored, make([]storedSource, last+1-len(s.stored))...)
+	s.stored[last] = o.Sources[0]
+	o.Sources = s.stored
 	s.describe(o)
 	o.first = last
 	o.log = s.log
 	o.Logged = s.logged
 
-	t := &turn{Open: o, series: s, arose: map[record.Identity]int{}}
-	for c, err := range merged.Conflicts.All(nil) {
-		if err == nil && c.Source == last {
-			err = o.adopt(ctx, c)
-		} else {
-			t.earlier = append(t.earlier, c)
+	t := &turn{Open: o, series: s, earlier: merged.Conflicts.Clone(), arose: map[record.Identity]int{}}
+	for c, err := range merged.Conflicts.Of(last) {
+		if err == nil {
+			err = errors.Join(t.earlier.Remove(c), o.adopt(ctx, c))
 		}
 		if err != nil {
 			return nil, err
@@ -207,21 +212,24 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor, ruled []*r
 
 // endTurn hands the tables, and the conflicts that remain, back to the Merger.
 func (s *series) endTurn(t *turn) error {
-	remaining := t.earlier
+	conflicts := t.earlier
+	if t.editor.Catalog() != t.opened.Catalog {
+		conflicts = record.NewLedger(s.graph.Env)
+		for c, err := range t.earlier.All(nil) {
+			if err == nil {
+				err = t.handBack(c, conflicts)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
 	for c, err := range t.conflicts.All(nil) {
 		if err != nil {
 			return err
 		}
 		c.Stamp = stampOf(c, s.overturned)
-		remaining = append(remaining, c)
-	}
-	conflicts := record.NewLedger(s.graph.Env)
-	for _, stored := range remaining {
-		c, ok := stored.In(t.toCurrent)
-		if !ok && c.Key != nil { // an answer dropped its table or column
-			c.Masked = true
-			s.masked = append(s.masked, c)
-		} else if err := conflicts.Keep(c); err != nil {
+		if err := t.handBack(c, conflicts); err != nil {
 			return err
 		}
 	}
@@ -232,6 +240,17 @@ func (s *series) endTurn(t *turn) error {
 	s.merger.SetState(t.editor, conflicts, t.log)
 	s.log = t.log
 	s.logged = t.Logged
+	return nil
+}
+
+// handBack puts a conflict in the Merger's next ledger, in the terms of the tables as the turn has left them.
+func (t *turn) handBack(stored *record.Conflict, next *record.Ledger) error {
+	c, ok := stored.In(t.toCurrent)
+	if ok || c.Key == nil {
+		return next.Keep(c)
+	}
+	c.Masked = true // an answer dropped its table or column
+	t.series.masked = append(t.series.masked, c)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -41,11 +42,14 @@ func (g *Graph) plainRoute(from, to *Commit) (r route, ok bool, err error) {
 	return r, true, nil
 }
 
-// Delta returns what changed from one commit to another; a nil from stands for no tables at all. Unless a schema
-// change or a bulk load lies between them, it comes from their edits and builds no snapshot.
+// Delta returns what changed from one commit to another; a nil from stands for no tables at all. Unless a bulk load lies
+// between them, or a schema change and other commits, it comes from their edits and builds no snapshot.
 func (g *Graph) Delta(ctx context.Context, from, to *Commit) (table.Delta, error) {
 	if from != nil && !g.isFarAndAtHand(from, to) {
 		if delta, ok, err := g.Edits(from, to); ok || err != nil {
+			return delta, err
+		}
+		if delta, ok, err := g.redefinition(from, to); ok || err != nil {
 			return delta, err
 		}
 	}
@@ -76,6 +80,36 @@ func (g *Graph) Edits(from, to *Commit) (_ table.Delta, ok bool, err error) {
 	}
 	delta, err := g.deltaAlong(r, to)
 	return delta, err == nil, err
+}
+
+// redefinition is Edits for a commit that changes definitions, and its parent. If it also drops a table or holds one
+// whole, ok is false.
+func (g *Graph) redefinition(parent, c *Commit) (_ table.Delta, ok bool, err error) {
+	if c.Against() != parent.Hash || c.hasWhole() {
+		return table.Delta{}, false, nil
+	}
+	was, errWas := g.Catalog(parent)
+	now, errNow := g.Catalog(c)
+	if err := errors.Join(errWas, errNow); err != nil {
+		return table.Delta{}, false, err
+	}
+	list, err := g.sourcesAlong(route{redo: []*Commit{c}}, now)
+	if err != nil {
+		return table.Delta{}, false, err
+	}
+	delta := table.Delta{From: was, To: now}
+	kept := 0
+	for i, source := range table.MatchTables(was, now) {
+		t := table.TableDelta{To: now.Tables[i], Rows: g.netChanges(list.tables[i], 0)}
+		if source >= 0 {
+			t.From = was.Tables[source]
+			kept++
+		}
+		if len(list.tables[i]) > 0 || !table.SameSchema(t.From, t.To) {
+			delta.Tables = append(delta.Tables, t)
+		}
+	}
+	return delta, kept == len(was.Tables), nil
 }
 
 // DeltaSince returns what head has changed since it parted from another commit.

@@ -86,6 +86,12 @@ func TestTablesAreBuiltBackwardsAcrossChangesOfSchema(t *testing.T) {
 				must.Do(fresh.Index(t.Context(), head))
 			}
 			old := line[len(line)-1-back]
+			for i := len(line) - back; i < min(len(line), len(line)-back+6); i++ {
+				want := must.Get(table.Diff(t.Context(), must.Get(g.Snapshot(t.Context(), line[i-1])), must.Get(g.Snapshot(t.Context(), line[i]))))
+				if got := must.Get(g.Delta(t.Context(), line[i-1], line[i])); listChanges(got) != listChanges(want) || len(got.Tables) != len(want.Tables) {
+					t.Fatalf("seed %d: commit %d changed\n%swant\n%s", seed, i, listChanges(got), listChanges(want))
+				}
+			}
 			if got, err := fresh.Snapshot(t.Context(), old); err != nil || got.Hash() != old.Snapshot {
 				t.Fatalf("seed %d, %d back: the tables differ: %v", seed, back, err)
 			}

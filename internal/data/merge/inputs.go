@@ -96,9 +96,9 @@ func (m *Merger) Fork() *Merger {
 
 // heads returns the commits that are merged so far.
 func (m *Merger) heads() []*history.Commit {
-	heads := []*history.Commit{m.ours.Commit}
-	for _, src := range m.sources {
-		heads = append(heads, src.theirs.Commit)
+	heads := append(make([]*history.Commit, 0, 1+len(m.sources)), m.ours.Commit)
+	for i := range m.sources {
+		heads = append(heads, m.sources[i].theirs.Commit)
 	}
 	return heads
 }

@@ -241,6 +241,13 @@ func (m *Merger) Result(ctx context.Context) (Result, error) {
 	return m.finish(ctx, slices.Clip(m.heads()))
 }
 
+// LastResult is Result with only the last of the Inputs, so that it costs little however many there are.
+func (m *Merger) LastResult(ctx context.Context) (Result, error) {
+	last := *m
+	last.sources = m.sources[len(m.sources)-1:]
+	return last.finish(ctx, m.heads())
+}
+
 // Commit writes a merge that has no conflicts. The draft needs no parents, tables or fields.
 func (m *Merger) Commit(ctx context.Context, d history.Draft) (*history.Commit, error) {
 	result, err := m.Result(ctx)

@@ -119,6 +119,12 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 	var work HeldWork
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool
+		if len(commits[i].Parents) > 2 { // a review has too many to look at each
+			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
+			if !unheard {
+				continue
+			}
+		}
 		if unheard, err = work.MayBeIn(m.Graph, []*history.Commit{review}, commits[i]); unheard {
 			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
 		}
