@@ -107,7 +107,7 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 	}
 	s.inTurn = s.inTurn || len(ruled) > 0
 	s.heads = append(s.heads, src.Commit.Hash)
-	before, _ := s.merger.State()
+	before, earlier := s.merger.State()
 	if theirs != src.Commit && len(theirs.RejectedHeads()) > 0 { // all of it is turned down, so there is nothing to ask
 		s.merger.Pass(theirs, src.Name)
 	}
@@ -122,7 +122,7 @@ func (s *series) play(ctx context.Context, src Source, answers []storedAnswer) e
 	if err := t.replay(ctx, answers); err != nil {
 		return err
 	}
-	return s.endTurn(t)
+	return s.endTurn(t, earlier.Layouts())
 }
 
 // doubtVoidAnswers is for a change that was turned down, and that would now merge cleanly, because an earlier answer has
@@ -210,10 +210,13 @@ func (s *series) beginTurn(ctx context.Context, before *table.Editor, ruled []*r
 	return t, err
 }
 
-// endTurn hands the tables, and the conflicts that remain, back to the Merger.
-func (s *series) endTurn(t *turn) error {
+// endTurn hands the tables, and the conflicts that remain, back to the Merger, whose ledger had some layouts before.
+func (s *series) endTurn(t *turn, layouts []*table.Layout) error {
 	conflicts := t.earlier
-	if t.editor.Catalog() != t.opened.Catalog {
+	// The ledger must name just the layouts that its conflicts have now. Restating them all in each turn would cost the
+	// square of their number.
+	isGone := func(l *table.Layout) bool { return t.editor.Catalog().Table(l.Name) != l }
+	if !slices.Equal(layouts, conflicts.Layouts()) || slices.ContainsFunc(layouts, isGone) {
 		conflicts = record.NewLedger(s.graph.Env)
 		for c, err := range t.earlier.All(nil) {
 			if err == nil {
