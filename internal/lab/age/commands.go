@@ -56,6 +56,7 @@ func timeLooking(t *timer) {
 	t.time("log --table, of a quiet table", l, "Import the survey", "log", "--table", "sites")
 	t.time("log --table --key", l, oldMessage, "log", "--table", "plots", "--key", "5")
 	t.time("show, of an old short hash", l, "day of sync 5", "show", fmt.Sprintf("%.8s", old))
+	t.time("hash", l, "", "hash")
 	t.time("blame", l, "Staff", "blame", "plots", "5")
 	t.time("blame, of a row that clashed", l, "Staff", "blame", "disputed_plots", "1")
 	t.time("diff HEAD~50 HEAD", l, "diary", "diff", "HEAD~50", "HEAD", "--stat")
@@ -111,7 +112,7 @@ func timePast(t *timer) {
 	for _, change := range []string{"ADD COLUMN depth INTEGER DEFAULT 3", "DROP COLUMN name"} {
 		t.do(l, "sql", "ALTER TABLE disputed_plots "+change)
 		t.do(l, "commit", "-m", change)
-		t.time("--at HEAD~50, after "+change[:len("DROP COLUMN")], l, "", "sql", "--at", "HEAD~50", query)
+		t.time("--at HEAD~50, after "+strings.Fields(change)[0]+" COLUMN", l, "", "sql", "--at", "HEAD~50", query)
 	}
 }
 
@@ -133,6 +134,8 @@ func timeEditing(t *timer) {
 	t.do(l, "sql", "UPDATE plots SET name = 'the mill' WHERE id = 7")
 	t.replaceIn(file, "plot 8,", "the dam,")
 	t.time("import --update", l, "1 changed", "import", "plots", file, "--update")
+	t.replaceIn(file, "plot 9,", "plot 9,1")
+	t.time("import --update, of a cell with a past", l, "changed", "import", "plots", file, "--update")
 }
 
 func (t *timer) replaceIn(path, old, with string) {

@@ -18,20 +18,27 @@ import (
 // HeldWork knows the commits that have rows which wait on some review branches. Its zero value has read none.
 type HeldWork struct {
 	commits map[chunk.Hash]bool
-	// lowest is the least height among them, and read how many reviews are in it.
+	// lowest is the least height among them. Of the first few reviews, which it has taken in, the lowest are still unread.
 	lowest uint64
-	read   int
+	taken  int
+	unread []*history.Commit
 }
 
-func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit) error {
+// update takes in the reviews that are new, and reads those that may have work of a height.
+func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit, height uint64) error {
 	if w.commits == nil {
 		w.commits = map[chunk.Hash]bool{}
 		w.lowest = math.MaxUint64
 	}
-	for ; w.read < len(reviews); w.read++ {
-		if err := w.add(g, reviews[w.read]); err != nil {
+	if w.taken < len(reviews) {
+		w.unread = history.Union(w.unread, reviews[w.taken:])
+		w.taken = len(reviews)
+	}
+	for n := len(w.unread); n > 0 && w.unread[n-1].Height > height; n-- {
+		if err := w.add(g, w.unread[n-1]); err != nil {
 			return err
 		}
+		w.unread = w.unread[:n-1]
 	}
 	return nil
 }
@@ -55,20 +62,17 @@ func (w *HeldWork) add(g *history.Graph, review *history.Commit) error {
 // MayBeIn is a quick test of whether a tip StillHas the work of any of some reviews, a list that may only grow. It looks
 // no further down than a lander's merge on main at home, which has the split of every backlog that it has.
 func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *history.Commit) (bool, error) {
-	if err := w.update(g, reviews); len(w.commits) == 0 || err != nil {
-		return false, err
-	}
 	seen := map[chunk.Hash]bool{}
 	for todo := []chunk.Hash{tip.Hash}; len(todo) > 0; todo = todo[1:] {
-		if w.commits[todo[0]] {
-			return true, nil
-		}
 		c, err := g.Load(todo[0])
-		if err != nil {
-			return false, err
+		if err == nil {
+			err = w.update(g, reviews, c.Height)
+		}
+		if err != nil || w.commits[c.Hash] {
+			return err == nil, err
 		}
 		landed := c.Holding() != nil || c.LandedAtHome()
-		if !seen[c.Hash] && !landed && c.Height > w.lowest {
+		if !seen[c.Hash] && !landed && (c.Height > w.lowest || len(w.unread) > 0) {
 			todo = append(todo, c.Parents...)
 		}
 		seen[c.Hash] = true
