@@ -47,6 +47,7 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 }
 
 func (a *app) cleanHost(ctx context.Context, db *tabletrail.DB, name string, o tabletrail.CleanOptions) error {
+	suitALongLog()
 	c, err := db.CleanRemote(ctx, name, o)
 	if err != nil {
 		return err

@@ -90,3 +90,6 @@ func suitAClone() {
 	stayUnderAGigabyte()
 	collector.choose(250)
 }
+
+// suitALongLog collects eagerly, for a command that holds all of a host's log and otherwise waits for the link.
+func suitALongLog() { collector.choose(25) }

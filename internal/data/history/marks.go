@@ -15,7 +15,11 @@ import (
 // mark calls add with each of a commit's marks.
 func (g *Graph) mark(c *Commit, node graphindex.Node, add func(graphindex.Mark)) error {
 	reshapes, errReshapes := g.Reshapes(c)
-	rekeys, errRekeys := g.rekeys(c)
+	var rekeys bool
+	var errRekeys error
+	if reshapes || len(c.Parents) > 1 {
+		rekeys, errRekeys = g.rekeys(c)
+	}
 	if err := errors.Join(errReshapes, errRekeys, g.markJudged(c, add), g.markRewriting(c, add)); err != nil {
 		return err
 	}

@@ -23,6 +23,8 @@ const (
 	// downloadPerByte is for chunks that compress to half, at 10 Mbit/s.
 	downloadPerByte = 400 * time.Nanosecond
 	leastSaving     = time.Second
+	// sampled is how many commits are read for the estimate.
+	sampled = 50_000
 )
 
 // addSnapshot uploads a snapshot of main as this laptop last fetched it, if that is worth it or asked for, and gives
@@ -109,16 +111,22 @@ func fitIn(store chunk.Reader, chunks iter.Seq2[chunk.Hash, error], room int64) 
 	return true, nil
 }
 
-// replayTime estimates how long it takes to build head from an earlier commit, or from nothing if that is zero.
+// replayTime estimates how long it takes to build head from an earlier commit, or from nothing if that is zero. Of a
+// long history it reads the newest commits, and takes the rest to be like them.
 func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (total time.Duration, err error) {
 	g := client.Repo.Graph
 	built, err := client.OnHost(history.Refs{"": from})
 	if err != nil {
 		return 0, err
 	}
+	read := 0
 	for c, err := range built.Outside(nil, head) {
 		if err != nil {
 			return 0, err
+		}
+		read++
+		if read > sampled && c.Height < head.Height {
+			return total * time.Duration(head.Height-min(c.Height, heightOf(g, from))) / time.Duration(head.Height-c.Height), nil
 		}
 		rows := int64(c.Weight)
 		for _, root := range c.Loads() {
@@ -131,6 +139,14 @@ func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (t
 		total += replayPerCommit + replayPerRow*time.Duration(max(rows, 0))
 	}
 	return total, nil
+}
+
+// heightOf returns the height of a commit, or 0 if the laptop lacks it.
+func heightOf(g *history.Graph, h chunk.Hash) uint64 {
+	if c, err := g.Load(h); err == nil {
+		return c.Height
+	}
+	return 0
 }
 
 // snapshotChunks lists what a laptop that has head's history lacks of its tables, each chunk after those it refers to.
