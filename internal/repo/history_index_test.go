@@ -30,7 +30,8 @@ func askHistory(ctx context.Context, g *history.Graph, head *history.Commit) str
 			answers = append(answers, c.Hash.Short())
 		}
 	}
-	for c := range g.Log(head) {
+	for c, err := range g.Log(head) {
+		must.Do(err)
 		answers = append(answers, len(must.Get(g.Ancestry(c).Missing(head))), must.Get(g.Ancestry(c).FirstBase(head)).Hash.Short())
 	}
 	return fmt.Sprint(answers...)

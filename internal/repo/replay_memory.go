@@ -53,7 +53,7 @@ func (m *replayMemory) Put(data []byte) (chunk.Hash, error) {
 		return h, nil
 	}
 	_, refs, _, err := chunk.Split(data)
-	held := heldChunk{bytes.Clone(s2.Encode(nil, data)), bytes.Clone(refs)}
+	held := heldChunk{bytes.Clone(s2.Encode(nil, data)), bytes.Clone(refs)} //nolint:staticcheck // S2 has a successor, but is part of the format
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.chunks[h] = held

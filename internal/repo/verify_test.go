@@ -62,7 +62,8 @@ func TestReplayKeepsToItsRoomAndGoesOnFromAnyCommit(t *testing.T) {
 			})
 		}
 		withScratch(l, func(ctx context.Context, s *repo.Scratch, head *history.Commit) {
-			for old := range s.Graph.Log(head) {
+			for old, err := range s.Graph.Log(head) {
+				l.Must(err)
 				later := len(must.Get(s.Graph.Ancestry(old).Missing(head)))
 				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, []chunk.Hash{old.Hash, {1}})
 				if found.Now != later || found.Earlier != commits-later || found.Damage != nil || err != nil {

@@ -148,7 +148,7 @@ func (s *search) isTouched(key []byte) bool {
 // rowsAtStake returns the keys of the only rows for which mayBeAtStake can be true, or nil if those are not a known few.
 func (s *search) rowsAtStake() [][]byte {
 	const most = 10_000
-	if s.file.HasUnkeyed() || s.base == nil && s.counts {
+	if s.file.HasUnkeyed() || s.base == nil && s.counts || s.lineage == nil || !table.NewConverter(s.lineage.Layout, s.now.Layout).SameKeys() {
 		return nil
 	}
 	keys := [][]byte{}

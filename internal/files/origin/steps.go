@@ -253,11 +253,7 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 		s, err := t.stepOf(c)
 		return err != nil || !sameKeys || wanted(s, change) // the error comes up again below
 	}
-	among := t.among
-	if !sameKeys {
-		among = nil
-	}
-	for v, err := range t.lineage.Edits(ctx, among, filter) {
+	for v, err := range t.lineage.Edits(ctx, t.among, filter) {
 		if err != nil {
 			return err
 		}
