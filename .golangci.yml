@@ -75,7 +75,7 @@ linters:
             - tabletrail/internal/data/value
             - tabletrail/internal/data/sqltext
         history:
-          files: ["**/internal/data/history/**", "**/internal/data/lineage/**", "**/internal/data/rules/**", "**/internal/members/*.go", "!$test"]
+          files: ["**/internal/data/history/**", "**/internal/data/lineage/**", "**/internal/members/*.go", "!$test"]
           list-mode: lax
           deny: *module
           allow:
@@ -110,6 +110,20 @@ linters:
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
             - tabletrail/internal/data/merge
+        rules:
+          files: ["**/internal/data/rules/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - tabletrail/internal/storage/chunk
+            - tabletrail/internal/storage/tree
+            - tabletrail/internal/data/value
+            - tabletrail/internal/data/table
+            - tabletrail/internal/data/history
+            - tabletrail/internal/data/merge/record
+            - tabletrail/internal/data/merge/rowops
+            - tabletrail/internal/members$
+            - tabletrail/internal/members/signature
         conflict:
           files: ["**/internal/data/conflict/**", "!$test"]
           list-mode: lax

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -141,22 +142,22 @@ func TestACopyOfABucketServersFolderIsNotTheHome(t *testing.T) {
 func TestASyncThatBeganAtHomeSplitsNothingOnceTheHomeHasMoved(t *testing.T) {
 	_, bucket := newBucket(t)
 	var beforeSwap atomic.Pointer[func()]
-	endpoint := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	bensEndpoint := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("If-Match") != "" && r.Method == http.MethodPut {
-			if interrupt := beforeSwap.Swap(nil); interrupt != nil {
-				(*interrupt)()
+			if interrupt := beforeSwap.Load(); interrupt != nil {
+				(*interrupt)() // a swap that is sent again waits for it too
 			}
 		}
 		bucket.ServeHTTP(w, r)
 	}))
-	ana := founder(t, "s3://surveys/rivers", endpoint)
-	ben := cloneAs(t, "ben", "s3://surveys/rivers", endpoint)
+	ana := founder(t, "s3://surveys/rivers", serve(t, bucket))
+	ben := cloneAs(t, "ben", "s3://surveys/rivers", bensEndpoint)
 	ana.exec("UPDATE t SET note = 'ana' WHERE k = 'a'")
 	ana.sync()
 	ana.addRemote("new", filepath.Join(t.TempDir(), "new"))
 	ana.syncWith("new")
 	ben.exec("UPDATE t SET note = 'ben'")
-	beforeSwap.Store(new(func() { check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{})) }))
+	beforeSwap.Store(new(sync.OnceFunc(func() { check(ana.db.SetHome(t.Context(), "new", tabletrail.HomeOptions{})) })))
 	if _, err := ben.db.Sync(t.Context(), tabletrail.SyncOptions{Message: "Work"}); err == nil || !strings.Contains(err.Error(), "has just been moved") {
 		t.Fatal(err)
 	}

@@ -66,11 +66,12 @@ func (r *run) endCarriers(crews []*laptop) {
 
 // askDates records what main was at ten moments of the storm.
 func (l *laptop) askDates() {
-	for i := range time.Duration(10) {
-		second := l.began.Add(l.stormBegan + l.For*i/10).Truncate(time.Second).Add(time.Second)
+	for i := range 10 {
+		second := l.began.Add(l.stormBegan + l.For/10*time.Duration(i)).Truncate(time.Second).Add(time.Second)
 		var answer struct{ Commits [1]struct{ Commit string } }
 		p := l.local("log", "-n", "1", "origin/main@"+second.UTC().Format(time.RFC3339))
-		if out := l.execute(p); p.Exit == judge.Done { // a refusal names no commit, which the judge then misses
+		out := l.execute(p)
+		if p.Exit == judge.Done { // a refusal names no commit, which the judge then misses
 			l.must(json.Unmarshal(out, &answer))
 		}
 		past := judge.Past{Laptop: l.machine.Name, Head: answer.Commits[0].Commit, At: second.Add(time.Second).Sub(l.began)}

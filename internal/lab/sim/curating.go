@@ -138,15 +138,15 @@ func (c *chaos) useStick(l *Laptop, r *rand.Rand) {
 	}
 }
 
-// lastCurator returns the laptop that empties a branch's queue for review. Under rules that is a new one, which has no
-// work of its own that might wait.
+// lastCurator returns the laptop that empties a branch's queue for review. In a seed about curating that is a new one,
+// which has no work of its own that might wait.
 func (c *chaos) lastCurator(branch string, team []*Laptop) *Laptop {
-	if !c.Rules {
+	if !c.TakesSides {
 		return team[0]
 	}
 	l, err := c.Clone("office")
 	c.Check(err)
-	l.curates = true
+	l.curates = c.Rules
 	if branch != repo.MainBranch {
 		c.Check(l.Switch(branch))
 	}

@@ -67,23 +67,32 @@ func (m meeting) clashByHand(s *story, pulls bool) Clash {
 func (m meeting) clashAt(s *story) Clash {
 	ours, theirs := m.sides(s)
 	agree := ours.live.equals(theirs.live) || !s.isCount && ours.value() == theirs.value()
-	disputed := ours.rejectsAnyOf(m.theirs) || theirs.rejectsAnyOf(m.ours)
+	base := s.at(m.base)
 	switch {
 	case agree && (!s.isCount || ours.onlyDecides() && theirs.onlyDecides()):
 		return Never
-	case ours.isIdle(s.at(m.base), theirs) || theirs.isIdle(s.at(m.base), ours):
-		if disputed || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) || (!agree || s.isCount) && m.hasUnknownBase(s) {
-			return May
-		}
-		return Never
+	case ours.isIdle(base, theirs) || theirs.isIdle(base, ours):
+		return m.mayIfDoubted(s, agree)
 	case ours.repeats(theirs) || theirs.repeats(ours):
 		return May
 	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
-	case !disputed && passEachOther(s.at(m.base), ours, theirs) && !m.hasUnknownBase(s):
-		return Never
+	case passEachOther(base, ours, theirs):
+		return m.mayIfDoubted(s, false)
 	}
 	return May
+}
+
+// mayIfDoubted is for sides that are not at odds. They may still clash over a rejection, or for want of a base.
+func (m meeting) mayIfDoubted(s *story, agree bool) Clash {
+	ours, theirs := m.sides(s)
+	if ours.rejectsAnyOf(m.theirs) || theirs.rejectsAnyOf(m.ours) || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
+		return May
+	}
+	if (!agree || s.isCount) && m.hasUnknownBase(s) {
+		return May
+	}
+	return Never
 }
 
 // dropped returns the writes that the base has, and that a side has left out. A merge keeps them out, even if the other
@@ -156,21 +165,20 @@ func overrules(d, other *event) bool { return other.result.minus(d.result).meets
 // passEachOther reports whether two sides that both did something at a place can't be at odds: what one did came to
 // nothing, or both only added. A typed value that is held or was turned down counts as nothing.
 func passEachOther(base state, ours, theirs side) bool {
-	if ours.decides() && theirs.decides() || !base.isCount && (ours.decides() || theirs.decides()) {
+	if ours.bearsOn(base, theirs) || theirs.bearsOn(base, ours) {
 		return false
 	}
-	was := base.standing()
-	if ours.leavesOut(base.in.or(theirs.in)) || theirs.leavesOut(base.in.or(ours.in)) {
-		return false
-	}
-	if out := base.seen.minus(base.in); ours.decidesAbout(out) || theirs.decidesAbout(out) {
-		return false
-	}
-	mine, yours := ours.standing().minus(was), theirs.standing().minus(was)
-	if ours.decides() && !yours.within(base.additions) || theirs.decides() && !mine.within(base.additions) {
-		return false
-	}
+	mine, yours := ours.standing().minus(base.in), theirs.standing().minus(base.in)
 	return mine.isEmpty() || yours.isEmpty() || !mine.meets(yours) && mine.or(yours).within(base.additions)
+}
+
+// bearsOn reports whether the side leaves out something of the other's, or decides beside anything but additions.
+func (a side) bearsOn(base state, other side) bool {
+	if a.leavesOut(base.in.or(other.in)) || a.decidesAbout(base.seen.minus(base.in)) {
+		return true
+	}
+	onlyAdds := base.isCount && !other.decides() && other.standing().minus(base.in).within(base.additions)
+	return a.decides() && !onlyAdds
 }
 
 // hasUnknownBase reports whether the sides have several nearest ancestors, which may clash at a place.

@@ -132,7 +132,8 @@ func (m *step) keepOut(s *story) *event {
 	if ours.repeats(theirs) {
 		ours, theirs = theirs, ours
 	}
-	if merged := s.at(m.both); theirs.repeats(ours) {
+	if theirs.repeats(ours) {
+		merged := s.at(m.both)
 		if merged.live.equals(ours.live) {
 			return nil
 		}

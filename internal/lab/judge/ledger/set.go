@@ -62,4 +62,4 @@ func union(sets []set) (all set) {
 }
 
 // key returns a set as a map's key.
-func (s set) key() string { return string(s.bits.Bytes()) }
+func (a set) key() string { return string(a.bits.Bytes()) }
