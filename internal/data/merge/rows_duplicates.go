@@ -116,7 +116,8 @@ func (r *rowMerger) theirDeletes() (map[uint64][][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if cells := history.CellsDigest(c.Old); !moved {
+		if !moved {
+			cells := history.CellsDigest(c.Old)
 			deleted[cells] = append(deleted[cells], bytes.Clone(c.Key))
 		}
 	}

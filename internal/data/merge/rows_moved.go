@@ -134,7 +134,7 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	for _, side := range [...]Side{Ours, Theirs} {
 		t.Realigned[side] = r.plan.Realigned(side)
 		for i, c := range r.plan.Columns {
-			if c.Sides[Base] == nil && c.Sides[side] == nil {
+			if c.Sides[Base] == nil && c.Sides[side] == nil && c.Merged.HasLateDefault() {
 				t.Lacked[side] = append(t.Lacked[side], i)
 			}
 		}

@@ -139,11 +139,7 @@ func (c *Converter) Row(key, cells []byte) (newKey, newCells []byte, err error) 
 	if len(c.key) > tree.MaxKeySize {
 		return nil, nil, fmt.Errorf("%w: a key of %s would take %d bytes, and the most is %d", ErrRekey, c.To.Name, len(c.key), tree.MaxKeySize)
 	}
-	for _, to := range c.To.cells {
-		if c.isLate(to) {
-			c.values[to] = c.Late(&c.To.Columns[to], c.key)
-		}
-	}
+	c.fillLate()
 	c.cells = c.To.AppendCells(c.cells[:0], c.values)
 	return c.key, c.cells, nil
 }
@@ -153,6 +149,15 @@ func (c *Converter) fit(t value.Type, v value.Value) (value.Value, error) {
 		return c.Fit(t, v)
 	}
 	return t.Coerce(v)
+}
+
+// fillLate gives the row that is being converted its late defaults.
+func (c *Converter) fillLate() {
+	for _, to := range c.To.cells {
+		if c.isLate(to) {
+			c.values[to] = c.Late(&c.To.Columns[to], c.key)
+		}
+	}
 }
 
 func (c *Converter) entersKey(from, to int) bool { return c.To.InKey(to) && !c.From.InKey(from) }

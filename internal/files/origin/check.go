@@ -228,6 +228,7 @@ func (s *search) examineEarlier(st *step, e edit, base, row []value.Value) {
 		}
 	case e.old == nil:
 		st.holdsAdded = true
+		s.examineMoved(st, e, base, row)
 		st.witness = st.witness || s.agree(row, base) || s.agree(row, e.new)
 		if s.base == nil && s.file.IsCopy && !s.agree(row, base) && !s.shareCell(row, base) {
 			setOnce(&st.replacesAdded, "it has %s, which may be a new row with the key of one that was added", Describe(s.now.Layout, row))
@@ -236,6 +237,15 @@ func (s *search) examineEarlier(st *step, e edit, base, row []value.Value) {
 		for _, i := range s.changedColumns(e, base) {
 			s.examineEarlierCell(st, e, i, base[i], row[i])
 		}
+	}
+}
+
+// examineMoved is for a row that a step seems to have added. If the table has lost its key, the step may have corrected that.
+func (s *search) examineMoved(st *step, e edit, base, row []value.Value) {
+	hasMoves := st.commit != nil && !st.commit.Fields.Moves().IsZero()
+	if hasMoves && s.base == nil && s.mayHaveLostKey() && !s.agree(row, base) {
+		setOnce(&st.sign, "it changes %s, whose key may have been corrected", s.nameRow(e))
+		st.stake = st.sign
 	}
 }
 

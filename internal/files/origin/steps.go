@@ -247,8 +247,7 @@ func (t *timeline) eachLoose(ctx context.Context, wanted func(*step, tree.Change
 
 func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Change) bool, visit func(*step, edit) error) error {
 	sources := table.MatchColumns(t.lineage.Layout, t.now.Layout)
-	mayHaveLostKey := t.now.Keyless() && t.now.Columns[0].Remade != ""
-	sameKeys := table.NewConverter(t.lineage.Layout, t.now.Layout).SameKeys() && !mayHaveLostKey
+	sameKeys := table.NewConverter(t.lineage.Layout, t.now.Layout).SameKeys() && !t.mayHaveLostKey()
 	filter := func(c *history.Commit, change tree.Change) bool {
 		s, err := t.stepOf(c)
 		return err != nil || !sameKeys || wanted(s, change) // the error comes up again below
@@ -261,16 +260,12 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 		if err != nil {
 			return err
 		}
-		e := edit{v.Key, t.present(v.Old, sources), t.present(v.New, sources)}
-		if !t.now.Keyless() { // the commit may have had another key
-			if e.key, err = t.now.AppendKey(nil, t.present(v.Row(), sources)); err != nil {
-				continue
-			}
+		e := edit{old: t.present(v.Old, sources), new: t.present(v.New, sources)}
+		if e.key, err = t.keyNow(v, sources); err != nil {
+			return err
 		}
-		if mayHaveLostKey {
-			if e.key, err = t.hiddenKey(v.Commit, v.Key); err != nil {
-				return err
-			}
+		if e.key == nil {
+			continue
 		}
 		if err := visit(s, e); err != nil {
 			return err
@@ -279,16 +274,26 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 	return nil
 }
 
-// hiddenKey returns the hidden key that the table has for a key of a commit's.
-func (t *timeline) hiddenKey(c *history.Commit, key []byte) ([]byte, error) {
-	catalog, err := t.work.Repo.Graph.Catalog(c)
+// mayHaveLostKey reports whether the table has no key, and may have had one.
+func (t *timeline) mayHaveLostKey() bool { return t.now.Keyless() && t.now.Columns[0].Remade != "" }
+
+// keyNow returns the key that the table has for a commit's row, or nil. The commit may have had another key.
+func (t *timeline) keyNow(v lineage.Version, sources []int) ([]byte, error) {
+	if !t.now.Keyless() {
+		key, err := t.now.AppendKey(nil, t.present(v.Row(), sources))
+		if err != nil {
+			key = nil // no such row can be in the table
+		}
+		return key, nil
+	}
+	catalog, err := t.work.Repo.Graph.Catalog(v.Commit)
 	if err != nil {
 		return nil, err
 	}
 	if then := history.RefTo(t.now.Layout).In(catalog); then != nil && !then.Keyless() {
-		return rowops.ConvertKey(table.NewConverter(then, t.now.Layout), key)
+		return rowops.ConvertKey(table.NewConverter(then, t.now.Layout), v.Key)
 	}
-	return key, nil
+	return v.Key, nil
 }
 
 // present returns a row of the last commit's layout in that of the working set.

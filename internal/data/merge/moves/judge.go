@@ -71,21 +71,7 @@ func (m *merger) judge(context.Context) error {
 		slices.SortFunc(t.rows, compareRows)
 		rows = append(rows, t.rows...)
 	}
-	for _, r := range rows {
-		r.findChanges()
-		for _, side := range bothSides {
-			if !r.has(Base) && !r.has(side.Other()) {
-				r.lead().hasNewRow[side] = true
-			}
-		}
-	}
-	for _, r := range rows {
-		if r.clashes() {
-			r.tangle()
-			r.cause = true
-		}
-		r.needy = r.table.Orphans != nil && slices.ContainsFunc(r.keys(), func(key []byte) bool { return r.table.Orphans[string(key)] })
-	}
+	findClashes(rows)
 	for again := true; again; {
 		again = false
 		for _, r := range rows {
@@ -105,6 +91,25 @@ func (m *merger) judge(context.Context) error {
 		}
 	}
 	return nil
+}
+
+// findClashes makes a tangle of each group in which a row clashes.
+func findClashes(rows []*row) {
+	for _, r := range rows {
+		r.findChanges()
+		for _, side := range bothSides {
+			if !r.has(Base) && !r.has(side.Other()) {
+				r.lead().hasNewRow[side] = true
+			}
+		}
+	}
+	for _, r := range rows {
+		if r.clashes() {
+			r.tangle()
+			r.cause = true
+		}
+		r.needy = r.table.Orphans != nil && slices.ContainsFunc(r.keys(), func(key []byte) bool { return r.table.Orphans[string(key)] })
+	}
 }
 
 // trackNeeds tracks the keys that a row may come to. If an answer may put it, it also tracks the parents that are gone.
@@ -151,12 +156,9 @@ func (r *row) place() []byte {
 // clashes reports whether the sides did things to a row that don't go together, other than in cells that nothing
 // depends on. A move against an edit is such a clash: the edit may have been meant for what the old key stood for.
 func (r *row) clashes() bool {
-	isNew := r.lead().hasNewRow
-	anyNew := isNew[Ours] || isNew[Theirs]
+	anyNew := r.lead().hasNewRow != [3]bool{}
 	switch {
-	case r.misfit || r.twin || !r.has(Base) && isNew[Ours] && isNew[Theirs]:
-		return true
-	case anyNew && rowops.HasUnknown(r.sides[Base].Data):
+	case r.misfit || r.mayBeAnother():
 		return true
 	case r.has(Base) && (!r.touched(Ours) || !r.touched(Theirs)):
 		return false
@@ -165,6 +167,15 @@ func (r *row) clashes() bool {
 	default:
 		return r.isDisputed()
 	}
+}
+
+// mayBeAnother reports whether a row and a new one of its group may be the same.
+func (r *row) mayBeAnother() bool {
+	isNew := r.lead().hasNewRow
+	if r.has(Base) {
+		return r.twin || (isNew[Ours] || isNew[Theirs]) && rowops.HasUnknown(r.sides[Base].Data)
+	}
+	return r.twin || isNew[Ours] && isNew[Theirs]
 }
 
 // isDisputed reports whether two sides that both changed a row disagree on its key, a parent or what its children refer to.

@@ -46,7 +46,7 @@ type Table struct {
 	Layouts [3][]*table.Layout
 	// Rebuilt says which sides rebuilt the table, and Realigned which did so in a way that gave rows unrelated hidden keys.
 	Rebuilt, Realigned [3]bool
-	// Lacked are the new columns that each side lacks.
+	// Lacked are the new columns that each side lacks, and whose default is not constant.
 	Lacked [3][]int
 	// Untraced says for which sides nothing is known of the rows that they changed: any may be any of the base's.
 	Untraced [3]bool

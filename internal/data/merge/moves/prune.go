@@ -162,9 +162,6 @@ func (p *pruner) changesIn(ctx context.Context, was, now table.Table) (kept []ta
 			return nil, err
 		}
 	}
-	if len(unknown) == 0 {
-		return kept, nil
-	}
 	known, err := p.fromKnownKeys(ctx, now.Layout, unknown)
 	return append(kept, known...), err
 }
@@ -188,6 +185,9 @@ func appendReplaced(kept []table.KeyChange, c table.KeyChange, had, arrived bool
 
 // fromKnownKeys returns those changes whose old keys some commit behind the sources has written or deleted.
 func (p *pruner) fromKnownKeys(ctx context.Context, l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
+	if len(changes) == 0 {
+		return nil, nil
+	}
 	unknown := map[string]table.KeyChange{}
 	var keys [][]byte
 	for _, c := range changes {

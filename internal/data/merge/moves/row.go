@@ -92,12 +92,30 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	}
 	moved, err := t.isMoved(chain[0].key)
 	for _, r := range t.rows[first:] {
+		r.giveLateDefaults()
 		join(t.rows[first], r)
 		r.passed = len(chain) > 1 || len(t.rows) > first+1
 		r.twin = slices.ContainsFunc(chain, func(at *slot) bool { return t.Twins[string(at.key)] })
 		r.doubtful = moved || len(chain) > 1 || t.rows[first].has(Base)
 	}
 	return err
+}
+
+// giveLateDefaults is for the columns that a side lacks. The conversion has drawn their values from the row's key, which
+// another row may have had. So the row gets the other side's values or, failing those, ones that follow from all of it.
+func (r *row) giveLateDefaults() {
+	for _, side := range bothSides {
+		own := r.sides[side]
+		for _, i := range r.table.Lacked[side] {
+			switch {
+			case !r.has(side):
+			case r.has(side.Other()):
+				own.values[i] = r.sides[side.Other()].values[i]
+			default:
+				own.values[i] = r.table.merger.Graph.Env.LateDefault(&r.table.Columns[i], slices.Concat(own.Key, own.Data))
+			}
+		}
+	}
 }
 
 // joinTwins makes one group of the table's twins, since nothing says for sure which goes with which.
@@ -180,11 +198,6 @@ func (r *row) hold(side Side, at *slot) (err error) {
 	v.Row = rowops.Row{Key: at.key, Data: at.cells[side]}
 	if v.values, err = rowops.Decode(r.table.Layout, v.Key, v.Data); err != nil {
 		return err
-	}
-	for _, i := range r.table.Lacked[side] {
-		if r.has(Base) { // a default that follows from the key must not change with it
-			v.values[i] = r.sides[Base].values[i]
-		}
 	}
 	for _, m := range r.table.Misfits[string(at.key)] {
 		if m.Side == side {
@@ -350,7 +363,7 @@ func (r *row) findChanges() {
 	for _, side := range bothSides {
 		r.changed[side] = make([]bool, len(r.table.Columns))
 		for i, v := range r.sides[side].values {
-			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v)
+			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v) && !slices.Contains(r.table.Lacked[side], i)
 		}
 	}
 }

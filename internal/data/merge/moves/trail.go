@@ -40,8 +40,10 @@ func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error)
 	}
 	var legs []leg
 	var spaces []table.KeySpace
-	for _, was := range slices.Concat(earlier, layouts, []*table.Layout{l}) {
-		if was == nil || slices.Contains(spaces, was.KeySpace()) || !table.NewConverter(was, l).SameKeyColumns() {
+	// Where one stage has moves under two forms of the key, those under the present one came last.
+	former := slices.DeleteFunc(slices.Concat(earlier, layouts), func(was *table.Layout) bool { return was == nil || was.KeySpace() == l.KeySpace() })
+	for _, was := range append(former, l) {
+		if slices.Contains(spaces, was.KeySpace()) || !table.NewConverter(was, l).SameKeyColumns() {
 			continue
 		}
 		spaces = append(spaces, was.KeySpace())

@@ -65,7 +65,7 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	c.Revision = r.Below(most)
 	c.Subject = r.Text()
 	c.Key = bytes.Clone(ReadOptional(r)) // whoever keeps it must not keep the rows too
-	ReadOptional(r) // the conflict that a row waited for, which only format 2 had
+	ReadOptional(r)                      // the conflict that a row waited for, which only format 2 had
 	for side := range c.Sides {
 		c.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
 		c.Authors[side] = r.Text()
