@@ -27,7 +27,11 @@ func (g group) take(ctx context.Context) (conflicts int64, err error) {
 		unread[im.table.ID] = im.sheet.bad.texts
 		im.laid.unread = unread
 	}
-	if slices.ContainsFunc(g, func(im *importer) bool { return im.laid.base.Root() != im.table.Rows.Root() }) {
+	outdated, err := g.isOutdated(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if outdated {
 		return g.merge(ctx)
 	}
 	w := g[0].work
@@ -40,6 +44,38 @@ func (g group) take(ctx context.Context) (conflicts int64, err error) {
 		}
 	}
 	return 0, nil
+}
+
+// isOutdated reports whether the tables have changed since the drafts' bases, or a row that they may refer to has.
+func (g group) isOutdated(ctx context.Context) (bool, error) {
+	if slices.ContainsFunc(g, func(im *importer) bool { return im.laid.base.Root() != im.table.Rows.Root() }) {
+		return true, nil
+	}
+	var parents []string
+	for _, im := range g {
+		for i := 0; im.base.record != nil && i < len(im.table.ForeignKeys); i++ {
+			parents = append(parents, table.Fold(im.table.ForeignKeys[i].Parent))
+		}
+	}
+	if parents == nil {
+		return false, nil
+	}
+	then, _, err := g.tablesThen(ctx)
+	if err != nil {
+		return false, err
+	}
+	since, err := table.Diff(ctx, then, g[0].work.Data)
+	for _, t := range since.Tables {
+		if !slices.Contains(parents, table.Fold(t.Layout().Name)) {
+			continue
+		}
+		for change, err := range t.Rows {
+			if change.Old != nil || err != nil {
+				return true, err
+			}
+		}
+	}
+	return false, err
 }
 
 // audit checks the constraints of a table that has taken its draft as it is.

@@ -91,8 +91,8 @@ func mayReshape() history.Filter { return history.Reshaping().Or(history.Moving(
 // side's rows is which: one old key has left a new key and come to another, or a new key has another old one.
 // If the table has lost its key, nothing says that they agree.
 func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	if !p.Rekeyed || s.rekeyed[p.Sides[Base].ID].Keyless() || p.Layout.Keyless() {
-		return p.Rekeyed && p.Layout.Keyless(), nil
+	if !p.Rekeyed || p.Layout.Keyless() {
+		return p.Rekeyed, nil
 	}
 	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
 	former.Lenient = true
@@ -107,7 +107,9 @@ func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (b
 		switch key := string(was.Key) + string(now.Key); {
 		case err != nil:
 			return false, err
-		case bytes.Equal(was.Key, now.Key):
+		case former.To.Keyless() && c.New == nil: // the row may have another value in what is now the key
+			return true, nil
+		case former.To.Keyless() || bytes.Equal(was.Key, now.Key):
 		case was.Key != nil && now.Key != nil || seen[key]:
 			return true, nil
 		default:

@@ -191,7 +191,7 @@ func (g *guesser) isFree(side Side, key []byte) bool {
 		return true
 	}
 	r := g.slots[string(key)].holders[side]
-	return !r.has(Base) && !r.has(side.Other()) && !r.isTangled() && r.spelled(side, merged(Ours)).Equal(r.sides[side].Row)
+	return !r.has(Base) && !r.has(side.Other()) && !r.isTangled() && bytes.Equal(r.key(side, merged(Ours)), key)
 }
 
 func (g *guesser) countRemoved(side Side, row rowops.Row) error {

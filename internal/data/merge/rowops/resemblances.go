@@ -9,12 +9,15 @@ import (
 )
 
 // Resemblances returns digests, the most telling first, one of which two rows share if they are equal outside one key
-// column. In a table without a key they share one if they are equal, or equal outside any one column.
+// column. In a table without a key they share one if they are equal, or equal outside any one column. Cells with a made-up
+// default are left out.
 func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	parts := make([]uint64, len(l.Columns))
 	var whole uint64
 	for i := range parts {
-		parts[i] = xxh3.HashSeed(row.Raw(i), uint64(i))
+		if l.InKey(i) || !l.Columns[i].HasLateDefault() {
+			parts[i] = xxh3.HashSeed(row.Raw(i), uint64(i))
+		}
 		whole += parts[i]
 	}
 	columns := l.KeyColumns
