@@ -33,7 +33,8 @@ type plan struct {
 	detour int
 	scale  int           // abandon an attempt after this many times its patience,
 	floor  time.Duration // but no sooner than this
-	// together has the hedges abandoned with the first attempt.
+	// together is for a call whose attempts may refuse each other. It fails only once all have, and as NotApplied only if
+	// none was applied. The hedges are abandoned with the first attempt.
 	together bool
 }
 
@@ -70,11 +71,11 @@ func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
 	for len(rc.live) > 0 {
 		select {
 		case a := <-rc.ended:
-			if settled(a.err) {
+			if a.err == nil || settled(a.err) && !p.together {
 				return a.value, a.err
 			}
 			rc.live = slices.DeleteFunc(rc.live, func(b *attempt[T]) bool { return a == b })
-			if failed == nil || errors.Is(failed.err, ErrNotSent) || rc.link.hasAnswer(a.trace) && !errors.Is(a.err, ErrNotSent) {
+			if failed == nil || rc.saysMore(a, failed) {
 				failed = a
 			}
 		case <-timer.C:
@@ -82,6 +83,14 @@ func (c call[T]) run(ctx context.Context, r *retrier, p plan) (T, error) {
 		}
 	}
 	return failed.value, failed.err
+}
+
+// saysMore reports whether one failed attempt should stand for the call in place of an earlier one.
+func (rc *race[T]) saysMore(a, earlier *attempt[T]) bool {
+	if rc.together && NotApplied(a.err) != NotApplied(earlier.err) {
+		return !NotApplied(a.err)
+	}
+	return errors.Is(earlier.err, ErrNotSent) || rc.link.hasAnswer(a.trace) && !errors.Is(a.err, ErrNotSent)
 }
 
 // start sends another attempt, unless the link has too many hedges out.
@@ -113,7 +122,7 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 		if a.abandoned {
 			continue
 		}
-		if !answered && rc.link.hasAnswer(a.trace) {
+		if !answered && !rc.together && rc.link.hasAnswer(a.trace) {
 			answered = true
 			rc.cancelAllBut(a) // don't download it twice
 		}
@@ -126,7 +135,8 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 		}
 	}
 	last := rc.live[len(rc.live)-1]
-	if !rc.hedge || answered || last.abandoned || rc.started == mostRivals || ctx.Err() != nil {
+	refused := rc.together && len(rc.live) < rc.started
+	if !rc.hedge || answered || refused || last.abandoned || rc.started == mostRivals || ctx.Err() != nil {
 		return next
 	}
 	wait := rc.link.overdue(last.trace, rc.started, 0)

@@ -207,16 +207,9 @@ func (r *retrier) Swap(ctx context.Context, name string, expect Version, data []
 		floor = stallScale * firstPatience
 	}
 	began := time.Now()
-	var attempts atomic.Int32
-	send := func(ctx context.Context) (Version, error) {
-		attempts.Add(1)
-		return r.inner.Swap(ctx, name, expect, data)
-	}
+	send := func(ctx context.Context) (Version, error) { return r.inner.Swap(ctx, name, expect, data) }
 	c := call[Version]{what: "swap " + name, write: true, upload: int64(len(data)), do: send}
 	v, err := c.run(ctx, r, plan{hedge: doubling == 0, together: true, scale: stallScale / 2 << doubling, floor: floor << doubling})
-	if attempts.Load() > 1 && NotApplied(err) && !errors.Is(err, ErrNotSent) { // which is true of all attempts or of none
-		return v, fmt.Errorf("a swap that was sent twice may have been applied: %s", err.Error())
-	}
 	if errors.Is(err, ErrStalled) {
 		r.swapStalls.Add(1)
 	} else if settled(err) && doubling > 0 {
