@@ -42,10 +42,14 @@ func (client *Client) beforeJobs(v *View, steps []step) []step {
 	for end > 0 && steps[end-1].rec != nil {
 		end--
 	}
-	if v.HasLander() && totalSize(slices.Concat(client.packsOf(steps[:end])...)) >= meanwhileBytes {
+	if !v.HasLander() {
+		return steps
+	}
+	longDownload := totalSize(slices.Concat(client.packsOf(steps[:end])...)) >= meanwhileBytes
+	if longDownload && len(slices.Concat(client.packsOf(steps[end:])...)) > client.Options.JoinAfter {
 		return steps[:end]
 	}
-	if !client.IsThrottled(v) || !v.HasLander() {
+	if !client.IsThrottled(v) {
 		return steps
 	}
 	var young []*format.Record

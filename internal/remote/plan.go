@@ -16,6 +16,13 @@ type step struct {
 	joined *format.Joined
 }
 
+func (s step) reaches() uint64 {
+	if s.joined != nil {
+		return s.joined.Last.Generation
+	}
+	return s.rec.Generation
+}
+
 func stepsOver(records []*format.Record) []step {
 	steps := make([]step, len(records))
 	for i, rec := range records {
@@ -33,7 +40,7 @@ func (client *Client) plan(ctx context.Context, v *View, enough func(uint64, for
 		}
 	}
 	if client.isFarBehind(v) {
-		return client.planJoined(ctx, v)
+		return client.planJoined(ctx, v, v.Generation)
 	}
 	// The last record that was fetched is read again, which shows that the log is still the same one.
 	records, err := client.Records(ctx, v, m.Fetched.Generation)
@@ -42,7 +49,7 @@ func (client *Client) plan(ctx context.Context, v *View, enough func(uint64, for
 	}
 	records = m.wanted(records, enough)
 	if client.isWorthAListing(v, records) {
-		return client.planJoined(ctx, v)
+		return client.planJoined(ctx, v, records[len(records)-1].Generation)
 	}
 	return stepsOver(records), client.awaitEntries(ctx, records)
 }
@@ -82,8 +89,9 @@ func (client *Client) passHeld(ctx context.Context, v *View) error {
 	return err
 }
 
-// planJoined is plan for a laptop that is far behind. It reads of the log only what no joined file stands for.
-func (client *Client) planJoined(ctx context.Context, v *View) ([]step, error) {
+// planJoined is plan for a laptop that is far behind. It reads of the log only what no joined file stands for, and
+// ends with the step that reaches the generation last.
+func (client *Client) planJoined(ctx context.Context, v *View, last uint64) ([]step, error) {
 	from, claimed := client.Mirror.Fetched, min(v.Joining.Claimed, v.Generation)
 	var files []format.Joined
 	group, reading := errgroup.WithContext(ctx)
@@ -105,7 +113,11 @@ func (client *Client) planJoined(ctx context.Context, v *View) ([]step, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.fillGaps(ctx, v, from.Generation, cover)
+	steps, err := client.fillGaps(ctx, v, from.Generation, cover)
+	if i := slices.IndexFunc(steps, func(s step) bool { return s.reaches() >= last }); i >= 0 {
+		steps = steps[:i+1]
+	}
+	return steps, err
 }
 
 // placesSeen returns the places that a log must have, to be the one that the laptop saw.

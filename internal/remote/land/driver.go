@@ -48,6 +48,8 @@ type driver struct {
 	tickets   []format.Ticket
 	shipments []format.Shipment
 	batch     *merging.Batch
+	// doubtedUpTo is the last generation whose entries may have killed a lander before the sync began.
+	doubtedUpTo uint64
 	// fetched is where the last catch-up ended, and hasVerdict is set once own has one.
 	fetched    remote.Fetched
 	hasVerdict bool
@@ -118,6 +120,7 @@ func (d *driver) run(ctx context.Context) error {
 
 func (d *driver) start(ctx context.Context) error {
 	v := d.client.Current()
+	d.doubtedUpTo = min(d.began, lastTried(v))
 	if d.own != nil {
 		d.own.request.Searched = v.Generation
 		d.swapper.own = d.own.request.ID

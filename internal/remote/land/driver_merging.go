@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tabletrail/internal/base/async"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/remote/land/policy"
@@ -37,11 +38,11 @@ func (d *driver) startMerger(ctx context.Context, run func(*merging.Merger, cont
 		Client: d.client,
 		Sign:   d.sign,
 		// Downloads outlive the merger, since the laptop needs the packs whoever merges them.
-		Download:   func(e format.Entry) bool { return d.download(ctx, e) },
-		Wake:       d.mergerWake,
-		Changed:    d.inbox.changed,
-		Understudy: d.understudy,
-		Began:      d.began,
+		Download:    func(e format.Entry) bool { return d.download(ctx, e) },
+		Wake:        d.mergerWake,
+		Changed:     d.inbox.changed,
+		Understudy:  d.understudy,
+		DoubtedUpTo: d.doubtedUpTo,
 	})
 	own, cancel := context.WithCancel(ctx)
 	d.merges.merger = m
@@ -139,4 +140,13 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 		d.download(ctx, t.Entry)
 	}
 	return nil
+}
+
+// lastTried returns the last generation whose entries any lander may have tried to merge. One that is at work and is
+// still catching up has tried none of those that it has queued.
+func lastTried(v *remote.View) uint64 {
+	if v.HasLander() && !v.Lander.Merges && v.Lander.Generation == v.Generation {
+		return v.Generation - min(v.Lander.Streak, v.Generation)
+	}
+	return v.Generation
 }

@@ -36,9 +36,9 @@ type Config struct {
 	// The sync signals Wake when the queue, a download or a batch has moved on. The merger signals Changed when its
 	// Progress has.
 	Wake, Changed chan struct{}
-	// Understudy, if there is one, first merges the entries that were queued by the generation Began.
-	Understudy Understudy
-	Began      uint64
+	// Understudy, if there is one, first merges the entries that were queued by the generation DoubtedUpTo.
+	Understudy  Understudy
+	DoubtedUpTo uint64
 }
 
 // A Merger makes batches of the queue, on a goroutine of its own, so that no merge holds up a swap. It makes the next

@@ -94,7 +94,7 @@ func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 	}
 	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs}
 	for _, e := range entries {
-		if m.Understudy == nil || e.Generation > m.Began || slices.Contains(r.done, e.Request) {
+		if m.Understudy == nil || e.Generation > m.DoubtedUpTo || slices.Contains(r.done, e.Request) {
 			ready = append(ready, e)
 		} else if r.running != nil {
 			continue
