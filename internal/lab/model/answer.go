@@ -16,6 +16,8 @@ type Answer struct {
 
 	// Otherwise Took has the tables of the side that was taken. It is empty if that could be any earlier version.
 	Took []Version
+	// Removes has the rows that it showed for one side only, if it took the other.
+	Removes []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
 	Both bool
 	// TurnsDown says that it left some work out, without choosing anything in its place.
@@ -45,11 +47,14 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		return asked
 	})
 	var disputed, accepted []Fact
+	var rows []string
 	for _, a := range answers {
 		disputed, accepted = append(disputed, a.Disputed...), append(accepted, a.Accepted...)
+		rows = append(rows, a.Rows...)
 	}
-	for f := range m.records(at.Seen) {
-		if m.isAmong(disputed, f) || has[f] && m.isAmong(accepted, f) {
+	for f, r := range m.records(at.Seen) {
+		thinksAgain := r.decided.of(had[f]) != 0 && had[f] != has[f] && slices.Contains(rows, f.Row)
+		if thinksAgain || m.isAmong(disputed, f) || has[f] && m.isAmong(accepted, f) {
 			rules[f] = has[f]
 		}
 		if m.isAmong(disputed, f) && had[f] && !has[f] {
@@ -114,6 +119,8 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 		return false
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
+	case f.Harm == Lost && slices.ContainsFunc(a.Removes, func(row string) bool { return m.Same(row, f.Fact.Row) }):
+		return true
 	case a.Both:
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:

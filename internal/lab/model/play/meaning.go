@@ -33,6 +33,9 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	case "theirs":
 		answer.Took = theirs
 	}
+	if c.Kind == "delete" && !manyAtOnce && (take == "ours" && c.Absent[tabletrail.Ours] || take == "theirs" && c.Absent[tabletrail.Theirs]) {
+		answer.Removes = namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	if c.Kind == "rule" {
 		answer.Accepts = take == "theirs"
