@@ -46,22 +46,27 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		}
 		return asked
 	})
-	var disputed, accepted []Fact
-	var rows []string
+	var all Answer
 	for _, a := range answers {
-		disputed, accepted = append(disputed, a.Disputed...), append(accepted, a.Accepted...)
-		rows = append(rows, a.Rows...)
+		all.Rows = append(all.Rows, a.Rows...)
+		all.Disputed = append(all.Disputed, a.Disputed...)
+		all.Accepted = append(all.Accepted, a.Accepted...)
 	}
 	for f, r := range m.records(at.Seen) {
-		thinksAgain := r.decided.of(had[f]) != 0 && had[f] != has[f] && slices.Contains(rows, f.Row)
-		if thinksAgain || m.isAmong(disputed, f) || has[f] && m.isAmong(accepted, f) {
+		if m.takesAStand(all, f, r, had[f], has[f]) {
 			rules[f] = has[f]
 		}
-		if m.isAmong(disputed, f) && had[f] && !has[f] {
+		if m.isAmong(all.Disputed, f) && had[f] && !has[f] {
 			says[f] = false // work that still waits may have said so too, and may yet be turned down
 		}
 	}
 	return m.decision(Decision, at, says, rules), faults
+}
+
+// takesAStand reports whether an answer has decided a fact, which was true or false before it and is so now.
+func (m *Model) takesAStand(a Answer, f Fact, r record, was, is bool) bool {
+	thinksAgain := was != is && r.decided.of(was) != 0 && slices.Contains(a.Rows, f.Row)
+	return thinksAgain || m.isAmong(a.Disputed, f) || is && m.isAmong(a.Accepted, f)
 }
 
 // Reject is Decide for a commit that turns all of a branch down.
@@ -119,6 +124,13 @@ func (m *Model) asks(a Answer, f Fault, truth bool) bool {
 		return false
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
+	default:
+		return m.rowAsks(a, f, truth)
+	}
+}
+
+func (m *Model) rowAsks(a Answer, f Fault, truth bool) bool {
+	switch {
 	case f.Harm == Lost && slices.ContainsFunc(a.Removes, func(row string) bool { return m.Same(row, f.Fact.Row) }):
 		return true
 	case a.Both:

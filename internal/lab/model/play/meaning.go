@@ -15,26 +15,16 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	if isAboutCell(c) && !manyAtOnce && (take != "base" || !c.Absent[tabletrail.Base]) {
 		return d.cellAnswer(c, take)
 	}
-	answer := model.Answer{Rows: d.rowsOf(c), Both: take == "both"}
+	answer := model.Answer{Rows: append(d.rowsOf(c), d.alsoAbout(c, manyAtOnce)...), Both: take == "both"}
 	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
-	if answer.Everything && (c.Kind != "rule" || take != "theirs") {
-		d.forgetTallies(^model.Events(0))
-	}
-	if manyAtOnce && stem(c.Table) == labels {
-		answer.Rows = append(answer.Rows, d.labels()...)
-	}
-	if c.Kind == "foreign_key" && d.now.table(samples).name == "" {
-		answer.Rows = append(answer.Rows, samples) // a jar's parent comes back with its table
-	}
 	theirs := d.theirs(c, manyAtOnce)
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
+		answer.Removes = removed(c, tabletrail.Ours)
 	case "theirs":
 		answer.Took = theirs
-	}
-	if c.Kind == "delete" && !manyAtOnce && (take == "ours" && c.Absent[tabletrail.Ours] || take == "theirs" && c.Absent[tabletrail.Theirs]) {
-		answer.Removes = namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+		answer.Removes = removed(c, tabletrail.Theirs)
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	if c.Kind == "rule" {
@@ -42,7 +32,30 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 		answer.TurnsDown = !answer.Accepts
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
+	if answer.Everything && !answer.Accepts {
+		d.forgetTallies(^model.Events(0))
+	}
 	return answer
+}
+
+// removed returns the row that goes if a side is taken which a conflict row shows as absent.
+func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
+	if c.Kind != "delete" || !c.Absent[taken] {
+		return nil
+	}
+	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
+}
+
+// alsoAbout returns what an answer may change, though its conflict row doesn't show it.
+func (d desk) alsoAbout(c tabletrail.Conflict, manyAtOnce bool) []string {
+	switch {
+	case manyAtOnce && stem(c.Table) == labels:
+		return d.labels()
+	case c.Kind == "foreign_key" && d.now.table(samples).name == "":
+		return []string{samples} // a jar's parent comes back with its table
+	default:
+		return nil
+	}
 }
 
 // labels returns those of every side. Any new one may be a deleted one under another key, so they are tangled.
