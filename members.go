@@ -8,14 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/census"
 	"tabletrail/internal/members/signature"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/repo/inspect"
 )
 
 // A MemberState says how far a person belongs to the survey.
@@ -249,8 +246,7 @@ func (db *DB) changeMembers(ctx context.Context, deed string, choose func([]cens
 		if err != nil {
 			return err
 		}
-		put := func(data table.Snapshot) (table.Snapshot, error) { return members.Put(ctx, data, rows...) }
-		return w.CommitApart(ctx, who, message, put, history.Field{Tag: history.TagMembers})
+		return db.commitMembers(ctx, w, who, message, rows)
 	})
 }
 
@@ -310,31 +306,6 @@ func (db *DB) firstKeys(ctx context.Context, w *repo.Work, author string) ([]mem
 		return rows, nil
 	}
 	return append(rows, own), nil
-}
-
-// isAboutMembers reports whether a commit is one of those that change the members and nothing else.
-func isAboutMembers(c *history.Commit) bool {
-	return members.IsJoining(c) || len(c.Fields.Tagged(history.TagMembers)) > 0
-}
-
-// ShareMembers syncs with the survey's home if all that this copy has to send is changes to the members, so that they
-// count at once. Uncommitted changes stay as they are. It reports whether all such changes have landed. If not, they
-// go with the next Sync.
-func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
-	w, err := db.repo.View()
-	if err != nil {
-		return false, err
-	}
-	home := w.Metadata.HomeRemote()
-	unsaved, _, err := inspect.Unsaved(w, home)
-	if err != nil || !slices.ContainsFunc(unsaved, isAboutMembers) {
-		return err == nil, err
-	}
-	if slices.ContainsFunc(unsaved, func(c *history.Commit) bool { return !isAboutMembers(c) }) {
-		return false, nil
-	}
-	report, err := db.Sync(ctx, SyncOptions{Remote: home, KeepEdits: true})
-	return err == nil && report.Home && (report.Outcome == Landed || report.Outcome == NothingToSave), err
 }
 
 // joinBeforeSending commits the row that lists this laptop's key, if that is due and there is a need: the author has

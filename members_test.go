@@ -218,12 +218,15 @@ func TestAnInviteeMayBeQuickerThanTheCurator(t *testing.T) {
 
 func TestABorrowedNameWaits(t *testing.T) {
 	for borrowed, why := range map[string]string{
-		carlaName:                               "from the laptop of mal@example.org",
-		"x <CARLA@example.org>":                 "from the laptop of mal@example.org",
-		anaName:                                 "from the laptop of mal@example.org",
-		"New <new@example.org>":                 "from the laptop of mal@example.org",
-		"carla  curator. <mal@example.org>":     "which is not theirs",
-		"<carla@example.org> <mal@example.org>": "which is not theirs",
+		carlaName:                                 "from the laptop of mal@example.org",
+		"x <CARLA@example.org>":                   "from the laptop of mal@example.org",
+		anaName:                                   "from the laptop of mal@example.org",
+		"New <new@example.org>":                   "from the laptop of mal@example.org",
+		"carla  curator. <mal@example.org>":       "which is not theirs",
+		"Curator, Carla <mal@example.org>":        "which is not theirs",
+		"Carla Curator (via M) <mal@example.org>": "which is not theirs",
+		"Carla; Mal <mal@example.org>":            "which is not theirs",
+		"<carla@example.org> <mal@example.org>":   "which is not theirs",
 	} {
 		t.Run(borrowed, func(t *testing.T) {
 			g := newGuild(t, nil)
@@ -466,6 +469,75 @@ func TestCarriedWorkKeepsItsOwnSignature(t *testing.T) {
 	ana.waits(note("on top"), "from the laptop of mal@example.org")
 	g.carla.lands("")
 	g.carla.wantAnswer("SELECT count(*) FROM notes WHERE k = 'forged'", "0")
+}
+
+func TestARevocationDoesNotWaitWithForgedWorkFromAStick(t *testing.T) {
+	for _, sharedAtOnce := range []bool{true, false} {
+		g := newGuild(t, nil)
+		ana, mallory := g.member(anaName), g.member(malloryName)
+		g.member("Ben <ben@example.org>")
+		g.carla.lands("")
+		stick := filepath.Join(t.TempDir(), "stick")
+		g.carla.addRemote("stick", stick)
+		mallory.addRemote("stick", stick)
+		g.carla.syncWith("stick")
+		mallory.db.Author = anaName
+		mallory.commit(note("forged"))
+		mallory.syncWith("stick")
+		report := must(g.carla.db.Sync(t.Context(), tabletrail.SyncOptions{Remote: "stick"}))
+		if notes := fmt.Sprint(report.Notes); !strings.Contains(notes, "from the laptop of mal@example.org") {
+			t.Errorf("notes %s", notes)
+		}
+		check(g.carla.db.RemoveRemote("stick"))
+		g.carla.commit(note("honest"))
+		g.carla.exec(note("uncommitted"))
+		must(g.carla.db.Revoke(t.Context(), "mal@example.org", ""))
+		must(g.carla.db.Revoke(t.Context(), "ben@example.org", ""))
+		ana.lands(note("meanwhile"))
+		if sharedAtOnce {
+			g.carla.share()
+			ana.lands("")
+			ana.wantAnswer("SELECT count(*) FROM trail_members WHERE state = 'revoked'", "2")
+		}
+		g.carla.wantAnswer("SELECT count(*) FROM notes WHERE k IN ('honest', 'uncommitted')", "2")
+		branch := g.carla.waits("", "from the laptop of mal@example.org")
+		must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "forged"))
+		for _, l := range []laptop{g.carla, ana} {
+			l.lands("")
+			l.wantAnswer("SELECT count(*) FROM trail_members WHERE state = 'revoked'", "2")
+			l.wantAnswer("SELECT count(*) FROM notes WHERE k = 'forged'", "0")
+			l.wantNoWarningsAtAll()
+		}
+	}
+}
+
+func TestARevocationLandsWithoutTheCuratorsOtherWork(t *testing.T) {
+	g := newGuild(t, nil)
+	ana, mallory := g.member(anaName), g.member(malloryName)
+	g.carla.lands("")
+	g.carla.commit(note("draft"))
+	must(g.carla.db.Revoke(t.Context(), "mal@example.org", ""))
+	g.carla.share()
+	mallory.waits(note("late"), "revoked")
+	ana.lands("")
+	ana.wantAnswer("SELECT count(*) FROM notes WHERE k = 'draft'", "0")
+	g.carla.lands("")
+	ana.lands("")
+	ana.wantAnswer("SELECT count(*) FROM notes WHERE k = 'draft'", "1")
+	if warnings := must(ana.db.VerifyNames(t.Context(), true)); len(warnings) > 0 {
+		t.Error(warnings)
+	}
+}
+
+func TestARevocationBesideOtherWorkLocksNobodyOut(t *testing.T) {
+	g := newGuild(t, map[string]string{"curators": "carla@example.org, ana@example.org"})
+	g.member(anaName)
+	g.carla.lands("")
+	check(g.carla.db.SetRule(t.Context(), "curators", "carla@example.org"))
+	g.carla.commit(note("alone"))
+	if _, err := g.carla.db.Revoke(t.Context(), "carla@example.org", ""); !errors.Is(err, tabletrail.ErrLockedOut) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestMainsMembersDecideOnOtherBranches(t *testing.T) {

@@ -177,5 +177,8 @@ func requireUnheld(ctx context.Context, w *repo.Work, remoteName, branch string,
 	if len(breaches) == 0 {
 		return err
 	}
+	if breaches[0].Rule == rules.Names {
+		return fmt.Errorf("%w take in work that %s, and only by a review. A sync saves it for that", ErrNotCurator, strings.Join(reasonsOf(breaches), "; "))
+	}
 	return fmt.Errorf("%w push work that %s. A sync saves it for review", ErrNotCurator, strings.Join(reasonsOf(breaches), "; "))
 }

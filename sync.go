@@ -132,6 +132,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err != nil {
 		return SyncReport{}, err
 	}
+	if host.Name == before.Metadata.HomeRemote() {
+		_ = db.landMembersApart(ctx) // or else they go with the rest
+	}
 	who, err := db.sign(before)
 	if err != nil {
 		return SyncReport{}, err
@@ -186,6 +189,8 @@ func (db *DB) completeReport(ctx context.Context, report *SyncReport, before *re
 		report.RestLanded, _ = after.restLanded(ctx, *report, remoteName)
 		if report.Home {
 			report.UnsharedTags, _ = after.UnsharedTags(remoteName)
+		} else {
+			report.Notes = append(report.Notes, after.carriedDoubts(ctx)...)
 		}
 		report.Notes = append(report.Notes, after.cameBackNotes(before.Head)...)
 	}

@@ -160,7 +160,7 @@ func (d *desk) describe(ctx context.Context, waiting []repo.Source) ([]Review, e
 func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds []RuleHold) Review {
 	r := Review{
 		Branch: branch, Head: head.Hash.String(), Author: head.Author, Time: head.Time.UTC(), Commits: found.Commits,
-		Why: convertAll(holds, func(h RuleHold) string { return h.Reason }), HeldByRule: len(holds) > 0, Holds: holds,
+		Why: distinct(convertAll(holds, func(h RuleHold) string { return h.Reason })), HeldByRule: len(holds) > 0, Holds: holds,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
 	}
 	if r.Untried = remote.IsUntried(branch); r.Untried {
@@ -177,5 +177,15 @@ func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds 
 }
 
 func reasonsOf(breaches []rules.Breach) []string {
-	return convertAll(breaches, func(b rules.Breach) string { return b.Reason })
+	return distinct(convertAll(breaches, func(b rules.Breach) string { return b.Reason }))
+}
+
+// distinct returns some texts in their order, each once.
+func distinct(texts []string) []string {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(texts, func(text string) bool {
+		repeated := seen[text]
+		seen[text] = true
+		return repeated
+	})
 }

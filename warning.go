@@ -116,8 +116,8 @@ func (db *DB) BelieveMain() error { return audit.Believe(db.repo) }
 // author's address and revokes that person's other keys, on the host and at once. It takes a bucket key that may delete
 // packs. Nothing proves such a claim, so every other laptop warns of it until its user calls BelieveMain.
 //
-// It also puts back what this copy warns of. So it serves a curator whom a dishonest lander has shut out, and the
-// other laptops, which still know her key, then have nothing to warn of.
+// It also puts back the rules and the members that this copy warns of. So it serves a curator whom somebody has shut
+// out. The other laptops still know her key, and the warnings stay until she calls SettleWarnings.
 func (db *DB) Reclaim(ctx context.Context) (err error) {
 	notes, err := db.repo.Metadata()
 	if err != nil {
@@ -133,6 +133,23 @@ func (db *DB) Reclaim(ctx context.Context) (err error) {
 		_, err = db.fetch(ctx, home)
 	}
 	if err != nil {
+		return err
+	}
+	return db.believeOwnClaim(ctx)
+}
+
+// believeOwnClaim is BelieveMain, unless this laptop is a curator's without that.
+func (db *DB) believeOwnClaim(ctx context.Context) error {
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	who, err := db.sign(w)
+	if err != nil {
+		return err
+	}
+	trusted, _, err := audit.Trusted(ctx, w)
+	if err != nil || db.requireCuratorUnder(trusted, "", who.Author) == nil {
 		return err
 	}
 	return db.BelieveMain()
@@ -186,7 +203,7 @@ func (db *DB) claim(ctx context.Context, w *repo.Work) (*history.Commit, error) 
 	}
 	draft := history.Draft{
 		Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: "Reclaim the survey",
-		Fields: history.Fields{audit.SettlesField(), {Tag: history.TagMembers}},
+		Fields: history.Fields{{Tag: history.TagMembers}},
 	}
 	if draft.Data, err = w.Repo.Graph.Snapshot(ctx, shared); err != nil {
 		return nil, err

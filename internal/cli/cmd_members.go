@@ -238,13 +238,19 @@ func (a *app) tellNamesProved(ctx context.Context, db *tabletrail.DB) {
 		return
 	}
 	all, _ := state.Members(ctx) // the command members tells of a failure
-	var outside []string
+	var admitted, outside []string
 	for _, m := range all {
-		if m.Role == "curator" {
+		switch {
+		case m.Role == "curator":
 			a.tellCuratorsLaptops(m)
-		} else if m.State == tabletrail.MemberUnlisted {
+		case m.State == tabletrail.MemberUnlisted:
 			outside = append(outside, oneLine(m.Email))
+		case m.State == tabletrail.MemberActive:
+			admitted = append(admitted, fmt.Sprintf("%s (%s)", oneLine(m.Email), m.Laptops[0].Key))
 		}
+	}
+	if len(admitted) > 0 {
+		a.tell("Admitted by the names on their past work, which anybody could have typed: %s. Check them in 'tabletrail members'.", some(admitted))
 	}
 	if len(outside) > 0 {
 		a.tell("Not admitted yet, so their work will wait: %s. See 'tabletrail members admit'.", some(outside))

@@ -258,13 +258,23 @@ func (r Roster) borrowsName(p Person, author string) (bool, error) {
 	if slices.ContainsFunc(p, isAlike) || strings.EqualFold(name, Address(author)) || name == "" {
 		return false, nil
 	}
-	if strings.ContainsAny(name, "<>@") {
+	if strings.ContainsAny(name, "<>@;") {
 		return true, nil
 	}
 	for row, err := range r.All() {
-		if err != nil || isAlike(row) {
+		ownHasIt := func(own Row) bool { return hasWordsOf(own.Name, row.Name) }
+		if err != nil || isAlike(row) || hasWordsOf(name, row.Name) && !slices.ContainsFunc(p, ownHasIt) {
 			return true, err
 		}
 	}
 	return false, nil
+}
+
+// hasWordsOf reports whether a name has, in any order, all the words of another that has several.
+func hasWordsOf(name, other string) bool {
+	words := func(text string) []string {
+		return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	}
+	has, wanted := words(name), words(other)
+	return len(wanted) > 1 && !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(has, word) })
 }

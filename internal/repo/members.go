@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 )
@@ -54,6 +56,45 @@ func (w *Work) CommitApart(ctx context.Context, who Authorship, message string, 
 	if !w.Merge.IsZero() {
 		return w.RequireClean()
 	}
+	return w.commitApart(ctx, who, history.Draft{Parents: []*history.Commit{w.Head}, Message: message}, change, facts)
+}
+
+const mergeBesideMessage = "Merge a change to the members"
+
+// CommitBeside is CommitApart, but makes the commit on an ancestor of the head, and then merges it into the branch.
+func (w *Work) CommitBeside(ctx context.Context, base *history.Commit, who Authorship, message string, change func(table.Snapshot) (table.Snapshot, error), facts ...history.Field) error {
+	side, err := w.elsewhere(ctx, base)
+	if err == nil {
+		err = side.CommitApart(ctx, who, message, change, facts...)
+	}
+	if err != nil {
+		return err
+	}
+	w.notes = append(w.notes, side.notes...)
+	return w.commitApart(ctx, who, history.Draft{Parents: []*history.Commit{w.Head, side.Head}, Message: mergeBesideMessage}, change, nil)
+}
+
+// MergeElsewhere returns a commit that has both a shared one and one of CommitBeside's, or nil if they clash. The
+// branch stays as it is.
+func (w *Work) MergeElsewhere(ctx context.Context, shared, beside *history.Commit, who Authorship) (*history.Commit, error) {
+	side, err := w.elsewhere(ctx, shared)
+	if err != nil {
+		return nil, err
+	}
+	outcome, err := side.mergeAs(ctx, []Source{{Name: w.Branch, Commit: beside}}, conflict.Plain, who, mergeBesideMessage)
+	if outcome.Kind == Conflicted || err != nil {
+		return nil, err
+	}
+	return side.Head, nil
+}
+
+// elsewhere returns a clean Work at another commit, which is not to be saved.
+func (w *Work) elsewhere(ctx context.Context, c *history.Commit) (*Work, error) {
+	side := &Work{Repo: w.Repo, Metadata: w.Metadata, Branch: w.Branch}
+	return side, side.MoveTo(ctx, c)
+}
+
+func (w *Work) commitApart(ctx context.Context, who Authorship, draft history.Draft, change func(table.Snapshot) (table.Snapshot, error), facts []history.Field) error {
 	working, uncommitted := w.Data, w.Facts
 	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
 	if err != nil {
@@ -62,8 +103,11 @@ func (w *Work) CommitApart(ctx context.Context, who Authorship, message string, 
 	if w.Data, err = change(committed); err != nil {
 		return err
 	}
+	if err := rules.CheckWayIn(committed, w.Data); err != nil { // which writeAlone doesn't ask of a merge
+		return err
+	}
 	w.Facts = facts
-	if err := w.writeAlone(ctx, history.Draft{Parents: []*history.Commit{w.Head}, Message: message}, who); err != nil {
+	if err := w.writeAlone(ctx, draft, who); err != nil {
 		return err
 	}
 	w.Facts = uncommitted
