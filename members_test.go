@@ -501,6 +501,9 @@ func TestARevocationDoesNotWaitWithForgedWorkFromAStick(t *testing.T) {
 		}
 		g.carla.wantAnswer("SELECT count(*) FROM notes WHERE k IN ('honest', 'uncommitted')", "2")
 		branch := g.carla.waits("", "from the laptop of mal@example.org")
+		if why := must(g.carla.db.Waiting(tabletrail.ReviewOptions{}))[0].Why; len(why) != 1 {
+			t.Errorf("it waits since it %q", why)
+		}
 		must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "forged"))
 		for _, l := range []laptop{g.carla, ana} {
 			l.lands("")

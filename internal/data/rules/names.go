@@ -134,6 +134,7 @@ func (r Rules) Vouched(g *history.Graph, gate *members.Gate, commits []*history.
 
 // breaches returns a Breach of Names for each table and view that the backlog changes, and at least one.
 func (check nameCheck) breaches(delta table.Delta) (all []Breach) {
+	delta.Tables = slices.DeleteFunc(slices.Clone(delta.Tables), comesToNothing)
 	changes := Changes(delta)
 	if len(changes) == 0 {
 		changes = []Breach{{}}
@@ -149,6 +150,14 @@ func (check nameCheck) breaches(delta table.Delta) (all []Breach) {
 		}
 	}
 	return all
+}
+
+// comesToNothing reports whether a table is as it was, as when the backlog has only merged what main did to it.
+func comesToNothing(t table.TableDelta) bool {
+	for range t.Rows {
+		return false
+	}
+	return table.SameSchema(t.From, t.To)
 }
 
 // ErrLockedOut marks a change after which nobody could act as a curator.
