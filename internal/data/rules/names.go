@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // The values of the rule Names.
@@ -154,10 +155,12 @@ func (check nameCheck) breaches(delta table.Delta) (all []Breach) {
 
 // comesToNothing reports whether a table is as it was, as when the backlog has only merged what main did to it.
 func comesToNothing(t table.TableDelta) bool {
-	for range t.Rows {
+	unchanged := table.SameSchema(t.From, t.To)
+	t.Rows(func(tree.Change, error) bool { // a row that can't be read counts as changed
+		unchanged = false
 		return false
-	}
-	return table.SameSchema(t.From, t.To)
+	})
+	return unchanged
 }
 
 // ErrLockedOut marks a change after which nobody could act as a curator.
