@@ -1,5 +1,7 @@
 # One row's past, without old tables
 
+**The walk that this describes is gone, and there is now an index.** See [history-index.md](history-index.md). The rule for which merges are listed still holds.
+
 ## The problem
 
 `blame`, `log` for one row and `trail_history_TABLE` must answer in under a second after 100,000 commits. The usual way is to look the row up in each

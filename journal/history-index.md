@@ -1,0 +1,53 @@
+# One index of the graph, and one walk
+
+Figures are CPU seconds of single runs on a shared machine at a load of 35 to 100, in surveys that `lab age` made. [The docs](../docs/history-index.md) describe the result.
+
+## The problem
+
+After a year there are 700,000 commits. Merging, blame, news and dates each had a walk of their own, and most went down to the import. `blame` took 10 s and 813 MB.
+One `revert` took 374 s after 30,000 syncs. A laptop that came back after a year cost every other laptop 18 s, since its fork was the base of all those walks.
+
+## Which commit has which
+
+| option | why or why not |
+| --- | --- |
+| heights alone, with a larger cache | We had them. They end a walk at the base, which doesn't help when the base is a year old |
+| a set of intervals for each commit | It answers for any graph, but the sets can grow, and most of our graph doesn't need them |
+| **a row in which the shared branch's commits are closed** | Chosen. A lander always merges into that branch, so its ancestors are a prefix of the row. Any other commit is a few steps from a closed one |
+
+These were weighed by argument, and only the last was built. The price is that a second long-lived shared branch gets no help.
+
+## Which commits matter
+
+Most walks look for a few commits: those that edit a row, decide something, or change a schema.
+
+| option | why or why not |
+| --- | --- |
+| a Bloom filter for each commit, as git has | Every question still visits each commit's filter |
+| a tree from key to commits | Keys are random, so each sync would rewrite leaves all over it |
+| **digests, sorted once for each full stretch of the row** | Chosen. A stretch is written once, and a question makes one look-up in each |
+
+I began with short stretches only, which leaves about 700 look-ups for each year. Now 64 of them are joined into one.
+
+A filter only says which commits can be skipped, and each caller still tests those that it gets. So a filter that is too wide costs time. One that is too narrow gives a wrong answer, and only where there is an index.
+`TestNoAnswerDependsOnTheIndex` is for that. A new filter needs a test that runs with an index.
+
+## Where it is kept
+
+Files of its own would have needed their own locks, checksums and recovery. As chunks under the store's root, it is saved in the same step as the branch and collected like anything else.
+It is 25 to 38 MB for a year. `verify` checks the chunks' hashes, and doesn't work the marks out again.
+
+## Wrong guesses
+
+- I thought that a merge changes the schema if it differs from any parent. Then every backlog that forked before an `ADD COLUMN` had the mark.
+- Moving the counts' walk to the shared one made `BenchmarkHotCounts` 4 to 8 times slower: 0.8 and 1.8 s became 3.4 and 15. After the fix it took 1.5 and 3.0, at a higher load, so some of that loss may remain.
+- I took the walks for all of `review`'s cost. With them gone, 3,000 branches still took 42 s, because each turn went through the conflicts of all earlier turns. Without that they take 13 to 16.
+- I expected a clone to reach 15 s once it read each commit once, and not once for each table. It takes 45. Most of the rest is look-ups of small chunks in the store.
+- I expected `lab age make` to run in steady memory. It takes 5.4 GB for 100,000 syncs, and I stopped a run for 500,000 at 387,800 and 14 GB.
+
+## Left as it is
+
+Each answer in a review plays all turns again, so it costs what opening the review did. The shortcuts that avoided that gave wrong answers: see [review-of-many.md](review-of-many.md#no-shortcuts).
+Going on from a saved turn would be safe, but only helps answers to late turns.
+
+Blame was changed in one case, so that it needn't read every merge. It now ignores a newer commit that wrote the same value, if the first parent has that commit and passed it over.
