@@ -24,7 +24,7 @@ func ruleConflict(h split.Hold, source int) *record.Conflict {
 	c := &record.Conflict{Kind: record.Rule, Table: cmp.Or(h.To, h.From), Column: -1, Subject: h.Rule, Source: source}
 	if c.Table == nil {
 		c.Aspects = record.OfView
-		c.Subject = h.Name
+		c.Subject = cmp.Or(h.Name, "*") // a branch that changes nothing is turned down all the same
 	}
 	what := h.Reason
 	if h.Inseparable {

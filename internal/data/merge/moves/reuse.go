@@ -94,10 +94,15 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 	}
 	t := cmp.Or(log.tables[l.ID], &deletedKeys{digests: map[uint32]bool{}})
 	log.tables[l.ID] = t
+	converters := map[chunk.Hash]*table.Converter{} // thousands of commits may share a catalog
 	for ; t.read < len(log.deleters); t.read++ {
-		to, err := converterFrom(g, log.deleters[t.read], l)
-		if err != nil {
-			return nil, err
+		to, known := converters[log.deleters[t.read].Catalog]
+		if !known {
+			var err error
+			if to, err = converterFrom(g, log.deleters[t.read], l); err != nil {
+				return nil, err
+			}
+			converters[log.deleters[t.read].Catalog] = to
 		}
 		if to == nil {
 			continue
