@@ -98,9 +98,7 @@ func (w *Work) Commit(ctx context.Context, who Authorship, message string) error
 		}
 		draft.Parents = append(draft.Parents, parent)
 	}
-	if len(draft.Parents) > 1 && !open.Counted {
-		w.Facts = w.Facts.With(history.Field{Tag: history.TagOnlyDecided})
-	}
+	w.Facts = w.Facts.With(open.Facts()...)
 	if err := w.confirmAdditions(ctx, open); err != nil {
 		return err
 	}

@@ -92,6 +92,21 @@ type storedSource struct {
 	Before storedVersion `json:"before,omitzero"`
 	// Head is the commit that was asked for. Theirs follows it, if a rule's rows are left out.
 	Head chunk.Hash `json:"head,omitzero"`
+	// Asked are its commits that take out work which ours stands by. Which those are depends on the answers about rules.
+	Asked []chunk.Hash `json:"asked,omitempty"`
+}
+
+// Facts returns what the commit that ends the merge is to record of it.
+func (o *Open) Facts() (facts history.Fields) {
+	for _, src := range o.Sources {
+		for _, h := range src.Asked {
+			facts = append(facts, history.AskedField(h))
+		}
+	}
+	if len(o.Parents) > 1 && !o.Counted {
+		facts = append(facts, history.Field{Tag: history.TagOnlyDecided})
+	}
+	return facts
 }
 
 // Count returns the number of conflict rows as of the last Refresh.

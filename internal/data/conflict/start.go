@@ -58,7 +58,7 @@ type Result struct {
 	// Data and Parents are as in merge.Result.
 	Data    table.Snapshot
 	Parents []*history.Commit
-	// Facts are for the commit to record.
+	// Facts are for the commit to record. If there are conflict rows, Open has them instead.
 	Facts history.Fields
 	// Conflicts is the number of conflict rows, and Open holds them. Without any it is nil.
 	Conflicts int
@@ -76,12 +76,12 @@ func Apply(ctx context.Context, g *history.Graph, base, ours, theirs merge.Versi
 
 func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (Result, error) {
 	outcome := Result{Data: merged.Data, Parents: merged.Parents}
-	for _, in := range merged.Inputs {
-		for _, c := range in.Asked {
-			outcome.Facts = append(outcome.Facts, history.AskedField(c))
-		}
-	}
 	if merged.Conflicts.Count() == 0 {
+		for _, in := range merged.Inputs {
+			for _, h := range in.Asked {
+				outcome.Facts = append(outcome.Facts, history.AskedField(h))
+			}
+		}
 		return outcome, nil
 	}
 	o, err := openMerge(ctx, g, merged, inTurn)
@@ -153,6 +153,7 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 		}
 		o.Sources = append(o.Sources, storedSource{
 			Name: in.Name, Base: store(in.Base, firstBase), Theirs: store(in.Theirs, nil), Before: store(in.Before, merged.Ours.Commit),
+			Asked: in.Asked,
 		})
 	}
 	return o, err

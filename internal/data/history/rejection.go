@@ -30,7 +30,7 @@ func (c *Commit) MayHoldElsewhere() bool {
 }
 
 // AskedField records that a merge asked whether a commit that takes work out should stand.
-func AskedField(about *Commit) Field { return Field{Tag: TagAsked, Bytes: about.Hash[:]} }
+func AskedField(about chunk.Hash) Field { return Field{Tag: TagAsked, Bytes: about[:]} }
 
 // AskedAbout reports whether a merge records that of a commit.
 func (c *Commit) AskedAbout(other *Commit) bool {

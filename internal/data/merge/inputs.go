@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // An Input is one source of a merge. A conflict's Source is its position among a Result's Inputs.
@@ -19,7 +20,7 @@ type Input struct {
 	// Bases are the nearest ancestors, and Brought the commits that only this source had. Apply has neither.
 	Bases, Brought []*history.Commit
 	// Asked are the commits that take out work which the other side stands by. Those rows clash.
-	Asked []*history.Commit
+	Asked []chunk.Hash
 }
 
 func (src source) input() Input {

@@ -61,7 +61,7 @@ type source struct {
 	// bases are the nearest ancestors, and brought the commits that only this source had.
 	bases, brought []*history.Commit
 	// asked are the commits that take out work which the other side stands by.
-	asked []*history.Commit
+	asked []chunk.Hash
 	// rekeyed has, as they were, the base's tables that were given a side's new key, in base and in theirs or before.
 	rekeyed map[table.ID]*table.Layout
 	// twins has, by the base's table and key, the rows that both sides may have taken from one file.

@@ -70,7 +70,7 @@ func Possible(theirs []*history.Commit) bool {
 }
 
 // Mark marks each place in dispute. It returns the commits that take disputed work out, for the merge's commit to record.
-func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
+func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 	for side, commits := range m.Commits { // what was turned down whole neither decides nor takes out anything
 		if m.Commits[side], err = m.Graph.Standing(commits); err != nil {
 			return nil, err
@@ -83,7 +83,7 @@ func (m Merge) Mark(ctx context.Context) (asked []*history.Commit, err error) {
 		for _, c := range m.Commits[side] {
 			mark, err := m.standsBy(c, side)
 			if mark != nil {
-				asked = append(asked, c)
+				asked = append(asked, c.Hash)
 				err = m.markTakenOut(ctx, c, mark)
 			}
 			if c.WaitsForReview() && err == nil {
