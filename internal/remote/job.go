@@ -62,6 +62,10 @@ func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes
 		return nil, err
 	}
 	for _, gap := range Gaps(cover, after, generation-1) {
+		gap.Last = min(gap.Last, generation-1) // the listing may show later files too
+		if gap.First > gap.Last {
+			continue
+		}
 		records, err := client.RecordsBetween(ctx, v, gap.First, gap.Last)
 		if err != nil {
 			return nil, err
