@@ -77,7 +77,7 @@ func (m meeting) clashAt(s *story) Clash {
 		return May
 	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
-	case passEachOther(base, ours, theirs):
+	case passEachOther(base, ours, theirs) && !ours.decidesAgainst(m.theirs) && !theirs.decidesAgainst(m.ours):
 		return m.mayIfDoubted(s, false)
 	}
 	return May
@@ -86,7 +86,7 @@ func (m meeting) clashAt(s *story) Clash {
 // mayIfDoubted is for sides that are not at odds. They may still clash over a rejection, or for want of a base.
 func (m meeting) mayIfDoubted(s *story, agree bool) Clash {
 	ours, theirs := m.sides(s)
-	if ours.rejectsAnyOf(m.theirs) || theirs.rejectsAnyOf(m.ours) || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
+	if m.isDisputed(ours, m.theirs) || m.isDisputed(theirs, m.ours) || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
 		return May
 	}
 	if (!agree || s.isCount) && m.hasUnknownBase(s) {
@@ -127,10 +127,22 @@ func (a side) turnsDown(events set) bool {
 	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && e.off.meets(events) })
 }
 
-// rejectsAnyOf reports whether the side has a rejection of some work, of which another history has a part. All that
-// it turned down may then be asked about again.
-func (a side) rejectsAnyOf(nodes set) bool {
-	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.rejected.meets(nodes) })
+// isDisputed reports whether a side has a rejection of some work, of which another history shows a part. All that it
+// turned down may then be asked about again.
+func (l *Ledger) isDisputed(a side, other set) bool {
+	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && l.showsAny(other, e.left) })
+}
+
+// showsAny reports whether a history has any of some nodes, or has work whose rows they write again, and not its hold.
+func (l *Ledger) showsAny(history, nodes set) bool {
+	return nodes.meets(history) || slices.ContainsFunc(l.splits, func(sp *split) bool {
+		return sp.second != nil && nodes.has(sp.second.number) && !history.has(sp.first.number) && sp.behind.meets(history)
+	})
+}
+
+// decidesAgainst reports whether a decision of the side's has left out any of some nodes, which sets a count.
+func (a side) decidesAgainst(nodes set) bool {
+	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.left.meets(nodes) })
 }
 
 // leavesOut reports whether the side has ever left out any of these events.
@@ -157,7 +169,9 @@ func decideDifferently(ours, theirs side) bool {
 }
 
 // bearsOn reports whether a decision has any say in another's matter. A rejection has only in what it turns down.
-func bearsOn(d, other *event) bool { return d.take != turnDown || d.off.or(d.on).meets(other.knew) }
+func bearsOn(d, other *event) bool {
+	return d.take != turnDown || d.off.or(d.on.and(d.result)).meets(other.knew)
+}
 
 // overrules reports whether a decision knowingly did without a write that another kept.
 func overrules(d, other *event) bool { return other.result.minus(d.result).meets(d.knew) }

@@ -126,7 +126,8 @@ func (m *step) eventAt(s *story) *event {
 }
 
 // keepOut returns the event that leaves out what the merge drops, or nil if that is out already. A decision that the
-// other side made too, and has gone on from, gives way.
+// other side made too, and has gone on from, gives way. A write that the base holds back comes with its review branch,
+// though it was turned down on another.
 func (m *step) keepOut(s *story) *event {
 	ours, theirs := m.sides(s)
 	if ours.repeats(theirs) {
@@ -139,10 +140,13 @@ func (m *step) keepOut(s *story) *event {
 		}
 		return &event{off: merged.standing().minus(ours.in), on: ours.in.minus(merged.in)}
 	}
-	if off := m.dropped(s).and(s.at(m.both).in); !off.isEmpty() {
-		return &event{off: off}
+	base, both := s.at(m.base), s.at(m.both)
+	off := m.dropped(s).and(both.in)
+	on := ours.standing().or(theirs.standing()).and(base.seen).minus(base.in).minus(both.in)
+	if off.or(on).isEmpty() {
+		return nil
 	}
-	return nil
+	return &event{off: off, on: on}
 }
 
 // wasWarned reports whether somebody turned down a conflict row that was about all of the source.
@@ -174,6 +178,7 @@ func (m *step) decide(s *story, a Answer) *event {
 	e := &event{take: a.Take, knew: kept.in.or(lost.in), trusted: m.deed.Curator}
 	switch a.Take {
 	case Add:
+		e.write = m.addedAgain(s)
 		return e
 	case letThrough:
 		e.on = lost.standing().minus(s.at(m.base).in).minus(s.at(m.both).in)
@@ -186,6 +191,9 @@ func (m *step) decide(s *story, a Answer) *event {
 		return e
 	case Theirs:
 		kept, lost = lost, kept
+		e.left = m.ours.minus(m.theirs)
+	default:
+		e.left = m.theirs.minus(m.ours)
 	}
 	merged := s.at(m.both).in
 	e.off = merged.or(lost.in).minus(kept.in)
@@ -193,8 +201,18 @@ func (m *step) decide(s *story, a Answer) *event {
 	if a.Take == turnDown { // what ours did since is not the rejection's to uphold, nor to do again
 		e.off = merged.minus(kept.in)
 		e.on = kept.in.minus(merged)
-		e.rejected = m.theirs.minus(m.ours)
 	}
 	e.stillHeld = e.off.and(kept.seen)
 	return e
+}
+
+// addedAgain is for the answer add. One side may write held additions again, which the other's typed value had seen
+// before their hold. The answer is the curator's word that they count on top of it. It returns nil if there are none.
+func (m *step) addedAgain(s *story) *Write {
+	ours, theirs, both := s.at(m.ours), s.at(m.theirs), s.at(m.both)
+	again := ours.live.minus(theirs.in).or(theirs.live.minus(ours.in)).and(s.additions).and(both.in).minus(both.live).minus(s.at(m.base).in)
+	if again.isEmpty() {
+		return nil
+	}
+	return &Write{Kind: Adds, Value: state{story: s, live: again}.value()}
 }

@@ -32,8 +32,8 @@ type event struct {
 	off, on set
 	// stillHeld is what of off the side that it took was only holding back. That may yet come from another review branch.
 	stillHeld set
-	// rejected is, for a rejection, the nodes that it turns down or takes a part of.
-	rejected set
+	// left is, if it takes a side, the nodes that only the other had.
+	left set
 	// vouches is the writes that a curator let through with it.
 	vouches set
 
