@@ -186,3 +186,21 @@ func changedViews(delta table.Delta) (names []string) {
 	}
 	return names
 }
+
+// StillHolding returns some breaches that were recorded, without those of which nothing is left in a delta.
+func StillHolding(ctx context.Context, breaches []Breach, delta table.Delta) ([]Breach, error) {
+	for _, t := range delta.Tables {
+		if !table.SameSchema(t.From, t.To) {
+			continue
+		}
+		n, err := table.CountChanges(ctx, knownChanges(t))
+		if err != nil {
+			return nil, err
+		}
+		breaches = slices.DeleteFunc(breaches, func(b Breach) bool {
+			isGone := b.Rule == Locked && n.Total() == 0 || b.Rule == MostRows && n.Changed+n.Deleted == 0
+			return b.To == t.To && isGone
+		})
+	}
+	return breaches, nil
+}

@@ -132,7 +132,7 @@ func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Brea
 			}
 		}
 	}
-	return breaches, nil
+	return rules.StillHolding(ctx, breaches, b.change)
 }
 
 // isSettled reports whether a review among the branch's own commits has taken in the rows that a split held.
