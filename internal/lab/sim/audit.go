@@ -111,7 +111,7 @@ func (a *auditor) swapped(by *process, data []byte) (err error) {
 	a.named = make(map[string][]extent, len(before))
 	log, err := a.walk(a.manifest.stretch, a.manifest.generation, before)
 	if err == nil {
-		err = a.name(before, a.manifest.snapshot...)
+		err = a.nameSnapshot(before)
 	}
 	if err != nil {
 		return err
@@ -142,6 +142,19 @@ func (a *auditor) swapped(by *process, data []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+// nameSnapshot is name for the snapshot's packs, and for the file that lists them if there is one.
+func (a *auditor) nameSnapshot(before map[string][]extent) error {
+	files := a.manifest.snapshot
+	if err := a.name(before, files...); err != nil || !a.manifest.snapshotIsList {
+		return err
+	}
+	list, err := a.read(files[0])
+	if err == nil {
+		files, err = readList(list)
+	}
+	return cmp.Or(err, a.name(before, files...))
 }
 
 // addedIn returns what a swap has added to the log: one record, and an empty one if that is too large for the manifest.

@@ -25,6 +25,7 @@ type manifest struct {
 	generation, epoch uint64
 	lander            id
 	snapshot          []extent
+	snapshotIsList    bool
 	stretch
 }
 
@@ -115,7 +116,7 @@ func readManifest(data []byte) (m manifest, err error) {
 	}
 	if len(m.snapshot) > 0 {
 		r.Hash()
-		r.Require(!r.Bool()) // no snapshot here is so large that a file lists its packs
+		m.snapshotIsList = r.Bool()
 	}
 	r.Bool() // whether the lander merges
 	r.Uint() // how far the joining is claimed

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // A Clash says whether a merge has a conflict row at a place.
 type Clash int
@@ -86,7 +89,7 @@ func (m meeting) clashAt(s *story) Clash {
 // mayIfDoubted is for sides that are not at odds. They may still clash over a rejection, or for want of a base.
 func (m meeting) mayIfDoubted(s *story, agree bool) Clash {
 	ours, theirs := m.sides(s)
-	if m.isDisputed(ours, m.theirs) || m.isDisputed(theirs, m.ours) || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
+	if m.isContested(s, m.ours, m.theirs) || m.isContested(s, m.theirs, m.ours) || ours.turnsDown(theirs.in) || theirs.turnsDown(ours.in) {
 		return May
 	}
 	if (!agree || s.isCount) && m.hasUnknownBase(s) {
@@ -127,10 +130,53 @@ func (a side) turnsDown(events set) bool {
 	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && e.off.meets(events) })
 }
 
-// isDisputed reports whether a side has a rejection of some work, of which another history shows a part. All that it
-// turned down may then be asked about again.
-func (l *Ledger) isDisputed(a side, other set) bool {
-	return slices.ContainsFunc(a.among(a.own), func(e *event) bool { return e.take == turnDown && l.showsAny(other, e.left) })
+// isContested reports whether one side did something to a place's row that the other's work has overtaken.
+func (m meeting) isContested(s *story, one, other set) bool {
+	own := one.minus(other)
+	disputes := func(r rejection) bool {
+		return own.has(r.node.number) && m.writesRowIn(r.left, s) && m.showsAny(other, r.left)
+	}
+	overtaken := func(sp *split) bool {
+		return sp.second != nil && own.has(sp.second.number) && sp.rows[s.row()] && m.wentOn(other.minus(one), sp, s)
+	}
+	return slices.ContainsFunc(m.rejections, disputes) || slices.ContainsFunc(m.splits, overtaken)
+}
+
+// A rejection is a merge that turned down some nodes, wholly or in part. If the other side of a later merge shows any
+// of them, all rows that they wrote may be asked about again.
+type rejection struct {
+	node *node
+	left set
+}
+
+// eventsInRow yields the events of some nodes in any cell of a place's row.
+func (l *Ledger) eventsInRow(nodes set, s *story) iter.Seq[*event] {
+	return func(yield func(*event) bool) {
+		for _, cell := range l.rows[s.row()] {
+			for _, e := range cell.among(cell.seenIn(nodes)) {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l *Ledger) writesRowIn(nodes set, s *story) bool {
+	for range l.eventsInRow(nodes, s) {
+		return true
+	}
+	return false
+}
+
+// wentOn reports whether any of some nodes wrote or decided in a held row, with its work and without its hold.
+func (l *Ledger) wentOn(nodes set, sp *split, s *story) bool {
+	for e := range l.eventsInRow(nodes, s) {
+		if (e.write != nil || e.take != "") && l.showsAny(e.node.history, set{}.with(sp.second.number)) {
+			return true
+		}
+	}
+	return false
 }
 
 // showsAny reports whether a history has any of some nodes, or has work whose rows they write again, and not its hold.

@@ -119,11 +119,13 @@ func (f Fault) Error() string { return f.Text }
 
 // A Ledger follows one database's commits, on all its branches and hosts. It is not safe for concurrent use.
 type Ledger struct {
-	rules   Rules
-	nodes   []*node
-	byHash  map[string]*node
-	stories map[Place]*story
-	splits  []*split
+	rules      Rules
+	nodes      []*node
+	byHash     map[string]*node
+	stories    map[Place]*story
+	rows       map[Place][]*story
+	splits     []*split
+	rejections []rejection
 	// joins has, for a backlog, the commits that take rows that wait into it.
 	joins    map[string][]string
 	takesAll map[string]bool
@@ -147,6 +149,7 @@ func New(rules Rules) *Ledger {
 		rules:    rules,
 		byHash:   map[string]*node{},
 		stories:  map[Place]*story{},
+		rows:     map[Place][]*story{},
 		joins:    map[string][]string{},
 		takesAll: map[string]bool{},
 		Tried:    map[Promise]int{},
@@ -184,6 +187,7 @@ func (l *Ledger) Add(hash string, c Commit) {
 func (l *Ledger) write(n *node, p Place, w Write, curator bool) {
 	if l.stories[p] == nil {
 		l.stories[p] = &story{Place: p, isCount: w.Kind != Sets, unknownBases: map[string]bool{}}
+		l.rows[p.row()] = append(l.rows[p.row()], l.stories[p])
 	}
 	s := l.stories[p]
 	before := s.at(n.history)

@@ -51,6 +51,9 @@ func (l *Ledger) merge(hash string, c Commit) (n *node) {
 			l.want(NoSideIsPicked, turn.wasWarned(), "%.12s drops all of a branch, and no conflict row said that it would", hash)
 			turn.deed.Rejects = true
 		}
+		if turn.rejectsAny() {
+			l.rejections = append(l.rejections, rejection{node: n, left: m.theirs.minus(m.ours)})
+		}
 		turn.run()
 		ours = n.history
 	}
@@ -147,6 +150,15 @@ func (m *step) keepOut(s *story) *event {
 		return nil
 	}
 	return &event{off: off, on: on}
+}
+
+func (m *step) rejectsAny() bool {
+	for p, a := range m.answers {
+		if p.Row == "" && a.Take == Ours {
+			return true
+		}
+	}
+	return m.deed.Rejects
 }
 
 // wasWarned reports whether somebody turned down a conflict row that was about all of the source.
