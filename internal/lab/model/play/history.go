@@ -149,7 +149,7 @@ func (l *laptop) observeBranch(name string, head tabletrail.Hash, waiting []tabl
 	if was != "" {
 		l.require(l.model.TakenBack(at.Seen, l.tablesAt(was).Version, l.tablesAt(head).Version), "on "+name, l.tablesAt(head))
 	}
-	if l.head() == head {
+	if l.head() == head && l.state().Branch() == mainBranch {
 		l.checkListed(l.model.HeldRows(at, l.tablesAt(head).Version))
 	}
 }

@@ -101,11 +101,15 @@ func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Vers
 	if isAboutCell(c) {
 		return d.cellAnswer(c, "").Disputed
 	}
-	if c.Kind != "delete" && c.Kind != "tangle" || len(theirs) != 1 {
+	if len(theirs) != 1 {
 		return nil
 	}
+	isAboutRows := c.Kind == "delete" || c.Kind == "tangle"
+	isAboutColumn := c.Kind == "schema" && c.Column != "" && c.RowKey == ""
 	for f := range model.Changes(d.now.Version, theirs[0]) {
-		if slices.Contains(rows, f.Row) {
+		isOfColumn := f.Row == stem(c.Table) && f.Column == model.Definition+stem(c.Column) ||
+			strings.HasPrefix(f.Row, letters[stem(c.Table)]) && f.Column == stem(c.Column)
+		if isAboutRows && slices.Contains(rows, f.Row) || isAboutColumn && isOfColumn {
 			facts = append(facts, f)
 		}
 	}
