@@ -53,7 +53,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := m.against(records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(f, by, has) {
+		if harm, by := m.against(f, records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(f, by, has) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
@@ -97,25 +97,25 @@ func (m *Model) wasDropped(column string) bool {
 }
 
 // against returns the harm, if there is any, of a fact's being true or false, and the events that say otherwise.
-func (m *Model) against(r record, truth bool) (Harm, Events) {
+func (m *Model) against(f Fact, r record, truth bool) (Harm, Events) {
 	switch {
 	case !truth && r.latest.yes != 0 && r.latest.no == 0:
 		return Lost, r.latest.yes
 	case truth && r.latest.no != 0 && r.latest.yes == 0:
 		return Back, r.latest.no
-	case r.decided.yes != 0 && r.decided.no != 0 && !m.overtaken(r.decided.of(!truth), r.latest.of(truth)):
+	case r.decided.yes != 0 && r.decided.no != 0 && !m.overtaken(f.Row, r.decided.of(!truth), r.latest.of(truth)):
 		return Overruled, r.decided.yes | r.decided.no
 	default:
 		return "", 0
 	}
 }
 
-// overtaken reports whether any of some events is a plain edit that some decisions had not seen. Such an edit may change
-// what they chose without a clash, so it is the edit that has overruled them.
-func (m *Model) overtaken(decisions, by Events) bool {
+// overtaken reports whether any of some events is a plain edit that some decisions had not seen in a row. Such an edit may
+// change what they chose without a clash, so it is the edit that has overruled them.
+func (m *Model) overtaken(row string, decisions, by Events) bool {
 	for _, e := range m.events {
 		if e.bit&decisions != 0 {
-			by &^= e.past
+			by &^= e.past &^ m.putBack(e.waiting)[row]
 		}
 	}
 	return by&m.ofKind(Edit) != 0
