@@ -153,8 +153,7 @@ func (g group) tablesThen(ctx context.Context) (_ table.Snapshot, c *history.Com
 	})
 	for _, im := range g {
 		tables = append(tables, table.Table{Layout: im.table.Layout, Rows: im.laid.base})
-		// An earlier save's base has edits that no commit on that side has.
-		if r := im.base.record; im.laid.earlier != nil || r == nil || c != nil && r.Commit != c.Hash {
+		if r := im.base.record; r == nil || c != nil && r.Commit != c.Hash {
 			c = nil
 		}
 	}

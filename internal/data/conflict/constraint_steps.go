@@ -129,6 +129,9 @@ func (e *enforcer) put(ctx context.Context, old *table.Layout, key []byte, there
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(columns, l.InKey) { // half of each version's key could be another row's
+		columns = slices.Concat(columns, l.KeyColumns)
+	}
 	p := &placement{table: l}
 	if p.Change, err = b.bothVersions(l, key, there); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
@@ -21,6 +22,10 @@ func (c *change) addColumn(at int, d definition) error {
 		return err
 	}
 	added := &d.schema.Columns[len(d.schema.Columns)-1]
+	refers := slices.ContainsFunc(d.schema.ForeignKeys, func(fk table.ForeignKey) bool { return slices.Contains(fk.Columns, added.Name) })
+	if refers && added.Default != "" && !strings.EqualFold(added.Default, "NULL") { // no commit would say which parent the rows got
+		return fmt.Errorf("a new column with REFERENCES can't have a default: add %s without one, fill it with UPDATE, and then SET DEFAULT", added.Name)
+	}
 	words := slices.DeleteFunc(sqltext.Tokens(added.Default), func(t sqltext.Token) bool { return t.Is("(", ")") })
 	switch {
 	case added.Default == "" || added.Fill != nil:

@@ -190,9 +190,25 @@ func (r *row) ourKey() (key []byte, err error) {
 	return key, nil
 }
 
+// keepsReusedKey reports whether theirs has another row under our key for this one, and no move says so. Whoever has
+// worked on their row must later see that it has been replaced.
+func (r *row) keepsReusedKey() (bool, error) {
+	at := r.table.slots[string(r.sides[Ours].Key)]
+	if at.holders[Theirs] == nil || at.holders[Theirs] == r {
+		return false, nil
+	}
+	moved, err := r.table.isMoved(at.key)
+	return !moved, err
+}
+
 // appendMove appends the change that leads from ours to a row under its merged key, if any is needed.
 func (r *row) appendMove(changes []table.KeyChange, key []byte) ([]table.KeyChange, error) {
 	from, err := r.ourKey()
+	if r.isTangled() && bytes.Equal(from, key) {
+		if unrecorded, err := r.keepsReusedKey(); unrecorded || err != nil {
+			return append(changes, table.Replacement(key)), err
+		}
+	}
 	switch {
 	case bytes.Equal(from, key) || err != nil:
 		return changes, err

@@ -168,3 +168,37 @@ conflicts: tangle,notes,*,-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT tag FROM notes => b
+
+== a key that a foreign key needs stays, and a new reference has no default
+main: CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p)
+ours: INSERT INTO p VALUES (1)
+theirs: INSERT INTO p VALUES (2)
+conflicts:
+refuse: ALTER TABLE p DROP PRIMARY KEY
+refuse: ALTER TABLE c ADD q INT DEFAULT 1 REFERENCES p
+do: ALTER TABLE c ADD q INT DEFAULT NULL REFERENCES p
+
+== a row is followed through a swap and a new type of key in one commit
+main: CREATE TABLE s (id TEXT PRIMARY KEY, name TEXT, d REAL); INSERT INTO s VALUES ('1', 'weir', NULL), ('2', 'marsh', NULL)
+ours: UPDATE s SET id = '9' WHERE id = '1'; UPDATE s SET id = '1' WHERE id = '2'; ALTER TABLE s ALTER COLUMN id TYPE INTEGER
+theirs: UPDATE s SET d = 2 WHERE name = 'weir'
+conflicts: tangle,s,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM s => 1,weir,2.0 / 2,marsh,-
+
+== a table that is made again in a later commit has new rows
+main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s VALUES (1, 'weir', NULL)
+ours: DROP TABLE s
+ours: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s VALUES (1, 'ford', NULL)
+theirs: UPDATE s SET d = 2
+conflicts: tangle,s,[1],-
+
+== large values come through a tangle, and a move on both sides, whole
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT, photo BLOB); INSERT INTO t VALUES (1, 'a', zeroblob(5001)), (2, 'b', zeroblob(5002)), (3, 'c', zeroblob(5003))
+ours: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id WHERE id < 13; UPDATE t SET photo = zeroblob(6003) WHERE id = 13
+theirs: UPDATE t SET photo = zeroblob(6001) WHERE id = 1; UPDATE t SET id = 13, note = 'd' WHERE id = 3
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT id, note, length(photo) FROM t => 1,a,6001 / 2,b,5002 / 13,d,6003
