@@ -1,0 +1,83 @@
+# Merging rows by identity
+
+## The problem
+
+Release 0.2.0 merged by key, and then repaired what a changed key had broken. Twelve of the merge's last 40 fixes were to that repair, and each involved a key that passed from one row to another. A swap had a conflict row for each key.
+So an open merge could be half moved, and every answer had to move children again. Renumbering a site while a colleague added a sample there could commit the site twice.
+
+The plan was to name rows by the recorded moves, merge by name, and ask once for each group of rows that a key ties together. It was expected to halve the code.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| An identity stored in every row | Not built. By the design's estimate it doubles a clone, and equal tables would no longer have equal trees. |
+| Go on repairing by key | Each sweep of seeds had found another case. |
+| Merge every row by identity | Not built. It would read all of our changes, and a lander's cost must follow the backlog alone. |
+| Merge by key, then merge again by identity what a move may have misled | Kept (be207e8). A backlog that meets no move pays for a few look-ups. |
+| No identities: every key that any move touched, with all its children, is taken from one side | Thought through, and not built. New children must follow a cascade, so the following would stay. And an answer about one species' code would discard every count under it. |
+
+## It is right more often, and it is not smaller
+
+These are the lines, without tests, of the files in `internal/data` that deal with moves, cascades and the answers to their conflicts.
+
+| commit | lines |
+| --- | --- |
+| e862b83, the repair by key | 3,565 |
+| be207e8, the first merge by identity | 4,109 |
+| 924d780, after the model's sweeps | 5,302 |
+
+The estimate left out three things. Finding the affected rows without reading our side takes about as many lines as judging them. An answer may be given after other answers or plain SQL have moved its rows again, so answers need the
+trail too. And the old code was small partly because it was wrong: it knew nothing of reused keys, of references to a `UNIQUE` column that pass between rows, or of a key whose type changes.
+
+What could go without harm did. That was the conflict rows for children that might become orphans (3c15fb2), the filling of defaults after the merge, and the base that was made up for a row which both sides had brought back.
+Four features remain that are each several hundred lines: following a table's new key, finding the rows of a rebuilt table by content, values that don't fit a new type, and the guess at a row that was typed in again.
+Without the first three a table would clash whole, and any answer would drop one side's work in it. Without the last, rows would double. So they stayed.
+
+## What the model found
+
+Each row is one kind of fault, and the rule that mended it. Most were silent.
+
+| fault | rule |
+| --- | --- |
+| Both sides had one new row, and one corrected its key. It was there twice. | New rows of both sides that ever had the same key are a tangle. |
+| A file's twin rows had a conflict each, and two answers kept both. | A table's twins are one tangle. |
+| A key was deleted, and a held insert came to it later. An edit went to the new row. | A key is reused whichever of the two commits came first. |
+| A key's type changed, and the moves under the old type were forgotten. | Trails convert their keys. |
+| A table's key was changed and changed back, or the table was dropped and made again. | All the rows that such a side changed are one group. |
+| A table was taken whole while its parents had swapped keys. | Its parents and children clash whole too, with one answer. |
+| A child's reference read the same, but the key had passed to another parent. | Our changes to the children are read if theirs passed a key on. |
+| A dropped column came back by key, and gave a moved row another's value. | It comes back along the trail. |
+| A restore, or keeping ours, put an old row under a key that had been reused. | That is recorded as a replacement. |
+| A file's new children were imported without a merge, since their own table was unchanged. | An import merges if a parent has changed. |
+| A new column's default referred to a parent whose key the other side passed on. | `ADD COLUMN` refuses such a default, as SQLite does. |
+
+Three of my own mends were wrong at first.
+
+- A new identity for a table that loses its key told the merge that its hidden keys were new. But a table that was also renamed was then taken for another, and was there twice. Its columns are now marked as rebuilt instead.
+- Refusing to pair two equal new rows that hold counts stopped `add` from doubling them, and made two curators who decide alike clash. They are paired, and `add` is not offered.
+- Looking through our commits for changes of a table's key made a storm of additions to ten hot counts take 20.6 s, where it had taken 1.8 s. Those commits are now read once for a batch.
+
+The sweeps below use only the features that bear on keys, moves, files and definitions. The model was being corrected meanwhile, so a few failures in each were its own.
+
+| the code, at about | stories | failed |
+| --- | --- | --- |
+| da9e6b4 | 10,000 | 15 |
+| a68a975 | 8,000 | 9 |
+| 7c2fdeb | 20,000 | 8 |
+| fd973ee | 30,000 | 7 |
+
+The rate falls, and each sweep still finds new kinds. Most of those now need a table's key to be changed more than once beside other work.
+
+## Large rows
+
+The rows that are merged by identity are held in memory. So were removed rows, as the keys of maps, while their duplicates and look-alikes were sought. With 200 rows of 3 MB, `tabletrail merge` had these peaks of resident memory:
+2.5 GB for deletions against edits, 4.3 GB for moves against edits, 3.8 GB for the same moves on both sides, and 7.9 GB for a shift of all keys against one edit.
+
+Look-alikes are now found by digests. A tracked row's large values wait in a tree that spills to the store, and the row holds a stand-in for each. A tangle is still one conflict that is read whole, so past 128 MB its table clashes whole instead.
+Reading a tangle's rows lazily would lift that limit, and was not tried. [The benchmarks](../docs/benchmarks.md#merging-large-rows) have the present figures.
+
+## What is still wrong
+
+- Both sides have one new row, one corrects its key, and the table's key changes too. The row can be there twice.
+- After a table has clashed whole, `ours` can be refused for a child's conflict row. The merge must then be aborted, or the rows mended with SQL.
