@@ -107,23 +107,31 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 		if to == nil {
 			continue
 		}
-		digests, listed := log.deleters[t.read].DeletedKeys(to.From.ID)
-		for _, digest := range digests {
-			t.digests[digest] = true
-		}
-		if listed && to.SameKeys() {
-			continue
-		}
-		for c, err := range editsOf(ctx, g, log.deleters[t.read], l) {
-			if err != nil {
-				return nil, err
-			}
-			if c.New == nil {
-				t.digests[history.KeyDigest(c.Key)] = true
-			}
+		if err := t.add(ctx, g, log.deleters[t.read], to); err != nil {
+			return nil, err
 		}
 	}
 	return t.digests, nil
+}
+
+// add enters the keys that one commit deleted from its version of the table.
+func (t *deletedKeys) add(ctx context.Context, g *history.Graph, deleter *history.Commit, to *table.Converter) error {
+	digests, listed := deleter.DeletedKeys(to.From.ID)
+	for _, digest := range digests {
+		t.digests[digest] = true
+	}
+	if listed && to.SameKeys() {
+		return nil
+	}
+	for c, err := range editsOf(ctx, g, deleter, to.To) {
+		if err != nil {
+			return err
+		}
+		if c.New == nil {
+			t.digests[history.KeyDigest(c.Key)] = true
+		}
+	}
+	return nil
 }
 
 // converterFrom returns the converter from a commit's version of a table, or nil unless that has the same key columns.
