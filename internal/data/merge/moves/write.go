@@ -190,14 +190,17 @@ func (r *row) ourKey() (key []byte, err error) {
 	return key, nil
 }
 
-// keepsReusedKey reports whether theirs has another row under our key for this one, and no move says so. Whoever has
-// worked on their row must later see that it has been replaced.
+// keepsReusedKey reports whether theirs has another row under the key that this one started from, and no move says so.
+// Whoever has worked on their row must later see that it has been replaced.
 func (r *row) keepsReusedKey() (bool, error) {
-	at := r.table.slots[string(r.sides[Ours].Key)]
-	if at.holders[Theirs] == nil || at.holders[Theirs] == r {
+	key, isMoved := r.sides[Ours].Key, r.table.isMoved
+	if r.has(Base) { // our moves would lead from their row to this one
+		key, isMoved = r.sides[Base].Key, r.table.trails[Theirs].Touches
+	}
+	if other := r.table.slots[string(key)].holders[Theirs]; other == nil || other == r {
 		return false, nil
 	}
-	moved, err := r.table.isMoved(at.key)
+	moved, err := isMoved(key)
 	return !moved, err
 }
 
