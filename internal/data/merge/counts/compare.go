@@ -155,9 +155,11 @@ func (c *Comparison) readSide(s record.Side) error {
 }
 
 // onlyDecided reports whether nothing but decisions changed a cell, on either side. Two that agree count once.
+// Where the base is unknown, sides that have only merged may not have decided anything.
 func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
 	ours, theirs := c.sides[record.Ours], c.sides[record.Theirs]
-	if !slices.ContainsFunc(theirs.Commits, decides) || ours.Choices == nil && !slices.ContainsFunc(ours.Commits, decides) {
+	bothDecide := slices.ContainsFunc(theirs.Commits, decides) && (ours.Choices != nil || slices.ContainsFunc(ours.Commits, decides))
+	if !bothDecide && !rowops.IsUnknown(cell.Values[record.Base]) {
 		return false, nil
 	}
 	for _, s := range [...]*side{ours, theirs} {
