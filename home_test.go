@@ -413,3 +413,20 @@ func TestATripToTownMayBeCutOffAnywhere(t *testing.T) {
 		all[0].wantAnswer("SELECT n || ' ' || (SELECT count(*) FROM trail_held) FROM t WHERE k = 'a'", "14 0")
 	}
 }
+
+func TestAPushIsHeldToTheRulesOfABranchThatWasNeverFetched(t *testing.T) {
+	home := filepath.Join(t.TempDir(), "home")
+	ana := founder(t, home, "")
+	check(ana.db.SetRule(t.Context(), "curators", "ana@example.org"))
+	check(ana.db.SetRule(t.Context(), "locked", "t"))
+	ana.sync()
+	ben := cloneAs(t, "ben", home, "")
+	for _, p := range []person{ana, ben} {
+		check(p.db.Switch(t.Context(), "lab", true))
+	}
+	must(ana.db.Push(t.Context(), "", ""))
+	ben.commit("DELETE FROM t")
+	if _, err := ben.db.Push(t.Context(), "", ""); !errors.Is(err, tabletrail.ErrNotCurator) {
+		t.Errorf("the push gave %v", err)
+	}
+}

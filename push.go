@@ -42,9 +42,7 @@ func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, er
 		if isTag {
 			push = client.PushTag
 		} else if w.Metadata.Remotes[result.Remote].Role != repo.Carrier {
-			if err := requireUnheld(ctx, w, result.Remote, result.Branch, tip); err != nil {
-				return err
-			}
+			client.Admit = func(shared *history.Commit) error { return requireUnheld(ctx, w, result.Branch, shared, tip) }
 		}
 		result.Commit = tip.Hash.String()
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {

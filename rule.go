@@ -162,12 +162,8 @@ func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
 	return reasonsOf(breaches), err
 }
 
-// requireUnheld refuses to move a remote's branch to tip if a rule would hold any of that, since a push can't wait.
-func requireUnheld(ctx context.Context, w *repo.Work, remoteName, branch string, tip *history.Commit) error {
-	shared, err := w.RemoteHead(remoteName, branch)
-	if shared == nil {
-		return err
-	}
+// requireUnheld refuses to move a branch from a shared head to tip if a rule would hold any of that, since a push can't wait.
+func requireUnheld(ctx context.Context, w *repo.Work, branch string, shared, tip *history.Commit) error {
 	if branch == repo.MainBranch {
 		if takesBack, err := w.Repo.TakesBack(ctx, shared, tip); takesBack || err != nil {
 			return cmp.Or(err, errors.New("this would take back work that main has, which was held or turned down elsewhere. A sync saves it for review"))

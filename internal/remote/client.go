@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/repo"
@@ -47,6 +48,9 @@ type Options struct {
 // A Client is one command's dealings with one remote. Reads, downloads and catch-ups may run side by side, and beside
 // a swap. Only one goroutine at a time may swap, or read Mirror, and not during a catch-up.
 type Client struct {
+	// Admit, if it is set, may refuse that a push moves a branch on from the head which the host has by then.
+	Admit func(head *history.Commit) error
+
 	Repo    *repo.Repo
 	Name    string
 	Bucket  bucket.Bucket

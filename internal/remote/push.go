@@ -100,6 +100,11 @@ func (client *Client) advance(ctx context.Context, v *View, refs history.Refs, r
 		behind := fmt.Errorf("%w: %s/%s has commits that this branch lacks", ErrNotFastForward, client.Name, ref)
 		return nil, cmp.Or(err, remedy.SyncFirst.For(behind, "; merge them in first"))
 	}
+	if client.Admit != nil {
+		if err := client.Admit(head); err != nil {
+			return nil, err
+		}
+	}
 	return append(moves, CloseReviews(refs, ref, gained)...), nil
 }
 
