@@ -215,6 +215,9 @@ func (c *chaos) visit(r *rand.Rand) Visit {
 	if c.Rules {
 		c.testRules(&v, r)
 	}
+	if c.TakesSides { // or one that is turned down might be taken for another, under a new key
+		v.Bytes = 8
+	}
 	if r.Float64() < c.heavy {
 		v.Bytes = pick(r, 1500, 5000)
 	}

@@ -112,8 +112,11 @@ func (l *Laptop) Push(ref string) error {
 		if err != nil {
 			return err
 		}
-		if held, err := isHeld(ctx, w, ref); held || err != nil {
-			return cmp.Or(err, errHeld)
+		h.Admit = func(shared *history.Commit) error {
+			if held, err := isHeld(ctx, w, ref, shared); held || err != nil {
+				return cmp.Or(err, errHeld)
+			}
+			return nil
 		}
 		push := h.Push
 		if strings.HasPrefix(ref, "~") {
@@ -133,11 +136,7 @@ func (l *Laptop) Push(ref string) error {
 var errHeld = errors.New("a sync would hold it")
 
 // isHeld reports whether the command would refuse to push the laptop's head, as it does before it asks the host.
-func isHeld(ctx context.Context, w *repo.Work, branch string) (bool, error) {
-	shared, err := w.RemoteHead(origin, branch)
-	if shared == nil {
-		return false, err
-	}
+func isHeld(ctx context.Context, w *repo.Work, branch string, shared *history.Commit) (bool, error) {
 	if branch == repo.MainBranch {
 		if takesBack, err := w.Repo.TakesBack(ctx, shared, w.Head); takesBack || err != nil {
 			return takesBack, err

@@ -102,10 +102,10 @@ func (v Visit) apply(e *edit, key int64) {
 		e.write(sitesTable, v.Site, "status", ledger.Sets, key)
 	}
 	if v.namesSpecies {
-		e.insert(speciesTable, key, value.Int(v.Site))
+		e.insert(speciesTable, key, value.Int(key))
 	}
 	if v.restocks {
-		e.insert(stockTable, key, value.Int(v.Site))
+		e.insert(stockTable, key, value.Int(key))
 	}
 	for _, block := range v.culls {
 		e.cull(block)

@@ -139,7 +139,10 @@ func (m meeting) isContested(s *story, one, other set) bool {
 	overtaken := func(sp *split) bool {
 		return sp.second != nil && own.has(sp.second.number) && sp.rows[s.row()] && m.wentOn(other.minus(one), sp, s)
 	}
-	return slices.ContainsFunc(m.rejections, disputes) || slices.ContainsFunc(m.splits, overtaken)
+	accepts := func(a acceptance) bool {
+		return a.table == s.Table && own.has(a.node.number) && s.seenIn(other.minus(one)).meets(s.decisions)
+	}
+	return slices.ContainsFunc(m.acceptances, accepts) || slices.ContainsFunc(m.rejections, disputes) || slices.ContainsFunc(m.splits, overtaken)
 }
 
 // A rejection is a merge that turned down some nodes, wholly or in part. If the other side of a later merge shows any
@@ -147,6 +150,12 @@ func (m meeting) isContested(s *story, one, other set) bool {
 type rejection struct {
 	node *node
 	left set
+}
+
+// An acceptance is a merge that let through what a rule held of a table. It meets the other side's decisions there.
+type acceptance struct {
+	node  *node
+	table string
 }
 
 // eventsInRow yields the events of some nodes in any cell of a place's row.
@@ -215,9 +224,7 @@ func decideDifferently(ours, theirs side) bool {
 }
 
 // bearsOn reports whether a decision has any say in another's matter. A rejection has only in what it turns down.
-func bearsOn(d, other *event) bool {
-	return d.take != turnDown || d.off.or(d.on.and(d.result)).meets(other.knew)
-}
+func bearsOn(d, other *event) bool { return d.take != turnDown || d.off.meets(other.knew) }
 
 // overrules reports whether a decision knowingly did without a write that another kept.
 func overrules(d, other *event) bool { return other.result.minus(d.result).meets(d.knew) }

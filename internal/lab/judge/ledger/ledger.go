@@ -119,13 +119,14 @@ func (f Fault) Error() string { return f.Text }
 
 // A Ledger follows one database's commits, on all its branches and hosts. It is not safe for concurrent use.
 type Ledger struct {
-	rules      Rules
-	nodes      []*node
-	byHash     map[string]*node
-	stories    map[Place]*story
-	rows       map[Place][]*story
-	splits     []*split
-	rejections []rejection
+	rules       Rules
+	nodes       []*node
+	byHash      map[string]*node
+	stories     map[Place]*story
+	rows        map[Place][]*story
+	splits      []*split
+	rejections  []rejection
+	acceptances []acceptance
 	// joins has, for a backlog, the commits that take rows that wait into it.
 	joins    map[string][]string
 	takesAll map[string]bool

@@ -117,6 +117,7 @@ func (m *step) eventAt(s *story) *event {
 		e = m.decide(s, answer)
 	case ruled:
 		e = m.decide(s, Answer{Take: letThrough})
+		m.acceptances = append(m.acceptances, acceptance{node: m.node, table: s.Table})
 	case m.deed.Curator && !m.deed.Pulls && m.held[s] != Never:
 		e = &event{}
 	default:
@@ -196,6 +197,7 @@ func (m *step) decide(s *story, a Answer) *event {
 		e.on = lost.standing().minus(s.at(m.base).in).minus(s.at(m.both).in)
 		return e
 	case Value:
+		e.knew = e.knew.or(s.at(m.both).in)
 		e.write = &Write{Value: a.Value}
 		if s.isCount {
 			e.write.Kind = Types

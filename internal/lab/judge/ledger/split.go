@@ -132,12 +132,18 @@ func (m meeting) mayWaitWhole(b Branch) bool {
 		ruled[s.Table] = b.Guarded
 	}
 	return slices.ContainsFunc(m.touched(), func(s *story) bool {
-		ours, theirs := m.sides(s)
-		if ruled[s.Table] && theirs.decides() {
+		if ruled[s.Table] && m.staysWhole(s) {
 			return true
 		}
-		return waits[s.row()] != Never && (!b.Splits || theirs.decides() || ours.turnsDown(theirs.in) || m.hasUnknownBase(s))
+		return waits[s.row()] != Never && (!b.Splits || m.staysWhole(s))
 	})
+}
+
+// staysWhole reports whether a place may be one that can't be put back: it was decided, or has no known base.
+func (m meeting) staysWhole(s *story) bool {
+	ours, theirs := m.sides(s)
+	isContested := m.isContested(s, m.ours, m.theirs) || m.isContested(s, m.theirs, m.ours)
+	return theirs.decides() || ours.turnsDown(theirs.in) || isContested || m.hasUnknownBase(s)
 }
 
 // A Split is two commits, of which the first puts some rows back and the second writes them again.
