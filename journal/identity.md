@@ -66,6 +66,7 @@ The sweeps below use only the features that bear on keys, moves, files and defin
 | a68a975 | 8,000 | 9 |
 | 7c2fdeb | 20,000 | 8 |
 | fd973ee | 30,000 | 7 |
+| the build of 14:17, after that | 30,000 | 7 |
 
 The rate falls, and each sweep still finds new kinds. Most of those now need a table's key to be changed more than once beside other work.
 
@@ -81,3 +82,8 @@ Reading a tangle's rows lazily would lift that limit, and was not tried. [The be
 
 - Both sides have one new row, one corrects its key, and the table's key changes too. The row can be there twice.
 - After a table has clashed whole, `ours` can be refused for a child's conflict row. The merge must then be aborted, or the rows mended with SQL.
+- A tangle's decision names only its own table's keys, so a later decision can overrule it.
+- A copy of a CSV file adds a row with the key and the unique code of one that was added since. It is taken for an edit, and overwrites that row.
+- [The guide](../docs/keys.md#known-faults) lists four more kinds. Most failures are of its first: a table that lost its key, or changed it twice.
+
+The widest cure for that kind is to let such a table clash whole whenever the other side changed any of its rows. It was not tried before the freeze.

@@ -96,18 +96,17 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 	log.tables[l.ID] = t
 	converters := map[chunk.Hash]*table.Converter{} // thousands of commits may share a catalog
 	for ; t.read < len(log.deleters); t.read++ {
-		to, known := converters[log.deleters[t.read].Catalog]
+		var err error
+		deleter := log.deleters[t.read]
+		to, known := converters[deleter.Catalog]
 		if !known {
-			var err error
-			if to, err = converterFrom(g, log.deleters[t.read], l); err != nil {
-				return nil, err
-			}
-			converters[log.deleters[t.read].Catalog] = to
+			to, err = converterFrom(g, deleter, l)
+			converters[deleter.Catalog] = to
 		}
-		if to == nil {
-			continue
+		if err == nil && to != nil {
+			err = t.add(ctx, g, deleter, to)
 		}
-		if err := t.add(ctx, g, log.deleters[t.read], to); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
