@@ -134,9 +134,17 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 			stalled = rc.together
 		}
 	}
+	if answered || ctx.Err() != nil {
+		return next
+	}
+	return rc.hedgeIfDue(ctx, next)
+}
+
+// hedgeIfDue starts another attempt if the last is slow. It returns when to look again, which is no later than next.
+func (rc *race[T]) hedgeIfDue(ctx context.Context, next time.Duration) time.Duration {
 	last := rc.live[len(rc.live)-1]
 	refused := rc.together && len(rc.live) < rc.started
-	if !rc.hedge || answered || refused || last.abandoned || rc.started == mostRivals || ctx.Err() != nil {
+	if !rc.hedge || refused || last.abandoned || rc.started == mostRivals {
 		return next
 	}
 	wait := rc.link.overdue(last.trace, rc.started, 0)
