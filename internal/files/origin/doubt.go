@@ -155,7 +155,7 @@ func (st *step) String() string {
 	case st.undone && st.sign == "":
 		return "after " + filepath.Base(st.export.Path) + " was imported on " + When(st.export.Time)
 	case st.export != nil && st.export.Imported:
-		return "that " + filepath.Base(st.export.Path) + " lacked when it was imported on " + When(st.export.Time)
+		return "in work that " + filepath.Base(st.export.Path) + " lacked when it was imported on " + When(st.export.Time)
 	case st.export != nil && st.later:
 		return "before " + st.export.String()
 	case st.export != nil:
