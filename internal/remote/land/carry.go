@@ -130,10 +130,16 @@ func (s *syncer) countCarried(refs history.Refs) {
 			r.ReviewBranch = cmp.Or(r.ReviewBranch, c.ReviewBranch)
 			r.Conflicts += c.Conflicts
 			r.HeldRows += c.HeldRows
-		case r.Outcome == NothingToSave:
+		case r.Outcome == NothingToSave && s.buildsOn(c.Tip):
 			r.Outcome = Landed
 		}
 	}
+}
+
+// buildsOn reports whether the laptop's branch had a tip as the sync began.
+func (s *syncer) buildsOn(tip *history.Commit) bool {
+	has, err := s.client.Repo.Graph.IsAncestor(tip, s.tip)
+	return has || err != nil
 }
 
 func (s *syncer) isOwn(tip *history.Commit) bool {
