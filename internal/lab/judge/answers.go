@@ -80,10 +80,11 @@ func (j *judge) namesItsCommit(c *Call) bool {
 	return named == c.Sent || c.Editing && named == c.Meanwhile || c.Retry && j.has(named, c.Sent)
 }
 
-// namesItsHead allows for a lander that fetched more than it could take in, for its user's edits or its work in review.
+// namesItsHead allows for a lander that fetched more than it could take in, for its user's edits, its work in review or its time limit.
 // On a carrier, a sync also fetches once more when it is up to date, to leave word of the home there.
 func (j *judge) namesItsHead(c *Call) bool {
-	return c.Report.Head == c.Seen[c.Branch] || (c.Editing || j.waitsWhole(c) || c.Remote != "") && j.has(c.Seen[c.Branch], c.Report.Head)
+	mayLag := c.Editing || j.waitsWhole(c) || c.Remote != "" || slices.Contains(c.Args, "--timeout")
+	return c.Report.Head == c.Seen[c.Branch] || mayLag && j.has(c.Seen[c.Branch], c.Report.Head)
 }
 
 // goesOn reports whether a sync left its laptop at the survey's main, without work that waits whole. That is only for
@@ -102,6 +103,12 @@ func (j *judge) goesOn(c *Call) bool {
 // reviewsItsOwn reports whether a review began at the shared head, since all that its laptop had waits for review.
 func (j *judge) reviewsItsOwn(c *Call) bool {
 	return c.Verb == "review" && slices.ContainsFunc(j.lanes(), func(l lane) bool {
+		if c.Exit == Killed { // it has not said what it saw
+			saved := func(sync *Call) bool {
+				return sync.lane() == l && sync.Saved > 0 && sync.End < c.Start && sync.offered() == c.Before
+			}
+			return l.remote == "" && j.has(j.Final[l.branch], c.After) && slices.ContainsFunc(j.Calls, saved)
+		}
 		return l.remote == "" && c.After == c.Seen[l.branch] && j.onLane(l).isInReview(c.Seen, c.Before)
 	})
 }
