@@ -1,0 +1,47 @@
+# Proving names
+
+An author was only text. A field worker who set her address to the curator's passed every rule, and a lost laptop could be shut out only by changing everybody's bucket key.
+A host runs no code of ours, and any laptop may be the lander. So an honest program can refuse, but a changed one can only be seen. [Members](../docs/members.md) lists both cases, and
+`members_test.go` and `dishonest_test.go` try them.
+
+The budget was 3% on a storm's bytes, and no noticeable delay in a catch-up of 1,000 syncs. [Benchmarks](../docs/benchmarks.md#signatures) has the figures.
+
+## Where a signature goes
+
+Only the last of these was built. The others were dropped by reasoning.
+
+| option | why not |
+| --- | --- |
+| In every commit | A backlog has about six commits in 5.9 KB, and a signature is 64 bytes that don't compress. We estimated 10% |
+| In a further commit that seals the backlog | It would move the head at each sync, and show in `log` and `undo` |
+| In the log's record, or the queue's ticket | Joined files, carriers and a recovery would each have to carry it along |
+| In a chunk of its own, beside the commit | Chosen. Packs, joined files and sticks already move chunks |
+
+One signature covers a run of up to 32 commits, and leaves out its key if the survey lists that. It is made when the commit is. Signing at the sync would be simpler, but a laptop that has taken
+a forged commit in its own name from a stick would then sign that too.
+
+The price of a chunk that nothing refers to is that whoever joins files can leave it out. That makes a false warning, and proves no false name.
+
+## Invitations
+
+We considered a certificate that the curator signs, which needs no sync before it is used. But "works once" and "revoked" both need a row that all can see. So the invitation is that row, and `invite` syncs it.
+The laptop's own row goes in a commit of its own before its first work. One who only reads then has nothing to send, and the lander can let that commit through without judging rows.
+
+## What every laptop checks
+
+Making every lander's merge again would cost each laptop what all landers spent. So a sync checks signatures, and compares the two small tables of rules and members from one landing to the next.
+It compares their states and not the commits' edits, since a false merge has no edit to blame. Only the merge of a lander who is no member is made again. `verify --merges` does the rest.
+
+A laptop that finds something takes it all the same, and warns. Refusing would split the survey between those who checked and those who cloned later.
+
+Checking 1,000 syncs, or 6,879 commits, took 0.3 to 0.43 s of CPU on a busy machine. About 56% of that was Ed25519, at 54 µs a signature. The check now runs while the rest downloads.
+
+## What went wrong
+
+- **A revocation waited with the forgery that it was meant to stop.** The curator had taken forged work from a stick, and revoked its maker on top of that. Her whole backlog waited, and rejecting it dropped the revocation.
+  A revocation is now committed on the last commit that `main` has, and lands by itself. Her other work still waits with the forgery.
+- **Reclaiming ended all warnings**, also those that the curator had not dealt with. Only `members settle` does that now.
+- **"Curator, Carla" passed beside "Carla Curator".** Names are now compared by their words too.
+- **The commit that reclaims a survey left its key out of its signature**, since its own tables list that key. Nobody else's did yet.
+- **We took it that nothing overwrites a file outside the queue.** The fleet tool did, with its cached manifest, and write-once uploads dropped that without an error. It now swaps.
+- **We meant to test the write-once policy on MinIO.** Its release of 2025-01-20 rejects the condition key `s3:if-none-match`. So `bucket serve --write-once` stands in, and the policy has not been run on AWS.
