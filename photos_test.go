@@ -232,3 +232,37 @@ func TestTheCacheKeepsItsBoundAndNoUnsentPhotoIsDropped(t *testing.T) {
 	a.sync(a.ben)
 	a.expectSaved(unsent)
 }
+
+// takeBack commits a photo, undoes that, and drops the change. It returns the commit.
+func (a *gallery) takeBack() (tabletrail.File, string) {
+	f := a.attach(a.ana, 1, 100)
+	commit := must(a.ana.Commit(a.Context(), "A photo")).Commit
+	must(a.ana.Undo(a.Context(), tabletrail.UndoOptions{}))
+	must(a.ana.SQL().Exec("UPDATE visits SET photo = NULL"))
+	must(a.ana.DropFiles(a.Context(), tabletrail.FileSelection{}))
+	return f, commit
+}
+
+func TestACommitThatComesBackAfterUndoSendsItsPhoto(t *testing.T) {
+	a := newGallery(t)
+	f, commit := a.takeBack()
+	check(a.ana.Restore(t.Context(), "HEAD"))
+	must(a.ana.Merge(t.Context(), "", commit))
+	a.sync(a.ana)
+	a.expectSaved(f)
+}
+
+func TestAPhotoThatWasTakenBackIsNeverSent(t *testing.T) {
+	a := newGallery(t)
+	f, _ := a.takeBack()
+	a.sync(a.ana)
+	if err := a.open(a.ben, f); !errors.Is(err, tabletrail.ErrFileNotSent) {
+		t.Errorf("opening it gave %v", err)
+	}
+	must(a.ana.Clean(t.Context()))
+	later := must(tabletrail.Open(a.ana.Dir())) // a database that is open can still read what cleanup removed
+	defer later.Close()
+	if dropped := must(later.DropFiles(t.Context(), tabletrail.FileSelection{})); dropped.Files != 1 {
+		t.Errorf("after its commit had gone, %+v was dropped", dropped)
+	}
+}

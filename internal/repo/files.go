@@ -20,7 +20,8 @@ import (
 
 // A laptop owes the survey's home the bytes of each file that one of its commits brought in. That is recorded with the
 // commit, in a tree whose keys are a file's hash and the commit's, and whose values are the cells. A file is due only
-// once its commit has left, so one that was taken back never reaches a host.
+// once its commit has left, so one that was taken back never reaches a host. Its debt lasts as long as the commit can
+// be read, since a merge or a new branch can bring that back.
 
 // CacheSetting names the setting that bounds the cache of files, in megabytes, and DefaultCache is its value unless set.
 const (
@@ -108,20 +109,6 @@ func (r *Repo) changeDebts(ctx context.Context, debts []Debt, drop bool) error {
 		n.Owed = owed.Root()
 		return err
 	})
-}
-
-// forgiveCommits drops the debts of commits that are taken back.
-func (r *Repo) forgiveCommits(ctx context.Context, n *Metadata, commits []*history.Commit) error {
-	owed, err := r.Env.Trees.Open(n.Owed).Apply(ctx, func(yield func(tree.Edit, error) bool) {
-		for d, err := range r.Debts(n) {
-			isUndone := slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == d.Commit })
-			if (isUndone || err != nil) && !yield(tree.Edit{Key: d.key(), Delete: true}, err) {
-				return
-			}
-		}
-	})
-	n.Owed = owed.Root()
-	return err
 }
 
 // oweFiles records, with a new commit, the files that it brings in and that this laptop has.

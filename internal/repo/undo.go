@@ -1,7 +1,6 @@
 package repo
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,7 +74,7 @@ func (w *Work) Undo(ctx context.Context, n int) ([]*history.Commit, error) {
 		if n.Unsent.Seal != sealed {
 			return remedy.Retry.For(fmt.Errorf("a sync or push has begun meanwhile, so %w", ErrStale), ": try again")
 		}
-		return cmp.Or(w.Repo.forgiveCommits(ctx, n, commits), n.noteTakenBack(commits))
+		return n.noteTakenBack(commits)
 	})
 	return commits, nil
 }
