@@ -126,7 +126,7 @@ func (a *attachments) open(name string) (*os.File, error) {
 		inside, _ := filepath.Rel(folder, name) // if it fails, the name is empty
 		name = filepath.ToSlash(inside)
 	}
-	if slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return part == "" || part[0] == '.' }) {
+	if !isVisible(name) {
 		return nil, errOutside
 	}
 	root, err := os.OpenRoot(a.folder)
@@ -145,7 +145,32 @@ func (a *attachments) open(name string) (*os.File, error) {
 	case !info.Mode().IsRegular():
 		return nil, errors.New("it is not an ordinary file")
 	}
+	if name, err = a.followLinks(name); err != nil {
+		return nil, err
+	}
 	return root.Open(name)
+}
+
+// isVisible reports whether a path goes only downward, and through nothing hidden.
+func isVisible(name string) bool {
+	return !slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return part == "" || part[0] == '.' })
+}
+
+// followLinks returns the path in the folder that a name leads to. Links may have come with the table, as in an archive.
+func (a *attachments) followLinks(name string) (string, error) {
+	folder, err := filepath.EvalSymlinks(a.folder)
+	if err != nil {
+		return "", err
+	}
+	target, err := filepath.EvalSymlinks(filepath.Join(folder, name))
+	if err != nil {
+		return "", err
+	}
+	inside, _ := filepath.Rel(folder, target) // if it fails, the name is empty
+	if !isVisible(filepath.ToSlash(inside)) {
+		return "", errOutside
+	}
+	return inside, nil
 }
 
 func (a *attachments) explain(text string, err error) error {

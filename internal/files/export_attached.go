@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -30,9 +31,13 @@ type FileOpener func(context.Context, value.File) (*filestore.Reader, error)
 // placeBytes is how much of a file's hash names its folder.
 const placeBytes = 6
 
-// placeInFolder returns where an export puts a file. It keeps its name, and never meets another of that name.
+// placeInFolder returns where an export puts a file. No two cells have one place, so an import can tell which it was.
 func placeInFolder(f value.File) string {
-	return fmt.Sprintf("%x/%s", f.Sum[:placeBytes], f.SafeName())
+	name, sum := f.SafeName(), f.Sum
+	if name != f.Name { // another name may become the same
+		sum = sha256.Sum256(f.Value().Bytes())
+	}
+	return fmt.Sprintf("%x/%s", sum[:placeBytes], name)
 }
 
 // A fileFolder is the folder beside an export, which has the bytes of its FILE cells.

@@ -1,0 +1,55 @@
+package tabletrail_test
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"tabletrail"
+)
+
+func TestAnImportedPathReachesNothingHiddenOrOutside(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("making a link needs a privilege there")
+	}
+	t.Parallel()
+	outer := t.TempDir()
+	dir := filepath.Join(outer, "visits")
+	check(os.MkdirAll(filepath.Join(dir, ".keys"), 0o777))
+	for _, name := range []string{"weir.jpg", ".keys/secret", "../secret"} {
+		check(os.WriteFile(filepath.Join(dir, name), []byte(name), 0o666))
+	}
+	for name, target := range map[string]string{"same.jpg": "weir.jpg", "hidden.jpg": ".keys/secret", "media": ".keys", "out.jpg": "../secret"} {
+		check(os.Symlink(target, filepath.Join(dir, name)))
+	}
+	for path, allowed := range map[string]bool{
+		"weir.jpg": true, "same.jpg": true, filepath.Join(dir, "weir.jpg"): true,
+		".keys/secret": false, "../secret": false, filepath.Join(outer, "secret"): false,
+		"hidden.jpg": false, "media/secret": false, "secret": false, "out.jpg": false,
+	} {
+		db := newDB(t, "CREATE TABLE visits (id INTEGER PRIMARY KEY, photo FILE)")
+		table := filepath.Join(dir, "visits.csv")
+		check(os.WriteFile(table, []byte("id,photo\n1,"+path+"\n"), 0o666))
+		_, err := db.Import(t.Context(), "visits", table, tabletrail.ImportOptions{})
+		if (err == nil) != allowed || err != nil && !strings.Contains(err.Error(), "can't attach") {
+			t.Errorf("%s gave %v", path, err)
+		}
+	}
+}
+
+func TestAnExportedPathIsNoEditWhenTwoNamesBecomeOne(t *testing.T) {
+	a := newGallery(t)
+	for id, name := range []string{"12:30.jpg", "12_30.jpg", "12?30.jpg"} {
+		f := must(a.ana.Attach(t.Context(), name, strings.NewReader("the same bytes")))
+		must(a.ana.SQL().Exec("INSERT INTO visits VALUES (?, ?)", 10+id, f.Cell()))
+	}
+	a.sync(a.ana)
+	table := filepath.Join(t.TempDir(), "visits.csv")
+	must(a.ana.Export(t.Context(), "visits", table, tabletrail.ExportOptions{Files: true}))
+	must(a.ana.Import(t.Context(), "visits", table, tabletrail.ImportOptions{Mode: tabletrail.Update}))
+	if !must(a.ana.State()).Clean() {
+		t.Error("the untouched table changed a cell")
+	}
+}
