@@ -33,7 +33,15 @@ var outcomes = map[string]func(*Call) bool{
 // ReportFits reports whether a sync's report agrees with its exit code and with its `saved` line.
 func (c *Call) ReportFits() bool {
 	fits, known := outcomes[c.Report.Outcome]
-	return known && fits(c)
+	return known && fits(c) && c.filesFit()
+}
+
+// filesFit reports whether `saved` was printed just when no file was left, if the call had files to speak of.
+func (c *Call) filesFit() bool {
+	if c.FilesUnsent {
+		return c.AllSaved == 0
+	}
+	return c.AllSaved > 0 || !strings.HasPrefix(c.SavedLine, "rows ")
 }
 
 func (c *Call) hasDocumentedExit() bool {

@@ -113,6 +113,24 @@ func TestRecordReadsTheExitCodeAndTheReport(t *testing.T) {
 	}
 }
 
+func TestSavedRowsDoNotPassForSavedFiles(t *testing.T) {
+	const landed, left = `{"outcome":"landed"}`, `{"outcome":"rows-saved","rows_outcome":"landed"}`
+	for script, right := range map[string]bool{
+		"0|" + landed + "|rows saved\nsaved\n":          true,
+		"7|" + left + "|rows saved\n":                   true,
+		"0|" + landed + "|rows saved\n":                 false,
+		"0|" + left + "|rows saved\nsaved\n":            false,
+		"7|" + left + "|rows saved\nsaved\n":            false,
+		"7|" + left + "|saved\n":                        false,
+		`7|{"rows_outcome":"landed"}` + "|rows saved\n": false,
+	} {
+		call, err := recordSync(t, script)
+		if err != nil || call.ReportFits() != right {
+			t.Errorf("%q: %+v, %v", script, *call, err)
+		}
+	}
+}
+
 func TestTheSavedLineNamesTheReviewBranch(t *testing.T) {
 	call, err := recordSync(t, "6||saved for review on review/ana-12ab, since it clashes\n")
 	if err != nil || !call.ForReview || call.Report.ReviewBranch != "review/ana-12ab" {

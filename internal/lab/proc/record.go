@@ -19,6 +19,9 @@ const crashed = 2
 // filesUnsent is the exit code of a command that has saved the rows, and not all of their files.
 const filesUnsent = 7
 
+// rowsSaved is the outcome of such a sync.
+const rowsSaved = "rows-saved"
+
 var reviewBranch = regexp.MustCompile(judge.ReviewPrefix + `[\w./@+=-]*\w`)
 
 // reporting lists the verbs whose output is a judge.Report.
@@ -58,9 +61,11 @@ func (l *Laptop) Record(ctx context.Context, epoch time.Time, call *judge.Call, 
 	return exit.Stdout, nil
 }
 
-// partRowsFromFiles makes the answer of a call that left files unsent speak of its rows.
+// partRowsFromFiles makes the answer of a call that left files unsent speak of its rows. Any other call keeps its exit
+// code, which the judge then finds undocumented.
 func partRowsFromFiles(call *judge.Call) {
-	if call.Exit != filesUnsent {
+	leftFiles := call.Verb == "push" || call.Verb == "sync" && call.Report.Outcome == rowsSaved
+	if call.Exit != filesUnsent || !leftFiles {
 		return
 	}
 	call.FilesUnsent = true
