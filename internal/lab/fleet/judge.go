@@ -58,7 +58,11 @@ func (r *run) judge(ctx context.Context, s *site, reports []Report, skew time.Du
 // check adds to result the verdict of a trial against a clone.
 func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, result *Result) error {
 	t.holdsBacklog = r.HoldBacklog
-	err := t.hold(ctx, database{clone})
+	var err error
+	if t.cachedHeads, err = r.cachedHeads(ctx, s); err != nil {
+		return err
+	}
+	err = t.hold(ctx, database{clone})
 	if err == nil {
 		r.checkPhotos(ctx, clone, t)
 	}
@@ -82,6 +86,17 @@ func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, 
 	return err
 }
 
+// cachedHeads returns the heads of a reused cache's branches, if this machine has it.
+func (r *run) cachedHeads(ctx context.Context, s *site) ([]string, error) {
+	if r.Cache == "" || !exists(r.cache().clone()) {
+		return nil, nil
+	}
+	cached := r.laptop(s, r.scratch, "cached")
+	cached.Dir = r.cache().clone()
+	branches, err := cached.Branches(ctx)
+	return branches.All, err
+}
+
 // A freshClone is what a trial reads of the host.
 type freshClone interface {
 	survey.Database
@@ -99,6 +114,7 @@ type trial struct {
 	record       judge.Record
 	outcomes     map[string]Outcome // by backlog
 	holdsBacklog bool
+	cachedHeads  []string // where the run's own history begins
 }
 
 // newTrial joins the parts' reports. Each backlog but the Earlier ones must be in exactly one.
@@ -180,6 +196,7 @@ func (t *trial) readHistory(ctx context.Context, clone freshClone) error {
 		return err
 	}
 	maps.Copy(commits, aside)
+	cutHistory(commits, t.cachedHeads)
 	t.record.Commits = commits
 	t.record.Final = branches.Remote
 
@@ -190,6 +207,24 @@ func (t *trial) readHistory(ctx context.Context, clone freshClone) error {
 	read.End = read.Start + 1
 	t.record.Calls = append(t.record.Calls, read)
 	return nil
+}
+
+// cutHistory makes some heads into first commits, and drops their ancestors. The judge's memory grows with the square
+// of the commits, and an old survey has 700,000 that no run made.
+func cutHistory(commits map[string]judge.Commit, heads []string) {
+	var roots []string
+	for _, head := range heads {
+		if _, ok := commits[head]; ok {
+			roots = append(roots, head)
+		}
+	}
+	for old := slices.Clone(roots); len(old) > 0; old = old[1:] {
+		old = append(old, commits[old[0]].Parents...)
+		delete(commits, old[0])
+	}
+	for _, root := range roots {
+		commits[root] = judge.Commit{}
+	}
 }
 
 // hashSamples is how many views have their hash compared with the clone's, which may mean building an old tree.
