@@ -62,9 +62,9 @@ func (f File) Cell() string {
 func (f File) SafeName() string { return value.File{Name: f.Name}.SafeName() }
 
 // Attach copies some bytes into the database, durably. Write the result's Cell in a FILE column: the commit that has it
-// makes the next Sync send the bytes.
+// makes the next Sync send the bytes. Until Close, no cleanup drops them, even if no cell has them.
 func (db *DB) Attach(ctx context.Context, name string, r io.Reader) (File, error) {
-	if err := db.repo.Writable(); err != nil {
+	if err := db.repo.BeginAttaching(); err != nil {
 		return File{}, err
 	}
 	f, err := db.repo.Files.Add(ctx, name, r)
@@ -108,7 +108,7 @@ type sqlFiles struct {
 }
 
 func (s *sqlFiles) Attach(ctx context.Context, path string) (value.Value, error) {
-	if err := s.db.repo.Writable(); err != nil {
+	if err := s.db.repo.BeginAttaching(); err != nil {
 		return value.Value{}, err
 	}
 	f, err := s.db.repo.Files.AddPath(ctx, path)

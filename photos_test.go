@@ -235,7 +235,9 @@ func TestTheCacheKeepsItsBoundAndNoUnsentPhotoIsDropped(t *testing.T) {
 
 // takeBack commits a photo, undoes that, and drops the change. It returns the commit.
 func (a *gallery) takeBack() (tabletrail.File, string) {
-	f := a.attach(a.ana, 1, 100)
+	page := must(tabletrail.Open(a.ana.Dir()))
+	f := a.attach(page, 1, 100)
+	check(page.Close())
 	commit := must(a.ana.Commit(a.Context(), "A photo")).Commit
 	must(a.ana.Undo(a.Context(), tabletrail.UndoOptions{}))
 	must(a.ana.SQL().Exec("UPDATE visits SET photo = NULL"))
@@ -265,4 +267,16 @@ func TestAPhotoThatWasTakenBackIsNeverSent(t *testing.T) {
 	if dropped := must(later.DropFiles(t.Context(), tabletrail.FileSelection{})); dropped.Files != 1 {
 		t.Errorf("after its commit had gone, %+v was dropped", dropped)
 	}
+}
+
+func TestAPhotoIsKeptBetweenItsAttachingAndItsCell(t *testing.T) {
+	a := newGallery(t)
+	f := must(a.ana.Attach(t.Context(), "weir.jpg", bytes.NewReader(picture(100))))
+	terminal := must(tabletrail.Open(a.ana.Dir()))
+	defer terminal.Close()
+	must(terminal.Clean(t.Context()))
+	must(terminal.DropFiles(t.Context(), tabletrail.FileSelection{}))
+	must(a.ana.SQL().Exec("UPDATE visits SET photo = ?", f.Cell()))
+	a.sync(a.ana)
+	a.expectSaved(f)
 }

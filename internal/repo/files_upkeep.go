@@ -86,6 +86,9 @@ func (w *Work) releaseUnneeded(ctx context.Context) error {
 			needed, err = anyHasFile(f, uncommitted, r.Env.Trees.Open(notes.Owed))
 		}
 		if !needed && err == nil {
+			needed, err = r.anyoneAttaches() // asked once the file is listed, since the lock comes before the file
+		}
+		if !needed && err == nil {
 			err = r.Files.Release(f)
 		}
 		if err != nil {

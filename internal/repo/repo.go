@@ -57,11 +57,12 @@ type Repo struct {
 	// Files has the bytes of FILE cells.
 	Files *filestore.Store
 
-	signer   members.Signer
-	book     savedBook
-	indexes  stampCache
-	ahead    indexesAhead
-	activity activity
+	signer    members.Signer
+	book      savedBook
+	indexes   stampCache
+	ahead     indexesAhead
+	activity  activity
+	attaching attaching
 
 	writable func() error
 }
@@ -219,6 +220,7 @@ func open(dir string, o Options) (*Repo, error) {
 // Close drops whatever was not saved.
 func (r *Repo) Close() error {
 	r.ahead.stop()
+	r.attaching.end()
 	err := r.Store.Close()
 	if r.activity.metFullDisk.Swap(false) {
 		_ = store.Reclaim(context.Background(), r.FS, StoreDir(r.Dir)) // nothing is lost if it fails
