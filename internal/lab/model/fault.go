@@ -66,7 +66,7 @@ func (m *Model) isMoot(f Fact, by Events, has map[Fact]bool) bool {
 	table, isNull := f.nullIn()
 	switch {
 	case isNull: // it goes with its row or its column
-		return gone || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(f.Column)
+		return gone || m.wasRemoved(f.Row) || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(f.Column)
 	case isDefinition(f) || m.isAmong(m.unwritten, f): // it goes with its table or its row, and need not come back with it
 		return gone || m.wasRemoved(f.Row)
 	case gone: // a decision that keeps a column says nothing about which rows there are
