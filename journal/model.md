@@ -1,0 +1,72 @@
+# One model of the merge
+
+## The problem
+
+At e862b83 counts, moves, references and changes of schema each had an oracle of their own, and the faults lay where two of them met. 58 new scripts failed, and every sweep of seeds found more.
+Nothing said what a right merge is, apart from the merge.
+
+## The choice
+
+**A second merge was rejected.** It would have to say where the clashes are, so it would repeat the product's rules and their mistakes, and change with them.
+
+**The model knows facts and events, and demands only safety.** Rows have true names. Each value is used once, and each sighting is a power of four, so a table shows where everything in it came from.
+Where the latest events to touch a fact agree, the tables must agree with them. [The manual](../docs/merge-model.md) has the rest. A wider clash never fails it, so the merge could be simplified under it.
+A second list says what must not clash.
+
+**It drives the real program**, through the Go package and SQL, with a folder as the host. That costs about 0.1 s of CPU a story. In a profile, system calls took a quarter of that and nothing else stood out.
+Turning the garbage collector down gained nothing: 500 stories took 46 s of CPU either way.
+
+**Stories are text, and a step that can't be taken is passed over.** So any part of a story is a story, and shrinking is deleting. Most failures shrink to between three and eight steps.
+
+Whoever wrote the model changed nothing in the merge. Each failure was first judged against the design, as the product's or the model's.
+
+## It catches the faults of e862b83
+
+The model compiles unchanged in that commit's tree. OLD_RESULTS
+
+| failure | shrunk story |
+| --- | --- |
+| `summed` | `bob type site1; ann add site1; end: all-ours` |
+| `miscounted` | `ann add site1; bob agree site1 n; end: all-ours` |
+| `doubled` | `office move site1 3; ann sample site1; end: all-theirs` |
+| `strayed` | `office widen notes u; bob insert notes; end: all-ours` |
+| `back` | `bob rehome sample1 2; bob sync stick; ann delete site2; ann sync stick; end: all-ours` |
+
+## What it found in the new merge
+
+These are the kinds, from 29a3ae1 on. `play/testdata/found.txt` has their stories.
+
+- **Answers that worked by key, outside the tangle.** A side of a `foreign_key` conflict deleted a child that had moved, brought a parent back under its old key, or was refused.
+- **A reference that reads the same under another parent.** Such a child has been moved, and counted as unchanged.
+- **A key used again where no commit recorded it**: by `restore`, by an answer, after a move and a deletion, or in a table that was made again.
+- **A changed key.** A table that got a new key and a new name was there twice. A new type for the key forgot the moves. A key that was dropped, or changed and changed back, lost deletions. This was the longest tail.
+- **Late defaults.** A row that a hold put back, or that an answer wrote, got NULL. Later, two rows got one UUID, since it was drawn from a key that passed between them.
+- **Decisions that changed no value** were lost in silence: one that agreed with held work, one against a rejection or an acceptance made elsewhere, and any in a table whose columns are all key.
+- **Held rows that someone went on with.** Reverting a revert withdrew them. Writing them again overrode an answer about a peer's copy of the same commit.
+- **Reviews of many.** An earlier branch's conflict showed the `ours` of a later one, and `add` then doubled a count.
+
+Scripts written by hand against the command line found five more: an amount that reads its own count through a subquery or a view, a table that is only a key, a key's new type, a table made again, and a new reference with a default.
+The model lacked all five. It gained key-only tables and retyped keys, and each then found further faults. So its reach is what its stories can do, and no more.
+
+## Where the model was wrong
+
+Each of these failed a right result. None was changed because the product could not meet it.
+
+- `both` and `add` are a person's word that two things are separate. The stories now give them only where that is true.
+- A NULL in place of a default, a column's name and a parent that nobody wrote may go with their row or table, and need not come back with it.
+- Where the latest events disagree, a merge may go either way. The model later asked for the event that had lost.
+- `resolve --theirs` also settles the conflicts that it causes, so it excuses more than one answer does.
+
+It was also too lax in one place. `review --accept` was no event at all, and `theirs` to a rule excused any loss. Both now count as decisions that may overrule nobody's edit.
+
+## The sweeps
+
+Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 32 to 48 cores of virtual machines, in three to five minutes.
+
+| commit | stories | failed | |
+| --- | --- | --- | --- |
+| 29a3ae1 | 8,000 | 12 | |
+| 240e969 | 14,000 | 100 | with late defaults and changing keys from here on |
+| f310a27 | 16,000 | 58 | |
+| 4cc4157 | 30,000 | 63 | without the feature `keys` |
+SWEEPS
