@@ -13,6 +13,8 @@ type Answer struct {
 	// the base, and Chosen those that the answer asked for.
 	Column        string
 	Shown, Chosen []string
+	// StillHeld has what ours lacked only because it waits on another branch of the same review, which may yet bring it.
+	StillHeld []string
 
 	// Otherwise Took has the tables of the side that was taken. It is empty if that could be any earlier version.
 	Took []Version
@@ -149,7 +151,8 @@ func (m *Model) cellAsks(a Answer, f Fault, truth bool) bool {
 		return slices.ContainsFunc(a.Rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
 	}
 	shown := slices.Contains(slices.Concat(a.Shown, a.Chosen), f.Fact.Value)
-	return shown && slices.Contains(a.Chosen, f.Fact.Value) == truth && !m.misplaced(f)
+	isWanted := slices.Contains(a.Chosen, f.Fact.Value) == truth || truth && slices.Contains(a.StillHeld, f.Fact.Value)
+	return shown && isWanted && !m.misplaced(f)
 }
 
 // misplaced reports whether a fault's value was first written in another row.

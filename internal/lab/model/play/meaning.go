@@ -130,6 +130,9 @@ func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
 		answer.Shown = append(answer.Shown, values...)
 	}
 	answer.Chosen = shown[take]
+	if take == "ours" {
+		answer.StillHeld = d.stillHeld(c, answer.Rows, shown["base"])
+	}
 	for _, value := range answer.Shown {
 		ours, theirs := slices.Contains(shown["ours"], value), slices.Contains(shown["theirs"], value)
 		if ours != theirs {
@@ -140,6 +143,20 @@ func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
 		}
 	}
 	return answer
+}
+
+// stillHeld returns those of a cell's values that are put back, and that another branch under review has.
+func (d desk) stillHeld(c tabletrail.Conflict, rows, values []string) (held []string) {
+	for _, row := range rows {
+		for _, value := range values {
+			f := model.Fact{Row: row, Column: stem(c.Column), Value: value}
+			brings := func(s side) bool { return !strings.Contains(c.Source, s.source) && d.model.Has(s.tables.Version, f) }
+			if slices.ContainsFunc(d.sides, brings) && d.model.Said(d.model.PutBack(d.viewpoint(d.head()), row), f, true) {
+				held = append(held, value)
+			}
+		}
+	}
+	return held
 }
 
 // rowsOf returns the rows that a conflict shows, and those that have its key on any side.
