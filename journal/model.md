@@ -22,7 +22,7 @@ Whoever wrote the model changed nothing in the merge. Each failure was first jud
 
 ## It catches the faults of e862b83
 
-The model compiles unchanged in that commit's tree. OLD_RESULTS
+The model compiles unchanged in that commit's tree. There, 739 of the seeds 1 to 10,000 fail, and 964 of the 18,109 stories of CI's exhaustive search.
 
 | failure | shrunk story |
 | --- | --- |
@@ -46,7 +46,7 @@ These are the kinds, from 29a3ae1 on. `play/testdata/found.txt` has their storie
 - **Reviews of many.** An earlier branch's conflict showed the `ours` of a later one, and `add` then doubled a count.
 
 Scripts written by hand against the command line found five more: an amount that reads its own count through a subquery or a view, a table that is only a key, a key's new type, a table made again, and a new reference with a default.
-The model lacked all five. It gained key-only tables and retyped keys, and each then found further faults. So its reach is what its stories can do, and no more.
+The model lacked all five. It gained key-only tables and retyped keys, and the second then found many more. So its reach is what its stories can do, and no more.
 
 ## Where the model was wrong
 
@@ -55,7 +55,10 @@ Each of these failed a right result. None was changed because the product could 
 - `both` and `add` are a person's word that two things are separate. The stories now give them only where that is true.
 - A NULL in place of a default, a column's name and a parent that nobody wrote may go with their row or table, and need not come back with it.
 - Where the latest events disagree, a merge may go either way. The model later asked for the event that had lost.
+- A held value may still land after `ours` was taken against work that had overwritten it.
 - `resolve --theirs` also settles the conflicts that it causes, so it excuses more than one answer does.
+
+None of these blunted it. Before the last several of them, 740 of those seeds failed at e862b83, and 965 of those stories.
 
 It was also too lax in one place. `review --accept` was no event at all, and `theirs` to a rule excused any loss. Both now count as decisions that may overrule nobody's edit.
 
@@ -69,4 +72,16 @@ Each had fresh seeds. The model grew between them, and the counts include its ow
 | 240e969 | 14,000 | 100 | with late defaults and changing keys from here on |
 | f310a27 | 16,000 | 58 | |
 | 4cc4157 | 30,000 | 63 | without the feature `keys` |
-SWEEPS
+| 0a8c522 | 100,008 | 31 | |
+| 6331a32 | 100,000 | 45 | about a third were a slip in the model |
+| d5fba71 | 100,000 | 19 | |
+| c24c86f | 100,000 | 22 | |
+| 8b10500 | 100,000 | 14 | |
+| 90232f2 | 100,000 | 9 | |
+
+The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522.
+
+## What is left
+
+No sweep of 100,000 has been clean. `play/testdata/open.txt` has shrunk stories that still fail, and [the manual](../docs/keys.md#known-faults) says what they mean for a survey.
+Most have a table that lost its key, or changed it twice, beside other work on its rows. One conflict for any such table would probably end them, and was not tried.
