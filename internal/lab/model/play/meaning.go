@@ -105,7 +105,7 @@ func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Vers
 		return nil
 	}
 	isAboutRows := c.Kind == "delete" || c.Kind == "tangle"
-	isAboutColumn := c.Kind == "schema" && c.Column != "" && c.RowKey == ""
+	isAboutColumn := isAboutADrop(c)
 	for f := range model.Changes(d.now.Version, theirs[0]) {
 		isOfColumn := f.Row == stem(c.Table) && f.Column == model.Definition+stem(c.Column) ||
 			strings.HasPrefix(f.Row, letters[stem(c.Table)]) && f.Column == stem(c.Column)
@@ -114,6 +114,11 @@ func (d desk) disputed(c tabletrail.Conflict, rows []string, theirs []model.Vers
 		}
 	}
 	return facts
+}
+
+// isAboutADrop reports whether a conflict is about a column that one side lacks.
+func isAboutADrop(c tabletrail.Conflict) bool {
+	return c.Kind == "schema" && c.Column != "" && c.RowKey == "" && (c.Absent[tabletrail.Ours] || c.Absent[tabletrail.Theirs])
 }
 
 func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
