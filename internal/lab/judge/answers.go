@@ -113,9 +113,9 @@ func (j *judge) reviewsItsOwn(c *Call) bool {
 	return c.Verb == "review" && slices.ContainsFunc(j.lanes(), func(l lane) bool {
 		if c.Exit == Killed { // it has not said what it saw
 			saved := func(sync *Call) bool {
-				return sync.lane() == l && sync.Saved > 0 && sync.End < c.Start && sync.offered() == c.Before
+				return sync.lane() == l && !sync.changedNothing() && sync.End < c.Start && sync.offered() == c.Before
 			}
-			return l.remote == "" && j.has(j.Final[l.branch], c.After) && slices.ContainsFunc(j.Calls, saved)
+			return l.remote == "" && j.has(j.Final[l.branch], c.After) && j.has(j.Final[l.branch], c.Before) && slices.ContainsFunc(j.Calls, saved)
 		}
 		return l.remote == "" && c.After == c.Seen[l.branch] && j.onLane(l).isInReview(c.Seen, c.Before)
 	})

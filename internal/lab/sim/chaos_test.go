@@ -22,7 +22,6 @@ var (
 	failures   = flag.Int("failures", 3, "stop after this many seeds have failed")
 	traces     = flag.Bool("traces", false, "print the hash of each seed's trace")
 	only       = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
-	curated    = flag.Bool("curated", false, "play some seeds again as ones about curating")
 	onlyPhotos = flag.Bool("photos", false, "play each seed just once, with photos")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
@@ -112,7 +111,7 @@ func playAll(t *testing.T, seed uint64) Result {
 	if seed%photosEvery == 0 {
 		again("with photos", withPhotos, "photos")
 	}
-	if *curated && seed%curatedEvery == 0 {
+	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")
 	}
 	return result

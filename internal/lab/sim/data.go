@@ -95,7 +95,7 @@ func withRules(ctx context.Context, data table.Snapshot) table.Snapshot {
 	e := data.Edit()
 	for block := range int64(blocks) {
 		for i := range int64(blockSize(block)) {
-			must.Do(insert(e, stockTable, block*blockKeys+i, value.Int(0)))
+			must.Do(insert(e, stockTable, block*blockKeys+i, value.Int(block*blockKeys+i)))
 		}
 	}
 	data = must.Get(e.Snapshot(ctx))

@@ -80,7 +80,7 @@ func (m meeting) clashAt(s *story) Clash {
 		return May
 	case m.outcome(s).hasRivals(), !agree && decideDifferently(ours, theirs):
 		return Must
-	case passEachOther(base, ours, theirs) && !ours.decidesAgainst(m.theirs) && !theirs.decidesAgainst(m.ours):
+	case m.passEachOther(base, ours, theirs):
 		return m.mayIfDoubted(s, false)
 	}
 	return May
@@ -101,7 +101,19 @@ func (m meeting) mayIfDoubted(s *story, agree bool) Clash {
 // dropped returns the writes that the base has, and that a side has left out. A merge keeps them out, even if the other
 // side held them and wrote them again: those two commits come to nothing.
 func (m meeting) dropped(s *story) set {
-	return s.at(m.base).in.minus(s.at(m.ours).in.and(s.at(m.theirs).in))
+	ours, theirs := m.sides(s)
+	return s.at(m.base).in.minus(ours.in.and(theirs.in)).minus(ours.upholds(theirs)).minus(theirs.upholds(ours))
+}
+
+// upholds returns what the side's decisions have brought back, which outweighs a hold on the other side.
+func (a side) upholds(other side) (events set) {
+	if other.decides() {
+		return events
+	}
+	for _, d := range a.among(a.own.and(a.decisions)) {
+		events = events.or(d.on.and(a.in))
+	}
+	return events
 }
 
 // outcome is a place as the merge leaves it, unless somebody decides otherwise.
@@ -231,8 +243,8 @@ func overrules(d, other *event) bool { return other.result.minus(d.result).meets
 
 // passEachOther reports whether two sides that both did something at a place can't be at odds: what one did came to
 // nothing, or both only added. A typed value that is held or was turned down counts as nothing.
-func passEachOther(base state, ours, theirs side) bool {
-	if ours.bearsOn(base, theirs) || theirs.bearsOn(base, ours) {
+func (m meeting) passEachOther(base state, ours, theirs side) bool {
+	if ours.bearsOn(base, theirs) || theirs.bearsOn(base, ours) || ours.decidesAgainst(m.theirs) || theirs.decidesAgainst(m.ours) {
 		return false
 	}
 	mine, yours := ours.standing().minus(base.in), theirs.standing().minus(base.in)

@@ -1,6 +1,9 @@
 package ledger
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Take is an answer to a conflict row.
 type Take string
@@ -119,7 +122,7 @@ func (m *step) eventAt(s *story) *event {
 		e = m.decide(s, Answer{Take: letThrough})
 		m.acceptances = append(m.acceptances, acceptance{node: m.node, table: s.Table})
 	case m.deed.Curator && !m.deed.Pulls && m.held[s] != Never:
-		e = &event{}
+		e = cmp.Or(m.keepOut(s), &event{})
 	default:
 		return m.keepOut(s)
 	}
@@ -223,7 +226,8 @@ func (m *step) decide(s *story, a Answer) *event {
 // addedAgain is for the answer add. One side may write held additions again, which the other's typed value had seen
 // before their hold. The answer is the curator's word that they count on top of it. It returns nil if there are none.
 func (m *step) addedAgain(s *story) *Write {
-	ours, theirs, both := s.at(m.ours), s.at(m.theirs), s.at(m.both)
+	ours, theirs := m.sides(s)
+	both := s.at(m.both)
 	again := ours.live.minus(theirs.in).or(theirs.live.minus(ours.in)).and(s.additions).and(both.in).minus(both.live).minus(s.at(m.base).in)
 	if again.isEmpty() {
 		return nil
