@@ -44,7 +44,7 @@ The value is what remains, less what a later write had seen.
 The first plan was to predict each clash exactly. That can't be done from the history alone. If Ines and Tom both keep `ann` and Eve then edits Ines's version, a three-way merge clashes or not
 by whether the two decisions had been merged first. Both are safe. So a cell must clash, must never, or may. Where it may, the value is still fixed if nobody is asked.
 
-"Never" is as wide as the design's list, since a wide "may" would hide needless holds.
+"Never" is kept as wide as the program allows, since a wide "may" would hide needless holds. docs/promises.md lists where it had to give way.
 
 ## Wrong guesses
 
@@ -54,3 +54,26 @@ Each showed as a false alarm in the simulation, within a few hundred seeds.
 - **So writing rows again outweighs a decision.** Not if the decision had the write in effect and chose against it. The ledger now tells those two apart.
 - **A tip that was synced to a stick is somebody's work.** It may be a lander's merge, which nobody needs to carry.
 - **Only the cells that a backlog writes can make it wait.** A rejection on `main` disputes cells that the other curator merged cleanly.
+- **With an unknown base, a side that did nothing never clashes.** It does if the other side's value differs, since nobody can tell which of them changed it.
+- **Two decisions differ if the last on each side do.** Not if one side had made the other's decision too, and then went on.
+- **The curator's answers tell whether a branch was dropped whole.** The warning in a conflict row comes and goes with earlier answers. The graph now says so, and the ledger only demands that there was a warning.
+- **Rows may be alike but for their keys.** The merge then takes a row that was turned down, and another that is new, for one row under a new key. The simulation's rows now differ.
+
+## What it found
+
+With all parts, the simulation at first failed in 73 of 1,600 seeds, and most half-minute storms of real processes failed too. Many were the ledger's own fault. These were the program's:
+
+- A review of many that turned one branch down whole deleted rows which an earlier branch of that review had brought.
+- A rejection of rows that had been split twice was overruled in silence by another curator's acceptance, or the other way round.
+- A push to a branch that its laptop had never fetched passed the rules.
+- Two curators who settled a count alike clashed if one had also changed another cell of the row.
+- A rule gave a conflict row although nothing that it held was left on the branch.
+- A review that had asked about a rejection was held for it again when it landed.
+- home.md lists those that came with carriers.
+
+Needless conflict rows were the long tail. Each kind was either mended in the program or given to "may".
+
+## What is left
+
+Each statement that answers a conflict row merges all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.
+The curators now give one source's answers in two statements, and each `add` in one of its own. The last review of a storm of 30 laptops can still take over 20 minutes.
