@@ -221,10 +221,13 @@ func (m *mirror) savePassed(n *repo.Metadata, stored *repo.Remote, old *mirror) 
 			landings = append(landings, landingOf(l))
 		}
 	}
+	through := old.Fetched.Generation
 	for _, rec := range m.passed {
+		after := through // a joined file may cover records that were passed one by one
 		for _, l := range rec.Landings() {
-			if l.Generation > old.Fetched.Generation {
+			if l.Generation > after {
 				landings = append(landings, landingOf(l))
+				through = l.Generation
 			}
 		}
 		if rec.Generation > old.Fetched.Generation {
