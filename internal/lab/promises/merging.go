@@ -54,8 +54,9 @@ func (l *laptop) questions() []question {
 func (l *laptop) noteMerge(ours, theirs string, pulls bool) judge.Merge {
 	m := judge.Merge{Laptop: l.machine.Name, Ours: ours, Theirs: theirs, Pulls: pulls, Hash: l.hash()}
 	var rows strings.Builder
-	for _, row := range query[json.RawMessage](l, "SELECT * FROM trail_conflicts") {
-		rows.Write(row)
+	for _, row := range query[map[string]json.RawMessage](l, "SELECT * FROM trail_conflicts") {
+		delete(row, "source") // which is whatever name the laptop gave for theirs
+		fmt.Fprintf(&rows, "%s", row)
 	}
 	m.Conflicts = fmt.Sprintf("%x", sha256.Sum256([]byte(rows.String())))
 	for _, q := range l.questions() {

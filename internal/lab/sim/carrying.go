@@ -49,7 +49,8 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 		}
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
-			return a.holdsSaved(work.branch, work.tip) || a.refs[work.branch].IsZero() && a.reachable.Has(work.tip)
+			wasGone := a.refs[work.branch].IsZero() || a.deletedAt[work.branch] > 0
+			return a.holdsSaved(work.branch, work.tip) || wasGone && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}
 }

@@ -227,7 +227,7 @@ func (a side) decidesAbout(events set) bool {
 func decideDifferently(ours, theirs side) bool {
 	for _, a := range ours.latest(ours.own.and(ours.in).and(ours.decisions)) {
 		for _, b := range theirs.latest(theirs.own.and(theirs.in).and(theirs.decisions)) {
-			if bearsOn(a, b) && bearsOn(b, a) && (overrules(a, b) || overrules(b, a)) {
+			if ours.hasSay(a, b) && ours.hasSay(b, a) && (overrules(a, b) || overrules(b, a)) {
 				return true
 			}
 		}
@@ -235,8 +235,10 @@ func decideDifferently(ours, theirs side) bool {
 	return false
 }
 
-// bearsOn reports whether a decision has any say in another's matter. A rejection has only in what it turns down.
-func bearsOn(d, other *event) bool { return d.take != turnDown || d.off.meets(other.knew) }
+// hasSay reports whether a decision has any say in another's matter. A rejection has only in the writes that it turns down.
+func (s *story) hasSay(d, other *event) bool {
+	return d.take != turnDown || d.off.and(s.writes).meets(other.knew)
+}
 
 // overrules reports whether a decision knowingly did without a write that another kept.
 func overrules(d, other *event) bool { return other.result.minus(d.result).meets(d.knew) }
