@@ -18,12 +18,12 @@ import (
 func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	client, mirror := s.client, s.client.Mirror
 	known, base := mirror.Reachable(), mirror.Base()
-	identity, epoch := mirror.Identity, mirror.Epoch
+	identity, epoch, whole := mirror.Identity, mirror.Epoch, len(mirror.Lost) == 0 // reading the manifest may reset the mirror
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
 	carries, err := s.mayCarry(known)
-	usual := len(known) > 0 && len(mirror.Lost) == 0 && !carries && err == nil
+	usual := len(known) > 0 && whole && !carries && err == nil
 	var own *submission
 	if usual {
 		own, err = newSubmission(client, known, base, s.branch, s.tip)
