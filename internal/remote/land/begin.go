@@ -18,7 +18,8 @@ import (
 func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	client, mirror := s.client, s.client.Mirror
 	known, base := mirror.Reachable(), mirror.Base()
-	identity, epoch, whole := mirror.Identity, mirror.Epoch, len(mirror.Lost) == 0 // reading the manifest may reset the mirror
+	identity, epoch := mirror.Identity, mirror.Epoch
+	whole := len(mirror.Lost) == 0 // reading the manifest may reset the mirror
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
