@@ -138,7 +138,7 @@ func (p *pairing) pairUp(l *lackedRow) error {
 	}
 	isTwin := isAlike && len(cells) > 0 && bytes.Equal(l.cells, cells)
 	if !p.hasMoved(isAlike, isTwin) {
-		return nil
+		return p.refuseEditedMove(l, isAlike)
 	}
 	a.taken = true
 	l.paired = true
@@ -247,6 +247,17 @@ func (p *pairing) findGaps() error {
 
 func (p *pairing) hasMoved(isAlike, isTwin bool) bool {
 	return p.layout.Keyless() && p.isRelated || isAlike && (isTwin || !p.exact)
+}
+
+// refuseEditedMove refuses a row that may have got another key and other cells at once. Its children must not follow on a
+// guess, and as a deletion and a new row it could be there twice while the deletion waits for review.
+func (p *pairing) refuseEditedMove(l *lackedRow, isAlike bool) error {
+	if !isAlike || !p.deletes || l.best.row.madeUp {
+		return nil
+	}
+	return fmt.Errorf("%s %d may be the row %s with a corrected key and other edits, or another row, and other rows follow that key: "+
+		"change the key with SQL and export again, or remove the old row and add the new one in separate imports",
+		p.Unit, l.best.row.line, p.layout.DescribeKey(l.key))
 }
 
 // movedCells returns the cells that an added row has if it is the lacked one under another key. Those that the file

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -221,8 +222,11 @@ func (m *Merger) advanceBase(merged *history.Commit) { m.known.Add(merged) }
 
 // runStep runs one step on copies of the tables and the conflict rows, and keeps them if it succeeds.
 func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes int, err error) {
-	s := &step{Merger: m, source: src, trying: trying, merged: m.editor.Clone(), found: m.conflicts.Clone()}
-	if err := s.run(ctx); err != nil {
+	s := &step{}
+	for err = errUnmatched; errors.Is(err, errUnmatched); err = s.run(ctx) {
+		s = &step{Merger: m, source: src, trying: trying, merged: m.editor.Clone(), found: m.conflicts.Clone(), unmatched: s.unmatched}
+	}
+	if err != nil {
 		return 0, err
 	}
 	clashes = s.found.Count() - m.conflicts.Count()

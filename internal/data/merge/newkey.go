@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/table"
@@ -15,7 +16,11 @@ func (s *step) followNewKeys(ctx context.Context) error {
 		return nil
 	}
 	s.rekeyed = map[table.ID]*table.Layout{}
+	s.keepers = map[table.ID]Side{}
 	for _, p := range s.definitions().Align() {
+		if p.Sides[Base] != nil && slices.Contains(s.unmatched, p.Sides[Base].ID) {
+			continue
+		}
 		changer, err := s.definitions().KeyToFollow(ctx, p)
 		if err == nil && changer != Base {
 			err = s.rekey(ctx, p, changer)
@@ -65,5 +70,6 @@ func (s *step) rekey(ctx context.Context, p *definitions.Table, changer Side) (e
 		s.oursRekeyed = true
 	}
 	s.rekeyed[p.Sides[Base].ID] = p.Sides[Base]
+	s.keepers[p.Sides[Base].ID] = keeper
 	return s.compare(ctx)
 }

@@ -38,8 +38,7 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 	}
 	err = moves.Merge(ctx, in)
 	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {
-		s.unmatched = append(s.unmatched, s.planOf(unmatched.Table.Layout).Sides[Base].ID)
-		return errAgain
+		return s.giveUpOn(s.planOf(unmatched.Table.Layout))
 	}
 	return err
 }
@@ -110,7 +109,7 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			return nil, err
 		}
 	}
-	return t, nil
+	return t, s.checkNewRows(ctx, p)
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.
@@ -138,9 +137,7 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 				t.Lacked[side] = append(t.Lacked[side], i)
 			}
 		}
-		t.Rebuilt[side] = slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool {
-			return c.Sides[Base] != nil && c.Sides[side] != nil && c.Sides[Base].Making() != c.Sides[side].Making()
-		})
+		t.Rebuilt[side] = slices.ContainsFunc(r.plan.Columns, func(c *definitions.Column) bool { return c.IsRemadeBy(side) })
 	}
 }
 

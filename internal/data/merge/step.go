@@ -39,6 +39,8 @@ type step struct {
 	logs   [3]*moves.Log
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
+	// keepers has, for each of the base's tables that was given a side's new key, the other side.
+	keepers map[table.ID]Side
 	// orphans has, by table and key, the rows that the first try left without a parent.
 	orphans map[table.ID]map[string]bool
 	// oursRekeyed is set if one of our tables was converted to their key, so that its constraints must be checked again.
@@ -200,7 +202,7 @@ func (s *step) mergeUntilDone(ctx context.Context) error {
 	}
 }
 
-// errAgain means that the step has noted a table whose rows can't be matched, or orphans, and must start again.
+// errAgain means that the step has noted orphans, and must start again.
 var errAgain = errors.New("the tables must be merged again")
 
 // planOf returns the plan of a merged table.

@@ -358,9 +358,14 @@ func (s *search) agree(a, b []value.Value) bool {
 	return !slices.ContainsFunc(s.file.Columns, func(i int) bool { return !a[i].Equal(b[i]) })
 }
 
-// shareCell reports whether two rows have the same value in a column outside the key.
+// shareCell reports whether two rows have the same value in a column that is in no key. A unique code is no sign, since
+// two people who each add a row pick the next code just as they pick the next key.
 func (s *search) shareCell(a, b []value.Value) bool {
-	return slices.ContainsFunc(s.file.Columns, func(i int) bool { return !s.now.InKey(i) && !a[i].IsNull() && a[i].Equal(b[i]) })
+	return slices.ContainsFunc(s.file.Columns, func(i int) bool { return !s.isInAnyKey(i) && !a[i].IsNull() && a[i].Equal(b[i]) })
+}
+
+func (s *search) isInAnyKey(i int) bool {
+	return slices.ContainsFunc(s.now.Paths, func(p *table.Path) bool { return p.Unique && slices.Contains(p.Columns, i) })
 }
 
 func (s *search) isCounter(i int) bool { return s.now.Columns[i].Type.Kind == value.KindCounter }

@@ -51,7 +51,7 @@ func (c *change) alter() error {
 func (c *change) dropKey(l *table.Layout, s *table.Schema) {
 	s.Key = nil
 	for i := range s.Columns {
-		s.Columns[i].Remade = table.NewID() // the rows get new hidden keys, as in a rebuild
+		s.Columns[i].MarkUnkeyed()
 	}
 	for _, link := range c.before.Catalog.Links() {
 		staysUnique := len(link.ParentColumns) > 0 && slices.ContainsFunc(l.Paths[1:], func(p *table.Path) bool {

@@ -72,3 +72,18 @@ func (m *merger) disturbs(ctx context.Context, parent *Table, side Side, link *t
 		return slices.ContainsFunc(link.TargetColumns, func(i int) bool { return rowops.Wrote(was, now, i) })
 	})
 }
+
+// mayHaveOtherParents reports whether a side moved one of a table's parents, or used its key again. A child that reads
+// as it did may then have been given a new parent.
+func (m *merger) mayHaveOtherParents(ctx context.Context, child *table.Layout, side Side) (bool, error) {
+	for _, parent := range m.Align() {
+		isLink := func(link *table.Link) bool { return link.Child == child && link.Target == parent.Sides[side] }
+		if parent.Sides[Base] == nil || parent.Sides[side] == nil || !slices.ContainsFunc(m.Catalogs[side].Links(), isLink) {
+			continue
+		}
+		if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

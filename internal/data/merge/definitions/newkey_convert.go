@@ -58,6 +58,9 @@ func (k *rekeying) run(ctx context.Context) (converted [3]table.Table, err error
 	if err != nil {
 		return converted, err
 	}
+	if err := k.checkKeyEdits(ctx, converted[keeper].KeyColumns); err != nil {
+		return converted, err
+	}
 	return converted, k.checkIdentities(ctx, converted[Base], converted[keeper])
 }
 
@@ -171,6 +174,30 @@ func (k *rekeying) convert(ctx context.Context, t table.Table) (table.Table, err
 	}
 	rows, err := k.env.Convert(ctx, table.NewConverter(t.Layout, l), t.Rows)
 	return table.Table{Layout: l, Rows: rows}, err
+}
+
+// checkKeyEdits refuses to convert a table that had no key, if the keeper edited a column of the new one. Nothing in
+// the converted rows would show that.
+func (k *rekeying) checkKeyEdits(ctx context.Context, key []int) error {
+	if !k.tables[Base].Keyless() {
+		return nil
+	}
+	kept := k.tables[k.changer.Other()]
+	was, err := k.env.Carry(ctx, k.tables[Base], kept.Layout)
+	if err != nil {
+		return err
+	}
+	reader := rowops.NewChangeReader(kept.Layout)
+	for c, err := range tree.Diff(was, kept.Rows) {
+		was, now, err := reader.Read(c, err)
+		if err != nil {
+			return err
+		}
+		if was != nil && now != nil && slices.ContainsFunc(key, func(i int) bool { return i < len(kept.Columns) && rowops.Wrote(was, now, i) }) {
+			return table.ErrRekey
+		}
+	}
+	return nil
 }
 
 // checkIdentities refuses a conversion under which the sides could seem to agree when they don't.

@@ -167,6 +167,9 @@ func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept b
 		m.newlyViewed(p, side, "") {
 		return true, nil
 	}
+	if passed, err := m.mayHaveOtherParents(ctx, p.Sides[side], side); passed || err != nil {
+		return passed, err
+	}
 	livesOn := m.mayLiveOn(base, side.Other())
 	return m.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil || livesOn })
 }

@@ -26,7 +26,8 @@ func (p Place) spots() []spot {
 }
 
 // meets reports whether two answers at one spot are both writes to one thing. Two that settle a definition alike are
-// not, since to clash there is to clash over all of its table.
+// not, since to clash there is to clash over all of its table. But answers that take a table whole settle its rows too, and
+// those may differ if they were about different work.
 func (p Place) meets(other Place) bool {
 	if p.Keys != nil {
 		return p.Column < 0 || other.Column < 0 || p.Column == other.Column
@@ -35,6 +36,9 @@ func (p Place) meets(other Place) bool {
 		return false
 	}
 	own, others := p.Answer.Get("column_name"), other.Answer.Get("column_name")
+	if own.IsNull() && others.IsNull() && p.Answer.TheirCommit != other.Answer.TheirCommit {
+		return true
+	}
 	return (own.IsNull() || others.IsNull() || own.Equal(others)) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }
 
@@ -93,7 +97,9 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 			for _, b := range other[spot{name: at.name}] {
 				covers, err := m.covers(b, a)
 				if covers && at.key != "" {
-					err = m.Marker.Mark(ctx, a.Doubt)
+					d := a.Doubt
+					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
+					err = m.Marker.Mark(ctx, d)
 				}
 				if err != nil {
 					return err
@@ -134,7 +140,7 @@ func (m Merge) meeting(a, b Place) (d bases.Doubt, meets bool, err error) {
 	d.Column = max(a.Column, b.Column)
 	d.Existence = a.keepsRow() != b.keepsRow()
 	result := a.Answer.Get("result")
-	if !a.meets(b) || d.Existence || !result.Equal(b.Answer.Get("result")) {
+	if !a.meets(b) || d.Existence || a.Keys == nil || !result.Equal(b.Answer.Get("result")) {
 		return d, a.meets(b), nil
 	}
 	d.Unless = result.Equal

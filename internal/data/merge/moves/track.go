@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -189,10 +190,59 @@ func (t *tracker) trackContested(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, side := range bothSides {
+		if err := t.trackLateRows(side); err != nil {
+			return err
+		}
+	}
 	if t.trails == [3]*Trail{} {
 		return nil
 	}
-	return t.trackHiddenMoves()
+	return cmp.Or(t.trackLostMoves(), t.trackHiddenMoves())
+}
+
+// trackLostMoves tracks the contested keys that any commit's moves touched. An answer that brought a row back may have left
+// such a move off the trail.
+func (t *tracker) trackLostMoves() error {
+	if !t.Removals {
+		return nil
+	}
+	if err := t.findTies(); err != nil {
+		return err
+	}
+	for _, key := range t.Contested {
+		ours, errOurs := t.ties[Ours].Touches(key)
+		theirs, errTheirs := t.ties[Theirs].Touches(key)
+		err := errors.Join(errOurs, errTheirs)
+		if err == nil && (ours || theirs) {
+			err = t.track(key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackLateRows is for a side that lacks a column whose values are drawn from the key. It tracks that side's changes
+// under every key that a move of the other side touched, since a row that left such a key took its value along.
+func (t *tracker) trackLateRows(side Side) error {
+	if len(t.Lacked[side]) == 0 {
+		return nil
+	}
+	if err := t.findTies(); err != nil || t.ties[side.Other()] == nil {
+		return err
+	}
+	for c, err := range t.changesOf(side) {
+		touched, errTies := t.ties[side.Other()].Touches(c.Key)
+		if err = errors.Join(err, errTies); err == nil && touched {
+			err = t.track(c.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // trackHiddenMoves is for the moves that the cells don't show, as when a row takes the place of one just like it.

@@ -35,11 +35,13 @@ ours: CREATE TABLE x (s TEXT PRIMARY KEY, p TEXT); INSERT INTO x  SELECT * FROM 
 theirs: INSERT INTO t VALUES ('a', 'y')
 conflicts: schema,t,-,-
 
-== a table gets a key, and another loses its own
+== a table gets a key, and another loses its own and clashes whole
 main: CREATE TABLE t (s TEXT, n INT); INSERT INTO t VALUES ('a', 1), ('b', 2); CREATE TABLE u (s TEXT PRIMARY KEY, n INT); INSERT INTO u SELECT * FROM t
 ours: ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s); ALTER TABLE u DROP PRIMARY KEY
 theirs: UPDATE t SET n = 5 WHERE s = 'a'; INSERT INTO t VALUES ('c', 3); UPDATE u SET n = 6 WHERE s = 'b'; ALTER TABLE t ADD g INT DEFAULT 4
-conflicts:
+conflicts: schema,u,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
 want: SELECT * FROM t => a,5,4 / b,2,4 / c,3,4
 want: SELECT * FROM u ORDER BY s => a,1 / b,6
 
@@ -164,7 +166,7 @@ main: CREATE TABLE notes (tag TEXT, v TEXT); INSERT INTO notes VALUES ('a', 'x')
 ours: DELETE FROM notes WHERE tag = 'a'
 theirs: ALTER TABLE notes ADD PRIMARY KEY (tag)
 theirs: ALTER TABLE notes DROP PRIMARY KEY
-conflicts: tangle,notes,*,-
+conflicts: schema,notes,-,-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT tag FROM notes => b
@@ -192,7 +194,10 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s 
 ours: DROP TABLE s
 ours: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, d REAL); INSERT INTO s VALUES (1, 'ford', NULL)
 theirs: UPDATE s SET d = 2
-conflicts: tangle,s,[1],-
+conflicts: schema,s,-,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM s => 1,ford,-
 
 == large values come through a tangle, and a move on both sides, whole
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT, photo BLOB); INSERT INTO t VALUES (1, 'a', zeroblob(5001)), (2, 'b', zeroblob(5002)), (3, 'c', zeroblob(5003))

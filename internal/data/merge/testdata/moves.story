@@ -420,7 +420,10 @@ theirs: UPDATE t SET n = n + 5 WHERE name = 'heron'
 ana: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id; INSERT INTO t VALUES (3, 'tern', 0), (4, 'tern', 0)
 ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (name)
 ours merges ana: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: tangle,t,[1],-
+conflicts: schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,heron,5 / 2,egret,0
 
 == a new table is merged in with its rows swapped
 main: CREATE TABLE u (id INTEGER PRIMARY KEY)
