@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
@@ -194,9 +195,15 @@ func (p *pruner) fromKnownKeys(ctx context.Context, l *table.Layout, changes []t
 		unknown[string(c.From)] = c
 		keys = append(keys, c.From)
 	}
-	for c, err := range p.graph.LogOf(history.EditingRows(keys...), p.sources...) {
-		if err != nil || len(unknown) == 0 {
-			return known, err
+	commits, err := p.graph.FindEditingKeys(l, keys, func(f history.Filter) ([]*history.Commit, error) {
+		return p.graph.Ancestry().MissingOf(f, p.sources...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range slices.Backward(commits) {
+		if len(unknown) == 0 {
+			break
 		}
 		for edit, err := range editsOf(ctx, p.graph, c, l) {
 			if err != nil {

@@ -230,7 +230,9 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 
 // Reuses reports whether the commits that some heads have, and another lacks, deleted a key and used it again.
 func Reuses(ctx context.Context, g *history.Graph, since *history.Commit, heads []*history.Commit, l *table.Layout, key []byte) (bool, error) {
-	commits, err := g.Ancestry(since).MissingOf(history.EditingRows(key), heads...)
+	commits, err := g.FindEditingKeys(l, [][]byte{key}, func(f history.Filter) ([]*history.Commit, error) {
+		return g.Ancestry(since).MissingOf(f, heads...)
+	})
 	if err != nil {
 		return false, err
 	}

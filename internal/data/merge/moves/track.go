@@ -144,7 +144,9 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 		return reused[string(key)], err
 	}
 	t.asked[side]++
-	commits, err := t.merger.Commits(side, history.EditingRows(key))
+	commits, err := t.merger.Graph.FindEditingKeys(t.Layout, [][]byte{key}, func(f history.Filter) ([]*history.Commit, error) {
+		return t.merger.Commits(side, f)
+	})
 	if err != nil {
 		return false, err
 	}
