@@ -173,7 +173,7 @@ var plainRules = []rule{
 	without("same-log", remotePackage, "Client.contradicts", "return false"),
 	without("no-shorter-log", remotePackage, "isShorter", "return false"),
 	without("base-in-log", landPackage, "gate.hasBase", "return true"),
-	without("same-identity", remotePackage, "isSameDatabase", "return identity != format.ID{} && !slices.Contains(m.Former, identity)"),
+	without("same-identity", remotePackage, "isSameDatabase", "return identity != format.ID{} && !m.Follows(identity, m.Floor)"),
 	without("same-joined-log", remotePackage, "mirror.placesSeen", "return nil"),
 	without("one-joiner", remotePackage, "TakeOn", ""),
 	without("repack-floor", upkeepPackage, "rewrite.nameable", "return true"),
