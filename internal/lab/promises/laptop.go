@@ -163,12 +163,16 @@ func (l *laptop) setUp(more ...string) {
 // clone makes the laptop's database, running the command again for as long as it is cut short.
 func (l *laptop) clone(more ...string) {
 	wasKilled := false
-	l.eventually("a clone", func() bool {
+	var offline time.Duration // a call whose link is down from start to end can't succeed
+	l.eventuallyApartFrom(&offline, "a clone", func() bool {
 		p := l.online(append([]string{"clone", remoteURL, l.machine.Dir}, more...)...)
 		l.execute(p)
 		// One that was killed at the very end has nothing left to resume.
 		p.Tolerated = wasKilled && p.Exit == judge.Failed && strings.Contains(p.Stderr, "already")
 		wasKilled = wasKilled || p.Exit == judge.Killed
+		if p.Offline {
+			offline += p.End - p.Start
+		}
 		if p.Exit == judge.Done || p.Tolerated {
 			l.file(p.Call)
 			return true

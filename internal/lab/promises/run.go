@@ -162,8 +162,13 @@ func (r *run) sleep(d time.Duration) {
 
 // eventually tries until it succeeds, and ends the run if that takes over two minutes.
 func (r *run) eventually(what string, try func() bool) {
+	r.eventuallyApartFrom(new(time.Duration), what, try)
+}
+
+// eventuallyApartFrom is eventually, without counting the time that try adds to excused.
+func (r *run) eventuallyApartFrom(excused *time.Duration, what string, try func() bool) {
 	for began := time.Now(); !try(); r.sleep(100 * time.Millisecond) {
-		if time.Since(began) > 2*time.Minute {
+		if time.Since(began)-*excused > 2*time.Minute {
 			r.must(errors.New("two minutes were not enough for " + what))
 		}
 	}
