@@ -74,6 +74,9 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 			stored.Tags = earlier.Tags
 			stored.Seen = earlier.Seen
 			stored.Landings = earlier.Landings
+			stored.Cargo = earlier.Cargo
+			stored.Shipments = earlier.Shipments
+			stored.LostShipments = earlier.LostShipments
 		}
 		n.Remotes[repo.Origin] = stored
 		applySettings(n, settings)

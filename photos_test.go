@@ -280,3 +280,24 @@ func TestAPhotoIsKeptBetweenItsAttachingAndItsCell(t *testing.T) {
 	a.sync(a.ana)
 	a.expectSaved(f)
 }
+
+func TestAResumedCloneKnowsThePhotosThatItHadPassed(t *testing.T) {
+	a := newGallery(t)
+	photo := a.attach(a.ana, 1, 100)
+	a.sync(a.ana)
+	must(a.ana.SQL().Exec("CREATE TABLE scans (id INTEGER PRIMARY KEY, data BLOB)"))
+	must(a.ana.SQL().Exec("INSERT INTO scans VALUES (1, ?)", picture(200_000)))
+	a.sync(a.ana)
+
+	dir, packs := a.TempDir(), filepath.Join(a.host, "packs")
+	check(os.Rename(packs, packs+".away"))
+	if _, err := tabletrail.Clone(t.Context(), a.host, dir, tabletrail.CloneOptions{}); err == nil {
+		t.Fatal("the clone needed no pack")
+	}
+	check(os.Rename(packs+".away", packs))
+	db := must(tabletrail.Clone(t.Context(), a.host, dir, tabletrail.CloneOptions{}))
+	defer db.Close()
+	if err := a.open(db, photo); err != nil {
+		t.Fatal(err)
+	}
+}
