@@ -77,3 +77,10 @@ Needless conflict rows were the long tail. Each kind was either mended in the pr
 
 Each statement that answers a conflict row merges all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.
 The curators now give one source's answers in two statements, and each `add` in one of its own. The last review of a storm of 30 laptops can still take over 20 minutes.
+
+A lander joins an entry with each review that it overtakes, and merges anew for each (`Splitter.rejoinOvertaken`). With about 22,000 rows waiting, one entry took 10 to 13 s, and carried syncs wait for each other.
+So the last syncs of seed 3001 ran past the check's three minutes. One stack was caught there, decoding a decision's notes; no profile was taken. Seeds 5012 to 5015 had a storm end alike.
+
+Seed 4038 had a conflict row for a count that the ledger says never clashes. It was not found out which of the two is wrong.
+
+Twice a saved photo was said not to have been sent, each time on a laptop whose clone had been killed. A resumed clone kept its place in the log, but dropped the list of the host's files.
