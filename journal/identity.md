@@ -78,12 +78,21 @@ The rows that are merged by identity are held in memory. So were removed rows, a
 Look-alikes are now found by digests. A tracked row's large values wait in a tree that spills to the store, and the row holds a stand-in for each. A tangle is still one conflict that is read whole, so past 128 MB its table clashes whole instead.
 Reading a tangle's rows lazily would lift that limit, and was not tried. [The benchmarks](../docs/benchmarks.md#merging-large-rows) have the present figures.
 
+## Giving up on a table
+
+Most of the stories that still failed had a table that lost its key or changed it twice. Making one group of the changed rows was not enough, since the other side's rows could be anywhere among them. Such a table now clashes whole if the other
+side changed any of its rows (17ddf52). The step starts afresh for that, so that the conflict shows the tables as they are and not as they were converted. The group remains for a side that only gave the table children. So this added code, and removed none.
+
+Three wider rules were tried, and taken back.
+
+- A whole clash wherever the old and the new key disagree made a stale laptop's deletion clash with a table that had been given UUIDs. That is the usual migration.
+- Taking a table's family along whenever a parent was deleted made two curators who decide alike clash.
+- Guessing from the rows of a rebuilt table that its key had come and gone made ordinary rebuilds clash. `DROP PRIMARY KEY` now records the fact in the table's columns.
+
 ## What is still wrong
 
-- Both sides have one new row, one corrects its key, and the table's key changes too. The row can be there twice.
 - After a table has clashed whole, `ours` can be refused for a child's conflict row. The merge must then be aborted, or the rows mended with SQL.
 - A tangle's decision names only its own table's keys, so a later decision can overrule it.
-- A copy of a CSV file adds a row with the key and the unique code of one that was added since. It is taken for an edit, and overwrites that row.
-- [The guide](../docs/keys.md#known-faults) lists four more kinds. Most failures are of its first: a table that lost its key, or changed it twice.
-
-The widest cure for that kind is to let such a table clash whole whenever the other side changed any of its rows. It was not tried before the freeze.
+- After `theirs` for a whole table, a child may get a `foreign_key` conflict in which `ours` deletes it, though ours had it under another parent.
+- A review of many can differ from one at a time where a table was dropped or clashes whole.
+- [The guide](../docs/keys.md#known-faults) lists five kinds that give no conflict. Most involve a key that passed to another row, and an answer or a revert after that.

@@ -297,6 +297,8 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 	}
 	return f.assign(place, func(c *record.Conflict, side Side) (bool, bool) {
 		switch {
+		case !table.SameSchema(c.Table, l): // a later source's conflict over the whole table has put other columns there
+			return true, false
 		case c.Kind.IsConstraint():
 			return true, now == nil || slices.ContainsFunc(c.Columns(), func(i int) bool { return rowops.Wrote(was, now, i) })
 		case c.InCell():

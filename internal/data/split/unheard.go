@@ -1,6 +1,7 @@
 package split
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -115,10 +116,12 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 	return overtaken, nil
 }
 
-// bearsOn reports whether any commit of a backlog edits what a review holds, or decides anything. Such a commit counts
-// though it may leave the rows as they were.
+// bearsOn reports whether any commit of a backlog edits what a review holds or may refer to that, or decides anything.
+// Such a commit counts though it may leave the rows as they were.
 func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Commit) (bears bool, err error) {
-	bears, err = Touches(s.Graph, review, b.change)
+	if bears, err = mayRefer(s.Graph, review, b.change); !bears && err == nil {
+		bears, err = Touches(s.Graph, review, b.change)
+	}
 	for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
 		if c := b.input.Brought[i]; len(c.Parents) == 1 {
 			bears, err = s.edits(ctx, c, review)
@@ -127,6 +130,20 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 		}
 	}
 	return bears, err
+}
+
+// mayRefer reports whether a change is to a table whose parents are among those that a review holds. The branch may have
+// another row under a held one's key.
+func mayRefer(g *history.Graph, review *history.Commit, change table.Delta) (bool, error) {
+	held := g.Env.Trees.Open(review.Holding().Reasons).Cursor()
+	for _, t := range change.Tables {
+		for _, key := range t.Layout().ForeignKeys {
+			if place := record.TablePlace(key.Parent); held.Seek(place) && bytes.HasPrefix(held.Key(), place) {
+				return true, nil
+			}
+		}
+	}
+	return false, held.Err()
 }
 
 // edits reports whether a commit itself changes what a review holds.

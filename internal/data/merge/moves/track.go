@@ -226,18 +226,14 @@ func (t *tracker) trackLostMoves() error {
 	return nil
 }
 
-// trackLateRows is for a side that lacks a column whose values are drawn from the key. It tracks that side's changes
-// under every key that a move of the other side touched, since a row that left such a key took its value along.
+// trackLateRows is for a side that lacks a column whose values are drawn from the key. It tracks each row that has come
+// to a key there, since a row that has left that key may have taken its value along.
 func (t *tracker) trackLateRows(side Side) error {
-	if len(t.Lacked[side]) == 0 {
+	if !slices.ContainsFunc(t.Lacked[side], func(i int) bool { return t.Columns[i].DefaultsToUUID() }) || t.Keyless() {
 		return nil
 	}
-	if err := t.findTies(); err != nil || t.ties[side.Other()] == nil {
-		return err
-	}
 	for c, err := range t.changesOf(side) {
-		touched, errTies := t.ties[side.Other()].Touches(c.Key)
-		if err = errors.Join(err, errTies); err == nil && touched {
+		if err == nil && c.Old == nil {
 			err = t.track(c.Key)
 		}
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
 // write puts the tracked rows in place of whatever the merge by key left under their keys, and reports the tangles.
@@ -144,10 +145,12 @@ func (r *row) outcome() (rowops.Row, error) {
 		versions[side] = rowops.Row{Key: r.sides[side].Key, Data: r.spelled(side, merged(Ours)).Data}
 	}
 	for _, side := range bothSides {
-		leftAlone := side == Theirs && r.table.MergeCells == nil
-		if leftAlone || rowops.Same(versions[side].Data, versions[Base].Data) {
+		if rowops.Same(versions[side].Data, versions[Base].Data) {
 			return r.table.unshelve(rowops.Row{Key: key, Data: versions[side.Other()].Data})
 		}
+	}
+	if r.table.MergeCells == nil {
+		return r.table.unshelve(rowops.Row{Key: key, Data: r.oursWithTheirParents()})
 	}
 	versions, err := r.table.unshelveAll(versions)
 	if err != nil {
@@ -155,6 +158,20 @@ func (r *row) outcome() (rowops.Row, error) {
 	}
 	cells, err := r.table.MergeCells(key, versions)
 	return rowops.Row{Key: key, Data: cells}, err
+}
+
+// oursWithTheirParents returns the cells of a row in a table where theirs changed no cell. It may still have given the row
+// another parent, which has the value that the old one had.
+func (r *row) oursWithTheirParents() []byte {
+	values := make([]value.Value, len(r.table.Columns))
+	for i := range values {
+		side := Ours
+		if r.has(Base) && r.changed[Theirs][i] {
+			side = Theirs
+		}
+		values[i] = r.value(side, i, merged(Ours))
+	}
+	return r.table.AppendCells(nil, values)
 }
 
 // withoutMisfits returns a row with NULL for each value that its column can't hold. Its conflict shows the value, and
