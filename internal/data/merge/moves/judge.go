@@ -215,11 +215,12 @@ func (r *row) goes() bool {
 
 // joinParents makes a tangle of a row and each parent that it can't simply follow. It reports whether that is news.
 func (r *row) joinParents() (news bool) {
+	news = r.joinFormerParents()
 	if r.goes() && !r.needy {
-		return false
+		return news
 	}
 	if r.needy && r.lead().joined { // an answer could put it in another row's way
-		news = r.tangle()
+		news = r.tangle() || news
 	}
 	for _, side := range bothSides {
 		for n, p := range r.sides[side].parents {
@@ -232,6 +233,18 @@ func (r *row) joinParents() (news bool) {
 				p.needy = true
 				news = true
 			}
+		}
+	}
+	return news
+}
+
+// joinFormerParents is joinParents for the base's version of a row that clashes. The answer base brings that back, and
+// its parent's key may have passed to another row.
+func (r *row) joinFormerParents() (news bool) {
+	for _, p := range r.sides[Base].parents {
+		if p != nil && r.isTangled() && p.passed && (!p.has(Ours) || !p.has(Theirs)) {
+			news = p.tangle() || news
+			news = join(p, r) || news
 		}
 	}
 	return news

@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -217,8 +218,9 @@ func (r *row) keepsReusedKey() (bool, error) {
 	if other := r.table.slots[string(key)].holders[Theirs]; other == nil || other == r {
 		return false, nil
 	}
-	moved, err := isMoved(key)
-	return !moved, err
+	moved, errMoved := isMoved(key)
+	origin, err := r.table.trails[Theirs].Came(key) // a split's second commit replaces a row that its backlog simply added
+	return !moved || origin == nil, errors.Join(errMoved, err)
 }
 
 // appendMove appends the change that leads from ours to a row under its merged key, if any is needed.
