@@ -78,9 +78,14 @@ Needless conflict rows were the long tail. Each kind was either mended in the pr
 Each statement that answers a conflict row merges all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.
 The curators now give one source's answers in two statements, and each `add` in one of its own. The last review of a storm of 30 laptops can still take over 20 minutes.
 
-A lander joins an entry with each review that it overtakes, and merges anew for each (`Splitter.rejoinOvertaken`). With about 22,000 rows waiting, one entry took 10 to 13 s, and carried syncs wait for each other.
-So the last syncs of seed 3001 ran past the check's three minutes. One stack was caught there, decoding a decision's notes; no profile was taken. Seeds 5012 to 5015 had a storm end alike.
+Of the last 79 long storms that ended (411e913 and 6c32f6a), 70 passed. Some others had not ended after a quarter of an hour.
 
-Seed 4038 had a conflict row for a count that the ledger says never clashes. It was not found out which of the two is wrong.
+| seeds | what happened | state |
+| --- | --- | --- |
+| 5006, 5013, 5014, and earlier 3001 | A sync took over three minutes, or the last ones did not end in time. In 3001 and 5013 single entries took 10 to 17 s, and both stacks were in `markAnswers` under `Splitter.rejoinOvertaken`, which merges anew for each overtaken review. | Open. No profile was taken. |
+| 4030, 4038, 5006 | A conflict row for a cell that the ledger says never clashes. | Open. Either may be wrong. |
+| 4041 | After exit 7, `review --reject` exited 0 with the curator's own photo still unsent. The judge takes that for saved. | Open. Either may be wrong. |
+| 5017, and earlier 2012 | A resumed clone kept its place in the log, but dropped the list of the host's files. | Mended. |
+| 5008, 5016 | The check held a clone's link down for two minutes, and then blamed the clone. | The check no longer counts that time. |
 
-Twice a saved photo was said not to have been sent, each time on a laptop whose clone had been killed. A resumed clone kept its place in the log, but dropped the list of the host's files.
+In the simulation with all parts, seed 2220 has a sync that waits whole with no cause that the ledger knows.
