@@ -64,7 +64,7 @@ It was also too lax in one place. `review --accept` was no event at all, and `th
 
 ## The sweeps
 
-Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 32 to 48 cores of virtual machines, in three to five minutes.
+Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 32 to 48 cores of virtual machines, in three to eight minutes.
 
 | commit | stories | failed | |
 | --- | --- | --- | --- |
@@ -73,15 +73,32 @@ Each had fresh seeds. The model grew between them, and the counts include its ow
 | f310a27 | 16,000 | 58 | |
 | 4cc4157 | 30,000 | 63 | without the feature `keys` |
 | 0a8c522 | 100,008 | 31 | |
-| 6331a32 | 100,000 | 45 | about a third were a slip in the model |
+| 6331a32 | 100,000 | 45 | 19 were a slip in the model |
 | d5fba71 | 100,000 | 19 | |
 | c24c86f | 100,000 | 22 | |
 | 8b10500 | 100,000 | 14 | |
 | 90232f2 | 100,000 | 9 | |
+| ab79aa5 | 100,000 | 11 | |
+| ab79aa5 | 100,000 | 15 | |
+| ab79aa5 | 100,000 | 9 | |
+| 2146a6a | 100,008 | 8 | once a table whose rows can't be traced clashed whole |
+| 325ac2d | 100,000 | 8 | |
 
-The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522.
+The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522. It was clean in 209,620 at ab79aa5, after one of the mends of the model above, and in 211,669 at 325ac2d.
 
 ## What is left
 
-No sweep of 100,000 has been clean. `play/testdata/open.txt` has shrunk stories that still fail, and [the manual](../docs/keys.md#known-faults) says what they mean for a survey.
-Most have a table that lost its key, or changed it twice, beside other work on its rows. One conflict for any such table would probably end them, and was not tried.
+None of the eleven sweeps of 100,000 was clean. `play/testdata/open.txt` has 37 shrunk stories that fail at 325ac2d, and [the manual](../docs/keys.md#known-faults) says what the worst mean for a survey.
+
+| failure | stories |
+| --- | --- |
+| a row is doubled | 11 |
+| something is lost, back or strayed | 10 |
+| a review of many differs from one at a time | 9 |
+| a decision is overruled | 3 |
+| `resolve --ours` is refused | 2 |
+| a held row isn't listed | 1 |
+| two laptops get different conflict rows from one merge, under a rule | 1 |
+
+The last five sweeps hardly fell, though whole kinds were mended between them. What is left is many rare meetings, mostly of a changed key with a revert or an earlier answer.
+Some of the fall came from turning row conflicts into `schema` conflicts, and after an answer to one of those the model checks less.
