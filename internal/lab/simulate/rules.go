@@ -153,7 +153,7 @@ var rules = []rule{
 	without("carry", landPackage, "syncer.cargo", "return nil, nil"),
 	without("decided-stays", splitPackage, "backlog.holdsDecidedRow", "return false, nil"),
 	without("decisions-meet", disputePackage, "Merge.markAnswers", "return nil"),
-	without("rejections-meet", disputePackage, "Merge.standsBy", "return nil, nil"),
+	without("rejections-meet", disputePackage, "Merge.markIfStoodBy", "return false, nil"),
 	without("rules-hold", rulesPackage, "Rules.Guarded", "return false"),
 	without("rules-ask", conflictPackage, "series.holdsOn", "return branch, nil, nil"),
 

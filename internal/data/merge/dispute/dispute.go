@@ -81,10 +81,9 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 	}
 	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
 		for _, c := range m.Commits[side] {
-			mark, err := m.standsBy(c, side)
-			if mark != nil {
+			stands, err := m.markIfStoodBy(ctx, c, side)
+			if stands {
 				asked = append(asked, c.Hash)
-				err = m.markTakenOut(ctx, c, mark)
 			}
 			if c.WaitsForReview() && err == nil {
 				err = cmp.Or(m.markWentOn(ctx, side.Other(), c), m.markListedCells(ctx, c))

@@ -14,28 +14,52 @@ import (
 // TakesOut reports whether a commit takes out work that it follows, in a way that must not reach the survey unasked.
 func TakesOut(c *history.Commit) bool { return c.TurnsDown() || c.MayHoldElsewhere() }
 
-// standsBy returns how to mark the work that a commit of one side takes out, or nil unless the other side stands by it.
-func (m Merge) standsBy(c *history.Commit, side record.Side) (marking, error) {
+// markIfStoodBy marks the work that a commit of one side takes out, and reports true, if the other side stands by it.
+func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record.Side) (stands bool, err error) {
 	guarded := m.Guarded && side == record.Theirs
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
-		return nil, nil
+		return false, nil
 	}
 	work, err := m.Graph.Rejected(c)
 	if h := c.Holding(); h != nil {
 		work, err = m.Graph.BacklogOf(h)
 	}
-	stands := false
 	if c.TurnsDown() && err == nil {
-		if stands, err = m.chose(side.Other(), work); stands {
-			return m.markAlways, nil
+		var chosen []*history.Commit
+		if chosen, err = m.chosenPart(side.Other(), work); len(chosen) > 0 && err == nil {
+			stands = true
+			err = m.markTakenOut(ctx, c, chosen, m.markAlways)
+		}
+		if stands && len(chosen) == len(work) {
+			return true, err
 		}
 	}
-	if guarded && err == nil {
-		if stands, err = m.takesBackUnasked(c, work); stands {
-			return m.markIfInBase, nil
+	if !guarded || err != nil {
+		return stands, err
+	}
+	if unasked, err := m.takesBackUnasked(c, work); !unasked {
+		return stands, err
+	}
+	return true, m.markTakenOut(ctx, c, work, m.markIfInBase)
+}
+
+// chosenPart returns as much of some rejected work as one side disputes. That is all of it if the side chose some, and
+// still shows any. If a split has since taken that back, it is only the commits that were chosen.
+func (m Merge) chosenPart(side record.Side, work []*history.Commit) (part []*history.Commit, err error) {
+	if chose, err := m.chose(side, work); !chose {
+		return nil, err
+	}
+	if shows, err := showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work); shows || err != nil {
+		return work, err
+	}
+	for i := range work {
+		if chose, err := m.chose(side, work[i:i+1]); err != nil {
+			return nil, err
+		} else if chose {
+			part = append(part, work[i])
 		}
 	}
-	return nil, err
+	return part, nil
 }
 
 // chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
@@ -91,8 +115,8 @@ func (m Merge) wasSettled(c *history.Commit, work []*history.Commit) (bool, erro
 	return false, nil
 }
 
-// markTakenOut marks the work that a commit takes out: what it puts back, or what each commit that it rejects wrote.
-func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, mark marking) error {
+// markTakenOut marks the work that a commit takes out: what it puts back, or what each of some rejected commits wrote.
+func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, rejected []*history.Commit, mark marking) (err error) {
 	if c.Holding() != nil {
 		tip, err := m.Graph.Load(c.Parents[0])
 		if err != nil {
@@ -100,7 +124,6 @@ func (m Merge) markTakenOut(ctx context.Context, c *history.Commit, mark marking
 		}
 		return m.eachChange(ctx, c, tip, mark)
 	}
-	rejected, err := m.Graph.Rejected(c)
 	for i := 0; i < len(rejected) && err == nil; i++ {
 		err = m.eachWrite(ctx, rejected[i], mark)
 	}
