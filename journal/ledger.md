@@ -88,4 +88,7 @@ Of the last 79 long storms that ended (411e913 and 6c32f6a), 70 passed. Some oth
 | 5017, and earlier 2012 | A resumed clone kept its place in the log, but dropped the list of the host's files. | Mended. |
 | 5008, 5016 | The check held a clone's link down for two minutes, and then blamed the clone. | The check no longer counts that time. |
 
+One cause of needless conflict rows is mended. A rejection put all of its work in dispute if the other side had ever merged any of it by hand, though a split had since taken that back. Now only the merged commits are.
+Seed 4038 seems to be what is left of it, a cell that such a commit wrote itself. That was not changed, since there an acceptance may meet a rejection. Seed 5018 had needless rows too, and was not examined.
+
 In the simulation with all parts, seed 2220 has a sync that waits whole with no cause that the ledger knows.
