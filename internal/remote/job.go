@@ -71,7 +71,7 @@ func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes
 			return nil, err
 		}
 		for _, rec := range records {
-			if rec.Job.First > 0 && !isJobUnderWay(v, rec) {
+			if isJobOverdue(v, rec) {
 				holes = append(holes, Stretch{max(rec.Job.First, gap.First), rec.Generation})
 			}
 		}
@@ -79,7 +79,7 @@ func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes
 	return holes, nil
 }
 
-// isJobUnderWay reports whether a record has given out a job so lately that its file may yet come.
-func isJobUnderWay(v *View, rec *format.Record) bool {
-	return rec.Job.First > 0 && v.Now().Sub(time.Unix(rec.Time, 0)).Abs() < jobTime
+// isJobOverdue reports whether a record gave out a job so long ago that its file should have come.
+func isJobOverdue(v *View, rec *format.Record) bool {
+	return rec.Job.First > 0 && v.Now().Sub(time.Unix(rec.Time, 0)).Abs() >= jobTime
 }

@@ -2,9 +2,10 @@ package land
 
 import (
 	"context"
+	"time"
+
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
-	"time"
 )
 
 // join does the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
