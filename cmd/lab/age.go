@@ -20,9 +20,9 @@ func ageMakeCommand() *cobra.Command {
 	var s age.Settings
 	cmd := &cobra.Command{
 		Use:   "make FOLDER",
-		Short: "Make an old survey's host, and three laptops",
+		Short: "Make an old survey's host, and four laptops",
 		Long: `Make an old survey in a new folder: the host in bucket, a laptop that is up to date in clone,
-one that is --lag syncs behind in behind, and one that has only the import in away.
+one that is --lag syncs behind in behind, one that lacks --absence syncs in absent, and one that has only the import in away.
 
 As WORK/cache/NAME/survey-SCALE-SEED, it is where "lab fleet --work WORK --reuse NAME" starts from.`,
 		Args: cobra.ExactArgs(1),
@@ -33,6 +33,7 @@ As WORK/cache/NAME/survey-SCALE-SEED, it is where "lab fleet --work WORK --reuse
 	flags.Uint64Var(&s.Survey.Seed, "survey-seed", 1, "picks that survey")
 	flags.BoolVar(&s.Survey.Counter, "hot-counts", false, "give it the table of counts that lab fleet --hot-counts adds to")
 	flags.IntVar(&s.Lag, "lag", 1000, "how many syncs back each backlog forks")
+	flags.IntVar(&s.Absence, "absence", 30_000, "how many syncs the absent laptop lacks; 0 makes none")
 	flags.IntVar(&s.Rows, "rows", 1, "the rows that each of a backlog's six commits changes")
 	flags.IntVar(&s.ReviewEvery, "review-every", 2800, "syncs between reviews")
 	flags.IntVar(&s.Forgotten, "forgotten", 3, "review branches, spread over the history, that nobody reviews")

@@ -25,6 +25,8 @@ type Settings struct {
 	// Lag is how many syncs back each backlog forks, and Rows how many rows each of its commits changes.
 	Lag, Rows   int
 	ReviewEvery int
+	// Absence is how many syncs the absent laptop lacks, if there are as many.
+	Absence int
 	// Forgotten is how many review branches, evenly spread over the history, are never reviewed.
 	Forgotten int
 	// Progress, if set, is told how many syncs have been made.
@@ -43,6 +45,9 @@ func (f Folder) Laptop() string { return filepath.Join(string(f), "clone") }
 // Behind is a copy that lacks the last Lag syncs.
 func (f Folder) Behind() string { return filepath.Join(string(f), "behind") }
 
+// Absent is a copy that lacks the last Absence syncs.
+func (f Folder) Absent() string { return filepath.Join(string(f), "absent") }
+
 // Away is a copy that has none of the syncs.
 func (f Folder) Away() string { return filepath.Join(string(f), "away") }
 
@@ -57,8 +62,8 @@ const (
 
 // Make makes an old survey in a new folder. Its last sync is about now.
 func Make(ctx context.Context, f Folder, s Settings) error {
-	if s.Lag < 1 || s.Rows < 1 || s.ReviewEvery < 1 || s.Syncs < 0 || s.Forgotten < 0 {
-		return errors.New("no number can be negative, and only the syncs and the forgotten branches can be 0")
+	if s.Lag < 1 || s.Rows < 1 || s.ReviewEvery < 1 || s.Syncs < 0 || s.Forgotten < 0 || s.Absence < 0 {
+		return errors.New("no number can be negative, and only the syncs, the absence and the forgotten branches can be 0")
 	}
 	if s.Lag > mostLag {
 		return fmt.Errorf("backlogs can fork at most %d syncs back", mostLag)

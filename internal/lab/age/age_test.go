@@ -11,9 +11,9 @@ import (
 
 func TestAnOldSurveyIsSoundAndItsLaptopsCatchUp(t *testing.T) {
 	f := Folder(filepath.Join(t.TempDir(), "old"))
-	s := Settings{Survey: survey.Spec{Scale: 0.001, Single: true}, Syncs: 200, Lag: 30, Rows: 2, ReviewEvery: 50, Forgotten: 2}
+	s := Settings{Survey: survey.Spec{Scale: 0.001, Single: true}, Syncs: 200, Lag: 30, Rows: 2, ReviewEvery: 50, Forgotten: 2, Absence: 125}
 	must.Do(Make(t.Context(), f, s))
-	for _, dir := range []string{f.Laptop(), f.Behind(), f.Away()} {
+	for _, dir := range []string{f.Laptop(), f.Behind(), f.Absent(), f.Away()} {
 		db := must.Get(tabletrail.Open(dir))
 		defer db.Close()
 		must.Get(db.Sync(t.Context(), tabletrail.SyncOptions{}))

@@ -22,6 +22,7 @@ const syncsInRound = 100
 type grower struct {
 	Settings
 	*office
+	folder Folder
 	began  time.Time
 	memory *memory
 	graph  *history.Graph
@@ -51,16 +52,18 @@ func grow(ctx context.Context, f Folder, s Settings, began time.Time) error {
 	if err != nil {
 		return err
 	}
-	g := &grower{Settings: s, office: o, began: began, memory: newMemory(o.repo.Store), heads: slices.Repeat([]*history.Commit{w.Head}, s.Lag)}
+	g := &grower{Settings: s, office: o, folder: f, began: began, memory: newMemory(o.repo.Store), heads: slices.Repeat([]*history.Commit{w.Head}, s.Lag)}
 	g.graph = history.New(table.NewEnv(g.memory, o.repo.Store.TempDir, nil))
 	g.graph.KeepIndexIn(o.repo.Store)
+	copies := map[string]int{f.Behind(): max(0, s.Syncs-s.Lag)}
+	if s.Absence > 0 {
+		copies[f.Absent()] = max(0, s.Syncs-s.Absence)
+	}
 	for done := 0; done < s.Syncs; {
-		if done == max(0, s.Syncs-s.Lag) {
-			if err := g.leaveBehind(ctx, f); err != nil {
-				return err
-			}
+		if err := g.leaveCopies(ctx, copies, done); err != nil {
+			return err
 		}
-		end := g.roundEnd(done)
+		end := g.roundEnd(copies, done)
 		if err := g.playRound(ctx, done, end); err != nil {
 			return fmt.Errorf("syncs %d to %d: %w", done, end, err)
 		}
@@ -72,11 +75,20 @@ func grow(ctx context.Context, f Folder, s Settings, began time.Time) error {
 	return o.catchUp(ctx, g.head())
 }
 
-func (g *grower) leaveBehind(ctx context.Context, f Folder) error {
-	if err := g.catchUp(ctx, g.head()); err != nil {
-		return err
+// leaveCopies makes those of the laptops that are to have just so many syncs.
+func (g *grower) leaveCopies(ctx context.Context, copies map[string]int, done int) error {
+	for dir, syncs := range copies {
+		if syncs != done {
+			continue
+		}
+		if err := g.catchUp(ctx, g.head()); err != nil {
+			return err
+		}
+		if err := g.folder.copyLaptop(ctx, dir); err != nil {
+			return err
+		}
 	}
-	return f.copyLaptop(ctx, f.Behind())
+	return nil
 }
 
 func (g *grower) head() *history.Commit { return g.heads[len(g.heads)-1] }
@@ -84,10 +96,12 @@ func (g *grower) head() *history.Commit { return g.heads[len(g.heads)-1] }
 func (g *grower) timeOf(sync int) time.Time { return g.began.Add(time.Duration(sync+g.Lag) * syncTime) }
 
 // roundEnd returns the sync before which a round ends.
-func (g *grower) roundEnd(first int) int {
+func (g *grower) roundEnd(copies map[string]int, first int) int {
 	end := min(first+min(syncsInRound, g.Lag), g.Syncs, (first/g.ReviewEvery+1)*g.ReviewEvery)
-	if behind := g.Syncs - g.Lag; first < behind {
-		return min(end, behind)
+	for _, syncs := range copies {
+		if first < syncs {
+			end = min(end, syncs)
+		}
 	}
 	return end
 }
