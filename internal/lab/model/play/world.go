@@ -86,8 +86,9 @@ type world struct {
 // patience is how long a story may take. Most take a twentieth of a second.
 const patience = 5 * time.Minute
 
-// Play acts a story out in a new folder inside dir, which it removes again.
-func Play(ctx context.Context, dir string, story Story, transcribe bool) (result Result) {
+// Play acts a story out in a new folder inside dir, which it removes again. If all goes well, afterwards are first
+// given the folder of the office's copy.
+func Play(ctx context.Context, dir string, story Story, transcribe bool, afterwards ...func(dir string)) (result Result) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	w := &world{
@@ -116,6 +117,9 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool) (result
 		w.clashed = false
 		w.end()
 		w.result.EndClashed = w.clashed
+	}
+	for _, look := range afterwards {
+		look(w.laptops[people[0]].db.Dir())
 	}
 	return w.result
 }
