@@ -3,6 +3,7 @@
 package single
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -21,6 +22,10 @@ import (
 )
 
 const format = "tabletrail bucket 1"
+
+// readAtOnce is the size up to which an object's file is closed before its bytes are sent. Some file systems on Windows
+// can't replace an open file, and a manifest is replaced while others read it.
+const readAtOnce = 256 << 10
 
 // A Store implements host.Store on one folder.
 type Store struct {
@@ -161,10 +166,16 @@ func (s *Store) Open(_ context.Context, o host.Object, offset, length int64) (io
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(f, offset, length), f}, nil
+	body := io.NewSectionReader(f, offset, length)
+	if o.Size > readAtOnce {
+		return struct {
+			io.Reader
+			io.Closer
+		}{body, f}, nil
+	}
+	data := make([]byte, length)
+	_, err = io.ReadFull(body, data)
+	return io.NopCloser(bytes.NewReader(data)), errors.Join(err, f.Close())
 }
 
 // List implements host.Store.

@@ -56,6 +56,17 @@ func TestRacingSwapsHaveOneWinner(t *testing.T) {
 	}
 }
 
+func TestASlowReaderDoesNotHoldUpASwap(t *testing.T) {
+	s := open(t, t.TempDir())
+	old := put(t, s, "first")
+	body := must.Get(s.Open(t.Context(), old, 1, 3))
+	defer body.Close()
+	put(t, s, "second")
+	if got := string(must.Get(io.ReadAll(body))); got != "irs" || get(t, s) != "second" {
+		t.Errorf("the slow reader got %q, and a new one %q", got, get(t, s))
+	}
+}
+
 func TestCopyByHardLinks(t *testing.T) {
 	first := t.TempDir()
 	second := t.TempDir()
