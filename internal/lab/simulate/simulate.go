@@ -67,14 +67,7 @@ func (o Options) Build(file string) error {
 // TakeOut fails unless something notices that each of these rules, or of all, is gone.
 func (o Options) TakeOut(names []string) error {
 	o.Without = ""
-	return o.withProgram(func(o Options) error {
-		dir, err := os.MkdirTemp("", "simulate")
-		if err != nil {
-			return err
-		}
-		defer os.RemoveAll(dir)
-		return o.takeOut(dir, names)
-	})
+	return o.withProgram(func(o Options) error { return o.takeOut(names) })
 }
 
 // attach runs the test program on this process's output.
