@@ -29,8 +29,8 @@ func TestGuides(t *testing.T) {
 	}
 }
 
-func TestTheExamplesOfMerges(t *testing.T) {
-	for _, page := range []string{"counts.md", "keys.md", "merging.md"} {
+func TestTheExamplesOfTheReference(t *testing.T) {
+	for _, page := range []string{"counts.md", "files.md", "history.md", "keys.md", "merging.md", "sql.md"} {
 		(&guideReader{T: t, dir: t.TempDir(), env: append(testEnv(), "TABLETRAIL_AUTHOR=Carla")}).read(page)
 	}
 	(&guideReader{T: t, dir: t.TempDir(), env: testEnv()}).read("review.md")
