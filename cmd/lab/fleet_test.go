@@ -14,9 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/cli/demo"
+	"tabletrail/internal/lab/age"
 	"tabletrail/internal/lab/fleet"
 	"tabletrail/internal/lab/proc"
+	"tabletrail/internal/lab/survey"
 )
 
 func execute(t *testing.T, args ...string) ([]byte, error) {
@@ -36,6 +39,7 @@ func TestBadFlagsAreRefusedBeforeAnythingRuns(t *testing.T) {
 		"storm --faults 2":                         "",
 		"storm --link satellite":                   "satellite",
 		"fresh-storm --stale":                      "--behind",
+		"bad-day --laptops 1":                      "two laptops",
 		"storm --seeds 0":                          "--seeds",
 		"storm --reuse ../elsewhere":               "is a path",
 		"storm --endpoint https://127.0.0.1:1":     "plain HTTP",
@@ -90,6 +94,10 @@ func TestAgainstTheRealProgram(t *testing.T) {
 	b := testbed{program, t.TempDir()}
 	const small = " --scale 0.001 --days 1 --link loopback --window 0s"
 	b.check(t, 0, 0, 0, "first-day --scale 0.001 --verify")
+	old := filepath.Join(b.work, "cache", "old", "survey-0.001-1")
+	must.Do(os.MkdirAll(filepath.Dir(old), 0o777))
+	settings := age.Settings{Survey: survey.Spec{Scale: 0.001, Seed: 1}, Syncs: 100, Lag: 10, Rows: 1, ReviewEvery: 50, Forgotten: 2, Absence: 60}
+	must.Do(age.Make(t.Context(), age.Folder(old), settings))
 	t.Run("parts", func(t *testing.T) { b.inParts(t, "storm --laptops 3 --behind 2 --writers 1 --seed 2"+small) })
 
 	for name, test := range map[string]func(*testing.T){
@@ -105,6 +113,9 @@ func TestAgainstTheRealProgram(t *testing.T) {
 			for range 2 {
 				b.check(t, 1, 0, 0, "morning --behind 2 --writers 2"+small)
 			}
+		},
+		"bad day": func(t *testing.T) {
+			b.check(t, 3, 0, 0, "bad-day --reuse old --laptops 3 --behind 2 --writers 1 --markers 300 --lids 0 --photos 2 --photo-bytes 9000"+small)
 		},
 		"one cell": func(t *testing.T) { b.check(t, 2, 0, 0, "one-cell --scale 0.0001 --link loopback") },
 		"demo": func(t *testing.T) {

@@ -45,6 +45,7 @@ func (o *serverOptions) register(cmd *cobra.Command) {
 	f.Float64Var(&o.link.Stalls, "stalls", 0, "the `share` of requests that are never answered")
 	f.Float64Var(&o.link.Late, "late", 0, "the `share` of writes that are dropped, and applied up to 3 s later")
 	f.DurationVar(&o.link.ListDelay, "list-delay", 0, "add this time to each page of a listing")
+	f.DurationVar(&o.link.MarkerDelay, "marker-delay", 0, "add this time to a listing for each file that was deleted under its prefix, as with versions")
 	f.Float64Var(&o.rates.Reads, "reads-per-second", 0, "answer 503 SlowDown to reads and listings beyond this rate")
 	f.Float64Var(&o.rates.Writes, "writes-per-second", 0, "answer 503 SlowDown to writes beyond this rate")
 	f.Float64Var(&o.rates.Swaps, "swaps-per-second", 0, "answer 503 SlowDown to swaps of one key beyond this rate")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -136,10 +137,17 @@ func (l *Link) apply(a *answer, r *http.Request) {
 		return
 	}
 	if isListing(r) {
-		l.sleep(l.settings.ListDelay)
+		l.sleep(l.listingDelay(r))
+	} else if r.Method == http.MethodDelete && l.settings.MarkerDelay > 0 {
+		l.markers.Add(r.URL.Path)
 	}
 	l.host.ServeHTTP(a, r)
 	a.WriteHeader(http.StatusOK)
+}
+
+func (l *Link) listingDelay(r *http.Request) time.Duration {
+	prefix := strings.TrimSuffix(r.URL.Path, "/") + "/" + r.URL.Query().Get("prefix")
+	return l.settings.ListDelay + time.Duration(l.markers.Under(prefix))*l.settings.MarkerDelay
 }
 
 func (l *Link) applyLate(r *http.Request, delay time.Duration) {

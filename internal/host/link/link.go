@@ -25,10 +25,12 @@ import (
 // Settings describe a link and the host as seen through it. The zero value has
 // no delay, limit or fault.
 type Settings struct {
-	RTT        time.Duration
-	HostDelay  time.Duration // added to every request
-	ListDelay  time.Duration // added to every page of a listing
-	SetupTrips int           // round trips to open a connection: 2 for TCP and TLS 1.3
+	RTT       time.Duration
+	HostDelay time.Duration // added to every request
+	ListDelay time.Duration // added to every page of a listing
+	// MarkerDelay is added to a listing for each file under its prefix that was ever deleted.
+	MarkerDelay time.Duration
+	SetupTrips  int // round trips to open a connection: 2 for TCP and TLS 1.3
 
 	// Bits a second, shared by all of a client's connections. 0 is no limit.
 	DownBits, UpBits float64
@@ -49,7 +51,7 @@ type Settings struct {
 // Validate reports a setting that is out of range.
 func (s Settings) Validate() error {
 	switch {
-	case s.RTT < 0 || s.HostDelay < 0 || s.ListDelay < 0 || s.SetupTrips < 0:
+	case s.RTT < 0 || s.HostDelay < 0 || s.ListDelay < 0 || s.MarkerDelay < 0 || s.SetupTrips < 0:
 		return errors.New("a delay can't be negative")
 	case !(s.DownBits >= 0 && s.UpBits >= 0):
 		return errors.New("a bandwidth can't be negative")
@@ -72,6 +74,7 @@ type Stats struct {
 type Link struct {
 	settings  Settings
 	limits    *Limits
+	markers   Markers
 	host      http.Handler
 	listeners []net.Listener
 	server    *http.Server // nil unless made by Listen

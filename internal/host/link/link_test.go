@@ -129,6 +129,18 @@ func TestDelayAndBandwidth(t *testing.T) {
 	}
 }
 
+func TestAListingWalksTheMarkersUnderItsPrefix(t *testing.T) {
+	l := listen(t, Settings{MarkerDelay: time.Hour}, nil, newOrigin(t).addr)
+	for _, name := range []string{"inbox/1/a", "inbox/1/b", "inbox/12/a"} {
+		l.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/b/"+name, nil))
+	}
+	for prefix, want := range map[string]time.Duration{"inbox/": 3 * time.Hour, "inbox/1/": 2 * time.Hour, "inbox/2/": 0} {
+		if got := l.listingDelay(httptest.NewRequest(http.MethodGet, "/b?list-type=2&prefix="+prefix, nil)); got != want {
+			t.Errorf("listing %s takes %v, want %v", prefix, got, want)
+		}
+	}
+}
+
 func TestSharedSwapCap(t *testing.T) {
 	o := newOrigin(t)
 	hourly := NewLimits(Rates{Swaps: 1.0 / 3600})

@@ -95,8 +95,15 @@ func (r *run) cache() cache {
 
 // firstDayCache returns the cache, after playing the first day if it is missing.
 func (r *run) firstDayCache(ctx context.Context) (cache, error) {
+	if r.Returner && !r.isOld() {
+		return "", fmt.Errorf("the returner needs an old survey: make one with `lab age make WORK/cache/NAME/%s`, and give --work WORK --reuse NAME",
+			filepath.Base(string(r.plainCache())))
+	}
 	if exists(string(r.cache())) {
 		return r.cache(), nil
+	}
+	if r.isOld() {
+		return r.cache(), r.adaptOld(ctx)
 	}
 	result, err := r.firstDay(ctx, Links()["loopback"])
 	if err == nil && !result.Correct() {

@@ -86,15 +86,25 @@ func (r *run) check(ctx context.Context, s *site, clone *proc.Laptop, t *trial, 
 	return err
 }
 
-// cachedHeads returns the heads of a reused cache's branches, if this machine has it.
-func (r *run) cachedHeads(ctx context.Context, s *site) ([]string, error) {
-	if r.Cache == "" || !exists(r.cache().clone()) {
-		return nil, nil
+// cachedHeads returns the heads of a reused cache's branches, and the returner's, if this machine has them.
+func (r *run) cachedHeads(ctx context.Context, s *site) (heads []string, err error) {
+	dirs := []string{r.cache().clone()}
+	if r.Returner {
+		dirs = append(dirs, r.plainCache().absent())
 	}
-	cached := r.laptop(s, r.scratch, "cached")
-	cached.Dir = r.cache().clone()
-	branches, err := cached.Branches(ctx)
-	return branches.All, err
+	for _, dir := range dirs {
+		if r.Cache == "" || !exists(dir) {
+			continue
+		}
+		cached := r.laptop(s, r.scratch, "cached")
+		cached.Dir = dir
+		branches, err := cached.Branches(ctx)
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, branches.All...)
+	}
+	return heads, nil
 }
 
 // A freshClone is what a trial reads of the host.

@@ -25,7 +25,7 @@ type Photos struct {
 
 // takesPhotos reports whether the backlog at a position of the plan has photos.
 func (sc Scenario) takesPhotos(position int, b *survey.Backlog) bool {
-	return sc.Photos.Every > 0 && b.Role == survey.Syncer && (position-sc.Shape.Earlier)%sc.Photos.Every == 0
+	return sc.Photos.Every > 0 && b.Role == survey.Syncer && !sc.returns(position) && (position-sc.Shape.Earlier)%sc.Photos.Every == 0
 }
 
 // photo returns the bytes of a laptop's nth photo, which don't compress.

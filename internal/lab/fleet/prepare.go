@@ -27,6 +27,9 @@ func (c crew) laptop(name string) *proc.Laptop { return c.run.laptop(c.site, c.d
 
 // plays reports whether the backlog at a position of the plan is this crew's to save.
 func (c crew) plays(position int, b *survey.Backlog) bool {
+	if c.returns(position) {
+		return c.part.Number == 1 // which has the old survey
+	}
 	return b.Role != survey.Earlier && position%c.part.Of == c.part.Number-1
 }
 
@@ -41,6 +44,9 @@ func (c crew) prepare(ctx context.Context, seed string) error {
 	mine, stale, names := c.divide(plan)
 	c.logf("cloning %d laptops", len(names)+len(stale))
 	err = forEach(ctx, names, func(ctx context.Context, name string) error {
+		if c.returns(slices.IndexFunc(plan, func(b *survey.Backlog) bool { return b.Name == name })) {
+			return c.copyAbsent(ctx, c.laptop(name))
+		}
 		return c.laptop(name).Clone(ctx, c.site.url, seed)
 	})
 	if err != nil {
@@ -102,9 +108,12 @@ func commitBacklog(ctx context.Context, laptop *proc.Laptop, b *survey.Backlog) 
 	return nil
 }
 
-// addEarlier puts the earlier syncs on the host, once every laptop is made, and then any rule.
+// addEarlier puts the earlier syncs on the host, once every laptop is made, and then any markers and rule.
 func (c crew) addEarlier(ctx context.Context, seed string) error {
-	if err := c.addEarlierSyncs(ctx, seed); err != nil || !c.HoldBacklog {
+	if err := c.addEarlierSyncs(ctx, seed); err != nil {
+		return err
+	}
+	if err := c.leaveMarkers(ctx); err != nil || !c.HoldBacklog {
 		return err
 	}
 	office := c.laptop("office")

@@ -122,7 +122,9 @@ func (r *race) enrol(ctx context.Context) error {
 			m.sample.Group += " with photos"
 			m.sample.Photos = never
 		}
-		if closes && b.Role == survey.Syncer {
+		if r.returns(i) {
+			m.sample.Group = "the returner"
+		} else if closes && b.Role == survey.Syncer {
 			m.closesLid = true
 			m.sample.Group += ", closed on saved"
 		}

@@ -33,6 +33,11 @@ type Scenario struct {
 	// NamesProved gives each laptop a key of its own, and has names proved.
 	NamesProved bool `json:"names_proved,omitempty"`
 
+	// Markers is how many tickets were deleted from the inbox before the run.
+	Markers int `json:"markers,omitempty"`
+	// Returner makes one of the laptops the absent one of an old survey.
+	Returner bool `json:"returner,omitempty"`
+
 	Lids      float64       `json:"lids,omitempty"`          // the share of laptops that are switched off for good once they are saved
 	EdgeEvery int           `json:"edge_every,omitempty"`    // one laptop in this many is on EDGE
 	KillEvery time.Duration `json:"kill_every_ns,omitempty"` // the laptop that made the last swap is killed
@@ -47,6 +52,7 @@ type Scenario struct {
 // The names of the runs.
 const (
 	Storm        = "storm"
+	BadDay       = "bad-day"
 	FreshStorm   = "fresh-storm"
 	BigStorm     = "big-storm"
 	Burst        = "burst"
@@ -69,10 +75,16 @@ func Standard(run string) Scenario {
 		Link: Links()["field"], Rates: link.S3Rates(), Window: time.Minute, Deadline: 10 * time.Minute,
 	}
 	sc.Link.Faults = 0.02
-	if slices.Contains([]string{Storm, BigStorm, RoughStorm, EveryLid, NodeLost, Morning}, run) {
+	if slices.Contains([]string{Storm, BadDay, BigStorm, RoughStorm, EveryLid, NodeLost, Morning}, run) {
 		sc.Shape.Earlier = 1000
 	}
 	switch run {
+	case BadDay:
+		sc.Markers = 100_000
+		sc.NamesProved = true
+		sc.Lids = 1.0 / 3
+		sc.Photos.Every = 10
+		sc.Returner = true
 	case BigStorm:
 		sc.Shape.Laptops = 1200
 	case Burst:
@@ -135,16 +147,24 @@ func (sc Scenario) newSurvey() (*survey.Survey, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || min(sc.EdgeEvery, sc.Cores) < 0:
-		return nil, errors.New("a window, grace, period or number of cores can't be negative")
+	case min(sc.Window, sc.KillEvery, sc.Grace) < 0 || min(sc.EdgeEvery, sc.Cores, sc.Markers) < 0:
+		return nil, errors.New("a window, grace, period or number of cores or markers can't be negative")
 	case !(sc.Lids >= 0 && sc.Lids <= 1):
 		return nil, fmt.Errorf("the share of lids, %v, is not from 0 to 1", sc.Lids)
 	case sc.Photos.Every < 0 || sc.Photos.Every > 0 && (sc.Photos.Each < 1 || sc.Photos.Bytes < 1):
 		return nil, errors.New("the number and size of photos must be above zero")
 	case sc.Deadline <= 0:
 		return nil, fmt.Errorf("the deadline %v is not in the future", sc.Deadline)
-	case sc.Stale && sc.Shape.Earlier == 0:
-		return nil, errors.New("stale laptops need earlier syncs to be behind: set --behind")
 	}
-	return s, errors.Join(s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+	return s, errors.Join(sc.checkAbsences(), s.Check(sc.Shape), sc.Link.Validate(), sc.Rates.Validate())
+}
+
+func (sc Scenario) checkAbsences() error {
+	switch {
+	case sc.Stale && sc.Shape.Earlier == 0:
+		return errors.New("stale laptops need earlier syncs to be behind: set --behind")
+	case sc.Returner && (sc.Stale || sc.Shape.Laptops < 2):
+		return errors.New("a run with a returner needs two laptops or more, and can't have --stale")
+	}
+	return nil
 }

@@ -42,7 +42,11 @@ func (r *run) newSite(ctx context.Context) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
-	host, err := proc.StartHost(ctx, proc.HostSpec{Program: r.HostProgram, Dir: dir, Nodes: r.Nodes})
+	spec := proc.HostSpec{Program: r.HostProgram, Dir: dir, Nodes: r.Nodes}
+	if r.Markers > 0 {
+		spec.Flags = []string{"--marker-delay", markerDelay.String()}
+	}
+	host, err := proc.StartHost(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -126,15 +130,14 @@ func replace(ctx context.Context, b bucket.Bucket, name string, data []byte) err
 	return err
 }
 
-// download writes the remote's files under dir, but for the large ones in have:
-// only the manifest ever changes, and it is small.
+// download writes the remote's files under dir, but for those in have: only the manifest ever changes.
 func (s *site) download(ctx context.Context, dir string, have map[string]int64) error {
 	listing, err := s.files.List(ctx, "")
 	if err != nil {
 		return err
 	}
 	return forEach(ctx, listing.Files, func(ctx context.Context, f bucket.File) error {
-		if f.Size > 1<<20 && have[f.Name] == f.Size {
+		if size, had := have[f.Name]; had && size == f.Size && f.Name != "manifest" {
 			return nil
 		}
 		object, err := s.files.Get(ctx, f.Name, bucket.GetOptions{})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,8 +31,7 @@ func S3Limits() Limits {
 type meter struct {
 	Limits
 	reads, writes *rate.Limiter
-	// markers counts the deleted files of each folder.
-	markers map[string]int
+	markers       hostlink.Markers
 }
 
 // SetLimits changes the host's limits from now on.
@@ -48,10 +46,8 @@ func (w *World) SetLimits(l Limits) {
 // delay returns the time that the host takes for a request.
 func (m *meter) delay(q request) time.Duration {
 	delay := usualDelay + map[string]time.Duration{"get": m.Read, "put": m.Write, "delete": m.Write, "swap": m.Swap, "list": m.List}[q.verb]
-	for folder, count := range m.markers {
-		if q.verb == "list" && strings.HasPrefix(folder, q.name) {
-			delay += time.Duration(count) * m.Marker
-		}
+	if q.verb == "list" {
+		delay += time.Duration(m.markers.Under(q.name)) * m.Marker
 	}
 	return delay
 }
@@ -59,18 +55,11 @@ func (m *meter) delay(q request) time.Duration {
 // admits counts a request, and reports whether the host has room for it.
 func (m *meter) admits(q request) bool {
 	if q.verb == "delete" && m.Marker > 0 {
-		m.addMarkers(q.name[:strings.LastIndex(q.name, "/")+1], 1)
+		m.markers.Add(q.name)
 	}
 	limiter := m.reads
 	if q.writes() {
 		limiter = m.writes
 	}
 	return limiter == nil || limiter.Allow()
-}
-
-func (m *meter) addMarkers(folder string, count int) {
-	if m.markers == nil {
-		m.markers = map[string]int{}
-	}
-	m.markers[folder] += count
 }

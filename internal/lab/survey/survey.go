@@ -29,6 +29,9 @@ type Spec struct {
 // PhotosTable has a FILE for each laptop and number. It starts empty, and is no part of the model.
 const PhotosTable = "photos"
 
+// PhotosSchema makes that table.
+const PhotosSchema = "CREATE TABLE " + PhotosTable + " (laptop TEXT NOT NULL, n INTEGER NOT NULL, photo FILE, PRIMARY KEY (laptop, n));\n"
+
 // String names the spec uniquely, in a form fit for a file name.
 func (s Spec) String() string {
 	name := "survey"
@@ -173,7 +176,7 @@ func (s *Survey) Schema() string {
 		}
 	}
 	if s.Spec.Photos {
-		fmt.Fprintf(&sql, "CREATE TABLE %s (laptop TEXT NOT NULL, n INTEGER NOT NULL, photo FILE, PRIMARY KEY (laptop, n));\n", PhotosTable)
+		sql.WriteString(PhotosSchema)
 	}
 	return sql.String()
 }
