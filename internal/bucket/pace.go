@@ -24,11 +24,18 @@ func CanWait(ctx context.Context) context.Context { return context.WithValue(ctx
 
 // A pace spaces the requests that can wait, from the moment that the host throttles any.
 type pace struct {
+	// turn is held by the request that is next, so that they go in the order in which they came.
+	turn chan struct{}
+
 	mu sync.Mutex
-	// gap is as of throttledAt, and lastAt is when the last such request was let go.
-	gap                 time.Duration
-	throttledAt, lastAt time.Time
+	// gap is as of throttledAt. lastAt is when the last such request was let go, and servedAt when one last succeeded.
+	gap                           time.Duration
+	throttledAt, lastAt, servedAt time.Time
 }
+
+func newPace() *pace { return &pace{turn: make(chan struct{}, 1)} }
+
+func canWait(ctx context.Context) bool { return ctx.Value(canWaitKey{}) != nil }
 
 func (p *pace) gapNow() time.Duration {
 	return time.Duration(float64(p.gap) * math.Exp2(-time.Since(p.throttledAt).Seconds()/gapHalfLife.Seconds()))
@@ -44,9 +51,34 @@ func (p *pace) throttled(sentAt time.Time) {
 	}
 }
 
+// served notes that a request has succeeded.
+func (p *pace) served(ctx context.Context) {
+	if canWait(ctx) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.servedAt = time.Now()
+	}
+}
+
+// lastServed returns when a request that can wait last succeeded.
+func (p *pace) lastServed() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.servedAt
+}
+
 // await returns when a request may be sent.
 func (p *pace) await(ctx context.Context) error {
-	for ctx.Value(canWaitKey{}) != nil {
+	if !canWait(ctx) {
+		return nil
+	}
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for {
 		p.mu.Lock()
 		gap := p.gapNow()
 		wait := gap - time.Since(p.lastAt)
@@ -60,16 +92,15 @@ func (p *pace) await(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
 }
 
-// WasThrottled reports whether the host has asked a bucket from Retry for fewer requests.
-func WasThrottled(b Bucket) bool {
+// ThrottledAt returns when the host last asked a bucket from Retry for fewer requests, or the zero time.
+func ThrottledAt(b Bucket) time.Time {
 	r, ok := b.(*retrier)
 	if !ok {
-		return false
+		return time.Time{}
 	}
 	r.pace.mu.Lock()
 	defer r.pace.mu.Unlock()
-	return !r.pace.throttledAt.IsZero()
+	return r.pace.throttledAt
 }

@@ -44,14 +44,14 @@ func Retry(b Bucket, opt RetryOptions) Bucket {
 	opt.Patience = cmp.Or(opt.Patience, time.Minute)
 	opt.ConnectPatience = min(cmp.Or(opt.ConnectPatience, 3*time.Second), opt.Patience)
 	opt.Seed = cmp.Or(opt.Seed, rand.Uint64())
-	return &retrier{inner: b, opt: opt, link: link{uploads: map[*attemptState]bool{}}}
+	return &retrier{inner: b, opt: opt, pace: newPace(), link: link{uploads: map[*attemptState]bool{}}}
 }
 
 type retrier struct {
 	inner      Bucket
 	opt        RetryOptions
 	link       link
-	pace       pace
+	pace       *pace
 	draws      atomic.Uint64
 	swapStalls atomic.Int32 // stalled swaps since answers were last quick
 }
@@ -83,11 +83,18 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 			scale:  stallScale << min(t.stalls, 2),
 			floor:  floor << min(t.stalls, 3),
 		})
+		if err == nil {
+			r.pace.served(ctx)
+		}
 		if settled(err) {
 			return value, err
 		}
 		if errors.Is(err, ErrThrottled) {
 			r.pace.throttled(sentAt)
+		}
+		// Downloads share what the host allows, so the progress of any is that of all.
+		if served := r.pace.lastServed(); canWait(ctx) && served.After(t.since) {
+			t.since = served
 		}
 		if progress != nil && progress(value) && ctx.Err() == nil {
 			t = tries{since: time.Now(), sent: true}

@@ -82,12 +82,15 @@ func (b *budget) take(wanted int64) (size int64, share float64) {
 	return size, min(1, float64(size)/float64(b.bytes))
 }
 
-func (b *budget) release(size int64, took time.Duration) {
+// release gives back a piece's room. The time of one that was throttled says nothing of the link, and smaller pieces
+// would only make more requests.
+func (b *budget) release(size int64, took time.Duration, throttled bool) {
 	pieceTime := max(leastPieceTime, pieceTrips*b.roundTrip())
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.onTheirWay -= size
 	switch {
+	case throttled:
 	case took < pieceTime/2:
 		b.bytes += 2 * size
 	case took < pieceTime:

@@ -77,8 +77,8 @@ type Client struct {
 	Mirror   *mirror
 	fetching chan struct{}
 	sent     sentLog
-	// wasThrottled reports whether the host has asked for fewer requests.
-	wasThrottled func() bool
+	// throttledAt returns when the host last asked for fewer requests, if it has.
+	throttledAt func() time.Time
 	// writes counts those that may have reached the host.
 	writes *atomic.Int64
 	// role is nil until it has been found.
@@ -132,24 +132,24 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Client, error)
 func newClient(r *repo.Repo, name string, b bucket.Bucket, o Options, m *mirror) *Client {
 	writes := new(atomic.Int64)
 	client := &Client{
-		writes:       writes,
-		wasThrottled: func() bool { return bucket.WasThrottled(b) },
-		Repo:         r,
-		Name:         name,
-		Bucket:       writeCounter{b, writes},
-		Options:      o,
-		indexReads:   semaphore.NewWeighted(2 * format.Fanout),
-		window:       newWindow(),
-		entries:      entries{large: semaphore.NewWeighted(mostLargeEntries), downloads: map[format.ID]*entryDownload{}},
-		unpacking:    semaphore.NewWeighted(pack.Max),
-		recent:       recentPacks{packs: map[format.Digest][]byte{}},
-		Mirror:       m,
-		fetching:     make(chan struct{}, 1),
-		sent:         sentLog{verdicts: map[string]format.Verdict{}, own: map[string]bool{}},
-		Identity:     m.Identity,
-		witnessed:    map[uint64]format.ID{m.Fetched.Generation: m.Fetched.ID, m.newest.Generation: m.newest.ID},
-		newest:       m.newest.Generation,
-		unconfirmed:  m.newest.Generation,
+		writes:      writes,
+		throttledAt: func() time.Time { return bucket.ThrottledAt(b) },
+		Repo:        r,
+		Name:        name,
+		Bucket:      writeCounter{b, writes},
+		Options:     o,
+		indexReads:  semaphore.NewWeighted(2 * format.Fanout),
+		window:      newWindow(),
+		entries:     entries{large: semaphore.NewWeighted(mostLargeEntries), downloads: map[format.ID]*entryDownload{}},
+		unpacking:   semaphore.NewWeighted(pack.Max),
+		recent:      recentPacks{packs: map[format.Digest][]byte{}},
+		Mirror:      m,
+		fetching:    make(chan struct{}, 1),
+		sent:        sentLog{verdicts: map[string]format.Verdict{}, own: map[string]bool{}},
+		Identity:    m.Identity,
+		witnessed:   map[uint64]format.ID{m.Fetched.Generation: m.Fetched.ID, m.newest.Generation: m.newest.ID},
+		newest:      m.newest.Generation,
+		unconfirmed: m.newest.Generation,
 	}
 	client.pieces = newPieces(b, r.FS, filepath.Join(r.Dir, repo.Folder, "partial"), client.RoundTrip)
 	return client

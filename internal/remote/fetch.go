@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -89,6 +90,7 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 	if v.Generation > m.Fetched.Generation+farBehind {
 		client.Repo.Store.SpendMemory()
 		client.Options.FarBehind()
+		ctx = bucket.CanWait(ctx) // even the log is a long download
 	}
 	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
 	if err == nil && client.AtHome() {

@@ -45,50 +45,38 @@ func (client *Client) beforeJobs(v *View, steps []step) []step {
 	if !v.HasLander() {
 		return steps
 	}
-	longDownload := totalSize(slices.Concat(client.packsOf(steps[:end])...)) >= meanwhileBytes
-	if longDownload && len(slices.Concat(client.packsOf(steps[end:])...)) > client.Options.JoinAfter {
+	longDownload := totalSize(client.lacked(steps[:end])) >= meanwhileBytes
+	if longDownload && len(client.lacked(steps[end:])) > client.Options.JoinAfter {
 		return steps[:end]
 	}
 	if !client.IsThrottled(v) {
 		return steps
 	}
-	var young []*format.Record
-	for _, s := range steps[end:] {
-		if len(young) > 0 || v.Now().Sub(time.Unix(s.rec.Time, 0)).Abs() < youngAge {
-			young = append(young, s.rec)
-		}
+	for end < len(steps) && v.Now().Sub(time.Unix(steps[end].rec.Time, 0)).Abs() >= youngAge {
+		end++
 	}
-	if client.lackedPacks(young) <= fewPacks {
+	if len(client.lacked(steps[end:])) <= fewPacks {
 		return steps
 	}
-	return steps[:len(steps)-len(young)]
+	return steps[:end]
 }
 
 // isWorthAListing reports whether a joined file could spare the laptop many requests for some records.
 func (client *Client) isWorthAListing(v *View, records []*format.Record) bool {
 	claimed := slices.DeleteFunc(slices.Clone(records), func(rec *format.Record) bool { return rec.Generation > v.Joining.Claimed })
-	if client.IsThrottled(v) {
-		return client.lackedPacks(claimed) > 0
-	}
-	return client.lackedPacks(claimed) > client.Options.JoinAfter/2
+	lacked := len(client.lacked(stepsOver(claimed)))
+	return lacked > client.Options.JoinAfter/2 || lacked > 0 && client.IsThrottled(v)
 }
 
 // IsThrottled reports whether the host has asked this laptop, or the lander, for fewer requests.
 func (client *Client) IsThrottled(v *View) bool {
-	return client.wasThrottled() || v.HasLander() && v.Lander.Throttled
+	return !client.throttledAt().IsZero() || v.HasLander() && v.Lander.Throttled
 }
 
-// lackedPacks counts the packs of some records that the laptop would have to download.
-func (client *Client) lackedPacks(records []*format.Record) (count int) {
+// lacked returns the packs that the laptop would have to download for some steps.
+func (client *Client) lacked(steps []step) []source {
 	brought := client.broughtPacks()
-	for _, rec := range records {
-		for _, f := range rec.Packs {
-			if !brought[f.CacheKey()] && !client.Holds(rec) {
-				count++
-			}
-		}
-	}
-	return count
+	return slices.DeleteFunc(slices.Concat(client.packsOf(steps)...), func(s source) bool { return brought[s.sum.String()] })
 }
 
 // lookAgain waits until a plan that was begun at a time may have something new, and reads the manifest.

@@ -70,7 +70,7 @@ func (p *pieces) start(ctx context.Context, s source) (wait func() ([]byte, erro
 func (p *pieces) download(ctx context.Context, s source, piece extent, data []byte) error {
 	began := time.Now()
 	got, err := p.get(ctx, s, piece)
-	p.budget.release(piece.size, time.Since(began))
+	p.budget.release(piece.size, time.Since(began), bucket.ThrottledAt(p.bucket).After(began))
 	copy(data[piece.offset:piece.end()], got)
 	if err == nil && piece.size < s.size {
 		p.keep(s.key(), piece, got)

@@ -84,7 +84,7 @@ func (client *Client) packsOf(steps []step) [][]source {
 			continue
 		}
 		files := s.rec.Packs
-		if i == 0 {
+		if s.rec.Generation == client.Mirror.Fetched.Generation+1 {
 			files = files[min(client.Mirror.begun, len(files)):]
 		}
 		for _, f := range files {
