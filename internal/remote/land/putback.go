@@ -95,6 +95,7 @@ func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, work remot
 		return err
 	}
 	s.undecided = own.request
+	s.sentFirst = append(s.sentFirst, own.request)
 	err = newDriver(s.client, job{
 		branch:  branch,
 		own:     own,
@@ -104,7 +105,6 @@ func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, work remot
 		leading: func() {},
 		update:  func(context.Context, history.Refs) error { return nil },
 	}).run(ctx)
-	s.savedSome = s.savedSome || own.request.SavedAt > 0
 	if errors.Is(err, errSetAside) { // it can't be merged, and must not fail every later sync
 		_, err = s.client.Push(ctx, remote.ReviewBranch(nil, branch, []*history.Commit{tip}), tip)
 	}

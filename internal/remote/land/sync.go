@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,9 +62,10 @@ type syncer struct {
 	undecided *remote.Request
 	// self is whose work is the laptop's own.
 	self repo.Self
-	// notes are the laptop's as the sync began, and savedSome is set once anything else than its tip has been saved.
-	notes     *repo.Metadata
-	savedSome bool
+	// sentFirst are the requests for what had to go before the laptop's own tip.
+	sentFirst []*remote.Request
+	// notes are the laptop's as the sync began.
+	notes *repo.Metadata
 	// claimed is the joining that its swaps have taken on.
 	claimed []remote.Stretch
 	// jobs does the joining that landers have given it, beside the sync.
@@ -100,7 +102,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		err = fmt.Errorf("%w twice, and is safe only on this laptop: %s", err, s.report.SentAgain)
 	}
 	if s.stage == unsaved {
-		if s.savedSome && err != nil {
+		if err != nil && slices.ContainsFunc(s.sentFirst, func(q *remote.Request) bool { return q.SavedAt > 0 }) {
 			err = remote.PartlySaved(err)
 		}
 		return s.report, client.Finish(s.undecided, err)
