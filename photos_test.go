@@ -2,6 +2,7 @@ package tabletrail_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -299,5 +300,37 @@ func TestAResumedCloneKnowsThePhotosThatItHadPassed(t *testing.T) {
 	defer db.Close()
 	if err := a.open(db, photo); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// syncRowsOnly cuts a sync short once its rows have landed.
+func (a *gallery) syncRowsOnly(db *tabletrail.DB) {
+	ctx, cut := context.WithCancel(a.Context())
+	defer cut()
+	_, err := db.Sync(ctx, tabletrail.SyncOptions{Message: "Photos", SendingFiles: func(tabletrail.SyncReport) { cut() }})
+	if !errors.Is(err, tabletrail.ErrFilesUnsent) {
+		a.Fatalf("the sync gave %v", err)
+	}
+}
+
+func TestARejectionIsDoneOnlyOnceTheCuratorsPhotosAreSaved(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("damaged=", damaged), func(t *testing.T) {
+			a := newGallery(t)
+			own := a.attach(a.ana, 1, 100)
+			a.syncRowsOnly(a.ana)
+			a.attach(a.ben, 1, 200)
+			clash := tabletrail.ReviewOptions{Branches: []string{a.sync(a.ben).ReviewBranch}}
+			if damaged {
+				scratch(t, a.ana.Dir(), "*", "files", "held", "*", "*")
+			}
+			rejected, err := a.ana.Reject(t.Context(), clash, "Blurred")
+			if len(rejected) != 1 || errors.Is(err, tabletrail.ErrFilesUnsent) != damaged {
+				t.Fatalf("it gave %v and %v", rejected, err)
+			}
+			if !damaged {
+				a.expectSaved(own)
+			}
+		})
 	}
 }

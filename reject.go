@@ -38,7 +38,8 @@ const rejectionPrefix = "Reject: "
 const rejectTries = 20
 
 // Reject turns down all of some branches that wait for review, on the host and at once. Each owner's next Sync
-// says why. It changes nothing on this copy's branch. The error may wrap ErrNotCurator, or be one of Push's.
+// says why. It changes nothing on this copy's branch. As Push does, it then sends the files that this copy's saved rows
+// still lack. The error may wrap ErrNotCurator, or be one of Push's. ErrFilesUnsent comes with the rejections.
 func (db *DB) Reject(ctx context.Context, o ReviewOptions, why string) (rejected []Rejection, err error) {
 	if len(o.Branches) == 0 || strings.TrimSpace(why) == "" {
 		return nil, errors.New("name the branches to reject, and say why")
@@ -77,12 +78,15 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	}
 	err = db.onRemote(ctx, d.from, func(client *remote.Client) error {
 		_, err := client.Push(ctx, d.Branch, c)
+		if err == nil {
+			_, err = pushFiles(ctx, client, c.Hash)
+		}
 		return err
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrFilesUnsent) {
 		return nil, err
 	}
-	return rejected, nil
+	return rejected, err
 }
 
 // requireUntaken refuses to reject a branch that this copy is about to land, which would set the curator against herself.

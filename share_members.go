@@ -40,7 +40,10 @@ func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
 		return false, nil
 	}
 	report, err := db.Sync(ctx, SyncOptions{Remote: home, KeepEdits: true})
-	return err == nil && report.Home && (report.Outcome == Landed || report.Outcome == NothingToSave), err
+	if errors.Is(err, ErrFilesUnsent) { // the members are rows
+		err = nil
+	}
+	return err == nil && report.Home && (report.RowsOutcome == Landed || report.RowsOutcome == NothingToSave), err
 }
 
 // commitMembers commits a change to the members. Other work that main lacks may have to wait for review, and a

@@ -78,16 +78,16 @@ func (a *app) listReviews(ctx context.Context, db *tabletrail.DB, o tabletrail.R
 
 func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.ReviewOptions) error {
 	rejected, err := db.Reject(ctx, o, o.Why)
-	if err != nil {
+	if err != nil && !errors.Is(err, tabletrail.ErrFilesUnsent) {
 		return err
 	}
 	if a.json {
-		return a.report(map[string]any{"rejected": rejected}, "")
+		return errors.Join(a.report(map[string]any{"rejected": rejected}, ""), err)
 	}
 	p := a.page()
 	for _, r := range rejected {
 		p.line("rejected %s; commit %s still has its work", r.Branch, tabletrail.Hash(r.Head).Short())
 		p.line("  that was the work of %s", strings.Join(r.Authors, ", "))
 	}
-	return p.Flush()
+	return errors.Join(p.Flush(), err)
 }

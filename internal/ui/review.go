@@ -96,7 +96,11 @@ func reject(ctx context.Context, db *tabletrail.DB, in struct{ Branch, Head, Why
 	if in.Head == "" || strings.TrimSpace(in.Why) == "" {
 		return nil, errors.New("say in a few words why")
 	}
-	return db.Reject(ctx, tabletrail.ReviewOptions{Branches: []string{in.Branch}, Heads: map[string]string{in.Branch: in.Head}}, in.Why)
+	rejected, err := db.Reject(ctx, tabletrail.ReviewOptions{Branches: []string{in.Branch}, Heads: map[string]string{in.Branch: in.Head}}, in.Why)
+	if errors.Is(err, tabletrail.ErrFilesUnsent) { // the page's bar counts those
+		err = nil
+	}
+	return rejected, err
 }
 
 // rejections lists those of this laptop's author's work, newest first.
