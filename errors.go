@@ -69,6 +69,8 @@ var (
 	ErrHostDamaged = format.ErrDamaged
 	// ErrFileNotSent means that no host has the bytes of a FILE cell yet.
 	ErrFileNotSent = ship.ErrNotSent
+	// ErrFileLost means that the survey's home had those bytes, and has lost them.
+	ErrFileLost = ship.ErrLost
 	// ErrJournal means that this copy's journal is damaged, so that it doesn't open. Repair mends it.
 	ErrJournal = store.ErrJournal
 )

@@ -72,7 +72,7 @@ func (db *DB) Attach(ctx context.Context, name string, r io.Reader) (File, error
 }
 
 // OpenFile opens a file's bytes, which have been checked against their hash. If this copy lacks them, it first fetches
-// them into its cache. The error may wrap ErrFileNotSent, ErrUnreachable or ErrHostDamaged.
+// them into its cache. The error may wrap ErrFileNotSent, ErrFileLost, ErrUnreachable or ErrHostDamaged.
 func (db *DB) OpenFile(ctx context.Context, f File) (io.ReadSeekCloser, error) {
 	stored, err := f.stored()
 	if err != nil {

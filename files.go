@@ -24,13 +24,15 @@ type Files struct {
 	// Unsent counts the committed files that this copy has yet to get to the survey's home, and FirstUnsent lists some.
 	Unsent      FileCount `json:"unsent"`
 	FirstUnsent []File    `json:"first_unsent"`
+	// Lost counts those that the survey's home had saved, and lacks.
+	Lost int `json:"lost"`
 }
 
 // mostUnsentListed bounds FirstUnsent.
 const mostUnsentListed = 1000
 
 // Files returns where files are. It needs no network.
-func (db *DB) Files() (*Files, error) {
+func (db *DB) Files(ctx context.Context) (*Files, error) {
 	w, err := db.repo.View()
 	if err != nil {
 		return nil, err
@@ -57,7 +59,46 @@ func (db *DB) Files() (*Files, error) {
 			found.FirstUnsent = append(found.FirstUnsent, fileOf(f))
 		}
 	})
-	return found, err
+	if err == nil {
+		found.Lost, err = ship.CountLost(db.repo, w.Metadata, w.Metadata.HomeRemote())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return found, db.nameFiles(ctx, found.FirstUnsent)
+}
+
+// nameFiles names those that the copy carries for others, or sends again. A host knows a file by its hash alone, so the
+// name comes from a cell. If the working set has none, it is the start of the hash.
+func (db *DB) nameFiles(ctx context.Context, files []File) error {
+	nameless := map[string]*File{}
+	for i, f := range files {
+		if f.Name == "" {
+			files[i].Name = Hash(f.SHA256).Short()
+			nameless[f.SHA256] = &files[i]
+		}
+	}
+	if len(nameless) == 0 {
+		return nil
+	}
+	return db.eachFile(ctx, func(cell value.File) {
+		if f := nameless[fileOf(cell).SHA256]; f != nil {
+			f.Name = cell.Name
+		}
+	})
+}
+
+// eachFile passes each file of the working set to use, once.
+func (db *DB) eachFile(ctx context.Context, use func(value.File)) error {
+	return db.withFiles(ctx, FileSelection{}, func(files iter.Seq2[value.File, error]) error {
+		for f, err := range files {
+			if err != nil {
+				return err
+			}
+			use(f)
+		}
+		return nil
+	})
 }
 
 func (c *FileCount) add(f value.File) { (*ship.Tally)(c).Add(f) }
@@ -73,9 +114,10 @@ type FileSelection struct {
 // A FileStanding says where one file is.
 type FileStanding struct {
 	File
-	// Here means that this copy has it, and OnHost that the survey's home is known to.
+	// Here means that this copy has it, and OnHost that the survey's home is known to. Lost means that the home had it once.
 	Here   bool `json:"here"`
 	OnHost bool `json:"on_host"`
+	Lost   bool `json:"lost"`
 }
 
 // ListFiles passes each selected file to found, once, in order of hash. It needs no network.
@@ -86,7 +128,7 @@ func (db *DB) ListFiles(ctx context.Context, selection FileSelection, found func
 	}
 	return db.withFiles(ctx, selection, func(files iter.Seq2[value.File, error]) error {
 		return ship.Survey(db.repo, notes, files, func(s ship.Standing) error {
-			return found(FileStanding{File: fileOf(s.File), Here: s.Here, OnHost: s.AtHome})
+			return found(FileStanding{File: fileOf(s.File), Here: s.Here, OnHost: s.AtHome, Lost: s.Lost})
 		})
 	})
 }

@@ -52,7 +52,7 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err := chosen.NameHome(ctx, others, o.Force); err != nil {
 		return err
 	}
-	return db.copyFilesHome(ctx, name, o.Force)
+	return db.copyFilesHome(ctx, w.Metadata.HomeRemote(), name, o.Force)
 }
 
 // HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.

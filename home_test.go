@@ -174,6 +174,7 @@ func TestRecoveryLeavesEachHostItsRole(t *testing.T) {
 		"restored": func(host, backup string) {
 			check(errors.Join(os.RemoveAll(host), os.CopyFS(host, os.DirFS(backup))))
 		},
+		"emptied":            func(host, _ string) { check(errors.Join(os.RemoveAll(host), os.Mkdir(host, 0o777))) },
 		"without a manifest": func(host, _ string) { check(os.Remove(filepath.Join(host, "manifest"))) },
 	} {
 		t.Run(name, func(t *testing.T) {

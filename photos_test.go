@@ -218,7 +218,7 @@ func TestTheCacheKeepsItsBoundAndNoUnsentPhotoIsDropped(t *testing.T) {
 	unsent := a.attach(a.ben, 9, 2_000_000)
 	for _, f := range files {
 		check(a.open(a.ben, f))
-		if cached := must(a.ben.Files()).Cached; cached.Bytes > 1e6 {
+		if cached := must(a.ben.Files(t.Context())).Cached; cached.Bytes > 1e6 {
 			t.Fatalf("the cache holds %+v", cached)
 		}
 	}

@@ -1,10 +1,11 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/upkeep"
 )
 
@@ -20,6 +21,9 @@ type Recovery struct {
 	Lost []LostCommit
 	// LogLost is set if the host's log could not be read. Lost then lacks any work that was only in its lost part.
 	LogLost bool
+	// LostFiles counts the files of FILE cells that the host had saved and lacks. Each comes back with the next Sync of
+	// a copy that has it.
+	LostFiles int
 }
 
 // A LostCommit is one that a host can't give.
@@ -39,16 +43,16 @@ type LostCommit struct {
 // RecoverRemote lets everyone go on with a host that was restored from a backup, emptied or damaged. It reads all that
 // the host holds, and mends what this copy can. A sound host is left as it is. It is safe to call it again.
 func (db *DB) RecoverRemote(ctx context.Context, name string) (*Recovery, error) {
-	var done upkeep.Recovered
-	err := db.onRemote(ctx, name, func(client *remote.Client) (err error) {
-		done, err = upkeep.Recover(ctx, client)
-		return err
-	})
+	client, err := dial.ToRecover(ctx, db.repo, cmp.Or(name, Origin))
+	if err != nil {
+		return nil, err
+	}
+	done, err := upkeep.Recover(ctx, client)
 	if err != nil {
 		return nil, err
 	}
 	lost := convertAll(done.Lost, func(c upkeep.LostCommit) LostCommit {
 		return LostCommit{Hash: hashOf(c.Hash), Record: c.Record, Refs: c.Refs, Gone: c.Gone, Author: c.Author, Time: c.Time, Message: c.Message}
 	})
-	return &Recovery{Renewed: done.Renewed, Repaired: done.Repaired, Damage: done.Damage, Rescued: done.Rescued, Lost: lost, LogLost: done.LogLost}, nil
+	return &Recovery{Renewed: done.Renewed, Repaired: done.Repaired, Damage: done.Damage, Rescued: done.Rescued, Lost: lost, LogLost: done.LogLost, LostFiles: done.LostFiles}, nil
 }

@@ -167,6 +167,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	report := watch.describe(done)
 	db.completeReport(ctx, &report, before, host.Name, news)
 	unsent := files.send(ctx, o, done)
+	files.tellLosses(&report)
 	files.carry(ctx, &report)
 	watch.update(&report)
 	if unsent != nil {

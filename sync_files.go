@@ -31,6 +31,8 @@ type fileSync struct {
 	counting *async.Task[ship.Tally]
 	// told is set if the work had no files to wait for.
 	told bool
+	// metLosses is set if the laptop has just learnt that the host may have lost files.
+	metLosses bool
 }
 
 func newFileSync(host *remote.Client, before *repo.Work, watch *syncWatch) *fileSync {
@@ -79,6 +81,7 @@ func (f *fileSync) send(ctx context.Context, o SyncOptions, rows land.Report) er
 		})
 	}
 	w.filesSent, w.unsent = FileCount(sent.Saved), FileCount(sent.Left)
+	f.metLosses = sent.MetLosses
 	switch {
 	case f.told:
 	case err != nil:
@@ -88,6 +91,18 @@ func (f *fileSync) send(ctx context.Context, o SyncOptions, rows land.Report) er
 		w.listener(&w.saved, o.Saved)(rows)
 	}
 	return nil
+}
+
+// tellLosses says, once, how many files a recovered host still lacks.
+func (f *fileSync) tellLosses(report *SyncReport) {
+	r := f.host.Repo
+	notes, err := r.Metadata()
+	if !f.metLosses || err != nil {
+		return
+	}
+	if lost, _ := ship.CountLost(r, notes, f.host.Name); lost > 0 { // Files tells of a failure
+		report.Notes = append(report.Notes, fmt.Sprintf("%s has lost files that were saved, and still lacks %d. Each comes back with the next sync of a laptop that has it", f.host.Name, lost))
+	}
 }
 
 // carry takes on the files that a carrier has and the survey's home lacks.
@@ -112,7 +127,8 @@ func pushFiles(ctx context.Context, client *remote.Client, tip chunk.Hash) (int,
 }
 
 // copyFilesHome gives a new home the files of the other remotes. With force, it passes over one that can't be reached.
-func (db *DB) copyFilesHome(ctx context.Context, name string, force bool) error {
+// If that is the former home, its files count as lost.
+func (db *DB) copyFilesHome(ctx context.Context, former, name string, force bool) error {
 	notes, err := db.repo.Metadata()
 	if err != nil {
 		return err
@@ -124,6 +140,9 @@ func (db *DB) copyFilesHome(ctx context.Context, name string, force bool) error 
 		err := db.onRemote(ctx, other.Name, func(from *remote.Client) error {
 			return db.onRemote(ctx, name, func(to *remote.Client) error { return ship.Copy(ctx, from, to) })
 		})
+		if force && other.Name == former && errors.Is(err, ErrUnreachable) {
+			err = db.onRemote(ctx, name, func(to *remote.Client) error { return ship.GiveUp(ctx, former, to) })
+		}
 		if err != nil && (!force || !errors.Is(err, ErrUnreachable)) {
 			return fmt.Errorf("%s is the home now, but may lack files that %s has. Name the home again to go on copying them: %s", name, other.Name, err.Error())
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
@@ -39,7 +40,7 @@ func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions)
 		switch failure := db.fetchAgain(ctx, fetcher, b); {
 		case failure == nil:
 			v.Repaired = append(v.Repaired, b)
-		case errors.Is(failure, ErrFileNotSent) || errors.Is(failure, filestore.ErrDamaged):
+		case ship.IsOnNoHost(failure) || errors.Is(failure, filestore.ErrDamaged):
 			if err := errors.Join(db.repo.Forgive(ctx, b.Debts), db.repo.Files.Remove(b.Place, b.File)); err != nil {
 				return err
 			}
@@ -83,6 +84,8 @@ type FileVerification struct {
 	Checked FileCount
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
+	// Lost counts the files that the host once saved, and lacks. Those that this copy's cells still have are damage.
+	Lost int
 }
 
 // VerifyRemoteFiles checks the bytes of every FILE cell that a host has saved against their hash. It keeps none.
@@ -95,5 +98,13 @@ func (db *DB) VerifyRemoteFiles(ctx context.Context, name string, o FileVerifyOp
 	if err != nil {
 		return nil, err
 	}
-	return &FileVerification{Checked: FileCount(found.Checked), Damage: found.Damage, Repaired: found.Repaired}, nil
+	result := &FileVerification{Checked: FileCount(found.Checked), Damage: found.Damage, Repaired: found.Repaired, Lost: found.Lost()}
+	if result.Lost == 0 {
+		return result, nil
+	}
+	return result, db.eachFile(ctx, func(f value.File) {
+		if loss := found.Loss(f); loss != nil {
+			result.Damage = append(result.Damage, loss)
+		}
+	})
 }

@@ -44,10 +44,29 @@ The Spin model was written after the code, though the design asked for it first.
 The simulation with photos found a fault outside them. `Client.change` swapped a record whose plan had returned an error, so news of the home could name a pack that never reached the carrier.
 The outside check found that `rows saved` didn't say when the host was only a carrier.
 
+A long storm (seed 4041) had `review --reject` exit 0 while the curator's own photo was unsent. It was the one command that pushed a commit and sent no files. It now sends them, and exits 7 if it can't.
+
+## Recovery beside a cleanup
+
+A recovery from a lost log adopts every whole shipment. A cleanup that had read the log before could be deleting one of those, and the new log then named a missing file.
+
+| option | why not, or why |
+| --- | --- |
+| Copy every shipment under a new name | Safe, but all of a survey's photos would pass through one laptop |
+| Wait longer than cleanup's 5 s for a wave of deletes | A paused process outlasts any wait |
+| Cleanup marks a shipment, and then looks at the manifest again | With a damaged index file the manifest still looks sound, so a recovery can slip between the two. In Spin this is `NO_SWAP_AFTER_MARK` |
+| **Cleanup marks it, swaps, and then deletes** | Chosen. It costs one swap in a cleanup that deletes a shipment, and leaves one empty file for each |
+
+A mark can arrive after a recovery has adopted its shipment. A second recovery would then drop saved photos, so it copies the files of a marked shipment instead of passing it over.
+
+## Lost files
+
+After a host was emptied, a photo that no laptop had cached was called "not sent yet" for good. Only laptops know what the old log had, and a new clone never did. So the loss is written in the new log, at eight bytes a file.
+The test of this found that `remote recover` took an emptied folder for an unplugged drive, as it did at e862b83.
+
 ## What it doesn't do
 
 - Two laptops that send equal bytes at the same moment store them twice.
 - A piece that arrives after cleanup has deleted its list stays for good, unless its sender comes back and writes the list again.
-- A recovery from a lost log adopts every whole shipment, since it can't tell which were saved. A cleanup that was already deleting one can then spoil it, which `verify --remote` shows.
 - Nothing removes a saved photo from a host.
 - The page's own import and export carry no folder of files.

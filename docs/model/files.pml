@@ -5,14 +5,16 @@
  * The world. A laptop whose rows are saved has one file to send. Its shipment is a list and a piece, and it may
  * need two names for it. The laptop may be switched off at any step, and then goes on with the plan that it kept.
  * A lander names what tickets ask for, however old. Two cleanups run with no grace. The laptop may also have left the
- * file on a carrier, which may be lost at any time. This name adds to the world:
+ * file on a carrier, which may be lost at any time. These names add to the world:
  *
  *   RESTORE  while the laptop is off, the host goes back to a backup from before the upload
+ *   LOST     the host's log is lost, though a swap may still be made, and a recovery starts a new one.
+ *            This world has one cleanup, and no carrier or cache
  *
  * The host. A swap is applied only to the manifest that it was made from, so making it and applying it are one step.
  * An upload or a delete may arrive at any later time, even after its sender has gone.
  *
- * Left out: rows, the log's other records, receipts, and recovery.
+ * Left out: rows, the log's other records, receipts, and the files that a recovery takes on.
  */
 
 #define NAMES 2
@@ -27,10 +29,12 @@
 /* The manifest. */
 byte floor;      /* also the epoch, since cleanup has no grace */
 byte named;      /* shipments */
+byte swaps;      /* only cleanup's are counted */
+bit log_lost, recovered;
 
 byte epoch_of[NAMES];
 byte stored[NAMES], on_the_way[NAMES]; /* parts */
-byte tickets;    /* shipments */
+byte tickets, marks; /* shipments */
 
 /* The laptop. Its plan is the last of the names that it has used. */
 byte used;
@@ -77,10 +81,39 @@ active proctype promises() {
 #define TRUSTS_ITS_MEMORY false
 #endif
 
+#ifdef NO_MARK_FIRST
+#define LOST
+#define MARKED(set) 0
+#else
+#define MARKED(set) (set)
+#endif
+
+#ifdef NO_SWAP_AFTER_MARK
+#define LOST
+#define ONE_SWAP 0
+#else
+#define ONE_SWAP 1
+#endif
+
+#ifdef NO_SAME_IDENTITY
+#define LOST
+#define IS_SAME_HOST true
+#else
+#define IS_SAME_HOST (was_recovered == recovered)
+#endif
+
 #ifdef NO_HOLD_UNTIL_HOME
 #define MAY_DROP (told_saved || on_carrier)
 #else
 #define MAY_DROP told_saved
+#endif
+
+#ifdef LOST
+#define DISKS 0
+#define CLEANUPS 1
+#else
+#define DISKS 1
+#define CLEANUPS 2
 #endif
 
 inline choose_name() {
@@ -138,7 +171,7 @@ done:
 }
 
 /* The laptop's cache, and its sync with a carrier. */
-active proctype disk() {
+active [DISKS] proctype disk() {
   if
   :: on_carrier = 1
   :: skip
@@ -193,17 +226,43 @@ inline delete(s) {
   fi
 }
 
-active [2] proctype cleanup() {
+active [CLEANUPS] proctype cleanup() {
   byte doomed;
+  bit was_recovered;
 #ifdef NO_FENCE_FIRST
   doomed = DOOMED(0, floor + 1) | DOOMED(1, floor + 1);
 #else
-  floor++;
-  doomed = DOOMED(0, floor) | DOOMED(1, floor);
+  atomic { !log_lost -> floor++ };
+  atomic { !log_lost -> doomed = DOOMED(0, floor) | DOOMED(1, floor); was_recovered = recovered };
+#endif
+#ifdef LOST
+  marks = marks | MARKED(doomed);
+  atomic { doomed != 0 && IS_SAME_HOST -> swaps = swaps + ONE_SWAP };
 #endif
   delete(0);
   delete(1)
 }
+
+#ifdef LOST
+#define FOUND_WHOLE(s) ((stored[s] == WHOLE) << (s))
+
+/* A swap that names a shipment also makes the recovery start again. A marked one is never among the named. */
+active proctype recovery() {
+  byte strays, seen_swaps, seen_named;
+  log_lost = 1;
+  do
+  :: atomic { seen_swaps = swaps; seen_named = named };
+     strays = FOUND_WHOLE(0) | FOUND_WHOLE(1);
+     strays = strays & ~marks;
+     atomic {
+       if
+       :: swaps == seen_swaps && named == seen_named -> named = strays; floor++; log_lost = 0; recovered = 1; break
+       :: else
+       fi
+     }
+  od
+}
+#endif
 
 #ifdef RESTORE
 /* The backup has the same manifest, so nothing tells the laptop. */

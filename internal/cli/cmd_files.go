@@ -26,8 +26,8 @@ A file that has not reached the survey's home is never dropped.`,
   tabletrail files fetch visits --where "site = 'weir'"
   tabletrail sql "SELECT writefile('17.jpg', photo) FROM visits WHERE id = 17"`,
 		Args: cobra.NoArgs,
-		RunE: a.inDB(func(_ context.Context, db *tabletrail.DB, _ []string) error {
-			found, err := db.Files()
+		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
+			found, err := db.Files(ctx)
 			if err != nil {
 				return err
 			}
@@ -84,6 +84,9 @@ func (p page) files(found *tabletrail.Files) error {
 	for _, name := range slices.Sorted(maps.Keys(found.OnHost)) {
 		p.line("on %s, as last fetched: %s", name, countFiles(found.OnHost[name]))
 	}
+	if found.Lost > 0 {
+		p.line("lost by the survey's home, and not yet sent again: %s", plural(found.Lost, "file"))
+	}
 	return p.Flush()
 }
 
@@ -121,6 +124,10 @@ func standingOf(f tabletrail.FileStanding) string {
 	switch {
 	case f.Here && f.OnHost:
 		return "here, on host"
+	case f.Here && f.Lost:
+		return "here, lost"
+	case f.Lost:
+		return "lost"
 	case f.Here:
 		return "here, not sent"
 	case f.OnHost:

@@ -39,7 +39,8 @@ func (a *app) reportRecovery(name string, r *tabletrail.Recovery) error {
 		Rescued   int                     `json:"rescued"`
 		Lost      []tabletrail.LostCommit `json:"lost"`
 		LogLost   bool                    `json:"log_lost"`
-	}{r.Renewed, errorTexts(r.Repaired), errorTexts(r.Damage), r.Rescued, r.Lost, r.LogLost}
+		LostFiles int                     `json:"lost_files"`
+	}{r.Renewed, errorTexts(r.Repaired), errorTexts(r.Damage), r.Rescued, r.Lost, r.LogLost, r.LostFiles}
 	var lines []string
 	for _, text := range out.Repaired {
 		lines = append(lines, "repaired: "+text)
@@ -49,6 +50,9 @@ func (a *app) reportRecovery(name string, r *tabletrail.Recovery) error {
 	}
 	for _, c := range r.Lost {
 		lines = append(lines, lostLine(c))
+	}
+	if r.LostFiles > 0 {
+		lines = append(lines, fmt.Sprintf("lost: %s of FILE cells. Each comes back with the next sync of a laptop that has it, and 'tabletrail files list' shows the rest", plural(r.LostFiles, "file")))
 	}
 	if r.LogLost {
 		lines = append(lines, logLostLine)

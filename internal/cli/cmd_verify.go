@@ -113,7 +113,10 @@ func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o 
 	if v.Earlier > 0 {
 		summary += fmt.Sprintf(" (%d of them by an earlier check)", v.Earlier)
 	}
-	fields := map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files}
+	fields := map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files, "lost_files": files.Lost}
+	if files.Lost > 0 {
+		summary += fmt.Sprintf(", attached files that were lost: %d", files.Lost)
+	}
 	return a.reportFindings(fields, summary+attachedCount(files.Checked.Files), found)
 }
 

@@ -75,8 +75,10 @@ func addShipments(store chunk.Store, chain chunk.Hash, more []format.Shipment) (
 }
 
 // saveShipments adds to what is stored of a host the shipments of the records that the stored mirror has not passed.
-// A host that was recovered may have lost any, so its chain starts again.
+// A host that was recovered may have lost any, so its chain starts again. The laptop has yet to look into that, and
+// into each loss that the log tells of, unless it is new and so has no files.
 func (m *mirror) saveShipments(store chunk.Store, stored *repo.Remote, old *mirror) (err error) {
+	isNew := old.Identity == format.ID{} || old.Identity == m.Identity && old.Fetched.Generation == 0
 	if old.Identity != m.Identity {
 		if !stored.Shipments.IsZero() {
 			stored.LostShipments = append(stored.LostShipments, stored.Shipments)
@@ -84,8 +86,14 @@ func (m *mirror) saveShipments(store chunk.Store, stored *repo.Remote, old *mirr
 		stored.Shipments = chunk.Hash{}
 		old = newMirror()
 	}
-	unseen := slices.DeleteFunc(slices.Clone(m.passed), func(rec *format.Record) bool { return rec.Generation <= old.Fetched.Generation })
-	stored.Shipments, err = addShipments(store, stored.Shipments, format.ShipmentsOf(unseen))
+	unseen := format.ShipmentsOf(slices.DeleteFunc(slices.Clone(m.passed), func(rec *format.Record) bool { return rec.Generation <= old.Fetched.Generation }))
+	if stored.Shipments, err = addShipments(store, stored.Shipments, unseen); isNew || err != nil {
+		return err
+	}
+	losses, err := addShipments(store, chunk.Hash{}, slices.DeleteFunc(unseen, func(s format.Shipment) bool { return s.Kind != format.Lost }))
+	if !losses.IsZero() {
+		stored.LostShipments = append(stored.LostShipments, losses)
+	}
 	return err
 }
 

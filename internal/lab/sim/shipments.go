@@ -37,8 +37,11 @@ func readShipments(field []byte) (shipments []shipment, err error) {
 		list := extent{name: fmt.Sprintf("%s%d-%x", shipmentsFolder, epoch, id), offset: int64(r.Uint()), size: int64(r.Uint())}
 		copy(list.sum[:], r.Raw(len(list.sum)))
 		r.Uint() // the bytes of all its files
-		r.Bool() // whether they are to be taken home
-		shipments = append(shipments, shipment{id, list, r.Raw(8 * r.Count())})
+		isLoss := r.Uint() == 2
+		keys := r.Raw(8 * r.Count())
+		if !isLoss {
+			shipments = append(shipments, shipment{id, list, keys})
+		}
 	}
 	return shipments, r.End("a record's shipments")
 }

@@ -24,6 +24,15 @@ import (
 // Host opens a remote by name. Traffic is counted in stats, unless it is nil. With TABLETRAIL_TRACE set, each step of
 // the protocol is told on standard error.
 func Host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats) (*remote.Client, error) {
+	return host(ctx, r, name, stats, false)
+}
+
+// ToRecover is Host, but takes a folder that is there and empty for an emptied host, and not for an unplugged drive.
+func ToRecover(ctx context.Context, r *repo.Repo, name string) (*remote.Client, error) {
+	return host(ctx, r, name, nil, true)
+}
+
+func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, mayBeEmptied bool) (*remote.Client, error) {
 	if err := r.Writable(); err != nil { // before the host is changed
 		return nil, err
 	}
@@ -31,7 +40,12 @@ func Host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats) (
 	if err != nil {
 		return nil, err
 	}
-	b, err := openStored(ctx, stored, stats)
+	isFilled := !stored.Branches.IsZero()
+	if mayBeEmptied && open.IsFolder(stored.URL) {
+		_, err := os.Stat(stored.URL)
+		isFilled = isFilled && err != nil
+	}
+	b, err := openStored(ctx, stored, stats, isFilled)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func ForgetKey(stored repo.Remote) error {
 }
 
 // openStored opens a remote with its key, if it has one.
-func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats) (bucket.Bucket, error) {
+func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, isFilled bool) (bucket.Bucket, error) {
 	key, err := KeyOf(stored)
 	if err == nil && key == (Key{}) && stored.Key != "" {
 		if other, _, _ := open.FromEnvironment(stored.URL); other.Secret == "" {
@@ -77,7 +77,7 @@ func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats) (b
 	if err != nil {
 		return nil, remedy.NewKey.For(err, ": use your invitation again")
 	}
-	return open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key, Stats: stats, Existing: !stored.Branches.IsZero()})
+	return open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key, Stats: stats, Existing: isFilled})
 }
 
 // Try is remote.Holds for a remote that need not be stored, and a key that need not be kept.

@@ -16,11 +16,13 @@ import (
 //
 //	shipments/EPOCH-ID   "TTSH" 03 | list of: SHA-256 (32) | size
 //	files/EPOCH-ID/N     the bytes from N × PieceSize on
+//	voided/EPOCH-ID      nothing; it says that cleanup may be deleting the shipment
 //
 // The list is written first, so cleanup finds an abandoned shipment's pieces without listing anyone else's.
 const (
 	ShipmentsFolder = "shipments/"
 	PiecesFolder    = "files/"
+	VoidedFolder    = "voided/"
 	shipmentMagic   = "TTSH"
 	// PieceSize is that of every piece but a shipment's last. Two are on their way on a slow link.
 	PieceSize = 512 << 10
@@ -34,16 +36,30 @@ type FileKey [8]byte
 // KeyOf returns a file's key.
 func KeyOf(f value.File) FileKey { return FileKey(f.Sum[:]) }
 
-// A Shipment is what a record says of one. From that record on, the host has all of its files for good.
+// A Shipment is what a record says of one. From that record on, the host has all of its files for good, unless its
+// kind is Lost.
 type Shipment struct {
 	// List has the shipment's name, and the size and digest of its list.
 	List  File
 	Bytes int64
 	// Keys are in the order of the list. A receipt has none.
 	Keys []FileKey
-	// ForHome is set on a carrier, whose laptops then take the files along.
-	ForHome bool
+	Kind ShipmentKind
 }
+
+// A ShipmentKind says what laptops are to do about a shipment's files.
+type ShipmentKind uint64
+
+// The kinds.
+const (
+	// Kept is the kind of a home's shipment.
+	Kept ShipmentKind = iota
+	// ForHome is that of a carrier's, whose laptops take the files along.
+	ForHome
+	// Lost says that the survey once had these files, and that this host lacks them unless another shipment has them.
+	Lost
+	shipmentKinds
+)
 
 // Receipt returns the entry by which a carrier's log says that the survey's home has all of a shipment's files.
 func (s Shipment) Receipt() Shipment { return Shipment{List: s.List} }
@@ -55,6 +71,9 @@ func (n FileName) base() string { return fmt.Sprintf("%d-%s", n.Epoch, n.ID) }
 
 // ListName returns the name of the list of the shipment n.
 func (n FileName) ListName() string { return ShipmentsFolder + n.base() }
+
+// VoidedName returns the name of the mark that cleanup writes before it deletes any of it.
+func (n FileName) VoidedName() string { return VoidedFolder + n.base() }
 
 // PiecesPrefix starts the name of each of its pieces.
 func (n FileName) PiecesPrefix() string { return PiecesFolder + n.base() + "/" }
@@ -122,7 +141,7 @@ func readSize(r *wire.Reader, most uint64) int64 {
 func (s Shipment) Write(w *wire.Writer) {
 	s.List.write(w)
 	w.Uint(uint64(s.Bytes))
-	w.Bool(s.ForHome)
+	w.Uint(uint64(s.Kind))
 	w.Count(len(s.Keys))
 	for _, key := range s.Keys {
 		w.Raw(key[:])
@@ -132,7 +151,7 @@ func (s Shipment) Write(w *wire.Writer) {
 // ReadShipments reads shipments up to the reader's end.
 func ReadShipments(r *wire.Reader) (shipments []Shipment) {
 	for r.More() && r.OK() {
-		s := Shipment{List: readFile(r), Bytes: readSize(r, MostShipped*value.MaxFileSize), ForHome: r.Bool()}
+		s := Shipment{List: readFile(r), Bytes: readSize(r, MostShipped*value.MaxFileSize), Kind: ShipmentKind(r.Below(int(shipmentKinds)))}
 		s.Keys = make([]FileKey, r.Items(len(FileKey{})))
 		for i := range s.Keys {
 			copy(s.Keys[i][:], r.Raw(len(FileKey{})))
@@ -194,7 +213,7 @@ func DecodeShipmentTicket(data []byte, name FileName) (s Shipment, ok bool) {
 		return s, false
 	}
 	s = shipments[0]
-	return s, s.List.FileName == name && !s.IsReceipt() && len(s.Keys) <= MostTicketed
+	return s, s.List.FileName == name && !s.IsReceipt() && s.Kind != Lost && len(s.Keys) <= MostTicketed
 }
 
 // Ticket returns the bytes of the shipment's ticket.

@@ -32,7 +32,7 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 		return taken, err
 	}
 	defer unlock()
-	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool { return s.ForHome && !delivered })
+	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool { return s.Kind == format.ForHome && !delivered })
 	task := progress.Start(ctx, "fetching the crew's files", progress.Bytes, 0)
 	defer task.End()
 	var receipts []format.Shipment

@@ -74,7 +74,7 @@ func (f *Fetcher) sources(n *repo.Metadata) (sources []*source) {
 	return sources
 }
 
-// Open opens a file, which it first fetches if the laptop doesn't have it whole. The error may wrap ErrNotSent,
+// Open opens a file, which it first fetches if the laptop doesn't have it whole. The error may wrap ErrNotSent, ErrLost,
 // remote.ErrUnreachable or format.ErrDamaged.
 func (f *Fetcher) Open(ctx context.Context, file value.File) (*filestore.Reader, error) {
 	r, err := f.Repo.Files.Open(ctx, file)
@@ -84,7 +84,7 @@ func (f *Fetcher) Open(ctx context.Context, file value.File) (*filestore.Reader,
 	}
 	var failure error
 	fetchErr := f.fetch(ctx, []value.File{file}, func(_ value.File, err error) { failure = err })
-	if failure = cmp.Or(fetchErr, failure); damaged && errors.Is(failure, ErrNotSent) {
+	if failure = cmp.Or(fetchErr, failure); damaged && IsOnNoHost(failure) {
 		return nil, err
 	}
 	if failure != nil {
@@ -195,7 +195,10 @@ func (f *Fetcher) fetch(ctx context.Context, files []value.File, ended func(valu
 		if failure != nil && i == 0 {
 			unasked = fmt.Errorf("%s, which didn't have it at the last sync, can't be asked: %w", src.name, failure)
 		}
-		err = r.from(ctx, src, listed(recent))
+		err = r.from(ctx, src, withoutLosses(listed(recent)))
+		if failure == nil && err == nil {
+			err = r.noteLosses(src.name, joined(listed(recent), entriesOf(f.Repo, n, src.name)))
+		}
 	}
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
@@ -225,6 +228,16 @@ func (r *round) whyNot(file value.File, unasked error) error {
 	default:
 		return fmt.Errorf("%s %w", file, ErrNotSent)
 	}
+}
+
+// noteLosses gives that reason for those of the files left that a host's log calls lost.
+func (r *round) noteLosses(host string, entries remote.Ledger) error {
+	return sift(each(r.left), itself, onlyLosses(entries), func(file value.File, lost bool) error {
+		if lost && r.failures[file] == nil {
+			r.failures[file] = lostError(file, host)
+		}
+		return nil
+	})
 }
 
 // from fetches the files that a ledger of one host's has.

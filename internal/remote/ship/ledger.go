@@ -38,10 +38,15 @@ func (t *Tally) addShipment(s format.Shipment) {
 
 // ledgerOf returns what a remote is known to have.
 func ledgerOf(r *repo.Repo, n *repo.Metadata, name string) remote.Ledger {
+	return withoutLosses(entriesOf(r, n, name))
+}
+
+// entriesOf returns all that a remote's log is known to say of files, its losses too.
+func entriesOf(r *repo.Repo, n *repo.Metadata, name string) remote.Ledger {
 	return remote.LedgerAt(r.Store, n.Remotes[name].Shipments)
 }
 
-// listed returns the ledger of some shipments, given oldest first.
+// listed returns the ledger of some entries of a log, given oldest first.
 func listed(shipments []format.Shipment) remote.Ledger {
 	return func(yield func(format.Shipment, error) bool) {
 		for _, s := range slices.Backward(shipments) {

@@ -43,7 +43,7 @@ func name(ctx context.Context, client *remote.Client, s format.Shipment) error {
 // search reports whether v's log names the shipment. If not, it returns errVoid unless a swap of v may.
 func (n *naming) search(ctx context.Context, v *remote.View) (bool, error) {
 	later, err := n.client.ShipmentsAfter(ctx, v, n.searched)
-	if named := slices.ContainsFunc(later, func(s format.Shipment) bool { return s.List == n.List }); named || err != nil {
+	if named := slices.ContainsFunc(later, func(s format.Shipment) bool { return s.List == n.List && s.Kind != format.Lost }); named || err != nil {
 		return named, err
 	}
 	n.searched = v.Generation

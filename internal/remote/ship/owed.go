@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -51,30 +52,6 @@ func dueOrLost(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) iter.Seq2[value.F
 	}
 	return joined(all...)
 }
-
-// maybeLost yields the cached files that a host had before it was recovered.
-func maybeLost(r *repo.Repo, stored repo.Remote) iter.Seq2[value.File, error] {
-	return func(yield func(value.File, error) bool) {
-		var lost []remote.Ledger
-		for _, h := range stored.LostShipments {
-			lost = append(lost, remote.LedgerAt(r.Store, h))
-		}
-		if len(lost) == 0 {
-			return
-		}
-		err := sift(r.Files.All(filestore.Cached), itself, joined(lost...), func(f value.File, had bool) error {
-			if had && !yield(f, nil) {
-				return errStopped
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errStopped) {
-			yield(value.File{}, err)
-		}
-	}
-}
-
-var errStopped = errors.New("the caller has had enough")
 
 // departed returns tip's commits, and those that have reached any host.
 func departed(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (*history.Ancestry, error) {
@@ -182,37 +159,6 @@ func settle(ctx context.Context, r *repo.Repo) error {
 	return errors.Join(err, r.Forgive(ctx, paid))
 }
 
-// oweAgain holds the files that the laptop has, that a host had before it was recovered, and that it may now lack.
-func oweAgain(ctx context.Context, r *repo.Repo, name string) error {
-	n, err := r.Metadata()
-	if err != nil || len(n.Remotes[name].LostShipments) == 0 {
-		return err
-	}
-	var debts []repo.Debt
-	for f, err := range maybeLost(r, n.Remotes[name]) {
-		if err != nil {
-			return err
-		}
-		debts = append(debts, repo.Debt{File: f})
-	}
-	// The debts come first: a file that is held without one would be taken for unneeded, and never be looked for again.
-	if err := r.Owe(ctx, debts); err != nil {
-		return err
-	}
-	for _, d := range debts {
-		if _, err := r.Files.Hold(d.File); err != nil {
-			return err
-		}
-	}
-	return r.ChangeMetadata(func(n *repo.Metadata) error {
-		if stored, ok := n.Remotes[name]; ok {
-			stored.LostShipments = nil
-			n.Remotes[name] = stored
-		}
-		return nil
-	})
-}
-
 // Drop removes some files from the cache, and counts them. It refuses while a host has lost changes, since the cache
 // may then have the only copy.
 func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error) {
@@ -244,16 +190,21 @@ func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error)
 // A Standing says where a file is, as far as the laptop knows.
 type Standing struct {
 	value.File
-	Here, AtHome bool
+	// Lost says that the survey's home had it once, and lacks it.
+	Here, AtHome, Lost bool
 }
 
 // Survey calls found with the standing of each of some files.
 func Survey(r *repo.Repo, n *repo.Metadata, files iter.Seq2[value.File, error], found func(Standing) error) error {
+	lost, err := stillLost(entriesOf(r, n, n.HomeRemote()))
+	if err != nil {
+		return err
+	}
 	return sift(files, itself, atHome(r, n), func(f value.File, has bool) error {
 		place, err := r.Files.Find(f)
 		if err != nil {
 			return err
 		}
-		return found(Standing{File: f, Here: place != filestore.Absent, AtHome: has})
+		return found(Standing{File: f, Here: place != filestore.Absent, AtHome: has, Lost: lost[format.KeyOf(f)]})
 	})
 }

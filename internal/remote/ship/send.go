@@ -24,6 +24,8 @@ const shipmentBytes = 32 << 20
 type Sent struct {
 	// Saved are the files that it had the log name, and Left those that the host still lacks.
 	Saved, Left Tally
+	// MetLosses says that the laptop has just learnt that the host may have lost files.
+	MetLosses bool
 }
 
 // A sender sends files to one host.
@@ -118,7 +120,8 @@ func (s *sender) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return oweAgain(ctx, s.repo, client.Name)
+	s.MetLosses, err = meetLosses(ctx, client)
+	return err
 }
 
 // add puts a file in the next shipment, and sends that once it is full.

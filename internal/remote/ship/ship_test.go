@@ -233,3 +233,47 @@ func TestAColleaguesFilesCostAFetchEightBytesEach(t *testing.T) {
 		expectSaved(ana, []value.File{files[0], files[len(files)-1]})
 	})
 }
+
+func TestARecoveryFromALostLogNamesNothingThatCleanupIsDeleting(t *testing.T) {
+	moments := [][2]string{{"put", format.VoidedFolder}, {"list", format.PiecesFolder}, {"delete", format.PiecesFolder}, {"delete", format.ShipmentsFolder}}
+	for _, moment := range moments {
+		t.Run(fmt.Sprint(moment), func(t *testing.T) {
+			sim.Bubble(t, func(t *testing.T) {
+				ana := sim.Found(t, bucket.NewMemory(), sim.Rows{1: "a"})
+				ben, janitor := ana.Clone(), ana.Clone()
+				files := owe(ana, 5)
+				noSwap := &sim.Tap{Bucket: ana.Host, Before: func(kind, _ string) error {
+					if kind == "swap" {
+						return bucket.ErrDenied
+					}
+					return nil
+				}}
+				if send(ana.Via(noSwap)) == nil {
+					t.Fatal("the shipment was named")
+				}
+				recovered := false
+				loseLog := func() {
+					ben.Must(ben.Host.Delete(t.Context(), format.ManifestName))
+					ben.Must(ben.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Client) error {
+						done, err := upkeep.Recover(ctx, h)
+						recovered = done.Renewed
+						return err
+					}))
+				}
+				_, _ = janitor.Via(sim.Pausing(ana.Host, moment[0], moment[1], loseLog)).Clean(upkeep.CleanOptions{})
+				if !recovered {
+					t.Fatal("there was no recovery")
+				}
+				for _, l := range []*sim.Rig{ben, ana} {
+					_, err := l.Sync()
+					l.Must(errors.Join(err, send(l)))
+				}
+				expectSaved(ana, files)
+				ana.Must(ana.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Client) error {
+					found, err := ship.Verify(ctx, h, ship.VerifyOptions{})
+					return errors.Join(append(found.Damage, err)...)
+				}))
+			})
+		})
+	}
+}

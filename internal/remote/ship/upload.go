@@ -33,7 +33,9 @@ func (s *sender) newUpload(name format.FileName, files []value.File) *upload {
 	u := &upload{client: s.client, files: files, task: s.task}
 	u.Shipment, u.list = format.NewShipment(name, files)
 	n, err := s.repo.Metadata()
-	u.ForHome = err != nil || n.Remotes[s.client.Name].Role == repo.Carrier
+	if err != nil || n.Remotes[s.client.Name].Role == repo.Carrier {
+		u.Kind = format.ForHome
+	}
 	return u
 }
 

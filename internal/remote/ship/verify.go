@@ -34,6 +34,20 @@ type VerifyOptions struct {
 type Verified struct {
 	Checked          Tally
 	Damage, Repaired []error
+	// lost are the files that the log calls lost, and that have not come back.
+	lost map[format.FileKey]bool
+	host string
+}
+
+// Lost counts the files that the host once saved, and lacks.
+func (v Verified) Lost() int { return len(v.lost) }
+
+// Loss returns an error if a file is among those.
+func (v Verified) Loss(f value.File) error {
+	if v.lost[format.KeyOf(f)] {
+		return lostError(f, v.host)
+	}
+	return nil
 }
 
 // An audit is one call of Verify.
@@ -58,7 +72,7 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 	}
 	a := &audit{client: client, faults: map[format.FileKey]map[format.File]error{}}
 	var all []format.Shipment
-	for s, err := range distinct(listed(shipments), anyShipment) {
+	for s, err := range distinct(withoutLosses(listed(shipments)), anyShipment) {
 		if err != nil {
 			return found, err
 		}
@@ -69,8 +83,10 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 		return found, err
 	}
 	damaged := a.damaged(listed(all))
-	if o.Repair && len(damaged) > 0 {
-		found.Repaired, err = repair(ctx, client, damaged)
+	found.host = client.Name
+	found.lost, _ = stillLost(listed(shipments)) // a ledger in memory has no errors
+	if o.Repair && len(damaged)+len(found.lost) > 0 {
+		found.Repaired, err = repair(ctx, client, damaged, found.lost)
 	}
 	found.Damage = inOrder(damaged)
 	return found, err
@@ -180,8 +196,8 @@ func (a *audit) damaged(all remote.Ledger) map[format.FileKey]error {
 	return damaged
 }
 
-// repair sends the damaged files that the laptop has whole, and takes them out of the map.
-func repair(ctx context.Context, client *remote.Client, damaged map[format.FileKey]error) ([]error, error) {
+// repair sends the damaged and the lost files that the laptop has whole, and takes them out of the maps.
+func repair(ctx context.Context, client *remote.Client, damaged map[format.FileKey]error, lost map[format.FileKey]bool) ([]error, error) {
 	store := client.Repo.Files
 	var files []value.File
 	mended := map[format.FileKey]error{}
@@ -190,61 +206,23 @@ func repair(ctx context.Context, client *remote.Client, damaged map[format.FileK
 			if err != nil {
 				return nil, err
 			}
-			if key := format.KeyOf(f); damaged[key] != nil && mended[key] == nil && store.Check(ctx, place, f) == nil {
+			key := format.KeyOf(f)
+			fault := damaged[key]
+			if lost[key] {
+				fault = fmt.Errorf("%s was lost", f)
+			}
+			if fault != nil && mended[key] == nil && store.Check(ctx, place, f) == nil {
 				files = append(files, f)
-				mended[key] = damaged[key]
+				mended[key] = fault
 			}
 		}
 	}
 	if err := sendAgain(ctx, client, files); err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(damaged, func(key format.FileKey, _ error) bool { return mended[key] != nil })
+	for key := range mended {
+		delete(damaged, key)
+		delete(lost, key)
+	}
 	return inOrder(mended), nil
-}
-
-// Strays returns the whole shipments on a host that some records don't name, and whose epoch is at least floor. After
-// a host has lost its log, or the end of it, they may be the only copy of files that were saved.
-func Strays(ctx context.Context, b bucket.Bucket, records []*format.Record, floor uint64) ([]format.Shipment, error) {
-	listing, err := b.List(ctx, format.ShipmentsFolder)
-	if err != nil {
-		return nil, err
-	}
-	named := map[format.FileName]bool{}
-	for _, s := range format.ShipmentsOf(records) {
-		named[s.List.FileName] = true
-	}
-	strays := make([]format.Shipment, len(listing.Files))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(remote.MostRequests / 2)
-	for i, f := range listing.Files {
-		if name, ok := format.ParseListName(f.Name); ok && !named[name] && name.Epoch >= floor {
-			group.Go(func() (err error) {
-				strays[i], err = readStray(ctx, b, name)
-				return err
-			})
-		}
-	}
-	err = group.Wait()
-	return slices.DeleteFunc(strays, format.Shipment.IsReceipt), err
-}
-
-// readStray returns a shipment without keys unless it is whole.
-func readStray(ctx context.Context, b bucket.Bucket, name format.FileName) (none format.Shipment, err error) {
-	got, err := b.Get(ctx, name.ListName(), bucket.GetOptions{Length: format.MaxShipmentList})
-	var files []value.File
-	if err == nil {
-		files, err = format.DecodeShipmentList(got.Data, name)
-	}
-	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
-		return none, nil
-	}
-	if err != nil {
-		return none, err
-	}
-	s, _ := format.NewShipment(name, files)
-	if found, err := listShipment(ctx, b, s); err != nil || !found.isWhole(s) {
-		return none, err
-	}
-	return s, nil
 }

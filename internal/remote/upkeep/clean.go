@@ -296,6 +296,9 @@ func (c *cleaner) sweep(ctx context.Context) error {
 		}
 	}
 	doomed := c.doomed(log.names, fenceOf(v.Manifest))
+	if err := c.markVoided(ctx, doomed, v.Identity); err != nil {
+		return err
+	}
 	if err := c.removePieces(ctx, doomed); err != nil {
 		return err
 	}

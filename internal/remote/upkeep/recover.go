@@ -32,6 +32,8 @@ type Recovered struct {
 	Rescued int
 	// Lost are the commits that the host once acknowledged and can't give any more, oldest first.
 	Lost []LostCommit
+	// LostFiles counts the files of FILE cells that it had saved and lacks, as far as this laptop knows.
+	LostFiles int
 }
 
 // A recovery is one call of Recover.
@@ -242,7 +244,7 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	next.Floor = next.Epoch
 	next.Lander = format.Lander{}
 	next.Snapshot = format.Snapshot{}
-	if next, err = r.adoptStrays(ctx, stranger, kept, next); err != nil {
+	if next, err = r.accountForFiles(ctx, stranger, kept, next); err != nil {
 		return nil, err
 	}
 	return next, r.laptop.KeepHome(ctx, next)

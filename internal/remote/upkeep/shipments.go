@@ -2,7 +2,9 @@ package upkeep
 
 import (
 	"context"
+	"errors"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
@@ -14,7 +16,9 @@ import (
 
 func (log *wholeLog) nameShipments(records []*format.Record) {
 	for _, s := range format.ShipmentsOf(records) {
-		log.names[s.List.FileName] = true
+		if s.Kind != format.Lost {
+			log.names[s.List.FileName] = true
+		}
 	}
 }
 
@@ -68,14 +72,39 @@ func (c *cleaner) removePieces(ctx context.Context, doomed []string) error {
 	return nil
 }
 
-// adoptStrays returns next with the whole shipments that the host has, and that the kept records don't name. No
-// cleanup is deleting one that is not below the floor, nor any while the log can't be read.
-func (r *recovery) adoptStrays(ctx context.Context, stranger *remote.Client, kept *remote.View, next *format.Manifest) (*format.Manifest, error) {
+// markVoided marks the shipments among some doomed files, and then makes a swap. A recovery that has lost the log can't
+// tell them from saved ones. It now either sees the marks, or loses its swap to this one, or comes first and stops the cleanup.
+func (c *cleaner) markVoided(ctx context.Context, doomed []string, identity format.ID) error {
+	marked := false
+	for _, file := range doomed {
+		if name, ok := format.ParseListName(file); ok {
+			marked = true
+			if err := c.client.Bucket.Put(ctx, name.VoidedName(), nil); err != nil {
+				return err
+			}
+		}
+	}
+	if !marked {
+		return nil
+	}
+	_, err := c.client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
+		if v.Identity != identity {
+			return nil, errors.New("the host was recovered during the cleanup, which is safe to run again")
+		}
+		return c.client.Successor(ctx, v, &format.Record{})
+	})
+	return err
+}
+
+// accountForFiles returns next with the whole shipments that the host has and that the kept records don't name, and
+// with the losses that this laptop knows of.
+func (r *recovery) accountForFiles(ctx context.Context, stranger *remote.Client, kept *remote.View, next *format.Manifest) (*format.Manifest, error) {
 	records, err := stranger.Records(ctx, kept, 1)
 	if err != nil {
 		return nil, err
 	}
-	strays, err := ship.Strays(ctx, stranger.Bucket, records, kept.Floor)
+	entries := format.ShipmentsOf(records)
+	strays, err := ship.Strays(ctx, r.laptop, entries, kept.Floor)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +113,17 @@ func (r *recovery) adoptStrays(ctx context.Context, stranger *remote.Client, kep
 		return nil, err
 	}
 	for i := range strays {
-		strays[i].ForHome = notes.Remotes[r.laptop.Name].Role == repo.Carrier
+		if notes.Remotes[r.laptop.Name].Role == repo.Carrier {
+			strays[i].Kind = format.ForHome
+		}
 	}
-	return stranger.WithShipments(ctx, next, strays)
+	losses, err := ship.LossesOf(r.laptop, append(entries, strays...))
+	if err != nil {
+		return nil, err
+	}
+	r.result.LostFiles = 0
+	for _, s := range losses {
+		r.result.LostFiles += len(s.Keys)
+	}
+	return stranger.WithShipments(ctx, next, append(strays, losses...))
 }

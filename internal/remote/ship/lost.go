@@ -1,0 +1,202 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A home that was emptied or restored may lack files that it had saved, and only laptops remember which. So the first
+// that knows of such a loss writes it in the log. From then on nobody takes those files for unsent, and each laptop that
+// has one in its cache sends it again.
+
+// ErrLost means that the survey's home had a file, and has lost it.
+var ErrLost = errors.New("a laptop that still has it sends it again with its next sync")
+
+func lostError(f value.File, host string) error {
+	return fmt.Errorf("%s was saved, but %s has lost it: %w", f, host, ErrLost)
+}
+
+// IsOnNoHost reports whether an error says that no host has a file.
+func IsOnNoHost(err error) bool { return errors.Is(err, ErrNotSent) || errors.Is(err, ErrLost) }
+
+func withoutLosses(entries remote.Ledger) remote.Ledger { return byLoss(entries, false) }
+
+func onlyLosses(entries remote.Ledger) remote.Ledger { return byLoss(entries, true) }
+
+func byLoss(entries remote.Ledger, lost bool) remote.Ledger {
+	return func(yield func(format.Shipment, error) bool) {
+		for s, err := range entries {
+			if (err != nil || (s.Kind == format.Lost) == lost) && !yield(s, err) {
+				return
+			}
+		}
+	}
+}
+
+// formerly returns what a remote's logs said before it was recovered, until the laptop has looked into that.
+func formerly(r *repo.Repo, stored repo.Remote) remote.Ledger {
+	var ledgers []remote.Ledger
+	for _, h := range stored.LostShipments {
+		ledgers = append(ledgers, remote.LedgerAt(r.Store, h))
+	}
+	return joined(ledgers...)
+}
+
+// lossesBetween returns the entries that call lost each file of one ledger which another doesn't speak of.
+func lossesBetween(before, now remote.Ledger) (losses []format.Shipment, err error) {
+	seen := map[format.FileKey]bool{}
+	err = eachWithLacking(before, now, func(s format.Shipment, lacking map[format.FileKey]bool) error {
+		loss := format.Shipment{List: s.List, Kind: format.Lost}
+		for _, key := range s.Keys {
+			if lacking[key] && !seen[key] {
+				seen[key] = true
+				loss.Keys = append(loss.Keys, key)
+			}
+		}
+		if len(loss.Keys) > 0 {
+			losses = append(losses, loss)
+		}
+		return nil
+	})
+	return losses, err
+}
+
+// LossesOf returns the entries that a recovered log needs beside these, by what a laptop knows the host to have had.
+func LossesOf(laptop *remote.Client, entries []format.Shipment) ([]format.Shipment, error) {
+	n, err := laptop.Repo.Metadata()
+	if err != nil || n.Remotes[laptop.Name].Role == repo.Carrier { // a laptop holds what only a carrier has
+		return nil, err
+	}
+	known := joined(entriesOf(laptop.Repo, n, laptop.Name), formerly(laptop.Repo, n.Remotes[laptop.Name]))
+	return lossesBetween(known, listed(entries))
+}
+
+// recordLosses adds to the log those that the laptop knows of, and it doesn't.
+func recordLosses(ctx context.Context, client *remote.Client, n *repo.Metadata) error {
+	stored := n.Remotes[client.Name]
+	if stored.Role == repo.Carrier {
+		return nil
+	}
+	losses, err := lossesBetween(formerly(client.Repo, stored), entriesOf(client.Repo, n, client.Name))
+	if len(losses) == 0 || err != nil {
+		return err
+	}
+	_, err = client.Amend(ctx, func(v *remote.View, _ history.Refs) (*format.Manifest, error) {
+		return client.WithShipments(ctx, v.Manifest, losses)
+	})
+	if err != nil {
+		return err
+	}
+	return client.NoteShipments(losses...)
+}
+
+// stillLost returns the files that a log calls lost, and that none of its shipments has.
+func stillLost(entries remote.Ledger) (map[format.FileKey]bool, error) {
+	losses, err := lossesBetween(onlyLosses(entries), withoutLosses(entries))
+	keys := map[format.FileKey]bool{}
+	for _, s := range losses {
+		for _, key := range s.Keys {
+			keys[key] = true
+		}
+	}
+	return keys, err
+}
+
+// CountLost counts the files that a remote is known to have lost, and not got back.
+func CountLost(r *repo.Repo, n *repo.Metadata, name string) (int, error) {
+	keys, err := stillLost(entriesOf(r, n, name))
+	return len(keys), err
+}
+
+// maybeLost yields the cached files that a host had before it was recovered.
+func maybeLost(r *repo.Repo, stored repo.Remote) iter.Seq2[value.File, error] {
+	return func(yield func(value.File, error) bool) {
+		if len(stored.LostShipments) == 0 {
+			return
+		}
+		err := sift(r.Files.All(filestore.Cached), itself, formerly(r, stored), func(f value.File, had bool) error {
+			if had && !yield(f, nil) {
+				return errStopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(value.File{}, err)
+		}
+	}
+}
+
+var errStopped = errors.New("the caller has had enough")
+
+// meetLosses has the log tell of what a host has lost, and owes again those of the files that the laptop has. It
+// reports whether there was anything to look into.
+func meetLosses(ctx context.Context, client *remote.Client) (met bool, err error) {
+	r := client.Repo
+	n, err := r.Metadata()
+	if err != nil || len(n.Remotes[client.Name].LostShipments) == 0 {
+		return false, err
+	}
+	if err := recordLosses(ctx, client, n); err != nil {
+		return true, err
+	}
+	if n, err = r.Metadata(); err != nil {
+		return true, err
+	}
+	return true, oweAgain(ctx, r, client.Name, n.Remotes[client.Name])
+}
+
+func oweAgain(ctx context.Context, r *repo.Repo, name string, was repo.Remote) error {
+	for files, err := range batches(maybeLost(r, was)) {
+		if err != nil {
+			return err
+		}
+		var debts []repo.Debt
+		for _, f := range files {
+			debts = append(debts, repo.Debt{File: f})
+		}
+		// The debts come first: a file that is held without one would be taken for unneeded, and never be looked for again.
+		if err := r.Owe(ctx, debts); err != nil {
+			return err
+		}
+		for _, f := range files {
+			if _, err := r.Files.Hold(f); err != nil {
+				return err
+			}
+		}
+	}
+	return r.ChangeMetadata(func(n *repo.Metadata) error {
+		if stored, ok := n.Remotes[name]; ok {
+			stored.LostShipments = slices.DeleteFunc(slices.Clone(stored.LostShipments), func(h chunk.Hash) bool { return slices.Contains(was.LostShipments, h) })
+			n.Remotes[name] = stored
+		}
+		return nil
+	})
+}
+
+// GiveUp takes all files that a former home had, and the new one lacks, for lost.
+func GiveUp(ctx context.Context, former string, home *remote.Client) error {
+	if err := home.Fetch(ctx); err != nil {
+		return err
+	}
+	err := home.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		stored := n.Remotes[home.Name]
+		stored.LostShipments = append(slices.Clone(stored.LostShipments), n.Remotes[former].Shipments)
+		n.Remotes[home.Name] = stored
+		return nil
+	})
+	if err == nil {
+		_, err = Send(ctx, home, chunk.Hash{}, nil)
+	}
+	return err
+}
