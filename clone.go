@@ -95,5 +95,5 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 	if err != nil {
 		return err
 	}
-	return audit.CatchUp(context.WithoutCancel(ctx), r, nil)
+	return audit.Begin(context.WithoutCancel(ctx), r)
 }

@@ -638,28 +638,6 @@ func TestASpareInvitationIsTheQuietWayBack(t *testing.T) {
 	ana.lands("")
 }
 
-func TestReclaimingIsTheLoudWayBack(t *testing.T) {
-	g := newGuild(t, nil)
-	ana := g.member(anaName)
-	found := g.stranger(carlaName)
-	check(found.db.Reclaim(t.Context()))
-	found.lands("UPDATE sites SET v = 'Exe'")
-	key := must(found.db.LaptopKey())[:16]
-	ana.warns("a key of carla@example.org", "from the laptop "+key+", which is no member's")
-	if text := fmt.Sprint(ana.send("").Warnings); strings.Contains(text, "no true signature") {
-		t.Error(text)
-	}
-	if len(ana.unproved()) == 0 {
-		t.Error("the log takes the claim for proof")
-	}
-	check(ana.db.BelieveMain())
-	found.lands("UPDATE sites SET v = 'Dart'")
-	ana.lands(note("a"))
-	ana.wantNoWarningsAtAll()
-	found.lands("")
-	found.wantNoWarningsAtAll()
-}
-
 func TestALaptopWithoutASettingsFolderIsWarned(t *testing.T) {
 	g := newGuild(t, nil)
 	ana := g.member(anaName)

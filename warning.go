@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/audit"
-	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 )
 
@@ -111,135 +109,6 @@ func (db *DB) SettleWarnings(ctx context.Context, keep bool) error {
 // BelieveMain ends the warnings on this copy alone, which from then on takes the rules and the members as main has them.
 // It is for one who has heard from a curator, by another way, that all is well.
 func (db *DB) BelieveMain() error { return audit.Believe(db.repo) }
-
-// Reclaim is the way back for a curator when no curator's laptop is admitted any more. It admits this laptop under its
-// author's address and revokes that person's other keys, on the host and at once. It takes a bucket key that may delete
-// packs. Nothing proves such a claim, so every other laptop warns of it until its user calls BelieveMain.
-//
-// It also puts back the rules and the members that this copy warns of. So it serves a curator whom somebody has shut
-// out. The other laptops still know her key, and the warnings stay until she calls SettleWarnings.
-func (db *DB) Reclaim(ctx context.Context) (err error) {
-	notes, err := db.repo.Metadata()
-	if err != nil {
-		return err
-	}
-	home := notes.HomeRemote()
-	for range rejectTries {
-		if err = db.reclaim(ctx, home); !errors.Is(err, ErrNotFastForward) {
-			break
-		}
-	}
-	if err == nil {
-		_, err = db.fetch(ctx, home)
-	}
-	if err != nil {
-		return err
-	}
-	return db.believeOwnClaim(ctx)
-}
-
-// believeOwnClaim is BelieveMain, unless this laptop is a curator's without that.
-func (db *DB) believeOwnClaim(ctx context.Context) error {
-	w, err := db.repo.View()
-	if err != nil {
-		return err
-	}
-	who, err := db.sign(w)
-	if err != nil {
-		return err
-	}
-	trusted, _, err := audit.Trusted(ctx, w)
-	if err != nil || db.requireCuratorUnder(trusted, "", who.Author) == nil {
-		return err
-	}
-	return db.BelieveMain()
-}
-
-func (db *DB) reclaim(ctx context.Context, home string) error {
-	if _, err := db.fetch(ctx, home); err != nil {
-		return err
-	}
-	w, err := db.repo.View()
-	if err != nil {
-		return err
-	}
-	c, err := db.claim(ctx, w)
-	if err != nil {
-		return err
-	}
-	return db.onRemote(ctx, home, func(client *remote.Client) error {
-		if err := client.RequireKeepersKey(ctx); err != nil {
-			return err
-		}
-		_, err := client.Push(ctx, repo.MainBranch, c)
-		return err
-	})
-}
-
-// claim returns the commit that Reclaim puts on main.
-func (db *DB) claim(ctx context.Context, w *repo.Work) (*history.Commit, error) {
-	who, err := db.sign(w)
-	if err != nil {
-		return nil, err
-	}
-	trusted, checked, err := audit.Trusted(ctx, w)
-	if !checked || !trusted.NamesProved {
-		return nil, errors.Join(err, errors.New("names are not proved in this survey, so nobody is locked out"))
-	}
-	rows, err := db.claimedRows(trusted, who.Author)
-	if err != nil {
-		return nil, err
-	}
-	findings, err := audit.Findings(w.Metadata)
-	if err != nil {
-		return nil, err
-	}
-	if len(rows)+len(findings) == 0 {
-		return nil, errors.New("this laptop is a curator's already")
-	}
-	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
-	if err != nil {
-		return nil, err
-	}
-	draft := history.Draft{
-		Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: "Reclaim the survey",
-		Fields: history.Fields{{Tag: history.TagMembers}},
-	}
-	if draft.Data, err = w.Repo.Graph.Snapshot(ctx, shared); err != nil {
-		return nil, err
-	}
-	if draft.Data, err = audit.PutRight(ctx, w.Repo.Graph, draft.Data, findings); err != nil {
-		return nil, err
-	}
-	if draft.Data, err = members.Put(ctx, draft.Data, rows...); err != nil {
-		return nil, err
-	}
-	return w.Repo.Graph.Write(ctx, draft)
-}
-
-// claimedRows returns those that make this laptop a curator's only one, or none if it is one of theirs already.
-func (db *DB) claimedRows(trusted rules.Rules, author string) ([]members.Row, error) {
-	if !trusted.Trusts(author) {
-		return nil, db.requireCuratorUnder(trusted, "reclaim a survey", author)
-	}
-	key, err := db.repo.OwnKey()
-	if err != nil {
-		return nil, err
-	}
-	own := members.Row{Address: members.Address(author), Key: key, Name: members.Name(author), Kind: members.Admitted}
-	person, err := trusted.Members.Person(own.Address)
-	if person.MaySign(key) || err != nil {
-		return nil, err
-	}
-	if owner, err := trusted.Members.OwnerOf(key); owner != "" && owner != own.Address || err != nil {
-		return nil, errors.Join(err, fmt.Errorf("%w reclaim a survey, and this laptop is listed under %s", ErrNotCurator, owner))
-	}
-	rows := slices.Clone(person)
-	for i := range rows {
-		rows[i].Revoked = true
-	}
-	return append(rows, own), nil
-}
 
 // A nameMarker marks the commits whose authors' names no key proves. It marks none unless names are proved.
 type nameMarker struct {

@@ -36,6 +36,20 @@ A laptop that finds something takes it all the same, and warns. Refusing would s
 
 Checking 1,000 syncs, or 6,879 commits, took 0.3 to 0.43 s of CPU on a busy machine. About 56% of that was Ed25519, at 54 µs a signature. The check now runs while the rest downloads.
 
+## The way back
+
+At first `members reclaim` needed only a bucket key that may delete, and every laptop warned of it. On a folder that key is everybody's, so a second login made anybody the curator.
+
+| option | why not, or why |
+| --- | --- |
+| Only a spare invitation, or a recovery code | It stays, as the quick way. But a curator who kept it on the lost laptop has no way back |
+| A claim that counts after two weeks, unless a curator objects | A folder's clock is the claimant's own, and a curator can be in the field for longer |
+| Move the survey to a new host, and invite everybody again | Safe, but 1,200 people must act, and all photos must be copied |
+| **Several members sign that the new laptop is hers** | Chosen. It needs nothing beforehand, every laptop can check it, and the log names who vouched |
+
+Only the first and the last were built. One voucher is never enough, so a survey of two people has only the spare.
+A claim that was vouched for is final. If the old laptop could object, so could its thief.
+
 ## What went wrong
 
 - **A revocation waited with the forgery that it was meant to stop.** The curator had taken forged work from a stick, and revoked its maker on top of that. Her whole backlog waited, and rejecting it dropped the revocation.

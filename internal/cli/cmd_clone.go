@@ -19,6 +19,7 @@ func (a *app) cloneCommand() *cobra.Command {
 			dir := a.path(args[1])
 			db, err := tabletrail.Clone(cmd.Context(), args[0], dir, o)
 			if err == nil {
+				a.tellWhatLandedWrongly(db)
 				err = db.Close()
 			}
 			if err != nil {

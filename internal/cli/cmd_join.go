@@ -29,6 +29,7 @@ An invitation admits one laptop: the first whose work lands with it.`,
 			if err != nil {
 				return err
 			}
+			a.tellWhatLandedWrongly(db)
 			_ = db.Remember() // the page then just doesn't offer it
 			if err := db.Close(); err != nil {
 				return err

@@ -43,7 +43,7 @@ version, and how many of their rows wait. It needs no network, and is as of the 
 		}),
 	}
 	cmd.Flags().UintVar(&quiet, "quiet", 0, "only those from whom no work has arrived for this many `days`")
-	cmd.AddCommand(a.revokeCommand(), a.admitCommand(), a.laptopKeyCommand(), a.settleCommand(), a.reclaimCommand())
+	cmd.AddCommand(a.revokeCommand(), a.admitCommand(), a.laptopKeyCommand(), a.settleCommand(), a.vouchCommand(), a.reclaimCommand())
 	return cmd
 }
 
@@ -185,28 +185,6 @@ once a curator has told them by another way that all is well.`,
 	return cmd
 }
 
-func (a *app) reclaimCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "reclaim",
-		Short: "Get back in when no curator's laptop is left",
-		Long: `Admit this laptop under a curator's address, which it must sign with, and revoke that curator's other laptops.
-It takes the bucket key that may clean up. Nothing proves such a claim, so every other laptop warns of it until its
-user runs 'members settle --here'. A spare invitation to yourself, kept in a safe place, spares you all this.`,
-		Example: "  tabletrail members reclaim",
-		Args:    cobra.NoArgs,
-		RunE: a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
-			if err := db.Reclaim(ctx); err != nil {
-				return err
-			}
-			key, err := db.LaptopKey()
-			if err != nil {
-				return err
-			}
-			return a.report(map[string]string{"key": key}, "this laptop, %.16s, is now a curator's. Sync, and tell the staff that the claim is yours", key)
-		}),
-	}
-}
-
 // shareMembers lands a change to the members if it can, and otherwise says what is left to do.
 func (a *app) shareMembers(ctx context.Context, db *tabletrail.DB) bool {
 	ctx, cancel := context.WithTimeout(ctx, shareMembersFor)
@@ -255,6 +233,7 @@ func (a *app) tellNamesProved(ctx context.Context, db *tabletrail.DB) {
 	if len(outside) > 0 {
 		a.tell("Not admitted yet, so their work will wait: %s. See 'tabletrail members admit'.", some(outside))
 	}
+	a.tell("Invite yourself too, and keep that file away from this laptop: it is the quickest way back if the laptop is lost.")
 	if !slices.ContainsFunc(all, func(m tabletrail.Member) bool { return m.Role == "curator" }) {
 		a.tell("No curators are named, so every member may invite, revoke and review: see 'tabletrail rule curators'.")
 	}
@@ -271,6 +250,17 @@ func (a *app) tellCuratorsLaptops(m tabletrail.Member) {
 		case "asks":
 			a.tell("If %[1]s is a laptop of the curator %[2]s, confirm it: 'tabletrail members admit %[2]s --key %[1]s'.", laptop.Key, m.Email)
 		}
+	}
+}
+
+func (a *app) tellWhatLandedWrongly(db *tabletrail.DB) {
+	state, err := db.State()
+	if err != nil {
+		return
+	}
+	warnings, _ := state.Warnings() // status tells of a failure
+	for _, line := range warningLines(warnings) {
+		a.tell("%s", line)
 	}
 }
 

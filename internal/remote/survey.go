@@ -3,7 +3,6 @@ package remote
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
@@ -39,14 +38,4 @@ func Holds(ctx context.Context, b bucket.Bucket, identities ...format.ID) error 
 		}
 	}
 	return nil
-}
-
-// RequireKeepersKey returns an error unless the bucket key may delete packs, as the one for cleanup does. It deletes
-// a name that was never used.
-func (client *Client) RequireKeepersKey(ctx context.Context) error {
-	err := client.Bucket.Delete(ctx, format.FileName{ID: client.NewID()}.String())
-	if errors.Is(err, bucket.ErrDenied) {
-		return fmt.Errorf("this takes the bucket key that is kept for cleanup: %w", err)
-	}
-	return err
 }

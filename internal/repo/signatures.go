@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"sync"
 
@@ -40,12 +41,17 @@ func (r *Repo) savedSignatures() (chunk.Hash, error) {
 	return r.book.root, nil
 }
 
-// OwnKey returns the key that signs this user's commits.
-func (r *Repo) OwnKey() (signature.Key, error) {
+// SigningKey returns the key that signs this user's commits.
+func (r *Repo) SigningKey() (ed25519.PrivateKey, error) {
 	if r.signer.Key == nil {
-		return "", errors.New("this program signs nothing")
+		return nil, errors.New("this program signs nothing")
 	}
-	private, err := r.signer.Key()
+	return r.signer.Key()
+}
+
+// OwnKey returns its public half.
+func (r *Repo) OwnKey() (signature.Key, error) {
+	private, err := r.SigningKey()
 	if err != nil {
 		return "", err
 	}

@@ -106,7 +106,7 @@ func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
 }
 
 func (h *hearing) hearOne(gate *members.Gate, inForce rules.Rules, c *history.Commit) error {
-	doubt, err := h.doubtOf(gate, c)
+	doubt, err := h.doubtOf(gate, inForce, c)
 	if doubt != "" || err != nil {
 		if h.doubts[c.Hash] != "" { // or else it has passed under the earlier rules
 			h.doubts[c.Hash] = doubt
@@ -123,11 +123,14 @@ func (h *hearing) hearOne(gate *members.Gate, inForce rules.Rules, c *history.Co
 	return nil
 }
 
-func (h *hearing) doubtOf(gate *members.Gate, c *history.Commit) (string, error) {
+func (h *hearing) doubtOf(gate *members.Gate, inForce rules.Rules, c *history.Commit) (string, error) {
 	if len(c.Parents) == 0 {
 		return "the start of another survey", nil
 	}
 	if repeats, err := members.RepeatsItsWork(h.graph, c); repeats || err != nil {
+		return "", err
+	}
+	if vouched, err := gate.IsVouchedFor(c); vouched && inForce.Trusts(c.Author) || err != nil {
 		return "", err
 	}
 	return gate.Doubt(c)

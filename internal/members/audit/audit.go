@@ -128,6 +128,25 @@ func CatchUp(ctx context.Context, r *repo.Repo, was *history.Commit) error {
 	return save(w, a.record)
 }
 
+// mostHeightForClone bounds the history that a new clone checks, so that age costs it nothing.
+const mostHeightForClone = 5000
+
+// Begin is CatchUp for a new clone. It checks all of a short history, and takes a long one as it is.
+func Begin(ctx context.Context, r *repo.Repo) error {
+	w, err := r.View()
+	if err != nil {
+		return err
+	}
+	main, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if main != nil && main.Height <= mostHeightForClone && w.Data.Catalog.Table(table.KeysTable) != nil {
+		_, err = All(ctx, r, false)
+	}
+	if err != nil {
+		return err
+	}
+	return CatchUp(ctx, r, nil)
+}
+
 func recordToGoOn(ctx context.Context, w *repo.Work, was *history.Commit) (rec record, due bool, err error) {
 	main, err := w.RemoteHead(repo.Survey, repo.MainBranch)
 	if main == nil {

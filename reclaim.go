@@ -1,0 +1,218 @@
+package tabletrail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/audit"
+	"tabletrail/internal/members/signature"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+)
+
+// Vouch returns this copy's author's word that the laptop with a key is a curator's. It is a code for that curator to
+// give to Reclaim, and is no secret. If the author's own laptop is not listed yet, it commits that: see ShareMembers.
+func (db *DB) Vouch(ctx context.Context, curator, key string) (code string, err error) {
+	claim := members.Claim{Address: members.Address(curator), Key: signature.Key(strings.ToLower(key))}
+	if !claim.Key.IsWhole() {
+		return "", errors.New("give all 64 digits of the new laptop's key")
+	}
+	err = db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
+		trusted, err := trustedRules(ctx, w)
+		if err != nil {
+			return err
+		}
+		if !trusted.Trusts(claim.Address) {
+			return fmt.Errorf("%s is no curator: a curator can invite them again", claim.Address)
+		}
+		if err := db.requireMember(ctx, w, who); err != nil {
+			return err
+		}
+		private, err := db.repo.SigningKey()
+		if err != nil {
+			return err
+		}
+		vouch, err := trusted.Members.Vouch(claim, members.Address(who.Author), private)
+		code = string(vouch)
+		return err
+	})
+	return code, err
+}
+
+// requireMember returns an error unless this laptop is admitted under its author's address, once it has joined.
+func (db *DB) requireMember(ctx context.Context, w *repo.Work, who repo.Authorship) error {
+	if err := w.Join(ctx, who); err != nil {
+		return err
+	}
+	key, err := db.repo.OwnKey()
+	if err != nil {
+		return err
+	}
+	person, err := members.RosterOf(w.Data).Person(members.Address(who.Author))
+	if person.MaySign(key) || err != nil {
+		return err
+	}
+	return fmt.Errorf("only a member can vouch, and this laptop is not admitted under %s", members.Address(who.Author))
+}
+
+// trustedRules returns main's, less the changes that this copy warns of.
+func trustedRules(ctx context.Context, w *repo.Work) (rules.Rules, error) {
+	trusted, checked, err := audit.Trusted(ctx, w)
+	if err == nil && (!checked || !trusted.NamesProved) {
+		err = errors.New("names are not proved in this survey, so nobody is locked out")
+	}
+	return trusted, err
+}
+
+// Reclaim is the way back for a curator whose laptops are lost. It admits this laptop under its author's address and
+// revokes that person's other keys, on the host and at once. That takes the codes that Vouch gave to enough members.
+// Otherwise the error wraps ErrNotCurator, and says how many.
+//
+// It also puts back the rules and the members that this copy warns of. So it serves a curator whom somebody has shut
+// out. She needs no codes, since the other laptops still know her key. The warnings stay until she calls SettleWarnings.
+func (db *DB) Reclaim(ctx context.Context, codes ...string) (err error) {
+	if len(codes) > members.MostVouches {
+		return fmt.Errorf("give at most %d codes", members.MostVouches)
+	}
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	home := notes.HomeRemote()
+	vouches := convertAll(codes, func(code string) members.Vouch { return members.Vouch(code) })
+	for range rejectTries {
+		if err = db.reclaim(ctx, home, vouches); !errors.Is(err, ErrNotFastForward) {
+			break
+		}
+	}
+	if err == nil {
+		_, err = db.fetch(ctx, home)
+	}
+	return err
+}
+
+func (db *DB) reclaim(ctx context.Context, home string, vouches []members.Vouch) error {
+	if _, err := db.fetch(ctx, home); err != nil {
+		return err
+	}
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	c, err := db.claim(ctx, w, vouches)
+	if err != nil {
+		return err
+	}
+	return db.onRemote(ctx, home, func(client *remote.Client) error {
+		_, err := client.Push(ctx, repo.MainBranch, c)
+		return err
+	})
+}
+
+// claim returns the commit that Reclaim puts on main.
+func (db *DB) claim(ctx context.Context, w *repo.Work, vouches []members.Vouch) (*history.Commit, error) {
+	who, err := db.sign(w)
+	if err != nil {
+		return nil, err
+	}
+	trusted, err := trustedRules(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	rows, vouchers, err := db.claimedRows(trusted, who.Author, vouches)
+	if err != nil {
+		return nil, err
+	}
+	findings, err := audit.Findings(w.Metadata)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows)+len(findings) == 0 {
+		return nil, errors.New("this laptop is a curator's already")
+	}
+	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
+	if err != nil {
+		return nil, err
+	}
+	draft := history.Draft{
+		Parents: []*history.Commit{shared}, Author: who.Author, Time: who.Time, Message: "Reclaim the survey",
+		Fields: history.Fields{members.ClaimField(vouches)},
+	}
+	if len(vouchers) > 0 {
+		draft.Message += ", on the word of " + strings.Join(vouchers, ", ")
+	}
+	if draft.Data, err = w.Repo.Graph.Snapshot(ctx, shared); err != nil {
+		return nil, err
+	}
+	if draft.Data, err = audit.PutRight(ctx, w.Repo.Graph, draft.Data, findings); err != nil {
+		return nil, err
+	}
+	if draft.Data, err = members.Put(ctx, draft.Data, rows...); err != nil {
+		return nil, err
+	}
+	return w.Repo.Graph.Write(ctx, draft)
+}
+
+// claimedRows returns those that make this laptop a curator's only one, and who has vouched for that. There are none if
+// it is one of theirs already.
+func (db *DB) claimedRows(trusted rules.Rules, author string, vouches []members.Vouch) (rows []members.Row, vouchers []string, err error) {
+	if !trusted.Trusts(author) {
+		return nil, nil, db.requireCuratorUnder(trusted, "reclaim a survey", author)
+	}
+	key, err := db.repo.OwnKey()
+	if err != nil {
+		return nil, nil, err
+	}
+	own := members.Row{Address: members.Address(author), Key: key, Name: members.Name(author), Kind: members.Admitted}
+	person, err := trusted.Members.Person(own.Address)
+	if person.MaySign(key) || err != nil {
+		return nil, nil, err
+	}
+	if owner, err := trusted.Members.OwnerOf(key); owner != "" && owner != own.Address || err != nil {
+		return nil, nil, errors.Join(err, fmt.Errorf("%w reclaim a survey, and this laptop is listed under %s", ErrNotCurator, owner))
+	}
+	if vouchers, err = enoughVouchers(trusted.Members, members.Claim{Address: own.Address, Key: key}, vouches); err != nil {
+		return nil, nil, err
+	}
+	rows = slices.Clone(person)
+	for i := range rows {
+		rows[i].Revoked = true
+	}
+	return append(rows, own), vouchers, nil
+}
+
+// A VouchesNeeded is the error of a Reclaim that too few have vouched for. It wraps ErrNotCurator.
+type VouchesNeeded struct {
+	// Address and Key are what members give to Vouch.
+	Address, Key string
+	// Needed people must vouch, of whom Given have. Able counts all who could.
+	Needed, Given, Able int
+}
+
+func (e *VouchesNeeded) Unwrap() error { return ErrNotCurator }
+
+func (e *VouchesNeeded) Error() string {
+	text := fmt.Sprintf("nothing proves that this laptop is one of %s: that takes the word of %d other members, and has that of %d", e.Address, e.Needed, e.Given)
+	if e.Able < e.Needed {
+		text += fmt.Sprintf(". The survey has only %d so far", e.Able)
+	}
+	return text
+}
+
+func enoughVouchers(roster members.Roster, claim members.Claim, vouches []members.Vouch) ([]string, error) {
+	vouchers, err := roster.Vouchers(claim, vouches)
+	if err != nil {
+		return nil, err
+	}
+	needed, able, err := roster.VouchersNeeded(claim.Address)
+	if len(vouchers) < needed && err == nil {
+		err = &VouchesNeeded{Address: claim.Address, Key: string(claim.Key), Needed: needed, Given: len(vouchers), Able: able}
+	}
+	return vouchers, err
+}
