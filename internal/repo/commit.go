@@ -130,6 +130,9 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if draft.Data, err = moves.Prune(ctx, w.Repo.Graph, w.Data, draft, !w.Merge.IsZero()); err != nil {
 		return err
 	}
+	if draft.Fields, err = moves.WithTies(ctx, w.Repo.Graph, draft); err != nil {
+		return err
+	}
 	if draft.Fields, err = w.withSamplesChecked(draft.Fields); err != nil {
 		return err
 	}

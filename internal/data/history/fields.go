@@ -38,6 +38,8 @@ const (
 	TagJoins   Tag = 51 // it lists the key of a laptop that was invited
 	TagSettles Tag = 52 // a curator has dealt with the warnings about its ancestors
 	TagMembers Tag = 53 // it only invites, admits or revokes people
+
+	TagTies Tag = 57 // it goes back, and names the commits that moved the rows which it brings back
 )
 
 // A Field is a fact that a commit records beside its edits. A field whose tag this release doesn't know is kept,

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 )
 
@@ -22,10 +23,13 @@ func FactsOf(commits []*Commit, later Fields) Fields {
 	}
 	var facts Fields
 	for _, f := range append(all, later...) {
+		if f.Tag == TagWentBack && slices.ContainsFunc(commits, func(c *Commit) bool { return bytes.Equal(f.Bytes, c.Hash[:]) }) {
+			f.Bytes = nil // no other laptop will have the commit that it reverted
+		}
 		same := func(other Field) bool {
 			return other.Tag == f.Tag && other.Table == f.Table && string(other.Bytes) == string(f.Bytes) && slices.Equal(other.Trees, f.Trees)
 		}
-		if !slices.Contains([]Tag{TagMoves, TagFileAct, TagOnlyDecided, TagVerdict, TagRows, TagDeleted}, f.Tag) && !slices.ContainsFunc(facts, same) {
+		if !slices.Contains([]Tag{TagMoves, TagFileAct, TagOnlyDecided, TagVerdict, TagRows, TagDeleted, TagTies}, f.Tag) && !slices.ContainsFunc(facts, same) {
 			facts = append(facts, f)
 		}
 	}

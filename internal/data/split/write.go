@@ -171,7 +171,7 @@ func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft
 	}
 	holding.Waits = true
 	second.Message = "Held for review: " + what
-	second.Fields = importsIn(work).With(holding.Field())
+	second.Fields = sourcesOf(work).With(holding.Field())
 	second.Data, err = b.held.withMoves(ctx, d.tip.Edit(), true)
 	return [2]history.Draft{first, second}, err
 }
@@ -218,10 +218,10 @@ func (s *selection) saveReasons(ctx context.Context, env *table.Env) (tree.Tree,
 	})
 }
 
-// importsIn returns the records of the files that some commits imported.
-func importsIn(work []*history.Commit) (facts history.Fields) {
+// sourcesOf returns the records of where some commits took rows from: files, and older versions.
+func sourcesOf(work []*history.Commit) (facts history.Fields) {
 	for _, c := range work {
-		facts = append(facts, c.Fields.Tagged(history.TagImport)...)
+		facts = facts.With(c.Fields.Tagged(history.TagImport)...).With(c.Fields.Tagged(history.TagTies)...)
 	}
 	return facts
 }

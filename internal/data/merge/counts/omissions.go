@@ -74,8 +74,8 @@ func (b *Book) readOmissions() error {
 }
 
 func (b *Book) readRevert(c *history.Commit) error {
-	reverted, err := b.graph.Load(c.Reverted())
-	if err == nil {
+	reverted, err := b.graph.Ancestry(c).Find(c.Reverted())
+	if reverted != nil {
 		b.omit(nil, omission{by: c, left: func() ([]*history.Commit, error) { return []*history.Commit{reverted}, nil }})
 	}
 	return err

@@ -1,7 +1,9 @@
 package moves
 
 import (
+	"cmp"
 	"context"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -161,10 +163,13 @@ type merger struct {
 	grew bool
 	// all are the moves in all of each side's commits, once they are needed.
 	all [3]*Route
+	// wentBack reports whether either side has reverted or restored anything.
+	wentBack func() (bool, error)
 }
 
 func start(ctx context.Context, in Input) (_ *merger, err error) {
 	m := &merger{Input: in, shelf: rowops.EmptyTree(in.Graph.Env).Edit(), shelved: map[chunk.Hash]place{}}
+	m.wentBack = sync.OnceValues(m.findGoingBack)
 	byLayout := map[string]*tracker{}
 	for _, t := range in.Tables {
 		byLayout[t.Name] = &tracker{Table: t, merger: m}
@@ -186,31 +191,10 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 	return m, ctx.Err()
 }
 
-// allMoves returns the moves in all of a side's commits.
-func (m *merger) allMoves(side Side) (*Route, error) {
-	if m.all[side] != nil {
-		return m.all[side], nil
-	}
-	commits, err := m.Commits(side, history.Moving())
-	if err != nil {
-		return nil, err
-	}
-	m.all[side] = m.Routes[side].Then(&Route{})
-	for _, c := range commits {
-		m.all[side].addCommit(c, false)
-	}
-	if side == Ours {
-		for _, root := range m.Earlier() {
-			m.all[side].add(root, false)
-		}
-	}
-	return m.all[side], nil
-}
-
 // trackAll tracks keys and judges their rows, until that calls for no more keys.
 func (m *merger) trackAll(ctx context.Context) error {
 	for _, t := range m.tables {
-		if err := t.trackContested(ctx); err != nil {
+		if err := cmp.Or(t.trackContested(ctx), t.trackRevivals(ctx)); err != nil {
 			return err
 		}
 	}

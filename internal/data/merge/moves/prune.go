@@ -49,7 +49,7 @@ func Rebase(ctx context.Context, g *history.Graph, base, head *history.Commit, d
 	if err != nil || route.IsEmpty() {
 		return data, err
 	}
-	return (&pruner{graph: g, route: route}).prune(ctx, base, data)
+	return (&pruner{graph: g, route: route, sources: []*history.Commit{base}}).prune(ctx, base, data)
 }
 
 // A pruner makes one tree of a route's moves.

@@ -3,10 +3,14 @@ package moves
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A table that is taken whole from another version has its rows under that version's keys. The moves that lead there
@@ -15,45 +19,124 @@ import (
 // Retrace returns a working set on top of head, in which tables were put back as they are in commit to, with the moves
 // that this made. picked says which tables, and is nil for all.
 func Retrace(ctx context.Context, g *history.Graph, head, to *history.Commit, restored table.Snapshot, picked func(*table.Layout) bool) (table.Snapshot, error) {
-	route, err := Between(g, Position{Commit: head}, Position{Commit: to})
-	if err != nil {
+	route, errRoute := Between(g, Position{Commit: head}, Position{Commit: to})
+	before, err := g.Snapshot(ctx, head)
+	if err := errors.Join(errRoute, err); err != nil {
 		return restored, err
 	}
 	e := restored.Edit()
-	for _, l := range restored.Catalog.Tables {
-		if picked != nil && !picked(l) {
+	for i, source := range table.MatchTables(before.Catalog, restored.Catalog) {
+		r := retracer{graph: g, now: restored.At(i), was: rowops.EmptyTree(g.Env)}
+		if picked != nil && !picked(r.now.Layout) {
 			continue
 		}
-		if err := e.ForgetMoves(ctx, l); err != nil {
+		if source >= 0 {
+			r.was, err = keysFor(ctx, g.Env, before.At(source), r.now.Layout)
+		}
+		commits, errCommits := editorsBetween(g, head, to, r.now.Layout)
+		if err := errors.Join(err, errCommits); err != nil {
 			return restored, err
 		}
-		if err := cmp.Or(route.Repeat(e, l), replaceReusedKeys(ctx, g, e, l, head, to)); err != nil {
+		changes, err := r.changes(ctx, route, commits)
+		if err := cmp.Or(err, e.ForgetMoves(ctx, r.now.Layout), e.RecordMoves(r.now.Layout, changes...)); err != nil {
 			return restored, err
 		}
 	}
 	return e.Snapshot(ctx)
 }
 
-// replaceReusedKeys records that another row has come to each key which was used again between two commits.
-func replaceReusedKeys(ctx context.Context, g *history.Graph, e *table.Editor, l *table.Layout, a, b *history.Commit) error {
-	for _, pair := range [...][2]*history.Commit{{a, b}, {b, a}} {
-		commits, err := g.Ancestry(pair[0]).MissingOf(history.Editing(history.RefTo(l)), pair[1])
-		for i := len(commits) - 1; i >= 0 && err == nil; i-- {
-			if putsBack(commits[i]) { // which goes back over the work behind it
-				var work []*history.Commit
-				work, err = g.WorkBehind(commits[i])
-				commits = slices.Insert(commits, i, work...)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		changes, err := (&Route{env: g.Env}).Changes(ctx, g, commits, table.TableDelta{To: l})
-		if err := cmp.Or(err, e.RecordMoves(l, changes...)); err != nil {
-			return err
+// editorsBetween returns the commits that may have edited a table on the way from one commit to another.
+func editorsBetween(g *history.Graph, a, b *history.Commit, l *table.Layout) ([]*history.Commit, error) {
+	shared, err := g.Common([]*history.Commit{a}, []*history.Commit{b})
+	if err != nil {
+		return nil, err
+	}
+	commits, err := shared.MissingOf(history.Editing(history.RefTo(l)), a, b)
+	for _, c := range commits {
+		if err == nil && c.Holding() != nil { // which goes over the work behind it again
+			var work []*history.Commit
+			work, err = g.WorkBehind(c)
+			commits = append(commits, work...)
 		}
 	}
-	return nil
+	return history.Union(commits), err
+}
+
+// A retracer works out which rows of a restored table are the head's.
+type retracer struct {
+	graph *history.Graph
+	now   table.Table
+	// was has the head's rows.
+	was   tree.Tree
+	trail *Trail
+}
+
+// changes returns the changes of key that lead to the restored table. A row is known to be one of the head's only if none
+// of the commits in between inserted a row under any key on its way. Any other takes the place of what the head has.
+func (r *retracer) changes(ctx context.Context, route *Route, commits []*history.Commit) (changes []table.KeyChange, err error) {
+	if r.trail, err = route.Trail(r.now.Layout); err != nil {
+		return nil, err
+	}
+	inserted, err := r.insertedKeys(ctx, commits)
+	if err != nil {
+		return nil, err
+	}
+	changes, err = r.trail.Changes()
+	for i := 0; i < len(changes) && err == nil; i++ {
+		var path [][]byte
+		path, err = r.trail.path(changes[i].From)
+		if slices.ContainsFunc(path, func(key []byte) bool { return inserted[string(key)] }) {
+			changes[i] = table.Replacement(changes[i].To)
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(inserted)) {
+		changes = append(changes, table.Replacement([]byte(key)))
+	}
+	return changes, err
+}
+
+// insertedKeys returns the keys under which some commits inserted a row, and which a row left, came to or changed under.
+func (r *retracer) insertedKeys(ctx context.Context, commits []*history.Commit) (map[string]bool, error) {
+	inserted := map[string]bool{}
+	before := r.was.Edit().Finder()
+	after := r.now.Rows.Edit().Finder()
+	for _, c := range commits {
+		for edit, err := range insertsOf(ctx, r.graph, c, r.now.Layout) {
+			if err != nil {
+				return nil, err
+			}
+			was, had, errWas := before.Get(edit.Key)
+			now, has, errNow := after.Get(edit.Key)
+			moved, err := r.trail.Touches(edit.Key)
+			if err := errors.Join(errWas, errNow, err); err != nil {
+				return nil, err
+			}
+			if moved || had && has && !rowops.Same(was, now) {
+				inserted[string(edit.Key)] = true
+			}
+		}
+	}
+	return inserted, nil
+}
+
+// insertsOf yields the edits by which a commit's author gave a table new rows.
+func insertsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
+	return rowops.Lazily(func() (tree.Changes, error) {
+		to, err := converterFrom(g, c, l)
+		if to == nil || len(c.Parents) > 1 && c.Resolutions.IsZero() || c.Holding() != nil {
+			return nil, err
+		}
+		moves, err := respelled(g.Env, c.Fields.Moves(), to)
+		return func(yield func(tree.Change, error) bool) {
+			for edit, err := range editsOf(ctx, g, c, l) {
+				move, moved, errMoves := moves.Get(edit.Key)
+				isNew := edit.New != nil && (moved && move.Came == nil || !moved && edit.Old == nil)
+				if err := errors.Join(err, errMoves); (isNew || err != nil) && !yield(edit, err) {
+					return
+				}
+			}
+		}, err
+	})
 }
 
 // Repeat records the route's net moves in one table.

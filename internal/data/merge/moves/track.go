@@ -213,10 +213,8 @@ func (t *tracker) trackLostMoves() error {
 		return err
 	}
 	for _, key := range t.Contested {
-		ours, errOurs := t.ties[Ours].Touches(key)
-		theirs, errTheirs := t.ties[Theirs].Touches(key)
-		err := errors.Join(errOurs, errTheirs)
-		if err == nil && (ours || theirs) {
+		tied, err := t.isTied(key)
+		if tied {
 			err = t.track(key)
 		}
 		if err != nil {
@@ -350,7 +348,7 @@ func (t *tracker) findTies() error {
 		if err != nil {
 			return err
 		}
-		if t.ties[side], err = t.trailOn(all, side); err != nil {
+		if t.ties[side], err = all.Trail(t.Layout, t.Layouts[side]...); err != nil {
 			return err
 		}
 	}
