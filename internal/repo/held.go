@@ -108,6 +108,11 @@ func (w *Work) reviewHolding(ctx context.Context, c *history.Commit) (*history.C
 // that what has landed is undone, and what waits is withdrawn.
 func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit, who Authorship) (MergeOutcome, error) {
 	entangled := fmt.Errorf("rows of %s wait for review, with others that clash: it can be reverted once those are settled", c.Hash.Short())
+	// Held definitions are put back as they were. If others have changed some since, the withdrawal may undo nothing.
+	held, err := w.Repo.Graph.Load(review.Parents[0])
+	if err != nil || c.Catalog != parent.Catalog && held.Catalog != w.Head.Catalog {
+		return MergeOutcome{}, cmp.Or(err, entangled)
+	}
 	aside := *w
 	if err := aside.MoveTo(ctx, review); err != nil {
 		return MergeOutcome{}, err
