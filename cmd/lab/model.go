@@ -40,7 +40,7 @@ func searchCommand(use, about string, run func(ctx context.Context, s *play.Sear
 		}
 		s.Report(os.Stdout)
 		fmt.Println("it took", time.Since(start).Round(time.Second))
-		if len(s.Failed) > 0 {
+		if len(s.Failed) > 0 || len(s.Excesses) > 0 {
 			return errWrong
 		}
 		return unlessJudged(ctx.Err())
@@ -60,6 +60,9 @@ func sweepCommand() *cobra.Command {
 		}
 		with = slices.DeleteFunc(with, func(name string) bool { return slices.Contains(without, name) })
 		s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.Invent(seed, with) })
+		if slices.Equal(with, play.Features()) {
+			s.Excesses = s.Shares.Excesses()
+		}
 		return nil
 	})
 	cmd.Args = cobra.NoArgs

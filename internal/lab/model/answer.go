@@ -4,10 +4,10 @@ import "slices"
 
 // An Answer is a conflict row, and what someone said to it.
 type Answer struct {
-	// Rows are those that it was about. Unless it was about one cell, it may also change any that share keys or
-	// references with them, or Everything.
-	Rows       []string
-	Everything bool
+	// Rows are those that it was about, and Only the one column of them, if it named one. Unless it was about one cell, it
+	// may also reach rows that share keys or references with them. Those may come or go whole, or get another key or parent.
+	Rows []string
+	Only string
 
 	// Column is set if it was about one cell. Shown then has the values or sightings that it showed for either side or
 	// the base, and Chosen those that the answer asked for.
@@ -16,8 +16,10 @@ type Answer struct {
 	// StillHeld has what ours lacked only because it waits on another branch of the same review, which may yet bring it.
 	StillHeld []string
 
-	// Otherwise Took has the tables of the side that was taken. It is empty if that could be any earlier version.
-	Took []Version
+	// Otherwise Took has the tables of the side that was taken, and Before those just before the answer. Took is empty for
+	// the base, of which only the values are known that it showed. Those are then in Chosen.
+	Took   []Version
+	Before Version
 	// Removes has the rows that it showed for one side only, if it took the other.
 	Removes []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
@@ -38,7 +40,7 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 	rules := map[Fact]bool{}
 	says, faults := m.overrule(at, got, func(f Fault) (asked bool) {
 		for _, a := range answers {
-			if !m.asks(a, f, has[f.Fact]) {
+			if !m.asks(at.Seen, a, f, got) {
 				continue
 			}
 			asked = true
@@ -115,40 +117,57 @@ func (m *Model) overrule(at Viewpoint, got Version, asked func(Fault) bool) (say
 	return says, faults
 }
 
-// asks reports whether an answer accounts for a fault, whose fact has come out true or false.
-func (m *Model) asks(a Answer, f Fault, truth bool) bool {
+// asks reports whether an answer accounts for a fault of the tables that it has left.
+func (m *Model) asks(seen Events, a Answer, f Fault, got Version) bool {
+	truth := m.Has(got, f.Fact)
 	switch {
 	case f.Harm == Doubled || f.Harm == Miscounted:
 		return false
 	case a.Column != "":
 		return f.Fact.Column == a.Column && m.cellAsks(a, f, truth)
-	case !a.Everything && !m.Tangle(a.Rows)[f.Fact.Row]:
+	case !m.reaches(a, f.Fact, got):
 		return false
 	case a.Accepts && f.by&m.ofKind(Edit) != 0:
 		return false
 	default:
-		return m.rowAsks(a, f, truth)
+		return m.rowAsks(seen, a, f, truth)
 	}
 }
 
-func (m *Model) rowAsks(a Answer, f Fault, truth bool) bool {
+// reaches reports whether a fact is at the place of a conflict row.
+func (m *Model) reaches(a Answer, f Fact, got Version) bool {
+	if m.isOneOf(a.Rows, f.Row) && (a.Only == "" || f.Column == a.Only || f.defined() == a.Only) {
+		return true
+	}
+	comesOrGoes := !m.hasRow(a.Before, f.Row) || !m.hasRow(got, f.Row)
+	return (comesOrGoes || passes(f.Column)) && m.Tangle(a.Rows)[f.Row]
+}
+
+func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 	switch {
-	case f.Harm == Lost && slices.ContainsFunc(a.Removes, func(row string) bool { return m.Same(row, f.Fact.Row) }):
+	case f.Harm == Lost && m.isOneOf(a.Removes, f.Fact.Row):
 		return true
 	case a.Both:
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
-		return f.Harm != Strayed
-	case f.Harm == Back && m.wasDropped(f.Fact.Column) && m.wasRemoved(f.Fact.Row):
+		return f.Harm != Strayed && m.suitsBase(a, f.Fact, truth)
+	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && !m.hasRow(a.Before, f.Fact.Row):
 		return true // the row has come back whole, though the side that had it lacks this column
 	default:
 		return f.Harm == Overruled || slices.ContainsFunc(a.Took, func(v Version) bool { return m.Has(v, f.Fact) == truth })
 	}
 }
 
+// suitsBase reports whether a fact is true or false as in the base, as far as a conflict row has shown that.
+func (m *Model) suitsBase(a Answer, f Fact, truth bool) bool {
+	_, isNull := f.nullIn()
+	isShown := len(a.Chosen) > 0 && m.isOneOf(a.Rows, f.Row) && !passes(f.Column) && !isNull
+	return !isShown || slices.Contains(a.Chosen, f.Value) == truth
+}
+
 func (m *Model) cellAsks(a Answer, f Fault, truth bool) bool {
-	if f.Harm == Overruled {
-		return slices.ContainsFunc(a.Rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
+	if f.Harm == Overruled || f.Harm == Picked {
+		return m.isOneOf(a.Rows, f.Fact.Row)
 	}
 	shown := slices.Contains(slices.Concat(a.Shown, a.Chosen), f.Fact.Value)
 	isWanted := slices.Contains(a.Chosen, f.Fact.Value) == truth || truth && slices.Contains(a.StillHeld, f.Fact.Value)

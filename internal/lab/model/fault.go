@@ -17,6 +17,7 @@ const (
 	Back       Harm = "back"       // something is there that was removed
 	Strayed    Harm = "strayed"    // a value is in a row, or a child under a parent, where nobody put it
 	Summed     Harm = "summed"     // a sighting was added to a typed count, whose author may have included it
+	Picked     Harm = "picked"     // one person emptied a cell and another wrote in it, and the value simply stands
 	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
 	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
 )
@@ -53,42 +54,45 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := m.against(f, records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(f, by, has) {
+		if harm, by := m.against(f, records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(seen, f, by, got) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
-	return append(faults, m.summed(seen, got)...)
+	return slices.Concat(faults, m.summed(seen, got), m.overwritten(records, has))
 }
 
 // isMoot reports whether a fact may be as it is, whatever some events said of it.
-func (m *Model) isMoot(f Fact, by Events, has map[Fact]bool) bool {
-	gone := !slices.ContainsFunc(sortedFacts(has), func(other Fact) bool { return other.Row == f.Row })
+func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
+	gone := !m.hasRow(got, f.Row)
 	table, isNull := f.nullIn()
 	switch {
 	case isNull: // it goes with its row or its column
-		return gone || m.wasRemoved(f.Row) || !has[Fact{table, Definition + f.Column, f.Column}] || m.wasDropped(f.Column)
-	case isDefinition(f) || m.isAmong(m.unwritten, f): // it goes with its table or its row, and need not come back with it
-		return gone || m.wasRemoved(f.Row)
+		return gone || m.wasRemoved(seen, f.Row) || !m.Has(got, Fact{table, Definition + f.Column, f.Column}) || m.wasDropped(seen, f.Column)
+	case isDefinition(f) && f.Column != Definition+f.defined() && m.wasDropped(seen, f.defined()): // it goes with its column
+		return true
+	case isDefinition(f) || f.Column == Keyed || m.isAmong(m.unwritten, f): // it goes with its table or its row, and need not come back with it
+		return gone || m.wasRemoved(seen, f.Row)
 	case gone: // a decision that keeps a column says nothing about which rows there are
-		return by&m.ofKind(Edit) == 0 && m.wasDropped(f.Column)
+		return by&m.ofKind(Edit) == 0 && m.wasDropped(seen, f.Column)
 	default: // a row that was joined with another may have the key or the parent which that one gave up
-		return has[f] && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
+		return m.Has(got, f) && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 	}
 }
 
-func (m *Model) wasRemoved(row string) bool {
+// wasRemoved reports whether any of some events has removed a row.
+func (m *Model) wasRemoved(seen Events, row string) bool {
 	return slices.ContainsFunc(m.events, func(e event) bool {
 		exists, touched := e.says[Fact{row, Name, row}]
-		return touched && !exists
+		return e.bit&seen != 0 && touched && !exists
 	})
 }
 
-// wasDropped reports whether anyone has dropped a column, and kept its table.
-func (m *Model) wasDropped(column string) bool {
+// wasDropped reports whether any of some events has dropped a column, and kept its table.
+func (m *Model) wasDropped(seen Events, column string) bool {
 	for _, e := range m.events {
 		for f, truth := range e.says {
 			_, touchesTable := e.says[Fact{f.Row, Name, f.Row}]
-			if !truth && f.Column == Definition+column && !touchesTable && !passes(column) && column != Name {
+			if e.bit&seen != 0 && !truth && f.Column == Definition+column && !touchesTable && !passes(column) && column != Name {
 				return true
 			}
 		}
@@ -147,6 +151,38 @@ func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 	return faults
 }
 
+// overwritten finds the cells that one edit has emptied, and in which another has written over the same value. An empty
+// cell is no fact, so the one rule can't see that the two disagree.
+func (m *Model) overwritten(records map[Fact]record, has map[Fact]bool) (faults []Fault) {
+	for _, old := range sortedFacts(records) {
+		for _, e := range m.events {
+			if e.kind != Edit || records[old].latest.no&e.bit == 0 || !e.empties(old) {
+				continue
+			}
+			for f := range has {
+				writers := records[f].latest.yes
+				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^records[old].latest.no == 0 {
+					faults = append(faults, Fault{Picked, old, e.bit})
+				}
+			}
+		}
+	}
+	return faults
+}
+
+// empties reports whether an event has put nothing in the place of a value, though its row and its column stay.
+func (e event) empties(old Fact) bool {
+	if _, said := e.says[old]; !said || passes(old.Column) || isDefinition(old) {
+		return false
+	}
+	for f, truth := range e.says {
+		if f.Column == Definition+old.Column || f.Row == old.Row && (f.Column == Name || f.Column == old.Column && (truth || f.Column == Count)) {
+			return false
+		}
+	}
+	return true
+}
+
 // TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection.
 func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 	rejections := m.ofKind(Rejection)
@@ -158,4 +194,23 @@ func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 		}
 	}
 	return faults
+}
+
+// Reach counts the facts that any event but the first has touched. Some are demanded by people's edits, some were chosen by
+// an answer, and the rest could be the other way in these tables without a fault.
+func (m *Model) Reach(seen Events, got Version) (demanded, chosen, open int) {
+	has := m.plainAll(got.facts)
+	for f, r := range m.records(seen) {
+		harm, by := m.against(f, r, !has[f])
+		switch {
+		case r.latest.yes|r.latest.no == m.events[0].bit:
+		case harm == "" || m.lostADraw(seen, f, by) || has[f] && m.isMoot(seen, f, by, got):
+			open++
+		case by&m.ofKind(Edit) == 0:
+			chosen++
+		default:
+			demanded++
+		}
+	}
+	return demanded, chosen, open
 }

@@ -91,6 +91,10 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
+func (m *Model) isOneOf(rows []string, row string) bool {
+	return slices.ContainsFunc(rows, func(other string) bool { return m.Same(row, other) })
+}
+
 // Repeated reports whether people's own edits have put a value in, or taken it out, more than once, as when someone
 // types a count that another has added. No merge can know that those are one.
 func (m *Model) Repeated(column, value string, truth bool) bool {

@@ -61,6 +61,7 @@ func TestCleanResults(t *testing.T) {
 		"a correction counts twice":  {counted("256"), counted("256"), counted("511"), model.Miscounted},
 		"a typed count gains":        {counted("256"), counted("17"), counted("272"), model.Summed},
 		"a side is picked":           {version(site("S1", "1", "x", "1"), marsh), version(site("S1", "1", "y", "1"), marsh), version(site("S1", "1", "x", "1"), marsh), model.Lost},
+		"a value beats an emptying":  {version(model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}, marsh), valued("y", "b"), valued("y", "b"), model.Picked},
 		"a deleted row returns":      {version(marsh), counted("17"), counted("17"), model.Back},
 		"a child follows its parent": {version(swapped...), sampled, swappedWith(sample("C1", "S1")), ""},
 		"a child keeps the key":      {version(swapped...), sampled, swappedWith(sample("C1", "S2")), model.Strayed},
@@ -89,6 +90,19 @@ func TestAnAnswerExcusesOnlyWhatItAsks(t *testing.T) {
 		_, faults := f.Decide(model.Viewpoint{Seen: f.both}, valued("x", "b"), valued(result[0], result[1]), take("x"))
 		if right != (len(faults) == 0) {
 			t.Errorf("%v has the faults %v", result, faults)
+		}
+	}
+}
+
+// The office has edited a site, and the field has added a sample there. A conflict row is about that sample.
+func TestAnAnswerAboutAChildLeavesItsParentsCells(t *testing.T) {
+	ours, theirs := version(site("S1", "1", "x", "1"), marsh), version(weir, marsh, sample("C1", "S1"))
+	answer := model.Answer{Rows: []string{"C1"}, Took: []model.Version{theirs}, Before: ours}
+	for value, right := range map[string]bool{"x": true, "a": false} {
+		f := newFork(ours, theirs)
+		got := version(site("S1", "1", value, "1"), marsh, sample("C1", "S1"))
+		if _, faults := f.Decide(model.Viewpoint{Seen: f.both}, ours, got, []model.Answer{answer}); right != (len(faults) == 0) {
+			t.Errorf("%s has the faults %v", value, faults)
 		}
 	}
 }

@@ -18,7 +18,10 @@ const (
 	// Count holds a sum of sightings.
 	Count = "n"
 	// Definition starts the columns of a row that stands for a table, and whose cells are the names of that one's columns.
+	// More words may follow, as in "column n type".
 	Definition = "column "
+	// Keyed is the column of such a row that has the table's key.
+	Keyed = "key"
 	// MadeUp holds a value that the product draws by itself. Nobody says what it is, but no two rows may share one.
 	MadeUp = "u"
 )
@@ -45,6 +48,12 @@ func (f Fact) String() string {
 }
 
 func isDefinition(f Fact) bool { return strings.HasPrefix(f.Column, Definition) }
+
+// defined returns the column whose definition a fact is about, if it is about one.
+func (f Fact) defined() string {
+	column, _, _ := strings.Cut(strings.TrimPrefix(f.Column, Definition), " ")
+	return column
+}
 
 // MostSightings is how many sightings one story can have.
 const MostSightings = 31
@@ -104,7 +113,7 @@ func NewVersion(rows []Row) Version {
 				v.facts[f] = true
 			}
 			value := Fact{Column: f.Column, Value: f.Value}
-			if used[value] && !passes(f.Column) && !isDefinition(f) {
+			if used[value] && !passes(f.Column) && !isDefinition(f) && f.Column != Keyed {
 				v.flaws = append(v.flaws, Fault{Harm: Doubled, Fact: f})
 			}
 			used[value] = true
@@ -134,3 +143,12 @@ func Changes(before, after Version) map[Fact]bool {
 
 // Has reports whether a fact is true in a version.
 func (m *Model) Has(v Version, f Fact) bool { return m.plainAll(v.facts)[m.plain(f)] }
+
+func (m *Model) hasRow(v Version, row string) bool {
+	for f := range v.facts {
+		if m.Same(f.Row, row) {
+			return true
+		}
+	}
+	return false
+}

@@ -79,7 +79,7 @@ func (m *Model) waits(at Viewpoint, f Fault) bool {
 	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
 		held := w.Work&f.by != 0 && slices.ContainsFunc(w.rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
 		truth, has := m.plainAll(w.facts)[f.Fact]
-		return held && (f.Harm == Overruled || has && truth == (f.Harm == Lost))
+		return held && (f.Harm == Overruled || f.Harm == Picked || has && truth == (f.Harm == Lost))
 	})
 }
 

@@ -46,7 +46,10 @@ func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) 
 			return answers
 		}
 		l.clashed = true
-		d := desk{laptop: l, ours: ours, now: l.working(), sides: sides}
+		if round == 0 {
+			l.noteClash(conflicts)
+		}
+		d := desk{laptop: l, ours: ours, now: l.working(), sides: sides, open: conflicts}
 		for _, c := range conflicts {
 			l.say("conflict: %s", describe(c))
 		}
@@ -90,19 +93,17 @@ type desk struct {
 	// ours are the tables before the merge, and now as they are.
 	ours, now tables
 	sides     []side
+	open      []tabletrail.Conflict
 }
 
 // answer gives one answer. If the product refuses it, the conflict row gets ours, and failing that all of them do.
 func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []model.Answer) {
 	if take, ok := strings.CutPrefix(word, inBulk); ok {
-		for _, c := range conflicts {
-			answer := d.meaning(c, take, len(d.sides) > 1)
-			answer.Accepts = false // it also takes that side wherever the accepted work then clashes
-			answers = append(answers, answer)
-		}
+		answers = d.rehearse(take)
 		d.say("all take %s", take)
 		done, err := d.db.Resolve(d.ctx, tabletrail.ResolveOptions{Take: take})
 		d.result.Answers += done.Settled
+		d.noteRefusal(take, err != nil)
 		switch {
 		case !d.refused(err):
 			return answers
@@ -123,8 +124,29 @@ func (d desk) answer(word string, conflicts []tabletrail.Conflict) (answers []mo
 	return d.answer(inBulk+"ours", conflicts)
 }
 
+// rehearse returns what one answer to all conflict rows asks for. That also settles those that it causes, so a copy of the
+// folder shows them round by round.
+func (d desk) rehearse(take string) (answers []model.Answer) {
+	d.laptop = d.copy()
+	for range mostAnswers {
+		for _, c := range d.open {
+			answers = append(answers, d.meaning(c, take))
+		}
+		if _, err := d.db.Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
+			break
+		}
+		if d.open, d.now = d.conflicts(), d.working(); len(d.open) == 0 {
+			break
+		}
+		for _, c := range d.open {
+			d.say("that would cause: %s", describe(c))
+		}
+	}
+	return answers
+}
+
 func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer, ok bool) {
-	answer = d.meaning(c, take, false)
+	answer = d.meaning(c, take)
 	options := tabletrail.ResolveOptions{ID: c.ID, Take: take}
 	switch column := stem(c.Column); {
 	case take == "both" && !d.areTwoRows(c):
@@ -146,11 +168,18 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 		options.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return c.Parse(text) }
 	}
 	done, err := d.db.Resolve(d.ctx, options)
+	d.noteRefusal(take, err != nil || done.Settled == 0)
 	if d.refused(err) || done.Settled == 0 {
 		return answer, false
 	}
 	d.say("%s%s %s from %s takes %s", c.Table, c.RowKey, c.Column, c.Source, take)
 	return answer, true
+}
+
+func (d desk) noteRefusal(take string, refused bool) {
+	if take == "theirs" {
+		d.result.Shares.note(answerRefused, refused)
+	}
 }
 
 // areTwoRows reports whether the sides of a conflict show different rows, so that a person might truthfully keep both.

@@ -21,6 +21,9 @@ func (w *world) end() {
 	}
 	head := office.head()
 	office.check(head, model.Viewpoint{Seen: office.seen(head)}, "at the end")
+	demanded, chosen, open := w.model.Reach(office.seen(head), office.tablesAt(head).Version)
+	w.result.Shares.add(factsChosen, Share{chosen, demanded + chosen + open})
+	w.result.Shares.add(factsOpen, Share{open, demanded + chosen + open})
 	for commit := range w.events {
 		if !office.ancestry(head)[commit] {
 			w.fail(dropped, "main lacks the commit %s", commit.Short())

@@ -131,7 +131,7 @@ func (l *laptop) importFile(edits string) bool {
 	}
 	was := l.head()
 	before := l.tablesAt(was)
-	if l.refused(l.bringIn(f, before)) {
+	if l.refusedTo("import", l.bringIn(f, before)) {
 		return false
 	}
 	l.joinReplaced(f.began, f.now)

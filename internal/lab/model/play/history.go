@@ -202,7 +202,7 @@ func (l *laptop) newHold(branch string, head, was, since tabletrail.Hash) *hold 
 	return &hold{branch: branch, head: head, since: since, open: true, Waiting: waiting}
 }
 
-// checkListed demands that trail_held lists each of some rows, or one that is tangled with it, or a definition.
+// checkListed demands that trail_held lists each of some rows, or the definition of its table.
 func (l *laptop) checkListed(rows []string) {
 	if len(rows) == 0 {
 		return
@@ -210,17 +210,17 @@ func (l *laptop) checkListed(rows []string) {
 	var listed []string
 	for held, err := range l.state().Held(l.ctx, "") {
 		must.Do(err)
+		l.say("trail_held has %s%s: %s, %s", held.Table, held.RowKey, held.Held, held.Shared)
 		if held.RowKey == "" {
-			return
+			listed = append(listed, l.everyRow(stem(held.Table))...)
 		}
 		listed = append(listed, namesIn(held.Held+held.Shared)...)
 		for _, version := range l.versions {
 			listed = append(listed, version.namesAt(held.Table, held.Key)...)
 		}
 	}
-	tangle := l.model.Tangle(listed)
 	for _, row := range rows {
-		if !tangle[row] {
+		if !slices.ContainsFunc(listed, func(other string) bool { return l.model.Same(row, other) }) {
 			l.fail(invisible, "%s waits, and trail_held has nothing about it", row)
 		}
 	}

@@ -65,7 +65,7 @@ func (l *laptop) run(edits string, now tables) tables {
 			continue
 		}
 		l.say("%s", sql)
-		if _, err := l.db.Exec(l.ctx, "BEGIN; PRAGMA defer_foreign_keys = ON;"+sql+"COMMIT"); !l.refused(err) {
+		if _, err := l.db.Exec(l.ctx, "BEGIN; PRAGMA defer_foreign_keys = ON;"+sql+"COMMIT"); !l.refusedTo("edit", err) {
 			now = l.working()
 			l.joinReplaced(first, now)
 		}

@@ -2,6 +2,7 @@ package play
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -9,15 +10,17 @@ import (
 	"tabletrail/internal/lab/model"
 )
 
-// meaning says what an answer asks for. A bulk answer to many branches also settles what it causes in the later ones.
-func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model.Answer {
+// meaning says what an answer asks for.
+func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	d.joinStrangers(c)
-	if isAboutCell(c) && !manyAtOnce && (take != "base" || !c.Absent[tabletrail.Base]) {
+	if isAboutCell(c) && (take != "base" || !c.Absent[tabletrail.Base]) {
 		return d.cellAnswer(c, take)
 	}
-	answer := model.Answer{Rows: append(d.rowsOf(c), d.alsoAbout(c, manyAtOnce)...), Both: take == "both"}
-	answer.Everything = c.Kind == "schema" || c.RowKey == "" && c.Kind != "tangle"
-	theirs := d.theirs(c, manyAtOnce)
+	answer := model.Answer{Rows: d.place(c), Before: d.now.Version, Both: take == "both"}
+	if c.Kind != "cell" {
+		answer.Only = stem(c.Column)
+	}
+	theirs := d.theirs(c)
 	switch take {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
@@ -25,6 +28,8 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 	case "theirs":
 		answer.Took = theirs
 		answer.Removes = removed(c, tabletrail.Theirs)
+	case "base":
+		answer.Chosen = valuesShown(c.Sides[tabletrail.Base].Text())
 	}
 	answer.Disputed = d.disputed(c, answer.Rows, theirs)
 	if c.Kind == "rule" {
@@ -32,10 +37,63 @@ func (d desk) meaning(c tabletrail.Conflict, take string, manyAtOnce bool) model
 		answer.TurnsDown = !answer.Accepts
 		answer.Accepted = d.brought(stem(c.Table), theirs)
 	}
-	if answer.Everything && !answer.Accepts {
+	if stem(c.Table) == tallies && c.RowKey == "" && !answer.Accepts {
 		d.forgetTallies(^model.Events(0))
 	}
 	return answer
+}
+
+// shownCell matches a cell of a row that is shown as JSON.
+var shownCell = regexp.MustCompile(`"(\w+)":"?(\w+)`)
+
+// valuesShown returns the values and sightings of the rows in some JSON.
+func valuesShown(text string) (all []string) {
+	for _, cell := range shownCell.FindAllStringSubmatch(text, -1) {
+		if column := stem(cell[1]); column != model.Key && column != model.Parent && column != ofSample {
+			values, _ := valuesIn(column, cell[2])
+			all = append(all, values...)
+		}
+	}
+	return all
+}
+
+// isAboutTable reports whether a conflict is about a definition or a rule, and so about all of a table's rows.
+func isAboutTable(c tabletrail.Conflict) bool { return c.RowKey == "" && c.Kind != "tangle" }
+
+func isAboutWholeTable(c tabletrail.Conflict) bool { return c.Kind == "schema" && c.Column == "" }
+
+// place returns the rows that a conflict is about. Tables that clash whole are settled together.
+func (d desk) place(c tabletrail.Conflict) []string {
+	if c.Kind == "foreign_key" && d.now.table(samples).name == "" {
+		return append(d.rowsOf(c), samples) // a jar's parent comes back with its table
+	}
+	if c.Kind == "not_null" {
+		return append(d.rowsOf(c), stem(c.Table)) // the constraint goes if the side lacks it
+	}
+	if !isAboutTable(c) {
+		return d.rowsOf(c)
+	}
+	rows := d.everyRow(stem(c.Table))
+	for _, other := range d.open {
+		if isAboutWholeTable(c) && isAboutWholeTable(other) {
+			rows = append(rows, d.everyRow(stem(other.Table))...)
+		}
+	}
+	for table := range letters {
+		if c.Kind == "rule" && strings.Contains(c.Sides[tabletrail.Theirs].Text(), table) {
+			rows = append(rows, d.everyRow(table)...)
+		}
+	}
+	return rows
+}
+
+// everyRow returns the names of all rows that a table has ever had, and that of the row which stands for it.
+func (w *world) everyRow(table string) []string {
+	names := []string{table}
+	for i := range w.values + 1 {
+		names = append(names, fmt.Sprintf("%s%02d", letters[table], i))
+	}
+	return names
 }
 
 // removed returns the row that goes if a side is taken which a conflict row shows as absent.
@@ -46,30 +104,8 @@ func removed(c tabletrail.Conflict, taken tabletrail.Side) []string {
 	return namesIn(c.Sides[tabletrail.Ours].Text() + c.Sides[tabletrail.Theirs].Text())
 }
 
-// alsoAbout returns what an answer may change, though its conflict row doesn't show it.
-func (d desk) alsoAbout(c tabletrail.Conflict, manyAtOnce bool) []string {
-	switch {
-	case manyAtOnce && stem(c.Table) == labels:
-		return d.labels()
-	case c.Kind == "foreign_key" && d.now.table(samples).name == "":
-		return []string{samples} // a jar's parent comes back with its table
-	default:
-		return nil
-	}
-}
-
-// labels returns those of every side. Any new one may be a deleted one under another key, so they are tangled.
-func (d desk) labels() (names []string) {
-	for _, s := range append([]side{{tables: d.ours}}, d.sides...) {
-		for _, row := range s.tables.table(labels).rows {
-			names = append(names, row[model.Name])
-		}
-	}
-	return names
-}
-
 // theirs returns the tables that a conflict row may mean by that side. A merge may also bring in the branch's own held rows.
-func (d desk) theirs(c tabletrail.Conflict, all bool) (versions []model.Version) {
+func (d desk) theirs(c tabletrail.Conflict) (versions []model.Version) {
 	if strings.Contains(c.Source, "wait for review") {
 		for _, h := range d.holds {
 			versions = append(versions, d.tablesAt(h.head).Version)
@@ -77,9 +113,12 @@ func (d desk) theirs(c tabletrail.Conflict, all bool) (versions []model.Version)
 		return versions
 	}
 	for _, s := range d.sides {
-		if all || strings.Contains(c.Source, s.source) {
+		if strings.Contains(c.Source, s.source) {
 			versions = append(versions, s.tables.Version)
 		}
+	}
+	if len(versions) == 0 {
+		d.fail(broken, "%s comes from nothing that was merged", describe(c))
 	}
 	return versions
 }

@@ -45,7 +45,7 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 		return false
 	}
 	l.say("undoing %v", undoing)
-	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refused(err) {
+	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
 		return false
 	}
 	if mainline > 0 {
@@ -110,10 +110,12 @@ func (l *laptop) restore(args string) bool {
 	if name := before.table(words[min(1, len(words)-1)]).name; name != "" {
 		names = append(names, name)
 	}
-	if l.refused(l.db.Restore(l.ctx, nth(commits, words[0]).String(), names...)) {
+	source := nth(commits, words[0])
+	if l.refusedTo("restore", l.db.Restore(l.ctx, source.String(), names...)) {
 		return false
 	}
 	after := l.working()
+	l.requireRestored(l.tablesAt(source), after, names)
 	l.say("the tables are now:\n%s", after)
 	l.forgetTallies(^model.Events(0))
 	for _, parent := range after.unwritten(before) {
@@ -122,14 +124,24 @@ func (l *laptop) restore(args string) bool {
 	return l.commit(before, after)
 }
 
+// requireRestored demands that the named tables, or all, are as in a source.
+func (w *world) requireRestored(source, got tables, names []string) {
+	for first := range letters {
+		if want, has := source.table(first).String(), got.table(first).String(); want != has && (len(names) == 0 || stem(names[0]) == first) {
+			w.fail(string(model.Lost), "the source has\n%s\nand the laptop\n%s", want, has)
+		}
+	}
+}
+
 func (l *laptop) undo(edits string) bool {
 	old := l.head()
 	if slices.Index(l.plain, old) < 1 || l.exported()&l.events[old] != 0 {
 		return false
 	}
-	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refused(err) {
+	if _, err := l.db.Undo(l.ctx, tabletrail.UndoOptions{}); l.refusedTo("undo", err) {
 		return false
 	}
+	l.requireRestored(l.tablesAt(old), l.working(), nil)
 	l.forgetTallies(l.events[old])
 	undone := l.events[old]
 	delete(l.events, old)

@@ -80,7 +80,7 @@ func (l *laptop) accepted(sides []side, options tabletrail.ReviewOptions) (answe
 	d := desk{laptop: trial, ours: ours, now: ours, sides: sides}
 	for _, c := range trial.conflicts() {
 		if c.Kind == "rule" {
-			answers = append(answers, d.meaning(c, "theirs", false))
+			answers = append(answers, d.meaning(c, "theirs"))
 		}
 	}
 	return answers
@@ -111,7 +111,7 @@ func (l *laptop) reject(number string) bool {
 	was := l.shared[home+"/"+branch]
 	l.say("%s rejects %s", l.who, sides[0].source)
 	rejected, err := l.db.Reject(l.ctx, tabletrail.ReviewOptions{Branches: sources(sides)}, l.fresh("no "))
-	if l.refused(err) {
+	if l.refusedTo("reject", err) {
 		return false
 	}
 	if len(rejected) == 0 {

@@ -25,6 +25,9 @@ type Search struct {
 	Stories, Steps, Answers, Holds int
 	Failed                         map[string]int
 	Found                          []Finding
+	Shares                         Shares
+	// Excesses are the shares that the caller has found too high.
+	Excesses []string
 }
 
 // A Finding is a short story that fails.
@@ -84,7 +87,13 @@ func (s *Search) Play(ctx context.Context, name string, story Story) Result {
 func (s *Search) count(result Result) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.Stories == 0 {
+		s.Shares = Shares{}
+	}
 	s.Stories++
+	for measure, share := range result.Shares {
+		s.Shares.add(measure, share)
+	}
 	s.Answers += result.Answers
 	s.Holds += result.Holds
 	for _, taken := range result.Taken {
@@ -132,6 +141,10 @@ func (s *Search) Report(w io.Writer) {
 				fmt.Fprintf(w, "  %s\n      %s, %.200s\n", f.Story, f.Name, detail)
 			}
 		}
+	}
+	s.Shares.Report(w)
+	for _, excess := range s.Excesses {
+		fmt.Fprintln(w, excess)
 	}
 	fmt.Fprintf(w, "%d stories, with %d steps, %d holds and %d answers: %d failed\n", s.Stories, s.Steps, s.Holds, s.Answers, failed)
 }

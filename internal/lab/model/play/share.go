@@ -27,6 +27,9 @@ func (l *laptop) sync(word string) bool {
 	report := must.Get(l.db.Sync(l.ctx, tabletrail.SyncOptions{Remote: remote}))
 	l.say("%s syncs %s with %s: %s", l.who, branch, remote, report.Outcome)
 	l.observe(remote)
+	if shared != "" && !l.ancestry(shared)[was] {
+		l.result.Shares.note(syncsHeld, len(l.holds) > holds)
+	}
 	if len(l.holds) > holds && slices.Contains(l.answers, none) {
 		l.fail(needless, "%d rows are held", report.HeldRows)
 	}
@@ -56,6 +59,9 @@ func (l *laptop) sideAt(source string, head tabletrail.Hash) side {
 
 // settle ends a merge that began at a commit, with some answers already given, and judges it. It reports whether the branch has moved.
 func (l *laptop) settle(was tabletrail.Hash, answers []model.Answer, sides ...side) bool {
+	if l.state().Merging() || len(l.parents(l.head())) > 1 && l.head() != was {
+		l.result.Shares.note(mergesClash, l.state().Merging())
+	}
 	if !l.state().Merging() && len(answers) == 0 {
 		l.checkHead()
 		return l.noteMerge(was)

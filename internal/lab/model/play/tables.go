@@ -117,9 +117,13 @@ func newTables(all []*table, referred string) tables {
 		if t.name == tallies {
 			continue
 		}
-		definition := model.Row{model.Name: stem(t.name), "table": t.name}
+		definition := model.Row{model.Name: stem(t.name), "table": t.name, model.Keyed: "(" + strings.Join(t.key, ", ") + ")"}
 		for _, c := range t.columns {
 			definition[model.Definition+stem(c.Name)] = c.Name
+			definition[model.Definition+stem(c.Name)+" type"] = c.Type
+			if c.NotNull && stem(c.Name) == "v" {
+				definition[model.Definition+"v rule"] = "NOT NULL"
+			}
 		}
 		rows = append(rows, definition)
 		for _, row := range t.rows {
@@ -202,18 +206,23 @@ func texts(values []tabletrail.Value) (cells []string) {
 
 // String shows each row on a line.
 func (ts tables) String() string {
-	var lines []string
+	var text strings.Builder
 	for _, first := range slices.Sorted(maps.Keys(ts.byStem)) {
-		t := ts.byStem[first]
-		for _, row := range t.rows {
-			line := t.name
-			for _, c := range t.columns {
-				line += fmt.Sprintf(" %s=%s", c.Name, spell(stem(c.Name), row[stem(c.Name)]))
-			}
-			lines = append(lines, line)
-		}
+		text.WriteString(ts.byStem[first].String())
 	}
-	return strings.Join(lines, "\n")
+	return strings.TrimSpace(text.String())
+}
+
+func (t *table) String() string {
+	var text strings.Builder
+	for _, row := range t.rows {
+		text.WriteString(t.name)
+		for _, c := range t.columns {
+			fmt.Fprintf(&text, " %s=%s", c.Name, spell(stem(c.Name), row[stem(c.Name)]))
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
 }
 
 // spell shows a count as the sum of its sightings, if it is one.

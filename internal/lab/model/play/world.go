@@ -44,6 +44,7 @@ type Result struct {
 	EndClashed bool
 	// Answers counts the conflict rows that were answered, and Holds the review branches that were made.
 	Answers, Holds int
+	Shares         Shares
 	// Transcript has the SQL, the conflict rows and the tables along the way, if it was asked for.
 	Transcript string
 }
@@ -102,6 +103,7 @@ func Play(ctx context.Context, dir string, story Story, transcribe bool, afterwa
 		history:     newHistory(),
 		lastWritten: map[string]string{},
 		added:       map[int64]bool{},
+		result:      Result{Shares: Shares{}},
 	}
 	if transcribe {
 		w.transcript = &strings.Builder{}
@@ -199,6 +201,7 @@ func (w *world) take(step Step) {
 	verb, rest, _ := strings.Cut(step.What, " ")
 	taken := false
 	l := w.laptop(step.Who)
+	w.result.Shares.note(stepsDropped, w.model.Full(eventsForTheEnd))
 	switch {
 	case w.model.Full(eventsForTheEnd):
 	case isEdit(verb):
