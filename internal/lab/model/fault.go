@@ -64,12 +64,12 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 // isMoot reports whether a fact may be as it is, whatever some events said of it.
 func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
 	gone := !m.hasRow(got, f.Row)
-	table, isNull := f.nullIn()
+	_, isNull := f.nullIn()
 	switch {
-	case isNull: // it goes with its row or its column
-		return gone || m.wasRemoved(seen, f.Row) || !m.Has(got, Fact{table, Definition + f.Column, f.Column}) || m.wasDropped(seen, f.Column)
-	case isDefinition(f) && f.Column != Definition+f.defined() && m.wasDropped(seen, f.defined()): // it goes with its column
-		return true
+	case f.isTrait() && m.wasDropped(seen, f.defined()):
+		return true // a NULL, a type or a constraint goes with its column, and need not come back with it
+	case isNull:
+		return !m.hasPlace(got, f) || m.wasRemoved(seen, f.Row)
 	case isDefinition(f) || f.Column == Keyed || m.isAmong(m.unwritten, f): // it goes with its table or its row, and need not come back with it
 		return gone || m.wasRemoved(seen, f.Row)
 	case gone: // a decision that keeps a column says nothing about which rows there are
@@ -77,6 +77,12 @@ func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
 	default: // a row that was joined with another may have the key or the parent which that one gave up
 		return m.Has(got, f) && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
 	}
+}
+
+// hasPlace reports whether a version has the row and the column of a NULL.
+func (m *Model) hasPlace(v Version, null Fact) bool {
+	table, _ := null.nullIn()
+	return m.hasRow(v, null.Row) && m.Has(v, Fact{table, Definition + null.Column, null.Column})
 }
 
 // wasRemoved reports whether any of some events has removed a row.

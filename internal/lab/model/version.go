@@ -49,7 +49,13 @@ func (f Fact) String() string {
 
 func isDefinition(f Fact) bool { return strings.HasPrefix(f.Column, Definition) }
 
-// defined returns the column whose definition a fact is about, if it is about one.
+// isTrait reports whether a fact is a NULL, or says more of a column than its name.
+func (f Fact) isTrait() bool {
+	_, isNull := f.nullIn()
+	return isNull || isDefinition(f) && f.Column != Definition+f.defined()
+}
+
+// defined returns the column that a fact is in, or that it defines.
 func (f Fact) defined() string {
 	column, _, _ := strings.Cut(strings.TrimPrefix(f.Column, Definition), " ")
 	return column

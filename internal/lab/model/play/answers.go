@@ -135,7 +135,9 @@ func (d desk) rehearse(take string) (answers []model.Answer) {
 		if _, err := d.db.Exec(d.ctx, "UPDATE trail_conflicts SET take = ?", take); d.refused(err) {
 			break
 		}
-		if d.open, d.now = d.conflicts(), d.working(); len(d.open) == 0 {
+		d.open = d.conflicts()
+		d.now = d.working()
+		if len(d.open) == 0 {
 			break
 		}
 		for _, c := range d.open {
@@ -168,8 +170,9 @@ func (d desk) answerOne(c tabletrail.Conflict, take string) (answer model.Answer
 		options.Value = func(c tabletrail.Column) (tabletrail.Value, error) { return c.Parse(text) }
 	}
 	done, err := d.db.Resolve(d.ctx, options)
-	d.noteRefusal(take, err != nil || done.Settled == 0)
-	if d.refused(err) || done.Settled == 0 {
+	refused := d.refused(err) || done.Settled == 0
+	d.noteRefusal(take, refused)
+	if refused {
 		return answer, false
 	}
 	d.say("%s%s %s from %s takes %s", c.Table, c.RowKey, c.Column, c.Source, take)
