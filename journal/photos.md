@@ -69,4 +69,3 @@ The test of this found that `remote recover` took an emptied folder for an unplu
 - Two laptops that send equal bytes at the same moment store them twice.
 - A piece that arrives after cleanup has deleted its list stays for good, unless its sender comes back and writes the list again.
 - Nothing removes a saved photo from a host.
-- The page's own import and export carry no folder of files.

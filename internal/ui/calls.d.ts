@@ -53,7 +53,7 @@ interface Status extends DiffSummary {
 interface PageStatus {
   folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
-  tables: { name: string; rows: number }[]; views: string[]; rules: Rules; news: News[];
+  tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
@@ -153,7 +153,7 @@ interface Calls {
   unsettle: [{ seen: string }, {}];
   history: [{ from: string; find?: string }, { commits: SpineEntry[]; names: Record<string, string>; newer: boolean }];
   commits: [{ from: string; skip: number }, { commits: Entry[]; more: boolean }];
-  export: [{ table?: string; query?: string; all?: boolean; name: string }, { rows: number; tables?: number; notes?: string[]; address: string }];
+  export: [{ table?: string; query?: string; all?: boolean; files: boolean; name: string }, { rows: number; tables?: number; files?: number; name: string; notes?: string[]; address: string }];
   merged: [{ commit: string }, Entry[]];
   diff: [DiffRef, DiffSummary];
   "diff-rows": [DiffRef & { table: string; deleted: boolean; skip: number }, TableChanges];

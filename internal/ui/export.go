@@ -1,16 +1,20 @@
 package ui
 
 import (
+	"archive/zip"
 	"bytes"
+	"compress/flate"
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"io"
 	"mime"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,15 +24,26 @@ import (
 // downloadWait is how long an exported file waits for the browser to ask for it.
 const downloadWait = time.Minute
 
-// An exportRequest asks for All tables, the rows of a Query, or one Table, in a file with a Name.
+// An exportRequest asks for All tables, the rows of a Query, or one Table, in a file with a Name. With Files, that goes in
+// a zip archive, beside a folder of the FILE cells' files.
 type exportRequest struct {
 	Table, Query, Name string
-	All                bool
+	All, Files         bool
+}
+
+func (in exportRequest) savedAs() string {
+	name := filepath.Base(in.Name)
+	if in.Files {
+		return strings.TrimSuffix(name, filepath.Ext(name)) + ".zip"
+	}
+	return name
 }
 
 func (in exportRequest) write(ctx context.Context, db *tabletrail.DB, to io.Writer) (*tabletrail.Exported, error) {
 	o := tabletrail.ExportOptions{Name: filepath.Base(in.Name), Spell: asFlag}
 	switch {
+	case in.Files:
+		return in.writeArchive(ctx, db, to)
 	case in.All:
 		return db.ExportAllTo(ctx, to, o)
 	case in.Query != "":
@@ -38,8 +53,33 @@ func (in exportRequest) write(ctx context.Context, db *tabletrail.DB, to io.Writ
 	}
 }
 
+func (in exportRequest) writeArchive(ctx context.Context, db *tabletrail.DB, to io.Writer) (done *tabletrail.Exported, err error) {
+	dir, err := os.MkdirTemp(db.TempDir(), "export")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, tabletrail.File{Name: in.Name}.SafeName())
+	o := tabletrail.ExportOptions{Files: true, Spell: asFlag}
+	switch {
+	case in.All:
+		done, err = db.ExportAll(ctx, path, o)
+	case in.Query != "":
+		done, err = db.ExportQuery(ctx, in.Query, path, o)
+	default:
+		done, err = db.Export(ctx, in.Table, path, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	archive := zip.NewWriter(to)
+	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
+	return done, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close())
+}
+
 type exported struct {
 	*tabletrail.Exported
+	Name string `json:"name"`
 	// Address is where the browser gets the file, once.
 	Address string `json:"address"`
 }
@@ -73,11 +113,11 @@ func (d *downloads) exporter(lifetime context.Context) func(*tabletrail.DB, http
 			return err
 		}
 		id := rand.Text()
-		answer, err := json.Marshal(exported{done, "download/" + id})
+		answer, err := json.Marshal(exported{done, in.savedAs(), "download/" + id})
 		if err != nil {
 			return err
 		}
-		offered := &download{file: file, name: filepath.Base(in.Name), sent: make(chan struct{})}
+		offered := &download{file: file, name: in.savedAs(), sent: make(chan struct{})}
 		d.waiting.Store(id, offered)
 		answerAndStay(w, answer)
 		select {

@@ -19,6 +19,8 @@ type importRequest struct {
 	Skip                                               []int64
 	HeaderLine                                         int64
 	Decimal, Dates, Encoding, Separator, Quotes, Sheet string
+	// Files is the folder on this laptop in which a FILE column's paths start.
+	Files string
 	// Answers are those of the choices that the person made.
 	Answers []tabletrail.Answer
 	// Seen is that of the trial. Without it, this is the trial.
@@ -86,7 +88,7 @@ func tableLike(before, after *tabletrail.Snapshot, done *tabletrail.Imported) (l
 	return like
 }
 
-func importFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Request) error {
+func (s *Server) importFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Request) error {
 	// A browser that is answered before it has sent everything reports a broken connection, and not the answer.
 	defer func() { _, _ = io.Copy(io.Discard, r.Body) }()
 	var in importRequest
@@ -97,6 +99,7 @@ func importFile(db *tabletrail.DB, w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
+	o.Files = s.fullPath(in.Files)
 	var result importResult
 	o.Preview = func(done *tabletrail.Imported, before, after *tabletrail.Snapshot) (err error) {
 		result.Seen = digest(before.Version(), done.Rows, done.Added, done.Changed, done.Deleted, done.Conflicts)

@@ -151,7 +151,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"delete":     inDB(s, deleteRow),
 		"attach":     s.streaming(attachFile),
 		"fetch-file": inDB(s, fetchFile),
-		"import":     s.streaming(importFile),
+		"import":     s.streaming(s.importFile),
 		"export":     s.streaming(s.downloads.exporter(lifetime)),
 
 		"sql":       inDB(s, runSQL),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"tabletrail"
@@ -51,6 +52,8 @@ type pageStatus struct {
 type tableSize struct {
 	Name string `json:"name"`
 	Rows int64  `json:"rows"`
+	// Files says that it has a FILE column.
+	Files bool `json:"files"`
 }
 
 func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err error) {
@@ -157,7 +160,8 @@ func countWork(ctx context.Context, state *tabletrail.State) (status pageStatus,
 		if err != nil {
 			return status, err
 		}
-		status.Tables = append(status.Tables, tableSize{t.Name, count})
+		hasFiles := slices.ContainsFunc(t.Columns, func(c tabletrail.Column) bool { return c.Type == "FILE" })
+		status.Tables = append(status.Tables, tableSize{t.Name, count, hasFiles})
 	}
 	if status.Elsewhere, err = state.UnsavedBranches(); err != nil {
 		return status, err

@@ -1,6 +1,7 @@
 // Photos go into cells, travel only to those who open them, and never run.
 import assert from "node:assert/strict";
-import { readFileSync, renameSync, writeFileSync } from "node:fs";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { crc32, deflateSync } from "node:zlib";
@@ -138,4 +139,35 @@ test("a colleague's page or drawing can only be saved", async (t) => {
     assert.match(headers.get("content-security-policy") ?? "", /sandbox/);
   }
   await see("<b>.svg");
+});
+
+test("an export takes a colleague's photos along, and an import brings new ones", async (t) => {
+  const { root, database, share, open } = await rig(t);
+  const dir = database("Ana", `${visits}; UPDATE visits SET photo = ${attached(root, "weir.png", png(20, 90, 200))} WHERE id = 1`);
+  const [ben] = share(dir, "Ben");
+  const { page, go, press, confirm, see, cell, shot } = await open(ben);
+  await press("Export");
+  await page.getByLabel("Format").selectOption("csv");
+  await page.getByLabel("With the photos").check();
+  await shot("photos-export");
+  const [download] = await Promise.all([page.waitForEvent("download"), confirm("Export")]);
+  await see("Exported 4 rows and 1 file to visits.zip");
+  const trip = join(root, "trip");
+  assert.equal(spawnSync("python3", ["-m", "zipfile", "-e", await download.path(), trip]).status, 0);
+  const table = readFileSync(join(trip, "visits.csv"), "utf8");
+  assert.deepEqual(readFileSync(join(trip, table.match(/visits_files\S+png/)?.[0] ?? "")), png(20, 90, 200));
+
+  mkdirSync(join(trip, "media"));
+  writeFileSync(join(trip, "media", "ford.png"), png(200, 90, 20));
+  writeFileSync(join(trip, "visits.csv"), table.replace("Ford,", "Ford,media/ford.png"));
+  await go("Import");
+  await page.getByLabel("File to import").setInputFiles(join(trip, "visits.csv"));
+  await see("give “Folder of the photos”");
+  await page.getByLabel("Folder of the photos").fill(trip);
+  await see("Nothing is saved yet.");
+  await shot("photos-import");
+  await press("Import", page.locator(".callout"));
+  await see("Imported: 0 added, 1 changed, 0 deleted.");
+  await cell(1, 2).locator("canvas").waitFor();
+  assert.deepEqual(query(ben, "SELECT photo->>'name' FROM visits WHERE photo IS NOT NULL"), ["weir.png", "ford.png"]);
 });

@@ -5,7 +5,7 @@ import { visible } from "../format.js";
 /** @type {[string, string][]} */
 const types = [
   ["TEXT", "Text"], ["INTEGER", "Whole number"], ["REAL", "Number"], ["DATE", "Date"], ["TIMESTAMP", "Date and time"], ["BOOLEAN", "Yes or no"],
-  ["COUNTER", "Tally that adds up"], ["UUID", "UUID"],
+  ["COUNTER", "Tally that adds up"], ["UUID", "UUID"], ["FILE", "Photo or other file"],
 ];
 
 /** @param {() => void} changed */

@@ -10,6 +10,7 @@ import { reword } from "./reading.js";
 /** @type {[string, string][]} */
 const ofRows = [["xlsx", "Excel (.xlsx)"], ["csv", "CSV"], ["tsv", "TSV"], ["parquet", "Parquet"], ["jsonl", "JSON Lines"], ["sqlite", "SQLite"]];
 
+const withFiles = "With the photos and other files, in a zip";
 const comesBack = "You can edit the file and import it later: only what you edited is taken, so colleagues' newer work is kept.";
 
 /**
@@ -22,18 +23,22 @@ const comesBack = "You can edit the file and import it later: only what you edit
  */
 async function askFormat({ title, stem, what, formats, hint }) {
   const format = select(formats);
+  const files = h("input", { type: "checkbox" });
+  const hasFiles = now.tables.some((t) => t.files && (what.table ?? t.name) === t.name);
   let exporting = new AbortController();
   const stop = () => exporting.abort();
 
   async function action() {
     exporting = new AbortController();
     await allSent();
-    const name = `${stem}.${format.value}`;
-    const { rows, tables, notes, address } = await call("export", { ...what, name }, exporting.signal);
+    const done = await call("export", { ...what, name: `${stem}.${format.value}`, files: files.checked }, exporting.signal);
+    const { rows, tables, notes, address, name } = done;
     h("a", { href: address, download: name }).click();
-    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${tables ? ` of ${count(tables, "table")}` : ""} to ${name}.`, notes?.map((note) => h("p", {}, reword(note))));
+    const extent = `${tables ? ` of ${count(tables, "table")}` : ""}${done.files ? ` and ${count(done.files, "file")}` : ""}`;
+    toast(notes ? "note" : "good", `Exported ${count(rows, "row")}${extent} to ${name}.`, notes?.map((note) => h("p", {}, reword(note.replace("--files", `“${withFiles}”`)))));
   }
-  await ask({ title, body: labelled("Format", format, hint), confirm: "Export", action, stop });
+  const body = h("div", "stack", labelled("Format", format, hint), hasFiles && h("label", "inline", files, withFiles));
+  await ask({ title, body, confirm: "Export", action, stop });
 }
 
 /** @param {string} table */

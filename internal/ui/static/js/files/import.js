@@ -25,12 +25,14 @@ export function importView(params, signal) {
   const name = h("input", { spellcheck: false });
   const mode = select([["update", "Add and update rows"], ["insert", "Only add rows"], ["replace", "Replace the table"]]);
   const [nameField, modeField] = [labelled("Name of the new table", name), labelled("What to do", mode)];
+  const folder = h("input", { spellcheck: false, placeholder: "such as ~/Downloads/visits" });
+  const folderField = labelled("Folder of the photos", folder, "The folder on this laptop where the table's paths start.");
   const reading = readingSettings(settingChanged);
   const design = tableDesign(preview);
   const answers = importAnswers(preview);
   const [verdict, rows] = [h("div", { className: "stack", "aria-live": "polite" }), h("div", "stack")];
   const rest = h("div", { className: "stack", hidden: true },
-    h("div", { className: "settings", oninput: settingChanged }, labelled("Import into", target), nameField, modeField),
+    h("div", { className: "settings", oninput: settingChanged }, labelled("Import into", target), nameField, modeField, folderField),
     answers.element, design.element, verdict, reading.element, rows);
   /** @type {File | undefined} */
   let file;
@@ -65,6 +67,8 @@ export function importView(params, signal) {
     modeField.hidden = target.value === "" || everyTable.selected;
     reading.element.hidden = everyTable.selected;
     if (target.value) design.reset();
+    const hasFiles = now.tables.some((t) => t.files && (everyTable.selected || t.name === target.value));
+    folderField.hidden = !hasFiles && !Object.values(design.value().types).includes("FILE");
     fill(verdict, h("div", "callout quiet", "Reading the file…"));
     fill(rows);
     return next();
@@ -117,9 +121,9 @@ export function importView(params, signal) {
     const signal = withdraw();
     try {
       if (!target.value && now.tables.some((t) => t.name.toLowerCase() === name.value.trim().toLowerCase())) throw new Error(`There is a table ${name.value} already.`);
-      const options = everyTable.selected ? { all: true, name: file?.name, mode: "replace", answers: answers.value() } : {
+      const options = everyTable.selected ? { all: true, name: file?.name, mode: "replace", files: folder.value, answers: answers.value() } : {
         table: target.value || name.value.trim(), name: file?.name, mode: target.value ? mode.value : "insert",
-        ...reading.value(), ...design.value(), answers: answers.value(),
+        ...reading.value(), ...design.value(), files: folder.value, answers: answers.value(),
       };
       const trial = await send(options, signal);
       signal.throwIfAborted();

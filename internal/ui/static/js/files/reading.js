@@ -9,7 +9,7 @@ const labels = {
   dates: "Order of dates", decimal: "Decimal mark", null: "Texts that mean no value", sheet: "Sheet",
   "header-line": "Row of the headings", skip: "Rows to leave out", ignore: "Columns to leave out", separator: "Separator",
   encoding: "Encoding", quotes: "Quotation marks", verbatim: "Take cells as they stand",
-  update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type",
+  update: "Add and update rows", replace: "Replace the table", key: "Key", type: "Type", files: "Folder of the photos",
 };
 
 /**
