@@ -1,0 +1,257 @@
+package tabletrail_test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tabletrail"
+	"tabletrail/internal/data/conflict"
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/split"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/lab/model/play"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+var (
+	firstIndexSeed = flag.Uint64("index.first", 1, "the first story that is asked about with and without the index of history")
+	indexSeeds     = flag.Uint64("index.seeds", 24, "how many such stories there are")
+)
+
+// The stories have splits, reviews, reverts, renames, moves and criss-cross merges. Each question about their history is
+// put to a copy that follows parents, and to copies whose index has taken different lines through it.
+func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
+	for seed := *firstIndexSeed; seed < *firstIndexSeed+*indexSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			story := play.Invent(seed, play.Features())
+			story.Steps = append(story.Steps, play.Invent(^seed, play.Features()).Steps...)
+			compare := func(dir string) { compareIndexes(t, dir, seed) }
+			if failure := play.Play(t.Context(), t.TempDir(), story, false, compare).Failure; failure != nil && failure.Kind == "error" {
+				t.Errorf("%s: %s", story, failure.Detail)
+			}
+		})
+	}
+}
+
+func compareIndexes(t *testing.T, dir string, seed uint64) {
+	db := must(tabletrail.Open(dir))
+	must(db.Clean(t.Context())) // so that old tables have to be built
+	check(db.Close())
+	want := interrogate(t, dir, seed, (*inquiry).checkAncestries)
+	for line := range uint64(3) {
+		got := interrogate(t, dir, seed, func(q *inquiry) { q.index(rand.New(rand.NewPCG(seed, line)), line) })
+		for _, question := range slices.Sorted(maps.Keys(want)) {
+			if got[question] != want[question] {
+				t.Errorf("%s\nwith index %d:\n%s\nwithout:\n%s", question, line, got[question], want[question])
+				return
+			}
+		}
+	}
+}
+
+// An inquiry puts questions to one copy, and saves nothing.
+type inquiry struct {
+	*rand.Rand
+	t       *testing.T
+	ctx     context.Context
+	db      *tabletrail.DB
+	graph   *history.Graph
+	commits []*history.Commit
+	answers map[string]string
+}
+
+// interrogate opens a copy without its index, prepares it, and returns its answers to a seed's questions.
+func interrogate(t *testing.T, dir string, seed uint64, prepare func(*inquiry)) map[string]string {
+	db := must(tabletrail.Open(dir))
+	defer db.Close()
+	q := &inquiry{Rand: rand.New(rand.NewPCG(seed, 7)), t: t, ctx: t.Context(), db: db, graph: db.Repo().Graph, answers: map[string]string{}}
+	q.graph.ForgetIndex(q.graph.IndexRoot())
+	q.commits = must(q.graph.Ancestry().Missing(must(must(db.Repo().View()).Heads())...))
+	prepare(q)
+	for _, head := range []*history.Commit{q.commits[len(q.commits)-1], q.any(), q.any(), q.any()} {
+		q.askAbout(head)
+	}
+	for range 40 {
+		q.askToMerge(q.any(), q.any())
+	}
+	for range 4 {
+		q.askToMerge(q.any(), q.any(), q.any(), q.any(), q.any(), q.any())
+	}
+	return q.answers
+}
+
+func (q *inquiry) any() *history.Commit { return q.commits[q.IntN(len(q.commits))] }
+
+// index indexes main, or else any commit, with empty commits on top. Those let more of the real ones get their marks.
+func (q *inquiry) index(r *rand.Rand, line uint64) {
+	head := must(q.db.Repo().View()).Head
+	padding := len(q.commits)
+	if line > 0 {
+		padding = r.IntN(padding + 1)
+	}
+	if line > 1 {
+		head = q.commits[len(q.commits)/2+r.IntN((len(q.commits)+1)/2)]
+	}
+	data := must(q.graph.Snapshot(q.ctx, head))
+	for range padding {
+		head = must(q.graph.Write(q.ctx, history.Draft{Parents: []*history.Commit{head}, Data: data, Derived: true}))
+	}
+	check(q.graph.Index(q.ctx, head))
+}
+
+// checkAncestries holds the walk itself against sets that are made from the parents alone.
+func (q *inquiry) checkAncestries() {
+	ancestors := map[chunk.Hash]map[chunk.Hash]bool{}
+	for _, c := range q.commits {
+		ancestors[c.Hash] = map[chunk.Hash]bool{c.Hash: true}
+		for _, parent := range c.Parents {
+			maps.Copy(ancestors[c.Hash], ancestors[parent])
+		}
+	}
+	for _, ours := range q.commits {
+		for _, theirs := range q.commits {
+			var missing, bases []*history.Commit
+			for _, c := range slices.Backward(q.commits) {
+				isBelow := func(base *history.Commit) bool { return ancestors[base.Hash][c.Hash] }
+				if ancestors[theirs.Hash][c.Hash] && !ancestors[ours.Hash][c.Hash] {
+					missing = slices.Insert(missing, 0, c)
+				} else if ancestors[theirs.Hash][c.Hash] && !slices.ContainsFunc(bases, isBelow) {
+					bases = append(bases, c)
+				}
+			}
+			set := q.graph.Ancestry(ours)
+			if history.KeyOf(must(set.Bases(theirs))) != history.KeyOf(bases) || history.KeyOf(must(set.Missing(theirs))) != history.KeyOf(missing) {
+				q.t.Errorf("the walk between %q and %q is wrong", ours.Message, theirs.Message)
+			}
+		}
+	}
+}
+
+func (q *inquiry) note(question string, answer any, err error) {
+	q.answers[question] = fmt.Sprint(string(must(json.Marshal(answer))), err)
+}
+
+func nameOf(c *history.Commit) string { return fmt.Sprintf("%s %q", c.Hash.Short(), c.Message) }
+
+// listed returns the items of a sequence as text, since some last only until the next.
+func listed[T any](items iter.Seq2[T, error]) (list []string, _ error) {
+	for item, err := range items {
+		if err != nil {
+			return list, err
+		}
+		list = append(list, fmt.Sprintf("%s", must(json.Marshal(item))))
+	}
+	return list, nil
+}
+
+func (q *inquiry) workAt(head *history.Commit) *repo.Work {
+	w := must(q.db.Repo().View())
+	w.Head = must(q.graph.Named(q.ctx, head))
+	w.Data = must(q.graph.Snapshot(q.ctx, head))
+	return w
+}
+
+func (q *inquiry) askAbout(head *history.Commit) {
+	at := " at " + nameOf(head)
+	w := q.workAt(head)
+	state := q.db.StateOf(w)
+	for _, t := range w.Data.Tables() {
+		log, err := listed(state.History(q.ctx, tabletrail.HistoryOptions{Table: t.Name, Stat: true}))
+		q.note("the log of "+t.Name+at, log, err)
+		for _, key := range keysToAskAbout(t) {
+			events, err := state.RowLog(q.ctx, "HEAD", t.Name, key...)
+			q.note(fmt.Sprint("the log of ", t.Name, key, at), describeEvents(events), err)
+			cells, err := state.Blame(q.ctx, "HEAD", t.Name, key...)
+			q.note(fmt.Sprint("blame of ", t.Name, key, at), cells, err)
+		}
+	}
+	for _, author := range []string{"office", "ann", "bob", "cy"} {
+		log, err := listed(state.History(q.ctx, tabletrail.HistoryOptions{Author: author}))
+		q.note("the log of "+author+at, log, err)
+		q.db.Author = fmt.Sprintf("%s <%[1]s@example.org>", author)
+		decisions, err := state.OwnDecisions(0, 100)
+		q.note("decisions about "+author+at, decisions, err)
+		rejections, err := state.OwnRejections()
+		q.note("rejections of "+author+at, rejections, err)
+	}
+	decisions, err := listed(state.Decisions(q.ctx))
+	q.note("decisions"+at, decisions, err)
+	held, err := listed(state.Held(q.ctx, ""))
+	q.note("held rows"+at, held, err)
+	for range 6 {
+		q.askToRevert(head, q.any())
+	}
+}
+
+// keysToAskAbout returns those of a table's rows, each of their starts, and a few that may have gone.
+func keysToAskAbout(t table.Table) [][]string {
+	keys := [][]string{{}, {"1"}, {"2"}, {"3"}}
+	row := t.NewRow()
+	for cursor := t.Rows.Cursor(); cursor.Next(); {
+		check(row.Reset(cursor.Key(), cursor.Value()))
+		var key []string
+		for _, column := range t.KeyColumns {
+			key = append(key, tabletrail.Value(row.Column(column)).String())
+			keys = append(keys, slices.Clone(key))
+		}
+	}
+	return keys
+}
+
+func describeEvents(events []tabletrail.RowEvent) (lines []string) {
+	for _, e := range events {
+		for _, row := range e.Rows {
+			lines = append(lines, fmt.Sprint(e.Commit.Hash.Short(), e.Standing, row.Old, row.New))
+		}
+	}
+	return lines
+}
+
+func (q *inquiry) askToRevert(head, c *history.Commit) {
+	w := q.workAt(head)
+	outcome, err := w.Revert(q.ctx, c, len(c.Parents), repo.Authorship{Author: "Ada", Time: time.Unix(0, 0)})
+	var open *conflict.Open
+	if outcome.Conflicts > 0 && err == nil {
+		open, err = w.OpenMerge(q.ctx)
+	}
+	q.note("the revert of "+nameOf(c)+" at "+nameOf(head), q.describeMerge(w.Data, open), err)
+}
+
+func (q *inquiry) askToMerge(ours *history.Commit, others ...*history.Commit) {
+	question := " into " + nameOf(ours)
+	var sources []conflict.Source
+	for _, c := range others {
+		sources = append(sources, conflict.Source{Name: c.Hash.Short(), Commit: c})
+		question = " " + nameOf(c) + question
+	}
+	result, err := conflict.Merge(q.ctx, q.graph, ours, sources, conflict.Mode(q.IntN(3)))
+	if err != nil {
+		q.note("the merge of"+question, nil, err)
+		return
+	}
+	q.note("the merge of"+question, q.describeMerge(result.Data, result.Open), nil)
+	outcome, err := (&split.Splitter{Graph: q.graph}).Split(q.ctx, must(merge.Start(q.ctx, q.graph, ours)), others[0])
+	q.note("the split of"+question, fmt.Sprintf("%x", history.KeyOf(outcome.Made)), err)
+}
+
+func (q *inquiry) describeMerge(data table.Snapshot, open *conflict.Open) []string {
+	lines := []string{data.Hash().Short()}
+	if open == nil {
+		return lines
+	}
+	for row, err := range open.Rows(data.Catalog, "", nil) {
+		lines = append(lines, fmt.Sprint(row.Values, err))
+	}
+	return lines
+}
