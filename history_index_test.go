@@ -29,7 +29,7 @@ var (
 )
 
 // The stories have splits, reviews, reverts, renames, moves and criss-cross merges. Each question about their history is
-// put to a copy that follows parents, and to copies whose index has taken different lines through it.
+// put to a copy that follows parents and reads every commit, and to copies whose index has taken different lines through it.
 func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
 	for seed := *firstIndexSeed; seed < *firstIndexSeed+*indexSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -48,7 +48,10 @@ func compareIndexes(t *testing.T, dir string, seed uint64) {
 	db := must(tabletrail.Open(dir))
 	must(db.Clean(t.Context())) // so that old tables have to be built
 	check(db.Close())
-	want := interrogate(t, dir, seed, (*inquiry).checkAncestries)
+	want := interrogate(t, dir, seed, func(q *inquiry) {
+		q.graph.SharedDigests = true
+		q.checkAncestries()
+	})
 	for line := range uint64(3) {
 		got := interrogate(t, dir, seed, func(q *inquiry) { q.index(rand.New(rand.NewPCG(seed, line)), line) })
 		for _, question := range slices.Sorted(maps.Keys(want)) {

@@ -117,7 +117,7 @@ func (a *Ancestry) readAbove(height uint64) error {
 // Missing returns the heads and their ancestors that are not in the set, each after its parents.
 func (a *Ancestry) Missing(heads ...*Commit) ([]*Commit, error) { return a.MissingOf(nil, heads...) }
 
-// MissingOf is Missing for a caller that wants only the commits which pass a filter. It may return others too.
+// MissingOf is Missing for the commits that pass a filter.
 func (a *Ancestry) MissingOf(filter Filter, heads ...*Commit) (missing []*Commit, err error) {
 	for c, err := range a.Outside(filter, heads...) {
 		if err != nil {

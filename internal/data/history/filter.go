@@ -14,13 +14,13 @@ import (
 	"tabletrail/internal/storage/graphindex"
 )
 
-// A Filter names the commits that matter to a question, so that a walk can pass over the rest. A commit passes if it
-// passes any of the parts. It is only a way to save time: which other commits come along differs from laptop to laptop,
-// so the caller must still test each one. With no parts, every commit passes.
+// A Filter names marks, so that a walk can pass over the commits that have none of them. The walk yields the same commits
+// whether or not an index has their marks. But the marks for tables, rows, hashes and work are digests, which other commits
+// may share, so a caller tests what it gets by those. With no parts, every commit passes.
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 3
+const marksVersion = 4
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark
@@ -41,7 +41,6 @@ const (
 const (
 	traitReshapes = iota // see Graph.Reshapes
 	traitRekeys          // see Graph.rekeys
-	traitBulk            // it has too many edits for each row to get a mark
 	traitDecides         // it has Resolutions
 	traitDeletes
 	traitMoves
@@ -49,6 +48,27 @@ const (
 	traitRewritesOld // see Graph.RewritesOldHold
 	traitCrooked     // it is closed, but its edits don't start from the closed commit before it
 )
+
+// everyRow is the mark, among those of rows and of cells, of a commit that has too many edits for each to get one.
+const everyRow = 0
+
+// kinds has a bit for each kind of mark.
+type kinds uint16
+
+const allKinds = ^kinds(0)
+
+func (k markKind) bit() kinds { return 1 << (k >> 32) }
+
+func (set kinds) hasAny(wanted ...markKind) bool {
+	return slices.ContainsFunc(wanted, func(k markKind) bool { return set&k.bit() != 0 })
+}
+
+func kindsIn(f Filter) (set kinds) {
+	for _, r := range f {
+		set |= markKind(r.First).bit()
+	}
+	return set
+}
 
 func (k markKind) of(n uint32) graphindex.Mark { return graphindex.Mark(k) | graphindex.Mark(n) }
 
@@ -81,8 +101,8 @@ func Reshaping() Filter { return markTrait.only(traitReshapes) }
 // Deciding passes the commits that have Resolutions, or that turn work down.
 func Deciding() Filter { return markTrait.only(traitDecides).Or(Tagged(TagTurnsDown, TagVerdict)) }
 
-// Deleting passes the commits whose own edits delete a row, and those that are Reshaping.
-func Deleting() Filter { return markTrait.only(traitDeletes, traitBulk, traitReshapes) }
+// Deleting passes the commits whose Rows has some that were deleted.
+func Deleting() Filter { return markTrait.only(traitDeletes) }
 
 // Chosen passes the merges that somebody asked for: see [Commit.IsChosen].
 func Chosen() Filter { return markTrait.only(traitChosen) }
@@ -117,19 +137,20 @@ func HashedBetween(first, last chunk.Hash) Filter {
 func Editing(tables ...TableRef) Filter {
 	f := Reshaping()
 	for _, ref := range tables {
-		f = append(f, markTable.only(ref.digests()...)...)
+		digests := ref.digests()
+		f = append(f, markTable.only(digests[:]...)...)
 	}
 	return f
 }
 
-func (ref TableRef) digests() []uint32 {
-	return []uint32{uint32(xxh3.HashString(string(ref.ID))), uint32(xxh3.HashString(table.Fold(ref.Name)))}
+func (ref TableRef) digests() [2]uint32 {
+	return [2]uint32{uint32(xxh3.HashString(string(ref.ID))), uint32(xxh3.HashString(table.Fold(ref.Name)))}
 }
 
 // EditingRows passes the commits that themselves edit a row, of any table, whose key or first key column is encoded as
 // one of these. It also passes those that are Reshaping, behind which keys may be encoded in another way.
 func EditingRows(keys ...[]byte) Filter {
-	f := markTrait.only(traitBulk, traitReshapes)
+	f := Reshaping().Or(markRow.only(everyRow))
 	for _, key := range keys {
 		m := markOfRow(key)
 		f = append(f, graphindex.Range{First: m, Last: m})
@@ -140,14 +161,8 @@ func EditingRows(keys ...[]byte) Filter {
 // EditingRowsSince is EditingRows for keys as some heads encode them, and for the commits that the set lacks. If one of
 // those encodes keys anew, rows can't be told by their keys, and it returns the filter that passes everything.
 func (a *Ancestry) EditingRowsSince(keys [][]byte, heads ...*Commit) (Filter, error) {
-	for c, err := range a.Outside(markTrait.only(traitRekeys), heads...) {
-		rekeys := false
-		if err == nil {
-			rekeys, err = a.walk.graph.rekeys(c)
-		}
-		if rekeys || err != nil {
-			return nil, err
-		}
+	for _, err := range a.Outside(markTrait.only(traitRekeys), heads...) {
+		return nil, err
 	}
 	return EditingRows(keys...), nil
 }
@@ -191,7 +206,7 @@ func (g *Graph) encodesOtherwise(h chunk.Hash, l *table.Layout, seen map[chunk.H
 // MissingOverwriting is MissingOf for the commits that themselves change or delete a row of a table, whose cells had one
 // of these digests. It also returns those that are Reshaping.
 func (a *Ancestry) MissingOverwriting(l *table.Layout, digests iter.Seq[uint64], head *Commit) ([]*Commit, error) {
-	f := markTrait.only(traitBulk, traitReshapes)
+	f := Reshaping().Or(markCells.only(everyRow))
 	for digest := range digests {
 		m := markCells.of(uint32(digest))
 		f = append(f, graphindex.Range{First: m, Last: m})

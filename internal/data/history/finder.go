@@ -19,7 +19,7 @@ type Finder struct {
 // walksBeforeMarking is how many questions a Finder answers by a plain walk.
 const walksBeforeMarking = 32
 
-// Between returns the commits that a set has and another lacks, each after its parents. It may leave out those that don't
+// Between returns the commits that a set has and another lacks, each after its parents. It leaves out those that don't
 // pass a filter. The set's first head must be the same in each call.
 func (f *Finder) Between(filter Filter, without, set *Ancestry) ([]*Commit, error) {
 	f.asked++
@@ -70,7 +70,7 @@ func (f *Finder) markNew(set *Ancestry) error {
 	commits, err := f.read.Missing(heads...)
 	for _, c := range commits {
 		if err == nil {
-			err = set.walk.graph.mark(c, graphindex.Node{}, func(m graphindex.Mark) { f.byMark[m] = append(f.byMark[m], c) })
+			err = set.walk.graph.mark(c, allKinds, func(m graphindex.Mark) { f.byMark[m] = append(f.byMark[m], c) })
 		}
 	}
 	for _, c := range heads {

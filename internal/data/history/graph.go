@@ -27,6 +27,8 @@ type Graph struct {
 	// commit that is written and is not derived, with its tables.
 	Signatures *signature.Book
 	Sign       func(*Graph, *Commit, table.Snapshot) error
+	// SharedDigests has each commit pass any filter that names a digest, as one may by chance. It is for tests of callers.
+	SharedDigests bool
 
 	// index may be nil. indexing is held while it is extended.
 	index      atomic.Pointer[graphindex.Index]

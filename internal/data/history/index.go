@@ -272,7 +272,10 @@ func (g *Graph) postingsOf(x *graphindex.Index, s graphindex.Stretch) (graphinde
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		var c *Commit
 		if c, err = g.Load(nodes[i].Hash); err == nil {
-			err = g.mark(c, nodes[i], func(m graphindex.Mark) { p.Add(s.From+i, m) })
+			err = g.mark(c, allKinds, func(m graphindex.Mark) { p.Add(s.From+i, m) })
+		}
+		if nodes[i].Closed && !nodes[i].Straight {
+			p.Add(s.From+i, markTrait.of(traitCrooked))
 		}
 	}
 	return p, err

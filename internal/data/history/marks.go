@@ -12,41 +12,63 @@ import (
 	"tabletrail/internal/storage/graphindex"
 )
 
-// mark calls add with each of a commit's marks.
-func (g *Graph) mark(c *Commit, node graphindex.Node, add func(graphindex.Mark)) error {
-	reshapes, errReshapes := g.Reshapes(c)
-	var rekeys bool
-	var errRekeys error
-	if reshapes || len(c.Parents) > 1 {
-		rekeys, errRekeys = g.rekeys(c)
+// passes reports whether a commit has a mark in a joined filter, which has marks of these kinds.
+func (g *Graph) passes(c *Commit, filter Filter, wanted kinds) (passes bool, err error) {
+	if len(filter) == 0 || g.SharedDigests && wanted.hasAny(markTable, markHash, markRow, markCells, markJudged) {
+		return true, nil
 	}
-	if err := errors.Join(errReshapes, errRekeys, g.markJudged(c, add), g.markRewriting(c, add)); err != nil {
-		return err
-	}
-	for trait, has := range [...]bool{
-		traitReshapes: reshapes,
-		traitRekeys:   rekeys,
-		traitDecides:  !c.Resolutions.IsZero(),
-		traitChosen:   c.IsChosen(),
-		traitMoves:    !c.Fields.Moves().IsZero(),
-		traitCrooked:  node.Closed && !node.Straight,
-	} {
-		if has {
-			add(markTrait.of(uint32(trait)))
-		}
-	}
+	err = g.mark(c, wanted, func(m graphindex.Mark) { passes = passes || graphindex.Has(filter, m) })
+	return passes, err
+}
+
+// mark calls add with each of a commit's marks that is of a wanted kind, and perhaps with others.
+func (g *Graph) mark(c *Commit, wanted kinds, add func(graphindex.Mark)) (err error) {
 	add(markHour.of(hourOf(c.Time)))
 	add(markHash.of(binary.BigEndian.Uint32(c.Hash[:])))
 	for _, f := range c.Fields {
 		add(markTag.of(uint32(f.Tag)))
 	}
-	if len(c.tables) == 0 {
-		return nil
+	if wanted.hasAny(markTrait, markRewrites) {
+		err = errors.Join(g.markTraits(c, add), g.markRewriting(c, add))
+	}
+	if wanted.hasAny(markJudged) && err == nil {
+		err = g.markJudged(c, add)
+	}
+	if len(c.tables) == 0 || !wanted.hasAny(markTable, markRow, markCells) || err != nil {
+		return err
 	}
 	catalog, err := g.Catalog(c)
 	for i := 0; i < len(c.tables) && err == nil; i++ {
-		if t := c.tables[i]; !t.Whole && t.position < len(catalog.Tables) {
+		t := c.tables[i]
+		if t.Whole || t.position >= len(catalog.Tables) {
+			continue
+		}
+		for _, digest := range RefTo(catalog.Tables[t.position]).digests() {
+			add(markTable.of(digest))
+		}
+		if wanted.hasAny(markRow, markCells) {
 			err = g.markEdits(catalog.Tables[t.position], t.Root, add)
+		}
+	}
+	return err
+}
+
+func (g *Graph) markTraits(c *Commit, add func(graphindex.Mark)) error {
+	reshapes, err := g.Reshapes(c)
+	rekeys := false
+	if (reshapes || len(c.Parents) > 1) && err == nil {
+		rekeys, err = g.rekeys(c)
+	}
+	for trait, has := range [...]bool{
+		traitReshapes: reshapes,
+		traitRekeys:   rekeys,
+		traitDecides:  !c.Resolutions.IsZero(),
+		traitDeletes:  c.Rows().Deleted > 0,
+		traitChosen:   c.IsChosen(),
+		traitMoves:    !c.Fields.Moves().IsZero(),
+	} {
+		if has {
+			add(markTrait.of(uint32(trait)))
 		}
 	}
 	return err
@@ -145,14 +167,12 @@ func (g *Graph) markJudged(c *Commit, add func(graphindex.Mark)) error {
 	return err
 }
 
-// markEdits calls add with the marks for a tree of edits to a table.
+// markEdits calls add with the marks for the rows in a tree of edits to a table.
 func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.Mark)) error {
-	for _, digest := range RefTo(l).digests() {
-		add(markTable.of(digest))
-	}
 	edits := g.Env.Trees.Open(root)
 	if count, err := edits.Count(); count > Bulk || err != nil {
-		add(markTrait.of(traitBulk))
+		add(markRow.of(everyRow))
+		add(markCells.of(everyRow))
 		return err
 	}
 	cursor := edits.Cursor()
@@ -165,9 +185,6 @@ func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.
 		edit, _ := DecodeEdit(key, cursor.Value()) // whoever reads a malformed one says so
 		if edit.Old != nil {
 			add(markOfCells(edit.Old))
-		}
-		if edit.New == nil {
-			add(markTrait.of(traitDeletes))
 		}
 	}
 	return cursor.Err()

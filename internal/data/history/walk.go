@@ -89,16 +89,25 @@ func (f *frontier) addParents(c *Commit, add func(*Commit)) error {
 // Log yields the heads and all their ancestors, each after all its children.
 func (g *Graph) Log(heads ...*Commit) iter.Seq2[*Commit, error] { return g.LogOf(nil, heads...) }
 
-// LogOf is Log for a caller that wants only the commits which pass a filter. It may yield others too.
+// LogOf is Log for the commits that pass a filter.
 func (g *Graph) LogOf(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
-	return func(yield func(*Commit, error) bool) { g.Ancestry().Outside(filter, heads...)(yield) }
+	return g.LogAbove(0, filter, heads...)
 }
 
-// Outside yields the heads and their ancestors that are not in the set, in the order of NewestFirst. It may leave out
-// any that don't pass the filter, and so costs about what those that pass do.
+// LogAbove is LogOf for the commits that are higher than a height.
+func (g *Graph) LogAbove(height uint64, filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
+	return func(yield func(*Commit, error) bool) { g.Ancestry().outsideAbove(height, filter, heads)(yield) }
+}
+
+// Outside yields the heads and their ancestors that are not in the set and that pass a filter, in the order of
+// NewestFirst. It costs about what those that pass do.
 func (a *Ancestry) Outside(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
+	return a.outsideAbove(0, filter, heads)
+}
+
+func (a *Ancestry) outsideAbove(height uint64, filter Filter, heads []*Commit) iter.Seq2[*Commit, error] {
 	return func(yield func(*Commit, error) bool) {
-		w := &walk{frontier: a.walk.graph.frontier(heads...), set: a, index: a.index, ranges: graphindex.Join(filter)}
+		w := &walk{frontier: a.walk.graph.frontier(heads...), set: a, index: a.index, filter: filter.Joined(), kinds: kindsIn(filter), above: height}
 		for {
 			c, err := w.step()
 			if c == nil && err == nil || !yield(c, err) || err != nil {
@@ -114,7 +123,10 @@ type walk struct {
 	*frontier
 	set    *Ancestry
 	index  *graphindex.Index
-	ranges []graphindex.Range
+	filter Filter
+	kinds  kinds
+	// above is the height at which it ends.
+	above uint64
 
 	// The index supplies the ancestors of from, which are at the positions below top. Those below unread are still to
 	// come, and none of them is higher than highest.
@@ -125,14 +137,14 @@ type walk struct {
 	found []int
 	// last is the commit that was taken last. Its parents have yet to be added.
 	last *Commit
-	// done is the commit that was returned last. A walk that goes back returns none up to it again.
+	// done is the commit that was tested last. A walk that goes back tests none up to it again.
 	done *Commit
 }
 
 // step returns the next commit, or nil at the end.
 func (w *walk) step() (*Commit, error) {
 	for {
-		if err := w.refill(); err != nil || w.Len() == 0 {
+		if err := w.refill(); err != nil || w.Len() == 0 || w.queue[0].Height <= w.above {
 			return nil, err
 		}
 		c := w.next()
@@ -144,8 +156,13 @@ func (w *walk) step() (*Commit, error) {
 			continue
 		}
 		w.last = c
-		if w.done == nil || NewestFirst(w.done, c) < 0 {
-			w.done = c
+		if w.done != nil && NewestFirst(w.done, c) >= 0 {
+			continue
+		}
+		w.done = c
+		if passes, err := w.graph.passes(c, w.filter, w.kinds); err != nil {
+			return nil, err
+		} else if passes {
 			return c, nil
 		}
 	}
@@ -159,7 +176,7 @@ func (w *walk) refill() error {
 		}
 	}
 	w.last = nil
-	for w.unread > 0 && (w.Len() == 0 || w.queue[0].Height <= w.highest) {
+	for w.unread > 0 && w.highest > w.above && (w.Len() == 0 || w.queue[0].Height <= w.highest) {
 		if err := w.set.readAbove(w.highest); err != nil {
 			return err
 		}
@@ -172,7 +189,7 @@ func (w *walk) refill() error {
 
 // leavesToIndex reports whether the index supplies the ancestors of a commit.
 func (w *walk) leavesToIndex(c *Commit) bool {
-	if len(w.ranges) == 0 || w.index == nil {
+	if len(w.filter) == 0 || w.index == nil {
 		return false
 	}
 	place, found, _ := c.placeIn(w.index) // following its parents is right in any case
@@ -200,7 +217,7 @@ func (w *walk) readMore() (err error) {
 	}
 	stretch := w.index.StretchOf(w.unread - 1)
 	if len(w.found) == 0 {
-		if w.found, err = w.index.Find(stretch, w.ranges); err != nil {
+		if w.found, err = w.index.Find(stretch, w.filter); err != nil {
 			return err
 		}
 		w.found = slices.DeleteFunc(w.found, func(position int) bool { return position < floor || position >= w.unread })

@@ -25,11 +25,7 @@ func Follow(g *history.Graph, head *history.Commit, name string) (*Follower, err
 		return nil, err
 	}
 	for c, err := range g.LogOf(history.Reshaping(), head) {
-		reshapes := false
 		if err == nil {
-			reshapes, err = g.Reshapes(c)
-		}
-		if reshapes && err == nil {
 			_, err = f.Changed(c)
 		}
 		if err != nil {

@@ -41,10 +41,7 @@ func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) 
 	if err := s.readReviews(w, head, lowest); err != nil {
 		return nil, err
 	}
-	for c, err := range g.LogOf(history.Judging(commits...), head) {
-		if err == nil && c.Height <= lowest {
-			break
-		}
+	for c, err := range g.LogAbove(lowest, history.Judging(commits...), head) {
 		if err == nil {
 			err = s.enter(c)
 		}

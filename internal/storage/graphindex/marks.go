@@ -30,6 +30,12 @@ func Join(ranges []Range) (joined []Range) {
 	return joined
 }
 
+// Has reports whether a mark is in any of some joined ranges.
+func Has(ranges []Range, m Mark) bool {
+	i, _ := slices.BinarySearchFunc(ranges, m, func(r Range, m Mark) int { return cmp.Compare(r.Last, m) })
+	return i < len(ranges) && ranges[i].First <= m
+}
+
 // Stretches double in length up to shortStretch, so that a short history is read in the same way as a long one. Once the
 // short ones fill a long one they are joined, so that a question about years takes a few dozen look-ups.
 const (
