@@ -31,16 +31,23 @@ var (
 // The stories have splits, reviews, reverts, renames, moves and criss-cross merges. Each question about their history is
 // put to a copy that follows parents and reads every commit, and to copies whose index has taken different lines through it.
 func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
+	features := [][]string{play.Features(), {"cells", "schema", "rules", "peers"}, {"cells", "moves", "keys", "reverts", "peers", "copies"}}
 	for seed := *firstIndexSeed; seed < *firstIndexSeed+*indexSeeds; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			story := play.Invent(seed, play.Features())
-			story.Steps = append(story.Steps, play.Invent(^seed, play.Features()).Steps...)
-			compare := func(dir string) { compareIndexes(t, dir, seed) }
-			if failure := play.Play(t.Context(), t.TempDir(), story, false, compare).Failure; failure != nil && failure.Kind == "error" {
-				t.Errorf("%s: %s", story, failure.Detail)
-			}
-		})
+		story := play.Invent(seed, features[seed%3])
+		story.Steps = append(story.Steps, play.Invent(^seed, features[seed%3]).Steps...)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playAndCompare(t, story, seed) })
+	}
+	t.Run("a row is held with a table that was dropped", func(t *testing.T) {
+		playAndCompare(t, must(play.Parse(`survey locked; ann drop samples, edit site1; cy edit sample1; cy sync; ann sync; bob sync
+			office accept: theirs; office sync; cy sync; cy edit site2; cy sync; bob edit site1; bob sync; end: theirs`)), 0)
+	})
+}
+
+func playAndCompare(t *testing.T, story play.Story, seed uint64) {
+	t.Parallel()
+	compare := func(dir string) { compareIndexes(t, dir, seed) }
+	if failure := play.Play(t.Context(), t.TempDir(), story, false, compare).Failure; failure != nil && failure.Kind == "error" {
+		t.Errorf("%s: %s", story, failure.Detail)
 	}
 }
 
@@ -85,8 +92,8 @@ func interrogate(t *testing.T, dir string, seed uint64, prepare func(*inquiry)) 
 	for _, head := range []*history.Commit{q.commits[len(q.commits)-1], q.any(), q.any(), q.any()} {
 		q.askAbout(head)
 	}
-	for range 40 {
-		q.askToMerge(q.any(), q.any())
+	for _, pair := range q.rivals(80) {
+		q.askToMerge(pair[0], pair[1])
 	}
 	for range 4 {
 		q.askToMerge(q.any(), q.any(), q.any(), q.any(), q.any(), q.any())
@@ -95,6 +102,19 @@ func interrogate(t *testing.T, dir string, seed uint64, prepare func(*inquiry)) 
 }
 
 func (q *inquiry) any() *history.Commit { return q.commits[q.IntN(len(q.commits))] }
+
+// rivals returns at most so many pairs of commits of which neither has the other.
+func (q *inquiry) rivals(most int) (pairs [][2]*history.Commit) {
+	for _, a := range q.commits {
+		for _, b := range q.commits {
+			if !must(q.graph.IsAncestor(a, b)) && !must(q.graph.IsAncestor(b, a)) {
+				pairs = append(pairs, [2]*history.Commit{a, b})
+			}
+		}
+	}
+	q.Shuffle(len(pairs), func(i, j int) { pairs[i], pairs[j] = pairs[j], pairs[i] })
+	return pairs[:min(most, len(pairs))]
+}
 
 // index indexes main, or else any commit, with empty commits on top. Those let more of the real ones get their marks.
 func (q *inquiry) index(r *rand.Rand, line uint64) {

@@ -95,7 +95,8 @@ func (f Filter) Or(others ...Filter) Filter {
 // Joined returns the filter in a form that is equal for equal filters.
 func (f Filter) Joined() Filter { return graphindex.Join(f) }
 
-// Reshaping passes the commits of which Graph.Reshapes is true.
+// Reshaping passes the commits whose own edits don't tell all that they change. Those are the ones of which Graph.Reshapes
+// is true, and the commits of a split that take their tables from a second parent.
 func Reshaping() Filter { return markTrait.only(traitReshapes) }
 
 // Deciding passes the commits that have Resolutions, or that turn work down.

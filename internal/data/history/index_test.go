@@ -50,11 +50,16 @@ func answers(g *history.Graph, ours, theirs []*history.Commit, key []byte, since
 		_, found, _ := g.Env.Trees.Open(c.ChangeAt(0).Root).Get(key)
 		return found
 	}
-	only := func(filter history.Filter, passes func(*history.Commit) bool) []string {
-		commits := must.Get(g.Ancestry(ours...).MissingOf(filter, theirs...))
-		return hashesOf(slices.DeleteFunc(commits, func(c *history.Commit) bool { return !passes(c) }))
-	}
 	set := g.Ancestry(ours...)
+	only := func(filter history.Filter, needed func(*history.Commit) bool) []string {
+		passed := hashesOf(must.Get(g.Ancestry(ours...).MissingOf(filter, theirs...)))
+		for _, c := range must.Get(set.Missing(theirs...)) {
+			if needed(c) && !slices.Contains(passed, c.Hash.Short()) {
+				panic("a filter has left out " + c.Hash.Short())
+			}
+		}
+		return passed
+	}
 	return fmt.Sprintln(
 		only(history.EditingRows(key), editsRow),
 		only(history.MadeBetween(since, time.Time{}), func(c *history.Commit) bool { return !c.Time.Before(since) }),

@@ -60,7 +60,7 @@ func (g *Graph) markTraits(c *Commit, add func(graphindex.Mark)) error {
 		rekeys, err = g.rekeys(c)
 	}
 	for trait, has := range [...]bool{
-		traitReshapes: reshapes,
+		traitReshapes: reshapes || len(c.Parents) > 1 && c.Holding() != nil,
 		traitRekeys:   rekeys,
 		traitDecides:  !c.Resolutions.IsZero(),
 		traitDeletes:  c.Rows().Deleted > 0,

@@ -16,7 +16,8 @@ import (
 // newest commit has no such row.
 //
 // A merge is named only for a value that none of its parents has, such as the sum in a counter. If several have it,
-// the newest of their writers is named, unless the first parent has that commit and names another.
+// the newest of their writers is named, unless the first parent has that commit and names another, or it is a merge that
+// only repeats an edit.
 // A rename or a change of type writes no cell.
 func (l *Lineage) Blame(ctx context.Context, key []value.Value) ([]*history.Commit, error) {
 	t, err := l.trace(ctx, key)
@@ -97,7 +98,8 @@ func (t *trace) better(s *stage, first, other *history.Commit) (*history.Commit,
 	if first == nil {
 		return other, nil
 	}
-	if history.NewestFirst(other, first) >= 0 {
+	// A merge that only repeats an edit has no mark for the row, so a shortcut may pass over it.
+	if history.NewestFirst(other, first) >= 0 || t.states[t.byHash[other.Hash].place].borrowed {
 		return first, nil
 	}
 	if passedOver, err := t.graph.IsAncestor(other, s.parents[0].Commit); passedOver && s.Holding() == nil || err != nil {

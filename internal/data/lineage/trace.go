@@ -28,8 +28,9 @@ type rowState struct {
 	edit *tree.Change
 	// edited is the nearest stage with an edit among this one and those that it is built on, if there is one.
 	edited *stage
-	// cells is the row, or nil if there is none.
-	cells []byte
+	// cells is the row, or nil if there is none. borrowed says that they come from an edit which a merge takes over.
+	cells    []byte
+	borrowed bool
 }
 
 // trace works out the row with this key in every stage, oldest first, as a replay of the edits would.
@@ -82,6 +83,7 @@ func (t *trace) step(ctx context.Context, s *stage) (err error) {
 	lent, err := t.lastBorrowed(s)
 	if lent != nil {
 		m.cells = lent.New
+		m.borrowed = true
 	} else if err == nil {
 		m.cells, err = t.inherited(ctx, s)
 	}
