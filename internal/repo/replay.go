@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/history"
@@ -38,17 +40,6 @@ func (r *Repo) Scratch() (*Scratch, error) {
 // Close removes the database.
 func (s *Scratch) Close() error { return errors.Join(s.Repo.Close(), s.FS.RemoveAll(s.Dir)) }
 
-// A replayNode is a commit in the tree that Against makes of the history.
-type replayNode struct {
-	commit chunk.Hash
-	// done says that it has been replayed before. The tree then leaves out such commits below it, unless they fork.
-	done bool
-	// from is the snapshot that it is built from, or zero for none. It is set once that is built, and is that of below.
-	from, below chunk.Hash
-	size        int
-	children    []*replayNode
-}
-
 // Replayed is what ReplayAll found.
 type Replayed struct {
 	// Now counts the commits that gave their hash, and Earlier those that were not replayed again.
@@ -57,9 +48,13 @@ type Replayed struct {
 	Damage []error
 }
 
+// rememberEvery is how often a replay says how far it has got.
+const rememberEvery = 5 * time.Second
+
 // ReplayAll builds the snapshot of each of the heads and their ancestors from its parent's, on all cores. It passes over
-// the commits in done and their ancestors. It keeps few snapshots at a time, and may replace s.Repo as it goes.
-func (s *Scratch) ReplayAll(ctx context.Context, heads, done []chunk.Hash) (r Replayed, err error) {
+// the commits that are done. Now and then, and however it ends, it gives remember those that are done by then.
+// It keeps few snapshots at a time, and may replace s.Repo as it goes.
+func (s *Scratch) ReplayAll(ctx context.Context, heads []chunk.Hash, done Rebuilt, remember func(Rebuilt)) (r Replayed, err error) {
 	stack, total, err := s.replayTree(heads, done, &r)
 	if isDamage(err) {
 		return Replayed{Damage: []error{err}}, nil
@@ -68,12 +63,17 @@ func (s *Scratch) ReplayAll(ctx context.Context, heads, done []chunk.Hash) (r Re
 	defer task.End()
 	p := &replay{Scratch: s, heads: heads, waiting: stack, Replayed: r}
 	p.use(newReplayMemory(s.Store))
+	remembered := time.Now()
 	for err == nil && len(p.waiting) > 0 {
 		before := p.Now
 		if err = p.round(ctx); err == nil && p.memory.isCluttered(s.room) {
 			err = p.tidy(ctx)
 		}
 		task.Add(int64(p.Now - before))
+		if p.Now > 0 && (err != nil || len(p.waiting) == 0 || time.Since(remembered) > rememberEvery) {
+			remember(Rebuilt{Heads: heads, Left: firstUndone(slices.Concat(p.waiting, p.failed))})
+			remembered = time.Now()
+		}
 	}
 	return p.Replayed, err
 }
@@ -82,10 +82,11 @@ func (s *Scratch) ReplayAll(ctx context.Context, heads, done []chunk.Hash) (r Re
 type replay struct {
 	*Scratch
 	Replayed
-	heads   []chunk.Hash
-	waiting []*replayNode
-	memory  *replayMemory
-	graph   *history.Graph
+	heads []chunk.Hash
+	// waiting are the nodes whose parents have been built, and failed those that didn't give their hash.
+	waiting, failed []*replayNode
+	memory          *replayMemory
+	graph           *history.Graph
 }
 
 // use has the replay go on in a memory, and forget what it had cached.
@@ -105,10 +106,14 @@ func (p *replay) round(ctx context.Context) error {
 		}
 		return failed[i]
 	})
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return err
+	}
 	p.waiting = p.waiting[:rest]
 	for i, n := range nodes {
 		if failed[i] != nil {
 			p.Damage = append(p.Damage, failed[i])
+			p.failed = append(p.failed, n)
 			continue
 		}
 		if !n.done {
@@ -116,7 +121,7 @@ func (p *replay) round(ctx context.Context) error {
 		}
 		p.waiting = append(p.waiting, n.children...)
 	}
-	return err
+	return nil
 }
 
 // tidy drops the tables that no waiting commit starts from, and moves the rest to the disk if they take too much room.
@@ -136,61 +141,6 @@ func (p *replay) tidy(ctx context.Context) error {
 	err := p.keepOnly(ctx, slices.Concat(p.heads, needed))
 	p.use(newReplayMemory(p.Store))
 	return err
-}
-
-// replayTree returns the first commits, and how many are to be replayed. Each one's largest subtree is its first child,
-// and so is replayed last: then only O(log n) snapshots wait for a child at any time.
-func (s *Scratch) replayTree(heads, done []chunk.Hash, r *Replayed) (roots []*replayNode, total int, err error) {
-	commits, errHeads := s.loadAll(heads)
-	earlier, errDone := s.loadAll(slices.DeleteFunc(slices.Clone(done), func(h chunk.Hash) bool { return !s.Store.Has(h) }))
-	if err := errors.Join(errHeads, errDone); err != nil {
-		return nil, 0, err
-	}
-	replayed := s.Graph.Ancestry(earlier...)
-	waiting := map[chunk.Hash][]*replayNode{}
-	for c, err := range s.Graph.Log(commits...) {
-		n := &replayNode{size: 1}
-		if err == nil {
-			n.done, err = replayed.Contains(c)
-		}
-		if err == nil && !n.done {
-			err = s.Graph.Check(c)
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-		if n.done {
-			r.Earlier++
-		} else {
-			total++
-		}
-		waiting[c.Against()] = append(waiting[c.Against()], n.adopt(c.Hash, waiting[c.Hash])...)
-		delete(waiting, c.Hash)
-	}
-	return waiting[chunk.Hash{}], total, nil
-}
-
-// adopt gives a node its commit and its children. It returns the nodes that take its place among its parent's.
-func (n *replayNode) adopt(commit chunk.Hash, children []*replayNode) []*replayNode {
-	if n.done && (len(children) == 0 || len(children) == 1 && children[0].done) {
-		return children
-	}
-	n.commit = commit
-	n.children = children
-	slices.SortStableFunc(n.children, func(a, b *replayNode) int { return b.size - a.size })
-	for _, child := range n.children {
-		n.size += child.size
-		child.below = commit
-	}
-	return []*replayNode{n}
-}
-
-func (s *Scratch) loadAll(hashes []chunk.Hash) (commits []*history.Commit, err error) {
-	commits = make([]*history.Commit, len(hashes))
-	for i := 0; i < len(hashes) && err == nil; i++ {
-		commits[i], err = s.Graph.Load(hashes[i])
-	}
-	return commits, err
 }
 
 func (n *replayNode) replay(ctx context.Context, g *history.Graph) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tabletrail/internal/base/must"
@@ -53,7 +54,7 @@ func TestReplayKeepsToItsRoomAndGoesOnFromAnyCommit(t *testing.T) {
 				s.SetRoom(room)
 				l.Must(s.ChangeMetadata(func(*repo.Metadata) error { return nil }))
 				before := l.Disk.Used()
-				if found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, nil); found.Now != commits || found.Damage != nil || err != nil {
+				if found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, repo.Rebuilt{}, func(repo.Rebuilt) {}); found.Now != commits || found.Damage != nil || err != nil {
 					t.Fatal(found, err)
 				}
 				if grown := l.Disk.Used() - before; grown > most {
@@ -65,13 +66,49 @@ func TestReplayKeepsToItsRoomAndGoesOnFromAnyCommit(t *testing.T) {
 			for old, err := range s.Graph.Log(head) {
 				l.Must(err)
 				later := len(must.Get(s.Graph.Ancestry(old).Missing(head)))
-				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, []chunk.Hash{old.Hash, {1}})
+				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash}, repo.Rebuilt{Heads: []chunk.Hash{old.Hash, {1}}}, func(repo.Rebuilt) {})
 				if found.Now != later || found.Earlier != commits-later || found.Damage != nil || err != nil {
 					t.Fatalf("going on from commit %d, which lacks %d: %v, %v", old.Height, later, found, err)
 				}
 			}
 		})
+		withScratch(l, func(ctx context.Context, s *repo.Scratch, head *history.Commit) {
+			var done repo.Rebuilt
+			rebuilt, runs := 0, 0
+			for patience := int64(20); rebuilt < commits; patience += 10 {
+				found, err := s.ReplayAll(newImpatient(ctx, patience), []chunk.Hash{head.Hash}, done, func(now repo.Rebuilt) { done = now })
+				if found.Earlier != rebuilt || found.Damage != nil || (err == nil) != (found.Earlier+found.Now == commits) {
+					t.Fatalf("after %d commits were rebuilt: %v, %v", rebuilt, found, err)
+				}
+				rebuilt += found.Now
+				runs += min(found.Now, 1)
+			}
+			if runs < 3 {
+				t.Errorf("only %d runs rebuilt any", runs)
+			}
+		})
 	})
+}
+
+// An impatient context is cancelled once it has been looked at so many times.
+type impatient struct {
+	context.Context
+	cancel context.CancelFunc
+	left   atomic.Int64
+}
+
+func newImpatient(ctx context.Context, looks int64) *impatient {
+	i := &impatient{}
+	i.Context, i.cancel = context.WithCancel(ctx)
+	i.left.Store(looks)
+	return i
+}
+
+func (i *impatient) Done() <-chan struct{} {
+	if i.left.Add(-1) == 0 {
+		i.cancel()
+	}
+	return i.Context.Done()
 }
 
 func TestReplayNamesACommitThatIsNotWhatItClaims(t *testing.T) {
@@ -82,8 +119,9 @@ func TestReplayNamesACommitThatIsNotWhatItClaims(t *testing.T) {
 			l.Must(err)
 			forged, err := s.Store.Put(bytes.Replace(data, head.Snapshot[:], head.Hash[:], 1))
 			l.Must(err)
-			for _, done := range [][]chunk.Hash{nil, {head.Hash}} {
-				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash, forged}, done)
+			var done repo.Rebuilt
+			for range 2 { // what the first remembers must not hide it from the second
+				found, err := s.ReplayAll(ctx, []chunk.Hash{head.Hash, forged}, done, func(now repo.Rebuilt) { done = now })
 				if found.Now+found.Earlier != 2 || err != nil || len(found.Damage) != 1 || !strings.Contains(found.Damage[0].Error(), forged.Short()) {
 					t.Fatal(found, err)
 				}

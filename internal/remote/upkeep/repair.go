@@ -27,18 +27,7 @@ func (a *audit) mend(rec *format.Record, faults []error) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	var heads []*history.Commit
-	for _, m := range rec.Moves {
-		if m.Head.IsZero() {
-			continue
-		}
-		head, err := from.Graph.Load(m.Head)
-		if err != nil {
-			return false, err
-		}
-		heads = append(heads, head)
-	}
-	commits, err := onHost.Missing(heads...)
+	commits, err := addMoved(from.Graph, onHost, rec)
 	if err != nil {
 		return false, err
 	}

@@ -21,6 +21,8 @@ type Verified struct {
 	// Records counts the log's records, Files the files that they name, and Commits those that were rebuilt.
 	// Earlier are those among the commits that an earlier call on this laptop had rebuilt already.
 	Records, Files, Commits, Earlier int
+	// Resumed counts the records whose files were not read again, since a call that was cut short had found them sound.
+	Resumed int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
 }
@@ -33,6 +35,9 @@ type audit struct {
 	// donor, if set, is the laptop that makes up for damaged records, and mended holds the commits that each needs.
 	donor  *remote.Client
 	mended map[uint64][]*history.Commit
+
+	// checked may be nil.
+	checked *remote.Checklist
 
 	// done is the last record that has been checked, and refs are the host's as of then.
 	done            uint64
@@ -72,8 +77,15 @@ func newAudit(client *remote.Client, scratch *repo.Scratch) *audit {
 // Verify rebuilds every commit from the host's files alone, and checks each against its hash. With repair, this
 // laptop uploads again what is damaged, as far as it has it.
 //
-// It reads every file each time. But a commit that once gave its hash always will, so each is rebuilt only once.
+// It reads every file each time, unless it goes on from a call that was cut short. A commit that once gave its hash
+// always will, so each is rebuilt only once.
 func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, error) {
+	checked := client.Checklist("packs")
+	found, err := verify(ctx, client, checked, repair)
+	return found, checked.End(err)
+}
+
+func verify(ctx context.Context, client *remote.Client, checked *remote.Checklist, repair bool) (Verified, error) {
 	v, err := readDatabase(ctx, client)
 	if err != nil {
 		return Verified{}, err
@@ -84,6 +96,7 @@ func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, 
 	}
 	defer scratch.Close()
 	a := newAudit(client, scratch)
+	a.checked = checked
 	if repair {
 		a.donor = client
 	}
@@ -94,6 +107,9 @@ func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, 
 		}
 		a.Records = int(v.Generation)
 		a.Files = len(log.names)
+		if err := a.passChecked(ctx, client.Repo, log); err != nil {
+			return err
+		}
 		if err := a.readAll(ctx, client, log); err != nil {
 			return err
 		}
@@ -145,6 +161,9 @@ func (a *audit) readAll(ctx context.Context, client *remote.Client, log *wholeLo
 		}
 		if a.firstSpoilt > 0 || len(rec.Stranded) > 0 {
 			a.wrecks = append(a.wrecks, wreck{rec, a.linked})
+		}
+		if len(a.Damage)+len(a.Repaired) == 0 {
+			a.checked.Add(checkedName(rec))
 		}
 		a.done = rec.Generation
 	}
@@ -234,25 +253,24 @@ func (a *audit) checkMoves(rec *format.Record, before history.Refs) error {
 	return nil
 }
 
-// replayedNote names the laptop's record of the heads whose history has been rebuilt.
-const replayedNote = "replayed"
+// replayedNote names the laptop's record of the commits that have been rebuilt.
+const replayedNote = "rebuilt"
 
 func (a *audit) replay(ctx context.Context, client *remote.Client, scratch *repo.Scratch) error {
 	if a.broken > 1 {
 		a.Damage = append(a.Damage, fmt.Errorf("later records whose commits can't be rebuilt either: %d", a.broken-1))
 	}
 	a.Damage = append(a.Damage, a.damagedEntries...)
-	var done []chunk.Hash
+	var done repo.Rebuilt
 	if notes, err := client.Repo.Metadata(); err == nil {
 		_, _ = notes.Recall(replayedNote, &done) // without it, all are rebuilt
 	}
 	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(a.refs))
-	found, err := scratch.ReplayAll(ctx, heads, done)
+	found, err := scratch.ReplayAll(ctx, heads, done, func(done repo.Rebuilt) {
+		_ = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, done) }) // or they are rebuilt again
+	})
 	a.Commits = found.Now + found.Earlier
 	a.Earlier = found.Earlier
 	a.Damage = append(a.Damage, found.Damage...)
-	if err != nil || len(found.Damage) > 0 || found.Now == 0 {
-		return err
-	}
-	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, heads) })
+	return err
 }
