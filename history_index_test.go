@@ -173,7 +173,7 @@ func listed[T any](items iter.Seq2[T, error]) (list []string, _ error) {
 		if err != nil {
 			return list, err
 		}
-		list = append(list, fmt.Sprintf("%s", must(json.Marshal(item))))
+		list = append(list, string(must(json.Marshal(item))))
 	}
 	return list, nil
 }
