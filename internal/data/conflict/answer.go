@@ -56,6 +56,9 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
 		return e, nil // LeftByAdd says why
 	}
+	if !o.InTurn && len(o.Sources) > 1 {
+		return e, errors.New("an older tabletrail opened this merge of several branches: abort it, and merge them again")
+	}
 	if o.InTurn && c.Stamp != (record.Stamp{}) { // one that an edit by hand caused has no turn
 		o.waiting = append(o.waiting, c)
 		return e, o.remember(c, answer)
@@ -180,9 +183,6 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 	if err := o.conflicts.Remove(c); err != nil {
 		return err
 	}
-	if err := o.updateOtherSources(c, chosen); err != nil {
-		return err
-	}
 	return o.put(ctx, c, chosen)
 }
 
@@ -198,29 +198,6 @@ func (o *Open) put(ctx context.Context, c *record.Conflict, chosen choice) error
 	}
 }
 
-// updateOtherSources makes a choice the ours of the conflicts that other sources have over the same thing.
-func (o *Open) updateOtherSources(c *record.Conflict, chosen choice) error {
-	if len(o.Sources) == o.first+1 {
-		return nil
-	}
-	if o.decided == nil {
-		o.decided = map[string]int{}
-	}
-	o.decided[string(record.RowPlace(c.TableName(), c.Key))] = c.Source
-	for rival, err := range o.conflicts.All(c.ID[:len(c.ID)-record.SourceSize]) {
-		if err == nil && !rival.Sides[Ours].Equal(chosen.Row) {
-			rival.Sides[Ours] = chosen.Row
-			rival.Authors[Ours] = chosen.author
-			rival.Revision++
-			err = o.conflicts.Update(rival)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // errUnfinished marks a caller's mistake.
 var errUnfinished = errors.New("answers to conflict rows were given, and Finish was not called")
 
@@ -230,7 +207,7 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	o.use(e)
 	if waiting := o.waiting; len(waiting) > 0 {
 		o.waiting = nil
-		if err := o.playAgain(ctx, waiting); err != nil {
+		if err := o.takeAnswers(ctx, waiting); err != nil {
 			return nil, err
 		}
 	}

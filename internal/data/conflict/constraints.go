@@ -31,7 +31,7 @@ type pendingChange struct {
 func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) error {
 	source := stored.Source
 	if side == Ours && stored.Revision > 0 {
-		source = o.first // the sources have different ideas of ours, and this could go round in circles
+		source = 0 // the sources have different ideas of ours, and this could go round in circles
 	}
 	from, err := o.side(ctx, source, side)
 	if err != nil {
@@ -62,7 +62,7 @@ func (e *enforcer) attempt(ctx context.Context, v *table.Violation, side Side) (
 	if err := e.follow(ctx); err != nil {
 		return false, err
 	}
-	first, err := e.side(ctx, e.first, Ours)
+	first, err := e.side(ctx, 0, Ours)
 	switch {
 	case err != nil:
 		return false, err

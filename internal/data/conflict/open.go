@@ -37,12 +37,8 @@ type Open struct {
 	log, answers *tree.Editor
 	// waiting holds the conflicts whose answers Finish has yet to carry out.
 	waiting []*record.Conflict
-	// decided holds, by the place of its row, the source of each decision since the last Refresh. Clones share it.
-	decided map[string]int
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.
 	compared comparison
-	// first is the source whose ours is valid: the first, or in a turn the one whose turn it is.
-	first int
 
 	// editor is the working set during a call.
 	editor    *table.Editor
@@ -83,6 +79,9 @@ type header struct {
 	// Answered counts the answers, and Rounds the statements that gave them.
 	Answered int `json:"replied,omitempty"`
 	Rounds   int `json:"rounds,omitempty"`
+	// Footprints says which rows the turns are about, and Previewed that only some turns have had the latest answers.
+	Footprints chunk.Hash `json:"footprints,omitzero"`
+	Previewed  bool       `json:"previewed,omitempty"`
 }
 
 type storedSource struct {
@@ -94,6 +93,8 @@ type storedSource struct {
 	Head chunk.Hash `json:"head,omitzero"`
 	// Asked are its commits that take out work which ours stands by. Which those are depends on the answers about rules.
 	Asked []chunk.Hash `json:"asked,omitempty"`
+	// Unanswered are the conflict rows that its turn ends with.
+	Unanswered questions `json:"unanswered,omitempty"`
 }
 
 // Facts returns what the commit that ends the merge is to record of it.
@@ -185,7 +186,7 @@ func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
 	h.Conflicts = conflicts.Root()
 	h.Answers = answers.Root()
 	h.Log = log.Root()
-	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log}
+	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints}
 	refs = slices.Concat(refs, h.Ours.refs(), h.Parents)
 	for _, src := range h.Sources {
 		refs = append(refs, slices.Concat(src.Base.refs(), src.Theirs.refs(), src.Before.refs())...)

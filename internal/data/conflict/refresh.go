@@ -20,6 +20,17 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 		o.checked = data // which has its moves
 		return nil
 	}
+	if err := o.catchUp(ctx, data); err != nil {
+		return err
+	}
+	if o.Previewed && o.Count() == 0 {
+		return o.endPreview(ctx, data)
+	}
+	return nil
+}
+
+// catchUp is Refresh for tables that have changed, or have had an answer.
+func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 	o.Reaching = o.Reaching || !o.stale
 	o.use(data.Edit())
 	delta, err := table.Diff(ctx, o.checked, data)
@@ -48,16 +59,12 @@ func (o *Open) Refresh(ctx context.Context, data table.Snapshot) error {
 	o.checked = data
 	o.stale = false
 	o.mended = record.NewLedger(o.graph.Env)
-	o.decided = nil
 	return nil
 }
 
 // addBrokenConstraints gives a conflict to each row that breaks a constraint because of some changes.
 func (o *Open) addBrokenConstraints(ctx context.Context, delta table.Delta) error {
-	// The row whose change is being checked is the cause of whatever is reported.
-	var cause []byte
-	var causeTable string
-	report := record.ReportTo(func(c *record.Conflict) error { return o.addBroken(ctx, c, causeTable, cause) })
+	report := record.ReportTo(func(c *record.Conflict) error { return o.addBroken(ctx, c) })
 	checkWhole := schemaops.StricterTables(delta.From, delta.To)
 	for _, t := range delta.Tables {
 		if t.To == nil {
@@ -66,18 +73,10 @@ func (o *Open) addBrokenConstraints(ctx context.Context, delta table.Delta) erro
 		if t.From != nil && !table.NewConverter(t.From, t.To).SameKeys() {
 			checkWhole = append(checkWhole, t.To) // its conflicts may not have found their rows again
 		}
-		causeTable = t.To.Name
-		changes := func(yield func(tree.Change, error) bool) {
-			t.Rows(func(c tree.Change, err error) bool {
-				cause = c.Key
-				return yield(c, err)
-			})
-		}
-		if err := rowops.CheckChanges(ctx, o.editor, t.To.Name, changes, report); err != nil {
+		if err := rowops.CheckChanges(ctx, o.editor, t.To.Name, t.Rows, report); err != nil {
 			return err
 		}
 	}
-	cause = nil
 	for _, l := range checkWhole {
 		if err := rowops.CheckTable(ctx, o.editor, l.Name, report); err != nil {
 			return err
@@ -104,13 +103,10 @@ func (o *Open) recheckMended(ctx context.Context) error {
 	return nil
 }
 
-// addBroken records a constraint that the change to some row broke. Its source is that of the last decision there.
-func (o *Open) addBroken(ctx context.Context, c *record.Conflict, causeTable string, cause []byte) error {
+// addBroken records a constraint that the change to some row broke.
+func (o *Open) addBroken(ctx context.Context, c *record.Conflict) error {
 	c.Source = len(o.Sources) - 1
 	c.Revision = min(o.mended.Count(), 1)
-	if source, ok := o.decided[string(record.RowPlace(causeTable, cause))]; ok {
-		c.Source = source
-	}
 	if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
 		return err
 	}
@@ -136,26 +132,6 @@ func (o *Open) recheckAll(ctx context.Context) error {
 			if err := o.dismiss(ctx, c, record.ByEdit); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// markMasked marks the conflicts that later sources have hidden, by mending the tables or by removing what those are
-// about. One at a time they would have been asked, and a child whose parent's key was used again is not mended at all.
-func (o *Open) markMasked(ctx context.Context) error {
-	checkers := map[*table.Layout]*table.Checker{}
-	for stored, err := range o.conflicts.All(nil) {
-		if err != nil {
-			return err
-		}
-		c, holds, err := o.recheck(ctx, stored, checkers)
-		if err == nil && !holds && (c.Key != nil || c.Aspects&record.OfDependency != 0) {
-			stored.Masked = true
-			err = o.conflicts.Update(stored)
-		}
-		if err != nil {
-			return err
 		}
 	}
 	return nil

@@ -20,8 +20,8 @@ import (
 // table, and rows that are taken go through the merge like any others.
 
 // ruleConflict returns the conflict for one hold on a source.
-func ruleConflict(h split.Hold, source int) *record.Conflict {
-	c := &record.Conflict{Kind: record.Rule, Table: cmp.Or(h.To, h.From), Column: -1, Subject: h.Rule, Source: source}
+func ruleConflict(h split.Hold) *record.Conflict {
+	c := &record.Conflict{Kind: record.Rule, Table: cmp.Or(h.To, h.From), Column: -1, Subject: h.Rule}
 	if c.Table == nil {
 		c.Aspects = record.OfView
 		c.Subject = cmp.Or(h.Name, "*") // a branch that changes nothing is turned down all the same
@@ -38,38 +38,43 @@ func ruleConflict(h split.Hold, source int) *record.Conflict {
 	return c
 }
 
-// applyRules returns the commit to merge for a branch under review, given the answers so far, and the branch's
-// conflicts of kind rule.
-func (s *series) applyRules(ctx context.Context, head *history.Commit, answers []storedAnswer) (*history.Commit, []*record.Conflict, error) {
-	branch, holds, err := s.holdsOn(ctx, head)
-	if len(holds) == 0 || err != nil {
-		return head, nil, err
+// applyRules finds the turn's conflicts of kind rule, and returns the commit to merge, given their answers so far.
+func (t *turn) applyRules(ctx context.Context) (*history.Commit, error) {
+	branch, holds, err := t.series.holdsOn(ctx, t.head)
+	if err != nil {
+		return nil, err
 	}
-	var conflicts []*record.Conflict
+	t.ruled = nil
 	var out []split.Hold
-	answered := 0
+	allAnswered := true
 	for _, h := range holds {
-		c := ruleConflict(h, len(s.heads))
-		conflicts = append(conflicts, c)
-		stamp := stampOf(c, nil)
-		at := slices.IndexFunc(answers, func(a storedAnswer) bool {
-			return a.stamp == stamp || a.stamp.Identity == stamp.Identity && a.standsAnyway(c)
-		})
-		if at >= 0 {
-			answered++
-		}
-		if at < 0 || !answers[at].takes(Theirs) {
+		c := ruleConflict(h)
+		t.ruled = append(t.ruled, c)
+		a, answered := t.answerToRule(c)
+		allAnswered = allAnswered && answered
+		if !a.takes(Theirs) {
 			out = append(out, h)
 		}
 	}
 	if len(out) == 0 {
-		return head, conflicts, nil
+		return t.head, nil
 	}
-	rest, whole, err := branch.Without(ctx, s.ours, out)
-	if err == nil && whole && answered == len(holds) && len(out) < len(holds) {
+	rest, whole, err := branch.Without(ctx, t.series.ours, out)
+	if err == nil && whole && allAnswered && len(out) < len(holds) {
 		err = fmt.Errorf("nothing on it can be taken without the work that %s: give its rule conflicts one answer", out[0].Reason)
 	}
-	return rest, conflicts, err
+	return rest, err
+}
+
+// answerToRule returns the last answer to a conflict of kind rule that still means what it did.
+func (t *turn) answerToRule(c *record.Conflict) (_ storedAnswer, ok bool) {
+	stamp := stampOf(c, t.number)
+	for _, a := range slices.Backward(t.answers) {
+		if a.stamp == stamp || a.stamp.Identity == stamp.Identity && a.standsAnyway(c) {
+			return a, true
+		}
+	}
+	return storedAnswer{}, false
 }
 
 // holdsOn returns what the rules, as the earlier turns have left them, hold of a branch.
@@ -77,12 +82,11 @@ func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch spli
 	if s.mode != Review {
 		return branch, nil, nil
 	}
-	tables, _ := s.merger.State()
-	inForce, err := rules.In(ctx, tables)
+	inForce, err := rules.In(ctx, s.batch.tables)
 	if err != nil || !split.MayHaveHolds(inForce, head) {
 		return branch, nil, err
 	}
-	input, err := s.merger.InputFor(ctx, head)
+	input, err := s.batch.merger.InputFor(ctx, head)
 	if err != nil {
 		return branch, nil, err
 	}
@@ -149,7 +153,8 @@ func Reject(ctx context.Context, g *history.Graph, shared *history.Commit, sourc
 		}
 		holds, err := branch.Everything(ctx, inForce)
 		for j := 0; j < len(holds) && err == nil; j++ {
-			c := ruleConflict(holds[j], i)
+			c := ruleConflict(holds[j])
+			c.Source = i
 			err = o.logResolution(c, Ours.String(), c.Sides[Ours])
 		}
 		if err != nil {

@@ -3,7 +3,6 @@ package conflict
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -38,19 +37,22 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 		return Result{}, err
 	}
 	for _, src := range sources {
-		if err := s.play(ctx, src, nil); err != nil {
-			return Result{}, fmt.Errorf("%s: %w", src.Name, err)
+		if err := s.play(ctx, len(s.turns), src, nil); err != nil {
+			return Result{}, err
 		}
 	}
-	merged, err := s.outcome(ctx)
+	merged, err := s.result(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	outcome, err := outcomeOf(ctx, g, merged, s.inTurn)
-	if outcome.Open != nil {
-		s.describe(outcome.Open)
+	if !s.inTurn || merged.Conflicts.Count() == 0 {
+		return outcomeOf(ctx, g, merged)
 	}
-	return outcome, err
+	o, err := s.open(ctx, merged)
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{Data: merged.Data, Parents: merged.Parents, Conflicts: o.Count(), Open: o}, nil
 }
 
 // A Result is a merge whose conflicts, if it has any, are ready for people to settle.
@@ -71,10 +73,11 @@ func Apply(ctx context.Context, g *history.Graph, base, ours, theirs merge.Versi
 	if err != nil {
 		return Result{}, err
 	}
-	return outcomeOf(ctx, g, merged, false)
+	return outcomeOf(ctx, g, merged)
 }
 
-func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (Result, error) {
+// outcomeOf completes a merge's conflicts: it fills in their sides, and finds their authors.
+func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result) (Result, error) {
 	outcome := Result{Data: merged.Data, Parents: merged.Parents}
 	if merged.Conflicts.Count() == 0 {
 		for _, in := range merged.Inputs {
@@ -84,41 +87,16 @@ func outcomeOf(ctx context.Context, g *history.Graph, merged merge.Result, inTur
 		}
 		return outcome, nil
 	}
-	o, err := openMerge(ctx, g, merged, inTurn)
+	o, err := newOpen(g, merged)
 	if err != nil {
+		return Result{}, err
+	}
+	if err := o.adopt(ctx, merged.Conflicts); err != nil {
 		return Result{}, err
 	}
 	outcome.Conflicts = o.Count()
 	outcome.Open = o
-	return outcome, nil
-}
-
-// openMerge completes a merge's conflicts: it fills in their sides, and finds their authors.
-// inTurn says that answers will be carried out in their sources' turns.
-func openMerge(ctx context.Context, g *history.Graph, merged merge.Result, inTurn bool) (*Open, error) {
-	o, err := newOpen(g, merged)
-	if err != nil {
-		return nil, err
-	}
-	if inTurn {
-		o.InTurn = true
-		o.Played = o.Opened
-		o.PlayedMoves = merged.Data.Moves
-	}
-	for c, err := range merged.Conflicts.All(nil) {
-		if err == nil {
-			err = cmp.Or(o.adopt(ctx, c), ctx.Err())
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if len(merged.Inputs) > 1 {
-		if err := o.markMasked(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return o, o.findAuthors(ctx, merged)
+	return outcome, o.findAuthors(ctx, merged)
 }
 
 // newOpen returns an open merge that has no conflicts yet.
@@ -159,12 +137,19 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 	return o, err
 }
 
-// adopt takes over one of the Merger's conflicts.
-func (o *Open) adopt(ctx context.Context, c *record.Conflict) error {
-	if c.Kind.IsConstraint() && !c.Masked {
-		if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
+// adopt takes over the conflicts of the only source.
+func (o *Open) adopt(ctx context.Context, conflicts *record.Ledger) error {
+	for c, err := range conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		c.Source = 0
+		if c.Kind.IsConstraint() {
+			err = o.fillSides(ctx, c, Base, Ours, Theirs)
+		}
+		if err := cmp.Or(err, o.conflicts.Add(c), ctx.Err()); err != nil {
 			return err
 		}
 	}
-	return o.conflicts.Add(c)
+	return nil
 }

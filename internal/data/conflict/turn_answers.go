@@ -32,12 +32,11 @@ func locationOf(c *record.Conflict) location {
 	}
 }
 
-// stampOf stamps a conflict. The sides of a definition or a constraint don't show all that earlier answers may have
-// changed, so those are counted.
-func stampOf(c *record.Conflict, overturned map[location]int) record.Stamp {
+// stampOf stamps a conflict of the source with this number.
+func stampOf(c *record.Conflict, source int) record.Stamp {
 	at := locationOf(c)
 	var w wire.Writer
-	for _, n := range [...]int{c.Source, int(c.Kind), int(c.Aspects)} {
+	for _, n := range [...]int{source, int(c.Kind), int(c.Aspects)} {
 		w.Count(n)
 	}
 	for _, text := range [...]string{string(at.table), string(at.column), at.key, string(c.ColumnID()), c.Subject} {
@@ -47,25 +46,35 @@ func stampOf(c *record.Conflict, overturned map[location]int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	switch {
-	case c.Kind == record.Rule:
+	if c.Kind == record.Rule {
 		w.Raw(c.Sides[Theirs].Data)
-	case c.Key == nil:
-		w.Count(overturned[at])
-	case c.Kind.IsConstraint():
-		w.Count(overturned[location{table: at.table}])
 	}
 	ours := chunk.Sum(w)
 	return record.Stamp{Identity: record.Identity(what[:]), Ours: [16]byte(ours[:])}
 }
 
+// questions is a digest of the conflict rows that one turn has, leaving out those of kind rule.
+type questions uint64
+
+// toggle adds a conflict that has its stamp, or takes it out again.
+func (q *questions) toggle(c *record.Conflict) {
+	if c.Kind != record.Rule {
+		sum := chunk.Sum(slices.Concat(c.Stamp.Identity[:], c.Stamp.Ours[:]))
+		*q ^= questions(binary.BigEndian.Uint64(sum[:]))
+	}
+}
+
 // A storedAnswer is an answer that a merge of several sources keeps, to carry it out again.
 type storedAnswer struct {
 	Answer
+	// entry is its key among the stored ones.
+	entry []byte
 	// round numbers the statement that gave it, and fresh says that this is the one now running.
 	round int
 	fresh bool
 	stamp record.Stamp
+	// asked are the conflict rows that its turn had then. Format 2 doesn't tell.
+	asked questions
 	// The rest is from the conflict row as it was shown.
 	kind    record.Kind
 	aspects record.Aspect
@@ -74,6 +83,9 @@ type storedAnswer struct {
 	column  table.ID
 	authors [3]string
 }
+
+// wasAsked reports whether the answer was given while its turn had just these conflict rows.
+func (a storedAnswer) wasAsked(q questions) bool { return a.asked == q || a.asked == 0 }
 
 // lastTurn is where format 2 kept the answers that it carried out after all sources. Each is offered to every turn.
 const lastTurn = 1<<31 - 1
@@ -91,6 +103,7 @@ func (o *Open) remember(c *record.Conflict, answer Answer) error {
 	}
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
 	record.WriteOptional(&w, nil)
+	w.Uint(uint64(o.Sources[c.Source].Unanswered))
 	o.Answered++
 	key := binary.BigEndian.AppendUint32(nil, uint32(c.Source))
 	return o.answers.Put(binary.BigEndian.AppendUint32(key, uint32(o.Answered)), w)
@@ -111,6 +124,10 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		a.authors = [3]string{Ours: in.Text(), Theirs: in.Text()}
 		a.Value = rowops.DecodeCell(record.ReadOptional(in))
 		record.ReadOptional(in) // their key, which only format 2 used
+		if in.More() {
+			a.asked = questions(in.Uint())
+		}
+		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds
 		if err := in.End("an answer to a conflict row"); err != nil {
 			return nil, err
@@ -135,9 +152,14 @@ func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (d bases.Doubt, ok boo
 	return d, a.key != nil || a.aspects == record.OfExistence
 }
 
-func (a storedAnswer) location() location {
-	if a.key != nil {
+// cause returns where an earlier turn's answer may have taken away the conflict that this one was to.
+func (a storedAnswer) cause() location {
+	switch {
+	case a.kind == record.Cell || a.kind == record.Delete:
+		return anywhere
+	case a.key != nil:
 		return location{table: a.table, key: string(a.key)}
+	default:
+		return location{table: a.table, column: a.column}
 	}
-	return location{table: a.table, column: a.column}
 }

@@ -3,51 +3,76 @@ package conflict
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
 
-// playAgain plays all turns with the answers so far, and makes the outcome the working set. What was changed there
-// by other means is kept.
-func (o *Open) playAgain(ctx context.Context, waiting []*record.Conflict) error {
-	edited, err := o.editor.Snapshot(ctx)
+// takeAnswers brings the merge in step with the answers that some conflicts have just been given.
+func (o *Open) takeAnswers(ctx context.Context, answered []*record.Conflict) error {
+	next, err := o.previewed(ctx, answered)
+	if errors.Is(err, errNoPreview) {
+		return o.playAgain(ctx, answered)
+	}
+	if err == nil {
+		*o = *next
+	}
+	return err
+}
+
+// playAgain plays all turns with the answers so far, and makes the outcome the working set.
+func (o *Open) playAgain(ctx context.Context, answered []*record.Conflict) error {
+	turns := make([]int, len(o.Sources))
+	for i := range turns {
+		turns[i] = i
+	}
+	next, err := o.playTurns(ctx, turns, anyAnswer)
 	if err != nil {
-		return err
-	}
-	was, err := o.played()
-	if err != nil {
-		return err
-	}
-	if err := o.reopenIfRuled(ctx, waiting); err != nil {
-		return err
-	}
-	next, err := o.playTurns(ctx, func(storedAnswer) bool { return true })
-	if err != nil {
-		return err
-	}
-	if err := next.noteRevisions(o.conflicts); err != nil {
 		return err
 	}
 	played := next.opened
-	if edited, err = carryEdits(ctx, o.graph, was, edited, played); err != nil {
-		return err
+	asOpened := o
+	if slices.ContainsFunc(answered, func(c *record.Conflict) bool { return c.Kind == record.Rule }) {
+		// The rows that this lets in are the branch's own work, and no consequence of a decision.
+		if asOpened, err = o.playTurns(ctx, turns, func(a storedAnswer) bool { return a.kind == record.Rule }); err != nil {
+			return err
+		}
 	}
-	next.opened = o.opened
-	next.Opened = o.Opened
-	next.OpenedMoves = o.OpenedMoves
-	next.answers = o.answers
+	next.opened = asOpened.opened
+	next.Opened = asOpened.Opened
+	next.OpenedMoves = asOpened.OpenedMoves
 	next.Reaching = true
 	next.Answered = o.Answered
 	next.Rounds = o.Rounds
 	next.Counted = o.Counted
+	if err := cmp.Or(next.noteRevisions(o.conflicts, nil), next.takeEditsOver(ctx, o, played, answered)); err != nil {
+		return err
+	}
 	*o = *next
-	o.use(edited.Edit())
-	for _, c := range waiting {
+	return nil
+}
+
+// takeEditsOver makes some newly played tables the working set, with what was changed by hand in an earlier state of the
+// merge. Where those clash the played tables win, since their answers are the newer.
+func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Snapshot, answered []*record.Conflict) error {
+	edited, errEdited := earlier.editor.Snapshot(ctx)
+	was, errWas := earlier.played()
+	if err := errors.Join(errEdited, errWas); err != nil {
+		return err
+	}
+	if was.Hash() == edited.Hash() {
+		o.use(played.Edit())
+		return o.Refresh(ctx, played)
+	}
+	merged, err := merge.Apply(ctx, o.graph, merge.Version{Data: &was}, merge.Version{Data: &played}, merge.Version{Data: &edited}, "")
+	if err != nil {
+		return err
+	}
+	o.use(merged.Data.Edit())
+	for _, c := range answered {
 		if err := o.imposeRow(ctx, c); err != nil {
 			return err
 		}
@@ -59,8 +84,9 @@ func (o *Open) playAgain(ctx context.Context, waiting []*record.Conflict) error 
 }
 
 // noteRevisions counts a revision for each conflict over a cell or row whose ours has changed since an earlier ledger.
-func (o *Open) noteRevisions(earlier *record.Ledger) error {
-	for c, err := range o.conflicts.All(nil) {
+// It looks at those whose IDs have a prefix.
+func (o *Open) noteRevisions(earlier *record.Ledger, prefix []byte) error {
+	for c, err := range o.conflicts.All(prefix) {
 		if err != nil {
 			return err
 		}
@@ -86,24 +112,10 @@ func (o *Open) played() (table.Snapshot, error) {
 	return data, err
 }
 
-// reopenIfRuled makes the rows that a rule's conflict row has just let in part of the merge as it opened. They are the
-// branch's own work, and no consequence of a decision.
-func (o *Open) reopenIfRuled(ctx context.Context, waiting []*record.Conflict) error {
-	if !slices.ContainsFunc(waiting, func(c *record.Conflict) bool { return c.Kind == record.Rule }) {
-		return nil
-	}
-	ruled, err := o.playTurns(ctx, func(a storedAnswer) bool { return a.kind == record.Rule })
-	if err != nil {
-		return err
-	}
-	o.opened = ruled.opened
-	o.Opened = ruled.Opened
-	o.OpenedMoves = ruled.OpenedMoves
-	return nil
-}
+func anyAnswer(storedAnswer) bool { return true }
 
-// playTurns returns the merge as all its turns leave it, with those of their answers that count.
-func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*Open, error) {
+// playTurns returns the merge that some turns make, with those of their answers that count.
+func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAnswer) bool) (*Open, error) {
 	ours, err := o.graph.Load(o.Parents[0])
 	if err != nil {
 		return nil, err
@@ -116,55 +128,31 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	if err != nil {
 		return nil, err
 	}
-	for i, src := range o.Sources {
-		head, err := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
-		if err != nil {
+	for _, i := range turns {
+		src := o.Sources[i]
+		head, errHead := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
+		answers, errAnswers := o.answersOf(i)
+		if err := errors.Join(errHead, errAnswers); err != nil {
 			return nil, err
 		}
-		answers, err := o.answersOf(i)
-		if err == nil {
-			err = s.play(ctx, Source{src.Name, head}, slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) }))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", src.Name, err)
+		answers = slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) })
+		if err := s.play(ctx, i, Source{src.Name, head}, answers); err != nil {
+			return nil, err
 		}
 	}
-	merged, err := s.outcome(ctx)
+	merged, err := s.result(ctx)
 	if err != nil {
 		return nil, err
 	}
-	next, err := openMerge(ctx, o.graph, merged, true)
+	next, err := s.open(ctx, merged)
 	if err != nil {
 		return nil, err
 	}
-	s.describe(next)
-	next.log = s.log
-	next.Logged = s.logged
-	return next, nil
-}
-
-// carryEdits makes in played the changes that lead from was to edited. Where they clash played wins, since its
-// answers are the newer.
-func carryEdits(ctx context.Context, g *history.Graph, was, edited, played table.Snapshot) (table.Snapshot, error) {
-	if was.Hash() == edited.Hash() {
-		return played, nil
+	next.answers = o.answers.Clone()
+	for i := 0; i < len(s.spent) && err == nil; i++ {
+		err = next.answers.Delete(s.spent[i].entry)
 	}
-	merged, err := merge.Apply(ctx, g, merge.Version{Data: &was}, merge.Version{Data: &played}, merge.Version{Data: &edited}, "")
-	return merged.Data, err
-}
-
-// repeat carries out a stored answer. An old one that no longer fits is passed over, and its conflict row asks again.
-func (o *Open) repeat(ctx context.Context, c *record.Conflict, a storedAnswer) error {
-	o.stale = true
-	if a.fresh || a.takes(Ours) || c.Kind == record.Rule {
-		return o.carryOut(ctx, c, a.Answer)
-	}
-	trial := o.Clone()
-	trial.use(o.editor.Clone())
-	if trial.carryOut(ctx, c, a.Answer) == nil {
-		*o = *trial
-	}
-	return ctx.Err()
+	return next, err
 }
 
 // imposeRow is for a row that was just decided, and that someone had deleted or put back by hand: the decision counts.

@@ -1,14 +1,11 @@
 package merge
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
 
@@ -37,7 +34,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		return err
 	}
 	sides := dispute.Merge{
-		Graph: m.graph, Base: src.base, Marker: marker, Catalog: m.editor.Catalog(), Guarded: m.guarded,
+		Graph: m.graph, Base: src.base, Marker: marker, Guarded: m.guarded,
 		Common:  m.graph.Ancestry(src.bases...),
 		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
 		Heads:   [3]*history.Commit{Ours: m.ours.Commit, Theirs: src.theirs.Commit},
@@ -53,11 +50,6 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		return err
 	}
 	sides.Commits[Ours] = history.Union(own, held)
-	if slices.ContainsFunc(src.brought, func(c *history.Commit) bool { return !c.Resolutions.IsZero() }) {
-		if sides.Open, err = m.settledSoFar(); err != nil {
-			return err
-		}
-	}
 	sides.Moves = func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
 		return m.movesBetween(ctx, from, to, delta)
 	}
@@ -70,18 +62,4 @@ func (m *Merger) movesBetween(ctx context.Context, from, to *history.Commit, del
 		return make([][]table.KeyChange, len(delta.Tables)), nil
 	}
 	return Input{Base: Version{Commit: from}, Theirs: Version{Commit: to}, Bases: []*history.Commit{from}}.Moves(ctx, m.graph, delta)
-}
-
-// settledSoFar returns the resolutions of the conflicts that were settled between sources.
-func (m *Merger) settledSoFar() (all []record.Resolution, err error) {
-	if m.settled == nil {
-		return nil, nil
-	}
-	log := m.settled.Cursor()
-	for log.Next() {
-		if r, ok := record.DecodeResolution(bytes.Clone(log.Key()), bytes.Clone(log.Value())); ok {
-			all = append(all, r)
-		}
-	}
-	return all, log.Err()
 }

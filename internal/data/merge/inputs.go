@@ -30,6 +30,12 @@ func (src source) input() Input {
 // Has reports whether a commit is merged already.
 func (m *Merger) Has(c *history.Commit) (bool, error) { return m.known.Contains(c) }
 
+// Lacks returns the commits that adding one would bring, each after its parents.
+func (m *Merger) Lacks(c *history.Commit) ([]*history.Commit, error) { return m.known.Missing(c) }
+
+// LastInput returns the source that was added last.
+func (m *Merger) LastInput() Input { return m.sources[len(m.sources)-1].input() }
+
 // InputFor returns what Add would take for the base of a commit that is not contained yet. It merges nothing.
 func (m *Merger) InputFor(ctx context.Context, theirs *history.Commit) (Input, error) {
 	src, err := m.sourceFor(ctx, theirs, "")

@@ -15,7 +15,6 @@ import (
 	"tabletrail/internal/data/merge/twins"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // A Merger merges commits into ours, one after another, with the result that one merge commit after another would
@@ -49,8 +48,6 @@ type Merger struct {
 	editor    *table.Editor
 	conflicts *record.Ledger
 	sources   []source
-	// settled holds the resolutions of the conflicts that were settled between sources, or is nil.
-	settled *tree.Editor
 }
 
 // A source is something that was merged in.
@@ -279,10 +276,8 @@ func (m *Merger) finish(ctx context.Context, parents []*history.Commit) (Result,
 // State returns the tables and the conflicts so far. Add works on copies, and so leaves these as they are.
 func (m *Merger) State() (*table.Editor, *record.Ledger) { return m.editor, m.conflicts }
 
-// SetState replaces the tables and the conflicts, for a caller that settles conflicts between one source and the next.
-// settled holds all its resolutions so far, as a commit would keep them.
-func (m *Merger) SetState(editor *table.Editor, conflicts *record.Ledger, settled *tree.Editor) {
-	m.editor = editor
+// GoOnFrom replaces the tables and the conflicts, for a caller that takes those over between one source and the next.
+func (m *Merger) GoOnFrom(tables *table.Editor, conflicts *record.Ledger) {
+	m.editor = tables
 	m.conflicts = conflicts
-	m.settled = settled
 }

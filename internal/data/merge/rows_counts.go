@@ -1,13 +1,11 @@
 package merge
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -78,16 +76,7 @@ func (m *Merger) choicesIn(row []byte) (choices []counts.Choice, err error) {
 		}
 		choices = append(choices, choice)
 	}
-	if m.settled == nil {
-		return choices, nil
-	}
-	log := m.settled.Cursor()
-	for more := log.Seek(row); more && bytes.HasPrefix(log.Key(), row); more = log.Next() {
-		if r, ok := record.DecodeResolution(log.Key(), log.Value()); ok {
-			choices = counts.AppendChoice(choices, r)
-		}
-	}
-	return choices, log.Err()
+	return choices, nil
 }
 
 // exposeCancelledCounts makes the base unknown in the counts that both sides changed, although one has the base's number.

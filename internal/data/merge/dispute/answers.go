@@ -54,14 +54,14 @@ func (p Place) keepsRow() bool {
 // markAnswers marks whatever both sides have given an answer about.
 func (m Merge) markAnswers(ctx context.Context) error {
 	decides := func(c *history.Commit) bool { return !c.Resolutions.IsZero() || c.WaitsForReview() }
-	if len(m.Open) == 0 && !slices.ContainsFunc(m.Commits[record.Ours], decides) {
+	if !slices.ContainsFunc(m.Commits[record.Ours], decides) {
 		return nil
 	}
-	theirs, err := m.answersIn(m.Commits[record.Theirs], nil)
+	theirs, err := m.answersIn(m.Commits[record.Theirs])
 	if len(theirs) == 0 || err != nil {
 		return err
 	}
-	ours, err := m.answersIn(m.Commits[record.Ours], m.Open)
+	ours, err := m.answersIn(m.Commits[record.Ours])
 	if err != nil {
 		return err
 	}
@@ -120,15 +120,7 @@ func (m Merge) covers(whole, row Place) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	had := m.Graph.Ancestry(cmp.Or(row.Commit, m.Heads[record.Ours]))
-	if row.Commit == nil {
-		source, err := m.Graph.Load(row.Answer.TheirCommit)
-		if err != nil {
-			return false, err
-		}
-		had.Add(source)
-	}
-	return showsAny(m.Graph, had, []*history.Commit{accepted})
+	return showsAny(m.Graph, m.Graph.Ancestry(row.Commit), []*history.Commit{accepted})
 }
 
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
@@ -145,7 +137,7 @@ func (m Merge) meeting(a, b Place) (d bases.Doubt, meets bool, err error) {
 	}
 	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
-		if p.Commit == nil || p.Column < 0 || p.Answer.Amended || p.Answer.IsConsequence() {
+		if p.Column < 0 || p.Answer.Amended || p.Answer.IsConsequence() {
 			continue
 		}
 		if common, err := m.hasOnlyCommonWork(p.Commit); common || err != nil {
@@ -165,9 +157,9 @@ func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {
 	return true, nil
 }
 
-// answersIn returns the answers that one side gave, in commits and since, in the terms of the base. It leaves out those
+// answersIn returns the answers that one side gave in some commits, in the terms of the base. It leaves out those
 // that turn work down, which a commit of its own takes out.
-func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution) (answers, error) {
+func (m Merge) answersIn(commits []*history.Commit) (answers, error) {
 	catalog, err := m.Base.Catalog(m.Graph)
 	if err != nil {
 		return nil, err
@@ -181,9 +173,6 @@ func (m Merge) answersIn(commits []*history.Commit, open []record.Resolution) (a
 				all[at] = append(all[at], p)
 			}
 		}
-	}
-	for _, r := range open {
-		add(placeOf(r, nil, m.Catalog.Table(rowops.TextOf(r.Get("table_name")))))
 	}
 	for _, c := range commits {
 		deciders, err := m.decidersOf(c)

@@ -34,9 +34,6 @@ type Merge struct {
 	// Heads are each side's first, and Own returns the commits that only it has, or at least those that pass a filter.
 	Heads [3]*history.Commit
 	Own   func(record.Side, history.Filter) ([]*history.Commit, error)
-	// Open holds the answers that ours has given in a merge that is not committed yet, and Catalog its tables.
-	Open    []record.Resolution
-	Catalog *table.Catalog
 	// Guarded says that ours is the survey's own branch, from which nothing that was done elsewhere takes work back.
 	Guarded bool
 	// Moves returns the changes of key between two commits, for each table of their delta.

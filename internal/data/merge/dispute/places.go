@@ -14,7 +14,6 @@ import (
 type Place struct {
 	bases.Doubt
 	Answer record.Resolution
-	// Commit is nil if the merge is still open.
 	Commit *history.Commit
 }
 

@@ -39,8 +39,9 @@ func Prune(ctx context.Context, g *history.Graph, data table.Snapshot, d history
 	return e.Snapshot(ctx)
 }
 
-// Rebase returns a working set on top of head, with the pruned moves that lead to it from base instead.
-func Rebase(ctx context.Context, g *history.Graph, base, head *history.Commit, data table.Snapshot) (table.Snapshot, error) {
+// Rebase returns a working set on top of head, with the pruned moves that lead to it from base instead. If it is
+// to be committed as a merge, others are the parents of that besides base.
+func Rebase(ctx context.Context, g *history.Graph, base, head *history.Commit, data table.Snapshot, others ...*history.Commit) (table.Snapshot, error) {
 	at, err := At(g, head, data.Moves)
 	if err != nil {
 		return data, err
@@ -49,7 +50,7 @@ func Rebase(ctx context.Context, g *history.Graph, base, head *history.Commit, d
 	if err != nil || route.IsEmpty() {
 		return data, err
 	}
-	return (&pruner{graph: g, route: route, sources: []*history.Commit{base}}).prune(ctx, base, data)
+	return (&pruner{graph: g, route: route, sources: append([]*history.Commit{base}, others...)}).prune(ctx, base, data)
 }
 
 // A pruner makes one tree of a route's moves.

@@ -20,11 +20,7 @@ type Ledger struct {
 	count, broken int
 	// sources is one more than the highest source of any conflict.
 	sources int
-	// latest has the IDs that conflicts of that highest source were kept under, since the ledger was made. It stops at mostLatest.
-	latest []string
 }
-
-const mostLatest = 1000
 
 // NewLedger returns an empty ledger.
 func NewLedger(env *table.Env) *Ledger { return &Ledger{rows: rowops.EmptyTree(env).Edit()} }
@@ -54,7 +50,6 @@ func (l *Ledger) Clone() *Ledger {
 	clone := *l
 	clone.rows = l.rows.Clone()
 	clone.layouts = slices.Clip(l.layouts)
-	clone.latest = slices.Clip(l.latest)
 	return &clone
 }
 
@@ -68,49 +63,12 @@ func (l *Ledger) tally(c *Conflict, n int) {
 // Add stores a new conflict and gives it its ID. If one has that ID already, that one stays.
 func (l *Ledger) Add(c *Conflict) error {
 	c.ID = c.NewID()
-	return l.Keep(c)
-}
-
-// Keep is add for a conflict that has its ID from another ledger.
-func (l *Ledger) Keep(c *Conflict) error {
 	if _, ok, err := l.rows.Get(c.ID); ok || err != nil {
 		return err
 	}
 	l.tally(c, 1)
-	if c.Source >= l.sources {
-		l.sources = c.Source + 1
-		l.latest = nil
-	}
-	if c.Source == l.sources-1 && len(l.latest) < mostLatest {
-		l.latest = append(l.latest, string(c.ID))
-	}
+	l.sources = max(l.sources, c.Source+1)
 	return l.Update(c)
-}
-
-// Of yields, in order, the conflicts of a source. No later source may have any, and the ledger must not be one that was
-// opened. It doesn't see the changes that are made while it runs.
-func (l *Ledger) Of(source int) iter.Seq2[*Conflict, error] {
-	return func(yield func(*Conflict, error) bool) {
-		for c, err := range l.Clone().withLatest() {
-			if (err != nil || c != nil && c.Source == source) && !yield(c, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-// withLatest yields at least the conflicts of the highest source, and nil for some that have been removed.
-func (l *Ledger) withLatest() iter.Seq2[*Conflict, error] {
-	if len(l.latest) == mostLatest {
-		return l.All(nil)
-	}
-	return func(yield func(*Conflict, error) bool) {
-		for _, id := range slices.Compact(slices.Sorted(slices.Values(l.latest))) {
-			if !yield(l.Get([]byte(id))) {
-				return
-			}
-		}
-	}
 }
 
 // Get returns the conflict with this ID, or nil.

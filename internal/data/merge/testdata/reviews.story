@@ -94,13 +94,15 @@ done:
 want: SELECT * FROM t LEFT JOIN u USING (id) => 1,0,3 / 2,2,3
 want: SELECT * FROM u => 2
 
-== a later branch renames what is in conflict, and may not drop it
+== a later branch renames what is in conflict, and drops some of it
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 0, 0)
 ours: UPDATE t SET a = 1, b = 1
 ana: UPDATE t SET a = 2, b = 2
 ben marks ours:
 ben: ALTER TABLE t DROP a; ALTER TABLE t RENAME b TO c; ALTER TABLE t RENAME TO u
-conflicts of ana ben: schema,u,-,a / cell,u,[1],a / cell,u,[1],c
+conflicts of ana ben: cell,t,[1],a / cell,u,[1],c
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT source, kind, column_name FROM trail_conflicts => ben,schema,a
 do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM u => 1,2
@@ -229,7 +231,7 @@ ours: DELETE FROM t WHERE k = 'x'
 ana: UPDATE t SET n = 1
 ben marks ours:
 ben: ALTER TABLE t ALTER COLUMN k TYPE INTEGER
-conflicts of ana ben: schema,t,-,- / delete,t,["x"],-
+conflicts of ana ben: delete,t,["x"],-
 do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
 done:
 want: SELECT typeof(k), n FROM t => integer,1
@@ -299,6 +301,6 @@ ana: UPDATE t SET n = 14
 work: UPDATE t SET n = 15
 ben marks ours:
 ben merges work: UPDATE trail_conflicts SET take = 'theirs'
-conflicts of ana ben: cell,t,[1],n
-do: UPDATE trail_conflicts SET take = 'ours'
+conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
 want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,-,12,15

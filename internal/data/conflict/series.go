@@ -1,0 +1,304 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/moves"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// A merge of several sources is a series of turns. Each is the merge of one source into a commit of all that came before
+// it, and is settled by the code that settles any merge of one. Once the earlier turns are settled it
+// knows nothing else of them. So the outcome is that of merging the sources one at a time.
+//
+// A turn with open conflict rows is committed as it stands, so that the later ones can show theirs meanwhile. Those commits
+// stay on the laptop. The one that ends the merge has the last turn's tables, and all sources as its parents.
+
+// A series plays the turns.
+type series struct {
+	graph *history.Graph
+	ours  *history.Commit
+	mode  Mode
+	// inTurn is false for a single source on which no rule has a hold. That needs no turns.
+	inTurn bool
+	// batch has the turns since the last commit.
+	batch *batch
+
+	// turns has an entry for each source that was merged.
+	turns []playedTurn
+	// conflicts are those without an answer, each in the terms of its own turn, and log holds the resolutions.
+	conflicts *record.Ledger
+	log       *tree.Editor
+	logged    int
+	// overturned has, for each location, the last round in which an earlier turn's answer chose anything but ours.
+	overturned map[location]int
+	// drops has one of those conflicts for each table or column that ours has dropped.
+	drops []*record.Conflict
+	// spent are the answers that no longer fit their conflict rows, which ask again.
+	spent []storedAnswer
+}
+
+// A playedTurn is what the series keeps of one.
+type playedTurn struct {
+	merge.Input
+	// head is the commit that was asked for.
+	head      *history.Commit
+	footprint footprint
+	// unanswered are its conflict rows that remain.
+	unanswered questions
+}
+
+func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode, inTurn bool) (s *series, err error) {
+	s = &series{
+		graph:      g,
+		ours:       ours,
+		mode:       mode,
+		inTurn:     inTurn,
+		conflicts:  record.NewLedger(g.Env),
+		log:        rowops.EmptyTree(g.Env).Edit(),
+		overturned: map[location]int{},
+	}
+	s.batch, err = startBatch(ctx, g, ours, mode)
+	return s, err
+}
+
+// play takes one source's turn. number is its position among the sources, for which its answers were stored.
+func (s *series) play(ctx context.Context, number int, src Source, answers []storedAnswer) error {
+	brought, err := s.batch.merger.Lacks(src.Commit)
+	if len(brought) == 0 || err != nil {
+		return err
+	}
+	t := &turn{series: s, number: number, answers: answers}
+	t.head = src.Commit
+	t.Name = src.Name
+	if s.inTurn {
+		t.footprint, err = footprintOf(ctx, s.graph, s.batch.tables.Catalog(), brought)
+	}
+	if err == nil {
+		err = t.merge(ctx)
+	}
+	for errors.Is(err, errAgain) {
+		if err = s.commitBatch(ctx); err == nil {
+			err = t.merge(ctx)
+		}
+	}
+	if err == nil && s.inTurn {
+		err = t.settle(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", src.Name, err)
+	}
+	s.turns = append(s.turns, t.playedTurn)
+	return nil
+}
+
+// errAgain means that a turn must be merged as the first of a new batch.
+var errAgain = errors.New("the turn must start again")
+
+// merge adds the turn's source to the batch.
+func (t *turn) merge(ctx context.Context) (err error) {
+	b := t.series.batch
+	if !b.admits(t.footprint) {
+		return errAgain
+	}
+	theirs, err := t.applyRules(ctx)
+	if err != nil {
+		return err
+	}
+	t.series.inTurn = t.series.inTurn || len(t.ruled) > 0
+	t.footprint.simple = t.footprint.simple && theirs == t.head
+	drops, err := t.series.openDrops()
+	if err != nil {
+		return err
+	}
+	b.merger.GoOnFrom(b.tables, drops)
+	b.merger.Doubt(theirs, t.doubts)
+	if theirs != t.head && len(theirs.RejectedHeads()) > 0 { // all of it is turned down, so there is nothing to ask
+		b.merger.Pass(theirs, t.Name)
+	}
+	if _, err := b.merger.Add(ctx, theirs, t.Name); err != nil {
+		return err
+	}
+	t.Input = b.merger.LastInput()
+	if !t.series.inTurn {
+		return nil
+	}
+	_, found := b.merger.State()
+	for c, err := range drops.All(nil) {
+		if err == nil {
+			err = found.Remove(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := t.footprint.addConflicts(found); err != nil {
+		return err
+	}
+	if !b.admits(t.footprint) {
+		return errAgain
+	}
+	return t.doubtVoidAnswers(found)
+}
+
+// openDrops returns the open conflicts over what ours has dropped, and the tables have only meanwhile. A source that
+// wrote there too then has its conflict row at once, and not only when the earlier one is answered.
+func (s *series) openDrops() (*record.Ledger, error) {
+	const noTurn = 1 << 29
+	drops := record.NewLedger(s.graph.Env)
+	for _, stored := range s.drops {
+		if now, ok := stored.In(rowops.NewConverters(s.batch.tables.Catalog())); ok {
+			c := *now
+			c.Source = noTurn
+			if err := drops.Add(&c); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return drops, nil
+}
+
+// doubtVoidAnswers is for a change that was turned down, and that has now merged cleanly, because an earlier answer has
+// brought back its row, say. The turn is to be merged again with a clash there, so that the change stays out.
+func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
+	doubts := map[record.Identity]bases.Doubt{}
+	for _, a := range t.answers {
+		_, overturned := t.series.overturned[a.cause()]
+		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && overturned {
+			doubts[a.stamp.Identity] = d
+		}
+	}
+	for c, err := range found.All(nil) {
+		if err != nil {
+			return err
+		}
+		delete(doubts, stampOf(c, t.number).Identity)
+	}
+	if len(doubts) == 0 || t.doubts != nil {
+		return nil
+	}
+	t.doubts = slices.Collect(maps.Values(doubts))
+	return errAgain
+}
+
+// commitBatch starts a new batch from a commit of the last.
+func (s *series) commitBatch(ctx context.Context) error {
+	start := s.batch.parents[0]
+	err := s.collect()
+	if len(s.batch.sources) > 0 && err == nil {
+		start, err = s.batch.commit(ctx, s.graph)
+	}
+	if err == nil {
+		s.batch, err = startBatch(ctx, s.graph, start, s.mode)
+	}
+	return err
+}
+
+// collect takes over the batch's conflicts and resolutions.
+func (s *series) collect() error {
+	for c, err := range s.batch.conflicts.All(nil) {
+		if err == nil {
+			c.Source += len(s.turns) - len(s.batch.sources)
+			err = s.conflicts.Add(c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	log := s.batch.log.Cursor()
+	for log.Next() {
+		if err := s.log.Put(slices.Clone(log.Key()), slices.Clone(log.Value())); err != nil {
+			return err
+		}
+	}
+	return log.Err()
+}
+
+// result returns all turns as one merge into ours.
+func (s *series) result(ctx context.Context) (merged merge.Result, err error) {
+	if !s.inTurn {
+		return s.batch.merger.Result(ctx)
+	}
+	merged = merge.Result{Ours: merge.Version{Commit: s.ours}, Parents: []*history.Commit{s.ours}, Conflicts: record.NewLedger(s.graph.Env)}
+	for _, t := range s.turns {
+		t.Before = merge.Version{} // only the turn itself has a use for that
+		merged.Inputs = append(merged.Inputs, t.Input)
+		merged.Parents = append(merged.Parents, t.Theirs.Commit)
+	}
+	merged.Data, err = s.batch.tables.Snapshot(ctx)
+	if start := s.batch.parents[0]; start != s.ours && err == nil {
+		merged.Data, err = moves.Rebase(ctx, s.graph, s.ours, start, merged.Data, merged.Parents[1:]...)
+	}
+	if err := cmp.Or(err, s.collect()); err != nil {
+		return merged, err
+	}
+	toFinal := rowops.NewConverters(merged.Data.Catalog)
+	toFinal.Late = s.graph.Env.LateDefault
+	for c, err := range s.conflicts.All(nil) {
+		if err == nil {
+			c, _ = c.In(toFinal) // if a later turn has removed what it is about, markMasked sees to it
+			err = merged.Conflicts.Add(c)
+		}
+		if err != nil {
+			return merged, err
+		}
+	}
+	return merged, nil
+}
+
+// open returns the series' result as an open merge, with what that needs to play the turns again.
+func (s *series) open(ctx context.Context, merged merge.Result) (*Open, error) {
+	o, err := newOpen(s.graph, merged)
+	if err != nil {
+		return nil, err
+	}
+	o.Mode = s.mode
+	o.InTurn = true
+	o.Played = o.Opened
+	o.PlayedMoves = o.OpenedMoves
+	o.conflicts = merged.Conflicts
+	o.log = s.log
+	o.Logged = s.logged
+	for i, t := range s.turns {
+		o.Sources[i].Head = t.head.Hash
+		o.Sources[i].Unanswered = t.unanswered
+	}
+	if o.Footprints, err = saveFootprints(ctx, s.graph.Env, s.turns); err != nil {
+		return nil, err
+	}
+	if err := o.markMasked(ctx); err != nil {
+		return nil, err
+	}
+	return o, o.findAuthors(ctx, merged)
+}
+
+// markMasked marks the conflicts that later turns have hidden, by mending the tables or by removing what those are
+// about. One at a time they would have been asked, and a child whose parent's key was used again is not mended at all.
+func (o *Open) markMasked(ctx context.Context) error {
+	checkers := map[*table.Layout]*table.Checker{}
+	for stored, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		c, holds, err := o.recheck(ctx, stored, checkers)
+		if err == nil && !holds && (c.Key != nil || c.Aspects&record.OfDependency != 0) {
+			stored.Masked = true
+			err = o.conflicts.Update(stored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,296 @@
+package conflict
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+)
+
+// A turn is the merge of one source, while it is played.
+type turn struct {
+	playedTurn
+	series *series
+	// number is that of the source, and answers are those that were stored for it, oldest first.
+	number  int
+	answers []storedAnswer
+	// ruled are its conflicts of kind rule.
+	ruled []*record.Conflict
+	// doubts are the places in which it is made to clash.
+	doubts []bases.Doubt
+	// open is the merge that it would be by itself, or nil if nothing needs that.
+	open *Open
+	// carried are the answers that have been carried out.
+	carried []fit
+}
+
+// A fit is an answer, and the open conflict that it is to.
+type fit struct {
+	storedAnswer
+	conflict *record.Conflict
+}
+
+// staysInPlace reports whether an answer makes no row come or go, and changes no definition.
+func (f fit) staysInPlace() bool {
+	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
+}
+
+// settle carries out the turn's answers, and hands the tables and the conflicts that remain to the batch.
+func (t *turn) settle(ctx context.Context) error {
+	b := t.series.batch
+	tables, remaining := b.merger.State()
+	if len(t.answers)+len(t.ruled)+remaining.BrokenConstraints() > 0 {
+		if err := t.replay(ctx); err != nil {
+			return err
+		}
+		tables = t.open.editor
+		remaining = t.open.conflicts
+		b.log = t.open.log
+		t.series.logged = t.open.Logged
+	}
+	for c, err := range remaining.All(nil) {
+		if err != nil {
+			return err
+		}
+		c.Source = len(b.sources)
+		c.Stamp = stampOf(c, t.number)
+		t.unanswered.toggle(c)
+		isSame := func(other *record.Conflict) bool { return locationOf(other) == locationOf(c) }
+		if c.Aspects&record.OfExistence != 0 && c.Sides[Ours].Data == nil && !slices.ContainsFunc(t.series.drops, isSame) {
+			t.series.drops = append(t.series.drops, c)
+		}
+		if err := b.conflicts.Add(c); err != nil {
+			return err
+		}
+	}
+	for _, f := range t.carried {
+		t.series.noteAnswer(f)
+		if !f.staysInPlace() {
+			b.opened = &t.open.opened
+		}
+	}
+	b.enter(t.playedTurn, tables)
+	return nil
+}
+
+// replay opens the turn, and gives it its answers: first those about rules, on which its merge depends, and then the
+// others, statement by statement.
+func (t *turn) replay(ctx context.Context) error {
+	if err := t.begin(ctx); err != nil {
+		return err
+	}
+	for _, c := range t.ruled {
+		var err error
+		if a, answered := t.answerToRule(c); answered {
+			t.carried = append(t.carried, fit{a, c})
+			err = t.open.carryOut(ctx, c, a.Answer)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	answers := slices.DeleteFunc(slices.Clone(t.answers), func(a storedAnswer) bool { return a.kind == record.Rule })
+	for len(answers) > 0 {
+		size := slices.IndexFunc(answers, func(a storedAnswer) bool { return a.round != answers[0].round })
+		if size < 0 {
+			size = len(answers)
+		}
+		if err := t.replayRound(ctx, answers[:size]); err != nil {
+			return err
+		}
+		answers = answers[size:]
+	}
+	return nil
+}
+
+// begin opens the source that was just merged, as the only one.
+func (t *turn) begin(ctx context.Context) error {
+	b := t.series.batch
+	merged, err := b.merger.LastResult(ctx)
+	if err != nil {
+		return err
+	}
+	if in := &merged.Inputs[0]; in.Before.Data == nil && len(b.sources) > 0 {
+		var before table.Snapshot
+		if before, err = b.tables.Snapshot(ctx); err != nil {
+			return err
+		}
+		in.Before.Data = &before
+	}
+	if t.open, err = newOpen(t.series.graph, merged); err != nil {
+		return err
+	}
+	t.open.Sources[0].Head = t.head.Hash
+	t.open.log = b.log
+	t.open.Logged = t.series.logged
+	err = t.open.adopt(ctx, merged.Conflicts)
+	for i := 0; i < len(t.ruled) && err == nil; i++ {
+		err = t.open.conflicts.Add(t.ruled[i])
+	}
+	return err
+}
+
+// replayRound gives the answers of one statement again.
+//
+// An earlier turn may have changed this one's conflict rows since. Unless each of those still has an answer, the statement
+// is then not what the curator would say now, and part of it might settle rows that they never saw. So only the answers
+// that concern nothing but their own rows stand, and the other rows ask again.
+func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
+	r, err := t.match(answers)
+	if err != nil {
+		return err
+	}
+	asGiven := len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked)
+	if !asGiven {
+		r.leaveOut(func(f fit) bool { return !standsAlone(f.conflict) })
+	}
+	trial, err := t.try(ctx, r.fits)
+	if err != nil && (answers[0].fresh || ctx.Err() != nil) {
+		return err
+	}
+	stands := err == nil
+	if stands && !asGiven {
+		if stands, err = t.leavesOnly(trial, r.othersThanFits()); err != nil {
+			return err
+		}
+	}
+	if stands {
+		t.open = trial
+		t.carried = append(t.carried, r.fits...)
+	} else {
+		r.leaveOut(func(fit) bool { return true })
+	}
+	t.series.spent = append(t.series.spent, r.spent...)
+	return nil
+}
+
+// A round is one statement's answers, beside the conflict rows that a turn has.
+type round struct {
+	// asked are those rows but for the rules', and rows counts them.
+	asked questions
+	rows  int
+	// fits are the answers that still mean what they did, in the order of their rows, and spent those that don't.
+	fits  []fit
+	spent []storedAnswer
+}
+
+func (t *turn) match(answers []storedAnswer) (r round, err error) {
+	byIdentity := map[record.Identity]storedAnswer{}
+	for _, a := range answers {
+		byIdentity[a.stamp.Identity] = a
+	}
+	for c, err := range t.open.conflicts.All(nil) {
+		if err != nil {
+			return r, err
+		}
+		if c.Kind == record.Rule {
+			continue
+		}
+		c.Stamp = stampOf(c, t.number)
+		r.asked.toggle(c)
+		r.rows++
+		switch a, answered := byIdentity[c.Stamp.Identity]; {
+		case !answered:
+		case a.standsAnyway(c) || a.stamp == c.Stamp && !t.series.isOvertaken(fit{a, c}):
+			r.fits = append(r.fits, fit{a, c})
+		default:
+			r.spent = append(r.spent, a)
+		}
+	}
+	return r, nil
+}
+
+func (r *round) leaveOut(test func(fit) bool) {
+	for _, f := range r.fits {
+		if test(f) {
+			r.spent = append(r.spent, f.storedAnswer)
+		}
+	}
+	r.fits = slices.DeleteFunc(r.fits, test)
+}
+
+func (r *round) othersThanFits() questions {
+	others := r.asked
+	for _, f := range r.fits {
+		others.toggle(f.conflict)
+	}
+	return others
+}
+
+// try returns a copy of the turn's merge, after a statement with some answers.
+func (t *turn) try(ctx context.Context, fits []fit) (*Open, error) {
+	if len(fits) == 0 {
+		return t.open, nil
+	}
+	o := t.open.Clone()
+	o.use(t.open.editor.Clone())
+	for _, f := range fits {
+		c, err := o.conflicts.Get(f.conflict.ID)
+		if c != nil {
+			c.Authors[Theirs] = f.authors[Theirs]
+			if f.stamp == f.conflict.Stamp {
+				c.Authors[Ours] = f.authors[Ours]
+			}
+			o.stale = true
+			err = o.carryOut(ctx, c, f.Answer)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	data, err := o.editor.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return o, o.Refresh(ctx, data)
+}
+
+// leavesOnly reports whether a version of the turn's merge has just these conflict rows.
+func (t *turn) leavesOnly(o *Open, wanted questions) (bool, error) {
+	for c, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return false, err
+		}
+		c.Stamp = stampOf(c, t.number)
+		wanted.toggle(c)
+	}
+	return wanted == 0, nil
+}
+
+// standsAlone reports whether a conflict is over a cell, or over a row that has only one key.
+func standsAlone(c *record.Conflict) bool {
+	return c.Kind == record.Cell || c.Kind == record.Delete && len(c.Keys()) == 1
+}
+
+// noteAnswer notes where an answer has changed what later turns have as ours.
+func (s *series) noteAnswer(f fit) {
+	at := locationOf(f.conflict)
+	changed := []location{at, {table: at.table}, anywhere}
+	if f.kind == record.Rule {
+		changed = []location{{table: at.table, column: ruleMark}}
+	}
+	for i := 0; i < len(changed) && !f.takes(Ours); i++ {
+		s.overturned[changed[i]] = max(s.overturned[changed[i]], f.round)
+	}
+}
+
+// anywhere is the location of every answer but a rule's.
+var anywhere = location{column: "anywhere"}
+
+// ruleMark stands for a column in the location of a table whose held rows were taken.
+const ruleMark = "rule"
+
+// isOvertaken is for a definition or a constraint, whose sides don't show all that an answer does. It reports whether an
+// earlier turn's answer has changed its table, and the curator had not seen that yet.
+func (s *series) isOvertaken(f fit) bool {
+	at := locationOf(f.conflict)
+	if f.conflict.Kind.IsConstraint() {
+		at.key = ""
+	}
+	return at.key == "" && slices.ContainsFunc([]location{at, {table: at.table, column: ruleMark}}, func(at location) bool {
+		round, changed := s.overturned[at]
+		return changed && round >= f.round
+	})
+}
