@@ -134,15 +134,18 @@ func (im *importer) labelled(ctx context.Context) (*origin.Record, error) {
 		}
 		return r, nil
 	}
-	return im.withoutLabelledVersion(last, h)
+	return im.withoutLabelledVersion(ctx, last, h)
 }
 
 // withoutLabelledVersion is for a label that names a version which is not here. last is the file's last import, if any.
-func (im *importer) withoutLabelledVersion(last *origin.Record, h chunk.Hash) (*origin.Record, error) {
+func (im *importer) withoutLabelledVersion(ctx context.Context, last *origin.Record, h chunk.Hash) (*origin.Record, error) {
 	label := im.sheet.Origin
 	isOther := label.Table != "" && !strings.EqualFold(label.Table, im.table.Name)
-	if last != nil || isOther || im.table.Rows.Root().IsZero() {
+	if last != nil || isOther {
 		return last, nil
+	}
+	if unused, err := origin.IsUnused(ctx, im.work, im.table); unused || err != nil {
+		return nil, err
 	}
 	from := "rows that were not committed"
 	if label.Commit != "" {

@@ -233,5 +233,10 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 	}
 	o.Logged++
 	o.Reaching = o.Reaching || c.Kind != record.Cell
+	if c.TiesKnots() {
+		if err := c.PutKnots(o.log, r, o.Logged); err != nil {
+			return err
+		}
+	}
 	return o.log.Put(binary.BigEndian.AppendUint32(c.Place(), uint32(o.Logged)), r.Encode())
 }

@@ -104,6 +104,9 @@ func (o *Open) Facts() (facts history.Fields) {
 			facts = append(facts, history.AskedField(h))
 		}
 	}
+	if record.HasKnots(o.log.Cursor()) {
+		facts = append(facts, history.Field{Tag: history.TagKnots})
+	}
 	if len(o.Parents) > 1 && !o.Counted {
 		facts = append(facts, history.Field{Tag: history.TagOnlyDecided})
 	}

@@ -39,7 +39,8 @@ const (
 	TagSettles Tag = 52 // a curator has dealt with the warnings about its ancestors
 	TagMembers Tag = 53 // it only invites, admits or revokes people
 
-	TagTies Tag = 57 // it goes back, and names the commits that moved the rows which it brings back
+	TagTies  Tag = 57 // it goes back, and names the commits that moved the rows which it brings back
+	TagKnots Tag = 62 // its notes have the keys of tangles that it settled
 )
 
 // A Field is a fact that a commit records beside its edits. A field whose tag this release doesn't know is kept,

@@ -112,7 +112,7 @@ func (m *Merger) heads() []*history.Commit {
 
 // windows hold the commits of ours and of the earlier sources that steps have asked for.
 type windows struct {
-	all, disputable, importing, reshaping *history.Window
+	all, disputable, importing, reshaping, knotted *history.Window
 	// finder is for the questions whose filter is new each time.
 	finder *history.Finder
 }
@@ -122,6 +122,7 @@ func newWindows(g *history.Graph) windows {
 		finder:     &history.Finder{},
 		all:        g.Window(nil, func(*history.Commit) bool { return true }),
 		disputable: dispute.Window(g),
+		knotted:    g.Window(history.Tagged(history.TagKnots), hasKnots),
 		reshaping:  g.Window(mayReshape(), g.ReshapesOrMoves),
 		importing:  g.Window(history.Tagged(history.TagImport, history.TagFileAct), func(c *history.Commit) bool { return c.Fields.HasImports() }),
 	}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,9 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 	}
 	for _, r := range mergers {
 		r.describe(ctx, r.plan.moves)
+	}
+	if err := cmp.Or(s.findKnots(Ours), s.findKnots(Theirs)); err != nil {
+		return err
 	}
 	err = moves.Merge(ctx, in)
 	if unmatched, ok := errors.AsType[*moves.UnmatchedError](err); ok {

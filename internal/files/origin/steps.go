@@ -333,3 +333,22 @@ func Row(l *table.Layout, rows tree.Tree, key []byte) ([]value.Value, error) {
 	}
 	return Decode(l, key, cells)
 }
+
+// IsUnused reports whether a table has never had a row. One that is only empty may have lost rows which a file still has.
+func IsUnused(ctx context.Context, w *repo.Work, t table.Table) (bool, error) {
+	if !t.Rows.Root().IsZero() {
+		return false, nil
+	}
+	head, err := At(ctx, w, w.Head, t.Layout)
+	if err != nil || head == nil || head.Layout.ID != t.ID {
+		return true, err
+	}
+	past, err := lineage.Of(w.Repo.Graph, w.Head, head.Table)
+	if err != nil {
+		return false, err
+	}
+	for _, err := range past.Edits(ctx, nil, nil) {
+		return false, err
+	}
+	return true, nil
+}

@@ -237,10 +237,7 @@ func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell
 
 // writtenRows returns the keys of the rows in which people changed a cell's column, or nil if those can't be told.
 func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cell Cell) (map[string]bool, error) {
-	editedByHand := func(c *history.Commit) bool {
-		return decides(c) && !c.TurnsDown() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
-	}
-	if s.Catalog != nil || slices.ContainsFunc(s.Commits, editedByHand) {
+	if s.Catalog != nil || slices.ContainsFunc(s.Commits, func(c *history.Commit) bool { return editedByHand(c) && len(c.Parents) == 1 }) {
 		return nil, nil
 	}
 	commits, err := s.editing(cell.Table)
@@ -249,15 +246,10 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cel
 	}
 	written := map[string]bool{}
 	for _, c := range commits {
-		if len(c.Parents) > 1 && c.Holding() == nil {
+		if len(c.Parents) > 1 && c.Holding() == nil && !editedByHand(c) {
 			continue
 		}
-		delta, err := s.gained.book.graph.OwnDelta(ctx, c)
-		for _, t := range delta.Tables {
-			if to := toMerged.From(t.To); to != nil && to.To.Name == cell.Table.Name && err == nil {
-				err = addKeys(written, to.To, cell.Column, rowops.ConvertChanges(to, t.Rows))
-			}
-		}
+		err := addWritten(ctx, written, s.gained.book.graph, c, toMerged, cell)
 		if errors.Is(err, table.ErrRekey) {
 			return nil, nil
 		}
@@ -266,6 +258,49 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cel
 		}
 	}
 	return written, nil
+}
+
+// editedByHand reports whether a commit that decides may also have changed a count by other means.
+func editedByHand(c *history.Commit) bool {
+	return decides(c) && !c.TurnsDown() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
+}
+
+// addWritten adds the rows in which a commit changed a cell's column, but for those that are as its answers left them.
+func addWritten(ctx context.Context, written map[string]bool, g *history.Graph, c *history.Commit, toMerged *rowops.Converters, cell Cell) error {
+	delta, err := g.OwnDelta(ctx, c)
+	for _, t := range delta.Tables {
+		to := toMerged.From(t.To)
+		if to == nil || to.To.Name != cell.Table.Name || err != nil {
+			continue
+		}
+		changes := t.Rows
+		if column := to.Sources[cell.Column]; column >= 0 && decides(c) {
+			changes = withoutAnswers(g, c, t, column)
+		}
+		err = addKeys(written, to.To, cell.Column, rowops.ConvertChanges(to, changes))
+	}
+	return err
+}
+
+// withoutAnswers yields a commit's changes to a table, but for the rows in which one of its answers gave a column its value.
+func withoutAnswers(g *history.Graph, c *history.Commit, t table.TableDelta, column int) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		answered := map[string]bool{}
+		for r, err := range record.Resolutions(g, c) {
+			if err != nil {
+				yield(tree.Change{}, err)
+				return
+			}
+			if rowops.TextOf(r.Get("column_name")) == t.To.Columns[column].Name && rowops.TextOf(r.Get("kind")) == record.Cell.String() {
+				answered[string(r.RowPlace())] = !r.Amended
+			}
+		}
+		for change, err := range t.Rows {
+			if (err != nil || !answered[string(record.RowPlace(t.To.Name, change.Key))]) && !yield(change, err) {
+				return
+			}
+		}
+	}
 }
 
 func addKeys(keys map[string]bool, l *table.Layout, column int, changes tree.Changes) error {

@@ -42,6 +42,12 @@ func (p Place) meets(other Place) bool {
 	return (own.IsNull() || others.IsNull() || own.Equal(others)) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }
 
+// hasSidesOf reports whether two answers chose between the same two values.
+func (p Place) hasSidesOf(other Place) bool {
+	has := func(side, otherSide string) bool { return p.Answer.Get(side).Equal(other.Answer.Get(otherSide)) }
+	return has("ours", "ours") && has("theirs", "theirs") || has("ours", "theirs") && has("theirs", "ours")
+}
+
 func (p Place) turnsDown() bool {
 	return p.Answer.IsOverRule() && rowops.TextOf(p.Answer.Get("take")) != record.Theirs.String()
 }

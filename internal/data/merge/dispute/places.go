@@ -19,10 +19,23 @@ type Place struct {
 
 // Places yields where some commits decided: at each conflict row that they settled, and in each row that this reached.
 func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
+	return placesOf(g, commits, notesOf)
+}
+
+// Knots yields those of Places that are knots.
+func Knots(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error] {
+	return placesOf(g, commits, knotsOf)
+}
+
+func knotsOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
+	return record.Knots(g.Env.Trees.Open(c.Resolutions).Cursor())
+}
+
+func placesOf(g *history.Graph, commits []*history.Commit, notes func(*history.Graph, *history.Commit) iter.Seq2[record.Resolution, error]) iter.Seq2[Place, error] {
 	return func(yield func(Place, error) bool) {
 		for _, c := range commits {
 			layouts := map[string]*table.Layout{}
-			for r, err := range notesOf(g, c) {
+			for r, err := range notes(g, c) {
 				if err != nil {
 					yield(Place{}, err)
 					return
@@ -31,7 +44,7 @@ func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error
 				if layouts[name] == nil {
 					layouts[name], err = layoutIn(g, c, name)
 				}
-				if !yield(placeOf(r, c, layouts[name]), err) || err != nil {
+				if !yield(PlaceOf(r, c, layouts[name]), err) || err != nil {
 					return
 				}
 			}
@@ -39,7 +52,7 @@ func Places(g *history.Graph, commits ...*history.Commit) iter.Seq2[Place, error
 	}
 }
 
-// notesOf yields a commit's resolutions, and its consequences in other rows. A conflict over a whole row speaks for all
+// notesOf yields a commit's resolutions and knots, and its consequences in other rows. A conflict over a whole row speaks for all
 // its keys, though it may leave the row under just one.
 func notesOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
 	return func(yield func(record.Resolution, error) bool) {
@@ -47,12 +60,14 @@ func notesOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, e
 			return
 		}
 		named := map[string]bool{}
-		for r, err := range record.Resolutions(g, c) {
-			if !yield(r, err) {
-				return
-			}
-			for _, key := range r.Keys {
-				named[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Get("column_name").IsNull()
+		for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(g, c), knotsOf(g, c)} {
+			for r, err := range notes {
+				if !yield(r, err) {
+					return
+				}
+				for _, key := range r.Keys {
+					named[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Get("column_name").IsNull()
+				}
 			}
 		}
 		for r, err := range record.Consequences(g, c) {
@@ -63,7 +78,8 @@ func notesOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, e
 	}
 }
 
-func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
+// PlaceOf returns the place of an answer in a table, which may be nil.
+func PlaceOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
 	d := bases.Doubt{Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
 	if l != nil {
 		d.Keys = r.Keys

@@ -219,7 +219,7 @@ func (r *row) joinParents() (news bool) {
 	if r.goes() && !r.needy {
 		return news
 	}
-	if r.needy && r.lead().joined { // an answer could put it in another row's way
+	if r.needy && (r.lead().joined || r.isUnsteady()) { // an answer could put it in another row's way
 		news = r.tangle() || news
 	}
 	for _, side := range bothSides {

@@ -101,7 +101,7 @@ func (l *link) isCalm(ctx context.Context, side Side) (bool, error) {
 		return len(passed) == 0, err
 	}
 	deleted, err := l.parent.deleted(ctx, side)
-	return l.parent.trails[side] == nil && len(deleted) == 0 && !l.parent.Untraced[side], err
+	return l.parent.trails[side] == nil && len(deleted) == 0 && !l.parent.Untraced[side] && l.parent.knots[side] == nil, err
 }
 
 // trackParents tracks the parents with these values, if one of the sides disturbs those. It reports whether some side has a

@@ -52,6 +52,8 @@ type Table struct {
 	Lacked [3][]int
 	// Untraced says for which sides nothing is known of the rows that they changed: any may be any of the base's.
 	Untraced [3]bool
+	// Knots are sets of keys among which a side may have moved, removed and brought back rows in any way.
+	Knots [3][][][]byte
 
 	// Contested are the keys that both sides changed, and Removals says that a side has no row under one of them.
 	Contested [][]byte
@@ -178,6 +180,7 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 			if t.trails[side], err = t.trailOn(in.Routes[side], side); err != nil {
 				return nil, err
 			}
+			byLayout[t.Name].listKnots(side)
 			if err := byLayout[t.Name].listUntraced(side); err != nil {
 				return nil, err
 			}

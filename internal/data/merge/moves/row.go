@@ -160,6 +160,9 @@ func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
 		return err
 	}
 	at := t.slots[string(path[len(path)-1])]
+	if slices.ContainsFunc(path, func(key []byte) bool { return t.isKnotted(side, key) }) {
+		misled = misled || at == nil || !rowops.Same(at.cells[side], base.Data)
+	}
 	if misled { // the row can then be known only by being just as it was
 		at = t.slots[string(base.Key)]
 		origin, err := t.trails[side].Came(at.key)

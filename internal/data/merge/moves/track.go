@@ -33,6 +33,8 @@ type tracker struct {
 	uses [3]*keyUses
 	// untraced has the keys that a side changed, if it is Untraced. They are one chain.
 	untraced [3]map[string]bool
+	// knots has each side's, by their keys.
+	knots [3]map[string][]*knot
 	// asked counts the keys whose uses were looked for one at a time.
 	asked [3]int
 	// suspects are those among them that the other side inserted.
@@ -156,8 +158,8 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 
 // disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
 func (t *tracker) disturbs(ctx context.Context, side Side, key []byte) (bool, error) {
-	if touched, err := t.trails[side].Touches(key); touched || err != nil {
-		return touched, err
+	if touched, err := t.trails[side].Touches(key); touched || t.isKnotted(side, key) || err != nil {
+		return err == nil, err
 	}
 	return t.reuses(ctx, side, key)
 }
@@ -197,8 +199,8 @@ func (t *tracker) trackContested(ctx context.Context) error {
 			return err
 		}
 	}
-	if t.trails == [3]*Trail{} {
-		return nil
+	if err := t.trackKnots(); err != nil || t.trails == [3]*Trail{} {
+		return err
 	}
 	return cmp.Or(t.trackLostMoves(), t.trackHiddenMoves())
 }
@@ -323,7 +325,7 @@ func (t *tracker) track(start []byte) error {
 			if err != nil {
 				return err
 			}
-			keys = append(keys, next...)
+			keys = append(append(keys, next...), t.knottedWith(side, at.key)...)
 			if t.untraced[side][string(at.key)] && !chained[side] {
 				chained[side] = true
 				for key := range t.untraced[side] {

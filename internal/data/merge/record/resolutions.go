@@ -26,6 +26,7 @@ func ResolutionColumns() []string { return append(Columns(), "take", "result") }
 // Positions among a Resolution's Values.
 const (
 	SourceColumn      = 0
+	TableColumn       = 1
 	KindColumn        = 4
 	TheirsColumn      = 7
 	OurAuthorColumn   = 8
@@ -167,18 +168,20 @@ func authorsBehind(g *history.Graph, merge *history.Commit, parent chunk.Hash) (
 
 // Consequences yields what a commit noted about rows that people had written.
 func Consequences(g *history.Graph, c *history.Commit) iter.Seq2[Resolution, error] {
-	mark := []byte{ConsequenceMark}
-	return ReadNotes(g, c, mark, mark)
+	return ReadNotes(g, c, []byte{ConsequenceMark, 1}, []byte{ConsequenceMark})
 }
 
 // ReadNotes yields a commit's notes from one key on, for as long as they have a prefix, which is no part of their places.
 func ReadNotes(g *history.Graph, c *history.Commit, from, prefix []byte) iter.Seq2[Resolution, error] {
+	return readNotes(g.Env.Trees.Open(c.Resolutions).Cursor(), from, prefix)
+}
+
+func readNotes(notes *tree.Cursor, from, prefix []byte) iter.Seq2[Resolution, error] {
 	return func(yield func(Resolution, error) bool) {
-		notes := g.Env.Trees.Open(c.Resolutions).Cursor()
 		for ok := notes.Seek(from); ok && bytes.HasPrefix(notes.Key(), prefix); ok = notes.Next() {
 			r, ok := DecodeResolution(bytes.Clone(notes.Key()[len(prefix):]), bytes.Clone(notes.Value()))
 			if !ok {
-				yield(r, fmt.Errorf("%w: a resolution in commit %s", chunk.ErrCorrupt, c.Hash.Short()))
+				yield(r, fmt.Errorf("%w: the resolution at %.40x", chunk.ErrCorrupt, notes.Key()))
 			}
 			if !ok || !yield(r, nil) {
 				return

@@ -123,3 +123,40 @@ theirs: DELETE FROM t
 theirs merges caz
 theirs merges ana
 conflicts: delete,t,[1],-
+
+== two curators settle a count alike, and each edits another row in that merge
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10), (3, 10); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ana: UPDATE t SET n = 20 WHERE id = 1
+ben: UPDATE t SET n = n + 3 WHERE id = 1
+ours marks ana:
+theirs marks ana:
+ours: INSERT INTO u VALUES (1)
+theirs: INSERT INTO u VALUES (2)
+ours merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = n + 1 WHERE id = 2
+theirs merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = 7 WHERE id = 3
+conflicts:
+want: SELECT n FROM t => 23 / 11 / 7
+
+== two curators settle a count alike, and each types one number into another count in that merge
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ana: UPDATE t SET n = 20 WHERE id = 1
+ben: UPDATE t SET n = n + 3 WHERE id = 1
+ours marks ana:
+theirs marks ana:
+ours: INSERT INTO u VALUES (1)
+theirs: INSERT INTO u VALUES (2)
+ours merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = 11 WHERE id = 2
+theirs merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = 11 WHERE id = 2
+conflicts: cell,t,[2],n
+
+== two curators settle a count alike, and each adds a sighting to it in that merge
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ana: UPDATE t SET n = 20
+ben: UPDATE t SET n = n + 3
+ours marks ana:
+theirs marks ana:
+ours: INSERT INTO u VALUES (1)
+theirs: INSERT INTO u VALUES (2)
+ours merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = n + 1
+theirs merges ben: UPDATE trail_conflicts SET take = 'add'; UPDATE t SET n = n + 1
+conflicts: cell,t,[1],n

@@ -534,7 +534,7 @@ main: CREATE TABLE sites (id INT PRIMARY KEY, name TEXT); INSERT INTO sites VALU
   CREATE TABLE finds (id INT PRIMARY KEY, sample INT REFERENCES samples)
 ours: DELETE FROM samples; UPDATE sites SET id = 3 WHERE id = 1; UPDATE sites SET id = 1 WHERE id = 2
 theirs: INSERT INTO finds VALUES (1, 7)
-conflicts: foreign_key,finds,[1],sample
+conflicts: tangle,samples,[7],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT name FROM sites JOIN samples ON site = sites.id => weir

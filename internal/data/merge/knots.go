@@ -1,0 +1,74 @@
+package merge
+
+import (
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+)
+
+func hasKnots(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagKnots)) > 0 }
+
+// findKnots gives each table the keys of the tangles that a side has settled since the base.
+func (s *step) findKnots(side Side) error {
+	knots, err := s.knotsOf(side)
+	if len(knots) == 0 || err != nil {
+		return err
+	}
+	toMerged := rowops.NewConverters(s.merged.Catalog())
+	for _, knot := range knots {
+		d, ok := knot.In(toMerged)
+		if !ok || toMerged.From(knot.Table) == nil {
+			continue
+		}
+		if idle, err := s.isIdle(knot.Answer); err != nil {
+			return err
+		} else if t := s.planOf(d.Table).moves; !idle {
+			t.Knots[side] = append(t.Knots[side], d.Keys)
+		}
+	}
+	return nil
+}
+
+// isIdle reports whether an answer kept ours against work that the base lacks. Seen from the base, nothing has happened.
+func (s *step) isIdle(answer record.Resolution) (bool, error) {
+	if rowops.TextOf(answer.Values[record.TakeColumn]) != Ours.String() {
+		return false, nil
+	}
+	theirs, err := s.graph.Ancestry(s.bases...).Find(answer.TheirCommit)
+	return theirs == nil, err
+}
+
+// knotsOf returns the knots of a side's commits and, for ours, of the answers that earlier sources got.
+func (s *step) knotsOf(side Side) (knots []dispute.Place, err error) {
+	var commits []*history.Commit
+	if side == Ours && s.brought != nil {
+		commits, err = s.since.knotted.Between(s.bases, s.known)
+	} else {
+		commits, err = s.commitsOf(side, history.Tagged(history.TagKnots))
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range commits {
+		if !hasKnots(c) {
+			continue
+		}
+		for knot, err := range dispute.Knots(s.graph, c) {
+			if err != nil {
+				return nil, err
+			}
+			knots = append(knots, knot)
+		}
+	}
+	if side == Theirs || s.settled == nil {
+		return knots, nil
+	}
+	for r, err := range record.Knots(s.settled.Cursor()) {
+		if err != nil {
+			return nil, err
+		}
+		knots = append(knots, dispute.PlaceOf(r, nil, s.catalogs[Ours].Table(rowops.TextOf(r.Values[record.TableColumn]))))
+	}
+	return knots, nil
+}

@@ -1,0 +1,64 @@
+package moves
+
+import (
+	"maps"
+	"slices"
+)
+
+// A knot is a set of keys among which a side's trail may be wrong. If theirs has had to do with any of them, all are
+// tracked as one chain. A row of the base is followed into a knot only if it is just as it was.
+type knot struct {
+	keys [][]byte
+	// tracked says that its keys are in a chain.
+	tracked bool
+}
+
+// listKnots lists a side's knots by their keys.
+func (t *tracker) listKnots(side Side) {
+	if t.Layouts[side] == nil {
+		return
+	}
+	for _, keys := range t.Knots[side] {
+		if t.knots[side] == nil {
+			t.knots[side] = map[string][]*knot{}
+		}
+		k := &knot{keys: keys}
+		for _, key := range keys {
+			t.knots[side][string(key)] = append(t.knots[side][string(key)], k)
+		}
+	}
+}
+
+func (t *tracker) isKnotted(side Side, key []byte) bool { return t.knots[side][string(key)] != nil }
+
+// knottedWith returns the keys that share a knot with one that is being tracked, unless it has returned them before.
+func (t *tracker) knottedWith(side Side, key []byte) (keys [][]byte) {
+	for _, k := range t.knots[side][string(key)] {
+		if !k.tracked {
+			k.tracked = true
+			keys = append(keys, k.keys...)
+		}
+	}
+	return keys
+}
+
+// trackKnots tracks their knots, and those of ours in which they changed a key.
+func (t *tracker) trackKnots() error {
+	for _, key := range slices.Sorted(maps.Keys(t.knots[Theirs])) {
+		if err := t.track([]byte(key)); err != nil {
+			return err
+		}
+	}
+	if t.knots[Ours] == nil {
+		return nil
+	}
+	for c, err := range t.changesOf(Theirs) {
+		if err == nil && t.isKnotted(Ours, c.Key) {
+			err = t.track(c.Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
