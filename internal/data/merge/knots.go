@@ -21,9 +21,12 @@ func (s *step) findKnots(side Side) error {
 		if !ok || toMerged.From(knot.Table) == nil {
 			continue
 		}
-		if idle, err := s.isIdle(knot.Answer); err != nil {
+		idle, err := s.isIdle(knot.Answer)
+		if err != nil {
 			return err
-		} else if t := s.planOf(d.Table).moves; !idle {
+		}
+		if !idle {
+			t := s.planOf(d.Table).moves
 			t.Knots[side] = append(t.Knots[side], d.Keys)
 		}
 	}
@@ -39,7 +42,7 @@ func (s *step) isIdle(answer record.Resolution) (bool, error) {
 	return theirs == nil, err
 }
 
-// knotsOf returns the knots of a side's commits and, for ours, of the answers that earlier sources got.
+// knotsOf returns the knots of a side's commits.
 func (s *step) knotsOf(side Side) (knots []dispute.Place, err error) {
 	var commits []*history.Commit
 	if side == Ours && s.brought != nil {
@@ -60,15 +63,6 @@ func (s *step) knotsOf(side Side) (knots []dispute.Place, err error) {
 			}
 			knots = append(knots, knot)
 		}
-	}
-	if side == Theirs || s.settled == nil {
-		return knots, nil
-	}
-	for r, err := range record.Knots(s.settled.Cursor()) {
-		if err != nil {
-			return nil, err
-		}
-		knots = append(knots, dispute.PlaceOf(r, nil, s.catalogs[Ours].Table(rowops.TextOf(r.Values[record.TableColumn]))))
 	}
 	return knots, nil
 }

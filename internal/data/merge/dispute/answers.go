@@ -42,10 +42,20 @@ func (p Place) meets(other Place) bool {
 	return (own.IsNull() || others.IsNull() || own.Equal(others)) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }
 
+// settlesCell reports whether an answer gave one cell the value that its commit has.
+func (p Place) settlesCell() bool {
+	return p.Column >= 0 && !p.Answer.Amended && !p.Answer.IsConsequence()
+}
+
 // hasSidesOf reports whether two answers chose between the same two values.
 func (p Place) hasSidesOf(other Place) bool {
 	has := func(side, otherSide string) bool { return p.Answer.Get(side).Equal(other.Answer.Get(otherSide)) }
 	return has("ours", "ours") && has("theirs", "theirs") || has("ours", "theirs") && has("theirs", "ours")
+}
+
+// rowAt returns the doubt whether the table has a row with a key, and which.
+func (p Place) rowAt(key []byte) bases.Doubt {
+	return bases.Doubt{Name: p.Name, Table: p.Table, Keys: [][]byte{key}, Column: -1, Existence: true}
 }
 
 func (p Place) turnsDown() bool {
@@ -71,7 +81,7 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(m.markPairs(ctx, ours, theirs), m.markUnderTables(ctx, ours, theirs), m.markUnderTables(ctx, theirs, ours))
+	return cmp.Or(m.markPairs(ctx, ours, theirs), m.markMoved(ctx, ours, theirs), m.markUnderTables(ctx, ours, theirs), m.markUnderTables(ctx, theirs, ours))
 }
 
 // markPairs marks where two answers meet. Those that agree go first, since two others may differ in the same place.
@@ -80,7 +90,7 @@ func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) 
 	for at, list := range theirs {
 		for _, a := range list {
 			for _, b := range ours[at] {
-				if d, meets, err := m.meeting(a, b); err != nil {
+				if d, meets, err := m.meeting(a, b, at); err != nil {
 					return err
 				} else if d.Becomes != nil {
 					agreed = append(agreed, d)
@@ -132,8 +142,11 @@ func (m Merge) covers(whole, row Place) (bool, error) {
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
 // what either side has done since is the only change. But equal counts may hold different people's work, so for that one
 // of the two must have decided about nothing but what both have.
-func (m Merge) meeting(a, b Place) (d bases.Doubt, meets bool, err error) {
+func (m Merge) meeting(a, b Place, at spot) (d bases.Doubt, meets bool, err error) {
 	d = a.Doubt
+	if at.key != "" && (a.Answer.IsOverTangle() || b.Answer.IsOverTangle()) { // which may leave any row under the key, or none
+		return a.rowAt([]byte(at.key)), true, nil
+	}
 	d.Keys = slices.Concat(a.Keys, b.Keys)
 	d.Column = max(a.Column, b.Column)
 	d.Existence = a.keepsRow() != b.keepsRow()
@@ -143,7 +156,7 @@ func (m Merge) meeting(a, b Place) (d bases.Doubt, meets bool, err error) {
 	}
 	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
-		if p.Column < 0 || p.Answer.Amended || p.Answer.IsConsequence() {
+		if !a.hasSidesOf(b) || !p.settlesCell() {
 			continue
 		}
 		if common, err := m.hasOnlyCommonWork(p.Commit); common || err != nil {

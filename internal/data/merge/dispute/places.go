@@ -44,7 +44,7 @@ func placesOf(g *history.Graph, commits []*history.Commit, notes func(*history.G
 				if layouts[name] == nil {
 					layouts[name], err = layoutIn(g, c, name)
 				}
-				if !yield(PlaceOf(r, c, layouts[name]), err) || err != nil {
+				if !yield(placeOf(r, c, layouts[name]), err) || err != nil {
 					return
 				}
 			}
@@ -52,34 +52,36 @@ func placesOf(g *history.Graph, commits []*history.Commit, notes func(*history.G
 	}
 }
 
-// notesOf yields a commit's resolutions and knots, and its consequences in other rows. A conflict over a whole row speaks for all
-// its keys, though it may leave the row under just one.
+// notesOf yields a commit's resolutions and knots, and its consequences in other rows. A conflict over a whole row speaks
+// for all its keys, though it may leave the row under just one.
 func notesOf(g *history.Graph, c *history.Commit) iter.Seq2[record.Resolution, error] {
 	return func(yield func(record.Resolution, error) bool) {
 		if c.Resolutions.IsZero() {
 			return
 		}
 		named := map[string]bool{}
-		for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(g, c), knotsOf(g, c)} {
+		for _, notes := range [...]iter.Seq2[record.Resolution, error]{record.Resolutions(g, c), knotsOf(g, c), record.Consequences(g, c)} {
 			for r, err := range notes {
-				if !yield(r, err) {
+				if (err != nil || isNews(r, named)) && !yield(r, err) {
 					return
 				}
-				for _, key := range r.Keys {
-					named[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Get("column_name").IsNull()
-				}
-			}
-		}
-		for r, err := range record.Consequences(g, c) {
-			if (err != nil || !named[string(r.RowPlace())]) && !yield(r, err) {
-				return
 			}
 		}
 	}
 }
 
-// PlaceOf returns the place of an answer in a table, which may be nil.
-func PlaceOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
+// isNews reports whether a note is anything but a consequence in a row that is named already. It adds the rows that it names.
+func isNews(r record.Resolution, named map[string]bool) bool {
+	if r.IsConsequence() && !r.IsOverTangle() {
+		return !named[string(r.RowPlace())]
+	}
+	for _, key := range r.Keys {
+		named[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Get("column_name").IsNull()
+	}
+	return true
+}
+
+func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
 	d := bases.Doubt{Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
 	if l != nil {
 		d.Keys = r.Keys

@@ -219,7 +219,7 @@ func (r *row) joinParents() (news bool) {
 	if r.goes() && !r.needy {
 		return news
 	}
-	if r.needy && (r.lead().joined || r.isUnsteady()) { // an answer could put it in another row's way
+	if r.mayBeMisplaced() {
 		news = r.tangle() || news
 	}
 	for _, side := range bothSides {
@@ -237,6 +237,9 @@ func (r *row) joinParents() (news bool) {
 	}
 	return news
 }
+
+// mayBeMisplaced reports whether an answer about an orphan could put a row in another's way, or under a key that is out of date.
+func (r *row) mayBeMisplaced() bool { return r.needy && (r.lead().joined || r.isUnsteady()) }
 
 // joinFormerParents is joinParents for the base's version of a row that clashes. The answer base brings that back, and
 // its parent's key may have passed to another row.

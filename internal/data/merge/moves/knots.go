@@ -3,6 +3,7 @@ package moves
 import (
 	"maps"
 	"slices"
+	"tabletrail/internal/data/history"
 )
 
 // A knot is a set of keys among which a side's trail may be wrong. If theirs has had to do with any of them, all are
@@ -61,4 +62,28 @@ func (t *tracker) trackKnots() error {
 		}
 	}
 	return nil
+}
+
+// Through returns a route with the moves of some commits. It leads nowhere, and only tells which keys they connect.
+func Through(g *history.Graph, commits []*history.Commit) *Route {
+	r := &Route{env: g.Env}
+	for _, c := range commits {
+		r.addCommit(c, false)
+	}
+	return r
+}
+
+// Chain returns a key, and all that the trail's moves connect it with.
+func (t *Trail) Chain(start []byte) (chain [][]byte, err error) {
+	seen := map[string]bool{}
+	for keys := [][]byte{start}; len(keys) > 0 && err == nil; keys = keys[1:] {
+		if key := keys[0]; key != nil && !seen[string(key)] {
+			seen[string(key)] = true
+			chain = append(chain, key)
+			var next [][]byte
+			next, err = t.neighbours(key)
+			keys = append(keys, next...)
+		}
+	}
+	return chain, err
 }

@@ -6,16 +6,14 @@ import (
 	"iter"
 	"slices"
 
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
 // An answer to a tangle removes rows and brings others back, so the moves that it records can't say which row is which.
 // It therefore notes every key that its rows have on any side, table by table. Such a note is a knot. It has the shape of
-// a Resolution, with a digest of the result.
+// a Resolution, and shows no row.
 
 // knotMark starts the key of a knot among a commit's notes. No consequence starts so, since every table has a name.
 func knotMark() []byte { return []byte{ConsequenceMark, 0} }
@@ -31,11 +29,9 @@ func (c *Conflict) TiesKnots() bool {
 
 // PutKnots adds to some notes the knots of a conflict, given its resolution and the serial number of that.
 func (c *Conflict) PutKnots(notes *tree.Editor, r Resolution, serial int) error {
-	result := chunk.Sum(rowops.EncodeCell(r.Values[ResultColumn]))
 	knot := Resolution{Values: make([]value.Value, ResultColumn+1), TheirCommit: r.TheirCommit}
 	knot.Values[KindColumn] = value.Text(Tangle.String())
 	knot.Values[TakeColumn] = r.Values[TakeColumn]
-	knot.Values[ResultColumn] = value.Blob(result[:])
 	key := binary.BigEndian.AppendUint32(knotMark(), uint32(serial))
 	var count uint32
 	for l, keys := range keysByTable(c.Rows()) {
@@ -79,8 +75,5 @@ func Knots(notes *tree.Cursor) iter.Seq2[Resolution, error] {
 
 // HasKnots reports whether some notes have any, or can't be read.
 func HasKnots(notes *tree.Cursor) bool {
-	for range Knots(notes) {
-		return true
-	}
-	return false
+	return notes.Seek(knotMark()) && bytes.HasPrefix(notes.Key(), knotMark()) || notes.Err() != nil
 }

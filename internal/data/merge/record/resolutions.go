@@ -64,6 +64,11 @@ type Resolution struct {
 // IsOverRule reports whether the resolution accepts or turns down work that waited, and settles no clash.
 func (r Resolution) IsOverRule() bool { return rowops.TextOf(r.Values[KindColumn]) == Rule.String() }
 
+// IsOverTangle reports whether the resolution settles a tangle, or is a knot.
+func (r Resolution) IsOverTangle() bool {
+	return rowops.TextOf(r.Values[KindColumn]) == Tangle.String()
+}
+
 // flags returns the facts that are stored as bits, lowest first.
 func (r *Resolution) flags() [4]*bool {
 	return [...]*bool{&r.Absent[Base], &r.Absent[Ours], &r.Absent[Theirs], &r.Amended}

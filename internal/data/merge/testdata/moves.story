@@ -384,7 +384,7 @@ ours: UPDATE t SET id = 2
 ours merges gone: UPDATE trail_conflicts SET take = 'ours'
 theirs: UPDATE t SET id = 3
 theirs merges gone: UPDATE trail_conflicts SET take = 'ours'
-conflicts: tangle,t,[2],-
+conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT * FROM t => 2,7
