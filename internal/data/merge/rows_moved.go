@@ -18,6 +18,7 @@ import (
 // mergeMoves hands the rows that can't be merged by key to package moves.
 func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error) {
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
+	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
 	in.IsLong[Ours] = s.oursIsLong()
 	in.Earlier = func() (roots []chunk.Hash) {
 		for _, src := range s.sources {

@@ -35,6 +35,8 @@ type Input struct {
 	Clash func(*record.Conflict) error
 	// Trying says that conflicts need only be counted.
 	Trying bool
+	// Undoes says that theirs comes before the base, as in a revert.
+	Undoes bool
 }
 
 // A Table is one table of an Input. All its rows are given in the merged layout.
@@ -165,13 +167,13 @@ type merger struct {
 	grew bool
 	// all are the moves in all of each side's commits, once they are needed.
 	all [3]*Route
-	// wentBack reports whether either side has reverted or restored anything.
-	wentBack func() (bool, error)
+	// bothRevive is findRevivers, asked once.
+	bothRevive func() (bool, error)
 }
 
 func start(ctx context.Context, in Input) (_ *merger, err error) {
 	m := &merger{Input: in, shelf: rowops.EmptyTree(in.Graph.Env).Edit(), shelved: map[chunk.Hash]place{}}
-	m.wentBack = sync.OnceValues(m.findGoingBack)
+	m.bothRevive = sync.OnceValues(m.findRevivers)
 	byLayout := map[string]*tracker{}
 	for _, t := range in.Tables {
 		byLayout[t.Name] = &tracker{Table: t, merger: m}

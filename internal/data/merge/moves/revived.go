@@ -102,15 +102,21 @@ func (r *Route) reach(l *table.Layout, keys [][]byte) (reached [][]byte, err err
 	return reached, err
 }
 
-func (m *merger) findGoingBack() (bool, error) {
+// findRevivers reports whether both sides may have brought rows back, and one of them by going back. Theirs is asked first,
+// since a backlog is short and seldom has.
+func (m *merger) findRevivers() (bool, error) {
+	wentBack := false
 	for _, side := range [...]Side{Theirs, Ours} {
-		commits, err := m.Commits(side, history.Tagged(history.TagTies))
-		if slices.ContainsFunc(commits, (*history.Commit).HasTies) || err != nil {
-			return err == nil, err
+		commits, err := m.Commits(side, history.Deciding().Or(history.Tagged(history.TagTies, history.TagHolding)))
+		if err != nil || !slices.ContainsFunc(commits, mayRevive) && (side == Ours || !m.Undoes) {
+			return false, err
 		}
+		wentBack = wentBack || slices.ContainsFunc(commits, (*history.Commit).HasTies)
 	}
-	return false, nil
+	return wentBack || m.Undoes, nil
 }
+
+func mayRevive(c *history.Commit) bool { return c.HasTies() || c.MayRevive() || c.Holding() != nil }
 
 // allMoves returns the moves that tie keys together on one side.
 func (m *merger) allMoves(side Side) (*Route, error) {
@@ -148,12 +154,12 @@ func (m *merger) movers(side Side) ([]*history.Commit, error) {
 	return history.Union(commits, more), err
 }
 
-// trackRevivals tracks each key at which theirs has a new row, if a side has gone back and any move ties that key.
+// trackRevivals tracks each key at which theirs has a new row, if both sides may have revived rows and a move ties that key.
 func (t *tracker) trackRevivals(ctx context.Context) error {
 	if t.MergeCells == nil {
 		return nil
 	}
-	if wentBack, err := t.merger.wentBack(); !wentBack {
+	if both, err := t.merger.bothRevive(); !both {
 		return err
 	}
 	if err := t.findTies(); t.ties == [3]*Trail{} || err != nil {
