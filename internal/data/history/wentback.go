@@ -25,6 +25,9 @@ func (c *Commit) MayRevive() bool {
 	return !c.Resolutions.IsZero() || slices.ContainsFunc(c.Fields, wentBack)
 }
 
+// Reviving passes the commits of which MayRevive is true, and those of splits.
+func Reviving() Filter { return Deciding().Or(Tagged(TagWentBack, TagCommitActs, TagHolding)) }
+
 // A row that comes back looks new, though the other side of a merge may have it too, under any key that it ever had. So a
 // revert or a restore names the earlier commits whose moves tie those keys together.
 

@@ -62,7 +62,7 @@ func tells(c *history.Commit) bool {
 }
 
 func telling() history.Filter {
-	return history.Deciding().Or(history.Tagged(history.TagAdded, history.TagHolding, history.TagWentBack, history.TagCommitActs, history.TagCopied))
+	return history.Reviving().Or(history.Tagged(history.TagAdded, history.TagCopied))
 }
 
 // read returns a commit's number, or -1 if it has nothing to do with counts.

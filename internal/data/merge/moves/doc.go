@@ -7,6 +7,7 @@
 //     along it.
 //   - A [Log] (reuse.go) finds the keys that were deleted in one commit and given to a new row in a later one.
 //   - retrace.go keeps the record right when a table is taken from another version, and prune.go before a commit.
+//   - revived.go ties a row that comes back to the keys that it has had.
 //
 // [Merge] runs after the merge by key, and does again what that can't have got right:
 //

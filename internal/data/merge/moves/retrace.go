@@ -98,6 +98,9 @@ func (r *retracer) changes(ctx context.Context, route *Route, commits []*history
 // insertedKeys returns the keys under which some commits inserted a row, and which a row left, came to or changed under.
 func (r *retracer) insertedKeys(ctx context.Context, commits []*history.Commit) (map[string]bool, error) {
 	inserted := map[string]bool{}
+	if r.trail == nil && (r.was.Root() == r.now.Rows.Root() || r.was.Root().IsZero() || r.now.Rows.Root().IsZero()) {
+		return inserted, nil
+	}
 	before := r.was.Edit().Finder()
 	after := r.now.Rows.Edit().Finder()
 	for _, c := range commits {

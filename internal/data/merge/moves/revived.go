@@ -20,13 +20,16 @@ func WithTies(ctx context.Context, g *history.Graph, d history.Draft) (history.F
 	if len(d.Fields.Tagged(history.TagWentBack)) == 0 {
 		return d.Fields, nil
 	}
+	if d.Parents[0].Movers() == 0 {
+		return d.Fields.With(history.Tying(nil)), nil
+	}
 	before, err := g.Snapshot(ctx, d.Parents[0])
 	if err != nil {
 		return nil, err
 	}
 	delta, err := table.Diff(ctx, before, d.Data)
 	var movers []*history.Commit
-	for i := 0; i < len(delta.Tables) && d.Parents[0].Movers() > 0 && err == nil; i++ {
+	for i := 0; i < len(delta.Tables) && err == nil; i++ {
 		var keys [][]byte
 		var found []*history.Commit
 		if keys, err = arrivals(g.Env, delta.Tables[i], d.Data.Moves); len(keys) > 0 && err == nil {
@@ -107,7 +110,7 @@ func (r *Route) reach(l *table.Layout, keys [][]byte) (reached [][]byte, err err
 func (m *merger) findRevivers() (bool, error) {
 	wentBack := false
 	for _, side := range [...]Side{Theirs, Ours} {
-		commits, err := m.Commits(side, history.Deciding().Or(history.Tagged(history.TagTies, history.TagHolding)))
+		commits, err := m.Commits(side, history.Reviving())
 		if err != nil || !slices.ContainsFunc(commits, mayRevive) && (side == Ours || !m.Undoes) {
 			return false, err
 		}
@@ -116,7 +119,7 @@ func (m *merger) findRevivers() (bool, error) {
 	return wentBack || m.Undoes, nil
 }
 
-func mayRevive(c *history.Commit) bool { return c.HasTies() || c.MayRevive() || c.Holding() != nil }
+func mayRevive(c *history.Commit) bool { return c.MayRevive() || c.Holding() != nil }
 
 // allMoves returns the moves that tie keys together on one side.
 func (m *merger) allMoves(side Side) (*Route, error) {
