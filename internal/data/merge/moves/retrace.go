@@ -81,12 +81,14 @@ func (r *retracer) changes(ctx context.Context, route *Route, commits []*history
 	if err != nil {
 		return nil, err
 	}
-	changes, err = r.trail.Changes()
-	for i := 0; i < len(changes) && err == nil; i++ {
+	moves, err := r.trail.Changes()
+	for i := 0; i < len(moves) && err == nil; i++ {
 		var path [][]byte
-		path, err = r.trail.path(changes[i].From)
+		path, err = r.trail.path(moves[i].From)
 		if slices.ContainsFunc(path, func(key []byte) bool { return inserted[string(key)] }) {
-			changes[i] = table.Replacement(changes[i].To)
+			changes = append(changes, table.Replacement(moves[i].From), table.Replacement(moves[i].To))
+		} else {
+			changes = append(changes, moves[i])
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(inserted)) {

@@ -31,7 +31,7 @@ func (l *Ledger) Update(c *Conflict) error {
 		WriteOptional(&w, own.Key)
 		WriteOptional(&w, own.Data)
 		w.Text(c.Authors[side])
-		writeFlag(&w, c.SureAuthor[side])
+		w.Bool(c.SureAuthor[side])
 	}
 	if c.Stamp != (Stamp{}) {
 		c.Stamp.Write(&w)
@@ -69,7 +69,7 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	for side := range c.Sides {
 		c.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
 		c.Authors[side] = r.Text()
-		c.SureAuthor[side] = r.Below(2) == 1
+		c.SureAuthor[side] = r.Bool()
 	}
 	if r.More() {
 		c.Stamp = ReadStamp(r)
@@ -82,17 +82,9 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 	return c, err
 }
 
-func writeFlag(w *wire.Writer, set bool) {
-	if set {
-		w.Count(1)
-	} else {
-		w.Count(0)
-	}
-}
-
 // WriteOptional writes bytes so that nil and empty stay apart.
 func WriteOptional(w *wire.Writer, b []byte) {
-	writeFlag(w, b != nil)
+	w.Bool(b != nil)
 	if b != nil {
 		w.Count(len(b))
 		w.Raw(b)
@@ -101,7 +93,7 @@ func WriteOptional(w *wire.Writer, b []byte) {
 
 // ReadOptional reads what WriteOptional wrote.
 func ReadOptional(r *wire.Reader) []byte {
-	if r.Below(2) == 0 {
+	if !r.Bool() {
 		return nil
 	}
 	if b := r.Raw(r.Count()); len(b) > 0 {
