@@ -72,6 +72,11 @@ func (m *merger) judge(context.Context) error {
 		rows = append(rows, t.rows...)
 	}
 	findClashes(rows)
+	for _, r := range rows {
+		if err := r.checkStranded(); err != nil {
+			return err
+		}
+	}
 	for again := true; again; {
 		again = false
 		for _, r := range rows {
@@ -110,6 +115,21 @@ func findClashes(rows []*row) {
 		}
 		r.needy = r.table.Orphans != nil && slices.ContainsFunc(r.keys(), func(key []byte) bool { return r.table.Orphans[string(key)] })
 	}
+}
+
+// checkStranded is for a row that only theirs has, and that its parent takes to another key. Unless a move can say so,
+// a later merge would not know the two keys for one row's.
+func (r *row) checkStranded() error {
+	if r.has(Base) || r.has(Ours) {
+		return nil
+	}
+	was := r.table.slots[string(r.sides[Theirs].Key)]
+	if now := r.table.slots[string(r.key(Theirs, as(Ours)))]; now != nil && now.chain == was.chain {
+		return nil
+	}
+	from, err := r.ourKey()
+	r.stranded = from == nil
+	return err
 }
 
 // trackNeeds tracks the keys that a row may come to. If an answer may put it, it also tracks the parents that are gone.
@@ -259,7 +279,7 @@ func (r *row) canFollow(side Side, link int) bool {
 	p := r.sides[side].parents[link]
 	other := side.Other()
 	switch {
-	case !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
+	case r.stranded, !p.has(other) && (p.isTangled() || r.isTangled() && p.has(Base)):
 		return false
 	case !r.gave(side, link) && !r.needy:
 		return true

@@ -26,6 +26,8 @@ type row struct {
 	passed bool
 	// needy says that it lacks a parent, or is such a parent. An answer may then put either side's version of it.
 	needy bool
+	// stranded says that it can't follow a parent, since nothing could record that.
+	stranded bool
 	// changed says which columns each side changed. A reference that only followed its parent is no change.
 	changed [3][]bool
 	group

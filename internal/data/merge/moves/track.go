@@ -45,7 +45,9 @@ type tracker struct {
 
 // A slot is what the three versions have under one key.
 type slot struct {
-	key   []byte
+	key []byte
+	// chain is the position of its own among the table's.
+	chain int
 	cells [3][]byte
 	// holders are the rows that those cells belong to.
 	holders [3]*row
@@ -317,7 +319,7 @@ func (t *tracker) track(start []byte) error {
 		if keys[0] == nil || t.Tracks(keys[0]) {
 			continue
 		}
-		at := &slot{key: bytes.Clone(keys[0])}
+		at := &slot{key: bytes.Clone(keys[0]), chain: len(t.chains)}
 		t.slots[string(at.key)] = at
 		chain = append(chain, at)
 		for _, side := range bothSides {
