@@ -123,13 +123,8 @@ func isFirstInvitation(w *repo.Work) (bool, error) {
 	if set[rules.Names] != "" || w.Data.Catalog.Table(table.KeysTable) != nil || err != nil {
 		return false, err
 	}
-	c := w.Head
-	for len(c.Parents) > 0 {
-		if c, err = w.Repo.Graph.LoadUncached(c.Parents[0]); err != nil {
-			return false, err
-		}
-	}
-	return len(c.Fields.Tagged(history.TagFounds)) > 0, nil
+	first, err := w.Repo.Graph.Ancestry().MissingOf(history.Tagged(history.TagFounds), w.Head)
+	return len(first) > 0, err
 }
 
 // invitationFor returns all of an invitation but its pass.

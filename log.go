@@ -38,7 +38,7 @@ func (s *State) Log(ctx context.Context, revision string) iter.Seq2[Commit, erro
 // FirstParents is Log without the commits that merges brought in.
 func (s *State) FirstParents(ctx context.Context, revision string) iter.Seq2[Commit, error] {
 	return s.walk(ctx, revision, func(head *history.Commit) iter.Seq2[*history.Commit, error] {
-		return inspect.FirstParents(s.work.Repo.Graph, head)
+		return s.work.Repo.Graph.Line(head, (*history.Commit).FirstParent)
 	})
 }
 

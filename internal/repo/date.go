@@ -81,20 +81,23 @@ func (n *Metadata) logOf(remote string) string {
 // yieldLine yields the shared line of a commit's history, for the time before any log says when work landed. Each
 // commit counts from when it was made, but not from later than from.since, if that is set.
 func (w *Work) yieldLine(from moment, yield func(moment, error) bool) {
-	for h := from.commit; ; {
-		c, err := w.Repo.Graph.Load(h)
+	head, err := w.Repo.Graph.Load(from.commit)
+	if err != nil {
+		yield(moment{}, err)
+		return
+	}
+	for c, err := range w.Repo.Graph.Line(head, (*history.Commit).OnSharedLine) {
 		if err != nil {
 			yield(moment{}, err)
 			return
 		}
-		at := moment{commit: h, since: c.Time}
+		at := moment{commit: c.Hash, since: c.Time}
 		if !from.since.IsZero() && from.since.Before(c.Time) {
 			at.since = from.since
 		}
-		if !yield(at, nil) || len(c.Parents) == 0 {
+		if !yield(at, nil) {
 			return
 		}
-		h = c.Parents[c.SharedParent()]
 	}
 }
 

@@ -89,14 +89,17 @@ func (g *Graph) Replay(ctx context.Context, from table.Snapshot, c *Commit) (tab
 
 // ReplayFrom is Replay from the snapshot of any commit that c is built on, or from the empty one if that is zero.
 func (g *Graph) ReplayFrom(ctx context.Context, s table.Snapshot, from chunk.Hash, c *Commit) (_ table.Snapshot, err error) {
-	r := route{redo: []*Commit{c}}
-	for at := c; at.Against() != from && err == nil; r.redo = append(r.redo, at) {
-		at, err = g.Load(at.Against())
+	var r route
+	for at, err := range g.Line(c, (*Commit).Against) {
+		if err != nil {
+			return table.Snapshot{}, fmt.Errorf("replaying commit %s: %w", c.Hash.Short(), err)
+		}
+		if r.redo = append(r.redo, at); at.Against() == from {
+			break
+		}
 	}
-	if err == nil {
-		slices.Reverse(r.redo)
-		s, err = g.travel(ctx, s, r)
-	}
+	slices.Reverse(r.redo)
+	s, err = g.travel(ctx, s, r)
 	if err == nil {
 		err = g.matches(s, c)
 	}

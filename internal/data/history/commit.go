@@ -66,14 +66,6 @@ type TableChange struct {
 // IsZero reports whether the commit left the table alone.
 func (t TableChange) IsZero() bool { return !t.Whole && t.Root.IsZero() }
 
-// Against returns the parent from whose snapshot the commit's edits start, or zero if it has no parents.
-func (c *Commit) Against() chunk.Hash {
-	if len(c.Parents) == 0 {
-		return chunk.Hash{}
-	}
-	return c.Parents[c.against]
-}
-
 // ChangeAt returns what the commit itself holds for the table at a position in its catalog, or the zero value.
 func (c *Commit) ChangeAt(position int) TableChange {
 	for _, t := range c.tables {

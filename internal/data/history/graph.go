@@ -114,14 +114,6 @@ func (g *Graph) Anchor(h chunk.Hash) {
 	g.anchors = g.anchors[:min(most, len(g.anchors))]
 }
 
-// parent returns the commit that c's edits start from, or nil if there is none.
-func (g *Graph) parent(c *Commit) (*Commit, error) {
-	if len(c.Parents) == 0 {
-		return nil, nil
-	}
-	return g.Load(c.Against())
-}
-
 // Check returns an error unless a commit from elsewhere fits into the graph: walks rely on its height, and on the
 // commits that it borrows from being below it.
 func (g *Graph) Check(c *Commit) error {

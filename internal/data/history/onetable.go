@@ -22,21 +22,25 @@ type OneTable struct {
 
 // At returns the rows at a commit. There are none if it lacks the table, or declares it otherwise.
 func (t OneTable) At(ctx context.Context, c *Commit) (rows tree.Tree, err error) {
+	rows = t.Graph.Env.Trees.Open(chunk.Hash{})
+	if c == nil {
+		return rows, nil
+	}
 	var path []*Commit
-	for found := false; ; {
-		if rows, found, err = t.atHand(ctx, c, len(path) == longestDescent); found || err != nil {
+	for c, err := range t.Graph.Line(c, (*Commit).Against) {
+		if err != nil {
+			return rows, err
+		}
+		if atHand, found, err := t.atHand(ctx, c, len(path) == longestDescent); err != nil {
+			return rows, err
+		} else if found {
+			rows = atHand
 			break
 		}
 		path = append(path, c)
-		if c, err = t.Graph.parent(c); err != nil {
-			break
-		}
 	}
 	for _, c := range slices.Backward(path) {
-		var changes tree.Changes
-		if err == nil {
-			changes, err = t.changesBy(c)
-		}
+		changes, err := t.changesBy(c)
 		if changes != nil {
 			rows, err = rows.Apply(ctx, asEdits(changes))
 		}
@@ -45,15 +49,12 @@ func (t OneTable) At(ctx context.Context, c *Commit) (rows tree.Tree, err error)
 		}
 		t.Known[c.Hash] = rows
 	}
-	return rows, err
+	return rows, nil
 }
 
 // atHand returns the rows at a commit if that takes no edits, or else if build is set.
 func (t OneTable) atHand(ctx context.Context, c *Commit, build bool) (rows tree.Tree, found bool, err error) {
 	trees := t.Graph.Env.Trees
-	if c == nil {
-		return trees.Open(chunk.Hash{}), true, nil
-	}
 	if rows, found = t.Known[c.Hash]; found {
 		return rows, true, nil
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Each commit's edits start from one parent, so those parents make a tree. A route leads through it from one commit
@@ -22,24 +21,44 @@ func plain(c, parent *Commit) bool {
 	return parent != nil && c.Catalog == parent.Catalog && !c.hasWhole()
 }
 
-// plainRoute returns the route between two commits, if every commit on it is plain.
-func (g *Graph) plainRoute(from, to *Commit) (r route, ok bool, err error) {
-	for from.Hash != to.Hash {
-		at, list := &from, &r.undo
-		if to.Height > from.Height {
-			at, list = &to, &r.redo
-		}
-		parent, err := g.parent(*at)
-		if err != nil || !plain(*at, parent) {
-			return route{}, false, err
-		}
-		*list = append(*list, *at)
-		*at = parent
+// A router finds the route between two commits, a step at a time. The higher of its ends goes down until they meet.
+type router struct {
+	from, to   *Commit
+	undo, redo []*Commit // newest first
+}
+
+func (r *router) met() bool { return r.from.Hash == r.to.Hash }
+
+// step moves an end from a commit to its parent, and returns both. If there is no parent, there is no route.
+func (r *router) step(g *Graph) (c, parent *Commit, err error) {
+	end, passed := &r.from, &r.undo
+	if r.to.Height > r.from.Height {
+		end, passed = &r.to, &r.redo
 	}
-	r.fork = from
+	c = *end
+	if parent, err = g.parent(c); parent != nil {
+		*passed = append(*passed, c)
+		*end = parent
+	}
+	return c, parent, err
+}
+
+// route is for a router whose ends have met.
+func (r *router) route() route {
 	slices.Reverse(r.undo)
 	slices.Reverse(r.redo)
-	return r, true, nil
+	return route{undo: r.undo, redo: r.redo, fork: r.to}
+}
+
+// plainRoute returns the route between two commits, if every commit on it is plain.
+func (g *Graph) plainRoute(from, to *Commit) (_ route, ok bool, err error) {
+	r := &router{from: from, to: to}
+	for !r.met() {
+		if c, parent, err := r.step(g); !plain(c, parent) {
+			return route{}, false, err
+		}
+	}
+	return r.route(), true, nil
 }
 
 // Delta returns what changed from one commit to another; a nil from stands for no tables at all. Unless a bulk load lies
@@ -140,89 +159,62 @@ func (g *Graph) deltaAlong(r route, to *Commit) (table.Delta, error) {
 }
 
 // nearestBuilt returns a commit whose snapshot is built, or nil for the empty one below the first commit, and a
-// short route from there to the target. It walks down from the target and from each anchor, a step each in turn.
-func (g *Graph) nearestBuilt(target *Commit) (*Commit, route, error) {
-	own := newDescent(target)
-	others := g.descentsFromAnchors()
-	for {
-		at := own.last()
-		if g.Built(at) {
-			return at, route{redo: own.upward(len(own.commits) - 1), fork: at}, nil
+// short route from there to the target. A walk down from the target races a router from each anchor, a step each in turn.
+func (g *Graph) nearestBuilt(target *Commit) (from *Commit, r route, err error) {
+	racers := g.racersTo(target)
+	for c, err := range g.Line(target, (*Commit).Against) {
+		if err != nil {
+			return nil, route{}, err
 		}
-		for _, other := range others {
-			if r, met := other.routeTo(own); met {
-				return other.commits[0], r, nil
+		if g.Built(c) {
+			r.fork = c
+			break
+		}
+		for _, racer := range racers {
+			if racer.takeTurn(g); racer.met() {
+				return racer.anchor, racer.route(), nil
 			}
-			other.stepBack(g)
 		}
-		parent, err := g.parent(at)
-		if parent == nil {
-			return nil, route{redo: own.upward(len(own.commits))}, err
-		}
-		own.add(parent)
+		r.redo = append(r.redo, c)
 	}
+	slices.Reverse(r.redo)
+	return r.fork, r, nil
 }
 
-func (g *Graph) descentsFromAnchors() (descents []*descent) {
+// A racer is a router from an anchor.
+type racer struct {
+	router
+	anchor *Commit
+	// waits is how many turns its last step has yet to take.
+	waits uint64
+}
+
+func (g *Graph) racersTo(target *Commit) (racers []*racer) {
 	g.mu.Lock()
 	anchors := slices.Clone(g.anchors)
 	g.mu.Unlock()
 	for _, h := range anchors {
 		if c, err := g.Load(h); err == nil && g.Built(c) {
-			descents = append(descents, newDescent(c))
+			racers = append(racers, &racer{router: router{from: c, to: target}, anchor: c})
 		}
 	}
-	return descents
-}
-
-// A descent is a walk from a commit to the parent that its edits start from, and so on.
-type descent struct {
-	commits []*Commit
-	depth   map[chunk.Hash]int // each commit's position in commits
-	// waited counts the turns that it has stayed at the last of them.
-	waited uint64
-}
-
-func newDescent(from *Commit) *descent {
-	return &descent{commits: []*Commit{from}, depth: map[chunk.Hash]int{from.Hash: 0}}
-}
-
-func (d *descent) last() *Commit { return d.commits[len(d.commits)-1] }
-
-func (d *descent) add(parent *Commit) {
-	d.depth[parent.Hash] = len(d.commits)
-	d.commits = append(d.commits, parent)
+	return racers
 }
 
 // rowsPerStep is how many rows are converted in the time that it takes to undo an ordinary commit.
 const rowsPerStep = 32
 
-// stepBack takes a turn of a descent whose commits will be undone. One that rewrote a table's rows takes many turns.
-func (d *descent) stepBack(g *Graph) {
-	c := d.last()
-	parent, _ := g.parent(c) // another descent may do without it
-	if parent == nil || parent.Catalog != c.Catalog && !c.hasWhole() && d.waited < c.Weight/rowsPerStep {
-		d.waited++
+func (r *racer) met() bool { return r.waits == 0 && r.router.met() }
+
+// takeTurn takes a step, or waits. It takes many turns to undo a commit that rewrote a table's rows.
+func (r *racer) takeTurn(g *Graph) {
+	if r.waits > 0 {
+		r.waits--
 		return
 	}
-	d.waited = 0
-	d.add(parent)
-}
-
-// upward returns the first n commits, oldest first.
-func (d *descent) upward(n int) []*Commit {
-	commits := slices.Clone(d.commits[:n])
-	slices.Reverse(commits)
-	return commits
-}
-
-// routeTo returns the route from the start of d to that of target, if either's last step met the other.
-func (d *descent) routeTo(target *descent) (r route, met bool) {
-	for _, fork := range [2]chunk.Hash{target.last().Hash, d.last().Hash} {
-		down, passed := d.depth[fork]
-		if up, reached := target.depth[fork]; passed && reached {
-			return route{undo: d.upward(down), redo: target.upward(up), fork: d.commits[down]}, true
-		}
+	undone := len(r.undo)
+	c, parent, _ := r.step(g) // another may do without it
+	if len(r.undo) > undone && parent.Catalog != c.Catalog && !c.hasWhole() {
+		r.waits = c.Weight / rowsPerStep
 	}
-	return route{}, false
 }

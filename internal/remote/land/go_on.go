@@ -47,15 +47,14 @@ func (s *syncer) onlyMerged(refs history.Refs) (bool, error) {
 		return false, err
 	}
 	shared := g.Ancestry(head)
-	for c := s.tip; ; {
-		if landed, err := shared.Contains(c); landed || err != nil {
-			return err == nil, err
+	for c, err := range g.Line(s.tip, (*history.Commit).FirstParent) {
+		landed := false
+		if err == nil {
+			landed, err = shared.Contains(c)
 		}
-		if len(c.Parents) < 2 || c.IsLanders() {
-			return false, nil
-		}
-		if c, err = g.Load(c.Parents[0]); err != nil {
-			return false, err
+		if landed || err != nil || len(c.Parents) < 2 || c.IsLanders() {
+			return landed, err
 		}
 	}
+	return false, nil
 }

@@ -7,37 +7,19 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-// FirstParents yields head, its first parent, and so on. An error ends the sequence.
-func FirstParents(g *history.Graph, head *history.Commit) iter.Seq2[*history.Commit, error] {
-	return firstParents(g, head, func(c *history.Commit) *history.Commit { return c })
-}
-
-// FirstParentsTo is FirstParents. After n commits it may leap, but never past the n above where an ancestor came in.
+// FirstParentsTo yields a head, its first parent, and so on. After n commits it may leap, but never past the n above where
+// an ancestor came in.
 func FirstParentsTo(g *history.Graph, head, ancestor *history.Commit, n int) iter.Seq2[*history.Commit, error] {
 	shortcuts := g.Shortcuts(history.HashedBetween(ancestor.Hash, ancestor.Hash))
 	passed := 0
-	return firstParents(g, head, func(c *history.Commit) *history.Commit {
+	return g.Line(head, func(c *history.Commit) chunk.Hash {
 		passed++
-		if passed <= n {
-			return c
+		parent, err := g.Load(c.FirstParent())
+		if passed <= n || err != nil { // the line then ends, or meets the error
+			return c.FirstParent()
 		}
-		return shortcuts.Above(c, n)
+		return shortcuts.Above(parent, n).Hash
 	})
-}
-
-// firstParents goes on from each parent's leap, which may be that parent.
-func firstParents(g *history.Graph, head *history.Commit, leap func(*history.Commit) *history.Commit) iter.Seq2[*history.Commit, error] {
-	return func(yield func(*history.Commit, error) bool) {
-		c := head
-		for yield(c, nil) && len(c.Parents) > 0 {
-			parent, err := g.Load(c.Parents[0])
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			c = leap(parent)
-		}
-	}
 }
 
 // MergedBy returns the ancestors of c that its first parent lacks, each after its children. It goes depth first,
