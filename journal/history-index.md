@@ -29,8 +29,23 @@ Most walks look for a few commits: those that edit a row, decide something, or c
 
 I began with short stretches only, which leaves about 700 look-ups for each year. Now 64 of them are joined into one.
 
-A filter only says which commits can be skipped, and each caller still tests those that it gets. So a filter that is too wide costs time. One that is too narrow gives a wrong answer, and only where there is an index.
-`TestNoAnswerDependsOnTheIndex` is for that. A new filter needs a test that runs with an index.
+## Filters are exact
+
+At first a filter only said which commits could be skipped. The newest thousand came along whatever their marks, and each caller was to test what it got.
+That made two kinds of fault which showed only on a laptop with an index: a filter that was too narrow, and a caller that forgot to test.
+
+I looked for them by playing the merge model's stories, and then asking about each history with and without an index: blame, logs, decisions, reverts, merges and splits.
+
+| fault | how it was found | mend |
+| --- | --- | --- |
+| A revert took the commits that came along for ones that had changed a key, and so clashed only without an index | 10 of 600 random stories | The walk now works out the marks of unmarked commits, and yields just those that pass |
+| A row that was held with a dropped table had no author in a later conflict row. That split takes its tables from a second parent, and so has no edits to mark | by reading the code; 1,000 random stories missed it | Such a commit passes every filter for rows and tables |
+| `blame` named a merge that had no edit of its own, and a shortcut passed over it | 1 of 4,000 made-up histories of one row | Such a merge doesn't displace an earlier parent's writer |
+
+I could have added the missing test to the revert. But then two laptops could still make different things of one merge, whenever a later caller forgot. With exact filters, a narrow one fails in the smallest test.
+For `blame` I first named the commit whose edit the merge repeats. The older model test refused that, rightly: no parent had the row, so the merge had brought it back.
+
+`TestNoAnswerAboutAStoryDependsOnTheIndex` now compares with a walk in which every digest collides. That finds both a filter that is too narrow and a caller that trusts a digest.
 
 ## Where it is kept
 

@@ -38,14 +38,14 @@ const (
 func (t *timer) dates(l *proc.Laptop) (halfway, lately string) {
 	first, _ := time.Parse(time.DateTime, t.value(l, "SELECT date FROM trail_tags WHERE name = '"+startTag+"'"))
 	last, _ := time.Parse(time.DateTime, t.value(l, "SELECT date FROM trail_log LIMIT 1"))
-	return first.Add(last.Sub(first) * 2 / 3).Format(time.RFC3339), last.Add(-time.Hour).Format(time.RFC3339)
+	return first.Add(last.Sub(first) / 2).Format(time.RFC3339), last.Add(-time.Hour).Format(time.RFC3339)
 }
 
 func timeLooking(t *timer) {
 	l := t.laptop("ana", t.folder.Laptop())
 	old := t.value(l, oldEntry)
 	halfway, lately := t.dates(l)
-	for _, command := range []string{"status", "tables", "schema", "branch", "tag", "diff", "show", "rule", "remote"} {
+	for _, command := range []string{"status", "tables", "schema", "branch", "tag", "diff", "show", "rule", "remote", "members", "files", "config"} {
 		t.time(command, l, "", command)
 	}
 	t.time("log -n 20", l, "Merge", "log", "-n", "20")
@@ -53,6 +53,7 @@ func timeLooking(t *timer) {
 	t.time("log --since", l, "Merge", "log", "--since", lately)
 	t.time("log --until -n 20", l, "Staff", "log", "--until", halfway, "-n", "20")
 	t.time("log --author -n 20", l, "Staff 5 ", "log", "--author", "staff5@", "-n", "20")
+	t.time("log --author, of one who seldom commits", l, "Import the survey", "log", "--author", "cara@")
 	t.time("log --table, of a quiet table", l, "Import the survey", "log", "--table", "sites")
 	t.time("log --table --key", l, oldMessage, "log", "--table", "plots", "--key", "5")
 	t.time("show, of an old short hash", l, "day of sync 5", "show", fmt.Sprintf("%.8s", old))
@@ -68,6 +69,8 @@ func timeSQL(t *timer) {
 	for _, query := range [][2]string{
 		{"one row", "SELECT * FROM plots WHERE id = 5"},
 		{"trail_log", "SELECT * FROM trail_log LIMIT 20"},
+		{"trail_log, of one commit", fmt.Sprintf("SELECT * FROM trail_log WHERE commit_hash = '%s'", t.value(l, oldEntry))},
+		{"trail_members", "SELECT count(*) FROM trail_members"},
 		{"trail_branches", "SELECT count(*) FROM trail_branches"},
 		{"trail_tags", "SELECT * FROM trail_tags"},
 		{"trail_diff", "SELECT count(*) FROM trail_diff('HEAD~50', 'HEAD')"},
@@ -95,6 +98,9 @@ func timePage(t *timer) {
 	t.page(l, "history", "an old commit in it", fmt.Sprintf(`{"find": %q}`, old))
 	t.page(l, "commits", "commits until a date", fmt.Sprintf(`{"until": %q}`, halfway))
 	t.page(l, "commits", "commits of a quiet table", `{"table": "sites"}`)
+	t.page(l, "commits", "commits of an author", `{"author": "cara@"}`)
+	t.page(l, "merged", "what a merge brought", fmt.Sprintf(`{"commit": %q}`, t.value(l, "SELECT commit_hash FROM trail_log WHERE message LIKE 'Merge%' LIMIT 1")))
+	t.page(l, "members", "members", `{}`)
 	t.page(l, "diff", "an old commit's changes", commit)
 	t.page(l, "ways-back", "ways to undo it", commit)
 	t.page(l, "waiting", "what waits", `{}`)
@@ -103,16 +109,15 @@ func timePage(t *timer) {
 	t.page(l, "rejections", "rejections", `{}`)
 }
 
+const countDiary = "SELECT count(*) FROM diary"
+
 func timePast(t *timer) {
 	l := t.laptop("ana", t.folder.Laptop())
-	halfway, _ := t.dates(l)
-	const query = "SELECT count(*) FROM diary"
 	t.time("diff start HEAD", l, "diary", "diff", startTag, "HEAD", "--stat")
-	t.time("--at a date long ago", l, "", "sql", "--at", halfway, query)
 	for _, change := range []string{"ADD COLUMN depth INTEGER DEFAULT 3", "DROP COLUMN name"} {
 		t.do(l, "sql", "ALTER TABLE disputed_plots "+change)
 		t.do(l, "commit", "-m", change)
-		t.time("--at HEAD~50, after "+strings.Fields(change)[0]+" COLUMN", l, "", "sql", "--at", "HEAD~50", query)
+		t.time("--at HEAD~50, after "+strings.Fields(change)[0]+" COLUMN", l, "", "sql", "--at", "HEAD~50", countDiary)
 	}
 }
 
@@ -153,6 +158,9 @@ func timeSyncs(t *timer) {
 	t.time("fetch", l, "", "fetch")
 	t.commit(l, "UPDATE plots SET name = 'the weir' WHERE id = 5")
 	t.time("sync of one cell", l, "saved", "sync")
+	t.time("tag", l, "", "tag", "today")
+	t.time("push, of that tag", l, "", "push", "origin", "today")
+	t.time("pull", l, "", "pull")
 	behind := t.laptop("ben", t.folder.Behind())
 	t.commit(behind, "UPDATE plots SET name = 'the ford' WHERE id = 6")
 	t.time("sync, 1,000 behind", behind, "saved", "sync")
@@ -188,6 +196,9 @@ func timeReview(t *timer) {
 func timeClone(t *timer) {
 	l := t.laptop("dee", "")
 	t.run("clone", l, proc.Command{Args: []string{"clone", t.folder.Host(), l.Dir}, Outside: true})
+	halfway, _ := t.dates(l)
+	t.time("--at a date halfway back, on that clone", l, "", "sql", "--at", halfway, countDiary)
+	t.time("gc, of that clone", l, "", "gc")
 }
 
 func timeUpkeep(t *timer) {
