@@ -210,7 +210,8 @@ func (s *step) planOf(l *table.Layout) *tablePlan {
 	return s.plans[slices.IndexFunc(s.plans, func(p *tablePlan) bool { return p.Layout.Name == l.Name })]
 }
 
-// commitsOf returns the commits that a side has and the base lacks, as far as they are known. It may leave out those that
+// commitsOf returns the commits that a side has and the base lacks, as far as they are known. In a revert they are those
+// that only the base has, since what confuses rows on the way there does so on the way back. It may leave out those that
 // don't pass a filter.
 func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, error) {
 	own := [3]*history.Commit{Ours: s.ours.Commit, Theirs: s.theirs.Commit}[side]
@@ -218,7 +219,9 @@ func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, e
 	case s.brought == nil && (own == nil || s.base.Commit == nil):
 		return nil, nil
 	case s.brought == nil:
-		return s.graph.Ancestry(s.base.Commit).MissingOf(filter, own)
+		gained, errGained := s.graph.Ancestry(s.base.Commit).MissingOf(filter, own)
+		undone, err := s.graph.Ancestry(own).MissingOf(filter, s.base.Commit)
+		return history.Union(gained, undone), errors.Join(errGained, err)
 	case side == Theirs:
 		return s.brought, nil
 	case filter != nil:
