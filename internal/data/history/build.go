@@ -94,7 +94,8 @@ func (g *Graph) ReplayFrom(ctx context.Context, s table.Snapshot, from chunk.Has
 		if err != nil {
 			return table.Snapshot{}, fmt.Errorf("replaying commit %s: %w", c.Hash.Short(), err)
 		}
-		if r.redo = append(r.redo, at); at.Against() == from {
+		r.redo = append(r.redo, at)
+		if at.Against() == from {
 			break
 		}
 	}

@@ -171,7 +171,8 @@ func (g *Graph) nearestBuilt(target *Commit) (from *Commit, r route, err error) 
 			break
 		}
 		for _, racer := range racers {
-			if racer.takeTurn(g); racer.met() {
+			racer.takeTurn(g)
+			if racer.met() {
 				return racer.anchor, racer.route(), nil
 			}
 		}
