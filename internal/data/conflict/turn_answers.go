@@ -46,8 +46,10 @@ func stampOf(c *record.Conflict, source int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	if c.Kind == record.Rule {
-		w.Raw(c.Sides[Theirs].Data)
+	if c.Kind != record.Cell { // which rows a merge takes for one may change too
+		for _, part := range [...][]byte{c.Sides[Ours].Key, c.Sides[Theirs].Key, c.Sides[Theirs].Data} {
+			record.WriteOptional(&w, part)
+		}
 	}
 	ours := chunk.Sum(w)
 	return record.Stamp{Identity: record.Identity(what[:]), Ours: [16]byte(ours[:])}
