@@ -109,8 +109,9 @@ func heldRowOf(row inspect.HeldRow, reader repo.Self) *HeldRow {
 	return held
 }
 
-// countHeld returns how many rows wait at home, and how many of those this copy's author wrote.
-func (s *State) countHeld(ctx context.Context) (all, own int, err error) {
+// countHeld returns how many rows wait at home, and how many of those this copy's author wrote. With onlyOwn, the
+// first number may leave out other people's branches.
+func (s *State) countHeld(ctx context.Context, onlyOwn bool) (all, own int, err error) {
 	reviews, err := inspect.Reviews(s.work, repo.Survey)
 	if len(reviews) == 0 || err != nil {
 		return 0, 0, err
@@ -120,6 +121,9 @@ func (s *State) countHeld(ctx context.Context) (all, own int, err error) {
 		return 0, 0, err
 	}
 	for _, review := range reviews {
+		if onlyOwn && !isCoauthored(review) && !self.Is(review.Head.Author) {
+			continue
+		}
 		rows, err := split.Count(ctx, s.work.Repo.Graph, review.Shared, review.Head)
 		if err != nil {
 			return 0, 0, err
@@ -133,9 +137,14 @@ func (s *State) countHeld(ctx context.Context) (all, own int, err error) {
 	return all, own, nil
 }
 
+func isCoauthored(review inspect.Review) bool {
+	h := review.Head.Holding()
+	return h != nil && h.Coauthored
+}
+
 // countOwn returns how many of the rows on a review branch someone wrote. It reads them only if others did too.
 func (s *State) countOwn(ctx context.Context, review inspect.Review, rows int, self repo.Self) (own int, err error) {
-	if h := review.Head.Holding(); h == nil || !h.Coauthored {
+	if !isCoauthored(review) {
 		if self.Is(review.Head.Author) {
 			return rows, nil
 		}
@@ -181,7 +190,7 @@ func (db *DB) tellHeld(ctx context.Context, report *SyncReport, was *history.Com
 			break
 		}
 	}
-	_, report.OwnHeld, err = s.countHeld(ctx)
+	_, report.OwnHeld, err = s.countHeld(ctx, true)
 	return err
 }
 

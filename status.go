@@ -85,7 +85,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	held, own, err := s.countHeld(ctx)
+	held, own, err := s.countHeld(ctx, false)
 	if err != nil {
 		return nil, err
 	}

@@ -112,17 +112,17 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !b.admits(t.footprint) {
 		return errAgain
 	}
+	drops, err := t.series.openDrops()
+	if err != nil {
+		return err
+	}
+	b.merger.GoOnFrom(b.tables, drops)
 	theirs, err := t.applyRules(ctx)
 	if err != nil {
 		return err
 	}
 	t.series.inTurn = t.series.inTurn || len(t.ruled) > 0
 	t.footprint.simple = t.footprint.simple && theirs == t.head
-	drops, err := t.series.openDrops()
-	if err != nil {
-		return err
-	}
-	b.merger.GoOnFrom(b.tables, drops)
 	b.merger.Doubt(theirs, t.doubts)
 	if theirs != t.head && len(theirs.RejectedHeads()) > 0 { // all of it is turned down, so there is nothing to ask
 		b.merger.Pass(theirs, t.Name)

@@ -11,12 +11,18 @@ import (
 
 // Guard says that ours is the survey's own branch. Work that it has is then never taken back in silence by a hold or
 // a rejection that was made elsewhere: those rows clash.
-func (m *Merger) Guard() { m.guarded = true }
+func (m *Merger) Guard() {
+	m.guarded = true
+	m.next = nil
+}
 
 // Doubt has the merge of a commit clash in some places, wherever the sides differ there.
 func (m *Merger) Doubt(theirs *history.Commit, places []bases.Doubt) {
 	m.doubted = theirs
 	m.doubts = places
+	if len(places) > 0 {
+		m.next = nil
+	}
 }
 
 // markDisputes marks a source's base wherever both sides have decided.
@@ -34,7 +40,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		return err
 	}
 	sides := dispute.Merge{
-		Graph: m.graph, Base: src.base, Marker: marker, Guarded: m.guarded,
+		Graph: m.graph, Memory: m.disputes, Base: src.base, Marker: marker, Guarded: m.guarded,
 		Common:  m.graph.Ancestry(src.bases...),
 		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
 		Heads:   [3]*history.Commit{Ours: m.ours.Commit, Theirs: src.theirs.Commit},

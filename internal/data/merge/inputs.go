@@ -39,6 +39,9 @@ func (m *Merger) LastInput() Input { return m.sources[len(m.sources)-1].input() 
 // InputFor returns what Add would take for the base of a commit that is not contained yet. It merges nothing.
 func (m *Merger) InputFor(ctx context.Context, theirs *history.Commit) (Input, error) {
 	src, err := m.sourceFor(ctx, theirs, "")
+	if err == nil {
+		m.next = &src
+	}
 	return src.input(), err
 }
 

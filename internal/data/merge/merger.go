@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/twins"
@@ -28,6 +29,8 @@ type Merger struct {
 	// doubted and doubts are set by Doubt.
 	doubted *history.Commit
 	doubts  []bases.Doubt
+	// next is the source that InputFor has just worked out, or nil.
+	next *source
 	// known holds the history of ours and of every commit that was added.
 	known *history.Ancestry
 	// former holds what ours has removed from the tables in which a source has deleted rows.
@@ -35,10 +38,11 @@ type Merger struct {
 	// deletions has the keys that ours and the sources have deleted since the bases so far.
 	deletions *moves.Log
 	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
-	finder  *bases.Finder
-	joining bool
-	since   windows
-	book    *counts.Book
+	finder   *bases.Finder
+	joining  bool
+	since    windows
+	book     *counts.Book
+	disputes *dispute.Memory
 	// imports is nil until a source has imported a file.
 	imports *twins.Index
 	// converted holds the bases' tables that were given a new key.
@@ -108,6 +112,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		}),
 		since:     newWindows(g),
 		book:      counts.NewBook(g),
+		disputes:  &dispute.Memory{},
 		deletions: &moves.Log{},
 		former:    map[table.ID]*formerRows{},
 		converted: definitions.Conversions{},
@@ -192,6 +197,11 @@ func (m *Merger) add(ctx context.Context, theirs *history.Commit, name string, t
 
 // sourceFor works out the base for a commit.
 func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name string) (source, error) {
+	if m.next != nil && m.next.theirs.Commit.Hash == theirs.Hash {
+		src := *m.next
+		src.name = name
+		return src, nil
+	}
 	src := source{name: name, theirs: Version{Commit: theirs}}
 	var err error
 	if src.bases, err = m.known.Bases(theirs); err != nil {
@@ -215,7 +225,10 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 }
 
 // advanceBase enters a source's history as merged, so that what a later source shares with it is not merged again.
-func (m *Merger) advanceBase(merged *history.Commit) { m.known.Add(merged) }
+func (m *Merger) advanceBase(merged *history.Commit) {
+	m.known.Add(merged)
+	m.next = nil
+}
 
 // runStep runs one step on copies of the tables and the conflict rows, and keeps them if it succeeds.
 func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes int, err error) {

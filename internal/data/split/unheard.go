@@ -161,13 +161,35 @@ func (s *Splitter) sharesClashes(ctx context.Context, b *backlog, review *histor
 	if review.Author == b.tip().Author {
 		return true, nil
 	}
-	joined, err := s.rejoin(ctx, b, review)
-	if joined == nil {
+	if near, err := b.clashes.mayBeOver(s.Graph.Env.Trees.Open(review.Holding().Reasons)); !near {
+		return false, err
+	}
+	both, err := s.join(ctx, b.tip(), review)
+	if both == nil {
 		return true, err
 	}
+	joined, err := tryMerge(ctx, b.shared.Fork(), both)
+	if err != nil {
+		return false, err
+	}
 	for c, err := range b.clashes.conflicts.All(nil) {
-		if err != nil || !joined.clashes.hasAt(c.Place()) {
+		if err != nil || !joined.hasAt(c.Place()) {
 			return true, err
+		}
+	}
+	return false, nil
+}
+
+// mayBeOver reports whether a split's reasons may name what any conflict is about. They don't if each is over a cell of
+// another row.
+func (t *trial) mayBeOver(reasons tree.Tree) (bool, error) {
+	for c, err := range t.conflicts.All(nil) {
+		held := true
+		if err == nil && c.Kind == record.Cell {
+			held, err = record.IsHeld(reasons, c.Table.Name, c.Key)
+		}
+		if held || err != nil {
+			return err == nil, err
 		}
 	}
 	return false, nil
@@ -179,17 +201,25 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 	if err != nil {
 		return nil, err
 	}
-	var rivals []*history.Commit
+	var made, rivals []*history.Commit
+	tip := b.tip()
 	for _, review := range overtaken {
-		joined, err := s.rejoin(ctx, b, review)
+		both, err := s.join(ctx, tip, review)
 		switch {
 		case err != nil:
 			return nil, err
-		case joined != nil:
-			b = joined
+		case both != nil:
+			tip = both
+			made = append(made, both)
 		default:
 			rivals = append(rivals, review)
 		}
+	}
+	if len(made) > 0 {
+		if b, err = s.open(ctx, b.shared, tip); err != nil {
+			return nil, err
+		}
+		b.made = made
 	}
 	for _, review := range rivals {
 		if err := b.holdAfter(ctx, review); err != nil {
@@ -199,9 +229,8 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 	return b, nil
 }
 
-// rejoin returns a backlog with a review merged into it, or nil if the two clash.
-func (s *Splitter) rejoin(ctx context.Context, b *backlog, review *history.Commit) (*backlog, error) {
-	tip := b.tip()
+// join returns a merge of a review into a tip, or nil if the two clash.
+func (s *Splitter) join(ctx context.Context, tip, review *history.Commit) (*history.Commit, error) {
 	m, err := merge.Start(ctx, s.Graph, tip)
 	if err != nil {
 		return nil, err
@@ -209,19 +238,10 @@ func (s *Splitter) rejoin(ctx context.Context, b *backlog, review *history.Commi
 	if clashes, err := m.TryAdd(ctx, review); clashes > 0 || err != nil {
 		return nil, err
 	}
-	both, err := m.Commit(ctx, history.Draft{
+	return m.Commit(ctx, history.Draft{
 		Author: tip.Author, Time: tip.Time, Derived: true,
 		Message: "Go on with work that waits for review", Fields: history.Fields{{Tag: history.TagJoined}},
 	})
-	if err != nil {
-		return nil, err
-	}
-	joined, err := s.open(ctx, b.shared, both)
-	if err != nil {
-		return nil, err
-	}
-	joined.made = append(b.made, both)
-	return joined, nil
 }
 
 // holdAfter is for two copies of one folder that disagree on a row that waits. The second's version is reviewed after the first's.

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A spot is a row under one of its keys or, with an empty key, the definition of a table or view.
@@ -73,11 +74,11 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if !slices.ContainsFunc(m.Commits[record.Ours], decides) {
 		return nil
 	}
-	theirs, err := m.answersIn(m.Commits[record.Theirs])
+	theirs, err := m.answersIn(m.Commits[record.Theirs], nil)
 	if len(theirs) == 0 || err != nil {
 		return err
 	}
-	ours, err := m.answersIn(m.Commits[record.Ours])
+	ours, err := m.answersIn(m.Commits[record.Ours], theirs)
 	if err != nil {
 		return err
 	}
@@ -109,11 +110,11 @@ func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) 
 // markUnderTables marks the rows that one side answered about, if the other's answer about their table covers them.
 func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 	for at, list := range own {
-		for _, a := range list {
+		for i := 0; i < len(list) && at.key != ""; i++ {
 			for _, b := range other[spot{name: at.name}] {
-				covers, err := m.covers(b, a)
-				if covers && at.key != "" {
-					d := a.Doubt
+				covers, err := m.covers(b, list[i])
+				if covers {
+					d := list[i].Doubt
 					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
 					err = m.Marker.Mark(ctx, d)
 				}
@@ -132,11 +133,13 @@ func (m Merge) covers(whole, row Place) (bool, error) {
 	if !whole.Answer.IsOverRule() {
 		return whole.Answer.Get("column_name").IsNull(), nil
 	}
-	accepted, err := m.Graph.Load(whole.Answer.TheirCommit)
-	if err != nil {
-		return false, err
-	}
-	return showsAny(m.Graph, m.Graph.Ancestry(row.Commit), []*history.Commit{accepted})
+	return remember(&m.Memory.shown, [2]chunk.Hash{row.Commit.Hash, whole.Answer.TheirCommit}, func() (bool, error) {
+		accepted, err := m.Graph.Load(whole.Answer.TheirCommit)
+		if err != nil {
+			return false, err
+		}
+		return showsAny(m.Graph, m.Graph.Ancestry(row.Commit), []*history.Commit{accepted})
+	})
 }
 
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
@@ -176,33 +179,46 @@ func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {
 	return true, nil
 }
 
-// answersIn returns the answers that one side gave in some commits, in the terms of the base. It leaves out those
-// that turn work down, which a commit of its own takes out.
-func (m Merge) answersIn(commits []*history.Commit) (answers, error) {
+// answersIn returns the answers that one side gave in some commits, in the terms of the base. Given the other side's, it
+// leaves out those that can't meet any of them.
+func (m Merge) answersIn(commits []*history.Commit, other answers) (answers, error) {
 	catalog, err := m.Base.Catalog(m.Graph)
 	if err != nil {
 		return nil, err
 	}
-	toBase := rowops.NewConverters(catalog)
 	all := answers{}
-	add := func(p Place) {
-		var ok bool
-		if p.Doubt, ok = p.In(toBase); ok && !p.turnsDown() {
-			for _, at := range p.spots() {
-				all[at] = append(all[at], p)
-			}
-		}
-	}
 	for _, c := range commits {
-		deciders, err := m.decidersOf(c)
+		own, err := remember(&m.Memory.answers, [2]chunk.Hash{c.Hash, catalog.Hash()}, func() (answers, error) { return m.answersOf(c, catalog) })
 		if err != nil {
 			return nil, err
 		}
-		for p, err := range Places(m.Graph, deciders...) {
-			if err != nil {
-				return nil, err
+		for at, list := range own {
+			if other == nil || at.key == "" || other[at] != nil || other[spot{name: at.name}] != nil {
+				all[at] = append(all[at], list...)
 			}
-			add(p)
+		}
+	}
+	return all, nil
+}
+
+// answersOf returns one commit's answers, in the terms of a catalog. It leaves out those that turn work down, which a
+// commit of its own takes out.
+func (m Merge) answersOf(c *history.Commit, catalog *table.Catalog) (answers, error) {
+	deciders, err := m.decidersOf(c)
+	if err != nil {
+		return nil, err
+	}
+	converters := rowops.NewConverters(catalog)
+	all := answers{}
+	for p, err := range Places(m.Graph, deciders...) {
+		if err != nil {
+			return nil, err
+		}
+		var ok bool
+		if p.Doubt, ok = p.In(converters); ok && !p.turnsDown() {
+			for _, at := range p.spots() {
+				all[at] = append(all[at], p)
+			}
 		}
 	}
 	return all, nil

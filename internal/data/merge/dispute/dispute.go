@@ -23,7 +23,8 @@ import (
 
 // A Merge is what Mark needs to know of one.
 type Merge struct {
-	Graph *history.Graph
+	Graph  *history.Graph
+	Memory *Memory
 	// Base is the one to be marked, and Marker marks it.
 	Base   bases.Version
 	Marker *bases.Marker

@@ -3,6 +3,7 @@ package dispute
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -22,6 +23,8 @@ type HeldWork struct {
 	lowest uint64
 	taken  int
 	unread []*history.Commit
+	// clear holds commits from which MayBeIn has found none of that work.
+	clear map[chunk.Hash]bool
 }
 
 // update takes in the reviews that are new, and reads those that may have work of a height.
@@ -33,6 +36,7 @@ func (w *HeldWork) update(g *history.Graph, reviews []*history.Commit, height ui
 	if w.taken < len(reviews) {
 		w.unread = history.Union(w.unread, reviews[w.taken:])
 		w.taken = len(reviews)
+		w.clear = nil
 	}
 	for n := len(w.unread); n > 0 && w.unread[n-1].Height > height; n-- {
 		if err := w.add(g, w.unread[n-1]); err != nil {
@@ -62,8 +66,14 @@ func (w *HeldWork) add(g *history.Graph, review *history.Commit) error {
 // MayBeIn is a quick test of whether a tip StillHas the work of any of some reviews, a list that may only grow. It looks
 // no further down than a lander's merge on main at home, which has the split of every backlog that it has.
 func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *history.Commit) (bool, error) {
+	if err := w.update(g, reviews, tip.Height); err != nil {
+		return false, err
+	}
 	seen := map[chunk.Hash]bool{}
 	for todo := []chunk.Hash{tip.Hash}; len(todo) > 0; todo = todo[1:] {
+		if seen[todo[0]] || w.clear[todo[0]] {
+			continue
+		}
 		c, err := g.Load(todo[0])
 		if err == nil {
 			err = w.update(g, reviews, c.Height)
@@ -71,12 +81,15 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 		if err != nil || w.commits[c.Hash] {
 			return err == nil, err
 		}
-		landed := c.Holding() != nil || c.LandedAtHome()
-		if !seen[c.Hash] && !landed && (c.Height > w.lowest || len(w.unread) > 0) {
+		seen[c.Hash] = true
+		if landed := c.Holding() != nil || c.LandedAtHome(); !landed && (c.Height > w.lowest || len(w.unread) > 0) {
 			todo = append(todo, c.Parents...)
 		}
-		seen[c.Hash] = true
 	}
+	if w.clear == nil {
+		w.clear = map[chunk.Hash]bool{}
+	}
+	maps.Copy(w.clear, seen)
 	return false, nil
 }
 
@@ -120,23 +133,29 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 		return err
 	}
 	commits, err := m.Own(side, filter)
-	var work HeldWork
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool
-		if len(commits[i].Parents) > 2 { // a review has too many to look at each
-			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
-			if !unheard {
-				continue
-			}
-		}
-		if unheard, err = work.MayBeIn(m.Graph, []*history.Commit{review}, commits[i]); unheard {
-			unheard, err = StillHas(m.Graph, m.Graph.Ancestry(commits[i]), review)
-		}
-		if unheard {
+		if unheard, err = m.wentOn(commits[i], review); unheard {
 			err = m.eachWrite(ctx, commits[i], m.markIfHeld(review.Holding()))
 		}
 	}
 	return err
+}
+
+// wentOn reports whether a commit StillHas the work that a review holds.
+func (m Merge) wentOn(c, review *history.Commit) (bool, error) {
+	return remember(&m.Memory.unheard, [2]chunk.Hash{c.Hash, review.Hash}, func() (bool, error) {
+		if len(c.Parents) > 2 { // a review has too many to look at each
+			if has, err := StillHas(m.Graph, m.Graph.Ancestry(c), review); !has {
+				return false, err
+			}
+		}
+		work, _ := remember(&m.Memory.behind, review.Hash, func() (*HeldWork, error) { return &HeldWork{}, nil })
+		if near, err := work.MayBeIn(m.Graph, []*history.Commit{review}, c); !near {
+			return false, err
+		}
+		return StillHas(m.Graph, m.Graph.Ancestry(c), review)
+	})
 }
 
 // markIfHeld passes over what a split doesn't hold, and over an edit that differs from the base, and so clashes anyway.
