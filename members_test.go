@@ -733,3 +733,14 @@ func TestWhatIsPutBackAfterARestoreKeepsItsSignatures(t *testing.T) {
 	ana.waits(note("revoked"), "revoked")
 	g.stranger("Reader").wantNoWarningsAtAll()
 }
+
+func TestSomebodyWhoWorksOnlyOnAnotherBranchJoinsThere(t *testing.T) {
+	g := newGuild(t, nil)
+	ana := must(g.tryJoin(g.invite(anaName)))
+	check(ana.db.Switch(t.Context(), "north", true))
+	ana.lands(note("first"))
+	ana.lands(note("second"))
+	must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
+	g.carla.share()
+	ana.waits(note("third"), "ana@example.org")
+}

@@ -105,10 +105,12 @@ func DecodeRow(key, cells []byte) (Row, error) {
 // A Roster is the members as one version of the survey has them. The zero Roster has none.
 type Roster struct {
 	rows *tree.Tree
+	// branch is the roster of another branch, whose laptops may have joined there alone.
+	branch *Roster
 }
 
 // RosterIn returns the roster whose table has these rows.
-func RosterIn(rows tree.Tree) Roster { return Roster{&rows} }
+func RosterIn(rows tree.Tree) Roster { return Roster{rows: &rows} }
 
 // RosterOf returns that of a snapshot. A table that is declared otherwise than it should be lists nobody.
 func RosterOf(data table.Snapshot) Roster {
@@ -117,6 +119,13 @@ func RosterOf(data table.Snapshot) Roster {
 		return Roster{}
 	}
 	return RosterIn(data.At(at).Rows)
+}
+
+// On returns main's roster as it counts on another branch. Somebody who works only there has joined only there, so a
+// person also has the laptops that the branch lists, if an invitation which is still unused on main vouches for them.
+func (r Roster) On(branch Roster) Roster {
+	r.branch = &branch
+	return r
 }
 
 // Is reports whether two rosters are alike.
@@ -160,7 +169,16 @@ func (r Roster) Person(address string) (p Person, err error) {
 			p = append(p, row)
 		}
 	}
-	return p, nil
+	if r.branch == nil {
+		return p, nil
+	}
+	onBranch, err := r.branch.Person(address)
+	for _, row := range onBranch {
+		if _, listed := p.Row(row.Key); !listed && row.Kind == Joined && p.CheckJoin(row) == nil {
+			p = append(p, row)
+		}
+	}
+	return p, err
 }
 
 // A Person is the rows of one address.

@@ -25,7 +25,7 @@ const (
 func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.Commit) (Rules, error) {
 	mains, err := Alone(ctx, g, main)
 	r.NamesProved = mains.NamesProved
-	r.Members = mains.Members
+	r.Members = mains.Members.On(r.Members)
 	r.main = main
 	return r, err
 }

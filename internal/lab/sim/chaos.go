@@ -62,6 +62,8 @@ type Variant struct {
 	Curated bool
 	// Photos makes it a seed about the files of FILE cells. Half of those have a stick.
 	Photos bool
+	// Proved has names proved, beside any of those.
+	Proved bool
 	// Only, if set, names the parts that such a seed may have.
 	Only string
 }
@@ -75,6 +77,7 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 		HoldBacklog: variant.HoldBacklog,
 		JoinAfter:   variant.JoinAfter,
 		Photos:      variant.Photos,
+		Proved:      variant.Proved,
 		Sites:       1 + r.IntN(4),
 		SwapGap:     pick(r, 0, 0, 0, time.Second),
 		MergeCost:   pick(r, 0, 15*time.Millisecond, 500*time.Millisecond),
@@ -432,6 +435,7 @@ func (c *chaos) agree(branch string, team []*Laptop) {
 		c.Failf("after a review, %v are left", left)
 	}
 	c.Audit(branch, team...)
+	c.verifyNames(team)
 }
 
 // checkCleanup checks that cleanup works, and leaves all that a new laptop needs.

@@ -23,6 +23,7 @@ var (
 	traces     = flag.Bool("traces", false, "print the hash of each seed's trace")
 	only       = flag.String("only", "", "play each seed just once, as one about curating, with at most these parts")
 	onlyPhotos = flag.Bool("photos", false, "play each seed just once, with photos")
+	onlyProved = flag.Bool("proved", false, "play each seed just once, with names proved")
 	logAll     = flag.Bool("log", false, "print everything that happens")
 )
 
@@ -78,11 +79,25 @@ const curatedEvery = 3
 // photosEvery is how many seeds there are to each that is also played with photos.
 const photosEvery = 5
 
-// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs, one about curating, or one
-// with photos.
+// provedEvery is how many seeds there are to each that is also played with names proved.
+const provedEvery = 7
+
+// withNamesProved returns the variant for that. Half are about curating, and a quarter have joined files.
+func withNamesProved(seed uint64) Variant {
+	if seed%2 == 0 {
+		return Variant{Proved: true, Curated: true}
+	}
+	return Variant{Proved: true, JoinAfter: int(seed % 4 / 2)}
+}
+
+// playAll is playBoth and then, for some seeds, a run in which laptops join every few packs, one about curating, one
+// with photos, or one with names proved.
 func playAll(t *testing.T, seed uint64) Result {
 	if *only != "" {
 		return play(t, seed, Variant{Curated: true, Only: *only})
+	}
+	if *onlyProved {
+		return play(t, seed, withNamesProved(seed))
 	}
 	withPhotos := Variant{Photos: true, JoinAfter: int(seed % 3)}
 	if *onlyPhotos {
@@ -110,6 +125,9 @@ func playAll(t *testing.T, seed uint64) Result {
 	}
 	if seed%photosEvery == 0 {
 		again("with photos", withPhotos, "photos")
+	}
+	if seed%provedEvery == 0 {
+		again("with names proved", withNamesProved(seed), "names")
 	}
 	if seed%curatedEvery == 0 {
 		again("with curators", Variant{Curated: true}, "answers", "re", "splits", "syncs that", "tips")

@@ -11,6 +11,7 @@ import (
 
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -52,7 +53,7 @@ func (l *Laptop) Fetch() error {
 		if err := h.Fetch(ctx); err != nil {
 			return err
 		}
-		return p.checkFetched(began)
+		return errors.Join(p.checkFetched(began), p.checkNames(ctx, checkNewNames))
 	})
 }
 
@@ -101,13 +102,16 @@ func (l *Laptop) clone() error {
 		if err := h.Clone(ctx); err != nil {
 			return err
 		}
-		return p.checkFetched(began)
+		return errors.Join(p.checkFetched(began), p.checkNames(ctx, audit.Begin))
 	})
 }
 
 // Push pushes the laptop's head to a branch or, if ref starts with "~", to a tag.
 func (l *Laptop) Push(ref string) error {
 	return l.online("push", func(ctx context.Context, p *process, h *remote.Client, _ moment) error {
+		if err := p.joinBeforeSending(ctx); err != nil {
+			return err
+		}
 		w, err := p.repo.View()
 		if err != nil {
 			return err
@@ -181,6 +185,9 @@ func (l *Laptop) Sync() (Synced, error) {
 func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 	start := time.Now()
 	err = l.onlineWith(to, "sync", func(ctx context.Context, p *process, h *remote.Client, began moment) error {
+		if err := p.joinBeforeSending(ctx); err != nil {
+			return err
+		}
 		carrying, shipping := p.beginCarrying(), p.beginShipping()
 		report, err := land.Sync(ctx, h, land.Options{
 			Who:     p.sign(),
@@ -226,7 +233,7 @@ func (l *Laptop) sync(to *host, saved func()) (s Synced, err error) {
 		if !report.WaitsWhole {
 			err = p.checkUpToDate(began, report.Commit)
 		}
-		if err = errors.Join(err, p.checkFetched(began)); err == nil {
+		if err = errors.Join(err, p.checkFetched(began), p.checkNames(ctx, checkNewNames)); err == nil {
 			err = shipping.send(ctx, h, report.Commit)
 		}
 		if err == nil {

@@ -150,5 +150,8 @@ func (c *chaos) lastCurator(branch string, team []*Laptop) *Laptop {
 	if branch != repo.MainBranch {
 		c.Check(l.Switch(branch))
 	}
+	if c.Proved {
+		c.calmSync(l)
+	}
 	return l
 }

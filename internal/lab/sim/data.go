@@ -86,6 +86,9 @@ func (w *World) firstTables(ctx context.Context, data table.Snapshot) table.Snap
 	if w.Rules {
 		data = withRules(ctx, data)
 	}
+	if w.Proved {
+		data = withMembers(ctx, data)
+	}
 	return data
 }
 
@@ -143,7 +146,7 @@ func readValues(data table.Snapshot) (ledger.Values, error) {
 	for _, t := range data.Tables() {
 		var err error
 		switch {
-		case t.IsRules():
+		case t.IsReserved():
 		case strings.HasPrefix(t.Name, loadPrefix):
 			values[placeOfLoad(t.Name)] = t.Rows.Root().String()
 		case t.Name == sitesTable || t.Name == tallyTable:

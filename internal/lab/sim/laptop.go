@@ -133,6 +133,9 @@ func (l *Laptop) PowerCut(seed uint64) {
 // edit is run for a command that changes the working set. It first checks that, and gives do what is uncommitted.
 func (l *Laptop) edit(verb string, do func(context.Context, *process, *repo.Work, writes) error) error {
 	return l.run(verb, func(ctx context.Context, p *process) error {
+		if err := p.keepInvitation(); err != nil {
+			return err
+		}
 		return p.repo.Edit(ctx, func(w *repo.Work) error {
 			uncommitted, err := p.checkWork(w)
 			if err != nil {
@@ -193,7 +196,7 @@ func (l *Laptop) bump() error {
 		if err != nil {
 			return err
 		}
-		if len(uncommitted) > 0 {
+		if len(uncommitted) > 0 || l.world.Proved {
 			uncommitted.join(written)
 			who, message = p.sign(), p.describe("Visits", ledger.Deed{Writes: uncommitted})
 		}

@@ -40,7 +40,7 @@ func (l *Laptop) mergeFrom(host string, wanted func(branch string) bool) error {
 func (l *Laptop) review(wanted func(branch string) bool, accepts bool) error {
 	return l.edit("review", func(ctx context.Context, p *process, w *repo.Work, _ writes) error {
 		_, sources, err := p.reviews(w, wanted)
-		if err != nil || len(sources) == 0 {
+		if err != nil || len(sources) == 0 || !p.mayDecide(ctx, w) {
 			return err
 		}
 		deed := ledger.Deed{Reviews: true, Accepts: accepts}
@@ -60,7 +60,7 @@ func (l *Laptop) reject(which dice) error {
 			return err
 		}
 		branches, sources, err := p.reviews(w, func(string) bool { return true })
-		if err != nil || len(sources) == 0 || branches[l.branch].IsZero() {
+		if err != nil || len(sources) == 0 || branches[l.branch].IsZero() || !p.mayDecide(ctx, w) {
 			return err
 		}
 		shared, err := p.repo.Graph.Load(branches[l.branch])

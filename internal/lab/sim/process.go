@@ -14,6 +14,7 @@ import (
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/disk/crashfs"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -132,7 +133,7 @@ func (p *process) open() (err error) {
 	if p.verb == "clone" || p.verb == "init" {
 		open = repo.Create
 	}
-	p.repo, err = openDatabase(open, "/", repo.Options{FS: p.fs, Random: p})
+	p.repo, err = openDatabase(open, "/", repo.Options{FS: p.fs, Random: p, Signer: p.laptop.signer()})
 	return err
 }
 
@@ -280,8 +281,8 @@ func (p *process) compute(ctx context.Context, format string, args []any) {
 
 func (p *process) sign() repo.Authorship {
 	author := p.laptop.Name
-	if p.laptop.curates {
-		author += " <" + curatorsAddress + ">"
+	if p.laptop.curates || p.world.Proved {
+		author += " <" + members.Address(invitee(p.laptop.number, p.laptop.curates)) + ">"
 	}
 	return repo.Authorship{Author: author, Time: time.Now().Add(p.laptop.skew).UTC()}
 }

@@ -47,6 +47,8 @@ type Config struct {
 	TakesSides bool
 	// Photos gives visits a FILE column, and has files follow the rows of each sync and push.
 	Photos bool
+	// Proved has names proved, and all laptops sign.
+	Proved bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
