@@ -58,7 +58,7 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 	for _, c := range judged {
 		check.passed[c.Hash] = gate.LetsJoin(c)
 	}
-	check.doubt, err = r.firstDoubt(g, gate, judged)
+	check.doubt, err = r.firstDoubt(ctx, g, gate, judged)
 	return check, err
 }
 
@@ -85,7 +85,7 @@ func (r Rules) notOnMain(g *history.Graph, commits []*history.Commit, onMain map
 	return rest, nil
 }
 
-func (r Rules) firstDoubt(g *history.Graph, gate *members.Gate, commits []*history.Commit) (string, error) {
+func (r Rules) firstDoubt(ctx context.Context, g *history.Graph, gate *members.Gate, commits []*history.Commit) (string, error) {
 	vouched, err := r.Vouched(g, gate, commits)
 	if err != nil {
 		return "", err
@@ -97,9 +97,12 @@ func (r Rules) firstDoubt(g *history.Graph, gate *members.Gate, commits []*histo
 		if len(c.Parents) == 0 {
 			return "has the history of another survey", nil
 		}
-		repeats, err := members.RepeatsItsWork(g, c)
+		saysNothing, err := members.RepeatsItsWork(g, c)
+		if IsRejoining(c) && err == nil {
+			saysNothing, err = ComesOutAlike(ctx, g, c, nil)
+		}
 		doubt := ""
-		if !repeats && err == nil {
+		if !saysNothing && err == nil {
 			doubt, err = gate.Doubt(c)
 		}
 		if doubt != "" || err != nil {

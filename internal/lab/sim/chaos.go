@@ -417,6 +417,9 @@ func (c *chaos) agree(branch string, team []*Laptop) {
 		curator := c.lastCurator(branch, team)
 		c.Check(curator.Fetch())
 		c.Check(curator.Merge(func(name string) bool { return name == branch }))
+		if c.Proved { // so that it is admitted
+			c.calmSync(curator)
+		}
 		c.Check(curator.review(func(string) bool { return true }, false))
 		c.calmSync(curator)
 	}

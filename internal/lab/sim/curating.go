@@ -150,8 +150,5 @@ func (c *chaos) lastCurator(branch string, team []*Laptop) *Laptop {
 	if branch != repo.MainBranch {
 		c.Check(l.Switch(branch))
 	}
-	if c.Proved {
-		c.calmSync(l)
-	}
 	return l
 }

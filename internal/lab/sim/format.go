@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/base/must"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/pack"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
@@ -235,5 +236,8 @@ func withoutChunk(data []byte, which dice) []byte {
 		return data
 	}
 	i := int(which % dice(len(chunks)))
+	for signature.IsChunk(chunks[i].Data) { // nothing shows that one is missing, so its commit goes instead
+		i--
+	}
 	return must.Get(pack.Encode(slices.Delete(chunks, i, i+1)))
 }

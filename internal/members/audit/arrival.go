@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/members"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -151,16 +152,16 @@ func (h *hearing) heed(c *history.Commit, byCurator bool) error {
 }
 
 // excuseLanders passes the commits that are nobody's work. A lander that is a member answers for the splits in its
-// batch. Anybody may land, so the merge of one who is not passes if it comes out alike when it is made again.
+// batch. But anybody may land, as one does who has yet to send any work. Their merge passes if it comes out alike when it
+// is made again, and their split if it only puts rows back.
 func (h *hearing) excuseLanders(ctx context.Context) error {
 	answered := h.underMembersMerges()
 	for _, c := range h.Commits {
-		doubted := h.doubts[c.Hash] != ""
-		isRejoining := doubted && len(c.Fields.Tagged(history.TagJoined)) > 0
+		isRejoining := h.doubts[c.Hash] != "" && rules.IsRejoining(c)
 		if answered[c.Hash] && (c.Holding() != nil || isRejoining) && h.followsItsAuthor(c) {
 			delete(h.doubts, c.Hash)
 		}
-		if c.IsLanders() && doubted || h.remerges && (c.IsLanders() || isRejoining) {
+		if (c.IsLanders() || isRejoining) && (h.remerges || h.doubts[c.Hash] != "") {
 			if err := h.remerge(ctx, c); err != nil {
 				return err
 			}
@@ -189,36 +190,22 @@ func (h *hearing) followsItsAuthor(c *history.Commit) bool {
 
 // remerge makes a merge again, and passes or doubts it by that.
 func (h *hearing) remerge(ctx context.Context, c *history.Commit) error {
-	alike, err := comesOutAlike(ctx, h.graph, c)
-	if !alike {
-		h.doubts[c.Hash] = fmt.Sprintf("a merge under the name %s that has other rows than its parents give", c.Author)
-	} else if c.IsLanders() {
+	alike, err := rules.ComesOutAlike(ctx, h.graph, c, func(m *merge.Merger, parent *history.Commit) error {
+		if h.doubts[parent.Hash] == "" || parent.Holding() == nil || !h.followsItsAuthor(parent) {
+			return nil
+		}
+		sound, err := split.OnlyPutsBack(ctx, h.graph, m, parent)
+		if sound {
+			delete(h.doubts, parent.Hash)
+		}
+		return err
+	})
+	if alike {
 		delete(h.doubts, c.Hash)
+	} else {
+		h.doubts[c.Hash] = fmt.Sprintf("a merge under the name %s that has other rows than its parents give", c.Author)
 	}
 	return err
-}
-
-func comesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit) (bool, error) {
-	var m *merge.Merger
-	for _, hash := range c.Parents {
-		parent, err := g.Load(hash)
-		clashes := 0
-		switch {
-		case err != nil:
-		case m == nil:
-			m, err = merge.Start(ctx, g, parent)
-		default:
-			clashes, err = m.TryAdd(ctx, parent)
-		}
-		if clashes > 0 || err != nil {
-			return false, err
-		}
-	}
-	if len(c.Parents) < 2 {
-		return false, nil
-	}
-	result, err := m.Result(ctx)
-	return err == nil && result.Data.Hash() == c.Snapshot, err
 }
 
 // report makes findings of what has not passed.
