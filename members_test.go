@@ -744,3 +744,24 @@ func TestSomebodyWhoWorksOnlyOnAnotherBranchJoinsThere(t *testing.T) {
 	g.carla.share()
 	ana.waits(note("third"), "ana@example.org")
 }
+
+func TestWhatMainHeldOrRejectedPassesNoRuleOnAnotherBranch(t *testing.T) {
+	for _, author := range []string{malloryName, carlaName} {
+		g := newGuild(t, nil)
+		mallory := g.member(malloryName)
+		check(mallory.db.Switch(t.Context(), "north", true))
+		mallory.lands(note("north"))
+		check(mallory.db.Switch(t.Context(), "main", false))
+		mallory.db.Author = author
+		mallory.exec("UPDATE sites SET v = 'Exe'")
+		work := must(mallory.db.Commit(t.Context(), "Work")).Commit
+		branch := mallory.send("").ReviewBranch
+		must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "No"))
+
+		mallory.db.Author = malloryName
+		must(mallory.db.Fetch(t.Context(), ""))
+		check(mallory.db.Switch(t.Context(), "north", false))
+		must(mallory.db.Merge(t.Context(), "", work))
+		mallory.waits("", "")
+	}
+}

@@ -34,9 +34,11 @@ func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.
 type nameCheck struct {
 	// doubt says why all of it waits. It is empty if it need not.
 	doubt string
-	// passed are the commits that no other rule holds: those that main has, and those that only list a laptop's key,
-	// which is for anybody to do who has an invitation.
+	// passed are the commits that no other rule holds. They only list a laptop's key, which is for anybody to do who has
+	// an invitation.
 	passed map[chunk.Hash]bool
+	// onMain are those that main has, and has not turned down.
+	onMain map[chunk.Hash]bool
 }
 
 func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*history.Commit) (check nameCheck, err error) {
@@ -47,16 +49,16 @@ func (r Rules) checkNames(ctx context.Context, g *history.Graph, commits []*hist
 		}
 		return check, err
 	}
-	judged, err := r.notOnMain(g, commits, check.passed)
-	if err != nil {
+	if check.onMain, err = r.takenByMain(g, commits); err != nil {
 		return check, err
 	}
+	judged := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return check.onMain[c.Hash] })
 	gate, err := members.NewProver(g).Gate(ctx, r.Members, judged)
 	if err != nil {
 		return check, err
 	}
-	for _, c := range judged {
-		check.passed[c.Hash] = gate.LetsJoin(c)
+	for _, c := range commits {
+		check.passed[c.Hash] = gate.LetsJoin(c) || check.onMain[c.Hash] && members.IsJoining(c)
 	}
 	check.doubt, err = r.firstDoubt(ctx, g, gate, judged)
 	return check, err
@@ -68,21 +70,35 @@ func (r Rules) DoubtsNames(ctx context.Context, g *history.Graph, commits []*his
 	return check.doubt != "", err
 }
 
-// notOnMain returns those of some commits that main lacks, and notes the others.
-func (r Rules) notOnMain(g *history.Graph, commits []*history.Commit, onMain map[chunk.Hash]bool) (rest []*history.Commit, err error) {
+// takenByMain returns those of some commits that main has. It leaves out what main has only by a rejection that is not
+// among them, or forged work could go on to any other branch once it had been turned down.
+func (r Rules) takenByMain(g *history.Graph, commits []*history.Commit) (map[chunk.Hash]bool, error) {
 	if r.main == nil {
-		return commits, nil
+		return nil, nil
 	}
 	main := g.Ancestry(r.main)
+	taken := map[chunk.Hash]bool{}
 	for _, c := range commits {
-		if onMain[c.Hash], err = main.Contains(c); err != nil {
+		if has, err := main.Contains(c); err != nil {
 			return nil, err
-		}
-		if !onMain[c.Hash] {
-			rest = append(rest, c)
+		} else if has {
+			taken[c.Hash] = true
 		}
 	}
-	return rest, nil
+	if len(taken) == 0 {
+		return nil, nil
+	}
+	decisions, err := g.Ancestry(commits[len(commits)-1]).MissingOf(history.Deciding(), r.main)
+	for _, c := range decisions {
+		var brought []*history.Commit
+		if c.TurnsDown() && c.Holding() == nil && err == nil {
+			brought, err = g.BroughtBy(c)
+		}
+		for _, other := range brought {
+			delete(taken, other.Hash)
+		}
+	}
+	return taken, err
 }
 
 func (r Rules) firstDoubt(ctx context.Context, g *history.Graph, gate *members.Gate, commits []*history.Commit) (string, error) {

@@ -10,7 +10,7 @@ import (
 // ComesOutAlike reports whether a merge has just the tables that a clean merge of its parents gives. It then says nothing
 // of its own, and needs nobody's signature. adding, unless it is nil, is called before each parent but the first is added.
 func ComesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit, adding func(*merge.Merger, *history.Commit) error) (bool, error) {
-	if len(c.Parents) < 2 {
+	if len(c.Parents) < 2 && !IsRejoining(c) {
 		return false, nil
 	}
 	first, err := g.Load(c.Parents[0])
@@ -39,5 +39,5 @@ func ComesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit, add
 
 // IsRejoining reports whether a commit is marked as a lander's merge of a backlog with the held rows that it goes on from.
 func IsRejoining(c *history.Commit) bool {
-	return len(c.Fields.Tagged(history.TagJoined)) > 0 && !c.TurnsDown() && !c.IsReview() && c.Resolutions.IsZero()
+	return len(c.Parents) > 0 && len(c.Fields.Tagged(history.TagJoined)) > 0 && !c.TurnsDown() && !c.IsReview() && c.Resolutions.IsZero()
 }

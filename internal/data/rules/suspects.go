@@ -13,8 +13,8 @@ import (
 )
 
 // unvouched returns the commits that no curator made or chose to merge in, and that have not landed on main at home.
-// Where names are proved, a merge's own word that it has landed counts for nothing, and passed has those that did.
-func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, passed map[chunk.Hash]bool) (suspects []*history.Commit, err error) {
+// Where names are proved, a merge's own word that it has landed counts only if main has it.
+func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names nameCheck) (suspects []*history.Commit, err error) {
 	if !r.Guarded() {
 		return nil, nil
 	}
@@ -22,11 +22,11 @@ func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, passed map
 	chosen := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
 		switch {
-		case landed[c.Hash] || c.LandedAtHome() && !r.NamesProved:
+		case landed[c.Hash] || c.LandedAtHome() && (!r.NamesProved || names.onMain[c.Hash]):
 			for _, h := range c.Parents {
 				landed[h] = true
 			}
-		case chosen[c.Hash] || passed[c.Hash]:
+		case chosen[c.Hash] || names.passed[c.Hash]:
 		case !r.Trusts(c.Author) || c.WaitsForReview() && len(c.Holding().Rules) > 0:
 			suspects = append(suspects, c)
 		case c.IsChosen():

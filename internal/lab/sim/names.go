@@ -21,9 +21,12 @@ import (
 // invited is how many laptops the survey has invitations for.
 const invited = 48
 
-func keyFor(purpose string, laptop int64) ed25519.PrivateKey {
-	seed := chunk.Sum(fmt.Append(nil, purpose, laptop))
-	return ed25519.NewKeyFromSeed(seed[:])
+func keysFor(purpose string) (keys []ed25519.PrivateKey) {
+	for laptop := range invited + 1 {
+		seed := chunk.Sum(fmt.Append(nil, purpose, laptop))
+		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return keys
 }
 
 // invitee returns the person whom a laptop's invitation names.
@@ -34,20 +37,20 @@ func invitee(laptop int64, curates bool) string {
 	return fmt.Sprintf("Number%d <%[1]d@example.invalid>", laptop)
 }
 
-// invitations has each laptop's key. It is listed twice, since the laptop may be a curator's or not.
-var invitations = func() (keys [invited + 1]ed25519.PrivateKey) {
-	for laptop := range keys {
-		keys[laptop] = keyFor("invitation", int64(laptop))
-	}
-	return keys
-}()
+// invitationKeys and laptopKeys are by the laptops' numbers.
+var invitationKeys, laptopKeys = keysFor("invitation"), keysFor("laptop")
 
-func withMembers(ctx context.Context, data table.Snapshot) table.Snapshot {
+// withMembers lists each laptop twice, since it may be a curator's or not.
+func (w *World) withMembers(ctx context.Context, data table.Snapshot) table.Snapshot {
+	keys, kind := invitationKeys, members.Invitation
+	if w.Admitted {
+		keys, kind = laptopKeys, members.Admitted
+	}
 	var rows []members.Row
-	for laptop, key := range invitations {
+	for laptop, key := range keys {
 		for _, curates := range []bool{false, true} {
 			person := invitee(int64(laptop), curates)
-			rows = append(rows, members.Row{Address: members.Address(person), Key: signature.KeyOf(key), Name: members.Name(person), Kind: members.Invitation})
+			rows = append(rows, members.Row{Address: members.Address(person), Key: signature.KeyOf(key), Name: members.Name(person), Kind: kind})
 		}
 	}
 	data = must.Get(members.Put(ctx, data, rows...))
@@ -58,8 +61,7 @@ func (l *Laptop) signer() members.Signer {
 	if !l.world.Proved {
 		return members.Signer{}
 	}
-	key := keyFor("laptop", l.number)
-	return members.Signer{Key: func() (ed25519.PrivateKey, error) { return key, nil }}
+	return members.Signer{Key: func() (ed25519.PrivateKey, error) { return laptopKeys[l.number], nil }}
 }
 
 // keepInvitation is what join does. It is done anew before each edit, since the laptop may have become a curator's.
@@ -68,7 +70,7 @@ func (p *process) keepInvitation() error {
 	if !l.world.Proved {
 		return nil
 	}
-	row := members.Join(invitations[l.number], invitee(l.number, l.curates), must.Get(p.repo.OwnKey()))
+	row := members.Join(invitationKeys[l.number], invitee(l.number, l.curates), must.Get(p.repo.OwnKey()))
 	return p.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row) })
 }
 
