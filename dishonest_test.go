@@ -10,7 +10,9 @@ import (
 
 	"tabletrail"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/members"
@@ -315,4 +317,23 @@ func TestAClaimThatWorkHadLandedBeforeARestoreProvesNoName(t *testing.T) {
 	f.send("")
 	g.carla.lands("")
 	g.carla.wantAnswer("SELECT v || (SELECT count(*) FROM trail_held) FROM sites", "Avon1")
+}
+
+func TestALanderThatIsNoMemberMayOnlyPutRowsBack(t *testing.T) {
+	for i, text := range []string{"", "false"} {
+		g := newGuild(t, nil)
+		ana := g.member(anaName)
+		check(ana.db.Switch(t.Context(), "queued", true))
+		ana.lands("UPDATE notes SET v = 'Ana' WHERE k = 'n'; " + note("clean"))
+		g.carla.lands("UPDATE notes SET v = 'Carla' WHERE k = 'n'")
+		reader := g.stranger(malloryName).turnsForger()
+		main, tip := reader.head("main"), reader.head("queued")
+		splitter := split.Splitter{Graph: reader.repo.Graph, Rules: rules.Defaults()}
+		first := must(splitter.Split(t.Context(), must(merge.Start(t.Context(), reader.repo.Graph, main)), tip)).Lands
+		first = reader.write(anaName, withRow(reader.tables(first), "notes", "clean", text), first.Fields, tip)
+		reader.land(withRow(reader.tables(main), "notes", "clean", text), main, first)
+		if warnings := g.carla.send("").Warnings; len(warnings) != i {
+			t.Errorf("after a split that writes %q: %v", text, warnings)
+		}
+	}
 }

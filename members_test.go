@@ -742,7 +742,14 @@ func TestSomebodyWhoWorksOnlyOnAnotherBranchJoinsThere(t *testing.T) {
 	ana.lands(note("second"))
 	must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
 	g.carla.share()
-	ana.waits(note("third"), "ana@example.org")
+	branch := ana.waits(note("third"), "ana@example.org")
+
+	g.carla.lands("")
+	must(g.carla.db.AddBranch(t.Context(), "north", "origin/north"))
+	check(g.carla.db.Switch(t.Context(), "north", false))
+	g.carla.wantAnswer("SELECT count(*) FROM trail_held WHERE reason LIKE '%rule names%'", "1")
+	_, _ = g.carla.db.Review(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}})
+	g.carla.wantAnswer("SELECT group_concat(kind) FROM trail_conflicts", "rule")
 }
 
 func TestWhatMainHeldOrRejectedPassesNoRuleOnAnotherBranch(t *testing.T) {

@@ -98,7 +98,11 @@ func (w *Work) isUpstream(name string) bool {
 
 // mergeAndCommit merges into a clean working set. The commit that ends the merge records these facts too.
 func (w *Work) mergeAndCommit(ctx context.Context, sources []Source, mode conflict.Mode, who Authorship, message string, facts ...history.Field) (MergeOutcome, error) {
-	result, err := conflict.Merge(ctx, w.Repo.Graph, w.Head, sources, mode)
+	main, err := w.MainBeside()
+	if err != nil {
+		return MergeOutcome{}, err
+	}
+	result, err := conflict.MergeBeside(ctx, w.Repo.Graph, main, w.Head, sources, mode)
 	if err != nil {
 		return MergeOutcome{}, err
 	}

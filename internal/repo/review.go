@@ -126,6 +126,14 @@ func (w *Work) RulesAt(ctx context.Context, c *history.Commit) (rules.Rules, err
 	return inForce.WithNamesAt(ctx, w.Repo.Graph, main)
 }
 
+// MainBeside returns the survey's head if the current branch is another, and otherwise nil.
+func (w *Work) MainBeside() (*history.Commit, error) {
+	if w.Branch == MainBranch {
+		return nil, nil
+	}
+	return w.RemoteHead(Survey, MainBranch)
+}
+
 // Breaches returns what the rules of a shared commit would hold of the work that leads to tip.
 func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rules.Breach, error) {
 	g := w.Repo.Graph

@@ -54,6 +54,8 @@ type header struct {
 	Ours    storedVersion  `json:"ours"`
 	Sources []storedSource `json:"sources"`
 	Mode    Mode           `json:"mode,omitempty"`
+	// Main is the survey's head as a review of another branch began.
+	Main chunk.Hash `json:"main,omitzero"`
 
 	Opened    chunk.Hash     `json:"opened"`
 	Checked   chunk.Hash     `json:"checked"`

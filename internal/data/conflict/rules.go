@@ -83,6 +83,9 @@ func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch spli
 		return branch, nil, nil
 	}
 	inForce, err := rules.In(ctx, s.batch.tables)
+	if err == nil {
+		inForce, err = inForce.WithNamesAt(ctx, s.graph, s.main)
+	}
 	if err != nil || !split.MayHaveHolds(inForce, head) {
 		return branch, nil, err
 	}

@@ -30,6 +30,8 @@ type series struct {
 	graph *history.Graph
 	ours  *history.Commit
 	mode  Mode
+	// main is set for a review of another branch, since its members decide there too.
+	main *history.Commit
 	// inTurn is false for a single source on which no rule has a hold. That needs no turns.
 	inTurn bool
 	// batch has the turns since the last commit.
@@ -264,6 +266,9 @@ func (s *series) open(ctx context.Context, merged merge.Result) (*Open, error) {
 		return nil, err
 	}
 	o.Mode = s.mode
+	if s.main != nil {
+		o.Main = s.main.Hash
+	}
 	o.InTurn = true
 	o.Played = o.Opened
 	o.PlayedMoves = o.OpenedMoves

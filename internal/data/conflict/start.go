@@ -32,10 +32,16 @@ const (
 
 // Merge merges any number of sources into ours, in order, as one merge.
 func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
+	return MergeBeside(ctx, g, nil, ours, sources, mode)
+}
+
+// MergeBeside is Merge for another branch than main, whose head is given unless it is nil. A review judges names by that.
+func MergeBeside(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
 	s, err := startSeries(ctx, g, ours, mode, len(sources) > 1)
 	if err != nil {
 		return Result{}, err
 	}
+	s.main = main
 	for _, src := range sources {
 		if err := s.play(ctx, len(s.turns), src, nil); err != nil {
 			return Result{}, err

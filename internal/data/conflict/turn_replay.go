@@ -121,6 +121,9 @@ func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAns
 		return nil, err
 	}
 	s, err := startSeries(ctx, o.graph, ours, o.Mode, true)
+	if err == nil && !o.Main.IsZero() {
+		s.main, err = o.graph.Load(o.Main)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -97,7 +97,7 @@ func (h *host) openReview() {
 
 // held lists what waits on one review branch.
 func (h *host) held(review *history.Commit) (rows []split.Row) {
-	for row, err := range split.Rows(h.Context(), h.repo.Graph, h.shared, review, false, "") {
+	for row, err := range split.Rows(h.Context(), h.repo.Graph, nil, h.shared, review, false, "") {
 		h.ok(err)
 		rows = append(rows, row)
 	}

@@ -21,8 +21,11 @@ const (
 )
 
 // WithNamesAt returns the rules of another branch, with the rule of names and the members that main has at its head.
-// What main has already is not judged by those again.
+// What main has already is not judged by those again. If main is nil, the rules stay as they are.
 func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.Commit) (Rules, error) {
+	if main == nil {
+		return r, nil
+	}
 	mains, err := Alone(ctx, g, main)
 	r.NamesProved = mains.NamesProved
 	r.Members = mains.Members.On(r.Members)

@@ -79,10 +79,10 @@ func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Com
 
 // A listing reads one review branch.
 type listing struct {
-	graph  *history.Graph
-	review *history.Commit
-	shared table.Snapshot
-	change table.Delta
+	graph        *history.Graph
+	main, review *history.Commit
+	shared       table.Snapshot
+	change       table.Delta
 	// route leads from its base to the shared head.
 	route *moves.Route
 	// reasons are by record.RowPlace, and otherwise is for what they lack.
@@ -98,10 +98,11 @@ const UntriedReason = "was set aside unmerged, since merging it crashed a laptop
 var errEnough = errors.New("no more rows are wanted")
 
 // Rows yields what waits on a review branch, in order of table and key. If a name is given, it yields only what is in
-// that table. The branch may hold a whole backlog, which is merged on trial unless it is untried.
-func Rows(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool, name string) iter.Seq2[Row, error] {
+// that table. The branch may hold a whole backlog, which is merged on trial unless it is untried. main is
+// as for [rules.Rules.WithNamesAt].
+func Rows(ctx context.Context, g *history.Graph, main, shared, review *history.Commit, untried bool, name string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		l := &listing{graph: g, review: review}
+		l := &listing{graph: g, main: main, review: review}
 		err := l.open(ctx, shared, untried)
 		if err == nil {
 			err = l.each(ctx, name, func(row Row) error {
@@ -157,6 +158,9 @@ func (l *listing) reasonsOfWhole(ctx context.Context, shared *history.Commit) (n
 	}
 	s := &Splitter{Graph: l.graph}
 	if s.Rules, err = rules.Of(l.shared); err != nil {
+		return none, err
+	}
+	if s.Rules, err = s.Rules.WithNamesAt(ctx, l.graph, l.main); err != nil {
 		return none, err
 	}
 	b, err := s.open(ctx, m, l.review)

@@ -18,6 +18,8 @@ type Review struct {
 	Branch string
 	// Head is the branch's, and Shared that of the remote's branch that it waits for.
 	Head, Shared *history.Commit
+	// Main is the survey's head, if that is another branch.
+	Main *history.Commit
 }
 
 // Reviews returns them in order of name. It leaves out held rows that the current branch has settled.
@@ -32,6 +34,10 @@ func Reviews(w *repo.Work, remoteName string) (reviews []Review, err error) {
 	if err != nil {
 		return nil, err
 	}
+	main, err := w.MainBeside()
+	if err != nil {
+		return nil, err
+	}
 	own := g.Ancestry(w.Head)
 	for _, name := range names {
 		head, err := g.Load(branches[name])
@@ -43,7 +49,7 @@ func Reviews(w *repo.Work, remoteName string) (reviews []Review, err error) {
 			return nil, err
 		}
 		if !settled {
-			reviews = append(reviews, Review{name, head, shared})
+			reviews = append(reviews, Review{name, head, shared, main})
 		}
 	}
 	return reviews, nil
@@ -64,7 +70,7 @@ type HeldRow struct {
 func HeldRows(ctx context.Context, g *history.Graph, reviews []Review, tableName string) iter.Seq2[HeldRow, error] {
 	return func(yield func(HeldRow, error) bool) {
 		for _, review := range reviews {
-			for row, err := range split.Rows(ctx, g, review.Shared, review.Head, remote.IsUntried(review.Branch), tableName) {
+			for row, err := range split.Rows(ctx, g, review.Main, review.Shared, review.Head, remote.IsUntried(review.Branch), tableName) {
 				held := HeldRow{Row: row, Branch: review.Branch, Since: review.Head.Time.UTC()}
 				if row.Table != nil {
 					var text []byte
