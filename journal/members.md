@@ -59,3 +59,16 @@ A claim that was vouched for is final. If the old laptop could object, so could 
 - **The commit that reclaims a survey left its key out of its signature**, since its own tables list that key. Nobody else's did yet.
 - **We took it that nothing overwrites a file outside the queue.** The fleet tool did, with its cached manifest, and write-once uploads dropped that without an error. It now swaps.
 - **We meant to test the write-once policy on MinIO.** Its release of 2025-01-20 rejects the condition key `s3:if-none-match`. So `bucket serve --write-once` stands in, and the policy has not been run on AWS.
+
+## What the simulation found
+
+The simulation at first ran unsigned. It now plays every seventh seed with names proved. All its laptops are honest, so no sync may wait for a name, and no laptop may warn.
+Most seeds with a second branch or a curator failed at first. These were the program's faults:
+
+- **Somebody who worked only on another branch waited from their second sync on.** Their laptop was listed there, and only `main`'s members counted. A laptop that a branch lists now counts there, if an invitation that is unused on `main` vouches for it.
+- **A lander that had sent no work yet made everybody warn**, if it split another's sync. Its split now passes if it only puts rows back. Making the split again was the other option, but that depends on the program's version and on what else waited then.
+- **The merge that joins a backlog to its held rows was taken for forged** by whoever judged it later. It now passes if it comes out alike when made again.
+- **Work that `main` had held or rejected passed every rule on another branch**, since it was among `main`'s ancestors.
+- **A review of another branch went by that branch's own members**, which may lack a revocation.
+
+A rejection also turns down the commit by which a laptop joined, which the ledger can't express. So in seeds with rules or rejections, laptops are admitted from the start.

@@ -95,7 +95,7 @@ func (p *process) mayDecide(ctx context.Context, w *repo.Work) bool {
 		return false
 	}
 	inForce, err := w.RulesAt(ctx, shared)
-	if err != nil {
+	if upToDate, _ := w.Repo.Graph.IsAncestor(shared, w.Head); !upToDate || err != nil {
 		return false
 	}
 	person, _ := inForce.Members.Person(members.Address(p.sign().Author)) // on an error it has no laptop
