@@ -120,8 +120,7 @@ linters:
             - tabletrail/internal/data/value
             - tabletrail/internal/data/table
             - tabletrail/internal/data/history
-            - tabletrail/internal/data/merge/record
-            - tabletrail/internal/data/merge/rowops
+            - tabletrail/internal/data/merge
             - tabletrail/internal/members$
             - tabletrail/internal/members/signature
         conflict:

@@ -13,7 +13,6 @@ import (
 )
 
 // unvouched returns the commits that no curator made or chose to merge in, and that have not landed on main at home.
-// Where names are proved, a merge's own word that it has landed counts only if main has it.
 func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names nameCheck) (suspects []*history.Commit, err error) {
 	if !r.Guarded() {
 		return nil, nil
@@ -22,7 +21,7 @@ func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names name
 	chosen := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
 		switch {
-		case landed[c.Hash] || c.LandedAtHome() && (!r.NamesProved || names.onMain[c.Hash]):
+		case landed[c.Hash] || r.hasLanded(c, names):
 			for _, h := range c.Parents {
 				landed[h] = true
 			}
@@ -40,6 +39,12 @@ func (r Rules) unvouched(g *history.Graph, commits []*history.Commit, names name
 		}
 	}
 	return suspects, nil
+}
+
+// hasLanded reports whether a commit is a lander's merge into main at home. Where names are proved, its own word for
+// that counts only if main has it.
+func (r Rules) hasLanded(c *history.Commit, names nameCheck) bool {
+	return c.LandedAtHome() && (!r.NamesProved || names.onMain[c.Hash])
 }
 
 // namesWritten returns the folded names of the tables and views that the authors of some commits changed in them.
