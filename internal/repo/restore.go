@@ -1,6 +1,7 @@
 package repo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,11 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // Restore makes the named tables of the working set as they are in a commit, or all of it if none is named. A table
-// that the commit lacks is dropped. It refuses to leave a foreign key broken, and to run during a merge, where it would
-// pick a side without a record.
+// that the commit lacks is dropped. It refuses to break a foreign key, to give a row to another parent, and to run during a
+// merge, where it would pick a side without a record.
 func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) error {
 	if !w.Merge.IsZero() {
 		return remedy.ResolveOrAbort.For(errors.New("a merge is open"), ": take a side, or abort the merge")
@@ -40,11 +39,11 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	if err != nil {
 		return err
 	}
-	if err := auditLinks(ctx, w.Data, data); err != nil {
-		return fmt.Errorf("%w; restore the tables that belong together in one command", err)
-	}
 	restoring := func(l *table.Layout) bool {
 		return slices.ContainsFunc(replaced, func(ref history.TableRef) bool { return ref.ID == l.ID })
+	}
+	if err := cmp.Or(auditLinks(ctx, w.Data, data), w.auditParents(ctx, c, from, data, restoring)); err != nil {
+		return fmt.Errorf("%w; restore the tables that belong together in one command", err)
 	}
 	if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, data, restoring); err != nil {
 		return err
@@ -99,29 +98,4 @@ func restored(now, from table.Snapshot, names []string) (tables []table.Table, r
 		}
 	}
 	return tables, refs, nil
-}
-
-// auditLinks checks the foreign keys of now, whose tables are each sound by themselves, given that before was sound.
-func auditLinks(ctx context.Context, before, now table.Snapshot) error {
-	alike := func(name string) bool { return table.SameSchema(before.Catalog.Table(name), now.Catalog.Table(name)) }
-	for _, t := range now.Tables() {
-		start := now.Env.Trees.Open(chunk.Hash{})
-		if alike(t.Name) && !slices.ContainsFunc(t.ForeignKeys, func(fk table.ForeignKey) bool { return !alike(fk.Parent) }) {
-			start = before.At(before.Catalog.Position(t.Name)).Rows
-		}
-		edits := int64(0)
-		for _, err := range tree.Diff(start, t.Rows) {
-			edits++
-			if err != nil {
-				return err
-			}
-		}
-		if edits == 0 {
-			continue
-		}
-		if err := now.Audit(ctx, t.Name, start, edits); err != nil {
-			return err
-		}
-	}
-	return nil
 }
