@@ -1,13 +1,19 @@
 package history
 
 import (
+	"encoding/binary"
 	"tabletrail/internal/storage/graphindex"
 )
 
-// A Finder is MissingOf for many questions about one set, which may grow. The index has no marks for the set's newest
-// commits, and each walk would pass through them all. So a Finder marks them in memory, once it has been asked often
-// enough for that to pay. It is not safe for concurrent use.
+// A Finder is MissingOf for many questions about one set, which may grow. The zero value is ready to use. It is not safe
+// for concurrent use.
+//
+// A filter of traits and tags is asked about again and again, and so gets a window. One of digests is new each time. The
+// index has no marks for the set's newest commits, and each walk would pass through them all. So a Finder marks them in
+// memory, once it has been asked often enough for that to pay.
 type Finder struct {
+	windows map[string]*window
+
 	asked int
 	// anchor is a commit of the set whose ancestors have their marks in the index. read has those, and the ones in byMark.
 	anchor *Commit
@@ -22,11 +28,14 @@ const walksBeforeMarking = 32
 // Between returns the commits that a set has and another lacks, each after its parents. It leaves out those that don't
 // pass a filter. The set's first head must be the same in each call.
 func (f *Finder) Between(filter Filter, without, set *Ancestry) ([]*Commit, error) {
+	if kindsIn(filter)&^(markTrait.bit()|markTag.bit()) == 0 {
+		return f.windowFor(filter, set.walk.graph).between(without, set)
+	}
 	f.asked++
 	if f.asked == walksBeforeMarking {
 		f.start(set)
 	}
-	if f.anchor == nil || len(filter) == 0 {
+	if f.anchor == nil {
 		return without.MissingOf(filter, set.heads...)
 	}
 	if err := f.markNew(set); err != nil {
@@ -34,17 +43,24 @@ func (f *Finder) Between(filter Filter, without, set *Ancestry) ([]*Commit, erro
 		return nil, err
 	}
 	commits, err := without.MissingOf(filter, f.anchor)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		commits, err = appendBetween(commits, f.marked(filter), without, set)
 	}
-	for _, c := range f.marked(filter) {
-		if between, err := isBetween(c, without, set); err != nil {
-			return nil, err
-		} else if between {
-			commits = append(commits, c)
-		}
+	return Union(commits), err
+}
+
+func (f *Finder) windowFor(filter Filter, g *Graph) *window {
+	var key []byte
+	for _, r := range filter {
+		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(r.First)), uint64(r.Last))
 	}
-	return Union(commits), nil
+	if f.windows == nil {
+		f.windows = map[string]*window{}
+	}
+	if f.windows[string(key)] == nil {
+		f.windows[string(key)] = &window{graph: g, filter: filter}
+	}
+	return f.windows[string(key)]
 }
 
 // start finds the anchor, if there is one.
@@ -58,7 +74,9 @@ func (f *Finder) start(set *Ancestry) {
 			return
 		}
 		if place, _ := set.place(c); place.Closed && place.Position <= set.index.Marked {
-			*f = Finder{asked: f.asked, anchor: c, read: g.Ancestry(c), byMark: map[graphindex.Mark][]*Commit{}}
+			f.anchor = c
+			f.read = g.Ancestry(c)
+			f.byMark = map[graphindex.Mark][]*Commit{}
 			return
 		}
 	}
@@ -95,10 +113,20 @@ func (f *Finder) marked(filter Filter) (commits []*Commit) {
 	return commits
 }
 
-// isBetween reports whether a set has a commit, and another lacks it.
-func isBetween(c *Commit, without, set *Ancestry) (bool, error) {
-	if isOld, err := without.Contains(c); isOld || err != nil {
-		return false, err
+// appendBetween appends those of some commits that a set has, and another lacks.
+func appendBetween(between, commits []*Commit, without, set *Ancestry) ([]*Commit, error) {
+	for _, c := range commits {
+		isOld, err := without.Contains(c)
+		isNew := false
+		if !isOld && err == nil {
+			isNew, err = set.Contains(c)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isNew {
+			between = append(between, c)
+		}
 	}
-	return set.Contains(c)
+	return between, nil
 }

@@ -135,6 +135,8 @@ type walk struct {
 	highest     uint64
 	// found are the positions that pass the filter, in the stretch that is being read.
 	found []int
+	// supplied has the commits that the index has found.
+	supplied map[chunk.Hash]bool
 	// last is the commit that was taken last. Its parents have yet to be added.
 	last *Commit
 	// done is the commit that was tested last. A walk that goes back tests none up to it again.
@@ -160,6 +162,9 @@ func (w *walk) step() (*Commit, error) {
 			continue
 		}
 		w.done = c
+		if w.supplied[c.Hash] {
+			return c, nil
+		}
 		if passes, err := w.graph.passes(c, w.filter, w.kinds); err != nil {
 			return nil, err
 		} else if passes {
@@ -195,6 +200,7 @@ func (w *walk) leavesToIndex(c *Commit) bool {
 	place, found, _ := c.placeIn(w.index) // following its parents is right in any case
 	if found && w.from == nil && place.Closed && place.Position <= w.index.Marked {
 		w.from = c
+		w.supplied = map[chunk.Hash]bool{}
 		w.top = place.Position
 		w.unread = place.Position
 		w.highest = c.Height
@@ -229,6 +235,7 @@ func (w *walk) readMore() (err error) {
 			return err
 		}
 		w.add(c)
+		w.supplied[c.Hash] = true
 	}
 	w.found = w.found[:rest]
 	w.unread = stretch.From

@@ -2,12 +2,11 @@ package history
 
 import "slices"
 
-// A Window holds the commits of one kind that were made since some time. Each source of a merge may have another base,
-// and needs those that ours has made since. The window reads them once for all. It is not safe for concurrent use.
-type Window struct {
+// A window holds the commits that pass one filter, and were made since some time. Each source of a merge may have another
+// base, and needs those that ours has made since. The window reads them once for all.
+type window struct {
 	graph  *Graph
 	filter Filter
-	wanted func(*Commit) bool
 
 	// commits are those that read has and floor lacks, each after its parents. read is nil at first.
 	commits      []*Commit
@@ -15,33 +14,17 @@ type Window struct {
 	floor, heads []*Commit
 }
 
-// Window returns a window of the commits that are wanted, all of which must pass the filter.
-func (g *Graph) Window(filter Filter, wanted func(*Commit) bool) *Window {
-	return &Window{graph: g, filter: filter, wanted: wanted}
-}
-
-// Between returns the wanted commits that a set has and some bases lack, each after its parents.
-func (w *Window) Between(bases []*Commit, set *Ancestry) (between []*Commit, err error) {
-	inBases := w.graph.Ancestry(bases...)
-	if err := w.widen(inBases, set); err != nil {
+// between returns those that a set has and another lacks, each after its parents.
+func (w *window) between(without, set *Ancestry) ([]*Commit, error) {
+	if err := w.widen(without, set); err != nil {
 		w.read = nil
 		return nil, err
 	}
-	between = make([]*Commit, 0, len(w.commits))
-	for _, c := range w.commits {
-		has, err := isBetween(c, inBases, set)
-		if err != nil {
-			return nil, err
-		}
-		if has {
-			between = append(between, c)
-		}
-	}
-	return between, nil
+	return appendBetween(make([]*Commit, 0, len(w.commits)), w.commits, without, set)
 }
 
 // widen makes the window reach down to some bases, and up to the heads of a set.
-func (w *Window) widen(bases, set *Ancestry) error {
+func (w *window) widen(bases, set *Ancestry) error {
 	if w.read == nil {
 		w.commits = nil
 		w.heads = nil
@@ -67,10 +50,9 @@ func (w *Window) widen(bases, set *Ancestry) error {
 	return err
 }
 
-// enter adds the wanted commits that some heads have and a set lacks.
-func (w *Window) enter(without *Ancestry, heads []*Commit) error {
+// enter adds the commits that some heads have and a set lacks.
+func (w *window) enter(without *Ancestry, heads []*Commit) error {
 	more, err := without.MissingOf(w.filter, heads...)
-	more = slices.DeleteFunc(more, func(c *Commit) bool { return !w.wanted(c) })
 	if len(more) > 0 {
 		at, _ := slices.BinarySearchFunc(w.commits, more[0], OldestFirst)
 		w.commits = append(w.commits, more...)

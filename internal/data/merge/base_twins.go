@@ -21,7 +21,7 @@ func (m *Merger) markTwins(ctx context.Context, src *source, marker *bases.Marke
 	if m.imports == nil {
 		m.imports = twins.NewIndex(m.graph)
 	}
-	ours, err := m.since.importing.Between(src.bases, m.known)
+	ours, err := m.since.Between(history.Tagged(history.TagImport, history.TagFileAct), m.graph.Ancestry(src.bases...), m.known)
 	if err == nil {
 		err = m.imports.Add(ours)
 	}

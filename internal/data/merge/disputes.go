@@ -35,7 +35,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 	if len(src.bases) == 0 || !dispute.Possible(src.brought) {
 		return nil
 	}
-	own, err := m.since.disputable.Between(src.bases, m.known)
+	own, err := m.since.Between(dispute.Deciders(), m.graph.Ancestry(src.bases...), m.known)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		if side == Theirs {
 			return src.brought, nil
 		}
-		return m.since.finder.Between(filter, sides.Common, m.known)
+		return m.since.Between(filter, sides.Common, m.known)
 	}
 	held, err := sides.Overtakable(src.bases)
 	if err != nil {

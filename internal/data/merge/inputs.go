@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -111,22 +110,4 @@ func (m *Merger) heads() []*history.Commit {
 		heads = append(heads, m.sources[i].theirs.Commit)
 	}
 	return heads
-}
-
-// windows hold the commits of ours and of the earlier sources that steps have asked for.
-type windows struct {
-	all, disputable, importing, reshaping, knotted *history.Window
-	// finder is for the questions whose filter is new each time.
-	finder *history.Finder
-}
-
-func newWindows(g *history.Graph) windows {
-	return windows{
-		finder:     &history.Finder{},
-		all:        g.Window(nil, func(*history.Commit) bool { return true }),
-		disputable: dispute.Window(g),
-		knotted:    g.Window(history.Tagged(history.TagKnots), hasKnots),
-		reshaping:  g.Window(mayReshape(), g.ReshapesOrMoves),
-		importing:  g.Window(history.Tagged(history.TagImport, history.TagFileAct), func(c *history.Commit) bool { return c.Fields.HasImports() }),
-	}
 }

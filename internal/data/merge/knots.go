@@ -44,12 +44,7 @@ func (s *step) isIdle(answer record.Resolution) (bool, error) {
 
 // knotsOf returns the knots of a side's commits.
 func (s *step) knotsOf(side Side) (knots []dispute.Place, err error) {
-	var commits []*history.Commit
-	if side == Ours && s.brought != nil {
-		commits, err = s.since.knotted.Between(s.bases, s.known)
-	} else {
-		commits, err = s.commitsOf(side, history.Tagged(history.TagKnots))
-	}
+	commits, err := s.commitsOf(side, history.Tagged(history.TagKnots))
 	if err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ type Merger struct {
 	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
 	finder   *bases.Finder
 	joining  bool
-	since    windows
+	since    *history.Finder
 	book     *counts.Book
 	disputes *dispute.Memory
 	// imports is nil until a source has imported a file.
@@ -110,7 +110,7 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 		finder: bases.NewFinder(g, func(ctx context.Context, f *bases.Finder, c *history.Commit) (bases.Merge, error) {
 			return startJoin(ctx, g, f, c)
 		}),
-		since:     newWindows(g),
+		since:     &history.Finder{},
 		book:      counts.NewBook(g),
 		disputes:  &dispute.Memory{},
 		deletions: &moves.Log{},

@@ -224,8 +224,6 @@ func (s *step) commitsOf(side Side, filter history.Filter) ([]*history.Commit, e
 		return history.Union(gained, undone), errors.Join(errGained, err)
 	case side == Theirs:
 		return s.brought, nil
-	case filter != nil:
-		return s.since.finder.Between(filter, s.graph.Ancestry(s.bases...), s.known)
 	}
-	return s.since.all.Between(s.bases, s.known)
+	return s.since.Between(filter, s.graph.Ancestry(s.bases...), s.known)
 }

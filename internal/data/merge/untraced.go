@@ -163,19 +163,13 @@ func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *tabl
 
 // reshapersOf returns the commits of a side that may have changed a definition or moved a row. For a commit that writes
 // held rows again, it returns the work behind that.
-func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
-	if side == Ours && s.brought != nil {
-		commits, err = s.since.reshaping.Between(s.bases, s.known)
-	} else {
-		commits, err = s.commitsOf(side, mayReshape())
-	}
+func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
+	commits, err := s.commitsOf(side, history.Reshaping().Or(history.Moving()))
 	if err != nil {
 		return nil, err
 	}
 	return s.graph.WorkIn(commits)
 }
-
-func mayReshape() history.Filter { return history.Reshaping().Or(history.Moving()) }
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a
 // side's rows is which: one old key has left a new key and come to another, or a new key has another old one.

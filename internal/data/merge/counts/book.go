@@ -26,7 +26,7 @@ type Book struct {
 	backlogs map[chunk.Hash][]*history.Commit
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
-	window *history.Window
+	finder history.Finder
 }
 
 // A column holds the additions to one column, as one version of its table declares it.
@@ -51,16 +51,10 @@ type largeAddition struct {
 
 // NewBook returns a book that has read nothing.
 func NewBook(g *history.Graph) *Book {
-	b := &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
-	b.window = g.Window(telling(), tells)
-	return b
+	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
 }
 
-// tells reports whether a commit may bear on a count in any other way than by setting it. Such commits pass telling.
-func tells(c *history.Commit) bool {
-	return Recorded(c.Fields) || mayOmit(c) || c.MayRevive() || len(c.Fields.Tagged(history.TagCopied)) > 0
-}
-
+// telling passes the commits that may bear on a count in any other way than by setting it.
 func telling() history.Filter {
 	return history.Reviving().Or(history.Tagged(history.TagAdded, history.TagCopied))
 }

@@ -45,7 +45,7 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		s.open.parents = append(s.open.parents, c.Hash)
 	}
 	if work.Heads != nil {
-		s.Commits, err = b.window.Between(work.Bases, work.Known)
+		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
 	if err == nil {
 		s.gained, err = b.span(s.Commits)

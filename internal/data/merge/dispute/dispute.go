@@ -29,7 +29,7 @@ type Merge struct {
 	Base   bases.Version
 	Marker *bases.Marker
 	// Common holds the commits that both sides have, and Commits are those that only one has. Of ours, they need only be
-	// those of Window and Overtakable.
+	// those of Deciders and Overtakable.
 	Common  *history.Ancestry
 	Commits [3][]*history.Commit
 	// Heads are each side's first, and Own returns the commits that only it has, or at least those that pass a filter.
@@ -41,11 +41,9 @@ type Merge struct {
 	Moves func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error)
 }
 
-// Window returns one of the commits that decide.
-func Window(g *history.Graph) *history.Window {
-	return g.Window(history.Deciding().Or(history.Chosen(), history.RewritingOldHolds()), func(c *history.Commit) bool {
-		return !c.Resolutions.IsZero() || c.TurnsDown() || c.IsChosen() || g.RewritesOldHold(c)
-	})
+// Deciders passes the commits that decide.
+func Deciders() history.Filter {
+	return history.Deciding().Or(history.Chosen(), history.RewritingOldHolds())
 }
 
 // Overtakable returns our commits that write held rows again, if theirs may have gone on without hearing of their splits.

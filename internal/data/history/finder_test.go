@@ -11,7 +11,7 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
-func TestAWindowFindsWhatAWalkDoes(t *testing.T) {
+func TestAFinderFindsWhatAWalkDoes(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		g := history.New(table.NewEnv(new(chunk.Memory), t.TempDir, nil))
@@ -25,18 +25,17 @@ func TestAWindowFindsWhatAWalkDoes(t *testing.T) {
 			return commits
 		}
 		for range 60 {
-			all = append(all, must.Get(g.Write(t.Context(), history.Draft{Parents: some(8), Data: g.Env.Empty()})))
+			all = append(all, must.Get(g.Write(t.Context(), history.Draft{Parents: some(8), Data: g.Env.Empty(), Fields: history.Fields{{Tag: history.Tag(100 + random.IntN(2))}}})))
 		}
 		must.Do(g.Index(t.Context(), all[random.IntN(len(all))]))
-		isLow := func(c *history.Commit) bool { return c.Hash[0] < 0x80 }
-		window := g.Window(history.HashedBetween(chunk.Hash{}, chunk.Hash{0x80}), isLow)
-		for round := range 40 {
-			heads := some(10 + round)
-			bases := must.Get(g.Ancestry(heads...).Bases(some(10 + round)...))
-			want := must.Get(g.Ancestry(bases...).Missing(heads...))
-			want = slices.DeleteFunc(want, func(c *history.Commit) bool { return !isLow(c) })
-			got, err := window.Between(bases, g.Ancestry(heads...))
-			if err != nil || !slices.Equal(got, want) {
+		var finder history.Finder
+		for round := range 160 {
+			filter := []history.Filter{nil, history.Tagged(100), history.HashedBetween(chunk.Hash{}, chunk.Hash{byte(random.Uint32())})}[round%3]
+			heads := append(all[40:41:41], some(10+round/4)...)
+			bases := g.Ancestry(must.Get(g.Ancestry(heads...).Bases(some(10 + round/4)...))...)
+			want := must.Get(bases.MissingOf(filter, heads...))
+			got, err := finder.Between(filter, bases, g.Ancestry(heads...))
+			if err != nil || history.KeyOf(got) != history.KeyOf(want) {
 				t.Fatalf("seed %d, round %d: %d commits, want %d: %v", seed, round, len(got), len(want), err)
 			}
 		}
