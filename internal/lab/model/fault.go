@@ -58,7 +58,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
-	return slices.Concat(faults, m.summed(seen, got), m.overwritten(records, has))
+	return slices.Concat(faults, m.summed(seen, got), m.overwritten(seen, records, has))
 }
 
 // isMoot reports whether a fact may be as it is, whatever some events said of it.
@@ -159,10 +159,10 @@ func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 
 // overwritten finds the cells that one edit has emptied, and in which another has written over the same value. An empty
 // cell is no fact, so the one rule can't see that the two disagree.
-func (m *Model) overwritten(records map[Fact]record, has map[Fact]bool) (faults []Fault) {
+func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]bool) (faults []Fault) {
 	for _, old := range sortedFacts(records) {
 		for _, e := range m.events {
-			if e.kind != Edit || records[old].latest.no&e.bit == 0 || !e.empties(old) {
+			if latest := records[old].latest; latest.yes != 0 || latest.no&e.bit == 0 || !e.empties(old) || m.lostADraw(seen, old, e.bit) {
 				continue
 			}
 			for f := range has {
@@ -178,7 +178,7 @@ func (m *Model) overwritten(records map[Fact]record, has map[Fact]bool) (faults 
 
 // empties reports whether an event has put nothing in the place of a value, though its row and its column stay.
 func (e event) empties(old Fact) bool {
-	if _, said := e.says[old]; !said || passes(old.Column) || isDefinition(old) {
+	if _, said := e.says[old]; !said || e.kind != Edit || passes(old.Column) || isDefinition(old) {
 		return false
 	}
 	for f, truth := range e.says {

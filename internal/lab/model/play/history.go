@@ -164,6 +164,7 @@ func (l *laptop) noteHolds(branch string, waiting []tabletrail.Hash, was, head t
 			l.say("a review branch of %s has:\n%s", branch, l.tablesAt(c))
 		}
 	}
+	l.shareOut(made, head)
 	for _, h := range l.holds {
 		if !h.open || h.branch != branch || slices.ContainsFunc(waiting, func(c tabletrail.Hash) bool { return l.ancestry(c)[h.head] }) {
 			continue
@@ -175,6 +176,17 @@ func (l *laptop) noteHolds(branch string, waiting []tabletrail.Hash, was, head t
 	}
 	l.holds = append(l.holds, made...)
 	l.result.Holds += len(made)
+}
+
+// shareOut is for a sync that has carried earlier work home, and so made several holds. Each answers for its own entry.
+func (l *laptop) shareOut(made []*hold, head tabletrail.Hash) {
+	for _, h := range made {
+		for _, earlier := range made {
+			if earlier.Work&^h.Work == 0 && earlier.Work != h.Work && !l.ancestry(h.head)[earlier.head] {
+				h.Waiting = l.model.Hold(h.Work&^earlier.Work, l.branchAt(head), l.branchAt(h.head))
+			}
+		}
+	}
 }
 
 // replace notes that a hold has left its host unmerged. Either new ones have its work, or the shared branch has withdrawn it.

@@ -37,7 +37,10 @@ func (l *laptop) openReview(number string, accept bool) bool {
 	if !must.Get(l.state().MayReview(l.ctx)) {
 		return false
 	}
-	pulled := l.pull("")
+	pulled := false
+	for l.pull("") { // a pull stops at its first clash, which may be with the laptop's own held rows
+		pulled = true
+	}
 	sides := l.waiting(number)
 	if len(sides) == 0 {
 		return pulled

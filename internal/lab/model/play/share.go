@@ -137,25 +137,28 @@ func (l *laptop) merge(who string) bool {
 	return l.settle(was, nil, l.sideAt("", other.head()))
 }
 
-// repeat makes the merge that another laptop has just made, and demands the same tables and conflict rows.
+// repeat makes the merge that another laptop has just made, and demands the same tables and conflict rows. It does so in a
+// copy, on a branch of the same name, since a merge into main also guards what main has.
 func (l *laptop) repeat(ours, theirs string, first *laptop) {
-	branch, trial := l.state().Branch(), l.fresh("trial-")
+	l = l.copy()
+	branch, aside := first.state().Branch(), l.fresh("aside-")
 	must.Get(l.db.Fetch(l.ctx, home))
-	must.Get(l.db.AddBranch(l.ctx, trial, ours))
-	must.Do(l.db.Switch(l.ctx, trial, false))
-	if _, err := l.db.Merge(l.ctx, trial, theirs); !l.forbidden(err) {
-		if a, b := first.conflictRows(), l.conflictRows(); !slices.Equal(a, b) {
-			l.fail(differs, "%s has the conflict rows %q, and %s has %q", first.who, a, l.who, b)
-		}
-		if must.Get(l.state().Working().Hash()) != must.Get(first.state().Working().Hash()) {
-			l.fail(differs, "%s has\n%s\nand %s has\n%s", first.who, first.working(), l.who, l.working())
-		}
+	must.Get(l.db.AddBranch(l.ctx, aside, "HEAD"))
+	must.Do(l.db.Switch(l.ctx, aside, false))
+	if l.state().Branches()[branch] != "" {
+		must.Do(l.db.DeleteBranch(l.ctx, branch, true))
 	}
-	if l.state().Merging() {
-		must.Do(l.db.AbortMerge(l.ctx))
-	}
+	must.Get(l.db.AddBranch(l.ctx, branch, ours))
 	must.Do(l.db.Switch(l.ctx, branch, false))
-	must.Do(l.db.DeleteBranch(l.ctx, trial, true))
+	if _, err := l.db.Merge(l.ctx, aside, theirs); l.forbidden(err) {
+		return
+	}
+	if a, b := first.conflictRows(), l.conflictRows(); !slices.Equal(a, b) {
+		l.fail(differs, "%s has the conflict rows %q, and %s has %q", first.who, a, l.who, b)
+	}
+	if must.Get(l.state().Working().Hash()) != must.Get(first.state().Working().Hash()) {
+		l.fail(differs, "%s has\n%s\nand %s has\n%s", first.who, first.working(), l.who, l.working())
+	}
 }
 
 // switchBranch starts lab, if this laptop lacks it, where the host has it or else at the laptop's head.
