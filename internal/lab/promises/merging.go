@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -29,20 +28,9 @@ func (q question) place() ledger.Place {
 	return ledger.Place{Table: q.Table, Row: q.Row, Column: q.Column}
 }
 
-// condition picks its rows of trail_conflicts.
-func (q question) condition() string {
-	return fmt.Sprintf("source = '%s' AND table_name = '%s' AND coalesce(column_name, '') = '%s' AND %s = '%s'",
+func (q question) where() string {
+	return fmt.Sprintf("WHERE source = '%s' AND table_name = '%s' AND coalesce(column_name, '') = '%s' AND %s = '%s'",
 		q.Source, q.Table, q.Column, placeRow, q.Row)
-}
-
-// answering returns the statement that sets one column of some questions' rows, each to its own value.
-func answering(column string, questions []question, values []string) string {
-	var cases, conditions []string
-	for i, q := range questions {
-		cases = append(cases, fmt.Sprintf("WHEN %s THEN %s", q.condition(), values[i]))
-		conditions = append(conditions, fmt.Sprintf("WHEN %s THEN 1", q.condition()))
-	}
-	return fmt.Sprintf("UPDATE trail_conflicts SET %s = CASE %s END WHERE CASE %s END", column, strings.Join(cases, " "), strings.Join(conditions, " "))
 }
 
 func (l *laptop) questions() []question {
@@ -132,35 +120,34 @@ func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answ
 	return nil
 }
 
-// answer gives all sides in one statement and all values in another, since each statement merges the branches again.
+// answer gives each question a statement of its own, as a person's script would.
 func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) {
-	asked := map[string][]question{}
-	given := map[string][]string{}
+	var statements []string
 	for _, q := range open {
 		a := ledger.Answer{Source: l.headOf(q.Source), Place: q.place(), Take: l.drawTake(q), Whole: strings.Contains(q.Rule, allElse)}
 		if at := slices.IndexFunc(answers, func(a ledger.Answer) bool { return a.Place.Row == "" }); at >= 0 && hasWhole(open) {
 			a.Take = answers[at].Take
 		}
-		column, value := "take", fmt.Sprintf("'%s'", a.Take)
+		set := fmt.Sprintf("take = '%s'", a.Take)
 		if a.Take == ledger.Value {
 			a.Value = l.typedCount()
 			if q.Column != "n" {
 				a.Value = name + "-" + a.Value
 			}
-			column, value = "value", literal(a.Place, a.Value)
+			set = "value = " + literal(a.Place, a.Value)
 		}
+		statement := fmt.Sprintf("UPDATE trail_conflicts SET %s %s", set, q.where())
 		if a.Take != ledger.Add {
-			asked[column] = append(asked[column], q)
-			given[column] = append(given[column], value)
-		} else if l.exitOfLocal("sql", answering(column, []question{q}, []string{value})) != judge.Done {
-			continue // it isn't offered where it could count twice
+			statements = append(statements, statement)
+		} else if l.exitOfLocal("sql", statement) != judge.Done { // it isn't offered where it could count twice
+			continue
 		}
 		l.fault("answer: " + string(a.Take))
 		answers = append(answers, a)
 	}
-	for _, column := range slices.Sorted(maps.Keys(asked)) {
+	if len(statements) > 0 {
 		p := l.local("sql")
-		p.stdin = answering(column, asked[column], given[column])
+		p.stdin = strings.Join(statements, ";\n")
 		if l.exitOfPlan(p) != judge.Done {
 			l.must(fmt.Errorf("%v: %s", p.Call, p.Stderr))
 		}
