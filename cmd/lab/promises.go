@@ -32,6 +32,8 @@ func promisesCommand() *cobra.Command {
 	flags.DurationVar(&s.For, "for", 2*time.Minute, "how long the storm lasts")
 	flags.Uint64Var(&s.Seed, "seed", 1, "fixes each actor's choices")
 	flags.BoolVar(&s.HoldBacklog, "hold-backlog", false, "set the rule under which a clash holds all of a sync")
+	flags.BoolVar(&s.Proved, "proved", false, "have everybody join by invitation, with an impostor and a member who is revoked; needs the part rules")
+	flags.BoolVar(&s.Throttled, "throttled", false, "have the home list slowly, and answer 503 beyond a few requests a second")
 	flags.StringSliceVar(&s.Plays, "plays", promises.Parts(), "the parts to play")
 	keep := flags.Bool("keep", false, "keep the record, logs and folders of a run that passes too")
 	earlier := flags.String("record", "", "run nothing, and judge this `file` from an earlier run")
@@ -53,6 +55,9 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 			return fmt.Errorf("there is no part %s, only %s", part, strings.Join(promises.Parts(), ", "))
 		}
 	}
+	if s.Proved && !slices.Contains(s.Plays, promises.Rules) {
+		return errors.New("--proved needs the part rules, which names the curators")
+	}
 	ctx, stop := interruptible(cmd)
 	defer stop()
 	if s.Program, err = filepath.Abs(s.Program); err != nil {
@@ -63,7 +68,7 @@ func checkPromises(cmd *cobra.Command, s promises.Settings, keep bool) (err erro
 	}
 	record, err := promises.Run(ctx, s)
 	stop()
-	fmt.Printf("seed %d, %d nodes, %d field laptops, %v, playing %v\n", s.Seed, s.Nodes, s.Laptops, s.For, s.Plays)
+	fmt.Printf("seed %d, %d nodes, %d field laptops, %v, playing %v, proved %v, throttled %v\n", s.Seed, s.Nodes, s.Laptops, s.For, s.Plays, s.Proved, s.Throttled)
 	if err == nil {
 		err = report(record)
 	}

@@ -59,7 +59,7 @@ func (j *judge) reviewsClash() {
 		}
 		from, to := j.headBefore(c), j.headAfterDeciding(c)
 		branch := ledger.Branch{Guarded: j.remote == "", Splits: j.splits(j.lane)}
-		hasCause := isSplit || slices.ContainsFunc(tips, func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) })
+		hasCause := isSplit || j.hasForgery(c.offered(), from) || slices.ContainsFunc(tips, func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) })
 		j.want(hasCause, "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
 	}
 }

@@ -51,6 +51,7 @@ var checks = []check{
 	{"rules hold what they are about", ledgerKeeps(ledger.RulesHold)},
 	{"a carrier is not the survey, and its work gets home", (*judge).carriers},
 	{"a saved photo can be opened, and has its bytes", (*judge).photos},
+	{"forged work never lands, and honest work gives no warning", (*judge).names},
 	{"a date names main as it stood then", (*judge).dates},
 	{"a restored host is noticed and refilled", (*judge).restored},
 	{"local commits survive", (*judge).localCommits},

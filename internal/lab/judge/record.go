@@ -43,6 +43,8 @@ type Record struct {
 	FinalCarriers map[string]map[string]string `json:",omitempty"`
 	// Owed lists, by branch, the commits of laptops that stayed to the end, which the home must then have.
 	Owed map[string][]string
+	// Warnings has what each laptop that stayed to the end then warned of.
+	Warnings map[string][]string `json:",omitempty"`
 	// Restored is set if the host was then put back to a backup.
 	Restored *Restored
 }
@@ -75,6 +77,7 @@ type Work struct {
 	Sum  int64 // of their weights, which are random
 	ledger.Deed
 
+	Forged  bool `json:",omitempty"` // it was first offered under another's name, or after its laptop was revoked
 	Earlier bool // it was on main before the first call
 	Marked  bool // a view's Holds tells whether the data has it
 }

@@ -18,6 +18,10 @@ func (l *laptop) curate() {
 		l.lookAtHeldRows()
 	}
 	waiting := l.reviews()
+	if at := slices.IndexFunc(waiting, l.isForged); at >= 0 && (l.calm.Load() || l.chance(0.3)) {
+		l.reject(waiting[at])
+	}
+	waiting = slices.DeleteFunc(waiting, l.isForged)
 	switch {
 	case l.calm.Load():
 		l.review(waiting...)

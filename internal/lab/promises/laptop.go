@@ -2,11 +2,13 @@ package promises
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tabletrail/internal/host/link"
@@ -25,6 +27,13 @@ type laptop struct {
 	branch  string
 	carrier *carrier
 
+	// login names its user's home folder, which has their signing key, and person is the name on their commits. Both are
+	// set only where names are proved. invited says that it joins with that person's invitation.
+	login, person string
+	invited       bool
+	// shutOut is set once no more of its work may land.
+	shutOut *atomic.Bool
+
 	// What the last look found.
 	head     string
 	branches proc.Branches
@@ -42,7 +51,7 @@ var timeZones = []string{"UTC", "Pacific/Auckland", "America/Lima", "Asia/Kathma
 func (r *run) newLaptop(role string) *laptop {
 	n := r.serial.Add(1)
 	name := fmt.Sprint(role, n)
-	l := &laptop{run: r, role: role, branch: judge.Main, links: map[route]*link.Link{}, rng: rand.New(rand.NewPCG(r.Seed, n))}
+	l := &laptop{run: r, role: role, branch: judge.Main, shutOut: new(atomic.Bool), links: map[route]*link.Link{}, rng: rand.New(rand.NewPCG(r.Seed, n))}
 	l.machine = &proc.Laptop{
 		Name:    name,
 		Program: r.Program,
@@ -51,6 +60,9 @@ func (r *run) newLaptop(role string) *laptop {
 		Cores:   int(1 + n%3),
 		Env:     []string{"TZ=" + timeZones[n%4], "TMPDIR=" + r.Dir},
 		Trace:   r.log(name),
+	}
+	if r.Proved {
+		l.logIn(name, name)
 	}
 	l.machine.Endpoint = l.linkTo(r.host, false).URL()
 	l.linkTo(r.host, true) // two commands may want it at once
@@ -76,9 +88,19 @@ func (l *laptop) openLink(r route) *link.Link {
 		s.Stalls = 0.01
 		s.Late = 0.05
 	}
-	opened, err := link.Listen(r.to.Addrs, s, nil)
+	var limits *link.Limits
+	if r.faulty && r.to == l.host && l.Throttled {
+		limits = l.limits
+		s.ListDelay = listDelay
+	}
+	opened, err := link.Listen(r.to.Addrs, s, limits)
 	l.must(err)
-	l.atEnd(opened.Close)
+	l.atEnd(func() {
+		opened.Close()
+		if n := int(opened.Stats().Throttled); n > 0 {
+			l.record.Faults["request throttled"] += n
+		}
+	})
 	return opened
 }
 
@@ -132,9 +154,10 @@ func (l *laptop) hash(more ...string) string {
 }
 
 type status struct {
-	Clean   bool
-	Merging []string
-	Unsaved *int
+	Clean    bool
+	Merging  []string
+	Unsaved  *int
+	Warnings []json.RawMessage
 }
 
 func (l *laptop) status() (s status) {
@@ -166,6 +189,9 @@ func (l *laptop) clone(more ...string) {
 	var offline time.Duration // a call whose link is down from start to end can't succeed
 	l.eventuallyApartFrom(&offline, "a clone", func() bool {
 		p := l.online(append([]string{"clone", remoteURL, l.machine.Dir}, more...)...)
+		if l.invited {
+			p.Args[0], p.Args[1] = "join", l.invitation(l.person)
+		}
 		l.execute(p)
 		// One that was killed at the very end has nothing left to resume.
 		p.Tolerated = wasKilled && p.Exit == judge.Failed && strings.Contains(p.Stderr, "already")

@@ -21,6 +21,8 @@ const (
 	pusher   = "pusher"
 	cleaner  = "cleaner"
 	verifier = "verifier"
+	impostor = "impostor"
+	leaver   = "leaver"
 )
 
 // hire returns all the laptops of a storm, which have no database yet. The first is a curator of main.
@@ -45,6 +47,10 @@ func (r *run) hire() (staff []*laptop) {
 	add(3, pusher, judge.Main, nil)
 	add(3, cleaner, judge.Main, nil)
 	add(1, verifier, judge.Main, nil)
+	if r.Proved {
+		add(1, impostor, judge.Main, nil)
+		add(1, leaver, judge.Main, nil)
+	}
 	return staff
 }
 
@@ -61,6 +67,8 @@ func (l *laptop) act() {
 		pusher:   l.pushSide,
 		cleaner:  l.clean,
 		verifier: l.verifyHost,
+		impostor: l.forge,
+		leaver:   l.forge,
 	}[l.role]
 	for !l.calm.Load() {
 		round()
@@ -222,6 +230,9 @@ func (l *laptop) replace() {
 	*l = *l.newLaptop(l.role)
 	l.branch = old.branch
 	l.carrier = old.carrier
+	if l.Proved {
+		l.takeOver(&old)
+	}
 	if l.chance(0.5) {
 		l.setUp("--seed", old.machine.Dir)
 	} else {
@@ -234,6 +245,9 @@ func (l *laptop) replace() {
 func (l *laptop) copyFolder() {
 	l.fault("folder copied")
 	twin := l.newLaptop("twin")
+	if l.Proved {
+		twin.logIn(l.login, l.person)
+	}
 	l.must(os.CopyFS(twin.machine.Dir, os.DirFS(l.machine.Dir)))
 	twin.branch = l.branch
 	twin.look()

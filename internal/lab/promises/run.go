@@ -14,11 +14,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tabletrail/internal/host/link"
 	"tabletrail/internal/lab/judge"
 	"tabletrail/internal/lab/proc"
 )
 
 const remoteURL = "s3://promises/survey"
+
+// throttle is the rates of a throttled home, and listDelay what each page of its listings takes. One swap a second is Google's limit.
+var throttle = link.Rates{Reads: 120, Writes: 40, Swaps: 1}
+
+const listDelay = 1500 * time.Millisecond
 
 // errOver ends a run that was finished.
 var errOver = errors.New("the run is over")
@@ -48,8 +54,12 @@ type Settings struct {
 	Plays   []string
 	// HoldBacklog sets the rule under which a clash holds all of a sync.
 	HoldBacklog bool
-	For         time.Duration
-	Seed        uint64 // fixes each actor's choices, but not how they interleave
+	// Proved has everybody join by invitation, so that names are proved. Two people then send work that must never land.
+	Proved bool
+	// Throttled has the home list slowly, and answer 503 beyond a few requests a second, for as long as the storm lasts.
+	Throttled bool
+	For       time.Duration
+	Seed      uint64 // fixes each actor's choices, but not how they interleave
 }
 
 // A run is the state that all actors share.
@@ -61,10 +71,14 @@ type run struct {
 	stormBegan time.Duration
 	deadEnd    string // a URL that refuses connections
 	host       *host
+	limits     *link.Limits
 	carriers   []*carrier
-	calm       atomic.Bool // set while no fault is injected
-	serial     atomic.Uint64
-	culled     atomic.Int64 // the blocks of stock that somebody has set out to delete
+	// spares has the names on invitations that nobody has taken yet.
+	spares    chan string
+	calm      atomic.Bool // set while no fault is injected
+	hasLanded atomic.Bool // set once work of the leaver's has
+	serial    atomic.Uint64
+	culled    atomic.Int64 // the blocks of stock that somebody has set out to delete
 
 	mu      sync.Mutex
 	record  judge.Record
@@ -78,8 +92,12 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r.record.Commits = map[string]judge.Commit{}
 	r.record.Accepted = map[string]bool{}
 	r.record.Owed = map[string][]string{}
+	r.record.Warnings = map[string][]string{}
 	r.record.Faults = map[string]int{}
 	r.record.HoldsRows = !s.HoldBacklog
+	if s.Throttled {
+		r.limits = link.NewLimits(throttle)
+	}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.calm.Store(true)
 	r.together(r.play)
@@ -101,7 +119,7 @@ func (r *run) play() {
 	r.deadEnd = r.openDeadEnd()
 	founder := r.newLaptop(judge.CuratorPrefix + "-founder")
 	staff := r.hire()
-	founder.found(withRole(staff, curator))
+	founder.found(staff)
 	r.onEach(staff, func(l *laptop) { l.setUp() })
 
 	r.stormBegan = r.now()
@@ -117,6 +135,9 @@ func (r *run) play() {
 	}
 	for _, l := range staff {
 		acting = append(acting, l.act)
+	}
+	if r.Proved {
+		acting = append(acting, func() { founder.revoke(withRole(staff, leaver)[0]) })
 	}
 	r.together(acting...)
 	r.settle(staff)

@@ -34,6 +34,7 @@ func (r *run) settle(staff []*laptop) {
 		})
 		l.view("")
 		l.call(l.local("verify"))
+		l.noteWarnings()
 	})
 	staff[0].clean()
 
@@ -42,6 +43,10 @@ func (r *run) settle(staff []*laptop) {
 	r.note(func(rec *judge.Record) { rec.Final = last.branches.Remote })
 	last.openAll()
 	last.call(last.local("verify"))
+	if r.Proved {
+		last.call(last.local("verify", "--merges"))
+		last.noteWarnings()
+	}
 	r.eventually("verifying the host", func() bool {
 		return last.call(last.online("verify", "--remote")).Exit != judge.Unreachable
 	})

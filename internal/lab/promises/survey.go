@@ -33,7 +33,7 @@ func blockName(block int64) string { return fmt.Sprint("block-", block) }
 func blockSize(block int64) int { return []int{mostRows + 1, mostRows - 8}[block%2] }
 
 // found makes the database, and puts it on the home and then on the carriers.
-func (l *laptop) found(curators []*laptop) {
+func (l *laptop) found(staff []*laptop) {
 	l.ask(nil, "init", l.machine.Dir)
 	l.ask(nil, "sql", fmt.Sprintf(`
 		CREATE TABLE tallies (k INTEGER PRIMARY KEY, n COUNTER NOT NULL);
@@ -49,11 +49,15 @@ func (l *laptop) found(curators []*laptop) {
 	if l.plays(Photos) {
 		l.ask(nil, "sql", "ALTER TABLE samples ADD COLUMN file FILE")
 	}
-	l.setRules(curators)
+	l.setRules(withRole(staff, curator))
 	l.ask(nil, "commit", "-m", "Begin the survey")
 	l.ask(nil, "remote", "add", "origin", remoteURL)
 	l.look()
 	l.eventually("the first push", func() bool { return l.push(judge.Main).Exit == judge.Done })
+	if l.Proved {
+		l.inviteAll(staff)
+		l.eventually("the invitations' sync", func() bool { return l.sync().Exit == judge.Done })
+	}
 	if l.plays(Lab) {
 		l.onBranch(lab, l.head, func() {
 			l.eventually("the first push of lab", func() bool { return l.push(lab).Exit == judge.Done })
@@ -74,7 +78,7 @@ func (l *laptop) setRules(curators []*laptop) {
 	}
 	var addresses []string
 	for _, c := range append(curators, l) {
-		addresses = append(addresses, c.machine.Name+"@example.invalid")
+		addresses = append(addresses, address(c.machine.Name))
 	}
 	l.ask(nil, "rule", "curators", strings.Join(addresses, ","))
 	l.ask(nil, "rule", "locked", "species")
