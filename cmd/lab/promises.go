@@ -104,6 +104,9 @@ func report(r *judge.Record) (err error) {
 	fmt.Printf("%d calls: %s\nfaults: %s\n", len(r.Calls), counts(endings), counts(r.Faults))
 	for _, v := range judge.Check(r) {
 		fmt.Printf("%9d tried %5d broken  %s\n", v.Tried, len(v.Broken), v.Check)
+		if v.Note != "" {
+			fmt.Println("    ", v.Note)
+		}
 		for _, message := range v.Broken[:min(len(v.Broken), 5)] {
 			fmt.Println("    ", message)
 			err = errWrong

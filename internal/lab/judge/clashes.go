@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/lab/judge/ledger"
@@ -16,6 +17,20 @@ func ledgerKeeps(p ledger.Promise) func(*judge) {
 			}
 		}
 	}
+}
+
+// Of the cells that merges bring, the ledger may leave at most mostLeeway to the product's choice, once there are enough.
+const (
+	mostLeeway  = 0.25
+	enoughCells = 2000
+)
+
+// leeway keeps "may clash" from growing until the ledger demands nothing.
+func (j *judge) leeway() {
+	met, asked := j.ledger.Met, j.ledger.Asked
+	all := met[ledger.Never] + met[ledger.May] + met[ledger.Must]
+	j.verdict.Note = fmt.Sprintf("of %d merged cells, %d must clash and %d may, of which %d did", all, met[ledger.Must], met[ledger.May], asked[ledger.May])
+	j.want(all < enoughCells || float64(met[ledger.May]) <= mostLeeway*float64(all), "too many cells may clash or not")
 }
 
 // followBranches shows the ledger each step of the home's shared branches that a read saw.

@@ -22,6 +22,7 @@ type Verdict struct {
 	Check  string
 	Tried  int // how many things it looked at
 	Broken []string
+	Note   string // what it measured, if anything
 }
 
 type judge struct {
@@ -46,6 +47,7 @@ var checks = []check{
 	{"the call after a doubt says which", onEachLane((*judge).doubtsEnd)},
 	{"work in review truly clashes", onEachLane((*judge).reviewsClash)},
 	{"only rows that clash are held or asked about", ledgerKeeps(ledger.OnlyClashesWait)},
+	{"the ledger leaves little to choice", (*judge).leeway},
 	{"held rows wait in plain sight", (*judge).heldRowsWait},
 	{"no decision is put back, and main loses nothing", ledgerKeeps(ledger.DecisionsStay)},
 	{"rules hold what they are about", ledgerKeeps(ledger.RulesHold)},

@@ -174,6 +174,9 @@ func (l *laptop) unfinished() bool {
 // setUp clones, and goes to the laptop's branch and crew.
 func (l *laptop) setUp(more ...string) {
 	l.clone(more...)
+	if l.Proved && l.role == curator {
+		l.enrol()
+	}
 	if l.branch != judge.Main {
 		l.ask(nil, "switch", l.branch)
 		l.look()

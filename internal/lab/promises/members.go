@@ -59,6 +59,14 @@ func (l *laptop) inviteAll(staff []*laptop) {
 	l.look()
 }
 
+// enrol is the sync with which a curator who has just joined is admitted. It makes a commit of its own.
+func (l *laptop) enrol() {
+	p := l.planSync()
+	p.Branch = judge.Main
+	p.Retry = true
+	l.call(p)
+}
+
 // takeOver has a newcomer take a lost laptop's place.
 func (l *laptop) takeOver(lost *laptop) {
 	person, isNew := <-l.spares

@@ -56,7 +56,7 @@ func (l *laptop) found(staff []*laptop) {
 	l.eventually("the first push", func() bool { return l.push(judge.Main).Exit == judge.Done })
 	if l.Proved {
 		l.inviteAll(staff)
-		l.eventually("the invitations' sync", func() bool { return l.sync().Exit == judge.Done })
+		l.eventually("the push of the invitations", func() bool { return l.push(judge.Main).Exit == judge.Done })
 	}
 	if l.plays(Lab) {
 		l.onBranch(lab, l.head, func() {

@@ -134,6 +134,8 @@ type Ledger struct {
 	// Faults are those of the commits that have been added, and Tried counts what was checked of each promise.
 	Faults []Fault
 	Tried  map[Promise]int
+	// Met counts the cells that merges have brought, by whether they must clash, and Asked those that had a conflict row.
+	Met, Asked [Must + 1]int
 }
 
 // A node is a commit, or a merge of many after only some of its parents.

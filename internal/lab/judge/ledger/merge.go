@@ -110,6 +110,10 @@ func (m *step) eventAt(s *story) *event {
 	}
 	clash := m.clashByHand(s, m.deed.Pulls)
 	answer, answered := m.answers[s.Place]
+	m.Met[clash]++
+	if answered {
+		m.Asked[clash]++
+	}
 	m.want(NoSideIsPicked, answered || clash != Must, "the merge %.12s picked a side for %v", m.node.hash, s.Place)
 	m.want(OnlyClashesWait, !answered || clash != Never, "the merge %.12s had a conflict row for %v, which doesn't clash", m.node.hash, s.Place)
 	m.want(RulesHold, ruled || answered || !m.deed.Reviews || m.held[s] != Must, "the review %.12s took %v, and never asked about the rule", m.node.hash, s.Place)
@@ -128,6 +132,7 @@ func (m *step) eventAt(s *story) *event {
 	}
 	if m.deed.Curator {
 		e.vouches = s.at(m.theirs).standing()
+		e.trusted = true
 	}
 	return e
 }

@@ -82,7 +82,7 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 			t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(e.on), (*event).deletes)
 		}
 	}
-	t.isSuspect = t.isSuspect || len(theirs.unvouched(fresh)) > 0
+	t.isSuspect = t.isSuspect || len(theirs.unvouched(fresh)) > 0 || slices.ContainsFunc(s.among(theirs.own), (*event).isLayDecision)
 	isForbidden := func(e *event) bool { return m.rules.forbids(s.Place, e.write) }
 	if slices.ContainsFunc(theirs.unvouched(fresh.minus(s.at(m.ours).in)), isForbidden) {
 		return Must
@@ -92,6 +92,9 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 
 func (e *event) deletes() bool { return e.write != nil && e.write.Deletes > 0 }
 
+// isLayDecision reports whether it is an answer of somebody who is no curator. That is a write like any other of theirs.
+func (e *event) isLayDecision() bool { return e.take != "" && !e.trusted }
+
 // CheckGuarded notes a fault if a branch that applies the rules gained, between two of its heads, a change that they
 // forbid and that no curator let through.
 func (l *Ledger) CheckGuarded(branch, from, to string) {
@@ -100,7 +103,21 @@ func (l *Ledger) CheckGuarded(branch, from, to string) {
 		now := s.at(after)
 		forbidden := slices.ContainsFunc(now.unvouched(now.standing().minus(s.at(before).in)), func(e *event) bool { return l.rules.forbids(s.Place, e.write) })
 		l.want(RulesHold, !forbidden, "%s has a change of %v at %.12s, which a rule holds and no curator let through", branch, s.Place, to)
+		if s.Table == l.rules.Locked {
+			l.want(RulesHold, !s.losesToLayman(s.at(before), now), "%s lost %v at %.12s, by an answer that no curator saw", branch, s.Place, to)
+		}
 	}
+}
+
+// losesToLayman reports whether a write was taken out between two states by the answer of somebody who is no curator, with
+// nothing of a curator's to follow.
+func (s *story) losesToLayman(before, after state) bool {
+	lost := before.standing().minus(after.in)
+	since := s.among(after.seen.minus(before.seen))
+	return slices.ContainsFunc(since, func(d *event) bool {
+		follows := func(e *event) bool { return e.trusted && e.seen.has(d.number) }
+		return d.isLayDecision() && d.off.meets(lost) && !slices.ContainsFunc(since, follows)
+	})
 }
 
 // CheckKept notes a fault if the survey's main lost a write between two of its heads. Only an answer to a conflict row

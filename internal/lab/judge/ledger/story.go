@@ -26,7 +26,7 @@ type event struct {
 	seen, knew set
 
 	write *Write
-	// trusted says that a curator made the write.
+	// trusted says that a curator made it.
 	trusted bool
 	// off is what it leaves out, and on what it brings back.
 	off, on set
