@@ -191,7 +191,8 @@ func (l *laptop) news(f *file, got tables) (past model.Events, says map[model.Fa
 		}
 		past |= earlier.event & seen
 		maps.DeleteFunc(says, func(fact model.Fact, truth bool) bool {
-			return l.model.Has(earlier.tables.Version, fact) == truth && l.model.Has(got.Version, fact) != truth
+			comesAgain := l.model.Has(got.Version, fact) == truth && l.model.Has(l.tablesAt(l.head()).Version, fact) != truth
+			return l.model.Has(earlier.tables.Version, fact) == truth && !comesAgain
 		})
 	}
 	return past, says
