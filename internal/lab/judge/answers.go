@@ -152,5 +152,6 @@ func (j *judge) restored() {
 	for _, exit := range j.Restored.After {
 		j.want(exit == Done, "a call after the recovery exited %d", exit)
 	}
+	j.want(len(j.Restored.Damage) == 0, "after the recovery, verify finds %q", j.Restored.Damage)
 	j.want(j.has(j.Restored.Main, j.Final[Main]), "the recovered main lacks the one that was lost")
 }

@@ -52,9 +52,11 @@ type Record struct {
 // Restored is what happened after the host had lost work that every laptop had seen.
 type Restored struct {
 	// Before and After are the exit codes of each laptop's sync on either side of `remote recover`.
-	// After ends with those of a new clone and of `verify --remote`.
+	// After ends with that of a new clone.
 	Before, After []int
 	Main          string // in that clone
+	// Damage is what `verify --remote` then found, but for photos that no laptop had any more.
+	Damage []string `json:",omitempty"`
 }
 
 // A Commit is one node of the graph, as `log` shows it.

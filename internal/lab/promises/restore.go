@@ -1,7 +1,12 @@
 package promises
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
+	"regexp"
+	"slices"
+	"strings"
 
 	"tabletrail/internal/lab/judge"
 )
@@ -35,11 +40,28 @@ func (r *run) restore(staff []*laptop) {
 	}
 	last := r.newLaptop("restored")
 	upshot.After = append(upshot.After, last.exitOf("clone", remoteURL, last.machine.Dir))
-	upshot.After = append(upshot.After, last.exitOf("verify", "--remote"))
+	upshot.Damage = last.avoidableDamage(staff)
 	last.look()
 	last.view("")
 	upshot.Main = last.head
 	r.note(func(rec *judge.Record) { rec.Restored = &upshot })
+}
+
+// lostPhoto matches what verify says of a file that a restored host lacks.
+var lostPhoto = regexp.MustCompile(`\(([0-9a-f]{12})\) was saved, but origin has lost it`)
+
+// avoidableDamage verifies the host, and returns all that this finds but photos which none of the staff has any more.
+func (l *laptop) avoidableDamage(staff []*laptop) (damage []string) {
+	p := l.online("verify", "--remote")
+	var report struct{ Damage []string }
+	if err := json.Unmarshal(l.execute(p), &report); err != nil || (p.Exit == judge.Done) != (len(report.Damage) == 0) {
+		return []string{fmt.Sprintf("%v: %s", p.Call, p.Stderr)}
+	}
+	return slices.DeleteFunc(report.Damage, func(text string) bool {
+		lost := lostPhoto.FindStringSubmatch(text)
+		at := slices.IndexFunc(l.record.Photos, func(photo judge.Photo) bool { return lost != nil && strings.HasPrefix(photo.Sum, lost[1]) })
+		return at >= 0 && !slices.ContainsFunc(staff, func(other *laptop) bool { return other.tryToOpen(l.record.Photos[at]).Sum != "" })
+	})
 }
 
 // exitOf runs a command that uses the host, leaves it out of the record, and returns its exit code.
