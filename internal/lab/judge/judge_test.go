@@ -35,7 +35,7 @@ func readRecord(t *testing.T, name string) *Record {
 
 func TestTrueRecordsPassAndTryEveryCheck(t *testing.T) {
 	tried := map[string]int{}
-	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t)), Check(stormWithAPhoto(t))) {
+	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t)), Check(stormWithAPhoto(t)), Check(stormWithoutWarnings(t))) {
 		tried[v.Check] += v.Tried
 		if len(v.Broken) > 0 {
 			t.Errorf("%s: %q", v.Check, v.Broken)
@@ -208,6 +208,7 @@ var forgeries = []forgery{
 	}},
 	{"a sync builds on a restored host", "restored host", func(f forger) { f.Restored.Before[0] = Done }},
 	{"recovery leaves work out", "restored host", func(f forger) { f.Restored.Main = f.firstMain() }},
+	{"recovery leaves damage", "restored host", func(f forger) { f.Restored.Damage = []string{"a pack is missing"} }},
 	{"a commit is forgotten", "local commits", func(f forger) {
 		c := f.call(func(c *Call) bool { return c.Verb == "commit" && c.Exit == Done })
 		c.After = c.Before
