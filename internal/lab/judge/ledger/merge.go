@@ -110,10 +110,7 @@ func (m *step) eventAt(s *story) *event {
 	}
 	clash := m.clashByHand(s, m.deed.Pulls)
 	answer, answered := m.answers[s.Place]
-	m.Met[clash]++
-	if answered {
-		m.Asked[clash]++
-	}
+	m.count(clash, answered)
 	m.want(NoSideIsPicked, answered || clash != Must, "the merge %.12s picked a side for %v", m.node.hash, s.Place)
 	m.want(OnlyClashesWait, !answered || clash != Never, "the merge %.12s had a conflict row for %v, which doesn't clash", m.node.hash, s.Place)
 	m.want(RulesHold, ruled || answered || !m.deed.Reviews || m.held[s] != Must, "the review %.12s took %v, and never asked about the rule", m.node.hash, s.Place)
@@ -135,6 +132,13 @@ func (m *step) eventAt(s *story) *event {
 		e.trusted = true
 	}
 	return e
+}
+
+func (m *step) count(clash Clash, answered bool) {
+	m.Met[clash]++
+	if answered {
+		m.Asked[clash]++
+	}
 }
 
 // keepOut returns the event that leaves out what the merge drops, or nil if that is out already. A decision that the
