@@ -17,7 +17,8 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		return d.cellAnswer(c, take)
 	}
 	answer := model.Answer{Rows: d.place(c), Before: d.now.Version, Both: take == "both"}
-	if c.Kind != "cell" {
+	isOneSided := c.RowKey != "" && (c.Absent[tabletrail.Ours] || c.Absent[tabletrail.Theirs]) // and so comes or goes whole
+	if c.Kind != "cell" && !isOneSided {
 		answer.Only = stem(c.Column)
 	}
 	theirs := d.theirs(c)
