@@ -61,18 +61,21 @@ type playedTurn struct {
 	unanswered questions
 }
 
-func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode, inTurn bool) (s *series, err error) {
-	s = &series{
+func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode, inTurn bool) (*series, error) {
+	m, err := merge.Start(ctx, g, ours)
+	if err != nil {
+		return nil, err
+	}
+	return &series{
 		graph:      g,
 		ours:       ours,
 		mode:       mode,
 		inTurn:     inTurn,
+		batch:      newBatch(g, m, ours, mode),
 		conflicts:  record.NewLedger(g.Env),
 		log:        rowops.EmptyTree(g.Env).Edit(),
 		overturned: map[location]int{},
-	}
-	s.batch, err = startBatch(ctx, g, ours, mode)
-	return s, err
+	}, nil
 }
 
 // play takes one source's turn. number is its position among the sources, for which its answers were stored.
@@ -201,8 +204,12 @@ func (s *series) commitBatch(ctx context.Context) error {
 	if len(s.batch.sources) > 0 && err == nil {
 		start, err = s.batch.commit(ctx, s.graph)
 	}
+	if err != nil {
+		return err
+	}
+	m, err := s.batch.merger.StartAfter(ctx, start)
 	if err == nil {
-		s.batch, err = startBatch(ctx, s.graph, start, s.mode)
+		s.batch = newBatch(s.graph, m, start, s.mode)
 	}
 	return err
 }

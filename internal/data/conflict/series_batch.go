@@ -34,17 +34,14 @@ type batch struct {
 	opened *table.Snapshot
 }
 
-func startBatch(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode) (*batch, error) {
-	m, err := merge.Start(ctx, g, ours)
-	if err != nil {
-		return nil, err
-	}
+// newBatch returns an empty batch, given a merger that has just started from ours.
+func newBatch(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mode) *batch {
 	if mode >= Guarded {
 		m.Guard()
 	}
 	b := &batch{merger: m, parents: []*history.Commit{ours}, conflicts: record.NewLedger(g.Env), log: rowops.EmptyTree(g.Env).Edit(), rows: map[rowID]bool{}}
 	b.tables, _ = m.State()
-	return b, nil
+	return b
 }
 
 // admits reports whether a turn may join.

@@ -26,7 +26,7 @@ type Finder struct {
 const walksBeforeMarking = 32
 
 // Between returns the commits that a set has and another lacks, each after its parents. It leaves out those that don't
-// pass a filter. The set's first head must be the same in each call.
+// pass a filter. The set must always have the first head that it had in any earlier call.
 func (f *Finder) Between(filter Filter, without, set *Ancestry) ([]*Commit, error) {
 	if kindsIn(filter)&^(markTrait.bit()|markTag.bit()) == 0 {
 		return f.windowFor(filter, set.walk.graph).between(without, set)

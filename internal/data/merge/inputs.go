@@ -103,6 +103,15 @@ func (m *Merger) Fork() *Merger {
 	return &fork
 }
 
+// StartAfter is Start for ours itself or a descendant of it, which can share more.
+func (m *Merger) StartAfter(ctx context.Context, descendant *history.Commit) (*Merger, error) {
+	next, err := m.Start(ctx, descendant)
+	if err == nil {
+		next.since = m.since
+	}
+	return next, err
+}
+
 // heads returns the commits that are merged so far.
 func (m *Merger) heads() []*history.Commit {
 	heads := append(make([]*history.Commit, 0, 1+len(m.sources)), m.ours.Commit)

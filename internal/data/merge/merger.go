@@ -8,9 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
-	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
-	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/twins"
@@ -21,7 +19,6 @@ import (
 // A Merger merges commits into ours, one after another, with the result that one merge commit after another would
 // have. It is not safe for concurrent use.
 type Merger struct {
-	graph *history.Graph
 	ours  Version
 	start table.Snapshot
 	// guarded is set by Guard.
@@ -37,12 +34,11 @@ type Merger struct {
 	former map[table.ID]*formerRows
 	// deletions has the keys that ours and the sources have deleted since the bases so far.
 	deletions *moves.Log
-	// finder works out bases. joining says that this merge is itself one of those that make a virtual base.
-	finder   *bases.Finder
-	joining  bool
-	since    *history.Finder
-	book     *counts.Book
-	disputes *dispute.Memory
+	// joining says that this merge is itself one of those that make a virtual base.
+	joining bool
+	*memory
+	// since finds the commits of ours and of the earlier sources.
+	since *history.Finder
 	// imports is nil until a source has imported a file.
 	imports *twins.Index
 	// converted holds the bases' tables that were given a new key.
@@ -90,29 +86,21 @@ type Result struct {
 
 // Start begins a merge into ours.
 func Start(ctx context.Context, g *history.Graph, ours *history.Commit) (*Merger, error) {
-	m, err := startFrom(ctx, g, Version{Commit: ours})
-	if err == nil {
-		m.known.Add(ours)
-	}
-	return m, err
+	return newMemory(g).Start(ctx, ours)
 }
 
-func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, error) {
+func (mem *memory) startFrom(ctx context.Context, ours Version) (*Merger, error) {
+	g := mem.graph
 	data, err := ours.Snapshot(ctx, g)
 	if err != nil {
 		return nil, err
 	}
 	return &Merger{
-		graph: g,
-		ours:  ours,
-		start: data,
-		known: g.Ancestry(),
-		finder: bases.NewFinder(g, func(ctx context.Context, f *bases.Finder, c *history.Commit) (bases.Merge, error) {
-			return startJoin(ctx, g, f, c)
-		}),
+		ours:      ours,
+		start:     data,
+		known:     g.Ancestry(),
+		memory:    mem,
 		since:     &history.Finder{},
-		book:      counts.NewBook(g),
-		disputes:  &dispute.Memory{},
 		deletions: &moves.Log{},
 		former:    map[table.ID]*formerRows{},
 		converted: definitions.Conversions{},
@@ -121,21 +109,10 @@ func startFrom(ctx context.Context, g *history.Graph, ours Version) (*Merger, er
 	}, nil
 }
 
-// startJoin begins the merge of a virtual base.
-func startJoin(ctx context.Context, g *history.Graph, finder *bases.Finder, first *history.Commit) (bases.Merge, error) {
-	m, err := Start(ctx, g, first)
-	if err != nil {
-		return nil, err
-	}
-	m.finder = finder
-	m.joining = true
-	return m, nil
-}
-
 // Apply makes in ours the changes that lead from base to theirs. The three need not be related in history, so the
 // result has no parents. Conflict rows give name as their source.
 func Apply(ctx context.Context, g *history.Graph, base, ours, theirs Version, name string) (Result, error) {
-	m, err := startFrom(ctx, g, ours)
+	m, err := newMemory(g).startFrom(ctx, ours)
 	if err != nil {
 		return Result{}, err
 	}

@@ -144,7 +144,7 @@ func (b *backlog) afterCommit(ctx context.Context, m *merge.Merger) (*merge.Merg
 	if err != nil {
 		return nil, err
 	}
-	return merge.Start(ctx, b.graph, merged)
+	return m.Start(ctx, merged)
 }
 
 // hasAt reports whether there is a conflict at a place.

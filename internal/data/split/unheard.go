@@ -164,7 +164,7 @@ func (s *Splitter) sharesClashes(ctx context.Context, b *backlog, review *histor
 	if near, err := b.clashes.mayBeOver(s.Graph.Env.Trees.Open(review.Holding().Reasons)); !near {
 		return false, err
 	}
-	both, err := s.join(ctx, b.tip(), review)
+	both, err := b.join(ctx, b.tip(), review)
 	if both == nil {
 		return true, err
 	}
@@ -204,7 +204,7 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 	var made, rivals []*history.Commit
 	tip := b.tip()
 	for _, review := range overtaken {
-		both, err := s.join(ctx, tip, review)
+		both, err := b.join(ctx, tip, review)
 		switch {
 		case err != nil:
 			return nil, err
@@ -230,8 +230,8 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 }
 
 // join returns a merge of a review into a tip, or nil if the two clash.
-func (s *Splitter) join(ctx context.Context, tip, review *history.Commit) (*history.Commit, error) {
-	m, err := merge.Start(ctx, s.Graph, tip)
+func (b *backlog) join(ctx context.Context, tip, review *history.Commit) (*history.Commit, error) {
+	m, err := b.shared.Start(ctx, tip)
 	if err != nil {
 		return nil, err
 	}

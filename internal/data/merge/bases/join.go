@@ -20,14 +20,14 @@ type Merge interface {
 // A Finder works out bases, and keeps the virtual ones. It is not safe for concurrent use.
 type Finder struct {
 	graph *history.Graph
-	start func(context.Context, *Finder, *history.Commit) (Merge, error)
+	start func(context.Context, *history.Commit) (Merge, error)
 	// virtual holds the virtual bases made so far, by the commits that they join.
 	virtual map[string]Version
 }
 
 // NewFinder returns a finder that joins commits in the merges that start begins. Those should find their own bases
-// with the finder that they are given.
-func NewFinder(g *history.Graph, start func(context.Context, *Finder, *history.Commit) (Merge, error)) *Finder {
+// with this finder.
+func NewFinder(g *history.Graph, start func(context.Context, *history.Commit) (Merge, error)) *Finder {
 	return &Finder{graph: g, start: start, virtual: map[string]Version{}}
 }
 
@@ -55,7 +55,7 @@ func (f *Finder) Base(ctx context.Context, ancestors []*history.Commit) (Version
 
 // join merges commits in the order given.
 func (f *Finder) join(ctx context.Context, commits []*history.Commit) (Version, error) {
-	m, err := f.start(ctx, f, commits[0])
+	m, err := f.start(ctx, commits[0])
 	if err != nil {
 		return Version{}, err
 	}

@@ -74,11 +74,11 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if !slices.ContainsFunc(m.Commits[record.Ours], decides) {
 		return nil
 	}
-	theirs, err := m.answersIn(m.Commits[record.Theirs], nil)
+	theirs, err := m.answersIn(m.Commits[record.Theirs])
 	if len(theirs) == 0 || err != nil {
 		return err
 	}
-	ours, err := m.answersIn(m.Commits[record.Ours], theirs)
+	ours, err := m.answersIn(m.Commits[record.Ours])
 	if err != nil {
 		return err
 	}
@@ -179,9 +179,8 @@ func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {
 	return true, nil
 }
 
-// answersIn returns the answers that one side gave in some commits, in the terms of the base. Given the other side's, it
-// leaves out those that can't meet any of them.
-func (m Merge) answersIn(commits []*history.Commit, other answers) (answers, error) {
+// answersIn returns the answers that one side gave in some commits, in the terms of the base.
+func (m Merge) answersIn(commits []*history.Commit) (answers, error) {
 	catalog, err := m.Base.Catalog(m.Graph)
 	if err != nil {
 		return nil, err
@@ -193,9 +192,7 @@ func (m Merge) answersIn(commits []*history.Commit, other answers) (answers, err
 			return nil, err
 		}
 		for at, list := range own {
-			if other == nil || at.key == "" || other[at] != nil || other[spot{name: at.name}] != nil {
-				all[at] = append(all[at], list...)
-			}
+			all[at] = append(all[at], list...)
 		}
 	}
 	return all, nil
