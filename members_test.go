@@ -772,3 +772,15 @@ func TestWhatMainHeldOrRejectedPassesNoRuleOnAnotherBranch(t *testing.T) {
 		mallory.waits("", "")
 	}
 }
+
+func TestRejectingSomebodysFirstSyncDoesNotShutThemOut(t *testing.T) {
+	g := newGuild(t, map[string]string{"hold": "backlog"})
+	ana := must(g.tryJoin(g.invite(anaName)))
+	branch := ana.waits("UPDATE sites SET v = 'Exe'", "locked")
+	must(g.carla.db.Reject(t.Context(), tabletrail.ReviewOptions{Branches: []string{branch}}, "No"))
+	ana.lands(note("before she has heard"))
+	ana.lands(note("afterwards"))
+	g.carla.lands("")
+	g.carla.wantNoWarningsAtAll()
+	g.carla.wantAnswer("SELECT state || (SELECT count(*) FROM notes) FROM trail_members WHERE email LIKE 'ana%'", "active3")
+}

@@ -70,5 +70,4 @@ Most seeds with a second branch or a curator failed at first. These were the pro
 - **The merge that joins a backlog to its held rows was taken for forged** by whoever judged it later. It now passes if it comes out alike when made again.
 - **Work that `main` had held or rejected passed every rule on another branch**, since it was among `main`'s ancestors.
 - **A review of another branch went by that branch's own members**, which may lack a revocation.
-
-A rejection also turns down the commit by which a laptop joined, which the ledger can't express. So in seeds with rules or rejections, laptops are admitted from the start.
+- **Rejecting somebody's first sync turned down their joining too**, so the work that they had done meanwhile waited as a stranger's. That commit now still counts.

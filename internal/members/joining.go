@@ -44,6 +44,13 @@ func (p Person) HasJoined(row Row) bool {
 	return found && listed.Invitation == row.Invitation
 }
 
+func (p Person) hasUnusedInvitation() bool {
+	return slices.ContainsFunc(p, func(invitation Row) bool {
+		isUsed := slices.ContainsFunc(p, func(row Row) bool { return row.Invitation == invitation.Key })
+		return invitation.Kind == Invitation && !invitation.Revoked && !isUsed
+	})
+}
+
 // CheckJoin returns why a row that Join returned may not be added to the person's, or nil.
 func (p Person) CheckJoin(row Row) error {
 	invitation, found := p.Row(row.Invitation)

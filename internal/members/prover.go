@@ -179,6 +179,7 @@ func (p *Prover) ProvesName(r Roster, c *history.Commit) (bool, error) {
 // A Gate judges some commits that arrive together, by the members that the survey had before them.
 type Gate struct {
 	*Prover
+	ctx    context.Context
 	roster Roster
 	// people has the rows of those who have been asked about, with what they have joined with among the commits.
 	people map[string]Person
@@ -188,7 +189,7 @@ type Gate struct {
 
 // Gate returns the gate for some commits, which are given oldest first.
 func (p *Prover) Gate(ctx context.Context, r Roster, commits []*history.Commit) (*Gate, error) {
-	gate := &Gate{Prover: p, roster: r, people: map[string]Person{}, joins: map[chunk.Hash]error{}}
+	gate := &Gate{Prover: p, ctx: ctx, roster: r, people: map[string]Person{}, joins: map[chunk.Hash]error{}}
 	for _, c := range commits {
 		row, joins, err := JoinedBy(ctx, p.graph, c)
 		if joins && err == nil {
@@ -230,12 +231,12 @@ func (g *Gate) LetsJoin(c *history.Commit) bool {
 // Doubt returns why a commit can't pass for its author's, as in "work of Ana <ana@example.org> from a laptop that is
 // revoked". It is empty if a key that may sign for them made it.
 func (g *Gate) Doubt(c *history.Commit) (string, error) {
-	person, err := g.person(Address(c.Author))
-	if err != nil {
-		return "", err
+	person, proof, err := g.byValidKey(c)
+	if proof.Key == "" && err == nil && person.hasUnusedInvitation() {
+		if err = g.joinEarlier(c); err == nil {
+			person, proof, err = g.byValidKey(c)
+		}
 	}
-	valid := slices.DeleteFunc(person.keys(), func(key signature.Key) bool { return !person.MaySign(key) })
-	proof, err := g.By(c, valid...)
 	switch {
 	case err != nil:
 		return "", err
@@ -246,6 +247,37 @@ func (g *Gate) Doubt(c *history.Commit) (string, error) {
 		return fmt.Sprintf("work of %s under the name %q, which is not theirs", Address(c.Author), Name(c.Author)), err
 	}
 	return "", nil
+}
+
+func (g *Gate) byValidKey(c *history.Commit) (Person, Proof, error) {
+	person, err := g.person(Address(c.Author))
+	if err != nil {
+		return nil, Proof{}, err
+	}
+	valid := slices.DeleteFunc(person.keys(), func(key signature.Key) bool { return !person.MaySign(key) })
+	proof, err := g.By(c, valid...)
+	return person, proof, err
+}
+
+// joinEarlier heeds the commits by which an author joined before the ones that are judged. A curator who turned down
+// their first sync has turned those down too, and didn't mean to shut them out: revoking does that.
+func (g *Gate) joinEarlier(c *history.Commit) error {
+	for earlier, err := range g.graph.LogOf(history.Tagged(history.TagJoins), c) {
+		if err != nil {
+			return err
+		}
+		if _, heeded := g.joins[earlier.Hash]; heeded || Address(earlier.Author) != Address(c.Author) {
+			continue
+		}
+		row, joins, err := JoinedBy(g.ctx, g.graph, earlier)
+		if joins && err == nil {
+			err = g.join(earlier, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // explain says what is known of a commit that none of its author's valid keys made.

@@ -91,7 +91,6 @@ func Chaos(t *testing.T, seed uint64, variant Variant, log io.Writer) Result {
 	}
 	parts := drawParts(seed, variant)
 	config.Rules = parts.rules
-	config.Admitted = parts.rules || parts.rejections
 	config.TakesSides = variant.Curated
 	return Run(t, config, func(w *World) {
 		c := &chaos{

@@ -87,7 +87,7 @@ func (w *World) firstTables(ctx context.Context, data table.Snapshot) table.Snap
 		data = withRules(ctx, data)
 	}
 	if w.Proved {
-		data = w.withMembers(ctx, data)
+		data = withMembers(ctx, data)
 	}
 	return data
 }

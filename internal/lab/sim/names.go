@@ -41,16 +41,12 @@ func invitee(laptop int64, curates bool) string {
 var invitationKeys, laptopKeys = keysFor("invitation"), keysFor("laptop")
 
 // withMembers lists each laptop twice, since it may be a curator's or not.
-func (w *World) withMembers(ctx context.Context, data table.Snapshot) table.Snapshot {
-	keys, kind := invitationKeys, members.Invitation
-	if w.Admitted {
-		keys, kind = laptopKeys, members.Admitted
-	}
+func withMembers(ctx context.Context, data table.Snapshot) table.Snapshot {
 	var rows []members.Row
-	for laptop, key := range keys {
+	for laptop, key := range invitationKeys {
 		for _, curates := range []bool{false, true} {
 			person := invitee(int64(laptop), curates)
-			rows = append(rows, members.Row{Address: members.Address(person), Key: signature.KeyOf(key), Name: members.Name(person), Kind: kind})
+			rows = append(rows, members.Row{Address: members.Address(person), Key: signature.KeyOf(key), Name: members.Name(person), Kind: members.Invitation})
 		}
 	}
 	data = must.Get(members.Put(ctx, data, rows...))

@@ -49,8 +49,6 @@ type Config struct {
 	Photos bool
 	// Proved has names proved, and all laptops sign.
 	Proved bool
-	// Admitted has their keys listed from the start. Otherwise each joins, which a rejection would turn down too.
-	Admitted bool
 	// Large leaves the tables of commits to be checked by Audit, since checking each costs as much as its history.
 	Large bool
 	// MergeCost is the time charged to a lander for each request that it decides, and BuildCost the time charged
