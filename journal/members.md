@@ -67,7 +67,7 @@ Most seeds with a second branch or a curator failed at first. These were the pro
 
 - **Somebody who worked only on another branch waited from their second sync on.** Their laptop was listed there, and only `main`'s members counted. A laptop that a branch lists now counts there, if an invitation that is unused on `main` vouches for it.
 - **A lander that had sent no work yet made everybody warn**, if it split another's sync. Its split now passes if it only puts rows back. Making the split again was the other option, but that depends on the program's version and on what else waited then.
-- **The merge that joins a backlog to its held rows was taken for forged** by whoever judged it later. It now passes if it comes out alike when made again.
+- **The merge that joins a backlog to its held rows was taken for forged** by whoever judged it later. So was the merge of a lander on a stick whom `main` didn't list. Both now pass if they come out alike when made again.
 - **Work that `main` had held or rejected passed every rule on another branch**, since it was among `main`'s ancestors.
 - **A review of another branch went by that branch's own members**, which may lack a revocation.
 - **Rejecting somebody's first sync turned down their joining too**, so the work that they had done meanwhile waited as a stranger's. That commit now still counts.

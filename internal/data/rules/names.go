@@ -116,19 +116,28 @@ func (r Rules) firstDoubt(ctx context.Context, g *history.Graph, gate *members.G
 		if len(c.Parents) == 0 {
 			return "has the history of another survey", nil
 		}
-		saysNothing, err := members.RepeatsItsWork(g, c)
-		if IsRejoining(c) && err == nil {
-			saysNothing, err = ComesOutAlike(ctx, g, c, nil)
-		}
-		doubt := ""
-		if !saysNothing && err == nil {
-			doubt, err = gate.Doubt(c)
-		}
+		doubt, err := doubtOf(ctx, g, gate, c)
 		if doubt != "" || err != nil {
 			return "has " + doubt, err
 		}
 	}
 	return "", nil
+}
+
+// doubtOf is Gate.Doubt, but passes the commits that say nothing of their own. Anybody may have made those, as whoever
+// merges a crew's work on a stick does.
+func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *history.Commit) (string, error) {
+	if repeats, err := members.RepeatsItsWork(g, c); repeats || err != nil {
+		return "", err
+	}
+	doubt, err := gate.Doubt(c)
+	if doubt == "" || err != nil || !c.IsLanders() && !IsRejoining(c) {
+		return doubt, err
+	}
+	if alike, err := ComesOutAlike(ctx, g, c, nil); alike || err != nil {
+		return "", err
+	}
+	return doubt, nil
 }
 
 // Vouched returns those of some commits that a curator, whose key proves it, has taken in or turned down by a review
