@@ -129,6 +129,9 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 	if l.change, err = input.Changes(ctx, l.graph); err != nil {
 		return err
 	}
+	if err := l.addRehomed(ctx, input); err != nil {
+		return err
+	}
 	if l.work, err = l.graph.WorkIn(input.Brought); err != nil {
 		return err
 	}
