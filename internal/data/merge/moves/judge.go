@@ -268,6 +268,7 @@ func (r *row) joinFormerParents() (news bool) {
 		if p != nil && r.isTangled() && p.passed && (!p.has(Ours) || !p.has(Theirs)) {
 			news = p.tangle() || news
 			news = join(p, r) || news
+			p.cause = true // so that it is listed, even if neither side has it
 		}
 	}
 	return news

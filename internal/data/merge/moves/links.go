@@ -26,6 +26,8 @@ type link struct {
 	// holders the tracked parents. Both are by Link.AsParent.
 	passed  [3]map[string]*passedValue
 	holders [3]map[string]*row
+	// hasUnknown says that the base doesn't know the values of one of those.
+	hasUnknown bool
 	// scanned is one more than the number of the parent's chains when their children were last gone through.
 	scanned int
 	// searched has the values whose children have been looked up.

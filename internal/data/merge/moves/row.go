@@ -264,7 +264,9 @@ func (l *link) listHolders() {
 			if !p.has(side) || rowops.HasNull(rowops.Pick(p.sides[side].values, l.TargetColumns)) {
 				continue
 			}
-			text := l.AsParent(rowops.Pick(p.sides[side].values, l.TargetColumns))
+			values := rowops.Pick(p.sides[side].values, l.TargetColumns)
+			l.hasUnknown = l.hasUnknown || slices.ContainsFunc(values, rowops.IsUnknown)
+			text := l.AsParent(values)
 			l.holders[side][text] = p
 			if first[text] == nil {
 				first[text] = p

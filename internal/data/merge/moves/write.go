@@ -279,8 +279,21 @@ func (r *row) member() (member record.Member, err error) {
 	for _, side := range allSides {
 		member.Sides[side] = r.spelled(side, r.answer(side))
 	}
+	if r.hadUnknownParent() {
+		member.Sides[Base].Data = rowops.UnknownRow(r.table.Layout)
+	}
 	if member.Sides, err = r.table.unshelveAll(member.Sides); err == nil && !r.has(Ours) {
 		member.Vacated, err = r.ourKey()
 	}
 	return member, err
+}
+
+// hadUnknownParent reports whether the base's version of a row may refer to one whose values the base doesn't know.
+func (r *row) hadUnknownParent() bool {
+	for n, l := range r.table.links {
+		if r.has(Base) && l.hasUnknown && r.sides[Base].parents[n] == nil && !rowops.HasNull(rowops.Pick(r.sides[Base].values, l.ChildColumns)) {
+			return true
+		}
+	}
+	return false
 }
