@@ -64,8 +64,6 @@ type source struct {
 	rekeyed map[table.ID]*table.Layout
 	// twins has, by the base's table and key, the rows that both sides may have taken from one file.
 	twins map[table.ID]map[string]bool
-	// movesBefore is the tree of moves that ours had when it was merged in.
-	movesBefore chunk.Hash
 	// withdraws says that theirs is a revert which was made for this merge.
 	withdraws bool
 }

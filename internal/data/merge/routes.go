@@ -16,7 +16,6 @@ func (s *step) findRoutes(ctx context.Context) (err error) {
 	if roots[Ours], err = s.editor.Moves(ctx); err != nil {
 		return err
 	}
-	s.movesBefore = roots[Ours]
 	var at [3]moves.Position
 	for side := range at {
 		if at[side], err = moves.At(s.graph, commits[side], roots[side]); err != nil {

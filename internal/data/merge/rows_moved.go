@@ -11,7 +11,6 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -20,15 +19,6 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 	in := moves.Input{Graph: s.graph, Merged: s.merged, Routes: s.routes, Commits: s.commitsOf, Log: s.logOf, Clash: s.clash, Trying: s.trying}
 	in.Undoes = s.base.Commit != nil && s.theirs.Commit != nil && s.theirs.Commit.Height < s.base.Commit.Height
 	in.IsLong[Ours] = s.oursIsLong()
-	in.Earlier = func() (roots []chunk.Hash) {
-		for _, src := range s.sources {
-			roots = append(roots, src.movesBefore)
-		}
-		return slices.Compact(roots)
-	}
-	if s.name != "" { // one at a time, each earlier source's moves would be those of a commit
-		in.Routes[Ours] = s.routes[Ours].Via(in.Earlier())
-	}
 	for _, p := range s.plans {
 		if p.moves, err = s.movesTable(ctx, p); err != nil {
 			return err

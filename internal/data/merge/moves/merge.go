@@ -22,8 +22,6 @@ type Input struct {
 	Tables []*Table
 	// Routes lead from the base to each side.
 	Routes [3]*Route
-	// Earlier returns the trees of moves that ours had after each earlier source. They stand for the commits not made.
-	Earlier func() []chunk.Hash
 	// Commits returns the commits that a side has and the base lacks, oldest first. It may leave out those that
 	// don't pass a filter.
 	Commits func(Side, history.Filter) ([]*history.Commit, error)

@@ -134,11 +134,6 @@ func (m *merger) allMoves(side Side) (*Route, error) {
 	for _, c := range commits {
 		m.all[side].addCommit(c, false)
 	}
-	if side == Ours {
-		for _, root := range m.Earlier() {
-			m.all[side].add(root, false)
-		}
-	}
 	return m.all[side], nil
 }
 

@@ -40,8 +40,6 @@ type stage struct {
 	root chunk.Hash
 	// undone says that the moves are played backwards.
 	undone bool
-	// passed says that they were made and taken back again. They touch their keys, and move no row.
-	passed bool
 	// catalog is the hash of the commit's, or of the one from which uncommitted work started. It may be zero.
 	catalog chunk.Hash
 }
@@ -125,17 +123,6 @@ func commitBeforeMoves(g *history.Graph, c *history.Commit) (*history.Commit, er
 // Then returns the route that goes along r, and on along next.
 func (r *Route) Then(next *Route) *Route {
 	return &Route{env: r.env, stages: slices.Concat(r.stages, next.stages)}
-}
-
-// Via returns the route that also passes through the states which some trees of moves lead to.
-func (r *Route) Via(roots []chunk.Hash) *Route {
-	via := r.Then(&Route{})
-	for _, root := range roots {
-		if !root.IsZero() {
-			via.stages = append(via.stages, stage{root: root, passed: true})
-		}
-	}
-	return via
 }
 
 // Reversed returns the route that leads back.

@@ -63,13 +63,12 @@ func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error)
 		return nil, nil
 	}
 	slices.SortStableFunc(legs, func(a, b leg) int { return cmp.Compare(a.stage, b.stage) })
-	t := &Trail{mentioned: map[string]bool{}}
+	t := &Trail{legs: legs, mentioned: map[string]bool{}}
 	for _, l := range legs {
 		if err := t.list(l); err != nil {
 			return nil, err
 		}
 	}
-	t.legs = slices.DeleteFunc(legs, func(l leg) bool { return r.stages[l.stage].passed })
 	return t, nil
 }
 
