@@ -1,0 +1,106 @@
+== an edit of a row that an answer removed doesn't reach the row that came back
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'theirs'
+theirs: UPDATE sites SET n = n + 3 WHERE id = 1
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM sites => 1,ford,3 / 2,marsh,0
+
+== a child of a row that an answer removed doesn't go to the row that came back
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'theirs'
+theirs: INSERT INTO samples VALUES ('S2', 1)
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT name, (SELECT count(*) FROM samples) FROM sites WHERE id = 1 => old weir,0
+
+== a row outside an answered tangle merges
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'theirs'
+theirs: UPDATE sites SET name = 'fen' WHERE id = 2
+conflicts:
+want: SELECT name FROM sites => old weir / fen
+
+== additions go on adding up after a tangle is turned down
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+ours: UPDATE sites SET n = n + 4 WHERE id = 1
+theirs: UPDATE sites SET n = n + 3 WHERE id = 1
+conflicts:
+want: SELECT * FROM sites => 1,ford,7 / 2,marsh,0
+
+== two curators answer a tangle alike
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'theirs'
+theirs merges ben: UPDATE trail_conflicts SET take = 'theirs'
+conflicts:
+want: SELECT name FROM sites => old weir / marsh
+
+== two curators answer a tangle differently
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ours: DELETE FROM sites WHERE id = 1
+ours: INSERT INTO sites VALUES (1, 'ford', 0)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'theirs'
+theirs merges ben: UPDATE trail_conflicts SET take = 'ours'
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT name FROM sites => ford / marsh
+
+== two curators differ about a row that they know by different keys
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+ben: UPDATE sites SET name = 'old weir' WHERE id = 1
+ana: UPDATE sites SET id = 3 WHERE id = 1
+cy marks ana:
+cy: UPDATE sites SET n = n + 1 WHERE id = 3
+ana: DELETE FROM sites WHERE id = 3
+ours marks ana:
+theirs marks ana:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+conflicts: tangle,sites,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT name FROM sites => marsh
+
+== a new child of a deleted row whose own parent has moved
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO sites VALUES (1, 'weir', 0), (2, 'marsh', 0);
+  CREATE TABLE samples (label TEXT PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE)
+main: INSERT INTO samples VALUES ('S1', 1); CREATE TABLE jars (id INTEGER PRIMARY KEY, sample TEXT REFERENCES samples)
+ours: DELETE FROM samples; UPDATE sites SET id = 3 WHERE id = 1
+theirs: INSERT INTO jars VALUES (9, 'S1')
+conflicts: tangle,samples,["S1"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT label, site FROM samples JOIN jars ON sample = label => S1,3
