@@ -3,7 +3,6 @@ package merge
 import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 )
 
@@ -21,7 +20,7 @@ func (s *step) findKnots(side Side) error {
 		if !ok || toMerged.From(knot.Table) == nil {
 			continue
 		}
-		idle, err := s.isIdle(knot.Answer)
+		idle, err := knot.IsIdle(s.graph, s.graph.Ancestry(s.bases...))
 		if err != nil {
 			return err
 		}
@@ -31,15 +30,6 @@ func (s *step) findKnots(side Side) error {
 		}
 	}
 	return nil
-}
-
-// isIdle reports whether an answer kept ours against work that the base lacks. Seen from the base, nothing has happened.
-func (s *step) isIdle(answer record.Resolution) (bool, error) {
-	if rowops.TextOf(answer.Values[record.TakeColumn]) != Ours.String() {
-		return false, nil
-	}
-	theirs, err := s.graph.Ancestry(s.bases...).Find(answer.TheirCommit)
-	return theirs == nil, err
 }
 
 // knotsOf returns the knots of a side's commits.

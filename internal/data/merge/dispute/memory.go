@@ -1,6 +1,9 @@
 package dispute
 
-import "tabletrail/internal/storage/chunk"
+import (
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/storage/chunk"
+)
 
 // A Memory keeps what merges have worked out about commits, which never changes. A split merges one backlog several
 // times, and all sources of a merge meet the same decisions. Its zero value is empty. It is not safe for concurrent use.
@@ -11,6 +14,8 @@ type Memory struct {
 	shown map[[2]chunk.Hash]bool
 	// unheard says whether the first commit has work that the second writes again, and has not heard of that split.
 	unheard map[[2]chunk.Hash]bool
+	// movers has what moversBehind returns.
+	movers map[chunk.Hash][]*history.Commit
 	// behind is by the commit that writes held rows again.
 	behind map[chunk.Hash]*HeldWork
 }

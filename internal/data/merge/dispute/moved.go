@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Two answers may be about one row, and know it by different keys. So they also meet if any moves connect their keys,
@@ -23,63 +22,58 @@ type chain struct {
 
 // markMoved marks where answers meet in that way.
 func (m Merge) markMoved(ctx context.Context, ours, theirs answers) error {
-	ties, err := m.movesAround(ours, theirs)
-	if ties == nil || err != nil {
+	movers, err := m.moversAround()
+	if len(movers) == 0 || err != nil {
 		return err
 	}
-	finder := chainFinder{ties: ties, trails: map[*table.Layout]*moves.Trail{}, chains: map[spot]*chain{}}
-	if err := cmp.Or(finder.add(record.Ours, ours), finder.add(record.Theirs, theirs)); err != nil {
-		return err
+	finder := chainFinder{ties: moves.Through(m.Graph, movers), trails: map[*table.Layout]*moves.Trail{}, chains: map[spot]*chain{}}
+	err = cmp.Or(finder.add(record.Ours, ours), finder.add(record.Theirs, theirs))
+	for i := 0; i < len(finder.all) && err == nil; i++ {
+		err = m.markChain(ctx, finder.all[i])
 	}
-	for _, c := range finder.all {
-		if err := m.markChain(ctx, c); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-// movesAround returns the moves that some side of some answer lacked, or nil if there are none.
-func (m Merge) movesAround(sides ...answers) (*moves.Route, error) {
-	heads := []*history.Commit{m.Heads[record.Ours], m.Heads[record.Theirs]}
-	if heads[0].Movers()+heads[1].Movers() == 0 {
+// moversAround returns the commits with moves that one side lacks, or that one side of a decision lacked.
+func (m Merge) moversAround() (movers []*history.Commit, err error) {
+	if m.Heads[record.Ours].Movers()+m.Heads[record.Theirs].Movers() == 0 {
 		return nil, nil
 	}
-	parents := [][]*history.Commit{heads[:1], heads[1:]}
-	merged := m.Graph.Ancestry(heads...)
-	for h := range sidesOf(sides) {
-		parent, err := merged.Find(h)
+	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
+		own, err := m.Own(side, history.Moving())
 		if err != nil {
 			return nil, err
 		}
-		if parent != nil {
-			parents = append(parents, []*history.Commit{parent})
+		movers = append(movers, own...)
+		for _, c := range m.Commits[side] {
+			older, err := remember(&m.Memory.movers, c.Hash, func() ([]*history.Commit, error) { return moversBehind(m.Graph, c) })
+			if err != nil {
+				return nil, err
+			}
+			movers = append(movers, older...)
 		}
 	}
-	common, err := m.Graph.Common(parents...)
+	return history.Union(slices.DeleteFunc(movers, func(c *history.Commit) bool { return c.Fields.Moves().IsZero() })), nil
+}
+
+// moversBehind returns, for a commit that decides, those that may have moves and that not all its parents have.
+func moversBehind(g *history.Graph, c *history.Commit) ([]*history.Commit, error) {
+	if c.Resolutions.IsZero() {
+		return nil, nil
+	}
+	var parents [][]*history.Commit
+	for _, h := range c.Parents {
+		parent, err := g.Load(h)
+		if err != nil {
+			return nil, err
+		}
+		parents = append(parents, []*history.Commit{parent})
+	}
+	common, err := g.Common(parents...)
 	if err != nil {
 		return nil, err
 	}
-	commits, err := common.MissingOf(history.Moving(), heads...)
-	if ties := moves.Through(m.Graph, commits); !ties.IsEmpty() {
-		return ties, err
-	}
-	return nil, err
-}
-
-// sidesOf returns the commits between which some answers chose.
-func sidesOf(sides []answers) map[chunk.Hash]bool {
-	commits := map[chunk.Hash]bool{}
-	for _, all := range sides {
-		for _, list := range all {
-			for _, p := range list {
-				commits[p.Answer.TheirCommit] = true
-				commits[p.Commit.Parents[0]] = true
-			}
-		}
-	}
-	delete(commits, chunk.Hash{})
-	return commits
+	return common.MissingOf(history.Moving(), c)
 }
 
 // A chainFinder sorts answers into chains. It leaves out those about keys that no move touches.

@@ -2,7 +2,6 @@ package moves
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
@@ -208,29 +207,9 @@ func (r *row) ourKey() (key []byte, err error) {
 	return key, nil
 }
 
-// keepsReusedKey reports whether theirs has another row under the key that this one started from, and no move says so.
-// Whoever has worked on their row must later see that it has been replaced.
-func (r *row) keepsReusedKey() (bool, error) {
-	key, isMoved := r.sides[Ours].Key, r.table.isMoved
-	if r.has(Base) { // our moves would lead from their row to this one
-		key, isMoved = r.sides[Base].Key, r.table.trails[Theirs].Touches
-	}
-	if other := r.table.slots[string(key)].holders[Theirs]; other == nil || other == r {
-		return false, nil
-	}
-	moved, errMoved := isMoved(key)
-	origin, err := r.table.trails[Theirs].Came(key) // a split's second commit replaces a row that its backlog simply added
-	return !moved || origin == nil, errors.Join(errMoved, err)
-}
-
 // appendMove appends the change that leads from ours to a row under its merged key, if any is needed.
 func (r *row) appendMove(changes []table.KeyChange, key []byte) ([]table.KeyChange, error) {
 	from, err := r.ourKey()
-	if r.isTangled() && bytes.Equal(from, key) {
-		if unrecorded, err := r.keepsReusedKey(); unrecorded || err != nil {
-			return append(changes, table.Replacement(key)), err
-		}
-	}
 	switch {
 	case bytes.Equal(from, key) || err != nil:
 		return changes, err

@@ -89,7 +89,7 @@ ours marks ana:
 theirs marks ana:
 ours merges ben: UPDATE trail_conflicts SET take = 'ours'
 theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
-conflicts: tangle,sites,[1],-
+conflicts: delete,sites,[3],-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
 want: SELECT name FROM sites => marsh
