@@ -118,7 +118,7 @@ func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
 		err := row.Reset(cursor.Key(), cursor.Value())
 		if err == nil && !rowops.Fits(row.Column(i), l.Columns[i].Type, to, exact) {
-			c := &record.Conflict{Kind: record.Schema, Table: now, Key: cursor.Key(), Column: i, Source: len(o.Sources) - 1}
+			c := &record.Conflict{Kind: record.Schema, Table: now, Key: cursor.Key(), Column: i, Source: o.lastSource()}
 			c.Sides[Ours].Data = row.Raw(i)
 			err = o.replaceMismatch(c, from)
 		} else if err == nil && to.Kind == value.KindText {

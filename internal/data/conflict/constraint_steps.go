@@ -207,7 +207,7 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 		if err != nil {
 			return err
 		}
-		return e.nameTable(ctx, parent, there.Name, 0, Ours) // no table has the name
+		return e.nameTable(ctx, parent, there.Name, Ours) // no table has the name
 	}
 	if rows, _ := e.from.table(parent); rows != nil {
 		own := schemaops.RulesOf(parent.Schema)

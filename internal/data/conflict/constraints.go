@@ -29,11 +29,7 @@ type pendingChange struct {
 
 // enforce settles a conflict over a constraint by taking a side.
 func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) error {
-	source := stored.Source
-	if side == Ours && stored.Revision > 0 {
-		source = 0 // the sources have different ideas of ours, and this could go round in circles
-	}
-	from, err := o.side(ctx, source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return err
 	}
@@ -62,14 +58,8 @@ func (e *enforcer) attempt(ctx context.Context, v *table.Violation, side Side) (
 	if err := e.follow(ctx); err != nil {
 		return false, err
 	}
-	first, err := e.side(ctx, 0, Ours)
 	switch {
-	case err != nil:
-		return false, err
 	case e.steps > steps:
-		return true, nil
-	case side == Ours && e.from != first:
-		e.from = first // ours with the earlier sources in it breaks the constraint too
 		return true, nil
 	case side == Base:
 		return false, nil // a virtual base need not be valid

@@ -23,7 +23,7 @@ func (o *Open) addBrokenDefinitions(ctx context.Context) error {
 			excused, err = o.conflicts.ListsOrphans(c)
 		}
 		if err == nil && !excused {
-			err = o.addBrokenDefinition(ctx, c, len(o.Sources)-1)
+			err = o.addBrokenDefinition(ctx, c)
 		}
 		if err != nil {
 			return err
@@ -33,10 +33,10 @@ func (o *Open) addBrokenDefinitions(ctx context.Context) error {
 }
 
 // addBrokenDefinition adds the conflict over a broken definition, unless a side has that broken too.
-func (o *Open) addBrokenDefinition(ctx context.Context, c *record.Conflict, source int) error {
+func (o *Open) addBrokenDefinition(ctx context.Context, c *record.Conflict) error {
 	var catalogs [3]*table.Catalog
 	for side := range catalogs {
-		version, err := o.side(ctx, source, Side(side))
+		version, err := o.side(ctx, Side(side))
 		if err != nil {
 			return err
 		}
@@ -45,7 +45,7 @@ func (o *Open) addBrokenDefinition(ctx context.Context, c *record.Conflict, sour
 	if excused, err := record.BrokenAlready(o.graph.Env, c, o.editor.Catalog(), catalogs[Ours:]...); excused || err != nil {
 		return err
 	}
-	c.Source = source
+	c.Source = o.lastSource()
 	c.ShowDefinitions(catalogs)
 	return o.conflicts.Add(c)
 }
@@ -56,7 +56,7 @@ func (o *Open) keepBrokenLink(ctx context.Context, orphan *record.Conflict) erro
 	if link == nil || link.Broken == nil {
 		return nil
 	}
-	return o.addBrokenDefinition(ctx, record.ForBrokenLink(link), orphan.Source)
+	return o.addBrokenDefinition(ctx, record.ForBrokenLink(link))
 }
 
 // repairDefinition settles a conflict over a broken definition by taking a side.
@@ -67,7 +67,7 @@ func (o *Open) repairDefinition(ctx context.Context, c *record.Conflict, side Si
 	if err := o.conflicts.Remove(c); err != nil {
 		return err
 	}
-	from, err := o.side(ctx, c.Source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return err
 	}

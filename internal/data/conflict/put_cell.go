@@ -136,7 +136,7 @@ func (o *Open) layoutForCell(ctx context.Context, c *record.Conflict, side Side,
 	if _, mismatch := current.Coerce(v); mismatch == nil && c.Kind != record.Schema || table.BecomesFile(v, current) {
 		return l, nil
 	}
-	from, err := o.side(ctx, c.Source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func (o *Open) layoutForCell(ctx context.Context, c *record.Conflict, side Side,
 // lostRow is for a cell that is decided after its row has gone. It returns the row as it was when the merge opened, or
 // nil if the chosen side has no such row either.
 func (o *Open) lostRow(ctx context.Context, c *record.Conflict, l *table.Layout, side Side) ([]value.Value, error) {
-	from, err := o.side(ctx, c.Source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +228,7 @@ func (o *Open) makeRoom(ctx context.Context, c *record.Conflict, side Side, row 
 			return nil, err
 		}
 		other, ok := stored.In(o.toCurrent)
-		if !ok || !other.InCell() || other.Source != c.Source || rowops.FitsInRow(c.Table, row) {
+		if !ok || !other.InCell() || rowops.FitsInRow(c.Table, row) {
 			continue
 		}
 		shorter := other.Sides[side].Data

@@ -48,7 +48,7 @@ func (o *Open) putView(ctx context.Context, c *record.Conflict, side Side, v *ta
 	if v == nil {
 		return o.dropView(ctx, c.Subject)
 	}
-	if err := o.vacateTable(ctx, v.Name, c.Source, side); err != nil {
+	if err := o.vacateTable(ctx, v.Name, side); err != nil {
 		return err
 	}
 	v.SQL, _ = schemaops.NewRenaming(o.opened.Catalog, schemaops.SchemasOf(o.editor.Catalog())).SQL(v.SQL)
@@ -117,7 +117,7 @@ func (o *Open) takeFamily(ctx context.Context, c *record.Conflict, side Side) er
 		return slices.ContainsFunc(child.ForeignKeys, func(fk table.ForeignKey) bool { return table.Fold(fk.Parent) == table.Fold(parent.Name) })
 	}
 	for other, err := range o.conflicts.All(nil) {
-		if err == nil && other.Source == c.Source && other.Aspects&record.OfWhole != 0 && (refersTo(c.Table, other.Table) || refersTo(other.Table, c.Table)) {
+		if err == nil && other.Aspects&record.OfWhole != 0 && (refersTo(c.Table, other.Table) || refersTo(other.Table, c.Table)) {
 			if other, err = o.conflicts.Get(other.ID); other != nil { // it may have been settled by now
 				err = o.takeFamily(ctx, other, side)
 			}
@@ -137,7 +137,7 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 		return nil
 	case wanted == nil:
 		return o.dropTable(ctx, l)
-	case wanted.Side != Ours || l == nil || c.Aspects&record.OfWhole != 0 && c.Revision > 0:
+	case wanted.Side != Ours || l == nil:
 		version := o.openedVersion()
 		name := c.Table.Name
 		if wanted.Side != Ours {
@@ -156,18 +156,18 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 			return err
 		}
 	}
-	return o.nameTable(ctx, l, wanted.Name, c.Source, side)
+	return o.nameTable(ctx, l, wanted.Name, side)
 }
 
 // nameTable renames a table. Another that has the name is first put as the side has it.
-func (o *Open) nameTable(ctx context.Context, l *table.Layout, name string, source int, side Side) (err error) {
+func (o *Open) nameTable(ctx context.Context, l *table.Layout, name string, side Side) (err error) {
 	if l.Name == name {
 		return nil
 	}
 	if l, err = o.alter(ctx, l, func(s *table.Schema) { s.Name = schemaops.SpareName(s.ID) }); err != nil {
 		return err
 	}
-	if err := o.vacateTable(ctx, name, source, side); err != nil {
+	if err := o.vacateTable(ctx, name, side); err != nil {
 		return err
 	}
 	_, err = o.alter(ctx, o.currentTable(l), func(s *table.Schema) { s.Name = name })
@@ -176,12 +176,12 @@ func (o *Open) nameTable(ctx context.Context, l *table.Layout, name string, sour
 
 // vacateTable frees a name: the table that has it gets the name that the side has for it, or goes if the side lacks it.
 // A view of that name goes.
-func (o *Open) vacateTable(ctx context.Context, name string, source int, side Side) error {
+func (o *Open) vacateTable(ctx context.Context, name string, side Side) error {
 	holder := o.editor.Catalog().Position(name)
 	if holder < 0 {
 		return o.dropView(ctx, name)
 	}
-	from, err := o.side(ctx, source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return err
 	}
@@ -190,7 +190,7 @@ func (o *Open) vacateTable(ctx context.Context, name string, source int, side Si
 	if there < 0 || there == from.data.Catalog.Position(name) {
 		return o.dropTable(ctx, l)
 	}
-	return o.nameTable(ctx, l, from.data.Catalog.Tables[there].Name, source, side)
+	return o.nameTable(ctx, l, from.data.Catalog.Tables[there].Name, side)
 }
 
 // defineColumn puts the aspects of a column that clash as a side has them. If wanted is nil, it drops the column.
@@ -203,7 +203,7 @@ func (o *Open) defineColumn(ctx context.Context, c *record.Conflict, side Side, 
 	if wanted == nil {
 		return o.dropColumn(ctx, l, i)
 	}
-	from, err := o.side(ctx, c.Source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (o *Open) defineColumn(ctx context.Context, c *record.Conflict, side Side, 
 // putAttributes gives column i the wanted collation and default, where those clash, and the values that go with them.
 // It returns the table's new layout.
 func (o *Open) putAttributes(ctx context.Context, c *record.Conflict, side Side, l *table.Layout, i int, wanted *table.Column) (*table.Layout, error) {
-	from, err := o.side(ctx, c.Source, side)
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 			return err
 		}
 	}
-	_, err = o.place(ctx, placements, o.typesOf(ctx, c.Source, chosen.side))
+	_, err = o.place(ctx, placements, o.typesOf(ctx, chosen.side))
 	return err
 }
 
@@ -120,11 +120,11 @@ func (o *Open) targetsAmong(members []record.Member, side Side) (map[target]int,
 }
 
 // typesOf returns a function that returns a reader of a side if a row of its needs that side's types, and otherwise nil.
-func (o *Open) typesOf(ctx context.Context, source int, side Side) func(*table.Layout, []value.Value) (*versionReader, error) {
+func (o *Open) typesOf(ctx context.Context, side Side) func(*table.Layout, []value.Value) (*versionReader, error) {
 	return func(l *table.Layout, row []value.Value) (*versionReader, error) {
 		for i, v := range row {
 			if _, err := l.Columns[i].Type.Coerce(v); err != nil || rowops.LosesMeaning(v, l.Columns[i].Type) {
-				return o.side(ctx, source, side)
+				return o.side(ctx, side)
 			}
 		}
 		return nil, nil

@@ -105,7 +105,7 @@ func (o *Open) recheckMended(ctx context.Context) error {
 
 // addBroken records a constraint that the change to some row broke.
 func (o *Open) addBroken(ctx context.Context, c *record.Conflict) error {
-	c.Source = len(o.Sources) - 1
+	c.Source = o.lastSource()
 	c.Revision = min(o.mended.Count(), 1)
 	if err := o.fillSides(ctx, c, Base, Ours, Theirs); err != nil {
 		return err

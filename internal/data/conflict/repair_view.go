@@ -68,7 +68,7 @@ func (r *viewRepairer) putColumns(ctx context.Context, theirs *table.Layout) err
 		if err != nil {
 			return err
 		}
-		return r.nameTable(ctx, l, theirs.Name, r.conflict.Source, r.side)
+		return r.nameTable(ctx, l, theirs.Name, r.side)
 	}
 	for n, column := range theirs.Columns {
 		l = r.currentTable(l)

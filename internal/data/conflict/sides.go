@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -43,21 +44,14 @@ func (o *Open) openedReader(ctx context.Context) (*versionReader, error) {
 	return o.reader(ctx, o.openedVersion())
 }
 
-// side returns a reader of one side of a source. With several sources, ours includes the earlier ones.
-func (o *Open) side(ctx context.Context, source int, side Side) (*versionReader, error) {
-	src := o.Sources[source]
-	switch {
-	case side == Base:
-		return o.reader(ctx, src.Base)
-	case side == Theirs:
-		return o.reader(ctx, src.Theirs)
-	case src.Before != storedVersion{}:
-		return o.reader(ctx, src.Before)
-	case source == 0:
-		return o.reader(ctx, o.Ours)
-	default:
-		return o.openedReader(ctx)
-	}
+// lastSource is the position of the source that answers are carried out against. It is the only one, except for a conflict
+// that was caused by hand in a merge of several. The others are settled in their turns.
+func (o *Open) lastSource() int { return len(o.Sources) - 1 }
+
+// side returns a reader of one side.
+func (o *Open) side(ctx context.Context, side Side) (*versionReader, error) {
+	src := o.Sources[o.lastSource()]
+	return o.reader(ctx, [...]storedVersion{Base: src.Base, Ours: cmp.Or(src.Before, o.Ours), Theirs: src.Theirs}[side])
 }
 
 // table returns the version's rows of a table and a converter from them to l, or nil if it lacks the table.
@@ -116,7 +110,7 @@ func (r *versionReader) column(l *table.Layout, i int) *table.Column {
 // fillSides looks up a conflict's row on these sides.
 func (o *Open) fillSides(ctx context.Context, c *record.Conflict, sides ...Side) error {
 	for _, side := range sides {
-		b, err := o.sideBridge(ctx, c.Source, side)
+		b, err := o.sideBridge(ctx, side)
 		if err == nil {
 			c.Sides[side], err = b.counterpart(c.Table, c.Key)
 		}
@@ -127,9 +121,9 @@ func (o *Open) fillSides(ctx context.Context, c *record.Conflict, sides ...Side)
 	return nil
 }
 
-// sideBridge returns the bridge from one side of a source.
-func (o *Open) sideBridge(ctx context.Context, source int, side Side) (*bridge, error) {
-	from, err := o.side(ctx, source, side)
+// sideBridge returns the bridge from one side.
+func (o *Open) sideBridge(ctx context.Context, side Side) (*bridge, error) {
+	from, err := o.side(ctx, side)
 	if err != nil {
 		return nil, err
 	}

@@ -72,9 +72,6 @@ func (c *Conflict) Place() []byte {
 	return append(place, sum[:subjectSize]...)
 }
 
-// SourceSize is the length of the source's number at the end of an ID.
-const SourceSize = 4
-
 // NewID returns the conflict's key in a ledger. A row breaks a constraint once, whichever sources have a part in it.
 func (c *Conflict) NewID() []byte {
 	if c.Kind.IsConstraint() {
