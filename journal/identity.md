@@ -91,8 +91,6 @@ Three wider rules were tried, and taken back.
 
 ## What is still wrong
 
-- After a table has clashed whole, `ours` can be refused for a child's conflict row. The merge must then be aborted, or the rows mended with SQL.
 - A tangle's decision names only its own table's keys, so a later decision can overrule it.
-- After `theirs` for a whole table, a child may get a `foreign_key` conflict in which `ours` deletes it, though ours had it under another parent.
 - A review of many can differ from one at a time where a table was dropped or clashes whole.
 - [The guide](../docs/keys.md#known-faults) lists four kinds that give no conflict. Most involve a key that passed to another row, and an answer after that.

@@ -220,9 +220,16 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 	if err != nil {
 		return rows, err
 	}
-	changes, err := trail.Changes()
-	if err != nil {
+	changes, errMoves := trail.Changes()
+	reused, err := b.reusedKeys(l)
+	if err := errors.Join(errMoves, err); err != nil {
 		return rows, err
+	}
+	moved := table.KeysOf(changes)
+	for key := range reused {
+		if !moved[key] {
+			changes = append(changes, table.Replacement([]byte(key)))
+		}
 	}
 	return rowops.Rearranged(ctx, rows, changes)
 }
@@ -231,6 +238,14 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {
 		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == l })
+		return nil
+	})
+}
+
+// emptyTable removes all of a table's rows.
+func (o *Open) emptyTable(ctx context.Context, l *table.Layout) error {
+	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {
+		(*tables)[o.editor.Catalog().Position(l.Name)].Rows = rowops.EmptyTree(o.graph.Env)
 		return nil
 	})
 }

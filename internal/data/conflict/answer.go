@@ -230,6 +230,9 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 	r := record.Resolution{Values: append(row.Values, value.Text(how), shown), TheirCommit: o.Sources[c.Source].Theirs.Commit, Absent: row.Absent, Keys: c.Keys()}
 	if c.Kind == record.Rule {
 		r.TheirCommit = o.Sources[c.Source].Head
+	} else if c.Key == nil {
+		r.Object = c.Object()
+		r.Aspects = c.Aspects
 	}
 	o.Logged++
 	o.Reaching = o.Reaching || c.Kind != record.Cell

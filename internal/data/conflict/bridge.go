@@ -89,6 +89,9 @@ func (b *bridge) rowNow(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil || key == nil {
 		return rowops.Row{}, err
 	}
+	if replaced, err := b.isReplaced(l, key); replaced || err != nil {
+		return rowops.Row{}, err
+	}
 	if same, err := b.isUnlinked(l, key); same || err != nil {
 		row, failure := b.open.rowAt(l, key)
 		return row, cmp.Or(err, failure)
@@ -110,7 +113,7 @@ func (b *bridge) isUnlinked(l *table.Layout, key []byte) (bool, error) {
 	if origin, err := t.Came(key); origin != nil || err != nil {
 		return false, err
 	}
-	if data := b.from.version.Data; !data.IsZero() && (data == b.open.Opened || data == b.open.Played) {
+	if b.isOpened() {
 		went, err := t.Went(key)
 		return went == nil, err
 	}
@@ -123,6 +126,9 @@ func (b *bridge) isUnlinked(l *table.Layout, key []byte) (bool, error) {
 func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	t, err := b.trail(l)
 	if err != nil {
+		return rowops.Row{}, err
+	}
+	if replaced, err := b.isReplaced(l, key); replaced || err != nil {
 		return rowops.Row{}, err
 	}
 	same, err := b.isUnlinked(l, key)
@@ -198,9 +204,6 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 	if err != nil {
 		return nil, err
 	}
-	if replaced, err := b.isReplaced(ctx, r.link.Target, key, parent); replaced || err != nil {
-		return nil, cmp.Or(err, b.open.requireNoParent(ctx, r))
-	}
 	_, now, err := rowops.TargetsOf(r.link, rowops.Change{Now: parent})
 	switch {
 	case err != nil:
@@ -214,18 +217,36 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 }
 
 // isReplaced reports whether the working set's row under one of the version's keys is another that was given that key later.
-func (b *bridge) isReplaced(ctx context.Context, l *table.Layout, key []byte, now rowops.Row) (bool, error) {
-	then, err := b.from.row(l, key)
-	if err != nil || now.Data == nil || rowops.Same(then.Data, now.Data) || b.from.version.Commit.IsZero() || b.open.Ours.Commit.IsZero() {
+func (b *bridge) isReplaced(l *table.Layout, key []byte) (bool, error) {
+	then, errThen := b.from.row(l, key)
+	now, errNow := b.open.rowAt(l, key)
+	if err := errors.Join(errThen, errNow); err != nil || then.Data == nil || now.Data == nil || then.Equal(now) {
 		return false, err
 	}
-	since, errSince := b.open.graph.Load(b.from.version.Commit)
+	reused, err := b.reusedKeys(l)
+	return reused[string(key)], err
+}
+
+// reusedKeys returns the keys of a table that were deleted and used again, in commits that the version lacks.
+func (b *bridge) reusedKeys(l *table.Layout) (_ map[string]bool, err error) {
+	start := cmp.Or(b.from.version.Commit, b.from.version.Start)
+	if reused, known := b.from.reused[l]; known || start.IsZero() || b.open.Ours.Commit.IsZero() || b.isOpened() {
+		return reused, nil
+	}
+	since, errSince := b.open.graph.Load(start)
 	ours, errOurs := b.open.graph.Load(b.open.Ours.Commit)
 	parents, err := b.open.loadParents()
 	if err := errors.Join(errSince, errOurs, err); err != nil {
-		return false, err
+		return nil, err
 	}
-	return moves.Reuses(ctx, b.open.graph, since, append(parents, ours), l, key)
+	b.from.reused[l], err = moves.ReusedKeys(context.Background(), b.open.graph, since, append(parents, ours), l)
+	return b.from.reused[l], err
+}
+
+// isOpened reports whether the version is the merged tables themselves.
+func (b *bridge) isOpened() bool {
+	data := b.from.version.Data
+	return !data.IsZero() && (data == b.open.Opened || data == b.open.Played)
 }
 
 // parentOf returns the key of the version's parent for a reference, or nil.

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -125,32 +126,44 @@ func (e *enforcer) put(ctx context.Context, old *table.Layout, key []byte, there
 		return nil
 	}
 	l := e.toCurrent.From(old).To // an earlier put may have changed a type
+	before := e.editor.Clone()
+	placed, err := e.putAlone(ctx, l, key, there, columns)
+	if errors.Is(err, errInTheWay) && e.insists {
+		e.use(before)
+		placed, err = e.makeWay(ctx, e.from, l, key, there)
+	}
+	for _, p := range placed {
+		if !p.Now.Equal(p.Was) {
+			e.steps++
+			e.pending = append(e.pending, pendingChange{p.table, tree.Change{Key: p.Was.Key, Old: p.Was.Data}}, pendingChange{p.table, tree.Change{Key: p.Now.Key}})
+		}
+	}
+	return err
+}
+
+// putAlone is put, but refuses if another row is in the way. It returns what it has placed.
+func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, there bool, columns []int) ([]*placement, error) {
 	b, err := e.bridgeFrom(ctx, e.from)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if slices.ContainsFunc(columns, l.InKey) { // half of each version's key could be another row's
 		columns = slices.Concat(columns, l.KeyColumns)
 	}
 	p := &placement{table: l}
 	if p.Change, err = b.bothVersions(l, key, there); err != nil {
-		return err
+		return nil, err
 	}
 	untouched := func(r reference) bool {
 		return p.Was.Data != nil && !slices.ContainsFunc(r.link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
 	}
 	if p.Now, err = b.restate(ctx, l, p.Now, untouched); err != nil {
-		return err
+		return nil, err
 	}
 	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
-		return err
+		return nil, err
 	}
-	e.steps++
-	placed, err := e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
-	for _, p := range placed {
-		e.pending = append(e.pending, pendingChange{p.table, tree.Change{Key: p.Was.Key, Old: p.Was.Data}}, pendingChange{p.table, tree.Change{Key: p.Now.Key}})
-	}
-	return err
+	return e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
 }
 
 // withColumnsOf returns the row that a change comes to if it changes only these columns, and those only where the new
@@ -197,14 +210,17 @@ func (e *enforcer) putComparisons(ctx context.Context, l *table.Layout, columns 
 	return nil
 }
 
-// repairLink gives a foreign key back the table or the unique index that it refers to. If the version's table is of
-// another shape, the foreign key goes.
+// repairLink gives a foreign key back the table or the unique index that it refers to. Somebody has chosen to drop that
+// table, so only the rows that children need come back. If the version's table is of another shape, the foreign key goes.
 func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 	parent := e.editor.Catalog().Table(v.Link.Parent)
 	if there := e.from.data.Catalog.Table(v.Link.Parent); parent == nil && there != nil && e.currentTable(there) == nil {
 		e.steps++
 		parent, err := e.putTable(ctx, e.from, there.Name, nil)
 		if err != nil {
+			return err
+		}
+		if err := e.emptyTable(ctx, parent); err != nil {
 			return err
 		}
 		return e.nameTable(ctx, parent, there.Name, Ours) // no table has the name

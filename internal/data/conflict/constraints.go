@@ -16,6 +16,8 @@ import (
 type enforcer struct {
 	*Open
 	from *versionReader
+	// insists says that the version is ours, and that rows in its way must yield.
+	insists bool
 	// pending are the changes whose effects are yet to be checked.
 	pending []pendingChange
 	// steps counts the changes that were made, which tells whether there is progress.
@@ -33,7 +35,7 @@ func (o *Open) enforce(ctx context.Context, stored *record.Conflict, side Side) 
 	if err != nil {
 		return err
 	}
-	e := &enforcer{Open: o, from: from}
+	e := &enforcer{Open: o, from: from, insists: side == Ours}
 	for {
 		c, v, err := o.current(ctx, stored)
 		if err != nil {

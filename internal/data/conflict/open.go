@@ -109,6 +109,7 @@ func (o *Open) Facts() (facts history.Fields) {
 	if record.HasKnots(o.log.Cursor()) {
 		facts = append(facts, history.Field{Tag: history.TagKnots})
 	}
+	facts = append(facts, record.WholeAnswers(o.log.Cursor())...)
 	if len(o.Parents) > 1 && !o.Counted {
 		facts = append(facts, history.Field{Tag: history.TagOnlyDecided})
 	}

@@ -108,19 +108,14 @@ func (o *Open) changeRules(ctx context.Context, r *record.TableRule, change func
 	return o.reschema(ctx, schema)
 }
 
-// takeFamily settles a conflict over a whole table, and alike those over the tables that foreign keys join it with.
+// takeFamily settles a conflict over a whole table, and alike those over the rest of its family.
 func (o *Open) takeFamily(ctx context.Context, c *record.Conflict, side Side) error {
-	if err := o.settle(ctx, c, choiceOf(c, side)); err != nil {
+	if err := o.settle(ctx, c, choiceOf(c, side)); err != nil || c.Family() == "" {
 		return err
 	}
-	refersTo := func(child, parent *table.Layout) bool {
-		return slices.ContainsFunc(child.ForeignKeys, func(fk table.ForeignKey) bool { return table.Fold(fk.Parent) == table.Fold(parent.Name) })
-	}
 	for other, err := range o.conflicts.All(nil) {
-		if err == nil && other.Aspects&record.OfWhole != 0 && (refersTo(c.Table, other.Table) || refersTo(other.Table, c.Table)) {
-			if other, err = o.conflicts.Get(other.ID); other != nil { // it may have been settled by now
-				err = o.takeFamily(ctx, other, side)
-			}
+		if err == nil && other.Family() == c.Family() {
+			err = o.settle(ctx, other, choiceOf(other, side))
 		}
 		if err != nil {
 			return err

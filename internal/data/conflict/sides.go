@@ -22,6 +22,8 @@ type versionReader struct {
 	back      map[*table.Layout]*table.Converter
 	// rules are the version's, under the names of the catalog that a layout is in.
 	rules map[*table.Layout][]schemaops.Rule
+	// reused has, for each table that was asked about, the keys that have been given to new rows since the version.
+	reused map[*table.Layout]map[string]bool
 	// bridge is the last one that was asked for, or nil.
 	bridge *bridge
 }
@@ -35,7 +37,7 @@ func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, err
 		return nil, err
 	}
 	o.versions[v] = &versionReader{version: v, data: data, editor: data.Edit(), toVersion: rowops.NewConverters(data.Catalog),
-		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}}
+		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]map[string]bool{}}
 	return o.versions[v], nil
 }
 

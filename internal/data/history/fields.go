@@ -34,6 +34,8 @@ const (
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 
+	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
+
 	TagFounds  Tag = 50 // it is the first commit of a survey whose first invitation has names proved
 	TagJoins   Tag = 51 // it lists the key of a laptop that was invited
 	TagSettles Tag = 52 // a curator has dealt with the warnings about its ancestors

@@ -44,11 +44,11 @@ func TestAKeyThatWasUsedAgainUnderAnotherTypeClashes(t *testing.T) {
 	}
 }
 
-func TestReusesFindsAKeyUnderItsFormerType(t *testing.T) {
+func TestAReusedKeyIsFoundUnderItsFormerType(t *testing.T) {
 	l := indexedLab(t, "DELETE FROM t", "INSERT INTO t VALUES (1, 'new', NULL)", keyToText)
 	w := l.view()
 	key := value.AppendKey(nil, value.Text("1"))
-	if !must.Get(moves.Reuses(t.Context(), l.repo.Graph, l.head("start"), []*history.Commit{w.Head}, w.Data.Catalog.Table("t"), key)) {
+	if !must.Get(moves.ReusedKeys(t.Context(), l.repo.Graph, l.head("start"), []*history.Commit{w.Head}, w.Data.Catalog.Table("t")))[string(key)] {
 		t.Error("it was not seen to be used again")
 	}
 }

@@ -29,16 +29,17 @@ type tablePlan struct {
 // definitions returns what a merge of the definitions goes by.
 func (s *step) definitions() definitions.Input {
 	return definitions.Input{
-		Env:       s.graph.Env,
-		Catalogs:  s.catalogs,
-		Unknown:   s.base.Unknown,
-		Earlier:   s.conflicts,
-		Rekeyed:   slices.Collect(maps.Keys(s.rekeyed)),
-		Moves:     s.movesOf,
-		Unmatched: s.unmatched,
-		Changes:   s.changesOf,
-		Rows:      s.treeOf,
-		MayChange: func(*definitions.Table) bool { return !s.routes[Theirs].IsEmpty() },
+		Env:            s.graph.Env,
+		Catalogs:       s.catalogs,
+		Unknown:        s.base.Unknown,
+		Earlier:        s.conflicts,
+		Rekeyed:        slices.Collect(maps.Keys(s.rekeyed)),
+		MayHaveCounted: s.mayHaveCounted,
+		Moves:          s.movesOf,
+		Unmatched:      s.unmatched,
+		Changes:        s.changesOf,
+		Rows:           s.treeOf,
+		MayChange:      func(*definitions.Table) bool { return !s.routes[Theirs].IsEmpty() },
 	}
 }
 

@@ -97,9 +97,6 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			continue
 		}
 		t.Layouts[side] = []*table.Layout{p.Sides[Base], p.Sides[side]}
-		if !s.isAtStake(p) {
-			continue
-		}
 		if t.Untraced[side], err = s.isUntraced(ctx, p, side); err != nil {
 			return nil, err
 		}
@@ -120,8 +117,14 @@ func (r *rowMerger) describe(ctx context.Context, t *moves.Table) {
 	t.Contested = r.contested
 	t.Removals = r.removals
 	t.Misfits = r.misfits()
-	if base := r.plan.Sides[Base]; base != nil {
-		t.Twins = r.twins[base.ID]
+	if base := r.plan.Sides[Base]; base != nil && r.twins[base.ID] != nil {
+		t.Twins = map[string]bool{}
+		toMerged := r.plan.Converter(Base)
+		for twin := range r.twins[base.ID] {
+			if key, err := rowops.ConvertKey(toMerged, []byte(twin)); err == nil {
+				t.Twins[string(key)] = true
+			}
+		}
 	}
 	t.Forget = r.forget
 	t.MergeCells = func(key []byte, row moves.Versions) ([]byte, error) { return r.mergeVersions(ctx, key, row) }

@@ -37,6 +37,8 @@ type step struct {
 	// routes lead from the base to each side, and logs have the keys that each deleted, once they are needed.
 	routes [3]*moves.Route
 	logs   [3]*moves.Log
+	// reshapers are the commits that may have lost track of a table on each side, once they are needed.
+	reshapers [3][]*history.Commit
 	// unmatched are the base's tables whose rows turned out not to be found on both sides.
 	unmatched []table.ID
 	// keepers has, for each of the base's tables that was given a side's new key, the other side.
@@ -79,6 +81,9 @@ func (s *step) mergeTables(ctx context.Context) error {
 		return nil
 	}
 	if err := s.checkConstraints(ctx); err != nil {
+		return err
+	}
+	if err := s.checkUntraced(ctx); err != nil {
 		return err
 	}
 	return s.noteOrphans()

@@ -1,147 +1,215 @@
 package merge
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
-	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
-// Moves are recorded in terms of a table's key. So they can't say which row is which once that key has come and gone.
+// Moves are recorded in terms of a table's key. They lead from the base's rows to a side's only if all of this holds:
+//
+//   - The table was there all along, with the base's key or with the merged one, and went from one to the other just once.
+//   - No row moved under any key but the merged one.
+//   - Nobody took the table whole, and so left out work that the base has.
+//
+// Otherwise the side has lost track of the rows, and any that it changed may be any of the base's.
 
-// isUntraced reports whether the rows that a side changed in a table may be any of the base's. If the side has lost track
-// of the rows altogether, and the other worked on them, the step gives up on the table instead.
+// isUntraced reports whether the rows that a side changed in a table may be any of the base's. If the side has lost track,
+// and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	lost, err := s.lostTrack(p, side)
+	kept, err := s.keptTrack(p, side)
+	untraced := !kept
+	if kept {
+		untraced, err = s.changesFormerKey(ctx, p, side)
+	}
 	switch {
 	case err != nil:
 		return false, err
-	case !lost:
-		return s.changesFormerKey(ctx, p, side)
-	case p.Only != Base:
-		return true, nil
+	case untraced && !p.Unmatched && s.hasUnmatchedChild(p):
+		return true, s.giveUpOn(p)
+	case kept || p.Only != Base:
+		return untraced, nil
 	}
 	worker, isConverted := s.keepers[p.Sides[Base].ID]
 	if !isConverted {
 		worker = side.Other()
 	}
-	changes, err := s.mergedChanges(ctx, p, worker)
+	return true, s.giveUpIfChanged(ctx, p, worker)
+}
+
+// giveUpIfChanged gives up on a table if a side changed any of its rows.
+func (s *step) giveUpIfChanged(ctx context.Context, p *tablePlan, side Side) error {
+	changes, err := s.mergedChanges(ctx, p, side)
 	if err != nil {
-		return false, err
+		return err
 	}
 	for _, err := range changes {
-		return true, cmp.Or(err, s.giveUpOn(p))
+		return cmp.Or(err, s.giveUpOn(p))
 	}
-	return true, nil
+	return nil
 }
 
-// lostTrack reports whether nothing leads from the base's rows to a side's. That is so if the table lost its key, if both
-// sides changed that, or if the side's own history hides its rows.
-func (s *step) lostTrack(p *tablePlan, side Side) (bool, error) {
-	if p.Rekeyed && p.Layout.Keyless() || p.dropsKey(side) || !hasKeyOf(p.Sides[Base], p.Sides[side]) {
-		return true, nil
-	}
-	return s.passedOtherKeys(p, side)
+func (s *step) hasUnmatchedChild(p *tablePlan) bool {
+	return slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout && s.planOf(link.Child).Unmatched })
 }
 
-// passedOtherKeys reports whether a side changed a table's key twice, dropped the table and made it again, or moved rows
-// under a key that the merge doesn't use.
-func (s *step) passedOtherKeys(p *tablePlan, side Side) (bool, error) {
-	commits, err := s.reshapersOf(side)
-	if err != nil {
-		return false, err
-	}
-	breaks := 0
-	for _, c := range commits {
-		was, now, err := s.layoutsAround(c, p.Sides[Base])
-		if err != nil {
-			return false, err
-		}
-		if len(c.Parents) == 1 && was != now && !hasKeyOf(was, now) {
-			breaks++
-		}
-		if now != nil && !hasKeyOf(now, p.Layout) && !hasKeyOf(now, cmp.Or(s.rekeyed[p.Sides[Base].ID], p.Sides[Base])) {
-			return true, nil // a third key, which a merge may have replaced
-		}
-		spaces, err := s.graph.Env.MovedSpaces(c.Fields.Moves())
-		isLost := func(l *table.Layout) bool {
-			return l != nil && slices.Contains(spaces, l.KeySpace()) && !hasKeyOf(l, p.Layout)
-		}
-		if isLost(was) || isLost(now) || err != nil {
-			return err == nil, err
-		}
-	}
-	return breaks > 1, nil
-}
-
-// checkNewRows is for a table that was converted to a new key. It gives up on that if both sides added a row with one old
-// key and another new one, since those may be one row.
-func (s *step) checkNewRows(ctx context.Context, p *tablePlan) error {
-	if !p.Rekeyed || p.Only != Base || s.rekeyed[p.Sides[Base].ID].Keyless() {
-		return nil
-	}
-	former := s.toFormerKey(p)
-	added := map[string]string{}
-	keeper := s.keepers[p.Sides[Base].ID]
-	for _, side := range [...]Side{keeper, keeper.Other()} {
-		changes, err := s.mergedChanges(ctx, p, side)
-		if err != nil || side != keeper && len(added) == 0 {
-			return err
-		}
-		for c, err := range changes {
-			row, _ := rowops.ConvertRow(former, rowops.Row{Key: c.Key, Data: c.New}) // a row without an old key is like no row
-			switch key, found := added[string(row.Key)]; {
-			case err != nil:
+// checkUntraced gives up on a table in which a side changed untraced rows, if an answer might have to find those on the other
+// side. That is so for a broken constraint in the table or its children, and for a parent that may yet go.
+func (s *step) checkUntraced(ctx context.Context) error {
+	for _, p := range s.plans {
+		for _, side := range [...]Side{Ours, Theirs} {
+			if !p.moves.Untraced[side] || p.Unmatched || s.found.Count() == s.conflicts.Count() {
+				continue
+			}
+			reached, err := s.mayBeReached(p.Layout)
+			if reached {
+				err = s.giveUpIfChanged(ctx, p, side)
+			}
+			if err != nil {
 				return err
-			case c.Old != nil || row.Key == nil:
-			case side == keeper:
-				added[string(row.Key)] = string(c.Key)
-			case found && key != string(c.Key):
-				return s.giveUpOn(p)
 			}
 		}
 	}
 	return nil
 }
 
-// toFormerKey returns a converter from a table's new key to the base's.
-func (s *step) toFormerKey(p *tablePlan) *table.Converter {
-	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
-	former.Lenient = true
-	return former
+// mayBeReached reports whether this source has a conflict whose answer may put rows of a table that it doesn't name.
+func (s *step) mayBeReached(l *table.Layout) (bool, error) {
+	refers := func(child, parent *table.Layout) bool {
+		return slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Child == child && link.Target == parent })
+	}
+	for c, err := range s.found.All(nil) {
+		if err != nil {
+			return false, err
+		}
+		if c.Source != len(s.sources) || c.Key == nil || c.InCell() {
+			continue
+		}
+		if refers(l, c.Table) || c.Kind.IsConstraint() && (c.Table == l || refers(c.Table, l)) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
-// giveUpOn has the step start afresh, and leave a table's rows unmatched.
-func (s *step) giveUpOn(p *tablePlan) error {
-	s.unmatched = append(s.unmatched, p.Sides[Base].ID)
-	return errUnmatched
+// keptTrack reports whether the moves lead from the base's rows to a side's.
+func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
+	base := cmp.Or(s.rekeyed[p.Sides[Base].ID], p.Sides[Base])
+	if p.Rekeyed && p.Layout.Keyless() || !hasKeyOf(p.Sides[Base], p.Sides[side]) || hidesAKey(base, p.Sides[side]) && !p.Rekeyed {
+		return false, nil
+	}
+	commits, err := s.reshapersOf(side)
+	if err != nil {
+		return false, err
+	}
+	// With the identities of the base, any other key was held, turned down or reverted. Only a revert keeps what was done under it.
+	steady := !p.Rekeyed && base.ID == p.Sides[side].ID && base.Rekeyed == p.Sides[side].Rekeyed && !slices.ContainsFunc(commits, replacesATable)
+	if !steady {
+		return s.followsKeys(commits, base, p.Layout, 1)
+	}
+	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
+		return c.Reverted().IsZero() && len(c.Fields.Tagged(history.TagTookWhole)) == 0
+	}), base, p.Layout, 0)
 }
 
-// errUnmatched means that the step has noted a table whose rows can't be matched. A new step must take its place, since this
-// one may have converted that table.
-var errUnmatched = errors.New("the rows of a table can't be matched")
-
-// isAtStake reports whether it can matter which of a table's rows is which: both sides changed one, it has
-// children, or its key is new or hidden.
-func (s *step) isAtStake(p *tablePlan) bool {
-	return p.contested || p.Rekeyed || p.Layout.Keyless() || slices.ContainsFunc(s.merged.Catalog().Links(), func(link *table.Link) bool { return link.Target == p.Layout })
+// followsKeys reports whether some commits keep track of a table, and give it no more than a number of new keys.
+func (s *step) followsKeys(commits []*history.Commit, base, merged *table.Layout, newKeys int) (bool, error) {
+	for _, c := range commits {
+		was, now, err := s.layoutsAround(c, base)
+		if err != nil {
+			return false, err
+		}
+		isEdit := len(c.Parents) == 1
+		if isEdit && was != now && !hasKeyOf(was, now) {
+			newKeys--
+		}
+		hasThirdKey := now != nil && !hasKeyOf(now, merged) && !hasKeyOf(now, base)
+		if newKeys < 0 || hasThirdKey || isEdit && hidesAKey(was, now) {
+			return false, nil
+		}
+		moved, errMoves := s.movesUnderOtherKey(c, merged, was, now)
+		undone, err := s.undoesBase(c, base, was, now)
+		if err := errors.Join(errMoves, err); moved || undone || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
-// dropsKey reports whether a side dropped the table's key, even one that it had only just given it.
-func (p *tablePlan) dropsKey(side Side) bool {
-	return p.Layout.Keyless() && slices.ContainsFunc(p.Columns, func(c *definitions.Column) bool {
-		return c.IsRemadeBy(side) && c.Sides[side].WasUnkeyed()
+// replacesATable reports whether a commit took any table whole from another than its first parent.
+func replacesATable(c *history.Commit) bool {
+	return slices.ContainsFunc(c.Fields.Tagged(history.TagTookWhole), func(f history.Field) bool {
+		_, take := record.ReadWholeAnswer(f)
+		return take != Ours.String()
 	})
 }
 
 // hasKeyOf reports whether two layouts are both there, and their keys have the same columns.
 func hasKeyOf(a, b *table.Layout) bool {
-	return a != nil && b != nil && table.NewConverter(a, b).SameKeyColumns()
+	return a != nil && b != nil && (a == b || table.NewConverter(a, b).SameKeyColumns())
+}
+
+// hidesAKey reports whether a key has come and gone between two layouts.
+func hidesAKey(was, now *table.Layout) bool { return hasKeyOf(was, now) && was.Rekeyed != now.Rekeyed }
+
+// movesUnderOtherKey reports whether a commit has moves in one of a table's layouts that lacks the merged key.
+func (s *step) movesUnderOtherKey(c *history.Commit, merged *table.Layout, layouts ...*table.Layout) (bool, error) {
+	spaces, err := s.graph.Env.MovedSpaces(c.Fields.Moves())
+	return slices.ContainsFunc(layouts, func(l *table.Layout) bool {
+		return l != nil && slices.Contains(spaces, l.KeySpace()) && !hasKeyOf(l, merged)
+	}), err
+}
+
+// undoesBase reports whether a commit took a table whole, under any of its layouts, and left out work that the base has.
+func (s *step) undoesBase(c *history.Commit, layouts ...*table.Layout) (bool, error) {
+	for _, f := range c.Fields.Tagged(history.TagTookWhole) {
+		if !slices.ContainsFunc(layouts, func(l *table.Layout) bool { return l != nil && l.ID == f.Table }) {
+			continue
+		}
+		source, take := record.ReadWholeAnswer(f)
+		at := slices.Index(c.Parents, source)
+		if at < 1 || len(s.bases) == 0 || take == Base.String() { // a revert or an import has no such parent
+			if take != Ours.String() {
+				return true, nil
+			}
+			continue
+		}
+		winners, losers := c.Parents[:at], c.Parents[at:at+1]
+		if take != Ours.String() {
+			winners, losers = losers, winners
+		}
+		if shared, err := s.baseHasAny(losers, winners); shared || err != nil {
+			return shared, err
+		}
+	}
+	return false, nil
+}
+
+// baseHasAny reports whether the base has a commit that some heads have, and others lack.
+func (s *step) baseHasAny(heads, others []chunk.Hash) (bool, error) {
+	var lists [2][]*history.Commit
+	for i, hashes := range [...][]chunk.Hash{heads, others} {
+		for _, h := range hashes {
+			c, err := s.graph.Load(h)
+			if err != nil {
+				return false, err
+			}
+			lists[i] = append(lists[i], c)
+		}
+	}
+	shared, err := s.graph.Ancestry(s.bases...).Bases(lists[0]...)
+	if err != nil {
+		return false, err
+	}
+	lacked, err := s.graph.Ancestry(lists[1]...).Missing(shared...)
+	return len(lacked) > 0, err
 }
 
 // layoutsAround returns a table as a commit found it and left it, or nil where it isn't.
@@ -161,44 +229,43 @@ func (s *step) layoutsAround(c *history.Commit, l *table.Layout) (was, now *tabl
 	return history.RefTo(l).In(before), history.RefTo(l).In(after), nil
 }
 
-// reshapersOf returns the commits of a side that may have changed a definition or moved a row. For a commit that writes
-// held rows again, it returns the work behind that.
-func (s *step) reshapersOf(side Side) ([]*history.Commit, error) {
-	commits, err := s.commitsOf(side, history.Reshaping().Or(history.Moving()))
-	if err != nil {
-		return nil, err
+// reshapersOf returns the commits of a side that may have lost track of a table. For a commit that writes held rows again,
+// it returns the work behind that.
+func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
+	if s.reshapers[side] != nil {
+		return s.reshapers[side], nil
 	}
-	return s.graph.WorkIn(commits)
+	commits, err = s.commitsOf(side, mayReshape())
+	if err == nil {
+		commits, err = s.graph.WorkIn(commits)
+	}
+	s.reshapers[side] = append([]*history.Commit{}, commits...)
+	return commits, err
 }
 
-// changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a
-// side's rows is which: one old key has left a new key and come to another, or a new key has another old one.
-func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	if !p.Rekeyed {
-		return false, nil
+func mayReshape() history.Filter {
+	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagTookWhole))
+}
+
+// giveUpOn has the step start afresh, and leave a table's rows unmatched.
+func (s *step) giveUpOn(p *tablePlan) error {
+	if p.Sides[Base] == nil || slices.Contains(s.unmatched, p.Sides[Base].ID) {
+		return fmt.Errorf("the rows of %s are too tangled to merge, even as a whole table", p.Layout.Name)
 	}
-	former := s.toFormerKey(p)
-	changes, err := s.mergedChanges(ctx, p, side)
-	if err != nil {
-		return false, err
-	}
-	seen := map[string]bool{}
-	for c, err := range changes {
-		was, _ := rowops.ConvertRow(former, rowops.Row{Key: c.Key, Data: c.Old}) // a row without an old key is like no row
-		now, _ := rowops.ConvertRow(former, rowops.Row{Key: c.Key, Data: c.New})
-		switch key := string(was.Key) + string(now.Key); {
-		case err != nil:
-			return false, err
-		case former.To.Keyless() && c.New == nil: // the row may have another value in what is now the key
-			return true, nil
-		case former.To.Keyless() || bytes.Equal(was.Key, now.Key):
-		case was.Key != nil && now.Key != nil || seen[key]:
-			return true, nil
-		default:
-			seen[key] = true
-		}
-	}
-	return false, nil
+	s.unmatched = append(s.unmatched, p.Sides[Base].ID)
+	return errUnmatched
+}
+
+// errUnmatched means that the step has noted a table whose rows can't be matched. A new step must take its place, since this
+// one may have converted that table.
+var errUnmatched = errors.New("the rows of a table can't be matched")
+
+// mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.
+func (s *step) mayHaveCounted(p *definitions.Table, side Side) (bool, error) {
+	commits, err := s.commitsOf(side, history.Editing(history.RefTo(p.Sides[side])))
+	return s.brought == nil || slices.ContainsFunc(commits, func(c *history.Commit) bool {
+		return len(c.Parents) == 1 || !c.Resolutions.IsZero() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
+	}), err
 }
 
 // movesOf returns the net changes of key that a side made in a table, and the keys that it used again.

@@ -3,7 +3,6 @@ package table
 import (
 	"cmp"
 	"slices"
-	"strings"
 )
 
 // A table that is filled from another inherits the identities of its columns. That is how a rebuild is known.
@@ -28,12 +27,3 @@ func (l *Layout) KeyedLike(other *Layout) bool {
 func (c *Catalog) Has(id ID) bool {
 	return slices.ContainsFunc(c.Tables, func(l *Layout) bool { return l.ID == id })
 }
-
-// unkeyed starts the making of a column whose table's key was dropped.
-const unkeyed = "unkeyed-"
-
-// MarkUnkeyed records that the column's table loses its key. Its rows get new hidden keys, and no move says which.
-func (c *Column) MarkUnkeyed() { c.Remade = unkeyed + NewID() }
-
-// WasUnkeyed reports whether the column was last made by MarkUnkeyed.
-func (c *Column) WasUnkeyed() bool { return strings.HasPrefix(string(c.Remade), unkeyed) }

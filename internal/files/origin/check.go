@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/repo"
@@ -359,9 +360,12 @@ func (s *search) agree(a, b []value.Value) bool {
 }
 
 // shareCell reports whether two rows have the same value in a column that is in no key. A unique code is no sign, since
-// two people who each add a row pick the next code just as they pick the next key.
+// two people who each add a row pick the next code just as they pick the next key. Neither is a default.
 func (s *search) shareCell(a, b []value.Value) bool {
-	return slices.ContainsFunc(s.file.Columns, func(i int) bool { return !s.isInAnyKey(i) && !a[i].IsNull() && a[i].Equal(b[i]) })
+	return slices.ContainsFunc(s.file.Columns, func(i int) bool {
+		isTyped := !a[i].IsNull() && !a[i].Equal(rowops.DecodeCell(s.now.Columns[i].Fill))
+		return !s.isInAnyKey(i) && isTyped && a[i].Equal(b[i])
+	})
 }
 
 func (s *search) isInAnyKey(i int) bool {

@@ -275,7 +275,7 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 }
 
 // mayHaveLostKey reports whether the table has no key, and may have had one.
-func (t *timeline) mayHaveLostKey() bool { return t.now.Keyless() && t.now.Columns[0].Remade != "" }
+func (t *timeline) mayHaveLostKey() bool { return t.now.Keyless() && t.now.Rekeyed != "" }
 
 // keyNow returns the key that the table has for a commit's row, or nil. The commit may have had another key.
 func (t *timeline) keyNow(v lineage.Version, sources []int) ([]byte, error) {

@@ -50,9 +50,6 @@ func (c *change) alter() error {
 // dropKey refuses to leave a foreign key without its target, even if no row uses it: another laptop's may.
 func (c *change) dropKey(l *table.Layout, s *table.Schema) {
 	s.Key = nil
-	for i := range s.Columns {
-		s.Columns[i].MarkUnkeyed()
-	}
 	for _, link := range c.before.Catalog.Links() {
 		staysUnique := len(link.ParentColumns) > 0 && slices.ContainsFunc(l.Paths[1:], func(p *table.Path) bool {
 			return p.Unique && slices.Equal(slices.Sorted(slices.Values(p.Columns)), slices.Sorted(slices.Values(link.TargetColumns)))

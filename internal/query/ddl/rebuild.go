@@ -60,7 +60,9 @@ func Succeed(ctx context.Context, committed *table.Catalog, before table.Snapsho
 			return outcome, err
 		}
 	}
-	return outcome, nil
+	var err error
+	outcome.Data, err = noteNewKeys(committed, before, outcome.Data)
+	return outcome, err
 }
 
 // heirOf returns the uncommitted copy that takes a table's place, if there is one. committed has the committed names.

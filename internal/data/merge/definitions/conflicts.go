@@ -55,7 +55,7 @@ func (p *Table) tableConflict() *record.Conflict {
 		if l == nil {
 			continue
 		}
-		definition := record.TableDefinition{Name: l.Name, Side: Ours}
+		definition := record.TableDefinition{Name: l.Name, Side: Ours, Family: p.family}
 		if p.Clashes&record.OfWhole != 0 {
 			definition.Side = Side(side)
 		}

@@ -1,89 +1,156 @@
 package definitions
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 )
 
-// The rows of a table that is taken whole can't be told from the other side's. Its children, or its parents, can then
-// be merged only while every reference means the same on all sides.
+// The rows of a table that is taken whole can't be told from the other side's. So it is merged beside its parents and its
+// children only where no reference can mean two things. Otherwise they clash whole with it, as a family that takes one answer.
 
-// clashFamilies makes whole-table conflicts of both ends of each foreign key whose references may not.
+// clashFamilies makes a family of both ends of each foreign key whose references may mean two things.
 func (m *merger) clashFamilies(ctx context.Context) error {
-	for again := slices.ContainsFunc(m.plans, func(p *Table) bool { return p.unmatched }); again; {
+	for again := slices.ContainsFunc(m.plans, func(p *Table) bool { return p.Unmatched }); again; {
 		again = false
-		for _, side := range [...]Side{Ours, Theirs} {
-			for _, link := range m.Catalogs[side].Links() {
-				news, err := m.clashEnds(ctx, link, side)
-				if err != nil {
-					return err
-				}
-				again = again || news
+		for child, parent := range m.links {
+			if !child.Unmatched && !parent.Unmatched || child.family != "" && child.family == parent.family {
+				continue
+			}
+			safe, err := m.refersSafely(ctx, child, parent)
+			if err != nil {
+				return err
+			}
+			if !safe {
+				joinFamily(child, parent)
+				again = true
 			}
 		}
 	}
 	return nil
 }
 
-// clashEnds is for one of a side's foreign keys. It reports whether that has made a new conflict.
-func (m *merger) clashEnds(ctx context.Context, link *table.Link, side Side) (news bool, err error) {
-	child, parent := m.sharedPlan(link.Child, side), m.sharedPlan(link.Target, side)
-	if link.Broken != nil || child == nil || parent == nil || !parent.unmatched && !child.unmatched {
+// links yields the child and the parent of each side's foreign keys, if both sides have the parent.
+func (m *merger) links(yield func(child, parent *Table) bool) {
+	for _, side := range [...]Side{Ours, Theirs} {
+		for _, link := range m.Catalogs[side].Links() {
+			child, parent := planOf(m.plans, link.Child, side), planOf(m.plans, link.Target, side)
+			if link.Broken == nil && child != nil && parent != nil && parent.Sides[side.Other()] != nil && !yield(child, parent) {
+				return
+			}
+		}
+	}
+}
+
+// planOf returns the plan for a side's table, or nil.
+func planOf(plans []*Table, l *table.Layout, side Side) *Table {
+	if at := slices.IndexFunc(plans, func(p *Table) bool { return p.Sides[side] == l }); at >= 0 {
+		return plans[at]
+	}
+	return nil
+}
+
+// joinFamily makes two tables clash whole, in the family with the lower name. The others of a family follow as their
+// foreign keys are read again.
+func joinFamily(child, parent *Table) {
+	name := func(p *Table) table.ID { return cmp.Or(p.family, cmp.Or(p.Sides[Ours], p.Sides[Theirs]).ID) }
+	family := min(name(child), name(parent))
+	for _, p := range [...]*Table{child, parent} {
+		*p = Table{env: p.env, Sides: p.Sides, Rekeyed: p.Rekeyed, Clashes: record.OfWhole, Unmatched: true, family: family}
+		if p.Sides[Ours] != nil {
+			p.takeWhole(Ours)
+		} else {
+			p.takeWhole(Theirs)
+		}
+	}
+}
+
+// refersSafely reports whether each child is sure to keep its parent, whatever the answers. It is if both sides have the same
+// parents, or if no side disturbed those while the other changed the children. Where an answer may undo a side's work, that goes for its own children too.
+func (m *merger) refersSafely(ctx context.Context, child, parent *Table) (bool, error) {
+	if child.Clashes&parent.Clashes&record.OfWhole != 0 {
 		return false, nil
 	}
-	if disturbs, err := m.disturbs(ctx, parent, side, link); !disturbs {
-		return false, err
+	ours, errOurs := m.Rows(ctx, parent, Ours)
+	theirs, err := m.Rows(ctx, parent, Theirs)
+	if err := errors.Join(errOurs, err); err != nil || ours.Root() == theirs.Root() && table.NewConverter(parent.Sides[Ours], parent.Sides[Theirs]).SameKeys() {
+		return err == nil, err
 	}
-	for _, p := range [...]*Table{child, parent} {
-		news = news || p.Clashes != record.OfWhole
-		*p = Table{env: p.env, Sides: p.Sides, Rekeyed: p.Rekeyed, Clashes: record.OfWhole, unmatched: true}
-		p.takeWhole(Ours)
+	for _, side := range [...]Side{Ours, Theirs} {
+		changed, err := m.changedChildren(ctx, child, side.Other())
+		if !changed && err == nil && (child.Clashes|parent.Clashes)&record.OfWhole != 0 {
+			changed, err = m.changedChildren(ctx, child, side)
+		}
+		if changed {
+			changed, err = m.disturbs(ctx, parent, side)
+		}
+		if changed || err != nil {
+			return false, err
+		}
 	}
-	return news, nil
+	return true, nil
 }
 
-// sharedPlan returns the plan for a side's table, or nil unless both sides have it.
-func (m *merger) sharedPlan(l *table.Layout, side Side) *Table {
-	at := slices.IndexFunc(m.plans, func(p *Table) bool { return p.Sides[side] == l && p.Sides[side.Other()] != nil })
-	if at < 0 {
-		return nil
+// changedChildren reports whether a side changed any row of a table. Those that are taken whole are all new.
+func (m *merger) changedChildren(ctx context.Context, child *Table, side Side) (bool, error) {
+	if child.Unmatched && child.Only == side {
+		return true, nil
 	}
-	return m.plans[at]
+	return m.changedRows(ctx, child, side)
 }
 
-// disturbs reports whether a side moved or removed a parent, or changed the values that a link refers to.
-func (m *merger) disturbs(ctx context.Context, parent *Table, side Side, link *table.Link) (bool, error) {
-	if parent.Sides[Base] == nil || parent.Rekeyed {
+// disturbs reports whether a side did anything to a parent table but edit cells to which no child can refer, and add rows
+// that are sure to stay.
+func (m *merger) disturbs(ctx context.Context, parent *Table, side Side) (bool, error) {
+	l := parent.Sides[side]
+	if parent.Sides[Base] == nil || parent.Rekeyed || !table.NewConverter(parent.Sides[Base], l).SameKeyColumns() {
 		return true, nil
 	}
 	if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {
 		return err == nil, err
 	}
-	if !table.NewConverter(parent.Sides[Base], parent.Sides[side]).SameKeyColumns() {
-		return true, nil
-	}
 	return m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
-		if was == nil || now == nil { // a key that is used again is among the moves
-			return !slices.Equal(link.TargetColumns, link.Target.KeyColumns)
+		if was == nil || now == nil || slices.Contains(m.Unmatched, parent.Sides[Base].ID) {
+			return now == nil || parent.Unmatched
 		}
-		return slices.ContainsFunc(link.TargetColumns, func(i int) bool { return rowops.Wrote(was, now, i) })
+		return slices.ContainsFunc(l.Paths, func(p *table.Path) bool {
+			return p.Unique && slices.ContainsFunc(p.Columns, func(i int) bool { return rowops.Wrote(was, now, i) })
+		})
 	})
 }
 
-// mayHaveOtherParents reports whether a side moved one of a table's parents, or used its key again. A child that reads
-// as it did may then have been given a new parent.
-func (m *merger) mayHaveOtherParents(ctx context.Context, child *table.Layout, side Side) (bool, error) {
-	for _, parent := range m.Align() {
-		isLink := func(link *table.Link) bool { return link.Child == child && link.Target == parent.Sides[side] }
-		if parent.Sides[Base] == nil || parent.Sides[side] == nil || !slices.ContainsFunc(m.Catalogs[side].Links(), isLink) {
-			continue
+// hasNewReferences reports whether a side may have given one of a table's rows another parent, or another child. A child that
+// reads as it did has another parent if the side has moved one, or has used its key again.
+func (m *merger) hasNewReferences(ctx context.Context, p *Table, side Side) (found bool, err error) {
+	all := m.Align()
+	for _, link := range m.Catalogs[side].Links() {
+		child, parent := planOf(all, link.Child, side), planOf(all, link.Target, side)
+		switch {
+		case link.Broken != nil || parent.Sides[Base] == nil:
+		case link.Target == p.Sides[side]:
+			found, err = m.wroteReference(ctx, child, link, side)
+			if old, _ := counterpart(m.Catalogs[Base], link); old == nil {
+				found = true
+			}
+		case link.Child == p.Sides[side]:
+			var moves []table.KeyChange
+			moves, err = m.Moves(ctx, parent, side)
+			found = len(moves) > 0
 		}
-		if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {
-			return err == nil, err
+		if found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
+}
+
+// wroteReference reports whether a side wrote a reference in one of its foreign keys.
+func (in Input) wroteReference(ctx context.Context, child *Table, link *table.Link, side Side) (bool, error) {
+	return in.anyChange(ctx, child, side, func(was, now *table.Row) bool {
+		return slices.ContainsFunc(link.ChildColumns, func(i int) bool { return rowops.Wrote(was, now, i) && !now.Column(i).IsNull() })
+	})
 }

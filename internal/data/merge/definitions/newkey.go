@@ -75,11 +75,7 @@ func (in Input) refersByOldKey(ctx context.Context, p *Table, side Side) (bool, 
 		if other, alike := counterpart(in.Catalogs[side.Other()], link); other == nil || alike {
 			continue
 		}
-		child := &Table{}
-		child.Sides[side] = link.Child
-		refers, err := in.anyChange(ctx, child, side, func(was, now *table.Row) bool {
-			return slices.ContainsFunc(link.ChildColumns, func(i int) bool { return rowops.Wrote(was, now, i) && !now.Column(i).IsNull() })
-		})
+		refers, err := in.wroteReference(ctx, planOf(in.Align(), link.Child, side), link, side)
 		if refers || err != nil {
 			return refers, err
 		}

@@ -33,8 +33,10 @@ type Table struct {
 	// Clashes are what the sides disagree on about the table as a whole.
 	Clashes record.Aspect
 
-	// unmatched says that both sides have the table, and their rows can't be matched.
-	unmatched bool
+	// Unmatched says that both sides have the table, and their rows can't be matched.
+	Unmatched bool
+	// family is equal for the tables that clash whole together, and otherwise empty.
+	family table.ID
 	// Rekeyed says that a side's rows were converted to the other's key.
 	Rekeyed bool
 	// Materialize asks for all three versions of the rows, which are then in Materialized.

@@ -2,6 +2,7 @@ package definitions
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -79,7 +80,7 @@ func (m *merger) planIfChanged(ctx context.Context, p *Table, onlyRows bool) (ke
 		return false, err
 	}
 	untouched := onlyRows && changes.Rows == nil && keyChanger(p.Sides) == Base
-	if !untouched || m.MayChange(p) {
+	if !untouched || m.MayChange(p) || len(m.Unmatched) > 0 {
 		return m.planTable(ctx, p)
 	}
 	if p.Sides[Ours] == nil {
@@ -125,17 +126,18 @@ func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 
 // planName merges the name and the identity of a table that both sides have.
 func (m *merger) planName(p *Table) {
-	var baseID table.ID
+	var was table.Schema
 	var baseName *string
 	if base := p.Sides[Base]; base != nil {
-		baseID = base.ID
+		was = base.Schema
 		if !m.isUnknown(base.ID) {
 			baseName = &base.Name
 		}
 	}
 	keep, clash := chooseName(baseName, p.Sides[Ours].Name, p.Sides[Theirs].Name)
 	p.schema.Name = p.Sides[keep].Name
-	p.schema.ID = chooseID(baseID, p.Sides[Ours].ID, p.Sides[Theirs].ID)
+	p.schema.ID = chooseID(was.ID, p.Sides[Ours].ID, p.Sides[Theirs].ID)
+	p.schema.Rekeyed = chooseID(was.Rekeyed, p.Sides[Ours].Rekeyed, p.Sides[Theirs].Rekeyed)
 	if clash {
 		p.Clashes |= record.OfName
 	}
@@ -167,8 +169,8 @@ func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept b
 		m.newlyViewed(p, side, "") {
 		return true, nil
 	}
-	if passed, err := m.mayHaveOtherParents(ctx, p.Sides[side], side); passed || err != nil {
-		return passed, err
+	if refers, err := m.hasNewReferences(ctx, p, side); refers || err != nil {
+		return refers, err
 	}
 	livesOn := m.mayLiveOn(base, side.Other())
 	return m.anyChange(ctx, p, side, func(_, now *table.Row) bool { return now != nil || livesOn })
@@ -192,7 +194,7 @@ func (in Input) hasEarlierConflicts(l *table.Layout) bool {
 
 // planWholeTable is for a table whose rows can't be matched across the sides, as when their keys differ.
 func (m *merger) planWholeTable(ctx context.Context, p *Table) error {
-	p.unmatched = true
+	p.Unmatched = true
 	p.Columns = nil
 	p.Materialize = false
 	for _, side := range [...]Side{Theirs, Ours} {
@@ -231,10 +233,16 @@ func (m *merger) usedTable(ctx context.Context, p *Table, side Side) (bool, erro
 	return m.changedRows(ctx, p, side)
 }
 
-// madeSameChange reports whether both sides have a table alike, in definition and rows. Equal counts may be two counts.
+// madeSameChange reports whether both sides have a table alike, in definition and rows. Equal counts may be two counts, unless
+// the sides have only merged work that both have.
 func (m *merger) madeSameChange(ctx context.Context, p *Table) (bool, error) {
-	if schemaops.DescribeTable(p.Sides[Ours]) != schemaops.DescribeTable(p.Sides[Theirs]) || p.Sides[Ours].HasCounter() {
+	if schemaops.DescribeTable(p.Sides[Ours]) != schemaops.DescribeTable(p.Sides[Theirs]) {
 		return false, nil
+	}
+	ours, errOurs := m.MayHaveCounted(p, Ours)
+	theirs, err := m.MayHaveCounted(p, Theirs)
+	if err := errors.Join(errOurs, err); err != nil || p.Sides[Ours].HasCounter() && (ours || theirs) {
+		return false, err
 	}
 	var hashes [3]chunk.Hash
 	for _, side := range [...]Side{Ours, Theirs} {
@@ -251,7 +259,7 @@ func (m *merger) madeSameChange(ctx context.Context, p *Table) (bool, error) {
 
 // tieBreaker returns a text by which to choose between two tables that are declared alike.
 func tieBreaker(l *table.Layout) string {
-	text := string(l.ID)
+	text := string(l.ID + l.Rekeyed)
 	for _, c := range l.Columns {
 		text += string(c.Making())
 	}

@@ -40,7 +40,8 @@ func (p Place) meets(other Place) bool {
 	if own.IsNull() && others.IsNull() && p.Answer.TheirCommit != other.Answer.TheirCommit {
 		return true
 	}
-	return (own.IsNull() || others.IsNull() || own.Equal(others)) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
+	oneColumn := own.Equal(others) || p.Answer.Object != "" && p.Answer.Object == other.Answer.Object
+	return (own.IsNull() || others.IsNull() || oneColumn) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }
 
 // settlesCell reports whether an answer gave one cell the value that its commit has.
@@ -107,14 +108,20 @@ func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) 
 	return err
 }
 
-// markUnderTables marks the rows that one side answered about, if the other's answer about their table covers them.
+// markUnderTables marks the rows that one side answered about, or the table that it alone took whole, if the other's answer
+// about that table covers them.
 func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 	for at, list := range own {
-		for i := 0; i < len(list) && at.key != ""; i++ {
-			for _, b := range other[spot{name: at.name}] {
-				covers, err := m.covers(b, list[i])
+		for _, a := range list {
+			others := other[spot{name: at.name}]
+			isWhole := func(p Place) bool { return p.Answer.IsOverWholeTable() }
+			if at.key == "" && (!isWhole(a) || slices.ContainsFunc(others, isWhole)) {
+				continue
+			}
+			for _, b := range others {
+				covers, err := m.covers(b, a)
 				if covers {
-					d := list[i].Doubt
+					d := a.Doubt
 					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
 					err = m.Marker.Mark(ctx, d)
 				}

@@ -187,36 +187,38 @@ func appendReplaced(kept []table.KeyChange, c table.KeyChange, had, arrived bool
 
 // fromKnownKeys returns those changes whose old keys some commit behind the sources has written or deleted.
 func (p *pruner) fromKnownKeys(ctx context.Context, l *table.Layout, changes []table.KeyChange) (known []table.KeyChange, err error) {
-	if len(changes) == 0 {
-		return nil, nil
-	}
-	unknown := map[string]table.KeyChange{}
 	var keys [][]byte
 	for _, c := range changes {
-		unknown[string(c.From)] = c
 		keys = append(keys, c.From)
 	}
-	commits, err := p.graph.FindEditingKeys(l, keys, func(f history.Filter) ([]*history.Commit, error) {
+	written, err := WrittenKeys(ctx, p.graph, l, keys, func(f history.Filter) ([]*history.Commit, error) {
 		return p.graph.Ancestry().MissingOf(f, p.sources...)
 	})
-	if err != nil {
-		return nil, err
+	return slices.DeleteFunc(changes, func(c table.KeyChange) bool { return !written[string(c.From)] }), err
+}
+
+// WrittenKeys returns those of a table's keys that any of the commits which find searches has written or deleted.
+func WrittenKeys(ctx context.Context, g *history.Graph, l *table.Layout, keys [][]byte, find func(history.Filter) ([]*history.Commit, error)) (map[string]bool, error) {
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	for _, c := range slices.Backward(commits) {
-		if len(unknown) == 0 {
-			break
-		}
-		for edit, err := range editsOf(ctx, p.graph, c, l) {
+	sought := map[string]bool{}
+	for _, key := range keys {
+		sought[string(key)] = true
+	}
+	written := map[string]bool{}
+	commits, err := g.FindEditingKeys(l, keys, find)
+	for i := len(commits) - 1; i >= 0 && len(written) < len(sought); i-- {
+		for edit, err := range editsOf(ctx, g, commits[i], l) {
 			if err != nil {
 				return nil, err
 			}
-			if change, found := unknown[string(edit.Key)]; found {
-				known = append(known, change)
-				delete(unknown, string(edit.Key))
+			if sought[string(edit.Key)] {
+				written[string(edit.Key)] = true
 			}
 		}
 	}
-	return known, nil
+	return written, err
 }
 
 // isPruned reports whether a working set's moves are all from keys that were there before, and to keys that it has.

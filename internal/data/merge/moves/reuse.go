@@ -228,19 +228,23 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 	return uses, nil
 }
 
-// Reuses reports whether the commits that some heads have, and another lacks, deleted a key and used it again.
-func Reuses(ctx context.Context, g *history.Graph, since *history.Commit, heads []*history.Commit, l *table.Layout, key []byte) (bool, error) {
-	commits, err := g.FindEditingKeys(l, [][]byte{key}, func(f history.Filter) ([]*history.Commit, error) {
-		return g.Ancestry(since).MissingOf(f, heads...)
-	})
+// ReusedKeys returns the keys of a table that the commits which some heads have, and another lacks, deleted and used again.
+func ReusedKeys(ctx context.Context, g *history.Graph, since *history.Commit, heads []*history.Commit, l *table.Layout) (map[string]bool, error) {
+	commits, err := g.Ancestry(since).MissingOf(MayDelete(), heads...)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); !deleted[history.KeyDigest(key)] {
-		return false, err
+	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); len(deleted) == 0 {
+		return nil, err
+	}
+	if commits, err = g.Ancestry(since).MissingOf(history.Editing(history.RefTo(l)), heads...); err != nil {
+		return nil, err
 	}
 	uses, err := usesIn(ctx, g, commits, l)
-	return err == nil && uses.reused[string(key)], err
+	if err != nil {
+		return nil, err
+	}
+	return uses.reused, nil
 }
 
 // read takes in one edit of a commit that has these moves.

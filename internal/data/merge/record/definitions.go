@@ -1,13 +1,17 @@
 package record
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // A view depends on what it reads, and a foreign key on what it refers to. SQL lets one person drop those, so a broken
@@ -119,10 +123,44 @@ func Define(definition any, sql string) rowops.Row {
 type TableDefinition struct {
 	Name string `json:"name"`
 	Side Side   `json:"side"`
+	// Family is equal for the tables that clash whole together, and otherwise empty.
+	Family table.ID `json:"family,omitempty"`
 }
 
 // A TableRule is the definition in a conflict over a rule's name.
 type TableRule struct {
 	Table table.Schema   `json:"table"`
 	Rule  schemaops.Rule `json:"rule"`
+}
+
+// Family returns that of a conflict over a whole table.
+func (c *Conflict) Family() table.ID {
+	var definition TableDefinition
+	for i := 0; i < len(c.Sides) && c.Aspects&OfWhole != 0; i++ {
+		_ = json.Unmarshal(c.Sides[i].Key, &definition) // a side may lack the table
+	}
+	return definition.Family
+}
+
+// IsOverWholeTable reports whether a resolution took one side's table, and none of the other's changes to it.
+func (r Resolution) IsOverWholeTable() bool { return r.Aspects&OfWhole != 0 }
+
+// WholeAnswers returns a field for each such resolution among some notes, for their commit to record.
+func WholeAnswers(notes *tree.Cursor) (fields history.Fields) {
+	for notes.Next() {
+		if _, rest, _ := bytes.Cut(notes.Key(), []byte{0}); !bytes.HasPrefix(rest, []byte{0}) { // it is about a row
+			continue
+		}
+		if r, ok := DecodeResolution(notes.Key(), notes.Value()); ok && r.IsOverWholeTable() {
+			take := r.Values[TakeColumn].AppendText(r.TheirCommit[:])
+			fields = append(fields, history.Field{Tag: history.TagTookWhole, Table: r.Object, Bytes: take})
+		}
+	}
+	return fields
+}
+
+// ReadWholeAnswer returns the commit that was being merged in when such a field was made, and the answer.
+func ReadWholeAnswer(f history.Field) (theirs chunk.Hash, take string) {
+	n := copy(theirs[:], f.Bytes)
+	return theirs, string(f.Bytes[n:])
 }

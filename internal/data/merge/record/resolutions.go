@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -59,6 +60,9 @@ type Resolution struct {
 	Amended bool
 	// Keys are those that the conflict's row had on any side. Before format 3, only the one in Place is known.
 	Keys [][]byte
+	// Object and Aspects are those of a conflict over a definition. Before format 3 they are not known.
+	Object  table.ID
+	Aspects Aspect
 }
 
 // IsOverRule reports whether the resolution accepts or turns down work that waited, and settles no clash.
@@ -73,6 +77,9 @@ func (r Resolution) IsOverTangle() bool {
 func (r *Resolution) flags() [4]*bool {
 	return [...]*bool{&r.Absent[Base], &r.Absent[Ours], &r.Absent[Theirs], &r.Amended}
 }
+
+// hasObject is the bit after those. It says that Object and Aspects follow.
+const hasObject = 1 << 4
 
 // Get returns the value in the named one of ResolutionColumns.
 func (r Resolution) Get(column string) value.Value {
@@ -94,7 +101,13 @@ func (r Resolution) Encode() []byte {
 			bits |= 1 << i
 		}
 	}
-	entry = append(entry, bits)
+	if r.Object == "" {
+		entry = append(entry, bits)
+	} else {
+		entry = append(entry, bits|hasObject)
+		(*wire.Writer)(&entry).Text(string(r.Object))
+		(*wire.Writer)(&entry).Count(int(r.Aspects))
+	}
 	for _, key := range r.Keys {
 		(*wire.Writer)(&entry).Text(string(key))
 	}
@@ -218,6 +231,10 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 		*flag = len(entry) > 0 && entry[0]&(1<<i) != 0
 	}
 	keys := wire.NewReader(entry[min(1, len(entry)):])
+	if len(entry) > 0 && entry[0]&hasObject != 0 {
+		r.Object = table.ID(keys.Text())
+		r.Aspects = Aspect(keys.Uint())
+	}
 	for keys.More() {
 		r.Keys = append(r.Keys, []byte(keys.Text()))
 	}

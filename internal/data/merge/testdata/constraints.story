@@ -120,7 +120,17 @@ conflicts: foreign_key,t,[3],up
 main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a')
 ours: DROP TABLE p
 theirs: CREATE TABLE c (id INTEGER PRIMARY KEY, p TEXT REFERENCES p); INSERT INTO c VALUES (1, 'a')
-conflicts: foreign_key,c,[1],p
+conflicts: schema,p,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM c, p => 1,a,a
+
+== only the rows that children need come back to a table whose dropping stood
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('a'), ('b')
+ours: DROP TABLE p
+theirs: CREATE TABLE c (id INTEGER PRIMARY KEY, p TEXT REFERENCES p); INSERT INTO c VALUES (1, 'a')
+conflicts: schema,p,-,-
+do: UPDATE trail_conflicts SET take = '{ours}'
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM c, p => 1,a,a

@@ -81,7 +81,36 @@ want: SELECT * FROM t => 1,a,K1 / 2,b,K1
 main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 2), (2, 1)
 ours: CREATE TABLE x (a INT, b INT PRIMARY KEY); INSERT INTO x  SELECT * FROM t; DROP TABLE t; ALTER TABLE x RENAME TO t
 theirs: CREATE TABLE c (a INT REFERENCES t); INSERT INTO c VALUES (1)
+conflicts: schema,c,-,- / schema,t,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}' WHERE table_name = 't'
+done:
+want: SELECT b FROM c JOIN t USING (a) => 2
+
+== a key that was turned down doesn't make later work clash
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 20)
+ana: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (site)
+ours: INSERT INTO t VALUES (3, 'weir', 1); UPDATE t SET site = 'fen' WHERE id = 2
+ours merges ana: UPDATE trail_conflicts SET take = 'ours'
+theirs: UPDATE t SET n = 23 WHERE id = 2
+conflicts:
+want: SELECT * FROM t WHERE id = 2 => 2,fen,23
+
+== a key that came and went in one commit hides which row is which
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n INT); INSERT INTO t VALUES (1, 'weir', 10), (2, 'marsh', 10)
+ours: ALTER TABLE t DROP PRIMARY KEY; UPDATE t SET id = 3 - id; ALTER TABLE t ADD PRIMARY KEY (id)
+theirs: UPDATE t SET n = 23 WHERE id = 2
 conflicts: schema,t,-,-
+
+== ours displaces a row that has come to its parent's key since
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, code TEXT UNIQUE); CREATE TABLE c (id INTEGER PRIMARY KEY, code TEXT REFERENCES p (code))
+main: INSERT INTO p VALUES (1, 'weir')
+ours: INSERT INTO c VALUES (1, 'weir')
+theirs: DELETE FROM p
+conflicts of theirs: foreign_key,c,[1],code
+do: INSERT INTO p VALUES (7, 'ford'); UPDATE p SET id = 1
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM p, c => 1,weir,1,weir
 
 == backlogs from before a new key, all at once
 main: CREATE TABLE t (s TEXT, n COUNTER, m INT, id INTEGER PRIMARY KEY); INSERT INTO t VALUES ('a', 0, 0, 1)
@@ -138,13 +167,14 @@ theirs: UPDATE t SET n = 2
 conflicts: cell,t,*,n
 refuse: ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (s)
 
-== a table that comes back under its old key is checked
+== a table that comes back under its old key brings its deleted parent
 main: CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE t (a INT REFERENCES p, b INT, PRIMARY KEY (a, b)); INSERT INTO p VALUES (1); INSERT INTO t VALUES (1, 1)
 ours: ALTER TABLE t DROP PRIMARY KEY
 theirs: DROP TABLE t; DELETE FROM p; CREATE TABLE t (id INTEGER PRIMARY KEY)
-conflicts: {schema,t,-,- / foreign_key,t,["81018101"],a|schema,t,-,-}
-do: UPDATE trail_conflicts SET take = 'base' WHERE kind = 'schema'
-want: SELECT kind, row_key FROM trail_conflicts => foreign_key,[1,1]
+conflicts: schema,p,-,- / schema,t,-,-
+do: UPDATE trail_conflicts SET take = 'base' WHERE table_name = 't'
+done:
+want: SELECT * FROM p, t => 1,1,1
 
 == rows swap their places under the new key
 main: CREATE TABLE t (a INT PRIMARY KEY, b INT); INSERT INTO t VALUES (1, 1), (2, 2)

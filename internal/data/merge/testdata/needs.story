@@ -82,11 +82,12 @@ conflicts:
 main: CREATE TABLE gear (id INTEGER PRIMARY KEY); INSERT INTO gear VALUES (1)
 ours: DROP TABLE gear
 theirs: CREATE TABLE hauls (id INTEGER PRIMARY KEY, gear INTEGER REFERENCES gear (id))
-conflicts: schema,hauls,-,-
+conflicts: schema,gear,-,-
+do: UPDATE trail_conflicts SET take = '{ours}'
 want: SELECT {ours}, {theirs} FROM trail_conflicts => -,FOREIGN KEY (gear) REFERENCES gear (id); TABLE gear (id INTEGER, PRIMARY KEY (id))
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
-do: INSERT INTO hauls VALUES (1, 1)
+do: INSERT INTO gear VALUES (1); INSERT INTO hauls VALUES (1, 1)
 refuse: INSERT INTO hauls VALUES (2, 2)
 
 == a new foreign key to a unique index that was dropped
@@ -102,7 +103,9 @@ do: INSERT INTO hauls VALUES (1, 'net')
 main: CREATE TABLE gear (id INTEGER PRIMARY KEY); INSERT INTO gear VALUES (1)
 ours: DROP TABLE gear
 theirs: CREATE TABLE hauls (id INTEGER PRIMARY KEY, gear INTEGER REFERENCES gear (id)); INSERT INTO hauls VALUES (1, 1)
-conflicts: foreign_key,hauls,[1],gear
+conflicts: schema,gear,-,-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT kind, table_name FROM trail_conflicts => foreign_key,hauls
 do: DELETE FROM hauls
 want: SELECT kind, table_name FROM trail_conflicts => schema,hauls
 do: UPDATE trail_conflicts SET take = '{ours}'

@@ -1,0 +1,119 @@
+package conflict
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+)
+
+// Taking ours is never refused. If one of our rows can't come back because another has its key, or the values by which its
+// children refer to it, then all the rows that this ties together are put as ours has them, at once. That can't fail,
+// since ours is valid.
+
+// A wayMaker gathers those rows.
+type wayMaker struct {
+	*Open
+	bridge *bridge
+	all    []*placement
+	// left and reached have the keys that the placements lead from, and those that they lead to.
+	left, reached map[rowName]bool
+}
+
+// makeWay puts a row as a version has it, together with all that is in its way. The key is the working set's, unless
+// there says that it is the version's.
+func (o *Open) makeWay(ctx context.Context, from *versionReader, l *table.Layout, key []byte, there bool) (placed []*placement, err error) {
+	w := &wayMaker{Open: o, left: map[rowName]bool{}, reached: map[rowName]bool{}}
+	if w.bridge, err = o.bridgeFrom(ctx, from); err == nil {
+		err = w.add(l, key, there)
+	}
+	for i := 0; i < len(w.all) && err == nil; i++ {
+		err = w.addTied(ctx, w.all[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.place(ctx, w.all, func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil })
+}
+
+// add enters a row, unless it is there already. Only its key and its references change, and the values that others refer to.
+func (w *wayMaker) add(l *table.Layout, key []byte, there bool) error {
+	if key == nil || there && w.reached[rowName{l, string(key)}] || !there && w.left[rowName{l, string(key)}] {
+		return nil
+	}
+	c, err := w.bridge.bothVersions(l, key, there)
+	if err != nil || c.Was.Data == nil && c.Now.Data == nil {
+		return err
+	}
+	if w.left[rowName{l, string(c.Was.Key)}] || c.Was.Data == nil {
+		c.Was = rowops.Row{}
+	}
+	if w.reached[rowName{l, string(c.Now.Key)}] {
+		c.Now = rowops.Row{}
+	}
+	w.left[rowName{l, string(c.Was.Key)}] = c.Was.Data != nil
+	w.reached[rowName{l, string(c.Now.Key)}] = c.Now.Data != nil
+	columns := slices.Clone(l.KeyColumns)
+	for _, link := range w.editor.Catalog().Links() {
+		if link.Child == l {
+			columns = append(columns, link.ChildColumns...)
+		}
+		if link.Target == l {
+			columns = append(columns, link.TargetColumns...)
+		}
+	}
+	c.Now, err = withColumnsOf(l, c, columns)
+	w.all = append(w.all, &placement{table: l, Change: c})
+	return err
+}
+
+// addTied enters the row that has a placement's key, and those that each foreign key ties to it.
+func (w *wayMaker) addTied(ctx context.Context, p *placement) error {
+	err := w.add(p.table, p.Now.Key, false)
+	for _, link := range w.editor.Catalog().Links() {
+		if err == nil && link.Broken == nil && link.Child == p.table {
+			err = w.addParent(ctx, link, p)
+		}
+		if err == nil && link.Broken == nil && link.Target == p.table {
+			err = w.addRivalsAndChildren(ctx, link, p)
+		}
+	}
+	return err
+}
+
+func (w *wayMaker) addParent(ctx context.Context, link *table.Link, child *placement) error {
+	values, err := rowops.Decode(child.table, child.Now.Key, child.Now.Data)
+	if values == nil {
+		return err
+	}
+	key, err := w.bridge.from.parentOf(ctx, reference{link, rowops.Pick(values, link.ChildColumns)})
+	return cmp.Or(err, w.add(link.Target, key, true))
+}
+
+// addRivalsAndChildren is for a parent that comes, goes or moves.
+func (w *wayMaker) addRivalsAndChildren(ctx context.Context, link *table.Link, parent *placement) error {
+	was, now, err := rowops.TargetsOf(link, parent.Change)
+	if err != nil || rowops.EqualValues(was, now) {
+		return err
+	}
+	parents, err := w.editor.Table(link.Target.Name)
+	if err == nil && now != nil {
+		err = w.addAll(link.Target, parents.Find(ctx, link.TargetColumns, now))
+	}
+	if err == nil && was != nil && !rowops.HasNull(was) {
+		err = w.addAll(link.Child, w.editor.Children(ctx, link, was))
+	}
+	return err
+}
+
+func (w *wayMaker) addAll(l *table.Layout, keys iter.Seq2[[]byte, error]) error {
+	for key, err := range keys {
+		if err = cmp.Or(err, w.add(l, key, false)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
