@@ -27,22 +27,18 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 }
 
 // workOf returns what leads from the base to one side.
-func (s *step) workOf(side Side) (work counts.Work, err error) {
+func (s *step) workOf(side Side) (counts.Work, error) {
 	if s.brought == nil {
 		return s.appliedWork([3]Version{Ours: s.ours, Theirs: s.theirs}[side])
 	}
 	if side == Theirs && s.withdraws {
 		reverted, err := s.graph.Load(s.theirs.Commit.Reverted())
-		return counts.Work{Commits: s.brought[:len(s.brought)-1], Undone: []*history.Commit{reverted}}, err
+		return counts.Work{Commits: s.brought[:len(s.brought)-1], Undone: []*history.Commit{reverted}, Bases: s.bases}, err
 	}
 	if side == Theirs {
-		return counts.Work{Commits: s.brought}, nil
+		return counts.Work{Commits: s.brought, Bases: s.bases}, nil
 	}
-	work = counts.Work{Heads: s.heads(), Bases: s.bases, Known: s.known}
-	if len(s.sources) > 0 {
-		work.Choices = s.choicesIn
-	}
-	return work, nil
+	return counts.Work{Heads: s.heads(), Bases: s.bases, Known: s.known}, nil
 }
 
 // appliedWork is workOf for Apply, whose base need not be an ancestor of the sides.
@@ -59,24 +55,6 @@ func (s *step) appliedWork(v Version) (work counts.Work, err error) {
 	work.Bases = []*history.Commit{s.base.Commit}
 	work.Undone, err = s.graph.Ancestry(v.Commit).Missing(s.base.Commit)
 	return work, err
-}
-
-// choicesIn returns the sides that the merge holds of the earlier sources' conflicts in a row.
-func (m *Merger) choicesIn(row []byte) (choices []counts.Choice, err error) {
-	for c, err := range m.conflicts.All(row) {
-		if err != nil {
-			return nil, err
-		}
-		if c.Key == nil || c.Kind.IsConstraint() { // the tables then hold both sides' work
-			continue
-		}
-		choice := counts.Choice{Row: row, Source: m.sources[c.Source].theirs.Commit.Hash, Took: Ours}
-		if c.Column >= 0 {
-			choice.Column = c.Table.Columns[c.Column].Name
-		}
-		choices = append(choices, choice)
-	}
-	return choices, nil
 }
 
 // exposeCancelledCounts makes the base unknown in the counts that both sides changed, although one has the base's number.

@@ -162,8 +162,8 @@ func (c *Comparison) addedAt(s record.Side, at place) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	own, err := c.changeOf(s, found)
-	return own.sum, err
+	sum, _, err := c.sides[s].added(found)
+	return sum, err
 }
 
 // addedByTheirs returns the cells to which their commits added.

@@ -70,7 +70,7 @@ func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
 
 // mergeCount is Merge for a cell that may be a count. Plain is its outcome if it is none.
 func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (Outcome, error) {
-	changes, err := c.changesTo(cell)
+	past, changes, err := c.changesTo(cell)
 	added := changes[record.Ours].adds || changes[record.Theirs].adds
 	if err != nil || !cell.Counter && !added {
 		return plain, err
@@ -83,7 +83,7 @@ func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (
 			return plain, err
 		}
 	}
-	adding, err := c.adding(cell, changes)
+	adding, err := c.adding(cell, past, changes)
 	return Outcome{Clashes: true, Adding: adding}, err
 }
 
@@ -113,34 +113,20 @@ func Sum(values [3]value.Value) (_ value.Value, fits bool) {
 
 // A change is what one side did to a cell.
 type change struct {
-	history cellHistory
 	// adds says that some of its additions stand, sum is theirs, and onlyAdds says that this is all of the change.
 	sum            int64
 	adds, onlyAdds bool
 }
 
-func (c *Comparison) changesTo(cell Cell) (changes [3]change, err error) {
-	if err := errors.Join(c.readSide(record.Ours), c.readSide(record.Theirs)); err != nil {
-		return changes, err
+func (c *Comparison) changesTo(cell Cell) (past cellHistory, changes [3]change, err error) {
+	if err = errors.Join(c.readSide(record.Ours), c.readSide(record.Theirs)); err == nil {
+		past, err = c.locate(cell)
 	}
-	at, err := c.locate(cell)
-	if err != nil {
-		return changes, err
-	}
-	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
-		if changes[s], err = c.changeOf(s, at); err != nil {
-			return changes, err
-		}
+	for s := record.Ours; s <= record.Theirs && err == nil; s++ {
+		changes[s].sum, changes[s].adds, err = c.sides[s].added(past)
 		changes[s].onlyAdds = differsBy(cell.Values[record.Base], cell.Values[s], changes[s].sum)
 	}
-	return changes, nil
-}
-
-func (c *Comparison) changeOf(s record.Side, at location) (own change, err error) {
-	if own.history, err = c.sides[s].historyOf(at); err == nil {
-		own.sum, own.adds, err = c.sides[s].added(own.history)
-	}
-	return own, err
+	return past, changes, err
 }
 
 func (c *Comparison) readSide(s record.Side) error {
@@ -158,7 +144,7 @@ func (c *Comparison) readSide(s record.Side) error {
 // Where the base is unknown, sides that have only merged may not have decided anything.
 func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
 	ours, theirs := c.sides[record.Ours], c.sides[record.Theirs]
-	bothDecide := slices.ContainsFunc(theirs.Commits, decides) && (ours.Choices != nil || slices.ContainsFunc(ours.Commits, decides))
+	bothDecide := slices.ContainsFunc(theirs.Commits, decides) && slices.ContainsFunc(ours.Commits, decides)
 	if !bothDecide && !rowops.IsUnknown(cell.Values[record.Base]) {
 		return false, nil
 	}
@@ -171,7 +157,7 @@ func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
 }
 
 // adding says whether the sides' changes to a count that clashes can be added up without counting anything twice.
-func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error) {
+func (c *Comparison) adding(cell Cell, past cellHistory, changes [3]change) (record.Adding, error) {
 	values := cell.Values
 	if cell.Inserted {
 		values[record.Base] = value.Int(0)
@@ -195,7 +181,7 @@ func (c *Comparison) adding(cell Cell, changes [3]change) (record.Adding, error)
 		return record.MayBeCopy, nil
 	}
 	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
-		if took, err := c.sides[s].turnedDownSharedWork(changes[s].history); took || err != nil {
+		if took, err := c.sides[s].turnedDownSharedWork(past); took || err != nil {
 			return record.TookSide, err
 		}
 	}

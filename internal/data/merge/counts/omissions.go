@@ -8,12 +8,10 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // An omission says that a commit left others out, in one row, one table or all of them.
 type omission struct {
-	// by is that commit, or nil for a merge that is still open.
 	by *history.Commit
 	// column is the name of the one column that it is about, if there is one.
 	column string
@@ -24,26 +22,6 @@ type omission struct {
 	// turn orders the omissions of one commit. After one that is final, its earlier ones in that cell count for nothing.
 	turn  int
 	final bool
-}
-
-// A Choice is a side that was taken in a conflict over a row.
-type Choice struct {
-	// Row is the place of that row, and Column names the cell if the conflict was over just one.
-	Row    []byte
-	Column string
-	// Source is the commit that was being merged in.
-	Source chunk.Hash
-	Took   record.Side
-}
-
-// AppendChoice appends the side that a resolution took, if it took one in a row.
-func AppendChoice(choices []Choice, r record.Resolution) []Choice {
-	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
-		if rowops.TextOf(r.Get("take")) == side.String() && !r.Get("row_key").IsNull() {
-			return append(choices, Choice{r.RowPlace(), rowops.TextOf(r.Get("column_name")), r.TheirCommit, side})
-		}
-	}
-	return choices
 }
 
 // decides reports whether a commit is a merge in which somebody settled a clash or turned work down.
@@ -104,14 +82,21 @@ func (b *Book) readDecisions(c *history.Commit) error {
 	if len(rejected) > 0 {
 		b.omit(nil, omission{by: c, decided: true, left: func() ([]*history.Commit, error) { return rejected, nil }})
 	}
-	merge := newChooser(b.graph, c, c.Parents)
+	losers := map[contest]func() ([]*history.Commit, error){}
 	for r, err := range record.Resolutions(b.graph, c) {
 		if err != nil {
 			return err
 		}
-		for _, choice := range AppendChoice(nil, r) {
-			b.omit(choice.Row, merge.omissionOf(choice))
+		take := rowops.TextOf(r.Get("take"))
+		won := contest{turn: slices.Index(c.Parents, r.TheirCommit), theirs: take == record.Theirs.String()}
+		if !won.theirs && take != record.Ours.String() || r.Get("row_key").IsNull() {
+			continue
 		}
+		if losers[won] == nil {
+			losers[won] = sync.OnceValues(func() ([]*history.Commit, error) { return b.losersIn(c, won) })
+		}
+		column := rowops.TextOf(r.Get("column_name"))
+		b.omit(r.RowPlace(), omission{by: c, column: column, decided: true, left: losers[won], turn: won.turn, final: won.theirs})
 	}
 	return nil
 }
@@ -125,49 +110,28 @@ func (o omission) isAbout(names []string) bool {
 	return o.column == "" || slices.Contains(names, table.Fold(o.column))
 }
 
-// A chooser finds what the choices in one merge leave out.
-type chooser struct {
-	graph   *history.Graph
-	commit  *history.Commit
-	parents []chunk.Hash
-	left    map[contest]func() ([]*history.Commit, error)
-}
-
-// A contest is one source of a merge, and the side that was taken in some conflict with it.
+// A contest is the position of one source among a merge's parents, and whether some conflict with it went their way.
 type contest struct {
-	source chunk.Hash
-	took   record.Side
+	turn   int
+	theirs bool
 }
 
-func newChooser(g *history.Graph, c *history.Commit, parents []chunk.Hash) *chooser {
-	return &chooser{g, c, parents, map[contest]func() ([]*history.Commit, error){}}
-}
-
-func (m *chooser) omissionOf(choice Choice) omission {
-	won := contest{choice.Source, choice.Took}
-	if m.left[won] == nil {
-		m.left[won] = sync.OnceValues(func() ([]*history.Commit, error) { return m.losers(won) })
+// losersIn returns the commits that only the losing side had. Ours is all that was merged before the source.
+func (b *Book) losersIn(merge *history.Commit, won contest) ([]*history.Commit, error) {
+	if won.turn < 1 {
+		return nil, nil
 	}
-	turn := slices.Index(m.parents, choice.Source)
-	return omission{by: m.commit, column: choice.Column, decided: true, left: m.left[won], turn: turn, final: choice.Took == record.Theirs}
-}
-
-// losers returns the commits that only the losing side had. Ours is all that was merged before the source.
-func (m *chooser) losers(won contest) ([]*history.Commit, error) {
 	var merged []*history.Commit
-	for _, h := range m.parents[:slices.Index(m.parents, won.source)+1] {
-		c, err := m.graph.Load(h)
+	for _, h := range merge.Parents[:won.turn+1] {
+		c, err := b.graph.Load(h)
 		if err != nil {
 			return nil, err
 		}
 		merged = append(merged, c)
 	}
-	if len(merged) < 2 {
-		return nil, nil
+	ours, theirs := merged[:won.turn], merged[won.turn]
+	if won.theirs {
+		return b.graph.Ancestry(theirs).Missing(ours...)
 	}
-	ours, theirs := merged[:len(merged)-1], merged[len(merged)-1]
-	if won.took == record.Ours {
-		return m.graph.Ancestry(ours...).Missing(theirs)
-	}
-	return m.graph.Ancestry(theirs).Missing(ours...)
+	return b.graph.Ancestry(ours...).Missing(theirs)
 }

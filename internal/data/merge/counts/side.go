@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -18,32 +17,25 @@ import (
 type Work struct {
 	// Commits are those that the side has and the base lacks. Undone are those that only the base has, as in a revert.
 	Commits, Undone []*history.Commit
-	// Heads and Bases may be given in place of Commits, for a side that may be long, or that many comparisons share.
+	// Heads may be given in place of Commits, for a side that may be long, or that many comparisons share.
 	Heads, Bases []*history.Commit
 	// Known is the ancestry of the Heads.
 	Known *history.Ancestry
 	// Facts were recorded with its uncommitted changes, and Catalog declares their tables.
 	Facts   history.Fields
 	Catalog *table.Catalog
-	// Choices is set if the side is a merge of its Heads that is still open. It returns the sides that were taken in the
-	// row with a place. A conflict that has no answer yet holds ours.
-	Choices func(row []byte) ([]Choice, error)
 }
 
 // A side is Work that the book has read. If it has Heads, its Commits are only those that tell of counts.
 type side struct {
 	Work
 	gained, lost span
-	open         *chooser
 	// written holds, for the columns that were asked about, what writtenRows returns.
 	written map[*table.Column]map[string]bool
 }
 
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, open: newChooser(b.graph, nil, nil), written: map[*table.Column]map[string]bool{}}
-	for _, c := range work.Heads {
-		s.open.parents = append(s.open.parents, c.Hash)
-	}
+	s := &side{Work: work, written: map[*table.Column]map[string]bool{}}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
@@ -74,10 +66,10 @@ type location struct {
 }
 
 // locate finds a cell in each version of its table to which something was added.
-func (c *Comparison) locate(cell Cell) (at location, err error) {
-	at.places = []string{""}
+func (c *Comparison) locate(cell Cell) (_ cellHistory, err error) {
+	at := location{places: []string{""}}
 	if _, err := at.name(cell.Table, cell.Column, cell, nil); err != nil {
-		return at, err
+		return cellHistory{}, err
 	}
 	for _, column := range c.book.columns {
 		to := c.toMerged.From(column.table)
@@ -89,12 +81,15 @@ func (c *Comparison) locate(cell Cell) (at location, err error) {
 			at.additions, err = column.appendAdditions(at.additions, keys[i])
 		}
 		if err != nil {
-			return at, err
+			return cellHistory{}, err
 		}
 	}
 	slices.Sort(at.places)
-	at.places = slices.Compact(at.places)
-	return at, nil
+	var omissions []omission
+	for _, place := range slices.Compact(at.places) {
+		omissions = append(omissions, c.book.omissions[place]...)
+	}
+	return cellHistory{at.additions, slices.DeleteFunc(omissions, func(o omission) bool { return !o.isAbout(at.columns) })}, nil
 }
 
 // name adds what a cell is called in one version of its table, and returns the keys that its row may have there.
@@ -129,26 +124,6 @@ func keyIn(to *table.Converter, row *table.Row) ([]byte, error) {
 		return nil, nil
 	}
 	return key, err
-}
-
-// historyOf returns what the book knows of a cell, and what the side's open merge has chosen there.
-func (s *side) historyOf(at location) (cellHistory, error) {
-	var omissions []omission
-	for _, place := range at.places {
-		omissions = append(omissions, s.gained.book.omissions[place]...)
-		if s.Choices == nil || place == "" {
-			continue
-		}
-		choices, err := s.Choices([]byte(place))
-		if err != nil {
-			return cellHistory{}, err
-		}
-		for _, choice := range choices {
-			omissions = append(omissions, s.open.omissionOf(choice))
-		}
-	}
-	omissions = slices.DeleteFunc(omissions, func(o omission) bool { return !o.isAbout(at.columns) })
-	return cellHistory{at.additions, omissions}, nil
 }
 
 // added returns the sum of the side's additions to a cell that stand, and reports whether there are any.
@@ -197,13 +172,6 @@ func (s *side) turnedDownSharedWork(cell cellHistory) (bool, error) {
 
 // hasAll reports whether some ancestors of the side are all its own.
 func (s *side) hasAll(commits []*history.Commit) (bool, error) {
-	if s.Heads == nil {
-		own := map[chunk.Hash]bool{}
-		for _, c := range s.Commits {
-			own[c.Hash] = true
-		}
-		return !slices.ContainsFunc(commits, func(c *history.Commit) bool { return !own[c.Hash] }), nil
-	}
 	shared := s.gained.book.graph.Ancestry(s.Bases...)
 	for _, c := range commits {
 		if has, err := shared.Contains(c); has || err != nil {

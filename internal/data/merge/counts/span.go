@@ -56,16 +56,12 @@ type cellHistory struct {
 	omissions []omission
 }
 
-// omissionsIn returns the omissions that a span's commits made, newest first. Those of an open merge are among them.
+// omissionsIn returns the omissions that a span's commits made, newest first.
 func (s span) omissionsIn(cell cellHistory) []omission {
-	height := func(o omission) uint64 {
-		if o.by == nil {
-			return math.MaxUint64
-		}
-		return o.by.Height
-	}
-	own := slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return o.by != nil && !s.contains(o.by) })
-	slices.SortStableFunc(own, func(a, b omission) int { return cmp.Or(cmp.Compare(height(b), height(a)), cmp.Compare(b.turn, a.turn)) })
+	own := slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return !s.contains(o.by) })
+	slices.SortStableFunc(own, func(a, b omission) int {
+		return cmp.Or(cmp.Compare(b.by.Height, a.by.Height), cmp.Compare(b.turn, a.turn))
+	})
 	return own
 }
 
@@ -77,7 +73,7 @@ func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
 	}
 	overruled := map[*history.Commit]bool{}
 	for _, o := range omissions {
-		if overruled[o.by] || o.by != nil && !s.contains(o.by) {
+		if overruled[o.by] || !s.contains(o.by) {
 			continue
 		}
 		again, adds, err := s.leaveOut(o, cell)
@@ -116,7 +112,7 @@ func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, er
 		return 0, false, err
 	}
 	// Rows that were held and written again in one span are as if they had never been held.
-	writesAgain := o.by != nil && o.by.WaitsForReview() && !s.contains(left[0])
+	writesAgain := o.by.WaitsForReview() && !s.contains(left[0])
 	for _, c := range left {
 		if s.contains(c) {
 			s.has[s.book.numbers[c.Hash]] = false
@@ -129,6 +125,5 @@ func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, er
 	if err != nil {
 		return 0, false, err
 	}
-	cell.omissions = slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return o.by == nil })
 	return held.added(cell)
 }
