@@ -46,9 +46,15 @@ func stampOf(c *record.Conflict, source int) record.Stamp {
 
 	w = nil
 	record.WriteOptional(&w, c.Sides[Ours].Data)
-	if c.Kind != record.Cell { // which rows a merge takes for one may change too
-		for _, part := range [...][]byte{c.Sides[Ours].Key, c.Sides[Theirs].Key, c.Sides[Theirs].Data} {
-			record.WriteOptional(&w, part)
+	switch {
+	case c.Kind == record.Rule || c.Kind == record.Tangle:
+		w.Raw(c.Sides[Theirs].Data)
+	case c.Key == nil || c.Kind.IsConstraint():
+		w.Count(0) // format 2 counted earlier answers here
+	}
+	for _, own := range c.Sides[Ours:] { // which rows a merge takes for one may change too
+		if c.Key != nil && own.Key != nil && !bytes.Equal(own.Key, c.Key) {
+			w.Raw(own.Key)
 		}
 	}
 	ours := chunk.Sum(w)
