@@ -89,7 +89,11 @@ func (s *State) NamesProved() (bool, error) {
 
 // Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under
 // every name that it has. It commits that by itself: see ShareMembers. It returns how many keys it revoked.
+// It refuses unless names are proved.
 func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err error) {
+	if err := db.requireNamesProved(); err != nil {
+		return 0, err
+	}
 	err = db.changeMembers(ctx, "revoke", func(all []census.Member) (rows []members.Row, message string, err error) {
 		m, err := findMember(all, person)
 		if err != nil {
@@ -115,6 +119,18 @@ func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err 
 		return rows, message, nil
 	})
 	return revoked, err
+}
+
+func (db *DB) requireNamesProved() error {
+	state, err := db.State()
+	if err != nil {
+		return err
+	}
+	proved, err := state.NamesProved()
+	if !proved && err == nil {
+		err = errors.New("revoking would stop nobody, since anybody may use any name in this survey: set the rule names to proved first")
+	}
+	return err
 }
 
 // rowsOfLaptop returns those that list a key, and those of the invitations that it used.

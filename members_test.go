@@ -611,6 +611,26 @@ func TestNamesAreTrustedUntilACuratorSaysSo(t *testing.T) {
 	late.wantNoWarningsAtAll()
 }
 
+func TestRevokingIsRefusedWhileItWouldStopNobody(t *testing.T) {
+	g := newGuild(t, map[string]string{"names": "trusted"})
+	g.member(anaName)
+	g.carla.lands("")
+	_, err := g.carla.db.Revoke(t.Context(), "ana@example.org", "")
+	wantError(t, err, "would stop nobody")
+}
+
+func TestALookAlikeOfANameWaits(t *testing.T) {
+	g := newGuild(t, nil)
+	for i, name := range []string{"C\u0430rla Curator", "Carla Curat\u03bfr", "\uff23arla Curator", "Carla Cura\u0301tor"} {
+		mallory := g.member(fmt.Sprintf("Mal%d <%[1]d@example.org>", i))
+		mallory.db.Author = fmt.Sprintf("%s <%d@example.org>", name, i)
+		mallory.waits(note(name), "which is not theirs")
+	}
+	ivan := g.member("Ivan <ivan@example.org>")
+	ivan.db.Author = "Иван (Ivan) <ivan@example.org>"
+	ivan.lands(note("own"))
+}
+
 func TestNoSlipLocksASurveyOut(t *testing.T) {
 	g := newGuild(t, nil)
 	g.member(anaName)

@@ -53,3 +53,18 @@ func TestAnExportedPathIsNoEditWhenTwoNamesBecomeOne(t *testing.T) {
 		t.Error("the untouched table changed a cell")
 	}
 }
+
+func TestAPhotoThatIsEditedBesideAnUntouchedGeoPackageComesBack(t *testing.T) {
+	a := newGallery(t)
+	a.attach(a.ana, 1, 100)
+	a.sync(a.ana)
+	dir := t.TempDir()
+	path := filepath.Join(dir, "survey.gpkg")
+	must(a.ana.ExportAll(t.Context(), path, tabletrail.ExportOptions{Files: true}))
+	for changed := range int64(2) {
+		if done := must(a.ana.ImportAll(t.Context(), path, tabletrail.ImportOptions{})); done.Changed != changed {
+			t.Fatalf("%d rows changed, want %d", done.Changed, changed)
+		}
+		scratch(t, dir, "survey_files", "*", "100.jpg")
+	}
+}

@@ -90,9 +90,6 @@ arrives from those from now on waits for a curator. They can still read, until t
 			if err != nil {
 				return err
 			}
-			if !namesAreProved(db) {
-				a.tell("note: that holds nothing until names are proved, as with 'tabletrail rule names proved'")
-			}
 			result := map[string]any{"email": args[0], "keys": revoked, "shared": a.shareMembers(ctx, db)}
 			if key != "" {
 				return a.report(result, "revoked the laptop %s of %s", key, args[0])

@@ -28,6 +28,9 @@ import (
 // A FileOpener opens the bytes of a FILE cell, which it may have to fetch. It is safe for concurrent use.
 type FileOpener func(context.Context, value.File) (*filestore.Reader, error)
 
+// folderSuffix ends the name of the folder beside an export.
+const folderSuffix = "_files"
+
 // placeBytes is how much of a file's hash names its folder.
 const placeBytes = 6
 
@@ -68,7 +71,7 @@ func (e *exporter) attachFiles(ctx context.Context) error {
 		return nil
 	}
 	stem := strings.TrimSuffix(filepath.Base(e.Name), filepath.Ext(e.Name))
-	folder := &fileFolder{name: value.File{Name: stem + "_files"}.SafeName(), open: e.Open, written: map[string]bool{}}
+	folder := &fileFolder{name: value.File{Name: stem + folderSuffix}.SafeName(), open: e.Open, written: map[string]bool{}}
 	dir := filepath.Join(filepath.Dir(e.Name), folder.name)
 	err := os.Mkdir(dir, 0o777)
 	if err == nil || errors.Is(err, fs.ErrExist) {

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
@@ -118,7 +120,7 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 			j.notes = append(j.notes, setting.Messagef("the file no longer has the table %s, which stays as it is", t.Name))
 			continue
 		}
-		if j.file.IsUntouched(t.Name) {
+		if j.file.IsUntouched(t.Name) && !j.hasFilesBeside(t) {
 			continue
 		}
 		err := j.prepareTable(ctx, t, "")
@@ -138,6 +140,16 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 		return cmp.Or(j.refusal(), question)
 	}
 	return nil
+}
+
+// hasFilesBeside reports whether a table's files may have come back too. One can be edited while its path stays.
+func (j *wholeImport) hasFilesBeside(t sqlitefile.Exported) bool {
+	l := withID(j.work.Data.Catalog, t.ID)
+	if l == nil || len(l.ColumnsOf(value.KindFile)) == 0 || j.Files == "" {
+		return false
+	}
+	beside, _ := os.ReadDir(j.Files) // a folder that can't be read has none
+	return slices.ContainsFunc(beside, func(e os.DirEntry) bool { return strings.HasSuffix(e.Name(), folderSuffix) })
 }
 
 func (j *wholeImport) prepareTable(ctx context.Context, t sqlitefile.Exported, base string) (err error) {

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"unicode"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -256,43 +255,4 @@ func Name(author string) string {
 		author = author[:at]
 	}
 	return strings.TrimSpace(author)
-}
-
-// plainName returns a name without what a reader would overlook: its case, spaces and signs.
-func plainName(name string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
-		}
-		return -1
-	}, name)
-}
-
-// borrowsName reports whether a person's commit is under a name that could be taken for somebody else's. People may
-// spell their own name as they like.
-func (r Roster) borrowsName(p Person, author string) (bool, error) {
-	name := Name(author)
-	isAlike := func(row Row) bool { return plainName(row.Name) == plainName(name) }
-	if slices.ContainsFunc(p, isAlike) || strings.EqualFold(name, Address(author)) || name == "" {
-		return false, nil
-	}
-	if strings.ContainsAny(name, "<>@;") {
-		return true, nil
-	}
-	for row, err := range r.All() {
-		ownHasIt := func(own Row) bool { return hasWordsOf(own.Name, row.Name) }
-		if err != nil || isAlike(row) || hasWordsOf(name, row.Name) && !slices.ContainsFunc(p, ownHasIt) {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
-// hasWordsOf reports whether a name has, in any order, all the words of another that has several.
-func hasWordsOf(name, other string) bool {
-	words := func(text string) []string {
-		return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-	}
-	has, wanted := words(name), words(other)
-	return len(wanted) > 1 && !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(has, word) })
 }

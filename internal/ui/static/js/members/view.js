@@ -37,7 +37,7 @@ function askRevoke(member) {
     h("p", {}, "Whatever arrives from there from now on waits for a curator. Work that has landed stays."),
     admitted.length > 1 && h("label", "row", "Revoke", which),
     h("p", "muted", "They can still read the survey, until their key to the bucket is withdrawn."),
-    now.rules.values.names !== "proved" && h("p", "callout", "This holds nothing until names are proved, which the rules under Review say."),
+    now.rules.values.names !== "proved" && h("p", "callout", "Have names proved first, in the rules under Review. Until then anybody may use any name, so nobody can be revoked."),
   ];
   const action = async () => tellChange(await changing(call("revoke", { email: member.email, key: which.value })), `${nameOf(member)} is revoked.`);
   return ask({ title: `Revoke ${nameOf(member)}?`, body, confirm: "Revoke", look: "danger", action, stop: stopWaiting });
