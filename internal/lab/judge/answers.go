@@ -85,7 +85,7 @@ func (j *judge) syncAnswer(c *Call) {
 
 func (j *judge) namesItsCommit(c *Call) bool {
 	named := c.Report.Commit
-	return named == c.Sent || c.Editing && named == c.Meanwhile || c.Retry && j.has(named, c.Sent)
+	return j.isOrJoins(named, c.Sent) || c.Editing && named == c.Meanwhile || c.Retry && j.has(named, c.Sent)
 }
 
 // namesItsHead allows for a lander that fetched more than it could take in, for its user's edits, its work in review or its time limit.
@@ -136,7 +136,7 @@ func (j *judge) localCommits() {
 		}
 		inReview := c.Verb == "sync" && c.Exit == Conflict && j.waitsWhole(c) && !j.goesOn(c) && !j.wasSettledMeanwhile(c)
 		if !c.Editing && (c.changedNothing() || inReview) {
-			j.want(c.After == c.Before, "%v moved the laptop's branch", c)
+			j.want(j.isOrJoins(c.After, c.Before), "%v moved the laptop's branch", c)
 		}
 	}
 }

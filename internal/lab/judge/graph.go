@@ -19,6 +19,7 @@ const (
 	takesOutSome  = "Take out "
 	takesOutAll   = "Take out work "
 	keepsOthers   = "Keep the work that "
+	joins         = "Join the survey"
 	cleanReview   = "Review the work"
 )
 

@@ -40,3 +40,9 @@ func (j *judge) showsNoForgery(branch, head string) {
 func (g *Graph) hasForgery(tip, shared string) bool {
 	return slices.ContainsFunc(g.works, func(w placed) bool { return w.Forged && w.in(g.history(tip)) && !w.in(g.history(shared)) })
 }
+
+// isOrJoins reports whether a commit is another, or only lists a new member's laptop on top of it. A first sync makes such a one.
+func (g *Graph) isOrJoins(commit, other string) bool {
+	c := g.record.Commits[commit]
+	return commit == other || c.Message == joins && slices.Equal(c.Parents, []string{other})
+}

@@ -21,7 +21,7 @@ func (l *laptop) curate() {
 	if at := slices.IndexFunc(waiting, l.isForged); at >= 0 && (l.calm.Load() || l.chance(0.3)) {
 		l.reject(waiting[at])
 	}
-	waiting = slices.DeleteFunc(waiting, l.isForged)
+	waiting = slices.DeleteFunc(l.reviews(), l.isForged)
 	switch {
 	case l.calm.Load():
 		l.review(waiting...)

@@ -59,11 +59,10 @@ func (l *laptop) inviteAll(staff []*laptop) {
 	l.look()
 }
 
-// enrol is the sync with which a curator who has just joined is admitted. It makes a commit of its own.
+// enrol is the sync with which a curator who has just joined is admitted.
 func (l *laptop) enrol() {
 	p := l.planSync()
 	p.Branch = judge.Main
-	p.Retry = true
 	l.call(p)
 }
 
