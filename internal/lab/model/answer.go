@@ -95,7 +95,8 @@ func (m *Model) decision(kind Kind, at Viewpoint, says, rules map[Fact]bool) Eve
 // isTurnedDown reports whether leaving work out takes a stand on a fault's fact. It does on what that work alone has
 // brought, and on a row that it deleted, but not on the values that stay in their place.
 func (m *Model) isTurnedDown(f Fault) bool {
-	if passes(f.Fact.Column) || f.Harm == Back && f.Fact.Column != Name {
+	isExistence := f.Fact.Column == Name && !m.isJoined(f.Fact.Row) // a joined row may go on under its other name
+	if passes(f.Fact.Column) || f.Harm == Back && !isExistence {
 		return false
 	}
 	return !m.Repeated(f.Fact.Column, f.Fact.Value, f.Harm != Back)
@@ -145,7 +146,7 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 
 func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 	switch {
-	case f.Harm == Lost && m.isOneOf(a.Removes, f.Fact.Row):
+	case f.Harm == Picked, f.Harm == Lost && m.isOneOf(a.Removes, f.Fact.Row):
 		return true
 	case a.Both:
 		return f.Fact.Column == Key || f.Harm == Back

@@ -2,7 +2,6 @@ package model
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 )
 
@@ -54,7 +53,9 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		}
 	}
 	for _, f := range sortedFacts(records) {
-		if harm, by := m.against(f, records[f], has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(seen, f, by, got) {
+		r := records[f]
+		r.decided = r.decided.without(m.overtakenIn(seen, f))
+		if harm, by := m.against(f, r, has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(seen, f, by, got) {
 			faults = append(faults, Fault{harm, f, by})
 		}
 	}
@@ -75,7 +76,7 @@ func (m *Model) isMoot(seen Events, f Fact, by Events, got Version) bool {
 	case gone: // a decision that keeps a column says nothing about which rows there are
 		return by&m.ofKind(Edit) == 0 && m.wasDropped(seen, f.Column)
 	default: // a row that was joined with another may have the key or the parent which that one gave up
-		return m.Has(got, f) && passes(f.Column) && slices.Contains(slices.Collect(maps.Values(m.joined)), f.Row)
+		return m.Has(got, f) && passes(f.Column) && m.isJoined(f.Row)
 	}
 }
 

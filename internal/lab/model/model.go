@@ -91,6 +91,10 @@ func (m *Model) Join(a, b string) {
 // Same reports whether two names are those of one row.
 func (m *Model) Same(a, b string) bool { return m.row(a) == m.row(b) }
 
+func (m *Model) isJoined(row string) bool {
+	return m.isOneOf(slices.Collect(maps.Values(m.joined)), row)
+}
+
 func (m *Model) isOneOf(rows []string, row string) bool {
 	return slices.ContainsFunc(rows, func(other string) bool { return m.Same(row, other) })
 }

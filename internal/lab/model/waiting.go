@@ -83,15 +83,13 @@ func (m *Model) waits(at Viewpoint, f Fault) bool {
 	})
 }
 
-// HeldRows returns the rows of which a copy lacks something only because it waits. A child whose reference is as
-// it was is not among them, though its parent may be.
-func (m *Model) HeldRows(at Viewpoint, got Version) (rows []string) {
+// Held returns the facts that are wrong in a copy only because work waits.
+func (m *Model) Held(at Viewpoint, got Version) (facts []Fact) {
 	for _, f := range m.faults(at.Seen, got) {
 		undone := slices.ContainsFunc(at.Waiting, func(w Waiting) bool { return m.isAmong(w.undone, f.Fact) })
-		follows := f.Fact.Column == Parent && slices.ContainsFunc(m.unwritten, func(u Fact) bool { return m.Same(u.Row, f.Fact.Row) })
-		if m.waits(at, f) && !undone && !follows {
-			rows = append(rows, f.Fact.Row)
+		if m.waits(at, f) && !undone {
+			facts = append(facts, f.Fact)
 		}
 	}
-	return rows
+	return facts
 }

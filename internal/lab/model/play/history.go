@@ -150,7 +150,7 @@ func (l *laptop) observeBranch(name string, head tabletrail.Hash, waiting []tabl
 		l.require(l.model.TakenBack(at.Seen, l.tablesAt(was).Version, l.tablesAt(head).Version), "on "+name, l.tablesAt(head))
 	}
 	if l.head() == head && l.state().Branch() == mainBranch {
-		l.checkListed(l.model.HeldRows(at, l.tablesAt(head).Version))
+		l.checkListed(l.model.Held(at, l.tablesAt(head).Version))
 	}
 }
 
@@ -214,9 +214,9 @@ func (l *laptop) newHold(branch string, head, was, since tabletrail.Hash) *hold 
 	return &hold{branch: branch, head: head, since: since, open: true, Waiting: waiting}
 }
 
-// checkListed demands that trail_held lists each of some rows, or the definition of its table.
-func (l *laptop) checkListed(rows []string) {
-	if len(rows) == 0 {
+// checkListed demands that trail_held lists the row of each of some facts, or the definition of its table.
+func (l *laptop) checkListed(facts []model.Fact) {
+	if len(facts) == 0 {
 		return
 	}
 	var listed []string
@@ -231,9 +231,30 @@ func (l *laptop) checkListed(rows []string) {
 			listed = append(listed, version.namesAt(held.Table, held.Key)...)
 		}
 	}
-	for _, row := range rows {
+	for _, f := range facts {
+		row := f.Row
+		if f.Column == model.Parent && l.keepsItsReference(row) && slices.Contains(listed, f.Value) {
+			continue // what waits is which parent has the key that it refers to
+		}
 		if !slices.ContainsFunc(listed, func(other string) bool { return l.model.Same(row, other) }) {
 			l.fail(invisible, "%s waits, and trail_held has nothing about it", row)
 		}
 	}
+}
+
+// keepsItsReference reports whether a review branch has a child with the reference that it had before that work.
+func (l *laptop) keepsItsReference(child string) bool {
+	for commit, version := range l.versions {
+		for first, t := range version.byStem {
+			was := t.where(model.Name, child)
+			isKept := func(h *hold) bool {
+				is := l.tablesAt(h.head).table(first).where(model.Name, child)
+				return h.open && is[model.Parent] == was[model.Parent] && is[ofSample] == was[ofSample] && l.seen(commit)&h.Work == 0
+			}
+			if was != nil && l.ancestry(l.head())[commit] && slices.ContainsFunc(l.holds, isKept) {
+				return true
+			}
+		}
+	}
+	return false
 }
