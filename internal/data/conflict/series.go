@@ -43,8 +43,7 @@ type series struct {
 	conflicts *record.Ledger
 	log       *tree.Editor
 	logged    int
-	// overturned has, for each location, the last round in which an earlier turn's answer chose anything but ours.
-	overturned map[location]int
+	effects   effects
 	// drops has one of those conflicts for each table or column that ours has dropped.
 	drops []*record.Conflict
 	// spent are the answers that no longer fit their conflict rows, which ask again.
@@ -67,14 +66,14 @@ func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mo
 		return nil, err
 	}
 	return &series{
-		graph:      g,
-		ours:       ours,
-		mode:       mode,
-		inTurn:     inTurn,
-		batch:      newBatch(g, m, ours, mode),
-		conflicts:  record.NewLedger(g.Env),
-		log:        rowops.EmptyTree(g.Env).Edit(),
-		overturned: map[location]int{},
+		graph:     g,
+		ours:      ours,
+		mode:      mode,
+		inTurn:    inTurn,
+		batch:     newBatch(g, m, ours, mode),
+		conflicts: record.NewLedger(g.Env),
+		log:       rowops.EmptyTree(g.Env).Edit(),
+		effects:   newEffects(),
 	}, nil
 }
 
@@ -179,8 +178,7 @@ func (s *series) openDrops() (*record.Ledger, error) {
 func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
 	doubts := map[record.Identity]bases.Doubt{}
 	for _, a := range t.answers {
-		_, overturned := t.series.overturned[a.cause()]
-		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && overturned {
+		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && t.series.effects.locations[a.cause()] {
 			doubts[a.stamp.Identity] = d
 		}
 	}

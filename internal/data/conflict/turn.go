@@ -22,8 +22,8 @@ type turn struct {
 	doubts []bases.Doubt
 	// open is the merge that it would be by itself, or nil if nothing needs that.
 	open *Open
-	// carried are the answers that have been carried out.
-	carried []fit
+	// carried are the rounds of answers that have been carried out.
+	carried []*round
 }
 
 // A fit is an answer, and the open conflict that it is to.
@@ -36,6 +36,9 @@ type fit struct {
 func (f fit) staysInPlace() bool {
 	return f.kind == record.Cell || f.kind == record.Rule || standsAlone(f.conflict) && f.takes(Ours)
 }
+
+// mayUndo reports whether an answer may change more than its conflict row shows, other than by keeping ours.
+func (f fit) mayUndo() bool { return !standsAlone(f.conflict) && !f.takes(Ours) }
 
 // settle carries out the turn's answers, and hands the tables and the conflicts that remain to the batch.
 func (t *turn) settle(ctx context.Context) error {
@@ -65,9 +68,9 @@ func (t *turn) settle(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, f := range t.carried {
-		t.series.noteAnswer(f)
-		if !f.staysInPlace() {
+	for _, r := range t.carried {
+		t.series.effects.add(r.fits, r.effect)
+		if slices.ContainsFunc(r.fits, func(f fit) bool { return !f.staysInPlace() }) {
 			b.opened = &t.open.opened
 		}
 	}
@@ -84,7 +87,11 @@ func (t *turn) replay(ctx context.Context) error {
 	for _, c := range t.ruled {
 		var err error
 		if a, answered := t.answerToRule(c); answered {
-			t.carried = append(t.carried, fit{a, c})
+			r := &round{fits: []fit{{a, c}}}
+			if a.takes(Theirs) && c.Table != nil {
+				r.effect = effect{c.Table.ID: nil}
+			}
+			t.carried = append(t.carried, r)
 			err = t.open.carryOut(ctx, c, a.Answer)
 		}
 		if err != nil {
@@ -142,28 +149,26 @@ func (t *turn) replayRound(ctx context.Context, answers []storedAnswer) error {
 	if err != nil {
 		return err
 	}
-	asGiven := len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked)
-	if !asGiven {
+	stands := false
+	if len(r.fits) == r.rows || len(r.fits) == len(answers) && answers[0].wasAsked(r.asked) {
+		if stands, err = t.try(ctx, r); stands && slices.ContainsFunc(r.fits, fit.mayUndo) {
+			stands = !t.series.effects.meetsUnseen(answers[0].round, r.effect)
+		}
+	}
+	if !stands && err == nil {
 		r.leaveOut(func(f fit) bool { return !standsAlone(f.conflict) })
-	}
-	trial, err := t.try(ctx, r.fits)
-	if err != nil && (answers[0].fresh || ctx.Err() != nil) {
-		return err
-	}
-	stands := err == nil
-	if stands && !asGiven {
-		if stands, err = t.leavesOnly(trial, r.othersThanFits()); err != nil {
-			return err
+		if stands, err = t.try(ctx, r); stands {
+			stands, err = t.leavesOnly(r.outcome, r.othersThanFits())
 		}
 	}
 	if stands {
-		t.open = trial
-		t.carried = append(t.carried, r.fits...)
+		t.open = r.outcome
+		t.carried = append(t.carried, r)
 	} else {
 		r.leaveOut(func(fit) bool { return true })
 	}
 	t.series.spent = append(t.series.spent, r.spent...)
-	return nil
+	return err
 }
 
 // A round is one statement's answers, beside the conflict rows that a turn has.
@@ -174,16 +179,20 @@ type round struct {
 	// fits are the answers that still mean what they did, in the order of their rows, and spent those that don't.
 	fits  []fit
 	spent []storedAnswer
+	// outcome is the turn's merge after the fits, and effect what they changed, unless all keep ours.
+	outcome *Open
+	effect  effect
 }
 
-func (t *turn) match(answers []storedAnswer) (r round, err error) {
+func (t *turn) match(answers []storedAnswer) (*round, error) {
+	r := &round{}
 	byIdentity := map[record.Identity]storedAnswer{}
 	for _, a := range answers {
 		byIdentity[a.stamp.Identity] = a
 	}
 	for c, err := range t.open.conflicts.All(nil) {
 		if err != nil {
-			return r, err
+			return nil, err
 		}
 		if c.Kind == record.Rule {
 			continue
@@ -193,7 +202,7 @@ func (t *turn) match(answers []storedAnswer) (r round, err error) {
 		r.rows++
 		switch a, answered := byIdentity[c.Stamp.Identity]; {
 		case !answered:
-		case a.standsAnyway(c) || a.stamp == c.Stamp && !t.series.isOvertaken(fit{a, c}):
+		case a.standsAnyway(c) || a.stamp == c.Stamp:
 			r.fits = append(r.fits, fit{a, c})
 		default:
 			r.spent = append(r.spent, a)
@@ -219,11 +228,25 @@ func (r *round) othersThanFits() questions {
 	return others
 }
 
-// try returns a copy of the turn's merge, after a statement with some answers.
-func (t *turn) try(ctx context.Context, fits []fit) (*Open, error) {
-	if len(fits) == 0 {
-		return t.open, nil
+// try gives a round its outcome, and reports whether it has one. An old answer that is refused by now is no error, since
+// its conflict row asks again.
+func (t *turn) try(ctx context.Context, r *round) (ok bool, err error) {
+	if len(r.fits) == 0 {
+		return false, nil
 	}
+	r.outcome, err = t.after(ctx, r.fits)
+	if err != nil && !r.fits[0].fresh {
+		return false, ctx.Err()
+	}
+	r.effect = nil
+	if err == nil && slices.ContainsFunc(r.fits, func(f fit) bool { return !f.takes(Ours) }) {
+		r.effect, err = effectOf(ctx, t.open.checked, r.outcome.checked)
+	}
+	return err == nil, err
+}
+
+// after returns a copy of the turn's merge, after a statement with some answers.
+func (t *turn) after(ctx context.Context, fits []fit) (*Open, error) {
 	o := t.open.Clone()
 	o.use(t.open.editor.Clone())
 	for _, f := range fits {
@@ -262,35 +285,4 @@ func (t *turn) leavesOnly(o *Open, wanted questions) (bool, error) {
 // standsAlone reports whether a conflict is over a cell, or over a row that has only one key.
 func standsAlone(c *record.Conflict) bool {
 	return c.Kind == record.Cell || c.Kind == record.Delete && len(c.Keys()) == 1
-}
-
-// noteAnswer notes where an answer has changed what later turns have as ours.
-func (s *series) noteAnswer(f fit) {
-	at := locationOf(f.conflict)
-	changed := []location{at, {table: at.table}, anywhere}
-	if f.kind == record.Rule {
-		changed = []location{{table: at.table, column: ruleMark}}
-	}
-	for i := 0; i < len(changed) && !f.takes(Ours); i++ {
-		s.overturned[changed[i]] = max(s.overturned[changed[i]], f.round)
-	}
-}
-
-// anywhere is the location of every answer but a rule's.
-var anywhere = location{column: "anywhere"}
-
-// ruleMark stands for a column in the location of a table whose held rows were taken.
-const ruleMark = "rule"
-
-// isOvertaken is for a definition or a constraint, whose sides don't show all that an answer does. It reports whether an
-// earlier turn's answer has changed its table, and the curator had not seen that yet.
-func (s *series) isOvertaken(f fit) bool {
-	at := locationOf(f.conflict)
-	if f.conflict.Kind.IsConstraint() {
-		at.key = ""
-	}
-	return at.key == "" && slices.ContainsFunc([]location{at, {table: at.table, column: ruleMark}}, func(at location) bool {
-		round, changed := s.overturned[at]
-		return changed && round >= f.round
-	})
 }

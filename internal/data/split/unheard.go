@@ -208,11 +208,11 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 		switch {
 		case err != nil:
 			return nil, err
-		case both != nil:
+		case both == nil:
+			rivals = append(rivals, review)
+		case both != tip:
 			tip = both
 			made = append(made, both)
-		default:
-			rivals = append(rivals, review)
 		}
 	}
 	if len(made) > 0 {
@@ -234,6 +234,9 @@ func (b *backlog) join(ctx context.Context, tip, review *history.Commit) (*histo
 	m, err := b.shared.Start(ctx, tip)
 	if err != nil {
 		return nil, err
+	}
+	if has, err := m.Has(review); has || err != nil { // an earlier join has brought it along
+		return tip, err
 	}
 	if clashes, err := m.TryAdd(ctx, review); clashes > 0 || err != nil {
 		return nil, err
