@@ -1,6 +1,7 @@
 package remote_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -27,8 +28,10 @@ func verifyVia(l *sim.Rig, link *sim.Tap) (v upkeep.Verified, down int64, err er
 func (o *office) cutAtLastPack() *sim.Tap {
 	before := o.files()
 	o.Save(o.change(packRows))
+	after := o.files()
 	return &sim.Tap{Bucket: o.Host, Before: func(_, name string) error {
-		if strings.HasPrefix(name, format.FilesFolder) && before[name] == nil {
+		isPack := strings.HasPrefix(name, format.FilesFolder) && bytes.HasPrefix(after[name], format.PackHeader())
+		if isPack && before[name] == nil {
 			time.Sleep(time.Second)
 			return bucket.ErrUnreachable
 		}
