@@ -804,3 +804,21 @@ func TestRejectingSomebodysFirstSyncDoesNotShutThemOut(t *testing.T) {
 	g.carla.wantNoWarningsAtAll()
 	g.carla.wantAnswer("SELECT state || (SELECT count(*) FROM notes) FROM trail_members WHERE email LIKE 'ana%'", "active3")
 }
+
+func TestWhatIsPutBackMayHaveAllOfAMembersTime(t *testing.T) {
+	g := newGuild(t, nil)
+	ana := g.member(anaName)
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(os.CopyFS(backup, os.DirFS(g.host)))
+	g.carla.lands("")
+	g.member(malloryName)
+	g.carla.lands("")
+	must(g.carla.db.Revoke(t.Context(), "mal@example.org", ""))
+	g.carla.share()
+	check(errors.Join(os.RemoveAll(g.host), os.CopyFS(g.host, os.DirFS(backup))))
+	must(g.carla.db.RecoverRemote(t.Context(), ""))
+	g.carla.lands("")
+	ana.lands("")
+	ana.wantNoWarningsAtAll()
+	ana.wantAnswer("SELECT count(*) FROM notes", "3")
+}

@@ -83,6 +83,9 @@ func (row Row) values() []value.Value {
 	return values
 }
 
+// Cells returns the value of the row's entry in the table's tree.
+func (row Row) Cells() []byte { return Layout().AppendCells(nil, row.values()) }
+
 // DecodeRow reads an entry of the table's tree.
 func DecodeRow(key, cells []byte) (Row, error) {
 	stored := Layout().NewRow()

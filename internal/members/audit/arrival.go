@@ -72,7 +72,11 @@ func (h *hearing) run(ctx context.Context) error {
 		if len(h.doubts)+len(wrong) == 0 || len(h.heeded) == heeded {
 			break
 		}
-		if inForce, err = h.rulesWith(ctx, h.after, wrong); err != nil {
+		revoked, err := h.beforeRevoking()
+		if err != nil {
+			return err
+		}
+		if inForce, err = h.rulesWith(ctx, h.after, slices.Concat(wrong, revoked)); err != nil {
 			return err
 		}
 	}

@@ -74,6 +74,8 @@ type auditor struct {
 	// rows are those of Head, and trusted the rules that they give once the findings' rows are put right.
 	rows    rules.CharterRows
 	trusted rules.Rules
+	// meets is set if what arrives has yet to be merged into main, and has main's rows. One that it has alike is no change.
+	meets *rules.CharterRows
 	// remerges says that every lander's merge is made again.
 	remerges bool
 }
@@ -231,6 +233,7 @@ func Passes(ctx context.Context, g *history.Graph, main, tip *history.Commit, co
 	if err != nil {
 		return false, err
 	}
+	a.meets = new(a.rows)
 	if a.rows, err = a.charter.At(ctx, base); err != nil {
 		return false, err
 	}

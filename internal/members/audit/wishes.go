@@ -93,12 +93,41 @@ func (h *hearing) wrongRows() (wrong []Row, err error) {
 				return nil, err
 			}
 			row := Row{Table: i, Key: slices.Clone(change.Key), Cells: slices.Clone(change.Old)}
-			if !h.wishes.has(place{i, string(row.Key)}, change.New) && !slices.ContainsFunc(doubted, row.isAt) && !slices.ContainsFunc(wrong, row.isAt) {
+			if !h.isAskedFor(row, change.New) && !slices.ContainsFunc(doubted, row.isAt) && !slices.ContainsFunc(wrong, row.isAt) {
 				wrong = append(wrong, row)
 			}
 		}
 	}
 	return wrong, nil
+}
+
+// isAskedFor reports whether somebody who may has written these cells in a row's place.
+func (h *hearing) isAskedFor(row Row, cells []byte) bool {
+	if h.meets != nil {
+		if onMain, _, err := h.meets[row.Table].Get(row.Key); err == nil && history.SameRow(onMain, cells) {
+			return true
+		}
+	}
+	return h.wishes.has(place{row.Table, string(row.Key)}, cells)
+}
+
+// beforeRevoking returns the keys that the move has both listed and revoked, as they were until then. A move may stand for many, as on a
+// carrier or after a restore. Somebody may then have been invited, have worked and have been revoked, all within it.
+func (h *hearing) beforeRevoking() (rows []Row, err error) {
+	const keys = 1
+	for change, err := range tree.Diff(h.rows[keys], h.after[keys]) {
+		if err != nil {
+			return nil, err
+		}
+		if change.Old != nil || change.New == nil {
+			continue
+		}
+		if row, err := members.DecodeRow(change.Key, change.New); row.Revoked && err == nil {
+			row.Revoked = false
+			rows = append(rows, Row{Table: keys, Key: slices.Clone(change.Key), Cells: row.Cells()})
+		}
+	}
+	return rows, nil
 }
 
 // mayLeaveOut reports whether a commit may rightly keep another's change off main.
