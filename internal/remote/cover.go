@@ -33,7 +33,7 @@ func (client *Client) ListJoined(ctx context.Context, v *View, first, last uint6
 	return slices.Concat(parts...), err
 }
 
-// Cover returns, in order, as few of the files as cover all that they can of v's log after a generation. Each is of
+// Cover returns, in order, a few of the files, which cover all that they can of v's log after a generation. Each is of
 // that very log.
 func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined, after uint64) ([]format.Joined, error) {
 	files = slices.DeleteFunc(slices.Clone(files), func(j format.Joined) bool {
@@ -44,7 +44,7 @@ func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined,
 		return cmp.Or(cmp.Compare(a.After.Generation, b.After.Generation), slices.Compare(a.Sum[:], b.Sum[:]))
 	})
 	for {
-		cover := fewestCovering(files, after)
+		cover := cheapCover(files, after)
 		strangers, err := client.notInLog(ctx, v, cover)
 		if len(strangers) == 0 || err != nil {
 			return cover, err
@@ -57,6 +57,15 @@ func (client *Client) Cover(ctx context.Context, v *View, files []format.Joined,
 // ids, so a file of a former identity can't.
 func mayBeOf(m *format.Manifest, j format.Joined) bool {
 	return j.Identity == m.Identity && j.Last.Generation <= m.Generation
+}
+
+// cheapCover is fewestCovering, but spares a reader a large file of which it lacks only the end.
+func cheapCover(files []format.Joined, covered uint64) (cover []format.Joined) {
+	for _, j := range fewestCovering(files, covered) {
+		cover = append(cover, cheapestEnd(j, files, covered)...)
+		covered = j.Last.Generation
+	}
+	return cover
 }
 
 // fewestCovering chooses among files that are in the order of their starts.

@@ -16,9 +16,8 @@ import (
 )
 
 // A joiner only adds files, which nothing needs. It makes no swap, so it holds up nobody, and may stop anywhere.
-// runBytes is about how many bytes of packs go in one file. More would compress little better, and a laptop that lacks
-// only the end of a run downloads all of it.
-const runBytes = 448 << 10
+// runBytes is the most bytes of packs that go in one file, which is enough for a wide one. More would compress little better.
+const runBytes = 896 << 10
 
 // A run is worth a file if it takes at least one part in leastShare of the effort that is worth a claim.
 const leastShare = 4

@@ -73,7 +73,7 @@ func TestSyncsJoinWithAKeyThatCannotDelete(t *testing.T) {
 				away = append(away, o.Copy())
 			}
 		}
-		if joined := o.joined(); len(joined) != 3 {
+		if joined := o.joined(); len(joined) != 4 { // and one wide one for those three
 			t.Fatalf("joined files: %v", joined)
 		}
 		for i, l := range away {
@@ -82,6 +82,45 @@ func TestSyncsJoinWithAKeyThatCannotDelete(t *testing.T) {
 			}
 		}
 		o.check()
+	})
+}
+
+// joinedRead syncs a copy of a laptop, checks its rows, and returns the stretches of the joined files that it read.
+func (o *office) joinedRead(l *sim.Rig) []remote.Stretch {
+	var mu sync.Mutex
+	read := map[remote.Stretch]bool{}
+	l = l.Copy().Via(&sim.Tap{Bucket: o.Host, Before: func(kind, name string) error {
+		if j, ok := format.ParseJoined(bucket.File{Name: name}); ok && kind == "get" {
+			mu.Lock()
+			defer mu.Unlock()
+			read[remote.Stretch{First: j.After.Generation + 1, Last: j.Last.Generation}] = true
+		}
+		return nil
+	}})
+	l.Save(nil)
+	l.Expect("", o.saved...)
+	return slices.Collect(maps.Keys(read))
+}
+
+func TestAReaderTakesAWideFileOnlyIfItLacksMostOfThat(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		far := o.Copy()
+		var near *sim.Rig
+		isWide := func(name string) bool { return len(o.files()[name]) > 300<<10 }
+		for files := 1; !slices.ContainsFunc(o.joined(), isWide); files++ {
+			near = o.Copy()
+			o.workUntilJoined(files)
+		}
+		all, end := o.joinedRead(far), o.joinedRead(near)
+		if len(all) != 1 || len(end) != 1 || all[0].First != 1 || end[0].First == 1 || all[0].Last != end[0].Last {
+			t.Errorf("from far behind it read %v, and from nearer %v", all, end)
+		}
+		o.check()
+		o.clean(0)
+		if joined := o.joined(); len(joined) != 1 || !isWide(joined[0]) {
+			t.Errorf("cleanup left %v", joined)
+		}
+		o.catchUp(near)
 	})
 }
 

@@ -2,29 +2,19 @@ package land
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 )
 
-// join does the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
-func (s *syncer) join(ctx context.Context) {
-	if !s.mayJoin() {
-		return
-	}
-	if s.options.Joining != nil {
-		s.options.Joining()
-	}
-	if err := s.client.Join(ctx, s.claimed); err != nil {
-		s.client.Options.Trace("joining: %v", err)
-	}
-}
-
-func (s *syncer) mayJoin() bool { return len(s.claimed) > 0 && s.stage == upToDate }
+// longestJob bounds how long a job may keep a sync from ending.
+const longestJob = 15 * time.Second
 
 // startJob joins at once, since other laptops of the storm are waiting for the file.
 func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
+	s.given = append(s.given, job)
 	s.jobs.Go(func() {
 		ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
 		defer cancel()
@@ -33,5 +23,24 @@ func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 	})
 }
 
-// longestJob bounds how long a job may keep a sync from ending.
-const longestJob = 15 * time.Second
+// join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
+func (s *syncer) join(ctx context.Context) {
+	own := slices.Concat(s.given, s.claimed)
+	if len(own) == 0 || s.stage != upToDate {
+		return
+	}
+	if s.options.Joining != nil {
+		s.options.Joining()
+	}
+	s.jobs.Wait()
+	var err error
+	if len(s.claimed) > 0 {
+		err = s.client.Join(ctx, s.claimed)
+	}
+	if err == nil && !s.options.Hurried {
+		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
+	}
+	if err != nil {
+		s.client.Options.Trace("joining: %v", err)
+	}
+}

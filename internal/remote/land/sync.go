@@ -66,9 +66,9 @@ type syncer struct {
 	sentFirst []*remote.Request
 	// notes are the laptop's as the sync began.
 	notes *repo.Metadata
-	// claimed is the joining that its swaps have taken on.
-	claimed []remote.Stretch
-	// jobs does the joining that landers have given it, beside the sync.
+	// claimed is the joining that its swaps have taken on, and given that which landers have given it.
+	claimed, given []remote.Stretch
+	// jobs does what was given, beside the sync.
 	jobs sync.WaitGroup
 
 	// mu guards what follows, and is held while the options' functions are called.
