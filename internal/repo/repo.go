@@ -204,6 +204,7 @@ func open(dir string, o Options) (*Repo, error) {
 		return nil, err
 	}
 	r := &Repo{Dir: dir, FS: o.fs(), Store: chunks, Env: table.NewEnv(chunks, chunks.TempDir, o.Checks)}
+	r.Env.Trees.ReadInPlace(chunks.GetInto)
 	r.Env.CheckViews = o.Views
 	r.Env.DrawDefault = o.Defaults
 	r.writable = sync.OnceValue(func() error { return checkUnsynced(dir, o) })

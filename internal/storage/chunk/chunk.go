@@ -100,6 +100,11 @@ func Load(r Reader, h Hash, want Kind) (Refs, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	return Open(h, data, want)
+}
+
+// Open is Load for a chunk that has been read.
+func Open(h Hash, data []byte, want Kind) (Refs, []byte, error) {
 	kind, refs, payload, err := Split(data)
 	if err != nil {
 		return nil, nil, fmt.Errorf("chunk %s: %w", h, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/storage/tree"
 )
@@ -20,6 +21,24 @@ type batch struct {
 }
 
 const recordHead = 6
+
+// idleBatches passes small batches from one sort to the next. A catch-up makes dozens of sorts, and growing their
+// buffers anew would be a third of its garbage.
+var idleBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// mostIdle is the most bytes of entries that an idle batch has room for.
+const mostIdle = 2 << 20
+
+func takeBatch() *batch { return idleBatches.Get().(*batch) }
+
+// release gives up a batch, to which nothing may point any more.
+func (b *batch) release() {
+	if max(cap(b.data), cap(b.sorted)) <= mostIdle {
+		clear(b.data) // so that a reader who has kept an entry fails in every test
+		b.reset()
+		idleBatches.Put(b)
+	}
+}
 
 // An item stands for an entry while it is being sorted.
 type item struct {

@@ -107,7 +107,7 @@ func blocksFrom(key string, runs []*run, starts, ends []int32) (found []blockRan
 
 // A gatherer collects and sorts one range at a time.
 type gatherer struct {
-	batch
+	*batch
 	buffer, key []byte
 	shares      int
 	err         error
@@ -182,7 +182,7 @@ func (q *gathering) deliver() *gatherer {
 
 // admit queues a gatherer once its shares fit among the most, and returns it unless the stream is over.
 func (q *gathering) admit(shares, most int) *gatherer {
-	g := &gatherer{}
+	var g *gatherer
 	for len(q.queue) > 0 && q.shares+shares > most {
 		delivered := q.deliver()
 		if delivered == nil {
@@ -191,6 +191,9 @@ func (q *gathering) admit(shares, most int) *gatherer {
 		if delivered.shares <= shares { // or its buffers would outgrow its shares
 			g = delivered
 		}
+	}
+	if g == nil {
+		g = &gatherer{batch: takeBatch()}
 	}
 	g.shares = shares
 	q.shares += shares
@@ -215,9 +218,11 @@ func (m merger) merge(runs []*run) tree.Edits {
 			})
 		}
 		for len(q.queue) > 0 {
-			if q.deliver() == nil {
+			g := q.deliver()
+			if g == nil {
 				return
 			}
+			g.release()
 		}
 	}
 }

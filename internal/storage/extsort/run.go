@@ -35,10 +35,15 @@ type block struct {
 	single    bool
 }
 
+// idleExtents have room for an extent of usual blocks.
+var idleExtents = sync.Pool{New: func() any { return new([extentSize + 2*blockSize]byte) }}
+
 // write fills an empty run.
 func (r *run) write(to *spill, entries tree.Edits) error {
+	scratch := idleExtents.Get().(*[extentSize + 2*blockSize]byte)
+	defer idleExtents.Put(scratch)
 	var (
-		data        []byte
+		data        = scratch[:0]
 		open        block
 		count, size int
 	)

@@ -94,7 +94,7 @@ func (s *Sorter) newBatch() (b *batch, limit int) {
 	defer s.mu.Unlock()
 	limit = min(max(s.working/(len(s.writers)+s.sorters), minBatch), maxBatch)
 	if len(s.spare) == 0 {
-		return &batch{}, limit
+		return takeBatch(), limit
 	}
 	b = s.spare[len(s.spare)-1]
 	s.spare = s.spare[:len(s.spare)-1]
@@ -141,6 +141,9 @@ func (s *Sorter) Sorted() tree.Edits {
 			w.batch = nil
 		}
 		s.running.Wait()
+		for _, b := range s.spare {
+			b.release()
+		}
 		s.spare = nil
 		m := merger{spill: &s.spill, sorters: s.sorters, limit: min(s.working/(s.sorters+1), maxBatch)}
 		for len(s.runs) > m.fanIn() && s.failure.Get() == nil {

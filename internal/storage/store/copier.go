@@ -90,7 +90,7 @@ func appendMissingRefs(list []chunk.Hash, from sources, e entry, present sources
 	if !e.hasRefs {
 		return list, nil
 	}
-	data, _, err := from.get(e.hash)
+	data, _, err := from.get(e.hash, nil)
 	for _, h := range refsOf(data) {
 		if !present.has(h) {
 			list = append(list, h)

@@ -249,11 +249,11 @@ func FuzzRecord(f *testing.F) {
 	record := encodeRecord(nil, h, leaf(0))
 	f.Add(record[:len(record)-crcSize])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if back, ok := decodeRecord(h, encodeRecord(nil, h, data)); !ok || !bytes.Equal(back, data) {
+		if back, ok := decodeRecord(h, encodeRecord(nil, h, data), nil); !ok || !bytes.Equal(back, data) {
 			t.Fatal("the record didn't survive a round trip")
 		}
-		decodeRecord(h, data)
-		if got, _ := decodeRecord(h, order.AppendUint32(bytes.Clone(data), checksum(h[:], data))); len(got) > chunk.MaxSize {
+		decodeRecord(h, data, nil)
+		if got, _ := decodeRecord(h, order.AppendUint32(bytes.Clone(data), checksum(h[:], data)), nil); len(got) > chunk.MaxSize {
 			t.Fatal("decoded more than a chunk")
 		}
 	})

@@ -176,7 +176,7 @@ func (list sources) mendChunk(h chunk.Hash) []byte {
 		if err != nil {
 			continue
 		}
-		if data, ok := decodeRecord(h, mendRecord(e, record)); ok && chunk.Sum(data) == h {
+		if data, ok := decodeRecord(h, mendRecord(e, record), nil); ok && chunk.Sum(data) == h {
 			return data
 		}
 	}

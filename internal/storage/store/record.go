@@ -78,20 +78,23 @@ func intact(h chunk.Hash, record []byte) bool {
 	return n > 0 && checksum(h[:], record[:n]) == order.Uint32(record[n:])
 }
 
-// decodeRecord returns the chunk in fresh memory, unless the record is damaged.
-func decodeRecord(h chunk.Hash, record []byte) (data []byte, ok bool) {
+// decodeRecord returns the chunk, unless the record is damaged. It is in room if it fits, and else in fresh memory.
+func decodeRecord(h chunk.Hash, record, room []byte) (data []byte, ok bool) {
 	if !intact(h, record) {
 		return nil, false
 	}
 	body := record[1 : len(record)-crcSize]
 	switch record[0] {
 	case codecPlain:
-		return append([]byte{}, body...), true
+		if room == nil {
+			room = []byte{}
+		}
+		return append(room[:0], body...), true
 	case codecS2:
 		if n, err := s2.DecodedLen(body); err != nil || n > chunk.MaxSize {
 			return nil, false
 		}
-		data, err := s2.Decode(nil, body)
+		data, err := s2.Decode(room, body)
 		return data, err == nil
 	}
 	return nil, false

@@ -44,11 +44,11 @@ func (list sources) has(h chunk.Hash) bool {
 }
 
 // get returns the first sound copy of a chunk. If there is no copy at all, found is false and err is nil.
-func (list sources) get(h chunk.Hash) (data []byte, found bool, err error) {
+func (list sources) get(h chunk.Hash, room []byte) (data []byte, found bool, err error) {
 	for _, src := range list {
 		if at, ok := src.find(h); ok {
 			found = true
-			if data, err = read(src, entry{h, at}); err == nil {
+			if data, err = readInto(src, entry{h, at}, room); err == nil {
 				break
 			}
 		}
@@ -78,14 +78,16 @@ func (list sources) best(h chunk.Hash) (best source, where entry, err error) {
 }
 
 // read returns the chunk at an entry, checked against its CRC.
-func read(src source, e entry) ([]byte, error) {
+func read(src source, e entry) ([]byte, error) { return readInto(src, e, nil) }
+
+func readInto(src source, e entry, room []byte) ([]byte, error) {
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	record, err := src.record(e, buf)
 	if err != nil {
 		return nil, err
 	}
-	data, ok := decodeRecord(e.hash, record)
+	data, ok := decodeRecord(e.hash, record, room)
 	if !ok {
 		return nil, damaged(src.path(), e.off, "chunk "+e.hash.String()+" fails its checksum")
 	}

@@ -164,12 +164,15 @@ func (s *Store) Refresh() error {
 }
 
 // Get implements chunk.Reader. An error for damage names the file and the offset.
-func (s *Store) Get(h chunk.Hash) ([]byte, error) {
+func (s *Store) Get(h chunk.Hash) ([]byte, error) { return s.GetInto(h, nil) }
+
+// GetInto is Get that returns the chunk in room if it fits there.
+func (s *Store) GetInto(h chunk.Hash, room []byte) ([]byte, error) {
 	defer s.gate.enter(h).RUnlock()
 	if s.state.view == nil {
 		return nil, ErrClosed
 	}
-	data, found, err := s.state.all.get(h)
+	data, found, err := s.state.all.get(h, room)
 	if !found {
 		return nil, notFound(h, s.state.view.packs)
 	}

@@ -149,7 +149,12 @@ func (b *builder) lastCut() (key []byte, ok bool) {
 type oldLeaf struct {
 	leafReader
 	weight int // of the entries that have been read
+	// room holds one leaf after another.
+	room []byte
 }
+
+// leafRoom is enough for nearly every leaf.
+const leafRoom = 2 << leafBits
 
 // pass reads an entry, and returns its weight.
 func (o *oldLeaf) pass() int {

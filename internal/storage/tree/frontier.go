@@ -65,15 +65,22 @@ func (f *frontier) drop() {
 }
 
 // enter replaces the next subtree by its children. If it is a leaf, enter moves past it and returns it.
-func (f *frontier) enter() (leaf *node, err error) {
-	n, err := f.store.child(f.peek(), passing)
-	if err != nil {
+func (f *frontier) enter() (leaf *node, err error) { return f.enterIn(nil) }
+
+// enterIn is enter for a leaf that may be in room.
+func (f *frontier) enterIn(room []byte) (leaf *node, err error) {
+	next := f.peek()
+	if next.level > 0 {
+		n, err := f.store.child(next, passing)
+		if err == nil {
+			f.drop()
+			f.path = append(f.path, step{node: n})
+		}
 		return nil, err
 	}
-	if n.level > 0 {
-		f.drop()
-		f.path = append(f.path, step{node: n})
-		return nil, nil
+	n, err := f.store.leafIn(next, room)
+	if err != nil {
+		return nil, err
 	}
 	if f.passed != nil {
 		if err := n.follows(f.passed); err != nil {

@@ -122,7 +122,16 @@ func forEachShape(t *testing.T, test func(*testing.T, shape, *rand.Rand)) {
 	}
 }
 
-func emptyTree() Tree { return NewStore(&chunk.Memory{}).Open(chunk.Hash{}) }
+func emptyTree() Tree {
+	chunks := &chunk.Memory{}
+	s := NewStore(chunks)
+	s.ReadInPlace(func(h chunk.Hash, room []byte) ([]byte, error) {
+		data, err := chunks.Get(h)
+		clear(room)
+		return append(room[:0], data...), err
+	})
+	return s.Open(chunk.Hash{})
+}
 
 func apply(t testing.TB, to Tree, batch model) Tree {
 	t.Helper()

@@ -79,7 +79,10 @@ func (w *rewriter) advance(key []byte, all bool) error {
 			w.rest.skip()
 			continue
 		}
-		leaf, err := w.rest.enter()
+		if w.leaf.room == nil {
+			w.leaf.room = make([]byte, leafRoom)
+		}
+		leaf, err := w.rest.enterIn(w.leaf.room)
 		if err != nil {
 			return err
 		}

@@ -17,11 +17,20 @@ const (
 type Store struct {
 	chunks        chunk.Store
 	inner, leaves cache
+	// getInto reads the leaves that a rewrite replaces.
+	getInto func(h chunk.Hash, room []byte) ([]byte, error)
 }
 
 // NewStore returns a Store with an empty cache.
 func NewStore(chunks chunk.Store) *Store {
-	return &Store{chunks: chunks, inner: cache{budget: innerBudget}, leaves: cache{budget: leafBudget}}
+	get := func(h chunk.Hash, _ []byte) ([]byte, error) { return chunks.Get(h) }
+	return &Store{chunks: chunks, inner: cache{budget: innerBudget}, leaves: cache{budget: leafBudget}, getInto: get}
+}
+
+// ReadInPlace gives the store a Get that may return a chunk in room, so that rewriting a tree makes little garbage.
+// Call it before first use.
+func (s *Store) ReadInPlace(getInto func(h chunk.Hash, room []byte) ([]byte, error)) {
+	s.getInto = getInto
 }
 
 // LimitCache shrinks the cache to about this many bytes, for work that sweeps through trees and seldom comes back.
@@ -54,6 +63,26 @@ func (s *Store) root(h chunk.Hash) (*node, error) {
 // child loads the node that l names, and checks that it is what its parent says.
 func (s *Store) child(l link, how access) (*node, error) {
 	n, err := s.load(s.cacheFor(l.level), l.hash, how)
+	if err != nil {
+		return nil, err
+	}
+	return n, l.check(n)
+}
+
+// leafIn is child for a leaf that is valid only until room is used again.
+func (s *Store) leafIn(l link, room []byte) (*node, error) {
+	if n := s.leaves.get(l.hash); n != nil {
+		return n, l.check(n)
+	}
+	data, err := s.getInto(l.hash, room)
+	if err != nil {
+		return nil, err
+	}
+	refs, payload, err := chunk.Open(l.hash, data, chunk.KindNode)
+	if err != nil {
+		return nil, err
+	}
+	n, err := decodeNode(l.hash, refs, payload)
 	if err != nil {
 		return nil, err
 	}

@@ -63,6 +63,7 @@ type writer struct {
 	turns   chan struct{} // holds a token for each batch under way
 	running sync.WaitGroup
 	failure async.FirstError
+	cached  atomic.Int64
 }
 
 func newWriter(s *Store, workers int) *writer {
@@ -112,7 +113,7 @@ func (w *writer) put(d *draft) (err error) {
 	if d.hash, err = w.store.chunks.Put(d.encoded); err != nil {
 		return err
 	}
-	if d.payload[0] > 0 { // the next edit or lookup will start from the new inner nodes
+	if w.isWorthCaching(d) {
 		start := len(d.encoded) - len(d.payload)
 		n, err := decodeNode(d.hash, bytes.Clone(d.encoded[start-len(d.refs)*chunk.HashSize:start]), d.payload)
 		if err != nil {
@@ -122,6 +123,15 @@ func (w *writer) put(d *draft) (err error) {
 	}
 	d.recycle()
 	return nil
+}
+
+// mostCached is how many of the lowest inner nodes one writer puts in the cache. More would only push each other out.
+const mostCached = 256
+
+// isWorthCaching reports whether the next edit or lookup is likely to start from a new node.
+func (w *writer) isWorthCaching(d *draft) bool {
+	level := d.payload[0]
+	return level > 1 || level == 1 && w.cached.Add(1) <= mostCached
 }
 
 // finish stores every draft that has been closed.
