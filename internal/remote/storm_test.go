@@ -43,3 +43,12 @@ func TestLaptopsOfAStormReadEachOthersWorkJoined(t *testing.T) {
 		t.Errorf("each laptop made %d requests", each)
 	}
 }
+
+// Its swaps follow each other without a pause. If it didn't hear that it has caught up, it would hand the lead to a
+// laptop that has.
+func TestABusyLanderGoesOnToMerge(t *testing.T) {
+	out := playStorm(t, sim.Storm{Laptops: 160, Window: 4 * time.Second, Staying: 0.05, Linger: time.Second, CommitBytes: 2600}, 3*time.Second)
+	if out.Landers != 1 {
+		t.Errorf("%d laptops landed in turn", out.Landers)
+	}
+}

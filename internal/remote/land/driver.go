@@ -99,10 +99,8 @@ func (d *driver) run(ctx context.Context) error {
 		return err
 	}
 	for d.state.Role() != policy.Done {
-		if len(d.events) == 0 {
-			if err := d.await(ctx); err != nil {
-				return err
-			}
+		if err := d.gather(ctx); err != nil {
+			return err
 		}
 		events := d.events
 		d.events = nil
@@ -193,6 +191,18 @@ func (d *driver) doOnLaptop(ctx context.Context, action policy.Action) {
 	case policy.Checkpoint:
 		d.startCheckpoint()
 	}
+}
+
+// gather makes sure that there is an event. A busy lander always has one from its last swap, and must still hear that it
+// has caught up.
+func (d *driver) gather(ctx context.Context) error {
+	switch {
+	case len(d.events) == 0:
+		return d.await(ctx)
+	case d.catchingUp != nil && !d.catchingUp.Running():
+		return d.noteCatchUp(ctx)
+	}
+	return nil
 }
 
 // await waits until something ends in the background, and turns that into events.
