@@ -7,8 +7,10 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/remedy"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 )
 
 // begin reads the manifest, and returns the uploaded submission of the laptop's work, or nil if the host has it all.
@@ -30,6 +32,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		own, err = newSubmission(client, known, base, s.branch, s.tip)
 	}
 	if own != nil && err == nil {
+		s.openSpare(ctx)
 		err = s.upload(ctx, own, epoch)
 	}
 	if err != nil {
@@ -50,6 +53,19 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		}
 	}
 	return own, s.findRole(ctx)
+}
+
+// openSpare opens a third connection, beside those of the first two requests, by reading one byte. Otherwise a retry,
+// or a swap beside a poll and a listing, would wait two round trips for one.
+func (s *syncer) openSpare(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	reading := async.Start(func() (bucket.Object, error) {
+		return s.client.Bucket.Get(ctx, format.ManifestName, bucket.GetOptions{Offset: 1, Length: 1})
+	})
+	s.endSpare = func() {
+		cancel()
+		reading.Join()
+	}
 }
 
 func (s *syncer) findRole(ctx context.Context) error {

@@ -25,6 +25,8 @@ const (
 	// A laptop that is closed once it is saved leaves its ticket, which every listing then carries. The lander removes
 	// one that it has queued at leftoverAge, by which a waiting owner would have renewed it, and any file that has expired.
 	leftoverAge = format.RenewEvery + time.Second
+	// After lonelyListings with no other laptop's ticket, it lists half as often.
+	lonelyListings = 6
 	// mostSweeps is how many it removes for one listing, which spares its uplink.
 	mostSweeps = 8
 )
@@ -52,6 +54,9 @@ type inbox struct {
 	// listTime is about how long one takes, and quickest the least that one took. heldUp is what a short one took more.
 	listTime, quickest, heldUp time.Duration
 	everListed                 bool
+	// ended counts the listings that have, and sawOthers is set once one had another laptop's ticket.
+	ended     int
+	sawOthers bool
 }
 
 type listedTicket struct {
@@ -91,6 +96,9 @@ func (in *inbox) startListing(sinceLast time.Duration) bool {
 	due := in.listings < mostListings && sinceLast >= in.listTime/mostListings
 	if !in.everListed {
 		due = due && sinceLast >= in.client.RoundTrip()<<in.listings/4
+	}
+	if !in.sawOthers && in.ended >= lonelyListings {
+		due = due && sinceLast >= in.client.RoundTrip()
 	}
 	if in.files > crowd {
 		due = in.listings == 0 && (len(in.tickets) <= crowd || sinceLast > format.RenewEvery)
@@ -156,6 +164,7 @@ func (in *inbox) list(ctx context.Context) {
 		return
 	}
 	in.everListed = true
+	in.ended++
 	in.files = len(listing.Files)
 	in.noteTime(time.Since(began))
 	in.offers = nil
@@ -167,7 +176,7 @@ func (in *inbox) list(ctx context.Context) {
 		}
 		sweeps++
 		in.swept[f.Name] = true
-		in.running.Go(func() { _ = in.client.Bucket.Delete(ctx, f.Name) }) // if it stays, it only makes listings longer
+		in.running.Go(func() { _ = in.client.Bucket.Delete(bucket.Aside(ctx), f.Name) }) // if it stays, it only makes listings longer
 	}
 	async.Signal(in.changed)
 }
@@ -198,6 +207,7 @@ func (in *inbox) take(f bucket.File, listing bucket.Listing) (needed bool) {
 	if in.closed[request] {
 		return listing.Now.Sub(f.Modified) <= leftoverAge
 	}
+	in.sawOthers = true
 	// A request's later ticket has been searched further, or names a pack that was uploaded again.
 	if known, ok := in.tickets[request]; !ok || known.Compare(t) <= 0 {
 		in.tickets[request] = listedTicket{Ticket: t, listedAt: time.Now()}

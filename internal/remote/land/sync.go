@@ -60,6 +60,8 @@ type syncer struct {
 	tip     *history.Commit
 	// undecided is the request of the last work that was sent, for as long as it is not saved.
 	undecided *remote.Request
+	// endSpare ends the request that opens a spare connection.
+	endSpare func()
 	// self is whose work is the laptop's own.
 	self repo.Self
 	// sentFirst are the requests for what had to go before the laptop's own tip.
@@ -129,6 +131,8 @@ func (s *syncer) run(ctx context.Context) error {
 	s.stage = unsaved
 	s.undecided = nil
 	s.report.Outcome = NothingToSave
+	s.endSpare = func() {}
+	defer func() { s.endSpare() }()
 	own, err := s.begin(ctx)
 	if err != nil {
 		return err
