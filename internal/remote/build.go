@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	mostBuildCores = 3
 	// leastAhead is the least time that building ahead must be able to save.
 	leastAhead = 400 * time.Millisecond
+	// leastUnbuilt is the least download that is built at its end, while the laptop fetches or waits for the little that is left.
+	leastUnbuilt = 256 << 10
 )
 
 // pace follows the bytes of one catch-up's downloads: those that have arrived, and those that the mirror has passed.
@@ -46,19 +49,57 @@ func (p *pace) isTimeToBuild() bool {
 type builder struct {
 	mu sync.Mutex
 	// build is nil unless a branch is wanted.
-	build  func(history.Refs) *async.Task[struct{}]
+	build  func(history.Refs)
 	latest *async.Task[struct{}]
-	// flushing saves what was built ahead, which frees memory and leaves less for the last save.
-	flushing sync.WaitGroup
+	// unbuilt counts the bytes that the mirror has passed since the last build began.
+	unbuilt int64
+	// flush saves what was built, which frees memory and leaves less for the last save.
+	flush func()
+	// beside is the work that no build waits for.
+	beside sync.WaitGroup
 }
 
-func (b *builder) consider(p *pace, refs history.Refs) {
+// consider starts the pass ahead if it is due, after a step that has brought some bytes.
+func (b *builder) consider(p *pace, refs history.Refs, bytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.unbuilt += bytes
 	if b.build != nil && !b.latest.Running() && p.isTimeToBuild() {
 		p.built = true
-		b.latest = b.build(refs)
+		b.start(refs, func() { b.beside.Go(b.flush) })
 	}
+}
+
+// finish builds the rest of a download that has ended, unless that is little.
+func (b *builder) finish(refs history.Refs) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.build != nil && b.unbuilt >= leastUnbuilt {
+		b.start(refs, func() {})
+	}
+}
+
+// start builds once the last build has ended, and then calls done. The lock must be held.
+func (b *builder) start(refs history.Refs, done func()) {
+	b.unbuilt = 0
+	before, build := b.latest, b.build
+	refs = maps.Clone(refs)
+	b.latest = async.Start(func() (struct{}, error) {
+		before.Join()
+		build(refs)
+		done()
+		return struct{}{}, nil
+	})
+}
+
+// startBeside starts work that a build need not wait for, if one is wanted, and reports whether it did.
+func (b *builder) startBeside(work func()) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.build != nil {
+		b.beside.Go(work)
+	}
+	return b.build != nil
 }
 
 func (b *builder) join() {
@@ -74,14 +115,11 @@ func (client *Client) BuildAhead(ctx context.Context, branch string) (stop func(
 	b := &client.builder
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.build = func(refs history.Refs) *async.Task[struct{}] {
-		head, began := refs[branch], time.Now()
-		return async.Start(func() (struct{}, error) {
-			_, err := client.build(ctx, head) // if it fails, so will the build that counts
-			client.Options.Trace("built ahead in %v: %v", time.Since(began), err)
-			b.flushing.Go(func() { _ = client.MakeDurable() })
-			return struct{}{}, nil
-		})
+	b.flush = func() { _ = client.MakeDurable() }
+	b.build = func(refs history.Refs) {
+		began := time.Now()
+		_, err := client.build(ctx, refs[branch]) // if it fails, so will the build that counts
+		client.Options.Trace("built ahead in %v: %v", time.Since(began), err)
 	}
 	return func() {
 		cancel()
@@ -89,14 +127,18 @@ func (client *Client) BuildAhead(ctx context.Context, branch string) (stop func(
 		b.build = nil
 		b.mu.Unlock()
 		b.join()
-		b.flushing.Wait()
+		b.beside.Wait()
 	}
 }
 
 // Build builds a commit's tables, and returns the commit, or nil for the zero hash. It goes on from what was built ahead.
 // The current branch is expected to move there.
 func (client *Client) Build(ctx context.Context, head chunk.Hash) (*history.Commit, error) {
-	client.builder.join()
+	b := &client.builder
+	b.join()
+	b.mu.Lock()
+	b.unbuilt = 0
+	b.mu.Unlock()
 	return client.build(ctx, head)
 }
 

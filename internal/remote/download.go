@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"tabletrail/internal/base/progress"
@@ -59,10 +60,11 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 	ctx, cancel := context.WithCancel(bucket.CanWait(ctx))
 	var running sync.WaitGroup
 	running.Go(func() {
-		for i, s := range packs {
+		for _, i := range startingOrder(packs) {
+			s := packs[i]
 			if err := client.window.admit(ctx, s.size); err != nil {
 				results[i] <- downloaded{err: err}
-				return
+				continue
 			}
 			wait := client.startDownload(ctx, s)
 			running.Go(func() {
@@ -89,6 +91,27 @@ func (client *Client) downloadAll(ctx context.Context, packs []source, arrived f
 		task.End()
 		client.window.change(func() { client.window.bytes = 0 })
 	}
+}
+
+// headStart is by how many bytes of large downloads the small ones that follow them start earlier.
+const headStart = 768 << 10
+
+// startingOrder returns the positions of packs in the order in which they are asked for. The small ones at the end go a
+// little early, since they need new connections, and the link would idle while those open.
+func startingOrder(packs []source) []int {
+	order := make([]int, len(packs))
+	for i := range order {
+		order[i] = i
+	}
+	small := len(packs)
+	for small > 0 && packs[small-1].size <= leastPiece && len(packs)-small < MostRequests {
+		small--
+	}
+	passed := small
+	for passed > 0 && totalSize(packs[passed-1:small]) <= headStart && packs[passed-1].size > leastPiece {
+		passed--
+	}
+	return slices.Concat(order[:passed], order[small:], order[passed:small])
 }
 
 func totalSize(sources []source) (size int64) {

@@ -87,14 +87,19 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 		return Fetched{}, context.Cause(ctx)
 	}
 	m := client.Mirror
-	if v.Generation > m.Fetched.Generation+farBehind {
+	isFar := v.Generation > m.Fetched.Generation+farBehind
+	if isFar {
 		client.Repo.Store.SpendMemory()
 		client.Options.FarBehind()
 		ctx = bucket.CanWait(ctx) // even the log is a long download
 	}
 	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
 	if err == nil && client.AtHome() {
-		client.Repo.IndexHistory(ctx, m.Refs[repo.MainBranch])
+		main := m.Refs[repo.MainBranch]
+		index := func() { client.Repo.IndexHistory(ctx, main) }
+		if isFar || !client.builder.startBeside(index) { // so much is not to be walked without the index
+			index()
+		}
 	}
 	return Fetched{Mark: m.Fetched, Refs: maps.Clone(m.Refs), Queue: m.Queue}, err
 }
@@ -105,7 +110,7 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 	for m.Fetched.Generation < v.Generation {
 		began := time.Now()
 		steps, err := client.plan(ctx, v, to.enough)
-		planned := len(steps)
+		planned := steps
 		if err == nil && to.patient {
 			steps = client.beforeJobs(v, steps)
 		}
@@ -120,12 +125,14 @@ func (client *Client) catchUp(ctx context.Context, v *View, to target) error {
 			m.early.clear()
 		case err != nil:
 			return err
-		case len(steps) < planned && (to.enough == nil || !to.enough(m.Fetched.Generation, m.Queue)):
-			return client.lookAgain(ctx, began)
-		default:
+		case len(steps) == len(planned) || to.isMet(m):
 			m.early.clear()
 			client.pieces.allUsed()
 			return nil
+		default:
+			if goesOn, err := client.awaitJobs(ctx, v, &to, planned[len(planned)-1].reaches(), began); !goesOn {
+				return err
+			}
 		}
 	}
 	return nil

@@ -14,6 +14,8 @@ import (
 const (
 	// jobTime is the age by which a job has been done, unless its laptop was closed.
 	jobTime = 5 * time.Second
+	// jobSpan is about how many generations a job has, or all those that are under way in a dense storm.
+	jobSpan = 24
 	// holeReach is how many generations back a laptop with a job looks for those that were never done.
 	holeReach = 256
 )
@@ -82,4 +84,13 @@ func (client *Client) holesBefore(ctx context.Context, generation uint64) (holes
 // isJobOverdue reports whether a record gave out a job so long ago that its file should have come.
 func isJobOverdue(v *View, rec *format.Record) bool {
 	return rec.Job.First > 0 && v.Now().Sub(time.Unix(rec.Time, 0)).Abs() >= jobTime
+}
+
+// likelyJoined returns a generation up to which the joined files are probably there.
+func likelyJoined(v *View) uint64 {
+	claimed := min(v.Joining.Claimed, v.Generation)
+	if v.HasLander() && time.Since(v.Local(v.Joining.Time)).Abs() < jobTime/2 {
+		return claimed - min(claimed, jobSpan)
+	}
+	return claimed
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// lookAgainAfter is how long it waits for a job's file before it looks again.
-	lookAgainAfter = 600 * time.Millisecond
+	lookAgainAfter = 400 * time.Millisecond
 	// meanwhileBytes is a download so long that the end of the log will have been joined by its end.
 	meanwhileBytes = 512 << 10
 	// youngAge is that by which the records of a dense storm have been joined.
@@ -34,6 +34,10 @@ type target struct {
 	// enough, if set, stops it after the first record for whose generation and queue it is true.
 	enough  func(uint64, format.Queue) bool
 	patient bool
+}
+
+func (to target) isMet(m *mirror) bool {
+	return to.enough != nil && to.enough(m.Fetched.Generation, m.Queue)
 }
 
 // beforeJobs returns the steps of a plan that are worth taking before the next look for joined files.
@@ -79,11 +83,20 @@ func (client *Client) lacked(steps []step) []source {
 	return slices.DeleteFunc(slices.Concat(client.packsOf(steps)...), func(s source) bool { return brought[s.sum.String()] })
 }
 
-// lookAgain waits until a plan that was begun at a time may have something new, and reads the manifest.
-func (client *Client) lookAgain(ctx context.Context, planned time.Time) error {
+// awaitJobs waits until a plan up to a generation, which was begun at a time, may have something new. It reports whether
+// the catch-up goes on with v. It does if v shows that all of that is being joined, since it then needs only a listing.
+// It also does if the log stands still, and then stops waiting, since no job is coming.
+func (client *Client) awaitJobs(ctx context.Context, v *View, to *target, last uint64, planned time.Time) (goesOn bool, err error) {
 	if err := async.Sleep(ctx, lookAgainAfter-time.Since(planned)); err != nil {
-		return err
+		return false, err
 	}
-	_, err := client.ReadManifest(ctx)
-	return err
+	if last <= v.Joining.Claimed {
+		return true, nil
+	}
+	newer, err := client.ReadManifest(ctx)
+	if err != nil || newer.Generation != v.Generation {
+		return false, err
+	}
+	to.patient = false
+	return true, nil
 }

@@ -100,7 +100,7 @@ func (client *Client) planJoined(ctx context.Context, v *View, last uint64) ([]s
 		return nil
 	})
 	group.Go(func() error { // the end of the log, which is needed in any case
-		_, err := client.Records(reading, v, claimed)
+		_, err := client.Records(reading, v, max(from.Generation, likelyJoined(v)))
 		return err
 	})
 	for _, seen := range client.Mirror.placesSeen() {

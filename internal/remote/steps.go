@@ -59,6 +59,7 @@ func (client *Client) takeSteps(ctx context.Context, steps []step, began time.Ti
 	defer stop()
 	f.next = next
 	for i, s := range steps {
+		entered := f.pace.entered
 		if s.joined != nil {
 			err = f.passJoined(*s.joined)
 		} else {
@@ -67,8 +68,9 @@ func (client *Client) takeSteps(ctx context.Context, steps []step, began time.Ti
 		if err != nil {
 			return err
 		}
-		client.builder.consider(f.pace, client.Mirror.Refs)
+		client.builder.consider(f.pace, client.Mirror.Refs, f.pace.entered-entered)
 	}
+	client.builder.finish(client.Mirror.Refs)
 	return nil
 }
 
