@@ -61,6 +61,17 @@ type tries struct {
 	since            time.Time
 	failures, stalls int
 	sent             bool // some attempt may have reached the host
+	// pressing is set for a read that somebody waits for, if its last attempt was throttled.
+	pressing bool
+}
+
+// longestWait bounds the backoff. A poll asks again soon at first, since it is downloads that must give way.
+func (t *tries) longestWait() time.Duration {
+	const pressingFor = 5 * time.Second
+	if t.pressing && time.Since(t.since) < pressingFor {
+		return 100 * time.Millisecond
+	}
+	return 2 * time.Second
 }
 
 // repeat runs c until it is settled or must be given up. progress, if not nil,
@@ -89,13 +100,8 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 		if settled(err) {
 			return value, err
 		}
-		if errors.Is(err, ErrThrottled) {
-			r.pace.throttled(sentAt)
-		}
-		// Downloads share what the host allows, so the progress of any is that of all.
-		if served := r.pace.lastServed(); canWait(ctx) && served.After(t.since) {
-			t.since = served
-		}
+		r.noteFailure(ctx, &t, err, sentAt)
+		t.pressing = !c.write && !canWait(ctx) && errors.Is(err, ErrThrottled)
 		if progress != nil && progress(value) && ctx.Err() == nil {
 			t = tries{since: time.Now(), sent: true}
 			continue
@@ -104,6 +110,16 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 			var none T
 			return none, err
 		}
+	}
+}
+
+// noteFailure tells the pace of a failed attempt. Downloads share what the host allows, so the progress of any is that of all.
+func (r *retrier) noteFailure(ctx context.Context, t *tries, err error, sentAt time.Time) {
+	if errors.Is(err, ErrThrottled) {
+		r.pace.throttled(sentAt)
+	}
+	if served := r.pace.lastServed(); canWait(ctx) && served.After(t.since) {
+		t.since = served
 	}
 }
 
@@ -131,7 +147,7 @@ func (r *retrier) backOff(ctx context.Context, t *tries, cause error) error {
 	}
 	var wait time.Duration
 	if t.failures > 1 {
-		wait = min(r.jitter(min(25*time.Millisecond<<min(t.failures, 10), 2*time.Second)), left)
+		wait = min(r.jitter(min(25*time.Millisecond<<min(t.failures, 10), t.longestWait())), left)
 	}
 	if !async.Pause(ctx, wait) {
 		return fmt.Errorf("%w (%w)", ctx.Err(), cause)

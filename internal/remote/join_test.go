@@ -29,11 +29,30 @@ func (o *office) joined() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.files())), func(name string) bool { return !strings.HasPrefix(name, format.JoinedFolder) })
 }
 
-// workUntilJoined makes syncs until the host has this many joined files.
+// workUntilJoined makes syncs until the host has this many joined files. It deletes wide ones, so no two overlap.
 func (o *office) workUntilJoined(files int) {
 	for len(o.joined()) < files {
 		o.Save(o.change(packRows))
+		for _, name := range o.wide() {
+			o.Must(o.Host.Delete(o.T.Context(), name))
+		}
 	}
+}
+
+// wide returns the joined files that end where a shorter one does.
+func (o *office) wide() []string {
+	var all []format.Joined
+	for _, name := range o.joined() {
+		j, _ := format.ParseJoined(bucket.File{Name: name})
+		all = append(all, j)
+	}
+	var wide []string
+	for _, j := range all {
+		if slices.ContainsFunc(all, func(k format.Joined) bool { return k.Last == j.Last && k.After.Generation > j.After.Generation }) {
+			wide = append(wide, j.String())
+		}
+	}
+	return wide
 }
 
 // pushWork saves changes without a sync, so that nobody joins them.
@@ -106,18 +125,20 @@ func TestAReaderTakesAWideFileOnlyIfItLacksMostOfThat(t *testing.T) {
 	inOffice(t, func(t *testing.T, o *office) {
 		far := o.Copy()
 		var near *sim.Rig
-		isWide := func(name string) bool { return len(o.files()[name]) > 300<<10 }
-		for files := 1; !slices.ContainsFunc(o.joined(), isWide); files++ {
+		for len(o.wide()) == 0 {
 			near = o.Copy()
-			o.workUntilJoined(files)
+			for files := len(o.joined()); len(o.joined()) == files; {
+				o.Save(o.change(packRows))
+			}
 		}
+		wide := o.wide()
 		all, end := o.joinedRead(far), o.joinedRead(near)
 		if len(all) != 1 || len(end) != 1 || all[0].First != 1 || end[0].First == 1 || all[0].Last != end[0].Last {
 			t.Errorf("from far behind it read %v, and from nearer %v", all, end)
 		}
 		o.check()
 		o.clean(0)
-		if joined := o.joined(); len(joined) != 1 || !isWide(joined[0]) {
+		if joined := o.joined(); !slices.Equal(joined, wide) {
 			t.Errorf("cleanup left %v", joined)
 		}
 		o.catchUp(near)
