@@ -16,7 +16,7 @@ commits that refer to them, they take 4.2 KB a sync.
 
 Only the last was built. The price is that every pack stays, so the host grows by about 10.5 KB a sync and not 6.3.
 
-**Files are never joined again.** The plan was to join in tiers. But 1,000 backlogs take 4.55 MB at 16 to a file, 4.29 at 64 and 4.11 at 200, and 20 to 35 files are
+**Files are never joined again.** (Since [wide-files.md](wide-files.md), small ones are.) The plan was to join in tiers. But 1,000 backlogs take 4.55 MB at 16 to a file, 4.29 at 64 and 4.11 at 200, and 20 to 35 files are
 few enough. So each byte is uploaded twice in all, and a file is one block that is decoded as it arrives. About the last 30 packs at most are read one by one.
 
 **Records are summed up, not kept.** A reader needs only each ref's last move, the verdicts and what is left in the queue: about 12 bytes a sync, where the index
