@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/scan"
 	"tabletrail/internal/query/syntax"
@@ -122,12 +123,12 @@ func origins(query *sqlite3.Stmt, from *table.Layout, sources []int) []int {
 // traces reports whether the rows of the query end in the source's key.
 func (c *copying) traces() bool { return c != nil && c.query != nil }
 
-// insert calls insert for the source's present row, and notes which row of the copy that became.
-func (c *copying) insert(t *write.Table, source result, insert func() (write.Row, error)) (write.Row, error) {
+// insert calls insert for a row of the source, and notes which row of the copy that became.
+func (c *copying) insert(t *write.Table, source []value.Value, insert func() (write.Row, error)) (write.Row, error) {
 	if !c.traces() {
 		return insert()
 	}
-	key := source.Column(c.keyColumn).Bytes()
+	key := source[c.keyColumn].Bytes()
 	if c.keepsKeys {
 		t.HiddenKey = key
 	}

@@ -15,7 +15,6 @@ import (
 )
 
 func (m *modification) insert() error {
-	t := m.table
 	query, err := m.engine.prepare(m.SourceQuery(), m.params)
 	if err != nil {
 		return err
@@ -24,7 +23,7 @@ func (m *modification) insert() error {
 	if err != nil {
 		return err
 	}
-	row := make([]value.Value, len(t.Columns))
+	row := make([]value.Value, len(m.table.Columns))
 	upsert, upserted, err := m.upserts(row)
 	if err != nil {
 		return err
@@ -35,28 +34,57 @@ func (m *modification) insert() error {
 	if m.copying.traces() {
 		query = m.copying.query
 	}
+	lastID := m.engine.session.lastID
+	err = m.eachSourceRow(query, func(given []value.Value) error {
+		if err := m.fill(row, given, sources); err != nil {
+			return err
+		}
+		*upserted = false
+		written, err := m.copying.insert(m.table, given, func() (write.Row, error) { return m.table.Insert(row, m.Mode, upsert) })
+		if i := m.table.MadeUpKey(); i >= 0 && written.Key != nil && !*upserted {
+			lastID = row[i].Int()
+		}
+		return m.wrote(written, err)
+	})
+	if err == nil {
+		m.engine.session.lastID = lastID
+	}
+	return err
+}
+
+// eachSourceRow calls visit with each row of an INSERT's query, perhaps on another goroutine.
+func (m *modification) eachSourceRow(query *sqlite3.Stmt, visit func([]value.Value) error) (err error) {
 	source, err := m.engine.run(query, m.params)
 	if err != nil {
 		return err
 	}
+	if !m.evaluatesEachRow() {
+		r := &relay{handle: visit}
+		defer r.finish(&err)
+		visit = r.pass
+	}
+	given := make([]value.Value, query.ColumnCount())
 	for source.Step() {
-		for i, n := range sources {
-			if n >= 0 {
-				row[i] = source.Column(n)
-			} else if row[i], err = t.Default(i); err != nil {
-				return err
-			}
+		for n := range given {
+			given[n] = source.Column(n)
 		}
-		*upserted = false
-		written, err := m.copying.insert(t, source, func() (write.Row, error) { return t.Insert(row, m.Mode, upsert) })
-		if err := m.wrote(written, err); err != nil {
+		if err := visit(given); err != nil {
 			return err
-		}
-		if i := t.MadeUpKey(); i >= 0 && written.Key != nil && !*upserted {
-			m.engine.session.lastID = row[i].Int()
 		}
 	}
 	return source.Err()
+}
+
+// fill gives each column its value from a row of the query, or else its default.
+func (m *modification) fill(row, given []value.Value, sources []int) (err error) {
+	for i, n := range sources {
+		if n >= 0 {
+			row[i] = given[n]
+		} else if row[i], err = m.table.Default(i); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sources returns, for each column of the table, which of so many values it is given, or -1.

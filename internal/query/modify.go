@@ -150,6 +150,11 @@ func (m *modification) wrote(row write.Row, err error) error {
 	})
 }
 
+// evaluatesEachRow reports whether writing a row uses the connection that finds the rows, so that no relay can do it.
+func (m *modification) evaluatesEachRow() bool {
+	return m.returning != nil || slices.ContainsFunc(m.Upserts, func(u syntax.Upsert) bool { return u.Set != nil })
+}
+
 // prepareForRow compiles a query for evaluate. It refuses an aggregate, which would yield a row even of none.
 func (m *modification) prepareForRow(query, where string) (*sqlite3.Stmt, error) {
 	probe, err := m.engine.prepare(query+" WHERE 0", m.params)
@@ -263,8 +268,8 @@ func (m *modification) change() error {
 	set.added = m.addedColumns(m.Set)
 	isolated := m.table.Isolated(m.Mode)
 	each := m.relayTargets
-	if m.returning != nil {
-		each = m.eachTarget // it uses the same connection
+	if m.evaluatesEachRow() {
+		each = m.eachTarget
 	}
 	return each(set, func(row write.Row, values []value.Value) (err error) {
 		if !isolated {
