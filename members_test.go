@@ -758,8 +758,13 @@ func TestSomebodyWhoWorksOnlyOnAnotherBranchJoinsThere(t *testing.T) {
 	g := newGuild(t, nil)
 	ana := must(g.tryJoin(g.invite(anaName)))
 	check(ana.db.Switch(t.Context(), "north", true))
-	ana.lands(note("first"))
-	ana.lands(note("second"))
+	for _, key := range []string{"first", "second"} {
+		ana.exec(note(key))
+		if held := must(ana.db.Commit(t.Context(), "Work")).WouldBeHeld; len(held) > 0 {
+			t.Errorf("the %s commit would be held, since it %v", key, held)
+		}
+		ana.lands("")
+	}
 	must(g.carla.db.Revoke(t.Context(), "ana@example.org", ""))
 	g.carla.share()
 	branch := ana.waits(note("third"), "ana@example.org")

@@ -126,6 +126,20 @@ func admit(ctx context.Context, db *tabletrail.DB, in laptopRequest) (memberChan
 	return share(ctx, db), nil
 }
 
+// A vouching is a member's word for a curator's new laptop. It counts once Shared is set, or after the next sync.
+type vouching struct {
+	memberChange
+	Code string `json:"code"`
+}
+
+func vouch(ctx context.Context, db *tabletrail.DB, in laptopRequest) (vouching, error) {
+	code, err := db.Vouch(ctx, in.Email, strings.TrimSpace(in.Key))
+	if err != nil {
+		return vouching{}, err
+	}
+	return vouching{share(ctx, db), code}, nil
+}
+
 // endWarnings settles them for everyone, or with Here drops them on this laptop.
 func endWarnings(ctx context.Context, db *tabletrail.DB, in struct{ Here bool }) (memberChange, error) {
 	if in.Here {

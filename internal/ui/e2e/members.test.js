@@ -204,3 +204,27 @@ test("a claim that nothing proves is warned of, until a curator settles it", asy
   await carla.page.getByLabel("Warnings").waitFor({ state: "hidden" });
   assert.deepEqual(query(office, "SELECT count(*) FROM trail_keys WHERE email = 'dev@example.org'"), ["0"]);
 });
+
+test("a member vouches in the page for a curator's new laptop", async (t) => {
+  const tools = await rig(t);
+  const host = tools.folder("host");
+  const { office } = await survey(tools, host);
+  const [ana, ben, found] = ["ana", "ben", "found"].map((name) => join(tools.root, name));
+  for (const home of [ana, ben, found]) mkdirSync(home);
+  run(office, "invite", `${ana}.invitation`, "--name", "Ana <ana@example.org>");
+  run(office, "invite", `${ben}.invitation`, "--name", "Ben <ben@example.org>");
+  run(ana, "join", `${ana}.invitation`, ".");
+  runAs(ben, "join", `${ben}.invitation`, ".");
+  runAs(found, "clone", host, ".");
+  runAs(found, "config", "user.email", "carla@example.org");
+  const key = runAs(found, "members", "key").trim();
+
+  const { page, press, shot, see } = await tools.open(ana, "#/members");
+  await press("Vouch…");
+  await page.getByLabel("The new laptop's key").fill(key);
+  await press("Vouch", page.locator("dialog"));
+  await see("It is no secret.");
+  await shot("vouch");
+  const codes = [await page.getByRole("textbox", { name: "Code" }).inputValue(), runAs(ben, "members", "vouch", "carla@example.org", key).trim()];
+  assert.match(runAs(found, "members", "reclaim", ...codes), /is now a curator's/);
+});

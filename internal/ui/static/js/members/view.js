@@ -5,6 +5,7 @@ import { address, button, fill, h, placeholder, select } from "../dom.js";
 import { count, number, visible, when } from "../format.js";
 import { changing, now } from "../state.js";
 import { askInvite, askInviteList, tellChange } from "./invite.js";
+import { askVouch } from "./vouch.js";
 
 /** The most people that are drawn at a time. The search finds the others. */
 const mostShown = 200;
@@ -77,6 +78,7 @@ function line(member, all) {
   const [state, look] = states[member.state];
   const outside = member.laptops.filter((laptop) => laptop.state !== "admitted");
   const mayAdmit = outside.some((laptop) => laptop.state === "asks") || (member.state === "revoked" && outside.length > 0);
+  const mayVouch = member.role === "curator" && !now.rules.may_review && now.rules.values.names === "proved";
   return h("tr", {},
     h("th", { scope: "row" }, h("a", { href: address("history", { author: member.email }) }, nameOf(member)), h("small", {}, visible(member.email))),
     h("td", {}, h("span", `chip ${look}`, state), member.role === "curator" && h("span", "chip", "Curator")),
@@ -86,7 +88,7 @@ function line(member, all) {
     h("td", {}, now.rules.may_review && [
       mayAdmit && button("Admit…", () => askAdmit(member, outside, all), "quiet"),
       ["active", "invited"].includes(member.state) && button("Revoke…", () => askRevoke(member), "quiet"),
-    ]));
+    ], mayVouch && button("Vouch…", () => askVouch(member), "quiet")));
 }
 
 /** @type {ViewMaker} */
