@@ -119,7 +119,7 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 				continue
 			}
 			for _, b := range others {
-				covers, err := m.covers(b, a)
+				covers, err := m.covers(ctx, b, a)
 				if covers {
 					d := a.Doubt
 					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
@@ -132,21 +132,6 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 		}
 	}
 	return nil
-}
-
-// covers reports whether an answer about a table is also one to the question that a row's answer settled. It is if it
-// took the table whole, or accepted work which the other had too.
-func (m Merge) covers(whole, row Place) (bool, error) {
-	if !whole.Answer.IsOverRule() {
-		return whole.Answer.Get("column_name").IsNull(), nil
-	}
-	return remember(&m.Memory.shown, [2]chunk.Hash{row.Commit.Hash, whole.Answer.TheirCommit}, func() (bool, error) {
-		accepted, err := m.Graph.Load(whole.Answer.TheirCommit)
-		if err != nil {
-			return false, err
-		}
-		return showsAny(m.Graph, m.Graph.Ancestry(row.Commit), []*history.Commit{accepted})
-	})
 }
 
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that

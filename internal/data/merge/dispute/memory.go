@@ -10,8 +10,8 @@ import (
 type Memory struct {
 	// answers are by commit and catalog.
 	answers map[[2]chunk.Hash]answers
-	// shown says whether the first commit has the work of the second.
-	shown map[[2]chunk.Hash]bool
+	// accepted says how much the first commit has of the third, which the second accepted.
+	accepted map[[3]chunk.Hash]sharedWork
 	// unheard says whether the first commit has work that the second writes again, and has not heard of that split.
 	unheard map[[2]chunk.Hash]bool
 	// movers has what moversBehind returns.
