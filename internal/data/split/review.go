@@ -94,7 +94,11 @@ func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, er
 	for i, breach := range breaches {
 		holds[i].Breach = breach
 		breach.Rule = rules.Curators
-		if err := r.holding(breach).findAuthors(ctx, &holds[i]); err != nil {
+		b, err := r.holding(breach)
+		if err == nil {
+			err = b.findAuthors(ctx, &holds[i])
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -145,8 +149,10 @@ func (r Branch) isSettled(held *history.Commit) bool {
 func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []Hold, err error) {
 	for _, breach := range breaches {
 		h := Hold{Breach: breach}
-		b := r.holding(breach)
-		err := b.pickUntil(ctx, b.canPutBack)
+		b, err := r.holding(breach)
+		if err == nil {
+			err = b.pickUntil(ctx, b.canPutBack)
+		}
 		h.Inseparable = errors.Is(err, errInseparable)
 		if err != nil && !h.Inseparable {
 			return nil, err
@@ -160,12 +166,11 @@ func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []
 }
 
 // holding returns the branch as a backlog of which just these breaches are picked.
-func (r Branch) holding(breaches ...rules.Breach) *backlog {
+func (r Branch) holding(breaches ...rules.Breach) (*backlog, error) {
 	b := *r.backlog
 	b.held = newSelection(b.change, b.moves)
 	b.turnsDown = true
-	b.holdBreaches(breaches)
-	return &b
+	return &b, b.holdBreaches(breaches)
 }
 
 // canPutBack reports whether the backlog can do without what has been picked. If not, it may pick more.
@@ -189,6 +194,9 @@ func (b *backlog) count(ctx context.Context, h *Hold) error {
 		}
 		if p.redefined() && h.Rule != rules.Curators {
 			h.Along = append(h.Along, "the definition of "+h.Name)
+		}
+		if p.returns {
+			h.Along = append(h.Along, "the same rows under new keys")
 		}
 		rows, err := table.CountChanges(ctx, p.heldChanges())
 		if err != nil {
@@ -248,7 +256,10 @@ func (r Branch) Without(ctx context.Context, shared *history.Commit, holds []Hol
 	for _, h := range holds {
 		breaches = append(breaches, h.Breach)
 	}
-	b := r.holding(breaches...)
+	b, err := r.holding(breaches...)
+	if err != nil {
+		return nil, false, err
+	}
 	var first *history.Commit
 	err = b.pickUntil(ctx, func(ctx context.Context) (_ bool, err error) {
 		first, _, err = b.write(ctx)

@@ -38,6 +38,8 @@ type part struct {
 	rows map[string]string
 	// existing is the reason for which all changes to rows that the base has wait, if they do.
 	existing string
+	// returns says that the rows which it deleted come back under new keys, and those wait too.
+	returns bool
 	// breached lists the reasons for which rules hold it.
 	breached []string
 }
@@ -128,7 +130,7 @@ func (s *selection) holdTables(parts []*part, reason string) {
 }
 
 // holdBreach picks just what a rule is about.
-func (s *selection) holdBreach(b rules.Breach) {
+func (s *selection) holdBreach(b rules.Breach) error {
 	s.byRule = true
 	reason := ruleReason(b)
 	if b.From == nil && b.To == nil {
@@ -140,13 +142,14 @@ func (s *selection) holdBreach(b rules.Breach) {
 	}
 	if b.Rule != rules.MostRows || len(parts) != 1 || parts[0].redefined() {
 		s.holdTables(parts, reason)
-		return
+		return nil
 	}
 	parts[0].existing = reason
 	s.size++
 	for _, move := range parts[0].moves {
 		s.holdRow(parts[0], move.From, reason)
 	}
+	return s.holdReturning(parts[0], reason)
 }
 
 // holdView picks a view, if the backlog changed it.

@@ -189,16 +189,18 @@ func (s *Splitter) open(ctx context.Context, m *merge.Merger, tip *history.Commi
 // applyRules picks what the rules hold.
 func (s *Splitter) applyRules(ctx context.Context, b *backlog) error {
 	breaches, err := s.Rules.Judge(ctx, s.Graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
-	b.holdBreaches(breaches)
-	return err
+	return cmp.Or(err, b.holdBreaches(breaches))
 }
 
-func (b *backlog) holdBreaches(breaches []rules.Breach) {
+func (b *backlog) holdBreaches(breaches []rules.Breach) error {
 	for _, breach := range breaches {
-		b.held.holdBreach(breach)
+		if err := b.held.holdBreach(breach); err != nil {
+			return err
+		}
 		b.rules = append(b.rules, breach.Reason)
 		b.unproved = b.unproved || breach.Rule == rules.Names
 	}
+	return nil
 }
 
 // errInseparable means that no part of a backlog can land without the rest.
