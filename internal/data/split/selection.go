@@ -32,6 +32,8 @@ type part struct {
 	moves []table.KeyChange
 	// moved has the keys at both ends of those.
 	moved map[string]bool
+	// steps are the moves of single commits, once rows are to be picked.
+	steps []table.KeyChange
 	// whole is the reason for which the definition and all the changed rows wait, if they do.
 	whole string
 	// rows holds the reasons of the rows that wait, by key.

@@ -229,6 +229,9 @@ func (b *backlog) divide(ctx context.Context) (first, second *history.Commit, er
 // pickUntil picks the tied rows, and more and more, until an attempt with them passes. One that fails may itself pick
 // what it found at fault. The error is errInseparable once there is nothing more to pick.
 func (b *backlog) pickUntil(ctx context.Context, attempt func(context.Context) (passed bool, err error)) error {
+	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
+		return err
+	}
 	for round, picked := 0, 0; ; round++ {
 		if (b.held.size == picked || round >= patience) && !b.held.widen() {
 			return errInseparable

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -197,7 +199,8 @@ func (s *selection) wantClaimsOf(p *part) error {
 
 // followTies goes through one table's changes once.
 func (s *selection) followTies(p *part) error {
-	s.followMoves(p)
+	s.followMoves(p, p.moves)
+	s.followMoves(p, p.steps)
 	ties := s.tiesOf(p)
 	if len(ties) == 0 || !p.holdsAny() && len(s.claimed) == 0 || s.wanted != nil && len(s.wanted) == 0 {
 		return nil
@@ -235,8 +238,22 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 	}
 }
 
-func (s *selection) followMoves(p *part) {
-	for _, move := range p.moves {
+// findSteps gives each part the moves of single commits. Where the trail of a row is cut, as by an answer, the net moves
+// show one row deleted and another added. It would be lost if only the deletion landed.
+func (s *selection) findSteps(g *history.Graph, brought []*history.Commit) error {
+	work, err := g.WorkIn(brought)
+	if len(brought) == 1 && len(work) == 1 { // the net moves are that commit's
+		return err
+	}
+	route := moves.Through(g, history.Union(brought, work))
+	for i := 0; i < len(s.parts) && err == nil; i++ {
+		s.parts[i].steps, err = route.Steps(s.parts[i].TableDelta)
+	}
+	return err
+}
+
+func (s *selection) followMoves(p *part, changes []table.KeyChange) {
+	for _, move := range changes {
 		from, to := p.holds(move.From), p.holds(move.To)
 		if from && !to {
 			s.holdRow(p, move.To, p.rows[string(move.From)])

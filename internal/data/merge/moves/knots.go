@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 )
 
 // A knot is a set of keys among which a side's trail may be wrong. If theirs has had to do with any of them, all are
@@ -86,4 +87,20 @@ func (t *Trail) Chain(start []byte) (chain [][]byte, err error) {
 		}
 	}
 	return chain, err
+}
+
+// Steps returns every move that a route makes in one table, though a later one may undo it or cut its trail.
+func (r *Route) Steps(t table.TableDelta) (steps []table.KeyChange, err error) {
+	trail, err := r.Trail(t.Layout(), t.From)
+	for i := 0; trail != nil && i < len(trail.legs); i++ {
+		for move, err := range trail.legs[i].All() {
+			if err != nil {
+				return nil, err
+			}
+			if move.Went != nil {
+				steps = append(steps, table.KeyChange{From: move.Key, To: move.Went})
+			}
+		}
+	}
+	return steps, err
 }
