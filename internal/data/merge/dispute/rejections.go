@@ -1,10 +1,13 @@
 package dispute
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
 )
 
 // Once both sides have some work, the base has it too, and a commit that takes it out looks like the only change since.
@@ -25,12 +28,8 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 		work, err = m.Graph.BacklogOf(h)
 	}
 	if c.TurnsDown() && err == nil {
-		var chosen []*history.Commit
-		if chosen, err = m.chosenPart(side.Other(), work); len(chosen) > 0 && err == nil {
-			stands = true
-			err = m.markTakenOut(ctx, c, chosen, m.markAlways)
-		}
-		if stands && len(chosen) == len(work) {
+		var whole bool
+		if stands, whole, err = m.markIfChosen(ctx, c, side.Other(), work); whole {
 			return true, err
 		}
 	}
@@ -43,23 +42,29 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 	return true, m.markTakenOut(ctx, c, work, m.markIfInBase)
 }
 
-// chosenPart returns as much of some rejected work as one side disputes. That is all of it if the side chose some, and
-// still shows any. If a split has since taken that back, it is only the commits that were chosen.
-func (m Merge) chosenPart(side record.Side, work []*history.Commit) (part []*history.Commit, err error) {
+// markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
+// still shows any. If a split has since taken it back, it is only what the side has decided about.
+func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
 	if chose, err := m.chose(side, work); !chose {
-		return nil, err
+		return false, false, err
 	}
 	if shows, err := showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work); shows || err != nil {
-		return work, err
+		return true, true, cmp.Or(err, m.markTakenOut(ctx, c, work, m.markAlways))
 	}
-	for i := range work {
-		if chose, err := m.chose(side, work[i:i+1]); err != nil {
-			return nil, err
-		} else if chose {
-			part = append(part, work[i])
+	decided, errAnswers := m.answersIn(m.Commits[side])
+	catalog, errCatalog := m.Base.Catalog(m.Graph)
+	if err := errors.Join(errAnswers, errCatalog); len(decided) == 0 || err != nil {
+		return false, false, err
+	}
+	toBase := rowops.NewConverters(catalog)
+	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
+		if d, ok := w.In(toBase); !ok || !decided.cover(d) {
+			return nil
 		}
-	}
-	return part, nil
+		some = true
+		return m.markAlways(ctx, w)
+	})
+	return some, false, err
 }
 
 // chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
