@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -267,6 +268,9 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 		if e.key == nil {
 			continue
 		}
+		if err := t.noteLostRow(s, e); err != nil {
+			return err
+		}
 		if err := visit(s, e); err != nil {
 			return err
 		}
@@ -276,6 +280,19 @@ func (t *timeline) eachCommitted(ctx context.Context, wanted func(*step, tree.Ch
 
 // mayHaveLostKey reports whether the table has no key, and may have had one.
 func (t *timeline) mayHaveLostKey() bool { return t.now.Keyless() && t.now.Rekeyed != "" }
+
+// noteLostRow is for a table that has lost its key. If a step's row can't be found in it, nothing tells whether a file of
+// unknown origin has that step.
+func (t *timeline) noteLostRow(s *step, e edit) error {
+	if t.base != nil || e.new == nil || s.stake != "" || !t.mayHaveLostKey() {
+		return nil
+	}
+	_, found, err := t.now.Rows.Get(e.key)
+	if !found {
+		s.stake = fmt.Sprintf("the table has lost its key, so the file can't be compared with %s, written", Describe(t.now.Layout, e.new))
+	}
+	return err
+}
 
 // keyNow returns the key that the table has for a commit's row, or nil. The commit may have had another key.
 func (t *timeline) keyNow(v lineage.Version, sources []int) ([]byte, error) {

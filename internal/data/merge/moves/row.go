@@ -182,14 +182,16 @@ func (t *tracker) follow(ctx context.Context, r *row, side Side) error {
 // side used one of its keys again. It is also so if somebody who lacked the row gave its key to their own:
 // the route may then have come that way while the row was not yet merged in.
 func (t *tracker) misleads(ctx context.Context, side Side, path [][]byte) (bool, error) {
-	if len(path) > 1 && t.Untraced[side] {
-		return true, nil
+	if t.Untraced[side] {
+		return len(path) > 1 || t.untraced[side][string(path[0])], nil
 	}
-	if len(path) == 1 {
+	at := t.slots[string(path[0])]
+	moved, err := t.isMoved(path[0])
+	if len(path) == 1 && err == nil && (!moved || rowops.Same(at.cells[side], at.cells[Base])) {
 		return t.reuses(ctx, side, path[0])
 	}
-	uses, err := t.usesBy(ctx, side)
-	if err != nil {
+	uses, errUses := t.usesBy(ctx, side)
+	if err := cmp.Or(err, errUses); err != nil {
 		return false, err
 	}
 	turning, err := t.trails[side].turningKey(path[0])

@@ -178,11 +178,8 @@ func (t *Trail) path(key []byte) ([][]byte, error) {
 
 // turningKey returns the key that the row of a key has where the route turns from undoing moves to making them.
 func (t *Trail) turningKey(key []byte) ([]byte, error) {
-	for _, l := range t.legs {
-		if !l.undone {
-			break
-		}
-		move, err := l.at(key)
+	for i := 0; t != nil && i < len(t.legs) && t.legs[i].undone; i++ {
+		move, err := t.legs[i].at(key)
 		if key = move.Went; key == nil || err != nil {
 			return nil, err
 		}
