@@ -89,8 +89,6 @@ Three wider rules were tried, and taken back.
 - Taking a table's family along whenever a parent was deleted made two curators who decide alike clash.
 - Guessing from the rows of a rebuilt table that its key had come and gone made ordinary rebuilds clash. `DROP PRIMARY KEY` now records the fact in the table's columns.
 
-## What is still wrong
+## What came later
 
-- A tangle's decision names only its own table's keys, so a later decision can overrule it.
-- A review of many can differ from one at a time where a table was dropped or clashes whole.
-- [The guide](../docs/keys.md#known-faults) lists four kinds that give no conflict. Most involve a key that passed to another row, and an answer after that.
+Answers to tangles were the largest group of what the model still found. [knots.md](knots.md) has the rule that replaced several of the mends above.

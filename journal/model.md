@@ -88,7 +88,7 @@ The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 2
 
 ## What is left
 
-None of the eleven sweeps of 100,000 was clean. `play/testdata/open.txt` has 37 shrunk stories that fail at 325ac2d, and [the manual](../docs/keys.md#known-faults) says what the worst mean for a survey.
+None of the eleven sweeps of 100,000 was clean. `play/testdata/open.txt` has 37 shrunk stories that fail at 325ac2d, and the manual then said what the worst meant for a survey.
 
 | failure | stories |
 | --- | --- |
