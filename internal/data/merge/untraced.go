@@ -109,13 +109,14 @@ func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	// With the identities of the base, any other key was held, turned down or reverted. Only a revert keeps what was done under it.
+	// With the identities of the base, any other key was taken back. A hold or a rejection takes the moves back with it, and a
+	// revert or a restore may not.
 	steady := !p.Rekeyed && base.ID == p.Sides[side].ID && base.Rekeyed == p.Sides[side].Rekeyed && !slices.ContainsFunc(commits, replacesATable)
 	if !steady {
 		return s.followsKeys(commits, base, p.Layout, 1)
 	}
 	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
-		return c.Reverted().IsZero() && len(c.Fields.Tagged(history.TagTookWhole)) == 0
+		return len(c.Fields.Tagged(history.TagWentBack)) == 0 && len(c.Fields.Tagged(history.TagTookWhole)) == 0
 	}), base, p.Layout, 0)
 }
 
@@ -192,7 +193,7 @@ func (s *step) undoesBase(c *history.Commit, layouts ...*table.Layout) (bool, er
 	return false, nil
 }
 
-// baseHasAny reports whether the base has a commit that some heads have, and others lack.
+// baseHasAny reports whether the base has work that some heads bring, and others lack.
 func (s *step) baseHasAny(heads, others []chunk.Hash) (bool, error) {
 	var lists [2][]*history.Commit
 	for i, hashes := range [...][]chunk.Hash{heads, others} {
@@ -208,8 +209,29 @@ func (s *step) baseHasAny(heads, others []chunk.Hash) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	lacked, err := s.graph.Ancestry(lists[1]...).Missing(shared...)
-	return len(lacked) > 0, err
+	if lacked, err := s.graph.Ancestry(lists[1]...).Missing(shared...); len(lacked) > 0 || err != nil {
+		return err == nil, err
+	}
+	return s.baseHasHeldWork(lists[0][0])
+}
+
+// baseHasHeldWork reports whether a commit writes held work again, of which the base has some without its hold.
+func (s *step) baseHasHeldWork(c *history.Commit) (bool, error) {
+	if !c.WaitsForReview() {
+		return false, nil
+	}
+	base := s.graph.Ancestry(s.bases...)
+	if hold, err := base.Find(c.Parents[0]); hold != nil || err != nil {
+		return false, err
+	}
+	work, err := s.graph.WorkBehind(c)
+	for i := 0; i < len(work) && err == nil; i++ {
+		var has bool
+		if has, err = base.Contains(work[i]); has {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // layoutsAround returns a table as a commit found it and left it, or nil where it isn't.

@@ -229,7 +229,7 @@ func sourcesOf(work []*history.Commit) (facts history.Fields) {
 // withLandingMoves returns the first commit's tables with their moves. If some of the backlog's moves wait, those are
 // all the others, from the base: a move that put one row in another's place can't be played backwards.
 func (b *backlog) withLandingMoves(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
-	if !slices.ContainsFunc(b.held.parts, func(p *part) bool { return len(p.movesThat(true)) > 0 }) {
+	if !slices.ContainsFunc(b.held.parts, func(p *part) bool { return len(p.movesThat(true)) > 0 || p.holdsNewKey() }) {
 		return data, nil
 	}
 	e, err := b.input.EditFromBase(ctx, b.graph, data)
@@ -237,6 +237,11 @@ func (b *backlog) withLandingMoves(ctx context.Context, data table.Snapshot) (ta
 		return data, err
 	}
 	return b.held.withMoves(ctx, e, false)
+}
+
+// holdsNewKey reports whether a table waits that has another key. Its moves under the old one are not among the part's.
+func (p *part) holdsNewKey() bool {
+	return p.whole != "" && p.From != nil && p.To != nil && p.From.KeySpace() != p.To.KeySpace()
 }
 
 // withMoves returns an editor's tables, with a record of the moves that wait, or of those that don't.

@@ -80,11 +80,8 @@ func (m *merger) planIfChanged(ctx context.Context, p *Table, onlyRows bool) (ke
 		return false, err
 	}
 	untouched := onlyRows && changes.Rows == nil && keyChanger(p.Sides) == Base
-	if !untouched || m.MayChange(p) || len(m.Unmatched) > 0 {
+	if !untouched || p.Sides[Ours] == nil || m.MayChange(p) || len(m.Unmatched) > 0 {
 		return m.planTable(ctx, p)
-	}
-	if p.Sides[Ours] == nil {
-		return false, nil
 	}
 	p.takeWhole(Ours)
 	return true, nil
