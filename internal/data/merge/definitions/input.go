@@ -2,6 +2,7 @@ package definitions
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -45,6 +46,13 @@ type Input struct {
 }
 
 func (in Input) isUnknown(id table.ID) bool { return in.Unknown[id] != 0 }
+
+// isAsInBase reports whether a side is known to define a table just as the base does.
+func (in Input) isAsInBase(p *Table, side Side) bool {
+	base := p.Sides[Base]
+	return table.SameSchema(base, p.Sides[side]) && !in.isUnknown(base.ID) &&
+		!slices.ContainsFunc(base.Columns, func(c table.Column) bool { return in.isUnknown(c.ID) })
+}
 
 // MergedRows returns all of a side's rows, in the merged layout.
 func (in Input) MergedRows(ctx context.Context, p *Table, side Side) (rows tree.Tree, err error) {

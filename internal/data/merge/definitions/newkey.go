@@ -34,7 +34,7 @@ func (in Input) KeyToFollow(ctx context.Context, p *Table) (changer Side, err er
 		return link.Target == p.Sides[keeper] || link.Child == p.Sides[keeper]
 	})
 	changed, err := in.changedRows(ctx, p, keeper)
-	if err != nil || !changed && !isLinked && table.SameSchema(p.Sides[Base], p.Sides[keeper]) {
+	if err != nil || !changed && !isLinked && in.isAsInBase(p, keeper) {
 		return Base, err
 	}
 	return changer, nil

@@ -162,7 +162,7 @@ func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept b
 		return true, nil
 	}
 	p.Clashes = record.OfExistence
-	if !table.SameSchema(base, p.Sides[side]) || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
+	if !m.isAsInBase(p, side) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
 		m.newlyViewed(p, side, "") {
 		return true, nil
 	}
@@ -220,8 +220,7 @@ func (m *merger) planWholeTable(ctx context.Context, p *Table) error {
 // usedTable reports whether a side may have done something that would be lost with the other side's table in place of
 // its own.
 func (m *merger) usedTable(ctx context.Context, p *Table, side Side) (bool, error) {
-	base := p.Sides[Base]
-	if !table.SameSchema(base, p.Sides[side]) || m.isUnknown(base.ID) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) {
+	if !m.isAsInBase(p, side) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) {
 		return true, nil
 	}
 	if refers, err := m.refersByOldKey(ctx, p, side); refers || err != nil {
