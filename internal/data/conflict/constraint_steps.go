@@ -14,6 +14,11 @@ import (
 
 // step takes one step against a violation, if there is any left to take.
 func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
+	if v.Link != nil && e.editor.Catalog().Table(v.Link.Parent) == nil {
+		if renamed := e.currentTable(e.from.data.Catalog.Table(v.Link.Parent)); renamed != nil {
+			return e.redirectLink(ctx, v, renamed.Name)
+		}
+	}
 	l := v.Table
 	columns := schemaops.InvolvedColumns(v)
 	steps := e.steps
@@ -214,7 +219,7 @@ func (e *enforcer) putComparisons(ctx context.Context, l *table.Layout, columns 
 // table, so only the rows that children need come back. If the version's table is of another shape, the foreign key goes.
 func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 	parent := e.editor.Catalog().Table(v.Link.Parent)
-	if there := e.from.data.Catalog.Table(v.Link.Parent); parent == nil && there != nil && e.currentTable(there) == nil {
+	if there := e.from.data.Catalog.Table(v.Link.Parent); parent == nil && there != nil {
 		e.steps++
 		parent, err := e.putTable(ctx, e.from, there.Name, nil)
 		if err != nil {
@@ -237,4 +242,16 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 		}
 	}
 	return e.dropConstraint(ctx, v)
+}
+
+// redirectLink makes the foreign key of a violation refer to its table under another name.
+func (e *enforcer) redirectLink(ctx context.Context, v *table.Violation, parent string) error {
+	e.steps++
+	schema := v.Table.Clone()
+	for _, r := range schemaops.RulesOf(schema) {
+		if r.IsBrokenBy(v) {
+			r.ForeignKey.Parent = parent
+		}
+	}
+	return e.reschema(ctx, schema)
 }
