@@ -183,7 +183,19 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 	if err := o.conflicts.Remove(c); err != nil {
 		return err
 	}
-	return o.put(ctx, c, chosen)
+	if chosen.how != Ours.String() {
+		return o.put(ctx, c, chosen)
+	}
+	// The tables have held ours all along. If something has removed it since, and taken its place, that stands.
+	before := o.editor
+	if !c.InCell() { // a cell is refused before anything changes
+		before = o.editor.Clone()
+	}
+	if err := o.put(ctx, c, chosen); !errors.Is(err, errInTheWay) {
+		return err
+	}
+	o.use(before)
+	return nil
 }
 
 // put makes the tables hold a choice.
