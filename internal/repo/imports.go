@@ -79,8 +79,7 @@ func (w *Work) ChangesBeside(ctx context.Context, i Import, l *table.Layout) (tr
 	delta, err := w.deltaOf(ctx, i.Commit)
 	for _, t := range delta.Tables {
 		if t.To != nil && t.To.ID == i.Table {
-			converter := table.NewConverter(t.To, l)
-			converter.Lenient = true
+			converter := table.NewLenientConverter(t.To, l)
 			return rowops.ConvertChanges(converter, t.Rows), nil
 		}
 	}

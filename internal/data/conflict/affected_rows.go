@@ -142,10 +142,7 @@ func newRowFinder(l *table.Layout, data table.Snapshot, position int) rowFinder 
 		return rowFinder{rows: rowops.EmptyTree(data.Env)}
 	}
 	t := data.At(position)
-	f := rowFinder{rows: t.Rows, there: table.NewConverter(l, t.Layout), back: table.NewConverter(t.Layout, l)}
-	f.there.Lenient = true
-	f.back.Lenient = true
-	return f
+	return rowFinder{rows: t.Rows, there: table.NewLenientConverter(l, t.Layout), back: table.NewLenientConverter(t.Layout, l)}
 }
 
 // missing names those of some added rows that the other version lacks.

@@ -229,10 +229,8 @@ func (f *authorFinder) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, v := range slices.Concat(delta.From.Views, delta.To.Views) {
-		if err == nil && slices.Contains(delta.From.Views, v) != slices.Contains(delta.To.Views, v) {
-			err = f.assign(record.RowPlace(v.Name, nil), func(*record.Conflict, Side) (bool, bool) { return true, true })
-		}
+	for _, name := range delta.ChangedViews() {
+		err = cmp.Or(err, f.assign(record.RowPlace(name, nil), func(*record.Conflict, Side) (bool, bool) { return true, true }))
 	}
 	for _, t := range delta.Tables {
 		if err == nil {

@@ -235,7 +235,7 @@ func (b *bridge) reusedKeys(l *table.Layout) (_ map[string]bool, err error) {
 	}
 	since, errSince := b.open.graph.Load(start)
 	ours, errOurs := b.open.graph.Load(b.open.Ours.Commit)
-	parents, err := b.open.loadParents()
+	parents, err := b.open.graph.LoadAll(b.open.Parents)
 	if err := errors.Join(errSince, errOurs, err); err != nil {
 		return nil, err
 	}

@@ -116,15 +116,11 @@ func (f *consequenceFinder) reviseResults() error {
 // workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
 // that edit no row which was decided or changed.
 func (f *consequenceFinder) workSinceBases() ([]*history.Commit, error) {
-	parents, err := f.loadParents()
+	parents, err := f.graph.LoadAll(f.Parents)
 	if err != nil {
 		return nil, err
 	}
-	var lists [][]*history.Commit
-	for _, c := range parents {
-		lists = append(lists, []*history.Commit{c})
-	}
-	common, err := f.graph.Common(lists...)
+	common, err := f.graph.Common(slices.Collect(slices.Chunk(parents, 1))...)
 	if err != nil {
 		return nil, err
 	}

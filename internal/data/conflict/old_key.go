@@ -16,8 +16,7 @@ import (
 // apart, it refuses.
 func (o *Open) matchByOldKey(ctx context.Context, l *table.Layout, i int, from *versionReader) (tree.Tree, error) {
 	old, back := from.table(l)
-	toOld := table.NewConverter(l, old.Layout)
-	toOld.Lenient = true
+	toOld := table.NewLenientConverter(l, old.Layout)
 	untraceable := fmt.Errorf("%s has another key now, so the values of %s can't be put back in its rows: take ours",
 		l.Name, l.Columns[i].Name)
 	if old.Keyless() || slices.ContainsFunc(old.KeyColumns, func(n int) bool { return toOld.Sources[n] < 0 }) {

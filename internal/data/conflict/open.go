@@ -135,18 +135,6 @@ func (o *Open) Undone(ctx context.Context) (table.Snapshot, error) {
 // AsOpened returns the merged tables before anything was settled.
 func (o *Open) AsOpened() table.Snapshot { return o.opened }
 
-// loadParents returns the commits of Parents.
-func (o *Open) loadParents() (parents []*history.Commit, err error) {
-	for _, h := range o.Parents {
-		c, err := o.graph.Load(h)
-		if err != nil {
-			return nil, err
-		}
-		parents = append(parents, c)
-	}
-	return parents, nil
-}
-
 // Clone returns an independent copy, in constant time.
 func (o *Open) Clone() *Open {
 	clone := *o

@@ -27,7 +27,7 @@ func (r *viewRepairer) repair(ctx context.Context) error {
 	}
 	var steps []func() error
 	for _, v := range views {
-		steps = append(steps, func() error { return r.putView(ctx, *v) })
+		steps = append(steps, func() error { return r.putView(ctx, v) })
 	}
 	for _, l := range tables {
 		steps = append(steps, func() error { return r.putColumns(ctx, l) })

@@ -99,6 +99,15 @@ func (g *Graph) LoadUncached(h chunk.Hash) (*Commit, error) {
 // Catalog returns a commit's schemas, without building any table.
 func (g *Graph) Catalog(c *Commit) (*table.Catalog, error) { return g.Env.LoadCatalog(c.Catalog) }
 
+// LoadAll returns the commits with some hashes.
+func (g *Graph) LoadAll(hashes []chunk.Hash) (commits []*Commit, err error) {
+	commits = make([]*Commit, len(hashes))
+	for i := 0; i < len(hashes) && err == nil; i++ {
+		commits[i], err = g.Load(hashes[i])
+	}
+	return commits, err
+}
+
 // Built reports whether the commit's snapshot is in the store, so that Snapshot costs nothing.
 func (g *Graph) Built(c *Commit) bool {
 	return !c.Snapshot.IsZero() && g.Env.Trees.Chunks().Has(c.Snapshot)

@@ -16,13 +16,9 @@ const bytesPerCommit = 4
 // search finds sources for the sought cells in the commit's ancestors, newest first. That a chunk is on this laptop
 // counts for nothing: only what an ancestor refers to is sure to be wherever the commit goes.
 func (s *splicer) search(ctx context.Context) error {
-	var parents []*Commit
-	for _, h := range s.commit.Parents {
-		parent, err := s.graph.Load(h)
-		if err != nil {
-			return err
-		}
-		parents = append(parents, parent)
+	parents, err := s.graph.LoadAll(s.commit.Parents)
+	if err != nil {
+		return err
 	}
 	var read int64
 	for c, err := range s.graph.Log(parents...) {

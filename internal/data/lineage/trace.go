@@ -144,8 +144,7 @@ func (t *trace) carried(from, to *stage) ([]byte, error) {
 	if cells == nil || e == to.era {
 		return cells, nil
 	}
-	c := table.NewConverter(e.layout, to.layout)
-	c.Lenient = true
+	c := table.NewLenientConverter(e.layout, to.layout)
 	key, cells, err := c.Row(t.keys[e], cells)
 	if errors.Is(err, table.ErrRekey) || err == nil && !bytes.Equal(key, t.keys[to.era]) {
 		return nil, nil

@@ -145,9 +145,7 @@ func (s *step) checkNewRows(ctx context.Context, p *tablePlan) error {
 
 // toFormerKey returns a converter from a table's new key to the base's.
 func (s *step) toFormerKey(p *tablePlan) *table.Converter {
-	former := table.NewConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
-	former.Lenient = true
-	return former
+	return table.NewLenientConverter(p.Layout, s.rekeyed[p.Sides[Base].ID])
 }
 
 // changesFormerKey is for a table that was converted to a new key. It reports whether the two keys disagree on which of a

@@ -104,8 +104,7 @@ func (list *formerRows) read(g *history.Graph, c *history.Commit) error {
 	if err != nil {
 		return err
 	}
-	to := table.NewConverter(l, list.layout)
-	to.Lenient = true
+	to := table.NewLenientConverter(l, list.layout)
 	if !ok || !to.SameKeys() {
 		list.incomplete = true
 		return nil

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 )
 
 // Moves are recorded in terms of a table's key. They lead from the base's rows to a side's only if all of this holds:
@@ -182,7 +181,11 @@ func (s *step) undoesBase(c *history.Commit, layouts ...*table.Layout) (bool, er
 			}
 			continue
 		}
-		winners, losers := c.Parents[:at], c.Parents[at:at+1]
+		parents, err := s.graph.LoadAll(c.Parents)
+		if err != nil {
+			return false, err
+		}
+		winners, losers := parents[:at], parents[at:at+1]
 		if take != Ours.String() {
 			winners, losers = losers, winners
 		}
@@ -194,25 +197,15 @@ func (s *step) undoesBase(c *history.Commit, layouts ...*table.Layout) (bool, er
 }
 
 // baseHasAny reports whether the base has work that some heads bring, and others lack.
-func (s *step) baseHasAny(heads, others []chunk.Hash) (bool, error) {
-	var lists [2][]*history.Commit
-	for i, hashes := range [...][]chunk.Hash{heads, others} {
-		for _, h := range hashes {
-			c, err := s.graph.Load(h)
-			if err != nil {
-				return false, err
-			}
-			lists[i] = append(lists[i], c)
-		}
-	}
-	shared, err := s.graph.Ancestry(s.bases...).Bases(lists[0]...)
+func (s *step) baseHasAny(heads, others []*history.Commit) (bool, error) {
+	shared, err := s.graph.Ancestry(s.bases...).Bases(heads...)
 	if err != nil {
 		return false, err
 	}
-	if lacked, err := s.graph.Ancestry(lists[1]...).Missing(shared...); len(lacked) > 0 || err != nil {
+	if lacked, err := s.graph.Ancestry(others...).Missing(shared...); len(lacked) > 0 || err != nil {
 		return err == nil, err
 	}
-	return s.baseHasHeldWork(lists[0][0])
+	return s.baseHasHeldWork(heads[0])
 }
 
 // baseHasHeldWork reports whether a commit writes held work again, of which the base has some without its hold.

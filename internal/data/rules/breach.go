@@ -87,7 +87,7 @@ func (r Rules) Breaches(ctx context.Context, delta table.Delta) (breaches []Brea
 			}
 		}
 	}
-	for _, name := range changedViews(delta) {
+	for _, name := range delta.ChangedViews() {
 		breaches = append(breaches, viewBreach(name))
 	}
 	return breaches, nil
@@ -141,7 +141,7 @@ func Changes(delta table.Delta) (all []Breach) {
 	for _, t := range delta.Tables {
 		all = append(all, Breach{Rule: Curators, From: t.From, To: t.To, Name: t.Layout().Name, Reason: describe(t)})
 	}
-	for _, name := range changedViews(delta) {
+	for _, name := range delta.ChangedViews() {
 		all = append(all, viewBreach(name))
 	}
 	return all
@@ -175,16 +175,6 @@ func rows(n int64) string {
 		return "1 row"
 	}
 	return fmt.Sprintf("%d rows", n)
-}
-
-// changedViews returns the names of the views that were added, changed or dropped.
-func changedViews(delta table.Delta) (names []string) {
-	for _, v := range slices.Concat(delta.To.Views, delta.From.Views) {
-		if slices.Contains(delta.From.Views, v) != slices.Contains(delta.To.Views, v) && !has(names, v.Name) {
-			names = append(names, v.Name)
-		}
-	}
-	return names
 }
 
 // StillHolding returns some breaches that were recorded, without those of which nothing is left in a delta.

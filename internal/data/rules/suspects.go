@@ -117,7 +117,7 @@ type difference struct {
 // differences returns those of a delta, by folded name.
 func differences(delta table.Delta) map[string]difference {
 	all := map[string]difference{}
-	for _, name := range changedViews(delta) {
+	for _, name := range delta.ChangedViews() {
 		all[table.Fold(name)] = difference{inDefinition: true, rows: func(func(tree.Change, error) bool) {}}
 	}
 	for _, t := range delta.Tables {

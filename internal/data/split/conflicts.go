@@ -170,8 +170,7 @@ func (f *rowFinder) holdIn(p *part, l *table.Layout) error {
 	if p.To == nil || p.whole != "" {
 		return nil
 	}
-	to := table.NewConverter(p.To, l)
-	to.Lenient = true
+	to := table.NewLenientConverter(p.To, l)
 	for change, err := range p.Rows {
 		if err != nil {
 			return err

@@ -191,7 +191,7 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 		if !wanted(name) {
 			continue
 		}
-		row := Row{Name: name, Held: viewIn(l.change.To, name).SQL, Shared: viewIn(l.shared.Catalog, name).SQL, Author: l.review.Author}
+		row := Row{Name: name, Held: l.change.To.View(name).SQL, Shared: l.shared.Catalog.View(name).SQL, Author: l.review.Author}
 		if err := l.emitWithReason(row, emit); err != nil {
 			return err
 		}
@@ -251,8 +251,7 @@ func (l *listing) sharedRows(own, shared *table.Layout) (func(tree.Change) (stri
 	if shared == nil {
 		return func(tree.Change) (string, error) { return "", nil }, nil
 	}
-	to := table.NewConverter(own, shared)
-	to.Lenient = true
+	to := table.NewLenientConverter(own, shared)
 	rows := l.shared.At(l.shared.Catalog.Position(shared.Name)).Rows.Edit().Finder()
 	trail, err := l.route.Trail(shared, own)
 	return func(change tree.Change) (string, error) {

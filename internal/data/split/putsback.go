@@ -35,7 +35,7 @@ func OnlyPutsBack(ctx context.Context, g *history.Graph, m *merge.Merger, first 
 		return false, err
 	}
 	for _, name := range back.ChangedViews() {
-		if viewIn(back.To, name) != viewIn(backlog.From, name) {
+		if back.To.View(name) != backlog.From.View(name) {
 			return false, nil
 		}
 	}

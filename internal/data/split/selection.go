@@ -157,20 +157,10 @@ func (s *selection) holdBreach(b rules.Breach) error {
 // holdView picks a view, if the backlog changed it.
 func (s *selection) holdView(name, reason string) {
 	name = table.Fold(name)
-	if s.views[name] == "" && viewIn(s.change.From, name) != viewIn(s.change.To, name) {
+	if s.views[name] == "" && s.change.From.View(name) != s.change.To.View(name) {
 		s.views[name] = reason
 		s.size++
 	}
-}
-
-// viewIn returns the view with a name, or the zero value.
-func viewIn(catalog *table.Catalog, name string) table.View {
-	for _, v := range catalog.Views {
-		if table.Fold(v.Name) == table.Fold(name) {
-			return v
-		}
-	}
-	return table.View{}
 }
 
 // widen picks much more at once, and reports whether there was more: first every changed definition, then the tables

@@ -155,3 +155,11 @@ func (c *Catalog) target(fk ForeignKey) (*Layout, []int, error) {
 	}
 	return parent, columns, nil
 }
+
+// View returns the view with a name, or the zero value.
+func (c *Catalog) View(name string) View {
+	if at := slices.IndexFunc(c.Views, func(v View) bool { return Fold(v.Name) == Fold(name) }); at >= 0 {
+		return c.Views[at]
+	}
+	return View{}
+}

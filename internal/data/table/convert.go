@@ -42,10 +42,16 @@ func NewConverter(from, to *Layout) *Converter {
 	return &Converter{From: from, To: to, Sources: MatchColumns(from, to), row: from.NewRow()}
 }
 
-// NewMergeConverter returns a lenient converter that gives every new column its default.
-func (env *Env) NewMergeConverter(from, to *Layout) *Converter {
+// NewLenientConverter returns a lenient converter.
+func NewLenientConverter(from, to *Layout) *Converter {
 	c := NewConverter(from, to)
 	c.Lenient = true
+	return c
+}
+
+// NewMergeConverter returns a lenient converter that gives every new column its default.
+func (env *Env) NewMergeConverter(from, to *Layout) *Converter {
+	c := NewLenientConverter(from, to)
 	c.Late = env.LateDefault
 	return c
 }

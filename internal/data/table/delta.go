@@ -102,8 +102,7 @@ func (env *Env) Carry(ctx context.Context, t Table, to *Layout) (tree.Tree, erro
 	if rows, ok := env.carried.Load(asked); ok {
 		return rows.(tree.Tree), nil
 	}
-	c := NewConverter(t.Layout, to)
-	c.Lenient = true
+	c := NewLenientConverter(t.Layout, to)
 	rows, err := env.Convert(ctx, c, t.Rows)
 	if err == nil {
 		env.carried.Store(asked, rows)

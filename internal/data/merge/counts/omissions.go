@@ -121,13 +121,9 @@ func (b *Book) losersIn(merge *history.Commit, won contest) ([]*history.Commit, 
 	if won.turn < 1 {
 		return nil, nil
 	}
-	var merged []*history.Commit
-	for _, h := range merge.Parents[:won.turn+1] {
-		c, err := b.graph.Load(h)
-		if err != nil {
-			return nil, err
-		}
-		merged = append(merged, c)
+	merged, err := b.graph.LoadAll(merge.Parents[:won.turn+1])
+	if err != nil {
+		return nil, err
 	}
 	ours, theirs := merged[:won.turn], merged[won.turn]
 	if won.theirs {

@@ -61,15 +61,11 @@ func moversBehind(g *history.Graph, c *history.Commit) ([]*history.Commit, error
 	if c.Resolutions.IsZero() {
 		return nil, nil
 	}
-	var parents [][]*history.Commit
-	for _, h := range c.Parents {
-		parent, err := g.Load(h)
-		if err != nil {
-			return nil, err
-		}
-		parents = append(parents, []*history.Commit{parent})
+	parents, err := g.LoadAll(c.Parents)
+	if err != nil {
+		return nil, err
 	}
-	common, err := g.Common(parents...)
+	common, err := g.Common(slices.Collect(slices.Chunk(parents, 1))...)
 	if err != nil {
 		return nil, err
 	}

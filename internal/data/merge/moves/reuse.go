@@ -139,8 +139,7 @@ func converterFrom(g *history.Graph, c *history.Commit, l *table.Layout) (*table
 	if err != nil || history.RefTo(l).In(catalog) == nil {
 		return nil, err
 	}
-	to := table.NewConverter(history.RefTo(l).In(catalog), l)
-	to.Lenient = true
+	to := table.NewLenientConverter(history.RefTo(l).In(catalog), l)
 	if !to.SameKeyColumns() {
 		return nil, nil
 	}

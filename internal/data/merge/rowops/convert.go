@@ -29,8 +29,7 @@ func (set *Converters) From(from *table.Layout) *table.Converter {
 	c, ok := set.byLayout[from]
 	if !ok && from != nil {
 		if i := table.Match(set.Catalog.Tables, []*table.Layout{from}, schemaops.IdentifyTable)[0]; i >= 0 {
-			c = table.NewConverter(from, set.Catalog.Tables[i])
-			c.Lenient = true
+			c = table.NewLenientConverter(from, set.Catalog.Tables[i])
 			c.Late = set.Late
 		}
 		set.byLayout[from] = c
