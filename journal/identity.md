@@ -87,7 +87,9 @@ Three wider rules were tried, and taken back.
 
 - A whole clash wherever the old and the new key disagree made a stale laptop's deletion clash with a table that had been given UUIDs. That is the usual migration.
 - Taking a table's family along whenever a parent was deleted made two curators who decide alike clash.
-- Guessing from the rows of a rebuilt table that its key had come and gone made ordinary rebuilds clash. `DROP PRIMARY KEY` now records the fact in the table's columns.
+- Guessing from the rows of a rebuilt table that its key had come and gone made ordinary rebuilds clash. The table now records the fact.
+
+[A later decision](whole-tables.md) replaced these signs by one list of what must hold, and brought the second rule back.
 
 ## What came later
 
