@@ -16,7 +16,7 @@ The figures of mornings are from a busy 32-core machine, and those of storms are
 The driver looked at its background tasks only when it had no event in hand. A busy lander always has one, from its last swap. So it could go for 24 swaps without hearing that it had caught up, and did not merge.
 One trace had 42 swaps on end, since a lost answer had restarted the count. Others then offered to take over, which hid the fault in every test.
 
-| | before | after this and the changes above |
+| | before | with this and the other changes to the protocol on this page |
 | --- | --- | --- |
 | `burst`: merged; up to date, two seeds | 8.0 to 8.3; 12.4 to 12.6 s | 6.6 to 6.7; 9.0 to 9.2 s |
 
