@@ -47,13 +47,16 @@ func (d *driver) startCatchUp(ctx context.Context, build bool) {
 	if g, known := d.goal(); known && !build {
 		enough = g.isMet
 	}
-	catchUp := d.client.Follow
-	if build || d.state.Role() == policy.Landing || d.merges.queue {
+	catchUp, landing := d.client.Follow, d.state.Role() == policy.Landing
+	if build || landing || d.merges.queue {
 		catchUp = d.client.CatchUpUntil
 	}
 	v, began := d.view, time.Now()
 	d.catchingUp = async.Start(func() (caughtUp, error) {
 		fetched, err := catchUp(bucket.Aside(ctx), v, enough)
+		if err == nil && build && landing {
+			d.downloadSmall(ctx, fetched.Queue)
+		}
 		if err == nil && build {
 			_, err = d.client.Build(ctx, fetched.Refs[d.branch])
 		}
@@ -101,6 +104,15 @@ func (d *driver) prefetch(ctx context.Context, g goal, queue format.Queue) {
 	}
 	for _, e := range wanted {
 		d.download(bucket.CanWait(ctx), e)
+	}
+}
+
+// downloadSmall has the entries that a lander will merge first come down while it builds.
+func (d *driver) downloadSmall(ctx context.Context, queue format.Queue) {
+	for _, e := range queue {
+		if !remote.IsLarge(e) {
+			d.download(ctx, e)
+		}
 	}
 }
 
