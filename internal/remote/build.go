@@ -54,9 +54,11 @@ type builder struct {
 	// unbuilt counts the bytes that the mirror has passed since the last build began.
 	unbuilt int64
 	// flush saves what was built, which frees memory and leaves less for the last save.
-	flush func()
-	// beside is the work that no build waits for.
-	beside sync.WaitGroup
+	flush    func()
+	flushing sync.WaitGroup
+	// index brings the index of history up to a head, and indexing is the last task that does.
+	index    func(chunk.Hash)
+	indexing *async.Task[struct{}]
 }
 
 // consider starts the pass ahead if it is due, after a step that has brought some bytes.
@@ -66,7 +68,7 @@ func (b *builder) consider(p *pace, refs history.Refs, bytes int64) {
 	b.unbuilt += bytes
 	if b.build != nil && !b.latest.Running() && p.isTimeToBuild() {
 		p.built = true
-		b.start(refs, func() { b.beside.Go(b.flush) })
+		b.start(refs, func() { b.flushing.Go(b.flush) })
 	}
 }
 
@@ -92,14 +94,28 @@ func (b *builder) start(refs history.Refs, done func()) {
 	})
 }
 
-// startBeside starts work that a build need not wait for, if one is wanted, and reports whether it did.
-func (b *builder) startBeside(work func()) bool {
+// startIndexing brings the index of history up to a head beside the build, if one is wanted, and reports whether it does.
+func (b *builder) startIndexing(main chunk.Hash) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.build != nil {
-		b.beside.Go(work)
+	if b.build == nil {
+		return false
 	}
-	return b.build != nil
+	before, index := b.indexing, b.index
+	b.indexing = async.Start(func() (struct{}, error) {
+		before.Join()
+		index(main)
+		return struct{}{}, nil
+	})
+	return true
+}
+
+// joinIndexing must come before a save that is to keep the index.
+func (b *builder) joinIndexing() {
+	b.mu.Lock()
+	indexing := b.indexing
+	b.mu.Unlock()
+	indexing.Join()
 }
 
 func (b *builder) join() {
@@ -115,6 +131,7 @@ func (client *Client) BuildAhead(ctx context.Context, branch string) (stop func(
 	b := &client.builder
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.index = func(main chunk.Hash) { client.Repo.IndexHistory(ctx, main) }
 	b.flush = func() { _ = client.MakeDurable() }
 	b.build = func(refs history.Refs) {
 		began := time.Now()
@@ -127,7 +144,8 @@ func (client *Client) BuildAhead(ctx context.Context, branch string) (stop func(
 		b.build = nil
 		b.mu.Unlock()
 		b.join()
-		b.beside.Wait()
+		b.joinIndexing()
+		b.flushing.Wait()
 	}
 }
 

@@ -96,9 +96,8 @@ func (client *Client) catchUpTo(ctx context.Context, v *View, to target) (Fetche
 	_, err := client.RetryAfterCleanup(ctx, v, func(v *View) error { return client.catchUp(ctx, v, to) })
 	if err == nil && client.AtHome() {
 		main := m.Refs[repo.MainBranch]
-		index := func() { client.Repo.IndexHistory(ctx, main) }
-		if isFar || !client.builder.startBeside(index) { // so much is not to be walked without the index
-			index()
+		if isFar || !client.builder.startIndexing(main) { // so much is not to be walked without the index
+			client.Repo.IndexHistory(ctx, main)
 		}
 	}
 	return Fetched{Mark: m.Fetched, Refs: maps.Clone(m.Refs), Queue: m.Queue}, err

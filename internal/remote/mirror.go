@@ -174,6 +174,7 @@ func (m *mirror) save(store chunk.Store, stored *repo.Remote) error {
 func (client *Client) Remember() error {
 	client.fetching <- struct{}{}
 	defer func() { <-client.fetching }()
+	client.builder.joinIndexing()
 	return client.saveMirror()
 }
 
