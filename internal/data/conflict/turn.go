@@ -202,13 +202,22 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 		r.rows++
 		switch a, answered := byIdentity[c.Stamp.Identity]; {
 		case !answered:
-		case a.standsAnyway(c) || a.stamp == c.Stamp:
+		case t.stillMeans(a, c):
 			r.fits = append(r.fits, fit{a, c})
 		default:
 			r.spent = append(r.spent, a)
 		}
 	}
 	return r, nil
+}
+
+// stillMeans reports whether an answer means for a conflict what it did when it was given. It never does if a preview
+// showed other sides than these, unless an answer that the curator had not seen yet has changed the row.
+func (t *turn) stillMeans(a storedAnswer, c *record.Conflict) bool {
+	if a.previewed != 0 && a.previewed != digestOfSides(c) {
+		return a.standsAnyway(c) && t.series.effects.meetsUnseen(a.round, effect{c.Table.ID: {idOf(c.Table, c.Key)}})
+	}
+	return a.stamp == c.Stamp || a.standsAnyway(c)
 }
 
 func (r *round) leaveOut(test func(fit) bool) {

@@ -83,6 +83,8 @@ type storedAnswer struct {
 	stamp record.Stamp
 	// asked are the conflict rows that its turn had then. Format 2 doesn't tell.
 	asked questions
+	// previewed is a digest of the three sides, if it was given while the merge was only previewed.
+	previewed uint64
 	// The rest is from the conflict row as it was shown.
 	kind    record.Kind
 	aspects record.Aspect
@@ -94,6 +96,15 @@ type storedAnswer struct {
 
 // wasAsked reports whether the answer was given while its turn had just these conflict rows.
 func (a storedAnswer) wasAsked(q questions) bool { return a.asked == q || a.asked == 0 }
+
+func digestOfSides(c *record.Conflict) uint64 {
+	var w wire.Writer
+	for _, own := range c.Sides {
+		record.WriteOptional(&w, own.Data)
+	}
+	sum := chunk.Sum(w)
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // lastTurn is where format 2 kept the answers that it carried out after all sources. Each is offered to every turn.
 const lastTurn = 1<<31 - 1
@@ -112,6 +123,9 @@ func (o *Open) remember(c *record.Conflict, answer Answer) error {
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
 	record.WriteOptional(&w, nil)
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
+	if o.Previewed && standsAlone(c) {
+		w.Uint(digestOfSides(c))
+	}
 	o.Answered++
 	key := binary.BigEndian.AppendUint32(nil, uint32(c.Source))
 	return o.answers.Put(binary.BigEndian.AppendUint32(key, uint32(o.Answered)), w)
@@ -135,6 +149,9 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		if in.More() {
 			a.asked = questions(in.Uint())
 		}
+		if in.More() {
+			a.previewed = in.Uint()
+		}
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds
 		if err := in.End("an answer to a conflict row"); err != nil {
@@ -142,7 +159,19 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		}
 		answers = append(answers, a)
 	}
-	return answers, cursor.Err()
+	return withoutReplaced(answers), cursor.Err()
+}
+
+// withoutReplaced keeps only the last answer about a cell or a row. Such a conflict arises once in a turn, so it was
+// asked about again because the earlier answer didn't fit, though that may have been so only in a preview.
+func withoutReplaced(answers []storedAnswer) []storedAnswer {
+	last := map[record.Identity]int{}
+	for _, a := range answers {
+		last[a.stamp.Identity] = a.round
+	}
+	return slices.DeleteFunc(answers, func(a storedAnswer) bool {
+		return (a.kind == record.Cell || a.kind == record.Delete) && a.round < last[a.stamp.Identity]
+	})
 }
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
