@@ -51,6 +51,8 @@ type hold struct {
 	// closers are the commits that have taken its place. It is open until it leaves its host.
 	closers []tabletrail.Hash
 	open    bool
+	// whole says that it is no part of a split.
+	whole bool
 	model.Waiting
 }
 
@@ -100,6 +102,11 @@ func (l *laptop) viewpointWith(commit tabletrail.Hash, holds []*hold) model.View
 	for _, h := range holds {
 		waiting := h.Waiting
 		waiting.Heard = l.ancestry(commit)[h.since]
+		for _, merged := range l.holds {
+			if h.whole && l.ancestry(commit)[merged.head] { // nothing was put back of what this commit has by that other way
+				waiting.Work &^= merged.Work
+			}
+		}
 		at.Waiting = append(at.Waiting, waiting)
 	}
 	return at
@@ -211,7 +218,9 @@ func (l *laptop) newHold(branch string, head, was, since tabletrail.Hash) *hold 
 		}
 	}
 	waiting := l.model.Hold(work, l.branchAt(since), l.branchAt(head))
-	return &hold{branch: branch, head: head, since: since, open: true, Waiting: waiting}
+	parents := l.parents(head)
+	whole := len(parents) > 1 || !l.ancestry(since)[parents[0]]
+	return &hold{branch: branch, head: head, since: since, open: true, whole: whole, Waiting: waiting}
 }
 
 // checkListed demands that trail_held lists the row of each of some facts, or the definition of its table.
