@@ -54,6 +54,7 @@ var checks = []check{
 	{"a carrier is not the survey, and its work gets home", (*judge).carriers},
 	{"a saved photo can be opened, and has its bytes", (*judge).photos},
 	{"forged work never lands, and honest work gives no warning", (*judge).names},
+	{"an author hears that work was rejected", (*judge).news},
 	{"a date names main as it stood then", (*judge).dates},
 	{"a restored host is noticed and refilled", (*judge).restored},
 	{"local commits survive", (*judge).localCommits},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,9 @@ import (
 
 // patience is how long a command may run before it counts as hung. The documents' longest wait is a minute without progress.
 const patience = 3 * time.Minute
+
+// rejectedNews matches the line that tells of a rejection, whose message is the name of a work.
+var rejectedNews = regexp.MustCompile(`^rejected: .* said: (work-\d+)\.`)
 
 // A mishap is what befalls a running command.
 type mishap struct {
@@ -97,6 +101,9 @@ func (l *laptop) execute(p *plan) []byte {
 			mishaps.Go(func() { l.strike(running, p, process, p.mishap, p.Verb) })
 		},
 		OnLine: func(line string) {
+			if told := rejectedNews.FindStringSubmatch(line); told != nil {
+				l.note(func(r *judge.Record) { r.Told[l.machine.Name] = append(r.Told[l.machine.Name], told[1]) })
+			}
 			if strings.Contains(line, "now landing others' work") {
 				mishaps.Go(func() { l.strike(running, p, process, p.asLander, "lander") })
 			}

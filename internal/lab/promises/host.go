@@ -31,6 +31,7 @@ func (r *run) startHost(name string, nodes int, key proc.Key) *host {
 		Dir:     filepath.Join(r.Dir, name),
 		Nodes:   nodes,
 		Key:     key,
+		Flags:   r.hostFlags(),
 		Env:     []string{"GOMAXPROCS=2", "TMPDIR=" + r.Dir},
 		Wires:   proc.Losing,
 		Log:     func(node string) io.Writer { return r.log(name + node) },
@@ -41,6 +42,14 @@ func (r *run) startHost(name string, nodes int, key proc.Key) *host {
 	r.atEnd(h.stop)
 	h.awaitWhole()
 	return h
+}
+
+// hostFlags has a survey whose names are proved follow the setup guide's policy too.
+func (r *run) hostFlags() []string {
+	if r.Proved {
+		return []string{"--write-once"}
+	}
+	return nil
 }
 
 func (h *host) stop() {

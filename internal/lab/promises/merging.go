@@ -17,6 +17,9 @@ import (
 const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN row_key IS NULL THEN 'no row' WHEN table_name IN ('cells', 'tallies') THEN (row_key ->> 0) || ''
 	ELSE coalesce(ours, theirs) ->> 'work' END`
 
+// aboutAKey picks the conflict rows about a member's laptop, which may be among work that was rejected. The ledger knows none.
+const aboutAKey = "table_name = 'trail_keys' AND kind = 'delete'"
+
 // A question is the conflict rows that one source has at one place.
 type question struct {
 	Source, Table, Row, Column string
@@ -35,7 +38,7 @@ func (q question) where() string {
 
 func (l *laptop) questions() []question {
 	return query[question](l, `SELECT DISTINCT source, table_name AS "table", `+placeRow+` AS "row", coalesce(column_name, '') AS "column",
-		iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts ORDER BY 3, 2, 4`)
+		iif(kind = 'rule', theirs, '') AS "rule" FROM trail_conflicts WHERE NOT (`+aboutAKey+`) ORDER BY 3, 2, 4`)
 }
 
 // noteMerge records the merge that has just been made of ours and theirs, open or not. theirs is "" if there were several.
@@ -108,6 +111,9 @@ func (l *laptop) headOf(source string) string {
 // answerAll answers every conflict row, source by source and rules first. A row that stays is answered again.
 func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answer) {
 	for range 20 * len(sources) {
+		if l.Proved {
+			l.ask(nil, "sql", "UPDATE trail_conflicts SET take = iif(ours IS NULL, 'theirs', 'ours') WHERE "+aboutAKey)
+		}
 		open := l.questions()
 		if len(open) == 0 {
 			return answers

@@ -93,6 +93,7 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r.record.Accepted = map[string]bool{}
 	r.record.Owed = map[string][]string{}
 	r.record.Warnings = map[string][]string{}
+	r.record.Told = map[string][]string{}
 	r.record.Faults = map[string]int{}
 	r.record.HoldsRows = !s.HoldBacklog
 	if s.Throttled {
