@@ -168,13 +168,18 @@ func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]b
 			}
 			for f := range has {
 				writers := records[f].latest.yes
-				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^records[old].latest.no == 0 {
+				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^records[old].latest.no == 0 && !m.follows(writers, e) {
 					faults = append(faults, Fault{Picked, old, e.bit})
 				}
 			}
 		}
 	}
 	return faults
+}
+
+// follows reports whether the author of any of some events had another.
+func (m *Model) follows(events Events, earlier event) bool {
+	return slices.ContainsFunc(m.events, func(e event) bool { return e.bit&events != 0 && e.past&earlier.bit != 0 })
 }
 
 // empties reports whether an event has put nothing in the place of a value, though its row and its column stay.

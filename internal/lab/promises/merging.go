@@ -145,7 +145,7 @@ func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) 
 		statement := fmt.Sprintf("UPDATE trail_conflicts SET %s %s", set, q.where())
 		if a.Take != ledger.Add {
 			statements = append(statements, statement)
-		} else if l.exitOfLocal("sql", statement) != judge.Done { // it isn't offered where it could count twice
+		} else if !l.adds(statement) {
 			continue
 		}
 		l.fault("answer: " + string(a.Take))
@@ -159,6 +159,15 @@ func (l *laptop) answer(open []question, name string) (answers []ledger.Answer) 
 		}
 	}
 	return answers
+}
+
+// adds gives the answer add, and reports whether that settled the row. It isn't offered where it could count twice.
+func (l *laptop) adds(statement string) bool {
+	var report struct {
+		NotAdded []json.RawMessage `json:"not_added"`
+	}
+	l.ask(&report, "sql", statement)
+	return len(report.NotAdded) == 0
 }
 
 // allElse is what a rule's conflict row says if nothing of its branch can land without what it holds. All rules must

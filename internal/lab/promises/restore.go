@@ -67,9 +67,6 @@ func (l *laptop) avoidableDamage(staff []*laptop) (damage []string) {
 // exitOf runs a command that uses the host, leaves it out of the record, and returns its exit code.
 func (l *laptop) exitOf(args ...string) int { return l.exitOfPlan(l.online(args...)) }
 
-// exitOfLocal is exitOf for a command that needs no host.
-func (l *laptop) exitOfLocal(args ...string) int { return l.exitOfPlan(l.local(args...)) }
-
 func (l *laptop) exitOfPlan(p *plan) int {
 	l.execute(p)
 	return p.Exit
