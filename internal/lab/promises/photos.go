@@ -48,12 +48,6 @@ func (l *laptop) lookAtPhotos() {
 
 // open writes a photo out, whether or not the laptop has its row, and records what came of that.
 func (l *laptop) open(photo judge.Photo) *judge.Call {
-	opening := l.tryToOpen(photo)
-	l.note(func(r *judge.Record) { r.Openings = append(r.Openings, opening) })
-	return opening.Call
-}
-
-func (l *laptop) tryToOpen(photo judge.Photo) judge.Opening {
 	path := l.photoPath()
 	l.must(os.RemoveAll(path))
 	cell := fmt.Sprintf(`{"name":"photo.jpg","size":%d,"sha256":"%s"}`, photo.Size, photo.Sum)
@@ -64,7 +58,8 @@ func (l *laptop) tryToOpen(photo judge.Photo) judge.Opening {
 		l.must(err)
 		opening.Sum = fmt.Sprintf("%x", sha256.Sum256(data))
 	}
-	return opening
+	l.note(func(r *judge.Record) { r.Openings = append(r.Openings, opening) })
+	return p.Call
 }
 
 // openAll opens every photo of the run, once nobody is at work.

@@ -31,7 +31,9 @@ func (r *run) restore(staff []*laptop) {
 	r.host.awaitWhole()
 
 	var upshot judge.Restored
+	var kept []string
 	for _, l := range staff {
+		kept = append(kept, l.photosHere()...)
 		upshot.Before = append(upshot.Before, l.exitOf("sync"))
 	}
 	staff[0].exitOf("remote", "recover")
@@ -40,7 +42,7 @@ func (r *run) restore(staff []*laptop) {
 	}
 	last := r.newLaptop("restored")
 	upshot.After = append(upshot.After, last.exitOf("clone", remoteURL, last.machine.Dir))
-	upshot.Damage = last.avoidableDamage(staff)
+	upshot.Damage = last.avoidableDamage(kept)
 	last.look()
 	last.view("")
 	upshot.Main = last.head
@@ -50,8 +52,8 @@ func (r *run) restore(staff []*laptop) {
 // lostPhoto matches what verify says of a file that a restored host lacks.
 var lostPhoto = regexp.MustCompile(`\(([0-9a-f]{12})\) was saved, but origin has lost it`)
 
-// avoidableDamage verifies the host, and returns all that this finds but photos which none of the staff has any more.
-func (l *laptop) avoidableDamage(staff []*laptop) (damage []string) {
+// avoidableDamage verifies the host, and returns all that this finds but the loss of photos that no laptop had kept.
+func (l *laptop) avoidableDamage(kept []string) (damage []string) {
 	p := l.online("verify", "--remote")
 	var report struct{ Damage []string }
 	if err := json.Unmarshal(l.execute(p), &report); err != nil || (p.Exit == judge.Done) != (len(report.Damage) == 0) {
@@ -59,9 +61,28 @@ func (l *laptop) avoidableDamage(staff []*laptop) (damage []string) {
 	}
 	return slices.DeleteFunc(report.Damage, func(text string) bool {
 		lost := lostPhoto.FindStringSubmatch(text)
-		at := slices.IndexFunc(l.record.Photos, func(photo judge.Photo) bool { return lost != nil && strings.HasPrefix(photo.Sum, lost[1]) })
-		return at >= 0 && !slices.ContainsFunc(staff, func(other *laptop) bool { return other.tryToOpen(l.record.Photos[at]).Sum != "" })
+		return lost != nil && !slices.ContainsFunc(kept, func(sum string) bool { return strings.HasPrefix(sum, lost[1]) })
 	})
+}
+
+// photosHere returns the hashes of the photos that the laptop itself has.
+func (l *laptop) photosHere() (sums []string) {
+	if !l.plays(Photos) {
+		return nil
+	}
+	var report struct {
+		Files []struct {
+			SHA256 string
+			Here   bool
+		}
+	}
+	l.ask(&report, "files", "list", judge.Samples)
+	for _, f := range report.Files {
+		if f.Here {
+			sums = append(sums, f.SHA256)
+		}
+	}
+	return sums
 }
 
 // exitOf runs a command that uses the host, leaves it out of the record, and returns its exit code.
