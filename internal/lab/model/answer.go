@@ -16,8 +16,8 @@ type Answer struct {
 	// StillHeld has what ours lacked only because it waits on another branch of the same review, which may yet bring it.
 	StillHeld []string
 
-	// Otherwise Took has the tables of the side that was taken, and Before those just before the answer. Took is empty for
-	// the base, of which only the values are known that it showed. Those are then in Chosen.
+	// Otherwise Took has the tables of the side that was taken, and Before those just before the answer. Chosen has the values
+	// that it showed for that side. Of the base only those are known, and Took is empty.
 	Took   []Version
 	Before Version
 	// Removes has the rows that it showed for one side only, if it took the other.
@@ -152,11 +152,16 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 		return f.Fact.Column == Key || f.Harm == Back
 	case len(a.Took) == 0:
 		return f.Harm != Strayed && m.suitsBase(a, f.Fact, truth)
-	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && !m.hasRow(a.Before, f.Fact.Row):
-		return true // the row has come back whole, though the side that had it lacks this column
+	case f.Harm == Back && m.wasDropped(seen, f.Fact.Column) && m.isTakenWhole(a, f.Fact):
+		return true // though the side that had the row lacks this column
 	default:
 		return f.Harm == Overruled || slices.ContainsFunc(a.Took, func(v Version) bool { return m.Has(v, f.Fact) == truth })
 	}
+}
+
+// isTakenWhole reports whether a fact's row has come back, or was shown with that value on the side that was taken.
+func (m *Model) isTakenWhole(a Answer, f Fact) bool {
+	return !m.hasRow(a.Before, f.Row) || slices.Contains(a.Chosen, f.Value)
 }
 
 // suitsBase reports whether a fact is true or false as in the base, as far as a conflict row has shown that.

@@ -26,9 +26,11 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	case "ours":
 		answer.Took = []model.Version{d.ours.Version, d.now.Version}
 		answer.Removes = removed(c, tabletrail.Ours)
+		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
 		answer.Took = theirs
 		answer.Removes = removed(c, tabletrail.Theirs)
+		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
 	case "base":
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Base].Text())
 	}
