@@ -35,7 +35,7 @@ func readRecord(t *testing.T, name string) *Record {
 
 func TestTrueRecordsPassAndTryEveryCheck(t *testing.T) {
 	tried := map[string]int{}
-	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t)), Check(stormWithAPhoto(t)), Check(stormWithoutWarnings(t))) {
+	for _, v := range slices.Concat(Check(storm(t)), Check(stormOfAllParts(t)), Check(stormWithAPhoto(t)), Check(stormWithoutWarnings(t)), Check(aRejection(t))) {
 		tried[v.Check] += v.Tried
 		if len(v.Broken) > 0 {
 			t.Errorf("%s: %q", v.Check, v.Broken)
