@@ -163,7 +163,7 @@ func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]bool) (faults []Fault) {
 	for _, old := range sortedFacts(records) {
 		for _, e := range m.events {
-			if latest := records[old].latest; latest.yes != 0 || latest.no&e.bit == 0 || !e.empties(old) || m.lostADraw(seen, old, e.bit) {
+			if latest := records[old].latest; latest.yes != 0 || latest.no&e.bit&^m.reverted == 0 || !e.empties(old) || m.lostADraw(seen, old, e.bit) {
 				continue
 			}
 			for f := range has {

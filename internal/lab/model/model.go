@@ -56,6 +56,8 @@ type Model struct {
 	// unwritten has the facts that came about without a write to their row.
 	unwritten []Fact
 	draws     []draw
+	// reverted has the events that anybody has reverted.
+	reverted Events
 }
 
 // New returns a model in which nothing has happened.
@@ -67,6 +69,9 @@ func (m *Model) Add(amount int64) { m.added[strconv.FormatInt(amount, 10)] = tru
 // Unwritten notes that a child has got another parent though its reference is as it was. That is no edit of the child, so
 // it need not clash with a deletion.
 func (m *Model) Unwritten(parent Fact) { m.unwritten = append(m.unwritten, parent) }
+
+// Revert notes that some events were reverted. If they were held, no later event says that a cell which they emptied may stay full.
+func (m *Model) Revert(events Events) { m.reverted |= events }
 
 // Full reports whether there is room for fewer than n more events.
 func (m *Model) Full(n int) bool { return len(m.events)+n > MostEvents }

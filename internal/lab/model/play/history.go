@@ -218,8 +218,7 @@ func (l *laptop) newHold(branch string, head, was, since tabletrail.Hash) *hold 
 		}
 	}
 	waiting := l.model.Hold(work, l.branchAt(since), l.branchAt(head))
-	parents := l.parents(head)
-	whole := len(parents) > 1 || !l.ancestry(since)[parents[0]]
+	whole := !strings.HasPrefix(l.commitAt(head).Message, "Held for review")
 	return &hold{branch: branch, head: head, since: since, open: true, whole: whole, Waiting: waiting}
 }
 

@@ -19,12 +19,14 @@ func newestFirst(all []tabletrail.Hash, passes func(tabletrail.Hash) bool) (comm
 	return commits
 }
 
-func (l *laptop) parents(commit tabletrail.Hash) []tabletrail.Hash {
-	for c, err := range l.state().Log(l.ctx, commit.String()) {
-		return must.Get(c, err).Parents
+func (l *laptop) commitAt(hash tabletrail.Hash) tabletrail.Commit {
+	for c, err := range l.state().Log(l.ctx, hash.String()) {
+		return must.Get(c, err)
 	}
-	return nil
+	return tabletrail.Commit{}
 }
+
+func (l *laptop) parents(commit tabletrail.Hash) []tabletrail.Hash { return l.commitAt(commit).Parents }
 
 func (l *laptop) revert(number string) bool { return l.revertOne(l.plain[1:], number, 0) }
 
@@ -48,6 +50,7 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 	if _, err := l.db.Revert(l.ctx, target.String(), mainline); l.refusedTo("revert", err) {
 		return false
 	}
+	l.model.Revert(undone)
 	if mainline > 0 {
 		undone = ^model.Events(0) // a merge may have brought back any rows that were held
 	}
