@@ -14,7 +14,7 @@ Each earlier mend had added a sign that the rows were lost. Reading the stories 
 
 ## The rules
 
-- The moves are trusted only if a short list holds, which stands at the top of `merge/untraced.go`. Two facts are recorded for it when they happen: a table's `Rekeyed`, and a field in the commit that takes a table whole.
+- The moves are trusted only if a short list holds, which stands at the top of `merge/track.go`. Two facts are recorded for it when they happen: a table's `Rekeyed`, and a field in the commit that takes a table whole.
 - A table that is taken whole is merged beside its parents and children only where no reference can mean two things. Each conflict records its family, so an answer no longer works that out from names.
 - A dropped table stays, as a conflict, if the other side gave it children. Before, an answer copied it back as it had been, with references that no longer meant the same sites.
 - `ours` is never refused. For a constraint, the rows in its way are put as ours has them. For any other conflict the tables hold ours already, or somebody has replaced it on purpose, so nothing changes.

@@ -17,7 +17,8 @@
 //  4. For each row that theirs changed, look ours up and merge the cells (rows*.go). Package counts decides a
 //     count that both sides changed.
 //  5. Merge again, by identity, the rows whose keys changed and the children that depend on them (package moves, by
-//     way of rows_moved.go and routes.go).
+//     way of rows_moved.go and routes.go). If the moves can't be trusted (track.go), the table may clash whole
+//     instead (untraced.go).
 //  6. Check what was written against the constraints, views and foreign keys (constraints.go).
 //
 // If theirs changed far more than ours, the step runs in the other direction (reverse.go).

@@ -1,10 +1,12 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
@@ -58,4 +60,21 @@ func (s *step) plan(ctx context.Context) ([]table.View, error) {
 		}
 	}
 	return plan.Views, nil
+}
+
+// mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.
+func (s *step) mayHaveCounted(p *definitions.Table, side Side) (bool, error) {
+	commits, err := s.commitsOf(side, history.Editing(history.RefTo(p.Sides[side])))
+	return s.brought == nil || slices.ContainsFunc(commits, func(c *history.Commit) bool {
+		return len(c.Parents) == 1 || !c.Resolutions.IsZero() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
+	}), err
+}
+
+// movesOf returns the net changes of key that a side made in a table, and the keys that it used again.
+func (s *step) movesOf(ctx context.Context, p *definitions.Table, side Side) ([]table.KeyChange, error) {
+	commits, err := s.commitsOf(side, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.routes[side].Changes(ctx, s.graph, commits, table.TableDelta{From: p.Sides[Base], To: cmp.Or(p.Layout, p.Sides[side])})
 }
