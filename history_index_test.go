@@ -31,10 +31,15 @@ var (
 // The stories have splits, reviews, reverts, renames, moves and criss-cross merges. Each question about their history is
 // put to a copy that follows parents and reads every commit, and to copies whose index has taken different lines through it.
 func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
-	features := [][]string{play.Features(), {"cells", "schema", "rules", "peers"}, {"cells", "moves", "keys", "reverts", "peers", "copies"}}
+	features := [][]string{
+		play.Features(),
+		{"cells", "schema", "rules", "peers"},
+		{"cells", "moves", "keys", "reverts", "peers", "copies"},
+		{"keyless", "schema", "keys"},
+	}
 	for seed := *firstIndexSeed; seed < *firstIndexSeed+*indexSeeds; seed++ {
-		story := play.Invent(seed, features[seed%3])
-		story.Steps = append(story.Steps, play.Invent(^seed, features[seed%3]).Steps...)
+		story := play.Invent(seed, features[seed%4])
+		story.Steps = append(story.Steps, play.Invent(^seed, features[seed%4]).Steps...)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playAndCompare(t, story, seed) })
 	}
 	t.Run("a row is held with a table that was dropped", func(t *testing.T) {
