@@ -39,14 +39,38 @@ func (client *Client) PutLeaves(data []byte, what string) ([][]byte, error) {
 
 // PutAll stores the chunks that PutLeaves left, less any that refers to one which is missing. Signatures go in the book.
 func (client *Client) PutAll(chunks [][]byte) error {
+	store := &recalling{Store: client.Repo.Store}
 	for _, data := range chunks {
 		if signature.IsChunk(data) {
 			members.Receive(client.Repo.Graph, data)
-		} else if err := PutClosed(client.Repo.Store, data); err != nil {
+		} else if err := PutClosed(store, data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// A recalling store remembers the last few chunks that it was given, or was found to have. Most of what a commit refers
+// to is among those. It is for one goroutine.
+type recalling struct {
+	chunk.Store
+	lately [64]chunk.Hash
+}
+
+func (s *recalling) Has(h chunk.Hash) bool {
+	place := &s.lately[int(h[0])%len(s.lately)]
+	if *place != h && s.Store.Has(h) {
+		*place = h
+	}
+	return *place == h
+}
+
+func (s *recalling) Put(data []byte) (chunk.Hash, error) {
+	h, err := s.Store.Put(data)
+	if err == nil {
+		s.lately[int(h[0])%len(s.lately)] = h
+	}
+	return h, err
 }
 
 // unpack is PutLeaves for a pack that may have to wait beside many others. It shows the name of each leaf to stored.

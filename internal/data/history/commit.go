@@ -135,7 +135,8 @@ func decodeCommit(h chunk.Hash, data []byte) (*Commit, error) {
 		return nil, fmt.Errorf("%w: chunk %s is of kind %d, and no commit", chunk.ErrCorrupt, h, kind)
 	}
 	r := newChunkReader(refs, payload)
-	c := &Commit{Hash: h, place: new(graphindex.Memo), format1: kind == chunk.KindCommit1}
+	c := newDecoded(h)
+	c.format1 = kind == chunk.KindCommit1
 	for range r.Below(refs.Len()) {
 		c.Parents = append(c.Parents, r.ref())
 	}
@@ -162,5 +163,21 @@ func decodeCommit(h chunk.Hash, data []byte) (*Commit, error) {
 		c.tables = append(c.tables, TableChange{last, n&1 == 1, r.ref()})
 	}
 	r.Require(c.Height > 0)
-	return c, r.end(fmt.Sprint("commit ", h))
+	r.Require(r.refs.Len() == 0)
+	if r.End("a commit") != nil { // only then is it worth spelling the hash out
+		return c, r.end(fmt.Sprint("commit ", h))
+	}
+	return c, nil
+}
+
+// newDecoded returns a commit that has room for what most have, in one piece of memory.
+func newDecoded(h chunk.Hash) *Commit {
+	all := new(struct {
+		Commit
+		memo    graphindex.Memo
+		parents [1]chunk.Hash
+		tables  [1]TableChange
+	})
+	all.Commit = Commit{Hash: h, Parents: all.parents[:0], tables: all.tables[:0], place: &all.memo}
+	return &all.Commit
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -151,10 +152,8 @@ func appendLeast(least []int, cursors []*tree.Cursor) []int {
 func (g *Graph) stepsSorted(sources []source, yield func([]step) bool) error {
 	sorter := extsort.New(g.Env.TempDir(), sortMemory)
 	defer sorter.Close()
-	for i, s := range sources {
-		if err := sortEdits(sorter, i, g.Env.Trees.Open(s.root)); err != nil {
-			return err
-		}
+	if err := g.sortEdits(sorter, sources); err != nil {
+		return err
 	}
 	var held []byte
 	var row []step
@@ -185,20 +184,23 @@ func (g *Graph) stepsSorted(sources []source, yield func([]step) bool) error {
 	return nil
 }
 
-// sortEdits adds the entries of source number i to a sort, each with that number in front.
-func sortEdits(sorter *extsort.Sorter, i int, edits tree.Tree) error {
+// sortEdits adds the entries of some sources to a sort, each with its source's number in front.
+func (g *Graph) sortEdits(sorter *extsort.Sorter, sources []source) error {
 	var value []byte
-	cursor := edits.Cursor()
-	for cursor.Next() {
-		value = binary.AppendUvarint(value[:0], uint64(i))
-		if len(cursor.Value()) <= maxSortedEdit {
-			value = append(value, cursor.Value()...)
-		}
-		if err := sorter.Add(cursor.Key(), value); err != nil {
+	scanner := g.Env.Trees.Scanner()
+	for i, s := range sources {
+		_, err := scanner.Scan(s.root, math.MaxInt64, func(key, edit []byte) error {
+			value = binary.AppendUvarint(value[:0], uint64(i))
+			if len(edit) <= maxSortedEdit {
+				value = append(value, edit...)
+			}
+			return sorter.Add(key, value)
+		})
+		if err != nil {
 			return err
 		}
 	}
-	return cursor.Err()
+	return nil
 }
 
 // sortedEdit returns an edit that came out of the sort, or reads one that was too large to go in.

@@ -15,9 +15,6 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// cachedCommits bounds the decoded commits that are kept.
-const cachedCommits = 50_000
-
 // A Graph reads and writes the commits in a store. It is safe for concurrent use.
 type Graph struct {
 	Env *table.Env
@@ -34,54 +31,37 @@ type Graph struct {
 	index      atomic.Pointer[graphindex.Index]
 	indexTrees *tree.Store
 	indexing   sync.Mutex
+	scanners   sync.Pool
 
-	mu sync.Mutex
-	// commits are those that were used lately, and older those that were used before them.
-	commits, older map[chunk.Hash]*Commit
-	anchors        []chunk.Hash
+	cache commitCache
+
+	mu      sync.Mutex
+	anchors []chunk.Hash
 	// storedIndex is the root that AdoptIndex was given last.
 	storedIndex chunk.Hash
 }
 
 // New returns the graph in env's store.
 func New(env *table.Env) *Graph {
-	return &Graph{Env: env, Random: rand.Reader, Signatures: signature.NewBook(env.Trees), indexTrees: env.Trees, commits: map[chunk.Hash]*Commit{}}
+	g := &Graph{Env: env, Random: rand.Reader, Signatures: signature.NewBook(env.Trees), indexTrees: env.Trees}
+	g.scanners.New = func() any { return env.Trees.Scanner() }
+	return g
 }
 
 // Load reads a commit.
-func (g *Graph) Load(h chunk.Hash) (*Commit, error) {
-	g.mu.Lock()
-	c := g.commits[h]
-	older := g.older[h]
-	g.mu.Unlock()
-	if c != nil {
+func (g *Graph) Load(h chunk.Hash) (c *Commit, err error) {
+	if c = g.cache.find(h); c != nil {
 		return c, nil
 	}
-	if c = older; c == nil {
-		var err error
-		if c, err = g.LoadUncached(h); err != nil {
-			return nil, err
-		}
+	if c, err = g.LoadUncached(h); err != nil {
+		return nil, err
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.commits) >= cachedCommits/2 {
-		g.older = g.commits
-		g.commits = make(map[chunk.Hash]*Commit, cachedCommits/2)
-	}
-	g.commits[h] = c
-	return c, nil
+	return g.cache.add(c), nil
 }
 
 // loadOnce is Load for a commit that won't be wanted again, and so is not put in the cache.
 func (g *Graph) loadOnce(h chunk.Hash) (*Commit, error) {
-	g.mu.Lock()
-	c := g.commits[h]
-	if c == nil {
-		c = g.older[h]
-	}
-	g.mu.Unlock()
-	if c != nil {
+	if c := g.cache.find(h); c != nil {
 		return c, nil
 	}
 	return g.LoadUncached(h)

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/graphindex"
+	"tabletrail/internal/storage/tree"
 )
 
 // passes reports whether a commit has a mark in a joined filter, which has marks of these kinds.
@@ -169,23 +170,21 @@ func (g *Graph) markJudged(c *Commit, add func(graphindex.Mark)) error {
 
 // markEdits calls add with the marks for the rows in a tree of edits to a table.
 func (g *Graph) markEdits(l *table.Layout, root chunk.Hash, add func(graphindex.Mark)) error {
-	edits := g.Env.Trees.Open(root)
-	if count, err := edits.Count(); count > Bulk || err != nil {
-		add(markRow.of(everyRow))
-		add(markCells.of(everyRow))
-		return err
-	}
-	cursor := edits.Cursor()
-	for cursor.Next() {
-		key := cursor.Key()
+	scanner := g.scanners.Get().(*tree.Scanner)
+	defer g.scanners.Put(scanner)
+	scanned, err := scanner.Scan(root, Bulk, func(key, stored []byte) error {
 		add(markOfRow(key))
 		if len(l.KeyColumns) > 1 {
 			add(markOfRow(key[:value.KeySize(key, l.Columns[l.KeyColumns[0]].Type.Class())]))
 		}
-		edit, _ := DecodeEdit(key, cursor.Value()) // whoever reads a malformed one says so
-		if edit.Old != nil {
+		if edit, _ := DecodeEdit(key, stored); edit.Old != nil { // whoever reads a malformed one says so
 			add(markOfCells(edit.Old))
 		}
+		return nil
+	})
+	if !scanned {
+		add(markRow.of(everyRow))
+		add(markCells.of(everyRow))
 	}
-	return cursor.Err()
+	return err
 }

@@ -22,6 +22,7 @@ type draft struct {
 	id     fileID
 	limits *limits
 	spool  spool
+	ahead  readAhead
 	count  atomic.Int64
 	shards [32]shard // by the hash's first bits, so that they are in hash order
 	// sealed takes over from the shards and the spool. It is set while every shard is locked.
@@ -33,8 +34,8 @@ type draft struct {
 
 type shard struct {
 	sync.RWMutex
-	index map[chunk.Hash]extent
-	_     [32]byte // a cache line each
+	index lookup
+	_     [56]byte // so that no two share a cache line
 }
 
 func (s *Store) newDraft() *draft {
@@ -58,13 +59,10 @@ func (d *draft) add(h chunk.Hash, record []byte, hasRefs bool) error {
 	sh := d.shard(h)
 	sh.Lock()
 	defer sh.Unlock()
-	if _, ok := sh.index[h]; ok {
+	if _, ok := sh.index.find(h); ok {
 		return nil
 	}
-	if sh.index == nil {
-		sh.index = map[chunk.Hash]extent{}
-	}
-	sh.index[h] = extent{d.spool.append(record), uint32(len(record)), hasRefs}
+	sh.index.add(entry{h, extent{d.spool.append(record), uint32(len(record)), hasRefs}})
 	d.count.Add(1)
 	return nil
 }
@@ -104,7 +102,7 @@ func (d *draft) seal() (packInfo, error) {
 	for i := range d.shards {
 		d.shards[i].Lock()
 		defer d.shards[i].Unlock()
-		d.shards[i].index = nil
+		d.shards[i].index = lookup{}
 	}
 	d.sealed.Store(p)
 	d.spool.close()
@@ -146,8 +144,7 @@ func (d *draft) find(h chunk.Hash) (extent, bool) {
 	if p := d.sealed.Load(); p != nil {
 		return p.find(h)
 	}
-	at, ok := sh.index[h]
-	return at, ok
+	return sh.index.find(h)
 }
 
 func (d *draft) record(e entry, buf *[]byte) ([]byte, error) {
@@ -157,8 +154,12 @@ func (d *draft) record(e entry, buf *[]byte) ([]byte, error) {
 	if p := d.sealed.Load(); p != nil {
 		return p.record(e, buf)
 	}
-	if d.spool.copyUnwritten(e.extent, buf) {
+	written, copied := d.spool.copyUnwritten(e.extent, buf)
+	if copied {
 		return *buf, nil
+	}
+	if record := d.ahead.find(d.spool.file, e.extent, written); record != nil {
+		return record, nil
 	}
 	return readSpan(d, d.spool.file, e.extent, buf)
 }
@@ -180,10 +181,7 @@ func (d *draft) inHashOrder() iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		var part []entry
 		for i := range d.shards {
-			part = part[:0]
-			for h, at := range d.shards[i].index {
-				part = append(part, entry{h, at})
-			}
+			part = append(part[:0], d.shards[i].index.entries...)
 			slices.SortFunc(part, func(a, b entry) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 			for _, e := range part {
 				if !yield(e) {

@@ -70,6 +70,7 @@ type pack struct {
 	// searches counts the lookups so far. After enough of them it is worth building a directory.
 	searches  atomic.Int64
 	directory atomic.Pointer[directory]
+	ahead     readAhead
 }
 
 func openPack(fsys disk.FS, dir string, info packInfo) (*pack, error) {
@@ -150,6 +151,9 @@ func (p *pack) find(h chunk.Hash) (extent, bool) {
 func (p *pack) record(e entry, buf *[]byte) ([]byte, error) {
 	if !e.within(0, p.IndexAt) {
 		return nil, damaged(p.path(), p.IndexAt, "the index points outside the file")
+	}
+	if record := p.ahead.find(p.opened[0], e.extent, p.IndexAt); record != nil {
+		return record, nil
 	}
 	return readSpan(p, p.opened[0], e.extent, buf)
 }

@@ -15,7 +15,7 @@ import (
 type source interface {
 	path() string
 	find(h chunk.Hash) (extent, bool)
-	// record returns the bytes at an entry, unchecked, and may use buf for them.
+	// record returns the bytes at an entry, unchecked, which the caller must not change. It may use buf for them.
 	record(e entry, buf *[]byte) ([]byte, error)
 	// entries yields what find finds.
 	entries() iter.Seq[entry]

@@ -81,19 +81,19 @@ func (s *spool) writeLeaving() (err error) {
 	return nil
 }
 
-// copyUnwritten copies an extent into buf, unless it is in the file.
-func (s *spool) copyUnwritten(at extent, buf *[]byte) bool {
+// copyUnwritten copies an extent into buf, unless it is among the bytes that are written to the file.
+func (s *spool) copyUnwritten(at extent, buf *[]byte) (written int64, copied bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	from, off := s.leaving, at.off-s.written
 	if off < 0 {
-		return false
+		return s.written, false
 	}
 	if off >= int64(len(from)) {
 		from, off = s.filling, off-int64(len(from))
 	}
 	*buf = append((*buf)[:0], from[off:][:at.size]...)
-	return true
+	return s.written, true
 }
 
 // close closes the file, and reports whether there was one. Nobody may be using the spool.

@@ -118,10 +118,18 @@ func readHead(data []byte, at int) (shared, length, size int64, next int) {
 // decodeNode checks everything that the readers of a node rely on, so that they need no checks of their own.
 func decodeNode(h chunk.Hash, refs chunk.Refs, payload []byte) (*node, error) {
 	n := &node{hash: h, refs: refs}
-	if err := n.decode(payload); err != nil {
-		return nil, fmt.Errorf("%w: tree node %s: %w", chunk.ErrCorrupt, h, err)
+	if err := n.check(payload); err != nil {
+		return nil, err
 	}
 	return n, nil
+}
+
+// check is decode, with an error that names the node.
+func (n *node) check(payload []byte) error {
+	if err := n.decode(payload); err != nil {
+		return fmt.Errorf("%w: tree node %s: %w", chunk.ErrCorrupt, n.hash, err)
+	}
+	return nil
 }
 
 func (n *node) decode(payload []byte) error {
