@@ -53,7 +53,11 @@ func (o HistoryOptions) Admits(c Commit) bool { return o.admits(c.Author, c.Time
 
 func (o HistoryOptions) admits(author string, at time.Time) bool {
 	inTime := !at.Before(o.Since) && (o.Until.IsZero() || !at.After(o.Until))
-	return inTime && (o.Author == "" || strings.Contains(strings.ToLower(author), strings.ToLower(o.Author)))
+	return inTime && o.admitsAuthor(author)
+}
+
+func (o HistoryOptions) admitsAuthor(author string) bool {
+	return o.Author == "" || strings.Contains(strings.ToLower(author), strings.ToLower(o.Author))
 }
 
 // History is Log with a choice of commits. An error ends the sequence. It wraps ErrNoTable if no commit has had the table.
@@ -102,6 +106,9 @@ func (p *commitPicker) candidates(head *history.Commit) iter.Seq2[*history.Commi
 	}
 	if !p.Since.IsZero() || !p.Until.IsZero() {
 		filter = history.MadeBetween(p.Since, p.Until)
+	}
+	if p.Author != "" && p.Since.IsZero() && p.Table == "" {
+		return p.graph.LogBy(p.admitsAuthor, head)
 	}
 	return p.graph.LogOf(filter, head)
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/pack"
@@ -39,7 +40,7 @@ func (client *Client) PutLeaves(data []byte, what string) ([][]byte, error) {
 
 // PutAll stores the chunks that PutLeaves left, less any that refers to one which is missing. Signatures go in the book.
 func (client *Client) PutAll(chunks [][]byte) error {
-	store := &recalling{Store: client.Repo.Store}
+	store := &recalling{Store: client.Repo.Store, graph: client.Repo.Graph}
 	for _, data := range chunks {
 		if signature.IsChunk(data) {
 			members.Receive(client.Repo.Graph, data)
@@ -51,9 +52,10 @@ func (client *Client) PutAll(chunks [][]byte) error {
 }
 
 // A recalling store remembers the last few chunks that it was given, or was found to have. Most of what a commit refers
-// to is among those. It is for one goroutine.
+// to is among those. It also gives each commit to the graph, which then need not read it back. It is for one goroutine.
 type recalling struct {
 	chunk.Store
+	graph  *history.Graph
 	lately [64]chunk.Hash
 }
 
@@ -67,10 +69,14 @@ func (s *recalling) Has(h chunk.Hash) bool {
 
 func (s *recalling) Put(data []byte) (chunk.Hash, error) {
 	h, err := s.Store.Put(data)
-	if err == nil {
-		s.lately[int(h[0])%len(s.lately)] = h
+	if err != nil {
+		return h, err
 	}
-	return h, err
+	s.lately[int(h[0])%len(s.lately)] = h
+	if chunk.Kind(data[0]).IsCommit() {
+		s.graph.Expect(h, data)
+	}
+	return h, nil
 }
 
 // unpack is PutLeaves for a pack that may have to wait beside many others. It shows the name of each leaf to stored.

@@ -9,6 +9,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"tabletrail/internal/storage/chunk"
@@ -43,8 +44,13 @@ type Commit struct {
 	format1 bool
 	against int           // the parent whose snapshot the edits start from
 	tables  []TableChange // in order of position
-	// place may be nil.
-	place *graphindex.Memo
+	memo    *memo
+}
+
+// A memo has what has been worked out about a commit.
+type memo struct {
+	place  graphindex.Memo
+	traits atomic.Uint32
 }
 
 const nonceSize = 12
@@ -170,14 +176,22 @@ func decodeCommit(h chunk.Hash, data []byte) (*Commit, error) {
 	return c, nil
 }
 
+// memos returns the commit's memo, or a new one if it was never stored.
+func (c *Commit) memos() *memo {
+	if c.memo == nil {
+		return &memo{}
+	}
+	return c.memo
+}
+
 // newDecoded returns a commit that has room for what most have, in one piece of memory.
 func newDecoded(h chunk.Hash) *Commit {
 	all := new(struct {
 		Commit
-		memo    graphindex.Memo
+		memo    memo
 		parents [1]chunk.Hash
 		tables  [1]TableChange
 	})
-	all.Commit = Commit{Hash: h, Parents: all.parents[:0], tables: all.tables[:0], place: &all.memo}
+	all.Commit = Commit{Hash: h, Parents: all.parents[:0], tables: all.tables[:0], memo: &all.memo}
 	return &all.Commit
 }

@@ -20,7 +20,7 @@ import (
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 4
+const marksVersion = 5
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark
@@ -35,6 +35,7 @@ const (
 	markCells
 	markJudged
 	markRewrites
+	markAuthor
 )
 
 // The traits.

@@ -31,7 +31,11 @@ type Graph struct {
 	index      atomic.Pointer[graphindex.Index]
 	indexTrees *tree.Store
 	indexing   sync.Mutex
-	scanners   sync.Pool
+	// rekeyings has what keysDiffer has found.
+	rekeyings sync.Map
+	// catalog is the one that was asked for last.
+	catalog  atomic.Pointer[table.Catalog]
+	scanners sync.Pool
 
 	cache commitCache
 
@@ -77,7 +81,21 @@ func (g *Graph) LoadUncached(h chunk.Hash) (*Commit, error) {
 }
 
 // Catalog returns a commit's schemas, without building any table.
-func (g *Graph) Catalog(c *Commit) (*table.Catalog, error) { return g.Env.LoadCatalog(c.Catalog) }
+func (g *Graph) Catalog(c *Commit) (*table.Catalog, error) {
+	if last := g.catalog.Load(); last != nil && last.Hash() == c.Catalog {
+		return last, nil
+	}
+	catalog, err := g.Env.LoadCatalog(c.Catalog)
+	g.catalog.Store(catalog)
+	return catalog, err
+}
+
+// Expect gives the graph a commit's chunk that has just been stored, and that will soon be read.
+func (g *Graph) Expect(h chunk.Hash, data []byte) {
+	if c, err := decodeCommit(h, data); err == nil && g.cache.find(h) == nil {
+		g.cache.add(c)
+	}
+}
 
 // LoadAll returns the commits with some hashes.
 func (g *Graph) LoadAll(hashes []chunk.Hash) (commits []*Commit, err error) {

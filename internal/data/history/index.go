@@ -63,7 +63,7 @@ func (g *Graph) ForgetIndex(stored chunk.Hash) {
 func (g *Graph) dropIndex() { g.index.Store(nil) }
 
 func (c *Commit) placeIn(x *graphindex.Index) (_ graphindex.Place, found bool, err error) {
-	return x.Place(c.Height, c.Hash, c.place)
+	return x.Place(c.Height, c.Hash, &c.memos().place)
 }
 
 func (g *Graph) commitAt(x *graphindex.Index, position int) (*Commit, error) {
@@ -273,6 +273,7 @@ func (g *Graph) postingsOf(x *graphindex.Index, s graphindex.Stretch) (graphinde
 		var c *Commit
 		if c, err = g.Load(nodes[i].Hash); err == nil {
 			err = g.mark(c, allKinds, func(m graphindex.Mark) { p.Add(s.From+i, m) })
+			addAuthor(&p, s.From+i, c.Author)
 		}
 		if nodes[i].Closed && !nodes[i].Straight {
 			p.Add(s.From+i, markTrait.of(traitCrooked))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/bits"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -29,8 +30,11 @@ func (g *Graph) mark(c *Commit, wanted kinds, add func(graphindex.Mark)) (err er
 	for _, f := range c.Fields {
 		add(markTag.of(uint32(f.Tag)))
 	}
-	if wanted.hasAny(markTrait, markRewrites) {
-		err = errors.Join(g.markTraits(c, add), g.markRewriting(c, add))
+	if wanted.hasAny(markTrait) {
+		err = g.markTraits(c, add)
+	}
+	if wanted.hasAny(markRewrites) && err == nil {
+		err = g.markRewriting(c, add)
 	}
 	if wanted.hasAny(markJudged) && err == nil {
 		err = g.markJudged(c, add)
@@ -54,25 +58,42 @@ func (g *Graph) mark(c *Commit, wanted kinds, add func(graphindex.Mark)) (err er
 	return err
 }
 
-func (g *Graph) markTraits(c *Commit, add func(graphindex.Mark)) error {
+func (g *Graph) markTraits(c *Commit, add func(graphindex.Mark)) (err error) {
+	const known = 1 << 31
+	traits := c.memos().traits.Load()
+	if traits == 0 {
+		if traits, err = g.traitsOf(c); err != nil {
+			return err
+		}
+		c.memos().traits.Store(traits | known)
+	}
+	for traits &^= known; traits != 0; traits &= traits - 1 {
+		add(markTrait.of(uint32(bits.TrailingZeros32(traits))))
+	}
+	return nil
+}
+
+// traitsOf returns a bit for each of a commit's traits.
+func (g *Graph) traitsOf(c *Commit) (traits uint32, err error) {
 	reshapes, err := g.Reshapes(c)
 	rekeys := false
 	if (reshapes || len(c.Parents) > 1) && err == nil {
 		rekeys, err = g.rekeys(c)
 	}
 	for trait, has := range [...]bool{
-		traitReshapes: reshapes || len(c.Parents) > 1 && c.Holding() != nil,
-		traitRekeys:   rekeys,
-		traitDecides:  !c.Resolutions.IsZero(),
-		traitDeletes:  c.Rows().Deleted > 0,
-		traitChosen:   c.IsChosen(),
-		traitMoves:    !c.Fields.Moves().IsZero(),
+		traitReshapes:    reshapes || len(c.Parents) > 1 && c.Holding() != nil,
+		traitRekeys:      rekeys,
+		traitDecides:     !c.Resolutions.IsZero(),
+		traitDeletes:     c.Rows().Deleted > 0,
+		traitChosen:      c.IsChosen(),
+		traitMoves:       !c.Fields.Moves().IsZero() || c.WaitsForReview() && g.ReshapesOrMoves(c),
+		traitRewritesOld: g.RewritesOldHold(c),
 	} {
 		if has {
-			add(markTrait.of(uint32(trait)))
+			traits |= 1 << trait
 		}
 	}
-	return err
+	return traits, err
 }
 
 // Reshapes reports whether a commit differs by more than row edits from the parent that it is built on: it has another
@@ -93,37 +114,35 @@ func (g *Graph) rekeys(c *Commit) (rekeys bool, err error) {
 	return rekeys, err
 }
 
+// keysDiffer looks at each pair of catalogs once, since every backlog that began before a change of schema has the same.
 func (g *Graph) keysDiffer(parent, c *Commit) (bool, error) {
+	pair := [2]chunk.Hash{parent.Catalog, c.Catalog}
+	if differ, known := g.rekeyings.Load(pair); known {
+		return differ.(bool), nil
+	}
 	was, errWas := g.Catalog(parent)
 	now, errNow := g.Catalog(c)
 	if err := errors.Join(errWas, errNow); err != nil {
 		return false, err
 	}
+	differ := false
 	for i, source := range table.MatchTables(was, now) {
-		if source >= 0 && !table.SameSchema(was.Tables[source], now.Tables[i]) && !table.NewConverter(was.Tables[source], now.Tables[i]).SameKeys() {
-			return true, nil
-		}
+		differ = differ || source >= 0 && !table.SameSchema(was.Tables[source], now.Tables[i]) && !table.NewConverter(was.Tables[source], now.Tables[i]).SameKeys()
 	}
-	return false, nil
+	g.rekeyings.Store(pair, differ)
+	return differ, nil
 }
 
-// markRewriting calls add with the marks that are special to the second commit of a split.
+// markRewriting calls add with the mark that is special to the second commit of a split.
 func (g *Graph) markRewriting(c *Commit, add func(graphindex.Mark)) error {
 	if !c.WaitsForReview() {
 		return nil
 	}
 	first, err := g.Load(c.Parents[0])
-	if err != nil {
-		return err
+	if err == nil {
+		add(markRewrites.of(uint32(min(first.Height, math.MaxUint32))))
 	}
-	add(markRewrites.of(uint32(min(first.Height, math.MaxUint32))))
-	if first.MayHoldElsewhere() {
-		add(markTrait.of(traitRewritesOld))
-	}
-	if g.ReshapesOrMoves(c) {
-		add(markTrait.of(traitMoves))
-	}
-	return nil
+	return err
 }
 
 // ReshapesOrMoves reports whether a commit Reshapes or has moves, or writes held rows of one that does. It is also true if

@@ -96,23 +96,32 @@ func (g *Graph) LogOf(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error]
 
 // LogAbove is LogOf for the commits that are higher than a height.
 func (g *Graph) LogAbove(height uint64, filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
-	return func(yield func(*Commit, error) bool) { g.Ancestry().outsideAbove(height, filter, heads)(yield) }
+	return func(yield func(*Commit, error) bool) {
+		w := g.Ancestry().walkFrom(filter, heads...)
+		w.above = height
+		w.all(yield)
+	}
 }
 
 // Outside yields the heads and their ancestors that are not in the set and that pass a filter, in the order of
 // NewestFirst. It costs about what those that pass do.
 func (a *Ancestry) Outside(filter Filter, heads ...*Commit) iter.Seq2[*Commit, error] {
-	return a.outsideAbove(0, filter, heads)
+	return func(yield func(*Commit, error) bool) { a.walkFrom(filter, heads...).all(yield) }
 }
 
-func (a *Ancestry) outsideAbove(height uint64, filter Filter, heads []*Commit) iter.Seq2[*Commit, error] {
-	return func(yield func(*Commit, error) bool) {
-		w := &walk{frontier: a.walk.graph.frontier(heads...), set: a, index: a.index, filter: filter.Joined(), kinds: kindsIn(filter), above: height}
-		for {
-			c, err := w.step()
-			if c == nil && err == nil || !yield(c, err) || err != nil {
-				return
-			}
+func (a *Ancestry) walkFrom(filter Filter, heads ...*Commit) *walk {
+	g := a.walk.graph
+	joined := filter.Joined()
+	wanted := kindsIn(filter)
+	passes := func(c *Commit) (bool, error) { return g.passes(c, joined, wanted) }
+	return &walk{frontier: g.frontier(heads...), set: a, index: a.index, filter: joined, passes: passes}
+}
+
+func (w *walk) all(yield func(*Commit, error) bool) {
+	for {
+		c, err := w.step()
+		if c == nil && err == nil || !yield(c, err) || err != nil {
+			return
 		}
 	}
 }
@@ -124,7 +133,8 @@ type walk struct {
 	set    *Ancestry
 	index  *graphindex.Index
 	filter Filter
-	kinds  kinds
+	// passes tests the commits that the index has not found.
+	passes func(*Commit) (bool, error)
 	// above is the height at which it ends.
 	above uint64
 
@@ -165,7 +175,7 @@ func (w *walk) step() (*Commit, error) {
 		if w.supplied[c.Hash] {
 			return c, nil
 		}
-		if passes, err := w.graph.passes(c, w.filter, w.kinds); err != nil {
+		if passes, err := w.passes(c); err != nil {
 			return nil, err
 		} else if passes {
 			return c, nil

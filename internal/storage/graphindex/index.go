@@ -12,7 +12,7 @@
 // The row is cut into stretches. Once a stretch is full it gets marks: numbers that the caller gives to each node, and
 // by which the few nodes that matter to a question are found without reading the rest.
 //
-// An index is three trees under one chunk, and never changes. docs/format.md has the bytes.
+// An index is four trees under one chunk, and never changes. docs/format.md has the bytes.
 package graphindex
 
 import (
@@ -59,12 +59,14 @@ type Index struct {
 	family uint64
 	// places goes from a node's height and hash to its position. New nodes are high, so they change only its end.
 	places, row, marks tree.Tree
+	// names has, as its keys, those that came with any marks.
+	names tree.Tree
 }
 
 // Empty returns an index of nothing. The version stands for the meaning of the caller's marks.
 func Empty(trees *tree.Store, version uint64) *Index {
 	none := trees.Open(chunk.Hash{})
-	return &Index{version: version, family: newFamily(), places: none, row: none, marks: none}
+	return &Index{version: version, family: newFamily(), places: none, row: none, marks: none, names: none}
 }
 
 // Open returns the index under a root. If that is zero, or the index is of another version, it returns an empty one.
@@ -85,13 +87,14 @@ func Open(trees *tree.Store, version uint64, root chunk.Hash) (*Index, error) {
 	x.Len = r.Below(math.MaxInt32)
 	x.Marked = r.Below(x.Len + 1)
 	x.Last = readNode(r)
-	r.Require(refs.Len() == 3)
+	r.Require(refs.Len() == 4)
 	if err := r.End("the index of history"); err != nil {
 		return nil, err
 	}
 	x.places = trees.Open(refs.At(0))
 	x.row = trees.Open(refs.At(1))
 	x.marks = trees.Open(refs.At(2))
+	x.names = trees.Open(refs.At(3))
 	return x, nil
 }
 
@@ -100,7 +103,7 @@ func (x *Index) Root() chunk.Hash { return x.root }
 
 // saved stores an index that has just been made, and returns it.
 func (x Index) saved() (_ *Index, err error) {
-	w := wire.Writer(chunk.AppendHeader(nil, chunk.KindRecord, x.places.Root(), x.row.Root(), x.marks.Root()))
+	w := wire.Writer(chunk.AppendHeader(nil, chunk.KindRecord, x.places.Root(), x.row.Root(), x.marks.Root(), x.names.Root()))
 	w.Uint(x.version)
 	w.Count(x.Len)
 	w.Count(x.Marked)

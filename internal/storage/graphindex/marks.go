@@ -71,7 +71,8 @@ func (x *Index) Unmarked() (stretches []Stretch) {
 // Postings are the marks of one stretch. Each is a mark, followed by its node's offset in the stretch.
 type Postings struct {
 	Stretch
-	all []uint64
+	all   []uint64
+	names []string
 }
 
 // Add gives a mark to the node at a position.
@@ -90,6 +91,7 @@ func blockKey(dst []byte, s Stretch, posting uint64) []byte {
 // WithMarks returns the index with the marks of the first of the Unmarked stretches, in order.
 func (x *Index) WithMarks(ctx context.Context, stretches []Postings) (_ *Index, err error) {
 	next := *x
+	next.names, err = withNames(ctx, x.names, stretches)
 	for len(stretches) > 0 && err == nil {
 		end := (next.Marked/longStretch + 1) * longStretch
 		n, _ := slices.BinarySearchFunc(stretches, end, func(p Postings, end int) int { return cmp.Compare(p.From, end) })
