@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -30,6 +31,9 @@ type fetcher struct {
 	next  func() ([][]byte, error)
 	saved checkpoint
 	pace  *pace
+	// index extends the index of history, and is set only far behind. unindexed counts the linked chunks since it last ran.
+	index     func()
+	unindexed int
 }
 
 // A checkpoint is when a fetch last saved what it had.
@@ -52,6 +56,9 @@ func (client *Client) takeSteps(ctx context.Context, steps []step, began time.Ti
 	}
 	f := &fetcher{client: client, brought: client.broughtPacks(), early: early}
 	f.saved = checkpoint{at: began, standing: f.standing()}
+	if len(steps) > 0 && steps[len(steps)-1].reaches() > client.Mirror.Fetched.Generation+farBehind && client.AtHome() {
+		f.index = func() { client.Repo.IndexHistory(ctx, client.Mirror.Refs[repo.MainBranch]) }
+	}
 	packs := client.packsOf(steps)
 	lacking := slices.DeleteFunc(slices.Concat(packs...), f.has)
 	f.pace = &pace{began: time.Now(), total: totalSize(lacking)}
@@ -72,6 +79,15 @@ func (client *Client) takeSteps(ctx context.Context, steps []step, began time.Ti
 	}
 	client.builder.finish(client.Mirror.Refs)
 	return nil
+}
+
+// indexIfDue extends the index of history while the commits that have come are still in the graph's cache.
+func (f *fetcher) indexIfDue() {
+	const due = 8192
+	if f.unindexed >= due && f.index != nil {
+		f.index()
+		f.unindexed = 0
+	}
 }
 
 // packsOf returns the packs that each step needs.
@@ -123,6 +139,7 @@ func (f *fetcher) has(s source) bool {
 
 // read stores the next pack, and returns its chunks with references.
 func (f *fetcher) read(s source) (linked [][]byte, err error) {
+	f.indexIfDue()
 	switch {
 	case f.brought[s.sum.String()]:
 	case f.has(s):
@@ -137,6 +154,7 @@ func (f *fetcher) read(s source) (linked [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	f.unindexed += len(linked)
 	f.client.Mirror.early.drop(s.sum)
 	f.client.pieces.used(s.key())
 	return linked, nil
