@@ -39,6 +39,13 @@ func (e *earlyPacks) drop(sum format.Digest) {
 	delete(e.stored, sum.String())
 }
 
+func (e *earlyPacks) has(sum format.Digest) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	_, waits := e.waiting[sum.String()]
+	return waits || !e.stored[sum.String()].IsZero()
+}
+
 func (e *earlyPacks) count() int {
 	e.mu.Lock()
 	defer e.mu.Unlock()

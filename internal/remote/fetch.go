@@ -16,6 +16,8 @@ import (
 const (
 	// checkpointEvery is how often a long fetch saves what it has.
 	checkpointEvery = 2 * time.Second
+	// checkpointWhenAhead takes its place while the packs come faster than they are stored.
+	checkpointWhenAhead = 20 * time.Second
 	// farBehind is the number of records from which a catch-up spends memory to save time. It is some weeks of a survey.
 	farBehind = 10_000
 )

@@ -145,7 +145,7 @@ func (f *fetcher) read(s source) (linked [][]byte, err error) {
 	case f.has(s):
 		linked, err = linkedChunks{stowed: f.early[s.sum.String()]}.load(f.client.Repo.Store)
 	default:
-		linked, err = f.await()
+		linked, err = f.await(s)
 		f.pace.entered += s.size
 	}
 	if err == nil {
@@ -161,7 +161,11 @@ func (f *fetcher) read(s source) (linked [][]byte, err error) {
 }
 
 // await waits for the next pack. It saves what has been fetched whenever that is due, also while one slow pack holds up the rest.
-func (f *fetcher) await() ([][]byte, error) {
+func (f *fetcher) await(s source) ([][]byte, error) {
+	// While the link is ahead of the laptop, a checkpoint would stow a full window of packs that are quick to get again.
+	if f.client.Mirror.early.has(s.sum) && time.Since(f.saved.at) < checkpointWhenAhead {
+		return f.next()
+	}
 	pack := async.Start(f.next)
 	for {
 		wait := checkpointEvery - time.Since(f.saved.at)

@@ -121,6 +121,13 @@ type indexer struct {
 	// closed is the last closed commit. reached says that the commits being entered have it for an ancestor.
 	closed  chunk.Hash
 	reached bool
+	stack   []visit
+}
+
+// A visit is a commit that is entered once its parents have been.
+type visit struct {
+	*Commit
+	unread []chunk.Hash
 }
 
 func (e *indexer) isClosed() bool { return e.nodes[len(e.nodes)-1].Closed }
@@ -189,11 +196,9 @@ func (e *indexer) enterLine(h chunk.Hash) error {
 	if err != nil {
 		return err
 	}
-	type visit struct {
-		*Commit
-		unread []chunk.Hash
-	}
-	for stack := []visit{{top, top.Parents}}; len(stack) > 0; {
+	stack := append(e.stack[:0], visit{top, top.Parents})
+	defer func() { e.stack = stack }()
+	for len(stack) > 0 {
 		v := &stack[len(stack)-1]
 		if len(v.unread) == 0 {
 			e.nodes = append(e.nodes, graphindex.Node{Hash: v.Hash, Height: v.Height})
@@ -267,7 +272,7 @@ func (e *indexer) flush(ctx context.Context) error {
 const markedAtOnce = 8
 
 func (g *Graph) postingsOf(x *graphindex.Index, s graphindex.Stretch) (graphindex.Postings, error) {
-	p := graphindex.Postings{Stretch: s}
+	p := graphindex.NewPostings(s)
 	nodes, err := x.Nodes(s.From, s.To)
 	for i := 0; i < len(nodes) && err == nil; i++ {
 		var c *Commit

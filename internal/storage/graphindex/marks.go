@@ -75,6 +75,12 @@ type Postings struct {
 	names []string
 }
 
+// NewPostings returns none, with room for a few marks for each node.
+func NewPostings(s Stretch) Postings {
+	const usual = 9
+	return Postings{Stretch: s, all: make([]uint64, 0, usual*(s.To-s.From))}
+}
+
 // Add gives a mark to the node at a position.
 func (p *Postings) Add(position int, m Mark) {
 	p.all = append(p.all, uint64(m)<<offsetBits|uint64(position-p.From))
@@ -145,7 +151,7 @@ func postingsIn(block []byte) iter.Seq[uint64] {
 
 // joinLast returns a tree of marks in which the last short stretches are one long one.
 func joinLast(ctx context.Context, marks tree.Tree, long Stretch) (tree.Tree, error) {
-	joined := Postings{Stretch: long}
+	joined := NewPostings(long)
 	cursor := marks.Cursor()
 	for ok := cursor.Seek(positionKey(long.From)); ok; ok = cursor.Next() {
 		shift := uint64(binary.BigEndian.Uint32(cursor.Key())) - uint64(long.From)
