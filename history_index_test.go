@@ -94,6 +94,7 @@ func interrogate(t *testing.T, dir string, seed uint64, prepare func(*inquiry)) 
 	q.graph.ForgetIndex(q.graph.IndexRoot())
 	q.commits = must(q.graph.Ancestry().Missing(must(must(db.Repo().View()).Heads())...))
 	prepare(q)
+	q.checkLookups()
 	for _, head := range []*history.Commit{q.commits[len(q.commits)-1], q.any(), q.any(), q.any()} {
 		q.askAbout(head)
 	}
@@ -163,6 +164,19 @@ func (q *inquiry) checkAncestries() {
 				q.t.Errorf("the walk between %q and %q is wrong", ours.Message, theirs.Message)
 			}
 		}
+	}
+}
+
+// checkLookups finds each commit in trail_log by its hash, often enough for the way of doing so to change.
+func (q *inquiry) checkLookups() {
+	const query = `SELECT count(*) FROM trail_log a CROSS JOIN (VALUES (1), (2), (3), (4), (5), (6), (7), (8)) LEFT JOIN trail_log b ON b.commit_hash = a.commit_hash
+		WHERE (a.message, a.parents, a.standing) IS NOT (b.message, b.parents, b.standing)`
+	var unlike, found int
+	check(q.db.SQL().QueryRowContext(q.ctx, query).Scan(&unlike))
+	notCommit := q.commits[0].Catalog.String()
+	check(q.db.SQL().QueryRowContext(q.ctx, "SELECT count(*) FROM trail_log WHERE commit_hash IN (?, 'x', 7)", notCommit).Scan(&found))
+	if unlike+found > 0 {
+		q.t.Errorf("by their hash, %d commits are unlike those in the log, and %d are none", unlike, found)
 	}
 }
 

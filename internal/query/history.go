@@ -18,7 +18,7 @@ import (
 func historyTables(name string, catalog *table.Catalog) *Virtual {
 	switch name {
 	case "trail_log":
-		return listing(slices.Concat(commitColumns(""), untyped("parents standing"), functionArguments("revision")), logRows)
+		return logTable()
 	case "trail_branches":
 		return listing(slices.Concat(untyped("name remote is_current"), commitColumns("")), branchRows)
 	case "trail_tags":
@@ -87,31 +87,6 @@ func standingValue(s inspect.Standing) value.Value {
 		return value.Value{}
 	}
 	return value.Text(string(s))
-}
-
-func logRows(ctx context.Context, s *State, given []value.Value, emit emitter) error {
-	head, err := s.Work.Resolve(textArgument(given[len(given)-1], "HEAD"))
-	if err != nil {
-		return err
-	}
-	for judged, err := range inspect.WithStandings(s.Work, head, s.Work.Repo.Graph.Log(head)) {
-		c := judged.Item
-		var standing inspect.Standing
-		if err == nil {
-			standing, err = judged.Of(ctx, c)
-		}
-		if err != nil {
-			return err
-		}
-		var parents []value.Value
-		for _, h := range c.Parents {
-			parents = append(parents, value.Text(h.String()))
-		}
-		if err := emit(append(commitValues(nil, c), value.TextBytes(value.AppendJSONArray(nil, parents)), standingValue(standing))...); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // refRows emits a row for each name: what lead returns, and then the commit.

@@ -48,6 +48,7 @@ func timeLooking(t *timer) {
 	for _, command := range []string{"status", "tables", "schema", "branch", "tag", "diff", "show", "rule", "remote", "members", "files", "config"} {
 		t.time(command, l, "", command)
 	}
+	t.time("members, again", l, "Staff", "members")
 	t.time("log -n 20", l, "Merge", "log", "-n", "20")
 	t.time("log --stat -n 20", l, "Merge", "log", "--stat", "-n", "20")
 	t.time("log --since", l, "Merge", "log", "--since", lately)
