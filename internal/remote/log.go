@@ -76,6 +76,7 @@ func (client *Client) ReadIndex(ctx context.Context, s format.Span) (format.Inde
 	x, err := format.DecodeIndex(data, s)
 	if err == nil {
 		client.indexes.Store(s.FileName, x)
+		client.indexLocks.Delete(s.FileName)
 	}
 	return x, err
 }

@@ -128,6 +128,10 @@ func readDatabase(ctx context.Context, client *remote.Client) (*remote.View, err
 
 // survey lists the host's files, and prepares a rewrite if a snapshot is due.
 func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) {
+	head, room, err := c.roomForSnapshot(v.Manifest) // first, so that its memory is free again for the log
+	if err != nil {
+		return nil, err
+	}
 	log, err := readWholeLog(ctx, c.client, v.Manifest)
 	if err != nil {
 		return nil, err
@@ -151,7 +155,7 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 		return nil, err
 	}
 	w := newRewrite(v.Manifest)
-	err = c.addSnapshot(ctx, v.Manifest, w)
+	err = c.addSnapshot(ctx, v.Manifest, head, room, w)
 	if err != nil || w.snapshot == nil {
 		return nil, err
 	}

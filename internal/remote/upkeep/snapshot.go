@@ -27,26 +27,16 @@ const (
 	sampled = 50_000
 )
 
-// addSnapshot uploads a snapshot of main as this laptop last fetched it, if that is worth it or asked for, and gives
-// it to w in place of m's.
-func (c *cleaner) addSnapshot(ctx context.Context, m *format.Manifest, w *rewrite) error {
-	g, hash := c.client.Repo.Graph, c.client.Mirror.Refs[repo.MainBranch]
-	if hash.IsZero() || len(m.Snapshot.Packs) > 0 && !c.client.Repo.Store.Has(m.Snapshot.Commit) {
+// addSnapshot uploads a snapshot of a head, if its chunks fit in some room, and gives it to w in place of m's.
+func (c *cleaner) addSnapshot(ctx context.Context, m *format.Manifest, head *history.Commit, room int64, w *rewrite) error {
+	if room == 0 {
 		return nil
-	}
-	head, err := g.Load(hash)
-	if err != nil {
-		return err
-	}
-	room, err := c.roomForSnapshot(m, head)
-	if err != nil || room == 0 {
-		return err
 	}
 	chunks := snapshotChunks(ctx, c.client, head)
 	if fits, err := fitIn(c.client.Repo.Store, chunks, room); !fits {
 		return err
 	}
-	w.snapshot = &format.Snapshot{Commit: hash}
+	w.snapshot = &format.Snapshot{Commit: head.Hash}
 	old, err := snapshotFiles(ctx, c.client, m.Snapshot)
 	for _, f := range old {
 		w.retired[f.FileName] = true
@@ -84,16 +74,24 @@ func snapshotFiles(ctx context.Context, client *remote.Client, s format.Snapshot
 	return append(packs, s.Packs...), remote.UnlessUnusable(err)
 }
 
-// roomForSnapshot returns the most bytes of chunks for which a snapshot of head is worth having in place of m's.
-func (c *cleaner) roomForSnapshot(m *format.Manifest, head *history.Commit) (int64, error) {
-	replay, err := replayTime(c.client, m.Snapshot.Commit, head)
+// roomForSnapshot returns main as this laptop last fetched it, and the most bytes of chunks for which a snapshot of that
+// is worth having in place of m's.
+func (c *cleaner) roomForSnapshot(m *format.Manifest) (head *history.Commit, room int64, err error) {
+	hash := c.client.Mirror.Refs[repo.MainBranch]
+	if hash.IsZero() || len(m.Snapshot.Packs) > 0 && !c.client.Repo.Store.Has(m.Snapshot.Commit) {
+		return nil, 0, nil
+	}
+	if head, err = c.client.Repo.Graph.Load(hash); err != nil {
+		return nil, 0, err
+	}
+	replay, err := replayTime(history.New(c.client.Repo.Env), m.Snapshot.Commit, head)
 	switch {
 	case err != nil || replay == 0:
-		return 0, err
+		return nil, 0, err
 	case c.o.Snapshot:
-		return math.MaxInt64, nil
+		return head, math.MaxInt64, nil
 	}
-	return int64(max(0, replay-leastSaving) / downloadPerByte), nil
+	return head, int64(max(0, replay-leastSaving) / downloadPerByte), nil
 }
 
 // fitIn reports whether some chunks take at most so many bytes.
@@ -112,12 +110,14 @@ func fitIn(store chunk.Reader, chunks iter.Seq2[chunk.Hash, error], room int64) 
 }
 
 // replayTime estimates how long it takes to build head from an earlier commit, or from nothing if that is zero. Of a
-// long history it reads the newest commits, and takes the rest to be like them.
-func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (total time.Duration, err error) {
-	g := client.Repo.Graph
-	built, err := client.OnHost(history.Refs{"": from})
-	if err != nil {
-		return 0, err
+// long history it reads the newest commits, and takes the rest to be like them. They stay in the graph's cache, so give
+// it one that can be dropped.
+func replayTime(g *history.Graph, from chunk.Hash, head *history.Commit) (total time.Duration, err error) {
+	built := g.Ancestry()
+	var builtHeight uint64
+	if c, err := g.Load(from); err == nil {
+		built.Add(c)
+		builtHeight = c.Height
 	}
 	read := 0
 	for c, err := range built.Outside(nil, head) {
@@ -126,7 +126,7 @@ func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (t
 		}
 		read++
 		if read > sampled && c.Height < head.Height {
-			return total * time.Duration(head.Height-min(c.Height, heightOf(g, from))) / time.Duration(head.Height-c.Height), nil
+			return total * time.Duration(head.Height-min(c.Height, builtHeight)) / time.Duration(head.Height-c.Height), nil
 		}
 		rows := int64(c.Weight)
 		for _, root := range c.Loads() {
@@ -139,14 +139,6 @@ func replayTime(client *remote.Client, from chunk.Hash, head *history.Commit) (t
 		total += replayPerCommit + replayPerRow*time.Duration(max(rows, 0))
 	}
 	return total, nil
-}
-
-// heightOf returns the height of a commit, or 0 if the laptop lacks it.
-func heightOf(g *history.Graph, h chunk.Hash) uint64 {
-	if c, err := g.Load(h); err == nil {
-		return c.Height
-	}
-	return 0
 }
 
 // snapshotChunks lists what a laptop that has head's history lacks of its tables, each chunk after those it refers to.
