@@ -42,6 +42,10 @@ func (g *Graph) mark(c *Commit, wanted kinds, add func(graphindex.Mark)) (err er
 	if len(c.tables) == 0 || !wanted.hasAny(markTable, markRow, markCells) || err != nil {
 		return err
 	}
+	return g.markTables(c, wanted, add)
+}
+
+func (g *Graph) markTables(c *Commit, wanted kinds, add func(graphindex.Mark)) error {
 	catalog, err := g.Catalog(c)
 	for i := 0; i < len(c.tables) && err == nil; i++ {
 		t := c.tables[i]
