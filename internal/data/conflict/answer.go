@@ -217,6 +217,7 @@ var errUnfinished = errors.New("answers to conflict rows were given, and Finish 
 // After an error, neither e nor o may be used.
 func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, error) {
 	o.use(e)
+	defer func() { o.found = workingRows{} }() // it would not see the table being emptied
 	if waiting := o.waiting; len(waiting) > 0 {
 		o.waiting = nil
 		if err := o.takeAnswers(ctx, waiting); err != nil {

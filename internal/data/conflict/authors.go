@@ -102,20 +102,25 @@ func (f *authorFinder) commitsToRead(merged merge.Result) (commits []sourcedComm
 			heads = append(heads, src.Theirs.Commit)
 		}
 	}
-	keys, tables, err := f.disputed()
-	if len(bases) == 0 || err != nil {
-		return nil, nil, err
+	if len(bases) == 0 {
+		return nil, nil, nil
 	}
 	common, err := f.graph.Common(bases...)
 	if err != nil {
 		return nil, nil, err
 	}
-	filter, err := common.EditingRowsSince(keys, heads...)
-	if err != nil {
-		return nil, nil, err
+	filter := func() (history.Filter, error) {
+		keys, tables, err := f.disputed()
+		if err != nil {
+			return nil, err
+		}
+		filter, err := common.EditingRowsSince(keys, heads...)
+		return filter.Or(history.Editing(tables...), history.Deciding()), err
 	}
-	filter = filter.Or(history.Editing(tables...), history.Deciding())
 	own, whole, err := ownCommits(common, merged.Ours.Commit, filter)
+	if whole && f.conflicts.BrokenConstraints() > 0 {
+		_, _, err = f.disputed() // which relates parents to their children
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,7 +154,7 @@ func (f *authorFinder) disputed() (keys [][]byte, tables []history.TableRef, err
 
 // ownCommits returns the commits that a head has and a set lacks: all of them, if one person may have made them, and
 // otherwise at least those that pass a filter.
-func ownCommits(common *history.Ancestry, head *history.Commit, filter history.Filter) (own []*history.Commit, whole bool, err error) {
+func ownCommits(common *history.Ancestry, head *history.Commit, filter func() (history.Filter, error)) (own []*history.Commit, whole bool, err error) {
 	author := ""
 	for c, err := range common.Outside(nil, head) {
 		if err != nil {
@@ -160,7 +165,10 @@ func ownCommits(common *history.Ancestry, head *history.Commit, filter history.F
 			continue
 		}
 		if author = cmp.Or(author, c.Author); author != c.Author {
-			own, err = withJudges(common, head, filter)
+			narrow, err := filter()
+			if err == nil {
+				own, err = withJudges(common, head, narrow)
+			}
 			return own, false, err
 		}
 	}

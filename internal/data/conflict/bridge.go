@@ -218,6 +218,9 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 
 // isReplaced reports whether the working set's row under one of the version's keys is another that was given that key later.
 func (b *bridge) isReplaced(l *table.Layout, key []byte) (bool, error) {
+	if b.isOpened() {
+		return false, nil
+	}
 	then, errThen := b.from.row(l, key)
 	now, errNow := b.open.rowAt(l, key)
 	if err := errors.Join(errThen, errNow); err != nil || then.Data == nil || now.Data == nil || then.Equal(now) {

@@ -85,9 +85,12 @@ func (o *Open) MayFollow(id []byte) (bool, error) {
 	return c != nil && (c.Kind.IsConstraint() || c.Aspects&record.OfDependency != 0), err
 }
 
+// revisionSize is the length of what a public ID adds to that of its conflict.
+const revisionSize = 4
+
 // byPublicID returns the conflict that has or had this ID, or nil.
 func (o *Open) byPublicID(id []byte) (*record.Conflict, error) {
-	return o.conflicts.Get(id[:max(0, len(id)-4)])
+	return o.conflicts.Get(id[:max(0, len(id)-revisionSize)])
 }
 
 // publicID tells a conflict from what it was before a decision for another source changed its ours.

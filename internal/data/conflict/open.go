@@ -43,6 +43,7 @@ type Open struct {
 	// editor is the working set during a call.
 	editor    *table.Editor
 	toCurrent *rowops.Converters
+	found     workingRows
 	versions  map[storedVersion]*versionReader
 }
 
@@ -141,6 +142,7 @@ func (o *Open) Clone() *Open {
 	clone.conflicts = o.conflicts.Clone()
 	clone.mended = o.mended.Clone()
 	clone.log = o.log.Clone()
+	clone.found = workingRows{}
 	clone.answers = o.answers.Clone()
 	clone.waiting = slices.Clip(o.waiting)
 	return &clone

@@ -178,11 +178,11 @@ func (o *Open) openedRow(ctx context.Context, l *table.Layout, key []byte) ([]va
 
 // readRow returns the values of a row of the working set, or nil.
 func (o *Open) readRow(l *table.Layout, key []byte) ([]value.Value, error) {
-	rows, err := o.editor.Table(l.Name)
+	row, err := o.rowAt(l, key)
 	if err != nil {
 		return nil, err
 	}
-	return rowops.Read(rows, key)
+	return rowops.Decode(o.editor.Catalog().Table(l.Name), key, row.Data)
 }
 
 // refuseValue returns an error if a value that was set makes its row break NOT NULL, or a CHECK that no other cell

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A decision puts rows, not keys. So it records their moves, and takes their children along.
@@ -135,14 +136,23 @@ func (p *placer) redirect(changed []*placement, from reference, key []byte, to [
 	return append(changed, child), nil
 }
 
+// workingRows reads one table of the working set. Conflicts are mostly settled in the order of their keys.
+type workingRows struct {
+	rows *table.Rows
+	*tree.Finder
+}
+
 // rowAt returns what the working set has under a key, which may be nil.
 func (o *Open) rowAt(l *table.Layout, key []byte) (row rowops.Row, err error) {
 	rows, err := o.editor.Table(l.Name)
 	if err != nil || key == nil {
 		return row, err
 	}
+	if o.found.rows != rows {
+		o.found = workingRows{rows, rows.Finder()}
+	}
 	row.Key = key
-	row.Data, err = rows.Get(key)
+	row.Data, _, err = o.found.Get(key)
 	return row, err
 }
 

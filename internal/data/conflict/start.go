@@ -145,6 +145,10 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 
 // adopt takes over the conflicts of the only source.
 func (o *Open) adopt(ctx context.Context, conflicts *record.Ledger) error {
+	if conflicts.Sources() == 1 && conflicts.BrokenConstraints() == 0 && o.conflicts.Count() == 0 {
+		o.conflicts = conflicts.Clone()
+		return nil
+	}
 	for c, err := range conflicts.All(nil) {
 		if err != nil {
 			return err

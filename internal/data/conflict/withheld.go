@@ -14,6 +14,9 @@ type Withheld struct{ conflict *record.Conflict }
 
 // Withheld returns the row that waits in a conflict row, if one does. Call it before Settle.
 func (o *Open) Withheld(id []byte) (_ Withheld, ok bool, err error) {
+	if !record.MayBeDelete(id[:max(0, len(id)-revisionSize)]) {
+		return Withheld{}, false, nil
+	}
 	c, err := o.byPublicID(id)
 	if c == nil || c.Kind != record.Delete || c.Subject != "" || c.Sides[Ours].Equal(c.Sides[Base]) {
 		return Withheld{}, false, err

@@ -46,7 +46,7 @@ type addition struct {
 // A largeAddition is what the commit with one number added to many cells.
 type largeAddition struct {
 	by      int
-	amounts tree.Tree
+	amounts *tree.Finder
 }
 
 // NewBook returns a book that has read nothing.
@@ -127,7 +127,7 @@ func (b *Book) column(l *table.Layout, i int) *column {
 func (c *column) enter(number int, amounts tree.Tree) error {
 	size, err := amounts.Count()
 	if size > mostListed || err != nil {
-		c.large = append(c.large, largeAddition{number, amounts})
+		c.large = append(c.large, largeAddition{number, amounts.Edit().Finder()})
 		return err
 	}
 	cursor := amounts.Cursor()
@@ -138,16 +138,17 @@ func (c *column) enter(number int, amounts tree.Tree) error {
 	return cursor.Err()
 }
 
-// appendAdditions appends those to the row with a key, as lists that are each in order of number.
-func (c *column) appendAdditions(lists [][]addition, key []byte) ([][]addition, error) {
+// addTo enters the additions to the row with a key in a cell's history.
+func (c *column) addTo(past *cellHistory, key []byte) error {
 	for _, large := range c.large {
 		amount, found, err := large.amounts.Get(key)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if found {
-			lists = append(lists, []addition{{large.by, amountIn(amount)}})
+			past.single = append(past.single, addition{large.by, amountIn(amount)})
 		}
 	}
-	return append(lists, c.listed[string(key)]), nil
+	past.lists = append(past.lists, c.listed[string(key)])
+	return nil
 }

@@ -1,10 +1,12 @@
 package counts
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -15,11 +17,16 @@ import (
 // A side may empty a tally of 3 and count 3 again. It then has the base's number, and yet it has changed the count. If the
 // other side has emptied that tally too, to take its change would lose the 3.
 
-// A place is a cell as their side declares it.
-type place struct {
+// A countColumn is one as their side declares it.
+type countColumn struct {
 	table  *table.Layout
-	key    string
 	column int
+}
+
+// A place is a cell of one.
+type place struct {
+	countColumn
+	key string
 }
 
 // A cancelledSearch looks for such counts.
@@ -29,6 +36,10 @@ type cancelledSearch struct {
 	// base builds the base's tables, which is seldom needed. marked is set once a cell there is unknown.
 	base   func() (*table.Editor, error)
 	marked bool
+	// row reads the keys of the table that was last asked about.
+	row   *table.Row
+	rowOf *table.Layout
+	key   []byte
 }
 
 // ExposeCancelled returns the base's tables, unknown in each count that one side has set, while the other has additions
@@ -51,18 +62,18 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, base bases.Version, ou
 }
 
 func (s *cancelledSearch) run(changes table.Delta) error {
-	unchanged, err := s.addedByTheirs()
-	if err != nil {
+	if err := s.readSide(record.Theirs); err != nil {
 		return err
 	}
-	reverts := len(s.sides[record.Theirs].Undone) > 0
+	theirs := s.sides[record.Theirs]
+	changed := map[countColumn][]string{}
 	for _, t := range changes.Tables {
 		err := eachChangedCount(t, func(at place, was, now value.Value) error {
-			delete(unchanged, at)
+			changed[at.countColumn] = append(changed[at.countColumn], at.key)
 			if !isNumber(was) {
 				return nil
 			}
-			if sum, err := s.addedAt(record.Theirs, at); differsBy(was, now, sum) && !reverts || err != nil {
+			if sum, err := s.addedAt(record.Theirs, at); differsBy(was, now, sum) && len(theirs.Undone) == 0 || err != nil {
 				return err
 			}
 			return s.checkOurs(at, was)
@@ -71,8 +82,40 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 			return err
 		}
 	}
-	for at := range unchanged {
-		if err := s.checkTheirs(at); err != nil {
+	for _, commit := range theirs.Commits {
+		if err := s.checkUnchanged(commit, changed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnchanged checks the cells to which one of their commits added, but for those whose keys are in changed, in order.
+func (s *cancelledSearch) checkUnchanged(commit *history.Commit, changed map[countColumn][]string) error {
+	catalog, err := s.book.graph.Catalog(commit)
+	if err != nil {
+		return err
+	}
+	for _, f := range commit.Fields {
+		then, _ := columnOf(f, catalog)
+		l, i := columnOf(f, s.toMerged.Catalog)
+		if then == nil || l == nil || then.KeySpace() != l.KeySpace() {
+			continue
+		}
+		keys := changed[countColumn{l, i}]
+		amounts := s.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
+		for amounts.Next() && err == nil {
+			at := 0
+			if len(keys) > 0 && keys[0] != string(amounts.Key()) {
+				at, _ = slices.BinarySearch(keys, string(amounts.Key()))
+			}
+			if keys = keys[at:]; len(keys) > 0 && keys[0] == string(amounts.Key()) {
+				keys = keys[1:]
+			} else {
+				err = s.checkTheirs(place{countColumn{l, i}, string(amounts.Key())})
+			}
+		}
+		if err := cmp.Or(err, amounts.Err()); err != nil {
 			return err
 		}
 	}
@@ -150,49 +193,24 @@ func (at place) read(e *table.Editor) (_ value.Value, ok bool, err error) {
 }
 
 // addedAt returns the sum of a side's additions to a cell that stand.
-func (c *Comparison) addedAt(s record.Side, at place) (int64, error) {
-	if err := c.readSide(s); err != nil || len(c.book.columns) == 0 {
+func (s *cancelledSearch) addedAt(side record.Side, at place) (int64, error) {
+	if err := s.readSide(side); err != nil || len(s.book.columns) == 0 {
 		return 0, err
 	}
-	row := at.table.NewRow()
-	if err := row.Reset([]byte(at.key), nil); err != nil {
+	if s.rowOf != at.table {
+		s.rowOf = at.table
+		s.row = at.table.NewRow()
+	}
+	s.key = append(s.key[:0], at.key...)
+	if err := s.row.Reset(s.key, nil); err != nil {
 		return 0, err
 	}
-	found, err := c.locate(Cell{Table: at.table, Column: at.column, Rows: [3]*table.Row{row}})
+	past, err := s.locate(Cell{Table: at.table, Column: at.column, Rows: [3]*table.Row{s.row}})
 	if err != nil {
 		return 0, err
 	}
-	sum, _, err := c.sides[s].added(found)
+	sum, _, err := s.sides[side].added(past)
 	return sum, err
-}
-
-// addedByTheirs returns the cells to which their commits added.
-func (c *Comparison) addedByTheirs() (map[place]bool, error) {
-	if err := c.readSide(record.Theirs); err != nil {
-		return nil, err
-	}
-	places := map[place]bool{}
-	for _, commit := range c.sides[record.Theirs].Commits {
-		catalog, err := c.book.graph.Catalog(commit)
-		if err != nil {
-			return nil, err
-		}
-		for _, f := range commit.Fields {
-			then, _ := columnOf(f, catalog)
-			l, i := columnOf(f, c.toMerged.Catalog)
-			if then == nil || l == nil || then.KeySpace() != l.KeySpace() {
-				continue
-			}
-			amounts := c.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
-			for amounts.Next() {
-				places[place{l, string(amounts.Key()), i}] = true
-			}
-			if amounts.Err() != nil {
-				return nil, amounts.Err()
-			}
-		}
-	}
-	return places, nil
 }
 
 // eachChangedCount visits the COUNTERs that differ in a table. In a row that isn't there, they are NULL.
@@ -205,7 +223,7 @@ func eachChangedCount(t table.TableDelta, visit func(at place, was, now value.Va
 		was, now, err := reader.Read(change, err)
 		for i := 0; i < len(t.To.Columns) && err == nil; i++ {
 			if t.To.Columns[i].Type.Kind == value.KindCounter && !cellOf(was, i).Equal(cellOf(now, i)) {
-				err = visit(place{t.To, string(change.Key), i}, cellOf(was, i), cellOf(now, i))
+				err = visit(place{countColumn{t.To, i}, string(change.Key)}, cellOf(was, i), cellOf(now, i))
 			}
 		}
 		if err != nil {

@@ -3,7 +3,7 @@ package counts
 import (
 	"context"
 	"errors"
-	"math/big"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -21,7 +21,8 @@ type Comparison struct {
 	toMerged *rowops.Converters
 	workOf   func(record.Side) (Work, error)
 	// sides are nil until a cell needs them.
-	sides [3]*side
+	sides   [3]*side
+	locator locator
 }
 
 // Compare returns a comparison whose cells are given as a catalog declares them. It calls workOf only when it must.
@@ -105,10 +106,11 @@ func Sum(values [3]value.Value) (_ value.Value, fits bool) {
 	if !allNumbers(values) {
 		return value.Value{}, false
 	}
-	sum := big.NewInt(values[record.Ours].Int())
-	sum.Add(sum, big.NewInt(values[record.Theirs].Int()))
-	sum.Sub(sum, big.NewInt(values[record.Base].Int()))
-	return value.Int(sum.Int64()), sum.IsInt64()
+	ours, theirs, base := values[record.Ours].Int(), values[record.Theirs].Int(), values[record.Base].Int()
+	sum, carry := bits.Add64(uint64(ours), uint64(theirs), 0)
+	sum, borrow := bits.Sub64(sum, uint64(base), 0)
+	high := ours>>63 + theirs>>63 - base>>63 + int64(carry) - int64(borrow) // the upper half of 128 bits
+	return value.Int(int64(sum)), high == int64(sum)>>63
 }
 
 // A change is what one side did to a cell.

@@ -1,7 +1,6 @@
 package counts
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -56,73 +55,6 @@ func (b *Book) side(work Work) (_ *side, err error) {
 		s.gained.add(number)
 	}
 	return s, b.readOmissions()
-}
-
-// A location is a cell under all the names that it has had, with every addition to it.
-type location struct {
-	// places are those of its row, of its table and of all tables. columns are folded.
-	places, columns []string
-	additions       [][]addition
-}
-
-// locate finds a cell in each version of its table to which something was added.
-func (c *Comparison) locate(cell Cell) (_ cellHistory, err error) {
-	at := location{places: []string{""}}
-	if _, err := at.name(cell.Table, cell.Column, cell, nil); err != nil {
-		return cellHistory{}, err
-	}
-	for _, column := range c.book.columns {
-		to := c.toMerged.From(column.table)
-		if to == nil || to.To.Name != cell.Table.Name || to.Sources[cell.Column] != column.position {
-			continue
-		}
-		keys, err := at.name(column.table, column.position, cell, to)
-		for i := 0; i < len(keys) && err == nil; i++ {
-			at.additions, err = column.appendAdditions(at.additions, keys[i])
-		}
-		if err != nil {
-			return cellHistory{}, err
-		}
-	}
-	slices.Sort(at.places)
-	var omissions []omission
-	for _, place := range slices.Compact(at.places) {
-		omissions = append(omissions, c.book.omissions[place]...)
-	}
-	return cellHistory{at.additions, slices.DeleteFunc(omissions, func(o omission) bool { return !o.isAbout(at.columns) })}, nil
-}
-
-// name adds what a cell is called in one version of its table, and returns the keys that its row may have there.
-func (at *location) name(l *table.Layout, i int, cell Cell, to *table.Converter) (keys [][]byte, err error) {
-	at.columns = append(at.columns, table.Fold(l.Columns[i].Name))
-	at.places = append(at.places, string(record.RowPlace(l.Name, nil)))
-	for _, row := range cell.Rows {
-		key, err := keyIn(to, row)
-		if err != nil {
-			return nil, err
-		}
-		if key != nil && !slices.ContainsFunc(keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
-			keys = append(keys, key)
-			at.places = append(at.places, string(record.RowPlace(l.Name, key)))
-		}
-	}
-	return keys, nil
-}
-
-// keyIn returns the key that a merged row has in the layout that a converter starts from, or nil if it has none.
-func keyIn(to *table.Converter, row *table.Row) ([]byte, error) {
-	switch {
-	case row == nil:
-		return nil, nil
-	case to == nil || to.SameKeys():
-		return row.Key(), nil
-	}
-	back := table.NewLenientConverter(to.To, to.From)
-	key, _, err := back.Row(row.Key(), to.To.AppendCells(nil, row.AppendValues(nil)))
-	if errors.Is(err, table.ErrRekey) {
-		return nil, nil
-	}
-	return key, err
 }
 
 // added returns the sum of the side's additions to a cell that stand, and reports whether there are any.

@@ -51,13 +51,17 @@ func (s span) contains(c *history.Commit) bool {
 
 // A cellHistory is what the book knows of one cell, in any span.
 type cellHistory struct {
-	// additions are lists that are each in order of number.
-	additions [][]addition
+	// lists are additions that are each in order of number, and single has those in no order.
+	lists     [][]addition
+	single    []addition
 	omissions []omission
 }
 
 // omissionsIn returns the omissions that a span's commits made, newest first.
 func (s span) omissionsIn(cell cellHistory) []omission {
+	if len(cell.omissions) == 0 {
+		return nil
+	}
 	own := slices.DeleteFunc(slices.Clone(cell.omissions), func(o omission) bool { return !s.contains(o.by) })
 	slices.SortStableFunc(own, func(a, b omission) int {
 		return cmp.Or(cmp.Compare(b.by.Height, a.by.Height), cmp.Compare(b.turn, a.turn))
@@ -84,18 +88,19 @@ func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
 		sum += again
 		some = some || adds
 	}
-	for _, list := range cell.additions {
-		own, adds := s.sumOf(list)
+	for _, list := range cell.lists {
+		first, _ := slices.BinarySearchFunc(list, s.least, func(a addition, number int) int { return cmp.Compare(a.by, number) })
+		own, adds := s.sumOf(list[first:])
 		sum += own
 		some = some || adds
 	}
-	return sum, some, nil
+	own, adds := s.sumOf(cell.single)
+	return sum + own, some || adds, nil
 }
 
 // sumOf adds up those of a list that the span has.
 func (s span) sumOf(list []addition) (sum int64, some bool) {
-	first, _ := slices.BinarySearchFunc(list, s.least, func(a addition, number int) int { return cmp.Compare(a.by, number) })
-	for _, a := range list[first:] {
+	for _, a := range list {
 		if a.by < len(s.has) && s.has[a.by] {
 			sum += a.amount
 			some = true

@@ -48,9 +48,10 @@ func (l *Ledger) positionOf(layout *table.Layout) int {
 	return slices.Index(l.layouts, layout)
 }
 
-func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
+// decode returns a conflict without its members. It keeps data.
+func (l *Ledger) decode(id, data []byte) (*Conflict, error) {
 	const most = 1 << 30
-	r := wire.NewReader(bytes.Clone(data))
+	r := wire.NewReader(data)
 	kinds := r.Below(int(addingCount) * addingStep)
 	c := &Conflict{ID: bytes.Clone(id), Kind: Kind(kinds % addingStep), Adding: Adding(kinds / addingStep)}
 	r.Require(c.Kind < KindCount)
@@ -76,10 +77,7 @@ func (l *Ledger) decode(id, data []byte) (_ *Conflict, err error) {
 		c.Masked = r.More() && r.Bool()
 	}
 	r.Require((c.Table == nil) == (c.Aspects&OfView != 0) && (c.Key != nil || c.Kind == Schema || c.Kind == Rule) && (!c.InCell() || c.Column >= 0))
-	if err = r.End("a conflict row"); err == nil && c.Kind == Tangle {
-		c.Members, err = l.members(id)
-	}
-	return c, err
+	return c, r.End("a conflict row")
 }
 
 // WriteOptional writes bytes so that nil and empty stay apart.

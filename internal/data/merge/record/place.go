@@ -79,3 +79,9 @@ func (c *Conflict) NewID() []byte {
 	}
 	return binary.BigEndian.AppendUint32(c.Place(), uint32(c.Source))
 }
+
+// MayBeDelete reports whether an ID may be that of a delete conflict. It saves reading the others.
+func MayBeDelete(id []byte) bool {
+	const sourceSize = 4
+	return len(id) > sourceSize && id[len(id)-sourceSize-1] == byte(Delete)
+}
