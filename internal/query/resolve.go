@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -187,6 +188,10 @@ func (s *Session) pickedRows(ctx context.Context, r Resolution, from, where stri
 		columns = columns[:1]
 	}
 	return func(yield func(conflict.Row, error) bool) {
+		if open, err := openMerge(ctx, s.txn.state); err == nil && len(columns) == 1 && r.Filter == (ConflictFilter{}) {
+			open.IDs()(yield)
+			return
+		}
 		rows, err := s.Query(ctx, "SELECT "+scan.KeyColumn+", "+strings.Join(columns, ", ")+" FROM "+from+" WHERE "+where)
 		if err != nil {
 			yield(conflict.Row{}, err)
@@ -266,7 +271,7 @@ func (s *Session) settleRound(ctx context.Context, r Resolution, rows iter.Seq2[
 		if err == nil && r.Take == "" {
 			answer.Value, err = r.Value(catalog, row)
 		}
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return 0, err
 		}
 		asked.Write(row.ID)

@@ -10,7 +10,7 @@ const mostAhead = 8
 
 // Map yields what work makes of each input, in order, and ends at the first error. It works on several cores, ahead of the
 // reader by no more inputs than that has taken, and never past one that is heavy. So the first input starts no goroutine.
-// None outlives the loop.
+// None outlives the loop. heavy may be nil.
 func Map[In, Out any](inputs iter.Seq2[In, error], heavy func(In) bool, work func(In) (Out, error)) iter.Seq2[Out, error] {
 	return func(yield func(Out, error) bool) {
 		m := mapping[Out]{yield: yield}
@@ -26,7 +26,7 @@ func Map[In, Out any](inputs iter.Seq2[In, error], heavy func(In) bool, work fun
 				})
 				return out, err
 			}
-			if m.ahead == 0 || failure != nil || heavy(in) {
+			if m.ahead == 0 || failure != nil || heavy != nil && heavy(in) {
 				if !m.drainTo(0) || !m.pass(do()) {
 					return
 				}

@@ -3,7 +3,6 @@ package conflict
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,7 +63,9 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 		return e, o.remember(c, answer)
 	}
 	o.stale = true
+	o.mayPutOff = true
 	err = o.carryOut(ctx, c, answer)
+	o.mayPutOff = false
 	return o.editor, err
 }
 
@@ -218,6 +219,9 @@ var errUnfinished = errors.New("answers to conflict rows were given, and Finish 
 func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, error) {
 	o.use(e)
 	defer func() { o.found = workingRows{} }() // it would not see the table being emptied
+	if err := o.writeLog(); err != nil {
+		return nil, err
+	}
 	if waiting := o.waiting; len(waiting) > 0 {
 		o.waiting = nil
 		if err := o.takeAnswers(ctx, waiting); err != nil {
@@ -228,31 +232,4 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 		o.Rounds++
 	}
 	return o.editor, nil
-}
-
-// logResolution logs that a conflict was settled, how, and with what result.
-func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) error {
-	row, err := o.show(c)
-	if err != nil {
-		return err
-	}
-	shown, err := display(c, result)
-	if err != nil {
-		return err
-	}
-	r := record.Resolution{Values: append(row.Values, value.Text(how), shown), TheirCommit: o.Sources[c.Source].Theirs.Commit, Absent: row.Absent, Keys: c.Keys()}
-	if c.Kind == record.Rule {
-		r.TheirCommit = o.Sources[c.Source].Head
-	} else if c.Key == nil {
-		r.Object = c.Object()
-		r.Aspects = c.Aspects
-	}
-	o.Logged++
-	o.Reaching = o.Reaching || c.Kind != record.Cell
-	if c.TiesKnots() {
-		if err := c.PutKnots(o.log, r, o.Logged); err != nil {
-			return err
-		}
-	}
-	return o.log.Put(binary.BigEndian.AppendUint32(c.Place(), uint32(o.Logged)), r.Encode())
 }

@@ -62,6 +62,21 @@ func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.S
 	}
 }
 
+// IDs yields what Rows does for all tables, but with only the ID and the source of each row.
+func (o *Open) IDs() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		for c, err := range o.conflicts.All(nil) {
+			var row Row
+			if err == nil {
+				row = Row{ID: publicID(c), Values: []value.Value{value.Text(o.Sources[c.Source].Name)}}
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
+
 // prefixFor narrows a listing, as long as no definition has changed since the conflicts got their IDs.
 func (o *Open) prefixFor(catalog *table.Catalog, tableName string, key []byte) []byte {
 	for _, l := range o.conflicts.Layouts() {
@@ -95,7 +110,7 @@ func (o *Open) byPublicID(id []byte) (*record.Conflict, error) {
 
 // publicID tells a conflict from what it was before a decision for another source changed its ours.
 func publicID(c *record.Conflict) []byte {
-	return binary.BigEndian.AppendUint32(append([]byte{}, c.ID...), uint32(c.Revision))
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, len(c.ID)+revisionSize), c.ID...), uint32(c.Revision))
 }
 
 // show returns a conflict as people see it.

@@ -37,6 +37,9 @@ type Open struct {
 	log, answers *tree.Editor
 	// waiting holds the conflicts whose answers Finish has yet to carry out.
 	waiting []*record.Conflict
+	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
+	putOff    []settlement
+	mayPutOff bool
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.
 	compared comparison
 
@@ -145,12 +148,13 @@ func (o *Open) Clone() *Open {
 	clone.found = workingRows{}
 	clone.answers = o.answers.Clone()
 	clone.waiting = slices.Clip(o.waiting)
+	clone.putOff = slices.Clip(o.putOff)
 	return &clone
 }
 
 // Save stores the merge, and returns the hash that Load takes. Call Refresh first if anything was settled.
 func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
-	if len(o.waiting) > 0 {
+	if len(o.waiting)+len(o.putOff) > 0 {
 		return chunk.Hash{}, errUnfinished
 	}
 	h := o.header

@@ -140,6 +140,9 @@ func (c *Conflict) Keys() (keys [][]byte) {
 	if c.Key == nil {
 		return nil
 	}
+	if c.Kind == Cell {
+		return [][]byte{c.Key}
+	}
 	known := map[string]bool{}
 	for _, m := range append([]Member{{Table: c.Table, Sides: c.Sides}}, c.Members[:min(len(c.Members), mostShown)]...) {
 		for _, key := range [...][]byte{c.Key, m.Sides[Base].Key, m.Sides[Ours].Key, m.Sides[Theirs].Key} {

@@ -91,7 +91,7 @@ const SerialSize = 4
 
 // Encode returns a resolution as it is stored. If its values are too long for that, they are cut short.
 func (r Resolution) Encode() []byte {
-	entry := bytes.Clone(r.TheirCommit[:])
+	entry := append(make([]byte, 0, 128), r.TheirCommit[:]...)
 	for _, v := range r.Values {
 		entry = value.AppendCell(entry, v)
 	}
