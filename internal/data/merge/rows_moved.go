@@ -101,6 +101,9 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 			return nil, err
 		}
 	}
+	if err := s.checkRevived(p); err != nil {
+		return nil, err
+	}
 	return t, s.checkNewRows(ctx, p)
 }
 

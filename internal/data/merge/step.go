@@ -39,7 +39,7 @@ type step struct {
 	logs   [3]*moves.Log
 	// reshapers are the commits that may have lost track of a table on each side, once they are needed.
 	reshapers [3][]*history.Commit
-	// unmatched are the base's tables whose rows turned out not to be found on both sides.
+	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
 	unmatched []table.ID
 	// keepers has, for each of the base's tables that was given a side's new key, the other side.
 	keepers map[table.ID]Side

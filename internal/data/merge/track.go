@@ -38,6 +38,31 @@ func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
 	}), base, p.Layout, 0)
 }
 
+// checkRevived is for a table that the base lacks, and that both sides have from one past, as when both brought it back. It
+// gives up on that unless every version of it that they have had is of one making, with one key.
+func (s *step) checkRevived(p *tablePlan) error {
+	ours := p.Sides[Ours]
+	if p.Sides[Base] != nil || p.Only != Base || !ours.CopyOf(p.Sides[Theirs]) {
+		return nil
+	}
+	versions := []*table.Layout{p.Sides[Theirs]}
+	for _, side := range [...]Side{Ours, Theirs} {
+		commits, err := s.reshapersOf(side)
+		for i := 0; i < len(commits) && err == nil; i++ {
+			var now *table.Layout
+			_, now, err = s.layoutsAround(commits[i], ours)
+			versions = append(versions, now)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(versions, func(l *table.Layout) bool { return l != nil && (l.ID != ours.ID || l.Rekeyed != ours.Rekeyed) }) {
+		return s.giveUpOn(p)
+	}
+	return nil
+}
+
 // followsKeys reports whether some commits keep track of a table, and give it no more than a number of new keys.
 func (s *step) followsKeys(commits []*history.Commit, base, merged *table.Layout, newKeys int) (bool, error) {
 	for _, c := range commits {

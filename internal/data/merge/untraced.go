@@ -91,10 +91,11 @@ func (s *step) mayBeReached(l *table.Layout) (bool, error) {
 
 // giveUpOn has the step start afresh, and leave a table's rows unmatched.
 func (s *step) giveUpOn(p *tablePlan) error {
-	if p.Sides[Base] == nil || slices.Contains(s.unmatched, p.Sides[Base].ID) {
+	l := cmp.Or(p.Sides[Base], p.Sides[Ours])
+	if l == nil || slices.Contains(s.unmatched, l.ID) {
 		return fmt.Errorf("the rows of %s are too tangled to merge, even as a whole table", p.Layout.Name)
 	}
-	s.unmatched = append(s.unmatched, p.Sides[Base].ID)
+	s.unmatched = append(s.unmatched, l.ID)
 	return errUnmatched
 }
 

@@ -88,8 +88,7 @@ func keyIn(to *table.Converter, row *table.Row) ([]byte, error) {
 	case to == nil || to.SameKeys():
 		return row.Key(), nil
 	}
-	back := table.NewConverter(to.To, to.From)
-	back.Lenient = true
+	back := table.NewLenientConverter(to.To, to.From)
 	key, _, err := back.Row(row.Key(), to.To.AppendCells(nil, row.AppendValues(nil)))
 	if errors.Is(err, table.ErrRekey) {
 		return nil, nil

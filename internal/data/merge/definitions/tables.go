@@ -1,6 +1,7 @@
 package definitions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,7 @@ func (m *merger) planTable(ctx context.Context, p *Table) (kept bool, err error)
 // planSharedTable is for a table that both sides have.
 func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 	base := p.Sides[Base]
-	if base != nil && (m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, base.ID)) {
+	if base != nil && m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, cmp.Or(base, p.Sides[Ours]).ID) {
 		return m.planWholeTable(ctx, p)
 	}
 	mergeable, err := m.planColumns(ctx, p)
