@@ -49,7 +49,8 @@ func TestMapKeepsOrderAndStopsAtTheFirstError(t *testing.T) {
 		var got []int
 		var failure error
 		for i, err := range async.Map(inputs, func(i int) bool { return i%30 == 29 }, work) {
-			if failure = err; err == nil {
+			failure = err
+			if err == nil {
 				got = append(got, i)
 			}
 			if i == c.stop {

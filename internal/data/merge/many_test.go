@@ -43,3 +43,18 @@ func newMillionRows(b *testing.B, ours, theirs string) *lab {
 	l.fork("theirs", "main").exec("UPDATE t SET " + theirs).commit()
 	return l
 }
+
+// A merge works on other cores only beyond a few thousand rows, and so does resolve.
+func TestManyRowsMergeAsFewDo(t *testing.T) {
+	l := newLab(t).exec(`CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, n COUNTER);
+		WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 40000) INSERT INTO t SELECT i, 0, 0, 3 FROM s`).commit()
+	l.fork("ours", "main").exec("UPDATE t SET a = id, n = n + 1; DELETE FROM t WHERE id = 39000; UPDATE t SET n = 0 WHERE id = 38000").commit()
+	l.fork("theirs", "main").exec("UPDATE t SET n = 0 WHERE id = 38000").commit()
+	l.exec("UPDATE t SET b = id, n = n + 3; UPDATE t SET a = -id WHERE id % 2 = 1").commit()
+	l.fork("curator", "ours").merge("theirs")
+	l.want("SELECT kind, column_name, count(*) FROM trail_conflicts GROUP BY 1, 2", "cell,a,20000 / cell,n,1 / delete,-,1")
+	l.resolve(merge.Theirs)
+	l.commit()
+	l.want("SELECT n, count(*) FROM t WHERE b = id AND a = iif(id % 2 = 1, -id, id) GROUP BY n", "3,1 / 7,39998")
+	l.want("SELECT count(*) FROM trail_resolutions WHERE column_name = 'a' AND result = -(row_key ->> 0) AND ours = -result", "20000")
+}

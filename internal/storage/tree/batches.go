@@ -39,7 +39,8 @@ func batches(changes Changes) iter.Seq2[[]Change, error] {
 		size := firstBatch
 		var failure error
 		for c, err := range changes {
-			if failure = err; err != nil {
+			if err != nil {
+				failure = err
 				break
 			}
 			batch = append(batch, Change{keep(c.Key), keep(c.Old), keep(c.New)})

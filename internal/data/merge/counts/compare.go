@@ -106,7 +106,8 @@ func Sum(values [3]value.Value) (_ value.Value, fits bool) {
 	if !allNumbers(values) {
 		return value.Value{}, false
 	}
-	ours, theirs, base := values[record.Ours].Int(), values[record.Theirs].Int(), values[record.Base].Int()
+	ours, theirs := values[record.Ours].Int(), values[record.Theirs].Int()
+	base := values[record.Base].Int()
 	sum, carry := bits.Add64(uint64(ours), uint64(theirs), 0)
 	sum, borrow := bits.Sub64(sum, uint64(base), 0)
 	high := ours>>63 + theirs>>63 - base>>63 + int64(carry) - int64(borrow) // the upper half of 128 bits
