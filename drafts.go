@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"regexp"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/base/disk"
 )
@@ -15,7 +15,9 @@ import (
 // bytes under a name of lower-case letters, digits and hyphens. They stay on this copy, and are never committed or synced.
 type Drafts struct{ dir string }
 
-var draftName = regexp.MustCompile(`^[a-z0-9-]{1,80}$`)
+func isDraftName(name string) bool {
+	return name != "" && len(name) <= 80 && strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
+}
 
 // Drafts returns those of this copy.
 func (db *DB) Drafts() Drafts { return Drafts{filepath.Join(db.Dir(), Folder, "drafts")} }
@@ -26,7 +28,7 @@ func (d Drafts) Names() ([]string, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !draftName.MatchString(name) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return !isDraftName(name) }), err
 }
 
 // Read returns one draft. The error wraps fs.ErrNotExist if there is none of that name.
@@ -66,7 +68,7 @@ func (d Drafts) Forget(name string) error {
 }
 
 func (d Drafts) path(name string) (string, error) {
-	if !draftName.MatchString(name) {
+	if !isDraftName(name) {
 		return "", fmt.Errorf("%q can't be the name of a draft", name)
 	}
 	return filepath.Join(d.dir, name), nil
