@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// witnesses is what "simulate rules" printed last. Each rule's seed or test there is tried before any search, so
+// witnesses has the start of each line that "simulate rules" printed last. Each rule's seed or test there is tried before any search, so
 // a line that is out of date costs only time.
 //
 //go:embed witnesses.txt
