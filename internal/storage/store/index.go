@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"hash/crc32"
+	"slices"
+	"sort"
 
 	"tabletrail/internal/storage/chunk"
 )
@@ -84,33 +86,51 @@ func (p *pack) search(h chunk.Hash) (int, extent, bool) {
 	return 0, extent{}, false
 }
 
-// interpolate is search without a directory. Hashes are spread evenly, so it guesses by proportion, which takes a few
-// steps and touches two or three pages at any size. It turns to halving if that goes on too long.
+// entriesPerGuess is how many entries around a guess are read at once. In a pack of a million, the first guess is out by
+// some hundreds, and the second by about twenty.
+const entriesPerGuess = 64
+
+// interpolate is search without a directory. Hashes are spread evenly, so it guesses by proportion, which takes two or
+// three steps at any size. It turns to halving if that goes on too long.
 func (p *pack) interpolate(h chunk.Hash) (int, extent, bool) {
-	want := order.Uint64(h[:])
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	want := float64(order.Uint64(h[:]))
 	lo, hi := 0, p.count()
 	below := 0.0
 	above := float64(1 << 64)
 	for step := 0; lo < hi; step++ {
-		i := (lo + hi) / 2
+		guess := (lo + hi) / 2
 		if step < 8 && above > below {
-			share := min(max((float64(want)-below)/(above-below), 0), 1)
-			i = min(lo+int(share*float64(hi-lo)), hi-1)
+			guess = lo + int(min(max((want-below)/(above-below), 0), 1)*float64(hi-lo))
 		}
-		e := p.entry(i)
-		have := float64(order.Uint64(e.hash[:]))
-		switch bytes.Compare(e.hash[:], h[:]) {
-		case 0:
-			return i, e.extent, true
-		case -1:
-			lo = i + 1
-			below = have
+		from := max(lo, min(guess-entriesPerGuess/2, hi-entriesPerGuess))
+		n := min(entriesPerGuess, hi-from)
+		near := p.entriesAt(from, n, buf)
+		i, found := sort.Find(n, func(i int) int { return bytes.Compare(h[:], near[i*entrySize:][:chunk.HashSize]) })
+		switch {
+		case found:
+			return from + i, parseEntry(near[i*entrySize:]).extent, true
+		case i == n:
+			lo = from + n
+			below = float64(order.Uint64(near[(n-1)*entrySize:]))
+		case i == 0:
+			hi = from
+			above = float64(order.Uint64(near))
 		default:
-			hi = i
-			above = have
+			return 0, extent{}, false
 		}
 	}
 	return 0, extent{}, false
+}
+
+// entriesAt returns the bytes of n entries, and may use buf for them.
+func (p *pack) entriesAt(first, n int, buf *[]byte) []byte {
+	if !p.frugal.Load() {
+		return p.index[first*entrySize:][:n*entrySize]
+	}
+	*buf = slices.Grow((*buf)[:0], n*entrySize)
+	return p.readIndex((*buf)[:n*entrySize], first*entrySize)
 }
 
 // SpareMemory has the store read its packs' indexes, however small they are. Call it before first use.
