@@ -110,7 +110,10 @@ func (r *Route) reach(l *table.Layout, keys [][]byte) (reached [][]byte, err err
 func (m *merger) findRevivers() (bool, error) {
 	wentBack := false
 	for _, side := range [...]Side{Theirs, Ours} {
-		commits, err := m.Commits(side, history.Reviving())
+		commits, err := m.Commits(side, history.Deciding().Or(history.Tagged(history.TagWentBack, history.TagCommitActs)))
+		if err == nil && !slices.ContainsFunc(commits, mayRevive) { // a year has thousands of splits, and one commit is enough
+			commits, err = m.Commits(side, history.Reviving())
+		}
 		if err != nil || !slices.ContainsFunc(commits, mayRevive) && (side == Ours || !m.Undoes) {
 			return false, err
 		}
