@@ -20,6 +20,12 @@ func DerivedUUID(from []byte) value.Value {
 	return id
 }
 
+// IsDerivedUUID reports whether a value is of the version that DerivedUUID makes, and uuid() doesn't.
+func IsDerivedUUID(v value.Value) bool {
+	id, err := value.Type{Kind: value.KindUUID}.Coerce(v)
+	return err == nil && !id.IsNull() && id.AppendText(nil)[len("00000000-0000-")] == '8'
+}
+
 // BackfillUUID returns what ADD COLUMN gives the row with a key if the default is uuid().
 func (c *Column) BackfillUUID(key []byte) value.Value {
 	return DerivedUUID(append([]byte(c.ID), key...))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
@@ -372,9 +373,15 @@ func (r *row) findChanges() {
 	for _, side := range bothSides {
 		r.changed[side] = make([]bool, len(r.table.Columns))
 		for i, v := range r.sides[side].values {
-			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v) && !slices.Contains(r.table.Lacked[side], i)
+			r.changed[side][i] = !r.has(Base) || !r.value(Base, i, as(side)).Equal(v) && !r.table.wasFilledIn(side, i, v)
 		}
 	}
+}
+
+// wasFilledIn reports whether a side's value is nobody's edit, but the late default of a new column. A derived UUID may
+// have been drawn from a key that the row had before the base.
+func (t *tracker) wasFilledIn(side Side, column int, v value.Value) bool {
+	return slices.Contains(t.Lacked[side], column) || slices.Contains(t.Lacked[side.Other()], column) && table.IsDerivedUUID(v)
 }
 
 // touched reports whether a side did anything to a row of the base. A hidden key is no part of a row.

@@ -174,6 +174,9 @@ func (c *Conflict) In(catalog *rowops.Converters) (*Conflict, bool) {
 		return c, true
 	}
 	to := catalog.From(c.Table)
+	if to == nil && c.Kind == Tangle {
+		return c.underAnotherTable(catalog)
+	}
 	if to == nil || to.To == c.Table && c.Kind != Tangle {
 		return c, to != nil
 	}

@@ -98,6 +98,23 @@ func (c *Conflict) HasTwoRows() bool {
 // Changed reports whether a side has the row otherwise than the base.
 func (m Member) Changed(side Side) bool { return !m.Sides[side].Equal(m.Sides[Base]) }
 
+// underAnotherTable is In for a tangle whose table is gone. It stands as long as it has rows in any other.
+func (c *Conflict) underAnotherTable(catalog *rowops.Converters) (*Conflict, bool) {
+	members, err := membersIn(catalog, c.Members)
+	if err != nil || len(members) == 0 {
+		return c, false
+	}
+	rest := *c
+	rest.Members = members
+	rest.Table = members[0].Table
+	for _, row := range members[0].Sides {
+		if row.Key != nil {
+			rest.Key = row.Key
+		}
+	}
+	return &rest, true
+}
+
 // membersIn returns members in the terms of another catalog, without those whose tables are gone.
 func membersIn(catalog *rowops.Converters, members []Member) (converted []Member, err error) {
 	for _, m := range members {
