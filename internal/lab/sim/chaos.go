@@ -326,6 +326,9 @@ func (c *chaos) syncTwice(l *Laptop, r *rand.Rand) {
 func (c *chaos) copyFolder(l *Laptop, r *rand.Rand) {
 	name := fmt.Sprintf("%s%04x", l.Name, r.Uint32()>>16)
 	c.meanwhile(r, func(r *rand.Rand) {
+		if c.isOutOfInvitations() {
+			return
+		}
 		if r.IntN(4) > 0 {
 			c.employ(l.Copy(name), 1)
 			return

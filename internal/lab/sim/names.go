@@ -53,6 +53,13 @@ func withMembers(ctx context.Context, data table.Snapshot) table.Snapshot {
 	return must.Get(rules.Set(ctx, data, rules.Names, rules.Proved))
 }
 
+// isOutOfInvitations reports whether those that are left are needed for the end of the run.
+func (w *World) isOutOfInvitations() (out bool) {
+	const kept = 8
+	w.locked(func() { out = w.Proved && len(w.laptops) >= invited-kept })
+	return out
+}
+
 func (l *Laptop) signer() members.Signer {
 	if !l.world.Proved {
 		return members.Signer{}
