@@ -28,6 +28,12 @@ func (c *Commit) Rows() table.Counts {
 	return table.Counts{Added: r.Int(), Changed: r.Int(), Deleted: r.Int()}
 }
 
+// MayAddOrDelete reports whether a commit may itself have added, deleted or moved a row. A merge counts only by its moves.
+func (c *Commit) MayAddOrDelete() bool {
+	rows := c.Rows()
+	return rows.Added > 0 || rows.Deleted > 0 || c.format1 || !c.Fields.Moves().IsZero()
+}
+
 // noteRows records what Rows is to return, unless it would do so anyway.
 func (c *Commit) noteRows(n table.Counts) {
 	if len(c.Parents) > 1 || c.Rows() == n {

@@ -36,6 +36,8 @@ type rowMerger struct {
 	// contested are the keys that both sides changed, and removals is set once a side has no row under one of them.
 	contested [][]byte
 	removals  bool
+	// kept has room for the next of those keys.
+	kept []byte
 	// deletes is set once they turn out to have removed a row that ours left alone.
 	deletes bool
 	// counts merges the cells that both sides changed.
@@ -152,7 +154,7 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change, ours []byte) error
 		return r.write(c.Key, ours, c.New)
 	}
 	r.plan.contested = true
-	r.contested = append(r.contested, bytes.Clone(c.Key))
+	r.contested = append(r.contested, r.keep(c.Key))
 	if ours == nil || now == nil {
 		r.removals = true
 		return nil
@@ -165,6 +167,16 @@ func (r *rowMerger) merge(ctx context.Context, c tree.Change, ours []byte) error
 	}
 	r.built = r.rows.AppendCells(r.built[:0], r.values)
 	return r.write(c.Key, ours, r.built)
+}
+
+// keep returns a copy of a key. Many share one allocation.
+func (r *rowMerger) keep(key []byte) []byte {
+	const most = 64 << 10
+	if len(key) > cap(r.kept)-len(r.kept) {
+		r.kept = make([]byte, 0, len(key)+min(2*cap(r.kept), most))
+	}
+	r.kept = append(r.kept, key...)
+	return slices.Clip(r.kept[len(r.kept)-len(key):])
 }
 
 // mergeValues merges r.ourRow with their change from was to now, and leaves the outcome in r.values.

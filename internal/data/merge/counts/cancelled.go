@@ -66,6 +66,12 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 		return err
 	}
 	theirs := s.sides[record.Theirs]
+	// Ours may be months of commits, so it is asked first only where theirs has much to go through.
+	if history.Weigh(theirs.Commits) > history.Bulk {
+		if err := s.readSide(record.Ours); err != nil || len(s.book.columns) == 0 {
+			return err
+		}
+	}
 	changed := map[countColumn][]string{}
 	for _, t := range changes.Tables {
 		err := eachChangedCount(t, func(at place, was, now value.Value) error {

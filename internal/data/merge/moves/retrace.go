@@ -100,6 +100,9 @@ func (r *retracer) changes(ctx context.Context, route *Route, commits []*history
 // insertedKeys returns the keys under which some commits inserted a row, and which a row left, came to or changed under.
 func (r *retracer) insertedKeys(ctx context.Context, commits []*history.Commit) (map[string]bool, error) {
 	inserted := map[string]bool{}
+	if !slices.ContainsFunc(commits, (*history.Commit).MayAddOrDelete) { // and so no decision has brought a row back either
+		return inserted, nil
+	}
 	if r.trail == nil && (r.was.Root() == r.now.Rows.Root() || r.was.Root().IsZero() || r.now.Rows.Root().IsZero()) {
 		return inserted, nil
 	}
@@ -128,7 +131,8 @@ func (r *retracer) insertedKeys(ctx context.Context, commits []*history.Commit) 
 func insertsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) tree.Changes {
 	return rowops.Lazily(func() (tree.Changes, error) {
 		to, err := converterFrom(g, c, l)
-		if to == nil || len(c.Parents) > 1 && c.Resolutions.IsZero() || c.Holding() != nil {
+		mayInsert := len(c.Parents) == 1 && c.MayAddOrDelete() || !c.Resolutions.IsZero()
+		if to == nil || !mayInsert || c.Holding() != nil {
 			return nil, err
 		}
 		moves, err := respelled(g.Env, c.Fields.Moves(), to)
