@@ -22,8 +22,10 @@ const (
 	mostBuildCores = 3
 	// leastAhead is the least time that building ahead must be able to save.
 	leastAhead = 400 * time.Millisecond
-	// leastUnbuilt is the least download that is built at its end, while the laptop fetches or waits for the little that is left.
+	// A download is built at its end, while the laptop fetches or waits for the rest, if it has leastUnbuilt bytes and
+	// is restShare times as large as that rest.
 	leastUnbuilt = 256 << 10
+	restShare    = 8
 )
 
 // pace follows the bytes of one catch-up's downloads: those that have arrived, and those that the mirror has passed.
@@ -72,11 +74,11 @@ func (b *builder) consider(p *pace, refs history.Refs, bytes int64) {
 	}
 }
 
-// finish builds the rest of a download that has ended, unless that is little.
-func (b *builder) finish(refs history.Refs) {
+// finish builds what a download has brought, if few more bytes are to come. One more pass then costs little.
+func (b *builder) finish(refs history.Refs, toCome func() int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.build != nil && b.unbuilt >= leastUnbuilt {
+	if b.build != nil && b.unbuilt >= max(leastUnbuilt, restShare*toCome()) {
 		b.start(refs, func() {})
 	}
 }
@@ -123,6 +125,24 @@ func (b *builder) join() {
 	latest := b.latest
 	b.mu.Unlock()
 	latest.Join()
+}
+
+// bytesToCome returns the size of the work that the laptop knows to be in the queue, or to follow in the log.
+func (client *Client) bytesToCome() (size int64) {
+	m := client.Mirror
+	for _, e := range m.Queue {
+		size += e.File.Size
+	}
+	for _, rec := range client.Current().Tail {
+		if rec.Generation <= m.Fetched.Generation {
+			continue
+		}
+		size += rec.PackBytes()
+		for _, e := range rec.Entries {
+			size += e.File.Size
+		}
+	}
+	return size
 }
 
 // BuildAhead has catch-ups build some of a branch while they download the rest, until stop is called.

@@ -77,7 +77,7 @@ func (client *Client) takeSteps(ctx context.Context, steps []step, began time.Ti
 		}
 		client.builder.consider(f.pace, client.Mirror.Refs, f.pace.entered-entered)
 	}
-	client.builder.finish(client.Mirror.Refs)
+	client.builder.finish(client.Mirror.Refs, client.bytesToCome)
 	return nil
 }
 
