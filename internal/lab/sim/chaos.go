@@ -426,10 +426,19 @@ func (c *chaos) agree(branch string, team []*Laptop) {
 		c.Check(curator.review(func(string) bool { return true }, false))
 		c.calmSync(curator)
 	}
-	for _, l := range team {
-		if l.Head() != c.Refs()[branch] {
+	catchUp := func() {
+		for _, l := range team {
+			if l.Head() != c.Refs()[branch] {
+				c.calmSync(l)
+			}
+		}
+	}
+	catchUp()
+	if c.Proved { // a laptop hears that its joining was turned down, joins again, and the others fetch that
+		for _, l := range team {
 			c.calmSync(l)
 		}
+		catchUp()
 	}
 	refs := c.Refs()
 	for _, l := range team {
