@@ -73,6 +73,36 @@ With all parts, the simulation at first failed in 73 of 1,600 seeds, and most ha
 
 Needless conflict rows were the long tail. Each kind was either mended in the program or given to "may".
 
+## The audit
+
+A second reader, who wrote neither the ledger nor the product, went through each case that had been given to "may".
+None of them lets a wrong value pass, since the ledger fixes the value whether or not anybody is asked. They can only hide a needless conflict row.
+
+| loosening | verdict |
+| --- | --- |
+| An unknown base; a hold that a merge by hand brings; work that went on with a held row | Right. The design asks for a conflict row wherever the base is a guess, and before `main` loses anything. |
+| A rejection that meets part of its work; an acceptance that meets a decision in its table | Wider than the design needs, but on nothing that it says must not clash. |
+| A decision gives way to its twin, from which someone has gone on | Right. Two decisions that agree count once, so the later change has seen both. |
+| A sync waits whole if a rule holds a table that it decided about | Right. A decided row is never put back. |
+| A clone is not blamed for time in which the check kept its link down | Right. Its limit for the rest is unchanged. |
+| Curators gave all of a source's answers in two statements | **Not right.** It eased the workload after the program had missed a limit. Each row has its own statement again. |
+
+Nothing had measured "may", so it could have grown unseen. Each run now prints it, and fails above a quarter of all merged cells. Of the first 35 long storms, those that passed had 0.3% to 7.3%.
+
+Two rules were replaced, and both changes were read by a third:
+
+- The ledger never let a rule hold an answer of somebody who is no curator. In a locked table the program does, rightly, since a decision is a write. That was seed 2220 of the simulation. Such an answer may now wait, and it may not remove a write there unless a curator has seen it.
+- `verify --remote` had to pass after a restored host was refilled. It now reports photos that no laptop has, which it used to overlook. So it may report those, and nothing else.
+
+The check had never played proved names or a throttling host, and never looked at news. Its first runs with names proved found these:
+
+- A lander that was no member split others' work, and every laptop then called that work forged.
+- A member who worked only on a second branch was shut out after her first sync.
+- A restored host could not be refilled, since what `main` had was held for its names.
+- A revoked lander's commits on an honest review branch got all of that branch held.
+
+Putting the old workload back found a wrong value in 5 of those 35 storms. In a review of many, a row could ask again while its first answer stayed stored, and that one won in the end.
+
 ## What is left
 
 Each statement that answers a conflict row merges all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.

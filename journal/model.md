@@ -62,6 +62,48 @@ None of these blunted it. Before the last several of them, 740 of those seeds fa
 
 It was also too lax in one place. `review --accept` was no event at all, and `theirs` to a rule excused any loss. Both now count as decisions that may overrule nobody's edit.
 
+## The audit
+
+The model's author had excused a dozen things after stories failed, and nobody had reviewed that. A second reader, who has changed neither the merge nor the model before, went through each against the design.
+
+Ten excuses could be switched off one at a time. Each was, and the 353 stories that had once failed were played without it. Then 12,000 fresh stories were played without any of the ten. Only three failed, each through a rule that was new at that time.
+
+| excuse | stories that need it | verdict |
+| --- | --- | --- |
+| A row comes back with a value in a dropped column. | 2 | Right, but it held for any row that anyone had ever removed. Now the answer must bring that row back, or show that value. |
+| A NULL need not come back with its row, or with its column. | 2 | Right, but it counted deletions that the laptop had never seen. Now it doesn't. |
+| A column's name need not come back with its table. | 4 | The same. |
+| A decision that keeps a column doesn't keep rows. | 1 | The same. |
+| A merge may settle a draw either way. | 1 | Right: only the end counts. |
+| An edit may overtake a decision that had not seen it. | 1 | Right: the design protects a decision only from other decisions. |
+| A held value may land after `ours`. | 0 | Right: one review at a time gives that. |
+| A joined row may keep the other's key or parent. | 0 | Harmless, since the loss of the new key still fails. |
+| No story changes a key that children refer to. | 0 | Harmless. The product refuses that, unless the children's table was dropped. |
+
+The large holes were not among those. They had been there from the start, or had come as ways to read an answer:
+
+| hole | now |
+| --- | --- |
+| An answer to any `schema` or `rule` conflict excused a change to any row of any table. With wider clashes, that would have emptied the check. | It excuses its own table or column. |
+| An answer about a row excused any cell of its parents, children and their relatives. In most stories that is the whole survey. | Relatives may only come, go, or get another key or parent. |
+| `base` excused anything. | It must give the values that the conflict row showed. |
+| In a review of many, a bulk answer excused whatever any branch had, and every label. | It is rehearsed in a copy, and excuses only the conflict rows that it meets. |
+| One listed definition, or one listed relative, hid any row that `trail_held` lacked. | Each row must be listed. |
+| An emptied cell was no fact, so a merge could silently prefer a value to it. | That is the failure `picked`. |
+| Keys, types and `NOT NULL` were no facts, and nobody looked at what `restore` or `undo` gave. | All are checked. |
+| Nothing counted clashes or refusals. | A sweep has [limits](../docs/merge-model.md#how-much-it-checks) on both. |
+
+The excuse for labels had hidden a wrong answer: `resolve --theirs` removed a row that no conflict row had shown.
+
+The stricter model then failed some right results, and was mended for these:
+
+- A child need not be listed if only its parent's key waits.
+- A sync that carries earlier work home makes several holds, and each answers for its own work.
+- A decision that an edit has overtaken has no say against a later one.
+- Work that waits whole on one branch is not hidden from a laptop that has merged it from another.
+- An emptying that was reverted, or that the writer had seen, is no side that was dropped.
+- A merge is repeated on a branch of the same name, since a merge into `main` also guards what `main` has.
+
 ## The sweeps
 
 Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 32 to 48 cores of virtual machines, in three to eight minutes.
