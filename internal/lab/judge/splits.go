@@ -32,7 +32,8 @@ func (g *Graph) wasSplit(commit string) bool {
 func (j *judge) heldRowsWait() {
 	for _, s := range j.ledger.Splits() {
 		j.want(j.HoldsRows, "%.12s splits work that must land whole", s.First)
-		j.want(j.has(j.Final[Main], s.First), "%.12s splits work, and is not on the survey's main", s.First)
+		isOnMain := j.has(j.Final[Main], s.First) || j.Restored != nil && j.has(j.Restored.Main, s.First) // a backup's queue lands anew
+		j.want(isOnMain, "%.12s splits work, and is not on the survey's main", s.First)
 	}
 	j.keepsHeldRows(j.Final, "the final clone")
 	for _, read := range j.reads {
