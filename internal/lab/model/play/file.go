@@ -185,6 +185,13 @@ func (l *laptop) news(f *file, got tables) (past model.Events, says map[model.Fa
 			says[fact] = truth
 		}
 	}
+	if !slices.ContainsFunc(f.imports, func(earlier imported) bool { return earlier.who == l.who }) {
+		// To this laptop, what is as it was exported looks like a copy that nobody has edited.
+		maps.DeleteFunc(says, func(fact model.Fact, truth bool) bool {
+			_, edited := f.edited[fact]
+			return edited && l.model.Has(f.began.Version, fact) == truth && l.model.Has(got.Version, fact) != truth
+		})
+	}
 	for _, earlier := range f.imports {
 		if earlier.who != l.who && earlier.event&seen == 0 {
 			continue
