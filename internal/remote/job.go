@@ -35,12 +35,24 @@ func (client *Client) GiveJob(v *View, next *format.Manifest, rec *format.Record
 	}
 }
 
-// DoJob joins the stretch that a lander has given this laptop, and then the holes that others have left before it.
-func (client *Client) DoJob(ctx context.Context, job Stretch) error {
+// DoJob joins the stretch that a lander has given this laptop, and then the holes that others have left before it. If
+// that would take much of the link, it first waits until idle is closed.
+func (client *Client) DoJob(ctx context.Context, job Stretch, idle <-chan struct{}) error {
 	if client.RoundTrip() > slowestJoiner {
 		return nil
 	}
 	job.First = max(job.First, job.Last-min(job.Last, longestClaim)+1)
+	records, err := client.RecordsBetween(ctx, client.Current(), job.First, job.Last)
+	if err != nil {
+		return err
+	}
+	if hasLargePacks(records) {
+		select {
+		case <-idle:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 	if err := client.Join(ctx, []Stretch{job}); err != nil {
 		return err
 	}
@@ -49,6 +61,16 @@ func (client *Client) DoJob(ctx context.Context, job Stretch) error {
 		return err
 	}
 	return client.Join(ctx, holes)
+}
+
+// hasLargePacks reports whether the packs of some records are so large that their bytes count, and not their requests.
+// Nobody then waits for them to be joined.
+func hasLargePacks(records []*format.Record) bool {
+	var size int64
+	for _, rec := range records {
+		size += rec.PackBytes()
+	}
+	return size > int64(1+len(format.PacksOf(records)))*2*requestBytes
 }
 
 // holesBefore returns the stretches, shortly before a generation, that should have a joined file by now and have none.

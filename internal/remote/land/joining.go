@@ -18,13 +18,14 @@ func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 	s.jobs.Go(func() {
 		ctx, cancel := context.WithTimeout(bucket.Aside(ctx), longestJob)
 		defer cancel()
-		err := s.client.DoJob(ctx, job)
+		err := s.client.DoJob(ctx, job, s.idle)
 		s.client.Options.Trace("joined its job of records %d to %d: %v", job.First, job.Last, err)
 	})
 }
 
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
 func (s *syncer) join(ctx context.Context) {
+	s.becomeIdle()
 	own := slices.Concat(s.given, s.claimed)
 	if len(own) == 0 || s.stage != upToDate {
 		return

@@ -72,6 +72,9 @@ type syncer struct {
 	claimed, given []remote.Stretch
 	// jobs does what was given, beside the sync.
 	jobs sync.WaitGroup
+	// idle is closed, by becomeIdle, once the sync needs the link no more for itself.
+	idle       chan struct{}
+	becomeIdle func()
 
 	// mu guards what follows, and is held while the options' functions are called.
 	mu     sync.Mutex
@@ -95,7 +98,10 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	s.report.Commit = w.Head.Hash
 	stopBuilding := client.BuildAhead(ctx, s.branch)
 	defer stopBuilding()
+	s.idle = make(chan struct{})
+	s.becomeIdle = sync.OnceFunc(func() { close(s.idle) })
 	defer s.jobs.Wait()
+	defer s.becomeIdle()
 	err = s.run(ctx)
 	if errors.Is(err, errSetAside) || errors.Is(err, errBranchGone) {
 		err = s.run(ctx)
