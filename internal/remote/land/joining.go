@@ -26,8 +26,7 @@ func (s *syncer) startJob(ctx context.Context, job remote.Stretch) {
 // join ends the joining that the laptop has taken on, once it is up to date. If that fails, a later joiner makes up for it.
 func (s *syncer) join(ctx context.Context) {
 	s.becomeIdle()
-	own := slices.Concat(s.given, s.claimed)
-	if len(own) == 0 || s.stage != upToDate {
+	if !s.mayJoin() {
 		return
 	}
 	if s.options.Joining != nil {
@@ -38,10 +37,12 @@ func (s *syncer) join(ctx context.Context) {
 	if len(s.claimed) > 0 {
 		err = s.client.Join(ctx, s.claimed)
 	}
-	if err == nil && !s.options.Hurried {
+	if own := slices.Concat(s.given, s.claimed); err == nil && !s.options.Hurried {
 		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
 	}
 	if err != nil {
 		s.client.Options.Trace("joining: %v", err)
 	}
 }
+
+func (s *syncer) mayJoin() bool { return len(s.given)+len(s.claimed) > 0 && s.stage == upToDate }
