@@ -35,11 +35,13 @@ type Open struct {
 	conflicts *record.Ledger
 	// log holds the resolutions, and answers those that are carried out again whenever the turns are played.
 	log, answers *tree.Editor
-	// waiting holds the conflicts whose answers Finish has yet to carry out.
-	waiting []*record.Conflict
 	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
 	putOff    []settlement
 	mayPutOff bool
+	// waiting holds the answers that Finish has yet to carry out.
+	waiting []fit
+	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.
+	merger *merge.Merger
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.
 	compared comparison
 

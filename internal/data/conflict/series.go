@@ -60,11 +60,8 @@ type playedTurn struct {
 	unanswered questions
 }
 
-func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mode Mode, inTurn bool) (*series, error) {
-	m, err := merge.Start(ctx, g, ours)
-	if err != nil {
-		return nil, err
-	}
+// newSeries returns a series without turns, given a merger that has just started from ours.
+func newSeries(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mode, inTurn bool) *series {
 	return &series{
 		graph:     g,
 		ours:      ours,
@@ -74,7 +71,7 @@ func startSeries(ctx context.Context, g *history.Graph, ours *history.Commit, mo
 		conflicts: record.NewLedger(g.Env),
 		log:       rowops.EmptyTree(g.Env).Edit(),
 		effects:   newEffects(),
-	}, nil
+	}
 }
 
 // play takes one source's turn. number is its position among the sources, for which its answers were stored.
@@ -147,13 +144,24 @@ func (t *turn) merge(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := t.footprint.addConflicts(found); err != nil {
+	if err := t.completeFootprint(ctx, found); err != nil {
 		return err
 	}
 	if !b.admits(t.footprint) {
 		return errAgain
 	}
 	return t.doubtVoidAnswers(found)
+}
+
+// completeFootprint adds the rows that only the merge itself shows.
+func (t *turn) completeFootprint(ctx context.Context, found *record.Ledger) error {
+	if !t.footprint.simple && !t.footprint.wide { // a base that was joined or marked may differ in any row
+		changes, err := t.Changes(ctx, t.series.graph)
+		if err := cmp.Or(err, t.footprint.addChanges(t.series.batch.tables.Catalog(), changes)); err != nil {
+			return err
+		}
+	}
+	return t.footprint.addConflicts(found)
 }
 
 // openDrops returns the open conflicts over what ours has dropped, and the tables have only meanwhile. A source that
@@ -275,6 +283,7 @@ func (s *series) open(ctx context.Context, merged merge.Result) (*Open, error) {
 		o.Main = s.main.Hash
 	}
 	o.InTurn = true
+	o.merger = s.batch.merger
 	o.Played = o.Opened
 	o.PlayedMoves = o.OpenedMoves
 	o.conflicts = merged.Conflicts

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -23,7 +24,8 @@ func idOf(l *table.Layout, key []byte) rowID {
 	return rowID(sum[:])
 }
 
-// A footprint is the rows that a turn is about: those that its commits write or decide, and those of its conflicts.
+// A footprint is the rows that a turn is about: those that its commits write or decide, those that differ from its
+// base, and those of its conflicts.
 type footprint struct {
 	rows []rowID
 	// wide says that it may be about any row.
@@ -72,6 +74,10 @@ func (f *footprint) addEdits(ctx context.Context, g *history.Graph, catalog *tab
 		return err
 	}
 	delta, err := g.Delta(ctx, parent, c)
+	return cmp.Or(err, f.addChanges(catalog, delta))
+}
+
+func (f *footprint) addChanges(catalog *table.Catalog, delta table.Delta) error {
 	for _, t := range delta.Tables {
 		if now := history.RefTo(t.Layout()).In(catalog); now == nil || now.KeySpace() != t.Layout().KeySpace() {
 			*f = wideFootprint
@@ -83,7 +89,7 @@ func (f *footprint) addEdits(ctx context.Context, g *history.Graph, catalog *tab
 			f.add(t.Layout(), change.Key)
 		}
 	}
-	return err
+	return nil
 }
 
 func (f *footprint) addDecisions(g *history.Graph, c *history.Commit) error {
@@ -130,19 +136,14 @@ func saveFootprints(ctx context.Context, env *table.Env, turns []playedTurn) (ch
 	return flushed.Root(), err
 }
 
-// turnsAbout returns, in order, the turns that have some conflicts or may be about their rows.
-func (o *Open) turnsAbout(conflicts []*record.Conflict) (turns []int, err error) {
-	rows := []rowID{{}}
-	for _, c := range conflicts {
-		rows = append(rows, idOf(c.Table, c.Key))
-		turns = append(turns, c.Source)
-	}
+// turnsAbout returns the turn of a conflict, and those that may be about its row. Some may be there twice.
+func (o *Open) turnsAbout(c *record.Conflict) ([]int, error) {
+	turns := []int{c.Source}
 	cursor := o.graph.Env.Trees.Open(o.Footprints).Cursor()
-	for _, row := range rows {
+	for _, row := range [...]rowID{{}, idOf(c.Table, c.Key)} {
 		for ok := cursor.Seek(row[:]); ok && bytes.HasPrefix(cursor.Key(), row[:]); ok = cursor.Next() {
 			turns = append(turns, int(binary.BigEndian.Uint32(cursor.Key()[len(row):])))
 		}
 	}
-	slices.Sort(turns)
-	return slices.Compact(turns), cursor.Err()
+	return turns, cursor.Err()
 }

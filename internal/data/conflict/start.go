@@ -37,10 +37,11 @@ func Merge(ctx context.Context, g *history.Graph, ours *history.Commit, sources 
 
 // MergeBeside is Merge for another branch than main, whose head is given unless it is nil. A review judges names by that.
 func MergeBeside(ctx context.Context, g *history.Graph, main, ours *history.Commit, sources []Source, mode Mode) (Result, error) {
-	s, err := startSeries(ctx, g, ours, mode, len(sources) > 1)
+	m, err := merge.Start(ctx, g, ours)
 	if err != nil {
 		return Result{}, err
 	}
+	s := newSeries(g, m, ours, mode, len(sources) > 1)
 	s.main = main
 	for _, src := range sources {
 		if err := s.play(ctx, len(s.turns), src, nil); err != nil {

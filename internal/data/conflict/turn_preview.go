@@ -11,28 +11,34 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// An answer about one row seldom concerns more than a few turns. So while other conflict rows remain, only the turns that
-// are about that row are played again, and what they make of it is copied to the tables. That is just a preview. Nothing
-// is committed before all turns have been played, and an answer to a row which the preview showed wrongly is asked for again.
+// An answer about one row seldom concerns other turns. So while conflict rows remain, it is written straight to the tables
+// if no later turn is about that row. Otherwise only the turns that are about it are played again, and the row is copied.
+//
+// That is just a preview. Nothing is committed before all turns have been played, and an answer to a row which the preview
+// showed wrongly is then asked for again.
 
 // errNoPreview means that some answers may reach further than a preview does.
 var errNoPreview = errors.New("all turns must be played")
 
 // previewed returns a copy of the merge in which the rows of some conflicts are as their answers leave them.
-func (o *Open) previewed(ctx context.Context, answered []*record.Conflict) (*Open, error) {
-	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, mayReachFurther) {
+func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
+	reaches := func(f fit) bool { return mayReachFurther(f.conflict) }
+	if o.Footprints.IsZero() || len(answered) >= o.Count() || slices.ContainsFunc(answered, reaches) {
 		return nil, errNoPreview
 	}
-	turns, err := o.turnsAbout(answered)
-	if err != nil || 2*len(turns) > len(o.Sources) {
+	played, err := o.played()
+	if err != nil || played.Catalog.Hash() != o.checked.Catalog.Hash() {
 		return nil, cmp.Or(err, errNoPreview)
 	}
-	few, err := o.playTurns(ctx, turns, anyAnswer)
-	if err != nil { // it may come of the turns that were left out
-		return nil, cmp.Or(ctx.Err(), errNoPreview)
-	}
 	next := o.Clone()
-	played, err := next.copyRows(ctx, few, turns, answered)
+	next.Sources = slices.Clone(o.Sources)
+	next.use(played.Edit())
+	if err := next.previewRows(ctx, answered); err != nil {
+		return nil, err
+	}
+	if played, err = next.editor.Snapshot(ctx); err == nil {
+		next.Played, err = played.Save()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -49,33 +55,90 @@ func (o *Open) previewed(ctx context.Context, answered []*record.Conflict) (*Ope
 	return next, nil
 }
 
-// copyRows gives the played tables the rows of some conflicts, as a merge of only some of the turns has them, and returns
-// those tables. The rows' conflicts come along.
-func (o *Open) copyRows(ctx context.Context, few *Open, turns []int, answered []*record.Conflict) (played table.Snapshot, err error) {
-	if played, err = o.played(); err != nil {
-		return played, err
-	}
-	if catalog := played.Catalog.Hash(); few.opened.Catalog.Hash() != catalog || o.checked.Catalog.Hash() != catalog {
-		return played, errNoPreview
-	}
+// previewRows changes the rows of some answers, and the conflicts in those.
+func (o *Open) previewRows(ctx context.Context, answered []fit) error {
 	rows := map[rowID]*record.Conflict{}
-	for _, c := range answered {
+	var turns []int
+	isLast := true
+	for _, f := range answered {
+		c := f.conflict
 		rows[idOf(c.Table, c.Key)] = c
+		about, err := o.turnsAbout(c)
+		if err != nil {
+			return err
+		}
+		turns = append(turns, about...)
+		isLast = isLast && (f.takes(Ours) || slices.Max(about) == c.Source) // later turns have gone on from ours anyway
 	}
-	if err := cmp.Or(o.checkUntied(rows), few.checkUntied(rows)); err != nil {
-		return played, err
+	if err := o.checkUntied(rows); err != nil {
+		return err
 	}
-	o.Sources = slices.Clone(o.Sources)
-	o.use(played.Edit())
-	for _, c := range rows {
-		if err := errors.Join(o.copyRow(few, c), o.copyConflicts(few, turns, record.RowPlace(c.Table.Name, c.Key))); err != nil {
-			return played, err
+	if !isLast {
+		slices.Sort(turns)
+		return o.copyRows(ctx, slices.Compact(turns), rows)
+	}
+	for _, f := range answered {
+		if o.writeAnswer(ctx, f) != nil { // its turn will say why
+			return cmp.Or(ctx.Err(), errNoPreview)
 		}
 	}
-	if played, err = o.editor.Snapshot(ctx); err == nil {
-		o.Played, err = played.Save()
+	return nil
+}
+
+// writeAnswer puts an answer in the row of its conflict, which goes.
+func (o *Open) writeAnswer(ctx context.Context, f fit) (err error) {
+	c := f.conflict
+	o.Sources[c.Source].Unanswered.toggle(c)
+	if err := o.conflicts.Remove(c); err != nil || f.takes(Ours) {
+		return err
 	}
-	return played, err
+	chosen := c.Sides[Theirs]
+	switch {
+	case f.Adds():
+		sum, _ := sumOf(c)
+		chosen.Data = rowops.EncodeCell(sum)
+	case f.Take == "" && c.Kind == record.Cell:
+		chosen, err = o.parseValue(c, f.Value)
+	case !f.takes(Theirs):
+		err = errNoPreview
+	}
+	rows, errRows := o.editor.Table(c.Table.Name)
+	if err != nil || errRows != nil || !table.SameSchema(rows.Layout, c.Table) {
+		return errNoPreview
+	}
+	if c.Kind == record.Cell {
+		row := rowops.Row{Key: c.Key}
+		if row.Data, err = rows.Get(c.Key); row.Data == nil {
+			return cmp.Or(err, errNoPreview)
+		}
+		chosen.Data, err = rowops.WithCell(c.Table, row, c.Column, rowops.DecodeCell(chosen.Data))
+	}
+	values, errValues := rowops.Decode(c.Table, c.Key, chosen.Data)
+	if err := errors.Join(err, errValues); err != nil {
+		return err
+	}
+	if values == nil {
+		return rows.Set(c.Key, nil)
+	}
+	return o.write(ctx, rows.Layout, c.Key, values, nil)
+}
+
+// copyRows plays some turns, and takes over some rows and their conflicts from what they make.
+func (o *Open) copyRows(ctx context.Context, turns []int, rows map[rowID]*record.Conflict) error {
+	if 2*len(turns) > len(o.Sources) {
+		return errNoPreview
+	}
+	few, err := o.playTurns(ctx, turns, anyAnswer)
+	if err != nil || few.opened.Catalog.Hash() != o.editor.Catalog().Hash() { // that may come of the turns that were left out
+		return cmp.Or(ctx.Err(), errNoPreview)
+	}
+	err = few.checkUntied(rows)
+	for _, c := range rows {
+		if err == nil {
+			err = errors.Join(o.copyRow(few, c), o.copyConflicts(few, turns, record.RowPlace(c.Table.Name, c.Key)))
+		}
+	}
+	return err
 }
 
 func mayReachFurther(c *record.Conflict) bool { return !standsAlone(c) || c.Masked }

@@ -12,7 +12,7 @@ import (
 )
 
 // takeAnswers brings the merge in step with the answers that some conflicts have just been given.
-func (o *Open) takeAnswers(ctx context.Context, answered []*record.Conflict) error {
+func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
 	next, err := o.previewed(ctx, answered)
 	if errors.Is(err, errNoPreview) {
 		return o.playAgain(ctx, answered)
@@ -24,7 +24,7 @@ func (o *Open) takeAnswers(ctx context.Context, answered []*record.Conflict) err
 }
 
 // playAgain plays all turns with the answers so far, and makes the outcome the working set.
-func (o *Open) playAgain(ctx context.Context, answered []*record.Conflict) error {
+func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	turns := make([]int, len(o.Sources))
 	for i := range turns {
 		turns[i] = i
@@ -35,7 +35,7 @@ func (o *Open) playAgain(ctx context.Context, answered []*record.Conflict) error
 	}
 	played := next.opened
 	asOpened := o
-	if slices.ContainsFunc(answered, func(c *record.Conflict) bool { return c.Kind == record.Rule }) {
+	if slices.ContainsFunc(answered, func(f fit) bool { return f.conflict.Kind == record.Rule }) {
 		// The rows that this lets in are the branch's own work, and no consequence of a decision.
 		if asOpened, err = o.playTurns(ctx, turns, func(a storedAnswer) bool { return a.kind == record.Rule }); err != nil {
 			return err
@@ -57,7 +57,7 @@ func (o *Open) playAgain(ctx context.Context, answered []*record.Conflict) error
 
 // takeEditsOver makes some newly played tables the working set, with what was changed by hand in an earlier state of the
 // merge. Where those clash the played tables win, since their answers are the newer.
-func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Snapshot, answered []*record.Conflict) error {
+func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Snapshot, answered []fit) error {
 	edited, errEdited := earlier.editor.Snapshot(ctx)
 	was, errWas := earlier.played()
 	if err := errors.Join(errEdited, errWas); err != nil {
@@ -72,8 +72,8 @@ func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Sn
 		return err
 	}
 	o.use(merged.Data.Edit())
-	for _, c := range answered {
-		if err := o.imposeRow(ctx, c); err != nil {
+	for _, f := range answered {
+		if err := o.imposeRow(ctx, f.conflict); err != nil {
 			return err
 		}
 	}
@@ -114,16 +114,30 @@ func (o *Open) played() (table.Snapshot, error) {
 
 func anyAnswer(storedAnswer) bool { return true }
 
-// playTurns returns the merge that some turns make, with those of their answers that count.
-func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAnswer) bool) (*Open, error) {
+// startAgain returns a series in which to play the turns.
+func (o *Open) startAgain(ctx context.Context) (*series, error) {
 	ours, err := o.graph.Load(o.Parents[0])
 	if err != nil {
 		return nil, err
 	}
-	s, err := startSeries(ctx, o.graph, ours, o.Mode, true)
-	if err == nil && !o.Main.IsZero() {
+	if o.merger == nil {
+		o.merger, err = merge.Start(ctx, o.graph, ours)
+	} else {
+		o.merger, err = o.merger.Start(ctx, ours)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := newSeries(o.graph, o.merger, ours, o.Mode, true)
+	if !o.Main.IsZero() {
 		s.main, err = o.graph.Load(o.Main)
 	}
+	return s, err
+}
+
+// playTurns returns the merge that some turns make, with those of their answers that count.
+func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAnswer) bool) (*Open, error) {
+	s, err := o.startAgain(ctx)
 	if err != nil {
 		return nil, err
 	}
