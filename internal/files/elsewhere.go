@@ -114,7 +114,7 @@ func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (m
 	case d.baseHas(key) || a.Undone && !isThere:
 		return false
 	}
-	mayRepeat = !isThere && d.Holds(key) || a.Unkeyed && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
+	mayRepeat = !isThere && d.Holds(key) || a.Rekeyed && !d.Holds(key) || a.Unkeyed && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
 	a.matters = a.matters || mayRepeat
 	return mayRepeat
 }

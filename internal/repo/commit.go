@@ -133,7 +133,7 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if draft.Fields, err = moves.WithTies(ctx, w.Repo.Graph, draft); err != nil {
 		return err
 	}
-	if draft.Fields, err = w.withSamplesChecked(draft.Fields); err != nil {
+	if draft.Fields, err = w.withSamplesChecked(ctx, draft.Fields); err != nil {
 		return err
 	}
 	draft.Author = who.Author

@@ -214,6 +214,15 @@ func (g *Graph) Common(lists ...[]*Commit) (_ *Ancestry, err error) {
 	return g.Ancestry(heads...), err
 }
 
+// CommonToParents returns the set of the commits that are behind each parent of one, which must have some.
+func (g *Graph) CommonToParents(c *Commit) (*Ancestry, error) {
+	parents, err := g.LoadAll(c.Parents)
+	if err != nil {
+		return nil, err
+	}
+	return g.Common(slices.Collect(slices.Chunk(parents, 1))...)
+}
+
 // FirstBase returns the first of Bases, or nil if there is none.
 func (a *Ancestry) FirstBase(head *Commit) (*Commit, error) {
 	bases, err := a.Bases(head)

@@ -61,11 +61,7 @@ func moversBehind(g *history.Graph, c *history.Commit) ([]*history.Commit, error
 	if c.Resolutions.IsZero() {
 		return nil, nil
 	}
-	parents, err := g.LoadAll(c.Parents)
-	if err != nil {
-		return nil, err
-	}
-	common, err := g.Common(slices.Collect(slices.Chunk(parents, 1))...)
+	common, err := g.CommonToParents(c)
 	if err != nil {
 		return nil, err
 	}

@@ -182,8 +182,10 @@ func (l *link) trackPassedValues(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		was, now, err := rowops.TargetsOf(l.Link, changeOf(c))
-		for _, values := range [...][]value.Value{was, now} {
+		was, now, errTheirs := rowops.TargetsOf(l.Link, changeOf(c))
+		ours, err := l.contestedTarget(c.Key)
+		err = cmp.Or(errTheirs, err)
+		for _, values := range [...][]value.Value{was, now, ours} {
 			if err == nil && values != nil {
 				err = l.trackRivals(ctx, c.Key, values)
 			}
@@ -193,6 +195,19 @@ func (l *link) trackPassedValues(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// contestedTarget returns the values that ours has for a parent, if both sides changed that.
+func (l *link) contestedTarget(key []byte) ([]value.Value, error) {
+	if !l.parent.IsContested(key) {
+		return nil, nil
+	}
+	cells, err := l.parent.Ours(key)
+	if err != nil {
+		return nil, err
+	}
+	_, values, err := rowops.TargetsOf(l.Link, changeOf(tree.Change{Key: key, New: cells}))
+	return values, err
 }
 
 // trackRivals tracks a parent that theirs changed, if another row had or gained its values.

@@ -35,7 +35,9 @@ type deletedKeys struct {
 }
 
 // MayDelete passes the commits that a Log needs.
-func MayDelete() history.Filter { return history.Deleting().Or(history.Deciding()) }
+func MayDelete() history.Filter {
+	return history.Deleting().Or(history.Deciding(), history.Tagged(history.TagWentBack))
+}
 
 // LogOf returns the log of some commits.
 func LogOf(commits []*history.Commit) *Log {
@@ -75,10 +77,15 @@ func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*hi
 // Add enters more commits.
 func (log *Log) Add(commits []*history.Commit) {
 	for _, c := range commits {
-		if (c.Rows().Deleted > 0 || !c.Resolutions.IsZero()) && !putsBack(c) {
+		if (c.Rows().Deleted > 0 || mayReplace(c)) && !putsBack(c) {
 			log.deleters = append(log.deleters, c)
 		}
 	}
+}
+
+// mayReplace reports whether a commit may have put one row in another's place, as a decision or a restore can.
+func mayReplace(c *history.Commit) bool {
+	return !c.Resolutions.IsZero() || len(c.Fields.Tagged(history.TagWentBack)) > 0
 }
 
 // putsBack reports whether a commit is the first of a split. The rows that it removes or restores are nobody's edits.
@@ -119,6 +126,11 @@ func (t *deletedKeys) add(ctx context.Context, g *history.Graph, deleter *histor
 	for _, digest := range digests {
 		t.digests[digest] = true
 	}
+	if mayReplace(deleter) {
+		if err := t.addReplaced(g, deleter, to); err != nil {
+			return err
+		}
+	}
 	if listed && to.SameKeys() {
 		return nil
 	}
@@ -128,6 +140,23 @@ func (t *deletedKeys) add(ctx context.Context, g *history.Graph, deleter *histor
 		}
 		if c.New == nil {
 			t.digests[history.KeyDigest(c.Key)] = true
+		}
+	}
+	return nil
+}
+
+// addReplaced enters the keys whose rows a commit replaced.
+func (t *deletedKeys) addReplaced(g *history.Graph, c *history.Commit, to *table.Converter) error {
+	moves, err := respelled(g.Env, c.Fields.Moves(), to)
+	if err != nil {
+		return err
+	}
+	for move, err := range moves.All() {
+		if err != nil {
+			return err
+		}
+		if move.Went == nil {
+			t.digests[history.KeyDigest(move.Key)] = true
 		}
 	}
 	return nil
@@ -195,36 +224,49 @@ type keyUses struct {
 	fresh map[string]bool
 	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
 	left map[string][]chunk.Hash
+	// deleters has the commits that deleted a row under each key.
+	deleters map[string][]*history.Commit
 }
 
-// usesIn reads the edits of some commits, which are given oldest first.
-func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (*keyUses, error) {
-	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}, left: map[string][]chunk.Hash{}}
-	for _, c := range commits {
-		if len(c.Parents) != 1 && c.Resolutions.IsZero() || putsBack(c) {
-			continue
-		}
-		to, err := converterFrom(g, c, l)
-		if err != nil {
-			return nil, err
-		}
-		if to == nil {
-			continue
-		}
-		moves, err := respelled(g.Env, c.Fields.Moves(), to)
-		if err != nil {
-			return nil, err
-		}
-		for edit, err := range editsOf(ctx, g, c, l) {
-			if err == nil {
-				err = uses.read(c, edit, moves)
-			}
-			if err != nil {
-				return nil, err
-			}
+// mayUse passes the commits that usesIn needs, given a filter of those that edit the keys.
+func mayUse(editing history.Filter) history.Filter { return editing.Or(history.Deciding()) }
+
+// usesIn reads the edits and the answers of some commits, which are given oldest first.
+func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
+	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
+	uses.left = map[string][]chunk.Hash{}
+	uses.deleters = map[string][]*history.Commit{}
+	for i := 0; i < len(commits) && err == nil; i++ {
+		if c := commits[i]; (len(c.Parents) == 1 || !c.Resolutions.IsZero()) && !putsBack(c) {
+			err = uses.readEdits(ctx, c, l)
 		}
 	}
-	return uses, nil
+	for i := 0; i < len(commits) && len(uses.deleters) > 0 && err == nil; i++ {
+		if !commits[i].Resolutions.IsZero() {
+			err = uses.readKept(ctx, commits[i], l)
+		}
+	}
+	return uses, err
+}
+
+func (u *keyUses) readEdits(ctx context.Context, c *history.Commit, l *table.Layout) error {
+	to, err := converterFrom(u.graph, c, l)
+	if to == nil {
+		return err
+	}
+	moves, err := respelled(u.graph.Env, c.Fields.Moves(), to)
+	if err != nil {
+		return err
+	}
+	for edit, err := range editsOf(ctx, u.graph, c, l) {
+		if err == nil {
+			err = u.read(c, edit, moves)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReusedKeys returns the keys of a table that the commits which some heads have, and another lacks, deleted and used again.
@@ -236,7 +278,7 @@ func ReusedKeys(ctx context.Context, g *history.Graph, since *history.Commit, he
 	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); len(deleted) == 0 {
 		return nil, err
 	}
-	if commits, err = g.Ancestry(since).MissingOf(history.Editing(history.RefTo(l)), heads...); err != nil {
+	if commits, err = g.Ancestry(since).MissingOf(mayUse(history.Editing(history.RefTo(l))), heads...); err != nil {
 		return nil, err
 	}
 	uses, err := usesIn(ctx, g, commits, l)
@@ -256,6 +298,7 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 	case err != nil:
 	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
+		u.deleters[key] = append(u.deleters[key], c)
 		return u.noteUnseenInsert(c, key)
 	case edit.New == nil:
 		u.left[key] = deleted

@@ -77,7 +77,7 @@ func (t *tracker) usesBy(ctx context.Context, side Side) (*keyUses, error) {
 	if t.uses[side] != nil {
 		return t.uses[side], nil
 	}
-	commits, err := t.merger.Commits(side, history.Editing(history.RefTo(t.Layout)))
+	commits, err := t.merger.Commits(side, mayUse(history.Editing(history.RefTo(t.Layout))))
 	if err == nil {
 		t.uses[side], err = usesIn(ctx, t.merger.Graph, commits, t.Layout)
 	}
@@ -149,7 +149,7 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 	}
 	t.asked[side]++
 	commits, err := t.merger.Graph.FindEditingKeys(t.Layout, [][]byte{key}, func(f history.Filter) ([]*history.Commit, error) {
-		return t.merger.Commits(side, f)
+		return t.merger.Commits(side, mayUse(f))
 	})
 	if err != nil {
 		return false, err
