@@ -150,8 +150,10 @@ func (m *Marker) Base(ctx context.Context) (Version, error) {
 		case m.toBase.From(d.Table) == nil:
 			data, err = data.With(table.Table{Layout: d.Table, Rows: rowops.EmptyTree(data.Env)})
 			fallthrough
-		case !base.IsPartlyUnknown(d.Table): // otherwise the nearest ancestors clash there, which asks a narrower question
+		case !base.IsPartlyUnknown(d.Table):
 			base = base.withUnknown(d.Table.ID, record.OfWhole)
+		default:
+			base = base.withDisputedColumns(d.Table)
 		}
 	}
 	base.Data = &data

@@ -42,6 +42,18 @@ func (v Version) withUnknown(id table.ID, aspects record.Aspect) Version {
 	return v
 }
 
+// withDisputedColumns is for a table in whose definition the nearest ancestors clash, which asks a narrower question than
+// one about all of it. But nothing is asked about a dropped column that both sides have by now, though one of them may have
+// lost its values. Such a column is marked OfWhole.
+func (v Version) withDisputedColumns(l *table.Layout) Version {
+	for _, c := range l.Columns {
+		if v.Unknown[c.ID]&record.OfExistence != 0 {
+			v = v.withUnknown(c.ID, record.OfWhole)
+		}
+	}
+	return v
+}
+
 // Catalog returns the version's definitions, without building any table.
 func (v Version) Catalog(g *history.Graph) (*table.Catalog, error) {
 	switch {

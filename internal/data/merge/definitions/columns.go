@@ -20,7 +20,10 @@ import (
 func (m *merger) planColumns(ctx context.Context, p *Table) (mergeable bool, err error) {
 	all, orders, keys := p.alignColumns()
 	bothDroppedKey := p.Sides[Ours].Keyless() && len(keys[Base]) > 0
-	if !slices.Equal(keys[Ours], keys[Theirs]) || bothDroppedKey {
+	isDisputed := func(c *Column) bool {
+		return !slices.Contains(c.Sides[:], nil) && m.Unknown[c.Sides[Base].ID]&record.OfWhole != 0
+	}
+	if !slices.Equal(keys[Ours], keys[Theirs]) || bothDroppedKey || slices.ContainsFunc(all, isDisputed) {
 		return false, nil
 	}
 	for _, c := range all {
