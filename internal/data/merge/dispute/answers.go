@@ -49,6 +49,11 @@ func (p Place) meets(other Place) bool {
 	return (own.IsNull() || others.IsNull() || oneColumn) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
 }
 
+// leavesOutDefinition reports whether an answer took a table whole, or turned down what theirs made of a definition.
+func (p Place) leavesOutDefinition() bool {
+	return p.Answer.IsOverWholeTable() || p.Answer.Object != "" && rowops.TextOf(p.Answer.Get("take")) != record.Theirs.String()
+}
+
 // settlesCell reports whether an answer gave one cell the value that its commit has.
 func (p Place) settlesCell() bool {
 	return p.Column >= 0 && !p.Answer.Amended && !p.Answer.IsConsequence()
@@ -113,14 +118,13 @@ func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) 
 	return err
 }
 
-// markUnderTables marks the rows that one side answered about, or the table that it alone took whole, if the other's answer
+// markUnderTables marks the rows that one side answered about, or the definition in which it alone left work out, if the other's answer
 // about that table covers them.
 func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 	for at, list := range own {
 		for _, a := range list {
 			others := other[spot{name: at.name}]
-			isWhole := func(p Place) bool { return p.Answer.IsOverWholeTable() }
-			if at.key == "" && (!isWhole(a) || slices.ContainsFunc(others, isWhole)) {
+			if at.key == "" && (!a.leavesOutDefinition() || slices.ContainsFunc(others, Place.leavesOutDefinition)) {
 				continue
 			}
 			for _, b := range others {
