@@ -14,10 +14,8 @@ import (
 
 // step takes one step against a violation, if there is any left to take.
 func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
-	if v.Link != nil && e.editor.Catalog().Table(v.Link.Parent) == nil {
-		if renamed := e.currentTable(e.from.data.Catalog.Table(v.Link.Parent)); renamed != nil {
-			return e.redirectLink(ctx, v, renamed.Name)
-		}
+	if parent := e.parentByAnotherName(v); parent != "" {
+		return e.redirectLink(ctx, v, parent)
 	}
 	l := v.Table
 	columns := schemaops.InvolvedColumns(v)
@@ -242,6 +240,20 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 		}
 	}
 	return e.dropConstraint(ctx, v)
+}
+
+// parentByAnotherName is for a foreign key whose table was dropped, and so hasn't followed a rename. It returns the name that
+// the version's foreign key from the same columns has for that table, if this is another.
+func (e *enforcer) parentByAnotherName(v *table.Violation) string {
+	if rows, _ := e.from.table(v.Table); rows == nil || v.Link == nil || e.editor.Catalog().Table(v.Link.Parent) != nil {
+		return ""
+	}
+	rules := e.rulesThere(v.Table)
+	at := slices.IndexFunc(rules, func(r schemaops.Rule) bool { return r.ForeignKey != nil && slices.Equal(r.Columns(v.Table), v.Columns) })
+	if at < 0 || slices.ContainsFunc(rules, func(r schemaops.Rule) bool { return r.IsBrokenBy(v) }) {
+		return ""
+	}
+	return rules[at].ForeignKey.Parent
 }
 
 // redirectLink makes the foreign key of a violation refer to its table under another name.

@@ -62,13 +62,24 @@ func (s *selection) tiesOf(p *part) (ties []tie) {
 	isOpen := func(p *part) bool { return p.whole == "" }
 	for _, link := range catalog.Links() {
 		if link.Broken == nil && link.Child.ID == l.ID && slices.ContainsFunc(append(s.partsOf(link.Target), p), isOpen) {
-			ties = append(ties, newTie(link.Target, link.TargetColumns, link.ChildColumns, true))
+			ties = append(ties, s.tieToParent(link))
 		}
 		if link.Broken == nil && link.Target.ID == l.ID && !isOpen(p) && slices.ContainsFunc(s.partsOf(link.Child), isOpen) {
 			ties = append(ties, newTie(l, link.TargetColumns, link.TargetColumns, false))
 		}
 	}
 	return append(ties, ownTies(p)...)
+}
+
+// tieToParent returns a child's tie, in the terms of its parent's changes. A dropped child's link has the base's types.
+func (s *selection) tieToParent(link *table.Link) tie {
+	for _, parent := range s.partsOf(link.Target) {
+		columns := rowops.Pick(table.MatchColumns(parent.Layout(), link.Target), link.TargetColumns)
+		if parent.To != nil && !slices.Contains(columns, -1) {
+			return newTie(parent.To, columns, link.ChildColumns, true)
+		}
+	}
+	return newTie(link.Target, link.TargetColumns, link.ChildColumns, true)
 }
 
 // ownTies returns those of a table's key and unique indexes, unless it waits whole.
