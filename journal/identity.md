@@ -94,3 +94,57 @@ Three wider rules were tried, and taken back.
 ## What came later
 
 Answers to tangles were the largest group of what the model still found. [knots.md](knots.md) has the rule that replaced several of the mends above.
+
+## The size of `internal/data`
+
+The goal was 3,000 lines fewer than e862b83's 29,452. It is missed by far. These are lines without tests. At e862b83, `merge` also held the code of the folders that have no figure.
+
+| folder | what it is for | e862b83 | a4e0015 | 1999742 |
+| --- | --- | --- | --- | --- |
+| `value` | cells, types and their encodings | 1,162 | 1,295 | 1,295 |
+| `sqltext` | SQL as tokens | 565 | 569 | 569 |
+| `table` | typed rows, indexes and constraints | 3,726 | 3,985 | 3,996 |
+| `history` | commits, their edits, and walks through the index of history | 3,106 | 4,619 | 4,949 |
+| `history/historytest` | made-up histories for tests | 86 | 86 | 86 |
+| `lineage` | blame, and a row's past | 766 | 821 | 824 |
+| `filestore` | the bytes of photos |  | 515 | 515 |
+| `merge` | one step of a merge: cells, types, constraints, and whether the moves can be trusted | 9,831 | 2,675 | 2,979 |
+| `merge/bases` | the base, also of several ancestors |  | 411 | 425 |
+| `merge/counts` | the rule for counts |  | 1,339 | 1,338 |
+| `merge/definitions` | tables, columns, keys and views |  | 1,947 | 2,030 |
+| `merge/dispute` | decisions that meet |  | 845 | 1,188 |
+| `merge/moves` | rows by identity |  | 3,695 | 4,100 |
+| `merge/twins` | rows that two laptops took from one file |  | 498 | 498 |
+| `merge/record` | conflict rows and resolutions, as they are stored | 1,005 | 1,284 | 1,451 |
+| `merge/rowops` | operations on encoded rows | 577 | 652 | 651 |
+| `merge/schemaops` | operations on definitions | 538 | 538 | 529 |
+| `conflict` | answers, reviews of many, and telling authors | 5,466 | 5,832 | 6,930 |
+| `split` | holding only the rows at fault | 2,109 | 2,465 | 2,833 |
+| `rules` | a survey's rules and proved names | 515 | 985 | 1,054 |
+| all | | 29,452 | 35,056 | 38,240 |
+
+The folders from `value` to `filestore`, and `rules`, are no part of the merge. They grew with the index of history, photos and proved names. The rest grew mostly as the model found wrong answers, since a wider clash
+needs a recorded fact and code that reads it.
+
+Three searches for needless code found little.
+
+- `deadcode` found one function that only tests call.
+- The 60 largest pairs of repeated lines were blocks of imports, tests, and one pair of six lines. Reading found the loading of commits, the lenient converter and the finding of views written several times, and those are now written once.
+- A run of most of the tests at 4b65aa5 reached 15,004 of 16,815 statements. Of the other 1,811, 1,218 only return an error. The root package's tests ended early in that run, so the rest is an upper bound.
+
+So a real cut must remove a feature. The first five below were switched off in turn, and the 290 stories in `merge/testdata` were played. The cost of the others is reasoned, and not measured.
+
+| feature | lines, about | stories that fail without it | what it would cost people |
+| --- | --- | --- | --- |
+| Following a table's new key | 690 | 11 | After a table gets UUIDs, each stale laptop's work in it clashes whole. In 1,500 random stories about definitions, 242 whole clashes became 409. |
+| Finding a rebuilt table's rows by content | 90 | 2 | The same, for a table without a key. |
+| Each side deletes one of two equal rows | 260 | 6 | Both rows go, unasked. |
+| The guess at a row that was typed in again | 330 | 6 | The row is there twice, unasked. |
+| Rows that two laptops took from one file | 550 | 0, since its tests import files | Every row of that file is there twice, unasked. |
+| Values that don't fit a new type | 190 | | One `n/a` makes its table clash whole. |
+| Repairing a view after an answer | 260 | | An answer can leave a broken view. |
+| Merging in the other direction, and shelving large values | 240 | | A small change against a bulk load costs what the load does, and 200 large rows take gigabytes. |
+| A review of many branches as one merge | 1,490 | | A curator opens each branch by itself. |
+| Authors of conflict rows, and telling them the outcome | 1,190 | | Nobody learns whose values clash, or what became of theirs. |
+
+Together those are about 5,300 lines, which is less than half of the gap. Release 0.2.0 promises nearly all of them, and three prevent silent wrong answers. So none was removed.
