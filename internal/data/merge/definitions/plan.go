@@ -60,10 +60,21 @@ func (p *Table) Converter(side Side) *table.Converter {
 	return c
 }
 
-// lateDefault is the value that a row gets in a merged column which its version lacks.
+// lateDefault is the value that a row gets in a merged column which its version lacks. It is drawn from the key as the side
+// that added the column encodes it, so that it equals what that side has.
 func (p *Table) lateDefault(c *table.Column, key []byte) value.Value {
-	if p.Columns[p.Layout.Position(c.Name)].isFilledTwice() {
+	column := p.Columns[p.Layout.Position(c.Name)]
+	if column.isFilledTwice() {
 		return rowops.Unknown()
+	}
+	adder := p.Sides[Ours]
+	if column.Sides[Ours] == nil {
+		adder = p.Sides[Theirs]
+	}
+	if !adder.KeyedLike(p.Layout) {
+		if own, err := rowops.ConvertKey(table.NewLenientConverter(p.Layout, adder), key); err == nil {
+			key = own
+		}
 	}
 	return p.env.LateDefault(c, key)
 }

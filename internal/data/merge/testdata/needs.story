@@ -150,3 +150,10 @@ ours: UPDATE p SET a = printf('%.*c', 9000, 'y')
 theirs: UPDATE p SET b = printf('%.*c', 9000, 'z')
 conflicts:
 want: SELECT id FROM p WHERE a = printf('%.*c', 9000, 'y') AND b = printf('%.*c', 9000, 'z') => 1
+
+== a new column keeps its made-up values when the other side retypes the key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 10), (2, 20)
+ours: ALTER TABLE t ALTER COLUMN id TYPE TEXT
+theirs: ALTER TABLE t ADD u TEXT DEFAULT (uuid()); DELETE FROM t WHERE id = 2; CREATE TABLE copy AS SELECT u || '' AS was FROM t
+conflicts:
+want: SELECT id FROM t JOIN copy ON u = was => 1
