@@ -39,9 +39,10 @@ func (s *step) mergeMoves(ctx context.Context, mergers []*rowMerger) (err error)
 }
 
 // noteOrphans has the step start again if it left rows without a parent. An answer for those may bring back rows, or
-// give them other parents, whose keys have passed to others. Such rows must be part of a tangle instead.
+// give them other parents, whose keys have passed to others. Such rows must be part of a tangle instead. A trial starts
+// again too, since it must agree with the merge on whether anything clashes.
 func (s *step) noteOrphans() error {
-	if s.trying || s.orphans != nil || s.found.BrokenConstraints() == s.conflicts.BrokenConstraints() {
+	if s.orphans != nil || s.found.BrokenConstraints() == s.conflicts.BrokenConstraints() {
 		return nil
 	}
 	s.orphans = map[table.ID]map[string]bool{}
