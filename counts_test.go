@@ -125,6 +125,23 @@ func TestAdditionsInACopiedFolderCountOnce(t *testing.T) {
 	}
 }
 
+func TestASlipThatACopiedFolderTakesOffAgainClashes(t *testing.T) {
+	for _, copyFirst := range []bool{false, true} {
+		ana, ben := newPair(t)
+		ana.exec("UPDATE t SET n = n + 700 WHERE k = 'a'")
+		first, second := ana, person{t, copyOf(t, ana.db)}
+		second.commit("UPDATE t SET note = 'seen' WHERE k = 'b'")
+		second.commit("UPDATE t SET n = n - 700 WHERE k = 'a'")
+		if copyFirst {
+			first, second = second, first
+		}
+		first.sync()
+		second.wantHeld(1)
+		must(ben.db.Review(t.Context(), tabletrail.ReviewOptions{}))
+		ben.wantAnswer("SELECT group_concat(column_name || ' ' || min(ours, theirs) || ' ' || max(ours, theirs)) FROM trail_conflicts", "n 10 710")
+	}
+}
+
 func TestAdditionsThatAreCommittedAgainSetTheirCounts(t *testing.T) {
 	ana, ben := newPair(t)
 	ana.commit("UPDATE t SET n = n + 5 WHERE k = 'a'")

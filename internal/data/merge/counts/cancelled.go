@@ -16,6 +16,9 @@ import (
 
 // A side may empty a tally of 3 and count 3 again. It then has the base's number, and yet it has changed the count. If the
 // other side has emptied that tally too, to take its change would lose the 3.
+//
+// If the other side has only added, that is usually safe. It is not if a copy of a folder has committed the same addition, and
+// then taken it off again.
 
 // A countColumn is one as their side declares it.
 type countColumn struct {
@@ -36,6 +39,8 @@ type cancelledSearch struct {
 	// base builds the base's tables, which is seldom needed. marked is set once a cell there is unknown.
 	base   func() (*table.Editor, error)
 	marked bool
+	// hasCopy is findCopy for each side, asked once.
+	hasCopy [3]func() (bool, error)
 	// row reads the keys of the table that was last asked about.
 	row   *table.Row
 	rowOf *table.Layout
@@ -53,6 +58,9 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, base bases.Version, ou
 		}
 		return data.Edit(), nil
 	})}
+	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
+		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
+	}
 	if err := s.run(changes); !s.marked || err != nil {
 		return nil, err
 	}
@@ -79,7 +87,7 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 			if !isNumber(was) {
 				return nil
 			}
-			if sum, err := s.addedAt(record.Theirs, at); differsBy(was, now, sum) && len(theirs.Undone) == 0 || err != nil {
+			if added, err := s.onlyAdded(record.Theirs, at, was, now); added && len(theirs.Undone) == 0 || err != nil {
 				return err
 			}
 			return s.checkOurs(at, was)
@@ -156,10 +164,33 @@ func (s *cancelledSearch) checkTheirs(at place) error {
 	if !ok || ours.Equal(base) {
 		return err
 	}
-	if sum, err := s.addedAt(record.Ours, at); differsBy(base, ours, sum) || err != nil {
+	if added, err := s.onlyAdded(record.Ours, at, base, ours); added || err != nil {
 		return err
 	}
 	return s.mark(at)
+}
+
+// onlyAdded reports whether all of a side's change to a count is additions, which the other side can't have too.
+func (s *cancelledSearch) onlyAdded(side record.Side, at place, was, now value.Value) (bool, error) {
+	if sum, err := s.addedAt(side, at); !differsBy(was, now, sum) || err != nil {
+		return false, err
+	}
+	copied, err := s.hasCopy[side.Other()]()
+	return !copied, err
+}
+
+// findCopy reports whether a side has additions that a copy of a folder committed. It doesn't read all of a long side.
+func (c *Comparison) findCopy(s record.Side) (bool, error) {
+	isCopy := func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagCopied)) > 0 }
+	work, err := c.workOf(s)
+	commits := work.Commits
+	if work.Heads != nil && err == nil {
+		commits, err = c.book.finder.Between(history.Tagged(history.TagCopied), c.book.graph.Ancestry(work.Bases...), work.Known)
+	}
+	if err == nil {
+		commits, err = c.book.graph.WorkIn(commits)
+	}
+	return slices.ContainsFunc(commits, isCopy), err
 }
 
 func (s *cancelledSearch) mark(at place) error {
