@@ -44,7 +44,7 @@ func newMillionRows(b *testing.B, ours, theirs string) *lab {
 	return l
 }
 
-// A merge works on other cores only beyond a few thousand rows, and so does resolve.
+// Conflict rows are read and settled in batches, and large additions are looked up, only beyond some thousands of rows.
 func TestManyRowsMergeAsFewDo(t *testing.T) {
 	l := newLab(t).exec(`CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, n COUNTER);
 		WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 40000) INSERT INTO t SELECT i, 0, 0, 3 FROM s`).commit()

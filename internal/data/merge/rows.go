@@ -20,13 +20,13 @@ import (
 type rowMerger struct {
 	*step
 	plan *tablePlan
-	// rows are the merged ones, and before holds them as they were before this source.
-	rows, before *table.Rows
+	rows *table.Rows
 	// changes are theirs, in the merged layout.
 	changes tree.Changes
 	// cells are the columns outside the key.
 	cells  []int
 	reader rowops.ChangeReader
+	finder *tree.Finder
 	ourRow *table.Row
 	// values and built are the row that is being merged. Its key is left out.
 	values []value.Value
@@ -62,10 +62,8 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if r.rows, err = s.merged.Table(p.Layout.Name); err != nil {
 			return err
 		}
-		if r.before, err = s.unmerged.Table(p.Layout.Name); err != nil {
-			return err
-		}
 		r.counts = comparison
+		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
 		if err := r.findTypeMismatches(ctx); err != nil {
 			return err
@@ -86,68 +84,31 @@ func (s *step) mergeRows(ctx context.Context) error {
 	return nil
 }
 
-// lookAheadAfter is how many of their changes a table takes before it has our rows looked up on other cores.
-const lookAheadAfter = 4096
-
 // mergeAll takes in all their changes, key by key. It runs beside the mergeAll of other tables.
 func (r *rowMerger) mergeAll(ctx context.Context) error {
 	task := progress.Start(ctx, "merging "+r.rows.Name, progress.Rows, 0)
 	defer task.End()
-	for batch, err := range tree.MapBatches(r.mergeFirst(ctx, task), r.lookUp) {
-		for i := 0; i < len(batch.changes) && err == nil; i++ {
-			err = r.merge(ctx, batch.changes[i], batch.ours[i])
+	for change, err := range r.changes {
+		task.Add(1)
+		if err == nil {
+			err = cmp.Or(r.merge(ctx, change), ctx.Err())
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return fmt.Errorf("merging %s: %w", r.rows.Name, err)
 		}
 	}
 	return nil
 }
 
-// mergeFirst takes in the first few of their changes, and yields the rest. If their keys are converted it takes in all,
-// since two may then come to one key.
-func (r *rowMerger) mergeFirst(ctx context.Context, task *progress.Task) tree.Changes {
-	return func(yield func(tree.Change, error) bool) {
-		converted := r.plan.Sides[Theirs].KeySpace() != r.rows.KeySpace()
-		finder := r.rows.Finder()
-		count := 0
-		for change, err := range r.changes {
-			task.Add(1)
-			count++
-			now := err == nil && (converted || count <= lookAheadAfter)
-			if now {
-				ours, _, failure := finder.Get(change.Key)
-				if err = cmp.Or(failure, ctx.Err()); err == nil {
-					err = r.merge(ctx, change, ours)
-				}
-			}
-			if (!now || err != nil) && !yield(change, err) {
-				return
-			}
-		}
-	}
-}
-
-// lookedUp is some of their changes, with the cells that ours has under each key.
-type lookedUp struct {
-	changes []tree.Change
-	ours    [][]byte
-}
-
-func (r *rowMerger) lookUp(changes []tree.Change) (_ lookedUp, err error) {
-	ours := make([][]byte, len(changes))
-	finder := r.before.Finder()
-	for i := 0; i < len(changes) && err == nil; i++ {
-		ours[i], _, err = finder.Get(changes[i].Key)
-	}
-	return lookedUp{changes, ours}, err
-}
-
-// merge takes in one of their changes, to a key under which ours has these cells.
-func (r *rowMerger) merge(ctx context.Context, c tree.Change, ours []byte) error {
+// merge takes in one of their changes.
+func (r *rowMerger) merge(ctx context.Context, c tree.Change) error {
 	was, now, err := r.reader.Read(c, nil)
+	if err != nil || rowops.Same(c.Old, c.New) {
+		return err
+	}
+	ours, _, err := r.finder.Get(c.Key)
 	switch {
-	case err != nil || rowops.Same(c.Old, c.New):
+	case err != nil:
 		return err
 	case rowops.Same(ours, c.Old):
 		r.deletes = r.deletes || c.New == nil
