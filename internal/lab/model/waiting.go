@@ -77,7 +77,8 @@ func (m *Model) PutBack(at Viewpoint, row string) Events { return m.putBack(at.W
 // waits reports whether a review branch has what the tables lack.
 func (m *Model) waits(at Viewpoint, f Fault) bool {
 	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
-		held := w.Work&f.by != 0 && slices.ContainsFunc(w.rows, func(row string) bool { return m.Same(row, f.Fact.Row) })
+		isRepeated := passes(f.Fact.Column) && m.isAmong(w.putBack, f.Fact) // a key that goes there and back is no new work
+		held := (w.Work&f.by != 0 || isRepeated) && m.isOneOf(w.rows, f.Fact.Row)
 		truth, has := m.plainAll(w.facts)[f.Fact]
 		return held && (f.Harm == Overruled || f.Harm == Picked || has && truth == (f.Harm == Lost))
 	})
