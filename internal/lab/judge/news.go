@@ -6,7 +6,7 @@ import (
 	"tabletrail/internal/lab/judge/ledger"
 )
 
-// news checks that each laptop which stayed to the end was told of every rejection on main that turned down work of its own.
+// news checks that each laptop which stayed to the end was told of every rejection on main by which somebody else turned down its work.
 func (j *judge) news() {
 	makers := map[string]string{}
 	for _, c := range j.Calls {
@@ -20,7 +20,7 @@ func (j *judge) news() {
 			continue
 		}
 		for _, w := range j.works {
-			if laptop := makers[w.commit]; laptop != "" && j.turnsDown(r.commit, w) {
+			if laptop := makers[w.commit]; laptop != "" && j.Commits[r.commit].Author != j.Commits[w.commit].Author && j.turnsDown(r.commit, w) {
 				j.want(slices.Contains(j.Told[laptop], r.Name), "%s never heard that %s rejected its %s", laptop, r.Name, w.Name)
 			}
 		}

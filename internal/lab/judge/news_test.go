@@ -13,7 +13,7 @@ func aRejection(*testing.T) *Record {
 		Commits: map[string]Commit{
 			"root": {},
 			"a":    {Parents: []string{"root"}, Message: "week"},
-			"b":    {Parents: []string{"root", "a"}, Message: rejection + "no"},
+			"b":    {Parents: []string{"root", "a"}, Message: rejection + "no", Author: "ines"},
 		},
 		Works:    []*Work{{Name: "week", Deed: ledger.Deed{Writes: samples}}, {Name: "no", Deed: ledger.Deed{Rejects: true}}},
 		Calls:    []*Call{{Laptop: "ana", Verb: "commit", Before: "root", After: "a", Report: Report{Commit: "a"}}},
