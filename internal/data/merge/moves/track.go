@@ -154,6 +154,10 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 	if err != nil {
 		return false, err
 	}
+	if deleted, err := LogOf(commits).deletedFrom(ctx, t.merger.Graph, t.Layout); !deleted[history.KeyDigest(key)] {
+		return false, err
+	}
+	t.asked[side] += len(commits) // their edits are read whole, which is not worth doing again and again
 	uses, err := usesIn(ctx, t.merger.Graph, commits, t.Layout)
 	return err == nil && uses.reused[string(key)], err
 }

@@ -42,26 +42,20 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit, judged bool
 	if err != nil || out.Lands == nil {
 		return out, err
 	}
-	return out, l.takeClean(ctx, out.Lands)
+	gained, err := l.held.Missing(out.Lands)
+	if err != nil {
+		return out, err
+	}
+	if clashes, err := l.take(ctx, out.Lands, gained); clashes > 0 || err != nil { // waiting whole is always right
+		return split.Outcome{Waits: tip, Clashes: max(clashes, out.Clashes)}, err
+	}
+	return out, nil
 }
 
 // goesOnUntried reports whether a backlog has work whose merge killed a process, and nobody has merged that since.
 func (l *lane) goesOnUntried(commits []*history.Commit) bool {
 	at := slices.IndexFunc(commits, func(c *history.Commit) bool { return slices.Contains(l.untried, c.Hash) })
 	return at >= 0 && !slices.ContainsFunc(commits[at+1:], func(c *history.Commit) bool { return len(c.Parents) > 1 })
-}
-
-// takeClean adds a commit that is known to merge cleanly.
-func (l *lane) takeClean(ctx context.Context, tip *history.Commit) error {
-	gained, err := l.held.Missing(tip)
-	if err != nil {
-		return err
-	}
-	clashes, err := l.take(ctx, tip, gained)
-	if clashes > 0 {
-		return fmt.Errorf("what is left of it once its held rows are taken out clashes in %s", plural(clashes, "place"))
-	}
-	return err
 }
 
 // rules returns the survey's rules, as the work that has been added so far leaves them.
