@@ -64,10 +64,28 @@ func isHigher(g *history.Graph, refs, other history.Refs, branch string) (bool, 
 	return err == nil && head.Height > rival.Height, err
 }
 
-// rememberHeard notes what a carrier tells of home, or drops such hearsay once home itself has been read to its end.
-func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mirror) error {
-	if v := client.Current(); stored.Role == repo.Home && v != nil && m.Fetched.Generation >= v.Generation {
+// dropHearsay forgets what carriers have told of home, once home itself has been read as far. A sync may end a few swaps
+// short of the newest manifest.
+func (client *Client) dropHearsay(n *repo.Metadata, m *mirror) error {
+	v := client.Current()
+	if v == nil || n.Heard.IsZero() {
+		return nil
+	}
+	heard, err := n.HeardOfHome()
+	ahead := false
+	if err == nil && m.Fetched.Generation < v.Generation && !heard[repo.MainBranch].IsZero() {
+		ahead, err = isHigher(client.Repo.Graph, heard, m.Refs, repo.MainBranch)
+	}
+	if !ahead && err == nil {
 		n.Heard = chunk.Hash{}
+	}
+	return err
+}
+
+// rememberHeard notes what a carrier tells of home, or drops such hearsay.
+func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mirror) error {
+	if stored.Role == repo.Home {
+		return client.dropHearsay(n, m)
 	}
 	told := heardIn(m.Refs)
 	if stored.Role != repo.Carrier || len(told) == 0 {
