@@ -71,12 +71,12 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 
 // standsAnyway reports whether an answer means the same although ours has changed since it was given. A value never
 // does, even if it equals ours by now: it may have been worked out from the old one, as in ours + theirs.
-// Neither does turning down what a rule holds, since more or less may go with that by now.
+// Neither does turning down a tangle or what a rule holds, since more or less may go with that by now.
 func (a Answer) standsAnyway(c *record.Conflict) bool {
 	if c.Kind == record.Rule {
 		return a.takes(Theirs)
 	}
-	return a.takes(Ours) || a.Adds()
+	return a.takes(Ours) && c.Kind != record.Tangle || a.Adds()
 }
 
 // carryOut changes the tables as an answer says.

@@ -65,7 +65,7 @@ func (r *row) tangle() bool {
 }
 
 // judge finds the tangles, and tracks the keys that the rows need.
-func (m *merger) judge(context.Context) error {
+func (m *merger) judge(ctx context.Context) error {
 	var rows []*row
 	for _, t := range m.tables {
 		slices.SortFunc(t.rows, compareRows)
@@ -91,7 +91,7 @@ func (m *merger) judge(context.Context) error {
 			r.pairedAt.parted = true
 			m.grew = true
 		}
-		if err := r.trackNeeds(); err != nil {
+		if err := r.trackNeeds(ctx); err != nil {
 			return err
 		}
 	}
@@ -133,9 +133,9 @@ func (r *row) checkStranded() error {
 }
 
 // trackNeeds tracks the keys that a row may come to. If an answer may put it, it also tracks the parents that are gone.
-func (r *row) trackNeeds() error {
+func (r *row) trackNeeds(ctx context.Context) error {
 	for _, key := range r.keys() {
-		if err := r.table.trackIfUsed(key); err != nil {
+		if err := r.table.trackIfUsed(ctx, key); err != nil {
 			return err
 		}
 	}

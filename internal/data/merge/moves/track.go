@@ -291,7 +291,7 @@ func (t *tracker) trackHiddenMove(key []byte) error {
 }
 
 // trackIfUsed tracks a key at which a row is to be put, unless nobody has had to do with it.
-func (t *tracker) trackIfUsed(key []byte) error {
+func (t *tracker) trackIfUsed(ctx context.Context, key []byte) error {
 	if t.Tracks(key) {
 		return nil
 	}
@@ -302,8 +302,17 @@ func (t *tracker) trackIfUsed(key []byte) error {
 	merged, errMerged := rows.Get(key)
 	ours, errOurs := t.Ours(key)
 	moved, err := t.Moved(key)
-	if err := errors.Join(errMerged, errOurs, err); err != nil || merged == nil && ours == nil && !moved && !t.IsContested(key) {
+	if err := errors.Join(errMerged, errOurs, err); err != nil {
 		return err
+	}
+	if merged == nil && ours == nil && !moved && !t.IsContested(key) {
+		if len(t.referred) == 0 {
+			return nil
+		}
+		// Theirs may have given children to a row that ours deleted there.
+		if deleted, err := t.deleted(ctx, Ours); !deleted[history.KeyDigest(key)] {
+			return err
+		}
 	}
 	return t.track(key)
 }
