@@ -120,7 +120,7 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 			j.notes = append(j.notes, setting.Messagef("the file no longer has the table %s, which stays as it is", t.Name))
 			continue
 		}
-		if j.file.IsUntouched(t.Name) && !j.hasFilesBeside(t) {
+		if j.isAsExported(t) {
 			continue
 		}
 		err := j.prepareTable(ctx, t, "")
@@ -140,6 +140,20 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 		return cmp.Or(j.refusal(), question)
 	}
 	return nil
+}
+
+// isAsExported reports whether a table surely brings nothing. If this laptop has imported edits of its export, the
+// file may have taken those back.
+func (j *wholeImport) isAsExported(t sqlitefile.Exported) bool {
+	if !j.file.IsUntouched(t.Name) || j.hasFilesBeside(t) {
+		return false
+	}
+	l := withID(j.work.Data.Catalog, t.ID)
+	if l == nil {
+		return true
+	}
+	records, err := origin.Of(j.work, j.work.Data.At(j.work.Data.Catalog.Position(l.Name))) // an error comes up again when the table is prepared
+	return err == nil && records.Last(func(r *origin.Record) bool { return r.Edits != "" && r.Export == t.Origin.Export }) == nil
 }
 
 // hasFilesBeside reports whether a table's files may have come back too. One can be edited while its path stays.
