@@ -1,7 +1,9 @@
 package moves
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -33,17 +35,33 @@ func (u *keyUses) readKept(ctx context.Context, merge *history.Commit, l *table.
 	since, err := u.graph.FindEditingKeys(l, keys, func(f history.Filter) ([]*history.Commit, error) {
 		return shared.MissingOf(f, history.Union(deleters)...)
 	})
-	for _, c := range since {
-		for edit, err := range editsOf(ctx, u.graph, c, l) {
-			if err != nil {
-				return err
-			}
-			if edit.Old == nil && kept[string(edit.Key)] && len(c.Parents) == 1 && c.Holding() == nil {
-				u.reused[string(edit.Key)] = true
-			}
-		}
+	for i := 0; i < len(since) && err == nil; i++ {
+		err = u.noteNewRows(ctx, since[i], l, kept)
 	}
 	return err
+}
+
+// noteNewRows takes each of some keys for used again, if a commit put a new row there.
+func (u *keyUses) noteNewRows(ctx context.Context, c *history.Commit, l *table.Layout, keys map[string]bool) error {
+	to, err := converterFrom(u.graph, c, l)
+	if to == nil || putsBack(c) {
+		return err
+	}
+	moves, err := respelled(u.graph.Env, c.Fields.Moves(), to)
+	if err != nil {
+		return err
+	}
+	for edit, err := range editsOf(ctx, u.graph, c, l) {
+		move, _, errMoves := moves.Get(edit.Key)
+		if err := errors.Join(err, errMoves); err != nil {
+			return err
+		}
+		isInserted := edit.Old == nil && len(c.Parents) == 1
+		if keys[string(edit.Key)] && edit.New != nil && (isInserted || !bytes.Equal(move.Came, edit.Key)) {
+			u.reused[string(edit.Key)] = true
+		}
+	}
+	return nil
 }
 
 // keptBy returns the keys of those rows, as far as any of the commits that were read has deleted them.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 )
 
@@ -103,4 +104,38 @@ func (r *Route) Steps(t table.TableDelta) (steps []table.KeyChange, err error) {
 		}
 	}
 	return steps, err
+}
+
+// addPassedKeys gives the members of a tangle the keys of their chains that none of them has. A review of many is one
+// commit, whose net moves may leave those out.
+func addPassedKeys(rows []*row, members []record.Member) {
+	listed := map[*slot]bool{}
+	for _, r := range rows {
+		for _, at := range r.slots() {
+			listed[at] = true
+		}
+	}
+	done := map[*slot]bool{}
+	for n, r := range rows {
+		chain := r.table.chains[r.slots()[0].chain]
+		if done[chain[0]] {
+			continue
+		}
+		done[chain[0]] = true
+		for _, at := range chain {
+			if !listed[at] {
+				members[n].Passed = append(members[n].Passed, at.key)
+			}
+		}
+	}
+}
+
+// slots returns those of a row's versions.
+func (r *row) slots() (slots []*slot) {
+	for _, side := range allSides {
+		if r.has(side) {
+			slots = append(slots, r.table.slots[string(r.sides[side].Key)])
+		}
+	}
+	return slots
 }

@@ -241,6 +241,7 @@ func (m *merger) report(rows []*row) error {
 		}
 		members = append(members, member)
 	}
+	addPassedKeys(rows, members)
 	if len(members) == 1 {
 		return m.Clash(record.ForTrackedRow(members[0], first.place()))
 	}

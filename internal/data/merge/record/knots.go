@@ -55,6 +55,7 @@ func keysByTable(members []Member) iter.Seq2[*table.Layout, [][]byte] {
 		var keys [][]byte
 		for n, m := range members {
 			keys = append(keys, m.Sides[Base].Key, m.Sides[Ours].Key, m.Sides[Theirs].Key, m.TheirKey, m.Vacated)
+			keys = append(keys, m.Passed...)
 			if n+1 < len(members) && members[n+1].Table == m.Table {
 				continue
 			}

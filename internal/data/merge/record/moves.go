@@ -22,6 +22,8 @@ type Member struct {
 	Vacated []byte
 	// TheirKey is the key that theirs has for a row of a tangle, which Sides may have changed to follow a parent.
 	TheirKey []byte
+	// Passed are other keys that moves tie this row's to, and that no row of the tangle has.
+	Passed [][]byte
 }
 
 // ForTrackedRow returns the delete conflict over a row whose moves are all recorded, so that nothing was guessed.
@@ -136,7 +138,7 @@ func membersIn(catalog *rowops.Converters, members []Member) (converted []Member
 // A tangle may have any number of members, so each is an entry of its own in the ledger, after all the conflicts.
 //
 //	key    memberMark | digest of the tangle's ID | position (4)
-//	value  layout | vacated key | their key | each side's key and cells
+//	value  layout | vacated key | their key | each side's key and cells | passed keys
 const memberMark = 0xff
 
 func memberPrefix(id []byte) []byte {
@@ -162,6 +164,9 @@ func (l *Ledger) putMembers(id []byte, members []Member) error {
 			WriteOptional(&w, row.Key)
 			WriteOptional(&w, row.Data)
 		}
+		for _, key := range m.Passed {
+			WriteOptional(&w, key)
+		}
 		if err := l.rows.Put(binary.BigEndian.AppendUint32(slices.Clip(prefix), uint32(n)), w); err != nil {
 			return err
 		}
@@ -177,6 +182,9 @@ func (l *Ledger) members(id []byte) (members []Member, err error) {
 		m := Member{Table: l.layouts[r.Below(len(l.layouts))], Vacated: ReadOptional(r), TheirKey: ReadOptional(r)}
 		for side := range m.Sides {
 			m.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
+		}
+		for r.More() {
+			m.Passed = append(m.Passed, ReadOptional(r))
 		}
 		if err := r.End("a row of a tangle"); err != nil {
 			return nil, err
