@@ -34,6 +34,7 @@ If more than 20,000 rows come back, it names every commit that has moved any row
 | A restore can tell a reused key by a deletion that an insertion follows | A row that was held back is deleted by nobody, so an edit went to the row that took its key | Any insertion on the way makes it another row |
 | It is enough to mark the key that such a row comes to | 2 of 5,000 variants brought back a deleted row, under the key that it had left | Both keys are marked (0e1157c) |
 | A revert need only play a commit's moves backwards | Reverting the answer to a tangle lost a row | The undone commits are read like those that a merge brings (e8d8e0f) |
+| A table that both sides bring back can be merged by its keys | 10 of 45,000 stories about keys doubled its rows, since one side had rebuilt it or given it another key | It then clashes whole (84ae7cc5) |
 
 ## Two faults beside the merge
 
