@@ -113,12 +113,13 @@ Of the last 79 long storms that ended (411e913 and 6c32f6a), 70 passed. Some oth
 | seeds | what happened | state |
 | --- | --- | --- |
 | 5006, 5013, 5014, and earlier 3001 | A sync took over three minutes, or the last ones did not end in time. In 3001 and 5013 single entries took 10 to 17 s, and both stacks were in `markAnswers` under `Splitter.rejoinOvertaken`, which merges anew for each overtaken review. | Open. No profile was taken. |
-| 4030, 4038, 5006 | A conflict row for a cell that the ledger says never clashes. | Open. Either may be wrong. |
+| 4030, 4038, 5006 | A conflict row for a cell that the ledger says never clashes. | Two causes are mended: see below. |
 | 4041 | After exit 7, `review --reject` exited 0 with the curator's own photo still unsent. The judge takes that for saved. | Mended in the program: see photos.md. |
 | 5017, and earlier 2012 | A resumed clone kept its place in the log, but dropped the list of the host's files. | Mended. |
 | 5008, 5016 | The check held a clone's link down for two minutes, and then blamed the clone. | The check no longer counts that time. |
 
 One cause of needless conflict rows is mended. A rejection put all of its work in dispute if the other side had ever merged any of it by hand, though a split had since taken that back. Now only the merged commits are.
-Seed 4038 seems to be what is left of it, a cell that such a commit wrote itself. That was not changed, since there an acceptance may meet a rejection. Seed 5018 had needless rows too, and was not examined.
+Seed 4038 seemed to be what was left of it, a cell that such a commit wrote itself. A script of that case (`rejected_after_hold.txt`) did clash needlessly. Now only the rows are in dispute that the other side has decided about (38fe101).
+A seed doesn't fix how the actors interleave, so the storms can't confirm that. With one node and 16 laptops, seeds 4030, 4038, 5006 and 5018 had no needless row even before this mend, and 4038 passed after it.
 
 In the simulation with all parts, seed 2220 has a sync that waits whole with no cause that the ledger knows.
