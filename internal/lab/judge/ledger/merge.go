@@ -122,7 +122,7 @@ func (m *step) eventAt(s *story) *event {
 	case ruled:
 		e = m.decide(s, Answer{Take: letThrough})
 		m.acceptances = append(m.acceptances, acceptance{node: m.node, table: s.Table})
-	case m.deed.Curator && !m.deed.Pulls && m.held[s] != Never:
+	case m.deed.Curator && !m.deed.Pulls && m.letsThrough(s):
 		e = cmp.Or(m.keepOut(s), &event{})
 	default:
 		return m.keepOut(s)
@@ -132,6 +132,16 @@ func (m *step) eventAt(s *story) *event {
 		e.trusted = true
 	}
 	return e
+}
+
+// letsThrough reports whether theirs brings anything at a place that a rule may hold. Ours may have the write already, from a
+// carrier, so that only the commit is new which makes it again.
+func (m *step) letsThrough(s *story) bool {
+	_, theirs := m.sides(s)
+	isForbidden := func(e *event) bool { return e.write != nil && m.rules.forbids(s.Place, e.write) }
+	return m.held[s] != Never || slices.ContainsFunc(s.among(theirs.own), func(e *event) bool {
+		return e.writesAgain() && slices.ContainsFunc(theirs.unvouched(e.on), isForbidden)
+	})
 }
 
 func (m *step) count(clash Clash, answered bool) {

@@ -77,7 +77,7 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 		}
 	}
 	for _, e := range s.among(theirs.own) {
-		if e.take == "" && !e.on.isEmpty() { // held rows are written again
+		if e.writesAgain() {
 			t.isSuspect = true
 			t.mayExceed = t.mayExceed || inReview && slices.ContainsFunc(s.among(e.on), (*event).deletes)
 		}
@@ -89,6 +89,9 @@ func (m meeting) countFor(t *tally, s *story, inReview bool) (held Clash) {
 	}
 	return held
 }
+
+// writesAgain reports whether it makes held writes again.
+func (e *event) writesAgain() bool { return e.take == "" && !e.on.isEmpty() }
 
 func (e *event) deletes() bool { return e.write != nil && e.write.Deletes > 0 }
 
