@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/cryptotest"
 	"time"
 
 	"tabletrail"
@@ -37,7 +38,11 @@ func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
 		{"cells", "moves", "keys", "reverts", "peers", "copies"},
 		{"keyless", "schema", "keys"},
 	}
-	for seed := *firstIndexSeed; seed < *firstIndexSeed+*indexSeeds; seed++ {
+	seeds := *indexSeeds
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := *firstIndexSeed; seed < *firstIndexSeed+seeds; seed++ {
 		story := play.Invent(seed, features[seed%4])
 		story.Steps = append(story.Steps, play.Invent(^seed, features[seed%4]).Steps...)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playAndCompare(t, story, seed) })
@@ -49,7 +54,9 @@ func TestNoAnswerAboutAStoryDependsOnTheIndex(t *testing.T) {
 }
 
 func playAndCompare(t *testing.T, story play.Story, seed uint64) {
-	t.Parallel()
+	// Hashes order commits, and follow from random names and the clock.
+	cryptotest.SetGlobalRandom(t, seed)
+	t.Setenv("TABLETRAIL_DATE", "2026-05-04T14:30:00Z")
 	compare := func(dir string) { compareIndexes(t, dir, seed) }
 	if failure := play.Play(t.Context(), t.TempDir(), story, false, compare).Failure; failure != nil && failure.Kind == "error" {
 		t.Errorf("%s: %s", story, failure.Detail)
@@ -68,7 +75,7 @@ func compareIndexes(t *testing.T, dir string, seed uint64) {
 		got := interrogate(t, dir, seed, func(q *inquiry) { q.index(rand.New(rand.NewPCG(seed, line)), line) })
 		for _, question := range slices.Sorted(maps.Keys(want)) {
 			if got[question] != want[question] {
-				t.Errorf("%s\nwith index %d:\n%s\nwithout:\n%s", question, line, got[question], want[question])
+				t.Errorf("%s\nwith index %d:\n%s\nwith none, and every digest shared:\n%s", question, line, got[question], want[question])
 				return
 			}
 		}

@@ -145,6 +145,17 @@ func Editing(tables ...TableRef) Filter {
 	return f
 }
 
+// MayEdit reports whether a commit passes Editing for a table by more than a shared digest.
+func (g *Graph) MayEdit(c *Commit, ref TableRef) (bool, error) {
+	if reshapes, err := g.passes(c, Reshaping(), markTrait.bit()); reshapes || err != nil {
+		return reshapes, err
+	}
+	catalog, err := g.Catalog(c)
+	return err == nil && slices.ContainsFunc(c.tables, func(t TableChange) bool {
+		return t.position < len(catalog.Tables) && ref.Is(RefTo(catalog.Tables[t.position]))
+	}), err
+}
+
 func (ref TableRef) digests() [2]uint32 {
 	return [2]uint32{uint32(xxh3.HashString(string(ref.ID))), uint32(xxh3.HashString(table.Fold(ref.Name)))}
 }

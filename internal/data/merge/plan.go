@@ -64,10 +64,20 @@ func (s *step) plan(ctx context.Context) ([]table.View, error) {
 
 // mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.
 func (s *step) mayHaveCounted(p *definitions.Table, side Side) (bool, error) {
-	commits, err := s.commitsOf(side, history.Editing(history.RefTo(p.Sides[side])))
-	return s.brought == nil || slices.ContainsFunc(commits, func(c *history.Commit) bool {
-		return len(c.Parents) == 1 || !c.Resolutions.IsZero() && len(c.Fields.Tagged(history.TagOnlyDecided)) == 0
-	}), err
+	ref := history.RefTo(p.Sides[side])
+	commits, err := s.commitsOf(side, history.Editing(ref))
+	if s.brought == nil || err != nil {
+		return true, err
+	}
+	for _, c := range commits {
+		if len(c.Parents) != 1 && (c.Resolutions.IsZero() || len(c.Fields.Tagged(history.TagOnlyDecided)) > 0) {
+			continue
+		}
+		if edits, err := s.graph.MayEdit(c, ref); edits || side == Theirs || err != nil { // any work of theirs counts
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // movesOf returns the net changes of key that a side made in a table, and the keys that it used again.
