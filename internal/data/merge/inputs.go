@@ -92,7 +92,6 @@ func (in Input) EditFromBase(ctx context.Context, g *history.Graph, data table.S
 func (m *Merger) Fork() *Merger {
 	fork := *m
 	fork.known = m.known.Clone()
-	fork.deletions = m.deletions.Clone()
 	fork.sources = slices.Clip(m.sources)
 	fork.former = map[table.ID]*formerRows{}
 	for id, list := range m.former {

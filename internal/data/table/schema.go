@@ -8,6 +8,7 @@ package table
 
 import (
 	"crypto/rand"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/value"
@@ -133,6 +134,13 @@ func cloneList[T any](list []T) []T { return append([]T(nil), list...) }
 // Match pairs things by ID, and what is left by name, since a table or column that was made again under its old
 // name is the same one. For each of to, it returns the position in from, or -1.
 func Match[T any](from, to []T, identify func(T) (ID, string)) []int {
+	sources := make([]int, len(to))
+	if inPlace(from, to, identify) { // as nearly always
+		for i := range sources {
+			sources[i] = i
+		}
+		return sources
+	}
 	byID := make(map[ID]int, len(from))
 	byName := make(map[string]int, len(from))
 	for i, item := range from {
@@ -140,7 +148,6 @@ func Match[T any](from, to []T, identify func(T) (ID, string)) []int {
 		byID[id] = i
 		byName[Fold(name)] = i
 	}
-	sources := make([]int, len(to))
 	taken := make([]bool, len(from))
 	for i, item := range to {
 		id, _ := identify(item)
@@ -158,6 +165,15 @@ func Match[T any](from, to []T, identify func(T) (ID, string)) []int {
 		}
 	}
 	return sources
+}
+
+// inPlace reports whether two lists have the same things in the same order.
+func inPlace[T any](from, to []T, identify func(T) (ID, string)) bool {
+	return slices.EqualFunc(from, to, func(a, b T) bool {
+		was, _ := identify(a)
+		now, _ := identify(b)
+		return was == now
+	})
 }
 
 // MatchColumns returns, for each column of to, the position of the same column in from, or -1 if it is new.

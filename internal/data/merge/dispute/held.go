@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/value"
@@ -133,6 +134,10 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 		return err
 	}
 	commits, err := m.Own(side, filter)
+	if side == record.Ours { // its decisions are known already
+		decisions := slices.DeleteFunc(slices.Clone(m.Commits[side]), func(c *history.Commit) bool { return c.Resolutions.IsZero() })
+		commits = history.Union(commits, decisions)
+	}
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool
 		if unheard, err = m.wentOn(commits[i], review); unheard {
@@ -179,7 +184,7 @@ func (m Merge) markIfHeld(h *history.Holding) marking {
 	}
 }
 
-// filterFor returns a filter that passes all commits which may bear on some held rows.
+// filterFor returns a filter that passes all commits which may edit some held rows.
 func filterFor(held tree.Tree) (history.Filter, error) {
 	const mostKeys = 1000
 	var keys [][]byte
@@ -191,5 +196,5 @@ func filterFor(held tree.Tree) (history.Filter, error) {
 		}
 		keys = append(keys, bytes.Clone(key))
 	}
-	return history.Deciding().Or(history.EditingRows(keys...)), places.Err()
+	return history.EditingRows(keys...), places.Err()
 }

@@ -20,11 +20,13 @@ import (
 // Hardly any key is used again. A Log tells that of most keys without reading a row.
 
 // A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
+// Forks of a merge share it, since a key too many only makes them look twice.
 type Log struct {
 	// floor is a commit below which nothing has been read. It is nil until Reach is called.
 	floor *history.Commit
 	// deleters are the commits that deleted rows, or whose decisions may have.
 	deleters []*history.Commit
+	entered  map[chunk.Hash]bool
 	tables   map[table.ID]*deletedKeys
 }
 
@@ -46,15 +48,6 @@ func LogOf(commits []*history.Commit) *Log {
 	return log
 }
 
-// Clone returns a log that has the same commits, and that the caller's additions leave as it is.
-func (log *Log) Clone() *Log {
-	clone := &Log{floor: log.floor, deleters: slices.Clip(log.deleters), tables: map[table.ID]*deletedKeys{}}
-	for id, t := range log.tables {
-		clone.tables[id] = &deletedKeys{t.digests, t.read} // a digest too many only makes a merge look twice
-	}
-	return clone
-}
-
 // Reach makes the log have all that is behind heads and not behind base. It may have more.
 func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*history.Commit) (err error) {
 	if log.floor != nil {
@@ -68,7 +61,7 @@ func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*hi
 	}
 	commits, err := known.MissingOf(MayDelete(), heads()...)
 	if err == nil {
-		*log = Log{floor: base}
+		log.floor = base
 		log.Add(commits)
 	}
 	return err
@@ -76,8 +69,12 @@ func (log *Log) Reach(g *history.Graph, base *history.Commit, heads func() []*hi
 
 // Add enters more commits.
 func (log *Log) Add(commits []*history.Commit) {
+	if log.entered == nil {
+		log.entered = map[chunk.Hash]bool{}
+	}
 	for _, c := range commits {
-		if (c.Rows().Deleted > 0 || mayReplace(c)) && !putsBack(c) {
+		if !log.entered[c.Hash] && (c.Rows().Deleted > 0 || mayReplace(c)) && !putsBack(c) {
+			log.entered[c.Hash] = true
 			log.deleters = append(log.deleters, c)
 		}
 	}
