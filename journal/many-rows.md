@@ -12,7 +12,7 @@ I expected the cure to be more cores. The profiles showed mostly work that was d
 
 | cause | change |
 | --- | --- |
-| Each count's additions were looked up from the root of their tree, six times in all | They are read in the order of their keys (2f8f07eb) |
+| Each count's additions were looked up from the root of their tree, three times in all | They are read in the order of their keys (2f8f07eb) |
 | Every conflict row was copied to a second ledger, and decoded three times before anyone saw it | The ledger is taken over as it is, and decoded once, on all cores |
 | `resolve` passed each row through SQLite, decoded it three times, and read its table's row four times | Without a filter it lists the ledger itself. It skips the reads that can't matter for a cell |
 | Encoding a resolution cost more than carrying it out | Those of small cells wait, and are encoded on all cores (4935a593) |
