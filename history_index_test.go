@@ -241,6 +241,12 @@ func (q *inquiry) askAbout(head *history.Commit) {
 	for range 6 {
 		q.askToRevert(head, q.any())
 	}
+	for _, c := range q.commits {
+		want := must(q.graph.RowsIn(q.graph.Ancestry(c).Outside(nil, head), history.TagWentBack))
+		if got := must(q.graph.RowsGained(c, head, history.TagWentBack)); got != want {
+			q.t.Errorf("since %s it has gained %d rows%s, and not %d", nameOf(c), want, at, got)
+		}
+	}
 }
 
 // keysToAskAbout returns those of a table's rows, each of their starts, and a few that may have gone.

@@ -2,7 +2,6 @@ package tabletrail
 
 import (
 	"context"
-	"iter"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -17,8 +16,7 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 	if err != nil {
 		return err
 	}
-	gained := g.Ancestry(before.Head).Outside(nil, after.Head)
-	if report.RowsReceived, err = g.RowsIn(withoutMembers(gained)); report.Outcome == NothingToSave || err != nil {
+	if report.RowsReceived, err = rowsReceived(g, before.Head, after.Head); report.Outcome == NothingToSave || err != nil {
 		return err
 	}
 	unsaved, _, err := inspect.Unsaved(before, remoteName)
@@ -38,15 +36,13 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 	return err
 }
 
-// withoutMembers yields the commits that are not about members.
-func withoutMembers(commits iter.Seq2[*history.Commit, error]) iter.Seq2[*history.Commit, error] {
-	return func(yield func(*history.Commit, error) bool) {
-		for c, err := range commits {
-			if (err != nil || !isAboutMembers(c)) && !yield(c, err) {
-				return
-			}
-		}
+// rowsReceived counts the rows of the commits that a branch has gained, but for those about members.
+func rowsReceived(g *history.Graph, before, after *history.Commit) (int64, error) {
+	const far = 2000 // the index's totals pay only for a long way
+	if after.Height > before.Height+far {
+		return g.RowsGained(before, after, history.TagJoins, history.TagMembers)
 	}
+	return g.RowsIn(g.Ancestry(before).Outside(nil, after), history.TagJoins, history.TagMembers)
 }
 
 // restLanded reports whether a sync whose rows wait has changed the shared branch all the same.

@@ -20,7 +20,7 @@ import (
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 5
+const marksVersion = 6
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark

@@ -201,7 +201,7 @@ func (e *indexer) enterLine(h chunk.Hash) error {
 	for len(stack) > 0 {
 		v := &stack[len(stack)-1]
 		if len(v.unread) == 0 {
-			e.nodes = append(e.nodes, graphindex.Node{Hash: v.Hash, Height: v.Height})
+			e.nodes = append(e.nodes, graphindex.Node{Hash: v.Hash, Height: v.Height, Total: v.Rows().Total()})
 			e.entered[v.Hash] = true
 			stack = stack[:len(stack)-1]
 			continue

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"iter"
 	"math"
 	"slices"
 
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 	"tabletrail/internal/storage/wire"
 )
@@ -148,34 +146,4 @@ func counted(changes tree.Changes, n *table.Counts) tree.Changes {
 			}
 		}
 	}
-}
-
-// RowsIn adds up the rows that some commits change, counting a row once for each commit that changes it. It leaves out
-// rows that were held back among them, and work that was rejected. They must come newest first.
-func (g *Graph) RowsIn(commits iter.Seq2[*Commit, error]) (rows int64, err error) {
-	rejected := map[chunk.Hash]bool{}
-	held := map[chunk.Hash]int64{} // by the tip of the backlog
-	for c, err := range commits {
-		var work []*Commit
-		if err == nil {
-			work, err = g.Rejected(c)
-		}
-		if err != nil {
-			return 0, err
-		}
-		for _, r := range work {
-			rejected[r.Hash] = true
-		}
-		rows -= held[c.Hash]
-		switch h := c.Holding(); {
-		case rejected[c.Hash]:
-		case h == nil || h.Waits:
-			rows += c.Rows().Total()
-		case len(c.Parents) > 1: // as a merge it records none
-			held[h.Tip] += int64(h.Rows - h.Definitions)
-		default:
-			held[h.Tip] += c.Rows().Total()
-		}
-	}
-	return max(rows, 0), nil
 }

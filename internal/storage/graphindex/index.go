@@ -38,6 +38,8 @@ type Node struct {
 	Closed, Straight bool
 	// Highest is the greatest height among it and the nodes before it. Append sets it.
 	Highest uint64
+	// Total is a number of the caller's. Append adds those of the nodes before it.
+	Total int64
 }
 
 // A Place is where a node is.
@@ -118,6 +120,7 @@ func (n Node) write(w *wire.Writer) {
 	w.Uint(n.Highest - n.Height)
 	w.Bool(n.Closed)
 	w.Bool(n.Straight)
+	w.Int(n.Total)
 }
 
 func readNode(r *wire.Reader) Node {
@@ -125,6 +128,7 @@ func readNode(r *wire.Reader) Node {
 	n.Highest = n.Height + r.Uint()
 	n.Closed = r.Bool()
 	n.Straight = r.Bool()
+	n.Total = r.Int()
 	return n
 }
 
@@ -215,6 +219,7 @@ func (x *Index) Append(ctx context.Context, nodes []Node) (_ *Index, err error) 
 		var w wire.Writer
 		for i, n := range nodes {
 			n.Highest = max(n.Height, next.Last.Highest)
+			n.Total += next.Last.Total
 			next.Last = n
 			w = w[:0]
 			n.write(&w)
