@@ -1,6 +1,6 @@
 # A review of many is a series of reviews of one
 
-**The shortcuts that this describes, and the two differences that it allows, are gone.** See [the last section](#no-shortcuts).
+**Partly replaced by [review-turns.md](review-turns.md).** Each turn now starts from a commit, and single answers are previewed.
 
 Timings are from a shared 32-core machine whose load average was between 40 and 100, so differences under a half mean little.
 
