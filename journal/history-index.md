@@ -63,7 +63,6 @@ It is 25 to 38 MB for a year. `verify` checks the chunks' hashes, and doesn't wo
 
 ## Left as it is
 
-Each answer in a review plays all turns again, so it costs what opening the review did. The shortcuts that avoided that gave wrong answers: see [review-of-many.md](review-of-many.md#no-shortcuts).
-Going on from a saved turn would be safe, but only helps answers to late turns.
+An answer in a review used to play all turns again. [review-turns.md](review-turns.md) says how most no longer do.
 
 Blame was changed in one case, so that it needn't read every merge. It now ignores a newer commit that wrote the same value, if the first parent has that commit and passed it over.

@@ -112,7 +112,7 @@ Of the last 79 long storms that ended (411e913 and 6c32f6a), 70 passed. Some oth
 
 | seeds | what happened | state |
 | --- | --- | --- |
-| 5006, 5013, 5014, and earlier 3001 | A sync took over three minutes, or the last ones did not end in time. In 3001 and 5013 single entries took 10 to 17 s, and both stacks were in `markAnswers` under `Splitter.rejoinOvertaken`, which merges anew for each overtaken review. | Open. No profile was taken. |
+| 5006, 5013, 5014, and earlier 3001 | A sync took over three minutes, or the last ones did not end in time. In 3001 and 5013 single entries took 10 to 17 s, and both stacks were in `markAnswers` under `Splitter.rejoinOvertaken`, which merges anew for each overtaken review. | Mended: see [review-turns.md](review-turns.md#the-lander). |
 | 4030, 4038, 5006 | A conflict row for a cell that the ledger says never clashes. | Two causes are mended: see below. |
 | 4041 | After exit 7, `review --reject` exited 0 with the curator's own photo still unsent. The judge takes that for saved. | Mended in the program: see photos.md. |
 | 5017, and earlier 2012 | A resumed clone kept its place in the log, but dropped the list of the host's files. | Mended. |
