@@ -97,6 +97,24 @@ func TestAPullThatClashesKeepsItsNews(t *testing.T) {
 	ben.wantNews("decided rejected")
 }
 
+func TestASyncThatLeavesOnlyAMergeWaitingKeepsItsNews(t *testing.T) {
+	ana, ben := heldAtHome(t)
+	check(ben.db.Switch(t.Context(), "side", true))
+	ben.commit("UPDATE t SET note = 'ben' WHERE k = 'c'")
+	check(ben.db.Switch(t.Context(), "main", false))
+	ben.commit("UPDATE t SET note = 'first' WHERE k = 'c'")
+	ben.syncWith("origin")
+	must(ben.db.Merge(t.Context(), "Merge", "side"))
+	ben.commit("UPDATE trail_conflicts SET take = 'theirs'")
+	ana.decide("ours", "ours")
+	ana.exec("UPDATE t SET note = 'ana' WHERE k = 'c'")
+	ana.sync()
+	if report := ben.syncWith("origin"); !report.WaitsWhole || string(must(ben.db.Status(t.Context())).Head) != report.Head {
+		t.Fatalf("his laptop has not gone on without the merge: %+v", report)
+	}
+	ben.wantNews("decided rejected")
+}
+
 // wantStandings compares the marks on Ben's commits, and on the past of two cells of the row that clashed.
 func (p person) wantStandings(log, note, count string) {
 	p.Helper()

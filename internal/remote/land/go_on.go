@@ -34,7 +34,11 @@ func (s *syncer) goOnWithoutDecisions(ctx context.Context, refs history.Refs) (w
 		if !wentOn {
 			return nil
 		}
-		return w.MoveTo(ctx, head)
+		was := w.Head
+		if err = w.MoveTo(ctx, head); err == nil && s.options.Moved != nil {
+			s.options.Moved(w, was)
+		}
+		return err
 	})
 	return wentOn && err == nil, err
 }
