@@ -219,6 +219,8 @@ type keyUses struct {
 	inserted map[string]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
 	fresh map[string]bool
+	// escaped has the keys whose first row moved away before any was deleted there.
+	escaped map[string]bool
 	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
 	left map[string][]chunk.Hash
 	// deleters has the commits that deleted a row under each key.
@@ -230,7 +232,7 @@ func mayUse(editing history.Filter) history.Filter { return editing.Or(history.D
 
 // usesIn reads the edits and the answers of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
-	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
+	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}, escaped: map[string]bool{}}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
 	for i := 0; i < len(commits) && err == nil; i++ {
@@ -291,6 +293,9 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 	move, _, err := moves.Get(edit.Key)
 	stays := bytes.Equal(move.Went, edit.Key)
 	deleted, left := u.left[key]
+	if edit.Old != nil && move.Went != nil && !stays && len(deleted) == 0 {
+		u.escaped[key] = true
+	}
 	switch {
 	case err != nil:
 	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
@@ -342,9 +347,17 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 	if err != nil {
 		return nil, err
 	}
-	reused := uses.reused
-	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool { return reused[string(c.From)] || reused[string(c.To)] })
-	for _, key := range slices.Sorted(maps.Keys(reused)) {
+	// A move that a reuse has cut short leads nowhere, so the rows at both its ends are new.
+	renewed := maps.Clone(uses.reused)
+	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool {
+		isCut := uses.reused[string(c.To)] || uses.reused[string(c.From)] && !uses.escaped[string(c.From)]
+		if isCut {
+			renewed[string(c.From)] = true
+			renewed[string(c.To)] = true
+		}
+		return isCut
+	})
+	for _, key := range slices.Sorted(maps.Keys(renewed)) {
 		changes = append(changes, table.Replacement([]byte(key)))
 	}
 	return changes, nil
