@@ -17,13 +17,15 @@ func (m Merge) covers(ctx context.Context, whole, row Place) (bool, error) {
 	}
 	key := [3]chunk.Hash{row.Commit.Hash, whole.Commit.Hash, whole.Answer.TheirCommit}
 	shared, err := remember(&m.Memory.accepted, key, func() (sharedWork, error) { return m.acceptedIn(ctx, row.Commit, whole) })
-	return shared.all || slices.ContainsFunc(row.spots(), func(at spot) bool { return shared.rows[at] }), err
+	return shared.all || shared.some && row.Keys == nil || slices.ContainsFunc(row.spots(), func(at spot) bool { return shared.rows[at] }), err
 }
 
 // A sharedWork is how much of an accepted branch another commit has: all of it, or else what it did to some rows. A branch
 // that is accepted on one shared branch may bring work from another.
 type sharedWork struct {
-	all  bool
+	all bool
+	// some says that it has part of the work that waited.
+	some bool
 	rows map[spot]bool
 }
 
@@ -40,8 +42,18 @@ func (m Merge) acceptedIn(ctx context.Context, c *history.Commit, acceptance Pla
 	if err != nil {
 		return shared, err
 	}
-	common, err := has.Bases(branch)
 	shared.rows = map[spot]bool{}
+	work, err := m.Graph.Ancestry(before).Missing(branch)
+	if err == nil {
+		work, err = m.Graph.WorkIn(work)
+	}
+	if err == nil {
+		shared.some, err = showsAny(m.Graph, has, work)
+	}
+	if err != nil {
+		return shared, err
+	}
+	common, err := has.Bases(branch)
 	for i := 0; i < len(common) && err == nil; i++ {
 		err = m.addRowsBrought(ctx, before, common[i], shared.rows)
 	}

@@ -129,7 +129,7 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 			}
 			for _, b := range others {
 				covers, err := m.covers(ctx, b, a)
-				if covers || a.Answer.IsOverWholeTable() {
+				if covers {
 					d := a.Doubt
 					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
 					err = m.Marker.Mark(ctx, d)

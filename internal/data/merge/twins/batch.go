@@ -139,7 +139,7 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 	for i := range l.Columns {
 		v := stored.Column(i)
 		hash := maphash.Bytes(seed, value.AppendCell(nil, v))
-		isMadeUp := l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "")
+		isMadeUp := l.InKey(i) && (i == l.MadeUpKey() || l.Columns[i].Default != "") || !b.unkeyed && isDefault(&l.Columns[i], v)
 		switch {
 		case l.InKey(i) && !b.unkeyed:
 			r.keyParts = append(r.keyParts, hash)
@@ -150,4 +150,9 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 	}
 	slices.Sort(r.values)
 	return r
+}
+
+// isDefault reports whether a value may be its column's default, which a row lacks on a side without that column.
+func isDefault(c *table.Column, v value.Value) bool {
+	return c.HasLateDefault() || bytes.Equal(value.AppendCell(nil, v), c.Fill)
 }
