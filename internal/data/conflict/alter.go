@@ -221,17 +221,11 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 		return rows, err
 	}
 	changes, errMoves := trail.Changes()
-	reused, err := b.reusedKeys(l)
+	reuses, err := b.reuses(l)
 	if err := errors.Join(errMoves, err); err != nil {
 		return rows, err
 	}
-	moved := table.KeysOf(changes)
-	for key := range reused {
-		if !moved[key] {
-			changes = append(changes, table.Replacement([]byte(key)))
-		}
-	}
-	return rowops.Rearranged(ctx, rows, changes)
+	return rowops.Rearranged(ctx, rows, reuses.Correct(changes))
 }
 
 // dropTable removes a table.

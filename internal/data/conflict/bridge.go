@@ -89,15 +89,15 @@ func (b *bridge) rowNow(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil || key == nil {
 		return rowops.Row{}, err
 	}
-	if replaced, err := b.isReplaced(l, key); replaced || err != nil {
+	now := key
+	same, err := b.isUnlinked(l, key)
+	if !same && err == nil {
+		now, err = t.Went(key)
+	}
+	if err != nil {
 		return rowops.Row{}, err
 	}
-	if same, err := b.isUnlinked(l, key); same || err != nil {
-		row, failure := b.open.rowAt(l, key)
-		return row, cmp.Or(err, failure)
-	}
-	now, err := t.Went(key)
-	if err != nil {
+	if two, err := b.areTwoRows(l, key, now); two || err != nil {
 		return rowops.Row{}, err
 	}
 	return b.open.rowAt(l, now)
@@ -128,17 +128,18 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil {
 		return rowops.Row{}, err
 	}
-	if replaced, err := b.isReplaced(l, key); replaced || err != nil {
-		return rowops.Row{}, err
-	}
+	then := key
 	same, err := b.isUnlinked(l, key)
 	if !same && err == nil {
-		key, err = t.Came(key)
+		then, err = t.Came(key)
 	}
-	if key == nil || err != nil {
+	if then == nil || err != nil {
 		return rowops.Row{}, err
 	}
-	return b.from.row(l, key)
+	if two, err := b.areTwoRows(l, then, key); two || err != nil {
+		return rowops.Row{}, err
+	}
+	return b.from.row(l, then)
 }
 
 // counterpart is rowThen, but goes by the key alone for a row that the working set lacks.
@@ -216,22 +217,22 @@ func (b *bridge) parentNow(ctx context.Context, r reference) ([]value.Value, err
 	return now, nil
 }
 
-// isReplaced reports whether the working set's row under one of the version's keys is another that was given that key later.
-func (b *bridge) isReplaced(l *table.Layout, key []byte) (bool, error) {
+// areTwoRows reports whether the moves lead from the version's row to another in the working set, past a key that was used again.
+func (b *bridge) areTwoRows(l *table.Layout, from, to []byte) (bool, error) {
 	if b.isOpened() {
 		return false, nil
 	}
-	then, errThen := b.from.row(l, key)
-	now, errNow := b.open.rowAt(l, key)
-	if err := errors.Join(errThen, errNow); err != nil || then.Data == nil || now.Data == nil || then.Equal(now) {
+	then, errThen := b.from.row(l, from)
+	now, errNow := b.open.rowAt(l, to)
+	if err := errors.Join(errThen, errNow); err != nil || then.Data == nil || now.Data == nil || rowops.Same(then.Data, now.Data) {
 		return false, err
 	}
-	reused, err := b.reusedKeys(l)
-	return reused[string(key)], err
+	reuses, err := b.reuses(l)
+	return reuses.Cuts(from, to), err
 }
 
-// reusedKeys returns the keys of a table that were deleted and used again, in commits that the version lacks.
-func (b *bridge) reusedKeys(l *table.Layout) (_ map[string]bool, err error) {
+// reuses returns those in a table by the commits that the version lacks.
+func (b *bridge) reuses(l *table.Layout) (_ moves.Reuses, err error) {
 	start := cmp.Or(b.from.version.Commit, b.from.version.Start)
 	if reused, known := b.from.reused[l]; known || start.IsZero() || b.open.Ours.Commit.IsZero() || b.isOpened() {
 		return reused, nil
@@ -240,9 +241,9 @@ func (b *bridge) reusedKeys(l *table.Layout) (_ map[string]bool, err error) {
 	ours, errOurs := b.open.graph.Load(b.open.Ours.Commit)
 	parents, err := b.open.graph.LoadAll(b.open.Parents)
 	if err := errors.Join(errSince, errOurs, err); err != nil {
-		return nil, err
+		return moves.Reuses{}, err
 	}
-	b.from.reused[l], err = moves.ReusedKeys(context.Background(), b.open.graph, since, append(parents, ours), l)
+	b.from.reused[l], err = moves.ReusesSince(context.Background(), b.open.graph, since, append(parents, ours), l)
 	return b.from.reused[l], err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
@@ -23,7 +24,7 @@ type versionReader struct {
 	// rules are the version's, under the names of the catalog that a layout is in.
 	rules map[*table.Layout][]schemaops.Rule
 	// reused has, for each table that was asked about, the keys that have been given to new rows since the version.
-	reused map[*table.Layout]map[string]bool
+	reused map[*table.Layout]moves.Reuses
 	// bridge is the last one that was asked for, or nil.
 	bridge *bridge
 }
@@ -37,7 +38,7 @@ func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, err
 		return nil, err
 	}
 	o.versions[v] = &versionReader{version: v, data: data, editor: data.Edit(), toVersion: rowops.NewConverters(data.Catalog),
-		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]map[string]bool{}}
+		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]moves.Reuses{}}
 	return o.versions[v], nil
 }
 

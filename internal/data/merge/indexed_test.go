@@ -48,7 +48,7 @@ func TestAReusedKeyIsFoundUnderItsFormerType(t *testing.T) {
 	l := indexedLab(t, "DELETE FROM t", "INSERT INTO t VALUES (1, 'new', NULL)", keyToText)
 	w := l.view()
 	key := value.AppendKey(nil, value.Text("1"))
-	if !must.Get(moves.ReusedKeys(t.Context(), l.repo.Graph, l.head("start"), []*history.Commit{w.Head}, w.Data.Catalog.Table("t")))[string(key)] {
+	if !must.Get(moves.ReusesSince(t.Context(), l.repo.Graph, l.head("start"), []*history.Commit{w.Head}, w.Data.Catalog.Table("t"))).Cuts(key, key) {
 		t.Error("it was not seen to be used again")
 	}
 }

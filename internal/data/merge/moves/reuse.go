@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -213,14 +212,11 @@ func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *tab
 // keyUses is what some commits did with the keys of one table.
 type keyUses struct {
 	graph *history.Graph
-	// reused has the keys that were deleted, and given to rows with other values.
-	reused map[string]bool
+	Reuses
 	// inserted has the last commit that inserted each key.
 	inserted map[string]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
 	fresh map[string]bool
-	// escaped has the keys whose first row moved away before any was deleted there.
-	escaped map[string]bool
 	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
 	left map[string][]chunk.Hash
 	// deleters has the commits that deleted a row under each key.
@@ -232,7 +228,7 @@ func mayUse(editing history.Filter) history.Filter { return editing.Or(history.D
 
 // usesIn reads the edits and the answers of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
-	uses := &keyUses{graph: g, reused: map[string]bool{}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}, escaped: map[string]bool{}}
+	uses := &keyUses{graph: g, Reuses: Reuses{map[string]bool{}, map[string]bool{}}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
 	for i := 0; i < len(commits) && err == nil; i++ {
@@ -268,33 +264,14 @@ func (u *keyUses) readEdits(ctx context.Context, c *history.Commit, l *table.Lay
 	return nil
 }
 
-// ReusedKeys returns the keys of a table that the commits which some heads have, and another lacks, deleted and used again.
-func ReusedKeys(ctx context.Context, g *history.Graph, since *history.Commit, heads []*history.Commit, l *table.Layout) (map[string]bool, error) {
-	commits, err := g.Ancestry(since).MissingOf(MayDelete(), heads...)
-	if err != nil {
-		return nil, err
-	}
-	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); len(deleted) == 0 {
-		return nil, err
-	}
-	if commits, err = g.Ancestry(since).MissingOf(mayUse(history.Editing(history.RefTo(l))), heads...); err != nil {
-		return nil, err
-	}
-	uses, err := usesIn(ctx, g, commits, l)
-	if err != nil {
-		return nil, err
-	}
-	return uses.reused, nil
-}
-
 // read takes in one edit of a commit that has these moves.
 func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) error {
 	key := string(edit.Key)
 	move, _, err := moves.Get(edit.Key)
 	stays := bytes.Equal(move.Went, edit.Key)
 	deleted, left := u.left[key]
-	if edit.Old != nil && move.Went != nil && !stays && len(deleted) == 0 {
-		u.escaped[key] = true
+	if len(deleted) == 0 {
+		u.noteEscape(edit, move)
 	}
 	switch {
 	case err != nil:
@@ -347,18 +324,5 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 	if err != nil {
 		return nil, err
 	}
-	// A move that a reuse has cut short leads nowhere, so the rows at both its ends are new.
-	renewed := maps.Clone(uses.reused)
-	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool {
-		isCut := uses.reused[string(c.To)] || uses.reused[string(c.From)] && !uses.escaped[string(c.From)]
-		if isCut {
-			renewed[string(c.From)] = true
-			renewed[string(c.To)] = true
-		}
-		return isCut
-	})
-	for _, key := range slices.Sorted(maps.Keys(renewed)) {
-		changes = append(changes, table.Replacement([]byte(key)))
-	}
-	return changes, nil
+	return uses.Correct(changes), nil
 }
