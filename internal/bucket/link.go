@@ -11,6 +11,8 @@ const (
 	firstOpening  = 20 * time.Second       // the same for a look-up or a handshake
 	leastPatience = 200 * time.Millisecond // below this, silence is scheduling noise
 	leastLatency  = 50 * time.Millisecond  // a nearer host says nothing about bandwidth
+	// A longer time to the first byte counts as this. It may include a sleep of the laptop, and all patience follows from it.
+	mostLatency = 5 * time.Second
 
 	// TCP starts with about this much in flight, so nearly any link carries it
 	// in a round trip. It stands in for a rate that hasn't been measured.
@@ -63,7 +65,7 @@ type attemptState struct {
 type latency struct{ mean, spread time.Duration }
 
 func (e *latency) add(d time.Duration) {
-	d = max(d, 1)
+	d = min(max(d, 1), mostLatency)
 	if e.mean == 0 {
 		e.mean = d
 		e.spread = d / 4

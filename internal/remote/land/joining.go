@@ -37,7 +37,8 @@ func (s *syncer) join(ctx context.Context) {
 	if len(s.claimed) > 0 {
 		err = s.client.Join(ctx, s.claimed)
 	}
-	if own := slices.Concat(s.given, s.claimed); err == nil && !s.options.Hurried {
+	if err == nil && !s.options.Hurried {
+		own := slices.Concat(s.given, s.claimed)
 		err = s.client.JoinWide(ctx, own[len(own)-1].Last)
 	}
 	if err != nil {

@@ -1,0 +1,28 @@
+package bucket
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// An answer that came while the laptop slept seems to have taken all that time.
+func TestASleepDoesNotMakeLaterStallsPassForSlowAnswers(t *testing.T) {
+	for name, request := range map[string]attemptState{"read": {}, "cold": {cold: true}, "list": {list: true}, "write": {write: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &link{uploads: map[*attemptState]bool{}}
+			asleep := l.begin(request, 0)
+			time.Sleep(time.Hour)
+			l.received(asleep, 1<<20)
+			l.end(asleep, true)
+
+			began, stalled := time.Now(), l.begin(request, 0)
+			for wait := l.overdue(stalled, stallScale, leastStall); wait > 0; wait = l.overdue(stalled, stallScale, leastStall) {
+				time.Sleep(wait)
+			}
+			if took := time.Since(began); took > time.Minute {
+				t.Errorf("%s: it was abandoned after %v", name, took)
+			}
+		})
+	}
+}
