@@ -110,3 +110,14 @@ func TestPhotosThatAreCarriedForOthersHaveNames(t *testing.T) {
 		t.Errorf("the names are %v", names)
 	}
 }
+
+func TestALostPhotoThatWasAttachedAgainIsSentAgain(t *testing.T) {
+	a := newGallery(t)
+	f := a.attach(a.ana, 1, 100)
+	a.sync(a.ana)
+	a.attach(a.ana, 1, 100) // which changes no cell, and takes it out of the cache
+	a.empty()
+	must(a.ana.RecoverRemote(t.Context(), ""))
+	a.sync(a.ana)
+	a.expectSaved(f)
+}

@@ -18,7 +18,7 @@ import (
 
 // A home that was emptied or restored may lack files that it had saved, and only laptops remember which. So the first
 // that knows of such a loss writes it in the log. From then on nobody takes those files for unsent, and each laptop that
-// has one in its cache sends it again.
+// has one sends it again.
 
 // ErrLost means that the survey's home had a file, and has lost it.
 var ErrLost = errors.New("a laptop that still has it sends it again with its next sync")
@@ -119,13 +119,15 @@ func CountLost(r *repo.Repo, n *repo.Metadata, name string) (int, error) {
 	return len(keys), err
 }
 
-// maybeLost yields the cached files that a host had before it was recovered.
+// maybeLost yields the laptop's files that a host had before it was recovered. A held one need not be owed: it may have
+// been attached again since it was sent.
 func maybeLost(r *repo.Repo, stored repo.Remote) iter.Seq2[value.File, error] {
 	return func(yield func(value.File, error) bool) {
 		if len(stored.LostShipments) == 0 {
 			return
 		}
-		err := sift(r.Files.All(filestore.Cached), itself, formerly(r, stored), func(f value.File, had bool) error {
+		all := joined(r.Files.All(filestore.Held), r.Files.All(filestore.Cached))
+		err := sift(all, itself, formerly(r, stored), func(f value.File, had bool) error {
 			if had && !yield(f, nil) {
 				return errStopped
 			}
