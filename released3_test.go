@@ -1,0 +1,80 @@
+package tabletrail_test
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"tabletrail/internal/base/userdir"
+	"testing"
+
+	"tabletrail"
+)
+
+// These are the tests of testdata/released/3.zip, which make3 wrote.
+
+// openOfFormat3 opens one of the archive's laptops as its owner, with their key.
+func openOfFormat3(t *testing.T, dir, name string) (l laptop) {
+	settings := t.TempDir()
+	on(t, settings, func() {
+		check(userdir.Write("signing-key", json.RawMessage(must(os.ReadFile(filepath.Join(dir, "users", name, "tabletrail", "signing-key.json"))))))
+		l = laptop{person: person{t, openAs(t, dir, name, strings.TrimSuffix(name, "2"))}, settings: settings}
+		must(l.db.LaptopKey())
+	})
+	return l
+}
+
+func TestAllOfFormat3OpensWhole(t *testing.T) {
+	dir := unpackReleased(t, "3.zip")
+	for _, name := range []string{"ana2", "ben", "caz", "ida"} {
+		l := openOfFormat3(t, dir, name)
+		if v := must(l.db.Verify(t.Context())); len(v.Damage) > 0 {
+			t.Fatal(name, v.Damage)
+		}
+		wantHashes(t, l.db, map[string]string{"": strings.TrimSpace(string(must(os.ReadFile(filepath.Join(dir, "hashes", name)))))})
+	}
+	reader := (&guild{T: t, host: filepath.Join(dir, "host")}).stranger("Reader")
+	if v := must(reader.db.VerifyRemote(t.Context(), "", false)); len(v.Damage) > 0 {
+		t.Error(v.Damage)
+	}
+	reader.wantNoWarningsAtAll()
+	wantAnswers(t, reader.db, map[string]string{
+		sitesQuery: "Brook 0, Fen 0, Ford 0, Mill 7, Pond 0, Weir 60",
+		heldQuery:  "species ben <ben@example.org>, sites dev <dev@example.org>, samples eve <eve@example.org>",
+		"SELECT group_concat(site || ' ' || mass) FROM samples":        "ford 1.5,weir 2.5,ford 3.5,fen 4.5",
+		"SELECT group_concat(name || ' ' || state) FROM trail_members": "ana active,ben active,caz active,dev active,eve revoked,ida invited",
+	})
+}
+
+func TestWorkOfFormat3IsFinishedRightly(t *testing.T) {
+	dir := unpackReleased(t, "3.zip")
+	ana, ben, caz := openOfFormat3(t, dir, "ana2"), openOfFormat3(t, dir, "ben"), openOfFormat3(t, dir, "caz")
+	check(ana.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
+	ana.lands("UPDATE trail_conflicts SET take = 'theirs'")
+	caz.lands("")
+	ben.lands("")
+	ben.wantNoWarningsAtAll()
+	wantAnswers(t, ben.db, map[string]string{
+		sitesQuery:                               "Brook 0, Fen 1, Ford 0, Mill 17, Pond 7, Weir 63",
+		heldQuery:                                "samples eve <eve@example.org>",
+		"SELECT group_concat(name) FROM species": "coot,heron",
+	})
+	ana.lands("")
+	var photos []string
+	check(ana.db.ListFiles(t.Context(), tabletrail.FileSelection{}, func(f tabletrail.FileStanding) error {
+		r, err := ana.db.OpenFile(t.Context(), f.File)
+		if errors.Is(err, tabletrail.ErrFileLost) && f.Name == "lost.jpg" {
+			return nil
+		}
+		check(err)
+		photos = append(photos, string(must(io.ReadAll(r))))
+		return r.Close()
+	}))
+	slices.Sort(photos)
+	if got := strings.Join(photos, " "); got != "dev.jpg fen.jpg mill.jpg weir.jpg" {
+		t.Errorf("the photos hold %s", got)
+	}
+}
