@@ -20,6 +20,8 @@ type Answer struct {
 	// that it showed for that side. Of the base only those are known, and Took is empty.
 	Took   []Version
 	Before Version
+	// meanwhile has the Before of every answer in its merge. A review of many shows only the state after its last branch.
+	meanwhile []Version
 	// Removes has the rows that it showed for one side only, if it took the other.
 	Removes []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
@@ -38,8 +40,13 @@ type Answer struct {
 func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decision Events, faults []Fault) {
 	had, has := m.plainAll(ours.facts), m.plainAll(got.facts)
 	rules := map[Fact]bool{}
+	var meanwhile []Version
+	for _, a := range answers {
+		meanwhile = append(meanwhile, a.Before)
+	}
 	says, faults := m.overrule(at, got, func(f Fault) (asked bool) {
 		for _, a := range answers {
+			a.meanwhile = meanwhile
 			if !m.asks(at.Seen, a, f, got) {
 				continue
 			}
@@ -140,8 +147,13 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 	if m.isOneOf(a.Rows, f.Row) && (a.Only == "" || f.Column == a.Only || f.defined() == a.Only) {
 		return true
 	}
-	comesOrGoes := !m.hasRow(a.Before, f.Row) || !m.hasRow(got, f.Row)
+	comesOrGoes := m.wasAbsent(a, f.Row) || !m.hasRow(got, f.Row)
 	return (comesOrGoes || passes(f.Column)) && m.Tangle(a.Rows)[f.Row]
+}
+
+// wasAbsent reports whether the tables have lacked a row at any time in an answer's merge.
+func (m *Model) wasAbsent(a Answer, row string) bool {
+	return slices.ContainsFunc(a.meanwhile, func(v Version) bool { return !m.hasRow(v, row) })
 }
 
 func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
@@ -161,7 +173,7 @@ func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {
 
 // isTakenWhole reports whether a fact's row has come back, or was shown with that value on the side that was taken.
 func (m *Model) isTakenWhole(a Answer, f Fact) bool {
-	return !m.hasRow(a.Before, f.Row) || slices.Contains(a.Chosen, f.Value)
+	return m.wasAbsent(a, f.Row) || slices.Contains(a.Chosen, f.Value)
 }
 
 // suitsBase reports whether a fact is true or false as in the base, as far as a conflict row has shown that.

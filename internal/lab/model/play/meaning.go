@@ -164,7 +164,7 @@ func isAboutADrop(c tabletrail.Conflict) bool {
 }
 
 func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
-	answer := model.Answer{Column: stem(c.Column), Rows: d.rowsOf(c)}
+	answer := model.Answer{Column: stem(c.Column), Rows: d.rowsOf(c), Before: d.now.Version}
 	shown := map[string][]string{}
 	for i, v := range c.Sides {
 		values, _ := valuesIn(answer.Column, v.Text())
