@@ -51,7 +51,9 @@ func TestAllOfFormat3OpensWhole(t *testing.T) {
 
 func TestWorkOfFormat3IsFinishedRightly(t *testing.T) {
 	dir := unpackReleased(t, "3.zip")
-	ana, ben, caz := openOfFormat3(t, dir, "ana2"), openOfFormat3(t, dir, "ben"), openOfFormat3(t, dir, "caz")
+	ana := openOfFormat3(t, dir, "ana2")
+	ben := openOfFormat3(t, dir, "ben")
+	caz := openOfFormat3(t, dir, "caz")
 	check(ana.db.SetHome(t.Context(), "origin", tabletrail.HomeOptions{})) // unpacking has made a copy of it
 	ana.lands("UPDATE trail_conflicts SET take = 'theirs'")
 	caz.lands("")
