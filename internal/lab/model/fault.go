@@ -162,19 +162,28 @@ func (m *Model) summed(seen Events, got Version) (faults []Fault) {
 // cell is no fact, so the one rule can't see that the two disagree.
 func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]bool) (faults []Fault) {
 	for _, old := range sortedFacts(records) {
+		latest := records[old].latest
 		for _, e := range m.events {
-			if latest := records[old].latest; latest.yes != 0 || latest.no&e.bit&^m.reverted == 0 || !e.empties(old) || m.lostADraw(seen, old, e.bit) {
+			if latest.yes != 0 || latest.no&e.bit == 0 || !m.leavesEmpty(seen, e, old) {
 				continue
 			}
 			for f := range has {
 				writers := records[f].latest.yes
-				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^records[old].latest.no == 0 && !m.follows(writers, e) {
+				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^latest.no == 0 && !m.follows(writers, e) {
 					faults = append(faults, Fault{Picked, old, e.bit})
 				}
 			}
 		}
 	}
 	return faults
+}
+
+// leavesEmpty reports whether an event is the one that emptied a cell, and nobody has gone back and forth since the value came.
+func (m *Model) leavesEmpty(seen Events, e event, old Fact) bool {
+	if !e.empties(old) || e.bit&m.reverted != 0 || m.lostADraw(seen, old, e.bit) {
+		return false
+	}
+	return !m.Repeated(old.Column, old.Value, true) && !m.Said(e.past, old, false)
 }
 
 // follows reports whether the author of any of some events had another.

@@ -245,7 +245,7 @@ func (l *laptop) checkListed(facts []model.Fact) {
 			continue // what waits is which parent has the key that it refers to
 		}
 		if !slices.ContainsFunc(listed, func(other string) bool { return l.model.Same(row, other) }) {
-			l.fail(invisible, "%s waits, and trail_held has nothing about it", row)
+			l.fail(invisible, "%s waits, and trail_held has nothing about it", f)
 		}
 	}
 }
