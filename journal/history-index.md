@@ -47,6 +47,12 @@ For `blame` I first named the commit whose edit the merge repeats. The older mod
 
 `TestNoAnswerAboutAStoryDependsOnTheIndex` now compares with a walk in which every digest collides. That finds both a filter that is too narrow and a caller that trusts a digest.
 
+## One finder for a merge's questions
+
+A merge of many sources asks the same question for each: which of our commits decide, or import, or change a schema? Each such question had a window of its own, set up by hand.
+A new question that had none read all 10,000 commits of a year's splits for each branch. Together with the exact filters, that took `review` of 300 branches from 3 s to 51.
+Now the finder gives a window to any filter of traits and tags, and the list of windows is gone. The review took 3.7 s after that.
+
 ## Where it is kept
 
 Files of its own would have needed their own locks, checksums and recovery. As chunks under the store's root, it is saved in the same step as the branch and collected like anything else.
@@ -57,9 +63,9 @@ It is 25 to 38 MB for a year. `verify` checks the chunks' hashes, and doesn't wo
 - I thought that a merge changes the schema if it differs from any parent. Then every backlog that forked before an `ADD COLUMN` had the mark.
 - Moving the counts' walk to the shared one made `BenchmarkHotCounts` 4 to 8 times slower: 0.8 and 1.8 s became 3.4 and 15. After the fix it took 1.5 and 3.0, at a higher load, so some of that loss may remain.
 - I took the walks for all of `review`'s cost. With them gone, 3,000 branches still took 42 s, because each turn went through the conflicts of all earlier turns. Without that they take 13 to 16.
-- I expected a clone to reach 15 s once it read each commit once, and not once for each table. It takes 47, down from 129. Most of the rest is look-ups of small chunks in the store.
+- I expected a clone to reach 15 s once it read each commit once, and not once for each table. It took 47, down from 129. [Catching up with a year](year-of-commits.md) has what came next.
 - I took 0.6 s for the cost of `--at` an old date. That was on the laptop that made the survey, which probably still had tables from near that date. A fresh clone takes 5 to 7 s.
-- I expected `lab age make` to run in steady memory. It takes 5.4 GB for 100,000 syncs, and I stopped a run for 500,000 at 387,800 and 14 GB.
+- I expected `lab age make` to run in steady memory. It takes 5.4 GB for 100,000 syncs, and I stopped a run for 500,000 at 387,800 and 14 GB. Under `GOMEMLIMIT=6GiB` a later run finished.
 
 ## Left as it is
 
