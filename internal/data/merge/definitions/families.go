@@ -69,20 +69,23 @@ func joinFamily(child, parent *Table) {
 	}
 }
 
-// refersSafely reports whether each child is sure to keep its parent, whatever the answers. It is if both sides have the same
-// parents, or if no side disturbed those while the other changed the children. Where an answer may undo a side's work, that goes for its own children too.
+// refersSafely reports whether each child is sure to keep its parent, whatever the answers. Without a conflict, it is if both
+// sides have the same parents, or if no side disturbed those while the other changed the children. An answer may undo a
+// side's work, so then no side may have disturbed the parents of any changed children.
 func (m *merger) refersSafely(ctx context.Context, child, parent *Table) (bool, error) {
 	if child.Clashes&parent.Clashes&record.OfWhole != 0 {
 		return false, nil
 	}
 	ours, errOurs := m.Rows(ctx, parent, Ours)
 	theirs, err := m.Rows(ctx, parent, Theirs)
-	if err := errors.Join(errOurs, err); err != nil || ours.Root() == theirs.Root() && table.NewConverter(parent.Sides[Ours], parent.Sides[Theirs]).SameKeys() {
+	isAsked := (child.Clashes|parent.Clashes)&record.OfWhole != 0
+	areAlike := ours.Root() == theirs.Root() && table.NewConverter(parent.Sides[Ours], parent.Sides[Theirs]).SameKeys()
+	if err := errors.Join(errOurs, err); err != nil || areAlike && !isAsked {
 		return err == nil, err
 	}
 	for _, side := range [...]Side{Ours, Theirs} {
 		changed, err := m.changedChildren(ctx, child, side.Other())
-		if !changed && err == nil && (child.Clashes|parent.Clashes)&record.OfWhole != 0 {
+		if !changed && err == nil && isAsked {
 			changed, err = m.changedChildren(ctx, child, side)
 		}
 		if changed {

@@ -36,7 +36,7 @@ type row struct {
 	key []byte
 	// values has a hash of each value outside the key, sorted, and keyParts one of each part of the key, in order.
 	values, keyParts []uint64
-	// hash stands for all of it but what is made up.
+	// hash stands for all of it but what is made up. Under typed keys it also leaves out references, which follow their parents.
 	hash uint64
 }
 
@@ -145,7 +145,9 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 			r.keyParts = append(r.keyParts, hash)
 		case !v.IsNull() && !isMadeUp && !slices.Contains(without, l.Columns[i].ID):
 			r.values = append(r.values, hash)
-			r.hash += hash
+			if b.unkeyed || !isReference(l, i) {
+				r.hash += hash
+			}
 		}
 	}
 	slices.Sort(r.values)
@@ -155,4 +157,10 @@ func (b *batch) hashRow(key []byte, stored *table.Row, without []table.ID) *row 
 // isDefault reports whether a value may be its column's default, which a row lacks on a side without that column.
 func isDefault(c *table.Column, v value.Value) bool {
 	return c.HasLateDefault() || bytes.Equal(value.AppendCell(nil, v), c.Fill)
+}
+
+func isReference(l *table.Layout, column int) bool {
+	return slices.ContainsFunc(l.ForeignKeys, func(fk table.ForeignKey) bool {
+		return slices.ContainsFunc(fk.Columns, func(name string) bool { return l.Position(name) == column })
+	})
 }
