@@ -228,7 +228,8 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 		if row.Shared, err = sharedRow(change); err != nil {
 			return err
 		}
-		if row.Held == "" && row.Shared == "" && layout.Keyless() { // a hidden key would tell nobody which row is meant
+		// A hidden key would tell nobody which row was deleted, and finds no row in a table that has a key by now.
+		if row.Held == "" && layout.Keyless() && (row.Shared == "" || !shared.Keyless()) {
 			old, _ := rowops.Decode(layout, change.Key, change.Old) // a damaged row shows as nothing
 			row.Shared = string(rowops.RowAsJSON(layout, old))
 		}
