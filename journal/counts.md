@@ -38,6 +38,7 @@ The price is that a side can come back to the base's number. It empties a tally 
 | An amount depends on the count only if it names it | `n = n - (SELECT x.n - 15 FROM c x)` on two laptops gave −120 again | An amount from a query that reads the table again sets the count (96f51ad) |
 | Two equal decisions are one if nobody wrote the row | Curators who agreed clashed over the count, because one had edited another cell | It goes by the cell (2712ab9) |
 | A side that is back at the base's number is safe beside one that only added | A copied folder committed a slip, and then took it off. The original's slip landed, and the correction was gone | They clash if the first side has a copy's additions |
+| Two equal answers agree if one was only about commits that both sides have | Three people each inserted a 1. Two of them added another's, and one of those was held at home. The total stayed 2 | Work that has been held since doesn't count as common |
 | Each backlog can walk the commits since its own base | With 1,200 laptops that each have another base, that took 8 ms a backlog | One window of the graph serves all, at 0.7 ms (410de7c) |
 
 ## What it costs in clashes

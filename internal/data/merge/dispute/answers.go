@@ -3,6 +3,7 @@ package dispute
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
@@ -99,10 +100,11 @@ func (m Merge) markAnswers(ctx context.Context) error {
 // markPairs marks where two answers meet. Those that agree go first, since two others may differ in the same place.
 func (m Merge) markPairs(ctx context.Context, ours, theirs answers) (err error) {
 	var agreed, others []bases.Doubt
+	common := map[chunk.Hash]bool{}
 	for at, list := range theirs {
 		for _, a := range list {
 			for _, b := range ours[at] {
-				if d, meets, err := m.meeting(a, b, at); err != nil {
+				if d, meets, err := m.meeting(a, b, at, common); err != nil {
 					return err
 				} else if d.Becomes != nil {
 					agreed = append(agreed, d)
@@ -145,8 +147,8 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 
 // meeting returns what two answers at one spot are both about. If they agree on a cell, the base gets its value, so that
 // what either side has done since is the only change. But equal counts may hold different people's work, so for that one
-// of the two must have decided about nothing but what both have.
-func (m Merge) meeting(a, b Place, at spot) (d bases.Doubt, meets bool, err error) {
+// of the two must have decided about nothing but what both have. common remembers that for each commit.
+func (m Merge) meeting(a, b Place, at spot, common map[chunk.Hash]bool) (d bases.Doubt, meets bool, err error) {
 	d = a.Doubt
 	if at.key != "" && (a.Answer.IsOverTangle() || b.Answer.IsOverTangle()) { // which may leave any row under the key, or none
 		return a.rowAt([]byte(at.key)), true, nil
@@ -163,7 +165,8 @@ func (m Merge) meeting(a, b Place, at spot) (d bases.Doubt, meets bool, err erro
 		if !a.hasSidesOf(b) || !p.settlesCell() {
 			continue
 		}
-		if common, err := m.hasOnlyCommonWork(p.Commit); common || err != nil {
+		only, err := remember(&common, p.Commit.Hash, func() (bool, error) { return m.hasOnlyCommonWork(p.Commit) })
+		if only || err != nil {
 			d.Becomes = &result
 			return d, true, err
 		}
@@ -171,9 +174,27 @@ func (m Merge) meeting(a, b Place, at spot) (d bases.Doubt, meets bool, err erro
 	return d, !a.Answer.IsConsequence() || !b.Answer.IsConsequence(), nil
 }
 
+// hasOnlyCommonWork reports whether both sides have all that a decision was about. Work that has since been held back is in
+// their history, and may yet be missing from a count.
 func (m Merge) hasOnlyCommonWork(c *history.Commit) (bool, error) {
 	for _, h := range c.Parents {
 		if parent, err := m.Common.Find(h); parent == nil {
+			return false, err
+		}
+	}
+	decided := m.Graph.Ancestry(c)
+	holds, errTheirs := decided.MissingOf(history.Tagged(history.TagHolding), m.Heads[record.Theirs])
+	ours, err := m.Own(record.Ours, history.Tagged(history.TagHolding))
+	if err := errors.Join(errTheirs, err); err != nil {
+		return false, err
+	}
+	for _, hold := range history.Union(holds, ours) {
+		backlog, err := m.Graph.WorkBehind(hold)
+		held := false
+		for i := 0; i < len(backlog) && !held && err == nil; i++ {
+			held, err = decided.Contains(backlog[i])
+		}
+		if held || err != nil {
 			return false, err
 		}
 	}
