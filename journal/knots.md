@@ -48,6 +48,7 @@ The model's own stories seldom have an answer and then more work on the same row
 | A held child had another parent and the same cells, so `trail_held` didn't list it. | It lists the children of each value that has passed to another parent. |
 | A new child followed its parent into the key of a deleted row, and got that row's new children. | A key that ours has deleted is tracked if a row comes to it and the table has children. |
 | A review of many is one commit, whose net moves had lost a key of a tangled row. A later answer deleted the row. | A knot has every key of its rows' chains. |
+| `both` was offered though one side had deleted a child and the other had given it another parent with the same code. | A row of a tangle records that it has another parent. |
 | An answer brought back the row before last under a key, and got the last one's children. | That uses the key again, if any row was inserted there since the answer's base. |
 
 I first mended the last of these where the answer is carried out. That missed a curator who keeps her own row, which changes nothing, and a key that is used again only after the answer. So the later merge now reads it from the answer's notes.

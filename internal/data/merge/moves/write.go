@@ -258,6 +258,7 @@ func (r *row) member() (member record.Member, err error) {
 	member.TheirKey = r.sides[Theirs].Key
 	for _, side := range allSides {
 		member.Sides[side] = r.spelled(side, r.answer(side))
+		member.Rehomed[side] = r.has(Base) && r.has(side) && !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
 	}
 	if r.hadUnknownParent() {
 		member.Sides[Base].Data = rowops.UnknownRow(r.table.Layout)

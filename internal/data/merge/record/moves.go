@@ -24,6 +24,8 @@ type Member struct {
 	TheirKey []byte
 	// Passed are other keys that moves tie this row's to, and that no row of the tangle has.
 	Passed [][]byte
+	// Rehomed says which sides gave it another parent. That one may have the values that the old one had.
+	Rehomed [3]bool
 }
 
 // ForTrackedRow returns the delete conflict over a row whose moves are all recorded, so that nothing was guessed.
@@ -98,7 +100,9 @@ func (c *Conflict) HasTwoRows() bool {
 }
 
 // Changed reports whether a side has the row otherwise than the base.
-func (m Member) Changed(side Side) bool { return !m.Sides[side].Equal(m.Sides[Base]) }
+func (m Member) Changed(side Side) bool {
+	return m.Rehomed[side] || !m.Sides[side].Equal(m.Sides[Base])
+}
 
 // underAnotherTable is In for a tangle whose table is gone. It stands as long as it has rows in any other.
 func (c *Conflict) underAnotherTable(catalog *rowops.Converters) (*Conflict, bool) {
@@ -138,7 +142,7 @@ func membersIn(catalog *rowops.Converters, members []Member) (converted []Member
 // A tangle may have any number of members, so each is an entry of its own in the ledger, after all the conflicts.
 //
 //	key    memberMark | digest of the tangle's ID | position (4)
-//	value  layout | vacated key | their key | each side's key and cells | passed keys
+//	value  layout | vacated key | their key | each side's key, cells and whether it is rehomed | passed keys
 const memberMark = 0xff
 
 func memberPrefix(id []byte) []byte {
@@ -160,9 +164,10 @@ func (l *Ledger) putMembers(id []byte, members []Member) error {
 		w.Count(l.positionOf(m.Table))
 		WriteOptional(&w, m.Vacated)
 		WriteOptional(&w, m.TheirKey)
-		for _, row := range m.Sides {
+		for side, row := range m.Sides {
 			WriteOptional(&w, row.Key)
 			WriteOptional(&w, row.Data)
+			w.Bool(m.Rehomed[side])
 		}
 		for _, key := range m.Passed {
 			WriteOptional(&w, key)
@@ -182,6 +187,7 @@ func (l *Ledger) members(id []byte) (members []Member, err error) {
 		m := Member{Table: l.layouts[r.Below(len(l.layouts))], Vacated: ReadOptional(r), TheirKey: ReadOptional(r)}
 		for side := range m.Sides {
 			m.Sides[side] = rowops.Row{Key: ReadOptional(r), Data: ReadOptional(r)}
+			m.Rehomed[side] = r.Bool()
 		}
 		for r.More() {
 			m.Passed = append(m.Passed, ReadOptional(r))
