@@ -16,6 +16,14 @@ type Reuses struct {
 	reused map[string]bool
 	// escaped has the keys whose first row moved away before any was deleted there.
 	escaped map[string]bool
+	// entered has the keys to which a row has moved since the last was deleted there.
+	entered map[string]bool
+	// newcomers has the keys whose rows were inserted under a reused key, wherever they have moved since.
+	newcomers map[string]bool
+}
+
+func newReuses() Reuses {
+	return Reuses{map[string]bool{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 }
 
 // ReusesSince returns those in a table by the commits that some heads have, and another lacks.
@@ -39,12 +47,17 @@ func ReusesSince(ctx context.Context, g *history.Graph, since *history.Commit, h
 
 // Cuts reports whether the rows at the two ends of a trail are two rows.
 func (r Reuses) Cuts(from, to []byte) bool {
-	return r.reused[string(to)] || r.reused[string(from)] && !r.escaped[string(from)]
+	return r.newcomers[string(to)] || r.reused[string(to)] && !r.entered[string(to)] || r.reused[string(from)] && !r.escaped[string(from)]
 }
 
 // Correct returns a trail's net changes with a replacement for each reused key, and for both ends of each change that is cut.
 func (r Reuses) Correct(changes []table.KeyChange) []table.KeyChange {
 	renewed := maps.Clone(r.reused)
+	for key, isNew := range r.newcomers {
+		if isNew {
+			renewed[key] = true
+		}
+	}
 	changes = slices.DeleteFunc(changes, func(c table.KeyChange) bool {
 		isCut := r.Cuts(c.From, c.To)
 		if isCut {
@@ -59,9 +72,14 @@ func (r Reuses) Correct(changes []table.KeyChange) []table.KeyChange {
 	return changes
 }
 
-// noteEscape is for an edit under a key at which no row has been deleted yet.
-func (r Reuses) noteEscape(edit tree.Change, move table.Move) {
-	if edit.Old != nil && move.Went != nil && !bytes.Equal(move.Went, edit.Key) {
-		r.escaped[string(edit.Key)] = true
+// noteMove takes in one edit, and the move at its key.
+func (u *keyUses) noteMove(edit tree.Change, move table.Move) {
+	key := string(edit.Key)
+	if len(u.left[key]) == 0 && edit.Old != nil && move.Went != nil && !bytes.Equal(move.Went, edit.Key) {
+		u.escaped[key] = true
+	}
+	if edit.New == nil || !bytes.Equal(move.Came, edit.Key) {
+		u.entered[key] = edit.New != nil && move.Came != nil
+		u.coming[key] = u.entered[key] && u.newcomers[string(move.Came)]
 	}
 }

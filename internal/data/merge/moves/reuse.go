@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -213,6 +214,8 @@ func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *tab
 type keyUses struct {
 	graph *history.Graph
 	Reuses
+	// coming is what one commit makes of newcomers. Its rows move all at once.
+	coming map[string]bool
 	// inserted has the last commit that inserted each key.
 	inserted map[string]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
@@ -228,12 +231,14 @@ func mayUse(editing history.Filter) history.Filter { return editing.Or(history.D
 
 // usesIn reads the edits and the answers of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
-	uses := &keyUses{graph: g, Reuses: Reuses{map[string]bool{}, map[string]bool{}}, inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
+	uses := &keyUses{graph: g, Reuses: newReuses(), inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
 	for i := 0; i < len(commits) && err == nil; i++ {
 		if c := commits[i]; (len(c.Parents) == 1 || !c.Resolutions.IsZero()) && !putsBack(c) {
+			uses.coming = map[string]bool{}
 			err = uses.readEdits(ctx, c, l)
+			maps.Copy(uses.newcomers, uses.coming)
 		}
 	}
 	for i := 0; i < len(commits) && len(uses.deleters) > 0 && err == nil; i++ {
@@ -270,9 +275,7 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 	move, _, err := moves.Get(edit.Key)
 	stays := bytes.Equal(move.Went, edit.Key)
 	deleted, left := u.left[key]
-	if len(deleted) == 0 {
-		u.noteEscape(edit, move)
-	}
+	u.noteMove(edit, move)
 	switch {
 	case err != nil:
 	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
@@ -287,6 +290,7 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 		u.fresh[key] = u.fresh[key] || !left
 		if len(deleted) > 0 {
 			u.reused[key] = true
+			u.coming[key] = true
 		}
 	}
 	return err
