@@ -89,10 +89,11 @@ None of them lets a wrong value pass, since the ledger fixes the value whether o
 
 Nothing had measured "may", so it could have grown unseen. Each run now prints it, and fails above a quarter of all merged cells. Of the first 35 long storms, those that passed had 0.3% to 7.3%.
 
-Two rules were replaced, and both changes were read by a third:
+Three rules were replaced. The first two changes were read by a third reader.
 
 - The ledger never let a rule hold an answer of somebody who is no curator. In a locked table the program does, rightly, since a decision is a write. That was seed 2220 of the simulation. Such an answer may now wait, and it may not remove a write there unless a curator has seen it.
 - `verify --remote` had to pass after a restored host was refilled. It now reports photos that no laptop has, which it used to overlook. So it may report those, and nothing else.
+- A curator's review lets a held write through even if her laptop had that write already, from a stick. The ledger had missed that in seeds 7494 and 8398 of the simulation with names proved.
 
 The check had never played proved names or a throttling host, and never looked at news. Its first runs with names proved found these:
 
@@ -103,10 +104,9 @@ The check had never played proved names or a throttling host, and never looked a
 
 Putting the old workload back found a wrong value in 5 of those 35 storms. In a review of many, a row could ask again while its first answer stayed stored, and that one won in the end.
 
-## What is left
+## The long storms, before the audit
 
-Each statement that answers a conflict row merges all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.
-The curators now give one source's answers in two statements, and each `add` in one of its own. The last review of a storm of 30 laptops can still take over 20 minutes.
+Each statement that answered a conflict row then merged all branches of the review again. With 105 tangled branches that took about 3 s, so a script of one statement for each row ran into the check's three minutes for a command.
 
 Of the last 79 long storms that ended (411e913 and 6c32f6a), 70 passed. Some others had not ended after a quarter of an hour.
 
@@ -122,4 +122,16 @@ One cause of needless conflict rows is mended. A rejection put all of its work i
 Seed 4038 seemed to be what was left of it, a cell that such a commit wrote itself. A script of that case (`rejected_after_hold.txt`) did clash needlessly. Now only the rows are in dispute that the other side has decided about (38fe101).
 A seed doesn't fix how the actors interleave, so the storms can't confirm that. With one node and 16 laptops, seeds 4030, 4038, 5006 and 5018 had no needless row even before this mend, and 4038 passed after it.
 
-In the simulation with all parts, seed 2220 has a sync that waits whole with no cause that the ledger knows.
+## The long storms, after it
+
+Each run of `.ci/promises long` is five storms, with its seed and the next four. Each had a virtual machine of 8 cores. No seed was left out, or run twice.
+
+| commit | runs | storms that passed | the others |
+| --- | --- | --- | --- |
+| 35847e7 | 7000, 7010, 7020, 7030, 7080, 7090, 7110, 7290, 7310 | 32 of 45 | 7010, 7014, 7031, 7091, 7111: a wrong value after a review of many. 7094, 7294: honest work was held for its lander's name. 7080, 7310: a script of answers took over three minutes. 7002, 7022, 7082: photos were not sent again after a restore. 7024: the check could not answer about a member's key. |
+| 3115015 | 7400, 7410 | 9 of 10 | 7412: the check took a split on the restored host for a stray one. |
+| 1ab8c4a | 7420, 7430, 7440 | 11 of 15 | 7430, 7432: an author never heard of a rejection. 7442: a clone hung after a pause. 7440: one conflict row about a count, which the ledger says never clashes. |
+
+All of those are mended but 7440, where either the program or the ledger may be wrong, and the slow answers. An answer to a row that many later branches touch still takes up to a second.
+
+In 7002, 7022 and 7082 the check counted a photo as a laptop's if that could fetch it, perhaps from a stick. Once it asked rightly, the short storms showed a fault of the program in 8 of 11 runs: a laptop sent a lost photo again only from its cache (3e92f4b).

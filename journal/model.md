@@ -102,11 +102,15 @@ The stricter model then failed some right results, and was mended for these:
 - A decision that an edit has overtaken has no say against a later one.
 - Work that waits whole on one branch is not hidden from a laptop that has merged it from another.
 - An emptying that was reverted, or that the writer had seen, is no side that was dropped.
+- A file that is as it was exported looks unedited to a laptop that never imported it.
+- A row that an earlier answer of a review removed may come back whole, and a conflict row may show a value of a dropped column.
 - A merge is repeated on a branch of the same name, since a merge into `main` also guards what `main` has.
+
+A third reader checked most of those mends. After the first of them, the model failed 755 of the seeds 1 to 10,000 at e862b83, where it had failed 739.
 
 ## The sweeps
 
-Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 32 to 48 cores of virtual machines, in three to eight minutes.
+Each had fresh seeds. The model grew between them, and the counts include its own mistakes. Those of 100,000 ran on 16 to 48 cores of virtual machines, in three to twelve minutes.
 
 | commit | stories | failed | |
 | --- | --- | --- | --- |
@@ -125,22 +129,18 @@ Each had fresh seeds. The model grew between them, and the counts include its ow
 | ab79aa5 | 100,000 | 9 | |
 | 2146a6a | 100,008 | 8 | once a table whose rows can't be traced clashed whole |
 | 325ac2d | 100,000 | 8 | |
+| a6e0c52 | 100,000 | 18 | with the stricter model from here on; 13 were its mistakes |
+| 62f5b78 | 100,000 | 13 | 7 were the model's |
+| 3115015 | 100,000 | 6 | |
+| 414af65 | 100,000 | 4 | |
+| 17981ec | 100,000 | 3 | 1 was the model's |
 
-The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522. It was clean in 209,620 at ab79aa5, after one of the mends of the model above, and in 211,669 at 325ac2d.
+The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522. It was clean in 209,620 at ab79aa5, after one of the mends of the model above, in 211,669 at 325ac2d, and with the stricter model in 212,185 at 3115015.
 
 ## What is left
 
-None of the eleven sweeps of 100,000 was clean. `play/testdata/open.txt` has 37 shrunk stories that fail at 325ac2d, and the manual then said what the worst meant for a survey.
+The first eleven sweeps of 100,000 left 37 shrunk stories that failed at 325ac2d. The last five of those sweeps hardly fell, though each failure was mended. The 37 were then mended by their classes, or found to be the model's.
 
-| failure | stories |
-| --- | --- |
-| a row is doubled | 11 |
-| something is lost, back or strayed | 10 |
-| a review of many differs from one at a time | 9 |
-| a decision is overruled | 3 |
-| `resolve --ours` is refused | 2 |
-| a held row isn't listed | 1 |
-| two laptops get different conflict rows from one merge, under a rule | 1 |
+No sweep of 100,000 has been clean yet. `play/testdata/open.txt` has the stories that still fail.
 
-The last five sweeps hardly fell, though whole kinds were mended between them. What is left is many rare meetings, mostly of a changed key with a revert or an earlier answer.
-Some of the fall came from turning row conflicts into `schema` conflicts, and after an answer to one of those the model checks less.
+The model has one known blind spot. Where a copied folder makes one addition twice and one copy takes it off again, that is a draw, so either count passes. A story with a revert after it showed that the merge had dropped the subtraction there (5966020).
