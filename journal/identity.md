@@ -99,29 +99,29 @@ Answers to tangles were the largest group of what the model still found. [knots.
 
 The goal was 3,000 lines fewer than e862b83's 29,452. It is missed by far. These are lines without tests. At e862b83, `merge` also held the code of the folders that have no figure.
 
-| folder | what it is for | e862b83 | a4e0015 | 1999742 |
+| folder | what it is for | e862b83 | a4e0015 | ef87fa1 |
 | --- | --- | --- | --- | --- |
 | `value` | cells, types and their encodings | 1,162 | 1,295 | 1,295 |
 | `sqltext` | SQL as tokens | 565 | 569 | 569 |
-| `table` | typed rows, indexes and constraints | 3,726 | 3,985 | 3,996 |
-| `history` | commits, their edits, and walks through the index of history | 3,106 | 4,619 | 4,949 |
+| `table` | typed rows, indexes and constraints | 3,726 | 3,985 | 4,012 |
+| `history` | commits, their edits, and walks through the index of history | 3,106 | 4,619 | 5,048 |
 | `history/historytest` | made-up histories for tests | 86 | 86 | 86 |
 | `lineage` | blame, and a row's past | 766 | 821 | 824 |
 | `filestore` | the bytes of photos |  | 515 | 515 |
-| `merge` | one step of a merge: cells, types, constraints, and whether the moves can be trusted | 9,831 | 2,675 | 2,979 |
+| `merge` | one step of a merge: cells, types, constraints, and whether the moves can be trusted | 9,831 | 2,675 | 2,950 |
 | `merge/bases` | the base, also of several ancestors |  | 411 | 425 |
-| `merge/counts` | the rule for counts |  | 1,339 | 1,338 |
-| `merge/definitions` | tables, columns, keys and views |  | 1,947 | 2,030 |
-| `merge/dispute` | decisions that meet |  | 845 | 1,188 |
-| `merge/moves` | rows by identity |  | 3,695 | 4,100 |
-| `merge/twins` | rows that two laptops took from one file |  | 498 | 498 |
-| `merge/record` | conflict rows and resolutions, as they are stored | 1,005 | 1,284 | 1,451 |
+| `merge/counts` | the rule for counts |  | 1,339 | 1,369 |
+| `merge/definitions` | tables, columns, keys and views |  | 1,947 | 2,044 |
+| `merge/dispute` | decisions that meet |  | 845 | 1,222 |
+| `merge/moves` | rows by identity |  | 3,695 | 4,357 |
+| `merge/twins` | rows that two laptops took from one file |  | 498 | 511 |
+| `merge/record` | conflict rows and resolutions, as they are stored | 1,005 | 1,284 | 1,466 |
 | `merge/rowops` | operations on encoded rows | 577 | 652 | 651 |
 | `merge/schemaops` | operations on definitions | 538 | 538 | 529 |
-| `conflict` | answers, reviews of many, and telling authors | 5,466 | 5,832 | 6,930 |
-| `split` | holding only the rows at fault | 2,109 | 2,465 | 2,833 |
+| `conflict` | answers, reviews of many, and telling authors | 5,466 | 5,832 | 7,016 |
+| `split` | holding only the rows at fault | 2,109 | 2,465 | 2,834 |
 | `rules` | a survey's rules and proved names | 515 | 985 | 1,054 |
-| all | | 29,452 | 35,056 | 38,240 |
+| all | | 29,452 | 35,056 | 38,777 |
 
 The folders from `value` to `filestore`, and `rules`, are no part of the merge. They grew with the index of history, photos and proved names. The rest grew mostly as the model found wrong answers, since a wider clash
 needs a recorded fact and code that reads it.
