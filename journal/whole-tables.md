@@ -37,7 +37,7 @@ Two other ways worked. Nine stories that were written from the assumptions above
 
 The model's people never use SQL in an open merge. `TestOursEndsAMergeWhateverWasDoneInIt` does, and `ours` was refused in 22 of its first 300 seeds, after the model had stopped finding any.
 
-After the rules were in place, about 70,000 more such variations found a dozen smaller faults, each a rule that had not been carried into another part. A split left the moves under a held key in force. A tangle went with the
+After the rules were in place, about 70,000 more such variations found more than a dozen smaller faults, each a rule that had not been carried into another part. A split left the moves under a held key in force. A tangle went with the
 dropped table under which it was listed. An accepted definition did not meet one that was turned down. A column came back to the wrong row when a key was both used again and moved. Their stories are in `found.txt`.
 
-The search was not clean when it ended: the last 6,000 variations gave three failures, which were mended afterwards. [Two others](../docs/keys.md#known-faults) are still open.
+The search was not clean when it ended: the last run over all those stories gave three failures in about 6,000 variations. They were mended, and only variations of the stories about reused keys were played after that. [Two others](../docs/keys.md#known-faults) are still open.
