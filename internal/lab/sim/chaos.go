@@ -419,7 +419,7 @@ func (c *chaos) agree(branch string, team []*Laptop) {
 	if len(remote.Reviews(c.Refs(), branch)) > 0 {
 		curator := c.lastCurator(branch, team)
 		c.Check(curator.Fetch())
-		c.Check(curator.Merge(func(name string) bool { return name == branch }))
+		curator.mergeWhole(branch)
 		if c.Proved { // so that it is admitted
 			c.calmSync(curator)
 		}

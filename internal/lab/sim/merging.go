@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/lab/judge/ledger"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Merge merges the home's branches, as last fetched, for which wanted is true, and settles each clash.
@@ -33,6 +34,15 @@ func (l *Laptop) mergeFrom(host string, wanted func(branch string) bool) error {
 		}
 		return p.settle(ctx, w, sources, deed)
 	})
+}
+
+// mergeWhole merges a branch of the host as the command review does before it opens anything. A merge that stops at
+// held rows is settled, and then started again.
+func (l *Laptop) mergeWhole(branch string) {
+	for before := (chunk.Hash{}); before != l.Head(); {
+		before = l.Head()
+		l.world.Check(l.Merge(func(name string) bool { return name == branch }))
+	}
 }
 
 // review merges those of the review branches of the laptop's own that are wanted, as last fetched, and settles each
