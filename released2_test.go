@@ -117,6 +117,21 @@ func TestOnlyACuratorUpgradesASurvey(t *testing.T) {
 	}
 }
 
+func TestACuratorWithNothingToSendUpgradesASurvey(t *testing.T) {
+	survey := unpackSurvey(t, "two-rules")
+	jo := cloneAs(t, "jo", filepath.Join(survey.dir, "host"), "")
+	jo.commit("INSERT INTO t VALUES ('w', 'jo', '', 1)")
+	if _, err := jo.db.Sync(t.Context(), tabletrail.SyncOptions{}); !errors.Is(err, tabletrail.ErrNotCurator) {
+		t.Fatal(err)
+	}
+	if report := survey.curator().syncWith("origin"); report.Outcome != tabletrail.NothingToSave {
+		t.Errorf("%+v", report)
+	}
+	if report := jo.syncWith("origin"); report.Outcome != tabletrail.Landed {
+		t.Errorf("%+v", report)
+	}
+}
+
 func TestASurveyFromBeforeGoesOnUntilItsCuratorHasNamesProved(t *testing.T) {
 	host := filepath.Join(unpackReleased(t, "2.zip"), "host")
 	g := &guild{T: t, host: host}

@@ -37,6 +37,26 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		rules.ErrNotCurator, format.Version, strings.Join(inForce.Curators, ", "))
 }
 
+// Upgrade gives a home of an earlier format an empty record, if this laptop's author is one of its curators. The others'
+// work waits for that, and a curator may have nothing of their own to send.
+func (client *Client) Upgrade(ctx context.Context) error {
+	refs := client.Mirror.Refs
+	if !client.Current().Outdated || !client.AtHome() || refs[repo.MainBranch].IsZero() {
+		return nil
+	}
+	inForce, err := client.rulesAt(ctx, refs)
+	if !inForce.Guarded() || !inForce.Trusts(client.Options.Author) || err != nil {
+		return err
+	}
+	_, err = client.change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
+		if !v.Outdated {
+			return nil, nil
+		}
+		return &format.Record{}, nil
+	})
+	return err
+}
+
 func (client *Client) rulesAt(ctx context.Context, refs history.Refs) (rules.Rules, error) {
 	main, err := client.Repo.Graph.Load(refs[repo.MainBranch])
 	if err != nil {

@@ -119,6 +119,9 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		s.takeLaterWork(ctx)
 		err = s.sendAgain(ctx)
 	}
+	if err == nil {
+		err = client.Upgrade(ctx)
+	}
 	saving := client.Finish(nil, err)
 	if s.stage == upToDate {
 		s.tidyCarriers(ctx)
