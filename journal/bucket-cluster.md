@@ -70,3 +70,9 @@ Small reads grow by 1.7 times from three nodes to nine, not by 3. We did not fin
 
 A snapshot is JSON, made on the log's goroutine: 2.2 s at a million objects, which is longer than an election's timeout. The catalog's tree can
 be cloned cheaply, so the cure is to encode a clone elsewhere. A starting node that is behind copies the whole snapshot, where the missing entries would often do.
+
+## Replacing a file on Windows
+
+Under Wine, the single server's test of racing swaps failed now and then with "Access denied". Without POSIX renames, Windows won't replace a file that is open, and a reader had the manifest open.
+A crew's `bucket serve` on such a disk would have answered some swaps with errors. A new name for each version would mend it, but changes the stored format. So an object of up to 256 KiB is read and closed under its lock.
+A larger one that is replaced while it is read can still fail there, and the client then tries again.

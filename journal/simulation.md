@@ -70,6 +70,9 @@ restored or foreign host, the probe, a ticket's expiry, and advancing a review b
 Of the model's 22 switches, two have no patch. `NO_GENERATION` can't be had, since every swap adds a record. `NO_PUSH_RECHECK` falls away with `keep-deleted`. `NO_HORIZON` is `horizon`
 only in spirit: the log forgets no verdict, so the patch makes the lander forget. The design's rules on chunk boundaries, on a writer replaying its edits, on the format number and on reviewing many branches were not taken out.
 
+Later there were 85 rules, and checking them took 31 minutes on 32 cores: nearly all of CI's wall time. We took that for the search, since some rules had needed thousands of seeds. But in a run at 2d2e17b every rule's seed was under 1,000.
+The time went to 85 builds, one after another. Now one rule is checked for every four cores, and each first tries the seed or test that caught it last, from `witnesses.txt`. A witness that has gone stale only starts the search.
+
 ## The long storm
 
 Backlogs are 9.5 KB of random bytes in two commits, on tiny tables. The lander is charged 15 ms a ticket, as measured on the survey. Catching up is charged 5 ms a sync, which is an estimate.
