@@ -32,6 +32,11 @@ func (all answers) cover(d bases.Doubt) bool {
 	return all[spot{name: table.Fold(d.Name)}] != nil || slices.ContainsFunc(Place{Doubt: d}.spots(), func(at spot) bool { return all[at] != nil })
 }
 
+// takeWhole reports whether any of the answers took a table whole.
+func (all answers) takeWhole(name string) bool {
+	return slices.ContainsFunc(all[spot{name: table.Fold(name)}], func(p Place) bool { return p.Answer.IsOverWholeTable() })
+}
+
 // meets reports whether two answers at one spot are both writes to one thing. Two that settle a definition alike are
 // not, since to clash there is to clash over all of its table. But answers that take a table whole settle its rows too, and
 // those may differ if they were about different work.

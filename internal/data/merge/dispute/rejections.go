@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -43,12 +44,14 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 }
 
 // markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
-// still shows any. If a split has since taken it back, it is only what the side has decided about.
+// still shows any. If a split has since taken it back, it is only what the side has decided about. A side that chose none
+// of it has still decided about all of a table that it took whole.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
-	if chose, err := m.chose(side, work); !chose {
+	chose, err := m.chose(side, work)
+	if err != nil || !chose && !slices.ContainsFunc(m.Commits[side], tookTableWhole) {
 		return false, false, err
 	}
-	if shows, err := showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work); shows || err != nil {
+	if shows, err := showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work); chose && shows || err != nil {
 		return true, true, cmp.Or(err, m.markTakenOut(ctx, c, work, m.markAlways))
 	}
 	decided, errAnswers := m.answersIn(m.Commits[side])
@@ -58,14 +61,16 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 	}
 	toBase := rowops.NewConverters(catalog)
 	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
-		if d, ok := w.In(toBase); !ok || !decided.cover(d) {
+		if d, ok := w.In(toBase); !ok || !decided.cover(d) || !chose && !decided.takeWhole(d.Name) {
 			return nil
 		}
-		some = true
+		some = chose
 		return m.markAlways(ctx, w)
 	})
 	return some, false, err
 }
+
+func tookTableWhole(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagTookWhole)) > 0 }
 
 // chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
 func (m Merge) chose(side record.Side, work []*history.Commit) (bool, error) {
