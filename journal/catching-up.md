@@ -11,6 +11,11 @@ The figures of mornings are from a busy 32-core machine, and those of storms are
 - **The second build waited for a second fetch.** A laptop of a storm first fetches what was there when it began, and then up to its own verdict. It now builds the first part meanwhile.
 - **The log's last packs** were asked for after all joined files, on connections that had yet to open. They now start 768 KB earlier.
 
+We first built at the end of any download of over 256 KB. In `long-absence`, where one backlog has 140 KB, that made pass after pass: 123 MB written in place of 78, and half as much CPU again.
+It now does so only if what is known to follow is under an eighth of that. The same run showed laptops that downloaded 5.6 MB in place of 3.3, since a job of large packs ran beside their own catch-up. Such a job now waits.
+
+These changes have a price. In the storm a laptop's memory peaks 16 MB above that of e862b83, and it writes 20 MB more. At 065db4e those were level, and 4 MB more.
+
 ## A lander that did not hear
 
 The driver looked at its background tasks only when it had no event in hand. A busy lander always has one, from its last swap. So it could go for 24 swaps without hearing that it had caught up, and did not merge.
@@ -38,6 +43,11 @@ The second row was dropped. The third had it too, and takes a little from downlo
 Clones of an old survey gave up under throttling. Each download had a minute of its own, which it spent waiting behind 47 others that the same laptop was spacing out. With four requests in five refused, 94 of 240 downloads failed in a test.
 They now go in order, and the success of any gives all another minute.
 
+## A sleep is no latency
+
+The outside check found a clone that hung for three minutes on one silent request, after it had been paused. Answers that come during a pause seem to take all of it, and every time limit follows from such times.
+In a test, a sleep of an hour let a later listing stall for eight. A time now counts as at most 5 s.
+
 ## A spare connection
 
 When every lid closes on `saved`, each laptop may have to poll, list and swap at once. It had two connections, so the swap often waited 0.3 s for a third. A sync now opens one at its start, by reading one byte of the manifest.
@@ -48,6 +58,7 @@ When every lid closes on `saved`, each laptop may have to poll, list and swap at
 | three | 2.02 to 2.09 s | 1.63 to 1.76 s |
 
 The simulation overstates this. There a request that has begun to open a connection waits for it, while Go's client takes whichever is free first.
+With real processes, which were also 1,000 syncs behind, the storm's p99 fell, but every lid stayed at 2.5 s.
 
 ## The processor
 
