@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	"tabletrail/internal/lab/judge/ledger"
 )
@@ -16,7 +17,8 @@ func (j *judge) news() {
 		}
 	}
 	for _, r := range j.works {
-		if !r.Rejects || !j.has(j.Final[Main], r.commit) {
+		curator, _, _ := strings.Cut(j.Commits[r.commit].Author, " ")
+		if !r.Rejects || !j.has(j.Final[Main], r.commit) || !j.onlySyncs(curator, Main) { // one on another branch takes nothing from main
 			continue
 		}
 		for _, w := range j.works {
