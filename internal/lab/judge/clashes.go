@@ -95,7 +95,8 @@ func (j *judge) tipsOf(c *Call) []string {
 	before := j.headBefore(c)
 	for _, early := range j.Calls {
 		onCarrier := early.Verb == "sync" && early.Remote != c.Remote && early.Remote != ""
-		if onCarrier && early.Laptop == c.Laptop && early.End <= c.Start && !j.has(before, early.offered()) {
+		isOwn := early.Laptop == c.Laptop || early.Laptop == j.CopiedFrom[c.Laptop]
+		if onCarrier && isOwn && early.End <= c.Start && !j.has(before, early.offered()) {
 			tips = append(tips, early.offered())
 		}
 	}

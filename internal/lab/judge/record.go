@@ -45,6 +45,8 @@ type Record struct {
 	Owed map[string][]string
 	// Warnings has what each laptop that stayed to the end then warned of.
 	Warnings map[string][]string `json:",omitempty"`
+	// CopiedFrom leads from a laptop to the one whose folder its user copied, and whose work is theirs too.
+	CopiedFrom map[string]string `json:",omitempty"`
 	// Told has the rejections of which each laptop has printed news, by their messages.
 	Told map[string][]string `json:",omitempty"`
 	// Restored is set if the host was then put back to a backup.

@@ -247,6 +247,7 @@ func (l *laptop) copyFolder() {
 	twin := l.newLaptop("twin")
 	if l.Proved {
 		twin.logIn(l.login, l.person)
+		l.note(func(r *judge.Record) { r.CopiedFrom[twin.machine.Name] = l.machine.Name })
 	}
 	l.must(os.CopyFS(twin.machine.Dir, os.DirFS(l.machine.Dir)))
 	twin.branch = l.branch
