@@ -43,4 +43,5 @@ dropped table under which it was listed. An accepted definition did not meet one
 The search was not clean when it ended: the last run over all those stories gave three failures in about 6,000 variations. They were mended, and only variations of the stories about reused keys were played after that. Two others were left, and [the manual](../docs/keys.md#known-faults) lists what is still open.
 
 In one of them a curator rejected a deletion, while another took a table whole that lacked the row. A rejection met only a side that had merged the rejected work, and this side had never seen it.
-Taking a table whole now counts as a decision about every place in it, so whatever the rejected work wrote there is in dispute. Such a merge does not record that it asked about the rejection, since it asks about that table alone.
+Taking a table whole now counts as a decision about every place in it, so whatever the rejected work wrote there is in dispute. Such a merge does not record that it asked about the rejection, since it asks about only part of it.
+That mend was too narrow: an answer to a tangle could remove the row in the same way. So a row that the rejected work added or removed now meets any answer about that whole row. A rejected edit of a cell still meets no answer about its row, since it takes no stand on the value that stays.

@@ -5,7 +5,7 @@
 // meet. The sides then clash there unless they are equal. There are four such places:
 //
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go).
-//   - One side has turned work down, and the other has merged it or taken its table whole (rejections.go).
+//   - One side has turned work down, and the other has merged it, or decided about its rows or tables (rejections.go).
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).
 //   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go).
 package dispute

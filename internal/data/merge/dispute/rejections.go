@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -45,13 +44,13 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 
 // markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
 // still shows any. If a split has since taken it back, it is only what the side has decided about. A side that chose none
-// of it has still decided about all of a table that it took whole.
+// of it may still have decided about a whole table, or about a row that the work added or removed.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
 	chose, err := m.chose(side, work)
-	if err != nil || !chose && !slices.ContainsFunc(m.Commits[side], tookTableWhole) {
-		return false, false, err
+	if chose {
+		whole, err = showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work)
 	}
-	if shows, err := showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work); chose && shows || err != nil {
+	if whole || err != nil {
 		return true, true, cmp.Or(err, m.markTakenOut(ctx, c, work, m.markAlways))
 	}
 	decided, errAnswers := m.answersIn(m.Commits[side])
@@ -61,7 +60,7 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 	}
 	toBase := rowops.NewConverters(catalog)
 	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
-		if d, ok := w.In(toBase); !ok || !decided.cover(d) || !chose && !decided.takeWhole(d.Name) {
+		if d, ok := w.In(toBase); !ok || !decided.cover(d) || !chose && !decided.coverWhole(d) {
 			return nil
 		}
 		some = chose
@@ -69,8 +68,6 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 	})
 	return some, false, err
 }
-
-func tookTableWhole(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagTookWhole)) > 0 }
 
 // chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
 func (m Merge) chose(side record.Side, work []*history.Commit) (bool, error) {
