@@ -41,8 +41,11 @@ func (c *Call) filesFit() bool {
 	if c.FilesUnsent {
 		return c.AllSaved == 0
 	}
-	return c.AllSaved > 0 || !strings.HasPrefix(c.SavedLine, "rows ")
+	return c.AllSaved > 0 || !c.sendsFiles()
 }
+
+// sendsFiles reports whether a sync still had files to send when its rows were saved.
+func (c *Call) sendsFiles() bool { return strings.HasPrefix(c.SavedLine, "rows ") }
 
 func (c *Call) hasDocumentedExit() bool {
 	switch c.Exit {
@@ -90,8 +93,9 @@ func (j *judge) namesItsCommit(c *Call) bool {
 
 // namesItsHead allows for a lander that fetched more than it could take in, for its user's edits, its work in review or its time limit.
 // On a carrier, a sync also fetches once more when it is up to date, to leave word of the home there.
+// So does one that sends files after that.
 func (j *judge) namesItsHead(c *Call) bool {
-	mayLag := c.Editing || j.waitsWhole(c) || c.Remote != "" || slices.Contains(c.Args, "--timeout")
+	mayLag := c.Editing || j.waitsWhole(c) || c.Remote != "" || slices.Contains(c.Args, "--timeout") || c.sendsFiles()
 	return c.Report.Head == c.Seen[c.Branch] || mayLag && j.has(c.Seen[c.Branch], c.Report.Head)
 }
 
