@@ -44,4 +44,5 @@ The search was not clean when it ended: the last run over all those stories gave
 
 In one of them a curator rejected a deletion, while another took a table whole that lacked the row. A rejection met only a side that had merged the rejected work, and this side had never seen it.
 Taking a table whole now counts as a decision about every place in it, so whatever the rejected work wrote there is in dispute. Such a merge does not record that it asked about the rejection, since it asks about only part of it.
-That mend was too narrow: an answer to a tangle could remove the row in the same way. So a row that the rejected work added or removed now meets any answer about that whole row. A rejected edit of a cell still meets no answer about its row, since it takes no stand on the value that stays.
+That mend was too narrow: an answer to a tangle could remove the row in the same way. Letting the rows that the rejected work added or removed meet such answers was too narrow as well. Of 1,200 variations of the two stories, 59 still failed, because a swap of two keys or a key that is used again looks like edits of cells.
+So whatever the rejected work wrote in a row now meets any answer about that whole row, and those 59 pass.

@@ -32,14 +32,13 @@ func (all answers) cover(d bases.Doubt) bool {
 	return all[spot{name: table.Fold(d.Name)}] != nil || slices.ContainsFunc(Place{Doubt: d}.spots(), func(at spot) bool { return all[at] != nil })
 }
 
-// coverWhole reports whether any of the answers took a place's table whole or, if the place is a row, is about all of that.
+// coverWhole reports whether any of the answers is about all of a place's table or row.
 func (all answers) coverWhole(d bases.Doubt) bool {
 	tookTable := func(p Place) bool { return p.Answer.IsOverWholeTable() }
 	settledRow := func(at spot) bool {
 		return slices.ContainsFunc(all[at], func(p Place) bool { return p.Column < 0 })
 	}
-	isRow := d.Keys != nil && d.Column < 0
-	return slices.ContainsFunc(all[spot{name: table.Fold(d.Name)}], tookTable) || isRow && slices.ContainsFunc(Place{Doubt: d}.spots(), settledRow)
+	return slices.ContainsFunc(all[spot{name: table.Fold(d.Name)}], tookTable) || d.Keys != nil && slices.ContainsFunc(Place{Doubt: d}.spots(), settledRow)
 }
 
 // meets reports whether two answers at one spot are both writes to one thing. Two that settle a definition alike are

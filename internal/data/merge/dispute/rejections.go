@@ -44,7 +44,7 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 
 // markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
 // still shows any. If a split has since taken it back, it is only what the side has decided about. A side that chose none
-// of it may still have decided about a whole table, or about a row that the work added or removed.
+// of it may still have decided about all of a table or a row in which the work wrote.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
 	chose, err := m.chose(side, work)
 	if chose {
