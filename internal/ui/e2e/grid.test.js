@@ -281,3 +281,21 @@ test("random typing beside another writer, over a slow link, ends as a model of 
   assert.deepEqual(query(dir, "SELECT a, b, c, other FROM t"), model.map((row) => `${row},10`));
   assert.equal(await page.locator(".refused form").count(), 0);
 });
+
+test("a press on a button counts, though the tables change before it is let go", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", counts);
+  run(dir, "sql", "UPDATE t SET n = 8 WHERE id = 1");
+  const { page, go, see } = await open(dir);
+  await go("Changes");
+  await see("1 changed");
+  run(dir, "sql", "UPDATE t SET n = 9 WHERE id = 2");
+  await page.getByRole("button", { name: "Commit…" }).evaluate(async (button) => {
+    button.dispatchEvent(new PointerEvent("pointerdown", { bubbles: true }));
+    dispatchEvent(new Event("focus")); // which asks for the status
+    await new Promise((resolve) => setTimeout(resolve, 500));
+    button.dispatchEvent(new PointerEvent("pointerup", { bubbles: true }));
+    if (button.isConnected && button instanceof HTMLElement) button.click();
+  });
+  await see("2 changed", page.locator("dialog"));
+});
