@@ -46,3 +46,7 @@ In one of them a curator rejected a deletion, while another took a table whole t
 Taking a table whole now counts as a decision about every place in it, so whatever the rejected work wrote there is in dispute. Such a merge does not record that it asked about the rejection, since it asks about only part of it.
 That mend was too narrow: an answer to a tangle could remove the row in the same way. Letting the rows that the rejected work added or removed meet such answers was too narrow as well. Of 1,200 variations of the two stories, 59 still failed, because a swap of two keys or a key that is used again looks like edits of cells.
 So whatever the rejected work wrote in a row now meets any answer about that whole row, and those 59 pass.
+
+The other had nothing to do with whole tables. A laptop edited its held new row, and merged a branch that had the hold and somebody else's row under that key, but no answer yet. The search for reused keys passed over holds,
+so the two rows looked like one. The model noticed only because the table was later taken whole. A hold that removes a row of the base now counts as a deletion. Holds of other rows still don't, since two held inserts of one key
+would then make that key look reused to everyone who has the row that landed.

@@ -17,6 +17,7 @@ import (
 
 // A key that one commit deletes names a new row if another, which the first doesn't descend from, inserts other values
 // under it. No commit knows that it uses a key again, so a merge reads it from the commits of each side.
+// A hold that takes out a row of the base deletes it too, since the other side still has that row.
 // Hardly any key is used again. A Log tells that of most keys without reading a row.
 
 // A Log knows which keys some commits deleted. It only grows, so that a merge of many sources reads each commit once.
@@ -38,7 +39,7 @@ type deletedKeys struct {
 
 // MayDelete passes the commits that a Log needs.
 func MayDelete() history.Filter {
-	return history.Deleting().Or(history.Deciding(), history.Tagged(history.TagWentBack))
+	return history.Deleting().Or(history.Deciding(), history.Reshaping(), history.Tagged(history.TagWentBack))
 }
 
 // LogOf returns the log of some commits.
@@ -73,7 +74,7 @@ func (log *Log) Add(commits []*history.Commit) {
 		log.entered = map[chunk.Hash]bool{}
 	}
 	for _, c := range commits {
-		if !log.entered[c.Hash] && (c.Rows().Deleted > 0 || mayReplace(c)) && !putsBack(c) {
+		if !log.entered[c.Hash] && (c.Rows().Deleted > 0 || mayReplace(c) && !putsBack(c) || putsBackInBulk(c)) {
 			log.entered[c.Hash] = true
 			log.deleters = append(log.deleters, c)
 		}
@@ -85,8 +86,11 @@ func mayReplace(c *history.Commit) bool {
 	return !c.Resolutions.IsZero() || len(c.Fields.Tagged(history.TagWentBack)) > 0
 }
 
-// putsBack reports whether a commit is the first of a split. The rows that it removes or restores are nobody's edits.
+// putsBack reports whether a commit is the first of a split. The rows that it restores are nobody's edits.
 func putsBack(c *history.Commit) bool { return c.Holding() != nil && !c.WaitsForReview() }
+
+// putsBackInBulk reports whether such a commit's stored edits start from the backlog's base, and so don't show what it removes.
+func putsBackInBulk(c *history.Commit) bool { return len(c.Parents) > 1 && putsBack(c) }
 
 // deletedFrom returns the digests of the keys that were deleted from a table.
 func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layout) (map[uint32]bool, error) {
@@ -194,10 +198,13 @@ func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.
 }
 
 func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Layout) (tree.Changes, error) {
-	if edits, stored, err := g.StoredEdits(c, own); stored || err != nil {
+	from := c.Against()
+	if putsBackInBulk(c) {
+		from = c.FirstParent()
+	} else if edits, stored, err := g.StoredEdits(c, own); stored || err != nil {
 		return edits, err
 	}
-	parent, err := g.Load(c.Against())
+	parent, err := g.Load(from)
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +225,8 @@ type keyUses struct {
 	coming map[string]bool
 	// inserted has the last commit that inserted each key.
 	inserted map[string]*history.Commit
+	// fillers has the commits that brought a row to each key while it was free.
+	fillers map[string][]*history.Commit
 	// fresh has the keys that were inserted before any row had left them.
 	fresh map[string]bool
 	// left has the keys that a row has left. If it was deleted, it has the hash of its cells.
@@ -234,8 +243,9 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 	uses := &keyUses{graph: g, Reuses: newReuses(), inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
+	uses.fillers = map[string][]*history.Commit{}
 	for i := 0; i < len(commits) && err == nil; i++ {
-		if c := commits[i]; (len(c.Parents) == 1 || !c.Resolutions.IsZero()) && !putsBack(c) {
+		if c := commits[i]; len(c.Parents) == 1 || !c.Resolutions.IsZero() || putsBack(c) {
 			uses.coming = map[string]bool{}
 			err = uses.readEdits(ctx, c, l)
 			maps.Copy(uses.newcomers, uses.coming)
@@ -274,11 +284,19 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 	key := string(edit.Key)
 	move, _, err := moves.Get(edit.Key)
 	stays := bytes.Equal(move.Went, edit.Key)
+	if err != nil {
+		return err
+	}
+	if counts, err := u.counts(c, edit, move); !counts || err != nil {
+		return err
+	}
 	deleted, left := u.left[key]
 	u.noteMove(edit, move)
+	if edit.Old == nil {
+		u.fillers[key] = append(u.fillers[key], c)
+	}
 	switch {
-	case err != nil:
-	case edit.Old != nil && (move.Went == nil || stays && edit.New == nil):
+	case deletes(edit, move):
 		u.left[key] = append(deleted, chunk.Sum(edit.Old))
 		u.deleters[key] = append(u.deleters[key], c)
 		return u.noteUnseenInsert(c, key)
@@ -293,7 +311,26 @@ func (u *keyUses) read(c *history.Commit, edit tree.Change, moves *table.Moves) 
 			u.coming[key] = true
 		}
 	}
-	return err
+	return nil
+}
+
+// deletes reports whether an edit, with the move at its key, ends a row.
+func deletes(edit tree.Change, move table.Move) bool {
+	return edit.Old != nil && (move.Went == nil || bytes.Equal(move.Went, edit.Key) && edit.New == nil)
+}
+
+// counts reports whether an edit is a use of its key. That of a hold is one only if it deletes a row of the base, which
+// is a row that none of the commits behind the hold has brought there.
+func (u *keyUses) counts(c *history.Commit, edit tree.Change, move table.Move) (bool, error) {
+	if !putsBack(c) {
+		return true, nil
+	}
+	for _, filler := range u.fillers[string(edit.Key)] {
+		if behind, err := u.graph.IsAncestor(filler, c); behind || err != nil {
+			return false, err
+		}
+	}
+	return deletes(edit, move), nil
 }
 
 // noteUnseenInsert is for a key that a commit deletes. A row that was inserted there unknown to it is another row.
