@@ -46,7 +46,7 @@ type series struct {
 	effects   effects
 	// drops has one of those conflicts for each table or column that ours has dropped.
 	drops []*record.Conflict
-	// spent are the answers that no longer fit their conflict rows, which ask again.
+	// spent are the answers that were replaced, or no longer fit their conflict rows, which then ask again.
 	spent []storedAnswer
 }
 

@@ -159,19 +159,24 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		}
 		answers = append(answers, a)
 	}
-	return withoutReplaced(answers), cursor.Err()
+	return answers, cursor.Err()
 }
 
-// withoutReplaced keeps only the last answer about a cell or a row. Such a conflict arises once in a turn, so it was
-// asked about again because the earlier answer didn't fit, though that may have been so only in a preview.
-func withoutReplaced(answers []storedAnswer) []storedAnswer {
+// splitReplaced parts the last answer about each cell or row from the earlier ones. Such a conflict arises once in a turn,
+// so it was asked about again because the earlier answer didn't fit, though that may have been so only in a preview.
+func splitReplaced(answers []storedAnswer) (kept, replaced []storedAnswer) {
 	last := map[record.Identity]int{}
 	for _, a := range answers {
 		last[a.stamp.Identity] = a.round
 	}
-	return slices.DeleteFunc(answers, func(a storedAnswer) bool {
-		return (a.kind == record.Cell || a.kind == record.Delete) && a.round < last[a.stamp.Identity]
-	})
+	for _, a := range answers {
+		if (a.kind == record.Cell || a.kind == record.Delete) && a.round < last[a.stamp.Identity] {
+			replaced = append(replaced, a)
+		} else {
+			kept = append(kept, a)
+		}
+	}
+	return kept, replaced
 }
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.

@@ -152,6 +152,8 @@ func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAns
 		if err := errors.Join(errHead, errAnswers); err != nil {
 			return nil, err
 		}
+		answers, replaced := splitReplaced(answers)
+		s.spent = append(s.spent, replaced...) // or one would count again once the last is spent
 		answers = slices.DeleteFunc(append(answers, last...), func(a storedAnswer) bool { return !counts(a) })
 		if err := s.play(ctx, i, Source{src.Name, head}, answers); err != nil {
 			return nil, err

@@ -87,6 +87,56 @@ func TestRandomSingleAnswersAskWhatOneAtATimeDoes(t *testing.T) {
 	})
 }
 
+// tangledBranches makes branches that clash in a few plots, and of which most go on from an earlier one.
+func tangledBranches(l *lab, random *rand.Rand) (branches []string) {
+	l.exec(plotsBase).commit()
+	for i := range 16 {
+		name := fmt.Sprint("laptop", i)
+		if i > 1 && random.IntN(3) > 0 {
+			l.fork(name, branches[random.IntN(i)])
+		} else {
+			l.on(name)
+		}
+		branches = append(branches, name)
+		for range 1 + random.IntN(2) {
+			change := []string{"note = '$any'", "n = n + $any", "n = $any"}[random.IntN(3)]
+			l.exec(fmt.Sprintf("UPDATE plots SET %s WHERE id = %d", strings.ReplaceAll(change, "$any", fmt.Sprint(1+random.IntN(99999))), 1+random.IntN(5)))
+		}
+		l.commit()
+	}
+	return branches
+}
+
+// A row may ask again once another branch has been answered. Whatever it was told before must then have no more say.
+func TestRandomReviewsFollowTheLastAnswerToEachRow(t *testing.T) {
+	eachSeed(t, answerInAnyOrder)
+	t.Run("the last answer stops fitting too", func(t *testing.T) { answerInAnyOrder(newLab(t), rand.New(rand.NewPCG(1668, 0))) })
+}
+
+func answerInAnyOrder(l *lab, random *rand.Rand) {
+	const place = "source || row_key || column_name"
+	branches := tangledBranches(l, random)
+	l.fork("curator", branches[0]).merge(branches[1:]...)
+	last := map[string]string{}
+	for open := l.rows("SELECT " + place + " FROM trail_conflicts"); len(open) > 0; open = l.rows("SELECT " + place + " FROM trail_conflicts") {
+		at := open[random.IntN(len(open))]
+		last[at] = []string{"ours", "theirs", "value"}[random.IntN(3)]
+		answer := fmt.Sprintf("take = '%s'", last[at])
+		if last[at] == "value" {
+			answer = fmt.Sprint("value = ", 100000+random.IntN(99999))
+		}
+		l.exec(fmt.Sprintf("UPDATE trail_conflicts SET %s WHERE %s = '%s'", answer, place, at))
+	}
+	if len(last) == 0 {
+		return
+	}
+	for _, row := range l.commit().rows("SELECT " + place + " || ' ' || take FROM trail_resolutions") {
+		if at, take, _ := strings.Cut(row, " "); take != last[at] {
+			l.Errorf("%s was settled as %s, but its last answer was %s", at, take, last[at])
+		}
+	}
+}
+
 // previewedReview opens a review in which four branches clash, each in a plot of its own, and the last also adds a find
 // to a plot that ours has deleted. The first has been answered.
 func previewedReview(t *testing.T) *lab {
