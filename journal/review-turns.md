@@ -71,3 +71,11 @@ The last row still grows with the history since the backlog's base.
 In that change I also left out those of our answers that were under other keys than theirs. A change that landed beside it compared answers across moves, and one story failed on `main` until the filter went (196f6588).
 
 The split's own benchmark had doubled since e862b83, because each of its three trial merges listed our deleted keys again. They now share the list. Side by side, the median is 13.2 ms against 14.4 at e862b83.
+
+## An earlier answer came back
+
+Two of about 75 long storms at 6178154 committed a curator's earlier answer to a row, and not the last. The mend of 49b91580 had only hidden an answer that a later one replaced. When that later one stopped fitting, it was deleted, and the hidden one counted again.
+A replaced answer is now deleted too.
+
+A new property test gives 16 tangled branches single answers in any order, and compares `trail_resolutions` with the last of each. It failed on 1 of 3,000 seeds before, and on none of 9,000 after. That seed is now a test of its own.
+The two storms were not played again, so it is only by their symptoms that they are this fault.
