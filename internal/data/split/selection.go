@@ -24,6 +24,8 @@ type selection struct {
 	wanted map[claim]bool
 	// byRule says that a rule holds some of it.
 	byRule bool
+	// wentBack says that it has a restore or a revert. That can't always record which row went to which key.
+	wentBack bool
 }
 
 // A part is what a backlog changed in one table.

@@ -212,6 +212,9 @@ func (s *selection) wantClaimsOf(p *part) error {
 func (s *selection) followTies(p *part) error {
 	s.followMoves(p, p.moves)
 	s.followMoves(p, p.steps)
+	if s.wentBack && len(p.moves)+len(p.steps) > 0 && p.whole == "" && p.holdsAny() {
+		s.holdTables([]*part{p}, "a restore or a revert has changed its keys, and some of its rows wait")
+	}
 	ties := s.tiesOf(p)
 	if len(ties) == 0 || !p.holdsAny() && len(s.claimed) == 0 || s.wanted != nil && len(s.wanted) == 0 {
 		return nil
@@ -253,6 +256,7 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 // show one row deleted and another added. It would be lost if only the deletion landed.
 func (s *selection) findSteps(g *history.Graph, brought []*history.Commit) error {
 	work, err := g.WorkIn(brought)
+	s.wentBack = slices.ContainsFunc(work, func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagWentBack)) > 0 })
 	if len(brought) == 1 && len(work) == 1 { // the net moves are that commit's
 		return err
 	}
