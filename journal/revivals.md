@@ -40,3 +40,9 @@ If more than 20,000 rows come back, it names every commit that has moved any row
 
 - A commit and its revert were both taken back by `undo`. The next commit still named the reverted one, which no other laptop had. Every merge of counts after it then failed for a missing chunk. The name is now dropped, and a reader passes over one that is no ancestor.
 - `restore sites` after two sites had swapped numbers left each sample at the other site. No foreign key was broken, so nothing said so. It is now refused (05cf213).
+
+## A restore that loses a move, and a split
+
+A restore doesn't record a move whose way passes a key under which somebody inserted a row. It marks both ends as replaced, which is safe for a merge. But a split then saw an overwritten row and an unrelated new one.
+`most-rows` held the first and let the second land, so `main` had the row twice. Recording the move would need the restore to know which row it was, and that is what it doesn't know.
+So a table in which a restore or a revert changed keys now waits whole once any of its rows does.
