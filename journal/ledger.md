@@ -131,7 +131,25 @@ Each run of `.ci/promises long` is five storms, with its seed and the next four.
 | 35847e7 | 7000, 7010, 7020, 7030, 7080, 7090, 7110, 7290, 7310 | 32 of 45 | 7010, 7014, 7031, 7091, 7111: a wrong value after a review of many. 7094, 7294: honest work was held for its lander's name. 7080, 7310: a script of answers took over three minutes. 7002, 7022, 7082: photos were not sent again after a restore. 7024: the check could not answer about a member's key. |
 | 3115015 | 7400, 7410 | 9 of 10 | 7412: the check took a split on the restored host for a stray one. |
 | 1ab8c4a | 7420, 7430, 7440 | 11 of 15 | 7430, 7432: an author never heard of a rejection. 7442: a clone hung after a pause. 7440: one conflict row about a count, which the ledger says never clashes. |
+| 17981ec | 7450, 7460 | 9 of 10 | 7462: needless conflict rows, and news of a rejection was not told. |
+| d507fd8 | 7470, 7480 | 8 of 10 | 7480: a script of answers took over three minutes. 7482: needless tangles, which the check's curators can't answer. |
+| 6178154 | 8000 to 8190, in tens | FROZEN | See below. |
+FINAL
 
-All of those are mended but 7440, where either the program or the ledger may be wrong, and the slow answers. An answer to a row that many later branches touch still takes up to a second.
+The failures at 6178154, and what has become of them:
+
+| storms | what happened | state |
+| --- | --- | --- |
+| 8090, 8152; 8072 and 8161 look alike | A wrong value after a review of many. An answer that had been replaced came back once the later one was spent. | Mended in e39f06b. Only the first two were traced. |
+| 8000 | A merge picked a side for a cell, says the ledger. | Open, and not examined. |
+| 8022, 8062, 8152 | Conflict rows that the ledger says are needless. In 8022 an author also missed a rejection. | Open. Either may be wrong, as in 7440 and 7462. |
+| 8182 | Tangles in a storm without moves, as in 7482. | Open. |
+| 8061 | A script of answers took over three minutes. An answer to a row that many later branches touch takes up to a second. | Open. |
+| 8030 | A field worker's `merge origin/lab` was refused, as if it were a review. | Open, and not examined. |
+| 8042, 8104, 8122 | False alarms of the check. | Mended in 477e6ed, 713ad98 and 69cf6fb. |
+| 8034 | The check missed saved work, which the fetched `main` had. Its review branch seems to have been rejected while the reader synced. | Open, in the check. |
+| 8184 | The check's people can't answer a conflict row about whether a key is revoked. | Open, in the check. |
+
+The earlier failures are mended, apart from those of the kinds above.
 
 In 7002, 7022 and 7082 the check counted a photo as a laptop's if that could fetch it, perhaps from a stick. Once it asked rightly, the short storms showed a fault of the program in 8 of 11 runs: a laptop sent a lost photo again only from its cache (3e92f4b).

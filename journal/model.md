@@ -134,13 +134,27 @@ Each had fresh seeds. The model grew between them, and the counts include its ow
 | 3115015 | 100,000 | 6 | |
 | 414af65 | 100,000 | 4 | |
 | 17981ec | 100,000 | 3 | 1 was the model's |
+| 83a2e50 | 100,000 | 2 | |
+| 6067131 | 100,000 | 0 | seeds from 30,000,000 |
+| 6067131 | 100,000 | 2 | from 30,100,000; 1 was the model's |
+| 6067131 | 100,000 | 3 | from 30,200,000; 2 were the model's |
+| 2c75cc4 | 100,000 | 5 | from 31,000,000; 3 seem to be the model's |
 
-The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522. It was clean in 209,620 at ab79aa5, after one of the mends of the model above, in 211,669 at 325ac2d, and with the stricter model in 212,185 at 3115015.
+The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 209,759 at 0a8c522. It was clean in 209,620 at ab79aa5, after one of the mends of the model above, in 211,669 at 325ac2d, and with the stricter model in 212,185 at 3115015 and 212,256 at 6067131.
 
 ## What is left
 
 The first eleven sweeps of 100,000 left 37 shrunk stories that failed at 325ac2d. The last five of those sweeps hardly fell, though each failure was mended. The 37 were then mended by their classes, or found to be the model's.
 
-No sweep of 100,000 has been clean yet. `play/testdata/open.txt` has the stories that still fail.
+The aim was three clean sweeps in a row, and it was missed. One of the 21 sweeps of 100,000 was clean. `play/testdata/open.txt` has the stories that still fail:
+
+| story | judged to be |
+| --- | --- |
+| A held move is restored and synced again, and its row is on `main` twice. | the merge's fault |
+| An answer to a tangle leaves a row deleted, another branch's decision keeps it, and they merge with no conflict row. | the merge's fault |
+| A new column waits after a rejection, and `trail_held` lists only its rows. | the listing's fault |
+| A file is imported again on another laptop after its table has lost its key, and a row is doubled. | the merge's fault |
+| Mixed answers about made-up UUIDs give two rows one. | the merge's fault |
+| Seven others, in which the tables are what a person last chose. | probably the model's |
 
 The model has one known blind spot. Where a copied folder makes one addition twice and one copy takes it off again, that is a draw, so either count passes. A story with a revert after it showed that the merge had dropped the subtraction there (5966020).
