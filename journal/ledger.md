@@ -124,7 +124,7 @@ A seed doesn't fix how the actors interleave, so the storms can't confirm that. 
 
 ## The long storms, after it
 
-Each run of `.ci/promises long` is five storms, with its seed and the next four. Each had a virtual machine of 8 cores. No seed was left out, or run twice.
+Each run of `.ci/promises long` is five storms, with its seed and the next four. Each had a virtual machine of 8 cores, at times beside the end of an earlier run. No seed was left out, or run twice.
 
 | commit | runs | storms that passed | the others |
 | --- | --- | --- | --- |
@@ -133,22 +133,23 @@ Each run of `.ci/promises long` is five storms, with its seed and the next four.
 | 1ab8c4a | 7420, 7430, 7440 | 11 of 15 | 7430, 7432: an author never heard of a rejection. 7442: a clone hung after a pause. 7440: one conflict row about a count, which the ledger says never clashes. |
 | 17981ec | 7450, 7460 | 9 of 10 | 7462: needless conflict rows, and news of a rejection was not told. |
 | d507fd8 | 7470, 7480 | 8 of 10 | 7480: a script of answers took over three minutes. 7482: needless tangles, which the check's curators can't answer. |
-| 6178154 | 8000 to 8190, in tens | FROZEN | See below. |
-FINAL
+| 6178154 | 8000 to 8190, in tens | 82 of 100 | See below. 8010 and 8150 had not ended after 23 and 30 minutes. |
+| 2c75cc4 | 9000 to 9110, in tens | 47 of 60 | See below. 9002, 9020, 9042 and 9090 had not ended after nine minutes. |
 
-The failures at 6178154, and what has become of them:
+The failures at those last two commits, and what has become of them:
 
 | storms | what happened | state |
 | --- | --- | --- |
-| 8090, 8152; 8072 and 8161 look alike | A wrong value after a review of many. An answer that had been replaced came back once the later one was spent. | Mended in e39f06b. Only the first two were traced. |
+| 8090, 8152; 8072 and 8161 look alike | A wrong value after a review of many. An answer that had been replaced came back once the later one was spent. | Mended in e39f06b. Only the first two were traced. No storm that ended at 2c75cc4 had a wrong value, but those that were cut short were not judged. |
 | 8000 | A merge picked a side for a cell, says the ledger. | Open, and not examined. |
-| 8022, 8062, 8152 | Conflict rows that the ledger says are needless. In 8022 an author also missed a rejection. | Open. Either may be wrong, as in 7440 and 7462. |
-| 8182 | Tangles in a storm without moves, as in 7482. | Open. |
-| 8061 | A script of answers took over three minutes. An answer to a row that many later branches touch takes up to a second. | Open. |
-| 8030 | A field worker's `merge origin/lab` was refused, as if it were a review. | Open, and not examined. |
+| 8022, 8062, 8152, 9091 | Conflict rows that the ledger says are needless. In 8022 an author also missed a rejection. | Open. Either may be wrong, as in 7440 and 7462. |
+| 8182, 9074 | Tangles in a storm without moves, as in 7482. | Open. |
+| 8021, 9012, 9030 | The curator could not get rid of the conflict rows, which is how those ended too. | Open, and not examined. |
+| 8061, 9100 | A script of answers took over three minutes. An answer to a row that many later branches touch takes up to a second. | Open. |
+| 8030, 9061 | A field worker's `merge origin/lab` was refused, as if it were a review. | Open, and not examined. |
 | 8042, 8104, 8122 | False alarms of the check. | Mended in 477e6ed, 713ad98 and 69cf6fb. |
 | 8034 | The check missed saved work, which the fetched `main` had. Its review branch seems to have been rejected while the reader synced. | Open, in the check. |
-| 8184 | The check's people can't answer a conflict row about whether a key is revoked. | Open, in the check. |
+| 8184, 9024, 9034, 9114 | A merge asks whether a key is revoked, with no base. The check's people can't answer that. | Open. The conflict row may be needless. |
 
 The earlier failures are mended, apart from those of the kinds above.
 
