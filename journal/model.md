@@ -146,11 +146,10 @@ The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 2
 
 The first eleven sweeps of 100,000 left 37 shrunk stories that failed at 325ac2d. The last five of those sweeps hardly fell, though each failure was mended. The 37 were then mended by their classes, or found to be the model's.
 
-The aim was three clean sweeps in a row, and it was missed. One of the 21 sweeps of 100,000 was clean. `play/testdata/open.txt` has the stories that still fail:
+The last sweep and the last long storms came before one more mend, 8ea6ba6. The aim was three clean sweeps in a row, and it was missed. One of the 21 sweeps of 100,000 was clean. `play/testdata/open.txt` has the stories that still fail:
 
 | story | judged to be |
 | --- | --- |
-| A held move is restored and synced again, and its row is on `main` twice. | the merge's fault |
 | An answer to a tangle leaves a row deleted, another branch's decision keeps it, and they merge with no conflict row. | the merge's fault |
 | A new column waits after a rejection, and `trail_held` lists only its rows. | the listing's fault |
 | A file is imported again on another laptop after its table has lost its key, and a row is doubled. | the merge's fault |
