@@ -147,7 +147,7 @@ func (w *Work) MergeData(ctx context.Context, since *history.Commit, base, their
 // Redo makes in the working set, which must be clean, the changes that were uncommitted in an earlier state of the
 // database. It changes nothing if they clash, and reports whether they did.
 func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error) {
-	if len(earlier.Facts.Tagged(history.TagWentBack)) > 0 && w.Head.Hash != earlier.Head.Hash && w.Head.Movers() > 0 {
+	if earlier.Facts.WentBack() && w.Head.Hash != earlier.Head.Hash && w.Head.Movers() > 0 {
 		return true, nil // only a commit says under which other keys the rows that came back may be
 	}
 	edited := merge.Version{Commit: earlier.Head, Data: &earlier.Data, Facts: earlier.Facts}

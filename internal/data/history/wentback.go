@@ -9,6 +9,9 @@ import (
 // Reverting returns the field which records that a commit reverts another.
 func Reverting(c *Commit) Field { return Field{Tag: TagWentBack, Bytes: c.Hash[:]} }
 
+// WentBack reports whether they record a revert or a restore.
+func (fields Fields) WentBack() bool { return len(fields.Tagged(TagWentBack)) > 0 }
+
 // Reverted returns the commit that c reverts, or zero.
 func (c *Commit) Reverted() chunk.Hash {
 	for _, f := range c.Fields {

@@ -34,7 +34,7 @@ func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
 		return s.followsKeys(commits, base, p.Layout, 1)
 	}
 	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
-		return len(c.Fields.Tagged(history.TagWentBack)) == 0 && len(c.Fields.Tagged(history.TagTookWhole)) == 0
+		return !c.Fields.WentBack() && len(c.Fields.Tagged(history.TagTookWhole)) == 0
 	}), base, p.Layout, 0)
 }
 

@@ -256,7 +256,7 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 // show one row deleted and another added. It would be lost if only the deletion landed.
 func (s *selection) findSteps(g *history.Graph, brought []*history.Commit) error {
 	work, err := g.WorkIn(brought)
-	s.wentBack = slices.ContainsFunc(work, func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagWentBack)) > 0 })
+	s.wentBack = slices.ContainsFunc(work, func(c *history.Commit) bool { return c.Fields.WentBack() })
 	if len(brought) == 1 && len(work) == 1 { // the net moves are that commit's
 		return err
 	}

@@ -83,7 +83,7 @@ func (log *Log) Add(commits []*history.Commit) {
 
 // mayReplace reports whether a commit may have put one row in another's place, as a decision or a restore can.
 func mayReplace(c *history.Commit) bool {
-	return !c.Resolutions.IsZero() || len(c.Fields.Tagged(history.TagWentBack)) > 0
+	return !c.Resolutions.IsZero() || c.Fields.WentBack()
 }
 
 // putsBack reports whether a commit is the first of a split. The rows that it restores are nobody's edits.

@@ -17,7 +17,7 @@ import (
 
 // WithTies returns a draft's fields. If it goes back, they name those moves.
 func WithTies(ctx context.Context, g *history.Graph, d history.Draft) (history.Fields, error) {
-	if len(d.Fields.Tagged(history.TagWentBack)) == 0 {
+	if !d.Fields.WentBack() {
 		return d.Fields, nil
 	}
 	if d.Parents[0].Movers() == 0 {
