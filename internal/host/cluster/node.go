@@ -128,8 +128,13 @@ func (n *Node) logPeer(id peer.ID, err error) {
 // tidy spends at most a fiftieth of a core on looking for work.
 func (n *Node) tidy(ctx context.Context) {
 	for gap := time.Duration(0); async.Pause(ctx, gap); {
+		gap = 500 * time.Millisecond
+		if n.log.Barrier(ctx) != nil {
+			n.bodies.Doubt()
+			continue
+		}
 		v := n.state.Load()
-		gap = max(500*time.Millisecond, 50*n.bodies.Tidy(ctx, v.objects(), v.horizon))
+		gap = max(gap, 50*n.bodies.Tidy(ctx, v.objects(), v.horizon))
 	}
 }
 
@@ -162,7 +167,7 @@ func (n *Node) Gauges() []host.Gauge {
 		{Name: "term", Help: "Raft's term", Value: int64(status.Term)},
 		{Name: "applied_index", Help: "log entries applied", Value: int64(status.Applied)},
 		{Name: "bodies_held", Help: "copies on this node's disk", Value: held},
-		{Name: "bodies_missing", Help: "copies that this node has still to fetch", Value: missing},
+		{Name: "bodies_missing", Help: "copies that this node has still to fetch, and at least 1 while it can't tell", Value: missing},
 		{Name: "bodies_repaired", Help: "copies that this node has made again", Value: repaired},
 	}...)
 }

@@ -5,14 +5,12 @@ package hostcmd
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -144,31 +142,6 @@ func (r *rig) refuses(node int) {
 	}
 }
 
-// holds reports whether a node's disk has a copy of a body that starts with these bytes.
-func (r *rig) holds(node int, body string) bool {
-	return slices.ContainsFunc(must.Get(filepath.Glob(filepath.Join(r.folder(node), "bodies", "*", "*"))), func(file string) bool {
-		return strings.HasPrefix(string(must.Get(os.ReadFile(file))), body)
-	})
-}
-
-// knowsButCannotServe checks that these nodes list an object with this body, and refuse to read it.
-func (r *rig) knowsButCannotServe(path, body string, nodes ...int) {
-	r.t.Helper()
-	for _, node := range nodes {
-		waitFor(r.t, "a listing is answered", func() bool {
-			reply, err := r.client.Do(r.t.Context(), http.MethodGet, r.urls[node]+"/test?list-type=2", nil)
-			answered := err == nil && reply.Status < http.StatusInternalServerError
-			if answered && !strings.Contains(string(reply.Body), fmt.Sprintf("%x", md5.Sum([]byte(body)))) {
-				r.t.Fatalf("node %d doesn't list %q: %s", node+1, body, reply.Body)
-			}
-			return answered
-		})
-		if reply, err := r.client.Do(r.t.Context(), http.MethodGet, r.urls[node]+path, nil); err != nil || reply.Status != http.StatusServiceUnavailable {
-			r.t.Fatalf("node %d, with no copy to be had: status %d, %q, %v; want 503", node+1, reply.Status, reply.Body, err)
-		}
-	}
-}
-
 // awaitVerdicts waits until the running nodes hear each other, and each has found a leader or says that it may not join.
 // A node says so only after three seconds of trying. So a refusal afterwards is no node that is merely slow to start.
 func (r *rig) awaitVerdicts(running []int) {
@@ -219,15 +192,57 @@ func TestForgetfulMajorityRefuses(t *testing.T) {
 			r.refuses(0)
 			r.refuses(c.size - 1)
 
-			// The answer waits for only two copies of the bytes, so among five the third may not have been made in time.
-			hasBytes := c.size == 3 || r.holds(1, "new")
-			r.restart(1) // one holder is enough, even if others stay down
-			if !hasBytes {
-				r.knowsButCannotServe("/test/key", "new", 0, c.size-1)
-				r.restart(2)
+			// A holder that has just started may be on an old disk too, so all wait for the last.
+			for holder := 1; holder < majority-1; holder++ {
+				r.start(holder)
+				running = append(running, holder)
+				r.awaitVerdicts(running)
+				r.refuses(0)
+				r.refuses(holder)
 			}
+			r.restart(majority - 1)
 			expect(t, r.client, r.urls[0]+"/test/key", []byte("new"))
 			expect(t, r.client, r.urls[c.size-1]+"/test/key", []byte("new"))
+		})
+	}
+}
+
+// A disk of another cluster has the longer log. It may be from before clusters had an identity, and so may the others.
+func TestDiskOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, unmarked := range map[string][]int{"all marked": nil, "stranger unmarked": {0}, "others unmarked": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 3)
+			for range 3 {
+				r.Nodes[0].Kill()
+				r.restart(0)
+				put(t, r.client, r.urls[0]+"/test/key", []byte("trial"))
+			}
+			r.KillAll()
+			mountTrial := r.backUp(0)
+			for i := range r.Nodes {
+				r.wipe(i)
+			}
+			r.restartAll()
+			put(t, r.client, r.urls[0]+"/test/key", []byte("real"))
+			r.KillAll()
+			mountTrial()
+			for _, i := range unmarked {
+				r.check(os.Remove(filepath.Join(r.folder(i), "CLUSTER")))
+			}
+
+			for i := range r.Nodes {
+				r.start(i)
+			}
+			for i := range r.Nodes {
+				waitFor(t, "a node says why it waits", func() bool { return strings.Contains(r.Nodes[i].Log(), "different clusters") })
+				r.refuses(i)
+			}
+			r.Nodes[0].Kill()
+			r.wipe(0)
+			r.restart(0)
+			expect(t, r.client, r.urls[0]+"/test/key", []byte("real"))
 		})
 	}
 }

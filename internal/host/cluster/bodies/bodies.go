@@ -56,8 +56,14 @@ func Open(f *folder.Folder, net *peer.Net) (*Store, error) {
 		}
 		return d.read(p)
 	})
-	return &Store{net: net, disk: d}, nil
+	s := &Store{net: net, disk: d}
+	s.Doubt()
+	return s, nil
 }
+
+// Doubt makes Counts give a missing copy until the next Tidy. It is for a node whose
+// catalog may be behind, since an operator who sees none missing destroys a disk.
+func (s *Store) Doubt() { s.missing.CompareAndSwap(0, 1) }
 
 // Counts returns the copies on this node's disk, those that it should have and
 // lacked at the last Tidy, and those that it has made again since it started.

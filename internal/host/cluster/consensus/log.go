@@ -71,6 +71,7 @@ type Log struct {
 
 	// These belong to the loop.
 	journal       *journal
+	marks         marks
 	raft          *raft.RawNode // nil until the node has rejoined
 	applied       position
 	compactEvery  uint64
@@ -82,12 +83,16 @@ type Log struct {
 // Open reads the log in f, and sets its handlers on net. The log is compacted
 // every compactEvery entries, or less often if the machine is large.
 func Open(f *folder.Folder, net *peer.Net, machine Machine, compactEvery uint64) (*Log, error) {
+	marks, err := openMarks(f)
+	if err != nil {
+		return nil, err
+	}
 	j, err := openJournal(f, net.All())
 	if err != nil {
 		return nil, err
 	}
 	l := &Log{
-		net: net, machine: machine, journal: j, compactEvery: compactEvery, run: rand.Text()[:16],
+		net: net, machine: machine, journal: j, marks: marks, compactEvery: compactEvery, run: rand.Text()[:16],
 		outbox: map[peer.ID]chan *pb.Message{}, proposals: map[string]*proposal{},
 		tasks: make(chan func() error, 1024), stopped: make(chan struct{}),
 	}

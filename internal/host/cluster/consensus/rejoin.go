@@ -4,8 +4,8 @@ package consensus
 // A node can't tell that its disk is old, so at every start it assumes so, and
 // stays out of Raft until it has made up for what it may have forgotten:
 //
-//  1. It asks witnesses for their terms. Witnesses are enough other nodes that
-//     every majority which included this node included one of them too.
+//  1. It asks witnesses for their terms. Witnesses are enough running nodes
+//     that every majority which included this node included one of them too.
 //  2. It has them raise their terms to a fence, two above the highest. No node
 //     stands for term T until a majority has reached T-1 (receive sees to that),
 //     so this node never voted or accepted an entry in the fence's term or later.
@@ -13,8 +13,9 @@ package consensus
 //  3. Whatever did gather one is in the longest of the witnesses' logs. It copies
 //     that log, if its own ends earlier.
 //
-// Witnesses answer from their disks even while they are rejoining themselves,
-// so a cluster in which every node lost power starts again.
+// A node that is rejoining itself may be on an old disk too, and vouches for
+// nothing. With too few that are running, as after a power cut, every other
+// node must be a witness. A disk of another cluster is none (see identity.go).
 
 import (
 	"context"
@@ -41,6 +42,7 @@ type logState struct {
 	End     position `json:"end"`
 	Joined  bool     `json:"joined"`
 	Leading bool     `json:"leading"`
+	Marks   marks    `json:"marks"`
 }
 
 func (l *Log) rejoin(ctx context.Context) {
@@ -83,6 +85,9 @@ func (l *Log) tryRejoin(ctx context.Context) error {
 		}
 	}
 	own, err := l.fenceAndReport(ctx, fence{Term: term})
+	if err == nil {
+		err = l.do(ctx, func() error { return l.adoptIdentity(own, witnesses) })
+	}
 	if err == nil && witnesses[source].End.after(own.End) {
 		err = l.copyLog(ctx, source, witnesses[source].End)
 	}
@@ -100,8 +105,11 @@ func (l *Log) ask(ctx context.Context, fences map[peer.ID]fence) (map[peer.ID]lo
 		mu       sync.Mutex
 		answers  = map[peer.ID]logState{}
 		failures []error
-		reliable int
 	)
+	own, err := l.fenceAndReport(ctx, fence{})
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for id, f := range fences {
@@ -114,14 +122,18 @@ func (l *Log) ask(ctx context.Context, fences map[peer.ID]fence) (map[peer.ID]lo
 				return
 			}
 			answers[id] = t
-			if t.Joined || t.End.Index > origin {
-				reliable++ // an empty disk is no witness, unless there is nobody else to ask
-			}
 		})
 	}
 	group.Wait()
-	if need := l.net.Size() - l.net.Majority() + 1; reliable < need && len(answers) < len(l.outbox) {
-		return nil, fmt.Errorf("it needs to hear from every other node, or from %d that have data: %w", need, errors.Join(failures...))
+	failures = append(failures, l.dropStrangers(own, answers)...)
+	running := 0
+	for _, answer := range answers {
+		if answer.Joined {
+			running++
+		}
+	}
+	if need := l.net.Size() - l.net.Majority() + 1; running < need && len(answers) < len(l.outbox) {
+		return nil, fmt.Errorf("it needs to hear from every other node, or from %d that have caught up: %w", need, errors.Join(failures...))
 	}
 	return answers, nil
 }
@@ -165,7 +177,13 @@ func (l *Log) fenceAndReport(ctx context.Context, f fence) (logState, error) {
 			record.Vote = nil
 			err = l.journal.save(record)
 		}
-		*t = logState{Term: l.journal.term, End: l.journal.end(), Joined: l.raft != nil, Leading: l.Status().Leader == l.net.Self()}
+		*t = logState{
+			Term:    l.journal.term,
+			End:     l.journal.end(),
+			Joined:  l.raft != nil,
+			Leading: l.Status().Leader == l.net.Self(),
+			Marks:   l.marks,
+		}
 		return err
 	})
 	if err != nil {
