@@ -62,16 +62,16 @@ func (e *enforcer) hasConstraint(v *table.Violation) bool {
 		return e.from.column(v.Table, v.Columns[0]).NotNull
 	}
 	declared := slices.ContainsFunc(schemaops.RulesOf(v.Table.Schema), func(r schemaops.Rule) bool { return r.IsBrokenBy(v) })
-	return !declared || slices.ContainsFunc(e.rulesThere(v.Table), func(r schemaops.Rule) bool { return r.IsBrokenBy(v) })
+	return !declared || slices.ContainsFunc(e.rulesIn(e.from, v.Table), func(r schemaops.Rule) bool { return r.IsBrokenBy(v) })
 }
 
-// rulesThere returns the version's rules of a table that it has, under the working set's names.
-func (e *enforcer) rulesThere(l *table.Layout) []schemaops.Rule {
-	if e.from.rules[l] == nil {
-		rows, _ := e.from.table(l)
-		e.from.rules[l] = schemaops.NewRenaming(e.from.data.Catalog, schemaops.SchemasOf(e.editor.Catalog())).Rules(rows.Layout)
+// rulesIn returns a version's rules of a table that it has, under the working set's names.
+func (o *Open) rulesIn(from *versionReader, l *table.Layout) []schemaops.Rule {
+	if from.rules[l] == nil {
+		rows, _ := from.table(l)
+		from.rules[l] = schemaops.NewRenaming(from.data.Catalog, schemaops.SchemasOf(o.editor.Catalog())).Rules(rows.Layout)
 	}
-	return e.from.rules[l]
+	return from.rules[l]
 }
 
 // dropConstraint removes the constraint of a violation.
@@ -230,7 +230,7 @@ func (e *enforcer) repairLink(ctx context.Context, v *table.Violation) error {
 	}
 	if rows, _ := e.from.table(parent); rows != nil {
 		own := schemaops.RulesOf(parent.Schema)
-		for _, r := range e.rulesThere(parent) {
+		for _, r := range e.rulesIn(e.from, parent) {
 			if r.Index != nil && r.Index.Unique && !slices.ContainsFunc(own, func(had schemaops.Rule) bool { return had.Meaning() == r.Meaning() }) {
 				e.steps++
 				schema := parent.Clone()
@@ -248,7 +248,7 @@ func (e *enforcer) parentByAnotherName(v *table.Violation) string {
 	if rows, _ := e.from.table(v.Table); rows == nil || v.Link == nil || e.editor.Catalog().Table(v.Link.Parent) != nil {
 		return ""
 	}
-	rules := e.rulesThere(v.Table)
+	rules := e.rulesIn(e.from, v.Table)
 	at := slices.IndexFunc(rules, func(r schemaops.Rule) bool { return r.ForeignKey != nil && slices.Equal(r.Columns(v.Table), v.Columns) })
 	if at < 0 || slices.ContainsFunc(rules, func(r schemaops.Rule) bool { return r.IsBrokenBy(v) }) {
 		return ""

@@ -3,6 +3,7 @@ package conflict
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"iter"
 
 	"tabletrail/internal/data/merge/record"
@@ -37,7 +38,7 @@ func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
 		return Row{}, false, err
 	}
 	c, _ = c.In(rowops.NewConverters(catalog))
-	row, err := o.show(c)
+	row, err := o.list(c)
 	return row, err == nil && bytes.Equal(row.ID, id), err
 }
 
@@ -55,7 +56,7 @@ func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.S
 			if tableName != "" && table.Fold(c.TableName()) != table.Fold(tableName) {
 				continue
 			}
-			if row, err := o.show(c); !yield(row, err) || err != nil {
+			if row, err := o.list(c); !yield(row, err) || err != nil {
 				return
 			}
 		}
@@ -111,6 +112,18 @@ func (o *Open) byPublicID(id []byte) (*record.Conflict, error) {
 // publicID tells a conflict from what it was before a decision for another source changed its ours.
 func publicID(c *record.Conflict) []byte {
 	return binary.BigEndian.AppendUint32(append(make([]byte, 0, len(c.ID)+revisionSize), c.ID...), uint32(c.Revision))
+}
+
+// list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
+func (o *Open) list(c *record.Conflict) (Row, error) {
+	row, err := o.show(c)
+	for side, own := range c.Sides {
+		if count, known := c.RowsAtStake(Side(side)); known && err == nil {
+			text := fmt.Sprintf("%s -- with its own rows (%d) in place of all others", own.Data, count)
+			row.Values[record.KindColumn+1+side] = value.Text(text)
+		}
+	}
+	return row, err
 }
 
 // show returns a conflict as people see it.

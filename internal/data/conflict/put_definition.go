@@ -151,7 +151,34 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 			return err
 		}
 	}
-	return o.nameTable(ctx, l, wanted.Name, side)
+	if c.Aspects&record.OfConstraints != 0 {
+		if err := o.putConstraints(ctx, l, side); err != nil || c.Aspects == record.OfConstraints {
+			return err
+		}
+	}
+	return o.nameTable(ctx, o.currentTable(l), wanted.Name, side)
+}
+
+// putConstraints gives a table the indexes and constraints that a side has. Those on a column that the side lacks stay.
+func (o *Open) putConstraints(ctx context.Context, l *table.Layout, side Side) error {
+	from, err := o.side(ctx, side)
+	if err != nil {
+		return err
+	}
+	if rows, _ := from.table(l); rows == nil {
+		return nil
+	}
+	schema := l.Clone()
+	for i := range schema.Columns {
+		if own := from.column(l, i); own != nil {
+			schema.Columns[i].NotNull = own.NotNull
+		}
+	}
+	kept := slices.DeleteFunc(schemaops.RulesOf(l.Schema), func(r schemaops.Rule) bool {
+		return !slices.ContainsFunc(r.Columns(l), func(i int) bool { return from.column(l, i) == nil })
+	})
+	schemaops.SetRules(&schema, append(kept, o.rulesIn(from, l)...))
+	return o.reschema(ctx, schema)
 }
 
 // nameTable renames a table. Another that has the name is first put as the side has it.

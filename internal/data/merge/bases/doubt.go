@@ -19,6 +19,8 @@ type Doubt struct {
 	Table *table.Layout
 	// Keys are those that a row may have. Without any, the doubt is about the definition.
 	Keys [][]byte
+	// Parts narrow a doubt about a table's definition. Without any, it is about all of the table.
+	Parts []Part
 	// Cells, if they are known, find the row under another form of key.
 	Cells []byte
 	// Column is -1 for all of the row.
@@ -89,7 +91,8 @@ func (m *Marker) Mark(ctx context.Context, d Doubt) error {
 	case d.Keys != nil && !lacked:
 		return m.markRow(d)
 	case d.Keys == nil || d.Existence:
-		if !slices.ContainsFunc(m.definitions, func(known Doubt) bool { return known.Name == d.Name }) {
+		isKnown := func(known Doubt) bool { return known.Name == d.Name && known.Parts == nil }
+		if !slices.ContainsFunc(m.definitions, isKnown) {
 			m.definitions = append(m.definitions, d)
 		}
 	}
@@ -143,19 +146,29 @@ func (m *Marker) Base(ctx context.Context) (Version, error) {
 		return base, nil
 	}
 	data, err := m.editor.Snapshot(ctx)
-	for i := 0; i < len(m.definitions) && err == nil; i++ {
-		switch d := m.definitions[i]; {
-		case d.Table == nil:
-			base = base.withUnknown(record.NamedID(d.Name), record.OfView)
-		case m.toBase.From(d.Table) == nil:
-			data, err = data.With(table.Table{Layout: d.Table, Rows: rowops.EmptyTree(data.Env)})
-			fallthrough
-		case !base.IsPartlyUnknown(d.Table):
-			base = base.withUnknown(d.Table.ID, record.OfWhole)
-		default:
-			base = base.withDisputedColumns(d.Table)
-		}
-	}
 	base.Data = &data
+	for i := 0; i < len(m.definitions) && err == nil; i++ {
+		base, err = m.markDefinition(ctx, base, m.definitions[i])
+	}
+	return base, err
+}
+
+// markDefinition returns a base, which has its Data, with one more definition unknown.
+func (m *Marker) markDefinition(ctx context.Context, base Version, d Doubt) (_ Version, err error) {
+	switch {
+	case d.Table == nil:
+		return base.withUnknown(record.NamedID(d.Name), record.OfView), nil
+	case m.toBase.From(d.Table) == nil:
+		data, err := base.Data.With(table.Table{Layout: d.Table, Rows: rowops.EmptyTree(base.Data.Env)})
+		base.Data = &data
+		return base.withUnknown(d.Table.ID, record.OfWhole), err
+	case d.Parts == nil && m.base.IsPartlyUnknown(d.Table):
+		return base.withDisputedColumns(d.Table), nil
+	case d.Parts == nil:
+		return base.withUnknown(d.Table.ID, record.OfWhole), nil
+	}
+	for i := 0; i < len(d.Parts) && err == nil; i++ {
+		base, err = base.withUnknownPart(ctx, d.Name, d.Parts[i])
+	}
 	return base, err
 }

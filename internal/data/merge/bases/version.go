@@ -44,7 +44,7 @@ func (v Version) withUnknown(id table.ID, aspects record.Aspect) Version {
 
 // withDisputedColumns is for a table in whose definition the nearest ancestors clash, which asks a narrower question than
 // one about all of it. But nothing is asked about a dropped column that both sides have by now, though one of them may have
-// lost its values. Such a column is marked OfWhole.
+// lost its values. Such a column is marked OfWhole, which makes those unknown.
 func (v Version) withDisputedColumns(l *table.Layout) Version {
 	for _, c := range l.Columns {
 		if v.Unknown[c.ID]&record.OfExistence != 0 {

@@ -20,10 +20,7 @@ import (
 func (m *merger) planColumns(ctx context.Context, p *Table) (mergeable bool, err error) {
 	all, orders, keys := p.alignColumns()
 	bothDroppedKey := p.Sides[Ours].Keyless() && len(keys[Base]) > 0
-	isDisputed := func(c *Column) bool {
-		return !slices.Contains(c.Sides[:], nil) && m.Unknown[c.Sides[Base].ID]&record.OfWhole != 0
-	}
-	if !slices.Equal(keys[Ours], keys[Theirs]) || bothDroppedKey || slices.ContainsFunc(all, isDisputed) {
+	if !slices.Equal(keys[Ours], keys[Theirs]) || bothDroppedKey {
 		return false, nil
 	}
 	for _, c := range all {
@@ -107,7 +104,7 @@ func (m *merger) planColumn(ctx context.Context, p *Table, c *Column) (kept bool
 			base = nil
 		}
 		c.mergeDefinitions(base, ours, theirs)
-		p.Materialize = p.Materialize || p.Sides[Base] != nil && c.isFilledTwice()
+		p.Materialize = p.Materialize || p.Sides[Base] != nil && c.isFilledTwice() || m.hasDisputedValues(c)
 		return true, nil
 	}
 	side := Ours

@@ -10,10 +10,14 @@ import (
 )
 
 // recordSchemaConflicts makes a schema conflict of each disagreement that the plans have met.
-func (m *merger) recordSchemaConflicts(rivals [][3]*placedRule) {
+func (m *merger) recordSchemaConflicts(ctx context.Context, rivals [][3]*placedRule) error {
 	for _, p := range m.plans {
 		if p.Clashes != 0 {
-			m.found = append(m.found, p.tableConflict())
+			c, err := m.tableConflict(ctx, p)
+			if err != nil {
+				return err
+			}
+			m.found = append(m.found, c)
 		}
 		for i, column := range p.Columns {
 			if column.Clashes != 0 {
@@ -24,6 +28,7 @@ func (m *merger) recordSchemaConflicts(rivals [][3]*placedRule) {
 	for _, pair := range rivals {
 		m.found = append(m.found, ruleConflict(pair))
 	}
+	return nil
 }
 
 func (p *Table) columnConflict(i int) *record.Conflict {
@@ -49,7 +54,7 @@ func ruleConflict(rivals [3]*placedRule) *record.Conflict {
 	return c
 }
 
-func (p *Table) tableConflict() *record.Conflict {
+func (m *merger) tableConflict(ctx context.Context, p *Table) (*record.Conflict, error) {
 	c := &record.Conflict{Kind: record.Schema, Table: p.Layout, Column: -1, Aspects: p.Clashes}
 	for side, l := range p.Sides {
 		if l == nil {
@@ -57,11 +62,20 @@ func (p *Table) tableConflict() *record.Conflict {
 		}
 		definition := record.TableDefinition{Name: l.Name, Side: Ours, Family: p.family}
 		if p.Clashes&record.OfWhole != 0 {
+			rows, err := m.Rows(ctx, p, Side(side))
+			if err != nil {
+				return nil, err
+			}
+			count, err := rows.Count()
+			if err != nil {
+				return nil, err
+			}
 			definition.Side = Side(side)
+			definition.Rows = &count
 		}
 		c.Sides[side] = record.Define(definition, schemaops.DescribeTable(l))
 	}
-	return c
+	return c, nil
 }
 
 // repeatDropConflicts is for a table or column that ours dropped, and that is only there because an earlier source

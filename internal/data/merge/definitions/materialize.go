@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -44,7 +45,31 @@ func (in Input) Materialize(ctx context.Context, p *Table) (_ tree.Tree, err err
 		}
 		p.Materialized[side] = rows
 	}
-	return p.Materialized[Ours], nil
+	p.Materialized[Base], err = in.withoutDisputedValues(ctx, p, p.Materialized[Base])
+	return p.Materialized[Ours], err
+}
+
+// hasDisputedValues reports whether both sides have a column whose values a decision may have changed on one of them.
+func (in Input) hasDisputedValues(c *Column) bool {
+	return !slices.Contains(c.Sides[:], nil) && in.Unknown[c.Sides[Base].ID]&record.OfWhole != 0
+}
+
+// withoutDisputedValues returns the base's rows with such columns unknown, so that the sides clash wherever they differ there.
+func (in Input) withoutDisputedValues(ctx context.Context, p *Table, base tree.Tree) (tree.Tree, error) {
+	columns := slices.DeleteFunc(rowops.CellColumns(p.Layout), func(i int) bool { return !in.hasDisputedValues(p.Columns[i]) })
+	if len(columns) == 0 {
+		return base, nil
+	}
+	return base.Apply(ctx, rowops.RewriteRows(base, func(stored rowops.Row) ([]byte, error) {
+		row, err := rowops.Decode(p.Layout, stored.Key, stored.Data)
+		if err != nil {
+			return nil, err
+		}
+		for _, i := range columns {
+			row[i] = rowops.Unknown()
+		}
+		return p.Layout.AppendCells(nil, row), nil
+	}))
 }
 
 // undrop gives a side's rows the values that the base has for them, in the columns that the side dropped.

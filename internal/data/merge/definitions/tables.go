@@ -116,6 +116,9 @@ func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 		return m.planWholeTable(ctx, p)
 	}
 	m.planName(p)
+	if base != nil && m.Unknown[base.ID]&record.OfConstraints != 0 && !schemaops.SameConstraints(p.Sides[Ours], p.Sides[Theirs]) {
+		p.Clashes |= record.OfConstraints
+	}
 	if p.Sides[Ours].Keyless() && base != nil && (p.Sides[Ours].ID != base.ID || p.Sides[Theirs].ID != base.ID) {
 		return m.planRealignment(ctx, p)
 	}
@@ -286,7 +289,9 @@ func (m *merger) finishPlans(ctx context.Context) ([]table.View, error) {
 			return nil, err
 		}
 	}
-	m.recordSchemaConflicts(rivals)
+	if err := m.recordSchemaConflicts(ctx, rivals); err != nil {
+		return nil, err
+	}
 	return views, m.repeatDropConflicts(ctx)
 }
 

@@ -42,8 +42,7 @@ func (all answers) coverWhole(d bases.Doubt) bool {
 }
 
 // meets reports whether two answers at one spot are both writes to one thing. Two that settle a definition alike are
-// not, since to clash there is to clash over all of its table. But answers that take a table whole settle its rows too, and
-// those may differ if they were about different work.
+// not. But answers that take a table whole settle its rows too, and those may differ if they were about different work.
 func (p Place) meets(other Place) bool {
 	if p.Keys != nil {
 		return p.Column < 0 || other.Column < 0 || p.Column == other.Column
@@ -52,6 +51,9 @@ func (p Place) meets(other Place) bool {
 		return false
 	}
 	own, others := p.Answer.Get("column_name"), other.Answer.Get("column_name")
+	if p.Parts != nil && other.Parts != nil && own.IsNull() != others.IsNull() {
+		return false
+	}
 	if own.IsNull() && others.IsNull() && p.Answer.TheirCommit != other.Answer.TheirCommit {
 		return true
 	}
@@ -142,6 +144,9 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 				covers, err := m.covers(ctx, b, a)
 				if covers {
 					d := a.Doubt
+					if b.Answer.IsOverWholeTable() {
+						d.Parts = nil
+					}
 					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
 					err = m.Marker.Mark(ctx, d)
 				}
@@ -164,6 +169,10 @@ func (m Merge) meeting(a, b Place, at spot, common map[chunk.Hash]bool) (d bases
 	}
 	d.Keys = slices.Concat(a.Keys, b.Keys)
 	d.Column = max(a.Column, b.Column)
+	d.Parts = nil
+	if a.Parts != nil && b.Parts != nil {
+		d.Parts = slices.Concat(a.Parts, b.Parts)
+	}
 	d.Existence = a.keepsRow() != b.keepsRow()
 	result := a.Answer.Get("result")
 	if !a.meets(b) || d.Existence || a.Keys == nil || !result.Equal(b.Answer.Get("result")) {

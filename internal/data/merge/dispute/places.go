@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"iter"
+	"slices"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
@@ -44,7 +45,11 @@ func placesOf(g *history.Graph, commits []*history.Commit, notes func(*history.G
 				if layouts[name] == nil {
 					layouts[name], err = layoutIn(g, c, name)
 				}
-				if !yield(placeOf(r, c, layouts[name]), err) || err != nil {
+				p := placeOf(r, c, layouts[name])
+				if err == nil {
+					p.Parts, err = partsOf(g, p)
+				}
+				if !yield(p, err) || err != nil {
 					return
 				}
 			}
@@ -92,17 +97,60 @@ func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
 
 // layoutIn returns a table as a commit has it or, if that dropped it, as a parent does.
 func layoutIn(g *history.Graph, merge *history.Commit, name string) (*table.Layout, error) {
-	for _, h := range append([]chunk.Hash{merge.Hash}, merge.Parents...) {
-		c, err := g.Load(h)
-		if err != nil {
-			return nil, err
-		}
-		catalog, err := g.Catalog(c)
+	for catalog, err := range catalogsOf(g, merge) {
 		if err != nil {
 			return nil, err
 		}
 		if l := catalog.Table(name); l != nil {
 			return l, nil
+		}
+	}
+	return nil, nil
+}
+
+// catalogsOf yields a commit's catalog, and then those of its parents.
+func catalogsOf(g *history.Graph, merge *history.Commit) iter.Seq2[*table.Catalog, error] {
+	return func(yield func(*table.Catalog, error) bool) {
+		for _, h := range append([]chunk.Hash{merge.Hash}, merge.Parents...) {
+			c, err := g.Load(h)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(g.Catalog(c)) {
+				return
+			}
+		}
+	}
+}
+
+// partsOf returns the part of a table's definition that an answer settled, or nil if it was about anything else.
+func partsOf(g *history.Graph, p Place) ([]bases.Part, error) {
+	r := p.Answer
+	switch {
+	case r.Object == "" || p.Table == nil || r.Aspects&(record.OfWhole|record.OfDependency|record.OfView) != 0:
+		return nil, nil
+	case r.Aspects == record.OfRule:
+		return []bases.Part{{Aspects: record.OfConstraints}}, nil
+	case r.Get("column_name").IsNull() && r.Aspects&record.OfExistence != 0:
+		return nil, nil
+	case r.Get("column_name").IsNull():
+		return []bases.Part{{Aspects: r.Aspects}}, nil
+	}
+	part := bases.Part{Aspects: r.Aspects}
+	if r.Aspects&record.OfExistence != 0 || r.Aspects&record.OfDefault != 0 && r.Absent[record.Base] {
+		part.Aspects |= record.OfWhole // the answer chose the column's values too
+	}
+	for catalog, err := range catalogsOf(g, p.Commit) {
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range catalog.Tables {
+			i := slices.IndexFunc(l.Columns, func(c table.Column) bool { return c.ID == r.Object })
+			if i >= 0 && (l.ID == p.Table.ID || l.Name == p.Table.Name) {
+				part.Column = &l.Columns[i]
+				return []bases.Part{part}, nil
+			}
 		}
 	}
 	return nil, nil

@@ -61,7 +61,7 @@ func (m Merge) eachChange(ctx context.Context, without, with *history.Commit, vi
 	moves, err := m.Moves(without, with, work)
 	for i, t := range work.Tables {
 		if err == nil && !table.SameSchema(t.From, t.To) {
-			err = visit(ctx, write{Doubt: bases.Doubt{Name: t.Layout().Name, Table: t.Layout()}})
+			err = visit(ctx, write{Doubt: bases.Doubt{Name: t.Layout().Name, Table: t.Layout(), Parts: bases.PartsBetween(t.From, t.To)}})
 		}
 		if err == nil && t.From != nil && t.To != nil {
 			err = eachChangeIn(ctx, t, table.KeysOf(moves[i]), visit)

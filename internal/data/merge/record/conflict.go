@@ -45,7 +45,8 @@ const (
 	OfWhole // all of a table: its rows can't be matched across the sides
 	OfRule  // a named index or constraint
 	OfView
-	OfDependency // with ofView or ofRule: what the view reads, or the foreign key refers to
+	OfDependency  // with ofView or ofRule: what the view reads, or the foreign key refers to
+	OfConstraints // all of a table's indexes and constraints, about which two decisions differ
 )
 
 // A Conflict is one conflict row.

@@ -125,6 +125,8 @@ type TableDefinition struct {
 	Side Side   `json:"side"`
 	// Family is equal for the tables that clash whole together, and otherwise empty.
 	Family table.ID `json:"family,omitempty"`
+	// Rows counts the side's rows, if the table clashes whole. Before format 4 it is not known.
+	Rows *int64 `json:"rows,omitempty"`
 }
 
 // A TableRule is the definition in a conflict over a rule's name.
@@ -140,6 +142,15 @@ func (c *Conflict) Family() table.ID {
 		_ = json.Unmarshal(c.Sides[i].Key, &definition) // a side may lack the table
 	}
 	return definition.Family
+}
+
+// RowsAtStake returns how many rows a side has in a table that clashes whole, and reports whether that is known.
+func (c *Conflict) RowsAtStake(side Side) (rows int64, known bool) {
+	var definition TableDefinition
+	if c.Aspects&OfWhole == 0 || json.Unmarshal(c.Sides[side].Key, &definition) != nil || definition.Rows == nil {
+		return 0, false
+	}
+	return *definition.Rows, true
 }
 
 // IsOverWholeTable reports whether a resolution took one side's table, and none of the other's changes to it.

@@ -105,6 +105,23 @@ func InvolvedColumns(v *table.Violation) []int {
 	return v.Columns
 }
 
+// SameConstraints reports whether two versions of a table have the same rules, and agree on NOT NULL in the columns that both have.
+func SameConstraints(a, b *table.Layout) bool {
+	for i, source := range table.MatchColumns(a, b) {
+		if source >= 0 && a.Columns[source].NotNull != b.Columns[i].NotNull {
+			return false
+		}
+	}
+	meanings := func(l *table.Layout) (all []string) {
+		for _, r := range RulesOf(l.Schema) {
+			all = append(all, r.Meaning())
+		}
+		slices.Sort(all)
+		return all
+	}
+	return slices.Equal(meanings(a), meanings(b))
+}
+
 // TakenNames are those of tables, views and indexes.
 type TakenNames map[string]bool
 

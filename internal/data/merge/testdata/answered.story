@@ -104,3 +104,54 @@ conflicts: tangle,samples,["S1"],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT label, site FROM samples JOIN jars ON sample = label => S1,3
+
+== two decisions about a dropped column clash in that column alone
+main: CREATE TABLE finds (species TEXT PRIMARY KEY, note TEXT, seen INT); INSERT INTO finds VALUES ('mayfly', NULL, 12), ('snail', NULL, 1)
+ben: UPDATE finds SET note = 'ben' WHERE species = 'mayfly'
+cy: UPDATE finds SET note = 'cy' WHERE species = 'snail'
+ours: ALTER TABLE finds DROP COLUMN note
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+ours: INSERT INTO finds VALUES ('midge', 40)
+conflicts: schema,finds,-,note
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT species, seen, note FROM finds => mayfly,12,- / midge,40,- / snail,1,cy
+
+== two decisions about a table's name leave its rows alone
+main: CREATE TABLE finds (species TEXT PRIMARY KEY)
+ben: ALTER TABLE finds RENAME TO catch
+cy: ALTER TABLE finds RENAME TO haul
+ours: ALTER TABLE finds RENAME TO seen
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+ours: INSERT INTO seen VALUES ('midge')
+conflicts: schema,{seen|haul},-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM haul => midge
+
+== two decisions about a constraint leave the rows alone
+main: CREATE TABLE finds (species TEXT PRIMARY KEY, seen INT)
+ben: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 70)
+cy: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 90)
+ours: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 50)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+ours: INSERT INTO finds VALUES ('midge', 40)
+conflicts: schema,finds,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+do: INSERT INTO finds VALUES ('snail', 80)
+refuse: INSERT INTO finds VALUES ('leech', 95)
+want: SELECT * FROM finds => midge,40 / snail,80
+
+== a table that clashes whole says how many rows each side has
+main: CREATE TABLE finds (species TEXT, seen INT, PRIMARY KEY (species)); INSERT INTO finds VALUES ('mayfly', 12)
+ours: ALTER TABLE finds DROP PRIMARY KEY
+theirs: INSERT INTO finds VALUES ('midge', 40)
+conflicts: schema,finds,-,-
+want: SELECT substr({theirs}, instr({theirs}, '--')) FROM trail_conflicts => -- with its own rows (2) in place of all others

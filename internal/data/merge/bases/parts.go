@@ -1,0 +1,83 @@
+package bases
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/schemaops"
+	"tabletrail/internal/data/table"
+)
+
+// A table that clashes whole takes one side's rows, and loses the other's. So a doubt about a column, a name or a
+// constraint makes only that unknown.
+
+// A Part is a piece of a table's definition.
+type Part struct {
+	// Column is nil for the table's name or its constraints, and Aspects says which.
+	Column *table.Column
+	// Aspects has OfWhole if a column's values are in doubt too.
+	Aspects record.Aspect
+}
+
+// PartsBetween returns those in which two versions of a table differ. It returns nil if the table was made, dropped,
+// rebuilt or given another key.
+func PartsBetween(from, to *table.Layout) (parts []Part) {
+	if from == nil || to == nil || from.ID != to.ID || from.KeySpace() != to.KeySpace() {
+		return nil
+	}
+	sources := table.MatchColumns(from, to)
+	for i, source := range sources {
+		switch now := &to.Columns[i]; {
+		case source < 0:
+			parts = append(parts, Part{now, record.OfWhole})
+		case from.Columns[source].Making() != now.Making():
+			return nil
+		case !reflect.DeepEqual(from.Columns[source], *now):
+			parts = append(parts, Part{now, record.OfType})
+		}
+	}
+	for i := range from.Columns {
+		if !slices.Contains(sources, i) {
+			parts = append(parts, Part{&from.Columns[i], record.OfWhole})
+		}
+	}
+	if from.Name != to.Name {
+		parts = append(parts, Part{Aspects: record.OfName})
+	}
+	if !schemaops.SameConstraints(from, to) {
+		parts = append(parts, Part{Aspects: record.OfConstraints})
+	}
+	return parts
+}
+
+// withUnknownPart returns a base, which has its Data, with one part of a table unknown. If the table lacks the part's
+// column it gets that, or a side that has the column would seem to have added it.
+func (v Version) withUnknownPart(ctx context.Context, name string, part Part) (Version, error) {
+	t, err := v.Data.Table(name)
+	if err != nil {
+		return v, err
+	}
+	if part.Column == nil {
+		return v.withUnknown(t.ID, part.Aspects), nil
+	}
+	column := *part.Column
+	if i := table.Match(t.Columns, []table.Column{column}, schemaops.IdentifyColumn)[0]; i >= 0 {
+		return v.withUnknown(t.Columns[i].ID, part.Aspects), nil
+	}
+	column.NotNull = false
+	schema := t.Clone()
+	schema.Columns = append(schema.Columns, column)
+	wider, err := table.Compile(schema)
+	if err != nil {
+		return v, err
+	}
+	rows, err := v.Data.Env.CarryWithDefaults(ctx, t, wider)
+	if err != nil {
+		return v, err
+	}
+	data, err := v.Data.With(table.Table{Layout: wider, Rows: rows})
+	v.Data = &data
+	return v.withUnknown(column.ID, part.Aspects), err
+}
