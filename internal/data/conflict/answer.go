@@ -22,11 +22,13 @@ type choice struct {
 	how    string
 	side   Side
 	author string
+	// reference has the conflicts over all the cells of a reference, if this is the choice for one of them.
+	reference []*record.Conflict
 }
 
 // choiceOf returns the choice of one side.
 func choiceOf(c *record.Conflict, side Side) choice {
-	return choice{c.Sides[side], side.String(), side, c.Authors[side]}
+	return choice{Row: c.Sides[side], how: side.String(), side: side, author: c.Authors[side]}
 }
 
 // An Answer is what someone says to a conflict row.
@@ -109,6 +111,8 @@ func (o *Open) take(ctx context.Context, c *record.Conflict, side Side) error {
 		return fmt.Errorf("%s has no one base, since both sides added the row: take a side, or delete the row", c)
 	case c.Kind.IsConstraint():
 		return o.enforce(ctx, c, side)
+	case c.InReference():
+		return o.takeReference(ctx, c, side)
 	case c.Aspects&record.OfWhole != 0:
 		return o.takeFamily(ctx, c, side)
 	case c.Aspects&record.OfDependency != 0:

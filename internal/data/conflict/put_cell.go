@@ -75,6 +75,9 @@ func (o *Open) carryCell(ctx context.Context, c *record.Conflict, chosen *choice
 		row.Data, err = rowops.WithCell(c.Table, row, c.Column, rowops.DecodeCell(chosen.Data))
 	}
 	if err == nil {
+		row, err = o.withReference(row, *chosen)
+	}
+	if err == nil {
 		row, err = b.restate(ctx, c.Table, row, func(r reference) bool { return !refers(r.link) })
 	}
 	if err != nil {

@@ -291,7 +291,7 @@ func (t *turn) leavesOnly(o *Open, wanted questions) (bool, error) {
 	return wanted == 0, nil
 }
 
-// standsAlone reports whether a conflict is over a cell, or over a row that has only one key.
+// standsAlone reports whether a conflict is over a cell that is decided by itself, or over a row that has only one key.
 func standsAlone(c *record.Conflict) bool {
-	return c.Kind == record.Cell || c.Kind == record.Delete && len(c.Keys()) == 1
+	return c.Kind == record.Cell && !c.InReference() || c.Kind == record.Delete && len(c.Keys()) == 1
 }

@@ -24,7 +24,12 @@ type rowMerger struct {
 	// changes are theirs, in the merged layout.
 	changes tree.Changes
 	// cells are the columns outside the key.
-	cells  []int
+	cells []int
+	// references are the foreign keys of several columns. disputed has, by column, the subjects of those that clash in
+	// the row that is being merged.
+	references []*table.Link
+	disputed   map[int]string
+
 	reader rowops.ChangeReader
 	finder *tree.Finder
 	ourRow *table.Row
@@ -62,6 +67,7 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if r.rows, err = s.merged.Table(p.Layout.Name); err != nil {
 			return err
 		}
+		r.references = wideReferences(s.merged.Catalog(), p.Layout)
 		r.counts = comparison
 		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
@@ -143,6 +149,7 @@ func (r *rowMerger) keep(key []byte) []byte {
 // mergeValues merges r.ourRow with their change from was to now, and leaves the outcome in r.values.
 func (r *rowMerger) mergeValues(ctx context.Context, key []byte, was, now *table.Row) error {
 	r.key = key
+	r.disputed = r.disputedReferences(was, now)
 	for _, i := range r.cells {
 		r.values[i] = r.ourRow.Column(i)
 		if err := r.mergeCell(ctx, i, was, now); err != nil {
@@ -166,7 +173,10 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 	case column.Sides[Theirs] == nil:
 		base = theirs
 	}
+	sides := [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}
 	switch {
+	case r.disputed[i] != "":
+		return r.pickNeither(&record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: r.key, Column: i, Sides: sides, Subject: r.disputed[i]})
 	case bytes.Equal(theirs, base):
 		return nil
 	case bytes.Equal(ours, base):
@@ -178,7 +188,7 @@ func (r *rowMerger) mergeCell(ctx context.Context, i int, was, now *table.Row) e
 		r.values[i] = outcome.Value
 		return err
 	}
-	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: r.key, Column: i, Sides: [3]rowops.Row{{Data: base}, {Data: ours}, {Data: theirs}}}
+	c := &record.Conflict{Kind: record.Cell, Table: r.rows.Layout, Key: r.key, Column: i, Sides: sides}
 	c.Adding = outcome.Adding
 	if column.Clashes&(record.OfType|record.OfDefault) != 0 {
 		c.Kind = record.Schema

@@ -64,8 +64,8 @@ type Conflict struct {
 	Sides [3]rowops.Row
 	// Members are the rows of a tangle, whose Sides only show them.
 	Members []Member
-	// Subject tells apart the conflicts in one place. It names a view or an index, a constraint (constraints.go), or
-	// the keys that a moved row had (moves.go).
+	// Subject tells apart the conflicts in one place. It names a view or an index, a constraint (constraints.go),
+	// the keys that a moved row had (moves.go), or the reference of which a cell is a part.
 	Subject string
 	Aspects Aspect
 	// Adding says whether the sides of a cell may be added up.
@@ -89,6 +89,18 @@ type Conflict struct {
 func (c *Conflict) InCell() bool {
 	return c.Kind == Cell || c.Kind == Size || c.Kind == Schema && c.Key != nil
 }
+
+// ReferenceSubject returns the subject of the cell conflicts that make up one reference.
+func ReferenceSubject(link *table.Link) string {
+	subject := "reference"
+	for _, i := range link.ChildColumns {
+		subject += " " + string(link.Child.Columns[i].ID)
+	}
+	return subject
+}
+
+// InReference reports whether the conflict is over a cell of a reference of several columns. Those take one side together.
+func (c *Conflict) InReference() bool { return c.Kind == Cell && c.Subject != "" }
 
 // TableName returns the name of the table, or of the view, that the conflict is in.
 func (c *Conflict) TableName() string {

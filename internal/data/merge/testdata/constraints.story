@@ -187,3 +187,49 @@ conflicts: foreign_key,c,[1],p / schema,c,[1],b
 do: UPDATE trail_conflicts SET take = iif(kind = 'schema', '{ours}', '{theirs}')
 want: SELECT kind FROM trail_conflicts => foreign_key
 want: SELECT * FROM c => 1,1,x
+
+== a reference of two columns, of which each side changed one
+main: CREATE TABLE plots (site TEXT, plot INTEGER, PRIMARY KEY (site, plot));
+  CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, plot INTEGER, a TEXT, b TEXT, FOREIGN KEY (site, plot) REFERENCES plots);
+  INSERT INTO plots VALUES ('weir', 1), ('weir', 2), ('marsh', 1), ('marsh', 2); INSERT INTO s VALUES (1, 'weir', 1, '-', '-')
+ours: UPDATE s SET site = 'marsh', a = 'a'
+theirs: UPDATE s SET plot = 2, b = 'b'
+conflicts: cell,s,[1],site / cell,s,[1],plot
+want: SELECT site, plot FROM s => {marsh,1|weir,2}
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'plot'
+want: SELECT site, plot, a, b FROM s => {weir,2|marsh,1},a,b
+done
+
+== a reference of two columns in a review of many
+main: CREATE TABLE plots (site TEXT, plot INTEGER, PRIMARY KEY (site, plot));
+  CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, plot INTEGER, a TEXT, FOREIGN KEY (site, plot) REFERENCES plots);
+  INSERT INTO plots VALUES ('weir', 1), ('weir', 2), ('marsh', 1), ('marsh', 2); INSERT INTO s VALUES (1, 'weir', 1, '-'), (2, 'weir', 1, '-')
+ours: UPDATE s SET site = 'marsh' WHERE id = 1; UPDATE s SET a = 'ours' WHERE id = 2
+one: UPDATE s SET plot = 2 WHERE id = 1
+two: UPDATE s SET a = 'two' WHERE id = 2
+conflicts of one two: cell,s,[1],site / cell,s,[1],plot / cell,s,[2],a
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'plot'
+want: SELECT site, plot FROM s WHERE id = 1 => weir,2
+want: SELECT column_name FROM trail_conflicts => a
+do: UPDATE trail_conflicts SET take = 'ours'
+want: SELECT site, plot FROM s WHERE id = 1 => weir,2
+done
+
+== two references that share a column which nobody changed
+main: CREATE TABLE p (site TEXT, n INTEGER, PRIMARY KEY (site, n)); INSERT INTO p VALUES ('weir', 1), ('weir', 2);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, a INTEGER, b INTEGER, FOREIGN KEY (site, a) REFERENCES p, FOREIGN KEY (site, b) REFERENCES p);
+  INSERT INTO s VALUES (1, 'weir', 1, 1)
+ours: UPDATE s SET a = 2
+theirs: UPDATE s SET b = 2
+conflicts:
+want: SELECT a, b FROM s => 2,2
+
+== a reference of two columns in a row that both inserted
+main: CREATE TABLE p (site TEXT, n INTEGER, PRIMARY KEY (site, n)); INSERT INTO p VALUES ('weir', 1), ('weir', 2), ('marsh', 1), ('marsh', 2);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, n INTEGER, FOREIGN KEY (site, n) REFERENCES p)
+ours: INSERT INTO s VALUES (1, 'weir', 1)
+theirs: INSERT INTO s VALUES (1, 'marsh', 2)
+conflicts: cell,s,[1],site / cell,s,[1],n
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'n'
+want: SELECT site, n FROM s => {marsh,2|weir,1}
+done
