@@ -44,6 +44,9 @@ type LostCommit struct {
 // the host holds, and mends what this copy can. A sound host is left as it is. It is safe to call it again.
 func (db *DB) RecoverRemote(ctx context.Context, name string) (*Recovery, error) {
 	client, err := dial.ToRecover(ctx, db.repo, cmp.Or(name, Origin))
+	if err == nil {
+		err = db.introduce(client)
+	}
 	if err != nil {
 		return nil, err
 	}

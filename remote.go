@@ -136,11 +136,16 @@ func (db *DB) dial(ctx context.Context, name string, stats *bucket.Stats) (*remo
 	if err != nil {
 		return nil, err
 	}
+	return client, db.introduce(client)
+}
+
+// introduce tells a client whose laptop this is.
+func (db *DB) introduce(client *remote.Client) error {
 	notes, err := db.repo.Metadata()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	who, _ := db.sign(&repo.Work{Metadata: notes}) // an error is about the date
 	client.Options.Author = who.Author
-	return client, nil
+	return nil
 }

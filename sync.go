@@ -166,6 +166,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	watch.upToDate = cmp.Or(watch.upToDate, time.Since(began))
 	report := watch.describe(done)
 	db.completeReport(ctx, &report, before, host.Name, news)
+	if done.Undone != nil {
+		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
+	}
 	unsent := files.send(ctx, o, done)
 	files.tellLosses(&report)
 	files.carry(ctx, &report)

@@ -77,8 +77,22 @@ func (db *DB) checkMeanwhile(ctx context.Context, before *repo.Work) (stop func(
 // VerifyNames checks all of main as each Sync checks what is new, and returns the warnings that stand. With merges, it
 // also makes every lander's merge again, which takes about as long as all those syncs did.
 func (db *DB) VerifyNames(ctx context.Context, merges bool) ([]Warning, error) {
-	findings, err := audit.All(ctx, db.repo, merges)
-	return warningsOf(findings), err
+	found, err := db.VerifyMain(ctx, merges)
+	return found.Warnings, err
+}
+
+// A MainVerification is what VerifyMain found.
+type MainVerification struct {
+	Warnings []Warning
+	// Earlier are the merges and splits that an earlier release made, and that today's rules would make otherwise.
+	// They accuse nobody, but their rows are worth a look.
+	Earlier []Hash
+}
+
+// VerifyMain is VerifyNames that also lists what was made under earlier rules.
+func (db *DB) VerifyMain(ctx context.Context, merges bool) (MainVerification, error) {
+	found, err := audit.All(ctx, db.repo, merges)
+	return MainVerification{Warnings: warningsOf(found.Findings), Earlier: convertAll(found.Earlier, hashOf)}, err
 }
 
 // SettleWarnings is a curator's word that this copy's warnings are dealt with, which ends them on every laptop. Unless

@@ -60,11 +60,14 @@ func (a *app) verifyLaptop(ctx context.Context, db *tabletrail.DB, merges bool) 
 		return err
 	}
 	if len(v.Damage) == 0 {
-		warnings, err := db.VerifyNames(ctx, merges)
+		main, err := db.VerifyMain(ctx, merges)
 		if err != nil {
 			return err
 		}
-		if len(warnings) > 0 {
+		for _, commit := range main.Earlier {
+			a.tell("commit %s was made under earlier rules, and would come out otherwise today", commit)
+		}
+		if warnings := main.Warnings; len(warnings) > 0 {
 			result := map[string]any{"chunks": v.Chunks, "indexes": v.Indexes, "ok": false, "warnings": warnings}
 			found := errors.New("nothing is damaged, but main has what should not have landed")
 			return errors.Join(a.report(result, "%s", strings.Join(warningLines(warnings), "\n")), found)

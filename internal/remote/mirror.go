@@ -193,6 +193,7 @@ func (client *Client) saveMirror() error {
 		}
 		merged := client.Mirror.furthestWith(other)
 		stored.Rewound = stored.Rewound && !confirmed
+		stored.Upgraded = stored.Upgraded || client.Current().isUpgraded()
 		stored.Queued = len(merged.Queue)
 		stored.Sent = client.sent.update(stored.Sent, merged.Queue, other.Identity != merged.Identity)
 		err = errors.Join(

@@ -122,6 +122,9 @@ func (client *Client) choose(home format.Home) error {
 
 // becomeHome marks this host, and tells the laptop, the others and last the host itself that it is the home.
 func (client *Client) becomeHome(ctx context.Context, others []*Client, namings []format.Home, former format.ID) error {
+	if err := client.CheckUpgrade(ctx, client.Current()); err != nil {
+		return err
+	}
 	home, err := client.Mark(ctx, format.Home{Host: client.Identity, Address: client.Options.Address}.Replacing(namings...))
 	if err == nil {
 		err = client.choose(home)

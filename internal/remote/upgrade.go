@@ -11,22 +11,39 @@ import (
 	"tabletrail/internal/repo"
 )
 
+// isUpgraded reports whether a view, which may be nil, is of a manifest in this release's format.
+func (v *View) isUpgraded() bool { return v != nil && v.Generation > 0 && !v.Outdated }
+
 // CheckUpgrade returns an error that wraps rules.ErrNotCurator if a swap of v would be the first to upgrade the survey,
 // and that is not for this laptop's author to do. An upgrade shuts out every laptop that has an earlier release.
 func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 	if !v.Outdated || client.Options.Author == "" {
 		return nil
 	}
-	_, known, err := client.knownHome()
-	isCarrier := known.IsNamed() && !v.Holds(known.Host)
-	if isCarrier || known.IsMarked() || err != nil { // a carrier applies no rules, and a marked home has been upgraded
+	found, err := client.roleBy(ctx, v.Manifest)
+	if err != nil || !found.atHome { // a carrier applies no rules
 		return err
 	}
 	refs, err := client.CatchUp(ctx, v)
-	if format.IsDamage(err) { // a recovery goes by what the laptop has
-		err = nil
+	if err != nil && !format.IsDamage(err) { // a repair goes by what the laptop has
+		return err
 	}
-	if refs[repo.MainBranch].IsZero() || err != nil {
+	return client.requireUpgrader(ctx, refs)
+}
+
+// CheckUpgradeByRecovery is CheckUpgrade for a host that has lost changes, perhaps all. It goes by what the laptop last saw there.
+func (client *Client) CheckUpgradeByRecovery(ctx context.Context, v *View) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil || v.isUpgraded() || notes.Remotes[client.Name].Role == repo.Carrier {
+		return err
+	}
+	return client.requireUpgrader(ctx, client.Mirror.Refs)
+}
+
+// requireUpgrader refuses unless a home with these refs trusts this laptop's author, or has been upgraded before.
+func (client *Client) requireUpgrader(ctx context.Context, refs history.Refs) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil || notes.Remotes[client.Name].Upgraded || refs[repo.MainBranch].IsZero() || client.Options.Author == "" {
 		return err
 	}
 	inForce, err := client.rulesAt(ctx, refs)
@@ -37,7 +54,22 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		rules.ErrNotCurator, format.Version, strings.Join(inForce.Curators, ", "))
 }
 
-// Upgrade gives a home of an earlier format an empty record, if this laptop's author is one of its curators. The others'
+// Convert gives a host of an earlier format an empty record, which shuts out its lander. It must come before any
+// ticket: that lander would queue the work, and then set it aside as too new.
+func (client *Client) Convert(ctx context.Context) error {
+	if !client.Current().Outdated {
+		return nil
+	}
+	_, err := client.change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
+		if !v.Outdated {
+			return nil, nil
+		}
+		return &format.Record{}, nil
+	})
+	return err
+}
+
+// Upgrade converts a home of an earlier format, if this laptop's author is one of its curators. The others'
 // work waits for that, and a curator may have nothing of their own to send.
 func (client *Client) Upgrade(ctx context.Context) error {
 	refs := client.Mirror.Refs
@@ -48,13 +80,10 @@ func (client *Client) Upgrade(ctx context.Context) error {
 	if !inForce.Guarded() || !inForce.Trusts(client.Options.Author) || err != nil {
 		return err
 	}
-	_, err = client.change(ctx, func(v *View, _ history.Refs) (*format.Record, error) {
-		if !v.Outdated {
-			return nil, nil
-		}
-		return &format.Record{}, nil
-	})
-	return err
+	if err := client.Convert(ctx); err != nil {
+		return fmt.Errorf("%s was not upgraded to format %d, so upgraded laptops can't save their work yet: %w", client.Name, format.Version, err)
+	}
+	return nil
 }
 
 func (client *Client) rulesAt(ctx context.Context, refs history.Refs) (rules.Rules, error) {

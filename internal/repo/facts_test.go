@@ -29,7 +29,7 @@ func editWithFact(l *sim.Rig) (fact history.Field) {
 
 // factsOf returns the fields that a commit had from the working set.
 func factsOf(c *history.Commit) history.Fields {
-	return c.Fields.Without(func(f history.Field) bool { return f.Tag == history.TagRows })
+	return c.Fields.Without(func(f history.Field) bool { return f.Tag == history.TagRows || f.Tag == history.TagRules })
 }
 
 func TestUnknownFieldOutlivesCleanupAndReachesAClone(t *testing.T) {

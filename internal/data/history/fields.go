@@ -43,6 +43,8 @@ const (
 
 	TagTies  Tag = 57 // it goes back, and names the commits that moved the rows which it brings back
 	TagKnots Tag = 62 // its notes have the keys of tangles that it settled
+
+	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
 
 // A Field is a fact that a commit records beside its edits. A field whose tag this release doesn't know is kept,

@@ -75,6 +75,7 @@ func (g *Graph) newCommit(d Draft, catalog chunk.Hash) (c *Commit, err error) {
 	if c.Fields, err = g.fieldsOf(d); err != nil {
 		return nil, err
 	}
+	c.Fields = c.Fields.stamped()
 	if err := g.makeUnique(c, d); err != nil {
 		return nil, err
 	}

@@ -47,6 +47,7 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 	if after.Roots() != a.Roots || warned || len(a.Findings) > 0 {
 		a.trusted, err = a.rulesWith(ctx, after, nil)
 	}
+	a.Stamped = a.Stamped || arrival.Head.IsStamped()
 	a.rows = after
 	a.Roots = after.Roots()
 	a.Head = arrival.Head.Hash
@@ -160,6 +161,10 @@ func (h *hearing) heed(c *history.Commit, byCurator bool) error {
 // is made again, and their split if it only puts rows back.
 func (h *hearing) excuseLanders(ctx context.Context) error {
 	answered := h.underMembersMerges()
+	excusable, err := h.excusable()
+	if err != nil {
+		return err
+	}
 	for _, c := range h.Commits {
 		isRejoining := h.doubts[c.Hash] != "" && rules.IsRejoining(c)
 		if answered[c.Hash] && (c.Holding() != nil || isRejoining) && h.followsItsAuthor(c) {
@@ -169,6 +174,12 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 			if err := h.remerge(ctx, c); err != nil {
 				return err
 			}
+		}
+	}
+	for _, c := range h.Commits {
+		isRemade := c.IsLanders() || rules.IsRejoining(c) || c.Holding() != nil && h.followsItsAuthor(c)
+		if isRemade && excusable[c.Hash] && h.doubts[c.Hash] != "" {
+			h.excuse(c)
 		}
 	}
 	return nil

@@ -50,6 +50,8 @@ type record struct {
 	Head     chunk.Hash    `json:"head"`
 	Roots    [2]chunk.Hash `json:"roots"`
 	Findings []Finding     `json:"findings,omitempty"`
+	// Stamped is set once main has had a head that was made under this release's rules.
+	Stamped bool `json:"stamped,omitempty"`
 	// Believed is a head at which this laptop's user said to take main as it was.
 	Believed chunk.Hash `json:"believed,omitzero"`
 }
@@ -78,6 +80,8 @@ type auditor struct {
 	meets *rules.CharterRows
 	// remerges says that every lander's merge is made again.
 	remerges bool
+	// earlier are the merges and splits that were excused, since they were made under earlier rules.
+	earlier []chunk.Hash
 }
 
 // start returns an auditor that goes on from a record, and the head at which that stands, if any.
@@ -106,7 +110,7 @@ func startAt(ctx context.Context, g *history.Graph, head *history.Commit) (recor
 		return record{}, err
 	}
 	rows, err := charter.At(ctx, head)
-	return record{Head: head.Hash, Roots: rows.Roots()}, err
+	return record{Head: head.Hash, Roots: rows.Roots(), Stamped: head.IsStamped()}, err
 }
 
 // CatchUp checks what main has gained since the last call. A laptop that has never checked starts from was, which is
@@ -187,24 +191,32 @@ func save(w *repo.Work, rec record) error {
 	})
 }
 
-// All checks main from its start, and returns the findings that no curator has settled. If remerge is set, it also
-// makes every lander's merge again. The laptop then warns of what was found, if it can be written to.
-func All(ctx context.Context, r *repo.Repo, remerge bool) ([]Finding, error) {
+// A Result is what a check of all of main has found.
+type Result struct {
+	// Findings are those that no curator has settled.
+	Findings []Finding
+	// Earlier are the merges and splits that an earlier release made, and that come out otherwise today.
+	Earlier []chunk.Hash
+}
+
+// All checks main from its start. If remerge is set, it also makes every lander's merge again. The laptop then warns
+// of what was found, if it can be written to.
+func All(ctx context.Context, r *repo.Repo, remerge bool) (Result, error) {
 	w, err := r.View()
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	old, err := load(w.Metadata)
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	a, _, err := start(ctx, r.Graph, record{Believed: old.Believed})
 	if err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	a.remerges = remerge
 	if err := w.EachArrival(ctx, nil, func(arrival repo.Arrival) error { return a.take(ctx, arrival) }); err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	found := len(a.Findings)
 	for _, f := range old.Findings {
@@ -215,7 +227,7 @@ func All(ctx context.Context, r *repo.Repo, remerge bool) ([]Finding, error) {
 	if len(a.Findings) > len(old.Findings) {
 		_ = save(w, a.record) // they are returned all the same
 	}
-	return a.Findings, nil
+	return Result{Findings: a.Findings, Earlier: a.earlier}, nil
 }
 
 // Passes reports whether the commits that lead to tip could land on main without a warning, all at once. It is for work

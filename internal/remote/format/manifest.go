@@ -19,7 +19,7 @@ const (
 	manifestMagic = "TTMF"
 	// Version pins all that laptops must agree on: the host's files, the chunker, the row encoding and the merge rules.
 	// Files of every earlier format are still read. The first swap makes the manifest one of this format.
-	Version = 3
+	Version = 4
 	// SmallManifest is the size that a manifest stays under. A record that would take it past that goes to an index file.
 	SmallManifest = 16 << 10
 	// MaxManifest is far above any manifest that is written, and bounds what is read.
@@ -85,7 +85,10 @@ func (m *Manifest) FirstInTail() uint64 { return m.Generation + 1 - uint64(len(m
 // FollowedBy returns the manifest that adds a record to m.
 func (m *Manifest) FollowedBy(rec *Record) *Manifest {
 	next := *m
-	next.Outdated = false
+	if m.Outdated { // its lander can't read what follows
+		next.Outdated = false
+		next.Lander = Lander{}
+	}
 	next.Generation++
 	rec.Generation = next.Generation
 	next.Joining.Effort += rec.Effort()

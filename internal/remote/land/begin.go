@@ -39,9 +39,6 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	v, err := reading.Wait()
-	if own != nil && err == nil { // before any ticket is posted
-		err = client.CheckUpgrade(ctx, v)
-	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -109,9 +106,6 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) 
 		return nil, err
 	}
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)
-	if own != nil && err == nil {
-		err = s.client.CheckUpgrade(ctx, s.client.Current())
-	}
 	if own == nil || err != nil {
 		return nil, err
 	}

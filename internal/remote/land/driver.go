@@ -117,6 +117,11 @@ func (d *driver) run(ctx context.Context) error {
 }
 
 func (d *driver) start(ctx context.Context) error {
+	if d.own != nil {
+		if err := d.client.Convert(ctx); err != nil {
+			return err
+		}
+	}
 	v := d.client.Current()
 	d.doubtedUpTo = min(d.began, lastTried(v))
 	if d.own != nil {

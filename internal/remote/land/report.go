@@ -38,7 +38,9 @@ type Report struct {
 	// SentAgain says why an earlier try to save this work was set aside, if one was.
 	SentAgain string
 	// Behind says why the laptop is not up to date. It is nil if it is.
-	Behind     error
+	Behind error
+	// Undone says what failed once the laptop was up to date, such as upgrading the host, or sending other work again.
+	Undone     error
 	SwapsTried int
 }
 

@@ -115,19 +115,20 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		}
 		return s.report, client.Finish(s.undecided, err)
 	}
+	var undone error
 	if err == nil {
 		s.takeLaterWork(ctx)
-		err = s.sendAgain(ctx)
+		undone = errors.Join(s.sendAgain(ctx), client.Upgrade(ctx))
 	}
-	if err == nil {
-		err = client.Upgrade(ctx)
-	}
-	saving := client.Finish(nil, err)
+	ending := client.Finish(nil, cmp.Or(err, undone))
 	if s.stage == upToDate {
 		s.tidyCarriers(ctx)
+		if err == nil { // or else it only failed to go on landing for others
+			s.report.Undone = cmp.Or(undone, ending)
+		}
 	} else {
 		s.endMerged()
-		s.report.Behind = cmp.Or(err, saving)
+		s.report.Behind = cmp.Or(err, ending)
 		s.report.Head = client.Mirror.Refs[s.branch]
 	}
 	s.join(ctx)

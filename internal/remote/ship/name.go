@@ -58,7 +58,7 @@ func (n *naming) askLander(ctx context.Context) (named bool, err error) {
 	client := n.client
 	began := time.Now()
 	var postedAt time.Time
-	for v := client.Current(); v.HasLander() && time.Since(began) < ticketPatience; {
+	for v := client.Current(); v.HasLander() && !v.Outdated && time.Since(began) < ticketPatience; {
 		if time.Since(postedAt) > format.RenewEvery {
 			postedAt = time.Now()
 			if err := client.Bucket.Put(ctx, n.List.TicketName(v.Generation), n.Ticket()); err != nil {

@@ -105,6 +105,9 @@ func (r *recovery) try(ctx context.Context) error {
 	if !rewound && r.audit.firstSpoilt == 0 {
 		return nil
 	}
+	if err := client.CheckUpgradeByRecovery(ctx, v); err != nil {
+		return err
+	}
 	next, err := r.reborn(ctx, stranger, v)
 	if err != nil {
 		return err
