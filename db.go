@@ -84,6 +84,9 @@ func (db *DB) CloseContext(ctx context.Context) error {
 	return errors.Join(append(errs, db.repo.Close())...)
 }
 
+// Changed reports whether this DB has saved a change to the tables, a branch or a merge since it was opened.
+func (db *DB) Changed() bool { return db.repo.Changed() }
+
 // Dir returns the database's folder.
 func (db *DB) Dir() string { return db.repo.Dir }
 

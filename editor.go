@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -120,6 +121,11 @@ func (e *Editor) Restore(ctx context.Context, revision string, tables ...string)
 // Restore puts the named tables, or all of them, back as they are at a revision such as "HEAD". Their uncommitted
 // changes are lost. It commits nothing.
 func (db *DB) Restore(ctx context.Context, revision string, tables ...string) error {
+	if _, err := db.repo.View(); errors.Is(err, ErrDamagedChanges) && revision == "HEAD" && len(tables) == 0 {
+		if err := db.repo.DropDamagedChanges(ctx); err != nil {
+			return err
+		}
+	}
 	return db.Edit(ctx, func(e *Editor) error { return e.Restore(ctx, revision, tables...) })
 }
 

@@ -71,6 +71,10 @@ var (
 	ErrFileNotSent = ship.ErrNotSent
 	// ErrFileLost means that the survey's home had those bytes, and has lost them.
 	ErrFileLost = ship.ErrLost
+	// ErrUnconfirmed means that this copy's disk failed while it saved a change, which may have been made all the same.
+	ErrUnconfirmed = store.ErrUnconfirmed
+	// ErrDamagedChanges means that the uncommitted changes can't be read. Restoring all tables from "HEAD" drops them.
+	ErrDamagedChanges = repo.ErrDamagedChanges
 	// ErrJournal means that this copy's journal is damaged, so that it doesn't open. Repair mends it.
 	ErrJournal = store.ErrJournal
 )

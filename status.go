@@ -25,6 +25,8 @@ type Status struct {
 	// Ahead counts the commits that Upstream lacks, and Behind those that only it has.
 	Ahead  int `json:"ahead"`
 	Behind int `json:"behind"`
+	// Unmerged is Ahead without the commits that a carrier has shown to be on that branch.
+	Unmerged int `json:"-"`
 	// Unsaved counts the commits that are on no branch of the survey's home, not even one that waits for review. It is 0
 	// unless Shared, which means that there is a remote which is the home, or is named origin.
 	Unsaved int  `json:"unsaved"`
@@ -108,7 +110,7 @@ func (s *State) Status(ctx context.Context) (*Status, error) {
 	status := &Status{
 		Branch: found.Branch, Head: hashOf(found.Head), Version: found.Version, Clean: found.Clean,
 		Tables: convertAll(found.Tables, summaryOf), Views: convertAll(found.Views, viewDiffOf),
-		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind,
+		Upstream: found.Upstream, Ahead: found.Ahead, Behind: found.Behind, Unmerged: found.Unmerged,
 		Unsaved: found.Unsaved, Shared: found.Shared, Queued: found.Queued, InQueue: found.InQueue, Rewound: found.Rewound, UnsharedTags: tags,
 		Home: home, OnCarrier: found.OnCarrier, ToCarry: found.ToCarry, Carriers: append([]string{}, found.Carriers...), WaitsOn: found.WaitsOn,
 		Merging: found.Merging, Conflicts: found.Conflicts, Reviews: found.Reviews, Held: held, OwnHeld: own, News: len(news),

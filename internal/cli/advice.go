@@ -58,7 +58,7 @@ func (a *app) advice(cmd *cobra.Command, err error) string {
 	case exitCode(err) == exitUsage:
 		return fmt.Sprintf("Run '%s --help' for examples.", cmd.CommandPath())
 	case errors.Is(err, tabletrail.ErrAmbiguousRevision):
-		return "Give REMOTE/TAG or a hash. To end this, make this laptop's tag or branch again under another name, and delete it."
+		return "Give REMOTE/TAG, HEAD@DATE or a longer hash. If a tag or branch of this laptop is in the way, make it again under another name, and delete it."
 	case errors.Is(err, tabletrail.ErrHostDamaged):
 		return "Run 'tabletrail remote recover' on one laptop that has a copy. It mends what it can, and says what was lost."
 	case errors.Is(err, tabletrail.ErrUnknownRevision) && cmd.Flags().Lookup("table") != nil:
@@ -67,6 +67,8 @@ func (a *app) advice(cmd *cobra.Command, err error) string {
 		return "'tabletrail branch', 'tag' and 'log' list revisions."
 	case strings.Contains(err.Error(), tabletrail.ErrNoTable.Error()): // SQLite says it in the same words
 		return "'tabletrail tables' lists the tables."
+	case errors.Is(err, tabletrail.ErrDamagedChanges):
+		return "Try 'tabletrail verify --repair'. If that can't mend them, 'tabletrail restore' drops the changes and keeps every commit."
 	case errors.Is(err, tabletrail.ErrJournal):
 		return "'tabletrail verify --repair' mends the database from its own files."
 	case errors.Is(err, tabletrail.ErrNotFound) && cmd.Name() != "clone" && cmd.Name() != "join":

@@ -26,6 +26,8 @@ type app struct {
 	stdout, stderr io.Writer
 	// started is set once the arguments have been accepted; an error before that is wrong usage.
 	started bool
+	// onlyReads is set by a command that changes nothing.
+	onlyReads bool
 }
 
 // Main runs the program with these arguments, and returns its exit code.
@@ -52,6 +54,9 @@ func Main(args []string) int {
 	case err != nil && code != exitClosedPipe:
 		a.tell("tabletrail: %s", strings.TrimSpace(explain(err)))
 	}
+	if code == exitLate {
+		a.tell("The command may have done its work before that. Look before you run it again.")
+	}
 	if advice := a.advice(cmd, err); advice != "" {
 		a.tell("%s", advice)
 	}
@@ -66,7 +71,11 @@ func (a *app) inDB(run func(context.Context, *tabletrail.DB, []string) error) fu
 			return err
 		}
 		db.NeedsName = a.needsName
-		return errors.Join(run(cmd.Context(), db, args), db.CloseContext(cmd.Context()))
+		err = errors.Join(run(cmd.Context(), db, args), late(db.CloseContext(cmd.Context())))
+		if db.Changed() && cmd.Name() != "sync" { // whose code tells of the host, and which is safe to repeat
+			return late(err)
+		}
+		return err
 	}
 }
 
@@ -76,6 +85,7 @@ func (a *app) needsName(shared bool) bool { return shared || isTerminal(a.stdin)
 // viewing runs a command that only reads, on the database as it is when the command starts.
 func (a *app) viewing(run func(context.Context, *tabletrail.State, []string) error) func(*cobra.Command, []string) error {
 	return a.inDB(func(ctx context.Context, db *tabletrail.DB, args []string) error {
+		a.onlyReads = true
 		state, err := db.State()
 		if err != nil {
 			return err
@@ -101,7 +111,16 @@ func (a *app) path(name string) string {
 }
 
 // report prints v as JSON under --json, and otherwise the formatted line, if there is one.
+// It comes once the command has done its work.
 func (a *app) report(v any, format string, args ...any) error {
+	err := a.print(v, format, args...)
+	if a.onlyReads {
+		return err
+	}
+	return late(err)
+}
+
+func (a *app) print(v any, format string, args ...any) error {
 	if a.json {
 		out := json.NewEncoder(a.stdout)
 		out.SetEscapeHTML(false)

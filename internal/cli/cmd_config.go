@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func settings() []string { return []string{"user.name", "user.email", "files.cache"} }
+func settings() []string {
+	return []string{"user.name", "user.email", "files.cache", tabletrail.WatchSetting}
+}
 
 func (a *app) configCommand() *cobra.Command {
 	var unset bool
@@ -22,7 +24,8 @@ func (a *app) configCommand() *cobra.Command {
 		Short: "Show or set who signs this laptop's commits",
 		Long: "Show or set user.name and user.email, which sign this database's commits. They stay on this laptop.\n" +
 			"TABLETRAIL_AUTHOR overrides them, and without them the login name is used. One such as root is refused.\n" +
-			"files.cache is how many megabytes of fetched files this laptop keeps. The default is 2000.",
+			"files.cache is how many megabytes of fetched files this laptop keeps. The default is 2000.\n" +
+			"page.watch is on if the page syncs by itself, and otherwise off.",
 		Example: "  tabletrail config user.name \"Ana Silva\"\n  tabletrail config user.email ana@example.org\n  tabletrail config",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: a.inDB(func(_ context.Context, db *tabletrail.DB, args []string) error {

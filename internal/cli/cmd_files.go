@@ -139,7 +139,7 @@ func standingOf(f tabletrail.FileStanding) string {
 
 func (a *app) fetchFiles(ctx context.Context, db *tabletrail.DB, selection tabletrail.FileSelection) error {
 	done, err := db.FetchFiles(ctx, selection)
-	if err != nil && done.Failed.Files == 0 {
+	if err != nil && (done.Failed.Files == 0 || a.json) {
 		return err
 	}
 	line := fmt.Sprintf("fetched %s; here already: %d", countFiles(done.Fetched), done.Here.Files)

@@ -27,7 +27,7 @@ are saved and some of their files are not (push again to go on).`,
 				return a.deleteFromHost(ctx, db, args)
 			}
 			done, err := db.Push(ctx, argOr(args, 0, ""), argOr(args, 1, ""))
-			if errors.Is(err, tabletrail.ErrFilesUnsent) {
+			if errors.Is(err, tabletrail.ErrFilesUnsent) && !a.json {
 				return errors.Join(a.report(done, "the rows of %s are on %s/%s", tabletrail.Hash(done.Commit).Short(), done.Remote, done.Branch), err)
 			}
 			if err != nil {

@@ -90,7 +90,7 @@ func safetyLine(s *tabletrail.Status) string {
 		return plural(s.Unsaved-s.OnCarrier, "commit") + " only on this laptop: 'tabletrail sync' saves work on the carrier"
 	case safety == tabletrail.SafetyLaptopOnly:
 		return fmt.Sprintf("%s only on this laptop: %s saves work on the host", plural(s.Unsaved-s.OnCarrier, "commit"), syncWith(s.Home))
-	case s.Ahead > 0 && s.Unsaved == 0:
+	case s.Unmerged > 0 && s.Unsaved == 0:
 		return "all commits are saved on the host, but not all are merged into this branch there"
 	default:
 		return ""

@@ -165,10 +165,16 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	if errors.Is(err, tabletrail.ErrUncommitted) {
 		return fmt.Errorf("%w. 'sync -m MESSAGE' commits and syncs in one step", err)
 	}
+	if errors.Is(err, tabletrail.ErrConflicts) { // its exit code would say that the work is saved
+		return errors.New("nothing was sent: " + explain(err))
+	}
 	if err != nil && !errors.Is(err, tabletrail.ErrFilesUnsent) {
 		return err
 	}
 	a.tellEnded(db, &report, o.Remote)
+	if a.json && report.Behind != nil { // the object doesn't say why
+		a.tell("%s", lastLine(report, o.Remote))
+	}
 	return errors.Join(a.reportSync(report, o.Remote), err)
 }
 

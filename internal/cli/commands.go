@@ -55,7 +55,8 @@ Exit codes:
   4  push refused: not a fast-forward
   5  host unreachable; this call saved nothing there
   6  no answer came: the work is on the host whole or not at all, and the next sync says which
-  7  the rows are saved, but some of their files are still only on this laptop`
+  7  the rows are saved, but some of their files are still only on this laptop
+  8  it failed after doing its work, or some of it: look before you run it again`
 
 func (a *app) rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false

@@ -19,12 +19,26 @@ const (
 	exitUnreachable = 5
 	exitUnknown     = 6
 	exitFilesUnsent = 7
+	exitLate        = 8
 	// exitClosedPipe is what a shell reports of a program that was ended because its reader had left.
 	exitClosedPipe = 141
 )
 
 // A usageError is a mistake in the command's arguments.
 type usageError struct{ error }
+
+// A lateError came after the command had done its work, or some of it. To run it again could do that twice.
+type lateError struct{ error }
+
+func (e lateError) Unwrap() error { return e.error }
+
+// late marks an error that would otherwise say that nothing changed.
+func late(err error) error {
+	if exitCode(err) != exitError {
+		return err
+	}
+	return lateError{err}
+}
 
 // usageIf returns a usageError if the arguments are wrong, and otherwise nil.
 func usageIf(wrong bool, message string) error {
@@ -53,6 +67,8 @@ func exitCode(err error) int {
 		return exitUnreachable
 	case closedPipe(err):
 		return exitClosedPipe
+	case errors.As(err, new(lateError)), errors.Is(err, tabletrail.ErrUnconfirmed):
+		return exitLate
 	default:
 		return exitError
 	}

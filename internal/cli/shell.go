@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tabletrail"
 
@@ -38,7 +39,9 @@ type shell struct {
 func (a *app) shell(ctx context.Context, db *tabletrail.DB, session *tabletrail.Session, format render.Format, verbatim bool) error {
 	s := &shell{app: a, session: session, format: format, verbatim: verbatim, keys: &keyboard{Reader: a.stdin, Writer: a.stderr}}
 	defer enableEscapes(os.Stderr)()
+	defer keepPastesWhole(int(os.Stdin.Fd()))()
 	s.terminal = term.NewTerminal(s.keys, "")
+	s.terminal.AutoCompleteCallback = keepKey
 	s.terminal.History = loadShellHistory(filepath.Join(db.Dir(), tabletrail.Folder, "sql-history"))
 	a.tell("Type .help for help. Changes go to the working set; commit them afterwards.")
 	for {
@@ -128,6 +131,17 @@ func (s *shell) list(ctx context.Context, sql string, args ...any) error {
 		return err
 	}, args...)
 	return err
+}
+
+// keepKey puts in the line the keys that package term would drop: a tab, and the one that follows 4,096 others.
+// Past that one it takes them again.
+func keepKey(line string, at int, key rune) (newLine string, newAt int, kept bool) {
+	const fullLine = 4096
+	isText := key >= ' ' && utf8.ValidRune(key)
+	if key == '\t' || isText && utf8.RuneCountInString(line) == fullLine {
+		return line[:at] + string(key) + line[at:], at + utf8.RuneLen(key), true
+	}
+	return "", 0, false
 }
 
 // A keyboard is the terminal, where Ctrl-C drops what has been typed rather than end the shell.

@@ -130,7 +130,7 @@ func (r *Repo) collect(ctx context.Context, drop func(context.Context) (store.Fr
 	if err := r.Env.Indexes.Shrink(ctx, w.Data); err != nil {
 		return store.Freed{}, err
 	}
-	if err := w.KeepIndexes(); err != nil {
+	if err := w.keepIndexes(r.update); err != nil {
 		return store.Freed{}, err
 	}
 	if w.litter > 0 {

@@ -115,13 +115,15 @@ func (a *indexesAhead) stop() {
 
 // KeepIndexes saves the indexes that a reader of the working set had to bring up to date, if there are any. It
 // doesn't wait for a writer. Indexes are only a cache, so a reader may ignore its error.
-func (w *Work) KeepIndexes() error {
+func (w *Work) KeepIndexes() error { return w.keepIndexes(w.Repo.updateCache) }
+
+func (w *Work) keepIndexes(update func(func(*State) error) error) error {
 	r := w.Repo
 	stamps := r.Env.Indexes.Stamps(w.Data.Catalog)
 	if !r.indexes.anyNew(stamps) {
 		return nil
 	}
-	return r.update(func(s *State) error {
+	return update(func(s *State) error {
 		if s.Working == w.Data.Hash() {
 			s.Indexes = r.indexes.update(s.Indexes, stamps)
 		}

@@ -41,6 +41,32 @@ func whatIsLeft(dir string, o Options) string {
 	return fmt.Sprintf("The branch %s is at %s, and later work is gone unless it was synced", w.Branch, describeCommit(w.Head))
 }
 
+// ErrDamagedChanges means that damage to the uncommitted changes keeps the whole working set from being read.
+var ErrDamagedChanges = errors.New("the uncommitted changes can't be read")
+
+// DropDamagedChanges makes the working set the head's tables, and ends any merge, if View fails with ErrDamagedChanges.
+func (r *Repo) DropDamagedChanges(ctx context.Context) error {
+	release, err := r.takeTurn(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if _, err := r.View(); !errors.Is(err, ErrDamagedChanges) {
+		return err
+	}
+	return r.update(func(s *State) error {
+		if _, err := r.Env.Load(s.Committed); err != nil {
+			return err // the damage is not in the changes, which a repair may yet bring back
+		}
+		s.Working = s.Committed
+		s.Merge = chunk.Hash{}
+		s.Facts = chunk.Hash{}
+		s.FactsBeforeMerge = chunk.Hash{}
+		s.Indexes = nil
+		return nil
+	})
+}
+
 // forget drops from the state whatever drop finds beyond repair, and returns an account of it.
 func (r *Repo) forget(drop func(*State) []error) (dropped []error, err error) {
 	err = r.update(func(s *State) error {

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"tabletrail/internal/base/disk"
 	"tabletrail/internal/data/filestore"
@@ -63,6 +64,7 @@ type Repo struct {
 	ahead     indexesAhead
 	activity  activity
 	attaching attaching
+	changed   atomic.Bool
 
 	writable func() error
 }
@@ -245,12 +247,31 @@ func (r *Repo) state() (*State, error) {
 }
 
 // update changes the state in one durable step. change must be quick.
-func (r *Repo) update(change func(*State) error) error {
+func (r *Repo) update(change func(*State) error) error { return r.updateBy(r.Store.Update, change) }
+
+var errEarlierFormat = errors.New("only a change converts a database of an earlier format")
+
+// updateCache is update for a reader. It fails rather than wait for a writer, or convert the database.
+func (r *Repo) updateCache(change func(*State) error) error {
+	return r.updateBy(r.Store.TryUpdate, func(s *State) error {
+		if s.Format < stateFormat {
+			return errEarlierFormat
+		}
+		return change(s)
+	})
+}
+
+// CacheMetadata is ChangeMetadata for a reader, who may ignore its error.
+func (r *Repo) CacheMetadata(change func(*Metadata) error) error {
+	return r.updateCache(func(s *State) error { return change(&s.Metadata) })
+}
+
+func (r *Repo) updateBy(update func(func(chunk.Hash) (chunk.Hash, error)) error, change func(*State) error) error {
 	if err := r.Writable(); err != nil {
 		return err
 	}
 	saved := func() {}
-	err := r.Store.Update(func(root chunk.Hash) (chunk.Hash, error) {
+	err := update(func(root chunk.Hash) (chunk.Hash, error) {
 		s, err := loadState(r.Store, root)
 		if err == nil {
 			err = change(s)

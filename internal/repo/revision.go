@@ -51,10 +51,7 @@ func (w *Work) named(name string) (*history.Commit, error) {
 	if name == "HEAD" {
 		return w.Head, nil
 	}
-	h, err := w.branchOrTag(name)
-	if err == nil && h.IsZero() {
-		h, err = w.remoteRef(name)
-	}
+	h, err := w.ref(name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -62,7 +59,12 @@ func (w *Work) named(name string) (*history.Commit, error) {
 		return w.Head, nil
 	case !h.IsZero():
 		return w.Repo.Graph.Load(h)
-	case looksLikeDate.MatchString(name):
+	}
+	return w.byDateOrHash(name)
+}
+
+func (w *Work) byDateOrHash(name string) (*history.Commit, error) {
+	if looksLikeDate.MatchString(name) {
 		return w.byDate(w.pastOf(w.Branch, w.Head), name)
 	}
 	if at := strings.LastIndex(name, "@"); at > 0 && looksLikeDate.MatchString(name[at+1:]) {

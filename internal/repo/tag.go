@@ -48,6 +48,23 @@ func (e *AmbiguousNameError) Error() string {
 	return fmt.Sprintf("%s is ambiguous: the shared tag, %s/%[1]s, is at %[3]s, and %s is at %s", e.Name, e.Remote, e.Shared.Short(), e.Rival, e.Other.Short())
 }
 
+// ref returns the commit of the branch or tag with this name, or zero if there is none.
+// A shared tag is for good, so none may take the place of main or of REMOTE/NAME.
+func (w *Work) ref(name string) (chunk.Hash, error) {
+	if name == MainBranch {
+		return cmp.Or(w.Branches[name], w.Tags[name]), nil
+	}
+	if _, own := w.Branches[name]; !own && w.Tags[name].IsZero() {
+		if h, err := w.remoteRef(name); err != nil || !h.IsZero() {
+			return h, err
+		}
+	}
+	return w.branchOrTag(name)
+}
+
+// shortestCitedHash is the length from which a tag's name may be meant as a hash. A year would often start one by chance.
+const shortestCitedHash = 7
+
 // branchOrTag returns the commit of the branch or tag with this name, or zero if there is none. A name that a shared
 // tag has must mean the same on every laptop, so it is an error if it could also mean something else.
 func (w *Work) branchOrTag(name string) (chunk.Hash, error) {
@@ -63,6 +80,11 @@ func (w *Work) branchOrTag(name string) (chunk.Hash, error) {
 		shared, ok := tags[name]
 		if !ok {
 			continue
+		}
+		if (found.IsZero() || found == shared) && len(name) >= shortestCitedHash {
+			if c, err := w.byDateOrHash(name); err == nil {
+				found, rival = c.Hash, "the date or hash"
+			}
 		}
 		if !found.IsZero() && found != shared {
 			return chunk.Hash{}, &AmbiguousNameError{Name: name, Remote: remote, Shared: shared, Other: found, Rival: rival}
@@ -87,6 +109,9 @@ func (w *Work) remoteRef(name string) (chunk.Hash, error) {
 func (w *Work) AddTag(name string, c *history.Commit) error {
 	if err := w.checkNewName(name); err != nil {
 		return err
+	}
+	if name == MainBranch {
+		return fmt.Errorf("%s is the name of the shared branch, and can't be a tag's", name)
 	}
 	w.Tags[name] = c.Hash
 	return nil

@@ -31,6 +31,9 @@ type folder struct {
 
 func (r *Repo) folder() folder {
 	path, _ := filepath.Abs(r.Dir) // it fails only without a current folder
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	return folder{r.FS, path}
 }
 

@@ -141,8 +141,9 @@ func (r *Repo) CancelRelease(released Release) error {
 }
 
 // refuseTakenBack fails for a commit that was taken back, unless somebody has put it on a branch or tag again.
+// The store takes one back too, if the disk fails to save it after other programs have read it.
 func (r *Repo) refuseTakenBack(s *State, tip chunk.Hash) error {
-	if gone, err := s.TookBack(tip); !gone {
+	if gone, err := s.TookBack(tip); err != nil || !gone && r.Store.Holds(tip) {
 		return err
 	}
 	named := r.Graph.Ancestry()

@@ -2,6 +2,7 @@ package repo
 
 import (
 	"context"
+	"fmt"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -52,13 +53,9 @@ func (r *Repo) View() (*Work, error) {
 	if w.Head, err = r.Graph.Named(context.Background(), w.Head); err != nil {
 		return nil, err
 	}
-	if w.Data, err = r.Env.Load(s.Working); err != nil {
-		return nil, err
-	}
-	if w.Facts, err = history.LoadFields(r.Store, s.Facts); err != nil {
-		return nil, err
-	}
-	if w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge); err != nil {
+	if err := w.loadUncommitted(s); isDamage(err) && s.Working != s.Committed {
+		return nil, fmt.Errorf("%w: %w", ErrDamagedChanges, err)
+	} else if err != nil {
 		return nil, err
 	}
 	w.disownCopiedAdditions(s)
@@ -67,6 +64,18 @@ func (r *Repo) View() (*Work, error) {
 	r.Graph.Anchor(w.Head.Hash)
 	r.indexes.adopt(r.Env.Indexes, s.Indexes)
 	return w, nil
+}
+
+func (w *Work) loadUncommitted(s *State) (err error) {
+	r := w.Repo
+	if w.Data, err = r.Env.Load(s.Working); err != nil {
+		return err
+	}
+	if w.Facts, err = history.LoadFields(r.Store, s.Facts); err != nil {
+		return err
+	}
+	w.factsBeforeMerge, err = history.LoadFields(r.Store, s.FactsBeforeMerge)
+	return err
 }
 
 // Edit waits for any other writer, and calls change with the database as it then is. If change succeeds, what it
@@ -110,16 +119,27 @@ func (w *Work) Save(ctx context.Context) error {
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head
 	defer r.activity.newlyWritten(r.Store) // what the indexes took doesn't put them behind
+	changed := false
 	err := r.update(func(s *State) error {
 		s.Lag = w.lag
 		r.activity.saved(s, written)
-		return r.record(s, w)
+		before := *s
+		err := r.record(s, w)
+		changed = s.Working != before.Working || s.Branches != before.Branches || s.Merge != before.Merge || s.Branch != before.Branch
+		return err
 	})
-	if err == nil {
-		w.releaseAdditions()
+	if err != nil {
+		return err
 	}
-	return err
+	if changed {
+		r.changed.Store(true)
+	}
+	w.releaseAdditions()
+	return nil
 }
+
+// Changed reports whether this Repo has saved a change to the tables, a branch or a merge since it was opened.
+func (r *Repo) Changed() bool { return r.changed.Load() }
 
 // ChangeMetadata changes the bookkeeping in the same step that saves the work. change must be quick.
 func (w *Work) ChangeMetadata(change func(*Metadata) error) { w.notes = append(w.notes, change) }

@@ -30,7 +30,7 @@ func Read(name string, v any) (found bool, err error) {
 	if err != nil {
 		return false, nil // nothing can have been written
 	}
-	data, err := os.ReadFile(path)
+	data, err := disk.ReadFile(disk.OS, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

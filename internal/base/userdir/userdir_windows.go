@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/windows"
+
+	"tabletrail/internal/base/disk"
 )
 
 // folder is under %LocalAppData%. %AppData% roams, which would copy the keys to a server.
@@ -34,7 +36,7 @@ func moveFiles(from, to string) error {
 		if _, err := os.Stat(target); !errors.Is(err, fs.ErrNotExist) {
 			return os.Remove(source)
 		}
-		data, err := os.ReadFile(source)
+		data, err := disk.ReadFile(disk.OS, source)
 		if err != nil {
 			return err
 		}

@@ -78,6 +78,9 @@ func missing(err error) bool {
 
 // failure classes an error of the file system that changed no file.
 func failure(err error) error {
+	if errors.Is(err, bucket.ErrDenied) {
+		return err
+	}
 	// Windows has one number for a file in the way and for a folder that has gone with its drive.
 	fileInTheWay := errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist)
 	if disk.Lasting(err) || fileInTheWay {
@@ -112,6 +115,9 @@ func (b *Bucket) Get(ctx context.Context, name string, opt bucket.GetOptions) (b
 }
 
 func (b *Bucket) read(name string) ([]byte, error) {
+	if err := b.refuseLinks(name); err != nil {
+		return nil, err
+	}
 	info, err := os.Stat(b.path(name))
 	var data []byte
 	if err == nil && info.Mode().IsRegular() {
@@ -157,6 +163,9 @@ func (b *Bucket) List(ctx context.Context, prefix string) (bucket.Listing, error
 	}
 	l := bucket.Listing{Now: time.Now()}
 	dir, _ := path.Split(prefix)
+	if err := b.refuseLinks(dir); err != nil {
+		return bucket.Listing{}, err
+	}
 	if err := b.walk(dir, prefix, &l.Files); err != nil {
 		return bucket.Listing{}, failure(err)
 	}
@@ -179,6 +188,8 @@ func (b *Bucket) walk(dir, prefix string, files *[]bucket.File) error {
 		}
 		info, err := e.Info()
 		switch {
+		case err == nil && isLink(b.path(name), info): // to pass over it would call what lies behind it missing
+			return linkError(b.path(name))
 		case err == nil && info.IsDir():
 			err = b.walk(name+"/", prefix, files)
 		case err == nil && info.Mode().IsRegular():
@@ -194,6 +205,9 @@ func (b *Bucket) walk(dir, prefix string, files *[]bucket.File) error {
 // Delete implements bucket.Bucket.
 func (b *Bucket) Delete(ctx context.Context, name string) error {
 	if err := b.begin(ctx, bucket.CheckName(name)); err != nil {
+		return err
+	}
+	if err := b.refuseLinks(name); err != nil {
 		return err
 	}
 	info, err := os.Lstat(b.path(name))

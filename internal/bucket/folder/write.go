@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +18,7 @@ import (
 
 const (
 	workDir    = ".work"
+	lockFile   = workDir + "/lock"
 	tempPrefix = "tmp-"
 	// A swap holds the lock for a moment. Longer means that its process is paused.
 	lockPatience = 10 * time.Second
@@ -63,7 +65,7 @@ func (b *Bucket) Swap(ctx context.Context, name string, expect bucket.Version, d
 func (b *Bucket) lock(ctx context.Context) (unlock func(), err error) {
 	patient, cancel := context.WithTimeout(ctx, lockPatience)
 	defer cancel()
-	file := b.path(workDir + "/lock")
+	file := b.path(lockFile)
 	unlock, err = b.fs.Lock(patient, file)
 	switch {
 	case err == nil:
@@ -94,6 +96,9 @@ func (b *Bucket) stage(ctx context.Context, name string, data []byte) (temp stri
 		return "", fmt.Errorf("%w: %w; use a bucket, a network share or a USB stick", bucket.ErrDenied, err)
 	}
 	if err := b.present(); err != nil {
+		return "", err
+	}
+	if err := cmp.Or(b.refuseLinks(lockFile), b.refuseLinks(name)); err != nil {
 		return "", err
 	}
 	b.swept.Do(b.sweep)

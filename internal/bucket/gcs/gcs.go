@@ -66,7 +66,6 @@ func (d *dialect) Spell(req *http.Request, c rest.Call) {
 		req.Header.Set("X-Goog-Hash", "md5="+c.MD5())
 	case rest.Get:
 		query.Set("alt", "media")
-		req.Header.Set("Cache-Control", "no-cache") // a public object may otherwise be an hour old
 		if c.Version != "" {
 			query.Set("ifGenerationNotMatch", string(c.Version))
 		}

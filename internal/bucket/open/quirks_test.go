@@ -254,7 +254,7 @@ func TestRequestsAreLeanAndKeepTheirConnection(t *testing.T) {
 	must.Get(b.List(ctx, ""))
 	before := stats.BytesUp.Load()
 	must.Get(b.Get(ctx, "manifest", bucket.GetOptions{}))
-	if got, up := fmt.Sprint(headers.Load()), stats.BytesUp.Load()-before; got != "[Authorization User-Agent X-Amz-Content-Sha256 X-Amz-Date]" || up < 200 || up > 380+int64(len("User-Agent: tabletrail\r\n")) {
+	if got, up := fmt.Sprint(headers.Load()), stats.BytesUp.Load()-before; got != "[Authorization Cache-Control User-Agent X-Amz-Content-Sha256 X-Amz-Date]" || up < 200 || up > 380+int64(len("User-Agent: tabletrail\r\n")) {
 		t.Errorf("a GET has the headers %s, in %d bytes", got, up)
 	}
 	if connections.Load() != 1 || stats.BytesDown.Load() < 100_000 || stats.Requests.Load() < 8 {

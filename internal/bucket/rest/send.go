@@ -86,7 +86,10 @@ func (b *Client) send(ctx context.Context, endpoint *url.URL, c Call, byteRange 
 		return Answer{}, err
 	}
 	req.Header.Set("User-Agent", "tabletrail") // firewalls turn away requests without one
-	if c.Op == List {                          // unsigned, because proxies rewrite it
+	if c.Op == Get || c.Op == List {
+		req.Header.Set("Cache-Control", "no-cache") // a web cache may otherwise answer with an old manifest or listing
+	}
+	if c.Op == List { // unsigned, because proxies rewrite it
 		req.Header.Set("Accept-Encoding", "gzip")
 	}
 

@@ -9,6 +9,7 @@ import (
 	"tabletrail"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/csv"
+	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
 )
 
@@ -113,7 +114,11 @@ func (p *Printer) Notes(spell func(tabletrail.Setting) string) []string {
 
 func (p *Printer) csv(rows Rows, more bool) error {
 	write := func(row []value.Value) error {
-		line, guarded := csv.AppendRow(p.out.AvailableBuffer(), ',', row, p.Verbatim)
+		line := p.out.AvailableBuffer()
+		if grid.AllNull(row) {
+			line = append(line, grid.NullRow...)
+		}
+		line, guarded := csv.AppendRow(line, ',', row, p.Verbatim)
 		p.guarded += guarded
 		if p.terminal {
 			line = []byte(value.SpellOut(string(line), "\n\t"))

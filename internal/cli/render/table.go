@@ -13,6 +13,8 @@ import (
 const (
 	// measuredRows is how many rows decide the widths. The rest stream, and a wider cell pushes its row out of line.
 	measuredRows = 1000
+	// measuredBytes of text end the measuring sooner.
+	measuredBytes = 4 << 20
 	// widestColumn is the most that a column is padded to. No cell is ever cut short.
 	widestColumn = 60
 )
@@ -60,8 +62,12 @@ func (p *Printer) table(rows Rows, more bool) (err error) {
 	}
 	lines := [][]cell{header, make([]cell, len(header))}
 	widths := make([]int, len(header))
-	for ; more && len(lines) < measuredRows; more = rows.Next() {
-		lines = append(lines, cells(rows.Values()))
+	for size := 0; more && len(lines) < measuredRows && size < measuredBytes; more = rows.Next() {
+		line := cells(rows.Values())
+		for _, c := range line {
+			size += len(c.text)
+		}
+		lines = append(lines, line)
 	}
 	for i := range widths {
 		for _, line := range lines {

@@ -60,7 +60,7 @@ func arrived(ctx context.Context, w *repo.Work, roster members.Roster) (*tally, 
 		}
 	}
 	if err == nil && t.Head != was {
-		_ = w.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(note, t, t.Head) }) // it only saves time
+		_ = w.Repo.CacheMetadata(func(n *repo.Metadata) error { return n.Remember(note, t, t.Head) }) // it only saves time
 	}
 	return t, err
 }

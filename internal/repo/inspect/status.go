@@ -24,6 +24,8 @@ type Status struct {
 	Upstream string
 	// Ahead counts the commits that Upstream lacks, and Behind those that only it has.
 	Ahead, Behind int
+	// Unmerged is Ahead without the commits that a carrier has shown to be on that branch.
+	Unmerged int
 	// Unsaved counts the commits that the survey's home lacks, even in its queue or on a branch that waits for review. It
 	// is 0 unless Shared, which means that there is a remote which is the home, or is named origin.
 	Unsaved int
@@ -85,6 +87,9 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 	if s.Carrying, err = carryingOf(w, unsaved); err != nil {
 		return err
 	}
+	if err := s.countUnmerged(w); err != nil {
+		return err
+	}
 	theirs, err := w.RemoteHead(name, w.Branch)
 	if theirs == nil {
 		return err
@@ -94,6 +99,15 @@ func (s *Status) compareWithHost(w *repo.Work) error {
 		return err
 	}
 	s.Behind, err = lacking(g.Ancestry(w.Head), theirs)
+	return err
+}
+
+// countUnmerged goes by the survey's branch as this laptop last heard of it, from the home or from a carrier.
+func (s *Status) countUnmerged(w *repo.Work) error {
+	shared, err := w.RemoteHead(repo.Survey, w.Branch)
+	if shared != nil {
+		s.Unmerged, err = lacking(w.Repo.Graph.Ancestry(shared), w.Head)
+	}
 	return err
 }
 

@@ -193,7 +193,7 @@ func (s *Store) Put(data []byte) (chunk.Hash, error) {
 
 // PutNamed is Put for a caller that has itself just computed h from data.
 func (s *Store) PutNamed(h chunk.Hash, data []byte) error {
-	if s.holds(h) {
+	if s.Holds(h) {
 		return nil
 	}
 	return asFault(s.add(h, data))
@@ -214,8 +214,8 @@ func asFault(err error) error {
 // Written returns about how many bytes the chunks that this Store was given, and lacked, take on disk.
 func (s *Store) Written() int64 { return s.written.Load() }
 
-// holds is Has without the chunks that were collected.
-func (s *Store) holds(h chunk.Hash) bool {
+// Holds is Has without the chunks that were collected, or that came with an update which then failed.
+func (s *Store) Holds(h chunk.Hash) bool {
 	defer s.gate.enter(h).RUnlock()
 	return s.state.held.has(h)
 }
@@ -224,7 +224,7 @@ func (s *Store) holds(h chunk.Hash) bool {
 // The repair lasts after the next Update.
 func (s *Store) Replace(data []byte) (chunk.Hash, error) {
 	h := chunk.Sum(data)
-	if _, err := s.getVerified(h); err == nil && s.holds(h) {
+	if _, err := s.getVerified(h); err == nil && s.Holds(h) {
 		return h, nil
 	}
 	if st := s.current(); st.view != nil {

@@ -10,12 +10,15 @@ import (
 	"tabletrail/internal/storage/chunk"
 )
 
+// ErrUnconfirmed means that others may see an update although it failed, and that a power cut may yet undo it.
+var ErrUnconfirmed = errors.New("the disk failed while it saved the change, which may have been made all the same")
+
 // Update waits for other writers, refreshes, and calls fn once with the current root. It then makes the root that fn
 // returns, and every chunk put so far, durable and visible to others in one step.
 //
 // fn may read and put, but not call Update, Collect or Close. If it fails, nothing is published. If the disk fails, the
-// store has the old root or the new, whole. Either way the chunks stay readable here, and a later Update tries
-// them again, unless the disk failed to sync a pack of them: then only a newly opened Store can write.
+// store has the old root, or with ErrUnconfirmed perhaps the new. Either way the chunks stay readable here, and a later
+// Update tries them again, unless the disk failed to sync a pack of them: then only a newly opened Store can write.
 func (s *Store) Update(fn func(current chunk.Hash) (chunk.Hash, error)) error {
 	before := s.Size()
 	rotated, err := s.update(fn)
@@ -25,6 +28,28 @@ func (s *Store) Update(fn func(current chunk.Hash) (chunk.Hash, error)) error {
 			many = tooManyPacks
 		}
 		_ = s.join(many) // the update is saved, and the next one to make a pack tries again
+	}
+	return err
+}
+
+// TryUpdate is Update for a reader that saves a cache. If another writer is at work, it returns disk.ErrLocked.
+func (s *Store) TryUpdate(fn func(current chunk.Hash) (chunk.Hash, error)) error {
+	if !s.updating.TryLock() {
+		return disk.ErrLocked
+	}
+	defer s.updating.Unlock()
+	unlock, err := s.fs.TryLock(filepath.Join(s.dir, writeLock))
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	v, err := s.beginWrite()
+	if err != nil {
+		return err
+	}
+	root, err := fn(v.journal.Root)
+	if err == nil {
+		_, err = s.publish(v, root)
 	}
 	return err
 }
@@ -59,15 +84,24 @@ func (s *Store) locked(fn func(*view) error) error {
 		return err
 	}
 	defer unlock()
-	if err := s.Refresh(); err != nil {
+	v, err := s.beginWrite()
+	if err != nil {
 		return err
+	}
+	return fn(v)
+}
+
+// beginWrite returns the current view. The write lock must be held.
+func (s *Store) beginWrite() (*view, error) {
+	if err := s.Refresh(); err != nil {
+		return nil, err
 	}
 	v := s.current().view
 	if !s.swept {
 		s.swept = true
 		s.sweep(v.number, v.journal.packs)
 	}
-	return fn(v)
+	return v, nil
 }
 
 func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
@@ -108,7 +142,10 @@ func (s *Store) publish(v *view, root chunk.Hash) (rotated bool, err error) {
 			st.retired = slices.Concat(asSources(drafts), st.retired)
 		}
 	})
-	return rotated, err
+	if err != nil {
+		return rotated, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return rotated, nil
 }
 
 // appendBatch publishes a small update, with one sync.
@@ -136,7 +173,10 @@ func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 	}
 	if err := syncBatch(f); err != nil {
 		// The batch may never reach the disk, so nothing may build on it. Leave a torn tail, which ends this journal.
-		return errors.Join(err, f.Truncate(int64(end+1)))
+		if stays := f.Truncate(int64(end + 1)); stays != nil {
+			return fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(err, stays))
+		}
+		return err
 	}
 	end += len(batch)
 	receipt := j.receipt(end)
