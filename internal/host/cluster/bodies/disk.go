@@ -46,12 +46,14 @@ type disk struct {
 
 	mu   sync.RWMutex
 	held map[string]struct{}
+	// damaged are the held copies in which a read has met a bad piece.
+	damaged map[string]bool
 }
 
 func pathOf(id string) string { return "bodies/" + id[:1] + "/" + id }
 
 func openDisk(f *folder.Folder) (*disk, error) {
-	d := &disk{folder: f}
+	d := &disk{folder: f, damaged: map[string]bool{}}
 	if err := f.MakeDirs("bodies", folder.Shards()); err != nil {
 		return nil, err
 	}
@@ -94,6 +96,14 @@ func (d *disk) has(id string) bool {
 	return ok
 }
 
+// hasSound is has without the copies that are known to be damaged.
+func (d *disk) hasSound(id string) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, ok := d.held[id]
+	return ok && !d.damaged[id]
+}
+
 func (d *disk) count() int {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -132,6 +142,7 @@ func (d *disk) keep(id string, size int64, draft *folder.Draft) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.held[id] = struct{}{}
+	delete(d.damaged, id)
 	return nil
 }
 
@@ -155,7 +166,8 @@ func (d *disk) store(id, etag string, body io.Reader) error {
 }
 
 // read returns a piece of this node's copy. A copy that proves to be gone or
-// damaged is dropped, so that Tidy makes it again.
+// damaged is marked, so that Tidy makes it again. Its other pieces stay, since
+// they may be the only sound ones.
 func (d *disk) read(p piece) (data []byte, err error) {
 	if !d.has(p.id) {
 		return nil, errNotHeld
@@ -165,9 +177,11 @@ func (d *disk) read(p piece) (data []byte, err error) {
 		data, err = readPiece(file, p)
 		_ = file.Close()
 	}
-	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) && d.has(p.id) {
-		slog.Warn("dropped a damaged copy", "file", pathOf(p.id))
-		d.drop(p.id)
+	if (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) && d.hasSound(p.id) {
+		slog.Warn("found a damaged copy", "file", pathOf(p.id))
+		d.mu.Lock()
+		d.damaged[p.id] = true
+		d.mu.Unlock()
 	}
 	return data, err
 }
@@ -175,6 +189,7 @@ func (d *disk) read(p piece) (data []byte, err error) {
 func (d *disk) drop(id string) {
 	d.mu.Lock()
 	delete(d.held, id)
+	delete(d.damaged, id)
 	d.mu.Unlock()
 	_ = d.folder.Remove(pathOf(id)) // or it is found again at the next start
 }

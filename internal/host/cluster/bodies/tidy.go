@@ -36,9 +36,9 @@ func (s *Store) Tidy(ctx context.Context, objects iter.Seq[host.Object], horizon
 	for o := range objects {
 		delete(garbage, o.Body)
 		keeper := slices.Contains(s.demote(s.rank(o.Body), goneAfter)[:copiesAtRest], s.net.Self())
-		if held := s.disk.has(o.Body); keeper && !held {
+		if keeper && !s.disk.hasSound(o.Body) {
 			missing = append(missing, o)
-		} else if held && !keeper {
+		} else if !keeper && s.disk.has(o.Body) {
 			spare = append(spare, o)
 		}
 	}
@@ -68,7 +68,7 @@ func (s *Store) each(ctx context.Context, objects []host.Object, f func(context.
 
 // repair leaves a body that it can't fetch for the next Tidy.
 func (s *Store) repair(ctx context.Context, o host.Object) {
-	if !s.disk.has(o.Body) { // or it was still on its way
+	if !s.disk.hasSound(o.Body) { // or it was still on its way
 		body := &reader{o: o, load: func(p piece) ([]byte, error) { return s.load(ctx, p) }}
 		if body.fill() != nil || s.disk.store(o.Body, o.ETag, body) != nil {
 			return
