@@ -144,9 +144,13 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 	if err != nil {
 		return 0, err
 	}
+	passed, err := s.passedOver(ctx, r, from, where)
+	if err != nil {
+		return 0, err
+	}
 	var states []string
 	for {
-		rows := s.pickedRows(ctx, r, from, where)
+		rows := without(passed, s.pickedRows(ctx, r, from, where))
 		if len(states) > 0 && table.Fold(r.Take) != merge.Ours.String() {
 			rows = s.followers(ctx, rows)
 		}
@@ -170,6 +174,32 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 			return settled, nil
 		}
 		states = append(states, state)
+	}
+}
+
+// passedOver returns the IDs of the conflict rows that the condition leaves out now. They stay out of every round,
+// since a condition that reads other conflict rows may come to pick them once those are settled.
+func (s *Session) passedOver(ctx context.Context, r Resolution, from, where string) (map[string]bool, error) {
+	passed := map[string]bool{}
+	if r.Filter.Where == "" || r.isForOneRound() {
+		return passed, nil
+	}
+	for row, err := range s.pickedRows(ctx, Resolution{Take: r.Take, Filter: r.Filter}, from, "("+where+") IS NOT TRUE") {
+		if err != nil {
+			return nil, err
+		}
+		passed[string(row.ID)] = true
+	}
+	return passed, nil
+}
+
+func without(ids map[string]bool, rows iter.Seq2[conflict.Row, error]) iter.Seq2[conflict.Row, error] {
+	return func(yield func(conflict.Row, error) bool) {
+		for row, err := range rows {
+			if !ids[string(row.ID)] && !yield(row, err) {
+				return
+			}
+		}
 	}
 }
 

@@ -197,7 +197,7 @@ func (t *conflictTable) update(ctx context.Context, s *State, id []byte, set map
 		return errors.New("only take and value can be set in a conflict row")
 	case setting && !take.IsNull() && !v.IsNull():
 		return errors.New("set take or value in a conflict row, not both")
-	case setting && take.IsNull():
+	case setting && take.IsNull() && (!taking || !v.IsNull()):
 		return settle(ctx, s, id, conflict.Answer{Value: v.Clone()})
 	case take.IsNull():
 		return nil // as from a CASE that has no answer for this row

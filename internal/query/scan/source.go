@@ -126,6 +126,11 @@ func (c *sourceCursor) start() error {
 	for n := range c.predicates[:p.fixed] {
 		predicate := &c.predicates[n]
 		switch column := t.Columns[predicate.column]; {
+		case slices.Contains(t.Arguments, predicate.column) && predicate.operand.IsNull():
+			// A function of NULL has no rows. In given, NULL stands for an argument that was left out.
+			c.matches.join = nil
+			c.pull, c.stop = iter.Pull2(func(func(Row, error) bool) {})
+			return nil
 		case slices.Contains(t.Arguments, predicate.column):
 			given[predicate.column] = predicate.operand.Clone()
 			predicate.unsure = true
