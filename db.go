@@ -94,6 +94,10 @@ func (db *DB) Dir() string { return db.repo.Dir }
 func (db *DB) TempDir() string { return db.repo.Env.TempDir() }
 
 // LimitCache sets the most bytes of table data that are kept in memory. Call it before first use.
+//
+// It saves memory, 30 MB of it by reading the packs' indexes and not mapping them (journal/joined-files.md). There is no
+// limit this low by default, since a lander merged 176 backlogs a second with 6 MB and 186 with 96 (journal/queue.md).
+// Set one for work that sweeps the tables once beside other programs, as the sync command does.
 func (db *DB) LimitCache(bytes int) {
 	db.repo.Env.Trees.LimitCache(bytes)
 	db.repo.Store.SpareMemory()

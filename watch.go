@@ -17,7 +17,9 @@ import (
 // reopenWatchedAfter is how long Watch keeps a database open, since that keeps its old files from being removed.
 const reopenWatchedAfter = 10 * time.Minute
 
-// WatchSetting is the setting that is "on" if the page watches this copy.
+// WatchSetting is the setting that is "on" if the page watches this copy. Commits are then saved without a click, which
+// gains no speed. It is off because what has been sent can't be undone, and a link may be metered. Turn it on for
+// people who forget to sync. No journal entry measures it.
 const WatchSetting = "page.watch"
 
 // WatchOptions say what Watch does, and who listens. The zero value is ready to use.

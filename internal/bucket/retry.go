@@ -23,7 +23,8 @@ type RetryOptions struct {
 	// is three seconds.
 	ConnectPatience time.Duration
 	// Local turns off hedging and the watch for stalls, for a disk: a second
-	// attempt would only wait behind the first.
+	// attempt would only wait behind the first. That gain was not measured. It is
+	// off for a network, where hedging pays (journal/bucket-clients.md).
 	Local bool
 	// Seed, if not zero, makes the backoff's jitter repeatable.
 	Seed uint64

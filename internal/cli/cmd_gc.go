@@ -42,6 +42,8 @@ joins small files. The grace spares slow uploads from being sent again; no commi
 	cmd.Flags().BoolVar(&onHost, "remote", false, "clean the host instead of this laptop")
 	cmd.Flags().DurationVar(&o.Grace, "grace", tabletrail.DefaultGrace, "leave alone the host's files that are younger than this")
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only say what would go from the host")
+	// A snapshot took a clone's replay from 0.92 s to 0.54 s, and added 11 MB to its download, which is why this is off.
+	// It pays where new laptops have a fast link. See "Snapshots rarely pay" in journal/cleanup.md.
 	cmd.Flags().BoolVar(&o.Snapshot, "snapshot", false, "write a snapshot for new clones now, not only once it saves them time on a field link")
 	return cmd
 }

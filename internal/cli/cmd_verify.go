@@ -46,8 +46,12 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 		},
 	}
 	cmd.Flags().BoolVar(&onHost, "remote", false, "check the host instead of this laptop")
+	// This saves downloading every photo; the gain was not measured. It is off because it can't find a wrong byte.
+	// Use it for a routine check over a slow or metered link. journal/photos.md says how the files are stored.
 	cmd.Flags().BoolVar(&sizesOnly, "file-sizes", false, "with --remote, check only that the files of FILE cells are there with their sizes, and download none")
 	cmd.Flags().BoolVar(&repair, "repair", false, "mend what is damaged")
+	// This finds a member's false merge. It is off because it makes all of history's merges again; that cost was not measured.
+	// Use it when a member's program is in doubt. See journal/members.md.
 	cmd.Flags().BoolVar(&merges, "merges", false, "make every lander's merge again, and compare")
 	cmd.MarkFlagsMutuallyExclusive("merges", "remote")
 	cmd.MarkFlagsMutuallyExclusive("merges", "repair")

@@ -35,6 +35,8 @@ func (o *serverOptions) register(cmd *cobra.Command) {
 	f.StringVar(&o.addr, "listen", "127.0.0.1:9000", "the `address` to listen on; port 0 picks a free one")
 	f.StringVar(&o.certFile, "tls-cert", "", "serve HTTPS with this certificate `file` (PEM)")
 	f.StringVar(&o.keyFile, "tls-key", "", "the certificate's private key `file` (PEM)")
+	// This keeps a laptop from overwriting a pack, and gains no speed. It is off because a plain bucket has no such policy.
+	// Turn it on to try a survey against a host that has one. See journal/members.md.
 	f.BoolVar(&o.writeOnce, "write-once", false, "refuse to replace any file but a manifest or one in an inbox")
 	f.DurationVar(&o.link.RTT, "rtt", 0, "add this round trip to each request")
 	f.IntVar(&o.link.SetupTrips, "setup-trips", 0, "add this many round trips to opening a connection")

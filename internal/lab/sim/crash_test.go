@@ -29,6 +29,8 @@ type scene struct {
 	shared Rows
 }
 
+// thorough reaches more write points. It is off to keep the tests quick, by how much was not measured.
+// Set it after a change to the store, and before a release. See journal/simulation.md.
 var thorough = flag.Bool("thorough", false, "also crash changes that fill several packs, and try more power cuts at each point")
 
 // sizes returns the rows in a change. A small one is appended to the journal, and a larger one spills to packs.

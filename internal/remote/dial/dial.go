@@ -22,7 +22,8 @@ import (
 )
 
 // Host opens a remote by name. Traffic is counted in stats, unless it is nil. With TABLETRAIL_TRACE set, each step of
-// the protocol is told on standard error.
+// the protocol is told on standard error. That is off since the lines mean nothing to field staff, and gains no speed.
+// Set it to see where a sync waits, as journal/catching-up.md does.
 func Host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats) (*remote.Client, error) {
 	return host(ctx, r, name, stats, false)
 }

@@ -134,6 +134,8 @@ func (p *pack) entriesAt(first, n int, buf *[]byte) []byte {
 }
 
 // SpareMemory has the store read its packs' indexes, however small they are. Call it before first use.
+// That saved a sync 30 MB (journal/joined-files.md). It is off by default, since each lookup is then a system call, and
+// suits a program that runs beside others.
 func (s *Store) SpareMemory() {
 	spare := *s.limits
 	spare.mapped = 0
@@ -144,7 +146,8 @@ func (s *Store) SpareMemory() {
 }
 
 // SpendMemory has the store map its packs' indexes from now on, however large they are. That suits work which reads
-// nearly every chunk.
+// nearly every chunk, such as a month's catching up. It saves the reads, which were 4% of a catch-up, and is off by default
+// since it takes about 15 MB (journal/layered-tables.md).
 func (s *Store) SpendMemory() {
 	s.refreshing.Lock()
 	defer s.refreshing.Unlock()
