@@ -1,121 +1,178 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/sqltext"
-	"tabletrail/internal/query/scan"
+	"tabletrail/internal/data/value"
 )
-
-// mostMovedChildren is the most rows of one table that KeepBothScript moves along.
-const mostMovedChildren = 999
 
 // KeepBothScript returns SQL that settles the conflicts over a key under which both sides added a row, by keeping both rows.
 // Ours stays. Theirs gets a new key, with a value for each of the key's columns, and the rows that their side hung on it go along.
-// The script is right only for this State's Version.
+// Where it isn't clear whose a row is, the error says what to settle first. The script is right only for this State's Version.
 func (s *State) KeepBothScript(ctx context.Context, c *Conflict, key []Value) (string, error) {
 	if c.Kind != "cell" || !c.Absent[Base] {
 		return "", errors.New("only two rows that were added under one key can be kept under two")
 	}
-	theirs, err := s.At(ctx, c.Source)
+	p, err := s.newParting(ctx, c)
 	if err != nil {
 		return "", err
 	}
-	t, err := theirs.Table(c.Table)
-	if err != nil {
+	t := p.table
+	if len(key) != len(t.Key) || len(key) == 0 {
+		return "", fmt.Errorf("the key of %s has %d columns", c.Table, len(t.Key))
+	}
+	if err := cmp.Or(p.requireUndecided(), p.requireFree(key)); err != nil {
 		return "", err
 	}
-	row, err := t.RowByKey(c.RowKey)
-	if err != nil {
-		return "", err
-	}
-	if row == nil || len(key) != len(t.Key) || len(key) == 0 {
-		return "", fmt.Errorf("%s has no row %s with a key of %d columns", c.Table, c.RowKey, len(key))
-	}
-	rekeyed := slices.Clone(row.Values)
-	for n, i := range t.Key {
-		rekeyed[i] = key[n]
-	}
-	names := convertAll(t.Columns, func(c Column) string { return sqltext.Quote(c.Name) })
-	script := []string{
-		fmt.Sprintf("UPDATE trail_conflicts SET take = 'ours' WHERE kind = 'cell' AND source = %s AND table_name = %s AND row_key = %s",
-			textLiteral(c.Source), textLiteral(c.Table), textLiteral(c.RowKey)),
-		fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sqltext.Quote(t.Name), strings.Join(names, ", "), strings.Join(convertAll(rekeyed, Value.String), ", ")),
-	}
-	for _, fk := range theirs.ForeignKeys() {
+	rekeyed := p.row.with(keyNames(t), key)
+	for _, fk := range s.Working().ForeignKeys() {
 		if fk.Parent != t.Name {
 			continue
 		}
-		moves, err := s.moveChildren(ctx, theirs, fk, t.Schema, row.Values, rekeyed)
-		if err != nil {
+		if fk.Table == t.Name && p.row.has(fk.Columns, p.row.at(fk.ParentColumns)) { // it is its own parent
+			rekeyed = rekeyed.with(fk.Columns, rekeyed.at(fk.ParentColumns))
+		}
+		if err := p.moveChildren(ctx, fk, rekeyed); err != nil {
 			return "", err
 		}
-		script = append(script, moves...)
 	}
-	return strings.Join(script, ";\n"), nil
+	values := convertAll(rekeyed.at(columnNames(t)), Value.String)
+	script := []string{
+		"PRAGMA foreign_keys = OFF", // which stops their actions, and checks them at the end
+		fmt.Sprintf("UPDATE trail_conflicts SET take = 'ours' WHERE kind = 'cell' AND source = %s AND table_name = %s AND row_key = %s",
+			textLiteral(c.Source), textLiteral(c.Table), textLiteral(c.RowKey)),
+		fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sqltext.Quote(t.Name), strings.Join(convertAll(columnNames(t), sqltext.Quote), ", "), strings.Join(values, ", ")),
+	}
+	script = append(script, convertAll(p.order, (*movedRow).statement)...)
+	return strings.Join(append(script, "PRAGMA foreign_keys = ON"), ";\n"), nil
 }
 
 func textLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
-// moveChildren returns the statements that point one side's children of a row at that row's new values.
-func (s *State) moveChildren(ctx context.Context, side *Snapshot, fk ForeignKey, parent *Schema, old, rekeyed []Value) (moves []string, err error) {
-	search := Search{Limit: mostMovedChildren + 1}
-	var was, becomes []string
-	for n, column := range fk.Columns {
-		i, err := parent.Position(fk.ParentColumns[n])
-		if err != nil || old[i].IsNull() {
-			return nil, err
-		}
-		search.Filters = append(search.Filters, Filter{Column: column, Op: "is", Value: old[i].Text()})
-		was = append(was, sqltext.Quote(column)+" = "+old[i].String())
-		becomes = append(becomes, sqltext.Quote(column)+" = "+rekeyed[i].String())
-	}
-	if slices.Equal(was, becomes) {
-		return nil, nil
-	}
-	children, err := side.Table(fk.Table)
-	if err != nil {
-		return nil, err
-	}
-	found, err := children.Find(ctx, search, 0)
-	if err != nil {
-		return nil, err
-	}
-	if found.Resume != nil || len(found.Rows) > mostMovedChildren {
-		return nil, fmt.Errorf("too many rows of %s hang on that row to move them here: settle it with SQL", fk.Table)
-	}
-	for _, child := range found.Rows {
-		if err := s.requireTheirsAlone(ctx, children, fk, child); err != nil {
-			return nil, err
-		}
-		moves = append(moves, fmt.Sprintf("UPDATE %s SET %s WHERE %s AND %s = x'%x'",
-			sqltext.Quote(fk.Table), strings.Join(becomes, ", "), strings.Join(was, " AND "), scan.KeyColumn, []byte(child.ID)))
-	}
-	return moves, nil
+// A parting gives their row a key of its own.
+type parting struct {
+	state    *State
+	conflict *Conflict
+	// table and row are as theirs has them.
+	theirs *Snapshot
+	table  *Table
+	row    namedRow
+	id     RowID
+	// versions are ours and each source. rivals are those that have another row under the key.
+	versions []*Snapshot
+	rivals   []*Snapshot
+	// open holds the conflicts that are about rows, by table.
+	open map[string][]Conflict
+	// moved holds the rows that go along, and order lists them as they were found.
+	moved map[rowPlace]*movedRow
+	order []*movedRow
 }
 
-// requireTheirsAlone refuses a child whose key holds its parent's, if our side has that key too. The two may be one
-// row by now, and moving it would take it from our parent.
-func (s *State) requireTheirsAlone(ctx context.Context, t *Table, fk ForeignKey, child *Row) error {
-	if !slices.ContainsFunc(t.Key, func(i int) bool { return slices.Contains(fk.Columns, t.Columns[i].Name) }) {
-		return nil
+func (s *State) newParting(ctx context.Context, c *Conflict) (p *parting, err error) {
+	p = &parting{state: s, conflict: c, open: map[string][]Conflict{}, moved: map[rowPlace]*movedRow{}}
+	if p.theirs, err = s.At(ctx, c.Source); err != nil {
+		return nil, err
 	}
-	head, err := s.At(ctx, "HEAD")
+	if p.table, err = p.theirs.Table(c.Table); err != nil {
+		return nil, err
+	}
+	row, err := p.table.RowByKey(c.RowKey)
+	if row == nil {
+		return nil, cmp.Or(err, fmt.Errorf("%s has no row %s", c.Table, c.RowKey))
+	}
+	p.row = nameRow(p.table, row)
+	p.id = row.ID
+	for other, err := range s.Conflicts(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		if other.RowKey != "" {
+			p.open[other.Table] = append(p.open[other.Table], Conflict{Source: other.Source, RowKey: other.RowKey, Column: other.Column, Key: convertAll(other.Key, cloneValue)})
+		}
+	}
+	return p, p.readVersions(ctx)
+}
+
+func cloneValue(v Value) Value { return Value(value.Value(v).Clone()) }
+
+func (p *parting) readVersions(ctx context.Context) error {
+	open, err := conflict.Load(p.state.work.Repo.Graph, p.state.work.Merge)
 	if err != nil {
 		return err
 	}
-	ours, missing := head.Table(t.Name)
-	if missing != nil {
-		return nil
+	revisions := []string{"HEAD"}
+	for _, src := range open.Sources {
+		revisions = append(revisions, cmp.Or(src.Head, src.Theirs.Commit).String())
 	}
-	twin, err := ours.Row(child.ID)
-	if err == nil && twin != nil {
-		key := convertAll(t.Key, func(i int) string { return child.Values[i].String() })
-		return fmt.Errorf("the shared tables have a row of %s with the key %s too, so it isn't clear whose that is: settle this with SQL", t.Name, strings.Join(key, ", "))
+	for _, revision := range revisions {
+		version, err := p.state.At(ctx, revision)
+		if err != nil {
+			return err
+		}
+		row, err := rowIn(version, p.table.Name, p.id)
+		if err != nil {
+			return err
+		}
+		p.versions = append(p.versions, version)
+		if row != nil && !row.agrees(p.row, nil) {
+			p.rivals = append(p.rivals, version)
+		}
 	}
-	return err
+	return nil
+}
+
+// requireUndecided refuses a row that is no longer any rival's, since an answer has mixed the two.
+func (p *parting) requireUndecided() error {
+	merged, err := rowIn(p.state.Working(), p.table.Name, p.id)
+	if err != nil {
+		return err
+	}
+	var asked []string
+	for _, c := range p.open[p.table.Name] {
+		if c.RowKey == p.conflict.RowKey && c.Source == p.conflict.Source {
+			asked = append(asked, c.Column)
+		}
+	}
+	for _, version := range p.rivals {
+		rival, err := rowIn(version, p.table.Name, p.id)
+		if err != nil {
+			return err
+		}
+		isMixed := func(column string) bool {
+			return rival.differs(p.row, column) && rival.differs(merged, column) && !slices.Contains(asked, column)
+		}
+		if merged != nil && !slices.ContainsFunc(columnNames(p.table), isMixed) {
+			return nil
+		}
+	}
+	return fmt.Errorf("some cells of %s %s have been decided as if it were one row: take that back before you keep both", p.table.Name, p.conflict.RowKey)
+}
+
+// requireFree refuses a key under which another answer may bring a row back.
+func (p *parting) requireFree(key []Value) error {
+	taken := fmt.Errorf("one of the sides has a row of %s with that key, which an answer may bring back: choose another", p.table.Name)
+	for _, version := range p.versions {
+		t, missing := version.Table(p.table.Name)
+		if missing != nil {
+			continue
+		}
+		row, err := t.Lookup(key...)
+		if err != nil {
+			return err
+		}
+		if row != nil {
+			return taken
+		}
+	}
+	if slices.ContainsFunc(p.open[p.table.Name], func(c Conflict) bool { return slices.EqualFunc(c.Key, key, Value.Equal) }) {
+		return taken
+	}
+	return nil
 }
