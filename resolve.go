@@ -37,6 +37,8 @@ type ResolveResult struct {
 	// Deleted and Revived name the rows that went from their tables, and those that came back.
 	Deleted []RowName `json:"deleted"`
 	Revived []RowName `json:"revived"`
+	// DroppedConstraints describes each constraint that went, after the name of its table.
+	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
 	// NotAdded says why "add" left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -81,7 +83,7 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 		return ResolveResult{}, err
 	}
 	return ResolveResult{
-		Settled: done.Settled, Remaining: done.Remaining,
+		Settled: done.Settled, Remaining: done.Remaining, DroppedConstraints: done.DroppedConstraints,
 		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
 	}, nil
 }

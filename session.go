@@ -33,6 +33,8 @@ type ScriptResult struct {
 	// Deleted and Revived name the rows that went and came back because it settled conflict rows.
 	Deleted []RowName `json:"deleted,omitempty"`
 	Revived []RowName `json:"revived,omitempty"`
+	// DroppedConstraints describes each constraint that went for that reason, after the name of its table.
+	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
 	// NotAdded says why take = 'add' left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -52,7 +54,10 @@ func (db *DB) Session(o SessionOptions) *Session {
 func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error, args ...any) (ScriptResult, error) {
 	s.files.fetcher = nil // a host that failed the last script is asked again
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
-	return ScriptResult{Changed: done.Changed, Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded)}, err
+	return ScriptResult{
+		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints,
+		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
+	}, err
 }
 
 // InTransaction reports whether a transaction is open.

@@ -36,7 +36,7 @@ func (a *app) resolveCommand() *cobra.Command {
 				a.tell("Commit to finish the merge.")
 			}
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
-			lines := append(fateLines(result.Deleted, result.Revived), notAddedLines(result.NotAdded)...)
+			lines := append(fateLines(result.Deleted, result.Revived, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
 			return a.report(result, "%s", strings.Join(append(lines, counts), "\n"))
 		}),
 	}
@@ -68,8 +68,12 @@ func addFilterFlags(cmd *cobra.Command, filter *tabletrail.ConflictFilter) {
 }
 
 // fateLines names the rows that settling conflicts deleted and brought back.
-func fateLines(deleted, revived []tabletrail.RowName) []string {
-	return append(rowLines("deleted", deleted), rowLines("brought back", revived)...)
+func fateLines(deleted, revived []tabletrail.RowName, constraints []string) []string {
+	lines := append(rowLines("deleted", deleted), rowLines("brought back", revived)...)
+	for _, constraint := range constraints {
+		lines = append(lines, oneLine("dropped from "+constraint))
+	}
+	return lines
 }
 
 func rowLines(verb string, rows []tabletrail.RowName) (lines []string) {

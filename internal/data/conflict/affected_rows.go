@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -25,6 +26,8 @@ type RowName struct {
 type Fates struct {
 	Deleted []RowName `json:"deleted"`
 	Revived []RowName `json:"revived"`
+	// DroppedConstraints describes each constraint that went, after the name of its table.
+	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
 	// NotAdded tells of the conflict rows that they left open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -33,6 +36,7 @@ type Fates struct {
 func (f *Fates) Add(later Fates) {
 	f.Deleted = append(f.Deleted, later.Deleted...)
 	f.Revived = append(f.Revived, later.Revived...)
+	f.DroppedConstraints = append(f.DroppedConstraints, later.DroppedConstraints...)
 	f.NotAdded = append(f.NotAdded, later.NotAdded...)
 }
 
@@ -53,7 +57,11 @@ func (o *Open) FatesBetween(ctx context.Context, before, after table.Snapshot) (
 		o.compared = comparison{before.Hash(), after.Hash(), fates}
 	}
 	known := o.compared.fates
-	return Fates{Deleted: append([]RowName{}, known.Deleted...), Revived: append([]RowName{}, known.Revived...)}, nil
+	fates := Fates{Deleted: append([]RowName{}, known.Deleted...), Revived: append([]RowName{}, known.Revived...)}
+	if before.Catalog.Hash() != after.Catalog.Hash() {
+		fates.DroppedConstraints = schemaops.DroppedConstraints(before.Catalog, after.Catalog)
+	}
+	return fates, nil
 }
 
 func compare(ctx context.Context, before, after table.Snapshot) (fates Fates, err error) {

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -100,7 +101,7 @@ func (o *Open) alter(ctx context.Context, l *table.Layout, change func(*table.Sc
 	return altered, err
 }
 
-// retype gives a column another type. A cell whose value doesn't fit it is put as from has it, and the log keeps that value.
+// retype gives a column another type. A cell whose value doesn't fit it is put as from has it, and gets a conflict row.
 func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type, from *versionReader, exact bool) (*table.Layout, error) {
 	old, err := rowops.TreeOf(ctx, o.editor, l.Name)
 	if err != nil || l.Columns[i].Type == to {
@@ -118,9 +119,7 @@ func (o *Open) retype(ctx context.Context, l *table.Layout, i int, to value.Type
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
 		err := row.Reset(cursor.Key(), cursor.Value())
 		if err == nil && !rowops.Fits(row.Column(i), l.Columns[i].Type, to, exact) {
-			c := &record.Conflict{Kind: record.Schema, Table: now, Key: cursor.Key(), Column: i, Source: o.lastSource()}
-			c.Sides[Ours].Data = row.Raw(i)
-			err = o.replaceMismatch(c, from)
+			err = o.replaceMisfit(ctx, now, row, i, from)
 		} else if err == nil && to.Kind == value.KindText {
 			err = o.respell(ctx, l, now, row, i, from)
 		}
@@ -157,24 +156,73 @@ func (o *Open) respell(ctx context.Context, was, now *table.Layout, row *table.R
 	return rows.Set(row.Key(), now.AppendCells(nil, values))
 }
 
-// replaceMismatch puts a cell whose value doesn't fit its new type as from has it, and logs the value that it had.
-func (o *Open) replaceMismatch(c *record.Conflict, from *versionReader) error {
-	rows, err := o.editor.Table(c.Table.Name)
+// replaceMisfit puts a cell whose value doesn't fit its new type as from has it. old is its row before that.
+func (o *Open) replaceMisfit(ctx context.Context, l *table.Layout, old *table.Row, i int, from *versionReader) error {
+	key := bytes.Clone(old.Key())
+	rows, err := o.editor.Table(l.Name)
 	if err != nil {
 		return err
 	}
-	row, err := rowops.Read(rows, c.Key)
+	row, err := rowops.Read(rows, key)
 	if err != nil {
 		return err
 	}
-	if row[c.Column], err = from.cell(c.Table, c.Key, c.Column); err != nil {
+	if row[i], err = o.cellThen(ctx, from, l, key, i); err != nil {
 		return err
 	}
-	c.Sides[Theirs].Data = rowops.EncodeCell(row[c.Column])
-	if err := o.logResolution(c, record.ByEdit, c.Sides[Theirs]); err != nil {
+	if err := o.askAboutMisfit(ctx, l, key, i, old.Column(i), from); err != nil {
 		return err
 	}
-	return rows.Set(c.Key, c.Table.AppendCells(nil, row))
+	return rows.Set(key, l.AppendCells(nil, row))
+}
+
+// cellThen is versionReader.cell for a row that may have had another key in that version.
+func (o *Open) cellThen(ctx context.Context, from *versionReader, l *table.Layout, key []byte, i int) (value.Value, error) {
+	b, err := o.bridgeFrom(ctx, from)
+	if err != nil {
+		return value.Value{}, err
+	}
+	then, err := b.rowThen(l, key)
+	if then.Data == nil {
+		return value.Value{}, err
+	}
+	return from.cell(l, then.Key, i)
+}
+
+// askAboutMisfit gives a conflict row to a value that from's type has no room for, unless its cell has one, or is being answered.
+func (o *Open) askAboutMisfit(ctx context.Context, l *table.Layout, key []byte, i int, lost value.Value, from *versionReader) error {
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return err
+	}
+	merged, err := b.rowThen(l, key)
+	if err != nil {
+		return err
+	}
+	c := &record.Conflict{Kind: record.Schema, Table: l, Key: key, Column: i, Source: o.lastSource(), Revision: 1, Authors: o.answering.Authors}
+	if merged.Data != nil {
+		c.Key = merged.Key
+	}
+	if o.answering.InCell() && o.answering.ColumnID() == c.ColumnID() && bytes.Equal(o.answering.Key, c.Key) {
+		return nil
+	}
+	loser := Ours
+	for side := range c.Sides {
+		version, err := o.side(ctx, Side(side))
+		if err != nil {
+			return err
+		}
+		v, err := o.cellThen(ctx, version, l, key, i)
+		if err != nil {
+			return err
+		}
+		c.Sides[side].Data = rowops.EncodeCell(v)
+		if Side(side) == Ours && version == from {
+			loser = Theirs
+		}
+	}
+	c.Sides[loser].Data = rowops.EncodeCell(lost)
+	return o.conflicts.Add(c)
 }
 
 // insertColumn adds a column at position i, with the values that from has in it. It returns the table's new layout.
@@ -230,6 +278,9 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 
 // dropTable removes a table.
 func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
+	if err := o.requireUneditedColumn(ctx, l, -1); err != nil {
+		return err
+	}
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {
 		*tables = slices.DeleteFunc(*tables, func(t table.Table) bool { return t.Layout == l })
 		return nil

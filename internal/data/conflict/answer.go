@@ -83,6 +83,7 @@ func (a Answer) standsAnyway(c *record.Conflict) bool {
 
 // carryOut changes the tables as an answer says.
 func (o *Open) carryOut(ctx context.Context, c *record.Conflict, answer Answer) error {
+	o.answering = c
 	switch table.Fold(answer.Take) {
 	case "":
 		return o.set(ctx, c, answer.Value)
@@ -191,7 +192,7 @@ func (o *Open) settle(ctx context.Context, c *record.Conflict, chosen choice) er
 	if chosen.how != Ours.String() {
 		return o.put(ctx, c, chosen)
 	}
-	// The tables have held ours all along. If something has removed it since, and taken its place, that stands.
+	// The tables have held ours all along. If it was edited by hand since, or something has taken its place, that stands.
 	before := o.editor
 	if !c.InCell() { // a cell is refused before anything changes
 		before = o.editor.Clone()

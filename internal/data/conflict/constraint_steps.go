@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
@@ -23,7 +24,7 @@ func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
 	rows, _ := e.from.table(l)
 	lacksColumn := slices.ContainsFunc(columns, func(i int) bool { return e.from.column(l, i) == nil })
 	if !lacksColumn && rows != nil && !e.hasConstraint(v) {
-		return e.dropConstraint(ctx, v)
+		return e.doWithout(ctx, v, columns)
 	}
 	if err := e.putInvolved(ctx, v, columns); err != nil || e.steps > steps {
 		return err
@@ -35,6 +36,44 @@ func (e *enforcer) step(ctx context.Context, v *table.Violation) error {
 		return e.repairLink(ctx, v)
 	}
 	return nil
+}
+
+// doWithout is for a constraint that the version lacks. That stays if it holds once the row is as the version has it, which
+// is all that the conflict row shows. Otherwise it goes, and what the version has in its place comes back.
+func (e *enforcer) doWithout(ctx context.Context, v *table.Violation, columns []int) error {
+	trial := &enforcer{Open: e.Clone(), from: e.from}
+	trial.use(e.editor.Clone())
+	if trial.put(ctx, v.Table, v.Key, false, columns) == nil && trial.steps > 0 {
+		if _, still, err := trial.current(ctx, record.ForViolation(v)); err == nil && still == nil {
+			return e.put(ctx, v.Table, v.Key, false, columns)
+		}
+	}
+	replaced := e.replacedBy(v, columns)
+	if err := e.dropConstraint(ctx, v); err != nil || replaced == nil {
+		return err
+	}
+	schema := e.currentTable(v.Table).Clone()
+	own := schemaops.RulesOf(schema)
+	replaced = slices.DeleteFunc(replaced, func(r schemaops.Rule) bool { return slices.ContainsFunc(own, r.SameName) })
+	schemaops.SetRules(&schema, append(own, replaced...))
+	return e.reschema(ctx, schema)
+}
+
+// replacedBy returns the version's constraints that a table lacks, and whose place a broken one has taken: it has their
+// name, or is of their kind and reads one of their columns.
+func (e *enforcer) replacedBy(v *table.Violation, columns []int) (replaced []schemaops.Rule) {
+	own := schemaops.RulesOf(v.Table.Schema)
+	for _, r := range e.rulesIn(e.from, v.Table) {
+		overlaps := slices.ContainsFunc(r.Columns(v.Table), func(i int) bool { return slices.Contains(columns, i) })
+		tookPlace := func(now schemaops.Rule) bool {
+			return now.IsBrokenBy(v) && (r.SameName(now) || overlaps && r.SameKind(now))
+		}
+		isSame := func(now schemaops.Rule) bool { return now.Meaning() == r.Meaning() }
+		if slices.ContainsFunc(own, tookPlace) && !slices.ContainsFunc(own, isSame) {
+			replaced = append(replaced, r)
+		}
+	}
+	return replaced
 }
 
 // lastResort is for rows that are as a valid version has them, and still break a constraint that it has too. It must
@@ -165,6 +204,11 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	}
 	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
 		return nil, err
+	}
+	if !e.insists {
+		if err := e.requireUnedited(ctx, l, p.Change); err != nil {
+			return nil, err
+		}
 	}
 	return e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
 }

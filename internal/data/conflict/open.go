@@ -18,7 +18,7 @@ import (
 )
 
 // format is the version of an open merge's chunk and of its trees.
-const format = 3
+const format = 4
 
 // An Open is a merge that has, or had, conflict rows. It holds no working set: each method is given the tables as
 // they are by then. It is not safe for concurrent use.
@@ -35,11 +35,15 @@ type Open struct {
 	conflicts *record.Ledger
 	// log holds the resolutions, and answers those that are carried out again whenever the turns are played.
 	log, answers *tree.Editor
+	// edits has the rows that were written by hand.
+	edits *tree.Editor
 	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
 	putOff    []settlement
 	mayPutOff bool
 	// waiting holds the answers that Finish has yet to carry out.
 	waiting []fit
+	// answering is the conflict whose answer is being carried out.
+	answering *record.Conflict
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.
 	merger *merge.Merger
 	// compared is the last that is known of the rows that came and went, which takes a pass over the tables to learn.
@@ -77,6 +81,10 @@ type header struct {
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
 	Counted bool `json:"counted,omitempty"`
+	// Edited says that Edits lists some rows. EditsUnlisted says that any may have been edited, since format 3 kept no list.
+	Edits         chunk.Hash `json:"edits,omitzero"`
+	Edited        bool       `json:"edited,omitempty"`
+	EditsUnlisted bool       `json:"edits_unlisted,omitempty"`
 
 	// InTurn says that answers are carried out in their sources' turns, and Played is the tables as those left them.
 	InTurn bool       `json:"in_turn,omitempty"`
@@ -87,7 +95,7 @@ type header struct {
 	// Answered counts the answers, and Rounds the statements that gave them.
 	Answered int `json:"replied,omitempty"`
 	Rounds   int `json:"rounds,omitempty"`
-	// Footprints says which rows the turns are about, and Previewed that only some turns have had the latest answers.
+	// Footprints says which rows the turns are about, and Previewed that the latest answers were written straight to the tables.
 	Footprints chunk.Hash `json:"footprints,omitzero"`
 	Previewed  bool       `json:"previewed,omitempty"`
 }
@@ -149,6 +157,7 @@ func (o *Open) Clone() *Open {
 	clone.log = o.log.Clone()
 	clone.found = workingRows{}
 	clone.answers = o.answers.Clone()
+	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)
 	clone.putOff = slices.Clip(o.putOff)
 	return &clone
@@ -185,10 +194,15 @@ func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
 	if err != nil {
 		return chunk.Hash{}, err
 	}
+	edits, err := o.edits.Flush(ctx)
+	if err != nil {
+		return chunk.Hash{}, err
+	}
+	h.Edits = edits.Root()
 	h.Conflicts = conflicts.Root()
 	h.Answers = answers.Root()
 	h.Log = log.Root()
-	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints}
+	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints, h.Edits}
 	refs = slices.Concat(refs, h.Ours.refs(), h.Parents)
 	for _, src := range h.Sources {
 		refs = append(refs, slices.Concat(src.Base.refs(), src.Theirs.refs(), src.Before.refs())...)
@@ -214,6 +228,8 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	}
 	o.answers = trees.Open(o.Answers).Edit()
 	o.log = trees.Open(o.Log).Edit()
+	o.edits = trees.Open(o.Edits).Edit()
+	o.EditsUnlisted = o.EditsUnlisted || o.Format < format && o.Checked != o.Opened
 	if err != nil || len(o.Sources) == 0 {
 		return nil, fmt.Errorf("%w: the open merge %s can't be read", chunk.ErrCorrupt, h)
 	}

@@ -46,6 +46,9 @@ func (o *Open) keepBoth(ctx context.Context, stored *record.Conflict) error {
 	if c.Kind == record.Delete { // theirs is another row
 		placements[0].Was = rowops.Row{Key: placements[0].Now.Key}
 	}
+	if err := o.requireAllUnedited(ctx, placements); err != nil {
+		return err
+	}
 	placed, err := o.place(ctx, placements, o.typesOf(ctx, Theirs))
 	if i := slices.IndexFunc(placed, func(p *placement) bool { return p.orphaned }); i >= 0 {
 		return fmt.Errorf("%s: theirs has deleted the parent of our rows in %s: take a side", c, placed[i].table.Name)

@@ -43,14 +43,18 @@ func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choi
 		return nil
 	}
 	key, err := o.carryCell(ctx, c, &chosen)
-	switch {
-	case key == nil:
+	if key == nil || err != nil {
 		return err
-	case chosen.how == record.ByValue:
-		return o.putValue(ctx, c, key, chosen)
-	default:
-		return o.putSideCell(ctx, c, key, chosen)
 	}
+	if !c.Kind.IsConstraint() { // a value for one of those is itself an edit
+		if err := o.requireUneditedCell(ctx, c.Table, key, c.Column, rowops.DecodeCell(chosen.Data)); err != nil {
+			return err
+		}
+	}
+	if chosen.how == record.ByValue {
+		return o.putValue(ctx, c, key, chosen)
+	}
+	return o.putSideCell(ctx, c, key, chosen)
 }
 
 // carryCell returns the key that the row of a cell conflict has by now, or nil if another row took its place. If the

@@ -144,12 +144,18 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 			}
 		}
 		from, err := o.reader(ctx, version)
+		if err == nil && l != nil {
+			err = o.requireUneditedTable(ctx, l)
+		}
 		if err == nil {
 			l, err = o.putTable(ctx, from, name, l)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	if err := o.requireUneditedDefinition(c, l, -1); err != nil {
+		return err
 	}
 	if c.Aspects&record.OfConstraints != 0 {
 		if err := o.putConstraints(ctx, l, side); err != nil || c.Aspects == record.OfConstraints {
@@ -229,6 +235,9 @@ func (o *Open) defineColumn(ctx context.Context, c *record.Conflict, side Side, 
 	if err != nil {
 		return err
 	}
+	if err := o.requireUneditedDefinition(c, l, i); err != nil {
+		return err
+	}
 	if i < 0 {
 		i = min(c.Column, len(l.Columns))
 		if l, err = o.restoreColumn(ctx, l, i, c.Table.Columns[c.Column]); err != nil {
@@ -277,6 +286,9 @@ func (o *Open) putAttributes(ctx context.Context, c *record.Conflict, side Side,
 func (o *Open) dropColumn(ctx context.Context, l *table.Layout, i int) error {
 	if i < 0 {
 		return nil
+	}
+	if err := o.requireUneditedColumn(ctx, l, i); err != nil {
+		return err
 	}
 	_, err := o.alter(ctx, l, func(s *table.Schema) { s.Columns = slices.Delete(s.Columns, i, i+1) })
 	return err

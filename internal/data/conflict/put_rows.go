@@ -35,8 +35,21 @@ func (o *Open) putRows(ctx context.Context, stored *record.Conflict, chosen choi
 			return err
 		}
 	}
+	if err := o.requireAllUnedited(ctx, placements); err != nil {
+		return err
+	}
 	_, err = o.place(ctx, placements, o.typesOf(ctx, chosen.side))
 	return err
+}
+
+// requireAllUnedited refuses placements that would undo an edit.
+func (o *Open) requireAllUnedited(ctx context.Context, placements []*placement) error {
+	for _, p := range placements {
+		if err := o.requireUnedited(ctx, p.table, p.Change); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // placementsOf returns what puts some of a conflict's rows as a side has them.

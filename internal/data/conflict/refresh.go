@@ -37,6 +37,11 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 	if err != nil {
 		return err
 	}
+	if !o.stale {
+		if err := o.noteEdits(delta); err != nil {
+			return err
+		}
+	}
 	if o.conflicts.BrokenConstraints() > 0 || delta.From.Hash() != delta.To.Hash() {
 		if err := o.recheckAll(ctx); err != nil {
 			return err

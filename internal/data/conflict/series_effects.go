@@ -40,12 +40,14 @@ type effects struct {
 	rows map[rowID]int
 	// tables has those that were changed at all, and wholes those that may have been changed anywhere.
 	tables, wholes map[table.ID]int
+	// decided has those in which a row had an answer of any kind.
+	decided map[table.ID]int
 	// locations has where those answers were given, leaving out the ones about rules.
 	locations map[location]bool
 }
 
 func newEffects() effects {
-	return effects{map[rowID]int{}, map[table.ID]int{}, map[table.ID]int{}, map[location]bool{}}
+	return effects{rows: map[rowID]int{}, tables: map[table.ID]int{}, wholes: map[table.ID]int{}, decided: map[table.ID]int{}, locations: map[location]bool{}}
 }
 
 // anywhere is a location of every answer.
@@ -64,6 +66,9 @@ func (s effects) add(fits []fit, e effect) {
 		}
 	}
 	for _, f := range fits {
+		if c := f.conflict; c.Key != nil { // the row was decided, even if the tables had it so already
+			s.decided[c.Table.ID] = max(s.decided[c.Table.ID], round)
+		}
 		if f.kind != record.Rule && !f.takes(Ours) {
 			at := locationOf(f.conflict)
 			s.locations[at] = true
@@ -76,7 +81,7 @@ func (s effects) add(fits []fit, e effect) {
 // meetsUnseen reports whether a round's effect is in a place that was changed in that round or later.
 func (s effects) meetsUnseen(round int, e effect) bool {
 	for id, rows := range e {
-		if s.wholes[id] > round || rows == nil && s.tables[id] > round {
+		if s.wholes[id] > round || rows == nil && (s.tables[id] > round || s.decided[id] > round+1) {
 			return true
 		}
 		if slices.ContainsFunc(rows, func(row rowID) bool { return s.rows[row] > round }) {

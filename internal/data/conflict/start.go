@@ -116,6 +116,7 @@ func newOpen(g *history.Graph, merged merge.Result) (o *Open, err error) {
 		mended:    record.NewLedger(g.Env),
 		answers:   rowops.EmptyTree(g.Env).Edit(),
 		log:       rowops.EmptyTree(g.Env).Edit(),
+		edits:     rowops.EmptyTree(g.Env).Edit(),
 		versions:  map[storedVersion]*versionReader{},
 	}
 	o.use(merged.Data.Edit())

@@ -12,7 +12,7 @@ import (
 )
 
 // An answer about one row seldom concerns other turns. So while conflict rows remain, it is written straight to the tables
-// if no later turn is about that row. Otherwise only the turns that are about it are played again, and the row is copied.
+// if no later turn is about that row.
 //
 // That is just a preview. Nothing is committed before all turns have been played, and an answer to a row which the preview
 // showed wrongly is then asked for again.
@@ -58,8 +58,6 @@ func (o *Open) previewed(ctx context.Context, answered []fit) (*Open, error) {
 // previewRows changes the rows of some answers, and the conflicts in those.
 func (o *Open) previewRows(ctx context.Context, answered []fit) error {
 	rows := map[rowID]*record.Conflict{}
-	var turns []int
-	isLast := true
 	for _, f := range answered {
 		c := f.conflict
 		rows[idOf(c.Table, c.Key)] = c
@@ -67,15 +65,12 @@ func (o *Open) previewRows(ctx context.Context, answered []fit) error {
 		if err != nil {
 			return err
 		}
-		turns = append(turns, about...)
-		isLast = isLast && (f.takes(Ours) || slices.Max(about) == c.Source) // later turns have gone on from ours anyway
+		if !f.takes(Ours) && slices.Max(about) != c.Source { // later turns have gone on from ours
+			return errNoPreview
+		}
 	}
 	if err := o.checkUntied(rows); err != nil {
 		return err
-	}
-	if !isLast {
-		slices.Sort(turns)
-		return o.copyRows(ctx, slices.Compact(turns), rows)
 	}
 	for _, f := range answered {
 		if o.writeAnswer(ctx, f) != nil { // its turn will say why
@@ -123,24 +118,6 @@ func (o *Open) writeAnswer(ctx context.Context, f fit) (err error) {
 	return o.write(ctx, rows.Layout, c.Key, values, nil)
 }
 
-// copyRows plays some turns, and takes over some rows and their conflicts from what they make.
-func (o *Open) copyRows(ctx context.Context, turns []int, rows map[rowID]*record.Conflict) error {
-	if 2*len(turns) > len(o.Sources) {
-		return errNoPreview
-	}
-	few, err := o.playTurns(ctx, turns, anyAnswer)
-	if err != nil || few.opened.Catalog.Hash() != o.editor.Catalog().Hash() { // that may come of the turns that were left out
-		return cmp.Or(ctx.Err(), errNoPreview)
-	}
-	err = few.checkUntied(rows)
-	for _, c := range rows {
-		if err == nil {
-			err = errors.Join(o.copyRow(few, c), o.copyConflicts(few, turns, record.RowPlace(c.Table.Name, c.Key)))
-		}
-	}
-	return err
-}
-
 func mayReachFurther(c *record.Conflict) bool { return !standsAlone(c) || c.Masked }
 
 // checkUntied returns errNoPreview if one of some rows has a part in a conflict that is about more than that row.
@@ -154,49 +131,6 @@ func (o *Open) checkUntied(rows map[rowID]*record.Conflict) error {
 		}
 	}
 	return nil
-}
-
-// copyRow gives the tables another merge's version of a conflict's row.
-func (o *Open) copyRow(from *Open, c *record.Conflict) error {
-	source, errSource := from.editor.Table(c.Table.Name)
-	target, errTarget := o.editor.Table(c.Table.Name)
-	if errSource != nil || errTarget != nil {
-		return errNoPreview
-	}
-	cells, err := source.Get(c.Key)
-	if err != nil {
-		return err
-	}
-	if was, err := target.Get(c.Key); err != nil || rowops.Same(was, cells) {
-		return err
-	}
-	return target.Carry(c.Key, cells)
-}
-
-// copyConflicts replaces the conflicts in one row with those of a merge that has only some of the turns.
-func (o *Open) copyConflicts(from *Open, turns []int, row []byte) error {
-	earlier := o.conflicts.Clone()
-	for c, err := range earlier.All(row) {
-		if err != nil {
-			return err
-		}
-		o.Sources[c.Source].Unanswered.toggle(c)
-		if err := o.conflicts.Remove(c); err != nil {
-			return err
-		}
-	}
-	for c, err := range from.conflicts.All(row) {
-		if err != nil {
-			return err
-		}
-		c.Source = turns[c.Source]
-		c.Table = o.editor.Catalog().Table(c.Table.Name)
-		o.Sources[c.Source].Unanswered.toggle(c)
-		if err := o.conflicts.Add(c); err != nil {
-			return err
-		}
-	}
-	return o.noteRevisions(earlier, row)
 }
 
 // endPreview is for a previewed merge whose last conflict row has gone without an answer, since the tables were mended.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge"
@@ -25,11 +26,11 @@ func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
 
 // playAgain plays all turns with the answers so far, and makes the outcome the working set.
 func (o *Open) playAgain(ctx context.Context, answered []fit) error {
-	turns := make([]int, len(o.Sources))
-	for i := range turns {
-		turns[i] = i
+	next, err := o.playTurns(ctx, anyAnswer)
+	if errors.Is(err, errInTheWay) && o.Edited {
+		return fmt.Errorf("%w. Edits by hand make no room in this review, since its answers come before them: "+
+			"review that branch by itself, or take ours and then make its change with SQL", err)
 	}
-	next, err := o.playTurns(ctx, turns, anyAnswer)
 	if err != nil {
 		return err
 	}
@@ -37,7 +38,7 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	asOpened := o
 	if slices.ContainsFunc(answered, func(f fit) bool { return f.conflict.Kind == record.Rule }) {
 		// The rows that this lets in are the branch's own work, and no consequence of a decision.
-		if asOpened, err = o.playTurns(ctx, turns, func(a storedAnswer) bool { return a.kind == record.Rule }); err != nil {
+		if asOpened, err = o.playTurns(ctx, func(a storedAnswer) bool { return a.kind == record.Rule }); err != nil {
 			return err
 		}
 	}
@@ -48,7 +49,7 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	next.Answered = o.Answered
 	next.Rounds = o.Rounds
 	next.Counted = o.Counted
-	if err := cmp.Or(next.noteRevisions(o.conflicts, nil), next.takeEditsOver(ctx, o, played, answered)); err != nil {
+	if err := cmp.Or(next.noteRevisions(o.conflicts), next.takeEditsOver(ctx, o, played, answered)); err != nil {
 		return err
 	}
 	*o = *next
@@ -56,7 +57,7 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 }
 
 // takeEditsOver makes some newly played tables the working set, with what was changed by hand in an earlier state of the
-// merge. Where those clash the played tables win, since their answers are the newer.
+// merge. Where those clash the answers are refused, unless all keep ours: then the edits stand.
 func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Snapshot, answered []fit) error {
 	edited, errEdited := earlier.editor.Snapshot(ctx)
 	was, errWas := earlier.played()
@@ -67,26 +68,35 @@ func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Sn
 		o.use(played.Edit())
 		return o.Refresh(ctx, played)
 	}
-	merged, err := merge.Apply(ctx, o.graph, merge.Version{Data: &was}, merge.Version{Data: &played}, merge.Version{Data: &edited}, "")
+	merged, err := merge.Apply(ctx, o.graph, merge.Version{Data: &was}, merge.Version{Data: &edited}, merge.Version{Data: &played}, "")
 	if err != nil {
 		return err
 	}
-	o.use(merged.Data.Edit())
-	for _, f := range answered {
-		if err := o.imposeRow(ctx, f.conflict); err != nil {
-			return err
+	if slices.ContainsFunc(answered, func(f fit) bool { return !f.takes(Ours) }) {
+		for c, err := range merged.Conflicts.All(nil) {
+			if err != nil {
+				return err
+			}
+			if !c.Kind.IsConstraint() { // a constraint gets its conflict row below
+				return refuseUndoing(placeOf(c))
+			}
 		}
 	}
-	if edited, err = o.editor.Snapshot(ctx); err != nil {
-		return err
+	o.use(merged.Data.Edit())
+	return o.Refresh(ctx, merged.Data)
+}
+
+// placeOf names a conflict's row, or else its table or view.
+func placeOf(c *record.Conflict) string {
+	if c.Key == nil {
+		return c.TableName()
 	}
-	return o.Refresh(ctx, edited)
+	return describeRow(c.Table, c.Key)
 }
 
 // noteRevisions counts a revision for each conflict over a cell or row whose ours has changed since an earlier ledger.
-// It looks at those whose IDs have a prefix.
-func (o *Open) noteRevisions(earlier *record.Ledger, prefix []byte) error {
-	for c, err := range o.conflicts.All(prefix) {
+func (o *Open) noteRevisions(earlier *record.Ledger) error {
+	for c, err := range o.conflicts.All(nil) {
 		if err != nil {
 			return err
 		}
@@ -135,8 +145,8 @@ func (o *Open) startAgain(ctx context.Context) (*series, error) {
 	return s, err
 }
 
-// playTurns returns the merge that some turns make, with those of their answers that count.
-func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAnswer) bool) (*Open, error) {
+// playTurns returns the merge that the turns make, with those of their answers that count.
+func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*Open, error) {
 	s, err := o.startAgain(ctx)
 	if err != nil {
 		return nil, err
@@ -145,8 +155,7 @@ func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAns
 	if err != nil {
 		return nil, err
 	}
-	for _, i := range turns {
-		src := o.Sources[i]
+	for i, src := range o.Sources {
 		head, errHead := o.graph.Load(cmp.Or(src.Head, src.Theirs.Commit))
 		answers, errAnswers := o.answersOf(i)
 		if err := errors.Join(errHead, errAnswers); err != nil {
@@ -172,29 +181,4 @@ func (o *Open) playTurns(ctx context.Context, turns []int, counts func(storedAns
 		err = next.answers.Delete(s.spent[i].entry)
 	}
 	return next, err
-}
-
-// imposeRow is for a row that was just decided, and that someone had deleted or put back by hand: the decision counts.
-func (o *Open) imposeRow(ctx context.Context, stored *record.Conflict) error {
-	c, ok := stored.In(o.toCurrent)
-	if !ok || c.Key == nil || c.Kind.IsConstraint() {
-		return nil
-	}
-	played, err := o.reader(ctx, storedVersion{Data: o.Played})
-	if err != nil {
-		return err
-	}
-	decided, err := played.row(c.Table, c.Key)
-	if err != nil {
-		return err
-	}
-	rows, err := o.editor.Table(c.Table.Name)
-	if err != nil {
-		return err
-	}
-	cells, err := rows.Get(c.Key)
-	if err != nil || (cells == nil) == (decided.Data == nil) {
-		return err
-	}
-	return rows.Set(c.Key, decided.Data)
 }

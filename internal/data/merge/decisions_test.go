@@ -136,10 +136,10 @@ func TestAnEditAfterTheDecisionIsWhatWon(t *testing.T) {
 	wantTold(t, fleet, map[string]string{"ana": "t [1] n: curator chose 13; yours was 12", "ben": "t [1] n: curator chose 13; yours was 14"})
 }
 
-func TestOursBringsBackARowThatTheCuratorDeleted(t *testing.T) {
+func TestOursLeavesOutARowThatTheCuratorDeleted(t *testing.T) {
 	curator := clashingFleet(t)["curator"].review(1)
 	curator.exec("DELETE FROM t WHERE id = 1")
-	curator.decide("ours", "[] [{t [1]}]").want("SELECT * FROM t WHERE id = 1", "1,12,2")
+	curator.decide("ours", "[] []").want("SELECT * FROM t WHERE id = 1", "")
 }
 
 func TestAClashOfPhotosIsToldInOneShortLine(t *testing.T) {

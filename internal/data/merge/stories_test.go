@@ -130,7 +130,12 @@ func playMerge(l *lab, steps []string, into string, others ...string) {
 func finishWith(l *lab, side merge.Side) {
 	l.Helper()
 	if !l.view().Merge.IsZero() {
-		if l.resolve(side) > 0 {
+		left := l.resolve(side)
+		misfits := l.rows("SELECT 1 FROM trail_conflicts WHERE kind = 'schema' AND row_key IS NOT NULL")
+		if left > 0 && left == len(misfits) && side != merge.Ours { // values for which the chosen type has no room
+			left = l.resolve(side)
+		}
+		if left > 0 {
 			l.Fatalf("taking %s left %s", side, l.rows("SELECT * FROM trail_conflicts"))
 		}
 		l.commit()

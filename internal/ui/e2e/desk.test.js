@@ -49,6 +49,18 @@ test("a foreign key's card says which rows go, and asks before they do", async (
   assert.deepEqual(query(dir, "SELECT count(*) FROM counts"), ["0"]);
 });
 
+test("a card says that keeping a row drops an index, and asks before it does", async (t) => {
+  const { dir, side, see, press, confirm } = await desk(t, "CREATE UNIQUE INDEX names ON sites (name)", "INSERT INTO sites VALUES (4, 'W2', 'Weir')");
+  const indexes = () => query(dir, "SELECT count(*) FROM sqlite_schema WHERE name = 'names'");
+  await see("Changes the design of sites: dropped unique index named names", side("In review", 1));
+  await press("Keep this", side("In review", 1));
+  await see("This is all that would change");
+  assert.deepEqual(indexes(), ["1"]);
+  await confirm("Settle it");
+  await see("Everything is settled");
+  assert.deepEqual(indexes(), ["0"]);
+});
+
 test("a UNIQUE card says that shared rows would go, even if it is pressed before it knows", async (t) => {
   const { dir, side, see, page, hold, press, shot } = await desk(t, "INSERT INTO sites VALUES (4, 'B', 'Bridge'); INSERT INTO visits VALUES (3, 4, 1, 9)",
     "INSERT INTO sites VALUES (5, 'B', 'Bend')");

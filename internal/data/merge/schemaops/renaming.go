@@ -99,6 +99,29 @@ func (r *Renaming) Rules(l *table.Layout) (rules []Rule) {
 	return rules
 }
 
+// DroppedConstraints describes the constraints that some tables have lost, though they keep the columns that those read.
+func DroppedConstraints(from, to *table.Catalog) (dropped []string) {
+	renaming := NewRenaming(from, SchemasOf(to))
+	for i, source := range table.MatchTables(from, to) {
+		if source < 0 {
+			continue
+		}
+		was, now := from.Tables[source], to.Tables[i]
+		for _, r := range renaming.Rules(was) {
+			isSame := func(kept Rule) bool { return kept.Meaning() == r.Meaning() }
+			if (r.Index == nil || r.Index.Unique) && !slices.ContainsFunc(RulesOf(now.Schema), isSame) {
+				dropped = append(dropped, now.Name+": "+r.String())
+			}
+		}
+		for n, own := range table.MatchColumns(was, now) {
+			if own >= 0 && was.Columns[own].NotNull && !now.Columns[n].NotNull {
+				dropped = append(dropped, now.Name+": "+now.Columns[n].Name+" NOT NULL")
+			}
+		}
+	}
+	return dropped
+}
+
 // Rule returns a table's rule under the new names, and whether all its columns are still there.
 func (r *Renaming) Rule(tableName string, old Rule) (renamed Rule, ok bool) {
 	switch {

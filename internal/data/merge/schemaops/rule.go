@@ -58,6 +58,16 @@ func (r Rule) Name() string {
 	}
 }
 
+// SameName reports whether two rules have a name, and the same one.
+func (r Rule) SameName(other Rule) bool {
+	return r.Name() != "" && table.Fold(r.Name()) == table.Fold(other.Name())
+}
+
+// SameKind reports whether two rules are both indexes, both foreign keys or both checks.
+func (r Rule) SameKind(other Rule) bool {
+	return (r.Index == nil) == (other.Index == nil) && (r.Check == nil) == (other.Check == nil)
+}
+
 // IsGlobal reports whether the rule's name is shared with tables and views, and not its table's own.
 func (r Rule) IsGlobal() bool { return r.Index != nil && !r.Index.Constraint }
 

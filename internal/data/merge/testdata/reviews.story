@@ -197,19 +197,22 @@ do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM t => 2,marsh,23 / 1,weir,10
 
-== edits by hand and earlier decisions outlast later ones, and ours brings back a row that was deleted by hand
-main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, c COUNTER); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0), (4, 0, 0), (5, 0, 0)
+== edits by hand and earlier decisions outlast later ones
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, c COUNTER); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0), (4, 0, 4), (5, 0, 0)
 ours: UPDATE t SET n = 1
 ana: UPDATE t SET n = 2, c = 1 WHERE id < 3
 ben: DELETE FROM t WHERE id IN (3, 4); UPDATE t SET c = 2 WHERE id = 5
 conflicts of ana ben: cell,t,[1],n / cell,t,[2],n / delete,t,[3],- / delete,t,[4],-
 do: UPDATE trail_conflicts_t SET value = 7 WHERE id = 1
 do: UPDATE t SET c = c + 10; DELETE FROM t WHERE id IN (2, 4); ALTER TABLE t RENAME n TO m
+refuse: UPDATE trail_conflicts_t SET take = 'theirs' WHERE id = 3
+refuse: UPDATE trail_conflicts_t SET take = 'theirs' WHERE id = 2
+do: UPDATE t SET c = c - 10 WHERE id = 3
 do: UPDATE trail_conflicts_t SET take = 'theirs' WHERE id = 3
 want: SELECT id FROM trail_conflicts_t => 2 / 4
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
-want: SELECT id, m, c FROM t => 1,7,11 / 2,1,1 / 4,1,0 / 5,1,12
+want: SELECT id, m, c FROM t => 1,7,11 / 5,1,12
 want: SELECT row_key, take FROM trail_resolutions => [1],value / [2],ours / [3],theirs / [4],ours
 
 == what was turned down in a dropped column or table is asked about again, once an earlier branch brings that back

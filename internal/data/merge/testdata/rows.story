@@ -34,9 +34,11 @@ conflicts: cell,t,[1],a
 do: UPDATE t SET a = 7
 do: ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME COLUMN a TO b; ALTER TABLE u ALTER COLUMN b TYPE REAL
 want: SELECT id, table_name, column_name FROM trail_conflicts_u WHERE id = 1 => 1,u,b
-do: UPDATE trail_conflicts SET take = '{ours}'
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+refuse: UPDATE trail_conflicts SET value = ours + theirs
+do: UPDATE trail_conflicts SET take = 'ours'
 done:
-want: SELECT * FROM u => 1,2.0
+want: SELECT * FROM u => 1,7.0
 
 == conflicts join on their key, and a rolled back decision is none
 main: CREATE TABLE t (kind TEXT, n INT, a INT, PRIMARY KEY (kind, n)); INSERT INTO t VALUES ('x', 1, 1), ('y', 2, 1);

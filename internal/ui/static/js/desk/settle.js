@@ -28,21 +28,33 @@ export function settle(clashes, choice, seen, signal) {
 }
 
 /**
- * Settles clashes at once if that deletes nothing, and otherwise asks first.
+ * Lists what a decision does to the design of tables, if its card shows only rows.
+ * @param {Clash} clash
+ * @param {Effects} effects
+ */
+function unshownDesign(clash, { tables }) {
+  const isAboutDesign = clash.kind === "rule" || (clash.kind === "schema" && clash.key.length === 0);
+  return isAboutDesign ? [] : tables.flatMap((t) => (t.schema ?? []).map((line) => `${t.table}: ${line}`));
+}
+
+/**
+ * Settles clashes at once if that deletes nothing and changes no design unseen, and otherwise asks first.
  * @param {Clash[]} clashes
  * @param {Choice} choice
  */
 export async function decide(clashes, choice) {
   /** @param {string} [seen] */
   const make = (seen) => settle(clashes, choice, seen);
+  /** @param {Effects} trial */
+  const mustAsk = (trial) => Boolean(losses(trial)) || unshownDesign(clashes[0], trial).length > 0;
   const turn = deciding.then(async () => {
     const trial = await make();
-    if (!losses(trial)) await make(trial.seen);
+    if (!mustAsk(trial)) await make(trial.seen);
     return trial;
   });
   deciding = turn.catch(() => {});
   const effects = await changing(turn);
-  if (!losses(effects)) return true;
+  if (!mustAsk(effects)) return true;
   /** @param {Effects} now */
   const label = (now) => (losses(now) ? `Delete ${losses(now)}` : "Settle it");
   return askEffects({ title: "Settle it this way?", about: "This is all that would change:", effects, label, make });
@@ -122,7 +134,7 @@ function keepButton(clashes, take) {
     // A side that can't be taken says why when it is pressed.
     const effects = await settle(clashes, { take }, undefined, signal).catch(() => undefined);
     if (!effects) return;
-    fill(fates, showFates(effects));
+    fill(fates, showFates(effects), unshownDesign(clashes[0], effects).map((line) => h("li", {}, visible(`Changes the design of ${line}`))));
     if (losses(effects)) fill(element, `Keep this, and delete ${losses(effects)}`).classList.add("deletes");
   });
   return [fates, element];

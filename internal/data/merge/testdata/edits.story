@@ -1,0 +1,109 @@
+== an answer leaves an edit of another cell alone
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 1, 1)
+ours: UPDATE t SET a = 2
+theirs: UPDATE t SET a = 3
+conflicts: cell,t,[1],a
+do: UPDATE t SET b = 7; UPDATE t SET id = 4
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 4,3,7
+
+== a row that was edited by hand is neither deleted nor replaced
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 1, 1)
+ours: UPDATE t SET a = 2
+theirs: UPDATE t SET id = 3
+conflicts: delete,t,[1],-
+do: UPDATE t SET b = 7
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+refuse: UPDATE trail_conflicts SET value = NULL
+do: UPDATE t SET b = 1
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 3,1,1
+
+== ours leaves a row that was put back by hand
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)
+ours: DELETE FROM t
+ana: UPDATE t SET a = 3
+conflicts of ana: delete,t,[1],-
+do: INSERT INTO t VALUES (1, 9)
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,9
+
+== a column that was written by hand is not dropped
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, note TEXT); INSERT INTO t VALUES (1, 1, NULL), (2, 1, NULL)
+ours: UPDATE t SET note = 'ours' WHERE id = 1
+ana: ALTER TABLE t DROP COLUMN note
+conflicts of ana: schema,t,-,note
+do: UPDATE t SET a = 2; UPDATE t SET note = 'by hand' WHERE id = 2
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE t SET note = NULL
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => 1,2 / 2,2
+
+== a table that was written by hand is not replaced
+main: CREATE TABLE t (id INTEGER, a INT, PRIMARY KEY (id)); INSERT INTO t VALUES (1, 1)
+ours: UPDATE t SET a = 2
+ana: ALTER TABLE t DROP PRIMARY KEY
+conflicts of ana: schema,t,-,-
+do: INSERT INTO t VALUES (2, 5)
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,2 / 2,5
+
+== a column keeps the name that it was given by hand
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)
+ours: ALTER TABLE t RENAME a TO b
+ana: ALTER TABLE t RENAME a TO c
+conflicts of ana: schema,t,-,b
+do: ALTER TABLE t RENAME b TO d
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT d FROM t => 1
+
+== a child that was edited by hand doesn't go with its parent unasked
+main: CREATE TABLE p (id INTEGER PRIMARY KEY); CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p, note TEXT); INSERT INTO p VALUES (1)
+ours: INSERT INTO c VALUES (1, 1, NULL)
+ana: DELETE FROM p
+conflicts of ana: foreign_key,c,[1],p
+do: UPDATE c SET note = 'by hand'
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM c => 1,1,by hand
+
+== a value for which the chosen type has no room gets a conflict row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, depth DECIMAL(4,2)); INSERT INTO t VALUES (1, 1), (2, 2)
+ours: ALTER TABLE t ALTER COLUMN depth TYPE INTEGER; UPDATE t SET depth = 1200 WHERE id = 2
+theirs: UPDATE t SET depth = 1.25 WHERE id = 1
+conflicts: schema,t,[1],depth
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT row_key, {ours} FROM trail_conflicts => [2],1200
+do: UPDATE trail_conflicts SET value = 12
+done:
+want: SELECT CAST(depth * 100 AS INT) FROM t => 125 / 1200
+
+== a side's constraint comes back in place of the one that replaced it
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); CREATE UNIQUE INDEX pair ON t (a, b); INSERT INTO t VALUES (1, 1, 1)
+ours: DROP INDEX pair; CREATE UNIQUE INDEX single ON t (a)
+theirs: INSERT INTO t VALUES (2, 1, 2)
+conflicts: unique,t,[1],a / unique,t,[2],a
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+refuse: INSERT INTO t VALUES (3, 1, 2)
+want: SELECT * FROM t => 1,1,1 / 2,1,2
+
+== a new constraint stays if it holds once the row is as the conflict row shows
+main: CREATE TABLE birds (id INTEGER PRIMARY KEY, ring TEXT); INSERT INTO birds VALUES (1, 'A17')
+ours: CREATE UNIQUE INDEX rings ON birds (ring)
+theirs: INSERT INTO birds VALUES (2, 'A17')
+conflicts: unique,birds,[1],ring / unique,birds,[2],ring
+do: UPDATE trail_conflicts SET take = 'base' WHERE row_key = '[2]'
+done:
+refuse: INSERT INTO birds VALUES (3, 'A17')
+want: SELECT * FROM birds => 1,A17

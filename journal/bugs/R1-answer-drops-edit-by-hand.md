@@ -1,0 +1,26 @@
+# R1. An answer dropped what was edited by hand in the open merge
+
+This is also the account of R21 and R26.
+
+**Found by** the first pass of testing, a model.
+
+**How it showed.** A curator added 100 to a count in an open review, and then answered a conflict row. The 100 was gone, with any answer. In a review of many, `ours` put a row
+that had been renumbered by hand back under its old key, and so doubled it (R26). There a renumbering also made no room for `both`, whose refusal advised just that (R21).
+
+**Cause.** A merge of one source wrote the stored side over whatever the cell had by then. A review of many plays its answers first, and merges the edits by hand into the outcome.
+It threw that merge's clashes away, and then forced each answered row to be there or not.
+
+**Fix.** The open merge lists the rows that plain SQL has written (`conflict/edits.go`). A cell of such a row is an edit if it differs from what the merge made. An answer that would change
+it is refused, and `ours` leaves the place alone. Dropping a column, replacing a table and putting a definition are guarded alike. In a review of many, a clash with the edits refuses
+the statement, unless it only keeps ours: then the edits win. The forcing of rows is deleted. A merge that format 3 left open has no list, so there every cell that has changed counts.
+
+R21 got the lesser cure. Answers in a review of many still come before the edits, and the refusal now says so, and says what to do.
+
+`ours` for a constraint may still delete an edited orphan, since it must end the merge. The row is named.
+
+**What I rejected.** Showing the edit as the conflict row's `ours` is not enough, since a rule's row and a definition's show no cells. Protecting every cell that differs from the merge would need no list,
+but it would refuse the second of two answers about one row, which is ordinary work. Adding the 100 to the sum of `add` is a guess: the curator may have typed the sum herself.
+
+**Tests.** The eight scripts of R1, those of R21 and R26, and `merge/testdata/edits.story`.
+
+**Cost.** Plain SQL in an open merge reads its changes once more, and stores 12 bytes for each row. That was not measured.
