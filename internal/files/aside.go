@@ -1,6 +1,7 @@
 package files
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -43,9 +44,9 @@ func timeStamp(info os.FileInfo) string {
 	return fmt.Sprint(info.Size(), "@", info.ModTime().UnixNano())
 }
 
-// isSafeToLose reports whether the database has all that a file holds: it is empty, an export that nobody has saved
-// since, or a file whose whole content was imported and not thrown away.
-func isSafeToLose(r *repo.Repo, path, stamp string) (bool, error) {
+// isSafeToLose reports whether the database has all that a file holds: it is empty, or it has not been saved since it
+// was exported or wholly imported, and none of its rows has been thrown away.
+func isSafeToLose(ctx context.Context, r *repo.Repo, path, stamp string) (bool, error) {
 	info, err := os.Stat(path)
 	if err != nil || info.Size() == 0 || stamp == "" {
 		return os.IsNotExist(err) || err == nil && info.Size() == 0, nil
@@ -61,13 +62,10 @@ func isSafeToLose(r *repo.Repo, path, stamp string) (bool, error) {
 	record := records.AtPath(path).Last(func(r *origin.Record) bool {
 		return r.Format1 == nil && (r.Stamp == stamp || r.Stamp == timeStamp(info))
 	})
-	if record == nil || record.IsExport() {
-		return record != nil, nil
-	}
-	if w.Data.Catalog.Table(record.Table) == nil { // it has been dropped or renamed
+	if record == nil {
 		return false, nil
 	}
-	return record.IsInEffect(w)
+	return record.IsHeld(ctx, w)
 }
 
 func asideName(path string) string {
@@ -77,12 +75,12 @@ func asideName(path string) string {
 
 // setAside keeps an export, which has the stamp next, from destroying anyone's work. Unless the file at path is safe to
 // lose, it is given another name, under which it is still recognised. That name is returned.
-func setAside(r *repo.Repo, path, next string) (aside string, err error) {
+func setAside(ctx context.Context, r *repo.Repo, path, next string) (aside string, err error) {
 	stamp := stampOf(path)
 	if stamp == next && stamp != "" && !strings.Contains(stamp, "@") { // it has the same content
 		return "", nil
 	}
-	safe, err := isSafeToLose(r, path, stamp)
+	safe, err := isSafeToLose(ctx, r, path, stamp)
 	if err != nil || safe {
 		return "", err
 	}

@@ -44,6 +44,21 @@ func TestAnExportKeepsWhatTheDatabaseLacks(t *testing.T) {
 			d.load("t", d.save("t.csv", "t.csv", ",a", ",mine"), update)
 			d.discard()
 		},
+		"exported, and then restored": func(d *db) {
+			d.sql("UPDATE t SET note = 'mine'")
+			d.export("t", "t.csv")
+			d.discard()
+		},
+		"exported, and then undone": func(d *db) {
+			before := must.Get(d.repo.View()).Head
+			d.colleague("UPDATE t SET note = 'mine'")
+			d.export("t", "t.csv")
+			d.edit(func(w *repo.Work) error { return w.MoveTo(t.Context(), before) })
+		},
+		"overwritten before its commit": func(d *db) {
+			d.load("t", d.save("t.csv", "t.csv", ",a", ",mine"), update)
+			d.colleague("UPDATE t SET note = 'other'")
+		},
 		"aborted": func(d *db) {
 			d.colleague("UPDATE t SET note = 'theirs'")
 			d.load("t", d.save("t.csv", "t.csv", ",a", ",mine"), update)
@@ -119,4 +134,15 @@ func TestEditsInAnSQLiteFileAreKept(t *testing.T) {
 	}
 	d.load("t", kept[0], update)
 	d.expect("SELECT DISTINCT note FROM t", "'mine'")
+}
+
+func TestAnExportWhoseRowsWereCommittedIsWrittenOver(t *testing.T) {
+	d := exported(t, plain)
+	d.sql("UPDATE t SET note = 'draft'")
+	d.export("t", "t.csv")
+	d.commit()
+	d.colleague("UPDATE t SET note = 'final'")
+	if kept := d.keptByExport("t.csv"); len(kept) > 0 {
+		t.Fatalf("set aside: %q", kept)
+	}
 }

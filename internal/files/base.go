@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
@@ -37,14 +39,17 @@ func (im *importer) findBase(ctx context.Context) error {
 		if err := im.chooseBase(ctx); err != nil {
 			return err
 		}
+		if err := im.askOtherTable(); err != nil {
+			return err
+		}
 	}
-	r := im.base.record
-	if err := im.fit(newDictionary(im.table.Layout, im.layouts(r))); err != nil || r == nil {
+	if err := im.fitAsExported(ctx); err != nil || im.base.record == nil {
 		return err
 	}
+	r := im.base.record
 	rows, err := r.Load(ctx, im.work, im.table)
 	if errors.Is(err, table.ErrRekey) {
-		return im.askUnknownBase(fmt.Sprintf("it can't be merged against %s (%v): make its edits in a new export", r, err))
+		return im.askBaseOrNow(fmt.Sprintf("it can't be merged against %s (%v): make its edits in a new export", r, err))
 	}
 	im.base.rows = rows
 	return err
@@ -114,31 +119,56 @@ func (im *importer) revision(ctx context.Context) (*origin.Record, error) {
 
 // labelled returns the record that the file's label names, or nil if that is an export of another table.
 func (im *importer) labelled(ctx context.Context) (*origin.Record, error) {
-	label := im.sheet.Origin
+	r, err := im.labelledHere(ctx)
+	if r != nil || err != nil {
+		return r, err
+	}
+	if c, err := im.labelledCommit(); c != nil || err != nil {
+		return nil, err
+	}
 	last := im.presumed()
-	if last != nil && last.Export != label.Export {
+	if last != nil && last.Export != im.sheet.Origin.Export {
 		last = nil
 	}
+	return im.withoutLabelledVersion(ctx, last)
+}
+
+// labelledHere is labelled, but returns nil too if the version is not here.
+func (im *importer) labelledHere(ctx context.Context) (*origin.Record, error) {
+	label := im.sheet.Origin
 	if r := im.records.Export(label.Export); r != nil {
 		return r, nil
 	}
-	var h chunk.Hash
-	if h.UnmarshalText([]byte(label.Commit)) == nil && im.work.Repo.Store.Has(h) {
-		c, err := im.work.Repo.Graph.Load(h)
-		if err != nil {
-			return nil, err
-		}
-		r, err := origin.At(ctx, im.work, c, im.table.Layout)
-		if r == nil || r.Table != label.Table {
-			return nil, err
-		}
-		return r, nil
+	c, err := im.labelledCommit()
+	if c == nil || err != nil {
+		return nil, err
 	}
-	return im.withoutLabelledVersion(ctx, last, h)
+	r, err := origin.At(ctx, im.work, c, im.table.Layout)
+	if r == nil || r.Table != label.Table {
+		return nil, err
+	}
+	return r, nil
+}
+
+// labelledCommit returns the commit that the file's label names, or nil if that is not here.
+func (im *importer) labelledCommit() (*history.Commit, error) {
+	h := labelledHash(im.sheet.Origin)
+	if h.IsZero() || !im.work.Repo.Store.Has(h) {
+		return nil, nil
+	}
+	return im.work.Repo.Graph.Load(h)
+}
+
+// labelledHash returns zero if a label names no commit.
+func labelledHash(label grid.Origin) (h chunk.Hash) {
+	if h.UnmarshalText([]byte(label.Commit)) != nil {
+		return chunk.Hash{}
+	}
+	return h
 }
 
 // withoutLabelledVersion is for a label that names a version which is not here. last is the file's last import, if any.
-func (im *importer) withoutLabelledVersion(ctx context.Context, last *origin.Record, h chunk.Hash) (*origin.Record, error) {
+func (im *importer) withoutLabelledVersion(ctx context.Context, last *origin.Record) (*origin.Record, error) {
 	label := im.sheet.Origin
 	isOther := label.Table != "" && !strings.EqualFold(label.Table, im.table.Name)
 	if last != nil || isOther {
@@ -149,9 +179,9 @@ func (im *importer) withoutLabelledVersion(ctx context.Context, last *origin.Rec
 	}
 	from := "rows that were not committed"
 	if label.Commit != "" {
-		from = "commit " + h.Short() + ", which is not here (a sync may bring it)"
+		from = "commit " + labelledHash(label).Short() + ", which is not here (a sync may bring it)"
 	}
-	return nil, im.askUnknownBase("it was exported elsewhere from " + from + ", so its edits can't be told from newer work")
+	return nil, im.askBaseOrNow("it was exported elsewhere from " + from + ", so its edits can't be told from newer work")
 }
 
 // layouts returns the table's layouts in the order in which their names explain the file's headings.
@@ -239,14 +269,15 @@ func overwrite(losses origin.Losses) Choice {
 		Overwrites: losses.Count, Losses: losses.Examples}
 }
 
-// askUnknownBase returns the Question for a file whose base is known not to be here.
-func (im *importer) askUnknownBase(why string) error {
+// askBaseOrNow returns the Question for a file whose base is not here, or may be no version of this table. It offers some
+// choices, and to overwrite the table.
+func (im *importer) askBaseOrNow(why string, choices ...Choice) error {
 	count, err := im.table.Rows.Count()
 	if err != nil {
 		return err
 	}
 	losses := origin.Losses{Count: count, Examples: []string{"whatever was changed in " + im.table.Name + " since the file was exported"}}
-	return &Question{Kind: AskBase, Why: why, Choices: []Choice{overwrite(losses)}}
+	return &Question{Kind: AskBase, Why: why, Choices: append(choices, overwrite(losses))}
 }
 
 // mayBeExport reports whether the file began as an export, or may have.
@@ -267,7 +298,7 @@ func (im *importer) hasLeft() bool {
 
 // askRespelled returns a Question if cells were kept as respelled, though the file may be no export.
 func (im *importer) askRespelled(_ context.Context, d *draft) error {
-	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt()
+	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt() && !d.missing.isInDoubt
 	if d.overlay.respelled == 0 || isSettled {
 		return nil
 	}

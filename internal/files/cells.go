@@ -130,7 +130,7 @@ func (c *conventions) readText(text []byte, t value.Type) (value.Value, error) {
 
 func (c *conventions) readNumber(text []byte, t value.Type) (v value.Value, err error) {
 	if len(text) > 4 && text[len(text)-3] == '+' && t.Class() == value.ClassInt && spelling.Rounded(text) {
-		return v, fmt.Errorf("%s is a long number whose last digits a spreadsheet has dropped: start again from a file that has them, such as an .xlsx export", grid.Show(text))
+		return v, errDroppedDigits(text)
 	}
 	if c.mark == spelling.Either {
 		text = withPoint(text)
@@ -144,6 +144,10 @@ func (c *conventions) readNumber(text []byte, t value.Type) (v value.Value, err 
 		}
 	}
 	return c.readSpelledNumber(text, t)
+}
+
+func errDroppedDigits(text []byte) error {
+	return fmt.Errorf("%s is a long number whose last digits a spreadsheet has dropped: start again from a file that has them, such as an .xlsx export", grid.Show(text))
 }
 
 // readSpelledNumber reads a number that is not as a program writes it.

@@ -31,11 +31,11 @@ func (e *exporter) toFile(ctx context.Context, path string) error {
 		e.Passing = true
 		err = writeTo(path, os.O_APPEND, 0, func(w io.Writer) error { return e.toStream(ctx, w) })
 	case e.whole != nil:
-		aside, err = replaceFile(e.repo, e.record, mode, func(draft string) error { return e.writeWhole(ctx, draft) })
+		aside, err = replaceFile(ctx, e.repo, e.record, mode, func(draft string) error { return e.writeWhole(ctx, draft) })
 	case e.format == SQLite && there:
-		aside, err = replaceSQLiteTable(e.repo, e.record, e.tables[0])
+		aside, err = replaceSQLiteTable(ctx, e.repo, e.record, e.tables[0])
 	default:
-		aside, err = replaceFile(e.repo, e.record, mode, func(draft string) error {
+		aside, err = replaceFile(ctx, e.repo, e.record, mode, func(draft string) error {
 			return writeTo(draft, 0, 0, func(w io.Writer) error { return e.toStream(ctx, w) })
 		})
 	}
@@ -72,7 +72,7 @@ func writeTo(path string, flags int, mode os.FileMode, write func(io.Writer) err
 
 // replaceFile writes an export under another name, and then gives it its own. It returns the name under which the file
 // that was there has been kept, if it has.
-func replaceFile(r *repo.Repo, record *origin.Record, mode os.FileMode, fill func(path string) error) (aside string, err error) {
+func replaceFile(ctx context.Context, r *repo.Repo, record *origin.Record, mode os.FileMode, fill func(path string) error) (aside string, err error) {
 	path := record.Path
 	draft := filepath.Join(filepath.Dir(path), ".tabletrail-"+origin.NewID()+".tmp")
 	defer os.Remove(draft)
@@ -83,7 +83,7 @@ func replaceFile(r *repo.Repo, record *origin.Record, mode os.FileMode, fill fun
 		return "", err
 	}
 	record.Stamp = stampOf(draft)
-	if aside, err = setAside(r, path, record.Stamp); err != nil {
+	if aside, err = setAside(ctx, r, path, record.Stamp); err != nil {
 		return "", err
 	}
 	if err := os.Rename(draft, path); err != nil {
@@ -93,9 +93,9 @@ func replaceFile(r *repo.Repo, record *origin.Record, mode os.FileMode, fill fun
 }
 
 // replaceSQLiteTable is replaceFile for one table of an SQLite file.
-func replaceSQLiteTable(r *repo.Repo, record *origin.Record, t grid.Table) (aside string, err error) {
+func replaceSQLiteTable(ctx context.Context, r *repo.Repo, record *origin.Record, t grid.Table) (aside string, err error) {
 	path := record.Path
-	safe, err := isSafeToLose(r, path, stampOf(path))
+	safe, err := isSafeToLose(ctx, r, path, stampOf(path))
 	if err != nil {
 		return "", err
 	}

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/respell"
-	"tabletrail/internal/files/setting"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -43,6 +42,9 @@ type draft struct {
 	keys      []uint64
 	omissions map[uint64]marks
 	err       error
+	// content and sums serve hasContent.
+	content []int
+	sums    []uint64
 }
 
 // draft loads the file, and lays it over its base. The caller closes the draft.
@@ -50,17 +52,24 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	s := im.sheet
 	s.exported = im.base.rows
 	s.respells = im.mayBeExport() && !im.Verbatim
-	s.mayBeFromR = s.respells && (im.base.record != nil || im.Base != "")
+	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
 	d, err := im.draftOnce(ctx, earlier)
-	if err == nil && d.overlay.sawNA && s.mayBeFromR && !s.fromR {
-		d.close()
-		err = errFromR
+	if errors.Is(err, errFromR) {
+		if err = s.noteTypedNA(ctx); err == nil {
+			d, err = im.draftOnce(ctx, earlier)
+		}
 	}
-	if !errors.Is(err, errFromR) {
+	if err != nil || !s.isExport || d.bad.any() {
 		return d, err
 	}
-	s.fromR = true
-	s.Notes = append(s.Notes, setting.Messagef("read NA as no value, as R writes it"))
+	isMisread, err := im.settleMissing(ctx, d)
+	if err == nil && !isMisread {
+		return d, nil
+	}
+	d.close()
+	if err != nil {
+		return nil, err
+	}
 	return im.draftOnce(ctx, earlier)
 }
 
@@ -78,7 +87,7 @@ func (im *importer) draftOnce(ctx context.Context, earlier *earlierSave) (d *dra
 	if d.batch, err = im.sheet.load(ctx, im.work.Repo.Env, d.deletes || isKnown || earlier != nil); err != nil {
 		return nil, err
 	}
-	err = d.match(ctx, d.base, d.deletes && d.layout.Keyless(), func(key []byte) bool { return d.deletes || isKnown || d.wasMadeUp(key) })
+	err = d.match(ctx, d.base, d.deletes && d.layout.Keyless(), func(key []byte) bool { return d.deletes || d.wasMadeUp(key) })
 	if err == nil {
 		err = d.apply(ctx)
 	}
@@ -174,9 +183,9 @@ func (d *draft) nearestUnkeyed(row []value.Value) resemblance {
 }
 
 // blur returns what a row's values in some columns have in common with their respellings.
-func blur(dst []byte, row []value.Value, columns []int) []byte {
+func (d *draft) blur(dst []byte, row []value.Value, columns []int) []byte {
 	for _, i := range columns {
-		dst = respell.Blur(dst, row[i])
+		dst = respell.BlurAs(dst, row[i], d.layout.Columns[i].Type.Kind)
 	}
 	return dst
 }

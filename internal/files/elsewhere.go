@@ -15,8 +15,8 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// Of a file that was imported elsewhere, this laptop has only the diff of the commit. Edits to cells need no more: made
-// again, they change nothing or clash. But a new row without a key would be added again, and one that has been deleted
+// Of a file that was imported elsewhere, this laptop has only the diff of the commit. Edits to cells that are made
+// again change nothing or clash. But a new row without a key would be added again, and one that has been deleted
 // since would come back. So the file is compared with the rows that each such commit added.
 
 // findRowsAddedBefore is findEarlierSave for a file that may add rows which an import has added.
@@ -25,7 +25,6 @@ func (im *importer) findRowsAddedBefore(ctx context.Context, d *draft, imports [
 		return nil, nil
 	}
 	named := im.namedSaves()
-	hasContent := d.contentSums()
 	for _, i := range imports {
 		isNamed := slices.Contains(named, i.ID)
 		if !isNamed && (slices.Contains(named, SameAsNone) || !i.Unkeyed && !d.isKnown) {
@@ -35,7 +34,7 @@ func (im *importer) findRowsAddedBefore(ctx context.Context, d *draft, imports [
 		if err != nil {
 			return nil, err
 		}
-		a := &addedBefore{earlierSave: &earlierSave{Import: i}, draft: d, changes: changes, hasContent: hasContent}
+		a := &addedBefore{earlierSave: &earlierSave{Import: i}, draft: d, changes: changes}
 		switch err := a.compare(); {
 		case errors.Is(err, table.ErrRekey):
 		case err != nil:
@@ -72,9 +71,8 @@ func (im *importer) leaveOut(ctx context.Context, a *addedBefore, isNamed bool) 
 // addedBefore compares a file with the rows that the commit of an import added.
 type addedBefore struct {
 	*earlierSave
-	draft      *draft
-	changes    tree.Changes
-	hasContent func([]value.Value) bool
+	draft   *draft
+	changes tree.Changes
 	// examples describe the first of them that the file may have too.
 	examples []string
 }
@@ -114,14 +112,20 @@ func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (m
 	case d.baseHas(key) || a.Undone && !isThere:
 		return false
 	}
-	mayRepeat = !isThere && d.Holds(key) || a.Rekeyed && !d.Holds(key) || a.Unkeyed && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
+	mayRepeat = !isThere && d.Holds(key) || a.Rekeyed && !d.Holds(key) || a.mayBeUnkeyedInFile(row)
 	a.matters = a.matters || mayRepeat
 	return mayRepeat
 }
 
+// mayBeUnkeyedInFile reports whether the file may have a row without its key. That was made up, or has been dropped since.
+func (a *addedBefore) mayBeUnkeyedInFile(row []value.Value) bool {
+	d := a.draft
+	return (a.Unkeyed || a.IsCopy && d.layout.Keyless()) && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
+}
+
 // isInFile reports whether the file has a sampled row, as far as that was committed as its own file had it.
 func (a *addedBefore) isInFile(row []value.Value) bool {
-	return a.hasContent(row) || len(a.Rewritten) > 0 && a.draft.addsRowWith(row, a.Rewritten)
+	return a.draft.hasContent(row) || len(a.Rewritten) > 0 && a.draft.addsRowWith(row, a.Rewritten)
 }
 
 // gather fills in the trees, and reports whether the file has every row as it was added. If not, nothing tells a row
@@ -138,7 +142,7 @@ func (a *addedBefore) gather(ctx context.Context) (hasAll bool, err error) {
 		if err := errors.Join(err, decodeErr); err != nil {
 			return false, err
 		}
-		if !a.hasContent(row) && (!d.isKnown || !slices.EqualFunc(row, inFile, value.Value.Equal)) {
+		if !a.draft.hasContent(row) && (!d.isKnown || !slices.EqualFunc(row, inFile, value.Value.Equal)) {
 			return false, nil
 		}
 		if err := added.Put(change.Key, change.New); err != nil {

@@ -150,6 +150,12 @@ func (e *exporter) begin(ctx context.Context) error {
 // withTables fills in the tables, which can be read while then runs.
 func (e *exporter) withTables(ctx context.Context, name string, then func() error) error {
 	use := func(t grid.Table) error {
+		t.Origin.Result = "the view " + t.Name
+		if e.Query != "" {
+			t.Origin.Result = "a query"
+		}
+		e.record.Result = t.Origin.Result
+		e.record.Headings = t.Names
 		e.tables = []grid.Table{t}
 		return then()
 	}

@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
-	"tabletrail/internal/files/origin"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -57,6 +54,8 @@ type lackedRow struct {
 	best       resemblance
 	// contested says that another lacked row is as like its best one.
 	paired, contested bool
+	// sharesLabels says that some row besides it and its pair has its texts.
+	sharesLabels bool
 }
 
 func (d *draft) noteAdded(ctx context.Context, p *pair) {
@@ -137,112 +136,6 @@ func (d *draft) lacked() tree.Changes {
 // a row without one is new, unless an earlier save added it.
 func (d *draft) mayTake(key []byte) bool { return d.deletes && d.layout.Keyless() || d.wasMadeUp(key) }
 
-// followRespelled finds the rows that differ from old ones only by respelling: in their keys or, if they have none,
-// in their cells. It returns the first of the other rows that the file lacks.
-func (d *draft) followRespelled(ctx context.Context, editor *tree.Editor) (lacked []*lackedRow, err error) {
-	added, err := d.blurAdded()
-	if err != nil {
-		return nil, err
-	}
-	size := 0
-	for change, err := range d.lacked() {
-		var found *addedRow
-		if err == nil && d.respells {
-			found, err = added.find(change)
-		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return nil, err
-		}
-		if found != nil {
-			err = d.rekey(editor, found, change.Key, change.Old)
-		} else if size <= mostHeld {
-			size += len(change.Key) + len(change.Old) + rowOverhead
-			lacked = append(lacked, &lackedRow{key: slices.Clone(change.Key), cells: slices.Clone(change.Old), place: len(lacked)})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return lacked, nil
-}
-
-// blurredRows are the added rows by their blurred keys, and those without a key by their blurred content.
-type blurredRows struct {
-	*draft
-	keyed, unkeyed map[string][]*addedRow
-	content        []int
-	form           []byte
-}
-
-// blurAdded returns nil if nothing may have been respelled.
-func (d *draft) blurAdded() (*blurredRows, error) {
-	if !d.respells {
-		return nil, nil
-	}
-	b := &blurredRows{draft: d, keyed: map[string][]*addedRow{}, unkeyed: map[string][]*addedRow{}, content: d.contentColumns()}
-	for _, a := range d.added {
-		row, err := origin.Decode(d.layout, a.key, a.cells)
-		if err != nil {
-			return nil, err
-		}
-		rows, columns := b.keyed, d.layout.KeyColumns
-		if a.madeUp {
-			rows, columns = b.unkeyed, b.content
-		}
-		form := string(blur(nil, row, columns))
-		rows[form] = append(rows[form], a)
-	}
-	return b, nil
-}
-
-// find returns the added row that is a respelling of a lacked one, or nil.
-func (b *blurredRows) find(lacked tree.Change) (*addedRow, error) {
-	old, err := origin.Decode(b.layout, lacked.Key, lacked.Old)
-	if err != nil {
-		return nil, err
-	}
-	if len(b.keyed) > 0 {
-		b.form = blur(b.form[:0], old, b.layout.KeyColumns)
-		if found, err := b.withRespelledKey(b.keyed[string(b.form)], old); found != nil || err != nil {
-			return found, err
-		}
-	}
-	if len(b.unkeyed) == 0 || !b.deletes && !b.wasMadeUp(lacked.Key) {
-		return nil, nil
-	}
-	b.form = blur(b.form[:0], old, b.content)
-	twins := b.unkeyed[string(b.form)]
-	if len(twins) == 0 {
-		return nil, nil
-	}
-	b.unkeyed[string(b.form)] = twins[1:]
-	return twins[0], nil
-}
-
-// withRespelledKey returns the candidate whose key is a respelling of an old row's, or nil.
-func (d *draft) withRespelledKey(candidates []*addedRow, old []value.Value) (*addedRow, error) {
-	for _, a := range candidates {
-		row, err := origin.Decode(d.layout, a.key, a.cells)
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(d.layout.KeyColumns, func(i int) bool { return !d.shows(old[i], row[i], i, a.marks) }) {
-			continue
-		}
-		if _, isTaken := d.rekeyed[string(a.key)]; isTaken {
-			return nil, fmt.Errorf("%s %d has %s, which a program may have made of two keys in the table: put the right one back",
-				d.Unit, a.line, d.layout.DescribeKey(a.key))
-		}
-		for _, i := range d.layout.KeyColumns {
-			if !old[i].Equal(row[i]) {
-				d.overlay.noteRespelled(a.line, i, old[i], row[i])
-			}
-		}
-		return a, nil
-	}
-	return nil, nil
-}
-
 // rekey makes an added row an edit of an old one.
 func (d *draft) rekey(editor *tree.Editor, a *addedRow, key, old []byte) error {
 	cells, err := d.overlay.cells(&pair{entry: a.entry, key: key, old: old})
@@ -266,10 +159,4 @@ func (d *draft) rekey(editor *tree.Editor, a *addedRow, key, old []byte) error {
 		}
 	}
 	return errors.Join(editor.Delete(a.key), editor.Put(key, cells))
-}
-
-// loneKeyInDoubt reports whether the one row that was taken to have a respelled key may as well be a new row, in a file
-// that was cut down to some of the rows.
-func (d *draft) loneKeyInDoubt() bool {
-	return d.respelledKeys == 1 && d.editedKeys == 1 && d.lacking > 0
 }

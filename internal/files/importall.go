@@ -18,7 +18,6 @@ import (
 	"tabletrail/internal/files/setting"
 	"tabletrail/internal/files/sqlitefile"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // ImportAll merges the edits in a file that an export of all made, all or nothing. Each table is imported as under
@@ -97,8 +96,7 @@ func (j *wholeImport) refuseOtherSurvey(exported []sqlitefile.Exported) error {
 		if withID(j.work.Data.Catalog, t.ID) != nil || records.Export(t.Origin.Export) != nil {
 			return nil
 		}
-		var h chunk.Hash
-		if h.UnmarshalText([]byte(t.Origin.Commit)) == nil && j.work.Repo.Store.Has(h) {
+		if h := labelledHash(t.Origin); !h.IsZero() && j.work.Repo.Store.Has(h) {
 			return nil
 		}
 	}
@@ -142,7 +140,7 @@ func (j *wholeImport) prepare(ctx context.Context, exported []sqlitefile.Exporte
 	return nil
 }
 
-// isAsExported reports whether a table surely brings nothing. If this laptop has imported edits of its export, the
+// isAsExported reports whether a table surely brings nothing. If edits of its export have been imported, the
 // file may have taken those back.
 func (j *wholeImport) isAsExported(t sqlitefile.Exported) bool {
 	if !j.file.IsUntouched(t.Name) || j.hasFilesBeside(t) {
@@ -152,8 +150,8 @@ func (j *wholeImport) isAsExported(t sqlitefile.Exported) bool {
 	if l == nil {
 		return true
 	}
-	records, err := origin.Of(j.work, j.work.Data.At(j.work.Data.Catalog.Position(l.Name))) // an error comes up again when the table is prepared
-	return err == nil && records.Last(func(r *origin.Record) bool { return r.Edits != "" && r.Export == t.Origin.Export }) == nil
+	imports, err := j.work.ImportsInto(l, nil) // an error comes up again when the table is prepared
+	return err == nil && !slices.ContainsFunc(imports, func(i repo.Import) bool { return i.Export == t.Origin.Export })
 }
 
 // hasFilesBeside reports whether a table's files may have come back too. One can be edited while its path stays.

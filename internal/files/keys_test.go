@@ -97,7 +97,7 @@ func TestCopiesOfOneFileMakeUpDifferentKeys(t *testing.T) {
 			for key := range strings.FieldsSeq(copied.inFile(strings.ReplaceAll(add, "%s", name))) {
 				keys[key] = len(key) == 15
 			}
-			copied.importAll(ImportOptions{})
+			copied.importAll(ImportOptions{SameAs: SameAsNone})
 		}
 		w.expect("SELECT count(*) FROM sites", "8")
 		for key, isLong := range keys {

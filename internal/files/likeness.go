@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/files/respell"
 )
 
 // A rowIndex finds, among the rows that a file adds, the one that is most like another row.
 type rowIndex struct {
 	columns []int
+	blur    func(dst []byte, row []value.Value, columns []int) []byte
 	seed    maphash.Seed
 	rows    []*addedRow
 	// cells has a hash for each column of each row, and sorted the rows' places in the order of one column's hashes.
@@ -25,7 +25,7 @@ const noValue = 0
 
 // indexAdded returns an index of the wanted rows among those that the file adds.
 func (d *draft) indexAdded(wanted func(*addedRow) bool) *rowIndex {
-	x := &rowIndex{columns: d.contentColumns(), seed: d.seed}
+	x := &rowIndex{columns: d.contentColumns(), blur: d.blur, seed: d.seed}
 	row := d.layout.NewRow()
 	var values []value.Value
 	for _, a := range d.added {
@@ -42,8 +42,8 @@ func (d *draft) indexAdded(wanted func(*addedRow) bool) *rowIndex {
 
 func (x *rowIndex) hash(row []value.Value) []uint32 {
 	cells := make([]uint32, len(x.columns))
-	for c, i := range x.columns {
-		if x.buffer = respell.Blur(x.buffer[:0], row[i]); string(x.buffer) != value.NullCell {
+	for c := range x.columns {
+		if x.buffer = x.blur(x.buffer[:0], row, x.columns[c:c+1]); string(x.buffer) != value.NullCell {
 			cells[c] = uint32(maphash.Bytes(x.seed, x.buffer)) | 1
 		}
 	}

@@ -125,7 +125,7 @@ func (b *batch) matchContent(ctx context.Context, old tree.Tree, mayClaim func([
 
 // matchPlaces is a quick way through a large file in which a column has been worked out again. As long as the next
 // unmatched row differs from the next unclaimed one in a single cell, it takes that row's key. What is left is for
-// draft.follow, which would pair these rows in the same way.
+// draft.follow, which would pair these rows in the same way. So is the whole file, if its rows are in another order.
 func (b *batch) matchPlaces(old tree.Tree, rest *extsort.Sorter) error {
 	placed := extsort.New(b.env.TempDir(), sortMemory)
 	next, stop := iter.Pull2(rest.Sorted())
@@ -143,6 +143,13 @@ func (b *batch) matchPlaces(old tree.Tree, rest *extsort.Sorter) error {
 		if err != nil {
 			return errors.Join(err, placed.Close())
 		}
+		if p.isReordered {
+			break
+		}
+	}
+	if p.isReordered {
+		stop()
+		return errors.Join(copyEntries(b.sorter, rest.Sorted()), placed.Close())
 	}
 	err := b.sorter.Close()
 	b.sorter = placed
@@ -156,10 +163,15 @@ type placer struct {
 	to      *extsort.Sorter
 	// inStep says that every pair so far has differed in one cell.
 	inStep bool
-	data   []byte
+	// isReordered says that some row has come before the last, whose line is kept.
+	isReordered bool
+	line        int64
+	data        []byte
 }
 
 func (p *placer) add(key []byte, e entry) error {
+	p.isReordered = p.isReordered || e.line < p.line
+	p.line = e.line
 	p.data = append(e.appendHead(p.data[:0]), e.cells...)
 	return p.to.Add(key, p.data)
 }

@@ -22,8 +22,9 @@ type overlay struct {
 	// respelled counts the cells that differ only by what a program does to them, and example describes the first.
 	respelled int
 	example   string
-	// sawNA says that one of those was NA for no value.
+	// sawNA says that one of those was NA for no value, and lost counts those in which a word such as None has gone.
 	sawNA bool
+	lost  map[word]int
 
 	old, new *table.Row
 	values   []value.Value
@@ -31,7 +32,7 @@ type overlay struct {
 }
 
 func newOverlay(s *sheet, keeps bool) *overlay {
-	o := &overlay{sheet: s, keeps: keeps, old: s.layout.NewRow(), new: s.layout.NewRow()}
+	o := &overlay{sheet: s, keeps: keeps, lost: map[word]int{}, old: s.layout.NewRow(), new: s.layout.NewRow()}
 	for i := range s.layout.Columns {
 		if !keeps || slices.Contains(s.places, i) {
 			o.columns = append(o.columns, i)
@@ -74,7 +75,11 @@ func (o *overlay) isAsExported(was, is value.Value, column int) bool {
 
 func (o *overlay) noteRespelled(line int64, column int, was, is value.Value) {
 	o.respelled++
-	o.sawNA = o.sawNA || string(is.Bytes()) == respell.NA
+	if !respell.IsWordForMissing(was) {
+		o.sawNA = o.sawNA || string(is.Bytes()) == respell.NA
+	} else if isEmpty(is) {
+		o.lost[word{column, string(was.Bytes())}]++
+	}
 	if o.example != "" {
 		return
 	}

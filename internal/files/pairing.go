@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -25,7 +24,8 @@ type pairing struct {
 	// columns is how many are compared, and isSole says that there is only one pair to make.
 	columns int
 	isSole  bool
-	gaps    map[string]*gap
+	// order is set for a table without a key.
+	order *order
 }
 
 // pairAll pairs what rows it can, and refuses where to leave the rest would lose cells.
@@ -39,8 +39,12 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 			"change the rows with SQL, or remove some and add the others in separate imports", p.lacking, p.Added)
 	}
 	x := p.indexAdded(func(a *addedRow) bool { return !a.taken })
-	if len(x.rows) == 0 {
+	if len(x.rows) == 0 || len(lacked) == 0 {
 		return nil
+	}
+	lacked, err := p.lineUp(lacked)
+	if err != nil {
+		return err
 	}
 	p.columns = len(x.columns)
 	p.isSole = len(lacked) == 1 && len(x.rows) == 1
@@ -51,6 +55,7 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 		}
 		l.hashes = x.hash(old)
 	}
+	p.countLabels(x, lacked)
 	if err := p.pairBest(x, slices.Clone(lacked)); err != nil {
 		return err
 	}
@@ -152,37 +157,32 @@ func (p *pairing) pairUp(l *lackedRow) error {
 	return p.editor.Put(a.key, cells)
 }
 
-// takeKey makes the added row an edit of the lacked one. A row without a key that has another text may as well be
-// another thing in the same place. It stays there but counts as moved, so that anyone else's change to it clashes.
+// takeKey makes the added row an edit of the lacked one. Without a key, that may be a guess.
 func (p *pairing) takeKey(l *lackedRow) error {
 	if err := p.rekey(p.editor, l.best.row, l.key, l.cells); err != nil || !p.layout.Keyless() {
 		return err
 	}
-	isRelabelled, err := p.isRelabelled(l)
-	if !isRelabelled || err != nil {
+	if isSure, err := p.isSure(l); isSure || err != nil {
 		return err
 	}
-	cells, _, err := p.editor.Get(l.key)
-	if err != nil {
-		return err
-	}
-	key := table.HiddenKeyBeside(l.key)
-	p.rekeyed[string(l.best.row.key)] = key
-	p.moves = append(p.moves, table.KeyChange{From: l.key, To: key})
-	return errors.Join(p.editor.Put(key, cells), p.editor.Delete(l.key))
+	return p.moveInPlace(l.best.row.key, l.key)
 }
 
-// isRelabelled reports whether the added row has another text where the lacked one has a text.
-func (p *pairing) isRelabelled(l *lackedRow) (bool, error) {
+// overwritten returns the columns in which the added row has another value where the lacked one has a value.
+func (p *pairing) overwritten(l *lackedRow) ([]int, error) {
 	a := l.best.row
 	old, oldErr := origin.Decode(p.layout, l.key, l.cells)
 	row, rowErr := origin.Decode(p.layout, a.key, a.cells)
 	if err := errors.Join(oldErr, rowErr); err != nil {
-		return false, err
+		return nil, err
 	}
-	return slices.ContainsFunc(p.contentColumns(), func(i int) bool {
-		return old[i].Class() == value.ClassText && !row[i].IsNull() && !p.shows(old[i], row[i], i, a.marks)
+	return slices.DeleteFunc(p.contentColumns(), func(i int) bool {
+		return old[i].IsNull() || row[i].IsNull() || p.shows(old[i], row[i], i, a.marks)
 	}), nil
+}
+
+func (p *pairing) hasText(columns []int) bool {
+	return slices.ContainsFunc(columns, func(i int) bool { return p.layout.Columns[i].Type.Class() == value.ClassText })
 }
 
 // isSameRow reports whether the added row may take the lacked one's key.
@@ -198,7 +198,7 @@ func (p *pairing) isSameRow(l *lackedRow) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	found, err := p.withRespelledKey([]*addedRow{best.row}, old) // such as a date, which blurs to no one form
+	found, err := p.withRespelledKey([]*addedRow{best.row}, old) // whose blurred form may differ
 	return found != nil, err
 }
 
@@ -206,43 +206,19 @@ func (p *pairing) isSameRow(l *lackedRow) (bool, error) {
 // A row with another name in another place may be another thing that has the same count. So may one whose key was made
 // up, which matters once somebody else has changed it.
 func (p *pairing) keepsLabelsOrPlace(l *lackedRow) (bool, error) {
-	isRelabelled, err := p.isRelabelled(l)
-	if err != nil {
+	overwritten, err := p.overwritten(l)
+	isRelabelled := p.hasText(overwritten)
+	switch {
+	case err != nil || isRelabelled && l.contested:
 		return false, err
-	}
-	if !isRelabelled || l.contested {
-		return !isRelabelled, nil
-	}
-	if !p.layout.Keyless() { // only hidden keys are in the order of the file
+	case !isRelabelled && (p.layout.Keyless() || len(overwritten) <= 1):
+		return true, nil
+	case !p.layout.Keyless(): // only hidden keys are in the order of the file
 		now, _, err := p.current.Get(l.key)
 		return bytes.Equal(now, l.cells), err
 	}
-	err = p.findGaps()
-	around := p.gaps[string(l.key)]
-	return err == nil && around.after < l.best.row.line && l.best.row.line < around.before, err
-}
-
-// A gap is where the file lacks rows of the base: between the lines of their neighbours.
-type gap struct{ after, before int64 }
-
-func (p *pairing) findGaps() error {
-	if p.gaps != nil {
-		return nil
-	}
-	p.gaps = map[string]*gap{}
-	open := &gap{before: math.MaxInt64}
-	for row, err := range p.pairs(p.base, true) {
-		switch {
-		case err != nil:
-			return err
-		case row.line == 0:
-			p.gaps[string(row.key)] = open
-		case row.old != nil:
-			open.before = row.line
-			open = &gap{after: row.line, before: math.MaxInt64}
-		}
-	}
-	return nil
+	isInGap, _, err := p.order.standing(l, l.best.row)
+	return isInGap, err
 }
 
 func (p *pairing) hasMoved(isAlike, isTwin bool) bool {

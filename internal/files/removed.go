@@ -109,14 +109,13 @@ func (im *importer) refuseCopy(_ context.Context, d *draft) error {
 
 // countHeld counts those of the base's first rows that the file adds again without a key, until it has found enough.
 func (d *draft) countHeld(probes, enough int64) (found int64, err error) {
-	hasContent := d.contentSums()
 	cursor := d.base.Cursor()
 	for ok := cursor.Seek(nil); ok && probes > 0 && found < enough; ok = cursor.Next() {
 		row, err := origin.Decode(d.layout, cursor.Key(), cursor.Value())
 		if err != nil {
 			return 0, err
 		}
-		if hasContent(row) {
+		if d.hasContent(row) {
 			found++
 		}
 		probes--

@@ -62,6 +62,9 @@ func (im *importer) findEarlierSave(ctx context.Context, d *draft) (*earlierSave
 	}
 	found, err := im.findOwnSave(ctx, d, imports)
 	if found == nil && err == nil {
+		err = im.askLackedEdits(ctx, d, imports)
+	}
+	if found == nil && err == nil {
 		found, err = im.findRowsAddedBefore(ctx, d, imports)
 	}
 	if named := im.namedSaves(); found == nil && err == nil && d.earlier == nil && len(named) > 0 && named[0] != SameAsNone {
@@ -89,15 +92,21 @@ func (im *importer) findOwnSave(ctx context.Context, d *draft, imports []repo.Im
 	if slices.Contains(named, SameAsNone) {
 		return nil, nil
 	}
-	sums := d.contentSums()
 	var doubtful []*earlierSave
 	for _, s := range saves {
-		if err := errors.Join(im.compare(d, s, sums), d.err); err != nil {
+		if err := errors.Join(im.compare(d, s, tree.Diff(s.before, s.after)), d.err); err != nil {
 			return nil, err
 		}
 		isSure, isPossible := im.judge(s)
 		if isSure {
 			return s, nil
+		}
+		if !isPossible && d.isKnown && s.IsCopy && (s.repeated > 0 || im.mayShareExport(s.Import)) {
+			lacked, err := d.lackedEdits(tree.Diff(s.before, s.after))
+			if err != nil {
+				return nil, err
+			}
+			isPossible = len(lacked) > 0
 		}
 		if isPossible {
 			doubtful = append(doubtful, s)
@@ -141,35 +150,32 @@ func (im *importer) importsToRepeat(d *draft) (imports []repo.Import, err error)
 	}), err
 }
 
-// contentSums returns a test of whether the file has a row without a key that is like another.
-func (d *draft) contentSums() func(row []value.Value) bool {
-	var sums []uint64
-	content := d.contentColumns()
-	return func(row []value.Value) bool {
-		if sums == nil {
-			for _, e := range d.encoders {
-				sums = append(sums, e.hashes...)
-			}
-			slices.Sort(sums)
+// hasContent reports whether the file has a row without a key that is like another.
+func (d *draft) hasContent(row []value.Value) bool {
+	if d.content == nil {
+		d.content = d.contentColumns()
+		for _, e := range d.encoders {
+			d.sums = append(d.sums, e.hashes...)
 		}
-		_, found := slices.BinarySearch(sums, contentHash(row, content))
-		return found
+		slices.Sort(d.sums)
 	}
+	_, found := slices.BinarySearch(d.sums, contentHash(row, d.content))
+	return found
 }
 
 // compare fills in an import's overlap with the file. Any import might share rows with a file of unknown origin, so
 // then it looks only at the first few.
-func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Value) bool) error {
+func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) error {
 	l := im.table.Layout
-	for change, err := range tree.Diff(s.before, s.after) {
+	for change, err := range changes {
 		before, after, now, decodeErr := decodeChange(l, change, im.table.Rows)
 		if err := errors.Join(err, decodeErr); err != nil {
 			return err
 		}
-		isMadeUp := before == nil && s.Unkeyed
+		isMadeUp := before == nil && (s.Unkeyed || l.Keyless())
 		switch {
 		case im.base.record != nil:
-			if isMadeUp && s.compareUnkeyed(d, after, hasContent(after)) {
+			if isMadeUp && s.compareUnkeyed(d, after, d.hasContent(after)) {
 				continue
 			}
 			if err := s.compareRow(d, change.Key, before, after, now); err != nil {
@@ -177,7 +183,7 @@ func (im *importer) compare(d *draft, s *earlierSave, hasContent func([]value.Va
 			}
 		case s.repeated+s.dropped == history.MostSampled:
 			return nil
-		case isMadeUp && now != nil && hasContent(after):
+		case isMadeUp && now != nil && d.hasContent(after):
 			s.repeated++
 		case isMadeUp:
 			s.dropped++

@@ -2,13 +2,13 @@ package files
 
 import (
 	"bytes"
-	"errors"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/respell"
 	"tabletrail/internal/files/setting"
+	"tabletrail/internal/files/spelling"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -16,9 +16,10 @@ import (
 type marks []byte
 
 const (
-	omitted  = 1 + iota // a JSON object has no such member
-	retyped             // a cell that is no text is in a column that takes text
-	restored            // the cell could not be read, but is a respelling of the exported value, which it now holds
+	omitted   = 1 + iota // a JSON object has no such member
+	retyped              // a cell that is no text is in a column that takes text
+	restored             // the cell could not be read, but is a respelling of the exported value, which it now holds
+	shortYear            // a date was written without its century
 )
 
 func (m marks) has(column int, mark byte) bool { return m != nil && m[column] == mark }
@@ -29,12 +30,12 @@ type reading struct {
 	exported tree.Tree
 	// respells says that a program may have respelled the cells that nobody touched.
 	respells bool
-	// mayBeFromR says that an NA which fits no type shows that R wrote the file. fromR is set once something has.
-	mayBeFromR, fromR bool
+	// isExport says that it is known what the file began as, so that NA may be how R wrote no value.
+	isExport bool
+	missing  missingValues
+	// formerTypes has, by column, the types that have changed since the export.
+	formerTypes map[int]value.Type
 }
-
-// errFromR stops a load that has found out that the file's NA means no value.
-var errFromR = errors.New("the file was written by R")
 
 // A rowReader types one goroutine's rows.
 type rowReader struct {
@@ -76,7 +77,11 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 			continue
 		}
 		t := r.layout.Columns[i].Type
-		if r.fromR && isNA(cell) && (t.Kind != value.KindText || !r.layout.InKey(i)) {
+		if isNA(cell) && r.readsNAAsNull(i) {
+			continue
+		}
+		if v, isFormer := r.readAsExported(cell, i); isFormer {
+			r.row[i] = v
 			continue
 		}
 		if r.row[i], err = r.read(cell, t); err != nil {
@@ -84,6 +89,8 @@ func (r *rowReader) readRow(line int64, cells []grid.Cell) (err error) {
 		}
 		if cell.Form > grid.String {
 			r.markForm(i, cell.Form, t)
+		} else if r.shortYears && isDated(t.Kind) && spelling.Classify(cell.Bytes())&spelling.ShortYear != 0 {
+			r.mark(i, shortYear)
 		}
 	}
 	return r.complete(line, cells, unread)
@@ -96,12 +103,37 @@ func (r *rowReader) complete(line int64, cells []grid.Cell, unread []int) error 
 			return err
 		}
 	}
+	if err := r.refuseScientific(line, cells); err != nil {
+		return err
+	}
 	if r.points == nil {
 		return nil
 	}
 	last := len(cells) - 1
 	if err := r.points.settle(r.row, cells[last].Value); err != nil {
 		return r.at(line, r.Names[last], err)
+	}
+	return nil
+}
+
+// refuseScientific refuses a whole number such as 1.23E+08, if the export had more digits there or may have had.
+func (r *rowReader) refuseScientific(line int64, cells []grid.Cell) error {
+	if !r.respells || r.Separator == 0 {
+		return nil
+	}
+	for at, i := range r.places {
+		if i < 0 || r.row[i].Class() != value.ClassInt || r.marks.has(i, restored) || !spelling.HidesDigits(cells[at].Bytes()) {
+			continue
+		}
+		was, err := r.exportedValue(i)
+		if err != nil {
+			return err
+		}
+		digits := respell.ScientificDigits(string(cells[at].Bytes()))
+		isRounded := respell.Rounded(number(was), digits) == number(r.row[i]) && !r.shows(was, r.row[i], i, nil)
+		if isRounded || was.IsNull() && r.isExport && digits < respell.KeptDigits {
+			return r.at(line, r.layout.Columns[i].Name, errDroppedDigits(cells[at].Bytes()))
+		}
 	}
 	return nil
 }
@@ -115,14 +147,12 @@ func (r *rowReader) markForm(column int, form grid.Form, t value.Type) {
 	}
 }
 
-func isNA(cell *grid.Cell) bool { return cell.Form == grid.Bare && string(cell.Bytes()) == respell.NA }
-
 // restore gives a cell that can't be read its exported value, if it is a respelling of that. Otherwise it says why
 // the cell can't be read.
 func (r *rowReader) restore(line int64, cells []grid.Cell, at int) error {
 	i := r.places[at]
 	column := r.layout.Columns[i]
-	if r.mayBeFromR && isNA(&cells[at]) {
+	if r.isExport && isNA(&cells[at]) {
 		return errFromR
 	}
 	if blob, err := r.blobNamed(cells[at].Bytes()); err != nil || !blob.IsNull() && column.Type.Kind == value.KindBlob {
@@ -133,7 +163,7 @@ func (r *rowReader) restore(line int64, cells []grid.Cell, at int) error {
 	if err != nil {
 		return err
 	}
-	becameFormula := cells[at].Form == grid.Broken && was.Class() == value.ClassText && bytes.HasPrefix(was.Bytes(), []byte("="))
+	becameFormula := cells[at].Form == grid.Broken && was.Class() == value.ClassText && bytes.IndexAny(was.Bytes(), "=+-@") == 0
 	if becameFormula || !isDated(column.Type.Kind) && r.medium().Spoils(was, string(cells[at].AppendText(nil))) {
 		r.row[i] = was
 		r.mark(i, restored)
@@ -179,11 +209,20 @@ func (s *sheet) shows(was, is value.Value, column int, m marks) bool {
 	if !s.respells || s.format == Parquet || s.format == SQLite && !mayBeCut {
 		return false
 	}
+	if m.has(column, shortYear) && !was.IsNull() {
+		const century = 2
+		if is = value.Text(string(was.Bytes()[:century]) + string(is.Bytes()[century:])); was.Equal(is) {
+			return true
+		}
+	}
 	return s.isRespelled(was, is, column, s.Separator != 0 || m.has(column, retyped))
 }
 
 // isRespelled is respell's Is. A program that divides fields with semicolons also writes numbers with decimal commas.
 func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool {
+	if s.missing.isEdit(was, is, column) {
+		return false
+	}
 	kind := s.layout.Columns[column].Type.Kind
 	if s.medium().Is(was, is, kind, retyped) {
 		return true

@@ -15,18 +15,14 @@ type Import struct {
 	history.Import
 	// Commit is nil if it is uncommitted.
 	Commit *history.Commit
-	// Undone says that a revert or a restore has taken it back since.
+	// Undone says that a revert or a restore has taken it back since, or that a curator has turned it down, whole or in part.
 	Undone bool
 }
 
 // Imports returns the imports into any table, oldest first. It reads only the history that since lacks, or all of it if
 // since is nil.
 func (w *Work) Imports(since *history.Commit) ([]Import, error) {
-	known := w.Repo.Graph.Ancestry()
-	if since != nil {
-		known.Add(since)
-	}
-	commits, err := known.MissingOf(history.Tagged(history.TagImport, history.TagFileAct, history.TagImportUndone), w.Head)
+	commits, err := w.taggedSince(since, history.TagImport, history.TagFileAct, history.TagImportUndone)
 	if err != nil {
 		return nil, err
 	}
@@ -51,10 +47,48 @@ func (w *Work) Imports(since *history.Commit) ([]Import, error) {
 			undone[string(f.Bytes)] = true
 		}
 	}
+	if len(all) > 0 {
+		if err := w.noteRejectedImports(since, undone); err != nil {
+			return nil, err
+		}
+	}
 	for at := range all {
 		all[at].Undone = undone[all[at].ID]
 	}
 	return all, nil
+}
+
+// noteRejectedImports adds the IDs of the imports in the work that has been turned down since a commit, which may be nil.
+func (w *Work) noteRejectedImports(since *history.Commit, ids map[string]bool) error {
+	rejections, err := w.taggedSince(since, history.TagTurnsDown, history.TagVerdict)
+	if err != nil {
+		return err
+	}
+	for _, rejection := range rejections {
+		work, err := w.Repo.Graph.Rejected(rejection)
+		if err != nil {
+			return err
+		}
+		for _, c := range work {
+			imports, err := c.Fields.Imports()
+			if err != nil {
+				return err
+			}
+			for _, i := range imports {
+				ids[i.ID] = true
+			}
+		}
+	}
+	return nil
+}
+
+// taggedSince returns the commits with any of some tags that the head has and since, which may be nil, lacks.
+func (w *Work) taggedSince(since *history.Commit, tags ...history.Tag) ([]*history.Commit, error) {
+	known := w.Repo.Graph.Ancestry()
+	if since != nil {
+		known.Add(since)
+	}
+	return known.MissingOf(history.Tagged(tags...), w.Head)
 }
 
 // ImportsInto is Imports for one table of the working set. That may have been made again since, under the same name.

@@ -11,16 +11,6 @@ import (
 	"tabletrail/internal/files/spelling"
 )
 
-// isFormula reports whether a spreadsheet would run text, once any apostrophes before it are gone. Text such as
-// "-5 to 10" or "@home" can call nothing, and is left alone.
-func isFormula(text []byte) bool {
-	if len(text) < 2 || text[0] > '@' || text[0]-'0' <= 9 {
-		return false
-	}
-	text = bytes.TrimLeft(text, "' \t\r\n")
-	return len(text) > 1 && (text[0] == '=' || bytes.ContainsAny(text[:1], "+-@") && bytes.ContainsAny(text, "(|!"))
-}
-
 // mistakable reports whether bare text would be taken for a number or a date.
 func mistakable(text []byte) bool {
 	shape := spelling.Classify(text)
@@ -79,9 +69,9 @@ func (e *exporter) appendRow(dst []byte, row []value.Value) []byte {
 }
 
 func (e *exporter) appendText(dst, text []byte, quote bool) []byte {
-	if isFormula(text) && !e.verbatim {
+	if !e.verbatim && hasFormula(text) {
 		e.guarded.Add(1)
-		return appendGuarded(dst, text)
+		return appendQuoted(dst, Guard(text))
 	}
 	if quote || needsQuotes(text) || mistakable(text) {
 		return appendQuoted(dst, text)

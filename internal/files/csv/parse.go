@@ -120,10 +120,10 @@ func (p *parser) quoted(at int) (cell grid.Cell, end int, err error) {
 }
 
 func (d dialect) unguard(text []byte) []byte {
-	if len(text) > 0 && text[0] == '\'' && !d.verbatim && isFormula(text) {
-		return text[1:]
+	if d.verbatim || bytes.IndexByte(text, '\'') < 0 {
+		return text
 	}
-	return text
+	return withoutGuards(text)
 }
 
 // closingQuote returns the place of the quote that closes the one at data[at], or -1.

@@ -59,11 +59,6 @@ func appendValue(dst []byte, v value.Value) []byte {
 	return v.AppendText(dst)
 }
 
-// appendGuarded appends text that a spreadsheet would run as a formula, behind an apostrophe that Open takes off again.
-func appendGuarded(dst, text []byte) []byte {
-	return appendQuoted(dst, append([]byte{'\''}, text...))
-}
-
 // GuardNote tells the user of so many guarded formulas.
 func GuardNote(cells int64) setting.Message {
 	return setting.Messagef("put an apostrophe before text that a spreadsheet would run as a formula (cells: %d); "+
@@ -76,8 +71,8 @@ func AppendRow(dst []byte, separator byte, row []value.Value, verbatim bool) (li
 		if i > 0 {
 			dst = append(dst, separator)
 		}
-		if v.Class() == value.ClassText && !verbatim && isFormula(v.Bytes()) {
-			dst = appendGuarded(dst, v.Bytes())
+		if v.Class() == value.ClassText && !verbatim && hasFormula(v.Bytes()) {
+			dst = appendQuoted(dst, Guard(v.Bytes()))
 			guarded++
 		} else {
 			dst = appendValue(dst, v)

@@ -102,6 +102,8 @@ type Origin struct {
 	Table  string `json:"table"`
 	// Commit is empty if the exported rows were not committed.
 	Commit string `json:"commit,omitempty"`
+	// Result is set, and nothing else, for the rows of a view or a query. It says which.
+	Result string `json:"result,omitempty"`
 }
 
 // Input is a file's bytes, and what the user has said about them.

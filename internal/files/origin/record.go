@@ -44,6 +44,9 @@ type Record struct {
 	Committed bool       `json:"committed,omitempty"`
 	// Parts are set, in place of Table and Rows, for an export that drew on every table.
 	Parts []Part `json:"parts,omitempty"`
+	// Result names the view or the query whose rows the file has in place of a table's, and Headings are its columns.
+	Result   string   `json:"result,omitempty"`
+	Headings []string `json:"headings,omitempty"`
 	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
 	Imported  bool `json:"imported,omitempty"`
 	Overwrote bool `json:"overwrote,omitempty"`

@@ -1,6 +1,7 @@
 package respell
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -137,16 +138,52 @@ func hasDateOf(after, before moment) bool {
 // isSameYear reports whether two numbers are equal, or one year with its century and without.
 func isSameYear(a, b int) bool { return a == b || max(a, b) >= 1900 && max(a, b)%100 == min(a, b) }
 
-// isSameInstant reports whether a time with an offset has been put in UTC, as readr writes it.
+// instantLayouts are those of ISO 8601, with and without its separators.
+var instantLayouts = [...]string{
+	time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00",
+	"20060102T150405", "20060102T150405Z0700", "20060102T150405Z07", "20060102T1504", "20060102T1504Z0700",
+	"20060102T15:04:05", "20060102T15:04", "2006-01-02T150405", "2006-01-02T1504", "2006-01-02T15", "20060102T15",
+}
+
+func readInstant(text string) (time.Time, bool) {
+	text = strings.Replace(text, " ", "T", 1)
+	if at := strings.IndexByte(text, 'T'); at != len("20060102") && at != len(time.DateOnly) {
+		return time.Time{}, false
+	}
+	for _, layout := range instantLayouts {
+		if instant, err := time.Parse(layout, text); err == nil {
+			return instant, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// isSameInstant reports whether a time has been put in UTC and spelled in full, as readr writes it.
 func isSameInstant(was, is string) bool {
 	after, err := time.Parse(time.RFC3339, is)
 	if err != nil || !strings.HasSuffix(is, "Z") {
 		return false
 	}
-	for _, layout := range [...]string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04Z07:00"} {
-		if before, err := time.Parse(layout, strings.Replace(was, " ", "T", 1)); err == nil {
-			return after.Equal(before) || after.Equal(before.Truncate(time.Second))
-		}
+	before, ok := readInstant(was)
+	return ok && (after.Equal(before) || after.Equal(before.Truncate(time.Second)))
+}
+
+// blurMoment returns what a program keeps of a date or a time: two numbers of the date in either order, and the minute.
+// It may add a year, or shorten one.
+func blurMoment(text string) (form string, ok bool) {
+	if instant, isInstant := readInstant(text); isInstant {
+		text = instant.UTC().Format(time.DateTime)
 	}
-	return false
+	m, ok := readMoment(text)
+	if !ok {
+		return "", false
+	}
+	var first, second int
+	if date := m.date; len(date) > 0 {
+		if len(date) == 3 && date[0] > 31 {
+			date = date[1:]
+		}
+		first, second = date[0]%100, date[1]%100
+	}
+	return fmt.Sprint(min(first, second), max(first, second), m.clock[0], m.clock[1]), true
 }

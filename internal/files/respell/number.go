@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// keptDigits is how many digits a spreadsheet keeps, and exactLimit the least whole number that has more.
-	keptDigits = 15
+	// KeptDigits is how many digits a spreadsheet keeps, and exactLimit the least whole number that has more.
+	KeptDigits = 15
 	exactLimit = 1e15
 	// shownDigits is the fewest digits, or decimals, to which a spreadsheet shows an ordinary real.
 	shownDigits = 9
@@ -83,9 +83,7 @@ func (m Medium) isSameAmount(was, is string) bool {
 	case m == Delimited && !written().MatchString(is):
 		return false
 	case strings.Contains(is, "E"):
-		mantissa, _, _ := strings.Cut(is, "E")
-		digits := len(strings.Replace(strings.TrimPrefix(mantissa, "-"), ".", "", 1))
-		return rounded(before, 'e', digits-1) == after
+		return Rounded(before, ScientificDigits(is)) == after
 	case before != math.Trunc(before) || m == JSON && math.Abs(before) >= exactLimit:
 		return before == after || m.rounds(before, after)
 	case math.Abs(before) < exactLimit:
@@ -96,11 +94,25 @@ func (m Medium) isSameAmount(was, is string) bool {
 
 // isSameLongNumber takes another last digit for an edit, unless those are the digits that a program would write.
 func isSameLongNumber(was, is string, before, after float64) bool {
-	if strings.ContainsAny(is, ".e") || len(is) > keptDigits && strings.Trim(is[keptDigits+1:], "0") == "" {
+	if strings.ContainsAny(is, ".e") || len(is) > KeptDigits && strings.Trim(is[KeptDigits+1:], "0") == "" {
 		return after == before || isCut(before, after)
 	}
 	return is == strconv.FormatFloat(before, 'f', 0, 64) || is == strconv.FormatFloat(before, 'f', -1, 64) || is == strings.TrimLeft(was, "+0")
 }
+
+// ScientificDigits returns how many digits a number such as 1.23E+08 shows.
+func ScientificDigits(text string) (digits int) {
+	mantissa, _, _ := strings.Cut(text, "E")
+	for _, c := range mantissa {
+		if '0' <= c && c <= '9' {
+			digits++
+		}
+	}
+	return digits
+}
+
+// Rounded returns a number with only its first few digits.
+func Rounded(number float64, digits int) float64 { return rounded(number, 'e', digits-1) }
 
 func rounded(number float64, format byte, decimals int) float64 {
 	number, _ = strconv.ParseFloat(strconv.FormatFloat(number, format, decimals, 64), 64)
@@ -109,8 +121,8 @@ func rounded(number float64, format byte, decimals int) float64 {
 
 // isCut reports whether a long whole number has kept just its first 15 digits, rounded or not.
 func isCut(was, is float64) bool {
-	unit := math.Pow10(int(math.Log10(math.Abs(was))) + 1 - keptDigits)
-	return rounded(is, 'e', keptDigits-1) == is && math.Abs(was-is) < unit
+	unit := math.Pow10(int(math.Log10(math.Abs(was))) + 1 - KeptDigits)
+	return rounded(is, 'e', KeptDigits-1) == is && math.Abs(was-is) < unit
 }
 
 // lostDigits reports whether a whole number is another that has passed through floating point.
@@ -123,7 +135,7 @@ func lostDigits(was, is int64) bool {
 	if text == strconv.FormatFloat(before, 'f', 0, 64) || text == strconv.FormatFloat(before, 'f', -1, 64) {
 		return true
 	}
-	return strings.Trim(strings.TrimPrefix(text, "-")[min(keptDigits, len(text)-1):], "0") == "" && isCut(before, float64(is))
+	return strings.Trim(strings.TrimPrefix(text, "-")[min(KeptDigits, len(text)-1):], "0") == "" && isCut(before, float64(is))
 }
 
 // rounds reports whether a real is another without its last digits.
@@ -143,7 +155,7 @@ func (m Medium) rounds(was, is float64) bool {
 	if size < 1e-4 || size >= 1e11 {
 		least = scientificDigits
 	}
-	for digits := least; digits <= keptDigits; digits++ {
+	for digits := least; digits <= KeptDigits; digits++ {
 		if is == rounded(was, 'e', digits-1) || digits >= shownDigits && is != 0 && is == rounded(was, 'f', digits) {
 			return true
 		}

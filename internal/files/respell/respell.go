@@ -6,6 +6,7 @@
 package respell
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/csv"
 )
 
 // A Medium is what a value came back in. It decides how much can have been lost.
@@ -36,6 +38,11 @@ var missing = []string{"", NA, "N/A", "n/a", "#N/A", "#N/A N/A", "#NA", "<NA>", 
 
 func isMissing(v value.Value) bool {
 	return v.IsNull() || v.Class() == value.ClassText && slices.Contains(missing, strings.TrimSpace(string(v.Bytes())))
+}
+
+// IsWordForMissing reports whether a value is a word, such as None, that pandas or R reads as no value.
+func IsWordForMissing(v value.Value) bool {
+	return isMissing(v) && len(bytes.TrimSpace(v.Bytes())) > 0
 }
 
 func isInfinity(v value.Value) bool {
@@ -72,7 +79,18 @@ func (m Medium) isAlike(was, is value.Value, kind value.Kind, retyped bool) bool
 	}
 	before := string(was.AppendText(nil))
 	after := string(is.AppendText(nil))
-	return isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) || retyped && m.retypes(before, after)
+	if isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) {
+		return true
+	}
+	return retyped && (m.retypes(before, after) || isFailedFormula(before, after))
+}
+
+// formulaErrors are what a spreadsheet saves for a formula that has no result.
+var formulaErrors = []string{"#NAME?", "#VALUE!", "#REF!", "#DIV/0!", "#NUM!", "#NULL!"}
+
+// isFailedFormula reports whether a spreadsheet has taken a text such as +ve for a formula, and saved its error.
+func isFailedFormula(was, is string) bool {
+	return strings.IndexAny(was, "=+-@") == 0 && (slices.Contains(formulaErrors, is) || strings.HasPrefix(is, "Err:5"))
 }
 
 // areOtherWords is the quick way out for texts that start with different letters.
@@ -113,10 +131,10 @@ func isRespaced(was, is string) bool {
 	return false
 }
 
-// isGuarded reports whether a text has kept the apostrophe that a CSV export put before it, as it does when that file
-// is saved in another format.
+// isGuarded reports whether a text has kept the apostrophes that a CSV export put before its formulas, as it does when
+// that file is saved in another format.
 func isGuarded(was, is string) bool {
-	return is == "'"+was && strings.IndexAny(strings.TrimLeft(was, "' \t\r\n"), "=+-@") == 0
+	return len(is) > len(was) && is == string(csv.Guard([]byte(was)))
 }
 
 // isMisdecoded reports whether a text is another whose UTF-8 was read as one of the encodings that spreadsheets assume.
@@ -178,4 +196,20 @@ func Blur(dst []byte, v value.Value) []byte {
 		}
 	}
 	return append(strconv.AppendFloat(dst, number+0, 'e', 11, 64), 0) // adding zero turns -0 into 0
+}
+
+// BlurAs is Blur for a value of a known kind. It also leaves out what a spreadsheet changes in a date or a time.
+func BlurAs(dst []byte, v value.Value, kind value.Kind) []byte {
+	const century, toMinutes = len("20"), len("2026-01-31 10:00")
+	text := v.Bytes()
+	switch {
+	case v.Class() != value.ClassText:
+	case kind == value.KindDate, kind == value.KindTimestamp:
+		return value.AppendCell(dst, value.TextBytes(text[min(century, len(text)):min(toMinutes, len(text))]))
+	case kind == value.KindText && bytes.ContainsAny(text, "0123456789"):
+		if form, ok := blurMoment(strings.TrimSpace(string(text))); ok {
+			return value.AppendCell(dst, value.Text(form))
+		}
+	}
+	return Blur(dst, v)
 }

@@ -102,13 +102,18 @@ func storable(number []byte) (ok, whole, long bool) {
 }
 
 // Rounded reports whether text is a long whole number as a spreadsheet abbreviates it, such as 1.23457E+14.
-func Rounded(text []byte) bool {
-	at := bytes.Index(text, []byte("E+"))
-	if at < 0 {
+func Rounded(text []byte) bool { return hidesDigits(text, 11) }
+
+// HidesDigits is Rounded for a number of any length, such as 1.23E+08.
+func HidesDigits(text []byte) bool { return hidesDigits(text, 1) }
+
+func hidesDigits(text []byte, leastExponent int) bool {
+	mantissa, rest, found := bytes.Cut(text, []byte("E+"))
+	if !found {
 		return false
 	}
-	exponent, err := strconv.Atoi(string(bytes.TrimSpace(text[at+2:])))
-	return err == nil && exponent >= 11 && at-2 < exponent
+	exponent, err := strconv.Atoi(string(bytes.TrimSpace(rest)))
+	return err == nil && exponent >= leastExponent && len(bytes.TrimLeft(mantissa, " -"))-2 < exponent
 }
 
 // appendSign appends the sign that text starts with, if any, and returns the rest of the text.

@@ -1,0 +1,81 @@
+package csv
+
+import (
+	"bytes"
+	"iter"
+)
+
+// A spreadsheet may divide a line at another separator than the file's, and then heeds no quotes. So a formula can
+// start after any separator or line end in a text, and each gets an apostrophe before it.
+
+// calls are the signs by which a formula can call something.
+const calls = "(|!"
+
+// isFormula reports whether a spreadsheet would run text, once any apostrophes before it are gone. Text such as
+// "-5 to 10" or "@home" can call nothing, and is left alone.
+func isFormula(text []byte) bool {
+	if len(text) < 2 || text[0] > '@' || text[0]-'0' <= 9 {
+		return false
+	}
+	start := trimGuards(text)
+	isSignedWord := len(start) > 1 && (start[0] == '+' || start[0] == '-') && start[1]|0x20-'a' < 26
+	return isSignedWord || startsFormula(start, bytes.ContainsAny(text, calls))
+}
+
+func trimGuards(text []byte) []byte { return bytes.TrimLeft(text, "'\" \t\r\n") }
+
+func startsFormula(start []byte, mayCall bool) bool {
+	return len(start) > 1 && (start[0] == '=' || mayCall && bytes.ContainsAny(start[:1], "+-@"))
+}
+
+// parts yields a text in pieces that end with a separator or a line end, and whether a formula starts with each.
+func parts(text []byte) iter.Seq2[[]byte, bool] {
+	return func(yield func([]byte, bool) bool) {
+		lastCall := bytes.LastIndexAny(text, calls)
+		for start := 0; start < len(text); {
+			part := text[start:]
+			if end := bytes.IndexAny(part, ",;\t\r\n"); end >= 0 {
+				part = part[:end+1]
+			}
+			if !yield(part, start == 0 && isFormula(text) || startsFormula(trimGuards(part), start < lastCall)) {
+				return
+			}
+			start += len(part)
+		}
+	}
+}
+
+func hasFormula(text []byte) bool {
+	if !bytes.ContainsAny(text, "=+-@") {
+		return false
+	}
+	for _, runs := range parts(text) {
+		if runs {
+			return true
+		}
+	}
+	return false
+}
+
+// Guard returns a text with an apostrophe before each formula, which Open takes off again.
+func Guard(text []byte) (guarded []byte) {
+	for part, runs := range parts(text) {
+		if runs {
+			guarded = append(guarded, '\'')
+		}
+		guarded = append(guarded, part...)
+	}
+	return guarded
+}
+
+// withoutGuards undoes Guard.
+func withoutGuards(text []byte) []byte {
+	plain := make([]byte, 0, len(text))
+	for part, runs := range parts(text) {
+		if runs && part[0] == '\'' {
+			part = part[1:]
+		}
+		plain = append(plain, part...)
+	}
+	return plain
+}

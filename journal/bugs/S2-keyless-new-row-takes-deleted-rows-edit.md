@@ -1,0 +1,12 @@
+# S2: without a key, a deleted row and a new one became one row
+
+**Found by** the first pass of testing, a model. A correction to a colony of 1977 landed on one of 2026.
+
+**Cause.** Two rows with equal texts and mostly equal cells were paired for certain, wherever they stood.
+
+**Fix.** `internal/files/order.go` lines the file up with its base. The less a row's place says, the more of its cells must agree. Any other pair is recorded as a move, so that it clashes with others' edits.
+A row that is replaced in its very place by one with the same texts is still taken for an edit. Nothing tells the two apart, and that edit is the commonest of all.
+
+**Test.** `sheets/keyless-new-row-takes-deleted-rows-edit` and `TestAColleaguesEditClashesWithARowThatWasPairedByGuess`.
+
+**Cost.** A number that is edited in a sorted sheet now clashes with a colleague's edit to another cell of that row. Lining up takes about 24 bytes a row. The time was not measured.
