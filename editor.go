@@ -23,8 +23,19 @@ type Editor struct {
 
 // Edit waits for any other writer, and calls change. What that did is saved in one durable step, unless it returns an
 // error. Nobody else can write meanwhile, so change may first check that the database is as its caller saw it.
+// It is a transaction to the program's other writers, which fail with ErrBusy while it does nothing.
 func (db *DB) Edit(ctx context.Context, change func(*Editor) error) error {
-	return db.repo.Edit(ctx, func(w *repo.Work) error { return change(&Editor{db: db, work: w}) })
+	return db.repo.Edit(ctx, func(w *repo.Work) error {
+		db.repo.PauseWriter()
+		defer db.repo.ResumeWriter()
+		return change(&Editor{db: db, work: w})
+	})
+}
+
+// begin tells the program's other writers that the editor is at work, until done is called.
+func (e *Editor) begin() (done func()) {
+	e.db.repo.ResumeWriter()
+	return e.db.repo.PauseWriter
 }
 
 // State returns the database with the changes so far. It must not be used after Edit returns.
@@ -106,6 +117,7 @@ func (e *Editor) Delete(ctx context.Context, table string, id RowID) error {
 
 // Restore is [DB.Restore].
 func (e *Editor) Restore(ctx context.Context, revision string, tables ...string) error {
+	defer e.begin()()
 	c, err := e.work.Resolve(revision)
 	if err != nil {
 		return err
@@ -147,6 +159,7 @@ func (e *Editor) stored(table string, id RowID) (write.Row, error) {
 
 // write runs one change to a table as a statement of its own, and returns the ID of the row that it leaves.
 func (e *Editor) write(ctx context.Context, table string, cells map[int]Value, change func(*write.Table) (write.Row, error)) (RowID, error) {
+	defer e.begin()()
 	editor := e.work.Data.Edit()
 	writer := write.New(ctx, editor, write.Rules{Merging: !e.work.Merge.IsZero()})
 	t, err := writer.Table(table)

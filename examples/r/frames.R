@@ -27,14 +27,33 @@ trail_read <- function(db, sql, at) {
   data.frame(sapply(names(rows[[1]]), column, simplify = FALSE), check.names = FALSE)
 }
 
+# Writes reals with 15 digits where those are exact, and otherwise 17. jsonlite reads them back, since as.numeric may be a bit off.
+all_digits <- function(x) {
+  text <- ifelse(is.na(x), NA, sprintf("%.17g", x))
+  finite <- which(is.finite(x))
+  short <- sprintf("%.15g", x[finite])
+  is_exact <- unlist(jsonlite::parse_json(paste0("[", paste(short, collapse = ","), "]"))) == x[finite]
+  replace(text, finite[is_exact], short[is_exact])
+}
+
+# Writes times in UTC, to the microsecond.
+in_utc <- function(x) {
+  micros <- round(as.numeric(as.POSIXct(x)) * 1e6)
+  seconds <- format(as.POSIXct(micros %/% 1e6, origin = "1970-01-01", tz = "UTC"), "%Y-%m-%dT%H:%M:%S")
+  ifelse(is.na(micros), NA, sprintf("%s.%06.0fZ", seconds, micros %% 1e6))
+}
+
 # Applies the cells in which a frame differs from the commit base, and adds its new rows. It needs the key's columns.
 trail_write <- function(db, table, frame, base) {
   lines <- rawConnection(raw(), "wb")
   on.exit(close(lines))
   rownames(frame) <- NULL
-  # jsonlite keeps 15 digits, which would pass for an edit of every real that has more.
-  exact <- function(x) ifelse(as.numeric(sprintf("%.15g", x)) == x, sprintf("%.15g", x), sprintf("%.17g", x))
-  frame[] <- lapply(frame, function(x) if (is.numeric(x) && is.double(x)) replace(rep(NA, length(x)), !is.na(x), exact(x[!is.na(x)])) else x)
+  # jsonlite keeps 15 digits of a real, and writes a time as the local clock shows it.
+  exact <- function(x) {
+    if (inherits(x, "POSIXt")) return(in_utc(x))
+    if (is.numeric(x) && is.double(x)) all_digits(x) else x
+  }
+  frame[] <- lapply(frame, exact)
   jsonlite::stream_out(frame, lines, na = "null", verbose = FALSE)
   text <- rawToChar(rawConnectionValue(lines))
   Encoding(text) <- "UTF-8"

@@ -155,6 +155,8 @@ func (d *draft) addViolations(found violations) {
 			err = fmt.Errorf("%ss %d and %d: %w", d.Unit, min(line, other), max(line, other), v)
 		case line+other > 0:
 			err = fmt.Errorf("%s %d: %w", d.Unit, line+other, v)
+		case v.Link != nil && v.Link.OnUpdate != "" && v.Table.ID != d.layout.ID && len(d.moves) > 0:
+			err = fmt.Errorf("%w; a file can't take rows along to a corrected key, so change that key with SQL, and export again", v)
 		case lacksRows: // it may only miss a row that could not be read
 			continue
 		}

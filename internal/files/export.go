@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -221,13 +220,7 @@ func (e *exporter) write(ctx context.Context, write func(*exporter) error) error
 	}
 	if e.All {
 		e.whole.Views = e.data.Catalog.Views
-		e.whole.RowsOf = func(view string, store func(grid.Table) error) error {
-			e.note("the view %s needs what only this database has, so the file has its rows as they are now", view)
-			if err := e.withView(ctx, view, store); err != nil {
-				return fmt.Errorf("view %s: %w", view, err)
-			}
-			return nil
-		}
+		e.whole.RowsOf = func(view string, use func(grid.Table) error) error { return e.withView(ctx, view, use) }
 	}
 	if e.format == GeoPackage {
 		if err := e.placePoints(); err != nil {

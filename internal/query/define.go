@@ -84,7 +84,7 @@ func (e *engine) Declare(conn *sqlite3.Conn, sql string) error {
 }
 
 // Describe implements ddl.Engine. A column keeps the type of the one that it shows if its values fit that, and
-// otherwise gets the plainest type that holds them.
+// otherwise gets the plainest type that holds them. One without values goes by its expression.
 func (e *engine) Describe(query string) ([]table.Column, error) {
 	stmt, err := e.prepare(query, nil)
 	if err != nil {
@@ -108,9 +108,20 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 			}
 		}
 	}
-	var columns []table.Column
+	if err := rows.Err(); err != nil {
+		return nil, err
+	}
+	return designColumns(query, shown, classes)
+}
+
+// designColumns names and types the columns of a query, given the widest class of each one's values.
+func designColumns(query string, shown []Column, classes []value.Class) (columns []table.Column, err error) {
 	for i, c := range shown {
-		if c.Type.Kind == 0 {
+		if c.Type.Kind == 0 && classes[i] == value.ClassNull {
+			if c.Type, err = evidentType(query, i, len(shown)); err != nil {
+				return nil, fmt.Errorf("the column %s %w", c.Name, err)
+			}
+		} else if c.Type.Kind == 0 {
 			c.Type.Kind = [...]value.Kind{value.KindText, value.KindInteger, value.KindReal, value.KindText, value.KindBlob}[classes[i]]
 		}
 		name := c.Name
@@ -119,7 +130,7 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 		}
 		columns = append(columns, table.Column{Name: name, Type: c.Type})
 	}
-	return columns, rows.Err()
+	return columns, nil
 }
 
 // explained returns a query as it is, but for EXPLAIN of a statement that writes, EXPLAIN of the query behind that.

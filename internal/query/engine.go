@@ -34,7 +34,7 @@ type engine struct {
 	looked   map[string]*Virtual
 	views    map[string]string // the statement that SQLite has for each view that has been declared
 	prepared map[string]*sqlite3.Stmt
-	broken   bool // it ran out of memory
+	broken   bool // it ran out of memory or of stack
 
 	// For the statement that is running:
 	ctx       context.Context
@@ -100,7 +100,7 @@ func (e *engine) addFunctions() (err error) {
 		add(name, 0, func([]sqlite3.Value) value.Value { return value.Int(*n) })
 	}
 	for name, row := range map[string]*[]value.Value{dml.OldFunction: &e.old, dml.NewFunction: &e.new} {
-		add(name, 1, func(args []sqlite3.Value) (v value.Value) {
+		add(name, 4, func(args []sqlite3.Value) (v value.Value) {
 			if i := args[0].Int64(); 0 <= i && i < int64(len(*row)) {
 				v = (*row)[i]
 			}
@@ -152,9 +152,12 @@ func (e *engine) close() {
 	}
 }
 
-// translateError, deferred, turns SQLite's errors into ours. SQLite panics when it runs out of memory.
+// translateError, deferred, turns SQLite's errors into ours. SQLite panics when it runs out of memory or of stack.
 func (e *engine) translateError(err *error) {
-	if cause := recover(); cause != nil {
+	if cause := recover(); lite.IsOutOfStack(cause) {
+		e.broken = true
+		*err = lite.ErrTooDeep
+	} else if cause != nil {
 		if _, bug := cause.(runtime.Error); bug || !strings.Contains(fmt.Sprint(cause), "out of memory") {
 			panic(cause)
 		}

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -271,6 +272,7 @@ func (m *modification) change() error {
 	if m.evaluatesEachRow() {
 		each = m.eachTarget
 	}
+	taken := map[string]bool{} // the keys to which OR REPLACE has moved rows
 	return each(set, func(row write.Row, values []value.Value) (err error) {
 		if !isolated {
 			if row.Cells, err = m.table.Get(row.Key); row.Cells == nil {
@@ -280,8 +282,37 @@ func (m *modification) change() error {
 		if m.Verb == syntax.Delete {
 			return m.wrote(row, m.table.Delete(row))
 		}
-		return m.wrote(m.update(row, set, values, m.Mode))
+		return m.wrote(m.updateOnce(row, set, values, taken))
 	})
+}
+
+// updateOnce is update for a row of an UPDATE. It keeps up the keys that are taken.
+func (m *modification) updateOnce(row write.Row, set *setter, values []value.Value, taken map[string]bool) (write.Row, error) {
+	if taken[string(row.Key)] {
+		if err := m.refuseSecondUpdate(row, set, values); err != nil {
+			return write.Row{}, err
+		}
+	}
+	written, err := m.update(row, set, values, m.Mode)
+	if m.Mode == write.Replace && !bytes.Equal(written.Key, row.Key) {
+		taken[string(written.Key)] = true
+	}
+	return written, err
+}
+
+// refuseSecondUpdate is for a row that has replaced one which was still to be updated. The values were worked out for
+// that one, so they must change nothing.
+func (m *modification) refuseSecondUpdate(row write.Row, set *setter, values []value.Value) error {
+	if err := m.oldRow.Reset(row.Key, row.Cells); err != nil {
+		return err
+	}
+	for n, i := range set.columns {
+		if v, err := m.table.Columns[i].Type.Coerce(values[n]); err != nil || !v.Equal(m.oldRow.Column(i)) {
+			return fmt.Errorf("UPDATE OR REPLACE moves a row of %s to %s, and the row there has yet to be updated itself: "+
+				"move the rows to free keys first, or delete those that are in the way", m.table.Name, m.table.DescribeKey(row.Key))
+		}
+	}
+	return nil
 }
 
 func (m *modification) updateVirtual(v *Virtual, next *State) error {

@@ -141,3 +141,18 @@ func (r *Rows) drain() error {
 	}
 	return r.err
 }
+
+// readAhead works out all of a query's rows, which can then be read as before.
+func (r *Rows) readAhead() error {
+	if r.engine == nil {
+		return nil
+	}
+	var cells []byte
+	for r.Next() {
+		for _, v := range r.values {
+			cells = value.AppendCell(cells, v)
+		}
+	}
+	r.cells = cells
+	return r.err
+}

@@ -97,12 +97,17 @@ func (s *Session) Run(ctx context.Context, sql string, read func(*Rows) error, a
 
 // Query is Exec, but returns the rows of the last statement. Those of a query are worked out as they are read,
 // under ctx, from the database as it was at the call. The session may be used meanwhile. The caller closes them.
+// After a statement that changes anything they are worked out at once, so that an error in them undoes it.
 func (s *Session) Query(ctx context.Context, sql string, args ...any) (*Rows, error) {
-	rows, err := s.run(ctx, parseScript(sql), args, func(rows *Rows, last bool) (*Rows, error) {
-		if last {
-			return rows, nil
+	sc := parseScript(sql)
+	rows, err := s.run(ctx, sc, args, func(rows *Rows, last bool) (*Rows, error) {
+		switch {
+		case !last:
+			return nil, rows.drain()
+		case sc.changes:
+			return rows, rows.readAhead()
 		}
-		return nil, rows.drain()
+		return rows, nil
 	})
 	if rows == nil && err == nil {
 		rows = &Rows{}
@@ -127,9 +132,13 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 	} else if s.txn, err = s.start(ctx, sc.locks); err != nil {
 		return nil, err
 	}
+	foreignKeysOff := s.foreignKeysOff
 	kept, err = s.runStatements(ctx, sc, newArguments(args), use)
 	if err == nil && len(s.txn.savepoints) == 0 {
 		err = s.txn.save(ctx, s.options.Approve)
+	}
+	if err != nil {
+		s.foreignKeysOff = foreignKeysOff
 	}
 	if err != nil && outer != nil {
 		s.txn = outer
@@ -137,7 +146,8 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 		s.Rollback()
 	}
 	if err != nil && kept != nil {
-		return nil, errors.Join(err, kept.Close())
+		kept.end()
+		return nil, err
 	}
 	return kept, err
 }

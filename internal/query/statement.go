@@ -61,6 +61,7 @@ type script struct {
 	tooLong int
 	open    bool // it leaves a transaction open
 	locks   bool // it does that, or writes
+	changes bool // it has a statement that is no query
 }
 
 func parseScript(sql string) (s script) {
@@ -71,7 +72,9 @@ func parseScript(sql string) (s script) {
 		if statement.Tokens > mostTokens() {
 			return script{statements: 1, tooLong: statement.Line}
 		}
-		switch classify(statement.Text) {
+		k := classify(statement.Text)
+		s.changes = s.changes || k != reads
+		switch k {
 		case writes, defines:
 			s.locks = true
 		case opens, closes:

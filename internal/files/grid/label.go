@@ -3,6 +3,7 @@ package grid
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 
 	"tabletrail/internal/data/value"
@@ -57,6 +58,8 @@ var ErrTooLong = errors.New("one value or row is larger than 100 MB")
 // A Leash is a reader for a decoder that buffers whole values. It fails once one has taken too much.
 type Leash struct {
 	io.Reader
+	// Most is how many bytes a value may take. If it is zero, that is 100 MB.
+	Most  int
 	taken int
 }
 
@@ -64,6 +67,9 @@ type Leash struct {
 func (l *Leash) Slacken() { l.taken = 0 }
 
 func (l *Leash) Read(p []byte) (int, error) {
+	if l.Most > 0 && l.taken > l.Most {
+		return 0, fmt.Errorf("one tag or text is larger than the limit of %d MB", l.Most>>20)
+	}
 	if l.taken > 100<<20 {
 		return 0, ErrTooLong
 	}

@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/query/lite"
 )
 
@@ -32,10 +33,8 @@ func (w *writer) createViews() error {
 		_ = run(w.conn, w.definition(v)) // a failure shows below
 	}
 	for _, v := range w.Views {
-		if lite.Try(w.conn, "SELECT * FROM "+w.plainName(v.Name)) != nil {
-			if err := w.RowsOf(v.Name, func(t grid.Table) error { return w.storeView(v.Name, t) }); err != nil {
-				return err
-			}
+		if err := w.keepMeaning(v); err != nil {
+			return fmt.Errorf("view %s: %w", v.Name, plain(err))
 		}
 	}
 	for i := 0; i < len(w.Views) && w.IsGeo; i++ {
@@ -111,6 +110,7 @@ func (w *writer) names() (names []string) {
 
 // storeView makes a plain view of rows that have been worked out here.
 func (w *writer) storeView(name string, t grid.Table) error {
+	w.Note(setting.Messagef("the view %s needs what only this database has, so the file has its rows as they are now", name))
 	t.Name = storedPrefix + name
 	l := newLayer(t, w.IsGeo)
 	for _, sql := range []string{
@@ -129,7 +129,8 @@ func (w *writer) storeView(name string, t grid.Table) error {
 }
 
 // numberView makes the view that a GIS sees.
-func (w *writer) numberView(name string) error {
+func (w *writer) numberView(name string) (err error) {
+	defer lite.CatchDepth(&err)
 	names, types, err := columnsOf(w.conn, w.plainName(name))
 	if err != nil {
 		return err

@@ -24,8 +24,8 @@ type Whole struct {
 	IsGeo  bool
 	Tables []grid.Table
 	Views  []table.View
-	// RowsOf passes to write the rows of a view that no plain SQLite can run.
-	RowsOf func(view string, write func(grid.Table) error) error
+	// RowsOf passes to use the rows that a view has in the database.
+	RowsOf func(view string, use func(grid.Table) error) error
 	// Note is told of what the file can't hold as it is.
 	Note func(setting.Message)
 }

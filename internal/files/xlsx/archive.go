@@ -24,6 +24,9 @@ const (
 	maxAttributes = 3_000_000
 )
 
+// maxToken bounds one tag or text of a part that is streamed. Its attributes take some 30 times their size in memory.
+const maxToken = 4 << 20
+
 // A workbook may unpack to maxUnpacked, or to maxRatio times its size if that is more. Real ones come to 10 or 30 times.
 const (
 	maxUnpacked = 256 << 20
@@ -128,7 +131,7 @@ func (a archive) stream(part string, visit func(xml.Token) error) error {
 		return err
 	}
 	defer r.Close()
-	leash := &grid.Leash{Reader: r}
+	leash := &grid.Leash{Reader: r, Most: maxToken}
 	decoder := xml.NewDecoder(bufio.NewReaderSize(leash, 64<<10))
 	for depth := 0; ; leash.Slacken() {
 		token, err := decoder.RawToken()

@@ -28,8 +28,13 @@ func checkFingerprint(l *table.Layout, c *table.Check) string {
 	})
 }
 
+// linkFingerprint has the tables too, since a copy's columns have the identities of its source's.
 func linkFingerprint(link *table.Link) string {
-	return columnsFingerprint(link.Child, link.ChildColumns) + " -> " + columnsFingerprint(link.Target, link.TargetColumns)
+	fingerprint := fmt.Sprint(link.Child.ID, " ", columnsFingerprint(link.Child, link.ChildColumns), " -> ")
+	if link.Target == nil {
+		return fingerprint
+	}
+	return fmt.Sprint(fingerprint, link.Target.ID, " ", columnsFingerprint(link.Target, link.TargetColumns))
 }
 
 func violationFingerprint(v *table.Violation) string {

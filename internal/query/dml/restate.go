@@ -85,7 +85,7 @@ func (s *Statement) AggregateProbe() string {
 func oneRow(columns []table.Column, alias string) string {
 	typed := make([]string, len(columns))
 	for i, c := range columns {
-		typed[i] = lite.Typed(fmt.Sprintf("%s(%d)", OldFunction, i), c)
+		typed[i] = lite.Typed(lite.ColumnCall(OldFunction, i, c), c)
 	}
 	return " FROM (SELECT " + strings.Join(typed, ", ") + ") AS " + sqltext.Quote(alias)
 }
@@ -115,7 +115,7 @@ func (s *Statement) readExcluded(expr *syntax.Expr, l *table.Layout) string {
 		if i < 0 {
 			return
 		}
-		call := fmt.Sprintf("%s(%d)", NewFunction, i)
+		call := lite.ColumnCall(NewFunction, i, l.Columns[i])
 		if collation := lite.CollationOf(l.Columns[i]); collation.OfType() {
 			call += " COLLATE " + string(collation)
 		}

@@ -65,7 +65,7 @@ func isPlainValues(sql string) bool {
 func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.queries)
 	p := &guarding{resolver: &g.resolver}
-	syntax.Visitor{Expr: p.expr}.WalkQuery(q, nil)
+	syntax.Visitor{Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
 	p.rewrite.KeepNames(q)
 	return p.rewrite.Apply(sql), p.err
 }

@@ -37,6 +37,9 @@ type resolver struct {
 }
 
 func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
+	if c, ok := lite.CalledColumn(e); ok {
+		return origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c)}
+	}
 	switch e.Kind {
 	case syntax.Column:
 		return r.column(e, scope)
@@ -214,10 +217,50 @@ func (r *resolver) coreResults(c *syntax.Core, scope *syntax.Scope) (columns []o
 			columns = append(columns, o)
 			continue
 		}
-		complete := r.visible(c.Sources, result.Table, scope, func(o origin) { columns = append(columns, o) })
-		if !complete || len(columns) > mostColumns || slices.ContainsFunc(c.Sources, sharesColumns) {
+		starred, complete := r.starred(c.Sources, result.Table, scope)
+		if columns = append(columns, starred...); !complete || len(columns) > mostColumns {
 			return nil
 		}
 	}
 	return columns
+}
+
+// starred returns the columns that a star gives, and reports whether all are known. Without a qualifier, a column that
+// a join shares by USING or NATURAL comes once.
+func (r *resolver) starred(sources []*syntax.Source, qualifier string, scope *syntax.Scope) (columns []origin, complete bool) {
+	if qualifier != "" {
+		complete = r.visible(sources, qualifier, scope, func(o origin) { columns = append(columns, o) })
+		return columns, complete && columns != nil
+	}
+	for _, s := range sources {
+		var own []origin
+		isReordered := (s != sources[0] || s.Aliased) && slices.ContainsFunc(s.Nested, sharesColumns) // SQLite puts the shared columns first
+		if s.Nested == nil {
+			own = r.source(s, scope)
+		} else if !isReordered {
+			own, _ = r.starred(s.Nested, "", scope)
+		}
+		if own == nil {
+			return nil, false
+		}
+		columns = joinColumns(columns, own, s)
+	}
+	return columns, true
+}
+
+// joinColumns returns the columns of a join, given those before a source and its own.
+func joinColumns(left, own []origin, s *syntax.Source) []origin {
+	before := len(left)
+	for _, o := range own {
+		isNamed := func(name string) bool { return syntax.SameName(name, o.name) }
+		at := slices.IndexFunc(left[:before], func(other origin) bool { return isNamed(other.name) })
+		switch {
+		case at < 0 || !s.Join.Natural && !slices.ContainsFunc(s.Using, isNamed):
+			left = append(left, o)
+		case s.Join.Right: // it has the values of either
+			left[at] = common([]origin{left[at], o})
+			left[at].direct = false
+		}
+	}
+	return left
 }

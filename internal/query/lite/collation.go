@@ -2,10 +2,13 @@ package lite
 
 import (
 	"bytes"
+	"fmt"
+	"strconv"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/query/syntax"
 )
 
 // A Collation is the name, in upper case, of a way to compare texts. Each has a normal form for any text, and
@@ -53,6 +56,27 @@ func Typed(expr string, c table.Column) string {
 		expr = "CAST(" + expr + " AS " + Affinity(c.Type) + ") COLLATE " + string(CollationOf(c))
 	}
 	return expr + " AS " + sqltext.Quote(c.Name)
+}
+
+// columnMark is the second argument of a ColumnCall.
+const columnMark = "'trail_column'"
+
+// ColumnCall returns a call of a function that gives a row's value in column i. Its other arguments are only there for
+// CalledColumn.
+func ColumnCall(function string, i int, c table.Column) string {
+	return fmt.Sprintf("%s(%d, %s, %d, %s)", function, i, columnMark, c.Type.Kind, value.Text(c.Name))
+}
+
+// CalledColumn returns the name and the kind of the column that a ColumnCall reads, even from within Typed.
+func CalledColumn(e *syntax.Expr) (c table.Column, ok bool) {
+	if e = e.Uncollated(); e.Kind == syntax.Cast {
+		e = e.Args[0]
+	}
+	if e.Kind != syntax.Function || len(e.Args) != 4 || e.Args[1].Token.Text != columnMark {
+		return c, false
+	}
+	kind, err := strconv.ParseUint(e.Args[2].Token.Text, 10, 8)
+	return table.Column{Name: string(literal(e.Args[3])), Type: value.Type{Kind: value.Kind(kind)}}, err == nil
 }
 
 // OfType reports whether c belongs to a type, whose columns hold only texts in normal form.

@@ -33,8 +33,13 @@ func Borrow() (*Evaluator, error) {
 	return e, nil
 }
 
-// Return gives the evaluator back.
-func (e *Evaluator) Return() { evaluators.Put(e) }
+// Return gives the evaluator back. If it is deferred, it drops one that a panic has spoiled.
+func (e *Evaluator) Return() {
+	if cause := recover(); cause != nil {
+		panic(cause)
+	}
+	evaluators.Put(e)
+}
 
 // Prepared returns a statement that the evaluator keeps. The caller resets it after use.
 func (e *Evaluator) Prepared(sql string) (stmt *sqlite3.Stmt, err error) {

@@ -111,6 +111,9 @@ func Read(v sqlite3.Value) value.Value {
 
 // Close closes a connection along with its statements. A database in memory has nothing to lose by it.
 func Close(conn *sqlite3.Conn) {
+	if conn.Close() == nil { // it has none, or has been left by a panic and can run nothing more
+		return
+	}
 	for _, stmt := range slices.Collect(conn.Stmts()) {
 		_ = stmt.Close() // it repeats the error of the statement's last run
 	}

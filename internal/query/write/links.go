@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,22 +40,32 @@ func (t *Table) follow(old, row Row, before []byte, columns []int) error {
 
 // cascade acts on the rows that lost their parent when old became row, which has no Key if it was deleted.
 func (t *Table) cascade(old, row Row) error {
-	t.broken = nil
-	if err := t.checker.ForeignKeys(t.writer.ctx, tree.Change{Key: old.Key, Old: old.Cells}, t.collect); err != nil {
-		return err
-	}
 	w := t.writer
 	w.depth++
 	if w.depth > maxDepth {
 		return fmt.Errorf("a change to %s cascades through more than %d levels", t.Name, maxDepth)
 	}
 	defer func() { w.depth-- }()
+	for {
+		missed, err := t.actOnOrphans(old, row)
+		if err = cmp.Or(err, w.ctx.Err()); err != nil || !missed {
+			return err
+		}
+	}
+}
+
+// actOnOrphans is one round of cascade. It reports whether it missed a row, which an earlier action may have given another key.
+func (t *Table) actOnOrphans(old, row Row) (missed bool, err error) {
+	w := t.writer
+	t.broken = nil
+	if err := t.checker.ForeignKeys(w.ctx, tree.Change{Key: old.Key, Old: old.Cells}, t.collect); err != nil {
+		return false, err
+	}
 	for _, orphan := range t.broken {
 		action := orphan.Link.OnUpdate
 		if row.Key == nil {
 			action = orphan.Link.OnDelete
 		}
-		var err error
 		switch {
 		case action == "" || w.rules.NoActions || action == "RESTRICT" && w.rules.Deferring:
 			err = w.noteOrphan(orphan)
@@ -63,12 +74,17 @@ func (t *Table) cascade(old, row Row) error {
 		default:
 			err = t.act(action, orphan, row)
 		}
-		if err != nil {
-			return err
+		if errors.Is(err, errGone) {
+			missed = true
+		} else if err != nil {
+			return false, err
 		}
 	}
-	return w.ctx.Err()
+	return missed, nil
 }
+
+// errGone says that a child is no longer under the key where it was found.
+var errGone = errors.New("the row has gone")
 
 // act carries out CASCADE, SET NULL or SET DEFAULT on a child whose parent has become row.
 func (t *Table) act(action string, orphan *table.Violation, row Row) error {
@@ -79,7 +95,7 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 	}
 	cells, err := child.Get(orphan.Key)
 	if cells == nil {
-		return err
+		return cmp.Or(err, errGone)
 	}
 	values := make([]value.Value, len(link.ChildColumns))
 	switch {
