@@ -41,9 +41,8 @@ func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, er
 		push := client.Push
 		if isTag {
 			push = client.PushTag
-		} else if w.Metadata.Remotes[result.Remote].Role != repo.Carrier {
-			client.Admit = func(shared *history.Commit) error { return requireUnheld(ctx, w, result.Branch, shared, tip) }
 		}
+		client.Admit = db.admit
 		result.Commit = tip.Hash.String()
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
 			result.FilesSent, err = pushFiles(ctx, client, tip.Hash)
@@ -74,6 +73,7 @@ func tipOf(w *repo.Work, name string) (tip *history.Commit, isTag bool, err erro
 // DeleteRemoteBranch deletes a branch from a host, where its commits stay readable. It reports whether the branch was there.
 func (db *DB) DeleteRemoteBranch(ctx context.Context, remoteName, branch string) (deleted bool, err error) {
 	err = db.onRemote(ctx, remoteName, func(client *remote.Client) (err error) {
+		client.Admit = db.admit
 		deleted, err = client.Delete(ctx, branch)
 		return err
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -160,21 +159,4 @@ func wouldBeHeld(ctx context.Context, w *repo.Work) ([]string, error) {
 	}
 	breaches, err := w.Breaches(ctx, shared, w.Head)
 	return reasonsOf(breaches), err
-}
-
-// requireUnheld refuses to move a branch from a shared head to tip if a rule would hold any of that, since a push can't wait.
-func requireUnheld(ctx context.Context, w *repo.Work, branch string, shared, tip *history.Commit) error {
-	if branch == repo.MainBranch {
-		if takesBack, err := w.Repo.TakesBack(ctx, shared, tip); takesBack || err != nil {
-			return cmp.Or(err, errors.New("this would take back work that main has, which was held or turned down elsewhere. A sync saves it for review"))
-		}
-	}
-	breaches, err := w.Breaches(ctx, shared, tip)
-	if len(breaches) == 0 {
-		return err
-	}
-	if breaches[0].Rule == rules.Names {
-		return fmt.Errorf("%w take in work that %s, and only by a review. A sync saves it for that", ErrNotCurator, strings.Join(reasonsOf(breaches), "; "))
-	}
-	return fmt.Errorf("%w push work that %s. A sync saves it for review", ErrNotCurator, strings.Join(reasonsOf(breaches), "; "))
 }

@@ -166,6 +166,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	watch.upToDate = cmp.Or(watch.upToDate, time.Since(began))
 	report := watch.describe(done)
 	db.completeReport(ctx, &report, before, host.Name, news)
+	report.Behind = cmp.Or(report.Behind, done.Unread)
 	if done.Undone != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
 	}
@@ -231,6 +232,7 @@ func (w *syncWatch) listener(after *time.Duration, tell func(SyncReport)) func(l
 	return func(r land.Report) {
 		*after = time.Since(w.began)
 		if tell != nil {
+			r.Behind = cmp.Or(r.Behind, r.Unread)
 			tell(w.describe(r))
 		}
 	}

@@ -92,6 +92,8 @@ func recoveryAdvice(name string, r *tabletrail.Recovery) (lines []string) {
 		lines = append(lines, name+" has a new identity. Run sync here and on each laptop, to put back what it lost")
 	case len(r.Repaired) > 0:
 		lines = append(lines, name+" is whole again: sync works as usual")
+	case len(r.Damage) > 0:
+		lines = append(lines, name+" goes on without that work: sync works as usual")
 	default:
 		lines = append(lines, name+" needs no recovery: sync works as usual")
 	}

@@ -140,7 +140,8 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 			a.tell("%s", line)
 		}
 	}
-	o.Joining = sync.OnceFunc(func() { tellUnlessFiles("up to date: you can work now. This goes on only for the others") })
+	free := "you can work now"
+	o.Joining = sync.OnceFunc(func() { tellUnlessFiles(free + ". This goes on only for the others") })
 	o.FarBehind = useMoreMemory
 	o.Leading = func() {
 		leading = true
@@ -150,8 +151,11 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 			o.Joining()
 		}
 	}
-	o.UpToDate = func(tabletrail.SyncReport) {
+	o.UpToDate = func(report tabletrail.SyncReport) {
 		upToDate = true
+		if isUpToDate(report) {
+			free = "up to date: " + free
+		}
 		if leading {
 			o.Joining()
 		}
@@ -178,10 +182,14 @@ func (a *app) sync(ctx context.Context, db *tabletrail.DB, o tabletrail.SyncOpti
 	return errors.Join(a.reportSync(report, o.Remote), err)
 }
 
+func isUpToDate(report tabletrail.SyncReport) bool {
+	return report.Behind == nil && (!report.WaitsWhole || report.WentOn)
+}
+
 func (a *app) reportSync(report tabletrail.SyncReport, remote string) error {
 	out := syncJSON{
 		Outcome: report.Outcome, Commit: report.Commit, Head: report.Head, Conflicts: report.Conflicts,
-		UpToDate: report.Behind == nil && (!report.WaitsWhole || report.WentOn),
+		UpToDate: isUpToDate(report),
 		Home:     report.Home, Carried: append([]tabletrail.CarriedWork{}, report.Carried...),
 		RowsSent: report.RowsSent, RowsReceived: report.RowsReceived, RowCounts: report.RowCounts,
 		FilesSent: report.FilesSent.Files, UnsentFiles: report.UnsentFiles.Files,

@@ -23,9 +23,18 @@ func (client *Client) change(ctx context.Context, plan func(*View, history.Refs)
 		if rec == nil || err != nil {
 			return nil, err
 		}
+		if v.HasLander() && v.Lander.Slow && slices.ContainsFunc(rec.Moves, movesBranch) {
+			return nil, errNotNow
+		}
 		return client.Successor(ctx, v, rec)
 	})
 }
+
+// errNotNow is from a plan that is to be asked again, once the lander has made more swaps. One that moved a branch
+// under a slow merge would have that start again, perhaps for ever.
+var errNotNow = errors.New("the lander is making a slow merge")
+
+func movesBranch(m format.Move) bool { return history.CheckName(m.Ref) == nil }
 
 // Amend is change for a plan that returns the whole next manifest, as successor makes it.
 func (client *Client) Amend(ctx context.Context, plan func(*View, history.Refs) (*format.Manifest, error)) (moved bool, err error) {
@@ -40,7 +49,11 @@ func (client *Client) Amend(ctx context.Context, plan func(*View, history.Refs) 
 		if v, refs, err = client.refsAt(ctx, v); err != nil {
 			break
 		}
-		if next, err = plan(v, refs); next == nil || err != nil {
+		if next, err = plan(v, refs); errors.Is(err, errNotNow) {
+			v, err = client.awaitSlowMerge(ctx)
+			continue
+		}
+		if next == nil || err != nil {
 			break
 		}
 		rec := next.Tail[len(next.Tail)-1]
@@ -86,6 +99,14 @@ func (client *Client) awaitTurn(ctx context.Context) (*View, error) {
 			return nil, err
 		}
 	}
+}
+
+// awaitSlowMerge is awaitTurn after a pause.
+func (client *Client) awaitSlowMerge(ctx context.Context) (*View, error) {
+	if err := async.Sleep(ctx, format.LanderLife/10); err != nil {
+		return nil, err
+	}
+	return client.awaitTurn(ctx)
 }
 
 // refsAt returns the host's refs without fetching their commits, and the view that they are of: v, or a newer one.

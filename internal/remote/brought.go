@@ -124,12 +124,12 @@ func (m *mirror) stillQueued() history.Refs {
 func (m *mirror) loseBrought(lost func(request string) bool) {
 	for name, tip := range m.brought {
 		if request, _, branch := splitBroughtName(name); branch != "" && lost(request) {
-			m.Lose(branch, tip)
+			m.LoseEntry(format.ParseID(request), branch, tip, false)
 		}
 	}
 }
 
-// enterVerdicts drops what is kept for the entries that a record decides. If the host has lost the pack of one that
+// enterVerdicts drops what is kept for the entries that a record decides. If it sets one aside that
 // this laptop has whole, the laptop will send it again.
 func (client *Client) enterVerdicts(rec *format.Record) {
 	client.NoteVerdicts(rec.Verdicts...)
@@ -138,7 +138,7 @@ func (client *Client) enterVerdicts(rec *format.Record) {
 	defer client.entries.mu.Unlock()
 	for _, v := range rec.Verdicts {
 		delete(client.entries.downloads, v.Request)
-		if v.Spoilt {
+		if v.Outcome == format.SetAside {
 			m.loseBrought(func(request string) bool { return request == v.Request.String() })
 		}
 	}

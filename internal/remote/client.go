@@ -8,6 +8,7 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"io"
@@ -48,8 +49,9 @@ type Options struct {
 // A Client is one command's dealings with one remote. Reads, downloads and catch-ups may run side by side, and beside
 // a swap. Only one goroutine at a time may swap, or read Mirror, and not during a catch-up.
 type Client struct {
-	// Admit, if it is set, may refuse that a push moves a branch on from the head which the host has by then.
-	Admit func(head *history.Commit) error
+	// Admit, if it is set, may refuse the moves of a push or a deletion at the survey's home. The first is the one that was
+	// asked for. It is called before each swap, with the refs that this would replace. The laptop has their main.
+	Admit func(ctx context.Context, refs history.Refs, moves []format.Move) error
 
 	Repo    *repo.Repo
 	Name    string
@@ -126,7 +128,11 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Client, error)
 		return nil, err
 	}
 	r.GoOnline()
-	return newClient(r, name, b, o, m), nil
+	client := newClient(r, name, b, o, m)
+	if client.isForeign() {
+		return newClient(r, name, b, o, newMirror()), nil
+	}
+	return client, nil
 }
 
 func newClient(r *repo.Repo, name string, b bucket.Bucket, o Options, m *mirror) *Client {

@@ -149,7 +149,11 @@ func (client *Client) startDownload(ctx context.Context, s source) (wait func() 
 	arrive := client.pieces.start(ctx, s)
 	return func() ([]byte, error) {
 		data, err := s.check(arrive())
-		if errors.Is(err, errChecksum) && client.pieces.drop(s.key()) { // a power cut may have spoilt a piece that was kept
+		if !errors.Is(err, errChecksum) && !errors.Is(err, bucket.ErrNotFound) {
+			return data, err
+		}
+		// A power cut may have spoilt a piece that was kept, and one answer of a link or a proxy proves no damage.
+		if client.pieces.drop(s.key()) || !s.joined {
 			return s.check(client.pieces.start(ctx, s)())
 		}
 		return data, err

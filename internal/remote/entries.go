@@ -128,7 +128,7 @@ func (client *Client) JoinEntries() {
 }
 
 var (
-	// ErrBadEntry means that an entry can't be used, by any laptop.
+	// ErrBadEntry means that this laptop can't use an entry, and finds no fault of its own. Another may yet.
 	ErrBadEntry = errors.New("its pack can't be used")
 	// ErrSpoiltEntry is the ErrBadEntry of one whose files are damaged or gone.
 	ErrSpoiltEntry = fmt.Errorf("%w any more", ErrBadEntry)
@@ -243,4 +243,23 @@ func (client *Client) openEntry(d *entryDownload) (Work, error) {
 	defer client.entries.mu.Unlock()
 	d.work = &work
 	return work, nil
+}
+
+// DropUnread takes requests off the manifest's list of those that were set aside, if they are on it.
+func (client *Client) DropUnread(ctx context.Context, requests ...format.ID) error {
+	isDropped := func(e format.Entry) bool { return slices.Contains(requests, e.Request) }
+	if v := client.Current(); v != nil && !slices.ContainsFunc(v.Unread, isDropped) {
+		return nil
+	}
+	_, err := client.Amend(ctx, func(v *View, _ history.Refs) (*format.Manifest, error) {
+		if !slices.ContainsFunc(v.Unread, isDropped) {
+			return nil, nil
+		}
+		next, err := client.Successor(ctx, v, &format.Record{})
+		if err == nil {
+			next.Unread = slices.DeleteFunc(slices.Clone(v.Unread), isDropped)
+		}
+		return next, err
+	})
+	return err
 }

@@ -69,6 +69,24 @@ func (m *mirror) Base() format.Mark {
 // Lose has the next sync put a ref back on the host.
 func (m *mirror) Lose(ref string, head chunk.Hash) { m.Lost[ref+" "+head.String()] = head }
 
+// requestMark comes before the request in the name of an entry that is to be sent again.
+const requestMark = " request:"
+
+// LoseEntry is Lose for the work of an entry that was set aside.
+func (m *mirror) LoseEntry(request format.ID, branch string, tip chunk.Hash, judged bool) {
+	name := branch + " " + tip.String() + requestMark + request.String()
+	if judged {
+		name += judgedSuffix
+	}
+	m.Lost[name] = tip
+}
+
+// LostRequest returns the request in one of Lost's names, or zero.
+func LostRequest(name string) format.ID {
+	_, request, _ := strings.Cut(strings.TrimSuffix(name, judgedSuffix), requestMark)
+	return format.ParseID(request)
+}
+
 // judgedSuffix ends the name of a lost ref that the survey's home had.
 const judgedSuffix = " judged"
 

@@ -67,14 +67,7 @@ func (client *Client) visit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	onHost, err := client.OnHost(client.Mirror.Refs)
-	if err != nil {
-		return err
-	}
-	if base, err := onHost.FirstBase(w.Head); base == nil {
-		return cmp.Or(err, fmt.Errorf("%w: it shares no commit with this one", ErrOtherDatabase))
-	}
-	return nil
+	return client.RequireRelated(client.Mirror.Refs, w.Head)
 }
 
 // namingsAmong returns the laptop's record of the home, and those of the hosts that it has reached.

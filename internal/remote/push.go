@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/base/remedy"
@@ -40,12 +41,14 @@ func (client *Client) push(ctx context.Context, ref string, tip *history.Commit,
 		return false, err
 	}
 	var packed *Parcel
+	var packedFor []format.Move
 	return client.change(ctx, func(v *View, refs history.Refs) (*format.Record, error) {
-		moves, err := client.advance(ctx, v, refs, ref, tip)
-		if len(moves) == 0 {
+		moves, err := client.movesOfPush(ctx, v, refs, ref, tip)
+		if len(moves) == 0 || err != nil {
 			return nil, err
 		}
-		if !canReuse(packed, v.Manifest) {
+		if !canReuse(packed, v.Manifest) || !slices.Equal(moves, packedFor) {
+			packedFor = moves
 			known := maps.Clone(client.Mirror.Refs) // a ref that has moved on still reaches what it did
 			for name, head := range refs {
 				known[format.HiddenPrefix+name] = head
@@ -65,6 +68,56 @@ func (client *Client) push(ctx context.Context, ref string, tip *history.Commit,
 		}
 		return rec, nil
 	})
+}
+
+// movesOfPush returns the moves of a push that passes every check, or none if the ref holds tip already.
+func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Refs, ref string, tip *history.Commit) ([]format.Move, error) {
+	if err := client.requireRelatedAt(ctx, v, tip); err != nil {
+		return nil, err
+	}
+	moves, err := client.advance(ctx, v, refs, ref, tip)
+	if len(moves) == 0 || v.Generation == 0 {
+		return moves, err
+	}
+	if err := client.admit(ctx, v, refs, moves); err != nil || ref != repo.MainBranch || !client.AtHome() {
+		return moves, err
+	}
+	restored, err := client.holdsOfPush(ctx, v, refs, moves, tip)
+	return append(moves, restored...), err
+}
+
+// admit is the gate of every push and deletion. It goes by the manifest that the swap would replace, for the host's
+// role too, and never by what the laptop last knew.
+func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, moves []format.Move) error {
+	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AtHome() || refs[repo.MainBranch].IsZero() {
+		return err
+	}
+	if !client.Repo.Store.Has(refs[repo.MainBranch]) {
+		if _, err := client.CatchUp(ctx, v); err != nil {
+			return err
+		}
+	}
+	return client.Admit(ctx, refs, moves)
+}
+
+// holdsOfPush returns the moves that give a review branch to each hold which a push brings to the home's main without one.
+func (client *Client) holdsOfPush(ctx context.Context, v *View, refs history.Refs, moves []format.Move, tip *history.Commit) ([]format.Move, error) {
+	main, err := client.OnHost(history.Refs{repo.MainBranch: refs[repo.MainBranch]})
+	if err != nil {
+		return nil, err
+	}
+	gained, err := main.Missing(tip)
+	if len(history.OpenSplits(gained)) == 0 || err != nil {
+		return nil, err
+	}
+	if _, err := client.CatchUp(ctx, v); err != nil {
+		return nil, err
+	}
+	pushed := maps.Clone(refs)
+	(&format.Record{Moves: moves}).Apply(pushed)
+	restored := maps.Clone(pushed)
+	_, err = client.RestoreHolds(ctx, restored, gained)
+	return MovesBetween(pushed, restored), err
 }
 
 // advance returns the moves that take a ref to tip, or none if it holds tip already.
@@ -100,11 +153,6 @@ func (client *Client) advance(ctx context.Context, v *View, refs history.Refs, r
 		behind := fmt.Errorf("%w: %s/%s has commits that this branch lacks", ErrNotFastForward, client.Name, ref)
 		return nil, cmp.Or(err, remedy.SyncFirst.For(behind, "; merge them in first"))
 	}
-	if client.Admit != nil {
-		if err := client.Admit(head); err != nil {
-			return nil, err
-		}
-	}
 	return append(moves, CloseReviews(refs, ref, gained)...), nil
 }
 
@@ -138,13 +186,14 @@ func (client *Client) Delete(ctx context.Context, branch string) (moved bool, er
 		case len(Reviews(refs, branch)) > 0:
 			return nil, fmt.Errorf("work for %[1]s waits for review, on %s: switch to %[1]s, and review or reject that first",
 				branch, strings.Join(Reviews(refs, branch), ", "))
-		case strings.HasPrefix(branch, ReviewPrefix):
+		case IsReview(branch):
 			if merged, err := client.reviewed(ctx, v, refs, branch); !merged {
 				waiting := fmt.Errorf("%s holds work that waits for review", branch)
 				return nil, cmp.Or(err, remedy.Review.For(waiting, "; it goes by itself once a review has merged it"))
 			}
 		}
-		return &format.Record{Moves: deletion(branch, seen)}, nil
+		moves := deletion(branch, seen)
+		return &format.Record{Moves: moves}, client.admit(ctx, v, refs, moves)
 	})
 }
 

@@ -118,7 +118,7 @@ func TestWorkThatWasSetAsideAndNotSentAgainIsNotCalledSaved(t *testing.T) {
 			return err
 		})
 		o.Save(nil)
-		o.ExpectHost(o.saved[:2]...)
+		o.expectHostButOneEntry(o.saved[:2]...)
 		if err == nil {
 			t.Errorf("the work is only on the laptop, and its sync ends with no error: %+v", report)
 		}

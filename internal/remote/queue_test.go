@@ -135,7 +135,7 @@ func TestDamagedEntryStopsNobodyAndIsSentAgain(t *testing.T) {
 				o.Clone()
 				o.clean(0)
 				o.Save(nil)
-				o.ExpectHost(append(o.saved[:others:others], o.saved[others+1])...)
+				o.expectHostButOneEntry(append(o.saved[:others:others], o.saved[others+1])...)
 
 				o.Must(laptops[0].Fetch())
 				if report := laptops[0].Save(nil); report.Outcome != land.Landed || !strings.Contains(report.SentAgain, "packs/") {

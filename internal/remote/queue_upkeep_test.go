@@ -96,12 +96,12 @@ func TestQueuedWorkThatBuildsOnALostPackIsRescued(t *testing.T) {
 			t.Fatalf("%+v", found)
 		}
 		survivor.Save(nil)
-		survivor.ExpectHost(o.saved[0])
+		o.expectHostButOneEntry(o.saved[0])
 		_, err := survivor.Clean(upkeep.CleanOptions{})
 		o.Must(err)
 
-		witness.Save(nil)
-		if found := recovery(survivor); found.Rescued != 2 || len(found.Lost) > 0 {
+		witness.Save(nil) // which can read the entry, and sends it again
+		if found := recovery(survivor); found.Rescued != 1 || len(found.Lost) > 0 {
 			t.Fatalf("%+v", found)
 		}
 		survivor.Save(nil)

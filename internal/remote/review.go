@@ -15,7 +15,7 @@ import (
 // ReviewPrefix starts the name of every branch that sync saved for review.
 const ReviewPrefix = format.ReviewPrefix
 
-// UntriedMark is in the name of a review branch whose work was set aside because merging it killed a process. Nothing
+// UntriedMark is in the name of a review branch whose work was set aside because merging it failed or killed a process. Nothing
 // is known of its clashes, and only a review merges it again.
 const UntriedMark = ".untried"
 
@@ -31,14 +31,23 @@ func reviewFolder(shared string) string {
 }
 
 // Reviews returns, in order, the names of those branches that wait to be merged into a shared branch. Work that waits
-// for a branch which is not there, as format 2 allowed, also waits for main, so that none is out of sight.
+// for a branch which is not there, or for another review branch, also waits for main, so that none is out of sight.
 func Reviews(branches history.Refs, shared string) []string {
 	return slices.DeleteFunc(branches.Names(), func(name string) bool {
-		folder, _ := path.Split(name)
-		awaited, isReview := strings.CutPrefix(folder, ReviewPrefix)
-		isStray := isReview && branches[strings.TrimSuffix(awaited, "/")].IsZero()
-		return folder != reviewFolder(shared) && (shared != repo.MainBranch || !isStray)
+		return !IsReview(name) || path.Dir(name)+"/" != reviewFolder(shared) && AwaitedBy(branches, name) != shared
 	})
+}
+
+// IsReview reports whether a branch is one on which work waits.
+func IsReview(branch string) bool { return strings.HasPrefix(branch, ReviewPrefix) }
+
+// AwaitedBy returns the shared branch for which a review branch waits.
+func AwaitedBy(branches history.Refs, review string) string {
+	shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix))
+	if branches[shared].IsZero() || IsReview(shared) {
+		return repo.MainBranch
+	}
+	return shared
 }
 
 // ReviewBranch returns the branch on which to save commits that clash with a shared branch, given oldest first:

@@ -3,8 +3,11 @@ package remote
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -38,4 +41,64 @@ func Holds(ctx context.Context, b bucket.Bucket, identities ...format.ID) error 
 		}
 	}
 	return nil
+}
+
+// A survey is known by its commits, which outlast any host: all copies of it share the first.
+
+// IsRelated reports whether refs share a commit with any of some heads, as far as the laptop has their commits.
+func (client *Client) IsRelated(refs history.Refs, heads ...*history.Commit) (bool, error) {
+	onHost, err := client.OnHost(refs)
+	for i := 0; i < len(heads) && err == nil; i++ {
+		var base *history.Commit
+		if base, err = onHost.FirstBase(heads[i]); base != nil {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// RequireRelated refuses to mix two surveys. It must come before any of tip's commits is sent to a host with these refs.
+func (client *Client) RequireRelated(refs history.Refs, tip *history.Commit) error {
+	if related, err := client.IsRelated(refs, tip); related || len(refs) == 0 || err != nil {
+		return err
+	}
+	return remedy.CloneOrPull.For(fmt.Errorf("%w: it shares no commit with this one", ErrOtherDatabase), ". Clone it, or pull to merge the two on purpose")
+}
+
+// requireRelatedAt is RequireRelated for a manifest whose commits the laptop may not have fetched.
+func (client *Client) requireRelatedAt(ctx context.Context, v *View, tip *history.Commit) error {
+	if related, err := client.IsRelated(client.Mirror.Refs, tip); related || err != nil {
+		return err
+	}
+	refs, err := client.CatchUp(ctx, v)
+	if err != nil {
+		return err
+	}
+	return client.RequireRelated(refs, tip)
+}
+
+// isForeign reports whether the mirror is of another survey's host, as after a fetch from the wrong stick. Nothing may
+// be put back or recovered from such a one. If the laptop can't tell, or has yet to become a copy of any survey, it is not.
+func (client *Client) isForeign() bool {
+	if len(client.Mirror.Refs) == 0 {
+		return false
+	}
+	w, err := client.Repo.View()
+	if err != nil || len(w.Head.Parents) == 0 {
+		return false
+	}
+	refs := client.Mirror.Refs
+	if main := refs[repo.MainBranch]; !main.IsZero() {
+		refs = history.Refs{repo.MainBranch: main}
+	}
+	for _, branch := range w.Branches.Names() {
+		head, err := client.Repo.Graph.Load(w.Branches[branch])
+		if err != nil {
+			return false
+		}
+		if related, err := client.IsRelated(refs, head); related || err != nil {
+			return false
+		}
+	}
+	return true
 }

@@ -113,6 +113,7 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		if doubtful {
 			reading = async.Start(func() (*View, error) { return client.ReadManifest(ctx) })
 		}
+		wasInFlight := q.inFlight
 		version, err := client.sendSwap(ctx, q, v, data)
 		client.Options.Trace("swap to generation %d, %d bytes: %v", next.Generation, len(data), err)
 		if err == nil {
@@ -122,9 +123,13 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		}
 		doubtful = doubtful || !bucket.NotApplied(err)
 		newer, readErr := client.viewAfterFailure(ctx, v, reading, err)
-		switch {
-		case readErr != nil || newer.Generation > v.Generation:
+		if readErr != nil || newer.Generation > v.Generation {
 			return newer, readErr
+		}
+		if bucket.NotApplied(err) { // as the manifest has now shown
+			q.inFlight = wasInFlight
+		}
+		switch {
 		case errors.Is(err, bucket.ErrDenied):
 			return nil, err
 		case errors.Is(err, bucket.ErrThrottled) && !doubtful:
@@ -139,11 +144,12 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 	}
 }
 
-// sendSwap makes one attempt, and notes in q whether it may have been applied.
+// sendSwap makes one attempt, and notes in q whether it may have been applied. A conflict proves nothing until the
+// manifest has been read: a balancer may have repeated a request whose answer was lost.
 func (client *Client) sendSwap(ctx context.Context, q *Request, v *View, data []byte) (bucket.Version, error) {
 	client.countSwap()
 	version, err := client.Bucket.Swap(ctx, format.ManifestName, v.Version, data)
-	if err == nil || !bucket.NotApplied(err) {
+	if err == nil || !bucket.NotApplied(err) || errors.Is(err, bucket.ErrConflict) {
 		q.inFlight = v.Generation + 1
 	}
 	return version, err

@@ -29,6 +29,8 @@ type Draft struct {
 	Fields      Fields
 	// Derived says that the commit follows from its parents, and must be the same commit whoever writes it.
 	Derived bool
+	// Unstamped is for a derived commit that an earlier release wrote first.
+	Unstamped bool
 	// AgainstSecond says that its edits are to start from the second of two parents.
 	AgainstSecond bool
 }
@@ -75,7 +77,9 @@ func (g *Graph) newCommit(d Draft, catalog chunk.Hash) (c *Commit, err error) {
 	if c.Fields, err = g.fieldsOf(d); err != nil {
 		return nil, err
 	}
-	c.Fields = c.Fields.stamped()
+	if !d.Unstamped {
+		c.Fields = c.Fields.stamped()
+	}
 	if err := g.makeUnique(c, d); err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/remote/upkeep"
@@ -116,7 +117,14 @@ func (l *Laptop) Push(ref string) error {
 		if err != nil {
 			return err
 		}
-		h.Admit = func(shared *history.Commit) error {
+		h.Admit = func(ctx context.Context, refs history.Refs, _ []format.Move) error {
+			if refs[ref].IsZero() {
+				return nil
+			}
+			shared, err := p.repo.Graph.Load(refs[ref])
+			if err != nil {
+				return err
+			}
 			if held, err := isHeld(ctx, w, ref, shared); held || err != nil {
 				return cmp.Or(err, errHeld)
 			}

@@ -17,12 +17,15 @@ type field struct {
 const (
 	tagHome      = 1
 	tagThrottled = 3
+	tagUnread    = 4
+	tagSlow      = 5
 
 	tagTime      = 1
 	tagTips      = 2
 	tagLandings  = 3
 	tagJob       = 4
 	tagShipments = 8
+	tagWhole     = 9
 )
 
 // writeFields writes those that have any bytes.
@@ -43,11 +46,21 @@ func readFields(r *wire.Reader) (fields []field) {
 }
 
 func (m *Manifest) writeFields(w *wire.Writer) {
-	var throttled wire.Writer
-	if m.Lander.Throttled {
-		throttled.Bool(true)
+	var unread wire.Writer
+	if len(m.Unread) > 0 {
+		m.Unread.Write(&unread)
 	}
-	writeFields(w, []field{{tagHome, string(m.Home.Encode())}, {tagThrottled, string(throttled)}}, m.fields)
+	writeFields(w, []field{
+		{tagHome, string(m.Home.Encode())}, flag(tagThrottled, m.Lander.Throttled), {tagUnread, string(unread)}, flag(tagSlow, m.Lander.Slow),
+	}, m.fields)
+}
+
+// flag returns a field that has one byte if it is set.
+func flag(tag uint64, set bool) field {
+	if set {
+		return field{tag, "\x01"}
+	}
+	return field{tag: tag}
 }
 
 func (m *Manifest) readFields(r *wire.Reader) {
@@ -59,6 +72,12 @@ func (m *Manifest) readFields(r *wire.Reader) {
 			r.Require(err == nil)
 		case tagThrottled:
 			m.Lander.Throttled = true
+		case tagSlow:
+			m.Lander.Slow = true
+		case tagUnread:
+			inner := wire.NewReader([]byte(f.data))
+			m.Unread = ReadQueue(inner)
+			r.Require(inner.End("a field") == nil)
 		default:
 			m.fields = append(m.fields, f)
 		}
@@ -66,7 +85,12 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings, job wire.Writer
+	var time, tips, landings, job, whole wire.Writer
+	for i, v := range rec.Verdicts {
+		if v.Whole {
+			whole.Count(i)
+		}
+	}
 	if rec.Time != 0 {
 		time.Int(rec.Time)
 	}
@@ -82,7 +106,7 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	}
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
-		{tagShipments, string(EncodeShipments(rec.Shipments...))},
+		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWhole, string(whole)},
 	}, rec.fields)
 }
 
@@ -98,6 +122,10 @@ func (rec *Record) readFields(r *wire.Reader) {
 			rec.Job = Job{Request: ReadID(inner), First: inner.Uint()}
 		case tagShipments:
 			rec.Shipments = ReadShipments(inner)
+		case tagWhole:
+			for inner.More() && len(rec.Verdicts) > 0 {
+				rec.Verdicts[inner.Below(len(rec.Verdicts))].Whole = true
+			}
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

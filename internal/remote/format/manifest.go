@@ -57,8 +57,11 @@ type Manifest struct {
 	Joining  Joining
 	Snapshot Snapshot
 	Home     Home
-	fields   []field
-	Index    []Span
+	// Unread are the entries that were set aside, until their work has been sent again. What one laptop can't read
+	// another may, so every sync tries them.
+	Unread Queue
+	fields []field
+	Index  []Span
 	// Tail holds the records after the index: at least the last.
 	Tail []*Record
 }
@@ -77,6 +80,8 @@ type Lander struct {
 	Merges bool
 	// Throttled is set if the host has asked it for fewer requests, so that other laptops need not find that out.
 	Throttled bool
+	// Slow is set while it has a large entry to merge. Pushes wait for that, since each would have it start again.
+	Slow bool
 }
 
 // FirstInTail returns the generation of the tail's first record.

@@ -76,6 +76,8 @@ type Verdict struct {
 	Branch  string
 	Clashes int
 	Held    int
+	// Whole says, for InReview, that none of the work has landed. No verdict before format 4 has it.
+	Whole bool
 	// Reason is set for SetAside, and Spoilt if that is that the entry's files are damaged or gone. The work itself may then be sound.
 	Reason string
 	Spoilt bool
@@ -89,7 +91,7 @@ const (
 	Landed       Outcome = iota
 	AlreadyThere         // the branch held the commit before
 	InReview             // some or all of it waits on a branch of its own
-	SetAside             // its pack is damaged, or can't be merged, so its owner must send it again
+	SetAside             // a lander could not read it, so whoever has it or can read it sends it again
 	outcomes
 )
 

@@ -3,12 +3,9 @@ package land
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"tabletrail/internal/base/async"
-	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/bucket"
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 )
@@ -26,7 +23,10 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	defer reading.Join()
 
 	carries, err := s.mayCarry(known)
-	usual := len(known) > 0 && whole && !carries && err == nil
+	usual := whole && !carries && err == nil
+	if usual {
+		usual, err = client.IsRelated(known, s.tip)
+	}
 	var own *submission
 	if usual {
 		own, err = newSubmission(client, known, base, s.branch, s.tip)
@@ -43,7 +43,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	case err != nil:
 		return nil, err
 	case !usual || v.Identity != identity:
-		return s.beginCaughtUp(ctx, v, len(known) == 0)
+		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		if err := client.FindPlace(ctx, v, base); err != nil {
 			return nil, err
@@ -80,14 +80,15 @@ func (s *syncer) upload(ctx context.Context, own *submission, epoch uint64) erro
 
 // beginCaughtUp is begin for a sync that must first catch up: a database's first, the first after a recovery, or one
 // that carries others' work.
-func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) (*submission, error) {
+func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission, error) {
 	host, err := s.client.CatchUpUntil(ctx, v, nil)
 	if err != nil {
 		return nil, err
 	}
-	empty := false
-	if first {
-		empty, err = checkFirstContact(s.client, host.Refs, s.tip)
+	err = s.client.RequireRelated(host.Refs, s.tip)
+	empty := errors.Is(err, remote.ErrOtherDatabase) && len(s.tip.Parents) == 0 // so it can become a copy of the host's
+	if empty {
+		err = nil
 	}
 	if err == nil && v.Generation > 0 {
 		err = s.findRole(ctx)
@@ -100,7 +101,7 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) 
 		return nil, err
 	}
 	if len(host.Refs) == 0 {
-		return s.found(ctx, first)
+		return s.found(ctx)
 	}
 	if host, err = s.carry(ctx, host); err != nil {
 		return nil, err
@@ -114,10 +115,11 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View, first bool) 
 
 // found saves the first work on a host that has no branch. That is never queued: a host with nothing but a queue could
 // not be cloned, nor told from another database's.
-func (s *syncer) found(ctx context.Context, first bool) (*submission, error) {
+func (s *syncer) found(ctx context.Context) (*submission, error) {
 	moved, err := s.client.PushAsSync(ctx, s.branch, s.tip)
-	if errors.Is(err, remote.ErrNotFastForward) { // another laptop was quicker
-		return s.beginCaughtUp(ctx, s.client.Current(), first)
+	refused := errors.Is(err, remote.ErrNotFastForward) || errors.Is(err, remote.ErrOtherDatabase) && len(s.client.Mirror.Refs) > 0
+	if refused { // another laptop was quicker
+		return s.beginCaughtUp(ctx, s.client.Current())
 	}
 	if moved {
 		s.report.Outcome = Landed
@@ -126,24 +128,4 @@ func (s *syncer) found(ctx context.Context, first bool) (*submission, error) {
 		return nil, err
 	}
 	return nil, s.findRole(ctx)
-}
-
-// checkFirstContact refuses to mix two databases. It reports whether this one is still empty, and can become the host's.
-func checkFirstContact(client *remote.Client, refs history.Refs, tip *history.Commit) (empty bool, err error) {
-	if len(refs) == 0 {
-		return false, nil
-	}
-	onHost, err := client.OnHost(refs)
-	if err != nil {
-		return false, err
-	}
-	bases, err := onHost.Bases(tip)
-	switch {
-	case err != nil || len(bases) > 0:
-		return false, err
-	case len(tip.Parents) == 0:
-		return true, nil
-	default:
-		return false, remedy.CloneOrPull.For(fmt.Errorf("%w: it shares no commit with this one", remote.ErrOtherDatabase), ". Clone it, or pull to merge the two on purpose")
-	}
 }

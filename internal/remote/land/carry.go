@@ -30,7 +30,7 @@ type Carried struct {
 // cargo returns what a host with these refs must get before the laptop's own tip.
 func (s *syncer) cargo(refs history.Refs, atHome bool) ([]remote.Load, error) {
 	cargo, err := s.client.CargoFor(s.notes, refs, atHome)
-	if len(cargo) == 1 && cargo[0].Branch == s.branch && cargo[0].Tip.Hash == s.tip.Hash {
+	if len(cargo) == 1 && cargo[0].Branch == s.branch && cargo[0].Tip.Hash == s.tip.Hash && s.isOwn(s.tip) {
 		return nil, err
 	}
 	return cargo, err
@@ -89,11 +89,7 @@ func (s *syncer) nextOf(cargo []remote.Load, refs history.Refs) (int, error) {
 }
 
 func (s *syncer) carryOne(ctx context.Context, host remote.Fetched, load remote.Load) error {
-	onHost, err := s.client.OnHost(host.Refs)
-	if err != nil {
-		return err
-	}
-	if base, err := onHost.FirstBase(load.Tip); base == nil { // its remote holds another survey
+	if related, err := s.client.IsRelated(host.Refs, load.Tip); !related { // its remote holds another survey
 		return err
 	}
 	return s.sendBranch(ctx, host, remote.Work{Branch: load.Branch, Tip: load.Tip}, func(v format.Verdict) { s.noteCarried(load, v) })
@@ -143,7 +139,7 @@ func (s *syncer) buildsOn(tip *history.Commit) bool {
 }
 
 func (s *syncer) isOwn(tip *history.Commit) bool {
-	return tip.Hash == s.tip.Hash || s.self.Is(tip.Author)
+	return s.self.Is(tip.Author)
 }
 
 // tidyCarriers ends a sync that is up to date. It tells a carrier of home, and drops the cargo that home has. A later

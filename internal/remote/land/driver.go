@@ -19,9 +19,11 @@ type job struct {
 	// own is the work to save, or nil if the host has it.
 	own *submission
 	// began is the first manifest that the sync read. All that is in its queue must be merged.
-	began      uint64
-	sign       func() repo.Authorship
+	began uint64
+	sign  func() repo.Authorship
+	// understudy rehearses the entries that were queued by the generation doubted.
 	understudy merging.Understudy
+	doubted    uint64
 	hurried    bool
 	// saved, decided and leading are called at most once each. update is called, on another goroutine, with the
 	// host's refs once those have all that is needed.
@@ -68,7 +70,7 @@ type driver struct {
 	ticket, offer notice
 	merges        merges
 	// What runs in the background, and is only waited for at the end.
-	checkpoint *async.Task[struct{}]
+	checkpoint checkpoint
 	deletes    []*async.Task[struct{}]
 }
 
@@ -123,7 +125,7 @@ func (d *driver) start(ctx context.Context) error {
 		}
 	}
 	v := d.client.Current()
-	d.doubtedUpTo = min(d.began, lastTried(v))
+	d.doubtedUpTo = min(d.doubted, lastTried(v))
 	if d.own != nil {
 		d.own.request.Searched = v.Generation
 		d.swapper.own = d.own.request.ID
@@ -194,7 +196,7 @@ func (d *driver) doOnLaptop(ctx context.Context, action policy.Action) {
 		refs := d.fetched.Refs
 		d.updating = async.Start(func() (struct{}, error) { return struct{}{}, d.update(ctx, refs) })
 	case policy.Checkpoint:
-		d.startCheckpoint()
+		d.checkpoint.start(d.client)
 	}
 }
 
@@ -250,12 +252,6 @@ func (d *driver) await(ctx context.Context) error {
 
 func (d *driver) push(e policy.Event) { d.events = append(d.events, e) }
 
-func (d *driver) startCheckpoint() {
-	if !d.checkpoint.Running() {
-		d.checkpoint = async.Start(func() (struct{}, error) { return struct{}{}, d.client.MakeDurable() })
-	}
-}
-
 // stop lets an update end, gives the deletes a moment, and then ends all that runs in the background by calling cancel.
 func (d *driver) stop(cancel func()) {
 	d.updating.Join()
@@ -275,7 +271,7 @@ func (d *driver) stop(cancel func()) {
 	d.counting.Join()
 	d.ticket.writing.Join()
 	d.offer.writing.Join()
-	d.checkpoint.Join()
+	d.checkpoint.task.Join()
 	d.swapper.flushing.Join()
 	d.client.JoinEntries()
 	d.client.LimitDownloads(remote.MostRequests)

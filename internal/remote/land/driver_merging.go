@@ -73,6 +73,8 @@ func (m *merges) join() {
 	}
 }
 
+func (m *merges) isSlow() bool { return m.queue && m.merger.Progress().Slow }
+
 // nudge has the merger look at the host again.
 func (m *merges) nudge() {
 	if m.merger != nil {
@@ -135,6 +137,7 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 	progress := d.merges.merger.Progress()
 	seen.Backlog = progress.Generation < d.view.Generation || progress.Entries > decided
 	seen.Slow = progress.Slow
+	seen.Stuck = d.checkpoint.isStuck(d.client)
 	// A ticket's packs come down while its entry goes up.
 	for _, t := range d.tickets {
 		d.download(ctx, t.Entry)

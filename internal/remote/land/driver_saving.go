@@ -141,8 +141,10 @@ func (d *driver) postTicket(ctx context.Context) error {
 // swap makes one record of the batch and the tickets.
 func (d *driver) swap(ctx context.Context, a policy.Swap) error {
 	rec := &format.Record{}
+	var unread []format.Entry
 	if d.batch != nil {
 		*rec = d.batch.Record
+		unread = d.batch.Unread
 	}
 	rec.Shipments = d.shipments
 	others := 0
@@ -159,7 +161,8 @@ func (d *driver) swap(ctx context.Context, a policy.Swap) error {
 	if d.unsaved() {
 		request = d.own.request
 	}
-	swapped, err := d.swapper.swap(ctx, d.view, request, rec, format.Lander{ID: a.Lander, Merges: a.Merges, Leaving: a.Leaving})
+	next := format.Lander{ID: a.Lander, Merges: a.Merges, Leaving: a.Leaving, Slow: a.Lander == d.me && a.Merges && d.merges.isSlow()}
+	swapped, err := d.swapper.swap(ctx, d.view, request, rec, unread, next)
 	if err != nil {
 		return err
 	}

@@ -28,8 +28,7 @@ func (s *syncer) goOnWithoutDecisions(ctx context.Context, refs history.Refs) (w
 	if inForce, err := rules.At(ctx, g, head, head); inForce.HoldBacklog || err != nil {
 		return false, err
 	}
-	ctx = context.WithoutCancel(ctx)
-	err = s.client.Repo.Edit(ctx, func(w *repo.Work) error {
+	err = s.edit(ctx, func(ctx context.Context, w *repo.Work) error {
 		wentOn = w.Branch == s.branch && w.Head.Hash == s.tip.Hash && w.RequireClean() == nil
 		if !wentOn {
 			return nil

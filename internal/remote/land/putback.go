@@ -14,6 +14,9 @@ import (
 
 // sendAgain sends, once the laptop's own branch is up to date, whatever else it has of work that the host set aside or lost.
 func (s *syncer) sendAgain(ctx context.Context) error {
+	if err := s.readUnread(ctx); err != nil {
+		return err
+	}
 	setAside, err := s.client.SetAside()
 	if err != nil || len(setAside)+len(s.client.Mirror.Lost) == 0 {
 		return err
@@ -21,7 +24,7 @@ func (s *syncer) sendAgain(ctx context.Context) error {
 	for _, sent := range setAside {
 		s.report.SentAgain = sent.SetAside
 		if s.client.Repo.Store.Has(sent.Tip) {
-			s.client.Mirror.Lose(sent.Branch, sent.Tip)
+			s.client.Mirror.LoseEntry(format.ParseID(sent.Request), sent.Branch, sent.Tip, false)
 		}
 	}
 	host, err := s.client.CatchUpUntil(ctx, s.client.Current(), nil)
@@ -47,6 +50,9 @@ func (s *syncer) putBack(ctx context.Context, host remote.Fetched) (remote.Fetch
 		ref, judged := remote.ParseLost(entry)
 		err := s.putBackRef(ctx, host, ref, lost[entry], judged)
 		if err == nil {
+			err = s.client.DropUnread(ctx, remote.LostRequest(entry))
+		}
+		if err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 		}
 		if err != nil {
@@ -62,13 +68,16 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	if err != nil {
 		return err
 	}
+	if related, err := s.client.IsRelated(history.Refs{ref: hash}, s.tip); !related && len(s.tip.Parents) > 0 { // it is another survey's
+		return err
+	}
 	held, err := s.client.Reaches(host.Refs, hash)
 	if err != nil {
 		return err
 	}
 	_, exists := host.Refs[ref]
 	isBranch := !strings.HasPrefix(ref, format.TagPrefix) && !strings.HasPrefix(ref, format.HiddenPrefix)
-	reviewed := held && !exists && strings.HasPrefix(ref, remote.ReviewPrefix)
+	reviewed := held && !exists && remote.IsReview(ref)
 	switch {
 	case isBranch && !reviewed:
 		return s.sendBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged}, func(v format.Verdict) { s.notePutBack(ref, head, v) })
@@ -97,19 +106,33 @@ func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, work remot
 	s.undecided = own.request
 	s.sentFirst = append(s.sentFirst, own.request)
 	err = newDriver(s.client, job{
-		branch:  branch,
-		own:     own,
-		sign:    s.sign,
-		saved:   func() {},
-		decided: decided,
-		leading: func() {},
-		update:  func(context.Context, history.Refs) error { return nil },
+		branch:     branch,
+		own:        own,
+		sign:       s.sign,
+		understudy: s.options.Understudy,
+		doubted:    s.client.Current().Generation,
+		saved:      func() {},
+		decided:    decided,
+		leading:    func() {},
+		update:     func(context.Context, history.Refs) error { return nil },
 	}).run(ctx)
-	if errors.Is(err, errSetAside) { // it can't be merged, and must not fail every later sync
-		_, err = s.client.Push(ctx, remote.ReviewBranch(nil, branch, []*history.Commit{tip}), tip)
+	if errors.Is(err, errSetAside) { // it must not fail every later sync
+		err = s.pushForReview(ctx, own)
 	}
 	if err == nil {
 		s.undecided = nil
 	}
 	return err
+}
+
+// pushForReview saves work that was set aside on a review branch of its own, which needs no lander.
+func (s *syncer) pushForReview(ctx context.Context, own *submission) error {
+	shared := own.branch
+	if remote.IsReview(shared) {
+		shared = remote.AwaitedBy(s.client.Mirror.Refs, shared)
+	}
+	if _, err := s.client.Push(ctx, remote.ReviewBranch(nil, shared, []*history.Commit{own.tip}), own.tip); err != nil {
+		return err
+	}
+	return s.client.DropUnread(ctx, own.request.ID)
 }

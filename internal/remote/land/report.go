@@ -33,12 +33,14 @@ type Report struct {
 	Conflicts    int
 	HeldRows     int
 	// WaitsWhole says that none of the work has landed. The laptop's branch then stays as it is, unless WentOn says that
-	// it has moved to the shared head without that work. Both are known once the laptop has caught up.
+	// it has moved to the shared head without that work. That is known once the laptop has caught up.
 	WaitsWhole, WentOn bool
 	// SentAgain says why an earlier try to save this work was set aside, if one was.
 	SentAgain string
 	// Behind says why the laptop is not up to date. It is nil if it is.
 	Behind error
+	// Unread is set if the host has saved work that no lander could read. The laptop then lacks that, whatever Behind says.
+	Unread error
 	// Undone says what failed once the laptop was up to date, such as upgrading the host, or sending other work again.
 	Undone     error
 	SwapsTried int
@@ -101,6 +103,7 @@ func (r *Report) setOutcome(outcome Outcome, v format.Verdict) {
 	r.ReviewBranch = v.Branch
 	r.Conflicts = v.Clashes
 	r.HeldRows = v.Held
+	r.WaitsWhole = v.Whole
 }
 
 // notePutBack takes the verdict on a commit that the host had lost. If that is the laptop's own, and some of it is

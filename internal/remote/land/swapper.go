@@ -3,6 +3,7 @@ package land
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tabletrail/internal/base/async"
@@ -23,12 +24,14 @@ type swapper struct {
 	claimed []remote.Stretch
 }
 
-// swap adds a record to v, and names the next lander. request is the laptop's own. Losing is no error.
-func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Request, rec *format.Record, next format.Lander) (policy.Swapped, error) {
+// swap adds a record to v, and names the entries that it sets aside and the next lander. request is the laptop's own.
+// Losing is no error.
+func (s *swapper) swap(ctx context.Context, v *remote.View, request *remote.Request, rec *format.Record, unread []format.Entry, next format.Lander) (policy.Swapped, error) {
 	m, err := s.successor(ctx, v, rec, next.ID != s.me)
 	if err != nil {
 		return policy.Swapped{}, err
 	}
+	m.Unread = slices.Concat(m.Unread, unread)
 	next.Throttled = s.client.IsThrottled(v)
 	m.Lander = stamp(next, v)
 	var claim []remote.Stretch

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land/merging"
@@ -92,6 +93,9 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	if err := w.RequireClean(); err != nil && (!o.KeepEdits || !w.Merge.IsZero()) {
 		return Report{}, err
 	}
+	if remote.IsReview(w.Branch) {
+		return Report{}, remedy.Review.For(fmt.Errorf("%s is for work that waits, and takes no sync", w.Branch), ". Switch to a shared branch, and settle it there by a review")
+	}
 	s := &syncer{client: client, options: o, began: time.Now(), branch: w.Branch, tip: w.Head}
 	s.notes = w.Metadata
 	s.self = w.Metadata.Self(o.Who.Author)
@@ -131,6 +135,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 		s.report.Behind = cmp.Or(err, ending)
 		s.report.Head = client.Mirror.Refs[s.branch]
 	}
+	s.report.Unread = unreadIn(client.Current())
 	s.join(ctx)
 	s.report.SwapsTried = client.Swaps
 	return s.report, nil
@@ -158,6 +163,7 @@ func (s *syncer) run(ctx context.Context) error {
 		sign:       s.sign,
 		given:      func(job remote.Stretch) { s.startJob(ctx, job) },
 		understudy: s.options.Understudy,
+		doubted:    s.client.Current().Generation,
 		hurried:    s.options.Hurried,
 		saved:      s.noteSaved,
 		decided:    s.noteVerdict,

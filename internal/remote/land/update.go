@@ -45,6 +45,7 @@ func (s *syncer) update(ctx context.Context, refs history.Refs, sent *submission
 	s.report.Head = refs[s.branch]
 	s.report.WaitsWhole = waitsWhole
 	s.report.WentOn = wentOn
+	s.report.Unread = unreadIn(s.client.Current())
 	s.countCarried(refs)
 	s.reach(upToDate)
 	return nil
@@ -61,7 +62,21 @@ func (s *syncer) moveTo(ctx context.Context, refs history.Refs) error {
 	if head == nil || err != nil {
 		return err
 	}
-	return s.moveBranch(context.WithoutCancel(ctx), refs, head)
+	return s.moveBranch(ctx, refs, head)
+}
+
+// edit changes the laptop's branch. ctx ends only its wait for another command, since the rest needs no network.
+func (s *syncer) edit(ctx context.Context, change func(context.Context, *repo.Work) error) error {
+	w, release, err := s.client.Repo.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx = context.WithoutCancel(ctx)
+	if err := change(ctx, w); err != nil {
+		return err
+	}
+	return w.Save(ctx)
 }
 
 // moveBranch brings a local branch up to the shared one's head. People may have gone on working during the sync, so the
@@ -69,7 +84,7 @@ func (s *syncer) moveTo(ctx context.Context, refs history.Refs) error {
 func (s *syncer) moveBranch(ctx context.Context, refs history.Refs, head *history.Commit) error {
 	client, branch := s.client, s.branch
 	g := client.Repo.Graph
-	return client.Repo.Edit(ctx, func(w *repo.Work) error {
+	return s.edit(ctx, func(ctx context.Context, w *repo.Work) error {
 		hash, exists := w.Branches[branch]
 		if !exists {
 			return nil

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ type DamagedEntry struct {
 }
 
 func (d DamagedEntry) Error() string {
-	return fmt.Sprintf("record %d: a sync that waits to be merged can't be read: %v. The next sync sets it aside, and its owner then sends it again", d.Generation, d.Err)
+	return fmt.Sprintf("record %d: a sync that waits to be merged can't be read: %v. The next sync sets it aside, and a laptop that has it then sends it again. If none does, a recovery goes on without it", d.Generation, d.Err)
 }
 
 func (d DamagedEntry) Unwrap() error { return d.Err }
@@ -52,11 +53,11 @@ func (a *audit) checkRequests(rec *format.Record) {
 	}
 }
 
-// checkQueue reads the entries that wait, once all of the log has been, and notes their commits for the replay.
+// checkQueue reads the entries that wait or are unread, once all of the log has been, and notes their commits for the replay.
 func (a *audit) checkQueue(ctx context.Context, client *remote.Client, log *wholeLog) error {
 	a.waiting = nil
 	a.damagedEntries = nil
-	for _, e := range log.queue {
+	for _, e := range slices.Concat(log.queue, log.Unread) {
 		work, err := a.readEntry(ctx, client, log.Manifest, e)
 		if err == nil && !a.client.Repo.Store.Has(work.asked.Head) {
 			err = fmt.Errorf("%w: %s lacks some of commit %s, or what that builds on", chunk.ErrMissing, e.File.FileName, work.asked.Head.Short())
@@ -71,6 +72,30 @@ func (a *audit) checkQueue(ctx context.Context, client *remote.Client, log *whol
 		}
 	}
 	return nil
+}
+
+// giveUpUnread ends a recovery of an otherwise sound host. It drops the unread entries that it can't read either, and
+// returns them. Cleanup keeps their files, and their owners still send them again.
+func (a *audit) giveUpUnread(ctx context.Context, client *remote.Client, m *format.Manifest) (damage []error, err error) {
+	var requests []format.ID
+	for _, e := range m.Unread {
+		work, err := a.readEntry(ctx, client, m, e)
+		sound := false
+		if err == nil {
+			sound, err = a.standsOnRefs(work)
+		}
+		if err != nil && !format.IsDamage(err) {
+			return nil, err
+		}
+		if !sound {
+			requests = append(requests, e.Request)
+			damage = append(damage, fmt.Errorf("record %d: a saved sync can't be read, and only a laptop that has it can bring it back: %w", e.Generation, cmp.Or(err, chunk.ErrMissing)))
+		}
+	}
+	if len(requests) == 0 {
+		return nil, nil
+	}
+	return damage, a.client.DropUnread(ctx, requests...)
 }
 
 // entryContents are what an entry asks for, and the chunks with references in its packs.

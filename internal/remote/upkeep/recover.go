@@ -103,7 +103,9 @@ func (r *recovery) try(ctx context.Context) error {
 		return err
 	}
 	if !rewound && r.audit.firstSpoilt == 0 {
-		return nil
+		unread, err := r.audit.giveUpUnread(ctx, stranger, v.Manifest)
+		r.result.Damage = append(r.result.Damage, unread...)
+		return err
 	}
 	if err := client.CheckUpgradeByRecovery(ctx, v); err != nil {
 		return err

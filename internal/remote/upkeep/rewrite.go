@@ -89,7 +89,7 @@ func (log *wholeLog) nameEntries(ctx context.Context, client *remote.Client, rec
 		if err != nil && !format.IsDamage(err) {
 			return err
 		}
-		if err != nil && log.queue.Has(e.Request) {
+		if err != nil && (log.queue.Has(e.Request) || log.Unread.Has(e.Request)) {
 			log.unlisted[e.File.Epoch] = true
 		}
 		for _, f := range append(packs, e.File) {

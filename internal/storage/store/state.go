@@ -82,7 +82,7 @@ func (s *Store) cut() (drafts []*draft) {
 func notFound(h chunk.Hash, packs []*pack) error {
 	for _, p := range packs {
 		if err := p.check(); err != nil {
-			return fmt.Errorf("chunk %s can't be found: %w", h, err)
+			return Fault{fmt.Errorf("chunk %s can't be found: %w", h, err)}
 		}
 	}
 	return fmt.Errorf("%w %s", chunk.ErrMissing, h)

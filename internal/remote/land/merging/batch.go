@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // mostReason bounds the text that says why an entry was set aside.
@@ -24,10 +23,14 @@ const mostReason = 300
 type Batch struct {
 	// Record is what a swap adds to the log for it.
 	Record format.Record
+	// Unread are the entries that it sets aside, which the swap's manifest must go on naming.
+	Unread []format.Entry
 	client *remote.Client
 	// before are the refs that it starts from, and refs what it makes of them. They may include an earlier batch's moves.
 	before, refs history.Refs
 	lanes        map[string]*lane
+	// tips are those of the work that it has decided.
+	tips []*history.Commit
 	// fresh are the commits that the record's packs don't hold yet, parents first.
 	fresh []*history.Commit
 	// unnamed are those of the record's packs that the queue doesn't name.
@@ -46,8 +49,8 @@ type Batch struct {
 type item struct {
 	request format.ID
 	remote.Work
-	// apart, if set, is what became of it against an earlier head of the branch. What lands of it has that head merged in.
-	apart *split.Outcome
+	// untried are commits whose merge has failed, or killed a process. Work that has one waits unmerged.
+	untried []chunk.Hash
 }
 
 func newBatch(client *remote.Client, host remote.Fetched, before history.Refs) *Batch {
@@ -73,9 +76,14 @@ func (b *Batch) addUnqueued(ctx context.Context, own item, commits []*history.Co
 	return nil
 }
 
-// add lands work on its shared branch, and saves for review what must wait. It changes nothing if it fails.
+// add lands work on its shared branch, and saves for review what must wait. A review branch that is put back
+// only waits. If it fails, the batch is of no more use.
 func (b *Batch) add(ctx context.Context, it item) error {
-	l, err := b.lane(it.Branch)
+	shared, decide := it.Branch, b.decide
+	if remote.IsReview(it.Branch) {
+		shared, decide = remote.AwaitedBy(b.refs, it.Branch), b.waitAgain
+	}
+	l, err := b.lane(shared)
 	if err != nil {
 		return err
 	}
@@ -85,19 +93,22 @@ func (b *Batch) add(ctx context.Context, it item) error {
 	}
 	verdict := format.Verdict{Request: it.request, Outcome: format.AlreadyThere}
 	if len(gained) > 0 {
-		verdict, err = b.decide(ctx, l, it, gained)
+		verdict, err = decide(ctx, l, it, gained)
 		if err != nil {
 			return err
 		}
 		b.Record.Packs = append(b.Record.Packs, it.Packs...)
-		b.Record.Tips = append(b.Record.Tips, format.Move{Ref: it.Branch, Head: it.Tip.Hash})
+		b.Record.Tips = append(b.Record.Tips, format.Move{Ref: shared, Head: it.Tip.Hash})
+		b.tips = append(b.tips, it.Tip)
 	}
 	b.Record.Verdicts = append(b.Record.Verdicts, verdict)
 	return nil
 }
 
-// setAside takes a request out of the queue unmerged.
-func (b *Batch) setAside(request format.ID, why error) {
+// setAside moves an entry that can't be read from the queue to the manifest's unread ones.
+func (b *Batch) setAside(e format.Entry, why error) {
+	request := e.Request
+	b.Unread = append(b.Unread, e)
 	b.client.Options.Trace("setting %s aside: %v", request, why)
 	reason := fmt.Sprintf("%.*s", mostReason, why.Error())
 	spoilt := errors.Is(why, remote.ErrSpoiltEntry)
@@ -131,16 +142,52 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 			b.refs[branch] = l.head.Hash
 		}
 		for _, m := range remote.CloseReviews(b.refs, branch, l.gained) {
-			if b.lanes[m.Ref] == nil {
-				b.closeReview(m.Ref)
-			}
+			b.closeReview(m.Ref)
+		}
+		if err := b.restoreHolds(ctx, l); err != nil {
+			return err
 		}
 	}
 	if heard := format.HeardPrefix + repo.MainBranch; b.client.IsCopyOfHome() && b.refs[heard].IsZero() && !b.before[repo.MainBranch].IsZero() {
 		b.refs[heard] = b.before[repo.MainBranch] // so far it has had only what home has
 	}
 	b.Record.Moves = remote.MovesBetween(b.before, b.refs)
-	return nil
+	return b.check()
+}
+
+// restoreHolds gives a review branch to each hold that a lane has gained without one.
+func (b *Batch) restoreHolds(ctx context.Context, l *lane) error {
+	if l.splitter.Elsewhere {
+		return nil
+	}
+	made, err := b.client.RestoreHolds(ctx, b.refs, l.gained)
+	b.fresh = append(b.fresh, made...)
+	return err
+}
+
+// check is the last guard before a swap: the refs must still reach all that they did, and all work that is decided.
+func (b *Batch) check() error {
+	saved := slices.Clone(b.tips)
+	for _, m := range b.Record.Moves {
+		if old, existed := b.before[m.Ref]; existed {
+			head, err := b.client.Repo.Graph.Load(old)
+			if err != nil {
+				return err
+			}
+			saved = append(saved, head)
+		}
+	}
+	kept := maps.Clone(b.refs)
+	maps.DeleteFunc(kept, func(ref string, _ chunk.Hash) bool { return b.lanes[ref] == nil && !remote.IsReview(ref) })
+	onHost, err := b.client.OnHost(kept)
+	if err != nil {
+		return err
+	}
+	lost, err := onHost.Missing(saved...)
+	if len(lost) > 0 {
+		return fmt.Errorf("the merge would leave commit %s on no branch", lost[len(lost)-1].Hash.Short())
+	}
+	return err
 }
 
 // closeReview removes a review branch whose work has landed. That may be work which this very batch had sent there.
@@ -200,9 +247,10 @@ func (b *Batch) Decides(request format.ID) bool {
 	return slices.ContainsFunc(b.Record.Verdicts, func(v format.Verdict) bool { return v.Request == request })
 }
 
-// restsOn reports whether the batch would have come out differently after a move.
+// restsOn reports whether the batch would have come out differently after a move. The members of main decide on
+// every branch.
 func (b *Batch) restsOn(m format.Move) bool {
-	return b.lanes[m.Ref] != nil || strings.HasPrefix(m.Ref, remote.ReviewPrefix)
+	return b.lanes[m.Ref] != nil || m.Ref == repo.MainBranch || remote.IsReview(m.Ref)
 }
 
 func plural(n int, noun string) string {

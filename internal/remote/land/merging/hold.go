@@ -2,7 +2,7 @@ package merging
 
 import (
 	"context"
-	"fmt"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -11,20 +11,57 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
 )
 
+// An outcome is what becomes of a backlog.
+type outcome struct {
+	split.Outcome
+	// beside are the heads of others' review branches that it builds on, and that must stay as they are.
+	beside []chunk.Hash
+}
+
 // admit adds to the branch as much of a backlog as can land, and says what must wait. Its commits are those that the
-// branch lacks, oldest first. If they have been judged already, only a clash holds any of it.
-func (l *lane) admit(ctx context.Context, commits []*history.Commit, judged bool) (out split.Outcome, err error) {
+// branch lacks, oldest first.
+func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcome, err error) {
 	tip := commits[len(commits)-1]
-	if l.goesOnUntried(commits) {
-		return split.Outcome{Waits: tip, Untried: true}, nil
-	}
 	if l.splitter.Rules, err = l.rules(ctx); err != nil {
 		return out, err
 	}
+	out.beside = l.splitter.Rules.MeddledWith(commits, l.waiting)
+	if l.goesOnUntried(commits) {
+		out.Outcome = split.Outcome{Waits: tip, Untried: true}
+		return out, nil
+	}
+	if out.beside, err = l.stillHeld(ctx, out.beside); err != nil {
+		return out, err
+	}
+	doubted, err := l.doubtsFounding(ctx, commits)
+	switch {
+	case err != nil:
+	case doubted || len(out.beside) > 0:
+		out.Outcome = split.Outcome{Waits: tip, Rows: rowsIn(commits)}
+	default:
+		out.Outcome, err = l.landOrSplit(ctx, commits)
+	}
+	return out, err
+}
+
+// rowsIn adds up the rows that people's commits changed.
+func rowsIn(commits []*history.Commit) (rows int) {
+	for _, c := range commits {
+		if c.Holding() == nil {
+			rows += int(c.Rows().Total())
+		}
+	}
+	return rows
+}
+
+// landOrSplit is admit for a backlog that only its clashes and the branch's rules may hold.
+func (l *lane) landOrSplit(ctx context.Context, commits []*history.Commit) (out split.Outcome, err error) {
+	tip := commits[len(commits)-1]
 	held := false
-	if !judged && l.head != nil {
+	if l.head != nil {
 		held, err = l.splitter.MayHold(ctx, l.mergerOf, commits)
 	}
 	if !held && err == nil {
@@ -52,7 +89,7 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit, judged bool
 	return out, nil
 }
 
-// goesOnUntried reports whether a backlog has work whose merge killed a process, and nobody has merged that since.
+// goesOnUntried reports whether a backlog has work whose merge failed or killed a process, and nobody has merged that since.
 func (l *lane) goesOnUntried(commits []*history.Commit) bool {
 	at := slices.IndexFunc(commits, func(c *history.Commit) bool { return slices.Contains(l.untried, c.Hash) })
 	return at >= 0 && !slices.ContainsFunc(commits[at+1:], func(c *history.Commit) bool { return len(c.Parents) > 1 })
@@ -100,80 +137,80 @@ func reviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*h
 
 // decide lands what it can of an item, whose commits the branch lacks, and saves the rest for review.
 func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
-	verdict := format.Verdict{Request: it.request, Outcome: format.Landed}
+	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
+		return format.Verdict{}, err
+	}
+	l.untried = append(l.untried, it.untried...)
 	gainedBefore := len(l.gained)
-	outcomes, err := l.admitItem(ctx, it, commits)
+	out, err := l.admit(ctx, commits)
+	b.fresh = append(b.fresh, out.Made...)
+	if out.Waits == nil || err != nil {
+		return format.Verdict{Request: it.request, Outcome: format.Landed}, err
+	}
+	waiting, err := l.held.Missing(out.Waits)
 	if err != nil {
+		return format.Verdict{}, err
+	}
+	waiting = slices.Concat(l.gained[gainedBefore:], waiting)
+	name := remote.ReviewBranch(b.refsBut(out.beside), l.name, waiting)
+	if out.Follows != nil { // its name must sort after that one's
+		name = remote.ReviewBranch(b.refs, l.name, []*history.Commit{out.Follows})
+	}
+	if out.Untried && !remote.IsUntried(name) {
+		name += remote.UntriedMark
+	}
+	verdict := format.Verdict{Request: it.request, Outcome: format.InReview, Clashes: out.Clashes, Held: out.Rows, Whole: out.Lands == nil}
+	verdict.Branch, err = b.review(l, name, waiting, out.beside)
+	return verdict, err
+}
+
+// waitAgain is decide for a review branch that the host had lost. Nothing of it lands, and it is merged with nothing.
+func (b *Batch) waitAgain(ctx context.Context, l *lane, it item, commits []*history.Commit) (verdict format.Verdict, err error) {
+	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
 		return verdict, err
 	}
-	for _, out := range outcomes {
-		b.fresh = append(b.fresh, out.Made...)
-		if out.Waits == nil {
-			continue
-		}
-		waiting, err := l.held.Missing(out.Waits)
-		if err == nil {
-			verdict.Branch, err = b.review(it.Branch, slices.Concat(l.gained[gainedBefore:], waiting), out)
-		}
+	if l.splitter.Rules, err = l.rules(ctx); err != nil {
+		return verdict, err
+	}
+	beside := l.splitter.Rules.MeddledWith(commits, l.waiting)
+	verdict = format.Verdict{Request: it.request, Outcome: format.InReview, Branch: it.Branch, Whole: true}
+	for _, name := range remote.Reviews(b.refsBut(beside), l.name) {
+		within, err := b.client.Reaches(history.Refs{name: b.refs[name]}, it.Tip.Hash)
 		if err != nil {
 			return verdict, err
 		}
-		if err := l.splitter.Await(out.Waits); err != nil {
-			return verdict, err
+		if within {
+			verdict.Branch = name
+			break
 		}
-		verdict.Outcome = format.InReview
-		verdict.Clashes += out.Clashes
-		verdict.Held += out.Rows
+		if remote.Among(commits, b.refs[name]) && !remote.Among(commits, b.refs[it.Branch]) {
+			verdict.Branch = name
+		}
 	}
-	return verdict, nil
+	verdict.Branch, err = b.review(l, verdict.Branch, commits, beside)
+	return verdict, err
 }
 
-// admitItem is admit for an item. One that was merged apart may be split twice: then, and against what has landed since.
-func (l *lane) admitItem(ctx context.Context, it item, commits []*history.Commit) ([]split.Outcome, error) {
-	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
-		return nil, err
+// refsBut returns the batch's refs without those at some heads.
+func (b *Batch) refsBut(heads []chunk.Hash) history.Refs {
+	if len(heads) == 0 {
+		return b.refs
 	}
-	if it.apart == nil {
-		out, err := l.admit(ctx, commits, false)
-		return []split.Outcome{out}, err
-	}
-	if it.apart.Lands == nil {
-		return []split.Outcome{*it.apart}, nil
-	}
-	if doubted, err := l.doubtsNames(ctx, commits); doubted || err != nil { // somebody was revoked meanwhile
-		return []split.Outcome{{Waits: it.Tip}}, err
-	}
-	rest, err := l.held.Missing(it.apart.Lands)
+	refs := maps.Clone(b.refs)
+	maps.DeleteFunc(refs, func(_ string, head chunk.Hash) bool { return slices.Contains(heads, head) })
+	return refs
+}
+
+// review saves commits, given oldest first, on a review branch, and returns its name. It advances none at a head of beside.
+func (b *Batch) review(l *lane, wanted string, commits []*history.Commit, beside []chunk.Hash) (string, error) {
+	tip := commits[len(commits)-1]
+	passed := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(beside, c.Hash) })
+	name, err := b.client.PutInReview(b.refs, wanted, passed)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	out, err := l.admit(ctx, rest, true)
-	if out.Lands == nil {
-		return []split.Outcome{{Waits: it.Tip, Clashes: out.Clashes, Rows: out.Rows}}, err
+	if remote.IsUntried(name) {
+		l.untried = append(l.untried, tip.Hash)
 	}
-	return []split.Outcome{*it.apart, out}, err
-}
-
-// review saves commits, given oldest first, on a review branch, and returns its name. That sorts after the name of any
-// review that the work follows.
-func (b *Batch) review(shared string, commits []*history.Commit, out split.Outcome) (string, error) {
-	wanted := remote.ReviewBranch(b.refs, shared, commits)
-	if out.Follows != nil {
-		wanted = remote.ReviewBranch(b.refs, shared, []*history.Commit{out.Follows})
-	}
-	if out.Untried && !remote.IsUntried(wanted) {
-		wanted += remote.UntriedMark
-	}
-	tip := commits[len(commits)-1].Hash
-	for name, n := wanted, 2; ; name, n = fmt.Sprint(wanted, "-", n), n+1 {
-		head, taken := b.refs[name]
-		if !taken || remote.Among(commits, head) {
-			b.refs[name] = tip
-			return name, nil
-		}
-		held, err := b.client.Reaches(history.Refs{name: head}, tip)
-		if held || err != nil {
-			return name, err
-		}
-	}
+	return name, l.await(tip)
 }

@@ -16,6 +16,7 @@ import (
 // A lane is one shared branch in a batch.
 type lane struct {
 	graph *history.Graph
+	name  string
 	head  *history.Commit // nil for a branch that the host lacks
 	// main is set for another branch, since its members decide there too.
 	main *history.Commit
@@ -26,16 +27,19 @@ type lane struct {
 	merged int
 	// splitter divides the work that can't land whole.
 	splitter split.Splitter
-	// untried are the heads of the review branches that have that mark.
+	// waiting has the heads of the review branches, and untried those that have that mark.
+	waiting map[chunk.Hash]bool
 	untried []chunk.Hash
+	// refs are the host's in the batch.
+	refs history.Refs
 	// No rules apply on a carrier, nor to an item that they have let pass before.
 	onCarrier, waivesRules bool
 }
 
 func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
-	l := &lane{graph: g, held: g.Ancestry(), splitter: split.Splitter{Graph: g}}
-	err = cmp.Or(err, l.splitter.Await(reviews...))
+	l := &lane{graph: g, name: branch, held: g.Ancestry(), splitter: split.Splitter{Graph: g}, waiting: map[chunk.Hash]bool{}, refs: refs}
+	err = cmp.Or(err, l.await(reviews...))
 	for _, name := range remote.Reviews(refs, branch) {
 		if remote.IsUntried(name) {
 			l.untried = append(l.untried, refs[name])
@@ -56,6 +60,14 @@ func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*
 	l.head = c
 	l.held.Add(c)
 	return l, nil
+}
+
+// await tells the lane of the heads of review branches.
+func (l *lane) await(heads ...*history.Commit) error {
+	for _, head := range heads {
+		l.waiting[head.Hash] = true
+	}
+	return l.splitter.Await(heads...)
 }
 
 // take adds tip to the branch, which thereby gains these commits, unless they clash. If they do, or if it fails,

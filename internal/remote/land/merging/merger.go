@@ -13,7 +13,6 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -25,6 +24,8 @@ const (
 	batchTime = 500 * time.Millisecond
 	// batchBytes bounds the small packs of a batch, since one laptop must soon upload them again as a joined file.
 	batchBytes = 192 << 10
+	// slowWeight is the number of changed rows from which a merge takes about a second.
+	slowWeight = 100_000
 )
 
 // Config is all that a Merger has of the sync that runs it.
@@ -54,9 +55,10 @@ type Merger struct {
 	tracked   history.Refs
 	// suspects were in a batch that could not be sealed. Each now gets a batch to itself.
 	suspects map[format.ID]bool
-	// crashed are the entries whose merge has panicked. It would on every laptop, so they are set aside.
-	crashed    map[format.ID]error
-	slow       slowMerge
+	// failures are the errors that each entry's merge has met. After one it waits unmerged. If even that fails, it is set aside.
+	failures map[format.ID][]error
+	// slow are the entries whose merge takes far longer than a batch.
+	slow       map[format.ID]bool
 	rehearsals rehearsals
 
 	mu       sync.Mutex
@@ -68,7 +70,7 @@ type Progress struct {
 	// Entries were in the queue at Generation.
 	Generation uint64
 	Entries    int
-	// Slow is set during a merge that takes far longer than a batch.
+	// Slow is set while it has a merge to make that takes far longer than a batch.
 	Slow bool
 }
 
@@ -79,7 +81,8 @@ func New(c Config) *Merger {
 		batches:   make(chan *Batch),
 		reachable: c.Client.Repo.Graph.Ancestry(),
 		suspects:  map[format.ID]bool{},
-		crashed:   map[format.ID]error{},
+		failures:  map[format.ID][]error{},
+		slow:      map[format.ID]bool{},
 	}
 }
 
@@ -89,10 +92,7 @@ func (m *Merger) Batches() <-chan *Batch { return m.batches }
 // Run hands over batches until ctx ends. Any other error is the laptop's own trouble, and condemns no entry.
 func (m *Merger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		m.slow.task.Join()
-		m.rehearsals.running.Join()
-	}()
+	defer func() { m.rehearsals.running.Join() }()
 	defer cancel()
 	for {
 		b, err := m.next(ctx)
@@ -136,7 +136,6 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.slow.dropUnless(host.Queue)
 	before := host.Refs
 	if onItsWay {
 		before = m.last.refs
@@ -151,7 +150,7 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	b := newBatch(m.Client, host, before)
 	b.stacked = onItsWay
 	err = m.fill(ctx, b, smallFirst(arrived))
-	if errors.Is(err, async.ErrPanic) { // the batch may be half changed, so it is made again
+	if errors.Is(err, errMakeAgain) {
 		async.Signal(m.Wake)
 		return nil, nil
 	}
@@ -159,7 +158,7 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 		return nil, err
 	}
 	if err := async.Guard(func() error { return b.seal(ctx, m.Sign()) }); err != nil {
-		return m.afterFailedSeal(ctx, b, host, err)
+		return nil, m.afterFailedSeal(ctx, b, err)
 	}
 	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
 	return b, b.ship(ctx)
@@ -177,6 +176,9 @@ func smallFirst(entries []format.Entry) []format.Entry {
 	return entries
 }
 
+// errMakeAgain means that a merge has failed, and may have left its batch half changed.
+var errMakeAgain = errors.New("the batch must be made again")
+
 func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) error {
 	began := time.Now()
 	size := int64(0)
@@ -187,29 +189,34 @@ func (m *Merger) fill(ctx context.Context, b *Batch, entries []format.Entry) err
 		if len(b.Record.Verdicts) > 0 && (m.suspects[e.Request] || time.Since(began) > batchTime || size > batchBytes) {
 			return nil
 		}
-		if why := m.crashed[e.Request]; why != nil {
-			b.setAside(e.Request, why)
+		if failures := m.failures[e.Request]; len(failures) > 1 {
+			b.setAside(e, failures[0])
 			continue
 		}
 		err := async.Guard(func() error { return m.addEntry(ctx, b, e) })
-		if errors.Is(err, async.ErrPanic) {
-			m.crashed[e.Request] = err
+		switch {
+		case err == nil:
+		case !isEntrysFault(ctx, err):
 			return err
+		case errors.Is(err, remote.ErrBadEntry):
+			b.setAside(e, err)
+		default:
+			m.noteFailure(e.Request, err)
+			return errMakeAgain
 		}
-		if err != nil && !isEntrysFault(ctx, err) {
-			return err
-		}
-		if err != nil {
-			b.setAside(e.Request, err)
-		}
-		if m.suspects[e.Request] && b.Decides(e.Request) {
+		if (m.suspects[e.Request] || m.slow[e.Request]) && b.Decides(e.Request) {
 			return nil
 		}
 	}
 	return nil
 }
 
-// addEntry adds an entry to the batch, unless it is one that must first be merged apart.
+func (m *Merger) noteFailure(request format.ID, err error) {
+	m.Client.Options.Trace("merging %s failed: %v", request, err)
+	m.failures[request] = append(m.failures[request], err)
+}
+
+// addEntry adds an entry to the batch, unless it must wait for a later one. A slow one holds up no work that is decided already.
 func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 	work, queued, err := m.Client.OpenEntry(e)
 	if err != nil && !errors.Is(err, remote.ErrBadEntry) {
@@ -219,19 +226,45 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 		return err
 	}
 	commits, err := m.reachable.Missing(work.Tip)
-	if err != nil {
+	if err != nil || m.rehearsals.awaits(commits) {
 		return err
 	}
-	it := item{request: e.Request, Work: work}
-	if slices.Contains(m.rehearsals.killers, work.Tip.Hash) {
-		it.apart = &split.Outcome{Waits: work.Tip, Untried: true}
-	} else if e.IsList || isSlow(commits) {
-		return m.addSlowly(ctx, b, it, commits)
+	if e.IsList || isSlow(commits) {
+		m.noteSlow(e.Request)
+	}
+	if m.slow[e.Request] && len(b.Record.Verdicts) > 0 {
+		return nil
 	}
 	if err := checkEntry(m.Client.Repo.Graph, work, commits); err != nil {
 		return err
 	}
+	it := item{request: e.Request, Work: work, untried: m.rehearsals.killers}
+	if len(m.failures[e.Request]) > 0 {
+		it.untried = append(slices.Clone(it.untried), work.Tip.Hash)
+	}
 	return b.add(ctx, it)
+}
+
+// isSlow reports whether commits take long to merge or to split. One that empties a table weighs nothing.
+func isSlow(commits []*history.Commit) bool {
+	var deleted int64
+	for _, c := range commits {
+		deleted += c.Rows().Deleted
+	}
+	return history.Weigh(commits) > slowWeight || deleted > slowWeight
+}
+
+// CheckWork returns an error that wraps remote.ErrBadEntry if no lander would take the work of an entry, on a host with these refs.
+func CheckWork(client *remote.Client, refs history.Refs, work remote.Work) error {
+	onHost, err := client.OnHost(refs)
+	if err != nil {
+		return err
+	}
+	commits, err := onHost.Missing(work.Tip)
+	if err != nil {
+		return err
+	}
+	return checkEntry(client.Repo.Graph, work, commits)
 }
 
 // checkEntry checks the commits that an entry adds to what is reachable on the host.
@@ -277,22 +310,20 @@ func isEntrysFault(ctx context.Context, err error) bool {
 	return !own && ctx.Err() == nil
 }
 
-// afterFailedSeal finds the entry that spoils a batch, by giving each a batch of its own, and sets that one aside.
-func (m *Merger) afterFailedSeal(ctx context.Context, failed *Batch, host remote.Fetched, err error) (*Batch, error) {
-	if !isEntrysFault(ctx, err) {
-		return nil, err
+// afterFailedSeal finds the entry that spoils a batch, by giving each a batch of its own.
+func (m *Merger) afterFailedSeal(ctx context.Context, failed *Batch, err error) error {
+	verdicts := failed.Record.Verdicts
+	if !isEntrysFault(ctx, err) || len(verdicts) == len(failed.Unread) {
+		return err
 	}
-	if verdicts := failed.Record.Verdicts; len(verdicts) == 1 {
-		b := newBatch(m.Client, host, failed.before)
-		b.stacked = failed.stacked
-		b.setAside(verdicts[0].Request, err)
-		return b, nil
+	if len(verdicts) == 1 {
+		m.noteFailure(verdicts[0].Request, err)
 	}
-	for _, v := range failed.Record.Verdicts {
+	for _, v := range verdicts {
 		m.suspects[v.Request] = true
 	}
 	async.Signal(m.Wake)
-	return nil, nil
+	return nil
 }
 
 // track adds to reachable what the host's refs have gained.
@@ -312,9 +343,20 @@ func (m *Merger) track(refs history.Refs) error {
 }
 
 func (m *Merger) report(host remote.Fetched) {
+	slow := slices.ContainsFunc(host.Queue, func(e format.Entry) bool { return m.slow[e.Request] })
+	m.setProgress(Progress{Generation: host.Generation, Entries: len(host.Queue), Slow: slow || m.rehearsals.running != nil})
+}
+
+func (m *Merger) noteSlow(request format.ID) {
+	m.slow[request] = true
+	now := m.Progress()
+	now.Slow = true
+	m.setProgress(now)
+}
+
+func (m *Merger) setProgress(now Progress) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := Progress{Generation: host.Generation, Entries: len(host.Queue), Slow: m.slow.task != nil || m.rehearsals.running != nil}
 	if now != m.progress {
 		m.progress = now
 		async.Signal(m.Changed)

@@ -2,9 +2,13 @@ package merging
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/split"
 	"tabletrail/internal/members/audit"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/storage/chunk"
 )
 
 // waiveRulesFor has the lane apply no rules to an item that they have let pass before. That is only its sender's word.
@@ -25,10 +29,36 @@ func (l *lane) waiveRulesFor(ctx context.Context, it item, commits []*history.Co
 	return err
 }
 
-func (l *lane) doubtsNames(ctx context.Context, commits []*history.Commit) (bool, error) {
-	inForce, err := l.rules(ctx)
-	if err != nil {
-		return false, err
+// doubtsFounding reports whether the rule of names holds the first work of a branch that the host lacks. Such a branch
+// has no rules of its own yet, but the members of main decide there too.
+func (l *lane) doubtsFounding(ctx context.Context, commits []*history.Commit) (bool, error) {
+	if l.head != nil || l.main == nil || l.onCarrier || l.waivesRules {
+		return false, nil
 	}
-	return inForce.DoubtsNames(ctx, l.graph, commits)
+	return remote.DoubtsFounding(ctx, l.graph, l.refs, commits[len(commits)-1])
+}
+
+// stillHeld returns those of some heads of review branches that could not land by themselves.
+func (l *lane) stillHeld(ctx context.Context, heads []chunk.Hash) (held []chunk.Hash, err error) {
+	for _, hash := range heads {
+		head, err := l.graph.Load(hash)
+		if err != nil {
+			return nil, err
+		}
+		m, err := l.mergerOf(ctx)
+		if err != nil {
+			return nil, err
+		}
+		out := split.Outcome{Waits: head}
+		if !slices.Contains(l.untried, hash) {
+			out, err = l.splitter.Split(ctx, m, head)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if out.Waits != nil {
+			held = append(held, hash)
+		}
+	}
+	return held, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -54,7 +55,7 @@ func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string
 	lanes[work.Ref] = l
 	gained, err := l.held.Missing(tip)
 	if len(gained) > 0 && err == nil {
-		_, err = l.admit(ctx, gained, false)
+		_, err = l.admit(ctx, gained)
 	}
 	return err
 }
@@ -77,10 +78,15 @@ func (r Rehearsal) killers(ctx context.Context, understudy Understudy) (tips []c
 
 // rehearsals is what a merger knows of the entries that may have killed another.
 type rehearsals struct {
-	// running rehearses the requests in pending. Those in done have been, and killers are the tips that failed.
+	// running rehearses the requests in pending, which have these tips. Those in done have been, and killers are the tips that failed.
 	running       *async.Task[[]chunk.Hash]
 	pending, done []format.ID
-	killers       []chunk.Hash
+	tips, killers []chunk.Hash
+}
+
+// awaits reports whether some commits have work that is being rehearsed, as when its owner sends it again.
+func (r *rehearsals) awaits(commits []*history.Commit) bool {
+	return slices.ContainsFunc(r.tips, func(tip chunk.Hash) bool { return remote.Among(commits, tip) })
 }
 
 // rehearsed returns the entries that need no rehearsal or have had one, and starts one for the others.
@@ -91,6 +97,7 @@ func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 		r.killers = append(r.killers, killers...)
 		r.done = append(r.done, r.pending...)
 		r.pending = nil
+		r.tips = nil
 	}
 	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs}
 	for _, e := range entries {
@@ -98,11 +105,12 @@ func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 			ready = append(ready, e)
 		} else if r.running != nil {
 			continue
-		} else if work, queued, err := m.Client.OpenEntry(e); !queued || err != nil {
+		} else if work, queued, err := m.Client.OpenEntry(e); !queued || err != nil || remote.IsReview(work.Branch) {
 			ready = append(ready, e) // it won't be merged
 		} else {
 			next.Work = append(next.Work, format.Move{Ref: work.Branch, Head: work.Tip.Hash})
 			r.pending = append(r.pending, e.Request)
+			r.tips = append(r.tips, work.Tip.Hash)
 		}
 	}
 	if len(next.Work) == 0 {

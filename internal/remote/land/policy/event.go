@@ -53,8 +53,10 @@ type WorkSeen struct {
 	Own     bool
 	Tickets int
 	// Batch is set if a merge is ready. Backlog is set if the queue may hold more than that, and Slow if some of it
-	// is so large that it is being merged apart.
+	// takes long to merge.
 	Batch, Backlog, Slow bool
+	// Stuck is set while the laptop's disk seems to have hung, so that no merge of its own can be counted on.
+	Stuck bool
 	// Offer is a laptop that asks for the lead, if any does.
 	Offer format.ID
 	// Listed is set once a listing has ended since the watch began.

@@ -72,9 +72,10 @@ func (s *State) hasBacklog() bool { return s.merging && s.work.Backlog }
 
 // nextSwap returns the swap that the lander is to make if nothing else happens first, and from when.
 func (s *State) nextSwap() (next Swap, at time.Time) {
-	stay := Swap{Lander: s.config.Me, Merges: s.merging, Leaving: s.wantsToLeave()}
+	merges := s.merging && !s.work.Stuck // if not, those who wait offer to take over
+	stay := Swap{Lander: s.config.Me, Merges: merges, Leaving: s.wantsToLeave()}
 	switch {
-	case s.work.Offer != format.ID{} && (!s.merging || s.wantsToLeave()):
+	case s.work.Offer != format.ID{} && (!merges || s.wantsToLeave()):
 		return Swap{Lander: s.work.Offer, Merges: true}, s.now
 	case s.isUnproven():
 		return stay, s.shift.answeredAt.Add(2 * format.LeastPoll) // by which a sync that ends on saved has ended

@@ -1,0 +1,144 @@
+package tabletrail
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A push passes no lander, and can't wait for a curator. So whatever a lander would hold, a push refuses.
+
+// A gate judges one swap at the survey's home, by the refs that it would replace.
+type gate struct {
+	db   *DB
+	work *repo.Work
+	refs history.Refs
+	main *history.Commit
+	// inForce are the rules of main, and author is who signs on this laptop.
+	inForce rules.Rules
+	author  string
+}
+
+// admit is a remote.Client's Admit.
+func (db *DB) admit(ctx context.Context, refs history.Refs, moves []format.Move) error {
+	g, err := db.gateAt(ctx, refs)
+	if err != nil {
+		return err
+	}
+	asked := moves[0]
+	if asked.Head.IsZero() {
+		return g.requireAdmitted("delete a shared branch")
+	}
+	tip, err := db.repo.Graph.Load(asked.Head)
+	switch {
+	case err != nil:
+		return err
+	case remote.IsReview(asked.Ref):
+		return db.requireCuratorUnder(g.inForce, "push to a review branch", g.author)
+	case strings.HasPrefix(asked.Ref, format.TagPrefix):
+		return cmp.Or(g.requireAdmitted("share a tag"), g.requireProved(ctx, tip))
+	case refs[asked.Ref].IsZero():
+		return g.requireProved(ctx, tip)
+	}
+	return g.requireUnheld(ctx, asked.Ref, tip)
+}
+
+func (db *DB) gateAt(ctx context.Context, refs history.Refs) (g *gate, err error) {
+	g = &gate{db: db, refs: refs}
+	if g.work, err = db.repo.View(); err != nil {
+		return nil, err
+	}
+	who, err := db.sign(g.work)
+	if err != nil {
+		return nil, err
+	}
+	g.author = who.Author
+	if g.main, err = db.repo.Graph.Load(refs[repo.MainBranch]); err != nil {
+		return nil, err
+	}
+	g.inForce, err = rules.At(ctx, db.repo.Graph, g.main, g.work.Head)
+	return g, err
+}
+
+// requireAdmitted refuses a deed that leaves no signed commit, if names are proved and this laptop is not admitted.
+func (g *gate) requireAdmitted(deed string) error {
+	if !g.inForce.NamesProved {
+		return nil
+	}
+	key, err := g.db.repo.OwnKey()
+	if err != nil {
+		return err
+	}
+	person, err := g.inForce.Members.Person(members.Address(g.author))
+	if person.MaySign(key) || err != nil {
+		return err
+	}
+	return fmt.Errorf("only an admitted laptop can %s: names are proved, and this one, %s, is revoked or not admitted under %s. If it has just joined, sync first",
+		deed, key.Short(), members.Address(g.author))
+}
+
+// requireProved refuses a new branch or tag that has work which the rule of names holds.
+func (g *gate) requireProved(ctx context.Context, tip *history.Commit) error {
+	if doubted, err := remote.DoubtsFounding(ctx, g.db.repo.Graph, g.refs, tip); !doubted {
+		return err
+	}
+	return fmt.Errorf("%w take in work whose name no admitted laptop proves, and only by a review. A sync saves it for that", ErrNotCurator)
+}
+
+// requireUnheld refuses to move a shared branch to tip if a lander would hold any of that.
+func (g *gate) requireUnheld(ctx context.Context, branch string, tip *history.Commit) error {
+	r := g.db.repo
+	shared, err := r.Graph.Load(g.refs[branch])
+	if err != nil {
+		return err
+	}
+	if branch == repo.MainBranch {
+		if takesBack, err := r.TakesBack(ctx, shared, tip); takesBack || err != nil {
+			return cmp.Or(err, errors.New("this would take back work that main has, which was held or turned down elsewhere. A sync saves it for review"))
+		}
+	}
+	inForce, err := rules.At(ctx, r.Graph, shared, g.work.Head)
+	if branch != repo.MainBranch && err == nil {
+		inForce, err = inForce.WithNamesAt(ctx, r.Graph, g.main)
+	}
+	if !inForce.Guarded() && !inForce.NamesProved || err != nil {
+		return err
+	}
+	commits, err := r.Graph.Ancestry(shared).Missing(tip)
+	if err != nil {
+		return err
+	}
+	breaches, err := inForce.Judge(ctx, r.Graph, commits, func() (table.Delta, error) { return r.Graph.DeltaSince(ctx, shared, tip) })
+	reasons := strings.Join(reasonsOf(breaches), "; ")
+	switch {
+	case err != nil:
+		return err
+	case len(breaches) == 0:
+		return g.requireNoMeddling(inForce, branch, commits)
+	case breaches[0].Rule == rules.Names:
+		return fmt.Errorf("%w take in work that %s, and only by a review. A sync saves it for that", ErrNotCurator, reasons)
+	}
+	return fmt.Errorf("%w push work that %s. A sync saves it for review", ErrNotCurator, reasons)
+}
+
+func (g *gate) requireNoMeddling(inForce rules.Rules, branch string, commits []*history.Commit) error {
+	heads := map[chunk.Hash]bool{}
+	for _, name := range remote.Reviews(g.refs, branch) {
+		heads[g.refs[name]] = true
+	}
+	if len(inForce.MeddledWith(commits, heads)) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w push work that settles or changes what somebody else has waiting for review. A sync saves it", ErrNotCurator)
+}

@@ -1,0 +1,59 @@
+package remote
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// DoubtsFounding reports whether the rule of names holds a branch or a tag that is new to a home with these refs.
+// What main or another shared branch has taken is not judged again.
+func DoubtsFounding(ctx context.Context, g *history.Graph, refs history.Refs, tip *history.Commit) (bool, error) {
+	main, err := g.Load(refs[repo.MainBranch])
+	if err != nil {
+		return false, err
+	}
+	inForce, err := rules.Alone(ctx, g, main)
+	if !inForce.NamesProved || err != nil {
+		return false, err
+	}
+	if inForce, err = inForce.WithNamesAt(ctx, g, main); err != nil {
+		return false, err
+	}
+	taken, err := takenElsewhere(g, refs, main)
+	if taken[tip.Hash] || err != nil {
+		return false, err
+	}
+	commits, err := g.Ancestry().Missing(tip)
+	if err != nil {
+		return false, err
+	}
+	return inForce.DoubtsNames(ctx, g, slices.DeleteFunc(commits, func(c *history.Commit) bool { return taken[c.Hash] }))
+}
+
+// takenElsewhere returns the commits that main lacks, and that a shared branch or a tag has, or had until it was deleted.
+func takenElsewhere(g *history.Graph, refs history.Refs, main *history.Commit) (map[chunk.Hash]bool, error) {
+	var heads []*history.Commit
+	for ref, hash := range refs {
+		if IsReview(ref) || strings.HasPrefix(ref, format.HeardPrefix) {
+			continue
+		}
+		head, err := g.Load(hash)
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	commits, err := g.Ancestry(main).Missing(heads...)
+	taken := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		taken[c.Hash] = true
+	}
+	return taken, err
+}
