@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -45,6 +46,7 @@ func (db *DB) Reject(ctx context.Context, o ReviewOptions, why string) (rejected
 		return nil, errors.New("name the branches to reject, and say why")
 	}
 	o.Offline = false
+	o.Heads = maps.Collect(maps.All(o.Heads))
 	for range rejectTries {
 		if rejected, err = db.reject(ctx, o, why); !errors.Is(err, ErrNotFastForward) {
 			return rejected, err
@@ -53,6 +55,7 @@ func (db *DB) Reject(ctx context.Context, o ReviewOptions, why string) (rejected
 	return nil, remedy.Retry.For(errors.New("the host is too busy with others' work"), ": try again")
 }
 
+// reject makes one attempt. It enters the heads that it chose in o.Heads, so that a later attempt takes no newer work.
 func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Rejection, error) {
 	d, chosen, err := db.openDesk(ctx, o, true)
 	if err != nil {
@@ -67,6 +70,7 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	}
 	for i := range chosen {
 		chosen[i].Name = strings.TrimPrefix(chosen[i].Name, d.from+"/")
+		o.Heads[chosen[i].Name] = chosen[i].Commit.Hash.String()
 	}
 	c, err := db.repo.Reject(ctx, d.shared, chosen, who, rejectionPrefix+why)
 	if err != nil {
@@ -149,7 +153,8 @@ func (s *State) OwnRejections() ([]Rejection, error) {
 }
 
 // ownRejections returns, oldest first, those in the commits that now has and was lacks. The work is someone's own if
-// they made any of it. was may be nil.
+// they made any of it. was may be nil. A rejection that was itself turned down is told too: it may stand on another branch,
+// and is no news by the time that branch is merged.
 func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (own []Rejection, err error) {
 	known := g.Ancestry()
 	if was != nil {
@@ -157,9 +162,6 @@ func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (
 	}
 	commits, err := known.MissingOf(history.Deciding(), now)
 	if err != nil {
-		return nil, err
-	}
-	if commits, err = g.Standing(commits); err != nil {
 		return nil, err
 	}
 	for _, c := range commits {

@@ -120,7 +120,7 @@ func (d *decisionList) read(head *history.Commit) error {
 	if err != nil {
 		return err
 	}
-	commits, err = d.graph.Standing(commits)
+	commits, err = d.graph.Standing(commits, head)
 	for i := 0; i < len(commits) && err == nil; i++ {
 		err = d.readNotes(commits[i], held[commits[i].Hash])
 	}

@@ -98,17 +98,45 @@ func (g *Graph) AuthorsIn(commits []*Commit) (authors []string, err error) {
 	return authors, err
 }
 
-// Standing returns some commits without those that another of them has turned down whole.
-func (g *Graph) Standing(commits []*Commit) ([]*Commit, error) {
-	rejected := map[chunk.Hash]bool{}
-	for _, c := range slices.Backward(commits) {
+// Standing returns some commits without those that another of them has turned down whole. A commit stands all the same if
+// one of the heads reaches it by another way, as when the rejected branch had only merged it in.
+func (g *Graph) Standing(commits []*Commit, heads ...*Commit) ([]*Commit, error) {
+	doubted := map[chunk.Hash]bool{}
+	for _, c := range commits {
 		work, err := g.Rejected(c)
 		if err != nil {
 			return nil, err
 		}
 		for _, w := range work {
-			rejected[w.Hash] = rejected[w.Hash] || !rejected[c.Hash]
+			doubted[w.Hash] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(commits), func(c *Commit) bool { return rejected[c.Hash] }), nil
+	at := slices.IndexFunc(commits, func(c *Commit) bool { return doubted[c.Hash] })
+	if at < 0 {
+		return slices.Clone(commits), nil
+	}
+	lowest := commits[at].Height
+	for _, c := range commits[at:] {
+		if doubted[c.Hash] {
+			lowest = min(lowest, c.Height)
+		}
+	}
+	reached, err := g.reachedAround(heads, lowest)
+	return slices.DeleteFunc(slices.Clone(commits), func(c *Commit) bool { return doubted[c.Hash] && !reached[c.Hash] }), err
+}
+
+// reachedAround returns the commits, down to a height at least, that some heads reach without passing a rejected head.
+func (g *Graph) reachedAround(heads []*Commit, lowest uint64) (map[chunk.Hash]bool, error) {
+	f := g.frontier(heads...)
+	for f.Len() > 0 && f.queue[0].Height > lowest {
+		c := f.next()
+		parents, err := g.LoadAll(c.Parents[:len(c.Parents)-len(c.RejectedHeads())])
+		if err != nil {
+			return nil, err
+		}
+		for _, parent := range parents {
+			f.add(parent)
+		}
+	}
+	return f.seen, nil
 }

@@ -44,6 +44,7 @@ func (m *Merger) markDisputes(ctx context.Context, src *source, marker *bases.Ma
 		Common:  m.graph.Ancestry(src.bases...),
 		Commits: [3][]*history.Commit{Ours: own, Theirs: src.brought},
 		Heads:   [3]*history.Commit{Ours: m.ours.Commit, Theirs: src.theirs.Commit},
+		Tips:    [3][]*history.Commit{Ours: m.heads(), Theirs: {src.theirs.Commit}},
 	}
 	sides.Own = func(side Side, filter history.Filter) ([]*history.Commit, error) {
 		if side == Theirs {

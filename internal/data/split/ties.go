@@ -235,7 +235,7 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 	for _, t := range ties {
 		yields, lays := t.claims(was, now, p.moved[string(change.Key)])
 		all = append(all, lays...)
-		if s.byRule && now == nil && !t.refers { // what its deletion did to its children is turned down with it
+		if was != nil && lays != nil && !t.refers { // what the loss of its value did to its children waits with it
 			all = append(all, t.claimOf(was.Column).unsettled())
 		}
 		for _, c := range yields {

@@ -72,7 +72,7 @@ func isWork(c *history.Commit) bool {
 // add counts one move of main, and notes each address's latest commit.
 func (t *tally) add(arrival repo.Arrival, latest map[string]*history.Commit) error {
 	t.Head = arrival.Head.Hash
-	commits, err := t.graph.Standing(arrival.Commits)
+	commits, err := t.graph.Standing(arrival.Commits, arrival.Head)
 	if err != nil {
 		return err
 	}

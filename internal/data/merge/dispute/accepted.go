@@ -71,7 +71,7 @@ func (m Merge) addRowsBrought(ctx context.Context, into, c *history.Commit, rows
 			if err != nil {
 				return err
 			}
-			rows[spot{table.Fold(t.Layout().Name), string(change.Key)}] = true
+			rows[spot{name: table.Fold(t.Layout().Name), key: string(change.Key)}] = true
 		}
 	}
 	return err

@@ -14,7 +14,11 @@ import (
 )
 
 // A spot is a row under one of its keys or, with an empty key, the definition of a table or view.
-type spot struct{ name, key string }
+type spot struct {
+	name, key string
+	// unplaced stands for the rows whose keys can't be told in the base, since their table has had another key since.
+	unplaced bool
+}
 
 // answers are those of one side.
 type answers map[spot][]Place
@@ -29,7 +33,7 @@ func (p Place) spots() []spot {
 
 // cover reports whether any of the answers is about a place, or about its whole table.
 func (all answers) cover(d bases.Doubt) bool {
-	return all[spot{name: table.Fold(d.Name)}] != nil || slices.ContainsFunc(Place{Doubt: d}.spots(), func(at spot) bool { return all[at] != nil })
+	return all[spot{name: table.Fold(d.Name)}] != nil || all[unplacedIn(d.Name)] != nil || slices.ContainsFunc(Place{Doubt: d}.spots(), func(at spot) bool { return all[at] != nil })
 }
 
 // coverWhole reports whether any of the answers is about all of a place's table or row.
@@ -38,7 +42,8 @@ func (all answers) coverWhole(d bases.Doubt) bool {
 	settledRow := func(at spot) bool {
 		return slices.ContainsFunc(all[at], func(p Place) bool { return p.Column < 0 })
 	}
-	return slices.ContainsFunc(all[spot{name: table.Fold(d.Name)}], tookTable) || d.Keys != nil && slices.ContainsFunc(Place{Doubt: d}.spots(), settledRow)
+	return slices.ContainsFunc(all[spot{name: table.Fold(d.Name)}], tookTable) ||
+		d.Keys != nil && slices.ContainsFunc(append(Place{Doubt: d}.spots(), unplacedIn(d.Name)), settledRow)
 }
 
 // meets reports whether two answers at one spot are both writes to one thing. Two that settle a definition alike are
@@ -105,7 +110,14 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(m.markPairs(ctx, ours, theirs), m.markMoved(ctx, ours, theirs), m.markUnderTables(ctx, ours, theirs), m.markUnderTables(ctx, theirs, ours))
+	return cmp.Or(
+		m.markPairs(ctx, ours, theirs),
+		m.markMoved(ctx, ours, theirs),
+		m.markUnderTables(ctx, ours, theirs),
+		m.markUnderTables(ctx, theirs, ours),
+		m.markUnplaced(ctx, ours, theirs),
+		m.markUnplaced(ctx, theirs, ours),
+	)
 }
 
 // markPairs marks where two answers meet. Those that agree go first, since two others may differ in the same place.
@@ -251,11 +263,8 @@ func (m Merge) answersOf(c *history.Commit, catalog *table.Catalog) (answers, er
 		if err != nil {
 			return nil, err
 		}
-		var ok bool
-		if p.Doubt, ok = p.In(converters); ok && !p.turnsDown() {
-			for _, at := range p.spots() {
-				all[at] = append(all[at], p)
-			}
+		if !p.turnsDown() {
+			all.add(p, converters)
 		}
 	}
 	return all, nil

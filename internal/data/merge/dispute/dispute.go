@@ -35,6 +35,8 @@ type Merge struct {
 	// Heads are each side's first, and Own returns the commits that only it has, or at least those that pass a filter.
 	Heads [3]*history.Commit
 	Own   func(record.Side, history.Filter) ([]*history.Commit, error)
+	// Tips are all the commits that make up each side. Ours has several once sources have been merged in.
+	Tips [3][]*history.Commit
 	// Guarded says that ours is the survey's own branch, from which nothing that was done elsewhere takes work back.
 	Guarded bool
 	// Moves returns the changes of key between two commits, for each table of their delta.
@@ -68,7 +70,7 @@ func Possible(theirs []*history.Commit) bool {
 // Mark marks each place in dispute. It returns the commits that take disputed work out, for the merge's commit to record.
 func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 	for side, commits := range m.Commits { // what was turned down whole neither decides nor takes out anything
-		if m.Commits[side], err = m.Graph.Standing(commits); err != nil {
+		if m.Commits[side], err = m.Graph.Standing(commits, m.Tips[side]...); err != nil {
 			return nil, err
 		}
 	}
@@ -80,6 +82,9 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 			stands, err := m.markIfStoodBy(ctx, c, side)
 			if stands {
 				asked = append(asked, c.Hash)
+			}
+			if c.IsReview() && err == nil {
+				err = m.markRepeatedRefusals(ctx, c, side)
 			}
 			if c.WaitsForReview() && err == nil {
 				err = cmp.Or(m.markWentOn(ctx, side.Other(), c), m.markListedCells(ctx, c))

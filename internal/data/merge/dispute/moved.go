@@ -105,7 +105,7 @@ func (f *chainFinder) find(l *table.Layout, at spot) (err error) {
 	c := &chain{keys: keys, answers: [3]answers{record.Ours: {}, record.Theirs: {}}}
 	f.all = append(f.all, c)
 	for _, key := range keys {
-		f.chains[spot{at.name, string(key)}] = c
+		f.chains[spot{name: at.name, key: string(key)}] = c
 	}
 	return err
 }

@@ -23,10 +23,7 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 	if !c.TurnsDown() && (!guarded || !TakesOut(c)) {
 		return false, nil
 	}
-	work, err := m.Graph.Rejected(c)
-	if h := c.Holding(); h != nil {
-		work, err = m.Graph.BacklogOf(h)
-	}
+	work, err := m.takenOutBy(c)
 	if c.TurnsDown() && err == nil {
 		var whole bool
 		if stands, whole, err = m.markIfChosen(ctx, c, side.Other(), work); whole {
@@ -42,11 +39,53 @@ func (m Merge) markIfStoodBy(ctx context.Context, c *history.Commit, side record
 	return true, m.markTakenOut(ctx, c, work, m.markIfInBase)
 }
 
+// markRepeatedRefusals is for two reviews that turn the same rows down. They take those out by one and the same commit, so
+// both sides may have that already. The second refusal is a decision all the same, and meets a choice to have the work.
+func (m Merge) markRepeatedRefusals(ctx context.Context, review *history.Commit, side record.Side) error {
+	parents, err := m.Graph.LoadAll(review.Parents[1:])
+	for i := 0; i < len(parents) && err == nil; i++ {
+		if parents[i].TurnsDown() {
+			err = m.markIfRepeated(ctx, parents[i], side)
+		}
+	}
+	return err
+}
+
+func (m Merge) markIfRepeated(ctx context.Context, refusal *history.Commit, side record.Side) error {
+	if repeated, err := m.Common.Contains(refusal); !repeated {
+		return err
+	}
+	work, err := m.takenOutBy(refusal)
+	if err != nil {
+		return err
+	}
+	var unaware []*history.Commit
+	for _, c := range m.Commits[side.Other()] {
+		if aware, err := m.Graph.IsAncestor(refusal, c); err != nil {
+			return err
+		} else if !aware {
+			unaware = append(unaware, c)
+		}
+	}
+	if chose, err := m.chose(unaware, work); !chose {
+		return err
+	}
+	return m.markTakenOut(ctx, refusal, work, m.markAlways)
+}
+
+// takenOutBy returns the commits of which one takes out some or all.
+func (m Merge) takenOutBy(c *history.Commit) ([]*history.Commit, error) {
+	if h := c.Holding(); h != nil {
+		return m.Graph.BacklogOf(h)
+	}
+	return m.Graph.Rejected(c)
+}
+
 // markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
 // still shows any. If a split has since taken it back, it is only what the side has decided about. A side that chose none
 // of it may still have decided about all of a table or a row in which the work wrote.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
-	chose, err := m.chose(side, work)
+	chose, err := m.chose(m.Commits[side], work)
 	if chose {
 		whole, err = showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work)
 	}
@@ -69,9 +108,9 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 	return some, false, err
 }
 
-// chose reports whether somebody on one side asked for a merge or settled one, and ended with some of this work.
-func (m Merge) chose(side record.Side, work []*history.Commit) (bool, error) {
-	for _, c := range m.Commits[side] {
+// chose reports whether any of some commits is a merge that somebody asked for or settled, and ended with some of this work.
+func (m Merge) chose(commits, work []*history.Commit) (bool, error) {
+	for _, c := range commits {
 		if len(c.Parents) > 1 && (c.IsChosen() || !c.Resolutions.IsZero()) && !c.TurnsDown() {
 			if shows, err := showsAny(m.Graph, m.Graph.Ancestry(c), work); shows || err != nil {
 				return shows, err
