@@ -79,7 +79,30 @@ func (client *Client) CargoFor(notes *repo.Metadata, refs history.Refs, atHome b
 			cargo, err = host.addUnrecorded(cargo, notes, name)
 		}
 	}
-	return slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name }), err
+	if err != nil {
+		return nil, err
+	}
+	return withoutRejected(client.Repo.Graph, slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name }))
+}
+
+// withoutRejected leaves out the tips that another has turned down on their own carrier. They travel inside that
+// rejection. Sent before it, they would land, and a rejection takes nothing back from main.
+func withoutRejected(g *history.Graph, cargo []Load) ([]Load, error) {
+	type place struct {
+		carrier, branch string
+		commit          chunk.Hash
+	}
+	rejected := map[place]bool{}
+	for _, l := range cargo {
+		work, err := g.Rejected(l.Tip)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range work {
+			rejected[place{l.Carrier, l.Branch, c.Hash}] = true
+		}
+	}
+	return slices.DeleteFunc(cargo, func(l Load) bool { return rejected[place{l.Carrier, l.Branch, l.Tip.Hash}] }), nil
 }
 
 // Unload drops from the cargo what home is known to have. If sent is not nil, home has been sent all that the
