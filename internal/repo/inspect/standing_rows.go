@@ -12,6 +12,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // A claim gives a standing to some rows of a backlog. They are read only if a commit of it is asked about.
@@ -38,6 +39,24 @@ func (p places) has(name string, key []byte, columns []string) bool {
 	return len(meant) > 0 && (len(columns) == 0 || isMeant("") || slices.ContainsFunc(columns, isMeant))
 }
 
+// hasChange reports whether they have any cell that a change writes. One that adds or deletes the row writes them all.
+func (p places) hasChange(l *table.Layout, change tree.Change) (bool, error) {
+	if !p.has(l.Name, change.Key, nil) {
+		return false, nil
+	}
+	was, now, err := rowops.NewChangeReader(l).Read(change, nil)
+	if was == nil || now == nil || err != nil {
+		return err == nil, err
+	}
+	var written []string
+	for i, column := range l.Columns {
+		if rowops.Wrote(was, now, i) {
+			written = append(written, column.Name)
+		}
+	}
+	return p.has(l.Name, change.Key, written), nil
+}
+
 func (c *claim) places(ctx context.Context) (_ places, err error) {
 	if c.loaded == nil {
 		c.loaded, err = c.load(ctx)
@@ -45,7 +64,7 @@ func (c *claim) places(ctx context.Context) (_ places, err error) {
 	return c.loaded, err
 }
 
-// bearsOn reports whether a commit changed any of the claim's rows.
+// bearsOn reports whether a commit changed any of the claim's rows, in a cell that is meant.
 func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Commit) (bool, error) {
 	if c.isSole || len(made.Parents) != 1 {
 		return c.isSole, nil
@@ -63,8 +82,12 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 			return true, nil
 		}
 		for change, err := range t.Rows {
-			if err != nil || rows.has(t.Layout().Name, change.Key, nil) {
-				return err == nil, err
+			has := false
+			if err == nil {
+				has, err = rows.hasChange(t.Layout(), change)
+			}
+			if has || err != nil {
+				return has, err
 			}
 		}
 	}
