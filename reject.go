@@ -18,6 +18,7 @@ import (
 
 // A Rejection is a review branch of which a curator turned down some or all.
 type Rejection struct {
+	// Branch is empty if she reverted a commit whose rows waited. Head is then that commit.
 	Branch string `json:"branch"`
 	// Head is the branch's last commit, which stays readable.
 	Head string `json:"head"`
@@ -141,6 +142,28 @@ func rejectionsIn(g *history.Graph, c *history.Commit) ([]Rejection, error) {
 	}), err
 }
 
+// withdrawalIn returns what a commit turned down, if it is a revert that was made on a review branch.
+func withdrawalIn(g *history.Graph, c *history.Commit) ([]Rejection, error) {
+	if c.Reverted().IsZero() {
+		return nil, nil
+	}
+	review, err := g.Load(c.Parents[0])
+	if err != nil || !review.WaitsForReview() {
+		return nil, err
+	}
+	undone, err := g.Ancestry(review).Find(c.Reverted())
+	if undone == nil {
+		return nil, err
+	}
+	work, err := g.BroughtBy(undone)
+	if err != nil {
+		return nil, err
+	}
+	authors, err := g.AuthorsIn(append(work, undone))
+	why, _, _ := strings.Cut(c.Message, "\n")
+	return []Rejection{{Head: undone.Hash.String(), Why: why, Authors: authors, Commit: commitOf(c)}}, err
+}
+
 // OwnRejections returns the rejections of this copy's author's work in the current branch's history, newest first.
 func (s *State) OwnRejections() ([]Rejection, error) {
 	self, err := s.self()
@@ -160,12 +183,15 @@ func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (
 	if was != nil {
 		known.Add(was)
 	}
-	commits, err := known.MissingOf(history.Deciding(), now)
+	commits, err := known.MissingOf(history.Deciding().Or(history.Tagged(history.TagWentBack)), now)
 	if err != nil {
 		return nil, err
 	}
 	for _, c := range commits {
 		all, err := rejectionsIn(g, c)
+		if len(c.Parents) == 1 && !self.Is(c.Author) && err == nil {
+			all, err = withdrawalIn(g, c)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -175,7 +201,7 @@ func ownRejections(g *history.Graph, was, now *history.Commit, self repo.Self) (
 }
 
 func (r Rejection) note() string {
-	what := r.Branch
+	what := cmp.Or(r.Branch, "a commit whose rows waited for review")
 	if len(r.What) > 0 {
 		what = "the part of " + r.Branch + " that " + strings.Join(r.What, "; that ")
 	}

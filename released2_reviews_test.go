@@ -107,7 +107,14 @@ func TestWhatFormat2HeldOrRejectedOnAnotherBranchStaysOnMain(t *testing.T) {
 	for _, name := range []string{"held-on-lab", "rejected-on-lab"} {
 		survey := unpackSurvey(t, name)
 		lia := survey.curator()
-		must(lia.db.Merge(t.Context(), "", "origin/lab")) // main has nothing that lab lacks, so this asks nothing
+		must(lia.db.Merge(t.Context(), "", "origin/lab")) // main has nothing that lab lacks, and yet this asks
+		lia.wantAnswer(conflictsQuery, "cell t b, cell t n")
+		lia.wantAnswer(rowQuery, "lia ann 5")
+		check(lia.db.AbortMerge(t.Context()))
+		check(lia.db.Switch(t.Context(), "lab", false)) // she makes her main anew from lab, which asks nothing
+		check(lia.db.DeleteBranch(t.Context(), "main", true))
+		must(lia.db.AddBranch(t.Context(), "main", "origin/lab"))
+		check(lia.db.Switch(t.Context(), "main", false))
 		if _, err := lia.db.Push(t.Context(), "", ""); err == nil || !strings.Contains(err.Error(), "take back") {
 			t.Fatalf("%s: the push gave %v", name, err)
 		}

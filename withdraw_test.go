@@ -1,6 +1,9 @@
 package tabletrail_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestACuratorsRevertLetsNoOtherHeldRowsThrough(t *testing.T) {
 	team := newTeam(t, 2, "CREATE TABLE t (id INTEGER PRIMARY KEY)")
@@ -16,4 +19,7 @@ func TestACuratorsRevertLetsNoOtherHeldRowsThrough(t *testing.T) {
 	must(ines.db.Revert(t.Context(), second, 0))
 	ines.wantHeld(1)
 	ines.wantAnswer("SELECT group_concat(row_key) || ' ' || (SELECT count(*) FROM t) FROM trail_held", "[1] 0")
+	if told := strings.Join(ann.syncWith("").Notes, "\n"); !strings.Contains(told, "ines <ines@example.org> said: Revert") {
+		t.Errorf("Ann was told %q", told)
+	}
 }

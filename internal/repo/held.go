@@ -1,15 +1,13 @@
 package repo
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"strings"
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/data/table"
 )
@@ -24,6 +22,9 @@ func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
 	maps.Copy(heard, branches)
 	branches = heard
 	for _, name := range branches.Names() {
+		if !strings.HasPrefix(name, reviewPrefix) {
+			continue
+		}
 		head, err := w.Repo.Graph.Load(branches[name])
 		if err == nil {
 			err = s.Await(head)
@@ -33,6 +34,15 @@ func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
 		}
 	}
 	return s, nil
+}
+
+// homeSplitter is splitterFor for the branches of the survey's home.
+func (w *Work) homeSplitter() (*split.Splitter, error) {
+	branches, err := w.Metadata.RemoteBranches(Survey)
+	if err != nil {
+		return nil, err
+	}
+	return w.splitterFor(branches)
 }
 
 // MergeShared is MergeAll for commits of a remote that has these branches. If the current branch has gone on with rows
@@ -79,65 +89,17 @@ func (w *Work) EditsHeldRows(ctx context.Context, theirs *history.Commit, branch
 		return false, err
 	}
 	edits, err := table.Diff(ctx, committed, w.Data)
+	if err != nil {
+		return false, err
+	}
 	for _, review := range reviews {
-		touches := false
-		if err == nil {
-			touches, err = split.Touches(w.Repo.Graph, review, edits)
+		held, err := dispute.HoldingsOf(w.Repo.Graph, review)
+		if err != nil {
+			return false, err
 		}
-		if touches || err != nil {
+		if touches, err := held.Touches(ctx, edits); touches || err != nil {
 			return touches, err
 		}
 	}
 	return false, nil
-}
-
-// reviewHolding returns the head of a branch of the home on which rows of a commit wait, if the current branch lacks them.
-func (w *Work) reviewHolding(ctx context.Context, c *history.Commit) (*history.Commit, error) {
-	branches, err := w.Metadata.RemoteBranches(Survey)
-	if err != nil {
-		return nil, err
-	}
-	s, err := w.splitterFor(branches)
-	if err != nil {
-		return nil, err
-	}
-	return s.Holder(ctx, w.Head, c)
-}
-
-// revertHeld reverts a commit of which some rows wait for review. It does so on the review branch and merges that, so
-// that what has landed is undone, and what waits is withdrawn.
-func (w *Work) revertHeld(ctx context.Context, c, parent, review *history.Commit, who Authorship) (MergeOutcome, error) {
-	entangled := fmt.Errorf("rows of %s wait for review, with others that clash: it can be reverted once those are settled", c.Hash.Short())
-	// Held definitions are put back as they were. If others have changed some since, the withdrawal may undo nothing.
-	held, err := w.Repo.Graph.Load(review.Parents[0])
-	if err != nil || c.Catalog != parent.Catalog && held.Catalog != w.Head.Catalog {
-		return MergeOutcome{}, cmp.Or(err, entangled)
-	}
-	aside := *w
-	if err := aside.MoveTo(ctx, review); err != nil {
-		return MergeOutcome{}, err
-	}
-	outcome, err := aside.revertTo(ctx, c, parent, who)
-	if outcome.Kind == Conflicted {
-		return MergeOutcome{}, entangled
-	}
-	if outcome.Kind == UpToDate || err != nil {
-		return outcome, err
-	}
-	m, err := merge.Start(ctx, w.Repo.Graph, w.Head)
-	if err != nil {
-		return MergeOutcome{}, err
-	}
-	if clashes, err := m.TryRevert(ctx, aside.Head); clashes > 0 || err != nil {
-		return MergeOutcome{}, cmp.Or(err, entangled)
-	}
-	merged, err := m.Result(ctx)
-	if err != nil {
-		return MergeOutcome{}, err
-	}
-	w.Data = merged.Data
-	w.Facts = w.Facts.With(history.Field{Tag: history.TagJoined}) // nobody chose the other held rows, so a rule still holds them
-	subject, _, _ := strings.Cut(c.Message, "\n")
-	draft := history.Draft{Parents: merged.Parents, Message: fmt.Sprintf("Withdraw %q from review", subject)}
-	return MergeOutcome{Kind: Merged}, w.write(ctx, draft, who)
 }

@@ -45,9 +45,12 @@ func (n *Metadata) RemotesThatAre(role Role) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Remotes)), func(name string) bool { return n.Remotes[name].Role != role })
 }
 
+// reviewPrefix starts the name of every review branch.
+const reviewPrefix = "review/"
+
 // IsMainOrItsReview reports whether a branch is main, or waits to be merged into it. Carriers tell of these.
 func IsMainOrItsReview(branch string) bool {
-	rest, isReview := strings.CutPrefix(branch, "review/")
+	rest, isReview := strings.CutPrefix(branch, reviewPrefix)
 	return branch == MainBranch || isReview && !strings.Contains(rest, "/")
 }
 

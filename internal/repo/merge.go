@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -71,12 +72,24 @@ func (w *Work) mergeAs(ctx context.Context, sources []Source, mode conflict.Mode
 	if err := w.RequireClean(); err != nil {
 		return MergeOutcome{}, err
 	}
-	if behind, err := w.Repo.Graph.IsAncestor(w.Head, sources[0].Commit); err != nil {
+	if moves, err := w.canMoveTo(ctx, sources, mode); err != nil {
 		return MergeOutcome{}, err
-	} else if behind && len(sources) == 1 {
+	} else if moves {
 		return MergeOutcome{Kind: FastForward}, w.MoveTo(ctx, sources[0].Commit)
 	}
 	return w.mergeAndCommit(ctx, sources, mode, who, message, facts...)
+}
+
+// canMoveTo reports whether a merge can be a fast-forward. A guarded one can't if that would take work back unasked.
+func (w *Work) canMoveTo(ctx context.Context, sources []Source, mode conflict.Mode) (bool, error) {
+	if len(sources) > 1 {
+		return false, nil
+	}
+	if behind, err := w.Repo.Graph.IsAncestor(w.Head, sources[0].Commit); !behind || mode != conflict.Guarded {
+		return behind, err
+	}
+	takesBack, err := w.Repo.TakesBack(ctx, w.Head, sources[0].Commit)
+	return !takesBack && err == nil, err
 }
 
 // hasAll reports whether the current branch has merged all of some sources.
@@ -155,8 +168,12 @@ func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error
 	if err != nil || result.Conflicts > 0 {
 		return result.Conflicts > 0, err
 	}
+	facts, err := counts.Follow(ctx, w.Repo.Graph, earlier.Facts, earlier.Data, earlier.Head, w.Head)
+	if err != nil {
+		return false, err
+	}
 	w.Data = result.Data
-	w.Facts = earlier.Facts
+	w.Facts = facts
 	return false, nil
 }
 
@@ -181,6 +198,9 @@ func (w *Work) AbortMerge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if left := w.factsBeforeMerge.Tagged(history.TagSteppedFrom); len(left) > 0 {
+		return w.stepBack(ctx, left[0])
+	}
 	data, err := open.Undone(ctx)
 	if err != nil {
 		return err
@@ -190,4 +210,17 @@ func (w *Work) AbortMerge(ctx context.Context) error {
 	w.Facts = w.factsBeforeMerge
 	w.Data.Moves = w.Facts.Moves()
 	return nil
+}
+
+// stepBack drops an open review, and returns to the head that the branch left for it.
+func (w *Work) stepBack(ctx context.Context, left history.Field) error {
+	if len(left.Bytes) != chunk.HashSize {
+		return fmt.Errorf("%w: the open review doesn't name the commit to go back to", chunk.ErrCorrupt)
+	}
+	head, err := w.Repo.Graph.Load(chunk.Hash(left.Bytes))
+	if err != nil {
+		return err
+	}
+	w.Merge = chunk.Hash{}
+	return w.MoveTo(ctx, head)
 }

@@ -25,12 +25,15 @@ func (w *Work) Revert(ctx context.Context, c *history.Commit, n int, who Authors
 	if err != nil {
 		return MergeOutcome{}, err
 	}
-	review, err := w.reviewHolding(ctx, c)
+	if err := w.refuseUndone(ctx, c, false); err != nil {
+		return MergeOutcome{}, err
+	}
+	review, authors, err := w.reviewHolding(ctx, c, parent)
 	switch {
 	case err != nil:
 		return MergeOutcome{}, err
 	case review != nil:
-		return w.revertHeld(ctx, c, parent, review, who)
+		return w.revertHeld(ctx, c, parent, review, authors, who)
 	default:
 		return w.revertTo(ctx, c, parent, who)
 	}
@@ -44,7 +47,7 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 	}
 	unchanged := result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot
 	if unchanged || result.Conflicts > 0 {
-		if err := w.refuseUndone(c); unchanged || err != nil {
+		if err := w.refuseUndone(ctx, c, true); unchanged || err != nil {
 			return MergeOutcome{Kind: UpToDate}, err
 		}
 	}
@@ -85,15 +88,21 @@ func (w *Work) revertTarget(c *history.Commit, n int) (*history.Commit, error) {
 	return w.Repo.Graph.Load(c.Parents[max(n, 1)-1])
 }
 
-// refuseUndone returns an error if a commit has reverted c, and has not been reverted itself.
-func (w *Work) refuseUndone(c *history.Commit) error {
+// refuseUndone returns an error if a commit has reverted c, and has not been reverted itself. A revert of which a curator
+// turned down some or all counts only if another is in vain, since it would clash or change nothing.
+func (w *Work) refuseUndone(ctx context.Context, c *history.Commit, inVain bool) error {
 	later, err := w.Repo.Graph.Ancestry(c).MissingOf(history.Tagged(history.TagWentBack), w.Head)
 	if err != nil {
 		return err
 	}
 	reverted := map[chunk.Hash]bool{}
 	for _, by := range slices.Backward(later) {
-		if reverted[by.Hash] {
+		if reverted[by.Hash] || by.Reverted().IsZero() {
+			continue
+		}
+		if out, err := w.wasTurnedDown(ctx, by); err != nil {
+			return err
+		} else if out && !inVain {
 			continue
 		}
 		if by.Reverted() == c.Hash {
@@ -102,4 +111,27 @@ func (w *Work) refuseUndone(c *history.Commit) error {
 		reverted[by.Reverted()] = true
 	}
 	return nil
+}
+
+// wasTurnedDown reports whether a curator has taken any of a commit's changes out of the current branch.
+func (w *Work) wasTurnedDown(ctx context.Context, c *history.Commit) (bool, error) {
+	g := w.Repo.Graph
+	refusals, err := g.Ancestry(c).MissingOf(history.Tagged(history.TagTurnsDown, history.TagVerdict), w.Head)
+	var out []*history.Commit
+	for i := 0; i < len(refusals) && len(out) == 0 && err == nil; i++ {
+		out, err = w.takenOutAmong(ctx, refusals[i], c)
+	}
+	return len(out) > 0, err
+}
+
+// takenOutAmong returns c if a refusal takes out any of its changes.
+func (w *Work) takenOutAmong(ctx context.Context, refusal, c *history.Commit) ([]*history.Commit, error) {
+	if refusal.Holding() != nil {
+		return w.heldAmong(ctx, refusal, []*history.Commit{c})
+	}
+	rejected, err := w.Repo.Graph.Rejected(refusal)
+	if err == nil {
+		rejected, err = w.Repo.Graph.WorkIn(rejected)
+	}
+	return slices.DeleteFunc(rejected, func(other *history.Commit) bool { return other.Hash != c.Hash }), err
 }

@@ -24,6 +24,9 @@ func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Au
 		return MergeOutcome{Kind: UpToDate}, err
 	}
 	outcome, err := w.mergeAndCommit(ctx, sources, conflict.Review, who, message, history.Field{Tag: history.TagReviewed})
+	if w.steppedFrom != nil {
+		w.factsBeforeMerge = w.factsBeforeMerge.With(history.Field{Tag: history.TagSteppedFrom, Bytes: w.steppedFrom.Hash[:]})
+	}
 	if !accept || outcome.Conflicts == 0 || err != nil {
 		return outcome, err
 	}
@@ -41,7 +44,7 @@ func (w *Work) Review(ctx context.Context, sources []Source, accept bool, who Au
 }
 
 // StepAside moves the branch to a shared commit if it has work of its own, all of which waits on one of some review
-// branches. A review of that then has the shared branch as ours, as on any other laptop.
+// branches. A review of that then has the shared branch as ours, as on any other laptop. Aborting it moves the branch back.
 func (w *Work) StepAside(ctx context.Context, shared *history.Commit, sources []Source) error {
 	g := w.Repo.Graph
 	if landed, err := g.IsAncestor(w.Head, shared); landed || err != nil {
@@ -52,6 +55,7 @@ func (w *Work) StepAside(ctx context.Context, shared *history.Commit, sources []
 			if err := cmp.Or(err, w.RequireClean()); err != nil {
 				return err
 			}
+			w.steppedFrom = w.Head
 			return w.MoveTo(ctx, shared)
 		}
 	}
@@ -138,14 +142,23 @@ func (w *Work) MainBeside() (*history.Commit, error) {
 func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rules.Breach, error) {
 	g := w.Repo.Graph
 	inForce, err := w.RulesAt(ctx, shared)
-	if !inForce.Guarded() && !inForce.NamesProved || err != nil {
+	if err != nil {
 		return nil, err
+	}
+	if catalog, err := g.Catalog(shared); err != nil || catalog.Table(table.RulesTable) == nil && !inForce.NamesProved {
+		return nil, err // it has never had a rule
 	}
 	commits, err := g.Ancestry(shared).Missing(tip)
 	if err != nil {
 		return nil, err
 	}
-	return inForce.Judge(ctx, g, commits, func() (table.Delta, error) { return g.DeltaSince(ctx, shared, tip) })
+	s, err := w.homeSplitter()
+	if err != nil {
+		return nil, err
+	}
+	s.Rules = inForce
+	heads := func() ([]*history.Commit, error) { return []*history.Commit{shared}, nil }
+	return s.Breaches(ctx, heads, commits, func() (table.Delta, error) { return g.DeltaSince(ctx, shared, tip) })
 }
 
 // RemoteHead returns the head of a remote's branch as of the last fetch, or nil if it has no such branch or there is no

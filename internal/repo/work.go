@@ -29,6 +29,8 @@ type Work struct {
 	notes []func(*Metadata) error
 	// factsBeforeMerge are the facts to go back to if the open merge is aborted.
 	factsBeforeMerge history.Fields
+	// steppedFrom is the head that StepAside has just left, or nil.
+	steppedFrom *history.Commit
 	// saved is the head as it is on disk, and lag and litter are the State's.
 	saved       *history.Commit
 	lag, litter int64

@@ -33,6 +33,7 @@ const (
 	TagHeldAtHome  Tag = 28 // the split was made on main at home, as all are since format 3
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
+	TagSteppedFrom Tag = 33 // only in what an open review goes back to: the head that the branch left for it
 
 	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
 

@@ -16,6 +16,9 @@ func (m *Merger) Guard() {
 	m.next = nil
 }
 
+// Heads returns ours, and each commit that has been merged into it so far.
+func (m *Merger) Heads() []*history.Commit { return m.heads() }
+
 // Doubt has the merge of a commit clash in some places, wherever the sides differ there.
 func (m *Merger) Doubt(theirs *history.Commit, places []bases.Doubt) {
 	m.doubted = theirs

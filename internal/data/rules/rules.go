@@ -46,6 +46,8 @@ type Rules struct {
 	// NamesProved says that work waits unless a key of its author's made it. Members lists the keys.
 	NamesProved bool
 	Members     members.Roster
+	// Waived says that no rule applies, not even one that has held the work before.
+	Waived bool
 
 	// main, if it is set, is the head of main, for the rules of another branch.
 	main *history.Commit
@@ -55,6 +57,13 @@ type Rules struct {
 
 // Defaults returns the rules of a survey that has set none.
 func Defaults() Rules { return Rules{MostRows: 1000} }
+
+// None returns the rules for work that none applies to.
+func None() Rules {
+	r := Defaults()
+	r.Waived = true
+	return r
+}
 
 // Text returns a rule's value as it is stored and shown.
 func (r Rules) Text(name string) string {

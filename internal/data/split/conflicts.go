@@ -95,16 +95,28 @@ func (s *selection) holdDefinition(c *record.Conflict) error {
 		if err != nil {
 			return err
 		}
-		if column >= 0 && fills(p.To.Columns[column], column, was, now) {
-			s.holdRow(p, change.Key, fmt.Sprintf("schema conflict: it has a value in %s, which someone else dropped", p.To.Columns[column].Name))
+		if column < 0 {
+			continue
+		}
+		if act := describeWrite(p.To.Columns[column], column, was, now); act != "" {
+			s.holdRow(p, change.Key, fmt.Sprintf("schema conflict: it %s %s, which someone else dropped", act, p.To.Columns[column].Name))
 		}
 	}
 	return nil
 }
 
-// fills reports whether a change writes a value in column i. A new row's default is none.
-func fills(column table.Column, i int, was, now *table.Row) bool {
-	return rowops.Wrote(was, now, i) && !now.Column(i).IsNull() && (was != nil || !bytes.Equal(now.Raw(i), column.Fill))
+// describeWrite says what a change does in column i, if anything. A new row's default is nothing.
+func describeWrite(column table.Column, i int, was, now *table.Row) string {
+	switch {
+	case !rowops.Wrote(was, now, i) || was == nil && bytes.Equal(now.Raw(i), column.Fill):
+		return ""
+	case !now.Column(i).IsNull():
+		return "has a value in"
+	case was != nil:
+		return "empties"
+	default:
+		return ""
+	}
 }
 
 // A rowFinder finds the backlog's rows among those that conflicts name.

@@ -191,7 +191,11 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 		if !wanted(name) {
 			continue
 		}
-		row := Row{Name: name, Held: l.change.To.View(name).SQL, Shared: l.shared.Catalog.View(name).SQL, Author: l.review.Author}
+		authors, err := l.authorsIn(ctx, name, nil)
+		if err != nil {
+			return err
+		}
+		row := Row{Name: name, Held: l.change.To.View(name).SQL, Shared: l.shared.Catalog.View(name).SQL, Author: authors.of(nil)}
 		if err := l.emitWithReason(row, emit); err != nil {
 			return err
 		}
@@ -202,15 +206,15 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 // eachIn lists one table, which the shared branch has in another layout, or not at all.
 func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.Layout, emit func(Row) error) error {
 	layout := t.Layout()
+	authors, err := l.authorsIn(ctx, layout.Name, layout)
+	if err != nil {
+		return err
+	}
 	if !table.SameSchema(t.From, t.To) {
-		row := Row{Name: layout.Name, Held: definitionOf(t.To), Shared: definitionOf(shared), Author: l.review.Author}
+		row := Row{Name: layout.Name, Held: definitionOf(t.To), Shared: definitionOf(shared), Author: authors.of(nil)}
 		if err := l.emitWithReason(row, emit); err != nil {
 			return err
 		}
-	}
-	authors, err := l.authorsIn(ctx, layout)
-	if err != nil {
-		return err
 	}
 	sharedRow, err := l.sharedRows(layout, shared)
 	if err != nil {
@@ -220,7 +224,7 @@ func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.
 		if err != nil {
 			return err
 		}
-		row := Row{Name: layout.Name, Table: layout, Key: change.Key, Author: cmp.Or(authors[string(change.Key)], l.review.Author)}
+		row := Row{Name: layout.Name, Table: layout, Key: change.Key, Author: authors.of(change.Key)}
 		if row.Values, err = rowops.Decode(layout, change.Key, change.New); err != nil {
 			return err
 		}
@@ -269,34 +273,6 @@ func (l *listing) sharedRows(own, shared *table.Layout) (func(tree.Change) (stri
 		values, err := rowops.Decode(shared, key, append([]byte{}, cells...))
 		return string(rowops.RowAsJSON(shared, values)), err
 	}, err
-}
-
-// authorsIn returns who last changed each row of a table, unless the work has only one author.
-func (l *listing) authorsIn(ctx context.Context, layout *table.Layout) (map[string]string, error) {
-	authors := map[string]string{}
-	several := false
-	for _, c := range l.work {
-		several = several || c.Author != l.review.Author
-		if !several || len(c.Parents) != 1 {
-			continue
-		}
-		own, err := l.graph.OwnDelta(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		for _, t := range own.Tables {
-			if t.Layout().KeySpace() != layout.KeySpace() {
-				continue
-			}
-			for change, err := range t.Rows {
-				if err != nil {
-					return nil, err
-				}
-				authors[string(change.Key)] = c.Author
-			}
-		}
-	}
-	return authors, nil
 }
 
 func (l *listing) emitWithReason(row Row, emit func(Row) error) error {

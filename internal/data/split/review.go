@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"regexp"
 	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
@@ -94,7 +91,7 @@ func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, er
 	for i, breach := range breaches {
 		holds[i].Breach = breach
 		breach.Rule = rules.Curators
-		b, err := r.holding(breach)
+		b, err := r.holding(ctx, breach)
 		if err == nil {
 			err = b.findAuthors(ctx, &holds[i])
 		}
@@ -105,51 +102,20 @@ func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, er
 	return holds, nil
 }
 
-// ruleReason is why a table waits for a rule, and reasonPattern reads that back.
-func ruleReason(b rules.Breach) string { return fmt.Sprintf("rule %s: the sync %s", b.Rule, b.Reason) }
-
-var reasonPattern = regexp.MustCompile(`(?s)rule (\S+): the sync (.*?)(?:; |$)`)
-
-// breaches returns those of today's rules, and those that the branch's splits record. So a rule that is relaxed lets
-// nothing through that it has held.
+// breaches returns those of today's rules, and those that the branch's splits record.
 func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Breach, error) {
-	b := r.backlog
-	breaches, err := inForce.Judge(ctx, b.graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
+	s := &Splitter{Graph: r.backlog.graph, Rules: inForce}
+	standing, recorded, err := s.breachesOf(ctx, r.backlog)
 	if err != nil {
 		return nil, err
 	}
-	for _, c := range b.input.Brought {
-		if !c.WaitsForReview() || len(c.Holding().Rules) == 0 || r.isSettled(c) {
-			continue
-		}
-		for _, held := range rules.Changes(b.change) {
-			reason, _, err := b.graph.Env.Trees.Open(c.Holding().Reasons).Get(record.RowPlace(held.Name, nil))
-			if err != nil {
-				return nil, err
-			}
-			for _, match := range reasonPattern.FindAllStringSubmatch(string(reason), -1) {
-				held.Rule = match[1]
-				held.Reason = match[2]
-				if !slices.ContainsFunc(breaches, held.Is) {
-					breaches = append(breaches, held)
-				}
-			}
-		}
-	}
-	return rules.StillHolding(ctx, breaches, b.change)
-}
-
-// isSettled reports whether a review among the branch's own commits has taken in the rows that a split held.
-func (r Branch) isSettled(held *history.Commit) bool {
-	return slices.ContainsFunc(r.backlog.input.Brought, func(c *history.Commit) bool {
-		return (c.IsReview() || c.TurnsDown()) && slices.Contains(c.Parents, held.Hash)
-	})
+	return rules.StillHolding(ctx, withNew(standing, recorded), r.backlog.change)
 }
 
 func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []Hold, err error) {
 	for _, breach := range breaches {
 		h := Hold{Breach: breach}
-		b, err := r.holding(breach)
+		b, err := r.holding(ctx, breach)
 		if err == nil {
 			err = b.pickUntil(ctx, b.canPutBack)
 		}
@@ -166,11 +132,11 @@ func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []
 }
 
 // holding returns the branch as a backlog of which just these breaches are picked.
-func (r Branch) holding(breaches ...rules.Breach) (*backlog, error) {
+func (r Branch) holding(ctx context.Context, breaches ...rules.Breach) (*backlog, error) {
 	b := *r.backlog
 	b.held = newSelection(b.change, b.moves)
 	b.turnsDown = true
-	return &b, b.holdBreaches(breaches)
+	return &b, b.holdBreaches(ctx, breaches)
 }
 
 // canPutBack reports whether the backlog can do without what has been picked. If not, it may pick more.
@@ -256,7 +222,7 @@ func (r Branch) Without(ctx context.Context, shared *history.Commit, holds []Hol
 	for _, h := range holds {
 		breaches = append(breaches, h.Breach)
 	}
-	b, err := r.holding(breaches...)
+	b, err := r.holding(ctx, breaches...)
 	if err != nil {
 		return nil, false, err
 	}

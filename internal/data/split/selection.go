@@ -2,6 +2,7 @@ package split
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
@@ -134,7 +135,7 @@ func (s *selection) holdTables(parts []*part, reason string) {
 }
 
 // holdBreach picks just what a rule is about.
-func (s *selection) holdBreach(b rules.Breach) error {
+func (s *selection) holdBreach(ctx context.Context, b rules.Breach) error {
 	s.byRule = true
 	reason := ruleReason(b)
 	if b.From == nil && b.To == nil {
@@ -153,7 +154,21 @@ func (s *selection) holdBreach(b rules.Breach) error {
 	for _, move := range parts[0].moves {
 		s.holdRow(parts[0], move.From, reason)
 	}
-	return s.holdReturning(parts[0], reason)
+	return s.holdReturning(ctx, parts[0], reason)
+}
+
+// holdRowsFor picks only some of the rows that a rule is about.
+func (s *selection) holdRowsFor(ctx context.Context, b rules.Breach, p *part, keys [][]byte) error {
+	s.byRule = true
+	reason := ruleReason(b)
+	p.breached = append(p.breached, reason)
+	for _, key := range keys {
+		s.holdRow(p, key, reason)
+	}
+	if b.Rule != rules.MostRows {
+		return nil
+	}
+	return s.holdReturning(ctx, p, reason)
 }
 
 // holdView picks a view, if the backlog changed it.

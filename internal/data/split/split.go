@@ -16,8 +16,8 @@
 // A row that was decided in the backlog is never put back (decided.go), and neither is one whose base is unknown. If
 // such a row must wait, the whole backlog does.
 //
-// A laptop may go on from T before it hears of H: see unheard.go. listing.go says what waits, and review.go takes out
-// of a review branch what a curator turns down.
+// A laptop may go on from T before it hears of H: see unheard.go. breaches.go applies the rules, listing.go says
+// what waits, and review.go takes out of a review branch what a curator turns down.
 //
 // Its tests are with those of package merge, every story of which is also merged split.
 package split
@@ -46,6 +46,8 @@ type Splitter struct {
 	// reviews are the commits that write held rows again, and that wait to be merged into the branch.
 	reviews []*history.Commit
 	behind  dispute.HeldWork
+	// whole are the heads of the review branches that hold a whole backlog.
+	whole []*history.Commit
 }
 
 // An Outcome says what becomes of a backlog.
@@ -75,7 +77,14 @@ func (s *Splitter) MayHold(ctx context.Context, merger func(context.Context) (*m
 	if !s.Elsewhere && slices.ContainsFunc(commits, dispute.TakesOut) {
 		return true, nil
 	}
-	breaches, err := s.Rules.Judge(ctx, s.Graph, commits, func() (table.Delta, error) {
+	shared := func() ([]*history.Commit, error) {
+		m, err := merger(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return m.Heads(), nil
+	}
+	breaches, err := s.Breaches(ctx, shared, commits, func() (table.Delta, error) {
 		m, err := merger(ctx)
 		if err != nil {
 			return table.Delta{}, err
@@ -147,6 +156,8 @@ type backlog struct {
 	// turnsDown says that what is picked will not wait, but be taken out for good.
 	turnsDown bool
 
+	// unjoined is the work as it was sent, if it has since been joined with held rows.
+	unjoined *backlog
 	// made and follows are as in Outcome.
 	made    []*history.Commit
 	follows *history.Commit
@@ -184,23 +195,6 @@ func (s *Splitter) open(ctx context.Context, m *merge.Merger, tip *history.Commi
 	b.shared = m
 	b.clashes, err = tryMerge(ctx, m.Fork(), tip)
 	return b, err
-}
-
-// applyRules picks what the rules hold.
-func (s *Splitter) applyRules(ctx context.Context, b *backlog) error {
-	breaches, err := s.Rules.Judge(ctx, s.Graph, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
-	return cmp.Or(err, b.holdBreaches(breaches))
-}
-
-func (b *backlog) holdBreaches(breaches []rules.Breach) error {
-	for _, breach := range breaches {
-		if err := b.held.holdBreach(breach); err != nil {
-			return err
-		}
-		b.rules = append(b.rules, breach.Reason)
-		b.unproved = b.unproved || breach.Rule == rules.Names
-	}
-	return nil
 }
 
 // errInseparable means that no part of a backlog can land without the rest.

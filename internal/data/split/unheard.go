@@ -1,9 +1,7 @@
 package split
 
 import (
-	"bytes"
 	"context"
-	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -21,13 +19,22 @@ import (
 // those rows then still wait behind it.
 func (s *Splitter) Await(heads ...*history.Commit) error {
 	for _, head := range heads {
+		if !head.WaitsForReview() {
+			s.whole = append(s.whole, head)
+		}
+	}
+	return s.awaitSplits(heads...)
+}
+
+func (s *Splitter) awaitSplits(heads ...*history.Commit) error {
+	for _, head := range heads {
 		if head.WaitsForReview() {
 			s.reviews = append(s.reviews, head)
 		}
 		for i := 0; i < len(head.Parents) && len(head.Fields.Tagged(history.TagJoined)) > 0; i++ {
 			parent, err := s.Graph.Load(head.Parents[i])
 			if err == nil {
-				err = s.Await(parent)
+				err = s.awaitSplits(parent)
 			}
 			if err != nil {
 				return err
@@ -116,15 +123,22 @@ func (s *Splitter) overtaken(ctx context.Context, b *backlog) (overtaken []*hist
 	return overtaken, nil
 }
 
-// bearsOn reports whether any commit of a backlog edits what a review holds or may refer to that, or decides anything.
-// Such a commit counts though it may leave the rows as they were.
+// bearsOn reports whether any commit of a backlog edits what a review holds, may refer to that or repeat it, or decides
+// anything. Such a commit counts though it may leave the rows as they were.
 func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Commit) (bears bool, err error) {
-	if bears, err = mayRefer(s.Graph, review, b.change); !bears && err == nil {
-		bears, err = Touches(s.Graph, review, b.change)
+	held, err := dispute.HoldingsOf(s.Graph, review)
+	if err != nil {
+		return false, err
+	}
+	if bears, err = mayRefer(held, b.change); !bears && err == nil {
+		bears, err = held.Touches(ctx, b.change)
+	}
+	if !bears && err == nil {
+		bears, err = mayBringBack(ctx, s.Graph, review, b.change)
 	}
 	for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
 		if c := b.input.Brought[i]; len(c.Parents) == 1 {
-			bears, err = s.edits(ctx, c, review)
+			bears, err = s.edits(ctx, c, held)
 		} else {
 			bears = !c.Resolutions.IsZero()
 		}
@@ -134,25 +148,24 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 
 // mayRefer reports whether a change is to a table whose parents are among those that a review holds. The branch may have
 // another row under a held one's key.
-func mayRefer(g *history.Graph, review *history.Commit, change table.Delta) (bool, error) {
-	held := g.Env.Trees.Open(review.Holding().Reasons).Cursor()
+func mayRefer(held *dispute.Holdings, change table.Delta) (bool, error) {
 	for _, t := range change.Tables {
 		for _, key := range t.Layout().ForeignKeys {
-			if place := record.TablePlace(key.Parent); held.Seek(place) && bytes.HasPrefix(held.Key(), place) {
-				return true, nil
+			if waits, err := held.HasTable(key.Parent); waits || err != nil {
+				return waits, err
 			}
 		}
 	}
-	return false, held.Err()
+	return false, nil
 }
 
-// edits reports whether a commit itself changes what a review holds.
-func (s *Splitter) edits(ctx context.Context, c, review *history.Commit) (bool, error) {
+// edits reports whether a commit itself changes what a split holds.
+func (s *Splitter) edits(ctx context.Context, c *history.Commit, held *dispute.Holdings) (bool, error) {
 	own, err := s.Graph.OwnDelta(ctx, c)
 	if err != nil {
 		return false, err
 	}
-	return Touches(s.Graph, review, own)
+	return held.Touches(ctx, own)
 }
 
 // sharesClashes reports whether a backlog's clashes belong with a review. One author's do. A crew's laptops also have
@@ -216,9 +229,11 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 		}
 	}
 	if len(made) > 0 {
+		sent := b
 		if b, err = s.open(ctx, b.shared, tip); err != nil {
 			return nil, err
 		}
+		b.unjoined = sent
 		b.made = made
 	}
 	for _, review := range rivals {
@@ -273,53 +288,12 @@ func (b *backlog) holdAfter(ctx context.Context, review *history.Commit) error {
 	return err
 }
 
-// Holder returns the review that holds rows which a commit changed, and which a head therefore lacks, or nil.
-func (s *Splitter) Holder(ctx context.Context, head, c *history.Commit) (*history.Commit, error) {
-	own := s.Graph.Ancestry(head)
+// ReviewAfter returns the second commit of a split, if that waits on one of the branches.
+func (s *Splitter) ReviewAfter(first *history.Commit) *history.Commit {
 	for _, review := range s.reviews {
-		work, err := s.Graph.WorkBehind(review)
-		if err != nil {
-			return nil, err
-		}
-		if len(c.Parents) != 1 || !slices.ContainsFunc(work, func(held *history.Commit) bool { return held.Hash == c.Hash }) {
-			continue
-		}
-		touches, err := s.edits(ctx, c, review)
-		if err != nil {
-			return nil, err
-		}
-		if open, err := s.isOpen(own.Contains, review); open && touches || err != nil {
-			return review, err
+		if review.Parents[0] == first.Hash {
+			return review
 		}
 	}
-	return nil, nil
-}
-
-// Touches reports whether a change is to any row, table or view that a split holds, or to any definition at all.
-func Touches(g *history.Graph, review *history.Commit, change table.Delta) (touches bool, err error) {
-	touches = change.From.Hash() != change.To.Hash()
-	reasons := g.Env.Trees.Open(review.Holding().Reasons)
-	for i := 0; i < len(change.Tables) && !touches && err == nil; i++ {
-		touches, err = holdsAnyIn(reasons, change.Tables[i].Layout().Name, change.Tables[i].Rows)
-	}
-	return touches, err
-}
-
-// holdsAnyIn reports whether a split's reasons name any of some rows of a table, or all of it.
-func holdsAnyIn(reasons tree.Tree, name string, rows tree.Changes) (bool, error) {
-	_, whole, err := reasons.Get(record.RowPlace(name, nil))
-	if err != nil {
-		return false, err
-	}
-	finder := reasons.Edit().Finder()
-	for change, err := range rows {
-		held := whole
-		if err == nil && !whole {
-			_, held, err = finder.Get(record.RowPlace(name, change.Key))
-		}
-		if held || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, nil
+	return nil
 }

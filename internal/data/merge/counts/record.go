@@ -63,6 +63,12 @@ func amountsIn(env *table.Env, fields history.Fields, l *table.Layout, i int) tr
 	return env.Trees.Open(fields[at].Trees[0])
 }
 
+// AddedTo reports whether some fields record an addition to column i of a row.
+func AddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) (bool, error) {
+	_, added, err := amountsIn(env, fields, l, i).Get(key)
+	return added, err
+}
+
 // amountIn reads a value of a tree of amounts. Nil is zero.
 func amountIn(stored []byte) int64 {
 	amount, _ := binary.Varint(stored)

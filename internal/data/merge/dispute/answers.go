@@ -186,10 +186,18 @@ func (m Merge) meeting(a, b Place, at spot, common map[chunk.Hash]bool) (d bases
 		d.Parts = slices.Concat(a.Parts, b.Parts)
 	}
 	d.Existence = a.keepsRow() != b.keepsRow()
-	result := a.Answer.Get("result")
-	if !a.meets(b) || d.Existence || a.Keys == nil || !result.Equal(b.Answer.Get("result")) {
+	if !a.meets(b) || d.Existence || a.Keys == nil || !a.Answer.Get("result").Equal(b.Answer.Get("result")) {
 		return d, a.meets(b), nil
 	}
+	return m.agreement(d, a, b, common)
+}
+
+// agreement is meeting for two answers that gave the place of a doubt the same result.
+func (m Merge) agreement(d bases.Doubt, a, b Place, common map[chunk.Hash]bool) (_ bases.Doubt, meets bool, err error) {
+	if retaken, err := m.tookInLater(a, b); retaken || err != nil {
+		return d, true, err
+	}
+	result := a.Answer.Get("result")
 	d.Unless = result.Equal
 	for _, p := range [...]Place{a, b} {
 		if !a.hasSidesOf(b) || !p.settlesCell() {
@@ -202,6 +210,26 @@ func (m Merge) meeting(a, b Place, at spot, common map[chunk.Hash]bool) (d bases
 		}
 	}
 	return d, !a.Answer.IsConsequence() || !b.Answer.IsConsequence(), nil
+}
+
+// tookInLater reports whether one of two answers was given in a review of work that the other's side took in only after
+// its own answer. What that work then wrote is no new word on the cell, since the review has decided about it.
+func (m Merge) tookInLater(a, b Place) (bool, error) {
+	for _, pair := range [...][2]Place{{a, b}, {b, a}} {
+		review, other := pair[0], pair[1]
+		if !review.Commit.IsChosen() {
+			continue
+		}
+		work, err := m.Common.Find(review.Answer.TheirCommit)
+		had := true
+		if work != nil {
+			had, err = m.Graph.IsAncestor(work, other.Commit)
+		}
+		if !had || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // hasOnlyCommonWork reports whether both sides have all that a decision was about. Work that has since been held back is in

@@ -7,7 +7,8 @@
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go).
 //   - One side has turned work down, and the other has merged it, or decided about its rows or tables (rejections.go).
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).
-//   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go).
+//   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go), or has
+//     their author's later word on them (later.go).
 package dispute
 
 import (
@@ -83,10 +84,11 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 			if stands {
 				asked = append(asked, c.Hash)
 			}
-			if c.IsReview() && err == nil {
+			switch {
+			case err != nil:
+			case c.IsReview():
 				err = m.markRepeatedRefusals(ctx, c, side)
-			}
-			if c.WaitsForReview() && err == nil {
+			case c.WaitsForReview():
 				err = cmp.Or(m.markWentOn(ctx, side.Other(), c), m.markListedCells(ctx, c))
 			}
 			if err != nil {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -83,7 +82,7 @@ func (w *HeldWork) MayBeIn(g *history.Graph, reviews []*history.Commit, tip *his
 			return err == nil, err
 		}
 		seen[c.Hash] = true
-		if landed := c.Holding() != nil || c.LandedAtHome(); !landed && (c.Height > w.lowest || len(w.unread) > 0) {
+		if landed := c.Holding() != nil && !c.TurnsDown() || c.LandedAtHome(); !landed && (c.Height > w.lowest || len(w.unread) > 0) {
 			todo = append(todo, c.Parents...)
 		}
 	}
@@ -119,8 +118,9 @@ func showsAny(g *history.Graph, own *history.Ancestry, work []*history.Commit) (
 	return shows, err
 }
 
-// markWentOn marks what a side did before it heard of a split, and that the second commit would overwrite unseen: its
-// decisions about the held rows, and its edits to what the base has.
+// markWentOn marks what a side has done in the held rows, and that the second commit of a split would overwrite unseen.
+// That is its decisions before it heard of the split, and the edits which left a place as the base has it, if those
+// were made before then or by the held work's own authors.
 func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history.Commit) error {
 	first, err := m.Common.Find(review.Parents[0])
 	if first == nil {
@@ -133,18 +133,28 @@ func (m Merge) markWentOn(ctx context.Context, side record.Side, review *history
 	if err != nil {
 		return err
 	}
+	held, err := HoldingsOf(m.Graph, review)
+	if err != nil {
+		return err
+	}
 	commits, err := m.Own(side, filter)
 	if side == record.Ours { // its decisions are known already
 		decisions := slices.DeleteFunc(slices.Clone(m.Commits[side]), func(c *history.Commit) bool { return c.Resolutions.IsZero() })
 		commits = history.Union(commits, decisions)
 	}
+	var heard []*history.Commit
 	for i := 0; i < len(commits) && err == nil; i++ {
 		var unheard bool
 		if unheard, err = m.wentOn(commits[i], review); unheard {
-			err = m.eachWrite(ctx, commits[i], m.markIfHeld(review.Holding()))
+			err = m.eachWrite(ctx, commits[i], m.markIfHeld(held))
+		} else {
+			heard = append(heard, commits[i])
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return m.markLaterWords(ctx, held, review, heard)
 }
 
 // wentOn reports whether a commit StillHas the work that a review holds.
@@ -163,24 +173,14 @@ func (m Merge) wentOn(c, review *history.Commit) (bool, error) {
 	})
 }
 
-// markIfHeld passes over what a split doesn't hold, and over an edit that differs from the base, and so clashes anyway.
-func (m Merge) markIfHeld(h *history.Holding) marking {
-	reasons := m.Graph.Env.Trees.Open(h.Reasons)
-	return func(ctx context.Context, w write) (err error) {
-		held := false
-		if w.Keys == nil && h.Definitions > 0 {
-			held, err = record.IsHeld(reasons, w.Name, nil)
-		}
-		for i := 0; i < len(w.Keys) && !held && err == nil; i++ {
-			held, err = record.IsHeld(reasons, w.Name, w.Keys[i])
-		}
+// markIfHeld passes over what a split doesn't hold.
+func (m Merge) markIfHeld(h *Holdings) marking {
+	return func(ctx context.Context, w write) error {
+		held, err := h.has(ctx, w.Doubt)
 		if !held {
 			return err
 		}
-		if w.edited {
-			w.Unless = func(base value.Value) bool { return !base.Equal(w.now) }
-		}
-		return m.Marker.Mark(ctx, w.Doubt)
+		return m.markIfLikeBase(ctx, w)
 	}
 }
 

@@ -31,6 +31,14 @@ func (m Merge) markIfInBase(ctx context.Context, w write) error {
 	return m.Marker.Mark(ctx, w.Doubt)
 }
 
+// markIfLikeBase passes over an edit that differs from the base, and so clashes anyway.
+func (m Merge) markIfLikeBase(ctx context.Context, w write) error {
+	if w.edited {
+		w.Unless = func(base value.Value) bool { return !base.Equal(w.now) }
+	}
+	return m.Marker.Mark(ctx, w.Doubt)
+}
+
 // eachWrite visits what a commit itself wrote. A merge writes only where it settles a clash.
 func (m Merge) eachWrite(ctx context.Context, c *history.Commit, visit marking) error {
 	if len(c.Parents) == 1 || c.Holding() != nil {

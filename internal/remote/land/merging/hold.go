@@ -98,7 +98,7 @@ func (l *lane) goesOnUntried(commits []*history.Commit) bool {
 // rules returns the survey's rules, as the work that has been added so far leaves them.
 func (l *lane) rules(ctx context.Context) (rules.Rules, error) {
 	if l.head == nil || l.onCarrier || l.waivesRules {
-		return rules.Defaults(), nil
+		return rules.None(), nil
 	}
 	own, err := l.ownRules(ctx)
 	if l.main == nil || err != nil {

@@ -1,0 +1,93 @@
+package counts
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// Follow is for the fields of a working set whose changes are made again on another head. It returns them with each
+// addition under the table, the column and the key that its count has there. One that can't be followed sets its count.
+func Follow(ctx context.Context, g *history.Graph, fields history.Fields, working table.Snapshot, from, to *history.Commit) (history.Fields, error) {
+	if !Recorded(fields) || from.Hash == to.Hash {
+		return fields, nil
+	}
+	catalog, err := g.Catalog(to)
+	if err != nil {
+		return nil, err
+	}
+	route, err := moves.Between(g, moves.Position{Commit: from}, moves.Position{Commit: to})
+	if err != nil {
+		return nil, err
+	}
+	if route.IsEmpty() && from.Catalog == to.Catalog {
+		return fields, nil
+	}
+	f := follower{working: working, route: route, toNew: rowops.NewConverters(catalog)}
+	for _, field := range fields {
+		if l, i := columnOf(field, working.Catalog); l != nil {
+			if err := f.follow(fields, l, i); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return f.followed.AddTo(ctx, fields.Without(isAdded))
+}
+
+type follower struct {
+	working  table.Snapshot
+	route    *moves.Route
+	toNew    *rowops.Converters
+	followed Recorder
+}
+
+// follow notes the additions to column i of a table.
+func (f *follower) follow(fields history.Fields, l *table.Layout, i int) error {
+	to := f.toNew.From(l)
+	if to == nil {
+		return nil
+	}
+	column := slices.Index(to.Sources, i)
+	trail, err := f.route.Trail(to.To, l)
+	if column < 0 || err != nil {
+		return err
+	}
+	env := f.working.Env
+	rows := f.working.At(f.working.Catalog.Position(l.Name)).Rows
+	amounts := amountsIn(env, fields, l, i).Cursor()
+	for amounts.Next() {
+		key, err := keyAfter(to, trail, rows, bytes.Clone(amounts.Key()))
+		if key != nil {
+			err = f.followed.Note(env, nil, to.To, column, key, amountIn(amounts.Value()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return amounts.Err()
+}
+
+// keyAfter returns the key that one of some rows has after a conversion and a trail of moves, or nil if it has none.
+func keyAfter(to *table.Converter, trail *moves.Trail, rows tree.Tree, key []byte) ([]byte, error) {
+	if !to.SameKeys() {
+		cells, found, err := rows.Get(key)
+		if !found {
+			return nil, err
+		}
+		row, misfit := rowops.ConvertRow(to, rowops.Row{Key: key, Data: append([]byte{}, cells...)})
+		key = row.Key
+		if misfit != nil {
+			key = nil
+		}
+	}
+	if key == nil {
+		return nil, nil
+	}
+	return trail.Went(key)
+}
