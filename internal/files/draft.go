@@ -55,14 +55,14 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
 	d, err := im.draftOnce(ctx, earlier)
 	if errors.Is(err, errFromR) {
-		if err = s.noteTypedNA(ctx); err == nil {
+		if err = im.noteTypedNA(ctx); err == nil {
 			d, err = im.draftOnce(ctx, earlier)
 		}
 	}
 	if err != nil || !s.isExport || d.bad.any() {
 		return d, err
 	}
-	isMisread, err := im.settleMissing(ctx, d)
+	isMisread, err := im.settleMissing(d)
 	if err == nil && !isMisread {
 		return d, nil
 	}

@@ -23,6 +23,8 @@ func TestNAIsACodeOrNoValue(t *testing.T) {
 		{"(1, NULL, 1), (2, 'NA', 2)", "1,NA,1|2,NA,2", ""},
 		{"(1, NULL, 1), (2, 'DM', NULL)", "1,NA,1|2,DM,", ""},
 		{"(1, NULL, 1), (2, 'DM', 2)", "1,,NA|2,NA,2", ""},
+		{"(1, NULL, NULL), (2, 'DM', 2)", "1,NA,NA|2,DM,", "NULL 'DM'"},
+		{"(1, 'DM', 1), (2, 'NA', 2)", "1,NA,NA|2,NA,2", ""},
 		{"(1, NULL, 1), (2, 'NA', 2)", "1,,NA|2,NA,2", "NULL 'NA'"},
 	} {
 		d := exported(t, catches+c.rows)

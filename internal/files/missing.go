@@ -59,13 +59,16 @@ func (m *missingValues) isEdit(was, is value.Value, column int) bool {
 	return m.isCode && isTextNA(is) || isEmpty(is) && m.emptied[word{column, string(was.Bytes())}]
 }
 
-// noteTypedNA is for a file that has NA where it can only mean no value. R wrote it, unless it has an empty cell too.
-func (s *sheet) noteTypedNA(ctx context.Context) error {
-	hasEmpty, err := s.hasEmptyCell(ctx)
+// noteTypedNA is for a file that has NA where it can only mean no value. R wrote it if the export had empty cells, and it
+// has none left.
+func (im *importer) noteTypedNA(ctx context.Context) error {
+	s := im.sheet
+	hasEmpty, fileErr := s.hasEmptyCell(ctx)
+	hadEmpty, baseErr := holds(table.Table{Layout: s.layout, Rows: s.exported}, s.given(), value.Value.IsNull)
 	s.missing.isTypedNull = true
-	s.missing.isTextNull = !hasEmpty
+	s.missing.isTextNull = hadEmpty && !hasEmpty
 	s.noteNA()
-	return err
+	return errors.Join(fileErr, baseErr)
 }
 
 func (s *sheet) noteNA() {
@@ -91,7 +94,7 @@ func (s *sheet) hasEmptyCell(ctx context.Context) (bool, error) {
 }
 
 // settleMissing works out what the file means by NA and by emptied words, and reports whether the draft has misread it.
-func (im *importer) settleMissing(ctx context.Context, d *draft) (isMisread bool, err error) {
+func (im *importer) settleMissing(d *draft) (isMisread bool, err error) {
 	m := &d.missing
 	isNAOpen := !m.isTextNull && !m.isCode && (d.overlay.sawNA || m.isTypedNull)
 	if !isNAOpen && len(d.overlay.lost) == 0 {
@@ -105,20 +108,22 @@ func (im *importer) settleMissing(ctx context.Context, d *draft) (isMisread bool
 	if !isNAOpen || len(seen.newNA) == 0 {
 		return isMisread, nil
 	}
-	return true, im.settleNA(ctx, d, seen)
+	return true, im.settleNA(d, seen)
 }
 
-// seenWords is what a file has in the columns that take text, beside its base.
+// seenWords is what a file has for no value, beside its base.
 type seenWords struct {
 	// kept counts the words for no value that are as they were exported. The empty word stands for NULL.
 	kept map[word]int
 	// newNA has, by column, the first line with an NA that the base lacks.
 	newNA map[int]int64
+	// hasKeptEmpty says that a cell of any column was empty and still is, as R leaves none.
+	hasKeptEmpty bool
 }
 
 func (d *draft) observeWords() (seenWords, error) {
 	seen := seenWords{kept: map[word]int{}, newNA: map[int]int64{}}
-	texts := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.Columns[i].Type.Kind != value.KindText || d.layout.InKey(i) })
+	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.InKey(i) || d.readsNAAsNull(i) })
 	for p, err := range d.pairs(d.base, false) {
 		if err != nil {
 			return seen, err
@@ -128,17 +133,23 @@ func (d *draft) observeWords() (seenWords, error) {
 		if err := errors.Join(wasErr, isErr); err != nil {
 			return seen, err
 		}
-		for _, i := range texts {
-			isKept := was != nil && was[i].Equal(is[i])
-			if isKept && (is[i].IsNull() || respell.IsWordForMissing(is[i])) {
-				seen.kept[word{i, string(is[i].Bytes())}]++
-			}
-			if !isKept && isTextNA(is[i]) && seen.newNA[i] == 0 {
-				seen.newNA[i] = p.line
-			}
+		for _, i := range columns {
+			seen.add(d.layout.Columns[i].Type.Kind, i, p.line, is[i], was != nil && was[i].Equal(is[i]))
 		}
 	}
 	return seen, nil
+}
+
+// add notes one cell. isKept says that the base has the same.
+func (seen *seenWords) add(kind value.Kind, column int, line int64, is value.Value, isKept bool) {
+	seen.hasKeptEmpty = seen.hasKeptEmpty || isKept && is.IsNull()
+	switch {
+	case kind != value.KindText:
+	case isKept && (is.IsNull() || respell.IsWordForMissing(is)):
+		seen.kept[word{column, string(is.Bytes())}]++
+	case !isKept && isTextNA(is) && seen.newNA[column] == 0:
+		seen.newNA[column] = line
+	}
 }
 
 // settleEmptied takes a word for emptied by hand if most of its cells still have it, and reports whether it found one.
@@ -161,52 +172,54 @@ func (im *importer) settleEmptied(d *draft, seen seenWords) (found bool) {
 }
 
 // settleNA decides whether the new NA in columns that take text is a code or no value. If it may be either, that is an error.
-func (im *importer) settleNA(ctx context.Context, d *draft, seen seenWords) error {
+func (im *importer) settleNA(d *draft, seen seenWords) error {
 	m := &d.missing
 	columns := slices.Sorted(maps.Keys(seen.newNA))
 	if !m.isTypedNull && slices.ContainsFunc(columns, func(i int) bool { return seen.kept[word{column: i}] > 0 }) {
 		m.isCode = true
 		return nil
 	}
-	hasEmpty, err := d.hasEmptyCell(ctx)
-	if err != nil {
-		return err
-	}
 	for _, i := range columns {
 		isCode, err := im.knowsCodeNA(i)
 		if err != nil {
 			return err
 		}
-		if isCode || hasEmpty {
+		if isCode || seen.hasKeptEmpty {
 			return setting.Errorf("%s %d, column %s has NA, which may be a code, or how R writes no value: if it is no value, add %v; if it is a code, %v",
 				d.Unit, seen.newNA[i], d.layout.Columns[i].Name, setting.Null.To(respell.NA), setting.Verbatim)
 		}
 	}
+	if !m.isTypedNull {
+		d.noteNA()
+	}
 	m.isTypedNull = true
 	m.isTextNull = true
-	d.noteNA()
 	return nil
 }
 
 // knowsCodeNA reports whether a column has NA as a value, or one that it refers to has.
 func (im *importer) knowsCodeNA(column int) (bool, error) {
-	found, err := holdsNA(im.table, column)
+	found, err := holds(im.table, []int{column}, isTextNA)
 	for _, link := range im.work.Data.Catalog.Links() {
 		at := slices.Index(link.ChildColumns, column)
 		if found || err != nil || link.Child.ID != im.table.ID || link.Target == nil || at < 0 {
 			continue
 		}
-		found, err = holdsNA(im.work.Data.At(im.work.Data.Catalog.Position(link.Target.Name)), link.TargetColumns[at])
+		found, err = holds(im.work.Data.At(im.work.Data.Catalog.Position(link.Target.Name)), link.TargetColumns[at:at+1], isTextNA)
 	}
 	return found, err
 }
 
-func holdsNA(t table.Table, column int) (bool, error) {
+// holds reports whether a table has a wanted value in any of some columns.
+func holds(t table.Table, columns []int, wanted func(value.Value) bool) (bool, error) {
 	row := t.NewRow()
 	cursor := t.Rows.Cursor()
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
-		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil || isTextNA(row.Column(column)) {
-			return err == nil, err
+		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(columns, func(i int) bool { return wanted(row.Column(i)) }) {
+			return true, nil
 		}
 	}
 	return false, cursor.Err()

@@ -4,10 +4,10 @@
 
 **Cause.** One cell was taken as proof that R or pandas had written the whole file.
 
-**Fix.** A program treats all such cells alike, so the cells that are still as they were exported decide (`internal/files/missing.go`). R leaves no cell empty, and pandas leaves no `None`. Where the signs disagree, the import is refused and names `--null NA` and `--verbatim`.
-Looking only at the file would not do: a pandas script that writes one `None` would turn all the emptied ones into edits. So the file is compared with its base.
+**Fix.** A program treats all such cells alike, so the cells that are still as they were exported decide (`internal/files/missing.go`). R leaves no NULL empty, and pandas leaves no `None`. Where the signs disagree, the import is refused and names `--null NA` and `--verbatim`.
+Looking only at the file would not do: a pandas script that writes one `None` would turn all the emptied ones into edits. So the file is compared with its base. We first took any empty cell as a sign against R, which refused the penguin data once one number was emptied.
 If the only NULL of a table is filled with its first `NA`, and no table that it refers to knows that code, it is still taken for R's, with a note. That file is byte for byte what readr writes.
 
 **Test.** `sheets/species-code-na-becomes-null`, `sheets/emptied-none-cell-is-kept`, `TestNAIsACodeOrNoValue` and `TestWhoEmptiedAWord`.
 
-**Cost.** A file with such cells is read once or twice more, which was not measured. A file from R in which somebody then emptied a cell may need `--null NA`.
+**Cost.** A file with such cells is read once or twice more, which was not measured. A file from R may need `--null NA`, if a column has `NA` as a code.
