@@ -57,12 +57,12 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 		if err := w.Commit(ctx, who, message); err != nil {
 			return err
 		}
-		if w.Head.SharedParent() == 1 { // it ends a pull that clashed
-			pulled, err := w.Repo.Graph.Load(w.Head.Parents[1])
+		for i := 1; i < len(w.Head.Parents); i++ { // it ends a merge that clashed
+			merged, err := w.Repo.Graph.Load(w.Head.Parents[i])
 			if err != nil {
 				return err
 			}
-			keepNews(w, who.Author, was, pulled)
+			keepNews(w, who.Author, was, merged)
 		}
 		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch, LargeBlobs: blobs}
 		if len(w.Head.Parents) == 1 {

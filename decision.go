@@ -153,6 +153,8 @@ func (d *Decision) outcome(won bool) string {
 		return "deleted the row"
 	case d.Fate == RowRevived:
 		return "brought back the row"
+	case d.Take == conflict.ColumnDropped:
+		return "dropped the column, in which you had " + d.describe(d.Sides[d.Own])
 	case won && d.Take == conflict.TakeBoth:
 		return "kept both rows; yours is " + d.describe(d.Sides[d.Own])
 	case d.Absent[d.Own] && d.RowKey != "" && d.Column != "":

@@ -154,6 +154,7 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 		if len(states) > 0 && table.Fold(r.Take) != merge.Ours.String() {
 			rows = s.followers(ctx, rows)
 		}
+		rows = s.notOverturned(ctx, rows)
 		asked := sha256.New()
 		count, err := s.settleRound(ctx, r, rows, asked)
 		if err != nil {
@@ -250,6 +251,26 @@ func (s *Session) rowByID(ctx context.Context, r Resolution) iter.Seq2[conflict.
 		row, found, err := open.Row(s.txn.state.Editor.Catalog(), r.ID)
 		if err != nil || found && (r.Pick == nil || r.Pick(row)) {
 			yield(row, err)
+		}
+	}
+}
+
+// notOverturned leaves out the rows that somebody had answered otherwise, and that ask again because of this call.
+func (s *Session) notOverturned(ctx context.Context, rows iter.Seq2[conflict.Row, error]) iter.Seq2[conflict.Row, error] {
+	return func(yield func(conflict.Row, error) bool) {
+		open, err := openMerge(ctx, s.txn.state)
+		if err != nil {
+			yield(conflict.Row{}, err)
+			return
+		}
+		for row, err := range rows {
+			overturned := false
+			if err == nil {
+				overturned, err = open.WasOverturned(row.ID)
+			}
+			if !overturned && !yield(row, err) {
+				return
+			}
 		}
 	}
 }

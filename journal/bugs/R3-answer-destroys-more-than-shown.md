@@ -12,6 +12,6 @@ This is also the account of W25.
 | The page dropped an index with no preview. | It asked only before deleting rows, columns or tables. | The card names a change of design, and the page asks. `resolve` and `sql` name each constraint that goes. |
 | An earlier answer that took a table whole undid a later one that kept a row of it. | Only answers that changed a table counted as having met it. Keeping a row that the tables had changes nothing. | A later answer about any row of the table makes the earlier one ask again. |
 
-**Tests.** The four scripts of R3, the last three stories of `merge/testdata/edits.story`, `cli/testdata/fates.txt`, and "a card says that keeping a row drops an index" in `ui/e2e/desk.test.js`.
+**Tests.** The four scripts of R3, the stories about types and constraints in `merge/testdata/edits.story`, `cli/testdata/fates.txt`, and "a card says that keeping a row drops an index" in `ui/e2e/desk.test.js`.
 
 **Cost.** `resolve --theirs` may now leave such values open, and need a second call. No time was measured.

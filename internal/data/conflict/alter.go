@@ -234,7 +234,8 @@ func (o *Open) insertColumn(ctx context.Context, l *table.Layout, i int, column 
 	return l, o.copyColumn(ctx, l, i, from, nil)
 }
 
-// copyColumn gives every row the value that from has in column i. If only is set, it says which values to replace.
+// copyColumn gives every row the value that from has in column i. If only is set, it says which values to replace,
+// and a row that from lacks keeps its own: it was written with the column in sight.
 func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *versionReader, only func(value.Value) bool) error {
 	others := rowops.EmptyTree(o.graph.Env)
 	if rows, back := from.table(l); rows != nil {
@@ -253,6 +254,11 @@ func (o *Open) copyColumn(ctx context.Context, l *table.Layout, i int, from *ver
 	}
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) (err error) {
 		t := &(*tables)[o.editor.Catalog().Position(l.Name)]
+		if only != nil {
+			if others, err = others.Patch(ctx, subsets{}.added(ctx, others, t.Rows)); err != nil {
+				return err
+			}
+		}
 		t.Rows, err = rowops.CopyColumns(ctx, *t, others, []int{i}, only)
 		return err
 	})

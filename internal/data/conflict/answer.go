@@ -57,9 +57,6 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
 		return e, nil // LeftByAdd says why
 	}
-	if !o.InTurn && len(o.Sources) > 1 {
-		return e, errors.New("an older tabletrail opened this merge of several branches: abort it, and merge them again")
-	}
 	if o.InTurn && c.Stamp != (record.Stamp{}) { // one that an edit by hand caused has no turn
 		o.waiting = append(o.waiting, fit{storedAnswer{Answer: answer}, c})
 		return e, o.remember(c, answer)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -22,7 +23,8 @@ type authorFinder struct {
 	*Open
 	// places finds conflicts by place. It doesn't see the authors found so far.
 	places *tree.Cursor
-	// related holds, by the place of a parent row, the foreign key conflicts of its children.
+	// related holds, by the place of a parent row, the foreign key conflicts of its children, and by that of a
+	// tangle's row, the tangle.
 	related map[string][][]byte
 	// commit is the one being read, and source the one that brought it, or ourCommits.
 	commit *history.Commit
@@ -44,6 +46,7 @@ func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 		if c.Kind == record.Rule { // it has its authors
 			continue
 		}
+		f.relateMembers(c)
 		c.Authors[Ours] = cmp.Or(sole[ourCommits], merged.Ours.Author)
 		c.Authors[Theirs] = cmp.Or(sole[c.Source], merged.Inputs[c.Source].Theirs.Author)
 		if err := o.conflicts.Update(c); err != nil {
@@ -145,6 +148,9 @@ func (f *authorFinder) disputed() (keys [][]byte, tables []history.TableRef, err
 			return nil, nil, err
 		}
 		keys = append(keys, c.Key, parent)
+		for _, key := range keysOfMembers(c) {
+			keys = append(keys, key)
+		}
 		if c.Key == nil && c.Table != nil {
 			tables = append(tables, history.RefTo(c.Table))
 		}
@@ -226,6 +232,29 @@ func (f *authorFinder) relate(c *record.Conflict) ([]byte, error) {
 		f.related[place] = append(f.related[place], c.ID)
 	}
 	return key, err
+}
+
+// relateMembers notes that whoever changed any row of a tangle has a part in it.
+func (f *authorFinder) relateMembers(c *record.Conflict) {
+	for l, key := range keysOfMembers(c) {
+		place := string(record.RowPlace(l.Name, key))
+		if ids := f.related[place]; len(ids) == 0 || !bytes.Equal(ids[len(ids)-1], c.ID) {
+			f.related[place] = append(ids, c.ID)
+		}
+	}
+}
+
+// keysOfMembers yields each key that a tangle's rows have on any side.
+func keysOfMembers(c *record.Conflict) iter.Seq2[*table.Layout, []byte] {
+	return func(yield func(*table.Layout, []byte) bool) {
+		for _, m := range c.Members {
+			for _, key := range [...][]byte{m.Sides[Base].Key, m.Sides[Ours].Key, m.Sides[Theirs].Key, m.TheirKey} {
+				if key != nil && !yield(m.Table, key) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // read assigns the author of one commit to what it wrote. A merge wrote only the values that its author set.

@@ -25,7 +25,7 @@ import (
 func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, error) {
 	notes := o.log.Clone()
 	if o.Reaching && len(o.Parents) > 1 {
-		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, tables: map[*table.Layout]*tableOutcome{}}
+		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, moved: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -41,6 +41,8 @@ type consequenceFinder struct {
 	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
 	decided     map[string]bool
 	decidedKeys [][]byte
+	// moved has all the keys of each row that a decision kept under one of several, by the place of each.
+	moved map[string][][]byte
 	// tables are by their layouts as the merge opened.
 	tables map[*table.Layout]*tableOutcome
 }
@@ -88,6 +90,7 @@ func (f *consequenceFinder) reviseResults() error {
 			continue
 		}
 		f.decided[string(r.RowPlace())] = true
+		f.noteIfMoved(r)
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
 		if err != nil || r.Get("column_name").IsNull() {
@@ -111,6 +114,13 @@ func (f *consequenceFinder) reviseResults() error {
 		}
 	}
 	return log.Err()
+}
+
+func (f *consequenceFinder) noteIfMoved(r record.Resolution) {
+	isKept := rowops.TextOf(r.Get("kind")) == record.Delete.String() && !r.Get("result").IsNull() && !keptBoth(r)
+	for i := 0; i < len(r.Keys) && len(r.Keys) > 1 && isKept; i++ {
+		f.moved[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), r.Keys[i]))] = r.Keys
+	}
 }
 
 // workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
@@ -204,6 +214,9 @@ func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits 
 
 // readEdit notes what became of one row that an author edited.
 func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.Change) error {
+	if keys := f.moved[string(record.RowPlace(t.Name, edit.Key))]; keys != nil {
+		return f.readMoved(author, t, edit, keys)
+	}
 	opened, final, err := t.versionsOf(edit)
 	if err != nil {
 		return err
@@ -222,7 +235,23 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 	if final == nil || edit.New == nil {
 		return nil
 	}
-	return f.readCells(author, t.Layout, edit, opened, final)
+	return f.readCells(author, t, edit, opened, final)
+}
+
+// readMoved is readEdit for a row that was kept under one of some keys, and so neither went nor came back.
+func (f *consequenceFinder) readMoved(author string, t *tableOutcome, edit tree.Change, keys [][]byte) error {
+	opened, final, err := t.versionsOf(edit)
+	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
+		_, final, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
+	}
+	switch {
+	case err != nil || opened == nil || edit.New == nil:
+		return err
+	case final == nil:
+		return f.note(&record.Conflict{Kind: record.Delete, Table: t.Layout, Key: edit.Key, Column: -1}, author, Deleted, value.Value{}, value.Value{})
+	default:
+		return f.readCells(author, t, edit, opened, final)
+	}
 }
 
 // versionsOf returns the cells of an edited row as the merge opened, and as it is committed. Nil is no row.
@@ -242,7 +271,8 @@ func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, err e
 }
 
 // readCells notes each value of an edit that stood when the merge opened, and doesn't in the end.
-func (f *consequenceFinder) readCells(author string, l *table.Layout, edit tree.Change, openedCells, finalCells []byte) (err error) {
+func (f *consequenceFinder) readCells(author string, t *tableOutcome, edit tree.Change, openedCells, finalCells []byte) (err error) {
+	l := t.Layout
 	decode := func(cells []byte) []value.Value {
 		row, failure := rowops.Decode(l, edit.Key, cells)
 		err = cmp.Or(err, failure)
@@ -262,11 +292,19 @@ func (f *consequenceFinder) readCells(author string, l *table.Layout, edit tree.
 			continue
 		}
 		c := &record.Conflict{Kind: record.Cell, Table: l, Key: edit.Key, Column: i}
-		if err := f.note(c, author, "", own[i], final[i]); err != nil {
+		if err := f.note(c, author, t.fateOfColumn(i), own[i], final[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fateOfColumn returns ColumnDropped if the committed table lacks a column, and otherwise nothing.
+func (t *tableOutcome) fateOfColumn(i int) Fate {
+	if t.final.back.Sources[i] < 0 {
+		return ColumnDropped
+	}
+	return ""
 }
 
 func consequenceKey(c *record.Conflict, author string) []byte {

@@ -76,10 +76,13 @@ func (e *enforcer) replacedBy(v *table.Violation, columns []int) (replaced []sch
 	return replaced
 }
 
-// lastResort is for rows that are as a valid version has them, and still break a constraint that it has too. It must
-// compare their values in another way, or with another parent.
+// lastResort is for rows that are as a valid version has them, and still break a constraint that it has too. They must
+// have followed a parent, or it compares their values in another way, or with another parent.
 func (e *enforcer) lastResort(ctx context.Context, v *table.Violation) error {
 	steps := e.steps
+	if err := e.putParents(ctx, v.Table, v.Key, schemaops.InvolvedColumns(v), 0); err != nil || e.steps > steps {
+		return err
+	}
 	if err := e.putComparisons(ctx, v.Table, schemaops.InvolvedColumns(v)); err != nil || v.Link == nil || e.steps > steps {
 		return err
 	}
@@ -93,6 +96,44 @@ func (e *enforcer) lastResort(ctx context.Context, v *table.Violation) error {
 		return err
 	}
 	return e.dropConstraint(ctx, v)
+}
+
+// putParents gives the parents that some columns of a row refer to the values that they have in the version, so that the
+// row follows them back. If those have followed parents of their own, it goes on from there. depth ends a cycle.
+func (e *enforcer) putParents(ctx context.Context, l *table.Layout, key []byte, columns []int, depth int) error {
+	steps := e.steps
+	links := e.editor.Catalog().Links()
+	for _, link := range links {
+		refers := slices.ContainsFunc(link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })
+		if link.Child != l || !refers || key == nil || depth > len(links) {
+			continue
+		}
+		parent, err := e.parentThere(ctx, record.Orphan(link, key))
+		if err == nil && parent != nil {
+			err = e.putParent(ctx, link, parent, depth)
+		}
+		if err != nil || e.steps > steps {
+			return err
+		}
+	}
+	return nil
+}
+
+// putParent is putParents for one, whose key is the version's.
+func (e *enforcer) putParent(ctx context.Context, link *table.Link, key []byte, depth int) error {
+	steps := e.steps
+	if err := e.put(ctx, link.Target, key, true, link.TargetColumns); err != nil || e.steps > steps {
+		return err
+	}
+	b, err := e.bridgeFrom(ctx, e.from)
+	if err != nil {
+		return err
+	}
+	now, err := b.rowNow(link.Target, key)
+	if err != nil {
+		return err
+	}
+	return e.putParents(ctx, link.Target, now.Key, link.TargetColumns, depth+1)
 }
 
 // hasConstraint reports whether the version has the constraint.

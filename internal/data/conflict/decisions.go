@@ -22,6 +22,9 @@ const (
 	Revived = record.Revived
 )
 
+// ColumnDropped is the take of a consequence in a cell that went with its column.
+const ColumnDropped = "dropped"
+
 // A Decision is the last word on something that one person wrote. Its long values are cut short.
 type Decision struct {
 	// Resolution is the conflict row in which they had a side, with the result that stood in the end. For a row that

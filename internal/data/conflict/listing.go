@@ -101,6 +101,16 @@ func (o *Open) MayFollow(id []byte) (bool, error) {
 	return c != nil && (c.Kind.IsConstraint() || c.Aspects&record.OfDependency != 0), err
 }
 
+// WasOverturned reports whether a conflict row had another answer than ours, and asks again because of the answers that
+// were given since the merge was loaded.
+func (o *Open) WasOverturned(id []byte) (bool, error) {
+	if len(o.overturned) == 0 {
+		return false, nil
+	}
+	c, err := o.byPublicID(id)
+	return c != nil && o.overturned[c.Stamp.Identity], err
+}
+
 // revisionSize is the length of what a public ID adds to that of its conflict.
 const revisionSize = 4
 

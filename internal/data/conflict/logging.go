@@ -50,8 +50,10 @@ func (o *Open) logResolution(c *record.Conflict, how string, result rowops.Row) 
 	return o.log.Put(s.key(), r.Encode())
 }
 
-func (s settlement) key() []byte {
-	return binary.BigEndian.AppendUint32(s.conflict.Place(), uint32(s.serial))
+func (s settlement) key() []byte { return logKey(s.conflict.Place(), s.serial) }
+
+func logKey(place []byte, serial int) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(place), uint32(serial))
 }
 
 func (o *Open) resolutionOf(s settlement) (r record.Resolution, err error) {

@@ -42,6 +42,9 @@ type Open struct {
 	mayPutOff bool
 	// waiting holds the answers that Finish has yet to carry out.
 	waiting []fit
+	// overturned are the conflicts that ask again since the merge was loaded, after an earlier statement gave them
+	// another answer than ours.
+	overturned map[record.Identity]bool
 	// answering is the conflict whose answer is being carried out.
 	answering *record.Conflict
 	// merger is nil, or one that has played turns. It spares the next play reading history again. Clones share it.

@@ -133,24 +133,8 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 	case wanted == nil:
 		return o.dropTable(ctx, l)
 	case wanted.Side != Ours || l == nil:
-		version := o.openedVersion()
-		name := c.Table.Name
-		if wanted.Side != Ours {
-			src := o.Sources[c.Source]
-			name = wanted.Name
-			version = src.Theirs
-			if wanted.Side == Base {
-				version = src.Base
-			}
-		}
-		from, err := o.reader(ctx, version)
-		if err == nil && l != nil {
-			err = o.requireUneditedTable(ctx, l)
-		}
-		if err == nil {
-			l, err = o.putTable(ctx, from, name, l)
-		}
-		if err != nil {
+		var err error
+		if l, err = o.putWantedTable(ctx, c, wanted, l); err != nil {
 			return err
 		}
 	}
@@ -163,6 +147,22 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 		}
 	}
 	return o.nameTable(ctx, o.currentTable(l), wanted.Name, side)
+}
+
+// putWantedTable copies a table from where a conflict has it, in place of old unless that is nil.
+func (o *Open) putWantedTable(ctx context.Context, c *record.Conflict, wanted *record.TableDefinition, old *table.Layout) (*table.Layout, error) {
+	src := o.Sources[c.Source]
+	from, err := o.reader(ctx, [...]storedVersion{Base: src.Base, Ours: o.openedVersion(), Theirs: src.Theirs}[wanted.Side])
+	if err == nil && old != nil {
+		err = o.requireUneditedTable(ctx, old)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if wanted.Side == Ours {
+		return o.putTable(ctx, from, c.Table.Name, old)
+	}
+	return o.putTable(ctx, from, wanted.Name, old)
 }
 
 // putConstraints gives a table the indexes and constraints that a side has. Those on a column that the side lacks stay.

@@ -186,7 +186,7 @@ func (s *series) openDrops() (*record.Ledger, error) {
 func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
 	doubts := map[record.Identity]bases.Doubt{}
 	for _, a := range t.answers {
-		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && t.series.effects.locations[a.cause()] {
+		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && t.series.effects.mayHaveVoided(a) {
 			doubts[a.stamp.Identity] = d
 		}
 	}

@@ -53,6 +53,14 @@ func newEffects() effects {
 // anywhere is a location of every answer.
 var anywhere = location{column: "anywhere"}
 
+// inConstraint is a location of every answer about a constraint. Those change rows even if they keep ours.
+var inConstraint = location{column: "constraint"}
+
+// mayHaveVoided reports whether an answer so far may have taken away the conflict that a later turn's was to.
+func (s effects) mayHaveVoided(a storedAnswer) bool {
+	return s.locations[a.cause()] || a.cause() == anywhere && !a.takes(Ours) && s.locations[inConstraint]
+}
+
 // add enters a round's answers, and their effect.
 func (s effects) add(fits []fit, e effect) {
 	round := fits[0].round + 1
@@ -66,6 +74,9 @@ func (s effects) add(fits []fit, e effect) {
 		}
 	}
 	for _, f := range fits {
+		if f.kind.IsConstraint() {
+			s.locations[inConstraint] = true
+		}
 		if c := f.conflict; c.Key != nil { // the row was decided, even if the tables had it so already
 			s.decided[c.Table.ID] = max(s.decided[c.Table.ID], round)
 		}

@@ -24,6 +24,8 @@ type turn struct {
 	open *Open
 	// carried are the rounds of answers that have been carried out.
 	carried []*round
+	// met are the conflicts that have arisen in it, before its answers or from them.
+	met []*record.Conflict
 }
 
 // A fit is an answer, and the open conflict that it is to.
@@ -46,6 +48,9 @@ func (t *turn) settle(ctx context.Context) error {
 	tables, remaining := b.merger.State()
 	if len(t.answers)+len(t.ruled)+remaining.BrokenConstraints() > 0 {
 		if err := t.replay(ctx); err != nil {
+			return err
+		}
+		if err := t.logVoidAnswers(); err != nil {
 			return err
 		}
 		tables = t.open.editor
@@ -108,6 +113,37 @@ func (t *turn) replay(ctx context.Context) error {
 			return err
 		}
 		answers = answers[size:]
+	}
+	return nil
+}
+
+// logVoidAnswers logs each answer that took theirs, and whose conflict an earlier turn's answer has taken away. The change
+// has then merged cleanly, as the curator wanted, unless the turn asks something else there.
+func (t *turn) logVoidAnswers() error {
+	for c, err := range t.open.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		t.met = append(t.met, c)
+	}
+	asked := map[location]bool{}
+	for _, c := range t.met {
+		at := location{table: locationOf(c).table}
+		if standsAlone(c) {
+			at.key, at.column = string(c.Key), c.ColumnID()
+		}
+		asked[at] = true
+	}
+	for _, a := range t.answers {
+		row, cell := location{table: a.table, key: string(a.key)}, location{table: a.table, key: string(a.key), column: a.column}
+		if a.asLogged[0] == nil || asked[location{table: a.table}] || asked[row] || asked[cell] {
+			continue
+		}
+		asked[cell] = true
+		t.open.Logged++
+		if err := t.open.log.Put(logKey(a.asLogged[0], t.open.Logged), a.asLogged[1]); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -198,6 +234,7 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 			continue
 		}
 		c.Stamp = stampOf(c, t.number)
+		t.met = append(t.met, c)
 		r.asked.toggle(c)
 		r.rows++
 		switch a, answered := byIdentity[c.Stamp.Identity]; {
@@ -214,6 +251,9 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 // stillMeans reports whether an answer means for a conflict what it did when it was given. It never does if a preview
 // showed other sides than these, unless an answer that the curator had not seen yet has changed the row.
 func (t *turn) stillMeans(a storedAnswer, c *record.Conflict) bool {
+	if a.Take != "" && a.hasOnlyLostColumns(c) {
+		return true
+	}
 	if a.previewed != 0 && a.previewed != digestOfSides(c) {
 		return a.standsAnyway(c) && t.series.effects.meetsUnseen(a.round, effect{c.Table.ID: {idOf(c.Table, c.Key)}})
 	}

@@ -3,6 +3,7 @@ package conflict
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/merge/bases"
@@ -85,6 +86,10 @@ type storedAnswer struct {
 	asked questions
 	// previewed is a digest of the three sides, if it was given while the merge was only previewed.
 	previewed uint64
+	// cells has a digest of each column's three sides, if it is to a delete conflict.
+	cells map[table.ID]uint64
+	// asLogged is the key and the entry of its resolution, if it takes theirs after an earlier turn.
+	asLogged [2][]byte
 	// The rest is from the conflict row as it was shown.
 	kind    record.Kind
 	aspects record.Aspect
@@ -123,12 +128,80 @@ func (o *Open) remember(c *record.Conflict, answer Answer) error {
 	record.WriteOptional(&w, rowops.EncodeCell(answer.Value))
 	record.WriteOptional(&w, nil)
 	w.Uint(uint64(o.Sources[c.Source].Unanswered))
+	var previewed uint64
 	if o.Previewed && standsAlone(c) {
-		w.Uint(digestOfSides(c))
+		previewed = digestOfSides(c)
+	}
+	w.Uint(previewed)
+	if err := o.writeAsShown(&w, c, answer); err != nil {
+		return err
 	}
 	o.Answered++
 	key := binary.BigEndian.AppendUint32(nil, uint32(c.Source))
 	return o.answers.Put(binary.BigEndian.AppendUint32(key, uint32(o.Answered)), w)
+}
+
+// writeAsShown ends a stored answer with its asLogged and its cells.
+func (o *Open) writeAsShown(w *wire.Writer, c *record.Conflict, answer Answer) error {
+	var logged [2][]byte
+	if answer.takes(Theirs) && c.Source > 0 && c.Kind != record.Rule {
+		r, err := o.resolutionOf(settlement{conflict: c, how: Theirs.String(), result: c.Sides[Theirs]})
+		if err != nil {
+			return err
+		}
+		logged = [2][]byte{c.Place(), r.Brief().Encode()}
+	}
+	record.WriteOptional(w, logged[0])
+	record.WriteOptional(w, logged[1])
+	cells := digestsOfCells(c)
+	for _, id := range slices.Sorted(maps.Keys(cells)) {
+		w.Text(string(id))
+		w.Uint(cells[id])
+	}
+	return nil
+}
+
+func (a *storedAnswer) readAsShown(in *wire.Reader) {
+	a.asLogged = [2][]byte{record.ReadOptional(in), record.ReadOptional(in)}
+	a.cells = map[table.ID]uint64{}
+	for in.More() {
+		id := table.ID(in.Text())
+		a.cells[id] = in.Uint()
+	}
+}
+
+// digestsOfCells returns a digest of the three sides for each column of a delete conflict, and nothing for any other.
+func digestsOfCells(c *record.Conflict) map[table.ID]uint64 {
+	if c.Kind != record.Delete {
+		return nil
+	}
+	cells := make([]wire.Writer, len(c.Table.Columns))
+	for _, own := range c.Sides {
+		row, _ := rowops.Decode(c.Table, own.Key, own.Data) // one that can't be read is refused when it is shown
+		for i := range cells {
+			cells[i].Bool(row != nil)
+			if row != nil {
+				cells[i].Raw(rowops.EncodeCell(row[i]))
+			}
+		}
+	}
+	digests := map[table.ID]uint64{}
+	for i, column := range c.Table.Columns {
+		sum := chunk.Sum(cells[i])
+		digests[column.ID] = binary.BigEndian.Uint64(sum[:])
+	}
+	return digests
+}
+
+// hasOnlyLostColumns reports whether a conflict is as the answer's was, but for columns that have been dropped since.
+func (a storedAnswer) hasOnlyLostColumns(c *record.Conflict) bool {
+	now := digestsOfCells(c)
+	for id, digest := range now {
+		if a.cells[id] != digest {
+			return false
+		}
+	}
+	return now != nil && len(now) < len(a.cells)
 }
 
 // answersOf returns the answers of one turn, oldest first.
@@ -151,6 +224,9 @@ func (o *Open) answersOf(source int) (answers []storedAnswer, err error) {
 		}
 		if in.More() {
 			a.previewed = in.Uint()
+		}
+		if in.More() {
+			a.readAsShown(in)
 		}
 		a.entry = bytes.Clone(cursor.Key())
 		a.fresh = a.round == o.Rounds

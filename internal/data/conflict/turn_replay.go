@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/merge"
@@ -175,6 +176,13 @@ func (o *Open) playTurns(ctx context.Context, counts func(storedAnswer) bool) (*
 	next, err := s.open(ctx, merged)
 	if err != nil {
 		return nil, err
+	}
+	next.overturned = map[record.Identity]bool{}
+	maps.Copy(next.overturned, o.overturned)
+	for _, a := range s.spent {
+		if !a.fresh && !a.takes(Ours) {
+			next.overturned[a.stamp.Identity] = true
+		}
 	}
 	next.answers = o.answers.Clone()
 	for i := 0; i < len(s.spent) && err == nil; i++ {

@@ -170,3 +170,17 @@ func TestAPreviewWhoseLastRowIsMendedByHandKeepsItsDecisions(t *testing.T) {
 	l.want("SELECT note FROM plots WHERE id < 4", "ana / ours / x")
 	l.want("SELECT source, take FROM trail_resolutions ORDER BY 1", "ana,theirs / ben,ours / caz,value / dan,edit")
 }
+
+// Ours for Ana gives the second bird its old ring. The answer about Ben then asks again, and the same call must not overturn it.
+func TestResolveLeavesOpenWhatWasAnsweredOtherwise(t *testing.T) {
+	l := newLab(t).exec("CREATE TABLE t (id INTEGER PRIMARY KEY, ring INT UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2)").commit()
+	l.on("shared").exec("UPDATE t SET ring = 7 WHERE id = 1").commit()
+	l.on("ana").exec("UPDATE t SET ring = 7 WHERE id = 2").commit()
+	l.on("ben").exec("UPDATE t SET ring = 9 WHERE id = 2").commit()
+	l.fork("curator", "shared").merge("ana", "ben")
+	l.exec("UPDATE trail_conflicts SET value = 8 WHERE source = 'ben' AND kind = 'cell'")
+	l.want("SELECT DISTINCT source, kind FROM trail_conflicts", "ana,unique")
+	l.resolve(merge.Ours)
+	l.want("SELECT source, kind, ours, theirs FROM trail_conflicts", "ben,cell,2,9")
+	finishWith(l, merge.Ours)
+}

@@ -1,6 +1,7 @@
 package dispute
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -45,11 +46,8 @@ func placesOf(g *history.Graph, commits []*history.Commit, notes func(*history.G
 				if layouts[name] == nil {
 					layouts[name], err = layoutIn(g, c, name)
 				}
-				p := placeOf(r, c, layouts[name])
-				if err == nil {
-					p.Parts, err = partsOf(g, p)
-				}
-				if !yield(p, err) || err != nil {
+				p, errPlace := placeOf(g, r, c, layouts[name])
+				if err := errors.Join(err, errPlace); !yield(p, err) || err != nil {
 					return
 				}
 			}
@@ -86,13 +84,15 @@ func isNews(r record.Resolution, named map[string]bool) bool {
 	return true
 }
 
-func placeOf(r record.Resolution, c *history.Commit, l *table.Layout) Place {
+func placeOf(g *history.Graph, r record.Resolution, c *history.Commit, l *table.Layout) (p Place, err error) {
 	d := bases.Doubt{Name: rowops.TextOf(r.Get("table_name")), Table: l, Column: -1}
 	if l != nil {
 		d.Keys = r.Keys
 		d.Column = l.Position(rowops.TextOf(r.Get("column_name")))
 	}
-	return Place{d, r, c}
+	p = Place{d, r, c}
+	p.Parts, err = partsOf(g, p)
+	return p, err
 }
 
 // layoutIn returns a table as a commit has it or, if that dropped it, as a parent does.
@@ -141,15 +141,23 @@ func partsOf(g *history.Graph, p Place) ([]bases.Part, error) {
 	if r.Aspects&record.OfExistence != 0 || r.Aspects&record.OfDefault != 0 && r.Absent[record.Base] {
 		part.Aspects |= record.OfWhole // the answer chose the column's values too
 	}
+	var err error
+	if part.Column, err = columnOf(g, p); part.Column == nil {
+		return nil, err
+	}
+	return []bases.Part{part}, nil
+}
+
+// columnOf returns the column that an answer was about, as its commit has it or, if that dropped it, as a parent does.
+func columnOf(g *history.Graph, p Place) (*table.Column, error) {
 	for catalog, err := range catalogsOf(g, p.Commit) {
 		if err != nil {
 			return nil, err
 		}
 		for _, l := range catalog.Tables {
-			i := slices.IndexFunc(l.Columns, func(c table.Column) bool { return c.ID == r.Object })
+			i := slices.IndexFunc(l.Columns, func(c table.Column) bool { return c.ID == p.Answer.Object })
 			if i >= 0 && (l.ID == p.Table.ID || l.Name == p.Table.Name) {
-				part.Column = &l.Columns[i]
-				return []bases.Part{part}, nil
+				return &l.Columns[i], nil
 			}
 		}
 	}

@@ -233,3 +233,13 @@ conflicts: cell,s,[1],site / cell,s,[1],n
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'n'
 want: SELECT site, n FROM s => {marsh,2|weir,1}
 done
+
+== a child that can't follow its parent takes it back
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY); CREATE TABLE plots (site INTEGER PRIMARY KEY REFERENCES sites ON UPDATE CASCADE);
+  CREATE TABLE samples (id TEXT PRIMARY KEY, plot INT REFERENCES plots ON UPDATE CASCADE CHECK (plot < 100)); INSERT INTO sites VALUES (1); INSERT INTO plots VALUES (1)
+ours: INSERT INTO samples VALUES ('s1', 1)
+theirs: UPDATE sites SET id = 101
+conflicts: check,samples,["s1"],plot
+do: UPDATE trail_conflicts SET take = '{ours}'
+done:
+want: SELECT * FROM sites, plots, samples => 1,1,s1,1

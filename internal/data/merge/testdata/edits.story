@@ -107,3 +107,12 @@ do: UPDATE trail_conflicts SET take = 'base' WHERE row_key = '[2]'
 done:
 refuse: INSERT INTO birds VALUES (3, 'A17')
 want: SELECT * FROM birds => 1,A17
+
+== a side's default doesn't replace what the other typed in its own new row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
+ours: ALTER TABLE t ADD depth INT DEFAULT 0; INSERT INTO t VALUES (2, 0)
+theirs: ALTER TABLE t ADD depth INT DEFAULT 5; INSERT INTO t VALUES (3, 5)
+conflicts: schema,t,-,depth
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+want: SELECT * FROM t => 1,5 / 2,0 / 3,5

@@ -1,0 +1,97 @@
+package conflict
+
+import (
+	"context"
+
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/value"
+)
+
+// Format 1 settled a merge of several sources on its final tables, and kept no answers, only their resolutions. Such a
+// merge is opened again in turns, and given the answers that those tell of. Wherever the working set differs from the
+// outcome, that counts as an edit by hand, and so stays.
+
+// needsTurns reports whether the merge is one of those.
+func (o *Open) needsTurns() bool { return !o.InTurn && len(o.Sources) > 1 }
+
+// takeTurns makes it a merge in turns. The caller then catches up with the working set.
+func (o *Open) takeTurns(ctx context.Context) error {
+	answers, err := o.loggedAnswers()
+	if err != nil {
+		return err
+	}
+	o.answers = rowops.EmptyTree(o.graph.Env).Edit()
+	next, err := o.playTurns(ctx, anyAnswer)
+	for left := -1; err == nil && left != len(answers); {
+		left = len(answers)
+		next, err = next.afterLogged(ctx, answers)
+	}
+	if err == nil {
+		*o = *next
+	}
+	return err
+}
+
+// questionOf names a conflict row by its source, place and kind, given its values.
+func questionOf(values []value.Value) (question string) {
+	for _, v := range values[:record.KindColumn+1] {
+		question += string(rowops.EncodeCell(v))
+	}
+	return question
+}
+
+// loggedAnswers returns the last answer to each conflict row that is settled, by its question.
+func (o *Open) loggedAnswers() (map[string]Answer, error) {
+	answers := map[string]Answer{}
+	for r, err := range record.NotesIn(o.log.Cursor()) {
+		if err != nil {
+			return nil, err
+		}
+		switch take := rowops.TextOf(r.Get("take")); take {
+		case record.ByEdit: // the working set still has that edit
+		case record.ByValue:
+			answers[questionOf(r.Values)] = Answer{Value: r.Get("result")}
+		default:
+			answers[questionOf(r.Values)] = Answer{Take: take}
+		}
+	}
+	for row, err := range o.Rows(o.checked.Catalog, "", nil) {
+		if err != nil {
+			return nil, err
+		}
+		delete(answers, questionOf(row.Values)) // it was asked again
+	}
+	return answers, nil
+}
+
+// afterLogged returns the merge after one statement with those of some answers that fit its conflict rows, and takes them
+// off the list. Of two about one place only the first is given, since the second is to what that leaves. If the statement
+// is refused, its rows ask again.
+func (o *Open) afterLogged(ctx context.Context, answers map[string]Answer) (*Open, error) {
+	next := o.Clone()
+	editor := o.checked.Edit()
+	places := map[string]bool{}
+	for c, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return nil, err
+		}
+		row, err := o.show(c)
+		if err != nil {
+			return nil, err
+		}
+		answer, found := answers[questionOf(row.Values)]
+		if !found || places[string(c.Place())] {
+			continue
+		}
+		places[string(c.Place())] = true
+		delete(answers, questionOf(row.Values))
+		if editor, err = next.Settle(ctx, editor, row.ID, answer); err != nil {
+			return o, ctx.Err()
+		}
+	}
+	if _, err := next.Finish(ctx, editor); err != nil {
+		return o, ctx.Err()
+	}
+	return next, nil
+}

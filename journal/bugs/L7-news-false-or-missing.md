@@ -1,0 +1,13 @@
+# L7. News was false or missing
+
+**Found by** the first pass of testing, a model.
+
+**How it showed.** An upheld change of key was told as a deletion and a return. The second of two authors whose conflict rows one answer settled heard nothing. A rejection that came with a merge of a side branch went untold if that merge clashed.
+
+**Cause.** Consequences compared rows by key. An answer whose conflict row had gone was never carried out, and so never logged. Only the commit that ends a pull looked for news.
+
+**Fix.** A row that a decision kept under one of its keys is followed there. An answer of `theirs` keeps its resolution, which is logged if its turn asks nothing at that place any more. The commit that ends any merge looks for news in each parent. A child whose key changes with its parent's is still told as deleted and brought back.
+
+**Tests.** `news-says-kept-row-was-deleted`, `new-unit-second-author-not-told` and `rejection-untold-if-it-comes-with-a-merge-that-clashes`.
+
+**Cost.** In a review of many, an answer of `theirs` encodes its resolution twice. That was not measured.
