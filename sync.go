@@ -68,6 +68,8 @@ type SyncReport struct {
 	Untried   bool
 	Conflicts int
 	HeldRows  int
+	// ByRule says that one of the survey's rules holds some of the work.
+	ByRule bool
 	// WaitsWhole says that none of the work has landed. This copy's branch is then left as it is, unless WentOn is set:
 	// the work was only decisions, and the branch has moved to the shared head without them.
 	WaitsWhole, WentOn bool
@@ -157,7 +159,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		UpToDate:   watch.listener(&watch.upToDate, o.UpToDate),
 		Leading:    o.Leading,
 		Joining:    o.Joining,
-		Moved:      func(w *repo.Work, was *history.Commit) { news = append(news, keepNews(w, who.Author, was, w.Head)...) },
+		Moved: func(w *repo.Work, was, now *history.Commit) {
+			news = append(news, keepNews(w, who.Author, was, now)...)
+		},
 	})
 	stopChecking()
 	if err != nil {
@@ -250,6 +254,7 @@ func (w *syncWatch) describe(r land.Report) SyncReport {
 		Untried:      remote.IsUntried(r.ReviewBranch),
 		Conflicts:    r.Conflicts,
 		HeldRows:     r.HeldRows,
+		ByRule:       r.ByRule,
 		WaitsWhole:   r.WaitsWhole,
 		WentOn:       r.WentOn,
 		SentAgain:    r.SentAgain,

@@ -57,10 +57,13 @@ func (a *app) tellSendingFiles(report tabletrail.SyncReport) {
 }
 
 func whyItWaits(report tabletrail.SyncReport) string {
-	if report.Conflicts == 0 {
+	switch {
+	case report.Conflicts > 0:
+		return "since it clashes with others' work in " + plural(report.Conflicts, "place")
+	case report.ByRule:
 		return "under the survey's rules"
 	}
-	return "since it clashes with others' work in " + plural(report.Conflicts, "place")
+	return "since it goes with other work that waits"
 }
 
 // tellEnded says what a sync sent, and what became of this person's work.

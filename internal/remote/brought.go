@@ -2,8 +2,8 @@ package remote
 
 import (
 	"context"
-	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -39,27 +39,17 @@ func (client *Client) bringQueue(ctx context.Context, queue format.Queue) error 
 }
 
 func (client *Client) downloadQueue(ctx context.Context, queue format.Queue) (bad bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer client.JoinEntries()
-	defer cancel()
 	has := map[string]bool{}
 	for name, tip := range client.Mirror.brought {
 		request, _, _ := splitBroughtName(name)
 		has[request] = client.Repo.Store.Has(tip)
 	}
-	for _, e := range queue {
-		if !has[e.Request.String()] {
-			client.StartEntry(ctx, e, func() {})
-		}
-	}
-	for _, e := range queue {
-		_, _, err := client.OpenEntry(e)
-		if err != nil && !errors.Is(err, ErrBadEntry) {
-			return false, err
-		}
-		bad = bad || err != nil
-	}
-	return bad, nil
+	lacking := slices.DeleteFunc(slices.Clone(queue), func(e format.Entry) bool { return has[e.Request.String()] })
+	err = client.ReadEntries(ctx, lacking, func(_ format.Entry, _ Work, why error) error {
+		bad = bad || why != nil
+		return nil
+	})
+	return bad, err
 }
 
 // awaitEntries lets the downloads end of the entries that these records merge, so that their packs are not read twice.

@@ -119,6 +119,26 @@ func (client *Client) OpenEntry(e format.Entry) (work Work, queued bool, err err
 	return work, true, err
 }
 
+// ReadEntries downloads some entries side by side, and shows each to visit, with the error for one that can't be used.
+func (client *Client) ReadEntries(ctx context.Context, entries []format.Entry, visit func(e format.Entry, work Work, bad error) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer client.JoinEntries()
+	defer cancel()
+	for _, e := range entries {
+		client.StartEntry(ctx, e, func() {})
+	}
+	for _, e := range entries {
+		work, queued, err := client.OpenEntry(e)
+		if queued && (err == nil || errors.Is(err, ErrBadEntry)) {
+			err = visit(e, work, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // JoinEntries waits for the downloads, whose context must have ended, and forgets those that were never opened.
 func (client *Client) JoinEntries() {
 	client.entries.running.Wait()

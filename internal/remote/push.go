@@ -192,8 +192,25 @@ func (client *Client) Delete(ctx context.Context, branch string) (moved bool, er
 				return nil, cmp.Or(err, remedy.Review.For(waiting, "; it goes by itself once a review has merged it"))
 			}
 		}
+		if err := client.requireNoneQueued(ctx, v, branch); err != nil {
+			return nil, err
+		}
 		moves := deletion(branch, seen)
 		return &format.Record{Moves: moves}, client.admit(ctx, v, refs, moves)
+	})
+}
+
+// requireNoneQueued refuses to delete a branch for which saved work waits to be merged. That would make it anew.
+func (client *Client) requireNoneQueued(ctx context.Context, v *View, branch string) error {
+	host, err := client.CatchUpUntil(ctx, v, nil)
+	if err != nil {
+		return err
+	}
+	return client.ReadEntries(ctx, host.Queue, func(_ format.Entry, work Work, bad error) error {
+		if bad != nil || work.Branch != branch {
+			return nil
+		}
+		return fmt.Errorf("%w: a sync of %s/%s is saved, and not merged yet; sync, and look at it again", ErrNotFastForward, client.Name, branch)
 	})
 }
 

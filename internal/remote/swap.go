@@ -64,7 +64,7 @@ func (client *Client) keepSmall(ctx context.Context, m *format.Manifest) (*forma
 }
 
 // Swap tries to replace v's manifest, and returns a view that is newer than v: the swap's own, or a rival's. If
-// the host wants fewer swaps, and this one is certainly not applied, the error wraps bucket.ErrThrottled.
+// the host wants fewer swaps, the error wraps bucket.ErrThrottled, and the client's view shows whether this one was applied.
 func (client *Client) Swap(ctx context.Context, q *Request, v *View, next *format.Manifest) (*View, error) {
 	if err := client.CheckUpgrade(ctx, v); err != nil {
 		return nil, err
@@ -123,8 +123,14 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		}
 		doubtful = doubtful || !bucket.NotApplied(err)
 		newer, readErr := client.viewAfterFailure(ctx, v, reading, err)
-		if readErr != nil || newer.Generation > v.Generation {
-			return newer, readErr
+		throttled := errors.Is(err, bucket.ErrThrottled) && !doubtful
+		switch {
+		case readErr != nil:
+			return nil, readErr
+		case newer.Generation > v.Generation && throttled:
+			return nil, err
+		case newer.Generation > v.Generation:
+			return newer, nil
 		}
 		if bucket.NotApplied(err) { // as the manifest has now shown
 			q.inFlight = wasInFlight
@@ -132,7 +138,7 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 		switch {
 		case errors.Is(err, bucket.ErrDenied):
 			return nil, err
-		case errors.Is(err, bucket.ErrThrottled) && !doubtful:
+		case throttled:
 			return nil, client.unlessStuck(v, err)
 		case time.Since(began) > swapPatience:
 			return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
@@ -144,15 +150,20 @@ func (client *Client) swapUntilKnown(ctx context.Context, q *Request, v *View, n
 	}
 }
 
-// sendSwap makes one attempt, and notes in q whether it may have been applied. A conflict proves nothing until the
-// manifest has been read: a balancer may have repeated a request whose answer was lost.
+// sendSwap makes one attempt, and notes in q whether it may have been applied.
 func (client *Client) sendSwap(ctx context.Context, q *Request, v *View, data []byte) (bucket.Version, error) {
 	client.countSwap()
 	version, err := client.Bucket.Swap(ctx, format.ManifestName, v.Version, data)
-	if err == nil || !bucket.NotApplied(err) || errors.Is(err, bucket.ErrConflict) {
+	if err == nil || !bucket.NotApplied(err) || needsChecking(err) {
 		q.inFlight = v.Generation + 1
 	}
 	return version, err
+}
+
+// needsChecking reports whether a refusal proves nothing until the manifest has been read. A balancer may have repeated
+// a swap whose answer was lost, and an overloaded host may have stored what it then refuses.
+func needsChecking(refusal error) bool {
+	return errors.Is(refusal, bucket.ErrConflict) || errors.Is(refusal, bucket.ErrThrottled)
 }
 
 // viewAfterFailure returns the manifest as it is known after a swap of v has failed. reading may be nil.
@@ -164,7 +175,7 @@ func (client *Client) viewAfterFailure(ctx context.Context, v *View, reading *as
 		}
 		v = newer
 	}
-	if errors.Is(failure, bucket.ErrConflict) {
+	if needsChecking(failure) {
 		return client.ReadManifest(ctx)
 	}
 	return v, nil

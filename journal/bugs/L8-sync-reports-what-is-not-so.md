@@ -5,4 +5,4 @@
 - **Cause.** The first line did not look at the report. The second was worked out only from the fetched branches. The third took the laptop's head for its own work, whoever had made it.
 - **Fix.** The line asks what the JSON does. The verdict says whether the work waits whole. Carried work is the laptop's own only if its author is.
 - **Tests.** `up-to-date-is-said-while-behind`, `cut-sync-denies-waiting-whole` and `carrying-a-held-row-exits-3`.
-- **Cost.** Three bytes in a record whose work waits whole.
+- **Cost.** A few bytes in a record whose work waits whole.

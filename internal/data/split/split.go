@@ -60,6 +60,8 @@ type Outcome struct {
 	Follows *history.Commit
 	// Untried says that all of it waits because merging it killed a process.
 	Untried bool
+	// ByRule says that a rule holds some of it.
+	ByRule bool
 	// Made are the commits that were written for it, each after its parents.
 	Made []*history.Commit
 	// Clashes counts the conflict rows that a merge of the whole backlog has.
@@ -110,7 +112,7 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 	if err != nil {
 		return Outcome{}, err
 	}
-	out := Outcome{Lands: b.tip(), Made: b.made, Follows: b.follows, Clashes: b.clashes.count}
+	out := Outcome{Lands: b.tip(), Made: b.made, Follows: b.follows, Clashes: b.clashes.count, ByRule: len(b.rules) > 0}
 	if out.Clashes == 0 && b.held.size == 0 && !b.unproved {
 		return out, nil
 	}

@@ -176,12 +176,7 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 			}
 		}
 	}
-	for _, c := range h.Commits {
-		isRemade := c.IsLanders() || rules.IsRejoining(c) || c.Holding() != nil && h.followsItsAuthor(c)
-		if isRemade && excusable[c.Hash] && h.doubts[c.Hash] != "" {
-			h.excuse(c)
-		}
-	}
+	h.excuse(excusable)
 	return nil
 }
 

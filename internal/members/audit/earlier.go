@@ -1,9 +1,7 @@
 package audit
 
 import (
-	"slices"
-
-	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -40,10 +38,13 @@ func (h *hearing) excusable() (map[chunk.Hash]bool, error) {
 	return old, err
 }
 
-// excuse passes a commit that differs from what today's rules give, and lists it.
-func (h *hearing) excuse(c *history.Commit) {
-	delete(h.doubts, c.Hash)
-	if !slices.Contains(h.earlier, c.Hash) {
-		h.earlier = append(h.earlier, c.Hash)
+// excuse passes those of the excusable merges and splits that differ from what today's rules give, and lists them.
+func (h *hearing) excuse(excusable map[chunk.Hash]bool) {
+	for _, c := range h.Commits {
+		isRemade := c.IsLanders() || rules.IsRejoining(c) || c.Holding() != nil && h.followsItsAuthor(c)
+		if isRemade && excusable[c.Hash] && h.doubts[c.Hash] != "" {
+			delete(h.doubts, c.Hash)
+			h.earlier = append(h.earlier, c.Hash)
+		}
 	}
 }

@@ -25,7 +25,7 @@ const (
 	tagLandings  = 3
 	tagJob       = 4
 	tagShipments = 8
-	tagWhole     = 9
+	tagWaiting   = 9
 )
 
 // writeFields writes those that have any bytes.
@@ -85,10 +85,12 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings, job, whole wire.Writer
+	var time, tips, landings, job, waiting wire.Writer
 	for i, v := range rec.Verdicts {
-		if v.Whole {
-			whole.Count(i)
+		if v.Whole || v.ByRule {
+			waiting.Count(i)
+			waiting.Bool(v.Whole)
+			waiting.Bool(v.ByRule)
 		}
 	}
 	if rec.Time != 0 {
@@ -106,7 +108,7 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	}
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
-		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWhole, string(whole)},
+		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWaiting, string(waiting)},
 	}, rec.fields)
 }
 
@@ -122,9 +124,11 @@ func (rec *Record) readFields(r *wire.Reader) {
 			rec.Job = Job{Request: ReadID(inner), First: inner.Uint()}
 		case tagShipments:
 			rec.Shipments = ReadShipments(inner)
-		case tagWhole:
+		case tagWaiting:
 			for inner.More() && len(rec.Verdicts) > 0 {
-				rec.Verdicts[inner.Below(len(rec.Verdicts))].Whole = true
+				v := &rec.Verdicts[inner.Below(len(rec.Verdicts))]
+				v.Whole = inner.Bool()
+				v.ByRule = inner.Bool()
 			}
 		case tagLandings:
 			rec.landings = readLandings(inner)

@@ -76,8 +76,8 @@ type Verdict struct {
 	Branch  string
 	Clashes int
 	Held    int
-	// Whole says, for InReview, that none of the work has landed. No verdict before format 4 has it.
-	Whole bool
+	// For InReview, Whole says that none of the work has landed, and ByRule that a rule holds some. Both came with format 4.
+	Whole, ByRule bool
 	// Reason is set for SetAside, and Spoilt if that is that the entry's files are damaged or gone. The work itself may then be sound.
 	Reason string
 	Spoilt bool

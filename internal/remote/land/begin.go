@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 )
 
 // begin reads the manifest, and returns the uploaded submission of the laptop's work, or nil if the host has it all.
@@ -42,7 +43,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !usual || v.Identity != identity:
+	case !usual || v.Identity != identity, own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		if err := client.FindPlace(ctx, v, base); err != nil {

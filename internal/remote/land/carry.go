@@ -25,6 +25,7 @@ type Carried struct {
 	Outcome             Outcome
 	ReviewBranch        string
 	Conflicts, HeldRows int
+	ByRule              bool
 }
 
 // cargo returns what a host with these refs must get before the laptop's own tip.
@@ -101,7 +102,7 @@ func (s *syncer) noteCarried(load remote.Load, v format.Verdict) {
 	}
 	carried := Carried{Branch: load.Branch, Tip: load.Tip, Outcome: Landed}
 	if v.Outcome == format.InReview {
-		carried = Carried{Branch: load.Branch, Tip: load.Tip, Outcome: InReview, ReviewBranch: v.Branch, Conflicts: v.Clashes, HeldRows: v.Held}
+		carried = Carried{Branch: load.Branch, Tip: load.Tip, Outcome: InReview, ReviewBranch: v.Branch, Conflicts: v.Clashes, HeldRows: v.Held, ByRule: v.ByRule}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -126,6 +127,7 @@ func (s *syncer) countCarried(refs history.Refs) {
 			r.ReviewBranch = cmp.Or(r.ReviewBranch, c.ReviewBranch)
 			r.Conflicts += c.Conflicts
 			r.HeldRows += c.HeldRows
+			r.ByRule = r.ByRule || c.ByRule
 		case r.Outcome == NothingToSave && s.buildsOn(c.Tip):
 			r.Outcome = Landed
 		}

@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"time"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/remote"
@@ -9,6 +10,10 @@ import (
 	"tabletrail/internal/remote/land/merging"
 	"tabletrail/internal/remote/land/policy"
 )
+
+// downloadPatience is how long a lander may do nothing but download before it lets another try. Its downloads go on,
+// so the laptop that first has the entries ends up merging them.
+const downloadPatience = 5 * time.Second
 
 // merges is the driver's hold on a merger.
 type merges struct {
@@ -137,7 +142,8 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 	progress := d.merges.merger.Progress()
 	seen.Backlog = progress.Generation < d.view.Generation || progress.Entries > decided
 	seen.Slow = progress.Slow
-	seen.Stuck = d.checkpoint.isStuck(d.client)
+	starved := !progress.StarvedSince.IsZero() && time.Since(progress.StarvedSince) > downloadPatience
+	seen.Stuck = d.checkpoint.isStuck(d.client) || starved
 	// A ticket's packs come down while its entry goes up.
 	for _, t := range d.tickets {
 		d.download(ctx, t.Entry)

@@ -34,8 +34,8 @@ func (s *syncer) goOnWithoutDecisions(ctx context.Context, refs history.Refs) (w
 			return nil
 		}
 		was := w.Head
-		if err = w.MoveTo(ctx, head); err == nil && s.options.Moved != nil {
-			s.options.Moved(w, was)
+		if err = w.MoveTo(ctx, head); err == nil {
+			s.options.Moved(w, was, w.Head)
 		}
 		return err
 	})

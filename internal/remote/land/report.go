@@ -32,6 +32,8 @@ type Report struct {
 	ReviewBranch string
 	Conflicts    int
 	HeldRows     int
+	// ByRule says that a rule holds some of it.
+	ByRule bool
 	// WaitsWhole says that none of the work has landed. The laptop's branch then stays as it is, unless WentOn says that
 	// it has moved to the shared head without that work. That is known once the laptop has caught up.
 	WaitsWhole, WentOn bool
@@ -104,6 +106,7 @@ func (r *Report) setOutcome(outcome Outcome, v format.Verdict) {
 	r.Conflicts = v.Clashes
 	r.HeldRows = v.Held
 	r.WaitsWhole = v.Whole
+	r.ByRule = v.ByRule
 }
 
 // notePutBack takes the verdict on a commit that the host had lost. If that is the laptop's own, and some of it is

@@ -41,8 +41,8 @@ type Options struct {
 	Leading func()
 	// Joining is called when the laptop, up to date, begins to join small files for those who come later.
 	Joining func()
-	// Moved is called whenever the current branch has moved on from a commit, in the step that saves that.
-	Moved func(w *repo.Work, was *history.Commit)
+	// Moved is called whenever the synced branch has moved from one commit to another, in the step that saves that.
+	Moved func(w *repo.Work, was, now *history.Commit)
 }
 
 var (
@@ -95,6 +95,9 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	}
 	if remote.IsReview(w.Branch) {
 		return Report{}, remedy.Review.For(fmt.Errorf("%s is for work that waits, and takes no sync", w.Branch), ". Switch to a shared branch, and settle it there by a review")
+	}
+	if o.Moved == nil {
+		o.Moved = func(*repo.Work, *history.Commit, *history.Commit) {}
 	}
 	s := &syncer{client: client, options: o, began: time.Now(), branch: w.Branch, tip: w.Head}
 	s.notes = w.Metadata

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land/merging"
 )
 
@@ -22,24 +23,18 @@ func (s *syncer) readUnread(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer s.client.JoinEntries()
-	defer cancel()
-	for _, e := range v.Unread {
-		s.client.StartEntry(ctx, e, func() {})
-	}
-	for _, e := range v.Unread {
-		work, _, err := s.client.OpenEntry(e)
+	return s.client.ReadEntries(ctx, v.Unread, func(e format.Entry, work remote.Work, err error) error {
 		if err == nil {
 			err = merging.CheckWork(s.client, refs, work)
 		}
 		if err == nil {
 			s.client.Mirror.LoseEntry(e.Request, work.Branch, work.Tip.Hash, work.Judged)
-		} else if !errors.Is(err, remote.ErrBadEntry) {
-			return err
 		}
-	}
-	return nil
+		if errors.Is(err, remote.ErrBadEntry) {
+			return nil
+		}
+		return err
+	})
 }
 
 // unreadIn returns why no laptop is up to date with a manifest, or nil.

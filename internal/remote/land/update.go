@@ -103,14 +103,15 @@ func (s *syncer) moveBranch(ctx context.Context, refs history.Refs, head *histor
 		switch {
 		case w.Branch != branch && behind:
 			w.Branches[branch] = head.Hash
+			s.options.Moved(w, local, head)
 			return nil
 		case w.Branch != branch:
 			return fmt.Errorf("%s gained commits during the sync: switch to it, and sync again", branch)
 		case !w.Merge.IsZero():
 			return errors.New("a merge was opened during the sync: finish it, and sync again")
 		}
-		if err = updateCurrent(ctx, client, w, refs, head, behind, s.sign()); err == nil && s.options.Moved != nil {
-			s.options.Moved(w, local)
+		if err = updateCurrent(ctx, client, w, refs, head, behind, s.sign()); err == nil {
+			s.options.Moved(w, local, w.Head)
 		}
 		return err
 	})

@@ -40,7 +40,7 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 	switch {
 	case err != nil:
 	case doubted || len(out.beside) > 0:
-		out.Outcome = split.Outcome{Waits: tip, Rows: rowsIn(commits)}
+		out.Outcome = split.Outcome{Waits: tip, Rows: rowsIn(commits), ByRule: true}
 	default:
 		out.Outcome, err = l.landOrSplit(ctx, commits)
 	}
@@ -159,7 +159,9 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 	if out.Untried && !remote.IsUntried(name) {
 		name += remote.UntriedMark
 	}
-	verdict := format.Verdict{Request: it.request, Outcome: format.InReview, Clashes: out.Clashes, Held: out.Rows, Whole: out.Lands == nil}
+	verdict := format.Verdict{Request: it.request, Outcome: format.InReview, Clashes: out.Clashes, Held: out.Rows}
+	verdict.Whole = out.Lands == nil
+	verdict.ByRule = out.ByRule
 	verdict.Branch, err = b.review(l, name, waiting, out.beside)
 	return verdict, err
 }

@@ -60,6 +60,9 @@ type Merger struct {
 	// slow are the entries whose merge takes far longer than a batch.
 	slow       map[format.ID]bool
 	rehearsals rehearsals
+	// absent are the entries that are still being downloaded. Since starvedSince it has had only those.
+	absent       []format.Entry
+	starvedSince time.Time
 
 	mu       sync.Mutex
 	progress Progress
@@ -72,6 +75,8 @@ type Progress struct {
 	Entries    int
 	// Slow is set while it has a merge to make that takes far longer than a batch.
 	Slow bool
+	// StarvedSince, unless it is zero, is since when it has done nothing but wait for downloads.
+	StarvedSince time.Time
 }
 
 // New returns a merger, for one call of Run or MergeOwn.
@@ -140,9 +145,7 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	if onItsWay {
 		before = m.last.refs
 	}
-	arrived := slices.DeleteFunc(slices.Clone(host.Queue), func(e format.Entry) bool {
-		return onItsWay && m.last.Decides(e.Request) || !m.Download(e)
-	})
+	arrived := m.sortOut(host.Queue, onItsWay)
 	if arrived, err = m.rehearsed(ctx, before, arrived); err != nil {
 		return nil, err
 	}
@@ -162,6 +165,36 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	}
 	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
 	return b, b.ship(ctx)
+}
+
+// sortOut returns the entries that have been downloaded, and notes those that are absent. It leaves out those of a
+// batch that is on its way.
+func (m *Merger) sortOut(queue format.Queue, onItsWay bool) (arrived []format.Entry) {
+	m.absent = nil
+	for _, e := range queue {
+		switch {
+		case onItsWay && m.last.Decides(e.Request):
+		case m.Download(e):
+			arrived = append(arrived, e)
+		default:
+			m.absent = append(m.absent, e)
+		}
+	}
+	switch {
+	case len(m.absent) == 0 || len(arrived) > 0:
+		m.starvedSince = time.Time{}
+	case m.starvedSince.IsZero():
+		m.starvedSince = time.Now()
+	}
+	return arrived
+}
+
+// mayOvertake reports whether an entry with these commits may have all of an older one that is still absent. The rules
+// would then judge the two as one sync. Its pack would be the larger, since it leaves out nothing that is only in the queue.
+func (m *Merger) mayOvertake(e format.Entry, commits []*history.Commit) bool {
+	return len(commits) > 1 && slices.ContainsFunc(m.absent, func(older format.Entry) bool {
+		return older.Generation < e.Generation && (e.IsList || !older.IsList && older.File.Size <= e.File.Size)
+	})
 }
 
 // smallFirst orders entries so that a large one holds up no small one. Within each kind the oldest comes first.
@@ -226,7 +259,7 @@ func (m *Merger) addEntry(ctx context.Context, b *Batch, e format.Entry) error {
 		return err
 	}
 	commits, err := m.reachable.Missing(work.Tip)
-	if err != nil || m.rehearsals.awaits(commits) {
+	if err != nil || m.rehearsals.awaits(commits) || m.mayOvertake(e, commits) {
 		return err
 	}
 	if e.IsList || isSlow(commits) {
@@ -344,7 +377,12 @@ func (m *Merger) track(refs history.Refs) error {
 
 func (m *Merger) report(host remote.Fetched) {
 	slow := slices.ContainsFunc(host.Queue, func(e format.Entry) bool { return m.slow[e.Request] })
-	m.setProgress(Progress{Generation: host.Generation, Entries: len(host.Queue), Slow: slow || m.rehearsals.running != nil})
+	m.setProgress(Progress{
+		Generation:   host.Generation,
+		Entries:      len(host.Queue),
+		Slow:         slow || m.rehearsals.running != nil,
+		StarvedSince: m.starvedSince,
+	})
 }
 
 func (m *Merger) noteSlow(request format.ID) {

@@ -60,17 +60,21 @@ func (r Rehearsal) admit(ctx context.Context, g *history.Graph, lanes map[string
 	return err
 }
 
-// killers returns the tips whose merge kills the understudy. There are none if it dies even with nothing to do.
-func (r Rehearsal) killers(ctx context.Context, understudy Understudy) (tips []chunk.Hash) {
-	dies := func(work ...format.Move) bool {
+// killers returns the tips whose merge kills the understudy, each on top of the work before it that doesn't. The first
+// few are known to have lived. There are none if it dies even with only those to do.
+func (r Rehearsal) killers(ctx context.Context, understudy Understudy, known int) (tips []chunk.Hash) {
+	dies := func(work []format.Move) bool {
 		return understudy(ctx, Rehearsal{AtHome: r.AtHome, Refs: r.Refs, Work: work}) && ctx.Err() == nil
 	}
-	if !dies(r.Work...) || dies() {
+	lived := slices.Clone(r.Work[:known])
+	if !dies(r.Work) || dies(lived) {
 		return nil
 	}
-	for _, work := range r.Work {
-		if dies(work) {
+	for _, work := range r.Work[known:] {
+		if more := append(slices.Clip(lived), work); dies(more) {
 			tips = append(tips, work.Head)
+		} else {
+			lived = more
 		}
 	}
 	return tips
@@ -78,15 +82,17 @@ func (r Rehearsal) killers(ctx context.Context, understudy Understudy) (tips []c
 
 // rehearsals is what a merger knows of the entries that may have killed another.
 type rehearsals struct {
-	// running rehearses the requests in pending, which have these tips. Those in done have been, and killers are the tips that failed.
+	// running rehearses the requests in pending. Those in done have been, and killers are the tips that failed.
 	running       *async.Task[[]chunk.Hash]
 	pending, done []format.ID
-	tips, killers []chunk.Hash
+	killers       []chunk.Hash
+	// awaited is the work that has yet to be rehearsed.
+	awaited []format.Move
 }
 
-// awaits reports whether some commits have work that is being rehearsed, as when its owner sends it again.
+// awaits reports whether some commits have work that has yet to be rehearsed, as when its owner sends it again.
 func (r *rehearsals) awaits(commits []*history.Commit) bool {
-	return slices.ContainsFunc(r.tips, func(tip chunk.Hash) bool { return remote.Among(commits, tip) })
+	return slices.ContainsFunc(r.awaited, func(work format.Move) bool { return remote.Among(commits, work.Head) })
 }
 
 // rehearsed returns the entries that need no rehearsal or have had one, and starts one for the others.
@@ -97,29 +103,43 @@ func (m *Merger) rehearsed(ctx context.Context, refs history.Refs, entries []for
 		r.killers = append(r.killers, killers...)
 		r.done = append(r.done, r.pending...)
 		r.pending = nil
-		r.tips = nil
 	}
-	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs}
+	r.awaited = nil
+	var lived []format.Move
+	var requests []format.ID
 	for _, e := range entries {
-		if m.Understudy == nil || e.Generation > m.DoubtedUpTo || slices.Contains(r.done, e.Request) {
-			ready = append(ready, e)
-		} else if r.running != nil {
+		work, doubted := m.doubtedWork(e)
+		if doubted && !slices.Contains(r.done, e.Request) {
+			r.awaited = append(r.awaited, work)
+			requests = append(requests, e.Request)
 			continue
-		} else if work, queued, err := m.Client.OpenEntry(e); !queued || err != nil || remote.IsReview(work.Branch) {
-			ready = append(ready, e) // it won't be merged
-		} else {
-			next.Work = append(next.Work, format.Move{Ref: work.Branch, Head: work.Tip.Hash})
-			r.pending = append(r.pending, e.Request)
-			r.tips = append(r.tips, work.Tip.Hash)
+		}
+		ready = append(ready, e)
+		if doubted && !slices.Contains(r.killers, work.Head) {
+			lived = append(lived, work)
 		}
 	}
-	if len(next.Work) == 0 {
+	if len(requests) == 0 || r.running != nil {
 		return ready, nil
 	}
 	if err := m.Client.MakeDurable(); err != nil {
 		return nil, err
 	}
-	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, m.Understudy), nil }
+	r.pending = requests
+	next := Rehearsal{AtHome: m.Client.AtHome(), Refs: refs, Work: slices.Concat(lived, r.awaited)}
+	rehearse := func() ([]chunk.Hash, error) { return next.killers(ctx, m.Understudy, len(lived)), nil }
 	r.running = async.StartThen(rehearse, func() { async.Signal(m.Wake) })
 	return ready, nil
+}
+
+// doubtedWork returns the work of an entry that may have killed a lander. One that won't be merged can't have.
+func (m *Merger) doubtedWork(e format.Entry) (_ format.Move, doubted bool) {
+	if m.Understudy == nil || e.Generation > m.DoubtedUpTo {
+		return format.Move{}, false
+	}
+	work, queued, err := m.Client.OpenEntry(e)
+	if !queued || err != nil || remote.IsReview(work.Branch) {
+		return format.Move{}, false
+	}
+	return format.Move{Ref: work.Branch, Head: work.Tip.Hash}, true
 }

@@ -55,7 +55,7 @@ type WorkSeen struct {
 	// Batch is set if a merge is ready. Backlog is set if the queue may hold more than that, and Slow if some of it
 	// takes long to merge.
 	Batch, Backlog, Slow bool
-	// Stuck is set while the laptop's disk seems to have hung, so that no merge of its own can be counted on.
+	// Stuck is set while the laptop's disk or its downloads hold up its merges, so that another might do better.
 	Stuck bool
 	// Offer is a laptop that asks for the lead, if any does.
 	Offer format.ID

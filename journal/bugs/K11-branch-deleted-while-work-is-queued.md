@@ -1,0 +1,8 @@
+# K11: a branch was deleted while saved work for it was in the queue
+
+- **Found by** a later tester of the core, a model.
+- **How it showed.** The next sync made the branch anew, with that work unmerged.
+- **Cause.** A deletion asked only about review branches.
+- **Fix.** It reads the queue too, and is refused if an entry is for that branch.
+- **Tests.** `branch-is-deleted-while-saved-work-waits`.
+- **Cost.** A deletion first fetches.

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Mal's sync of the branch north waits in the queue. Ben's laptop merges it, and his swap is slow on the way. The office revokes her meanwhile, is told
+# that this has landed, and fetches north without her row. Expected: the row doesn't land afterwards. CONTROL=1: she syncs main.
+. "$(dirname "$0")/lib.sh"
+on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated
+for n in mal ben; do
+  proxy $n; loopback "$via"
+  must on office invite "$W/$n.invitation" --name "$n <$n@example.org>" --no-key --endpoint "$via"
+  XDG_CONFIG_HOME=$W/settings/$n must "$T" join $n.invitation $n
+done
+save mal "INSERT INTO t VALUES (1, 'honest')"
+must on office sync; must on office branch north; must on office push origin north; must on mal sync
+branch=main; triggered && { branch=north; must on mal switch north; }
+save office "INSERT INTO t VALUES (100, $BIG)"; must on ben sync
+edit mal "INSERT INTO t VALUES (2, 'revoked')"
+rule mal drop 'GET .*/(packs|joined)/'; begin mal sync; within 15 grep -q '^saved' mal.said || broke "Mal never saved"; stop $pid
+edit office "INSERT INTO t VALUES (101, 'unsent')" # so the revocation is sent by itself
+rule ben hold 'PUT .*manifest'; begin ben sync; caught ben
+works office members revoke mal@example.org; works office fetch
+landed() { on office sql --at origin/$branch --format csv "SELECT count(*) FROM t WHERE v = 'revoked'" | tail -n 1 | tr -d '\r'; }
+[ "$(landed)" = 0 ] || broke "her row landed before the revocation"
+lift ben; wait $pid; cat ben.said; works office sync
+want "her rows on $branch after the revocation" "$(landed)" 0
