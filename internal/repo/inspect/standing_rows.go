@@ -157,12 +157,32 @@ func (l *losses) of(head chunk.Hash) (places, error) {
 		}
 		byHead[r.TheirCommit].add(r.RowPlace(), rowops.TextOf(r.Get("column_name")))
 	}
+	if err := l.addTangles(byHead); err != nil {
+		return nil, err
+	}
 	l.byHead = byHead
 	return byHead[head], nil
 }
 
+// addTangles adds all the rows of each tangle that a review branch lost, since its resolution names only one.
+func (l *losses) addTangles(byHead map[chunk.Hash]places) error {
+	for knot, err := range record.Knots(l.graph.Env.Trees.Open(l.merge.Resolutions).Cursor()) {
+		if err != nil {
+			return err
+		}
+		lost := byHead[knot.TheirCommit]
+		for i := 0; i < len(knot.Keys) && lost != nil && !keepsTheirs(knot); i++ {
+			lost.add(record.RowPlace(rowops.TextOf(knot.Get("table_name")), knot.Keys[i]), "")
+		}
+	}
+	return nil
+}
+
+func keepsTheirs(r record.Resolution) bool {
+	return slices.Contains([]string{conflict.Theirs.String(), conflict.TakeBoth, conflict.TakeAdd}, rowops.TextOf(r.Get("take")))
+}
+
 func (l *losses) isLoss(r record.Resolution) bool {
-	keepsTheirs := slices.Contains([]string{conflict.Theirs.String(), conflict.TakeBoth, conflict.TakeAdd}, rowops.TextOf(r.Get("take")))
 	isOfReview := strings.Contains("/"+rowops.TextOf(r.Get("source")), "/"+l.reviewPrefix)
-	return isOfReview && !r.IsOverRule() && !keepsTheirs && !r.Get("result").Equal(r.Get("theirs"))
+	return isOfReview && !r.IsOverRule() && !keepsTheirs(r) && !r.Get("result").Equal(r.Get("theirs"))
 }

@@ -52,18 +52,30 @@ func (p Place) meets(other Place) bool {
 	if p.Keys != nil {
 		return p.Column < 0 || other.Column < 0 || p.Column == other.Column
 	}
-	if p.Answer.IsOverRule() || other.Answer.IsOverRule() {
+	if p.Answer.IsOverRule() || other.Answer.IsOverRule() || p.isBeside(other) {
 		return false
 	}
 	own, others := p.Answer.Get("column_name"), other.Answer.Get("column_name")
-	if p.Parts != nil && other.Parts != nil && own.IsNull() != others.IsNull() {
-		return false
-	}
 	if own.IsNull() && others.IsNull() && p.Answer.TheirCommit != other.Answer.TheirCommit {
 		return true
 	}
 	oneColumn := own.Equal(others) || p.Answer.Object != "" && p.Answer.Object == other.Answer.Object
 	return (own.IsNull() || others.IsNull() || oneColumn) && !p.Answer.Get("result").Equal(other.Answer.Get("result"))
+}
+
+// isBeside reports whether one of two answers is about a column, and the other about its table's name or constraints.
+func (p Place) isBeside(other Place) bool {
+	return p.Parts != nil && other.Parts != nil && (p.Parts[0].Column == nil) != (other.Parts[0].Column == nil)
+}
+
+// under returns the doubt about an answer's place, given another answer that covers its table.
+func (p Place) under(other Place) bases.Doubt {
+	d := p.Doubt
+	d.Existence = !other.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
+	if other.Answer.IsOverWholeTable() {
+		d.Parts = nil
+	}
+	return d
 }
 
 // leavesOutDefinition reports whether an answer took a table whole, or turned down what theirs made of a definition.
@@ -155,12 +167,7 @@ func (m Merge) markUnderTables(ctx context.Context, own, other answers) error {
 			for _, b := range others {
 				covers, err := m.covers(ctx, b, a)
 				if covers {
-					d := a.Doubt
-					if b.Answer.IsOverWholeTable() {
-						d.Parts = nil
-					}
-					d.Existence = !b.Answer.IsOverRule() // the table that was taken may have a row that the answer removed
-					err = m.Marker.Mark(ctx, d)
+					err = m.Marker.Mark(ctx, a.under(b))
 				}
 				if err != nil {
 					return err
