@@ -203,7 +203,7 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 	if im.base.sure {
 		return nil
 	}
-	if err := im.askRenamed(d); err != nil {
+	if err := im.askRenamed(ctx, d); err != nil {
 		return err
 	}
 	file := &origin.File{Record: im.base.record, Base: d.base, Edited: d.rows, Columns: d.overlay.columns, Deletes: d.deletes,

@@ -194,6 +194,8 @@ func TestAnExportStaysWithItsTableAndColumns(t *testing.T) {
 	d.colleague("ALTER TABLE t RENAME TO old")
 	d.colleague("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT); INSERT INTO t VALUES (1, 1, 'new')")
 	d.ask("t", "t.csv", update, AskBase, "renamed to old")
+	d.ask("t", d.save("t.csv", "mailed.csv", ",b", ",x"), update, AskBase, "renamed to old")
+	d.load("t", d.write("new.csv", lines("id,n,note|1,5,new")), ImportOptions{Mode: Update, DryRun: true})
 	d.forgetFiles()
 	d.ask("t", "t.parquet", update, AskBase, "renamed to old")
 
