@@ -156,4 +156,4 @@ The last sweep and the last long storms came before one more mend, 8ea6ba6. The 
 | Mixed answers about made-up UUIDs give two rows one. | the merge's fault |
 | Seven others, in which the tables are what a person last chose. | probably the model's |
 
-The model has one known blind spot. Where a copied folder makes one addition twice and one copy takes it off again, that is a draw, so either count passes. A story with a revert after it showed that the merge had dropped the subtraction there (5966020).
+The model has one known blind spot. Where a copied folder makes one addition twice and one copy takes it off again, that is a draw, so either count passes. A story with a revert after it showed that the merge had dropped the subtraction there (5966020). That was a fault of the merge, and [is mended](bugs/M2-additions-lost-at-the-old-number.md).

@@ -74,6 +74,8 @@ func (p page) status(s *tabletrail.Status) error {
 		p.summaries("  ", s.Tables, s.Views)
 	} else if s.Clean {
 		p.line("nothing to commit")
+	} else if len(s.Merging) == 0 {
+		p.line("uncommitted changes that a diff doesn't show, such as additions to a count that is back at its old number")
 	}
 	return p.Flush()
 }

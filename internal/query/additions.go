@@ -37,14 +37,31 @@ func (m *modification) update(old write.Row, set *setter, values []value.Value, 
 	}
 	for _, i := range set.added {
 		was, now := m.oldRow.Column(i), values[slices.Index(set.columns, i)]
-		if was.IsNull() || now.IsNull() || was.Equal(now) {
-			continue
+		switch {
+		case now.IsNull() || was.Equal(now):
+		case was.IsNull():
+			err = m.noteStart(i, row.Key)
+		default:
+			err = m.next.added.Note(m.next.Editor.Env(), m.next.Work.Facts, m.table.Layout, i, row.Key, now.Int()-was.Int())
 		}
-		if err := m.next.added.Note(m.next.Editor.Env(), m.next.Work.Facts, m.table.Layout, i, row.Key, now.Int()-was.Int()); err != nil {
+		if err != nil {
 			return row, err
 		}
 	}
 	return row, nil
+}
+
+// noteStart records that an addition to column i found no number to add to.
+func (m *modification) noteStart(i int, key []byte) error {
+	return m.next.added.NoteStart(m.next.Editor.Env(), m.next.Work.Facts, m.table.Layout, i, key)
+}
+
+// upsertedColumns returns the COUNTERs that the statement's ON CONFLICT clauses add to.
+func (m *modification) upsertedColumns() (columns []int) {
+	for _, u := range m.Upserts {
+		columns = append(columns, m.addedColumns(u.Set)...)
+	}
+	return columns
 }
 
 func assignedTo(set []syntax.Assignment, name string) *syntax.Expr {
@@ -101,12 +118,13 @@ func (m *modification) mayRead(amount *syntax.Expr, name string) (reads bool) {
 }
 
 // namedIn adds to a set the folded names in some SQL, and in the views that it names. One that only qualifies another
-// is left out.
+// is left out. Where a table may stand, SQLite takes a string for a name too.
 func namedIn(catalog *table.Catalog, sql string, names map[string]bool) map[string]bool {
 	tokens := append(sqltext.Tokens(sql), sqltext.Token{})
 	for i, t := range tokens {
 		name := table.Fold(t.Unquoted())
-		if !t.IsName() || tokens[i+1].Is(".") || names[name] {
+		isName := t.IsName() || t.Kind == sqltext.String && i > 0 && tokens[i-1].Is("FROM", "JOIN", "IN", ".", ",", "(")
+		if !isName || tokens[i+1].Is(".") || names[name] {
 			continue
 		}
 		names[name] = true
@@ -120,14 +138,16 @@ func namedIn(catalog *table.Catalog, sql string, names map[string]bool) map[stri
 }
 
 // outcomesOf returns the parts that an expression picks its value from, if it does no more than that. What stands in
-// for a NULL is left out.
+// for a count that is NULL is left out.
 func outcomesOf(e *syntax.Expr) (outcomes []*syntax.Expr) {
 	args := e.Args
 	switch {
 	case len(args) == 0:
 		return nil
-	case e.Kind == syntax.Cast, e.Kind == syntax.Function && isOneOf(e.Name(), "coalesce", "ifnull"):
+	case e.Kind == syntax.Cast, isCoalesce(e) && isNullOnlyWithColumn(args[0]):
 		return args[:1]
+	case isCoalesce(e):
+		return args
 	case e.Kind == syntax.Case && e.Op == "OF":
 		args = args[1:]
 	case e.Kind == syntax.Case, e.Kind == syntax.Function && isOneOf(e.Name(), "iif", "if"):
@@ -138,6 +158,19 @@ func outcomesOf(e *syntax.Expr) (outcomes []*syntax.Expr) {
 		outcomes = append(outcomes, pair[len(pair)-1])
 	}
 	return outcomes
+}
+
+func isCoalesce(e *syntax.Expr) bool {
+	return e.Kind == syntax.Function && isOneOf(e.Name(), "coalesce", "ifnull")
+}
+
+// isNullOnlyWithColumn reports whether an expression is a column, or that with a written number added or taken away.
+func isNullOnlyWithColumn(e *syntax.Expr) bool {
+	isNumber := func(e *syntax.Expr) bool { return e.Kind == syntax.Literal && e.Token.Kind == sqltext.Number }
+	if e.Kind != syntax.Operation || e.Op != "+" && e.Op != "-" || len(e.Args) != 2 {
+		return e.Kind == syntax.Column
+	}
+	return isNullOnlyWithColumn(e.Args[0]) && isNumber(e.Args[1]) || isNumber(e.Args[0]) && isNullOnlyWithColumn(e.Args[1])
 }
 
 func isOneOf(name string, names ...string) bool { return slices.Contains(names, table.Fold(name)) }

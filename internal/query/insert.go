@@ -35,6 +35,7 @@ func (m *modification) insert() error {
 		query = m.copying.query
 	}
 	lastID := m.engine.session.lastID
+	tallies := m.upsertedColumns()
 	err = m.eachSourceRow(query, func(given []value.Value) error {
 		if err := m.fill(row, given, sources); err != nil {
 			return err
@@ -43,6 +44,9 @@ func (m *modification) insert() error {
 		written, err := m.copying.insert(m.table, given, func() (write.Row, error) { return m.table.Insert(row, m.Mode, upsert) })
 		if i := m.table.MadeUpKey(); i >= 0 && written.Key != nil && !*upserted {
 			lastID = row[i].Int()
+		}
+		for n := 0; n < len(tallies) && written.Key != nil && !*upserted && err == nil; n++ {
+			err = m.noteStart(tallies[n], written.Key)
 		}
 		return m.wrote(written, err)
 	})

@@ -77,7 +77,7 @@ func (w *Work) releaseAdditions() {
 	}
 }
 
-// confirmAdditions keeps only the additions that the next commit's diff shows. If that commit ends a merge of other
+// confirmAdditions keeps only the amounts that the next commit's diff shows. If that commit ends a merge of other
 // commits, it is the diff from the tables as the merge opened.
 func (w *Work) confirmAdditions(ctx context.Context, open *conflict.Open) error {
 	if !counts.Recorded(w.Facts) {
@@ -89,6 +89,14 @@ func (w *Work) confirmAdditions(ctx context.Context, open *conflict.Open) error 
 	}
 	if err == nil {
 		w.Facts, err = counts.Confirm(ctx, w.Facts, before, w.Data)
+	}
+	return err
+}
+
+// dropIdleFacts is for tables that may equal the head's. Then only additions to their counts are left to commit.
+func (w *Work) dropIdleFacts() (err error) {
+	if w.Data.Hash() == w.Head.Snapshot {
+		w.Facts, err = counts.Confirm(context.Background(), counts.Only(w.Facts), w.Data, w.Data)
 	}
 	return err
 }

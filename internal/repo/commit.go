@@ -76,11 +76,11 @@ func isCommonLogin(login string) bool {
 func (w *Work) Commit(ctx context.Context, who Authorship, message string) error {
 	draft := history.Draft{Parents: []*history.Commit{w.Head}, Message: message}
 	if w.Merge.IsZero() {
-		if !w.Dirty() {
-			return ErrNothingToCommit
-		}
 		if err := w.confirmAdditions(ctx, nil); err != nil {
 			return err
+		}
+		if !w.Dirty() {
+			return ErrNothingToCommit
 		}
 		return w.write(ctx, draft, who)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -179,8 +180,8 @@ func (w *Work) saveFacts(s *State) (err error) {
 	w.Facts = w.Facts.WithMoves(w.Data.Moves)
 	if w.Merge.IsZero() {
 		w.factsBeforeMerge = nil
-		if !w.Dirty() {
-			w.Facts = nil
+		if err := w.dropIdleFacts(); err != nil {
+			return err
 		}
 	}
 	if err := w.claimAdditions(s); err != nil {
@@ -193,5 +194,5 @@ func (w *Work) saveFacts(s *State) (err error) {
 	return err
 }
 
-// Dirty reports whether the working set differs from the head.
-func (w *Work) Dirty() bool { return w.Data.Hash() != w.Head.Snapshot }
+// Dirty reports whether the working set differs from the head. A count that was added to does, whatever its number.
+func (w *Work) Dirty() bool { return w.Data.Hash() != w.Head.Snapshot || counts.Recorded(w.Facts) }

@@ -22,6 +22,7 @@ func (s *step) findRoutes(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	s.stops = moves.StopsFrom(s.graph, at[Base])
 	for _, side := range [...]Side{Ours, Theirs} {
 		if s.movedNothing(side, at[Base].Commit, at[side].Commit) {
 			at[side].Commit = at[Base].Commit

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/data/merge/counts"
@@ -46,14 +47,16 @@ type rowMerger struct {
 	// deletes is set once they turn out to have removed a row that ours left alone.
 	deletes bool
 	// counts merges the cells that both sides changed.
-	counts     *counts.Comparison
-	mismatches []mismatch
+	counts *counts.Comparison
+	// bothDeleted returns the rowops.KeyResemblances of the rows that both sides deleted.
+	bothDeleted func() (map[uint64]bool, error)
+	mismatches  []mismatch
 }
 
 // mergeRows makes their changes in ours. Most of that is reading our rows, which goes on in all tables at once.
 func (s *step) mergeRows(ctx context.Context) error {
 	s.unmerged = s.merged.Clone()
-	comparison := counts.Compare(s.book, s.merged.Catalog(), s.workOf)
+	comparison := counts.Compare(s.book, s.merged.Catalog(), s.stops, s.workOf)
 	var mergers []*rowMerger
 	for _, p := range s.plans {
 		if p.Only != Base {
@@ -69,6 +72,11 @@ func (s *step) mergeRows(ctx context.Context) error {
 		}
 		r.references = wideReferences(s.merged.Catalog(), p.Layout)
 		r.counts = comparison
+		unmerged, err := s.unmerged.Table(p.Layout.Name)
+		if err != nil {
+			return err
+		}
+		r.bothDeleted = sync.OnceValues(func() (map[uint64]bool, error) { return r.findBothDeleted(unmerged) })
 		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
 		if err := r.findTypeMismatches(ctx); err != nil {

@@ -16,7 +16,9 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 	cell := counts.Cell{Table: r.rows.Layout, Column: i}
 	cell.Rows = [3]*table.Row{was, r.ourRow, now}
 	cell.Values = [3]value.Value{rowops.DecodeCell(base), r.ourRow.Column(i), now.Column(i)}
+	cell.Moved = r.plan.moves != nil
 	if base == nil {
+		cell.Retyped = r.mayBeRetyped
 		cell.Inserted = r.plan.moves == nil // rows that are merged again by identity may be one row that lost its trail
 		cell.Values[Base] = rowops.Unknown()
 	}
@@ -24,6 +26,37 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 		cell.Counter = cell.Counter || declared != nil && declared.Type.Kind == value.KindCounter
 	}
 	return cell
+}
+
+// mayBeRetyped reports whether a row that both sides inserted may stand for one that both deleted, with its key corrected.
+func (r *rowMerger) mayBeRetyped(row *table.Row) (bool, error) {
+	deleted, err := r.bothDeleted()
+	return slices.ContainsFunc(rowops.KeyResemblances(r.rows.Layout, row), func(digest uint64) bool { return deleted[digest] }), err
+}
+
+// findBothDeleted is given our rows as they were before the step.
+func (r *rowMerger) findBothDeleted(ours *table.Rows) (map[uint64]bool, error) {
+	deleted := map[uint64]bool{}
+	reader := rowops.NewChangeReader(r.rows.Layout)
+	for c, err := range r.changes {
+		was, now, err := reader.Read(c, err)
+		if err != nil {
+			return nil, err
+		}
+		if now != nil {
+			continue
+		}
+		kept, err := ours.Get(c.Key)
+		if err != nil {
+			return nil, err
+		}
+		if kept == nil {
+			for _, digest := range rowops.KeyResemblances(r.rows.Layout, was) {
+				deleted[digest] = true
+			}
+		}
+	}
+	return deleted, nil
 }
 
 // workOf returns what leads from the base to one side.
@@ -63,7 +96,8 @@ func (s *step) exposeCancelledCounts(ctx context.Context) error {
 	if !slices.ContainsFunc(changes.To.Tables, (*table.Layout).HasCounter) {
 		return nil
 	}
-	base, err := counts.Compare(s.book, changes.To, s.workOf).ExposeCancelled(ctx, s.base, s.editor, changes)
+	versions := counts.Versions{Routes: s.routes, Ours: s.editor, Base: s.base, Theirs: s.theirs}
+	base, err := counts.Compare(s.book, changes.To, s.stops, s.workOf).ExposeCancelled(ctx, versions, changes)
 	if base == nil || err != nil {
 		return err
 	}

@@ -37,6 +37,8 @@ type step struct {
 	// routes lead from the base to each side, and logs have the keys that each deleted, once they are needed.
 	routes [3]*moves.Route
 	logs   [3]*moves.Log
+	// stops lead from the base to any commit.
+	stops *moves.Stops
 	// reshapers are the commits that may have lost track of a table on each side, once they are needed.
 	reshapers [3][]*history.Commit
 	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
@@ -53,13 +55,13 @@ func (s *step) run(ctx context.Context) error {
 	if err := s.compare(ctx); err != nil {
 		return err
 	}
+	if err := s.findRoutes(ctx); err != nil {
+		return err
+	}
 	if err := s.exposeCancelledCounts(ctx); err != nil {
 		return err
 	}
 	if err := s.followNewKeys(ctx); err != nil {
-		return err
-	}
-	if err := s.findRoutes(ctx); err != nil {
 		return err
 	}
 	return s.mergeUntilDone(ctx)

@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"bytes"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -41,6 +42,13 @@ type column struct {
 type addition struct {
 	by     int
 	amount int64
+	// sets says that the commit set the cell as well, and so tells no amount.
+	sets bool
+}
+
+// additionIn reads a value of a commit's tree of amounts.
+func additionIn(stored []byte, by int) addition {
+	return addition{by, amountIn(stored), bytes.Equal(stored, setMark)}
 }
 
 // A largeAddition is what the commit with one number added to many cells.
@@ -133,7 +141,7 @@ func (c *column) enter(number int, amounts tree.Tree) error {
 	cursor := amounts.Cursor()
 	for cursor.Next() {
 		key := string(cursor.Key())
-		c.listed[key] = append(c.listed[key], addition{number, amountIn(cursor.Value())})
+		c.listed[key] = append(c.listed[key], additionIn(cursor.Value(), number))
 	}
 	return cursor.Err()
 }
@@ -146,9 +154,21 @@ func (c *column) addTo(past *cellHistory, key []byte) error {
 			return err
 		}
 		if found {
-			past.single = append(past.single, addition{large.by, amountIn(amount)})
+			past.single = append(past.single, additionIn(amount, large.by))
 		}
 	}
 	past.lists = append(past.lists, c.listed[string(key)])
 	return nil
+}
+
+// addSomeTo is addTo for only the commits whose numbers are wanted.
+func (c *column) addSomeTo(past *cellHistory, key []byte, wanted map[int]bool) error {
+	var all cellHistory
+	err := c.addTo(&all, key)
+	for _, a := range slices.Concat(append(all.lists, all.single)...) {
+		if wanted[a.by] {
+			past.single = append(past.single, a)
+		}
+	}
+	return err
 }

@@ -3,11 +3,13 @@ package counts
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -15,18 +17,17 @@ import (
 )
 
 // A side may empty a tally of 3 and count 3 again. It then has the base's number, and yet it has changed the count. If the
-// other side has emptied that tally too, to take its change would lose the 3.
-//
-// If the other side has only added, that is usually safe. It is not if a copy of a folder has committed the same addition, and
-// then taken it off again.
+// other side has emptied that tally too, to take its change would lose the 3. So a side that added to a count has changed
+// it, whatever its number, and the usual rule holds: the two clash unless both only added.
 
-// A countColumn is one as their side declares it.
-type countColumn struct {
-	table  *table.Layout
-	column int
+// Versions are the three that a merge compares, and the Routes that lead from the base to each side.
+type Versions struct {
+	Base, Theirs bases.Version
+	Ours         *table.Editor
+	Routes       [3]*moves.Route
 }
 
-// A place is a cell of one.
+// A place is a cell of a column as their side declares it, in the row that has a key in the base.
 type place struct {
 	countColumn
 	key string
@@ -35,39 +36,45 @@ type place struct {
 // A cancelledSearch looks for such counts.
 type cancelledSearch struct {
 	*Comparison
-	ours *table.Editor
-	// base builds the base's tables, which is seldom needed. marked is set once a cell there is unknown.
-	base   func() (*table.Editor, error)
-	marked bool
+	// tables builds each version, which is seldom needed, and readers has the columns that were read in it.
+	tables  [3]func() (*table.Editor, error)
+	readers [3]map[countColumn]*columnReader
+	// tips are the stops of the two sides.
+	tips [3]*moves.Stop
 	// hasCopy is findCopy for each side, asked once.
 	hasCopy [3]func() (bool, error)
-	// row reads the keys of the table that was last asked about.
-	row   *table.Row
-	rowOf *table.Layout
-	key   []byte
+	// cell is the one that was last asked about.
+	cell  Cell
+	found []place
 }
 
-// ExposeCancelled returns the base's tables, unknown in each count that one side has set, while the other has additions
-// there and yet the base's number. It returns nil if there is none. The changes lead from the base to theirs, whose
-// catalog must be the comparison's.
-func (c *Comparison) ExposeCancelled(ctx context.Context, base bases.Version, ours *table.Editor, changes table.Delta) (*table.Snapshot, error) {
-	s := &cancelledSearch{Comparison: c, ours: ours, base: sync.OnceValues(func() (*table.Editor, error) {
-		data, err := base.Snapshot(ctx, c.book.graph)
-		if err != nil {
-			return nil, err
-		}
-		return data.Edit(), nil
-	})}
-	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
-		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
+// ExposeCancelled returns the base's tables, unknown in each count that must clash although a side has the base's number.
+// It returns nil if there is none. The changes lead from the base to theirs, whose catalog must be the comparison's.
+func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes table.Delta) (*table.Snapshot, error) {
+	builder := func(v bases.Version) func() (*table.Editor, error) {
+		return sync.OnceValues(func() (*table.Editor, error) {
+			data, err := v.Snapshot(ctx, c.book.graph)
+			if err != nil {
+				return nil, err
+			}
+			return data.Edit(), nil
+		})
 	}
-	if err := s.run(changes); !s.marked || err != nil {
+	s := &cancelledSearch{Comparison: c}
+	s.tables[record.Base] = builder(in.Base)
+	s.tables[record.Ours] = func() (*table.Editor, error) { return in.Ours, nil }
+	s.tables[record.Theirs] = builder(in.Theirs)
+	for _, side := range bothSides {
+		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
+		s.tips[side] = moves.StopAfter(in.Routes[side])
+	}
+	if err := s.run(changes); len(s.found) == 0 || err != nil {
 		return nil, err
 	}
-	e, _ := s.base() // it has been built
-	data, err := e.Snapshot(ctx)
-	return &data, err
+	return s.markedBase(ctx)
 }
+
+var bothSides = [...]record.Side{record.Ours, record.Theirs}
 
 func (s *cancelledSearch) run(changes table.Delta) error {
 	if err := s.readSide(record.Theirs); err != nil {
@@ -84,49 +91,68 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 	for _, t := range changes.Tables {
 		err := eachChangedCount(t, func(at place, was, now value.Value) error {
 			changed[at.countColumn] = append(changed[at.countColumn], at.key)
-			if !isNumber(was) {
-				return nil
-			}
-			if added, err := s.onlyAdded(record.Theirs, at, was, now); added && len(theirs.Undone) == 0 || err != nil {
-				return err
-			}
-			return s.checkOurs(at, was)
+			return s.checkChanged(at, was, now)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	for _, commit := range theirs.Commits {
-		if err := s.checkUnchanged(commit, changed); err != nil {
-			return err
-		}
+	work, err := s.book.graph.WorkIn(theirs.Commits)
+	for i := 0; i < len(work) && err == nil; i++ {
+		err = s.checkAddedTo(work[i], changed)
 	}
-	return nil
+	if theirs.Catalog != nil && err == nil {
+		err = s.checkFields(theirs.Facts, theirs.Catalog, s.tips[record.Theirs], changed)
+	}
+	return err
 }
 
-// checkUnchanged checks the cells to which one of their commits added, but for those whose keys are in changed, in order.
-func (s *cancelledSearch) checkUnchanged(commit *history.Commit, changed map[countColumn][]string) error {
-	catalog, err := s.book.graph.Catalog(commit)
-	if err != nil {
+// checkChanged is for a key under which theirs has another count than the base.
+func (s *cancelledSearch) checkChanged(at place, was, now value.Value) error {
+	keys, moved, err := s.keysOf(at)
+	if err != nil || !isNumber(was) {
 		return err
 	}
-	for _, f := range commit.Fields {
+	if moved {
+		return s.check(at)
+	}
+	ours, err := s.read(record.Ours, at, keys)
+	if !ours.Equal(was) || err != nil {
+		return err
+	}
+	return s.judge(at, keys, false, [3]value.Value{was, ours, now})
+}
+
+// checkAddedTo checks the cells to which one of their commits added.
+func (s *cancelledSearch) checkAddedTo(commit *history.Commit, changed map[countColumn][]string) error {
+	if !Recorded(commit.Fields) {
+		return nil
+	}
+	catalog, errCatalog := s.book.graph.Catalog(commit)
+	stop, err := s.stops.Of(commit)
+	if err := errors.Join(errCatalog, err); err != nil {
+		return err
+	}
+	return s.checkFields(commit.Fields, catalog, stop, changed)
+}
+
+// checkFields checks the cells that some fields name, but for those whose keys are in changed, in order.
+func (s *cancelledSearch) checkFields(fields history.Fields, catalog *table.Catalog, stop *moves.Stop, changed map[countColumn][]string) error {
+	for _, f := range fields {
 		then, _ := columnOf(f, catalog)
 		l, i := columnOf(f, s.toMerged.Catalog)
 		if then == nil || l == nil || then.KeySpace() != l.KeySpace() {
 			continue
 		}
-		keys := changed[countColumn{l, i}]
+		trail, err := stop.Trail(l)
 		amounts := s.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
-		for amounts.Next() && err == nil {
-			at := 0
-			if len(keys) > 0 && keys[0] != string(amounts.Key()) {
-				at, _ = slices.BinarySearch(keys, string(amounts.Key()))
+		for err == nil && amounts.Next() {
+			var key []byte
+			if key, err = trail.Came(amounts.Key()); key == nil {
+				continue
 			}
-			if keys = keys[at:]; len(keys) > 0 && keys[0] == string(amounts.Key()) {
-				keys = keys[1:]
-			} else {
-				err = s.checkTheirs(place{countColumn{l, i}, string(amounts.Key())})
+			if _, checked := slices.BinarySearch(changed[countColumn{l, i}], string(key)); !checked {
+				err = s.check(place{countColumn{l, i}, string(key)})
 			}
 		}
 		if err := cmp.Or(err, amounts.Err()); err != nil {
@@ -136,47 +162,123 @@ func (s *cancelledSearch) checkUnchanged(commit *history.Commit, changed map[cou
 	return nil
 }
 
-// checkOurs is for a count that they have set.
-func (s *cancelledSearch) checkOurs(at place, base value.Value) error {
-	if sum, err := s.addedAt(record.Ours, at); sum == 0 || err != nil {
-		return err
+// check looks a count up in all three versions, and judges it.
+func (s *cancelledSearch) check(at place) error {
+	keys, moved, err := s.keysOf(at)
+	var values [3]value.Value
+	for side := record.Base; side <= record.Theirs && err == nil; side++ {
+		if values[side], err = s.read(side, at, keys); !isNumber(values[record.Base]) {
+			return err
+		}
 	}
-	if ours, ok, err := at.read(s.ours); !ok || !ours.Equal(base) {
-		return err
-	}
-	return s.mark(at)
-}
-
-// checkTheirs is for a count in which they have the base's number.
-func (s *cancelledSearch) checkTheirs(at place) error {
-	if sum, err := s.addedAt(record.Theirs, at); sum == 0 || err != nil {
-		return err
-	}
-	ours, ok, err := at.read(s.ours)
-	if !ok {
-		return err
-	}
-	e, err := s.base()
 	if err != nil {
 		return err
 	}
-	base, ok, err := at.read(e)
-	if !ok || ours.Equal(base) {
-		return err
-	}
-	if added, err := s.onlyAdded(record.Ours, at, base, ours); added || err != nil {
-		return err
-	}
-	return s.mark(at)
+	return s.judge(at, keys, moved, values)
 }
 
-// onlyAdded reports whether all of a side's change to a count is additions, which the other side can't have too.
-func (s *cancelledSearch) onlyAdded(side record.Side, at place, was, now value.Value) (bool, error) {
-	if sum, err := s.addedAt(side, at); !differsBy(was, now, sum) || err != nil {
-		return false, err
+// judge notes a count if a side has the base's number, both sides have changed it, and they haven't both only added.
+func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]value.Value) error {
+	base := values[record.Base]
+	if !values[record.Ours].Equal(base) && !values[record.Theirs].Equal(base) {
+		return nil
 	}
-	copied, err := s.hasCopy[side.Other()]()
-	return !copied, err
+	if err := s.describe(at, keys, moved, values); err != nil {
+		return err
+	}
+	_, changes, err := s.changesTo(s.cell)
+	for _, side := range bothSides {
+		if err != nil || values[side].Equal(base) && !changes[side].some {
+			return err
+		}
+	}
+	for _, side := range bothSides {
+		if copied, err := s.hasCopy[side](); copied || !changes[side].onlyAdds || err != nil {
+			s.found = append(s.found, at)
+			return err
+		}
+	}
+	return nil
+}
+
+// describe makes s.cell the one in a place. Its rows have only their keys.
+func (s *cancelledSearch) describe(at place, keys [3][]byte, moved bool, values [3]value.Value) error {
+	s.cell.Column = at.column
+	s.cell.Values = values
+	s.cell.Moved = moved
+	for side, key := range keys {
+		if key == nil {
+			s.cell.Rows[side] = nil
+			continue
+		}
+		if s.cell.Table != at.table || s.cell.Rows[side] == nil {
+			s.cell.Rows[side] = at.table.NewRow()
+		}
+		if err := s.cell.Rows[side].Reset(key, nil); err != nil {
+			return err
+		}
+	}
+	s.cell.Table = at.table
+	return nil
+}
+
+// keysOf returns the keys of a place's row in each version, and reports whether it has had to do with a move.
+func (s *cancelledSearch) keysOf(at place) (keys [3][]byte, moved bool, err error) {
+	keys[record.Base] = []byte(at.key)
+	for _, side := range bothSides {
+		trail, err := s.tips[side].Trail(at.table)
+		if err != nil {
+			return keys, false, err
+		}
+		touched, errTouched := trail.Touches(keys[record.Base])
+		moved = moved || touched
+		keys[side], err = trail.Went(keys[record.Base])
+		if err := errors.Join(errTouched, err); err != nil {
+			return keys, false, err
+		}
+	}
+	return keys, moved, nil
+}
+
+// read returns what one version has in a place. A cell that it lacks is NULL.
+func (s *cancelledSearch) read(side record.Side, at place, keys [3][]byte) (value.Value, error) {
+	reader, err := s.reader(side, at.countColumn)
+	if err != nil {
+		return value.Value{}, err
+	}
+	return reader.read(keys[side])
+}
+
+func (s *cancelledSearch) reader(side record.Side, c countColumn) (*columnReader, error) {
+	if reader, known := s.readers[side][c]; known {
+		return reader, nil
+	}
+	e, err := s.tables[side]()
+	if err != nil {
+		return nil, err
+	}
+	reader, err := c.in(e)
+	if s.readers[side] == nil {
+		s.readers[side] = map[countColumn]*columnReader{}
+	}
+	s.readers[side][c] = reader
+	return reader, err
+}
+
+// markedBase returns the base's tables, unknown in the places that were found.
+func (s *cancelledSearch) markedBase(ctx context.Context) (*table.Snapshot, error) {
+	for _, at := range s.found {
+		base, err := s.reader(record.Base, at.countColumn)
+		if base != nil {
+			err = rowops.MarkUnknown(base.rows, []byte(at.key), []int{base.column})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	e, _ := s.tables[record.Base]() // it has been built
+	data, err := e.Snapshot(ctx)
+	return &data, err
 }
 
 // findCopy reports whether a side has additions that a copy of a folder committed. It doesn't read all of a long side.
@@ -191,63 +293,6 @@ func (c *Comparison) findCopy(s record.Side) (bool, error) {
 		commits, err = c.book.graph.WorkIn(commits)
 	}
 	return slices.ContainsFunc(commits, isCopy), err
-}
-
-func (s *cancelledSearch) mark(at place) error {
-	e, err := s.base()
-	if err != nil {
-		return err
-	}
-	rows, i, err := at.in(e)
-	if rows == nil {
-		return err
-	}
-	s.marked = true
-	return rowops.MarkUnknown(rows, []byte(at.key), []int{i})
-}
-
-// in returns a place's table and column in another version. The table is nil if that lacks either, or has other keys.
-func (at place) in(e *table.Editor) (*table.Rows, int, error) {
-	to := rowops.NewConverters(e.Catalog()).From(at.table)
-	if to == nil || !to.SameKeys() || !slices.Contains(to.Sources, at.column) {
-		return nil, 0, nil
-	}
-	rows, err := e.Table(to.To.Name)
-	return rows, slices.Index(to.Sources, at.column), err
-}
-
-// read returns what another version has in a place, and reports whether it has that cell.
-func (at place) read(e *table.Editor) (_ value.Value, ok bool, err error) {
-	rows, i, err := at.in(e)
-	if rows == nil {
-		return value.Value{}, false, err
-	}
-	row, err := rowops.Read(rows, []byte(at.key))
-	if row == nil {
-		return value.Value{}, false, err
-	}
-	return row[i], true, nil
-}
-
-// addedAt returns the sum of a side's additions to a cell that stand.
-func (s *cancelledSearch) addedAt(side record.Side, at place) (int64, error) {
-	if err := s.readSide(side); err != nil || len(s.book.columns) == 0 {
-		return 0, err
-	}
-	if s.rowOf != at.table {
-		s.rowOf = at.table
-		s.row = at.table.NewRow()
-	}
-	s.key = append(s.key[:0], at.key...)
-	if err := s.row.Reset(s.key, nil); err != nil {
-		return 0, err
-	}
-	past, err := s.locate(Cell{Table: at.table, Column: at.column, Rows: [3]*table.Row{s.row}})
-	if err != nil {
-		return 0, err
-	}
-	sum, _, err := s.sides[side].added(past)
-	return sum, err
 }
 
 // eachChangedCount visits the COUNTERs that differ in a table. In a row that isn't there, they are NULL.

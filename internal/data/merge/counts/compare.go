@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -23,11 +24,15 @@ type Comparison struct {
 	// sides are nil until a cell needs them.
 	sides   [3]*side
 	locator locator
+	// stops and adders tell which keys a row that moved has had. adders is nil until such a row needs it.
+	stops  *moves.Stops
+	adders map[*moves.Stop]map[int]bool
 }
 
 // Compare returns a comparison whose cells are given as a catalog declares them. It calls workOf only when it must.
-func Compare(book *Book, merged *table.Catalog, workOf func(record.Side) (Work, error)) *Comparison {
-	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), workOf: workOf}
+// The stops must start from the base.
+func Compare(book *Book, merged *table.Catalog, stops *moves.Stops, workOf func(record.Side) (Work, error)) *Comparison {
+	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), stops: stops, workOf: workOf}
 }
 
 // A Cell is one that both sides changed.
@@ -39,6 +44,10 @@ type Cell struct {
 	Values [3]value.Value
 	// Inserted says that both sides inserted the row, so that the base's value is of no account.
 	Inserted bool
+	// Retyped reports, of such a row, whether both sides may have typed it in place of one that they deleted.
+	Retyped func(*table.Row) (bool, error)
+	// Moved says that the row may have had other keys since the base, or that other rows may have had its key.
+	Moved bool
 	// Counter says that some side declares it a COUNTER.
 	Counter bool
 }
@@ -57,13 +66,14 @@ func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
 	ours, theirs := cell.Values[record.Ours], cell.Values[record.Theirs]
 	equal := ours.Equal(theirs)
 	plain := Outcome{Value: ours, Clashes: !equal}
-	if equal && equalIsOneChange(ours) || !cell.Counter && !allNumbers(cell.Values) {
+	if equal && equalIsOneChange(ours) || !cell.Counter && !equal && !allNumbers(cell.Values) {
 		return plain, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Most clashes are over plain numbers. Those need nothing of ours read, which may be months of commits.
-	if err := c.readSide(record.Theirs); err != nil || !cell.Counter && !equal && !c.sides[record.Theirs].addsTo(cell) {
+	mayCount := cell.Counter || equal && allNumbers(cell.Values)
+	if err := c.readSide(record.Theirs); err != nil || !mayCount && !c.sides[record.Theirs].addsTo(cell) {
 		return plain, err
 	}
 	return c.mergeCount(ctx, cell, plain)
@@ -72,7 +82,7 @@ func (c *Comparison) Merge(ctx context.Context, cell Cell) (Outcome, error) {
 // mergeCount is Merge for a cell that may be a count. Plain is its outcome if it is none.
 func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (Outcome, error) {
 	past, changes, err := c.changesTo(cell)
-	added := changes[record.Ours].adds || changes[record.Theirs].adds
+	added := changes[record.Ours].some || changes[record.Theirs].some
 	if err != nil || !cell.Counter && !added {
 		return plain, err
 	}
@@ -88,8 +98,9 @@ func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (
 	return Outcome{Clashes: true, Adding: adding}, err
 }
 
-// equalIsOneChange reports whether two sides that gave a count this one value made one change. Two equal numbers may be two.
-func equalIsOneChange(v value.Value) bool { return !isNumber(v) }
+// equalIsOneChange reports whether two sides that gave a count this one value made one change. Two equal numbers may be two,
+// whatever type they have by now.
+func equalIsOneChange(v value.Value) bool { return v.IsNull() || rowops.IsUnknown(v) }
 
 func allNumbers(values [3]value.Value) bool {
 	return isNumber(values[record.Base]) && isNumber(values[record.Ours]) && isNumber(values[record.Theirs])
@@ -116,9 +127,9 @@ func Sum(values [3]value.Value) (_ value.Value, fits bool) {
 
 // A change is what one side did to a cell.
 type change struct {
-	// adds says that some of its additions stand, sum is theirs, and onlyAdds says that this is all of the change.
-	sum            int64
-	adds, onlyAdds bool
+	tally
+	// onlyAdds says that the additions are all of the change.
+	onlyAdds bool
 }
 
 func (c *Comparison) changesTo(cell Cell) (past cellHistory, changes [3]change, err error) {
@@ -126,8 +137,8 @@ func (c *Comparison) changesTo(cell Cell) (past cellHistory, changes [3]change, 
 		past, err = c.locate(cell)
 	}
 	for s := record.Ours; s <= record.Theirs && err == nil; s++ {
-		changes[s].sum, changes[s].adds, err = c.sides[s].added(past)
-		changes[s].onlyAdds = differsBy(cell.Values[record.Base], cell.Values[s], changes[s].sum)
+		changes[s].tally, err = c.sides[s].added(past)
+		changes[s].onlyAdds = changes[s].explains(cell.Values[record.Base], cell.Values[s])
 	}
 	return past, changes, err
 }
@@ -177,6 +188,9 @@ func (c *Comparison) adding(cell Cell, past cellHistory, changes [3]change) (rec
 	case cell.Inserted && ours.mayRevive() && theirs.mayRevive():
 		return record.MayBeOneRow, nil
 	case cell.Inserted:
+		if retyped, err := cell.Retyped(cell.Rows[record.Ours]); retyped || err != nil {
+			return record.MayBeOneRow, err
+		}
 		return record.CanAdd, nil
 	case !changes[record.Ours].onlyAdds && !changes[record.Theirs].onlyAdds:
 		return record.BothSet, nil
@@ -184,7 +198,7 @@ func (c *Comparison) adding(cell Cell, past cellHistory, changes [3]change) (rec
 		return record.MayBeCopy, nil
 	}
 	for _, s := range [...]record.Side{record.Ours, record.Theirs} {
-		if took, err := c.sides[s].turnedDownSharedWork(past); took || err != nil {
+		if took, err := c.sides[s].turnedDownSharedWork(past, changes[s].omissions); took || err != nil {
 			return record.TookSide, err
 		}
 	}

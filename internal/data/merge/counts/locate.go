@@ -38,8 +38,8 @@ func (c *Comparison) locate(cell Cell) (cellHistory, error) {
 			continue
 		}
 		err := l.findKeys(cell, to)
-		for i := 0; i < len(l.keys) && err == nil; i++ {
-			err = column.addTo(&l.past, l.keys[i])
+		if err == nil {
+			err = c.findAdditions(cell, column, to)
 		}
 		if err != nil {
 			return l.past, err
@@ -54,6 +54,20 @@ func (c *Comparison) locate(cell Cell) (cellHistory, error) {
 	}
 	l.past.omissions = slices.DeleteFunc(l.past.omissions, func(o omission) bool { return !o.isAbout(l.columns) })
 	return l.past, nil
+}
+
+// findAdditions enters a column's additions to a cell in its history. The locator must have the cell's keys.
+func (c *Comparison) findAdditions(cell Cell, column *column, to *table.Converter) error {
+	l := &c.locator
+	if cell.Moved && cell.Rows[record.Base] != nil {
+		return c.followAdditions(cell, column, to)
+	}
+	for _, key := range l.keys {
+		if err := column.addTo(&l.past, key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findKeys lists the keys that a cell's row may have in the layout that a converter starts from.

@@ -1,6 +1,7 @@
 package counts
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -15,6 +16,10 @@ import (
 
 // A commit has a field of history.TagAdded for each column that it added to. Its bytes are the column's ID, and its
 // tree holds, by the key of each row, the amount as a varint. Amounts wrap around, as does every sum of them.
+// An amount may be 0. Where the commit both added to a count and set it, the tree has setMark, and so tells no amount.
+
+// setMark is the amount 0, and one more byte.
+var setMark = []byte{0, 1}
 
 // A Recorder notes additions for a working set's fields. Its zero value has none.
 type Recorder struct{ columns []recordedColumn }
@@ -41,17 +46,26 @@ func (r Recorder) Clone() Recorder {
 
 // Note records that an amount was added to column i of a row, on top of the additions in the working set's fields.
 func (r *Recorder) Note(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte, amount int64) error {
+	amounts := r.amountsOf(env, fields, l, i)
+	earlier, _, err := amounts.Get(key)
+	if err != nil || bytes.Equal(earlier, setMark) {
+		return err
+	}
+	return amounts.Put(key, binary.AppendVarint(nil, amountIn(earlier)+amount))
+}
+
+// NoteStart is Note for an addition that found no number to add to: a NULL, or no row. That sets the count.
+func (r *Recorder) NoteStart(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) error {
+	return r.amountsOf(env, fields, l, i).Put(key, setMark)
+}
+
+func (r *Recorder) amountsOf(env *table.Env, fields history.Fields, l *table.Layout, i int) *tree.Editor {
 	at := slices.IndexFunc(r.columns, func(c recordedColumn) bool { return c.table == l.ID && c.column == l.Columns[i].ID })
 	if at < 0 {
 		at = len(r.columns)
 		r.columns = append(r.columns, recordedColumn{l.ID, l.Columns[i].ID, amountsIn(env, fields, l, i).Edit()})
 	}
-	amounts := r.columns[at].amounts
-	earlier, _, err := amounts.Get(key)
-	if err != nil {
-		return err
-	}
-	return amounts.Put(key, binary.AppendVarint(nil, amountIn(earlier)+amount))
+	return r.columns[at].amounts
 }
 
 // amountsIn returns the tree that some fields have for column i of a table, which may be empty.
@@ -100,6 +114,11 @@ func Disown(fields history.Fields) history.Fields {
 	return fields
 }
 
+// Only returns the additions among some fields.
+func Only(fields history.Fields) history.Fields {
+	return fields.Without(func(f history.Field) bool { return !isAdded(f) })
+}
+
 // Recorded reports whether fields have any additions.
 func Recorded(fields history.Fields) bool { return slices.ContainsFunc(fields, isAdded) }
 
@@ -115,32 +134,6 @@ func columnOf(f history.Field, catalog *table.Catalog) (*table.Layout, int) {
 		}
 	}
 	return nil, -1
-}
-
-// Confirm returns fields with only those additions that are all the difference between two versions of their cell. So a
-// commit tells nothing of a row or an amount that was corrected before it.
-func Confirm(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
-	changes, err := table.Diff(ctx, before, after)
-	if err != nil {
-		return nil, err
-	}
-	var confirmed Recorder
-	for _, t := range changes.Tables {
-		if !slices.ContainsFunc(fields, func(f history.Field) bool { return isAdded(f) && f.Table == t.Layout().ID }) {
-			continue
-		}
-		err := eachChangedCount(t, func(at place, was, now value.Value) error {
-			stored, _, err := amountsIn(after.Env, fields, at.table, at.column).Get([]byte(at.key))
-			if !differsBy(was, now, amountIn(stored)) || err != nil {
-				return err
-			}
-			return confirmed.Note(after.Env, nil, at.table, at.column, []byte(at.key), amountIn(stored))
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return confirmed.AddTo(ctx, fields.Without(isAdded))
 }
 
 func isNumber(v value.Value) bool { return v.Class() == value.ClassInt }

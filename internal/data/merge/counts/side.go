@@ -31,10 +31,12 @@ type side struct {
 	gained, lost span
 	// written holds, for the columns that were asked about, what writtenRows returns.
 	written map[*table.Column]map[string]bool
+	// factsNumber is the book's number for the Facts, or -1.
+	factsNumber int
 }
 
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, written: map[*table.Column]map[string]bool{}}
+	s := &side{Work: work, written: map[*table.Column]map[string]bool{}, factsNumber: -1}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
@@ -53,18 +55,21 @@ func (b *Book) side(work Work) (_ *side, err error) {
 			return nil, err
 		}
 		s.gained.add(number)
+		s.factsNumber = number
 	}
 	return s, b.readOmissions()
 }
 
-// added returns the sum of the side's additions to a cell that stand, and reports whether there are any.
-func (s *side) added(cell cellHistory) (sum int64, some bool, err error) {
-	sum, some, err = s.gained.added(cell)
+// added returns the tally of the side's additions to a cell.
+func (s *side) added(cell cellHistory) (tally, error) {
+	total, err := s.gained.added(cell)
 	if len(s.Undone) == 0 || err != nil {
-		return sum, some, err
+		return total, err
 	}
-	undone, undoes, err := s.lost.added(cell)
-	return sum - undone, some || undoes, err
+	undone, err := s.lost.added(cell)
+	undone.sum = -undone.sum
+	total.add(undone)
+	return total, err
 }
 
 // has reports whether a test holds for any of the side's commits, or for the held work that they write again.
@@ -82,13 +87,12 @@ func (s *side) addsTo(cell Cell) bool {
 	return slices.ContainsFunc(s.Facts, isTo) || s.has(func(c *history.Commit) bool { return slices.ContainsFunc(c.Fields, isTo) })
 }
 
-// turnedDownSharedWork reports whether somebody on this side decided, in a cell, against a commit that the base has.
-func (s *side) turnedDownSharedWork(cell cellHistory) (bool, error) {
+// turnedDownSharedWork reports whether this side has left out, in a cell, a commit that the base has: by a decision,
+// or by a hold that is among the omissions which stand.
+func (s *side) turnedDownSharedWork(cell cellHistory, standing []omission) (bool, error) {
 	decisions := slices.DeleteFunc(s.gained.omissionsIn(cell), func(o omission) bool { return !o.decided })
-	if len(decisions) == 0 {
-		return false, nil
-	}
-	for _, o := range decisions {
+	holds := slices.DeleteFunc(standing, func(o omission) bool { return o.by.Holding() == nil || o.by.WaitsForReview() })
+	for _, o := range append(decisions, holds...) {
 		left, err := o.left()
 		var own bool
 		if err == nil {

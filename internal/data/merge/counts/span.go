@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
 )
 
 // A span is some commits, such as those that one side of a merge has and the base lacks.
@@ -69,8 +70,26 @@ func (s span) omissionsIn(cell cellHistory) []omission {
 	return own
 }
 
-// added returns the sum of a span's additions to a cell that stand, and reports whether there are any.
-func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
+// A tally is what stands of some commits' additions to a cell.
+type tally struct {
+	sum int64
+	// some says that any stands, and sets that one of those commits set the cell as well.
+	some, sets bool
+	// omissions are those of the commits' own that stand.
+	omissions []omission
+}
+
+func (t *tally) add(other tally) {
+	t.sum += other.sum
+	t.some = t.some || other.some
+	t.sets = t.sets || other.sets
+}
+
+// explains reports whether the additions are all that has led from one value to another.
+func (t *tally) explains(was, now value.Value) bool { return !t.sets && differsBy(was, now, t.sum) }
+
+// added returns the tally of a span's additions to a cell.
+func (s span) added(cell cellHistory) (total tally, err error) {
 	omissions := s.omissionsIn(cell)
 	if len(omissions) > 0 {
 		s.has = slices.Clone(s.has) // from here on it has only what stands
@@ -80,41 +99,37 @@ func (s span) added(cell cellHistory) (sum int64, some bool, err error) {
 		if overruled[o.by] || !s.contains(o.by) {
 			continue
 		}
-		again, adds, err := s.leaveOut(o, cell)
+		again, err := s.leaveOut(o, cell)
 		if err != nil {
-			return 0, false, err
+			return tally{}, err
 		}
 		overruled[o.by] = o.final
-		sum += again
-		some = some || adds
+		total.add(again)
+		total.omissions = append(total.omissions, o)
 	}
 	for _, list := range cell.lists {
 		first, _ := slices.BinarySearchFunc(list, s.least, func(a addition, number int) int { return cmp.Compare(a.by, number) })
-		own, adds := s.sumOf(list[first:])
-		sum += own
-		some = some || adds
+		s.addUp(&total, list[first:])
 	}
-	own, adds := s.sumOf(cell.single)
-	return sum + own, some || adds, nil
+	s.addUp(&total, cell.single)
+	return total, nil
 }
 
-// sumOf adds up those of a list that the span has.
-func (s span) sumOf(list []addition) (sum int64, some bool) {
+// addUp adds to a tally those of a list that the span has.
+func (s span) addUp(total *tally, list []addition) {
 	for _, a := range list {
 		if a.by < len(s.has) && s.has[a.by] {
-			sum += a.amount
-			some = true
+			total.add(tally{sum: a.amount, some: true, sets: a.sets})
 		}
 	}
-	return sum, some
 }
 
 // leaveOut takes from the span the commits that an omission leaves out. If its commit writes held rows again, it returns what
 // that adds to the cell: just what the held work had added.
-func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, err error) {
+func (s span) leaveOut(o omission, cell cellHistory) (again tally, err error) {
 	left, err := o.left()
 	if err != nil {
-		return 0, false, err
+		return tally{}, err
 	}
 	// Rows that were held and written again in one span are as if they had never been held.
 	writesAgain := o.by.WaitsForReview() && !s.contains(left[0])
@@ -124,11 +139,11 @@ func (s span) leaveOut(o omission, cell cellHistory) (again int64, adds bool, er
 		}
 	}
 	if !writesAgain {
-		return 0, false, nil
+		return tally{}, nil
 	}
 	held, err := s.book.span(s.book.backlogs[o.by.Hash])
 	if err != nil {
-		return 0, false, err
+		return tally{}, err
 	}
 	return held.added(cell)
 }

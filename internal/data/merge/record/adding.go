@@ -11,7 +11,7 @@ const (
 	TookSide                  // one side decided against work that both have
 	NoOneBase                 // the base is unknown
 	NoSum                     // one of the three is not a number, or the sum would overflow
-	MayBeOneRow               // both sides may have brought back one row
+	MayBeOneRow               // both sides may have brought back or retyped one row
 	MayBeCopy                 // one side has additions from a copied folder
 	addingCount
 )
@@ -22,10 +22,10 @@ func (a Adding) WhyNot() string {
 		NoCount:     "it is not a clash over a count",
 		CanAdd:      "",
 		BothSet:     "both sides set the count, and may have made the same correction",
-		TookSide:    "one side has turned down work that the other side's count still holds",
+		TookSide:    "one side has held or turned down work that the other side's count still holds",
 		NoOneBase:   "there is no one number that both sides started from",
 		NoSum:       "one of the counts is NULL, or their sum is too large",
-		MayBeOneRow: "both sides may have brought back the same row",
+		MayBeOneRow: "both sides may have brought back the same row, or typed it in again",
 		MayBeCopy:   "a folder was copied before its additions were committed, so both sides may hold them",
 	}[a]
 }

@@ -32,3 +32,15 @@ func Resemblances(l *table.Layout, row *table.Row) (digests []uint64) {
 	}
 	return digests
 }
+
+// KeyResemblances returns digests, one of which two rows share if their keys are equal outside one column.
+func KeyResemblances(l *table.Layout, row *table.Row) (digests []uint64) {
+	var whole uint64
+	for _, i := range l.KeyColumns {
+		whole += xxh3.HashSeed(row.Raw(i), uint64(i))
+	}
+	for _, i := range l.KeyColumns {
+		digests = append(digests, whole-xxh3.HashSeed(row.Raw(i), uint64(i)))
+	}
+	return digests
+}

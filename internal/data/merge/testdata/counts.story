@@ -563,3 +563,70 @@ ours: UPDATE t SET n = n + 1; UPDATE t SET n = 9 WHERE id = 700
 theirs: UPDATE t SET n = n + 2
 conflicts: cell,t,[700],n
 want: SELECT n, count(*) FROM t WHERE id <> 700 GROUP BY n => 3,1499
+
+== both empty a tally and count as many again
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: UPDATE t SET n = NULL; UPDATE t SET n = coalesce(n, 0) + 3
+conflicts: cell,t,[1],n
+
+== a tally that was emptied and refilled, against an addition
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: UPDATE t SET n = n - 3
+conflicts: cell,t,[1],n
+
+== additions that cancel out, against another
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = n - 3; UPDATE t SET n = n + 3
+theirs: UPDATE t SET n = n + 2
+conflicts:
+want: SELECT n FROM t => 5
+
+== a tally that is deleted, and upserted in a later commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: DELETE FROM t
+ours: INSERT INTO t VALUES (1, 3) ON CONFLICT DO UPDATE SET n = n + excluded.n
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,[1],n
+
+== a tally that is emptied and refilled after it has followed its parent
+main: CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1);
+  CREATE TABLE t (id INTEGER PRIMARY KEY REFERENCES p ON UPDATE CASCADE, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE p SET id = 2
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,[2],n
+
+== additions between two swaps of the parents
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'weir'), (2, 'marsh');
+  CREATE TABLE t (id INTEGER PRIMARY KEY REFERENCES p ON UPDATE CASCADE, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10)
+ours: UPDATE p SET id = id + 10; UPDATE p SET id = 13 - id
+ours: UPDATE t SET n = n + 5 WHERE id = 2
+ours: UPDATE p SET id = id + 10; UPDATE p SET id = 13 - id
+theirs: UPDATE t SET n = n + id
+conflicts:
+want: SELECT * FROM t => 1,16 / 2,12
+
+== equal additions to a count that has become text
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = n + 3
+ours: ALTER TABLE t ALTER COLUMN n TYPE TEXT
+theirs: UPDATE t SET n = n + 3
+conflicts: cell,t,[1],n
+
+== coalesce adds only where its fallback stands in for the count
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, x INTEGER); INSERT INTO t VALUES (1, 10, NULL), (2, 10, NULL), (3, 10, 1)
+ours: UPDATE t SET n = ifnull(CASE WHEN x THEN n END, 0) WHERE id = 1; UPDATE t SET n = coalesce(n + 3, 3) WHERE id = 2;
+  UPDATE t SET n = coalesce(n + x, n) WHERE id = 3
+theirs: UPDATE t SET n = n + 1
+conflicts: cell,t,[1],n
+want: SELECT n FROM t WHERE id > 1 => 14 / 12
+
+== add leaves a row that both typed in again, with other numbers
+main: CREATE TABLE t (s TEXT, sp TEXT, n COUNTER, PRIMARY KEY (s, sp)); INSERT INTO t VALUES ('S1', 'midge', 30)
+ours: DELETE FROM t; INSERT INTO t VALUES ('S1', 'fly', 30), ('S2', 'heron', 1)
+theirs: DELETE FROM t; INSERT INTO t VALUES ('S1', 'fly', 31), ('S2', 'heron', 1)
+conflicts: cell,t,["S1","fly"],n / cell,t,["S2","heron"],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM t => {30|31} / 2

@@ -1,0 +1,59 @@
+package counts
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// Confirm returns fields that have the amounts of only those additions which are all the difference between two versions
+// of their cell. Of any other count that was added to and is still there, they say just that. So a commit tells nothing
+// of a row or an amount that was corrected before it.
+func Confirm(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
+	var confirmed Recorder
+	for _, f := range fields {
+		l, i := columnOf(f, after.Catalog)
+		if l == nil {
+			continue
+		}
+		kept := confirmed.amountsOf(after.Env, nil, l, i)
+		if err := confirmColumn(ctx, countColumn{l, i}, after.Env.Trees.Open(f.Trees[0]), before, after, kept); err != nil {
+			return nil, err
+		}
+	}
+	fields, err := confirmed.AddTo(ctx, fields.Without(isAdded))
+	return fields.Without(func(f history.Field) bool { return isAdded(f) && f.Trees[0].IsZero() }), err
+}
+
+// confirmColumn puts in kept what a commit may tell of the amounts that were noted for one column.
+func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, after table.Snapshot, kept *tree.Editor) error {
+	older, errOlder := c.in(before.Edit())
+	newer, errNewer := c.in(after.Edit())
+	if err := errors.Join(errOlder, errNewer); err != nil {
+		return err
+	}
+	moves := after.Env.OpenMoves(after.Moves, c.table.KeySpace())
+	amounts := noted.Cursor()
+	for amounts.Next() {
+		key := amounts.Key()
+		was, errWas := older.read(key)
+		now, errNow := newer.read(key)
+		move, _, errMove := moves.Get(key)
+		err := errors.Join(errWas, errNow, errMove, ctx.Err())
+		switch {
+		case err != nil || now.IsNull():
+		case bytes.Equal(move.Came, key) && differsBy(was, now, amountIn(amounts.Value())):
+			err = kept.Put(key, bytes.Clone(amounts.Value()))
+		default:
+			err = kept.Put(key, setMark)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return amounts.Err()
+}
