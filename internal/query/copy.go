@@ -19,7 +19,11 @@ import (
 // A copying is an INSERT ... SELECT that fills a table from another, as a rebuild does. Only while it runs can one see
 // which column and which row of the copy is which of the source, so it records that: the copy gets the source's column
 // identities and hidden keys, and a row whose key changes on the way is a move. ddl.Succeed does the rest.
+//
+// Rows are traced if they keep their keys, or come by a plain SELECT of one committed table. Any other copy is marked as
+// untraced, so that no merge believes its keys.
 type copying struct {
+	// from is nil unless the rows come from one table.
 	from *table.Layout
 	// to is the copy, with the identities that its columns inherit.
 	to *table.Layout
@@ -28,19 +32,16 @@ type copying struct {
 	keyColumn int
 	// keepsKeys says that the copy's rows get the source's hidden keys.
 	keepsKeys bool
-	// joins says that one row of the source may give several.
-	joins bool
+	// isLater says that the copy has rows already.
+	isLater bool
+	// untraced says that nothing tells which row of the copy is which.
+	untraced bool
 	moves []table.KeyChange
 }
 
 // planCopy returns the copying that an INSERT is, or nil. sources says which of the query's columns each column gets.
 func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, error) {
-	core := m.onlySelect()
-	if core == nil {
-		return nil, nil
-	}
-	c := &copying{from: m.engine.catalog.Table(core.Sources[0].Name), to: m.table.Layout}
-	if c.from == nil || c.from == c.to {
+	if m.Source == nil || !slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 }) {
 		return nil, nil
 	}
 	committed, err := m.engine.state.committed()
@@ -48,64 +49,126 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	count, err := m.table.Count()
-	if err != nil {
-		return nil, err
+	if err != nil || !ddl.IsNewlyMade(committed, m.table.Layout) {
+		return nil, err // rows that are added to a shared table are new rows
+	}
+	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
+	isFirst := count == 0 && !committed.Has(c.to.ID)
+	switch {
+	case !isFirst && !m.readsOriginal(committed):
+		return nil, nil
+	case c.from == nil:
+		c.untraced = true
+		return c, nil
 	}
 	filledFrom := origins(query, c.from, sources)
-	switch {
-	case count == 0 && !committed.Has(c.to.ID):
+	if isFirst {
 		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
 			return nil, err
 		}
-	case !c.to.CopyOf(c.from) || committed.Has(c.to.ID) && committed.Has(c.from.ID):
-		return nil, nil // rows that are added to a shared table are new rows
 	}
-	return c, m.traceKeys(c, core, query.ColumnCount(), filledFrom)
+	c.isLater = count > 0
+	err = m.traceKeys(c, query.ColumnCount(), filledFrom)
+	// The rows of an uncommitted table may have got other keys on their way there.
+	c.untraced = c.untraced || !committed.Has(c.from.ID) || c.from.IsUntraced() && ddl.IsNewlyMade(committed, c.from)
+	return c, err
 }
 
-// traceKeys gives a copying a query that also returns each source row's key, after so many columns, if it needs one.
-func (m *modification) traceKeys(c *copying, core *syntax.Core, columns int, filledFrom []int) (err error) {
-	if traced := m.withSourceKey(core); traced != "" && c.to.KeyedLike(c.from) && !c.copiesKey(filledFrom) {
-		c.joins = len(core.Sources) > 1
-		c.keepsKeys = c.to.Keyless() && len(m.Source.OrderBy) == 0 // hidden keys keep a table's order
-		c.keyColumn = columns
-		c.query, err = m.engine.prepare(traced, m.params)
+// copiedTable returns the table whose rows the statement's one SELECT copies, or nil. Of several that are joined, that is
+// the one from which the copy gets its key, or else its first column.
+func (m *modification) copiedTable(query *sqlite3.Stmt, sources []int) *table.Layout {
+	if len(m.Source.Cores) != 1 {
+		return nil
 	}
-	return err
+	joined := m.Source.Cores[0].Sources
+	name := joined[0].Name
+	if first := slices.Concat(m.table.KeyColumns, []int{0})[0]; len(joined) > 1 {
+		if name = ""; sources[first] >= 0 {
+			name = query.ColumnTableName(sources[first])
+		}
+	}
+	isNamed := func(s *syntax.Source) bool { return !s.Function && syntax.SameName(s.Name, name) }
+	if l := m.engine.catalog.Table(name); l != m.table.Layout && slices.ContainsFunc(joined, isNamed) {
+		return l
+	}
+	return nil
 }
 
-// copiesKey reports whether the copy has a key whose columns it gets as they are, so that no row can move.
-func (c *copying) copiesKey(filledFrom []int) bool {
-	return !c.to.Keyless() && slices.EqualFunc(c.to.KeyColumns, c.from.KeyColumns, func(to, from int) bool {
-		return filledFrom[to] == from && c.to.Columns[to].Type == c.from.Columns[from].Type
+// readsOriginal reports whether the statement may read the table of which its own is a copy, or is to take the place.
+func (m *modification) readsOriginal(committed *table.Catalog) bool {
+	read := namedIn(m.engine.catalog, m.SourceQuery(), map[string]bool{})
+	return !slices.ContainsFunc(committed.Tables, m.table.CopyOf) || slices.ContainsFunc(m.engine.catalog.Tables, func(l *table.Layout) bool {
+		return l != m.table.Layout && read[table.Fold(l.Name)] && m.table.CopyOf(l)
 	})
 }
 
-// onlySelect returns the statement's SELECT, if it has just one that yields rows of a named table one by one.
-func (m *modification) onlySelect() *syntax.Core {
-	if m.Source == nil || len(m.Source.Cores) != 1 {
+// traceKeys gives a copying a query that also returns each source row's key, after so many columns, if it needs one.
+// If no query would tell which row is which, the copying is untraced.
+func (m *modification) traceKeys(c *copying, columns int, filledFrom []int) (err error) {
+	if c.copiesKey(filledFrom) && m.readsOnce(c.from) {
 		return nil
 	}
-	core := m.Source.Cores[0]
-	if len(core.Sources) == 0 || core.Sources[0].Name == "" || core.Sources[0].Function || len(core.GroupBy) > 0 {
+	traced := m.withSourceKey()
+	if c.untraced = traced == "" || !c.to.KeyedLike(c.from); c.untraced {
 		return nil
 	}
-	return core
+	// Hidden keys keep a table's order.
+	c.keepsKeys = c.to.Keyless() && len(m.Source.OrderBy) == 0 && !c.isLater
+	c.keyColumn = columns
+	c.query, err = m.engine.prepare(traced, m.params)
+	return err
 }
 
-// withSourceKey returns the statement's query with the first table's key as a last column, or nothing if a row of
-// the result need not come from one row of that table.
-func (m *modification) withSourceKey(core *syntax.Core) string {
+// copiesKey reports whether every row keeps the values by which a merge will find it. They are the columns of the source's
+// key, and those of the copy's that the source has.
+func (c *copying) copiesKey(filledFrom []int) bool {
+	sources := table.MatchColumns(c.from, c.to)
+	for i, source := range sources {
+		isKey := c.to.InKey(i) || source >= 0 && c.from.InKey(source)
+		if isKey && filledFrom[i] != source {
+			return false
+		}
+	}
+	return !c.to.Keyless() || !c.from.Keyless()
+}
+
+// readsOnce reports whether the statement's query names a table just once, and no view, which might read it again.
+func (m *modification) readsOnce(l *table.Layout) bool {
+	tokens := append(sqltext.Tokens(m.SourceQuery()), sqltext.Token{})
+	times := 0
+	for i, t := range tokens[:len(tokens)-1] {
+		if m.engine.catalog.View(t.Unquoted()).Name != "" {
+			return false
+		}
+		if syntax.SameName(t.Unquoted(), l.Name) && !tokens[i+1].Is(".") {
+			times++
+		}
+	}
+	return times == 1
+}
+
+// withSourceKey returns the statement's query with its table's key as a last column, or nothing unless each row of the
+// result comes from one row of one table.
+func (m *modification) withSourceKey() string {
 	query := m.SourceQuery()
-	if core.Distinct || !sqltext.First(query).Is("SELECT") {
+	core := m.Source.Cores[0]
+	if len(core.Sources) > 1 || core.Distinct || len(core.GroupBy) > 0 || !sqltext.First(query).Is("SELECT") {
+		return ""
+	}
+	aggregates := false
+	findAggregates := syntax.Visitor{Expr: func(e *syntax.Expr, scope *syntax.Scope) {
+		isCall := e.Kind == syntax.Function && scope == nil && (e.Call == nil || !e.Call.Over)
+		aggregates = aggregates || isCall && isOneOf(e.Name(), "count", "sum", "total", "avg", "group_concat", "string_agg")
+	}}
+	for _, result := range core.Results {
+		if result.Expr != nil {
+			findAggregates.WalkExpr(result.Expr, nil)
+		}
+	}
+	if aggregates {
 		return ""
 	}
 	results := query[:core.From.From-m.Source.From]
-	for t := range sqltext.Scan(results) {
-		if t.Is("count", "sum", "total", "avg", "group_concat", "string_agg") {
-			return ""
-		}
-	}
 	return results + "\n, " + sqltext.Quote(core.Sources[0].Alias) + "." + scan.KeyColumn + " " + query[len(results):]
 }
 
@@ -152,35 +215,52 @@ func (s *Session) finishCopy(ctx context.Context, c *copying) error {
 	if err != nil {
 		return err
 	}
+	untraced, err := c.losesTrack(before)
+	switch {
+	case err != nil:
+	case untraced:
+		c.moves = nil
+		c.to, err = ddl.WithRekeyed(c.to, table.UntracedID())
+	case len(c.moves) > 0 && !c.to.Keyless(): // its moves are lost unless it takes the source's place before the commit
+		c.to, err = ddl.WithRekeyed(c.to, table.NewID())
+	}
+	if err != nil {
+		return err
+	}
 	data, err := before.With(table.Table{Layout: c.to, Rows: filled.Rows})
 	if err != nil {
 		return err
 	}
-	if data, err = data.WithMoves(ctx, c.to.Name, c.firstMoves()); err != nil {
+	if data, err = data.WithMoves(ctx, c.to.Name, c.moves); err != nil {
 		return err
 	}
-	committed, err := s.txn.state.committed()
-	if err != nil {
-		return err
-	}
-	outcome, err := ddl.Succeed(ctx, committed, data, ddl.Outcome{Data: data})
+	outcome, err := s.succeed(ctx, data, ddl.Outcome{Data: data})
 	if err != nil {
 		return err
 	}
 	return s.complete(ctx, outcome)
 }
 
-// firstMoves returns the moves, with one for each row of the source: any further row that it gave is a new one.
-func (c *copying) firstMoves() []table.KeyChange {
-	if !c.joins {
-		return c.moves
+// losesTrack reports whether nothing says for certain which row of the copy is which. The moves of several statements
+// all start from the source's keys, so they can't be recorded one after another, unless they lead to new hidden keys.
+func (c *copying) losesTrack(data table.Snapshot) (bool, error) {
+	moved, err := data.Env.MovedSpaces(data.Moves)
+	chains := c.isLater && !c.to.Keyless() && (len(c.moves) > 0 || slices.Contains(moved, c.to.KeySpace()))
+	return c.untraced || chains, err
+}
+
+// succeed completes the outcome of a statement that found the tables as in before, and may have replaced one by its copy.
+func (s *Session) succeed(ctx context.Context, before table.Snapshot, outcome ddl.Outcome) (ddl.Outcome, error) {
+	committed, err := s.txn.state.committed()
+	if err != nil {
+		return outcome, err
 	}
-	seen := map[string]bool{}
-	return slices.DeleteFunc(c.moves, func(move table.KeyChange) bool {
-		again := seen[string(move.From)]
-		seen[string(move.From)] = true
-		return again
-	})
+	if outcome, err = ddl.Succeed(ctx, committed, before, outcome); err != nil {
+		return outcome, err
+	}
+	work := s.txn.state.Work
+	outcome.Data, err = ddl.Retrace(committed, outcome.Data, func() (table.Snapshot, error) { return work.Repo.Graph.Snapshot(ctx, work.Head) })
+	return outcome, err
 }
 
 // committed returns the catalog of the branch's head.

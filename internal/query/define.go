@@ -57,11 +57,7 @@ func (s *Session) reshape(ctx context.Context, sql string) (outcome ddl.Outcome,
 	if outcome, err = ddl.Apply(ctx, e, data, sql); err != nil {
 		return outcome, err
 	}
-	committed, err := s.txn.state.committed()
-	if err != nil {
-		return outcome, err
-	}
-	return ddl.Succeed(ctx, committed, data, outcome)
+	return s.succeed(ctx, data, outcome)
 }
 
 // Try implements ddl.Engine.

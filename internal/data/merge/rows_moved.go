@@ -94,6 +94,9 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 		return tree.Diff(rowops.EmptyTree(s.graph.Env), rows), err
 	}
 	for _, side := range [...]Side{Ours, Theirs} {
+		if p.Realigned(side) && p.Sides[side].IsUntraced() && hidesAKey(p.Sides[Base], p.Sides[side]) {
+			return nil, s.giveUpOn(p) // its values may be other rows' old ones
+		}
 		if p.Only == side.Other() || !p.hasBase() || p.Sides[Base] == nil || p.Realigned(side) {
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 // Moves are recorded in terms of a table's key. They lead from the base's rows to a side's only if all of this holds:
 //
 //   - The table was there all along, with the base's key or with the merged one, and went from one to the other just once.
+//   - It was not rebuilt in a way that left no record of which row is which.
 //   - No row moved under any key but the merged one.
 //   - Nobody took the table whole, and so left out work that the base has.
 //
@@ -100,8 +101,10 @@ func hasKeyOf(a, b *table.Layout) bool {
 	return a != nil && b != nil && (a == b || table.NewConverter(a, b).SameKeyColumns())
 }
 
-// hidesAKey reports whether a key has come and gone between two layouts.
-func hidesAKey(was, now *table.Layout) bool { return hasKeyOf(was, now) && was.Rekeyed != now.Rekeyed }
+// hidesAKey reports whether a key has come and gone between two layouts, or the rows were copied without a trace.
+func hidesAKey(was, now *table.Layout) bool {
+	return was != nil && now != nil && was.Rekeyed != now.Rekeyed && (hasKeyOf(was, now) || now.IsUntraced())
+}
 
 // movesUnderOtherKey reports whether a commit has moves in one of a table's layouts that lacks the merged key.
 func (s *step) movesUnderOtherKey(c *history.Commit, merged *table.Layout, layouts ...*table.Layout) (bool, error) {

@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A table that is filled from another inherits the identities of its columns. That is how a rebuild is known.
@@ -27,3 +28,12 @@ func (l *Layout) KeyedLike(other *Layout) bool {
 func (c *Catalog) Has(id ID) bool {
 	return slices.ContainsFunc(c.Tables, func(l *Layout) bool { return l.ID == id })
 }
+
+// untracedMark starts the Rekeyed of a copy for which nothing records which row is which of the original.
+const untracedMark = "untraced "
+
+// UntracedID returns a new Rekeyed for such a copy.
+func UntracedID() ID { return untracedMark + NewID() }
+
+// IsUntraced reports whether the table's Rekeyed came from UntracedID.
+func (l *Layout) IsUntraced() bool { return strings.HasPrefix(string(l.Rekeyed), untracedMark) }

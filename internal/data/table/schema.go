@@ -28,7 +28,8 @@ type Schema struct {
 	Columns []Column `json:"columns"`
 	// Key names the primary key's columns. Without one, each row has a hidden key (see Env.NewHiddenKey).
 	Key []string `json:"key,omitempty"`
-	// Rekeyed is new whenever the key changes in a way that the record of moves can't follow. It is empty at first.
+	// Rekeyed is new whenever the key changes in a way that the record of moves can't follow, or the table is
+	// filled in such a way (see UntracedID). It is empty at first.
 	Rekeyed     ID           `json:"rekeyed,omitempty"`
 	Indexes     []Index      `json:"indexes,omitempty"`
 	ForeignKeys []ForeignKey `json:"foreign_keys,omitempty"`

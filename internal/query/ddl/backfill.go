@@ -33,7 +33,7 @@ func (c *change) addColumn(at int, d definition) error {
 	case len(words) == 1 && words[0].Is("uuid"):
 		added.ID = table.NewID()
 		return c.fill(at, d.schema, added.BackfillUUID)
-	case slices.ContainsFunc(words, func(t sqltext.Token) bool { return t.Is("uuid", "random", "randomblob") }):
+	case isDrawn(added):
 		if _, err := lite.Draw(added, nil); err != nil {
 			return fmt.Errorf("rows from other laptops couldn't be given the default of column %s: %w", added.Name, err)
 		}
@@ -41,16 +41,66 @@ func (c *change) addColumn(at int, d definition) error {
 		c.then = fmt.Sprintf("UPDATE %s SET %s = %s", sqltext.Quote(d.schema.Name), sqltext.Quote(added.Name), added.Default)
 		return c.reshape(at, d.schema)
 	}
-	next, err := lite.Default(*added)
+	now, err := stopClock(added)
 	if err != nil {
 		return err
+	}
+	return c.fill(at, d.schema, func([]byte) value.Value { return now })
+}
+
+// isDrawn reports whether chance has a part in a column's default.
+func isDrawn(c *table.Column) bool {
+	return slices.ContainsFunc(sqltext.Tokens(c.Default), func(t sqltext.Token) bool { return t.Is("uuid", "random", "randomblob") })
+}
+
+// stopClock makes what a column's default gives now its Backfill, and returns that.
+func stopClock(c *table.Column) (value.Value, error) {
+	next, err := lite.Default(*c)
+	if err != nil {
+		return value.Value{}, err
 	}
 	now, err := next()
-	if err != nil {
-		return err
+	c.Backfill = value.AppendCell(nil, now)
+	return now, err
+}
+
+// backfillRemade gives a Backfill to each column with a clock in its default that has come by making a committed table
+// again. That is what a row from another laptop gets there.
+func backfillRemade(committed *table.Catalog, data table.Snapshot) (table.Snapshot, error) {
+	for i, source := range table.MatchTables(committed, data.Catalog) {
+		t := data.At(i)
+		if source < 0 || !IsNewlyMade(committed, t.Layout) {
+			continue
+		}
+		schema := t.Clone()
+		err := backfillColumns(&schema, committed.Tables[source], table.MatchColumns(committed.Tables[source], t.Layout))
+		if err == nil {
+			t.Layout, err = table.Compile(schema)
+		}
+		if err == nil {
+			data, err = data.With(t)
+		}
+		if err != nil {
+			return data, err
+		}
 	}
-	added.Backfill = value.AppendCell(nil, now)
-	return c.fill(at, d.schema, func([]byte) value.Value { return now })
+	return data, nil
+}
+
+// backfillColumns is backfillRemade for one table. sources says where its columns are in the committed one.
+func backfillColumns(s *table.Schema, was *table.Layout, sources []int) error {
+	for i, source := range sources {
+		c := &s.Columns[i]
+		if c.Backfill != nil || !c.HasLateDefault() || isDrawn(c) {
+			continue
+		}
+		if source >= 0 {
+			c.Backfill = was.Columns[source].Backfill
+		} else if _, err := stopClock(c); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fill gives a table a schema with one more column, whose value it asks for by each row's key.

@@ -17,7 +17,7 @@ func noteNewKeys(committed *table.Catalog, before, after table.Snapshot) (table.
 	tables := after.Tables()
 	changed := false
 	for i, source := range table.MatchTables(before.Catalog, after.Catalog) {
-		if source < 0 {
+		if source < 0 || isNewlyUntraced(committed, tables[i].Layout) {
 			continue
 		}
 		was, now := before.Catalog.Tables[source], tables[i].Layout

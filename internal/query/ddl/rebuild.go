@@ -61,7 +61,10 @@ func Succeed(ctx context.Context, committed *table.Catalog, before table.Snapsho
 		}
 	}
 	var err error
-	outcome.Data, err = noteNewKeys(committed, before, outcome.Data)
+	if outcome.Data, err = noteNewKeys(committed, before, outcome.Data); err != nil {
+		return outcome, err
+	}
+	outcome.Data, err = backfillRemade(committed, outcome.Data)
 	return outcome, err
 }
 

@@ -311,3 +311,91 @@ theirs: INSERT INTO t VALUES (1, NULL)
 conflicts:
 do: INSERT INTO t (id) VALUES (2)
 want: SELECT * FROM t => 1,- / 2,3
+
+== a rebuild through a staging table that changes no row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE keep AS SELECT id AS id, name, note FROM t; DROP TABLE t;
+  CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT NOT NULL, note TEXT); INSERT INTO t SELECT * FROM keep; DROP TABLE keep
+conflicts:
+want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+
+== a rebuild through a staging table that renumbers the rows
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE keep AS SELECT id + 1 AS id, name, note FROM t; DROP TABLE t;
+  CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT NOT NULL, note TEXT); INSERT INTO t SELECT * FROM keep; DROP TABLE keep
+conflicts: schema,t,-,-
+
+== a rebuild from a join with itself
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT b.id, a.name, a.note FROM t a JOIN t b ON b.id = 3 - a.id; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild from UNION ALL
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT * FROM t WHERE 0 UNION ALL SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild from a view
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  CREATE VIEW v AS SELECT id + 1, name, note FROM t; INSERT INTO new SELECT * FROM v; DROP VIEW v; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild that renumbers the rows, and makes the key text
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id TEXT PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild that renumbers the rows, and widens the key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER, k TEXT DEFAULT 'a', name TEXT, note TEXT, PRIMARY KEY (id, k));
+  INSERT INTO new (id, name, note) SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild from a join that keeps the keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT t.id, upper(name), note FROM (SELECT 1) JOIN t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts:
+want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+
+== a rebuild in batches that keeps the keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT id, upper(name), note FROM t WHERE id = 1; INSERT INTO new SELECT id, upper(name), note FROM t WHERE id = 2;
+  DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts:
+want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+
+== a rebuild in two commits that changes no row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM t
+ours: DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts:
+want: SELECT lower(name) FROM t WHERE note = 'dry' => marsh
+
+== a rebuild in two commits that renumbers the rows
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT id + 1, name, note FROM t
+ours: DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild without a key whose new values are other rows' old ones
+main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (20, NULL)
+theirs: UPDATE t SET note = 'dry' WHERE n = 20
+ours: CREATE TABLE new (n INTEGER, note TEXT); INSERT INTO new SELECT DISTINCT n * 2, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
