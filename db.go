@@ -40,7 +40,7 @@ type DB struct {
 
 func repoOptions() repo.Options {
 	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: Version}
-	return repo.Options{Signer: signer, Checks: check.Compile, Views: ddl.BrokenViews, Defaults: lite.Draw}
+	return repo.Options{Signer: signer, Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView, Defaults: lite.Draw}
 }
 
 func opened(r *repo.Repo, err error) (*DB, error) {

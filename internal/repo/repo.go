@@ -37,8 +37,10 @@ var ErrNotFound = errors.New("not in a tabletrail database")
 
 // Options are what a database takes from its surroundings. The zero value has no way to evaluate a CHECK, a view or a default.
 type Options struct {
-	Checks   table.CheckCompiler
-	Views    table.ViewChecker
+	Checks table.CheckCompiler
+	Views  table.ViewChecker
+	// Renamer follows renames through views in a merge.
+	Renamer  table.ViewRenamer
 	Defaults table.DefaultDrawer
 	// FS and Random are the machine's own unless they are set.
 	FS     disk.FS
@@ -208,6 +210,7 @@ func open(dir string, o Options) (*Repo, error) {
 	r := &Repo{Dir: dir, FS: o.fs(), Store: chunks, Env: table.NewEnv(chunks, chunks.TempDir, o.Checks)}
 	r.Env.Trees.ReadInPlace(chunks.GetInto)
 	r.Env.CheckViews = o.Views
+	r.Env.RenameInView = o.Renamer
 	r.Env.DrawDefault = o.Defaults
 	r.writable = sync.OnceValue(func() error { return checkUnsynced(dir, o) })
 	r.Graph = history.New(r.Env)

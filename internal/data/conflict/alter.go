@@ -93,7 +93,9 @@ func (o *Open) alter(ctx context.Context, l *table.Layout, change func(*table.Sc
 			}
 		}
 		for i, v := range *views {
-			(*views)[i].SQL, _ = renamed.SQL(v.SQL)
+			if (*views)[i], err = renamed.View(o.graph.Env, v); err != nil {
+				return err
+			}
 		}
 		altered = (*tables)[at].Layout
 		return nil

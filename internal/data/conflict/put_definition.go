@@ -51,8 +51,11 @@ func (o *Open) putView(ctx context.Context, c *record.Conflict, side Side, v *ta
 	if err := o.vacateTable(ctx, v.Name, side); err != nil {
 		return err
 	}
-	v.SQL, _ = schemaops.NewRenaming(o.opened.Catalog, schemaops.SchemasOf(o.editor.Catalog())).SQL(v.SQL)
-	return o.addView(ctx, *v)
+	renamed, err := schemaops.NewRenaming(o.opened.Catalog, schemaops.SchemasOf(o.editor.Catalog())).View(o.graph.Env, *v)
+	if err != nil {
+		return err
+	}
+	return o.addView(ctx, renamed)
 }
 
 func (o *Open) addView(ctx context.Context, v table.View) error {
@@ -69,13 +72,13 @@ func (o *Open) dropView(ctx context.Context, name string) error {
 	})
 }
 
-// putRule removes the rule that has the name in conflict, and adds the wanted one if its table and columns are still there.
+// putRule removes the rules in conflict, and any that has their name, and adds the wanted one if its table and columns are still there.
 func (o *Open) putRule(ctx context.Context, c *record.Conflict, wanted *record.TableRule) error {
 	for _, own := range c.Sides {
 		err := withDefinition(choice{Row: own}, func(old *record.TableRule) error {
-			return o.changeRules(ctx, old, func(rules []schemaops.Rule, _ schemaops.Rule) []schemaops.Rule {
+			return o.changeRules(ctx, old, func(rules []schemaops.Rule, rival schemaops.Rule) []schemaops.Rule {
 				return slices.DeleteFunc(rules, func(r schemaops.Rule) bool {
-					return table.Fold(r.Name()) == table.Fold(c.Subject) && r.IsGlobal() == old.Rule.IsGlobal()
+					return r.Meaning() == rival.Meaning() || table.Fold(r.Name()) == table.Fold(c.Subject) && r.IsGlobal() == old.Rule.IsGlobal()
 				})
 			})
 		})

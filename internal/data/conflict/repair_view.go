@@ -53,7 +53,10 @@ func (r *viewRepairer) putView(ctx context.Context, v table.View) error {
 	if r.editor.Catalog().Table(v.Name) != nil {
 		return nil
 	}
-	v.SQL, _ = schemaops.NewRenaming(r.from.data.Catalog, schemaops.SchemasOf(r.editor.Catalog())).SQL(v.SQL)
+	v, err := schemaops.NewRenaming(r.from.data.Catalog, schemaops.SchemasOf(r.editor.Catalog())).View(r.graph.Env, v)
+	if err != nil {
+		return err
+	}
 	if err := r.dropView(ctx, v.Name); err != nil {
 		return err
 	}

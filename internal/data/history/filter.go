@@ -20,7 +20,7 @@ import (
 type Filter []graphindex.Range
 
 // marksVersion must change whenever a commit would get other marks. Indexes of another version are rebuilt.
-const marksVersion = 6
+const marksVersion = 7
 
 // A mark is a kind, and 32 bits.
 type markKind graphindex.Mark

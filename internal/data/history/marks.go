@@ -88,7 +88,7 @@ func (g *Graph) traitsOf(c *Commit) (traits uint32, err error) {
 		traitReshapes:    reshapes || len(c.Parents) > 1 && c.Holding() != nil,
 		traitRekeys:      rekeys,
 		traitDecides:     !c.Resolutions.IsZero(),
-		traitDeletes:     c.Rows().Deleted > 0,
+		traitDeletes:     c.MayDelete(),
 		traitChosen:      c.IsChosen(),
 		traitMoves:       !c.Fields.Moves().IsZero() || c.WaitsForReview() && g.ReshapesOrMoves(c),
 		traitRewritesOld: g.RewritesOldHold(c),

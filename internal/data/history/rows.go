@@ -32,6 +32,9 @@ func (c *Commit) MayAddOrDelete() bool {
 	return rows.Added > 0 || rows.Deleted > 0 || c.format1 || !c.Fields.Moves().IsZero()
 }
 
+// MayDelete reports whether a commit that is no merge may have deleted a row. One of format 1 doesn't say.
+func (c *Commit) MayDelete() bool { return c.Rows().Deleted > 0 || c.format1 && len(c.Parents) == 1 }
+
 // noteRows records what Rows is to return, unless it would do so anyway.
 func (c *Commit) noteRows(n table.Counts) {
 	if len(c.Parents) > 1 || c.Rows() == n {

@@ -26,7 +26,7 @@ type lab struct {
 }
 
 func newLab(t testing.TB) *lab {
-	r, err := repo.Init(t.Context(), "/db", repo.Authorship{Author: "init"}, repo.Options{FS: crashfs.New(), Checks: check.Compile, Views: ddl.BrokenViews})
+	r, err := repo.Init(t.Context(), "/db", repo.Authorship{Author: "init"}, repo.Options{FS: crashfs.New(), Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,7 +23,7 @@ func newLaptop(t *testing.T, name string, db *tabletrail.DB, err error) laptop {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := repo.Open(db.Dir(), repo.Options{Checks: check.Compile, Views: ddl.BrokenViews})
+	r, err := repo.Open(db.Dir(), repo.Options{Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView})
 	if err != nil {
 		t.Fatal(err)
 	}

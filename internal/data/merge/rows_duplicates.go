@@ -3,6 +3,7 @@ package merge
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -13,16 +14,16 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// A duplicatePair is two rows that are equal but for a key that is hidden or one column. Each side kept one and removed the other.
+// A duplicatePair is two rows that are equal but for a hidden key, or one column of the key. Each side kept one and removed the other.
 type duplicatePair struct {
-	cells        uint64
+	likeness     uint64
 	ours, theirs []byte
 }
 
 // findDuplicateDeletes is for a table that holds one row twice. If each side removed the copy that the other kept, both
 // may have meant to keep one, and merging the deletes would lose it. Our copy stays, and the pair is a conflict.
 func (r *rowMerger) findDuplicateDeletes(ctx context.Context) error {
-	if !r.deletes || len(r.rows.KeyColumns) > 1 {
+	if !r.deletes {
 		return nil
 	}
 	pairs, err := r.duplicatePairs(ctx)
@@ -46,17 +47,18 @@ func hasMadeUpKey(l *table.Layout) bool {
 }
 
 func (r *rowMerger) duplicatePairs(ctx context.Context) (pairs []duplicatePair, err error) {
-	theirs, err := r.theirDeletes()
+	theirs, contents, err := r.theirDeletes()
 	if err != nil || len(theirs) == 0 {
 		return nil, err
 	}
-	if possible, err := r.mayHaveRemoved(ctx, theirs); !possible || err != nil {
+	if possible, err := r.mayHaveRemoved(ctx, contents); !possible || err != nil {
 		return nil, err
 	}
 	ours, err := r.mergedChanges(ctx, r.plan, Ours)
 	if err != nil {
 		return nil, err
 	}
+	paired := map[string]bool{}
 	for c, err := range ours {
 		if err != nil {
 			return nil, err
@@ -64,17 +66,48 @@ func (r *rowMerger) duplicatePairs(ctx context.Context) (pairs []duplicatePair, 
 		if c.New != nil || r.plan.moves.IsContested(c.Key) {
 			continue
 		}
-		cells := history.CellsDigest(c.Old)
-		moved, err := r.plan.moves.Moved(c.Key)
-		if err != nil {
+		moved, errMoved := r.plan.moves.Moved(c.Key)
+		like, err := r.likenesses(c.Key, c.Old)
+		if err := errors.Join(errMoved, err); err != nil {
 			return nil, err
 		}
-		if kept := theirs[cells]; len(kept) > 0 && !moved && isTelling(r.rows.Layout, c) {
-			theirs[cells] = kept[1:]
-			pairs = append(pairs, duplicatePair{cells, kept[0], bytes.Clone(c.Key)})
+		if moved {
+			continue
+		}
+		if likeness, kept := firstFree(theirs, like, paired); kept != nil && isTelling(r.rows.Layout, c) {
+			paired[string(kept)] = true
+			pairs = append(pairs, duplicatePair{likeness, kept, bytes.Clone(c.Key)})
 		}
 	}
 	return pairs, nil
+}
+
+// likenesses returns digests, one of which two rows share if they are equal but for a hidden key or one column of the key.
+func (r *rowMerger) likenesses(key, cells []byte) ([]uint64, error) {
+	content := history.CellsDigest(cells)
+	if len(r.rows.KeyColumns) < 2 {
+		return []uint64{content}, nil
+	}
+	if err := r.ourRow.Reset(key, cells); err != nil {
+		return nil, err
+	}
+	digests := rowops.KeyResemblances(r.rows.Layout, r.ourRow)
+	for n := range digests {
+		digests[n] ^= content
+	}
+	return digests, nil
+}
+
+// firstFree returns the first key that is listed under one of some likenesses and is not taken, with that likeness.
+func firstFree(keys map[uint64][][]byte, likenesses []uint64, taken map[string]bool) (uint64, []byte) {
+	for _, likeness := range likenesses {
+		for ; len(keys[likeness]) > 0; keys[likeness] = keys[likeness][1:] {
+			if key := keys[likeness][0]; !taken[string(key)] {
+				return likeness, key
+			}
+		}
+	}
+	return 0, nil
 }
 
 // isTelling reports whether two rows with the cells of a deleted one have enough in common to be one row that was entered
@@ -89,7 +122,7 @@ func isTelling(l *table.Layout, deleted tree.Change) bool {
 func (r *rowMerger) withoutSurvivors(ctx context.Context, pairs []duplicatePair) ([]duplicatePair, error) {
 	lost := map[uint64]bool{}
 	for _, pair := range pairs {
-		lost[pair.cells] = true
+		lost[pair.likeness] = true
 	}
 	merged, err := r.rows.Tree(ctx)
 	if err != nil {
@@ -97,31 +130,42 @@ func (r *rowMerger) withoutSurvivors(ctx context.Context, pairs []duplicatePair)
 	}
 	rows := merged.Cursor()
 	for ok := rows.Seek(nil); ok && len(lost) > 0; ok = rows.Next() {
-		delete(lost, history.CellsDigest(rows.Value()))
-	}
-	return slices.DeleteFunc(pairs, func(pair duplicatePair) bool { return !lost[pair.cells] }), rows.Err()
-}
-
-// theirDeletes returns the keys of the rows that only they deleted, by the hashes of their cells.
-func (r *rowMerger) theirDeletes() (map[uint64][][]byte, error) {
-	deleted := map[uint64][][]byte{}
-	for c, err := range r.changes {
+		like, err := r.likenesses(rows.Key(), rows.Value())
 		if err != nil {
 			return nil, err
+		}
+		for _, likeness := range like {
+			delete(lost, likeness)
+		}
+	}
+	return slices.DeleteFunc(pairs, func(pair duplicatePair) bool { return !lost[pair.likeness] }), rows.Err()
+}
+
+// theirDeletes returns the keys of the rows that only they deleted, by their likenesses, and the hashes of their cells.
+func (r *rowMerger) theirDeletes() (deleted map[uint64][][]byte, contents map[uint64]bool, err error) {
+	deleted = map[uint64][][]byte{}
+	contents = map[uint64]bool{}
+	for c, err := range r.changes {
+		if err != nil {
+			return nil, nil, err
 		}
 		if c.New != nil || r.plan.moves.IsContested(c.Key) {
 			continue
 		}
-		moved, err := r.plan.moves.Moved(c.Key)
-		if err != nil {
-			return nil, err
+		moved, errMoved := r.plan.moves.Moved(c.Key)
+		like, err := r.likenesses(c.Key, c.Old)
+		if err := errors.Join(errMoved, err); err != nil {
+			return nil, nil, err
 		}
-		if !moved {
-			cells := history.CellsDigest(c.Old)
-			deleted[cells] = append(deleted[cells], bytes.Clone(c.Key))
+		if moved {
+			continue
+		}
+		contents[history.CellsDigest(c.Old)] = true
+		for _, likeness := range like {
+			deleted[likeness] = append(deleted[likeness], bytes.Clone(c.Key))
 		}
 	}
-	return deleted, nil
+	return deleted, contents, nil
 }
 
 // keepOneDuplicate brings back the copy that ours kept.

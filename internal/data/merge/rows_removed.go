@@ -28,7 +28,7 @@ type formerRows struct {
 }
 
 // mayHaveRemoved reports whether ours may have removed a row with one of these contents.
-func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[uint64][][]byte) (bool, error) {
+func (r *rowMerger) mayHaveRemoved(ctx context.Context, contents map[uint64]bool) (bool, error) {
 	bases, err := r.basesBehindOurs()
 	if bases == nil {
 		return true, err
@@ -66,7 +66,7 @@ func (s *step) basesBehindOurs() ([]*history.Commit, error) {
 }
 
 // listFormerRows makes the table's list complete down to some bases, for rows with some contents.
-func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit, contents map[uint64][][]byte) (list *formerRows, err error) {
+func (r *rowMerger) listFormerRows(ctx context.Context, bases []*history.Commit, contents map[uint64]bool) (list *formerRows, err error) {
 	list = r.former[r.rows.ID]
 	if list == nil || !table.SameSchema(list.layout, r.rows.Layout) {
 		list = &formerRows{layout: r.rows.Layout, keys: map[uint64][][]byte{}, commits: map[chunk.Hash]bool{}}

@@ -24,6 +24,16 @@ type ViewChecker func(*Catalog) (broken []string, err error)
 // if that can't be done, as when the default reads the clock. It is passed in too, and is safe for concurrent use.
 type DefaultDrawer func(c *Column, key []byte) (value.Value, error)
 
+// A ViewRenamer returns the SQL of a view over a catalog's tables, once those and their columns have other names. to has
+// an entry for each table. A view that can't be read stays as it is.
+type ViewRenamer func(c *Catalog, v View, to []Names) (string, error)
+
+// Names are those of a table and of its columns.
+type Names struct {
+	Table   string
+	Columns []string
+}
+
 // An Env is what the tables of one open database share. It is safe for concurrent use.
 type Env struct {
 	Trees   *tree.Store
@@ -32,6 +42,8 @@ type Env struct {
 	TempDir func() string
 	// CheckViews must be set before first use, or else every view counts as sound.
 	CheckViews ViewChecker
+	// RenameInView must be set before first use, or else no view follows a rename in a merge.
+	RenameInView ViewRenamer
 	// DrawDefault must be set before first use, or else no default can be drawn.
 	DrawDefault DefaultDrawer
 

@@ -2,7 +2,6 @@ package definitions
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 
@@ -126,9 +125,11 @@ func (m *merger) planColumn(ctx context.Context, p *Table, c *Column) (kept bool
 // needsColumn reports whether dropping a column, as the other side did, would undo something that this side did.
 func (m *merger) needsColumn(ctx context.Context, p *Table, c *Column, side Side) (bool, error) {
 	base, own := c.Sides[Base], c.Sides[side]
-	if base.Name != own.Name || m.isUnknown(base.ID) || constraintsOn(p.Sides[side], own) > constraintsOn(p.Sides[Base], base) ||
-		m.newlyViewed(p, side, own.Name) {
+	if base.Name != own.Name || m.isUnknown(base.ID) || constraintsOn(p.Sides[side], own) > constraintsOn(p.Sides[Base], base) {
 		return true, nil
+	}
+	if viewed, err := m.newlyViewed(p, side, own.Name); viewed || err != nil {
+		return viewed, err
 	}
 	i := p.Sides[side].Position(own.Name)
 	if side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) {
@@ -153,7 +154,7 @@ func (m *merger) clearsSuccessor(ctx context.Context, p *Table, side Side, i int
 	if !slices.Contains(table.MatchColumns(p.Sides[Base], p.Sides[side.Other()]), -1) {
 		return false, nil
 	}
-	return m.anyChange(ctx, p, side, func(was, now *table.Row) bool { return was != nil && rowops.Wrote(was, now, i) })
+	return m.anyEdit(ctx, p, side, func(was, now *table.Row) bool { return was != nil && rowops.Wrote(was, now, i) })
 }
 
 // fillsColumn reports whether a side wrote a value in its column i. A new row's default is none, and nor is what a
@@ -161,7 +162,7 @@ func (m *merger) clearsSuccessor(ctx context.Context, p *Table, side Side, i int
 func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (bool, error) {
 	l := p.Sides[side]
 	removed := map[uint64]int{}
-	filled, err := m.anyChange(ctx, p, side, func(was, now *table.Row) bool {
+	filled, err := m.anyEdit(ctx, p, side, func(was, now *table.Row) bool {
 		if now == nil && !was.Column(i).IsNull() {
 			for _, digest := range resemblancesWith(l, was, i) {
 				removed[digest]++
@@ -172,7 +173,7 @@ func (m *merger) fillsColumn(ctx context.Context, p *Table, side Side, i int) (b
 	if filled || err != nil {
 		return filled, err
 	}
-	return m.anyChange(ctx, p, side, func(was, now *table.Row) bool {
+	return m.anyEdit(ctx, p, side, func(was, now *table.Row) bool {
 		if was != nil || now.Column(i).IsNull() || bytes.Equal(now.Raw(i), l.Columns[i].Fill) {
 			return false
 		}
@@ -286,50 +287,4 @@ func mergeOrders(orders [3][]*Column) []*Column {
 		}
 	}
 	return merged
-}
-
-// keysFit reports whether the rows that each side changed can be found under the merged key, and stay apart there.
-func (m *merger) keysFit(ctx context.Context, p *Table, key []*Column, rekeyed bool) (bool, error) {
-	if slices.ContainsFunc(key, func(c *Column) bool { return c.Clashes&record.OfType != 0 }) {
-		return false, nil
-	}
-	if fit, err := m.changedKeysFit(ctx, p, key, Theirs); !fit {
-		return false, err
-	}
-	retyped := isRetyped(key, Ours)
-	switch {
-	case !retyped && !rekeyed:
-		return true, nil // our changes, which may be many, need not be read
-	case retyped && m.hasEarlierConflicts(p.Sides[Ours]):
-		return false, nil // the rows of an earlier source's conflicts may not fit
-	default:
-		return m.changedKeysFit(ctx, p, key, Ours)
-	}
-}
-
-// isRetyped reports whether any of these columns gets another type than a side has for it.
-func isRetyped(columns []*Column, side Side) bool {
-	return slices.ContainsFunc(columns, func(c *Column) bool { return c.Sides[side].Type != c.Merged.Type })
-}
-
-// changedKeysFit is keysFit for one side.
-func (m *merger) changedKeysFit(ctx context.Context, p *Table, key []*Column, side Side) (bool, error) {
-	changes, err := m.Changes(ctx, p, side)
-	if err != nil || changes.Replaced {
-		return false, err
-	}
-	if !isRetyped(key, side) {
-		return true, nil
-	}
-	mismatch, err := m.anyChange(ctx, p, side, func(was, now *table.Row) bool {
-		for n, v := range cmp.Or(was, now).KeyValues() {
-			from := key[n].Sides[side].Type
-			to := key[n].Merged.Type
-			if _, err := to.Coerce(v); err != nil || was == nil && !rowops.Fits(v, from, to, false) {
-				return true
-			}
-		}
-		return false
-	})
-	return !mismatch && err == nil, err
 }

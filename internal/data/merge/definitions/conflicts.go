@@ -3,6 +3,7 @@ package definitions
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/schemaops"
@@ -42,10 +43,13 @@ func (p *Table) columnConflict(i int) *record.Conflict {
 	return c
 }
 
-// ruleConflict returns the conflict over two rules that have one name.
+// ruleConflict returns the conflict over two rules of which a table can have only one.
 func ruleConflict(rivals [3]*placedRule) *record.Conflict {
 	theirs := rivals[Theirs]
 	c := &record.Conflict{Kind: record.Schema, Table: theirs.plan.Layout, Column: -1, Aspects: record.OfRule, Subject: theirs.Name()}
+	if c.Subject == "" {
+		c.Subject = theirs.plan.Layout.Name + " (" + strings.Join(theirs.ForeignKey.Columns, ", ") + ")"
+	}
 	for side, r := range rivals {
 		if r != nil {
 			c.Sides[side] = record.Define(record.TableRule{Table: r.plan.Layout.Schema, Rule: r.Rule}, r.describe())

@@ -86,8 +86,13 @@ func (in Input) anyChange(ctx context.Context, p *Table, side Side, test func(wa
 	if changes.Rows == nil || err != nil {
 		return false, err
 	}
-	reader := rowops.NewChangeReader(p.Sides[side])
-	for change, err := range changes.Rows {
+	return anyOf(changes.Rows, p.Sides[side], test)
+}
+
+// anyOf reports whether test holds for one of some changes to a table.
+func anyOf(changes tree.Changes, l *table.Layout, test func(was, now *table.Row) bool) (bool, error) {
+	reader := rowops.NewChangeReader(l)
+	for change, err := range changes {
 		was, now, err := reader.Read(change, err)
 		if err != nil || test(was, now) {
 			return err == nil, err

@@ -25,9 +25,11 @@ type placedRule struct {
 	schemaops.Rule
 	plan *Table
 	has  [3]bool
+	// replaces says that it is a foreign key, and that the base has one from those columns which neither side has kept.
+	replaces bool
 }
 
-// mergeRules gives each planned schema its rules. Where two have one name it keeps ours, and returns the pairs,
+// mergeRules gives each planned schema its rules. Where two have one name, or are rival foreign keys, it keeps ours, and returns the pairs,
 // each at the places of its sides.
 func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) (rivals [][3]*placedRule) {
 	var all []*placedRule
@@ -59,7 +61,7 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 	}
 	kept := map[*Table][]schemaops.Rule{}
 	for _, r := range all {
-		if rival := ours[label(r)]; rival != nil && !r.has[Ours] {
+		if rival := cmp.Or(ours[label(r)], r.rivalAmong(all)); rival != nil && !r.has[Ours] {
 			rivals = append(rivals, [3]*placedRule{Ours: rival, Theirs: r})
 			continue
 		}
@@ -69,6 +71,23 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 		schemaops.SetRules(&p.schema, kept[p])
 	}
 	return rivals
+}
+
+// rivalAmong is for a foreign key that only theirs has. It returns one that only ours has from the same columns, if the two
+// say different things about one parent, or have both replaced one of the base's.
+func (r *placedRule) rivalAmong(all []*placedRule) *placedRule {
+	if r.ForeignKey == nil || r.has[Ours] {
+		return nil
+	}
+	for _, ours := range all {
+		if ours.plan != r.plan || !ours.has[Ours] || ours.has[Theirs] || !ours.RefersFrom(r.Rule) || ours.Unnamed().Meaning() == r.Unnamed().Meaning() {
+			continue
+		}
+		if r.replaces || table.Fold(ours.ForeignKey.Parent) == table.Fold(r.ForeignKey.Parent) {
+			return ours
+		}
+	}
+	return nil
 }
 
 // mergeRuleLists keeps the rules that both sides have, and those that one added. The order is alike from either side.
@@ -86,13 +105,16 @@ func (m *merger) mergeRuleLists(p *Table, sides [3][]schemaops.Rule) (merged []*
 		}
 		return text.String()
 	}
+	dropped := slices.DeleteFunc(slices.Clone(sides[Base]), func(r schemaops.Rule) bool {
+		return slices.Contains(meanings[Ours], r.Meaning()) || slices.Contains(meanings[Theirs], r.Meaning())
+	})
 	lead := Ours
 	if ours := spelling(Ours); chooseSpelling(spelling(Base), ours, spelling(Theirs)) != ours {
 		lead = Theirs
 	}
 	for _, side := range [...]Side{lead, lead.Other()} {
 		for i, r := range sides[side] {
-			placed := &placedRule{Rule: r, plan: p}
+			placed := &placedRule{Rule: r, plan: p, replaces: slices.ContainsFunc(dropped, r.RefersFrom)}
 			for other := range sides {
 				placed.has[other] = slices.Contains(meanings[other], meanings[side][i])
 			}

@@ -108,11 +108,12 @@ func (m *merger) planSharedTable(ctx context.Context, p *Table) error {
 	if base != nil && m.Unknown[base.ID]&record.OfWhole != 0 || slices.Contains(m.Unmatched, cmp.Or(base, p.Sides[Ours]).ID) {
 		return m.planWholeTable(ctx, p)
 	}
-	mergeable, err := m.planColumns(ctx, p)
-	if err != nil {
+	mergeable, errColumns := m.planColumns(ctx, p)
+	misread, err := m.misreadsReferences(ctx, p)
+	if err := errors.Join(errColumns, err); err != nil {
 		return err
 	}
-	if !mergeable {
+	if !mergeable || misread {
 		return m.planWholeTable(ctx, p)
 	}
 	m.planName(p)
@@ -166,9 +167,11 @@ func (m *merger) planLoneTable(ctx context.Context, p *Table, side Side) (kept b
 		return true, nil
 	}
 	p.Clashes = record.OfExistence
-	if !m.isAsInBase(p, side) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) ||
-		m.newlyViewed(p, side, "") {
+	if !m.isAsInBase(p, side) || side == Ours && m.hasEarlierConflicts(p.Sides[Ours]) {
 		return true, nil
+	}
+	if viewed, err := m.newlyViewed(p, side, ""); viewed || err != nil {
+		return viewed, err
 	}
 	if refers, err := m.hasNewReferences(ctx, p, side); refers || err != nil {
 		return refers, err
@@ -279,10 +282,12 @@ func (m *merger) finishPlans(ctx context.Context) ([]table.View, error) {
 	for side, catalog := range m.Catalogs {
 		renamings[side] = plannedRenaming(catalog, Side(side), m.plans)
 	}
-	views := m.mergeViews(renamings)
+	views, err := m.mergeViews(renamings)
+	if err != nil {
+		return nil, err
+	}
 	rivals := m.mergeRules(renamings, views)
 	for _, p := range m.plans {
-		var err error
 		if ours := p.Sides[Ours]; ours != nil && reflect.DeepEqual(p.schema, ours.Schema) {
 			p.Layout = ours
 		} else if p.Layout, err = table.Compile(p.schema); err != nil {

@@ -10,11 +10,13 @@ import (
 )
 
 // newlyViewed reports whether a side has a view that reads a table, or the named column of it, and that the base lacks.
-func (m *merger) newlyViewed(p *Table, side Side, column string) bool {
+func (m *merger) newlyViewed(p *Table, side Side, column string) (bool, error) {
 	catalog := m.Catalogs[side]
 	l := p.Sides[side]
 	for _, v := range catalog.Views {
-		if schemaops.SameViewIn(m.Catalogs[Base], catalog, v.Name) {
+		if same, err := schemaops.SameViewIn(m.Env, m.Catalogs[Base], catalog, v.Name); err != nil {
+			return false, err
+		} else if same {
 			continue
 		}
 		// The view reads the thing if renaming that changes the view.
@@ -26,21 +28,23 @@ func (m *merger) newlyViewed(p *Table, side Side, column string) bool {
 		} else {
 			probe.Columns[l.Position(column)].Name = schemaops.SpareName(l.ID)
 		}
-		if renamed, _ := schemaops.NewRenaming(catalog, schemas).SQL(v.SQL); renamed != v.SQL {
-			return true
+		renamed, err := schemaops.NewRenaming(catalog, schemas).View(m.Env, v)
+		if err != nil || schemaops.NormalSQL(renamed.SQL) != schemaops.NormalSQL(v.SQL) {
+			return err == nil, err
 		}
 	}
-	return false
+	return false, nil
 }
 
 // mergeViews merges the views, each as a whole, after following every renamed table and column through them.
-func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View) {
+func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View, err error) {
 	byName := map[string][3]table.View{}
 	for side, catalog := range m.Catalogs {
 		for _, v := range catalog.Views {
 			sides := byName[table.Fold(v.Name)]
-			sides[side].Name = v.Name
-			sides[side].SQL, _ = renamings[side].SQL(v.SQL)
+			if sides[side], err = renamings[side].View(m.Env, v); err != nil {
+				return nil, err
+			}
 			byName[table.Fold(v.Name)] = sides
 		}
 	}
@@ -53,7 +57,7 @@ func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.Vi
 			m.found = append(m.found, viewConflict(name, byName[name]))
 		}
 	}
-	return merged
+	return merged, nil
 }
 
 // mergeView chooses among the sides' views of one name. A view without SQL is none.

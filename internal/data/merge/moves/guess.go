@@ -33,8 +33,10 @@ type guesser struct {
 	candidates map[uint64]*candidates
 	// hasUnmatchedRows says which sides rebuilt a table without a key and have new rows, any of which may be an old one.
 	hasUnmatchedRows [3]bool
-	// plain has the keys of the rows that each side plainly deleted, once that has been looked up.
-	plain [3]map[string]bool
+	// deletions says how each side removed the rows, once that has been looked up.
+	deletions [3]map[string]*deletion
+	// heirs has the keys of those deletions' successors that each side still has as new rows, by the keys that they were given.
+	heirs [3]map[string][]byte
 }
 
 // A removal is a row that one side lacks, and that the other touched too.
@@ -129,7 +131,7 @@ func removalOf(c tree.Change, ours []byte) (r removal) {
 // mergeBatch finds the candidates for some removed rows, in one pass over each side's changes, and decides those rows.
 func (g *guesser) mergeBatch(ctx context.Context, batch []removal) error {
 	g.candidates = map[uint64]*candidates{}
-	g.plain = [3]map[string]bool{}
+	g.deletions = [3]map[string]*deletion{}
 	var removers [3]bool
 	for _, r := range batch {
 		row := r.Versions
@@ -171,18 +173,56 @@ func (g *guesser) collect(ctx context.Context, side Side, batch []removal) (err 
 		case c.New == nil:
 			err = g.countRemoved(side, rowops.Row{Key: c.Key, Data: c.Old})
 		case c.Old == nil && g.isFree(side, c.Key):
-			var found bool
-			found, err = g.consider(side, rowops.Row{Key: c.Key, Data: c.New})
-			some = some || found
+			some = true
+			err = g.consider(side, rowops.Row{Key: c.Key, Data: c.New})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if some && !g.Realigned[side] {
-		g.plain[side], err = g.plainDeletes(ctx, side, batch)
+		if g.deletions[side], err = g.deletionsBy(ctx, side, batch); err == nil {
+			err = g.findHeirs(side)
+		}
 	}
 	return err
+}
+
+// findHeirs looks for the successors of a side's deletions among its new rows.
+func (g *guesser) findHeirs(side Side) error {
+	g.heirs[side] = map[string][]byte{}
+	sought := map[string]string{}
+	for _, d := range g.deletions[side] {
+		for i := 0; d != nil && i < len(d.successors); i++ {
+			key, err := g.trails[side].Went(d.successors[i])
+			if err != nil {
+				return err
+			}
+			sought[string(key)] = string(d.successors[i])
+		}
+	}
+	if len(sought) == 0 {
+		return nil
+	}
+	for c, err := range g.changesOf(side) {
+		if err != nil {
+			return err
+		}
+		if first, ok := sought[string(c.Key)]; ok && c.Old == nil && g.isFree(side, c.Key) && !g.shared[string(c.Key)] {
+			g.heirs[side][first] = bytes.Clone(c.Key)
+		}
+	}
+	return nil
+}
+
+// heirOf returns the key of a free row that a side typed in place of a deleted one and has edited since, or nil.
+func (g *guesser) heirOf(d *deletion, side Side) []byte {
+	for i := 0; d != nil && i < len(d.successors); i++ {
+		if key := g.heirs[side][string(d.successors[i])]; key != nil && !g.claimed[string(key)] {
+			return key
+		}
+	}
+	return nil
 }
 
 // isFree reports whether a side's row under a key may be a new one that stands there by itself.
@@ -204,12 +244,12 @@ func (g *guesser) countRemoved(side Side, row rowops.Row) error {
 	return err
 }
 
-// consider reports whether a new row is a candidate. One that is known to have moved there from elsewhere is none.
-func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
+// consider enters a new row if it is a candidate. One that is known to have moved there from elsewhere is none.
+func (g *guesser) consider(side Side, row rowops.Row) error {
 	g.hasUnmatchedRows[side] = g.Realigned[side]
 	like, err := g.likeness(row)
 	if err != nil {
-		return false, err
+		return err
 	}
 	for _, digest := range like.all() {
 		list := g.candidates[digest]
@@ -217,7 +257,7 @@ func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
 			continue
 		}
 		if origin, err := g.trails[side].Came(row.Key); !g.Tracks(row.Key) && !bytes.Equal(origin, row.Key) || err != nil {
-			return false, err
+			return err
 		}
 		owner := side
 		if g.shared[string(row.Key)] {
@@ -225,9 +265,8 @@ func (g *guesser) consider(side Side, row rowops.Row) (found bool, err error) {
 		}
 		list.surplus[side]++
 		list.keys[owner] = append(list.keys[owner], bytes.Clone(row.Key))
-		found = true
 	}
-	return found, nil
+	return nil
 }
 
 // candidate returns the key of a side's first free candidate with one of these resemblances, or nil.
@@ -245,7 +284,8 @@ func (g *guesser) candidate(digests []uint64, side Side) []byte {
 // guess returns the keys of the new rows that may stand for a row, on the sides that removed it.
 func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte) {
 	look := func(digests []uint64, side Side) []byte {
-		if row[side].Data != nil || g.plain[side][string(row[Base].Key)] {
+		d := g.deletions[side][string(row[Base].Key)]
+		if row[side].Data != nil || d != nil && d.plain {
 			return nil
 		}
 		if row[side.Other()].Data != nil {
@@ -254,7 +294,10 @@ func (g *guesser) guess(row Versions, like likeness) (guessed [3][]byte) {
 				return g.candidates[digest] != nil && g.candidates[digest].surplus[side] > 0
 			})
 		}
-		return g.candidate(digests, side)
+		if key := g.candidate(digests, side); key != nil {
+			return key
+		}
+		return g.heirOf(d, side)
 	}
 	for _, side := range bothSides {
 		guessed[side] = look(like.close, side)

@@ -287,6 +287,9 @@ func (r *row) canFollow(side Side, link int) bool {
 	case !p.has(other):
 		return !p.has(Base) || !p.lead().joined // a parent that was only deleted leaves an orphan, which a constraint finds
 	}
+	if l.isRespelling(rowops.Pick(p.sides[side].values, l.TargetColumns), rowops.Pick(p.sides[other].values, l.TargetColumns)) {
+		return true
+	}
 	for n, i := range l.TargetColumns {
 		_, fits := r.fit(l.ChildColumns[n], p.sides[other].values[i])
 		if p.changed[other][i] && p.differs(i) && (!fits || !rowops.Cascades(l.Link) && r.gave(side, link)) {

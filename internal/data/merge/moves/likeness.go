@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -31,19 +32,30 @@ func (g *guesser) likeness(row rowops.Row) (like likeness, err error) {
 	return like, nil
 }
 
-// plainDeletes returns the keys of the rows that a side removed in a commit which added nothing like them. A row
-// that came in another commit is another row.
-func (g *guesser) plainDeletes(ctx context.Context, side Side, batch []removal) (map[string]bool, error) {
+// A deletion is what one commit did when it removed a row.
+type deletion struct {
+	// plain says that it added nothing like that row. A row that came in another commit is another row.
+	plain bool
+	// successors are the keys of the rows that it may have typed in that row's place, whatever has become of them since.
+	successors [][]byte
+}
+
+// deletionsBy returns, by key, how a side removed some rows. It returns nothing if the side's changes are those of one commit.
+func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (map[string]*deletion, error) {
+	deleted := map[string]*deletion{}
+	for _, row := range batch {
+		deleted[string(row.Versions[Base].Key)] = nil
+	}
 	commits, err := g.merger.Commits(side, nil)
-	if err != nil || len(commits) < 2 {
+	if err != nil {
 		return nil, err
 	}
-	deleted := map[string]bool{}
-	for _, row := range batch {
-		deleted[string(row.Versions[Base].Key)] = false
+	work, err := g.merger.Graph.WorkIn(commits)
+	if len(work) < 2 || err != nil {
+		return nil, err
 	}
-	for _, c := range commits {
-		if len(c.Parents) != 1 {
+	for _, c := range work {
+		if !c.MayDelete() {
 			continue
 		}
 		if err := g.noteDeletes(editsOf(ctx, g.merger.Graph, c, g.Layout), deleted); err != nil {
@@ -53,9 +65,9 @@ func (g *guesser) plainDeletes(ctx context.Context, side Side, batch []removal) 
 	return deleted, nil
 }
 
-// noteDeletes says, of the keys in deleted that one commit removes, whether it adds nothing like them.
-func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]bool) error {
-	removed := map[uint64][]string{}
+// noteDeletes fills in those of the keys in deleted that one commit removes.
+func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]*deletion) error {
+	removed := map[uint64][]*deletion{}
 	for c, err := range changes {
 		if err != nil {
 			return err
@@ -67,17 +79,19 @@ func (g *guesser) noteDeletes(changes tree.Changes, deleted map[string]bool) err
 		if err != nil {
 			return err
 		}
-		deleted[string(c.Key)] = true
+		d := &deletion{plain: true}
+		deleted[string(c.Key)] = d
 		for _, digest := range like.all() {
-			removed[digest] = append(removed[digest], string(c.Key))
+			removed[digest] = append(removed[digest], d)
 		}
 	}
-	return g.noteInserts(changes, removed, deleted)
+	return g.noteInserts(changes, removed)
 }
 
-// noteInserts clears, in deleted, each removed row that resembles one which the same changes add. removed holds the
-// keys of the removed rows, by their likenesses.
-func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]string, deleted map[string]bool) error {
+// noteInserts completes the deletions of one commit, which are given by their rows' likenesses, with the rows that it adds.
+func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deletion) error {
+	var telling []uint64
+	added := map[uint64][][]byte{}
 	for c, err := range changes {
 		if err != nil || len(removed) == 0 {
 			return err
@@ -89,11 +103,24 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]string,
 		if err != nil {
 			return err
 		}
-		for _, digest := range like.all() {
-			for _, key := range removed[digest] {
-				deleted[key] = false
+		for n, digest := range like.all() {
+			if removed[digest] == nil {
+				continue
 			}
-			delete(removed, digest)
+			if added[digest] = append(added[digest], bytes.Clone(c.Key)); len(added[digest]) == 1 && n < len(like.close) {
+				telling = append(telling, digest)
+			}
+		}
+	}
+	for digest := range added {
+		for _, d := range removed[digest] {
+			d.plain = false
+		}
+	}
+	for _, digest := range telling {
+		// Naming one of many new rows would only put that row at risk.
+		for n := 0; n < len(added[digest]) && len(added[digest]) <= len(removed[digest]); n++ {
+			removed[digest][n].successors = append(removed[digest][n].successors, added[digest][n])
 		}
 	}
 	return nil

@@ -49,6 +49,11 @@ func newLink(l *table.Link, child, parent *tracker) *link {
 	return made
 }
 
+// isRespelling reports whether a parent's collation takes its new values for the old ones. No cascade follows such a change.
+func (l *link) isRespelling(was, now []value.Value) bool {
+	return !l.byKey && !slices.ContainsFunc(was, rowops.IsUnknown) && l.AsParent(was) == l.AsParent(now)
+}
+
 // passedBy returns the values of a link to other columns than the key that a side disturbs.
 func (l *link) passedBy(ctx context.Context, side Side) (map[string]*passedValue, error) {
 	if l.passed[side] != nil {

@@ -74,7 +74,7 @@ func (log *Log) Add(commits []*history.Commit) {
 		log.entered = map[chunk.Hash]bool{}
 	}
 	for _, c := range commits {
-		if !log.entered[c.Hash] && (c.Rows().Deleted > 0 || mayReplace(c) && !putsBack(c) || putsBackInBulk(c)) {
+		if !log.entered[c.Hash] && (c.MayDelete() || mayReplace(c) && !putsBack(c) || putsBackInBulk(c)) {
 			log.entered[c.Hash] = true
 			log.deleters = append(log.deleters, c)
 		}

@@ -326,17 +326,27 @@ func (r *row) value(side Side, i int, names naming) value.Value {
 		if p == nil || at < 0 {
 			continue
 		}
-		column := l.TargetColumns[at]
-		from := names(p, column)
-		if !p.has(from) {
-			from = side
-		}
-		now := p.value(from, column, names)
-		if fitted, fits := r.fit(i, now); fits && !now.Equal(p.sides[side].values[column]) {
+		was := rowops.Pick(p.sides[side].values, l.TargetColumns)
+		now := p.targetUnder(l, side, names)
+		if fitted, fits := r.fit(i, now[at]); fits && !now[at].Equal(was[at]) && !l.isRespelling(was, now) {
 			return fitted
 		}
 	}
 	return own
+}
+
+// targetUnder returns the values by which a link refers to the row under a naming. Where that names a side which lacks
+// the row, they are own's.
+func (r *row) targetUnder(l *link, own Side, names naming) []value.Value {
+	values := make([]value.Value, len(l.TargetColumns))
+	for n, i := range l.TargetColumns {
+		from := names(r, i)
+		if !r.has(from) {
+			from = own
+		}
+		values[n] = r.value(from, i, names)
+	}
+	return values
 }
 
 // fit returns a parent's value as column i holds it, and whether that still refers to the parent.

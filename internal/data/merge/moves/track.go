@@ -201,7 +201,7 @@ func (t *tracker) trackContested(ctx context.Context) error {
 		}
 	}
 	for _, side := range bothSides {
-		if err := t.trackLateRows(side); err != nil {
+		if err := t.trackLateRows(ctx, side); err != nil {
 			return err
 		}
 	}
@@ -232,15 +232,27 @@ func (t *tracker) trackLostMoves() error {
 	return nil
 }
 
-// trackLateRows is for a side that lacks a column whose values are drawn from the key. It tracks each row that has come
-// to a key there, since a row that has left that key may have taken its value along.
-func (t *tracker) trackLateRows(side Side) error {
-	if !slices.ContainsFunc(t.Lacked[side], func(i int) bool { return t.Columns[i].DefaultsToUUID() }) || t.Keyless() {
+// trackLateRows is for a side that lacks a column whose values are drawn from the key. It tracks each key that the side
+// disturbs, since a value stays with its row. A new row is tracked too: one that has left its key may have taken the value along.
+func (t *tracker) trackLateRows(ctx context.Context, side Side) error {
+	if !slices.ContainsFunc(t.Lacked[side], func(i int) bool { return t.Columns[i].DefaultsToUUID() }) {
 		return nil
 	}
 	for c, err := range t.changesOf(side) {
-		if err == nil && c.Old == nil {
+		switch {
+		case err != nil:
+		case c.Old == nil && !t.Keyless():
 			err = t.track(c.Key)
+		case c.New != nil:
+			err = t.trackIfDisturbed(ctx, c.Key, side)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for key, err := range t.trails[side].keys() { // rows that are alike show no change when they swap
+		if err == nil {
+			err = t.track(key)
 		}
 		if err != nil {
 			return err

@@ -92,7 +92,10 @@ func (c *Conflict) ShowDefinitions(catalogs [3]*table.Catalog) {
 func BrokenAlready(env *table.Env, c *Conflict, merged *table.Catalog, versions ...*table.Catalog) (bool, error) {
 	for _, version := range versions {
 		broken, err := c.BrokenIn(env, version)
-		if err != nil || broken && (c.Table != nil || schemaops.SameViewIn(version, merged, c.Subject)) {
+		if broken && c.Table == nil && err == nil {
+			broken, err = schemaops.SameViewIn(env, version, merged, c.Subject)
+		}
+		if broken || err != nil {
 			return true, err
 		}
 	}

@@ -136,86 +136,57 @@ func (r *Renaming) Rule(tableName string, old Rule) (renamed Rule, ok bool) {
 		renamed.ForeignKey = &fk
 	default:
 		renamed.Check = new(*old.Check)
-		renamed.Check.Expr, ok = r.SQL(old.Check.Expr, tableName)
+		renamed.Check.Expr, ok = r.expression(old.Check.Expr, tableName)
 	}
 	return renamed, ok
 }
 
-// SQL renames the tables and columns in an expression over a table or, without one, in a query. It reports whether
-// all the columns are still there.
-func (r *Renaming) SQL(text string, over ...string) (renamed string, ok bool) {
-	s := &sqlScope{from: r.from, tokens: sqltext.Tokens(text), isQuery: len(over) == 0, tables: over, aliases: map[string]string{}}
+// expression renames a table and its columns in an expression over it. It reports whether all the columns are still there.
+func (r *Renaming) expression(text, tableName string) (renamed string, ok bool) {
 	names := sqltext.Identifiers(text)
-	s.findTables(names)
 	ok = true
 	renamed = sqltext.RenameIdentifiers(text, func(name string) string {
 		t := names[0]
 		names = names[1:]
-		if s.isTable(t) {
+		if sqltext.First(text[t.End():]).Is(".") {
 			return r.table(name)
 		}
-		for _, owner := range s.ownersOf(t) {
-			if l := r.from.Table(owner); l != nil && l.Position(name) >= 0 {
-				name, kept := r.column(owner, name)
-				ok = ok && kept
-				return name
-			}
+		if isTypeName(text, t) {
+			return name
 		}
+		name, kept := r.column(tableName, name)
+		ok = ok && kept
 		return name
 	})
 	return renamed, ok
 }
 
-// A sqlScope tells what the names in an expression or a query stand for.
-type sqlScope struct {
-	from    *table.Catalog
-	tokens  []sqltext.Token
-	isQuery bool
-	// tables are those that it reads, and aliases has them by their aliases.
-	tables  []string
-	aliases map[string]string
+// isTypeName reports whether a name in an expression follows the AS of a CAST.
+func isTypeName(text string, t sqltext.Token) bool {
+	before := sqltext.Tokens(text[:t.Pos])
+	return len(before) > 0 && before[len(before)-1].Is("AS")
 }
 
-// near returns the token at some distance from another, or the zero token.
-func (s *sqlScope) near(t sqltext.Token, offset int) sqltext.Token {
-	i, _ := slices.BinarySearchFunc(s.tokens, t.Pos, func(t sqltext.Token, pos int) int { return t.Pos - pos })
-	i += offset
-	if i < 0 || i >= len(s.tokens) {
-		return sqltext.Token{}
+// View returns a view with the tables and columns that it reads renamed.
+func (r *Renaming) View(env *table.Env, v table.View) (_ table.View, err error) {
+	renamed := map[string]bool{}
+	to := make([]table.Names, len(r.from.Tables))
+	note := func(was, now string) string {
+		renamed[table.Fold(was)] = renamed[table.Fold(was)] || was != now
+		return now
 	}
-	return s.tokens[i]
-}
-
-// isTable reports whether a name is a table's: it qualifies a column, or it is in a query's list of tables.
-func (s *sqlScope) isTable(t sqltext.Token) bool {
-	return s.from.Position(t.Unquoted()) >= 0 && (s.near(t, 1).Is(".") || s.isQuery && inFromList(s.tokens, t))
-}
-
-func (s *sqlScope) findTables(names []sqltext.Token) {
-	for _, t := range names {
-		if !s.isTable(t) || s.near(t, 1).Is(".") {
-			continue
+	for i, l := range r.from.Tables {
+		to[i].Table = note(l.Name, r.table(l.Name))
+		for _, c := range l.Columns {
+			name, _ := r.column(l.Name, c.Name)
+			to[i].Columns = append(to[i].Columns, note(c.Name, name))
 		}
-		alias := s.near(t, 1)
-		if alias.Is("AS") {
-			alias = s.near(t, 2)
-		}
-		s.tables = append(s.tables, t.Unquoted())
-		s.aliases[table.Fold(alias.Unquoted())] = t.Unquoted()
 	}
-}
-
-// ownersOf returns the tables that a name may be a column of.
-func (s *sqlScope) ownersOf(t sqltext.Token) []string {
-	switch {
-	case s.near(t, 1).Is(".") || s.near(t, -1).Is("AS", "VIEW"):
-		return nil
-	case s.near(t, -1).Is("."):
-		qualifier := s.near(t, -2).Unquoted()
-		return []string{s.aliases[table.Fold(qualifier)], qualifier}
-	default:
-		return s.tables
+	mentions := slices.ContainsFunc(sqltext.Tokens(v.SQL), func(t sqltext.Token) bool { return renamed[table.Fold(t.Unquoted())] })
+	if mentions && env.RenameInView != nil {
+		v.SQL, err = env.RenameInView(r.from, v, to)
 	}
+	return v, err
 }
 
 // inFromList reports whether a token stands where a query names a table.

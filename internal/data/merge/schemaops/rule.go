@@ -74,6 +74,19 @@ func (r Rule) IsGlobal() bool { return r.Index != nil && !r.Index.Constraint }
 // Meaning is equal for rules that say the same under the same name.
 func (r Rule) Meaning() string { return NormalSQL(r.String()) }
 
+// RefersFrom reports whether both rules are foreign keys, and from the same columns.
+func (r Rule) RefersFrom(other Rule) bool {
+	return r.ForeignKey != nil && other.ForeignKey != nil &&
+		slices.EqualFunc(r.ForeignKey.Columns, other.ForeignKey.Columns, func(a, b string) bool { return table.Fold(a) == table.Fold(b) })
+}
+
+// Unnamed returns a foreign key without its name.
+func (r Rule) Unnamed() Rule {
+	r.ForeignKey = new(*r.ForeignKey)
+	r.ForeignKey.Name = ""
+	return r
+}
+
 // Columns returns the columns of a table that the rule reads.
 func (r Rule) Columns(l *table.Layout) (columns []int) {
 	var names []string

@@ -8,13 +8,13 @@ import (
 )
 
 // SameViewIn reports whether two catalogs both have a view, and have it alike but for renames.
-func SameViewIn(was, now *table.Catalog, name string) bool {
+func SameViewIn(env *table.Env, was, now *table.Catalog, name string) (bool, error) {
 	old, current := was.View(name), now.View(name)
 	if old.Name == "" || current.Name == "" {
-		return false
+		return false, nil
 	}
-	renamed, _ := NewRenaming(was, SchemasOf(now)).SQL(old.SQL)
-	return NormalSQL(renamed) == NormalSQL(current.SQL)
+	renamed, err := NewRenaming(was, SchemasOf(now)).View(env, old)
+	return NormalSQL(renamed.SQL) == NormalSQL(current.SQL), err
 }
 
 // ReadBy returns a catalog's view of this name, followed by the views that it reads, and the tables that any of those read.
