@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge/moves"
@@ -97,10 +98,46 @@ func (b *bridge) rowNow(l *table.Layout, key []byte) (rowops.Row, error) {
 	if err != nil {
 		return rowops.Row{}, err
 	}
+	if now == nil {
+		return b.sameSuccessor(l, key)
+	}
 	if two, err := b.areTwoRows(l, key, now); two || err != nil {
 		return rowops.Row{}, err
 	}
 	return b.open.rowAt(l, now)
+}
+
+// successor is for a row of the version whose trail is cut. It returns the working set's row that has come in its place
+// and then moved on to another key, or nothing. That may be the same row, which an answer has brought back.
+func (b *bridge) successor(l *table.Layout, key []byte) (rowops.Row, error) {
+	t, err := b.trail(l)
+	if err != nil || b.isOpened() {
+		return rowops.Row{}, err
+	}
+	now, err := t.Successor(key)
+	if bytes.Equal(now, key) || err != nil {
+		return rowops.Row{}, err
+	}
+	return b.open.rowAt(l, now)
+}
+
+// sameSuccessor returns the successor if it is just like the version's row, and otherwise nothing.
+func (b *bridge) sameSuccessor(l *table.Layout, key []byte) (rowops.Row, error) {
+	now, errNow := b.successor(l, key)
+	then, errThen := b.from.row(l, key)
+	if err := errors.Join(errNow, errThen); err != nil || len(now.Data) == 0 || !rowops.Same(then.Data, now.Data) {
+		return rowops.Row{}, err
+	}
+	return now, nil
+}
+
+// requireNoSuccessor refuses to bring back a row of the version that may be there already, with another key and other cells.
+func (b *bridge) requireNoSuccessor(l *table.Layout, key []byte) error {
+	now, err := b.successor(l, key)
+	if now.Data != nil {
+		return fmt.Errorf("in %s, the row that had %s may be the one with %s by now: %w", l.Name, l.DescribeKey(key), l.DescribeKey(now.Key), errInTheWay)
+	}
+	return err
 }
 
 // isUnlinked reports whether the working set's row with a key is the version's, though no moves lead from one to the

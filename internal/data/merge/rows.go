@@ -62,6 +62,9 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if p.Only != Base {
 			continue
 		}
+		if err := s.checkWidenedRows(ctx, p); err != nil {
+			return err
+		}
 		r := &rowMerger{step: s, plan: p, cells: rowops.CellColumns(p.Layout), reader: rowops.NewChangeReader(p.Layout), ourRow: p.Layout.NewRow()}
 		var err error
 		if r.changes, err = s.mergedChanges(ctx, p, Theirs); err != nil {

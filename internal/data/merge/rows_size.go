@@ -3,8 +3,10 @@ package merge
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
+	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -52,6 +54,32 @@ func (r *rowMerger) checkRowSize(was, now *table.Row) error {
 		}
 		if err := r.clash(c); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkWidenedRows gives up on a table if a row that one side changed has no room for the columns which that side lacks.
+// No answer about a cell could make room: the other side never wrote in that row.
+func (s *step) checkWidenedRows(ctx context.Context, p *tablePlan) error {
+	for _, side := range [...]Side{Ours, Theirs} {
+		widens := slices.ContainsFunc(p.Columns, func(c *definitions.Column) bool {
+			return c.Sides[side] == nil && (c.Sides[Base] != nil || c.Merged.Default != "")
+		})
+		if !widens {
+			continue
+		}
+		changes, err := s.mergedChanges(ctx, p, side)
+		if err != nil {
+			return err
+		}
+		for c, err := range changes {
+			if err != nil {
+				return err
+			}
+			if len(c.New) > table.MaxRowSize {
+				return s.giveUpOn(p)
+			}
 		}
 	}
 	return nil

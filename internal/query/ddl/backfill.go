@@ -28,8 +28,13 @@ func (c *change) addColumn(at int, d definition) error {
 	}
 	words := slices.DeleteFunc(sqltext.Tokens(added.Default), func(t sqltext.Token) bool { return t.Is("(", ")") })
 	switch {
-	case added.Default == "" || added.Fill != nil:
+	case added.Default == "":
 		return c.reshape(at, d.schema)
+	case added.Fill != nil:
+		if err := c.reshape(at, d.schema); err != nil {
+			return err
+		}
+		return checkRowSizes(c.tables[at])
 	case len(words) == 1 && words[0].Is("uuid"):
 		added.ID = table.NewID()
 		return c.fill(at, d.schema, added.BackfillUUID)
@@ -46,6 +51,17 @@ func (c *change) addColumn(at int, d definition) error {
 		return err
 	}
 	return c.fill(at, d.schema, func([]byte) value.Value { return now })
+}
+
+// checkRowSizes refuses a table in which a new column has made a row too large.
+func checkRowSizes(t table.Table) error {
+	cursor := t.Rows.Cursor()
+	for cursor.Next() {
+		if err := t.CheckSize(cursor.Key(), cursor.Value()); err != nil {
+			return err
+		}
+	}
+	return cursor.Err()
 }
 
 // isDrawn reports whether chance has a part in a column's default.

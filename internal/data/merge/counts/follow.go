@@ -64,7 +64,7 @@ func (f *follower) follow(fields history.Fields, l *table.Layout, i int) error {
 	for amounts.Next() {
 		key, err := keyAfter(to, trail, rows, bytes.Clone(amounts.Key()))
 		if key != nil {
-			err = f.followed.Note(env, nil, to.To, column, key, amountIn(amounts.Value()))
+			err = f.followed.amountsOf(env, nil, to.To, column).Put(key, bytes.Clone(amounts.Value()))
 		}
 		if err != nil {
 			return err

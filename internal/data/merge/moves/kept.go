@@ -2,6 +2,7 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,13 +23,74 @@ func (u *keyUses) readKept(ctx context.Context, merge *history.Commit, l *table.
 	if len(kept) == 0 || err != nil {
 		return err
 	}
+	byTurn, err := u.byTurn(merge, l, kept)
+	for _, turn := range slices.Sorted(maps.Keys(byTurn)) {
+		err = cmp.Or(err, u.readKeptIn(ctx, merge, turn, l, byTurn[turn]))
+	}
+	return err
+}
+
+// byTurn lists some kept keys under the position of each parent whose answers may have kept them. Those are the answers
+// about that row or, if it has none, about any whole row, since a parent comes back with its child.
+func (u *keyUses) byTurn(merge *history.Commit, l *table.Layout, kept map[string]bool) (map[int]map[string]bool, error) {
+	to, err := converterFrom(u.graph, merge, l)
+	if err != nil {
+		return nil, err
+	}
+	turns := map[int]map[string]bool{}
+	unanswered := maps.Clone(kept)
+	for r, err := range record.Resolutions(u.graph, merge) {
+		if err != nil {
+			return nil, err
+		}
+		turn := slices.Index(merge.Parents, r.TheirCommit)
+		if rowops.TextOf(r.Values[record.KindColumn]) == record.Cell.String() {
+			continue
+		}
+		if turns[turn] == nil {
+			turns[turn] = map[string]bool{}
+		}
+		for i := 0; i < len(r.Keys) && rowops.TextOf(r.Values[record.TableColumn]) == to.From.Name; i++ {
+			if key, err := rowops.ConvertKey(to, r.Keys[i]); err == nil && kept[string(key)] {
+				turns[turn][string(key)] = true
+				delete(unanswered, string(key))
+			}
+		}
+	}
+	if len(turns) == 0 {
+		turns[-1] = map[string]bool{}
+	}
+	for _, keys := range turns {
+		maps.Copy(keys, unanswered)
+	}
+	return turns, nil
+}
+
+// knownInTurn returns the commits that both sides had when a merge took in one of its parents. If that one is not known,
+// they are those that all the parents have.
+func (u *keyUses) knownInTurn(merge *history.Commit, turn int) (*history.Ancestry, error) {
+	if turn < 1 {
+		return u.graph.CommonToParents(merge)
+	}
+	parents, err := u.graph.LoadAll(merge.Parents[:turn+1])
+	if err != nil {
+		return nil, err
+	}
+	return u.graph.Common(parents[:turn], parents[turn:])
+}
+
+// readKeptIn takes in the rows that the answers of one turn kept.
+func (u *keyUses) readKeptIn(ctx context.Context, merge *history.Commit, turn int, l *table.Layout, kept map[string]bool) error {
+	if len(kept) == 0 {
+		return nil
+	}
 	var keys [][]byte
 	var deleters []*history.Commit
 	for _, key := range slices.Sorted(maps.Keys(kept)) {
 		keys = append(keys, []byte(key))
 		deleters = append(deleters, u.deleters[key]...)
 	}
-	shared, err := u.graph.CommonToParents(merge)
+	shared, err := u.knownInTurn(merge, turn)
 	if err != nil {
 		return err
 	}
@@ -56,7 +118,7 @@ func (u *keyUses) noteNewRows(ctx context.Context, c *history.Commit, l *table.L
 		if err := errors.Join(err, errMoves); err != nil {
 			return err
 		}
-		isInserted := edit.Old == nil && len(c.Parents) == 1
+		isInserted := edit.Old == nil && len(c.Parents) == 1 && !c.WaitsForReview() // a held row is new only in the work behind that
 		if keys[string(edit.Key)] && edit.New != nil && (isInserted || !bytes.Equal(move.Came, edit.Key)) {
 			u.reused[string(edit.Key)] = true
 		}

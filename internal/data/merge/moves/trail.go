@@ -176,6 +176,28 @@ func (t *Trail) path(key []byte) ([][]byte, error) {
 	return path, err
 }
 
+// Successor is for a key whose row the trail loses. It returns the key, at the trail's end, of a new row that came
+// to where that one was lost, or nil. An answer that brings a row back records it as such a new row.
+func (t *Trail) Successor(key []byte) ([]byte, error) {
+	var lost, replaced bool
+	for i := 0; t != nil && i < len(t.legs); i++ {
+		move, err := t.legs[i].at(key)
+		switch {
+		case err != nil:
+			return nil, err
+		case lost || move.Went == nil:
+			lost = move.Came != nil
+			replaced = true
+		default:
+			key = move.Went
+		}
+	}
+	if lost || !replaced {
+		return nil, nil
+	}
+	return key, nil
+}
+
 // turningKey returns the key that the row of a key has where the route turns from undoing moves to making them.
 func (t *Trail) turningKey(key []byte) ([]byte, error) {
 	for i := 0; t != nil && i < len(t.legs) && t.legs[i].undone; i++ {
