@@ -9,7 +9,6 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
-	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -112,27 +111,30 @@ func (g *gate) requireUnheld(ctx context.Context, branch string, tip *history.Co
 	if branch != repo.MainBranch && err == nil {
 		inForce, err = inForce.WithNamesAt(ctx, r.Graph, g.main)
 	}
-	if !inForce.Guarded() && !inForce.NamesProved || err != nil {
-		return err
-	}
-	commits, err := r.Graph.Ancestry(shared).Missing(tip)
 	if err != nil {
 		return err
 	}
-	breaches, err := inForce.Judge(ctx, r.Graph, commits, func() (table.Delta, error) { return r.Graph.DeltaSince(ctx, shared, tip) })
+	breaches, err := r.BreachesUnder(ctx, inForce, g.refs, shared, tip)
 	reasons := strings.Join(reasonsOf(breaches), "; ")
 	switch {
 	case err != nil:
 		return err
 	case len(breaches) == 0:
-		return g.requireNoMeddling(inForce, branch, commits)
+		return g.requireNoMeddling(inForce, branch, shared, tip)
 	case breaches[0].Rule == rules.Names:
 		return fmt.Errorf("%w take in work that %s, and only by a review. A sync saves it for that", ErrNotCurator, reasons)
 	}
 	return fmt.Errorf("%w push work that %s. A sync saves it for review", ErrNotCurator, reasons)
 }
 
-func (g *gate) requireNoMeddling(inForce rules.Rules, branch string, commits []*history.Commit) error {
+func (g *gate) requireNoMeddling(inForce rules.Rules, branch string, shared, tip *history.Commit) error {
+	if !inForce.Guarded() && !inForce.NamesProved {
+		return nil
+	}
+	commits, err := g.db.repo.Graph.Ancestry(shared).Missing(tip)
+	if err != nil {
+		return err
+	}
 	heads := map[chunk.Hash]bool{}
 	for _, name := range remote.Reviews(g.refs, branch) {
 		heads[g.refs[name]] = true

@@ -14,18 +14,22 @@ import (
 
 // splitterFor returns a splitter that knows of the rows that wait on any of a remote's branches, or at home.
 func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
-	s := &split.Splitter{Graph: w.Repo.Graph}
 	heard, err := w.Metadata.HeardOfHome()
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(heard, branches)
-	branches = heard
+	return w.Repo.splitterOf(heard)
+}
+
+// splitterOf returns a splitter that knows of the review branches among some.
+func (r *Repo) splitterOf(branches history.Refs) (*split.Splitter, error) {
+	s := &split.Splitter{Graph: r.Graph}
 	for _, name := range branches.Names() {
 		if !strings.HasPrefix(name, reviewPrefix) {
 			continue
 		}
-		head, err := w.Repo.Graph.Load(branches[name])
+		head, err := r.Graph.Load(branches[name])
 		if err == nil {
 			err = s.Await(head)
 		}
@@ -34,15 +38,6 @@ func (w *Work) splitterFor(branches history.Refs) (*split.Splitter, error) {
 		}
 	}
 	return s, nil
-}
-
-// homeSplitter is splitterFor for the branches of the survey's home.
-func (w *Work) homeSplitter() (*split.Splitter, error) {
-	branches, err := w.Metadata.RemoteBranches(Survey)
-	if err != nil {
-		return nil, err
-	}
-	return w.splitterFor(branches)
 }
 
 // MergeShared is MergeAll for commits of a remote that has these branches. If the current branch has gone on with rows

@@ -10,7 +10,6 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
-	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -155,26 +154,6 @@ func (w *Work) MergeData(ctx context.Context, since *history.Commit, base, their
 		return MergeOutcome{}, err
 	}
 	return w.adopt(ctx, result)
-}
-
-// Redo makes in the working set, which must be clean, the changes that were uncommitted in an earlier state of the
-// database. It changes nothing if they clash, and reports whether they did.
-func (w *Work) Redo(ctx context.Context, earlier *Work) (clashed bool, err error) {
-	if earlier.Facts.WentBack() && w.Head.Hash != earlier.Head.Hash && w.Head.Movers() > 0 {
-		return true, nil // only a commit says under which other keys the rows that came back may be
-	}
-	edited := merge.Version{Commit: earlier.Head, Data: &earlier.Data, Facts: earlier.Facts}
-	result, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: earlier.Head}, merge.Version{Commit: w.Head}, edited, "")
-	if err != nil || result.Conflicts > 0 {
-		return result.Conflicts > 0, err
-	}
-	facts, err := counts.Follow(ctx, w.Repo.Graph, earlier.Facts, earlier.Data, earlier.Head, w.Head)
-	if err != nil {
-		return false, err
-	}
-	w.Data = result.Data
-	w.Facts = facts
-	return false, nil
 }
 
 // OpenMerge returns the open merge, with its conflict rows in step with the working set. The error wraps ErrNoMerge.

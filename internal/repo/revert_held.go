@@ -22,7 +22,11 @@ func (w *Work) reviewHolding(ctx context.Context, c, parent *history.Commit) (re
 	if len(splits) > 1 {
 		return nil, nil, fmt.Errorf("rows of %s were held for review on several branches: it can be reverted once this branch has what became of them", c.Hash.Short())
 	}
-	s, err := w.homeSplitter()
+	branches, err := w.Metadata.RemoteBranches(Survey)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := w.splitterFor(branches)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -140,11 +140,17 @@ func (w *Work) MainBeside() (*history.Commit, error) {
 
 // Breaches returns what the rules of a shared commit would hold of the work that leads to tip.
 func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rules.Breach, error) {
-	g := w.Repo.Graph
-	inForce, err := w.RulesAt(ctx, shared)
-	if err != nil {
+	inForce, errRules := w.RulesAt(ctx, shared)
+	branches, errBranches := w.Metadata.RemoteBranches(Survey)
+	if err := errors.Join(errRules, errBranches); err != nil {
 		return nil, err
 	}
+	return w.Repo.BreachesUnder(ctx, inForce, branches, shared, tip)
+}
+
+// BreachesUnder is Breaches, given the rules of the shared commit and the branches of its host.
+func (r *Repo) BreachesUnder(ctx context.Context, inForce rules.Rules, branches history.Refs, shared, tip *history.Commit) ([]rules.Breach, error) {
+	g := r.Graph
 	if catalog, err := g.Catalog(shared); err != nil || catalog.Table(table.RulesTable) == nil && !inForce.NamesProved {
 		return nil, err // it has never had a rule
 	}
@@ -152,7 +158,7 @@ func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rul
 	if err != nil {
 		return nil, err
 	}
-	s, err := w.homeSplitter()
+	s, err := r.splitterOf(branches)
 	if err != nil {
 		return nil, err
 	}

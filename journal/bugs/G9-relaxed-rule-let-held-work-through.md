@@ -8,6 +8,6 @@ All three now ask `Splitter.Breaches`. What a split records goes on holding its 
 
 A mark in the branch's name, or a commit on top of the work, would record the hold exactly. Both change what users and scripts see of a branch that waits, and neither covers one that 0.3.0 made.
 
-The five `relaxed-*.sh` in `testdata/faults/guards` show it, and so does `testdata/faults/reviews/relaxed-rule-lets-a-push-through.sh`.
+The five `relaxed-*.sh` in `testdata/faults/guards` show it, and so do the two in `testdata/faults/reviews`.
 
 It has one cost in availability. Work that waits whole for a clash also needs a curator if a rule that was lifted while its laptop was away would have held it. Time was not measured.

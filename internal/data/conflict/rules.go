@@ -93,7 +93,7 @@ func (s *series) holdsOn(ctx context.Context, head *history.Commit) (branch spli
 	if err != nil {
 		return branch, nil, err
 	}
-	if branch, err = split.OpenBranch(ctx, s.graph, input); err != nil {
+	if branch, err = split.OpenBranch(ctx, s.graph, s.ours, input); err != nil {
 		return branch, nil, err
 	}
 	holds, err = branch.Holds(ctx, inForce)

@@ -166,6 +166,9 @@ func (l *listing) reasonsOfWhole(ctx context.Context, shared *history.Commit) (n
 	if s.Rules, err = s.Rules.WithNamesAt(ctx, l.graph, l.main); err != nil {
 		return none, err
 	}
+	if err := s.Await(l.review); err != nil {
+		return none, err
+	}
 	b, err := s.open(ctx, m, l.review)
 	if err != nil {
 		return none, err

@@ -30,12 +30,16 @@ type Hold struct {
 }
 
 // A Branch is work under review.
-type Branch struct{ backlog *backlog }
+type Branch struct {
+	backlog *backlog
+	// shared is the head of the branch that it waits for.
+	shared *history.Commit
+}
 
-// OpenBranch reads a review branch, given as what a merge of it takes in.
-func OpenBranch(ctx context.Context, g *history.Graph, input merge.Input) (Branch, error) {
+// OpenBranch reads a review branch, given as what a merge of it into a shared head takes in.
+func OpenBranch(ctx context.Context, g *history.Graph, shared *history.Commit, input merge.Input) (Branch, error) {
 	b, err := newBacklog(ctx, g, input)
-	return Branch{b}, err
+	return Branch{b, shared}, err
 }
 
 // BranchOf is OpenBranch for a merge into a shared head.
@@ -44,7 +48,7 @@ func BranchOf(ctx context.Context, g *history.Graph, shared, head *history.Commi
 	if err != nil {
 		return Branch{}, err
 	}
-	return OpenBranch(ctx, g, input)
+	return OpenBranch(ctx, g, shared, input)
 }
 
 // HoldsOn returns the Holds of a branch that waits for a shared head.
@@ -102,14 +106,19 @@ func (r Branch) Everything(ctx context.Context, inForce rules.Rules) ([]Hold, er
 	return holds, nil
 }
 
-// breaches returns those of today's rules, and those that the branch's splits record.
+// breaches returns those of today's rules, and those for which the branch was held.
 func (r Branch) breaches(ctx context.Context, inForce rules.Rules) ([]rules.Breach, error) {
-	s := &Splitter{Graph: r.backlog.graph, Rules: inForce}
-	standing, recorded, err := s.breachesOf(ctx, r.backlog)
+	b := r.backlog
+	s := &Splitter{Graph: b.graph, Rules: inForce}
+	if err := s.Await(b.tip()); err != nil {
+		return nil, err
+	}
+	shared := func() ([]*history.Commit, error) { return []*history.Commit{r.shared}, nil }
+	breaches, err := s.Breaches(ctx, shared, b.input.Brought, func() (table.Delta, error) { return b.change, nil })
 	if err != nil {
 		return nil, err
 	}
-	return rules.StillHolding(ctx, withNew(standing, recorded), r.backlog.change)
+	return rules.StillHolding(ctx, breaches, b.change)
 }
 
 func (r Branch) describe(ctx context.Context, breaches []rules.Breach) (holds []Hold, err error) {
