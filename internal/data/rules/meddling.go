@@ -30,7 +30,7 @@ func (r Rules) meddles(commits []*history.Commit, waiting *history.Commit) bool 
 		}
 		after[c.Hash] = true
 		switch {
-		case c.IsLanders() || c.Holding() != nil || IsRejoining(c): // it says nothing of its own
+		case c.IsLanders() || c.Holding() != nil || IsRejoining(c) && c.Reverted().IsZero(): // it says nothing of its own
 		case r.Trusts(c.Author) || members.Address(c.Author) == members.Address(waiting.Author):
 			return false
 		default:

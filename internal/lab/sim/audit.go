@@ -45,6 +45,8 @@ type auditor struct {
 	// reviewed are the entries that went to review whole, and wholeOn has their review branches.
 	reviewed map[id]bool
 	wholeOn  map[string]bool
+	// waited are the heads that review branches have had.
+	waited []*history.Commit
 	// syncs counts, for each generation, the requests that have been decided by then.
 	syncs []int
 	// moving is the ref whose new commits are being entered in the ledger.

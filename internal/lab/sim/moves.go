@@ -80,7 +80,11 @@ func (a *auditor) move(m move) {
 	if a.held[m.ref] == nil {
 		a.held[m.ref] = a.graph.Ancestry()
 	}
-	a.held[m.ref].Add(must.Get(a.graph.Load(m.head)))
+	head := must.Get(a.graph.Load(m.head))
+	a.held[m.ref].Add(head)
+	if remote.IsReview(m.ref) {
+		a.waited = append(a.waited, head)
+	}
 }
 
 // enterCommits adds a record's commits to the ledger, and checks their tables. Main's come first, since only it may
@@ -171,8 +175,20 @@ func (a *auditor) checkWaitsWhole(work queued) error {
 	if a.deletedAt[work.branch] > 0 { // it may have begun anew since
 		work.found = chunk.Hash{}
 	}
+	if atHome && a.world.Rules && a.takesInOthersReview(work) {
+		return nil
+	}
 	if !a.world.ledger.MayWaitWhole(work.tip.String(), branch, work.found.String(), a.refs[work.branch].String()) {
 		return fmt.Errorf("all of %s waits for %s/%s, and had no cause to", work.tip.Short(), a.host.name, work.branch)
 	}
 	return nil
+}
+
+// takesInOthersReview reports whether a member's work goes on from a review branch of somebody else's, which its branch
+// lacked. The program refuses such a merge, but the laptops here make it. It is then for a curator to let through.
+func (a *auditor) takesInOthersReview(work queued) bool {
+	author := must.Get(a.graph.Load(work.tip)).Author
+	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
+		return head.Author != author && a.descends(work.tip, head.Hash) && !a.descends(work.found, head.Hash)
+	})
 }

@@ -47,14 +47,14 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 	return out, err
 }
 
-// rowsIn adds up the rows that people's commits changed.
+// rowsIn adds up the rows that commits changed, and those of the splits that they take in. It is at least 1.
 func rowsIn(commits []*history.Commit) (rows int) {
 	for _, c := range commits {
-		if c.Holding() == nil {
+		if c.Holding() == nil || c.WaitsForReview() {
 			rows += int(c.Rows().Total())
 		}
 	}
-	return rows
+	return max(rows, 1)
 }
 
 // landOrSplit is admit for a backlog that only its clashes and the branch's rules may hold.
