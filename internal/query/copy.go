@@ -36,7 +36,7 @@ type copying struct {
 	isLater bool
 	// untraced says that nothing tells which row of the copy is which.
 	untraced bool
-	moves []table.KeyChange
+	moves    []table.KeyChange
 }
 
 // planCopy returns the copying that an INSERT is, or nil. sources says which of the query's columns each column gets.
@@ -82,10 +82,12 @@ func (m *modification) copiedTable(query *sqlite3.Stmt, sources []int) *table.La
 	}
 	joined := m.Source.Cores[0].Sources
 	name := joined[0].Name
-	if first := slices.Concat(m.table.KeyColumns, []int{0})[0]; len(joined) > 1 {
-		if name = ""; sources[first] >= 0 {
-			name = query.ColumnTableName(sources[first])
+	if len(joined) > 1 {
+		first := sources[slices.Concat(m.table.KeyColumns, []int{0})[0]]
+		if first < 0 {
+			return nil
 		}
+		name = query.ColumnTableName(first)
 	}
 	isNamed := func(s *syntax.Source) bool { return !s.Function && syntax.SameName(s.Name, name) }
 	if l := m.engine.catalog.Table(name); l != m.table.Layout && slices.ContainsFunc(joined, isNamed) {

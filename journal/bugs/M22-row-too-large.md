@@ -6,10 +6,8 @@ The first pass of testing found it, and a second tester showed it again. Both we
 
 **The cause.** Only rows that both sides had changed were measured.
 
-**The fix.** A merge measures the rows that a side changed if that side lacks such a column, and the table clashes whole if one is too large (`checkWidenedRows`). `ADD COLUMN` with a default refuses such a row.
+**The fix.** A merge measures the rows that a side changed if that side lacks such a column, or all rows if each side lacks one, and the table clashes whole if one is too large (`checkWidenedRows`). `ADD COLUMN` with a default refuses such a row.
 
-**Tests.** `merges/kept-column-makes-a-row-too-large` and `merges/new-default-makes-a-row-too-large`.
+**Tests.** `merges/kept-column-makes-a-row-too-large` and `merges/new-default-makes-a-row-too-large`, and a story in `identities.story`.
 
 **The cost.** `ADD COLUMN` with a default reads the table once more, and such a merge reads that side's changes. Not measured.
-
-A row that neither side changed can still outgrow the limit if both add a column with a default, each of which fits by itself.

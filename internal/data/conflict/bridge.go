@@ -132,7 +132,11 @@ func (b *bridge) sameSuccessor(l *table.Layout, key []byte) (rowops.Row, error) 
 }
 
 // requireNoSuccessor refuses to bring back a row of the version that may be there already, with another key and other cells.
-func (b *bridge) requireNoSuccessor(l *table.Layout, key []byte) error {
+func (b *bridge) requireNoSuccessor(l *table.Layout, c rowops.Change) error {
+	if c.Now.Data == nil || c.Was.Key != nil {
+		return nil
+	}
+	key := c.Now.Key
 	now, err := b.successor(l, key)
 	if now.Data != nil {
 		return fmt.Errorf("in %s, the row that had %s may be the one with %s by now: %w", l.Name, l.DescribeKey(key), l.DescribeKey(now.Key), errInTheWay)

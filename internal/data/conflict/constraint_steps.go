@@ -237,10 +237,8 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if p.Change, err = b.bothVersions(l, key, there); err != nil {
 		return nil, err
 	}
-	if there && p.Now.Data != nil && p.Was.Key == nil {
-		if err := b.requireNoSuccessor(l, key); err != nil {
-			return nil, err
-		}
+	if err := b.requireNoSuccessor(l, p.Change); err != nil {
+		return nil, err
 	}
 	untouched := func(r reference) bool {
 		return p.Was.Data != nil && !slices.ContainsFunc(r.link.ChildColumns, func(i int) bool { return slices.Contains(columns, i) })

@@ -94,8 +94,8 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 		return tree.Diff(rowops.EmptyTree(s.graph.Env), rows), err
 	}
 	for _, side := range [...]Side{Ours, Theirs} {
-		if p.Realigned(side) && p.Sides[side].IsUntraced() && hidesAKey(p.Sides[Base], p.Sides[side]) {
-			return nil, s.giveUpOn(p) // its values may be other rows' old ones
+		if p.misleadsByValues(side) {
+			return nil, s.giveUpOn(p)
 		}
 		if p.Only == side.Other() || !p.hasBase() || p.Sides[Base] == nil || p.Realigned(side) {
 			continue
@@ -109,6 +109,11 @@ func (s *step) movesTable(ctx context.Context, p *tablePlan) (t *moves.Table, er
 		return nil, err
 	}
 	return t, s.checkNewRows(ctx, p)
+}
+
+// misleadsByValues reports whether a side's rows would be recognised by values that may be other rows' old ones.
+func (p *tablePlan) misleadsByValues(side Side) bool {
+	return p.Realigned(side) && p.Sides[side].IsUntraced() && hidesAKey(p.Sides[Base], p.Sides[side])
 }
 
 // hasBase reports whether the table's rows can be told from the base's by their keys.

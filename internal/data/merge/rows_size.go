@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // checkRowSize is for a row that both sides changed, once r.values holds its merged cells. If that row is too
@@ -59,17 +60,14 @@ func (r *rowMerger) checkRowSize(was, now *table.Row) error {
 	return nil
 }
 
-// checkWidenedRows gives up on a table if a row that one side changed has no room for the columns which that side lacks.
-// No answer about a cell could make room: the other side never wrote in that row.
+// checkWidenedRows gives up on a table if one of a side's rows has no room for the columns which that side lacks. No answer
+// about a cell could make room: the other side never wrote in that row.
 func (s *step) checkWidenedRows(ctx context.Context, p *tablePlan) error {
 	for _, side := range [...]Side{Ours, Theirs} {
-		widens := slices.ContainsFunc(p.Columns, func(c *definitions.Column) bool {
-			return c.Sides[side] == nil && (c.Sides[Base] != nil || c.Merged.Default != "")
-		})
-		if !widens {
+		if !p.widens(side) {
 			continue
 		}
-		changes, err := s.mergedChanges(ctx, p, side)
+		changes, err := s.widenedRows(ctx, p, side)
 		if err != nil {
 			return err
 		}
@@ -83,4 +81,20 @@ func (s *step) checkWidenedRows(ctx context.Context, p *tablePlan) error {
 		}
 	}
 	return nil
+}
+
+// widens reports whether a side lacks a column in which the merge gives its rows values.
+func (p *tablePlan) widens(side Side) bool {
+	return slices.ContainsFunc(p.Columns, func(c *definitions.Column) bool {
+		return c.Sides[side] == nil && (c.Sides[Base] != nil || c.Merged.Default != "")
+	})
+}
+
+// widenedRows returns those of a side's rows that the other side may not have in the merged layout.
+func (s *step) widenedRows(ctx context.Context, p *tablePlan, side Side) (tree.Changes, error) {
+	if side == Theirs || !p.widens(Theirs) {
+		return s.mergedChanges(ctx, p, side)
+	}
+	rows, err := rowops.TreeOf(ctx, s.unmerged, p.Layout.Name)
+	return tree.Diff(rowops.EmptyTree(s.graph.Env), rows), err
 }

@@ -167,7 +167,8 @@ func (s *cancelledSearch) check(at place) error {
 	keys, moved, err := s.keysOf(at)
 	var values [3]value.Value
 	for side := record.Base; side <= record.Theirs && err == nil; side++ {
-		if values[side], err = s.read(side, at, keys); !isNumber(values[record.Base]) {
+		values[side], err = s.read(side, at, keys)
+		if !isNumber(values[record.Base]) {
 			return err
 		}
 	}

@@ -185,13 +185,8 @@ func (c *Comparison) adding(cell Cell, past cellHistory, changes [3]change) (rec
 		return record.NoOneBase, nil
 	case !fits:
 		return record.NoSum, nil
-	case cell.Inserted && ours.mayRevive() && theirs.mayRevive():
-		return record.MayBeOneRow, nil
 	case cell.Inserted:
-		if retyped, err := cell.Retyped(cell.Rows[record.Ours]); retyped || err != nil {
-			return record.MayBeOneRow, err
-		}
-		return record.CanAdd, nil
+		return c.addingInserts(cell)
 	case !changes[record.Ours].onlyAdds && !changes[record.Theirs].onlyAdds:
 		return record.BothSet, nil
 	case ours.has(isCopy) || theirs.has(isCopy):
@@ -201,6 +196,17 @@ func (c *Comparison) adding(cell Cell, past cellHistory, changes [3]change) (rec
 		if took, err := c.sides[s].turnedDownSharedWork(past, changes[s].omissions); took || err != nil {
 			return record.TookSide, err
 		}
+	}
+	return record.CanAdd, nil
+}
+
+// addingInserts is adding for a row that both sides inserted.
+func (c *Comparison) addingInserts(cell Cell) (record.Adding, error) {
+	if c.sides[record.Ours].mayRevive() && c.sides[record.Theirs].mayRevive() {
+		return record.MayBeOneRow, nil
+	}
+	if retyped, err := cell.Retyped(cell.Rows[record.Ours]); retyped || err != nil {
+		return record.MayBeOneRow, err
 	}
 	return record.CanAdd, nil
 }

@@ -276,7 +276,6 @@ func (r *row) joinFormerParents() (news bool) {
 
 // canFollow reports whether a side's version of a row can stay with its parent by one link, whatever is decided.
 func (r *row) canFollow(side Side, link int) bool {
-	l := r.table.links[link]
 	p := r.sides[side].parents[link]
 	other := side.Other()
 	switch {
@@ -287,6 +286,14 @@ func (r *row) canFollow(side Side, link int) bool {
 	case !p.has(other):
 		return !p.has(Base) || !p.lead().joined // a parent that was only deleted leaves an orphan, which a constraint finds
 	}
+	return r.canFollowValues(side, link)
+}
+
+// canFollowValues is canFollow for a parent that both sides have, and whose values the other side may have changed.
+func (r *row) canFollowValues(side Side, link int) bool {
+	l := r.table.links[link]
+	p := r.sides[side].parents[link]
+	other := side.Other()
 	if l.isRespelling(rowops.Pick(p.sides[side].values, l.TargetColumns), rowops.Pick(p.sides[other].values, l.TargetColumns)) {
 		return true
 	}

@@ -112,6 +112,12 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deleti
 			}
 		}
 	}
+	noteSuccessors(removed, added, telling)
+	return nil
+}
+
+// noteSuccessors is given one commit's deletions and new keys by their likenesses, and those that are close, in order.
+func noteSuccessors(removed map[uint64][]*deletion, added map[uint64][][]byte, telling []uint64) {
 	for digest := range added {
 		for _, d := range removed[digest] {
 			d.plain = false
@@ -123,5 +129,4 @@ func (g *guesser) noteInserts(changes tree.Changes, removed map[uint64][]*deleti
 			removed[digest][n].successors = append(removed[digest][n].successors, added[digest][n])
 		}
 	}
-	return nil
 }

@@ -92,3 +92,9 @@ ours: ALTER TABLE p RENAME name TO x; ALTER TABLE p RENAME note TO name; ALTER T
 theirs: CREATE VIEW v AS WITH w (name) AS (SELECT note FROM p WHERE name = 'weir') SELECT name FROM w
 conflicts:
 want: SELECT * FROM v => dry
+
+== two new columns, for only one of which a row has room
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, image BLOB); INSERT INTO t VALUES (1, zeroblob(16 * 1024 * 1024 - 50))
+ours: ALTER TABLE t ADD COLUMN a TEXT DEFAULT 'thirty letters, give or take'
+theirs: ALTER TABLE t ADD COLUMN b TEXT DEFAULT 'thirty letters, give or take'
+conflicts: schema,t,-,-

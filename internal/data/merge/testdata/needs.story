@@ -135,8 +135,10 @@ want: SELECT length(front), length(back) FROM p => 8400001,-
 main: CREATE TABLE p (id INTEGER PRIMARY KEY, photo BLOB)
 ours: ALTER TABLE p ADD note TEXT DEFAULT 'not looked at by anyone yet'
 theirs: INSERT INTO p VALUES (1, zeroblob(16777200))
-conflicts:
-want: SELECT length(photo), length(note) FROM p => 16777200,27
+conflicts: schema,p,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT length(photo) FROM p => 16777200
+done
 
 == a new key that would be too long in a new row
 main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'a')
