@@ -92,6 +92,9 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 	if whole || err != nil {
 		return true, true, cmp.Or(err, m.markTakenOut(ctx, c, work, m.markAlways))
 	}
+	if !chose && m.isBeingTurnedDown(c) {
+		return false, false, nil
+	}
 	decided, errAnswers := m.answersIn(m.Commits[side])
 	catalog, errCatalog := m.Base.Catalog(m.Graph)
 	if err := errors.Join(errAnswers, errCatalog); len(decided) == 0 || err != nil {
@@ -106,6 +109,12 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 		return m.markAlways(ctx, w)
 	})
 	return some, false, err
+}
+
+// isBeingTurnedDown reports whether a commit is the one by which this very review leaves a rule's rows out. Its curator
+// has seen all that ours has decided, though the commit doesn't follow that.
+func (m Merge) isBeingTurnedDown(c *history.Commit) bool {
+	return m.Guarded && c.Hash == m.Heads[record.Theirs].Hash && c.Holding() != nil
 }
 
 // chose reports whether any of some commits is a merge that somebody asked for or settled, and ended with some of this work.
