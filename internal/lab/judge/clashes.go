@@ -95,12 +95,17 @@ func (j *judge) tipsOf(c *Call) []string {
 	before := j.headBefore(c)
 	for _, early := range j.Calls {
 		onCarrier := early.Verb == "sync" && early.Remote != c.Remote && early.Remote != ""
-		isOwn := early.Laptop == c.Laptop || early.Laptop == j.CopiedFrom[c.Laptop]
-		if onCarrier && isOwn && early.End <= c.Start && !j.has(before, early.offered()) {
+		if onCarrier && j.isOwn(c.Laptop, early) && early.End <= c.Start && !j.has(before, early.offered()) {
 			tips = append(tips, early.offered())
 		}
 	}
 	return tips
+}
+
+// isOwn reports whether a call was made in a laptop's folder, also before that was copied from another.
+func (r *Record) isOwn(laptop string, c *Call) bool {
+	copied := r.Copies[laptop]
+	return c.Laptop == laptop || c.Laptop == copied.Of && c.End <= copied.At
 }
 
 // endsInReviewUnheard reports whether a sync left its work in the queue, from where it went to review for good.

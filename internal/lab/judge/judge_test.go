@@ -257,3 +257,16 @@ func TestAFetchMayFindSavedWorkInTheQueue(t *testing.T) {
 		t.Errorf("%q", v.Broken)
 	}
 }
+
+func TestACopyHasOnlyTheWorkFromBeforeItWasMade(t *testing.T) {
+	r := storm(t)
+	r.Copies = map[string]Copy{"twin": {Of: "original", At: 2}}
+	own := &Call{Laptop: "twin", Verb: "sync", Sent: "own", Start: 5, End: 6}
+	r.Calls = append(r.Calls, own,
+		&Call{Laptop: "original", Verb: "sync", Remote: "stick", Sent: "before", End: 1},
+		&Call{Laptop: "original", Verb: "sync", Remote: "stick", Sent: "after", Start: 3, End: 4})
+	tips := newJudge(r).tipsOf(own)
+	if !slices.Equal(tips, []string{"own", "before"}) {
+		t.Errorf("its sync may mean %q", tips)
+	}
+}

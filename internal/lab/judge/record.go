@@ -45,12 +45,18 @@ type Record struct {
 	Owed map[string][]string
 	// Warnings has what each laptop that stayed to the end then warned of.
 	Warnings map[string][]string `json:",omitempty"`
-	// CopiedFrom leads from a laptop to the one whose folder its user copied, and whose work is theirs too.
-	CopiedFrom map[string]string `json:",omitempty"`
+	// Copies has each laptop whose user copied another's folder. The work that this had by then is theirs too.
+	Copies map[string]Copy `json:",omitempty"`
 	// Told has the rejections of which each laptop has printed news, by their messages.
 	Told map[string][]string `json:",omitempty"`
 	// Restored is set if the host was then put back to a backup.
 	Restored *Restored
+}
+
+// A Copy says whose folder a laptop's is a copy of, and when that was made.
+type Copy struct {
+	Of string
+	At time.Duration
 }
 
 // Restored is what happened after the host had lost work that every laptop had seen.

@@ -20,8 +20,10 @@ type Answer struct {
 	// that it showed for that side. Of the base only those are known, and Took is empty.
 	Took   []Version
 	Before Version
-	// meanwhile has the Before of every answer in its merge. A review of many shows only the state after its last branch.
-	meanwhile []Version
+	// Source names its branch. A review of many takes those in order of name, and shows only the state after the last.
+	Source string
+	// earlier and later are the other answers in its merge.
+	earlier, later []Answer
 	// Removes has the rows that it showed for one side only, if it took the other.
 	Removes []string
 	// Both says that it asked for each side's row, under any key, and so for no loss.
@@ -40,13 +42,10 @@ type Answer struct {
 func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decision Events, faults []Fault) {
 	had, has := m.plainAll(ours.facts), m.plainAll(got.facts)
 	rules := map[Fact]bool{}
-	var meanwhile []Version
-	for _, a := range answers {
-		meanwhile = append(meanwhile, a.Before)
-	}
 	says, faults := m.overrule(at, got, func(f Fault) (asked bool) {
-		for _, a := range answers {
-			a.meanwhile = meanwhile
+		for i, a := range answers {
+			a.earlier = answers[:i]
+			a.later = answers[i+1:]
 			if !m.asks(at.Seen, a, f, got) {
 				continue
 			}
@@ -151,9 +150,18 @@ func (m *Model) reaches(a Answer, f Fact, got Version) bool {
 	return (comesOrGoes || passes(f.Column)) && m.Tangle(a.Rows)[f.Row]
 }
 
-// wasAbsent reports whether the tables have lacked a row at any time in an answer's merge.
+// wasAbsent reports whether an answer may have found a row missing. It can't have if an earlier answer had brought that
+// back, unless that one was for a later branch.
 func (m *Model) wasAbsent(a Answer, row string) bool {
-	return slices.ContainsFunc(a.meanwhile, func(v Version) bool { return !m.hasRow(v, row) })
+	lacked := func(other Answer) bool { return !m.hasRow(other.Before, row) }
+	broughtBack := func(other Answer) bool {
+		took := slices.ContainsFunc(other.Took, func(v Version) bool { return m.hasRow(v, row) })
+		return lacked(other) && took && other.Source <= a.Source
+	}
+	if lacked(a) || slices.ContainsFunc(a.later, lacked) {
+		return true
+	}
+	return slices.ContainsFunc(a.earlier, lacked) && !slices.ContainsFunc(a.earlier, broughtBack)
 }
 
 func (m *Model) rowAsks(seen Events, a Answer, f Fault, truth bool) bool {

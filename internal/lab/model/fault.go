@@ -126,7 +126,7 @@ func (m *Model) against(f Fact, r record, truth bool) (Harm, Events) {
 func (m *Model) overtaken(row string, decisions, by Events) bool {
 	for _, e := range m.events {
 		if e.bit&decisions != 0 {
-			by &^= e.past &^ m.putBack(e.waiting)[row]
+			by &^= m.shownTo(e, row)
 		}
 	}
 	return by&m.ofKind(Edit) != 0
@@ -169,7 +169,7 @@ func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]b
 			}
 			for f := range has {
 				writers := records[f].latest.yes
-				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^latest.no == 0 && !m.follows(writers, e) {
+				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^latest.no == 0 && m.passedEachOther(writers, e, old) {
 					faults = append(faults, Fault{Picked, old, e.bit})
 				}
 			}
@@ -178,13 +178,33 @@ func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]b
 	return faults
 }
 
-// leavesEmpty reports whether an event is the one that emptied a cell, and nobody has gone back and forth since the value came.
+// leavesEmpty reports whether an event is the one that emptied a cell.
 func (m *Model) leavesEmpty(seen Events, e event, old Fact) bool {
 	if !e.empties(old) || e.bit&m.reverted != 0 || m.lostADraw(seen, old, e.bit) {
 		return false
 	}
-	return !m.Repeated(old.Column, old.Value, true) && !m.Said(e.past, old, false)
+	return !m.Said(e.past, old, false)
 }
+
+// passedEachOther reports whether some writers and the event that emptied a cell each started from its old value. They
+// may not have, if that was put back by an edit which one of them lacked.
+func (m *Model) passedEachOther(writers Events, emptying event, old Fact) bool {
+	shared := m.shownTo(emptying, old.Row)
+	var restorings Events
+	for _, e := range m.events {
+		if e.bit&writers != 0 {
+			shared &= m.shownTo(e, old.Row)
+		}
+		if e.kind == Edit && m.plainAll(e.says)[old] {
+			restorings |= e.bit
+		}
+	}
+	restorings &= restorings - 1 // the first only wrote it
+	return !m.follows(writers, emptying) && restorings&^shared == 0
+}
+
+// shownTo returns the events that an author had, and that were not held back in a row.
+func (m *Model) shownTo(e event, row string) Events { return e.past &^ m.putBack(e.waiting)[row] }
 
 // follows reports whether the author of any of some events had another.
 func (m *Model) follows(events Events, earlier event) bool {

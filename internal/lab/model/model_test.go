@@ -135,3 +135,38 @@ func TestWorkWaitsOnlyWhereABranchHasIt(t *testing.T) {
 		}
 	}
 }
+
+// A cell is emptied and restored, and everybody hears of that. Then one empties it again, while another writes in it.
+func TestARestoringThatBothHaveSeenExcusesNoPick(t *testing.T) {
+	full, empty := valued("a", "b"), version(model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}, marsh)
+	m := model.New()
+	var common model.Events
+	for _, step := range [][2]model.Version{{version(), full}, {full, empty}, {empty, full}} {
+		common |= m.Record(model.Edit, model.Viewpoint{Seen: common}, model.Changes(step[0], step[1]))
+	}
+	all := common
+	for _, side := range []model.Version{empty, valued("y", "b")} {
+		all |= m.Record(model.Edit, model.Viewpoint{Seen: common}, model.Changes(full, side))
+	}
+	if got := harms(m.Faults(model.Viewpoint{Seen: all}, valued("y", "b"))); !slices.Contains(got, model.Picked) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// The office has deleted a site, Ann has edited it, and Bob has added a sample there. One answer brings the site back with
+// her edit, and a later one keeps his sample.
+func TestALaterAnswerLeavesARowThatCameBack(t *testing.T) {
+	anns, bobs := valued("x", "b"), version(weir, marsh, sample("C1", "S1"))
+	answers := []model.Answer{
+		{Rows: []string{"S1"}, Took: []model.Version{anns}, Before: version(marsh), Chosen: []string{"x"}},
+		{Rows: []string{"C1"}, Took: []model.Version{bobs}, Before: anns},
+	}
+	for value, right := range map[string]bool{"x": true, "a": false} {
+		f := newFork(version(marsh), anns)
+		all := f.both | f.Record(model.Edit, model.Viewpoint{Seen: f.root}, model.Changes(version(weir, marsh), bobs))
+		got := version(site("S1", "1", value, "1"), marsh, sample("C1", "S1"))
+		if _, faults := f.Decide(model.Viewpoint{Seen: all}, version(marsh), got, answers); right != (len(faults) == 0) {
+			t.Errorf("%s has the faults %v", value, faults)
+		}
+	}
+}

@@ -17,8 +17,9 @@ import (
 const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN row_key IS NULL THEN 'no row' WHEN table_name IN ('cells', 'tallies') THEN (row_key ->> 0) || ''
 	ELSE coalesce(ours, theirs) ->> 'work' END`
 
-// aboutAKey picks the conflict rows about a member's laptop, which may be among work that was rejected. The ledger knows none.
-const aboutAKey = "table_name = 'trail_keys' AND kind = 'delete'"
+// aboutAKey picks the conflict rows about a member's laptop, which may be among work that was rejected, or have been revoked
+// twice. The ledger knows none.
+const aboutAKey = "table_name = 'trail_keys' AND kind IN ('delete', 'cell')"
 
 // A question is the conflict rows that one source has at one place.
 type question struct {
@@ -117,6 +118,9 @@ func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answ
 		open := l.questions()
 		if len(open) == 0 {
 			return answers
+		}
+		if at := slices.IndexFunc(open, func(q question) bool { return q.Row == "" && q.Rule == "" }); at >= 0 {
+			l.must(fmt.Errorf("%s has a conflict row that no storm's work can cause, such as a tangle: %+v", l.machine.Name, open[at]))
 		}
 		first := slices.MinFunc(open, func(a, b question) int { return slices.Index(sources, a.Source) - slices.Index(sources, b.Source) })
 		open = slices.DeleteFunc(open, func(q question) bool { return q.Source != first.Source || first.Row == "" && q.Row != "" })

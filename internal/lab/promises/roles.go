@@ -247,7 +247,7 @@ func (l *laptop) copyFolder() {
 	twin := l.newLaptop("twin")
 	if l.Proved {
 		twin.logIn(l.login, l.person)
-		l.note(func(r *judge.Record) { r.CopiedFrom[twin.machine.Name] = l.machine.Name })
+		l.note(func(r *judge.Record) { r.Copies[twin.machine.Name] = judge.Copy{Of: l.machine.Name, At: l.now()} })
 	}
 	l.must(os.CopyFS(twin.machine.Dir, os.DirFS(l.machine.Dir)))
 	twin.branch = l.branch

@@ -94,7 +94,7 @@ func Run(ctx context.Context, s Settings) (*judge.Record, error) {
 	r.record.Owed = map[string][]string{}
 	r.record.Warnings = map[string][]string{}
 	r.record.Told = map[string][]string{}
-	r.record.CopiedFrom = map[string]string{}
+	r.record.Copies = map[string]judge.Copy{}
 	r.record.Faults = map[string]int{}
 	r.record.HoldsRows = !s.HoldBacklog
 	if s.Throttled {

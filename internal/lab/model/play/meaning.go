@@ -16,7 +16,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 	if isAboutCell(c) && (take != "base" || !c.Absent[tabletrail.Base]) {
 		return d.cellAnswer(c, take)
 	}
-	answer := model.Answer{Rows: d.place(c), Before: d.now.Version, Both: take == "both"}
+	answer := model.Answer{Rows: d.place(c), Before: d.now.Version, Source: c.Source, Both: take == "both"}
 	isOneSided := c.RowKey != "" && (c.Absent[tabletrail.Ours] || c.Absent[tabletrail.Theirs]) // and so comes or goes whole
 	if c.Kind != "cell" && !isOneSided {
 		answer.Only = stem(c.Column)
