@@ -6,3 +6,5 @@
 - **Fix.** It waits whole, on a branch that ends in `.untried`. The batch in which a merge failed is always made anew, since it may be half changed.
 - **Tests.** `saved-work-that-cant-be-merged-goes-nowhere` and `saved-clash-in-a-table-with-a-long-name-goes-nowhere`.
 - **Cost.** None.
+
+A cascade past a key's limit still makes the merge itself fail. A review of such a branch says why. The curator can reject it, or review it once one of the two keys is shorter.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -128,10 +129,13 @@ var permissions = [...]string{
 	rest.Delete: "storage.objects.delete",
 }
 
+// missingText is how Google and its emulator say that a download is not there. Any other 404 is a proxy's.
+var missingText = regexp.MustCompile(`^(No such object|The specified bucket does not exist|Not Found\s*$)`)
+
 // whatIsMissing reads a 404, whose body had this code if it was Google's JSON. A download's is plain text.
 func whatIsMissing(c rest.Call, a rest.Answer, code int) (kind rest.Kind) {
 	switch {
-	case (c.Op == rest.Get || c.Op == rest.Delete) && !bytes.Contains(a.Body, []byte("<html")):
+	case (c.Op == rest.Get || c.Op == rest.Delete) && (code == http.StatusNotFound || missingText.Match(a.Body)):
 		kind = rest.NoFile
 	case code == http.StatusNotFound:
 		kind = rest.NoBucket

@@ -68,6 +68,14 @@ func TestGoogleMayCallAMissingFileAWebPage(t *testing.T) {
 	}
 }
 
+func TestAProxysPlain404IsNoMissingFileOnGoogle(t *testing.T) {
+	cleanEnv(t)
+	b := impatient(t, "gs://b", mock(t, http.NotFound))
+	if _, err := b.Get(t.Context(), "manifest", bucket.GetOptions{}); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Error(err)
+	}
+}
+
 func quietServer(t *testing.T) *httptest.Server {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Etag", `"1"`) }))
 	server.Config.ErrorLog = log.New(io.Discard, "", 0)
