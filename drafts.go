@@ -9,10 +9,12 @@ import (
 	"strings"
 
 	"tabletrail/internal/base/disk"
+	"tabletrail/internal/repo"
 )
 
 // Drafts keep what a person has typed and the tables have not taken, so that it outlasts the program. Each is some
 // bytes under a name of lower-case letters, digits and hyphens. They stay on this copy, and are never committed or synced.
+// An attached file is kept for as long as a draft has its cell.
 type Drafts struct{ dir string }
 
 func isDraftName(name string) bool {
@@ -20,7 +22,7 @@ func isDraftName(name string) bool {
 }
 
 // Drafts returns those of this copy.
-func (db *DB) Drafts() Drafts { return Drafts{filepath.Join(db.Dir(), Folder, "drafts")} }
+func (db *DB) Drafts() Drafts { return Drafts{db.repo.Path(repo.DraftsFolder)} }
 
 // Names returns them in order.
 func (d Drafts) Names() ([]string, error) {

@@ -22,7 +22,7 @@ type RemoteChange struct {
 }
 
 // ChangeRemote gives a remote another address or key, once the host has taken that, and has shown that it holds the same
-// survey. What this copy knows of the host stays, so nothing is downloaded again. Only to remove a key needs no network.
+// survey. What this copy knows of the host stays, so only what is new there is fetched. Only to remove a key needs no network.
 func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange) error {
 	name = cmp.Or(name, Origin)
 	old, err := dial.Stored(db.repo, name)
@@ -53,7 +53,17 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	if err != nil {
 		return err
 	}
-	return db.moveRemote(name, stored, key, nil)
+	if err := db.moveRemote(name, stored, key, nil); err != nil {
+		return err
+	}
+	if old.Branches.IsZero() || stored.URL == old.URL && stored.Endpoint == old.Endpoint {
+		return nil
+	}
+	// The new address may be that of an older copy, which lacks work that counts as saved. A fetch notes that.
+	if _, err := db.fetch(ctx, name); err != nil && !errors.Is(err, ErrRewound) {
+		return fmt.Errorf("the address is changed, but it is not known whether all of your work is there: %w", err)
+	}
+	return nil
 }
 
 // isAnotherSurveys reports whether a remote has branches, and they share no commit with this copy: its address was a mistake.

@@ -3,10 +3,12 @@ package repo
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"path/filepath"
 	"slices"
 
 	"tabletrail/internal/base/disk"
@@ -26,7 +28,10 @@ func (r *Repo) LockFiles(ctx context.Context) (unlock func(), err error) {
 
 const filesLock = "files.lock"
 
-// ReleaseFiles moves to the cache the held files that no commit and no uncommitted change needs, as after undo. It
+// DraftsFolder has a file for each thing that a person has typed and the tables have not taken.
+const DraftsFolder = "drafts"
+
+// ReleaseFiles moves to the cache the held files that no commit, uncommitted change or draft needs, as after undo. It
 // does nothing while a merge is open, or another command writes or sends.
 func (r *Repo) ReleaseFiles(ctx context.Context) error {
 	if r.Files.IsUnused() {
@@ -80,9 +85,13 @@ func (w *Work) releaseUnneeded(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	drafts, err := r.readDrafts()
+	if err != nil {
+		return err
+	}
 	for f, err := range r.Files.All(filestore.Held) {
-		needed := false
-		if err == nil {
+		needed := bytes.Contains(drafts, hex.AppendEncode(nil, f.Sum[:]))
+		if !needed && err == nil {
 			needed, err = anyHasFile(f, uncommitted, r.Env.Trees.Open(notes.Owed))
 		}
 		if !needed && err == nil {
@@ -96,6 +105,22 @@ func (w *Work) releaseUnneeded(ctx context.Context) error {
 		}
 	}
 	return r.Files.Trim()
+}
+
+// readDrafts returns the contents of all drafts, one after another.
+func (r *Repo) readDrafts() (all []byte, err error) {
+	names, err := r.FS.ReadDir(r.Path(DraftsFolder))
+	if err != nil {
+		return nil, ignoring(err, fs.ErrNotExist)
+	}
+	for _, name := range names {
+		content, err := disk.ReadFile(r.FS, filepath.Join(r.Path(DraftsFolder), name))
+		if ignoring(err, fs.ErrNotExist) != nil {
+			return nil, err
+		}
+		all = append(all, content...)
+	}
+	return all, nil
 }
 
 func anyHasFile(f value.File, debts ...tree.Tree) (bool, error) {

@@ -11,6 +11,8 @@ type ByPosition = Record<number, string | undefined>;
 interface Row {
   key: string; place: string; seen: string; name: string; cells: Cell[];
   clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition;
+  /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
+  gone?: boolean;
 }
 interface Filter { column: string; op: string; value: string; any_case?: boolean }
 interface Search { text: string; filters: Filter[]; sort: string; descending: boolean }
@@ -89,7 +91,7 @@ interface MemberChange { shared: boolean }
 interface Rules { values: Record<string, string>; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
-  id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean;
+  id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean;
   key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[] }[];
   absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
   tangle: TangledTable[][] | null;
@@ -135,7 +137,7 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; cells?: { column: string; was?: Cell; value: Cell }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; cells?: { column: string; was?: Cell; value: Cell }[] }[] }, EditOutcome[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
@@ -182,9 +184,9 @@ interface Calls {
 interface ShownCell { value: Cell; title?: string; clipped: boolean; adds?: boolean }
 /**
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
- * picked means that it came along with a parent that was picked in another cell.
+ * picked means that it came along with a parent that was picked in another cell. correction is what has been typed for it in the list of refused edits.
  */
-interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean }
+interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; correction?: Cell }
 /** A change to one row, which is saved whole or not at all. */
 interface Edit {
   table: string; columns: Column[]; kind: "set" | "add" | "remove"; cells: EditedCell[];
@@ -192,6 +194,8 @@ interface Edit {
   row: Row | undefined;
   /** What a row to remove must still be. */
   seen?: string;
+  /** The title that its row must still have, unless it is empty. */
+  called?: string;
   /** Why it was refused, the columns that this is about, and whether a cell was changed from elsewhere. */
   problem: string; wrong?: string[]; stale?: boolean;
   /** Whether it was refused because the person's own value waits for review there, and whether they have agreed to that. */
@@ -206,8 +210,8 @@ interface Edit {
   saved?: { before: Cell[]; after: Cell[]; seen: string };
   /** An undo has this, which completes it when its turn comes, and reports whether there is anything to save. */
   fill?: () => boolean;
-  /** The refused edit that an undo took off the list of those, or put back. */
-  toggled?: Edit;
+  /** The refused edits that it took off the list of those, or put there. */
+  toggled?: Edit[];
 }
 interface RowEdit extends Edit { row: Row }
 

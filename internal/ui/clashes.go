@@ -27,9 +27,11 @@ var kindWords = map[string]string{
 }
 
 // digestClash changes with anything that a conflict row shows.
-func digestClash(c *tabletrail.Conflict) string {
+func digestClash(data *tabletrail.Snapshot, c *tabletrail.Conflict) string {
 	names := []string{c.Source, c.Table, c.RowKey, c.Column, c.Kind, c.OurAuthor, c.TheirAuthor}
-	return digest(c.ID, fmt.Sprintf("%q", names), digestValues(c.Sides[:]))
+	standing, overtaken := standingOf(data, c)
+	spelled, _ := json.Marshal(standing) // it is all text
+	return digest(c.ID, fmt.Sprintf("%q", names), digestValues(c.Sides[:]), overtaken, string(spelled))
 }
 
 // A clash is a conflict row as the page shows it.
@@ -58,6 +60,8 @@ type clash struct {
 	TheirAuthor string  `json:"their_author"`
 	// Revised means that ours is not what was there when the merge began, but what earlier decisions have made of that.
 	Revised bool `json:"revised"`
+	// Overtaken means that ours has been replaced in the tables since. What stands there is then shown in its place.
+	Overtaken bool `json:"overtaken"`
 	// Settable means that it is about one cell, for which a person may give another value. Parent is that cell's foreign key.
 	Settable bool  `json:"settable"`
 	Parent   *link `json:"parent"`
@@ -129,7 +133,9 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 			continue
 		}
 		last = rowOf(row)
-		page.Clashes = append(page.Clashes, clashOf(data, row))
+		shown := clashOf(data, row)
+		shown.showStanding(data, row)
+		page.Clashes = append(page.Clashes, shown)
 	}
 	return page, nil
 }
@@ -141,7 +147,7 @@ func rowOf(c *tabletrail.Conflict) string {
 
 func clashOf(data *tabletrail.Snapshot, row *tabletrail.Conflict) clash {
 	c := clash{
-		ID: bytes.Clone(row.ID), Seen: digestClash(row), Row: digest(rowOf(row)), Absent: row.Absent,
+		ID: bytes.Clone(row.ID), Seen: digestClash(data, row), Row: digest(rowOf(row)), Absent: row.Absent,
 		Source: row.Source, Table: row.Table, Column: row.Column, Kind: row.Kind, About: kindWords[row.Kind], Revised: row.Revised,
 		OurAuthor: row.OurAuthor, TheirAuthor: row.TheirAuthor, Key: []keyPart{}, Lines: []clashLine{},
 		Settable: row.RowKey != "" && row.Column != "",

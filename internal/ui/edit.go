@@ -25,12 +25,14 @@ func (e cellEdit) saw(v tabletrail.Value) bool {
 
 // A rowEdit sets cells of one row together, if they still hold what the person saw. Without a Key it adds a row, whose
 // other columns get their defaults. With Remove, which is the row's Seen, it takes back a row that was added.
-// Anyway means that the person knows that their own earlier value waits for review there.
+// Anyway means that the person knows that their own earlier value waits for review there. Called is the row's title as it
+// was seen, if it had one: after a sync its key may be another row's.
 type rowEdit struct {
 	Key    tabletrail.RowID
 	Cells  []cellEdit
 	Remove string
 	Anyway bool
+	Called string
 }
 
 // An editOutcome has the Problem with a rowEdit, or what it did. It has neither if another's problem stopped it.
@@ -171,6 +173,9 @@ func (w rowWriter) replaced(state *tabletrail.State, edit rowEdit) (before []cel
 	t, old, err := rowRef{w.table, edit.Key}.find(state)
 	if err != nil {
 		return nil, err
+	}
+	if edit.Called != "" && edit.Called != titleOf(t.Schema, old) {
+		return nil, fmt.Errorf("the row was changed meanwhile, so %w", tabletrail.ErrStale)
 	}
 	for _, c := range edit.Cells {
 		i, err := t.Position(c.Column)

@@ -74,6 +74,7 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 		watched = status.MainPlace
 	}
 	s.watcher.follow(s, status.Folder, watched)
+	memory = memory.asOf(status.HostVersion)
 	status.Safety = memory.safetyOf(status.Status)
 	status.Sync = memory.stage
 	status.SyncPlace = memory.place

@@ -30,8 +30,18 @@ type syncMemory struct {
 	step int
 	// saved is the last that reached the host. The link may have died before this laptop's picture of the host caught up.
 	saved tabletrail.SyncReport
+	// savedAsOf is the HostVersion with which that sync ended. It is empty until then.
+	savedAsOf string
 	// unanswered means that one has since ended without an answer.
 	unanswered bool
+}
+
+// asOf returns the memory without the last report, if anything has been learnt of the remotes since that sync ended.
+func (m syncMemory) asOf(hostVersion string) syncMemory {
+	if m.savedAsOf != "" && m.savedAsOf != hostVersion {
+		m.saved = tabletrail.SyncReport{}
+	}
+	return m
 }
 
 // safetyOf answers "is my work safe?" from a status and from this memory.
@@ -160,7 +170,15 @@ func (s *syncs) run(lifetime context.Context, db *tabletrail.DB, o tabletrail.Sy
 		SendingFiles: s.reached(sending),
 	})
 	s.noteUnanswered(cmp.Or(err, report.Behind))
-	s.note(func(m *syncMemory) { m.stage = "" })
+	state, unreadable := db.State()
+	s.note(func(m *syncMemory) {
+		m.stage = ""
+		if unreadable != nil {
+			m.saved = tabletrail.SyncReport{}
+			return
+		}
+		m.savedAsOf = cmp.Or(m.savedAsOf, state.HostVersion())
+	})
 	result := syncResult{
 		Outcome: report.Outcome, Home: report.Home, Carried: len(report.Carried), Rows: report.RowCounts,
 		RestLanded: report.RestLanded, WaitsWhole: report.WaitsWhole, FilesSent: report.FilesSent.Files,
@@ -180,6 +198,7 @@ func (s *syncs) reached(stage syncStage) func(tabletrail.SyncReport) {
 		s.note(func(m *syncMemory) {
 			m.stage = stage
 			m.saved = report
+			m.savedAsOf = ""
 			m.unanswered = false
 		})
 	}

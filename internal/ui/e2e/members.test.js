@@ -121,6 +121,8 @@ test("a curator invites someone, sees her work arrive, revokes her and lets her 
 
   await carla.go("Members");
   await carla.press("Admit…", lineOf(carla, "Ana Silva"));
+  assert.equal(await carla.page.locator("dialog select").inputValue(), "", "a laptop that was revoked may be a stolen one");
+  await carla.page.locator("dialog select").selectOption({ index: 1 });
   await carla.confirm("Admit");
   await carla.see("Active", lineOf(carla, "Ana Silva"));
   await ana.press("Sync");

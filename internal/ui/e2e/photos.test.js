@@ -5,7 +5,7 @@ import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { crc32, deflateSync } from "node:zlib";
-import { commit, query, rig, run } from "./rig.js";
+import { commit, give, query, rig, run } from "./rig.js";
 
 const visits = "CREATE TABLE visits (id INTEGER PRIMARY KEY, site TEXT, photo FILE); INSERT INTO visits (id, site) VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Pool'), (4, 'Mill')";
 
@@ -22,19 +22,6 @@ function png(...colour) {
   return Buffer.concat([Buffer.from("89504e470d0a1a0a", "hex"), chunk("IHDR", Buffer.concat([word(width), word(height), Buffer.from([8, 2, 0, 0, 0])])),
     chunk("IDAT", deflateSync(Buffer.concat(Array(height).fill(line)))), chunk("IEND", Buffer.alloc(0))]);
 }
-
-/**
- * Drops or pastes files on an element.
- * @param {import("playwright-core").Locator} target
- * @param {"drop" | "paste"} type
- * @param {Record<string, Buffer>} files
- */
-const give = (target, type, files) => target.evaluate((element, [type, files]) => {
-  const data = new DataTransfer();
-  for (const [name, bytes] of files) data.items.add(new File([new Uint8Array(bytes)], name));
-  const event = new Event(type, { bubbles: true, cancelable: true });
-  element.dispatchEvent(Object.assign(event, type === "drop" ? { dataTransfer: data } : { clipboardData: data }));
-}, /** @type {const} */ ([type, Object.entries(files).map(([name, bytes]) => /** @type {const} */ ([name, [...bytes]]))]));
 
 /**
  * Writes a file, and returns the SQL that attaches it.

@@ -35,11 +35,11 @@ export function run(dir, ...args) {
 }
 
 /**
- * Returns a query's rows as lines of CSV.
+ * Returns a query's rows as lines of CSV. NULL is an empty cell, also in a row that has nothing else.
  * @param {string} dir
  * @param {string} sql
  */
-export const query = (dir, sql) => run(dir, "sql", "--format", "csv", sql).trimEnd().split("\n").slice(1);
+export const query = (dir, sql) => run(dir, "sql", "--format", "csv", sql).trimEnd().split("\n").slice(1).map((line) => line.replace(/^\\N(,*)$/, "$1"));
 
 /**
  * Runs a script and commits what it did.
@@ -69,6 +69,19 @@ export async function comesToHold(dir, sql, lines) {
  */
 export const numbered = (rows) => `CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER);
   WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < ${rows}) INSERT INTO t (id) SELECT n FROM s`;
+
+/**
+ * Drops or pastes files on an element.
+ * @param {import("playwright-core").Locator} target
+ * @param {"drop" | "paste"} type
+ * @param {Record<string, Buffer>} files
+ */
+export const give = (target, type, files) => target.evaluate((element, [type, files]) => {
+  const data = new DataTransfer();
+  for (const [name, bytes] of files) data.items.add(new File([new Uint8Array(bytes)], name));
+  const event = new Event(type, { bubbles: true, cancelable: true });
+  element.dispatchEvent(Object.assign(event, type === "drop" ? { dataTransfer: data } : { clipboardData: data }));
+}, /** @type {const} */ ([type, Object.entries(files).map(([name, bytes]) => /** @type {const} */ ([name, [...bytes]]))]));
 
 /**
  * Gives a test a folder and a browser. It fails if a page throws, breaks its policy, opens an alert or asks another host.
@@ -225,6 +238,10 @@ function helpers(page) {
     clipboard: () => page.evaluate(() => navigator.clipboard.readText()),
     /** Waits until the grid has the focus. */
     inGrid: () => page.locator(".editor-at-rest textarea:focus").waitFor({ state: "attached" }),
+    /** Waits until the page has read the tables as they are now, and has had the time to draw them. */
+    async caughtUp() {
+      for (let n = 0; n < 3; n++) await page.waitForResponse("**/api/status");
+    },
     /**
      * Holds each request for a call until the returned function is called.
      * @param {string} name

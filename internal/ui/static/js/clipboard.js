@@ -1,5 +1,6 @@
 // Blocks of cells as spreadsheets exchange them: tabs between cells, a line for each row, and quotes around a cell that holds either.
 import { isNumber } from "./format.js";
+import { Refusal } from "./refusal.js";
 
 const quotedCell = /"((?:[^"]|"")*)"(?=\t|\r?\n|\r|$)/y;
 const plainCell = /[^\t\r\n]*/y;
@@ -7,15 +8,16 @@ const plainCell = /[^\t\r\n]*/y;
 /**
  * Reads a block. A blank cell has no value, and "" is empty text. Other quotes are text, unless the cell needed them.
  * @param {string} text
+ * @param {boolean} [linesAreRows] whether a line end always ends a row, even between quotes
  * @returns {Cell[][]}
  */
-export function readBlock(text) {
+export function readBlock(text, linesAreRows = false) {
   /** @type {Cell[][]} */
   const rows = [[]];
   for (let at = 0; ; ) {
     quotedCell.lastIndex = plainCell.lastIndex = at;
     const quoted = quotedCell.exec(text);
-    const needed = quoted && (quoted[1] === "" || /["\t\r\n]/.test(quoted[1]));
+    const needed = quoted && (quoted[1] === "" || /["\t\r\n]/.test(quoted[1])) && !(linesAreRows && /[\r\n]/.test(quoted[1]));
     const spelled = needed ? quoted[0] : plainCell.exec(text)?.[0] ?? "";
     rows[rows.length - 1].push(needed ? quoted[1].replaceAll('""', '"') : spelled || null);
     at += spelled.length;
@@ -25,6 +27,25 @@ export function readBlock(text) {
     if (at >= text.length) return rows;
     rows.push([]);
   }
+}
+
+/**
+ * Reads a block in which one cell may begin with a quote and a later one end with one, as in 12" for inches. That looks like
+ * a single cell of several lines. The table that a spreadsheet copies along tells which it is, and so do rows of unequal width.
+ * @param {string} text
+ * @param {string} html
+ */
+function readUnmistaken(text, html) {
+  const [quoted, lines] = [readBlock(text), readBlock(text, true)];
+  // Two ditto marks look like quotes around the cells between them.
+  if (quoted.flat().some((value) => /^[\t\r\n]([^]*[\t\r\n])?$/.test(value ?? ""))) {
+    throw new Refusal('Nothing was pasted: some cells seem to hold only a ditto mark ("). Write their values out, and copy them again.');
+  }
+  const rows = html.match(/<tr[\s>]/gi)?.length;
+  if (lines.length === quoted.length || rows === quoted.length) return quoted;
+  if (rows === lines.length) return lines;
+  if (lines.some((cells) => cells.length !== lines[0].length)) return quoted;
+  throw new Refusal("Nothing was pasted: some lines stand between quotes, so they may be one cell or several rows. Take the quotes out, or paste that cell by itself after F2.");
 }
 
 /** @type {Record<string, string>} */
@@ -39,7 +60,7 @@ const entities = { quot: '"', amp: "&", lt: "<", gt: ">", "#39": "'" };
 export function pastedBlock(pasted) {
   const [text, html] = [pasted.getData("text/plain"), pasted.getData("text/html")];
   if (!text) return undefined;
-  const block = readBlock(text);
+  const block = readUnmistaken(text, html);
   if (!html.includes('content="LibreOffice')) return block;
   const table = html.split("<tr").slice(1).map((row) => [...row.matchAll(/<td[^>]*>([^]*?)<\/td>/g)]
     .map(([, cell]) => cell.replaceAll("<br>", "\n").replace(/<[^>]*>/g, "").replace(/&(quot|amp|lt|gt|#39);/g, (_, name) => entities[name])));

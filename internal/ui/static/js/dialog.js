@@ -3,6 +3,7 @@ import { kindOf, wasAborted } from "./api.js";
 import { button, fill, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { icon, named } from "./icons.js";
+import { Refusal } from "./refusal.js";
 import { onDeed } from "./state.js";
 
 /**
@@ -33,6 +34,27 @@ export function form(body, buttons, action) {
 }
 
 /**
+ * Leaves a dialog in sight, and gives the keys back to the page. The result takes them again if the dialog is still
+ * open, unless the person has gone on typing.
+ * @param {HTMLDialogElement} dialog
+ */
+function stepAside(dialog) {
+  const focused = document.activeElement;
+  const pause = new AbortController();
+  dialog.close();
+  dialog.open = true;
+  addEventListener("keydown", () => pause.abort(), { signal: pause.signal, capture: true });
+  return () => {
+    if (dialog.open && !pause.signal.aborted) {
+      dialog.open = false;
+      dialog.showModal();
+      if (focused instanceof HTMLElement) focused.focus();
+    }
+    pause.abort();
+  };
+}
+
+/**
  * Asks before an action, and reports whether it was done. The dialog stays if the action fails or returns false.
  * Once the action has begun, Cancel can only try to stop it, and the dialog stays until it is known what came of that.
  * @param {object} o
@@ -43,9 +65,10 @@ export function form(body, buttons, action) {
  * @param {Child} [o.also] more buttons
  * @param {"danger" | "wide"} [o.look]
  * @param {() => unknown} [o.stop] stops the action, if that can be done
+ * @param {boolean} [o.behind] whether the keys go back to the page while the action runs, so that the typing can go on at once
  * @returns {Promise<boolean>}
  */
-export function ask({ title, body, confirm, action, also, look, stop }) {
+export function ask({ title, body, confirm, action, also, look, stop, behind }) {
   const dialog = h("dialog", { className: look, "aria-label": title });
   // Enter presses the first button of a form, so the main one comes first; the style turns the row round.
   const main = typeof confirm === "string" ? h("button", look === "danger" ? "danger" : "primary", confirm) : confirm;
@@ -66,10 +89,13 @@ export function ask({ title, body, confirm, action, also, look, stop }) {
   async function run(submitter) {
     running = true;
     stopped = false;
+    const comeBack = behind && stepAside(dialog);
     try {
       if ((await action(submitter)) === false) return;
       dialog.close("done");
-      if (stopped) toast("note", "It was too late to cancel, so that has been done.");
+      // The action's own message says how far it got, which may not be all the way.
+      const own = [...(toasts.firstElementChild?.firstElementChild?.childNodes ?? [])];
+      if (stopped) toast("note", own.length > 0 ? ["It was too late to cancel. ", own] : "It was too late to cancel, so that has been done.");
     } catch (error) {
       const isUnknown = kindOf(error) === "unknown";
       if (!isUnknown && !(stopped && (kindOf(error) === "stopped" || wasAborted(error)))) throw error;
@@ -79,6 +105,7 @@ export function ask({ title, body, confirm, action, also, look, stop }) {
     } finally {
       running = false;
       said.hidden = true;
+      if (comeBack) comeBack();
     }
   }
   // A browser lets a page refuse only the first request to close, so the key itself is taken.
@@ -95,6 +122,7 @@ export function ask({ title, body, confirm, action, also, look, stop }) {
   dialog.showModal();
   return new Promise((resolve) => {
     dialog.onclose = () => {
+      if (dialog.open) return;
       dialog.remove();
       resolve(dialog.returnValue === "done");
     };
@@ -149,9 +177,6 @@ export function news(tone, ...message) {
 
 /** Takes away a message that may no longer be true. */
 export const dismissNews = () => toasts.querySelector(".news, .bad")?.remove();
-
-/** Says why a key or a paste did nothing. It may be thrown from any handler, and is shown as a message. */
-export class Refusal extends Error {}
 
 /** @param {unknown} error */
 export function report(error) {

@@ -72,7 +72,7 @@ function version(clash, n) {
  */
 export function clashCard(clash, under, foot) {
   const names = sideNames(clash.source, "by" in clash);
-  if (clash.revised) names.ours = "As decided so far";
+  if (clash.revised || clash.overtaken) names.ours = "As decided so far";
   const authors = ["", clash.our_author, isUndoing(clash.source) ? "" : clash.their_author];
   const key = clash.key.map((part) => `${part.column} ${part.value}`).join(", ");
   const row = clash.key.length > 0 && rowsAddress(clash.table, clash.key.map((part) => part.column), clash.key.map((part) => part.value));
@@ -82,7 +82,8 @@ export function clashCard(clash, under, foot) {
       clash.title && h("span", {}, visible(clash.title)), h("span", "spacer"),
       h("span", { className: "chip", title: clash.source }, isUndoing(clash.source) ? "It was changed after the commit that is undone" : clash.source ? clash.about || clash.kind : "It followed from another decision"),
       row && h("small", {}, h("a", { href: row, title: "Show the row" }, visible(key)))),
-    clash.revised && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
+    clash.overtaken && h("p", "again", "Other work, a decision or an edit has changed this since. The middle version is what the table holds now."),
+    clash.revised && !clash.overtaken && h("p", "again", clash.kind === "cell" || clash.kind === "delete"
       ? "More than two people changed this. An earlier decision gave the middle version, which this one differs from too."
       : "This follows from an earlier decision."),
     clash.source && h("div", "versions", sides.map((side, n) => h("section", { className: `version ${side}`, "aria-label": names[side] },

@@ -5,7 +5,7 @@ import { address, button, fill, h } from "../dom.js";
 import { clashes, count, sentence, visible } from "../format.js";
 import { icon, named } from "../icons.js";
 import { carrierName, isCarrier, now, onStatus, trouble } from "../state.js";
-import { onEdit, refused, waiting } from "../table/edits.js";
+import { isHalfTyped, onEdit, onTyping, refused, waiting } from "../table/edits.js";
 import { otherPlaces, settleWithCrew } from "./places.js";
 import { stalledFor } from "./progress.js";
 import { askCommit, askRecover, sync } from "./sync.js";
@@ -77,6 +77,7 @@ function answer() {
   const nextStep = now.watching ? "This laptop syncs by itself once it is online." : byHand;
   if (trouble) return ["bad", "question", "Unknown", sentence(trouble)];
   if (refused.length > 0) return ["bad", "question", "Not saved", `${refused.some((edit) => edit.block) ? "Something" : count(refused.length, "value")} that you typed couldn't be saved: see below.`];
+  if (isHalfTyped() && now.safety !== "merging") return ["warn", "changes", "Not committed", "What you are typing is only in this tab until you finish it."];
   if (waiting.length > 0 && now.safety !== "merging") return ["warn", "changes", "Not committed", "Writing what you typed to this laptop…"];
   if (now.sync === "saving" && stalledFor()) {
     const stands = ["saved", "in-review"].includes(now.safety) ? "You had nothing new to save" : "Your work isn't saved there yet, but is safe on this laptop";
@@ -147,6 +148,7 @@ export function safetyBar() {
   redraw = draw;
   onStatus(draw);
   onEdit(draw);
+  onTyping(draw);
   draw();
   return element;
 }

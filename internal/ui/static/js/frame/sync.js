@@ -7,7 +7,7 @@ import { address, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
 import { clashes, count, sentence } from "../format.js";
 import { carrierName, changing, followSync, isCarrier, now, refreshStatus } from "../state.js";
-import { allSent, finishTyping, refused } from "../table/edits.js";
+import { betweenEdits, finishTyping, refused } from "../table/edits.js";
 import { tellFailure, tellOutcome } from "./outcome.js";
 import { askHome } from "./places.js";
 import { askRemote, authorFields, haveName } from "./settings.js";
@@ -24,7 +24,7 @@ export async function askCommit(syncing) {
   const author = now.named ? null : authorFields();
   const summary = h("div", "stack");
   let seen = "";
-  const listed = allSent().then(refreshStatus).then(list);
+  betweenEdits(() => refreshStatus().then(list));
   /** @type {string[] | undefined} */
   let held;
 
@@ -34,8 +34,7 @@ export async function askCommit(syncing) {
       refused.length > 0 && h("p", "callout", `This leaves out ${count(refused.length, "value")} that you typed and that couldn't be saved.`));
   }
 
-  async function action() {
-    await listed;
+  async function commit() {
     await author?.save();
     if (now.status.clean && seen === now.version) return; // all that was typed was refused, or undone
     try {
@@ -47,7 +46,8 @@ export async function askCommit(syncing) {
     }
   }
   const body = [labelled("What did you do?", message, merging && reasonsGiven() && "Those whose work you turned down are shown this."), author?.element, summary];
-  const committed = await ask({ title: merging ? "Finish the merge" : "Commit your changes", body, confirm: syncing ? "Commit and sync" : "Commit", action });
+  const title = merging ? "Finish the merge" : "Commit your changes";
+  const committed = await ask({ title, body, confirm: syncing ? "Commit and sync" : "Commit", action: () => betweenEdits(commit), behind: true });
   return committed && warnIfHeld(held, syncing);
 }
 

@@ -40,7 +40,10 @@ function askRevoke(member) {
     h("p", "muted", "They can still read the survey, until their key to the bucket is withdrawn."),
     now.rules.values.names !== "proved" && h("p", "callout", "Have names proved first, in the rules under Review. Until then anybody may use any name, so nobody can be revoked."),
   ];
-  const action = async () => tellChange(await changing(call("revoke", { email: member.email, key: which.value })), `${nameOf(member)} is revoked.`);
+  async function action() {
+    const key = which.value;
+    tellChange(await changing(call("revoke", { email: member.email, key })), key ? `The laptop ${key} of ${nameOf(member)} is revoked.` : `${nameOf(member)} is revoked.`);
+  }
   return ask({ title: `Revoke ${nameOf(member)}?`, body, confirm: "Revoke", look: "danger", action, stop: stopWaiting });
 }
 
@@ -56,6 +59,9 @@ function askAdmit(member, laptops, all) {
     return `${key}${state === "revoked" ? ", which was revoked" : ""}${others.map((other) => `, which also signs as ${visible(other.email)}`).join("")}`;
   }
   const which = select(laptops.map((laptop) => [laptop.key, describe(laptop)]));
+  // One of several, or one that was revoked, may be a stolen one.
+  if (laptops.length > 1 || laptops[0].state === "revoked") which.prepend(new Option("Choose…", "", true, true));
+  which.required = true;
   const body = [
     h("label", "row", "Laptop", which),
     h("p", "callout", `Anybody can send work under this name. Ask ${nameOf(member)} whether that laptop is theirs: “tabletrail members key” shows its key.`),

@@ -2,12 +2,12 @@
 import { ask, toast } from "../dialog.js";
 import { button, fill, h, labelled, rowsAddress } from "../dom.js";
 import { visible } from "../format.js";
-import { addition, filledCells, getsID, isHeading } from "./draft.js";
-import { keepRefused } from "./edits.js";
+import { addition, filledCells, getsID, isAutomatic, isHeading } from "./draft.js";
+import { forget, keepRefused, tellTyping, watchTyping } from "./edits.js";
 import { field, hintFor } from "./field.js";
 import { formPicker } from "./picker.js";
 import { spellCells } from "./refused.js";
-import { save } from "./undo.js";
+import { discard, save } from "./undo.js";
 
 /** @type {Map<string, boolean>} Whether a field is kept for the next row, where the person has said so, by table and column. */
 const choices = new Map();
@@ -31,7 +31,10 @@ function control(table, column, parents, pick) {
   // Tab goes from one value to the next, whichever of them are blank.
   if (extra) extra.querySelector("input")?.setAttribute("tabindex", "-1");
   const element = labelled(caption, input, [about, extra]);
-  element.append(problem, h("label", { className: "inline keep", title: "Keep this value for the next row (Alt+K)" }, keep, "keep"));
+  // The list of a reference's suggestions would lie over a message below it.
+  if (link) element.prepend(problem);
+  else element.append(problem);
+  element.append(h("label", { className: "inline keep", title: "Keep this value for the next row (Alt+K)" }, keep, "keep"));
   if (link) element.firstChild?.after(formPicker(input, link, name, (values, title) => pick(link, values, title)));
   /** @type {string | undefined} */
   let title;
@@ -116,7 +119,6 @@ export async function askNewRow(table, page, filters) {
   }
 
   const read = () => fields.map((f, position) => ({ position, ...f.read() }));
-  const rowEdit = () => ({ ...addition(table, page, read()), inForm: true });
   /** Reports whether the form holds nothing that was typed for a new row. */
   const isBlank = () => read().every((cell) => cell.value === null) || read().every((cell, i) => cell.value === leftOver?.[i]);
 
@@ -131,8 +133,9 @@ export async function askNewRow(table, page, filters) {
 
   /** @param {Edit} edit */
   function showRefused(edit) {
-    if (!refusals.isConnected) return keepRefused(edit);
-    const drop = () => {
+    /** @param {(edit: Edit) => void} unlist */
+    const drop = (unlist) => {
+      unlist(edit);
       unadded.delete(edit);
       line.remove();
     };
@@ -140,12 +143,12 @@ export async function askNewRow(table, page, filters) {
       if (!isBlank()) throw new Error("First add the row that is in the form, or clear it.");
       fields.forEach((f, i) => f.show(edit.cells[i]));
       leftOver = undefined;
-      drop();
+      drop(forget);
       blame(edit);
     };
     /** @type {HTMLElement} */
     const line = h("div", { className: "problem stack", role: "alert" }, h("p", {}, h("b", {}, visible(`Not added: ${spellCells(edit.cells)}. `)), visible(edit.problem)),
-      h("div", "row", button("Correct it", correct, "small"), button("Forget it", drop, "small")));
+      h("div", "row", button("Correct it", correct, "small"), button("Forget it", () => drop(discard), "small")));
     unadded.add(edit);
     refusals.append(line);
     line.scrollIntoView({ block: "nearest" });
@@ -153,10 +156,10 @@ export async function askNewRow(table, page, filters) {
 
   /** Clears the form at once and adds its row behind the typing, which may go on. */
   function addAndGoOn() {
-    const edit = rowEdit();
-    const cleared = fields.filter((f) => !f.keep.checked);
-    cleared.forEach((f) => f.show());
-    (cleared.find((f) => !getsID(columns[fields.indexOf(f)], parents)) ?? fields[0]).input.focus();
+    const edit = addition(table, page, read());
+    const start = fields.find((f, i) => !f.keep.checked && (!isAutomatic(columns[i], parents) || f.read().value !== null)) ?? fields[0];
+    fields.filter((f) => !f.keep.checked).forEach((f) => f.show());
+    start.input.focus();
     leftOver = read().map((cell) => cell.value);
     sent++;
     another.parentElement?.prepend(another); // Enter presses the first button
@@ -166,7 +169,7 @@ export async function askNewRow(table, page, filters) {
 
   /** Reports whether the row was added. */
   async function addLast() {
-    const edit = rowEdit();
+    const edit = { ...addition(table, page, read()), inForm: true };
     await save(edit);
     if (edit.problem && !refusals.isConnected) keepRefused(edit);
     else if (edit.problem) blame(edit);
@@ -195,21 +198,26 @@ export async function askNewRow(table, page, filters) {
   const filled = filledCells(page, filters);
   filled.forEach((cell) => fields[cell.position].show(cell));
   keptAtFirst(table, page, filled).forEach((kept, i) => (fields[i].keep.checked = kept));
-  const first = fields.find((f, i) => f.read().value === null && !getsID(columns[i], parents) && !(columns[i].key && columns[i].default));
+  const first = fields.find((f, i) => f.read().value === null && !isAutomatic(columns[i], parents));
   if (first) first.input.autofocus = true;
+  const hasTyping = () => !isBlank() && read().some((cell, i) => cell.value !== (filled.find((f) => f.position === i)?.value ?? null));
+  const closing = new AbortController();
+  watchTyping(hasTyping, closing.signal);
   controls.addEventListener("input", ({ target }) => {
     warned = false;
     if (fields.some((f, i) => f.input === target && leftOver?.[i] !== null)) leftOver = undefined;
+    tellTyping();
   });
   controls.addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) another.parentElement?.prepend(another);
   }, { capture: true });
   controls.addEventListener("keydown", (event) => {
-    if (event.key !== "Escape" || warned || isBlank() || read().every((cell, i) => cell.value === (filled.find((f) => f.position === i)?.value ?? null))) return;
+    if (event.key !== "Escape" || warned || !hasTyping()) return;
     event.preventDefault();
     warned = true;
     fill(said, "This row isn't added. Press Esc again to drop it.");
   });
   await ask({ title: `Add a row to ${table}`, body: [controls, said, refusals], confirm: "Add", also: another, action });
-  if (unadded.size > 0) keepRefused(...unadded);
+  closing.abort();
+  tellTyping();
 }

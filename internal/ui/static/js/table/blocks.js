@@ -1,6 +1,6 @@
 // What is done to several cells at once: copying, pasting, clearing and filling. Each is one step to undo.
 import { call } from "../api.js";
-import { Refusal } from "../dialog.js";
+import { Refusal } from "../refusal.js";
 import { count, isNumber, isText, number } from "../format.js";
 import { editsOf, latestCell } from "./edits.js";
 
@@ -63,12 +63,7 @@ export function layOut(block, columns, left) {
  * @param {Column[]} columns
  */
 export function refuseDoubtful(block, columns) {
-  const cells = block.flat();
-  // Two ditto marks look like quotes around the cells between them.
-  if (cells.some(({ value }) => /^[\t\r\n]([^]*[\t\r\n])?$/.test(value ?? ""))) {
-    throw new Refusal('Nothing was pasted: some cells seem to hold only a ditto mark ("). Write their values out, and copy them again.');
-  }
-  const numbers = cells.filter(({ position }) => isNumber(columns[position].type)).map(({ value }) => value?.trim() ?? "");
+  const numbers = block.flat().filter(({ position }) => isNumber(columns[position].type)).map(({ value }) => value?.trim() ?? "");
   const continental = numbers.find((text) => /,(\d{1,2}|\d{4,})$|^[+-]?0?,\d+$|\d{4},\d+$|\.\d{3}[,.]\d+$/.test(text));
   const point = numbers.find((text) => /^[+-]?[1-9]\d{0,2}\.\d{3}$/.test(text));
   if (continental && point) throw new Refusal(`Nothing was pasted: beside ${continental}, ${point} may mean ${point.replace(".", "")}. Take out the marks between thousands, and copy it again.`);

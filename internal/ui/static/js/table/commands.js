@@ -1,6 +1,6 @@
 // What a grid's keys do beyond moving and typing: the clipboard, filling, undo, and finding what was refused.
 import { copyBlock } from "../clipboard.js";
-import { Refusal } from "../dialog.js";
+import { Refusal } from "../refusal.js";
 import { count, number } from "../format.js";
 import { layOut, mostRows, overwriting, refuseDoubtful, repeat, valuesOf } from "./blocks.js";
 import { latestCell, refused } from "./edits.js";
@@ -37,11 +37,13 @@ export function gridCommands(table, draft, listing, g) {
   /**
    * Puts a block into the rows from the selected one on, and selects it.
    * @param {EditedCell[][]} block
+   * @param {Map<string, Cell>} [seen]
    */
-  async function put(block) {
+  async function put(block, seen) {
     await listing.reach(range().top, block.length - 1);
     const { top } = range();
-    const saving = save(...overwriting(table, g.page(), top, block));
+    const asShown = block.map((cells, n) => cells.map((cell) => ({ ...cell, was: seen?.get(g.page().rows[top + n]?.key) })));
+    const saving = save(...overwriting(table, g.page(), top, asShown));
     const positions = block.flat().map((cell) => cell.position);
     const [left, right] = [positions.reduce((a, b) => Math.min(a, b)), positions.reduce((a, b) => Math.max(a, b))];
     select(selectionOf({ row: top, column: left }, { row: top + block.length - 1, column: right }));
@@ -57,18 +59,22 @@ export function gridCommands(table, draft, listing, g) {
     saving.then((saved) => saved && say(`Pasted ${count(rows, "row")}. Ctrl+Z takes that back.`));
   }
 
-  /** @param {Cell[][]} block */
-  async function paste(block) {
+  /**
+   * @param {Cell[][]} block
+   * @param {Map<string, Cell>} [seen] what the block's one column held, by each row's key, if that may not be what it shows now
+   */
+  async function paste(block, seen) {
     if (!hasCell()) throw new Refusal("Nothing was pasted: first click the cell where it should begin.");
     const { left, right } = range();
     const fills = block.length === 1 && [1, right - left + 1].includes(block[0].length) && at().row !== blankRow;
     const laid = fills ? repeat(block[0], changeable()) : layOut(block, g.page().columns, left);
     refuseDoubtful(laid, g.page().columns);
+    if (draft.isPastedOver(laid)) g.addDraft();
     if (at().row !== blankRow) {
       if (g.selected().through.before) changeable();
-      await put(laid);
+      await put(laid, seen);
     } else if (laid.length === 1) {
-      draft.put(laid[0]);
+      draft.paste(laid[0]);
       showSelection();
     } else {
       const added = draft.takeBlock(laid.filter((row) => row.some((cell) => cell.value !== null)), left);
@@ -126,10 +132,19 @@ export function gridCommands(table, draft, listing, g) {
     showSelection();
   }
 
+  /**
+   * Goes back to a cell whose value is taken back. A run of Tabs through its row goes on.
+   * @param {import("./selection.js").Place} place
+   */
+  function goBack(place) {
+    const { tabbedFrom, unfinished } = g.selected();
+    goTo({ ...selectionOf(place), ...(place.row === at().row && { tabbedFrom, unfinished }) });
+  }
+
   /** @param {"undo" | "redo"} way */
   function undo(way) {
     if (draft.isBegun()) {
-      if (way === "undo") goTo(selectionOf({ row: blankRow, column: draft.unput() ?? 0 }));
+      if (way === "undo") goBack({ row: blankRow, column: draft.unput() ?? 0 });
       return;
     }
     const done = takeBack(table, way);
@@ -137,9 +152,9 @@ export function gridCommands(table, draft, listing, g) {
     if (!first) return say(way === "undo" && whyNoUndo() || `There is nothing to ${way} in this table.`);
     const row = g.page().rows.indexOf(/** @type {Row} */ (first.row));
     if (first.kind === "add") startRow();
-    else if (row >= 0) goTo(selectionOf({ row, column: first.cells[0]?.position ?? at().column }));
-    const which = done.length > 1 || first.kind === "add" ? count(done.length, "row") : first.row?.name;
-    say(`${way === "undo" ? "Undone" : "Redone"}: ${which}${row < 0 && first.kind === "set" ? ", which is not on this page" : ""}.`);
+    else if (row >= 0) goBack({ row, column: first.cells[0]?.position ?? at().column });
+    const which = done.length > 1 || first.kind === "add" ? count(done.length, "row") : first.row?.name || "what wasn't saved";
+    say(`${way === "undo" ? "Undone" : "Redone"}: ${which}${row < 0 && first.row?.key && first.kind === "set" ? ", which is not on this page" : ""}.`);
   }
 
   /** Selects the next cell whose value was refused, or else goes to the list of such values. */

@@ -6,8 +6,8 @@ import { address, button, fill, h, rowsAddress } from "../dom.js";
 import { askEffects, losses, rowsTouched } from "../effects.js";
 import { byline, showCell, subject, visible } from "../format.js";
 import { icon, named } from "../icons.js";
-import { allSent, finishTyping, forget, refused } from "./edits.js";
-import { remember, save, stopUndoAt } from "./undo.js";
+import { allSent, finishTyping, refused } from "./edits.js";
+import { discard, remember, save, stopUndoAt } from "./undo.js";
 
 /**
  * @param {string} table
@@ -18,7 +18,7 @@ export async function askDelete(table, columns, row) {
   finishTyping();
   await allSent();
   const which = { table, key: row.key, row: row.seen };
-  if (!row.key) return forget(...refused.filter((edit) => edit.row === row));
+  if (!row.key || row.gone) return discard(...refused.filter((edit) => edit.row === row));
   const whole = await call("row", { table, key: row.key });
   let alone = false;
   /** @param {string} [seen] */
@@ -68,7 +68,7 @@ export function details(table, signal, on) {
    */
   async function show(page, row, i) {
     const signal = next();
-    if (!row?.key) element.hidden = true;
+    if (!row?.key || row.gone) element.hidden = true;
     if (!row?.key || element.hidden) return;
     const { name, type } = page.columns[i];
     const ref = { table, key: row.key };

@@ -1,5 +1,5 @@
 // The blank row at the foot of the grid, in which new rows are typed. Nothing of it is saved until the person leaves it.
-import { editsOf, latestCell, newRow } from "./edits.js";
+import { addedTo, editsOf, latestCell, newRow } from "./edits.js";
 
 /**
  * Reports whether the page makes up a column's value when it is left blank.
@@ -8,6 +8,13 @@ import { editsOf, latestCell, newRow } from "./edits.js";
  */
 export const getsID = ({ key, name, type, default: fallback }, parents) =>
   key && !fallback && ["UUID", "VARCHAR(36)"].includes(type) && !parents.some((link) => link.columns.includes(name));
+
+/**
+ * Reports whether a column is a key that needs no typing.
+ * @param {Column} column
+ * @param {Link[]} parents
+ */
+export const isAutomatic = (column, parents) => getsID(column, parents) || column.key && Boolean(column.default);
 
 /**
  * Reports whether a column says what a row belongs to, such as its day or its sample, which the next row often shares.
@@ -45,17 +52,20 @@ export function addition(table, { columns, parents }, cells) {
   return { table, columns, row: newRow(columns), kind: "add", cells: all, problem: "" };
 }
 
-/** @param {string} table */
-export function draftRow(table) {
+/**
+ * @param {string} table
+ * @param {() => Row | undefined} above returns the row that stands above it
+ */
+export function draftRow(table, above) {
   /** @type {RowsPage} */
   let page;
   /** @type {EditedCell[]} */
   let filled = [];
   /** @type {EditedCell[][]} What was typed, one cell after another. */
   let typed = [];
-  /** @type {Row | undefined} The row that was added last. */
-  let above;
-  /** Where the typing of that row began. */
+  /** @type {WeakSet<EditedCell>} Those of them that were pasted or dropped. */
+  const pasted = new WeakSet();
+  /** Where the typing of the last row began. */
   let began = -1;
 
   /**
@@ -63,7 +73,7 @@ export function draftRow(table) {
    * @param {number} first the column where the typing begins
    */
   function given(first) {
-    const row = above;
+    const row = above();
     if (!row) return filled;
     const edits = editsOf(row);
     const dittos = page.columns.slice(0, first).flatMap((column, position) => {
@@ -79,7 +89,6 @@ export function draftRow(table) {
    */
   function add(cells, first) {
     const edit = addition(table, page, [...given(first), ...cells]);
-    above = edit.row;
     began = first;
     return edit;
   }
@@ -93,15 +102,13 @@ export function draftRow(table) {
     follow(next, filters, sameTable) {
       page = next;
       filled = filledCells(page, filters);
-      if (sameTable) return;
-      above = undefined;
-      began = -1;
+      if (!sameTable) began = -1;
     },
     isBegun: () => typed.length > 0,
     /** Returns the column in which to begin a row. */
     start() {
       const isOpen = (/** @type {Column} */ column, /** @type {number} */ position) =>
-        !filled.some((cell) => cell.position === position) && !getsID(column, page.parents) && !(column.key && column.default);
+        !filled.some((cell) => cell.position === position) && !isAutomatic(column, page.parents);
       return began >= 0 ? began : Math.max(0, page.columns.findIndex(isOpen));
     },
     /**
@@ -118,7 +125,17 @@ export function draftRow(table) {
       });
     },
     /** @param {EditedCell[]} cells */
-    put: (cells) => void typed.push(cells),
+    put: (cells) => void typed.push(cells.map((cell) => addedTo(typed.flat(), cell, page.columns))),
+    /** @param {EditedCell[]} cells one row's */
+    paste(cells) {
+      cells.forEach((cell) => pasted.add(cell));
+      typed.push(cells);
+    },
+    /**
+     * Reports whether a block would take the place of what an earlier one has put here.
+     * @param {EditedCell[][]} block
+     */
+    isPastedOver: (block) => typed.flat().some((cell) => pasted.has(cell) && block.flat().some(({ position }) => position === cell.position)),
     /** Takes back the last cell that was typed, and returns its position. */
     unput: () => typed.pop()?.[0].position,
     /** Empties the row, and returns the edit that adds it if any value was typed. */

@@ -5,7 +5,7 @@ import { pastedBlock } from "../clipboard.js";
 import { button, fill, h } from "../dom.js";
 import { visible } from "../format.js";
 import { hintFor, isComposing, textBox } from "./field.js";
-import { commandKey } from "./keys.js";
+import { undoWay } from "./keys.js";
 import { picker } from "./picker.js";
 import { isOnward, moveOf } from "./selection.js";
 
@@ -124,8 +124,7 @@ export function cellEditor(table, grid) {
     if (element.contains(document.activeElement)) input.focus({ preventScroll: true });
     target = undefined;
     parents?.close();
-    input.value = "";
-    input.rows = 1;
+    box.set(null);
     element.className = "editor-at-rest";
     fill(below);
     grid.closed(cells, move, blind);
@@ -143,10 +142,11 @@ export function cellEditor(table, grid) {
   function press(event) {
     const move = moveOf(event);
     const withControl = event.ctrlKey || event.metaKey;
-    if (withControl && commandKey(event) === "z" && !event.shiftKey && typedOver) {
+    if (undoWay(event) === "undo" && typedOver) {
       cancel();
       return true;
     }
+    if (box.undoes(event)) return true;
     if (withControl && event.key === "Enter") {
       parents?.takes(event);
       finish("Ctrl+Enter");
@@ -203,9 +203,8 @@ export function cellEditor(table, grid) {
   };
   input.addEventListener("input", typed);
   input.addEventListener("mousedown", () => (typedOver = false));
-  input.addEventListener("beforeinput", (event) => {
-    if (!target && event.inputType.startsWith("history")) event.preventDefault(); // it would bring back another cell's text
-  });
+  // When a dialog closes, Chromium gives the focus back without the caret, and then drops every character.
+  input.addEventListener("focus", () => input.setSelectionRange(input.selectionStart, input.selectionEnd));
   box.extra.onchange = () => (touched = true);
-  return { element, input, edit, type, finish, isOpen, follow };
+  return { element, input, edit, type, finish, isOpen, isTouched: () => isOpen() && touched, follow };
 }

@@ -62,7 +62,8 @@ export function finishTyping() {
   return unreported > 0 || keysWait();
 }
 
-const isHalfTyped = () => !events.dispatchEvent(new Event("idle", { cancelable: true }));
+/** Reports whether a cell, a new row or a form holds typing that hasn't been handed on. */
+export const isHalfTyped = () => !events.dispatchEvent(new Event("idle", { cancelable: true }));
 
 /** Reports whether something is half typed, or was typed after the last status was read. */
 export const isTyping = () => unreported > 0 || keysWait() || isHalfTyped();
@@ -72,6 +73,26 @@ export const isTyping = () => unreported > 0 || keysWait() || isHalfTyped();
  * @param {AbortSignal} signal
  */
 export const watchTyping = (hasTyping, signal) => events.addEventListener("idle", (event) => hasTyping() && event.preventDefault(), { signal });
+
+/** Says that something may have come to be half typed, or ceased to be. */
+export const tellTyping = () => void events.dispatchEvent(new Event("typing"));
+
+/** @param {() => void} listener is called by tellTyping */
+export const onTyping = (listener) => events.addEventListener("typing", listener);
+
+/**
+ * Does something after the edits of all keys so far, and before those of later ones.
+ * @template T
+ * @param {() => Promise<T>} work
+ * @returns {Promise<T>}
+ */
+export function betweenEdits(work) {
+  return new Promise((resolve) => inTurn(() => {
+    const done = last.then(work);
+    last = done.catch(() => {});
+    resolve(done);
+  }));
+}
 
 /** Resolves once the edits so far have been saved or refused. */
 export async function editsSent() {
@@ -102,13 +123,51 @@ export const cellOf = (edit, position) => edit.cells.find((cell) => cell.positio
  * @param {Edit} edit
  * @param {EditedCell} cell
  */
-export const isAddition = ({ kind, columns }, { position, value }) => kind === "set" && columns[position].type === "COUNTER" && /^\s*\+/.test(value ?? "");
+export const isAddition = ({ kind, columns }, cell) => kind === "set" && addsToCount(cell, columns);
+
+/**
+ * @param {EditedCell} cell
+ * @param {Column[]} columns
+ */
+const addsToCount = ({ position, value }, columns) => columns[position].type === "COUNTER" && /^\s*\+/.test(value ?? "");
+
+/**
+ * Reads a count or an addition, unless it is mistyped.
+ * @param {Cell | undefined} value
+ */
+function amountOf(value) {
+  const digits = /^\s*[+=]?(-?\d+)\s*$/.exec(value ?? "")?.[1];
+  return digits === undefined ? undefined : BigInt(digits);
+}
+
+/**
+ * Returns what a new row's cell holds after some typing. An addition such as +3 adds to the count that was typed there before.
+ * @param {EditedCell[]} earlier
+ * @param {EditedCell} cell
+ * @param {Column[]} columns
+ * @returns {EditedCell}
+ */
+export function addedTo(earlier, cell, columns) {
+  const before = amountOf(earlier.findLast((c) => c.position === cell.position)?.value);
+  if (before === undefined || !addsToCount(cell, columns)) return cell;
+  const amount = amountOf(cell.value);
+  return { ...cell, value: amount === undefined ? `${before}${cell.value}` : String(before + amount) };
+}
 
 /**
  * Returns a row's edits that aren't saved, the latest last.
  * @param {Row} row
  */
 export const editsOf = (row) => [refused, waiting].flatMap((edits) => edits.filter((edit) => edit.row === row));
+
+/**
+ * Reports whether a row is in the table or on its way there, and is not being taken back.
+ * @param {Row} row
+ */
+export function stands(row) {
+  const edits = editsOf(row);
+  return !row.gone && edits.at(-1)?.kind !== "remove" && (Boolean(row.key) || edits.some((edit) => edit.kind === "add"));
+}
 
 /**
  * Returns the latest value that a cell was given, saved or not.
@@ -223,9 +282,10 @@ function refuse(step, failure) {
  */
 function prepare(edit) {
   const { row } = edit;
-  if (!row || edit.fill?.() === false) return false;
+  if (edit.fill?.() === false || !row) return false;
   if (!edit.fill && !edit.problem) takeOver(edit, row);
-  if (edit.kind !== "add" && !row.key) edit.problem = "That row is no longer in the table.";
+  if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
+  if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
   return !edit.problem;
 }
@@ -236,23 +296,35 @@ function prepare(edit) {
  * @param {Row} row
  */
 function takeOver(edit, row) {
+  /** @param {Edit} entry */
+  function toggle(entry) {
+    toggleRefused(entry);
+    edit.toggled = [...(edit.toggled ?? []), entry];
+  }
   for (const earlier of refused.filter((e) => e.row === row)) {
     const others = earlier.cells.filter((cell) => !cellOf(edit, cell.position));
     if (earlier.kind !== "add" && others.length === earlier.cells.length) continue;
+    // An addition comes on top of a count or another addition, and corrects only what was mistyped.
+    if (earlier.kind !== "add" && edit.cells.some((cell) => isAddition(edit, cell) && amountOf(cellOf(earlier, cell.position)?.value) !== undefined)) continue;
     // The other columns of a picked parent go only with the value that was picked.
     const kept = others.filter((cell) => !cell.picked || earlier.kind === "add");
-    toggleRefused(earlier);
-    if (earlier.kind === "add") edit.kind = "add";
+    toggle(earlier);
+    if (earlier.kind === "add") {
+      edit.kind = "add";
+      edit.cells = edit.cells.map((cell) => addedTo(earlier.cells, cell, edit.columns));
+    }
+    // The refused value has hidden whatever came into its cell since.
+    edit.cells = edit.cells.map((cell) => ({ ...cell, was: cell.was === undefined ? cellOf(earlier, cell.position)?.was : cell.was }));
     if (!earlier.stale) edit.cells = [...edit.cells, ...kept];
-    else if (kept.length > 0) toggleRefused({ ...earlier, cells: kept }); // nobody has agreed to replace those
+    else if (kept.length > 0) toggle({ ...earlier, cells: kept }); // nobody has agreed to replace those
   }
 }
 
 /** @param {RowEdit} edit */
-function asRequest({ kind, row, cells, columns, seen, exact, anyway }) {
+function asRequest({ kind, row, cells, columns, seen, exact, anyway, called }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, cells: given.map(({ position, value, was }) => ({ column: columns[position].name, value, was })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, cells: given.map(({ position, value, was }) => ({ column: columns[position].name, value, was })) };
 }
 
 /**
@@ -297,6 +369,9 @@ async function explainStale(edits) {
   rows.forEach((current, n) => {
     const edit = edits[n];
     const changed = current ? edit.cells.filter((cell) => cell.was !== asSeen(current, cell.position)) : [];
+    if (current && edit.called && edit.called !== current.title) {
+      edit.problem = `This was typed for “${edit.called}”, and that row's key now belongs to “${current.title ?? ""}”. Look at the row before you save it.`;
+    }
     if (!current || changed.length === 0) return;
     const sentences = changed.map((cell) => {
       cell.was = asSeen(current, cell.position);

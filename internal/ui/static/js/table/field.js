@@ -3,6 +3,7 @@
 import { fileField } from "../attached/attach.js";
 import { h, select } from "../dom.js";
 import { isText } from "../format.js";
+import { undoWay } from "./keys.js";
 
 /** @param {string} type */
 export function hintFor(type) {
@@ -28,6 +29,7 @@ export const isComposing = (event) => event.isComposing || event.keyCode === 229
  * @property {(cell: Cell) => void} set
  * @property {() => Cell} value
  * @property {() => void} [breakLine]
+ * @property {(event: KeyboardEvent) => boolean} [undoes]
  */
 
 /**
@@ -40,6 +42,9 @@ export function textBox(type) {
   const extra = h("label", "inline", empty, "empty text, not “no value”");
   /** @type {Cell} */
   let initial = null;
+  /** What the box has held since it was set, and which of those it holds now. The browser's own history runs through all cells. */
+  let texts = [""];
+  let current = 0;
 
   function adjust() {
     extra.hidden = !isText(type) || input.value !== "";
@@ -65,6 +70,8 @@ export function textBox(type) {
     input.value = isYesOrNo ? ["no", "yes"][Number(cell)] : cell ?? "";
     standFor(type, cell);
     empty.checked = cell === "";
+    texts = [input.value];
+    current = 0;
   }
 
   /** @returns {Cell} */
@@ -81,7 +88,26 @@ export function textBox(type) {
     input.dispatchEvent(new Event("input", { bubbles: true }));
   }
 
-  input.addEventListener("input", adjust);
+  /**
+   * Undoes or redoes some typing if a key asks for that, and reports whether it does.
+   * @param {KeyboardEvent} event
+   */
+  function undoes(event) {
+    const way = undoWay(event);
+    if (!way) return false;
+    const wanted = current + (way === "undo" ? -1 : 1);
+    if (texts[wanted] === undefined) return true;
+    current = wanted;
+    input.value = texts[current];
+    input.dispatchEvent(new Event("input", { bubbles: true }));
+    return true;
+  }
+
+  input.addEventListener("input", () => {
+    if (input.value !== texts[current]) texts.splice(++current, Infinity, input.value);
+    adjust();
+  });
+  input.addEventListener("beforeinput", (event) => event.inputType.startsWith("history") && event.preventDefault());
   input.addEventListener("paste", (event) => {
     // A spreadsheet ends a copied cell with a line end, which is no part of the value.
     const oneLine = /^([^\r\n]*)\r?\n$/.exec(event.clipboardData?.getData("text/plain") ?? "");
@@ -89,14 +115,14 @@ export function textBox(type) {
     event.preventDefault();
     insert(oneLine[1]);
   });
-  return { input, extra, standFor, set, value, breakLine: () => insert("\n") };
+  return { input, extra, standFor, set, value, undoes, breakLine: () => insert("\n") };
 }
 
 /** @returns {Field} */
 function yesOrNo() {
   const input = select([["", ""], ["1", "yes"], ["0", "no"]]);
   input.addEventListener("keydown", (event) => {
-    const meant = { 1: "1", t: "1", 0: "0", f: "0", backspace: "", delete: "" }[event.key.toLowerCase()];
+    const meant = { 1: "1", t: "1", y: "1", 0: "0", f: "0", n: "0", backspace: "", delete: "" }[event.key.toLowerCase()];
     if (meant === undefined || event.ctrlKey || event.metaKey) return;
     event.preventDefault();
     input.value = meant;
@@ -119,6 +145,7 @@ export function field(type, initial) {
   /** @type {HTMLElement} */
   const control = made.input;
   control.addEventListener("keydown", (event) => {
+    if (made.undoes?.(event)) event.preventDefault();
     if (event.key !== "Enter" || event.shiftKey || isComposing(event)) return;
     event.preventDefault();
     if (event.altKey) return made.breakLine?.();

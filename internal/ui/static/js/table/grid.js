@@ -3,13 +3,13 @@
 import { attach, choose } from "../attached/attach.js";
 import { fileOf } from "../attached/cell.js";
 import { openFile } from "../attached/open.js";
-import { Refusal } from "../dialog.js";
+import { Refusal } from "../refusal.js";
 import { refuseDoubtful } from "./blocks.js";
 import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
-import { commandKey } from "./keys.js";
-import { enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, watchTyping } from "./edits.js";
+import { commandKey, undoWay } from "./keys.js";
+import { asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, stands, tellTyping, watchTyping } from "./edits.js";
 import { gridMoves } from "./moves.js";
 import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
 import { sheet } from "./sheet.js";
@@ -48,7 +48,7 @@ const readAhead = 25;
  */
 export function grid(table, listing, signal, on) {
   const cells = sheet(table, listing, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: selected.at.column }) });
-  const draft = draftRow(table);
+  const draft = draftRow(table, rowAbove);
   /** @type {RowsPage} */
   let page;
   let selected = selectionOf({ row: -1, column: 0 });
@@ -72,7 +72,17 @@ export function grid(table, listing, signal, on) {
         throw error;
       }
     };
-    inTurn(guarded).finally(() => keysWait() || on.rest());
+    inTurn(guarded).finally(() => {
+      if (keysWait()) return;
+      tellTyping();
+      on.rest();
+    });
+  }
+
+  /** Returns the row that stands above the blank one, unless others between them aren't loaded. */
+  function rowAbove() {
+    const r = page.rows.findLastIndex(stands);
+    return listing.hasMore(false) && r < listing.listed() ? undefined : page.rows[r];
   }
 
   /**
@@ -118,11 +128,20 @@ export function grid(table, listing, signal, on) {
     on.select(page.rows[place.row], place.column, true);
   }
 
+  /** Saves the new row if one is begun, and returns it. */
   function addDraft() {
-    if (!draft.isBegun()) return;
+    if (!draft.isBegun()) return undefined;
     const edit = draft.take();
     if (edit) save(edit);
     showSelection();
+    return edit?.row;
+  }
+
+  /** Saves the new row as far as it is typed, and stays in it, so that the rest goes into the same row. */
+  function addUnfinished() {
+    const added = addDraft();
+    const row = added ? page.rows.indexOf(added) : -1;
+    if (row >= 0) select({ ...selectionOf({ row, column: selected.at.column }), tabbedFrom: selected.tabbedFrom, unfinished: true });
   }
 
   function startRow() {
@@ -133,7 +152,7 @@ export function grid(table, listing, signal, on) {
   /** Saves the cell and the row that are being typed. */
   function finish() {
     editor.finish("");
-    if (draft.isBegun() || keysWait()) act(addDraft);
+    if (draft.isBegun() || keysWait()) act(addUnfinished);
   }
 
   /**
@@ -193,8 +212,10 @@ export function grid(table, listing, signal, on) {
 
   function openOrChoose() {
     const file = fileOf(target(false).value);
-    const replace = () => choose(!file, takeFiles);
     if (!isOnFile()) return;
+    // A sync may bring another file while a dialog hides the grid.
+    const seen = new Map(page.rows.filter((row) => editsOf(row).length === 0).map((row) => [row.key, asSeen(row, selected.at.column)]));
+    const replace = () => choose(!file, (files) => act(() => putFiles(files, seen)));
     if (file) openFile(file, replace);
     else replace();
   }
@@ -209,12 +230,15 @@ export function grid(table, listing, signal, on) {
     return true;
   }
 
-  /** @param {File[]} files */
-  async function putFiles(files) {
+  /**
+   * @param {File[]} files
+   * @param {Map<string, Cell>} [seen] what the column held when the person last saw it, by each row's key
+   */
+  async function putFiles(files, seen) {
     if (!isOnFile()) throw new Refusal("A file goes into a column of the type FILE.");
     const block = [];
     for (const file of files) block.push([await attach(file)]);
-    await commands.paste(block);
+    await commands.paste(block, seen);
   }
 
   /** @param {DragEvent} event */
@@ -249,10 +273,7 @@ export function grid(table, listing, signal, on) {
   }
 
   /** @type {Record<string, (() => unknown) | undefined>} What keys do with Ctrl, or ⌘. */
-  const withControl = {
-    z: () => commands.undo("undo"), Z: () => commands.undo("redo"), y: () => commands.undo("redo"),
-    d: commands.fillDown, enter: startRow, a: moves.selectAll, " ": moves.selectColumn,
-  };
+  const withControl = { d: commands.fillDown, enter: startRow, a: moves.selectAll, " ": moves.selectColumn };
 
   /**
    * Returns what a key does while the editor is closed, if it isn't the start of a value.
@@ -264,7 +285,9 @@ export function grid(table, listing, signal, on) {
     const far = event.ctrlKey || event.metaKey;
     const move = moveOf(event);
     if (move && !isOnward(move)) return () => (shiftKey ? moves.stretch(move, far) : far ? moves.jump(move) : moves.step(move, false));
-    if (far) return withControl[shiftKey && commandKey(event) === "z" ? "Z" : commandKey(event)];
+    const way = undoWay(event);
+    if (way) return () => commands.undo(way);
+    if (far) return withControl[commandKey(event)];
     if (move) return () => moves.step(move, false);
     if (key === " " && shiftKey) return moves.selectRow;
     if (key === " " && selected.at.row !== blankRow) return () => openDetails(selected.at);
@@ -358,6 +381,7 @@ export function grid(table, listing, signal, on) {
   }
 
   cells.element.onmousedown = click;
+  editor.input.addEventListener("input", tellTyping);
   cells.scroller.addEventListener("dragover", (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
   cells.scroller.ondrop = drop;
   cells.element.onmousemove = (event) => {
@@ -381,7 +405,7 @@ export function grid(table, listing, signal, on) {
     if (path.includes(cells.scroller)) editor.finish("");
     else finish();
   }, { signal, capture: true });
-  watchTyping(() => editor.isOpen() || draft.isBegun(), signal);
+  watchTyping(() => editor.isTouched() || draft.isBegun(), signal);
   signal.addEventListener("abort", finish);
   onFinish(finish, signal);
   onEdit((edits) => {
@@ -404,6 +428,7 @@ export function grid(table, listing, signal, on) {
     element: cells.scroller, draw, finish, insert, act,
     page: () => page,
     rows: () => page?.rows ?? [],
+    isInBlank: () => selected.at.row === blankRow || selected.unfinished,
     isTyping: () => editor.isOpen() || draft.isBegun() || keysWait(),
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {

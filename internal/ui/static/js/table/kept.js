@@ -2,8 +2,9 @@
 import { call } from "../api.js";
 import { now, onStatus } from "../state.js";
 import { forget, keepRefused, onEdit, refused } from "./edits.js";
+import { shareRows } from "./steady.js";
 
-/** @type {Map<Edit, string>} The name of each edit that the program has. */
+/** @type {Map<Edit, string>} Each edit that the program has, with its state at that time. */
 const kept = new Map();
 
 /** @type {WeakMap<Edit, string>} Names stay, so that an exchange whose answer was lost makes no second copy. */
@@ -25,23 +26,31 @@ function plain({ table, columns, kind, cells, row, seen, problem, wrong, stale, 
   return { table, columns, kind, cells, row, seen, problem, wrong, stale, disputed, exact, block: block?.map(plain) };
 }
 
-const unkept = () => refused.filter((edit) => !kept.has(edit));
+/**
+ * Spells what can change while an edit stays refused: its row's key, and the corrections that are being typed.
+ * @param {Edit} entry
+ */
+const stateOf = (entry) => JSON.stringify((entry.block ?? [entry]).map(({ row, cells }) => [row?.key, cells.map((cell) => cell.correction)]));
+
+const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));
 
 const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit));
 
 async function exchange() {
   const [added, gone] = [unkept(), settled()];
   const known = [...refused];
+  const states = added.map(stateOf);
   const keep = Object.fromEntries(added.map((edit) => [nameOf(edit), plain(edit)]));
   const answer = await call("drafts", { keep, forget: gone.map(nameOf), known: known.map(nameOf) });
   gone.forEach((edit) => kept.delete(edit));
-  added.forEach((edit) => kept.set(edit, nameOf(edit)));
+  added.forEach((edit, n) => kept.set(edit, states[n]));
   const settledElsewhere = known.filter((edit) => !answer.names.includes(nameOf(edit)));
   settledElsewhere.forEach((edit) => kept.delete(edit));
   const others = Object.entries(answer.unknown);
+  shareRows(others.flatMap(([, entry]) => entry.block ?? entry));
   for (const [name, edit] of others) {
     names.set(edit, name);
-    kept.set(edit, name);
+    kept.set(edit, stateOf(edit));
   }
   if (settledElsewhere.length > 0) forget(...settledElsewhere);
   if (others.length > 0) keepRefused(...others.map(([, edit]) => edit));

@@ -30,6 +30,18 @@ const keys = [
  */
 export const commandKey = ({ key = "", code = "" }) => (/^[ -~]+$/.test(key) ? key : code.replace("Key", "")).toLowerCase();
 
+/**
+ * Says whether a key asks to undo, to redo, or neither.
+ * @param {KeyboardEvent} event
+ * @returns {"undo" | "redo" | undefined}
+ */
+export function undoWay(event) {
+  if (!(event.ctrlKey || event.metaKey) || event.altKey) return undefined;
+  const key = commandKey(event);
+  if (key === "z") return event.shiftKey ? "redo" : "undo";
+  return key === "y" ? "redo" : undefined;
+}
+
 export function showKeys() {
   const list = h("dl", "keys", keys.map(([names, does]) => [h("dt", {}, names), h("dd", {}, does)]));
   return tell("Keys", [list, h("p", "muted", "On a Mac, ⌘ stands for Ctrl.")]);

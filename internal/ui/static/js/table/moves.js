@@ -50,6 +50,8 @@ export function gridMoves(listing, g) {
   async function step(move, typed) {
     const [down, right] = steps[move];
     const goesOn = typed || isOnward(move);
+    // Rows have come where the typing had run past the end, and it wasn't meant for those.
+    if (g.selected().beyond.row > 0 && g.selected().at.row < lastRow()) g.select({ ...selectionOf(g.selected().at), stuck: true });
     if (g.selected().stuck && goesOn || g.selected().at.row < 0 && typed) return;
     if (g.selected().at.row < 0) return g.goTo(selectionOf({ row: lastRow() < 0 ? blankRow : 0, column: 0 }));
     if (isBlock(g.selected()) && isOnward(move)) {
@@ -57,18 +59,19 @@ export function gridMoves(listing, g) {
       return g.goTo(wraps && typed ? { ...g.selected(), stuck: true } : { ...g.selected(), at: place });
     }
     await listing.reach(g.selected().at.row, down);
-    const { at, beyond, tabbedFrom: began } = g.selected();
+    const { at, beyond, unfinished, tabbedFrom: began } = g.selected();
     const tabbedFrom = move === "Tab" && began < 0 ? at.column : move.endsWith("Tab") ? began : -1;
     const row = at.row + beyond.row + down;
     const column = move === "Enter" && began >= 0 ? began : at.column + beyond.column + right;
-    if (at.row === blankRow) return stepInBlank(move, column, tabbedFrom);
+    const leavesRow = down > 0 || move === "Tab" && column > lastColumn();
+    if (at.row === blankRow || unfinished && leavesRow) return stepInBlank(move, column, tabbedFrom);
     const place = { row: clamp(row, 0, lastRow()), column: clamp(column, 0, lastColumn()) };
     if (move === "ArrowDown" && !typed && row > lastRow()) return g.goTo(selectionOf({ row: blankRow, column: place.column }));
     if (typed && (row < 0 || column < 0 || spansGap(at.row, place.row))) return g.goTo({ ...g.selected(), stuck: true });
     /** @type {(excess: number, before: number) => number} An arrow stops at the edge, and only typing runs far past it. */
     const past = (excess, before) => clamp(excess, 0, typed ? Infinity : Math.max(before, Number(goesOn)));
     const further = { row: past(row - lastRow(), beyond.row), column: move === "End" ? 0 : past(column - lastColumn(), beyond.column) };
-    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom });
+    g.goTo({ ...selectionOf(place), beyond: further, tabbedFrom, unfinished: unfinished && down === 0 });
   }
 
   /**

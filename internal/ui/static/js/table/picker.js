@@ -76,7 +76,7 @@ export function picker(input, link, column, pick) {
       fill(list, options, note && h("small", {}, note));
     }
     const found = await findRows({ table: link.table, text, limit: offered + 1 }, signal, show);
-    if (exact.length > 0 || !text || found.rows.length === 0) return;
+    if (exact.length > 0 || !text || link.columns.length > 1 || found.rows.length === 0) return;
     named = await call("named", { table: link.table, text }, signal);
     if (named && active < 0) show(found);
   }

@@ -4,8 +4,9 @@ import { address, button, fill, h } from "../dom.js";
 import { count, visible } from "../format.js";
 import { forget, mostProblems, onEdit, refused } from "./edits.js";
 import { field } from "./field.js";
+import { keepDrafts } from "./kept.js";
 import { blames } from "./sheet.js";
-import { save } from "./undo.js";
+import { discard, save } from "./undo.js";
 
 /**
  * Names what an edit is of, as in "counts › n of Weir · Baetis rhodani".
@@ -34,8 +35,8 @@ function again(edit, changed = new Map()) {
   const { table, columns, row, kind, seen, anyway } = edit;
   // The other columns of a picked parent go only with the value that was picked.
   const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
-    .map((cell) => (changed.has(cell) ? { ...cell, value: changed.get(cell) ?? null, title: undefined } : { ...cell }));
-  return { table, columns, row, kind, seen, anyway, cells, exact: edit.exact && changed.size === 0, problem: "" };
+    .map((cell) => ({ ...cell, correction: undefined, ...(changed.has(cell) && { value: changed.get(cell) ?? null, title: undefined }) }));
+  return { table, columns, row, kind, seen, anyway, cells, called: edit.stale ? "" : undefined, exact: edit.exact && changed.size === 0, problem: "" };
 }
 
 /**
@@ -46,7 +47,11 @@ function correction(edit) {
   const blamed = edit.cells.filter((cell) => blames(edit, cell.position) && !cell.picked);
   const fields = (blamed.length > 0 ? blamed : edit.cells.filter((cell) => !cell.picked)).map((cell) => {
     const { name, type } = edit.columns[cell.position];
-    const made = field(type, cell.value);
+    const made = field(type, cell.correction === undefined ? cell.value : cell.correction);
+    made.input.addEventListener("input", () => {
+      cell.correction = made.value();
+      keepDrafts();
+    });
     made.input.ariaLabel = `Value of ${name}`;
     made.input.title = name;
     return { cell, ...made };
@@ -71,15 +76,17 @@ function line(entry) {
   const corrections = new Map(edits.filter((edit) => edit.problem).slice(0, mostProblems).map((edit) => [edit, correction(edit)]));
   const canBeSaved = [...corrections.values()].every((c) => c.canBeSaved);
   const label = edits.some((edit) => edit.disputed) ? "Replace it for everyone" : entry.block ? `Save all ${count(edits.length, "row")}` : "Save";
-  const buttons = [canBeSaved && h("button", "primary small", label), button("Forget it", () => forget(entry), "small")];
+  const buttons = [canBeSaved && h("button", "primary small", label), button("Forget it", () => discard(entry), "small")];
   const element = !entry.block ? h("form", {}, corrections.get(entry)?.parts, buttons) : h("form", "block",
     h("div", "line", h("div", {}, h("b", {}, visible(entry.table)), h("p", { role: "alert" }, visible(entry.problem))), buttons),
     [...corrections.values()].map((c) => h("div", "line", c.parts)));
   element.onsubmit = (event) => {
     event.preventDefault();
     if (!canBeSaved) return;
+    const step = edits.map((edit) => corrections.get(edit)?.corrected() ?? again(edit));
+    step[0].toggled = [entry];
     forget(entry);
-    save(...edits.map((edit) => corrections.get(edit)?.corrected() ?? again(edit)));
+    save(...step);
   };
   return element;
 }
@@ -103,7 +110,7 @@ export function refusedEdits() {
     element.hidden = refused.length === 0;
     head.hidden = refused.length < 4;
     fill(head, h("b", {}, `${count(refused.length, "entry", "entries")} not saved`), h("small", {}, "F8 goes to the next in the grid."),
-      h("span", "spacer"), button("Forget them all", () => forget(...refused), "small"));
+      h("span", "spacer"), button("Forget them all", () => discard(...refused), "small"));
   }
   onEdit(draw);
   draw();

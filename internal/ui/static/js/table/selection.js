@@ -45,6 +45,8 @@ export function selectionOf(place, opposite = place) {
     stuck: false,
     /** The column in which a run of Tabs began, to which Enter goes back. It is -1 if there is none. */
     tabbedFrom: -1,
+    /** Whether this is a new row that was saved half typed, so that going on from it leads to the blank row. */
+    unfinished: false,
   };
 }
 

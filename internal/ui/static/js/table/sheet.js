@@ -85,8 +85,8 @@ export function sheet(table, listing, on) {
     const problem = edits.findLast((edit) => edit.problem)?.problem;
     const waits = held.get(row.key);
     const unsavedParts = edits.map((edit) => [edit.cells, edit.problem, Boolean(edit.fill)]);
-    if (!differs(line, row.cells, row.titles, row.changed, row.new, !row.key, waits, unsavedParts)) return line;
-    line.className = !row.key && problem ? "unadded" : waits ? "held" : row.new ? "added" : "";
+    if (!differs(line, row.cells, row.titles, row.changed, row.new, row.gone, !row.key, waits, unsavedParts)) return line;
+    line.className = row.gone ? "gone" : !row.key && problem ? "unadded" : waits ? "held" : row.new ? "added" : "";
     columns.forEach(({ type }, c) => {
       const { value, title } = latestCell(row, c, edits);
       const saving = edits.some((edit) => !edit.problem && (edit.fill || cellOf(edit, c)));
@@ -100,7 +100,7 @@ export function sheet(table, listing, on) {
     });
     if (waits) markHeld(line, waits);
     else if (!line.cells[0].querySelector("button")) fill(line.cells[0], opener(line));
-    if (problem || !waits) fill(line.cells[columns.length + 1], problem && h("div", "problem-note", visible(problem)));
+    if (problem || !waits) fill(line.cells[columns.length + 1], problem ? h("div", "problem-note", visible(problem)) : row.gone && h("div", {}, "Deleted meanwhile"));
     return line;
   }
 

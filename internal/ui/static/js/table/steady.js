@@ -15,7 +15,7 @@ export const sameColumns = (a, b) => a === b || JSON.stringify(a) === JSON.strin
  * @param {Row} row
  * @param {Row} current
  */
-const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], titles: {}, new: false }, current, { place: current.place ?? row.place });
+const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], titles: {}, title: undefined, new: false, gone: false }, current, { place: current.place ?? row.place });
 
 /**
  * Returns the new rows that were refused, which stay in the grid to be corrected.
@@ -40,6 +40,46 @@ export function asKnown(table, rows, columns) {
 }
 
 /**
+ * Gives edits that were read back from the program one object for each row, as those that are typed have.
+ * @param {Edit[]} edits
+ */
+export function shareRows(edits) {
+  for (const [table, some] of Map.groupBy(edits, (edit) => edit.table)) {
+    const known = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
+    for (const edit of some.filter(({ row }) => row?.key)) {
+      const other = known.get(edit.row?.key);
+      if (other && sameColumns(other.columns, edit.columns)) edit.row = other.row;
+      else known.set(edit.row?.key, edit);
+    }
+  }
+}
+
+/**
+ * Pairs the rows that are shown with what they are now. A row is known by its key, unless its title has gone to one other key.
+ * @param {Row[]} shown
+ * @param {Map<string, Row>} current by key
+ */
+function pairRows(shown, current) {
+  const titles = new Map(shown.map((row) => [row.key, row.title]));
+  const arrived = Map.groupBy([...current.values()].filter((row) => row.title && row.title !== titles.get(row.key)), (row) => row.title);
+  const left = Map.groupBy(shown.filter((row) => row.key && row.title !== current.get(row.key)?.title), (row) => row.title);
+  /** @type {Map<Row, Row>} */
+  const pairs = new Map();
+  for (const [title, rows] of left) {
+    const moved = arrived.get(title);
+    if (rows.length === 1 && moved?.length === 1) pairs.set(rows[0], moved[0]);
+  }
+  const taken = new Set(pairs.values());
+  for (const row of shown) {
+    const now = current.get(row.key);
+    if (!now || pairs.has(row) || taken.has(now)) continue;
+    pairs.set(row, now);
+    taken.add(now);
+  }
+  return pairs;
+}
+
+/**
  * Returns the rows to draw for some that were found, and after them the refused new rows. No edit may be on its way.
  * @param {string} table
  * @param {RowsPage} page
@@ -48,7 +88,8 @@ export const withEdited = (table, { rows, columns }) => [...new Set([...asKnown(
 
 /**
  * Returns the rows that are shown, in their order and as they are now, and apart from them those that were newly found.
- * Deleted rows are left out. Nothing changes until the result is called, since the person may type meanwhile.
+ * A row that was deleted from elsewhere stays, and is marked, or the value that is meant for it would go to the next.
+ * Nothing changes until the result is called, since the person may type meanwhile.
  * @param {string} table
  * @param {Row[]} shown
  * @param {RowsPage} found
@@ -63,11 +104,25 @@ export async function keepInPlace(table, shown, found, signal) {
   }
   return () => {
     const unsaved = new Set(refusedRows(table, found.columns));
-    const kept = shown.filter((row) => {
-      const now = current.get(row.key);
-      current.delete(row.key);
-      return now ? renew(row, now) : unsaved.has(row);
-    });
-    return { kept, fresh: [...current.values()] };
+    const pairs = pairRows(shown, current);
+    const kept = shown.filter((row) => row.key || unsaved.has(row));
+    for (const row of kept.filter(({ key }) => key)) {
+      const now = pairs.get(row);
+      if (now) renew(row, now);
+      else row.gone = true;
+    }
+    const paired = new Set(pairs.values());
+    return { kept, fresh: [...current.values()].filter((row) => !paired.has(row)) };
   };
+}
+
+/**
+ * Puts rows that have come from elsewhere above those that the person has just added, whose last is to stay above the blank row.
+ * @param {string} table
+ * @param {Row[]} kept
+ * @param {Row[]} fresh
+ */
+export function aboveAdded(table, kept, fresh) {
+  const added = new Set(rememberedEdits(table).filter((edit) => edit.kind === "add").map((edit) => edit.row));
+  return kept.toSpliced(kept.findLastIndex((row) => !added.has(row)) + 1, 0, ...fresh);
 }

@@ -1,6 +1,6 @@
 // Undo and redo, for each table. Taking back a step is one more step in the queue, so it keeps its place among the keys,
 // and it is refused as any edit is if a cell has been changed from elsewhere since.
-import { enqueue, isAddition, refused, toggleRefused, waiting } from "./edits.js";
+import { enqueue, forget, isAddition, refused, toggleRefused } from "./edits.js";
 
 /** How many steps of a table are kept. */
 const remembered = 500;
@@ -32,6 +32,17 @@ export function remember(step) {
 export function save(...step) {
   remember(step);
   return enqueue(step);
+}
+
+/**
+ * Drops some refused edits, as one step to undo in each of their tables.
+ * @param {Edit[]} entries
+ */
+export function discard(...entries) {
+  for (const some of Map.groupBy(entries, (entry) => entry.table).values()) {
+    remember(some.map((entry) => ({ table: entry.table, columns: entry.columns, row: entry.row, kind: entry.kind === "add" ? "remove" : "set", cells: [], problem: "", toggled: [entry] })));
+  }
+  forget(...entries);
 }
 
 /** What was last done to the tables that Undo can't take back. */
@@ -80,13 +91,11 @@ function inverse(done) {
 
   function fill() {
     const { saved } = done;
-    if (!saved) {
-      // It was refused, so all that can be taken back is its place in the list of those.
-      const entry = done.refusedWith ?? done;
-      edit.toggled = done.toggled ?? (refused.includes(entry) ? entry : undefined);
-      if (edit.toggled) toggleRefused(edit.toggled);
-      return false;
-    }
+    // The list of refused edits goes back too: one that was refused leaves it, and those that it corrected return.
+    const entry = done.refusedWith ?? done;
+    edit.toggled = [...(done.toggled ?? []), ...(refused.includes(entry) ? [entry] : [])];
+    edit.toggled.forEach(toggleRefused);
+    if (!saved) return false;
     if (done.kind === "add") Object.assign(edit, { kind: "remove", seen: saved.seen });
     else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value }));
     else edit.cells = done.cells.map((cell, n) => ({ position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n] }));
@@ -94,9 +103,6 @@ function inverse(done) {
   }
   return edit;
 }
-
-/** @param {Edit} edit */
-const hadEffect = (edit) => Boolean(edit.saved ?? edit.toggled) || refused.includes(edit.refusedWith ?? edit) || waiting.includes(edit);
 
 /**
  * Takes back a table's last step, or the last undo, and returns the edits that it takes back.
@@ -106,7 +112,8 @@ const hadEffect = (edit) => Boolean(edit.saved ?? edit.toggled) || refused.inclu
 export function takeBack(table, way) {
   const both = stacksOf(table);
   for (let step = both[way].pop(); step; step = both[way].pop()) {
-    const done = step.filter(hadEffect);
+    // No other step is passed over, even if nothing is left of it, or the key would take back the one before.
+    const done = step.filter((edit) => !(edit.inForm && edit.problem));
     if (done.length === 0) continue;
     const inverses = done.map(inverse).reverse();
     both[way === "undo" ? "redo" : "undo"].push(inverses);

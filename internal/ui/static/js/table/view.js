@@ -13,10 +13,10 @@ import { askFilter, filterChip } from "./filters.js";
 import { findRows } from "./find.js";
 import { grid } from "./grid.js";
 import { heldIn } from "./held.js";
-import { commandKey, showKeys } from "./keys.js";
+import { commandKey, showKeys, undoWay } from "./keys.js";
 import { mostFound, rowListing } from "./listing.js";
 import { pager, pageRows, trim } from "./pager.js";
-import { asKnown, keepInPlace, sameColumns } from "./steady.js";
+import { aboveAdded, asKnown, keepInPlace, sameColumns } from "./steady.js";
 
 /** @type {ViewMaker} */
 export function tableView(params, signal) {
@@ -33,6 +33,8 @@ export function tableView(params, signal) {
   let steady = false;
   /** Whether the rows may have changed while the person was typing. */
   let outdated = false;
+  /** Whether the rows are still those of an earlier search. */
+  let superseded = false;
   const next = latest(signal);
   const findHeld = heldIn(table);
   /** @type {import("./held.js").Held} */
@@ -80,6 +82,7 @@ export function tableView(params, signal) {
    * @param {Partial<Search>} [changes]
    */
   function go(to, changes) {
+    next();
     rows.finish();
     rows.act(() => {
       Object.assign(search, changes);
@@ -94,6 +97,7 @@ export function tableView(params, signal) {
     size = pageRows;
     steady = false;
     outdated = true;
+    superseded = true;
     listing.forget();
     const { text, filters, sort, descending } = search;
     history.replaceState(null, "", address("table", {
@@ -113,6 +117,15 @@ export function tableView(params, signal) {
     const found = await findRows({ table, ...search, ...to, limit: pageRows + 1 }, undefined, () => {});
     startOver(to);
     draw(found);
+  }
+
+  /** Shows what the search finds, for the keys that follow it into the grid. */
+  async function showFound() {
+    await editsSent();
+    if (!superseded) return;
+    const signal = next();
+    held = await findHeld(search, signal);
+    await findRows({ table, ...search, ...spot, limit: pageRows + 1 }, signal, draw);
   }
 
   /**
@@ -167,6 +180,7 @@ export function tableView(params, signal) {
   function draw(found, inPlace) {
     const shown = trim(found, spot, Math.min(size, mostFound));
     const isFirst = !page;
+    superseded = false;
     if (!inPlace) listing.begin(shown);
     const differs = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
     page = { ...shown.page, rows: inPlace ?? shown.page.rows };
@@ -204,9 +218,9 @@ export function tableView(params, signal) {
     const { kept, fresh } = arrange();
     // Rows that have come into the table are shown only at its end, where they stand between no neighbours.
     if (listing.hasMore(false)) return draw(found, kept);
-    const extra = spot.back ? undefined : found.rows[shown.page.rows.length];
+    const extra = found.rows[shown.page.rows.length];
     if (extra && !kept.some((row) => row.key === extra.key)) listing.followWith(extra.place);
-    draw(found, [...kept, ...fresh]);
+    draw(found, rows.isInBlank() ? aboveAdded(table, kept, fresh) : [...kept, ...fresh]);
   }
 
   async function load() {
@@ -217,8 +231,13 @@ export function tableView(params, signal) {
     try {
       await allSent();
       held = await findHeld(search, signal);
-      if (steady) size = Math.max(size, listing.listed());
       steady ||= size > mostFound;
+      if (steady) {
+        // They are read from their first row on. Counted from anywhere else, earlier rows would be found, and taken for new ones.
+        const { start } = listing.ends();
+        spot = start ? { from: start } : {};
+        size = Math.max(size, listing.listed());
+      }
       const found = await findRows({ table, ...search, ...spot, limit: Math.min(size, mostFound) + 1 }, signal, (part) => {
         clearTimeout(slow);
         if (!steady && !isTyping()) draw(part);
@@ -261,6 +280,7 @@ export function tableView(params, signal) {
       select(...selection, true);
       /** @type {HTMLElement | null} */ (panel.element.querySelector(".related a"))?.focus();
     } else if (event.target === box && (event.key === "Enter" || event.key === "ArrowDown")) {
+      rows.act(showFound);
       rows.focus();
     } else if (event.key === "Escape" && !event.defaultPrevented && panel.element.contains(document.activeElement)) {
       panel.element.hidden = true;
@@ -273,8 +293,7 @@ export function tableView(params, signal) {
 
   // Undo works wherever the focus is, unless that is in a box with an undo of its own.
   addEventListener("keydown", (event) => {
-    const isUndo = (event.ctrlKey || event.metaKey) && ["z", "y"].includes(commandKey(event));
-    if (!isUndo || event.defaultPrevented || document.querySelector("dialog") || document.activeElement?.matches("input, textarea")) return;
+    if (!undoWay(event) || event.defaultPrevented || document.querySelector("dialog") || document.activeElement?.matches("input, textarea")) return;
     event.preventDefault();
     rows.focus();
     rows.take(event);

@@ -1,0 +1,130 @@
+package ui
+
+import (
+	"context"
+	"fmt"
+
+	"tabletrail"
+)
+
+// The branches of a review are merged in turn, and each conflict row has the sides of its own turn. A decision about a
+// later branch, or an edit by hand, may have replaced ours since. To keep ours then keeps what stands in the tables.
+
+// standingOf reports whether ours has been replaced, and returns the cells that stand in its place, by column.
+// There are none if the row is gone.
+func standingOf(data *tabletrail.Snapshot, c *tabletrail.Conflict) (cells map[string]cell, overtaken bool) {
+	t, err := data.Table(c.Table)
+	if err != nil || c.RowKey == "" || c.Kind != "cell" && c.Kind != "delete" {
+		return nil, false
+	}
+	row, err := t.RowByKey(c.RowKey)
+	ours := c.Sides[tabletrail.Ours]
+	switch {
+	case err != nil:
+		return nil, false
+	case c.Kind == "cell":
+		i, err := t.Position(c.Column)
+		if err != nil || row == nil || sameCell(cellOf(row.Values[i]), cellOf(ours)) {
+			return nil, false
+		}
+		return map[string]cell{c.Column: clip(row.Values[i], detailBytes)}, true
+	case row == nil:
+		return nil, !ours.IsNull() && !hasKeyOf(t, ours.Text()) // ours may have given it another key
+	case !ours.IsNull():
+		return nil, false
+	}
+	cells = map[string]cell{}
+	for i, column := range t.Columns {
+		cells[column.Name] = clip(row.Values[i], detailBytes)
+	}
+	return cells, true
+}
+
+// hasKeyOf reports whether a table may have a row with the key of one that is spelled in JSON.
+func hasKeyOf(t *tabletrail.Table, spelled string) bool {
+	values := rowFromJSON(t.Schema, spelled)
+	if values == nil {
+		return true
+	}
+	if len(t.Key) == 0 {
+		return false
+	}
+	var key []tabletrail.Value
+	for _, i := range t.Key {
+		key = append(key, values[i])
+	}
+	row, err := t.Lookup(key...)
+	return err != nil || row != nil
+}
+
+// showStanding puts what stands in the tables in the place of ours, if that has been replaced.
+func (c *clash) showStanding(data *tabletrail.Snapshot, row *tabletrail.Conflict) {
+	cells, overtaken := standingOf(data, row)
+	if !overtaken {
+		return
+	}
+	c.Overtaken = true
+	c.OurAuthor = ""
+	c.Absent[tabletrail.Ours] = cells == nil
+	for n, line := range c.Lines {
+		c.Lines[n].Sides[tabletrail.Ours] = cells[line.Column]
+	}
+}
+
+// requireGiven refuses an answer to a cell that a decision about a later branch would replace without asking again.
+func requireGiven(ctx context.Context, before, after *tabletrail.State, picks func(*tabletrail.Conflict) bool, o tabletrail.ResolveOptions) error {
+	type cellPlace struct {
+		rowPlace
+		column string
+	}
+	ignored := map[cellPlace]cell{}
+	for c, err := range before.Conflicts(ctx) {
+		if err != nil {
+			return err
+		}
+		if c.Kind != "cell" || !picks(c) {
+			continue
+		}
+		was, overtaken := standingOf(before.Working(), c)
+		now, stillOvertaken := standingOf(after.Working(), c)
+		if !overtaken || !stillOvertaken || !sameCell(was[c.Column], now[c.Column]) {
+			continue
+		}
+		if wanted, ok := answerTo(before.Working(), c, o); ok && !sameCell(clip(wanted, detailBytes), now[c.Column]) {
+			ignored[cellPlace{placeOf(c), c.Column}] = now[c.Column]
+		}
+	}
+	if len(ignored) == 0 {
+		return nil
+	}
+	for c, err := range after.Conflicts(ctx) {
+		if err != nil {
+			return err
+		}
+		delete(ignored, cellPlace{placeOf(c), c.Column})
+	}
+	for place := range ignored {
+		return fmt.Errorf("that would change nothing, since a decision about later work sets %s of the row %s. "+
+			"Take that decision back, or keep its value here and then correct the cell in the table", place.column, place.key)
+	}
+	return nil
+}
+
+// answerTo returns the value that is asked for in a cell, if that is named and is not ours.
+func answerTo(data *tabletrail.Snapshot, c *tabletrail.Conflict, o tabletrail.ResolveOptions) (tabletrail.Value, bool) {
+	for _, side := range []tabletrail.Side{tabletrail.Base, tabletrail.Theirs} {
+		if o.Take == side.String() {
+			return c.Sides[side], true
+		}
+	}
+	t, err := data.Table(c.Table)
+	if err != nil || o.Value == nil {
+		return tabletrail.Value{}, false
+	}
+	i, err := t.Position(c.Column)
+	if err != nil {
+		return tabletrail.Value{}, false
+	}
+	v, err := o.Value(t.Columns[i])
+	return v, err == nil
+}
