@@ -9,6 +9,7 @@ This is also the account of W25.
 | Taking a type emptied or reset other rows' values. | A value that didn't fit was replaced, and only logged. | It gets a conflict row. A refusal would not do, since `ours` can bring a type back too. |
 | Taking a side against a tightened constraint left neither side's. | The new constraint was dropped, and nothing more. | The side's constraint of that name, or of that kind on those columns, comes back. |
 | "No such row" kept the row, and dropped a unique index. | A constraint that the side lacked was dropped first. | The row is put first. The constraint goes only if that doesn't mend it. |
+| Taking their new name for a column or a table dropped the one of ours that had it. I found this while looking for relatives. | Whatever had the name went if their side lacked it. | The answer is refused if that holds values. |
 | The page dropped an index with no preview. | It asked only before deleting rows, columns or tables. | The card names a change of design, and the page asks. `resolve` and `sql` name each constraint that goes. |
 | An earlier answer that took a table whole undid a later one that kept a row of it. | Only answers that changed a table counted as having met it. Keeping a row that the tables had changes nothing. | A later answer about any row of the table makes the earlier one ask again. |
 

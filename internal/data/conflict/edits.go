@@ -2,7 +2,9 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -30,6 +32,7 @@ var definitionKey = []byte("\xffdefinition")
 
 // noteEdits enters what some plain SQL wrote. A table is entered as the row without a key.
 func (o *Open) noteEdits(delta table.Delta) error {
+	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
 	for _, t := range delta.Tables {
 		if t.To == nil {
 			continue
@@ -210,4 +213,41 @@ func differencesOf(was, now table.Column) (aspects record.Aspect) {
 		aspects |= record.OfCollation
 	}
 	return aspects
+}
+
+// requireUneditedNamed refuses to put a view, an index or a constraint that was made again or dropped by hand.
+func (o *Open) requireUneditedNamed(ctx context.Context, c *record.Conflict) error {
+	if !o.Edited && !o.EditsUnlisted {
+		return nil
+	}
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return err
+	}
+	merged, errMerged := o.meaningsOf(c.Subject, b.from.data.Catalog)
+	now, errNow := o.meaningsOf(c.Subject, o.editor.Catalog())
+	if err := errors.Join(errMerged, errNow); err != nil || slices.Equal(merged, now) {
+		return err
+	}
+	return refuseUndoing(c.Subject)
+}
+
+// meaningsOf returns what each view and rule of a name says in a catalog, under the working set's names.
+func (o *Open) meaningsOf(name string, catalog *table.Catalog) (meanings []string, err error) {
+	renaming := schemaops.NewRenaming(catalog, schemaops.SchemasOf(o.editor.Catalog()))
+	if v := catalog.View(name); v.SQL != "" {
+		if v, err = renaming.View(o.graph.Env, v); err != nil {
+			return nil, err
+		}
+		meanings = append(meanings, schemaops.NormalSQL(v.SQL))
+	}
+	for _, l := range catalog.Tables {
+		for _, r := range renaming.Rules(l) {
+			if table.Fold(r.Name()) == table.Fold(name) {
+				meanings = append(meanings, r.Meaning())
+			}
+		}
+	}
+	slices.Sort(meanings)
+	return meanings, nil
 }

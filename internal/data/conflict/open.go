@@ -84,7 +84,7 @@ type header struct {
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
 	Counted bool `json:"counted,omitempty"`
-	// Edited says that Edits lists some rows. EditsUnlisted says that any may have been edited, since format 3 kept no list.
+	// Edited says that plain SQL has changed something, and Edits lists the rows. EditsUnlisted says that any may have been edited, since format 3 kept no list.
 	Edits         chunk.Hash `json:"edits,omitzero"`
 	Edited        bool       `json:"edited,omitempty"`
 	EditsUnlisted bool       `json:"edits_unlisted,omitempty"`

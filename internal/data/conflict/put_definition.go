@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,11 @@ import (
 
 // redefine settles a conflict over a definition.
 func (o *Open) redefine(ctx context.Context, c *record.Conflict, chosen choice) error {
+	if c.Aspects == record.OfView || c.Aspects == record.OfRule {
+		if err := o.requireUneditedNamed(ctx, c); err != nil {
+			return err
+		}
+	}
 	switch {
 	case c.Aspects == record.OfView:
 		return withDefinition(chosen, func(v *table.View) error { return o.putView(ctx, c, chosen.side, v) })
@@ -206,7 +212,7 @@ func (o *Open) nameTable(ctx context.Context, l *table.Layout, name string, side
 }
 
 // vacateTable frees a name: the table that has it gets the name that the side has for it, or goes if the side lacks it.
-// A view of that name goes.
+// No conflict row shows its rows, so only ours may drop those. A view of that name goes.
 func (o *Open) vacateTable(ctx context.Context, name string, side Side) error {
 	holder := o.editor.Catalog().Position(name)
 	if holder < 0 {
@@ -218,10 +224,17 @@ func (o *Open) vacateTable(ctx context.Context, name string, side Side) error {
 	}
 	l := o.editor.Catalog().Tables[holder]
 	there := table.MatchTables(from.data.Catalog, o.editor.Catalog())[holder]
-	if there < 0 || there == from.data.Catalog.Position(name) {
-		return o.dropTable(ctx, l)
+	if there >= 0 && there != from.data.Catalog.Position(name) {
+		return o.nameTable(ctx, l, from.data.Catalog.Tables[there].Name, side)
 	}
-	return o.nameTable(ctx, l, from.data.Catalog.Tables[there].Name, side)
+	rows, err := rowops.TreeOf(ctx, o.editor, l.Name)
+	if err != nil {
+		return err
+	}
+	if count, err := rows.Count(); err != nil || count > 0 && side != Ours {
+		return cmp.Or(err, fmt.Errorf("another table is called %s, and has rows: rename or drop that one first, or take ours", l.Name))
+	}
+	return o.dropTable(ctx, l)
 }
 
 // defineColumn puts the aspects of a column that clash as a side has them. If wanted is nil, it drops the column.
@@ -258,7 +271,7 @@ func (o *Open) defineColumn(ctx context.Context, c *record.Conflict, side Side, 
 	if c.Aspects&(record.OfName|record.OfExistence) == 0 {
 		return nil
 	}
-	return o.nameColumn(ctx, l, l.Columns[i].ID, wanted.Name, from)
+	return o.nameColumn(ctx, l, l.Columns[i].ID, wanted.Name, side)
 }
 
 // putAttributes gives column i the wanted collation and default, where those clash, and the values that go with them.
@@ -306,8 +319,8 @@ func (o *Open) restoreColumn(ctx context.Context, l *table.Layout, i int, column
 	return o.insertColumn(ctx, l, i, column, opened)
 }
 
-// nameColumn renames a column. Another that has the name first gets the one that it has in from, or goes if it isn't there.
-func (o *Open) nameColumn(ctx context.Context, l *table.Layout, id table.ID, name string, from *versionReader) (err error) {
+// nameColumn renames a column. Another that has the name is first put as the side has it.
+func (o *Open) nameColumn(ctx context.Context, l *table.Layout, id table.ID, name string, side Side) (err error) {
 	rename := func(name string) {
 		l, err = o.alter(ctx, o.currentTable(l), func(s *table.Schema) {
 			s.Columns[slices.IndexFunc(s.Columns, func(c table.Column) bool { return c.ID == id })].Name = name
@@ -318,14 +331,46 @@ func (o *Open) nameColumn(ctx context.Context, l *table.Layout, id table.ID, nam
 		if err != nil {
 			return err
 		}
-		if there := from.column(l, holder); there == nil || table.Fold(there.Name) == table.Fold(name) {
-			err = o.dropColumn(ctx, l, holder)
-		} else {
-			err = o.nameColumn(ctx, l, l.Columns[holder].ID, there.Name, from)
-		}
+		err = o.vacateColumn(ctx, l, holder, side)
 	}
 	if err == nil {
 		rename(name)
 	}
 	return err
+}
+
+// vacateColumn frees the name of column i, which gets the one that the side has for it, or goes if the side lacks it. No
+// conflict row shows its values, so only ours may drop those.
+func (o *Open) vacateColumn(ctx context.Context, l *table.Layout, i int, side Side) error {
+	from, err := o.side(ctx, side)
+	if err != nil {
+		return err
+	}
+	holder := l.Columns[i]
+	if there := from.column(l, i); there != nil && table.Fold(there.Name) != table.Fold(holder.Name) {
+		return o.nameColumn(ctx, l, holder.ID, there.Name, side)
+	}
+	if holds, err := o.holdsValues(ctx, l, i); err != nil || holds && side != Ours {
+		return cmp.Or(err, fmt.Errorf("another column of %s is called %s, and holds values: rename or drop that one first, or take ours", l.Name, holder.Name))
+	}
+	return o.dropColumn(ctx, l, i)
+}
+
+// holdsValues reports whether any row has a value in column i, other than its default.
+func (o *Open) holdsValues(ctx context.Context, l *table.Layout, i int) (bool, error) {
+	rows, err := rowops.TreeOf(ctx, o.editor, l.Name)
+	if err != nil {
+		return false, err
+	}
+	cursor := rows.Cursor()
+	row := l.NewRow()
+	for cursor.Next() {
+		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+			return false, err
+		}
+		if v := row.Column(i); !v.IsNull() && !v.Equal(rowops.DecodeCell(l.Columns[i].Fill)) {
+			return true, nil
+		}
+	}
+	return false, cursor.Err()
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/merge/record"
-	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 )
@@ -78,7 +77,7 @@ func (r *viewRepairer) putColumns(ctx context.Context, theirs *table.Layout) err
 		i := slices.Index(table.MatchColumns(theirs, l), n)
 		var err error
 		if i >= 0 {
-			err = r.nameColumn(ctx, l, l.Columns[i].ID, column.Name, r.from)
+			err = r.nameColumn(ctx, l, l.Columns[i].ID, column.Name, r.side)
 		} else if l.Position(column.Name) < 0 {
 			_, err = r.insertColumn(ctx, l, min(n, len(l.Columns)), column, r.from)
 		}
@@ -132,22 +131,11 @@ func (r *viewRepairer) dropExtraColumns(ctx context.Context, tables []*table.Lay
 
 // refuseLoss returns an error if a column of ours holds values, which are worth more than the other side's view.
 func (r *viewRepairer) refuseLoss(ctx context.Context, l *table.Layout, i int) error {
-	rows, err := rowops.TreeOf(ctx, r.editor, l.Name)
-	if err != nil || r.side == Ours {
+	if holds, err := r.holdsValues(ctx, l, i); !holds || r.side == Ours {
 		return err
 	}
-	cursor := rows.Cursor()
-	row := l.NewRow()
-	for cursor.Next() {
-		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
-			return err
-		}
-		if v := row.Column(i); !v.IsNull() && !v.Equal(rowops.DecodeCell(l.Columns[i].Fill)) {
-			return fmt.Errorf("the view %s can't work beside the column %s.%s, which holds values: make the view again, or take ours",
-				r.conflict.Subject, l.Name, l.Columns[i].Name)
-		}
-	}
-	return cursor.Err()
+	return fmt.Errorf("the view %s can't work beside the column %s.%s, which holds values: make the view again, or take ours",
+		r.conflict.Subject, l.Name, l.Columns[i].Name)
 }
 
 // withoutColumns returns a catalog for trying views on: it lacks these columns, and all rules.

@@ -116,3 +116,48 @@ conflicts: schema,t,-,depth
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 want: SELECT * FROM t => 1,5 / 2,0 / 3,5
+
+== a view and an index that were made again by hand stay
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT); INSERT INTO t VALUES (1, 2, 3)
+ours: CREATE VIEW v AS SELECT a FROM t; CREATE INDEX i ON t (a)
+ana: CREATE VIEW v AS SELECT b FROM t; CREATE INDEX i ON t (b)
+conflicts of ana: schema,t,-,- / schema,v,-,-
+do: DROP VIEW v; CREATE VIEW v AS SELECT a, b FROM t; DROP INDEX i; CREATE UNIQUE INDEX i ON t (a, b)
+refuse: UPDATE trail_conflicts SET take = 'theirs' WHERE table_name = 'v'
+refuse: UPDATE trail_conflicts SET take = 'theirs' WHERE table_name = 't'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+refuse: INSERT INTO t VALUES (2, 2, 3)
+want: SELECT * FROM v => 2,3
+
+== their new name doesn't drop the column or the table of ours that has it
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT); INSERT INTO t VALUES (1, 'a'); CREATE TABLE u (id INTEGER PRIMARY KEY)
+ours: ALTER TABLE t ADD b TEXT; UPDATE t SET b = 'ours'; CREATE TABLE v (code TEXT PRIMARY KEY); INSERT INTO v VALUES ('ours')
+ana: ALTER TABLE t RENAME a TO b; ALTER TABLE u RENAME TO v
+conflicts of ana: schema,t,-,b_theirs / schema,v_theirs,-,-
+refuse: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name IS NULL
+refuse: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name IS NOT NULL
+do: ALTER TABLE t RENAME b TO c; ALTER TABLE v RENAME TO w
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT b, c, code, (SELECT count(*) FROM v) FROM t, w => a,ours,ours,0
+
+== their view doesn't drop a table of ours that has its name, and rows
+main: CREATE TABLE t (id INTEGER PRIMARY KEY)
+ours: CREATE TABLE x (a TEXT); INSERT INTO x VALUES ('table')
+ana: CREATE VIEW x AS SELECT 'view'
+conflicts of ana: schema,x,-,-
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: ALTER TABLE x RENAME TO y
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM x, y => view,table
+
+== our view turns down their table that has its name
+main: CREATE TABLE t (id INTEGER PRIMARY KEY)
+ours: CREATE VIEW x AS SELECT 'view'
+ana: CREATE TABLE x (a TEXT); INSERT INTO x VALUES ('table')
+conflicts of ana: schema,x,-,-
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM x => view

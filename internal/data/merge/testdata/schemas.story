@@ -150,7 +150,7 @@ refuse: SELECT * FROM gone
 == a view and a table under one name
 main: CREATE TABLE t (id INTEGER PRIMARY KEY)
 ours: CREATE VIEW x AS SELECT 'view'
-theirs: CREATE TABLE x (a TEXT); INSERT INTO x VALUES ('table')
+theirs: CREATE TABLE x (a TEXT)
 conflicts: schema,x,-,-
 do: UPDATE trail_conflicts SET take = '{ours}'
 done:
