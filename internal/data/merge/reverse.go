@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
@@ -21,12 +22,8 @@ var errIrreversible = errors.New("the merge must be made in its own direction")
 // side. Both directions give the same tables, but for the side that they hold where rows clash. It reports whether
 // it did the job.
 func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clashes int, done bool, err error) {
-	weight := history.Weigh(src.brought)
-	if len(m.sources) > 0 || weight < reversalWeight {
-		return 0, false, nil
-	}
-	own, light, err := m.graph.Ancestry(src.theirs.Commit).MissingUpTo(weight/2, m.ours.Commit)
-	if !light {
+	own, pays, err := m.worthReversing(src)
+	if !pays {
 		return 0, false, err
 	}
 	reversed, err := Start(ctx, m.graph, src.theirs.Commit)
@@ -50,6 +47,26 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 		err = m.startFromTheirs(ctx, src)
 	}
 	return clashes, true, err
+}
+
+// worthReversing reports whether to merge in the other direction, and then returns the commits that only ours has.
+//
+// Besides the cost, there is a reason to if theirs has answered a tangle and ours has moved no row. No moves lead from
+// our rows through that answer, so a later merge with work that has it would find them all replaced. From theirs, none moves.
+func (m *Merger) worthReversing(src source) (own []*history.Commit, pays bool, err error) {
+	if len(m.sources) > 0 {
+		return nil, false, nil
+	}
+	theirs := m.graph.Ancestry(src.theirs.Commit)
+	if len(src.bases) == 1 && src.bases[0].Movers() == m.ours.Commit.Movers() && slices.ContainsFunc(src.brought, hasKnots) {
+		own, err = theirs.Missing(m.ours.Commit)
+		return own, err == nil && len(own) > 0, err
+	}
+	weight := history.Weigh(src.brought)
+	if weight < reversalWeight {
+		return nil, false, nil
+	}
+	return theirs.MissingUpTo(weight/2, m.ours.Commit)
 }
 
 // swapSides puts their side of each conflict in the tables, and returns the conflicts with their sides swapped.

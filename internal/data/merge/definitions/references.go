@@ -45,7 +45,7 @@ func (m *merger) losesMeaning(ctx context.Context, child *Table, link *table.Lin
 	}
 	sources := table.MatchColumns(child.Sides[side], child.Sides[other])
 	for _, newer := range m.Catalogs[other].Links() {
-		if newer.Child != child.Sides[other] {
+		if newer.Child != child.Sides[other] || newer.Broken != nil {
 			continue
 		}
 		shares := slices.ContainsFunc(newer.ChildColumns, func(i int) bool { return slices.Contains(link.ChildColumns, sources[i]) })
@@ -63,7 +63,7 @@ func (m *merger) losesMeaning(ctx context.Context, child *Table, link *table.Lin
 // says where the newer child's columns are in the older.
 func widens(newer, older *table.Link, sources []int) bool {
 	to := table.NewConverter(older.Target, newer.Target)
-	if newer.Broken != nil || !newer.Target.CopyOf(older.Target) {
+	if !newer.Target.CopyOf(older.Target) {
 		return false
 	}
 	had := rowops.Pick(sources, newer.ChildColumns)
