@@ -30,7 +30,7 @@ type mirror struct {
 	early *earlyPacks
 	// newest is the last record that the laptop has seen.
 	newest format.Mark
-	// Epoch is the last that the laptop has read, with which a sync names its pack before it has read the manifest.
+	// Epoch is the last that the laptop has read, which tells a recovered host from an older backup.
 	Epoch uint64
 	// Lost are the refs that the host had before it was recovered from a backup, until they have been put back.
 	// Each name is followed by a space and its head, since a host may be recovered again before then.

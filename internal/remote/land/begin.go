@@ -13,12 +13,12 @@ import (
 
 // begin reads the manifest, and returns the uploaded submission of the laptop's work, or nil if the host has it all.
 //
-// All that was once reachable on a host stays so. The usual sync therefore packs against what it last fetched, and
-// uploads while it reads the manifest.
+// All that was once reachable on a host stays so. The usual sync therefore packs against what it last fetched. It
+// uploads nothing until the manifest has shown that this is the same host.
 func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	client, mirror := s.client, s.client.Mirror
 	known, base := mirror.Reachable(), mirror.Base()
-	identity, epoch := mirror.Identity, mirror.Epoch
+	identity := mirror.Identity
 	whole := len(mirror.Lost) == 0 // reading the manifest may reset the mirror
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
@@ -34,7 +34,6 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	}
 	if own != nil && err == nil {
 		s.openSpare(ctx)
-		err = s.upload(ctx, own, epoch)
 	}
 	if err != nil {
 		return nil, err
@@ -46,14 +45,17 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	case !usual || v.Identity != identity, own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
-		if err := client.FindPlace(ctx, v, base); err != nil {
-			return nil, err
-		}
+		err = client.FindPlace(ctx, v, base)
+	default:
+		err = s.upload(ctx, own)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return own, s.findRole(ctx)
 }
 
-// openSpare opens a third connection, beside those of the first two requests, by reading one byte. Otherwise a retry,
+// openSpare opens a second connection, beside that of the first request, by reading one byte. Otherwise a retry,
 // or a swap beside a poll and a listing, would wait two round trips for one.
 func (s *syncer) openSpare(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -72,11 +74,11 @@ func (s *syncer) findRole(ctx context.Context) error {
 	return err
 }
 
-func (s *syncer) upload(ctx context.Context, own *submission, epoch uint64) error {
+func (s *syncer) upload(ctx context.Context, own *submission) error {
 	if err := s.client.NoteSent(own.request.ID, own.branch, own.tip.Hash); err != nil {
 		return err
 	}
-	return own.upload(ctx, epoch)
+	return own.upload(ctx, s.client.Current().Epoch)
 }
 
 // beginCaughtUp is begin for a sync that must first catch up: a database's first, the first after a recovery, or one
@@ -111,7 +113,7 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 	if own == nil || err != nil {
 		return nil, err
 	}
-	return own, s.upload(ctx, own, s.client.Current().Epoch)
+	return own, s.upload(ctx, own)
 }
 
 // found saves the first work on a host that has no branch. That is never queued: a host with nothing but a queue could
