@@ -1,12 +1,13 @@
 package tabletrail
 
 import (
-	"cmp"
 	"context"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
@@ -31,28 +32,35 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err != nil {
 		return err
 	}
-	if len(w.Metadata.Remotes) == 1 && chosen.IsNamedHome(ctx) {
-		return chosen.Remember()
-	}
-	if len(w.Metadata.Home) > 0 && !w.Metadata.Remotes[name].IsSurelyHome() {
-		shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
-		if err == nil {
-			err = db.requireCuratorTo(ctx, "move the survey's home", w, cmp.Or(shared, w.Head))
-		}
-		if err != nil {
-			return err
-		}
-	}
 	var others []*remote.Client
 	for _, r := range remotesOf(w.Metadata) {
 		if other, err := db.dial(ctx, r.Name, nil); r.Name != name && err == nil { // or else it counts as unreachable
 			others = append(others, other)
 		}
 	}
-	if err := chosen.NameHome(ctx, others, o.Force); err != nil {
+	reached, err := chosen.NameHome(ctx, remote.Naming{
+		Others:      others,
+		OldIsGone:   o.Force,
+		MayMove:     db.mayMoveHome,
+		Admit:       db.admit,
+		ExpectFiles: func(ctx context.Context, old repo.Remote) error { return ship.Expect(ctx, chosen, old) },
+	})
+	if err != nil || !chosen.AtHome() { // it was named from afar
 		return err
 	}
-	return db.copyFilesHome(ctx, w.Metadata.HomeRemote(), name, o.Force)
+	return db.copyFilesHome(ctx, name, reached)
+}
+
+// mayMoveHome refuses unless this laptop is a curator's by the main among a home's refs.
+func (db *DB) mayMoveHome(ctx context.Context, refs history.Refs) error {
+	if refs[repo.MainBranch].IsZero() {
+		return nil
+	}
+	g, err := db.gateAt(ctx, refs)
+	if err != nil {
+		return err
+	}
+	return db.requireCuratorUnder(g.inForce, "move the survey's home", g.author)
 }
 
 // HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.

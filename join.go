@@ -71,7 +71,18 @@ func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Rem
 	if err := checkSettings(personSettings(inv.Name, inv.Email)); err != nil {
 		return repo.Remote{}, err
 	}
-	return dial.Address(ctx, carrier, "", Key{}, dir)
+	stored, err := dial.Address(ctx, carrier, "", Key{}, dir)
+	if err != nil {
+		return stored, err
+	}
+	m, err := dial.Peek(ctx, stored, Key{})
+	if err != nil {
+		return stored, fmt.Errorf("%s: %w", carrier, err)
+	}
+	if survey := format.ParseID(inv.Survey); m.Home.IsNamed() && !m.KnowsAsHome(survey) && !m.Holds(survey) {
+		return stored, otherSurveyError(carrier + " holds another survey than the one in this invitation, or has not been synced since that one's home moved")
+	}
+	return stored, nil
 }
 
 // keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are
@@ -134,13 +145,19 @@ func (db *DB) Accept(ctx context.Context, inv Invitation) error {
 		return another
 	}
 	stored, err := inv.try(ctx, db.Dir())
-	if err == nil && own.String() != inv.Survey {
-		if err = dial.Try(ctx, stored, inv.Key, own); errors.Is(err, ErrOtherDatabase) {
-			return another
-		}
+	if err != nil {
+		return err
 	}
-	if err == nil {
+	err = db.trySameSurvey(ctx, notes.Remotes[Origin], stored, inv.Key)
+	wasCarrier := errors.Is(err, errHomeForCarrier)
+	if errors.Is(err, ErrOtherDatabase) {
+		return another
+	}
+	if err == nil || wasCarrier {
 		err = db.keepPass(ctx, inv)
+	}
+	if err == nil && wasCarrier {
+		err = db.keepCarrier(Origin)
 	}
 	if err != nil {
 		return err

@@ -47,6 +47,9 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	if err == nil {
 		err = db.trySameSurvey(ctx, old, stored, key)
 	}
+	if errors.Is(err, errHomeForCarrier) {
+		err = db.keepCarrier(name)
+	}
 	if err == nil && mistaken {
 		err = db.storeRemote(name, old, func(repo.Remote) error { return nil })
 	}
@@ -133,14 +136,44 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 		}
 		return err
 	}
-	err = dial.Try(ctx, stored, key, own)
+	m, err := dial.Peek(ctx, stored, key)
 	switch {
 	case errors.Is(err, remote.ErrEmpty):
 		return fmt.Errorf("there is no survey at %s: check the address, or first copy the host's files there", stored.URL)
-	case errors.Is(err, ErrOtherDatabase):
-		return otherSurveyError(stored.URL + " holds another survey than this one")
+	case err != nil || m.Holds(own) || m.Succeeds(own):
+		return err
 	}
-	return err
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	home, err := format.DecodeHome(notes.Home)
+	switch {
+	case err != nil:
+		return err
+	case !home.IsNamed() || !m.KnowsAsHome(home.Host):
+		return otherSurveyError(stored.URL + " holds another survey than this one")
+	case m.NamesItself():
+		return errHomeForCarrier
+	}
+	return fmt.Errorf("%s is a carrier of this survey, and not the host that was at %s: add it as a remote of its own", stored.URL, old.URL)
+}
+
+// errHomeForCarrier is from trySameSurvey, if the host is the survey's home and the remote is a carrier.
+var errHomeForCarrier = errors.New("the host is the survey's home")
+
+// keepCarrier frees a carrier's name for the home. The carrier stays under another, with the work that is to go home.
+func (db *DB) keepCarrier(name string) error {
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		free := string(repo.Carrier)
+		for i := 2; n.Remotes[free].URL != ""; i++ {
+			free = fmt.Sprint(repo.Carrier, i)
+		}
+		carrier := n.Remotes[name]
+		n.Remotes[free] = carrier
+		n.Remotes[name] = repo.Remote{URL: carrier.URL, Endpoint: carrier.Endpoint}
+		return nil
+	})
 }
 
 // moveRemote gives a remote an address and a key, and changes some settings in the same step.

@@ -37,6 +37,7 @@ const (
 	RemedyNewKey          = Remedy(remedy.NewKey)          // this user lacks the key that the copy was joined with
 	RemedyGiveName        = Remedy(remedy.GiveName)        // a commit would be signed with a login that is nobody's
 	RemedyCloneOrPull     = Remedy(remedy.CloneOrPull)     // the first sync found another database on the host
+	RemedyCarryFirst      = Remedy(remedy.CarryFirst)      // a Sync with the home must take a carrier's work along, or DiscardRemote drop it
 	RemedyNameHome        = Remedy(remedy.NameHome)        // SetHome must say which remote is the survey's home
 	RemedyReachHome       = Remedy(remedy.ReachHome)       // the subject is a remote that can't become the home until the old one is reached, or gone
 	RemedyRetry           = Remedy(remedy.Retry)           // something changed meanwhile, and the same call may now succeed

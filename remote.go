@@ -110,14 +110,31 @@ func (db *DB) storeRemote(name string, stored repo.Remote, mayReplace func(old r
 	})
 }
 
-// RemoveRemote forgets a host, which itself is left as it is.
+// RemoveRemote forgets a host, which itself is left as it is. It refuses a carrier from which this copy still has others'
+// work to take home.
 func (db *DB) RemoveRemote(name string) error {
+	w, err := db.repo.View()
+	if err != nil {
+		return err
+	}
+	stranded, err := remote.OnlyCarriedFrom(w, name)
+	if err != nil {
+		return err
+	}
+	if len(stranded) > 0 {
+		left := fmt.Errorf("%s has work by %s that this laptop has yet to take home", name, stranded[0].Tip.Author)
+		return remedy.CarryFirst.For(left, ": sync with the survey's home first")
+	}
+	return db.DiscardRemote(name)
+}
+
+// DiscardRemote is RemoveRemote that leaves such work on the carrier.
+func (db *DB) DiscardRemote(name string) error {
 	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
 		if _, ok := n.Remotes[name]; !ok {
 			return fmt.Errorf("there is no remote %s", name)
 		}
-		delete(n.Remotes, name)
-		return nil
+		return n.RemoveRemote(name)
 	})
 }
 

@@ -117,10 +117,6 @@ func (s *State) MayReview(ctx context.Context) (bool, error) {
 
 // requireCurator returns an error that wraps ErrNotCurator unless the rules of a shared commit let this copy's author review.
 func (db *DB) requireCurator(ctx context.Context, w *repo.Work, shared *history.Commit) error {
-	return db.requireCuratorTo(ctx, "review", w, shared)
-}
-
-func (db *DB) requireCuratorTo(ctx context.Context, deed string, w *repo.Work, shared *history.Commit) error {
 	who, err := db.sign(w)
 	if err != nil {
 		return err
@@ -129,7 +125,7 @@ func (db *DB) requireCuratorTo(ctx context.Context, deed string, w *repo.Work, s
 	if err != nil {
 		return err
 	}
-	return db.requireCuratorUnder(inForce, deed, who.Author)
+	return db.requireCuratorUnder(inForce, "review", who.Author)
 }
 
 // requireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.

@@ -32,7 +32,7 @@ func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
 		return false, err
 	}
 	home := w.Metadata.HomeRemote()
-	unsaved, _, err := inspect.Unsaved(w, home)
+	unsaved, _, err := inspect.Unsaved(w, repo.Survey)
 	if err != nil || !slices.ContainsFunc(unsaved, isAboutMembers) {
 		return err == nil, err
 	}
@@ -152,7 +152,7 @@ func (db *DB) pushMembersApart(ctx context.Context, home string) error {
 		return err
 	}
 	apart, shared, err := db.membersToLand(w)
-	if apart == nil {
+	if apart == nil || w.Metadata.Remotes[home].Role == repo.Carrier { // the fetch may have told of a move
 		return err
 	}
 	who, err := db.sign(w)

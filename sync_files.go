@@ -126,26 +126,25 @@ func pushFiles(ctx context.Context, client *remote.Client, tip chunk.Hash) (int,
 	return sent.Saved.Files, err
 }
 
-// copyFilesHome gives a new home the files of the other remotes. With force, it passes over one that can't be reached.
-// If that is the former home, its files count as lost.
-func (db *DB) copyFilesHome(ctx context.Context, former, name string, force bool) error {
+// copyFilesHome gives a new home the files of the remotes that could be reached, and those that this copy has.
+func (db *DB) copyFilesHome(ctx context.Context, name string, others []*remote.Client) error {
 	notes, err := db.repo.Metadata()
 	if err != nil {
 		return err
 	}
-	for _, other := range remotesOf(notes) {
-		if other.Name == name || notes.Remotes[other.Name].Shipments.IsZero() {
-			continue
+	home, err := db.dial(ctx, name, nil)
+	for _, other := range others {
+		if err == nil && !notes.Remotes[other.Name].Shipments.IsZero() {
+			err = ship.Copy(ctx, other, home)
 		}
-		err := db.onRemote(ctx, other.Name, func(from *remote.Client) error {
-			return db.onRemote(ctx, name, func(to *remote.Client) error { return ship.Copy(ctx, from, to) })
-		})
-		if force && other.Name == former && errors.Is(err, ErrUnreachable) {
-			err = db.onRemote(ctx, name, func(to *remote.Client) error { return ship.GiveUp(ctx, former, to) })
+	}
+	if err == nil && len(notes.Remotes[name].LostShipments) > 0 {
+		if err = home.Fetch(ctx); err == nil {
+			_, err = ship.Send(ctx, home, chunk.Hash{}, nil)
 		}
-		if err != nil && (!force || !errors.Is(err, ErrUnreachable)) {
-			return fmt.Errorf("%s is the home now, but may lack files that %s has. Name the home again to go on copying them: %s", name, other.Name, err.Error())
-		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s is the home now, but may lack some files. Name the home again to go on copying them: %s", name, err.Error())
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedyRevert:          ". 'tabletrail revert SUBJECT' undoes it with a new commit, but it stays in the history",
 	tabletrail.RemedyNewKey:          ": run 'tabletrail join INVITATION FOLDER' for this folder",
 	tabletrail.RemedyGiveName:        ": first run 'tabletrail config user.name \"Your Name\"', or set TABLETRAIL_AUTHOR",
+	tabletrail.RemedyCarryFirst:      ": sync with the survey's home first, or add --force to leave that work on the carrier",
 	tabletrail.RemedyNameHome:        ". Name the one that everybody syncs with, as in 'tabletrail remote home origin'",
 	tabletrail.RemedyReachHome:       ": add that as a remote first. If it is gone for good, or SUBJECT is that very host, add --force",
 	tabletrail.RemedyRetry:           ": run the command again",

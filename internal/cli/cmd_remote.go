@@ -134,16 +134,23 @@ func (a *app) remoteSetCommand() *cobra.Command {
 }
 
 func (a *app) remoteRemoveCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "remove NAME",
+	var force bool
+	cmd := &cobra.Command{
+		Use:     "remove NAME [--force]",
 		Short:   "Forget a host, which itself is left as it is",
 		Example: "  tabletrail remote remove stick",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.inDB(func(_ context.Context, db *tabletrail.DB, args []string) error {
-			if err := db.RemoveRemote(args[0]); err != nil {
+			remove := db.RemoveRemote
+			if force {
+				remove = db.DiscardRemote
+			}
+			if err := remove(args[0]); err != nil {
 				return err
 			}
 			return a.report(map[string]any{"deleted": args[0]}, "removed remote %s", args[0])
 		}),
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "go on although this laptop has yet to take some of its work home")
+	return cmd
 }

@@ -169,6 +169,18 @@ func Undelivered(r *repo.Repo, n *repo.Metadata) ([]Load, error) {
 	return Cargo(r, n, heard)
 }
 
+// OnlyCarriedFrom returns the undelivered tips of a carrier that none of the laptop's own branches has.
+func OnlyCarriedFrom(w *repo.Work, carrier string) (only []Load, err error) {
+	cargo, err := Undelivered(w.Repo, w.Metadata)
+	own := newHoldings(w.Repo, w.Branches)
+	for _, l := range cargo {
+		if l.Carrier == carrier && err == nil {
+			only, err = own.addIfLacking(only, carrier, repo.Tip{Branch: l.Branch, Commit: l.Tip.Hash})
+		}
+	}
+	return only, err
+}
+
 // holdings says which tips a host has.
 type holdings struct {
 	repo *repo.Repo

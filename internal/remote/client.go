@@ -38,6 +38,8 @@ type Options struct {
 	FarBehind func()
 	// Address is where this laptop reaches the host.
 	Address string
+	// Environment is the part of that which the remote's own record doesn't give, such as an endpoint in a variable.
+	Environment string
 	// Stamps, if set, returns what tells one of the host's files from its copies. The default is when it was stored.
 	Stamps func(name string) ([]string, error)
 	// Author, if set, is who signs this laptop's commits. Unless that is a curator, it upgrades no survey that has any.
@@ -85,6 +87,8 @@ type Client struct {
 	writes *atomic.Int64
 	// role is nil until it has been found.
 	role atomic.Pointer[role]
+	// proposed is a naming of the home that this command's swaps write. The laptop keeps it only once a host has it.
+	proposed format.Home
 
 	mu       sync.Mutex
 	Identity format.ID

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/remote/format"
@@ -14,7 +15,10 @@ import (
 
 // Every manifest and every laptop has the survey's format.Home, and each swap writes the newer of the two. A host is the
 // home if it has the identity in that record, and is not a copy: it is at the recorded address, or its marker has a
-// recorded stamp. Every other host is a carrier.
+// recorded stamp. Every other host is a carrier. Stamps may change on the home itself, so a copy applies the rules too.
+
+// ServerMark comes between a bucket's name and its server in an address.
+const ServerMark = " at "
 
 // A role is what a host was found to be, by one manifest.
 type role struct {
@@ -24,6 +28,8 @@ type role struct {
 	// home is the survey's, and atHome says whether it is this host.
 	home   format.Home
 	atHome bool
+	// appliesRules is set for the home, and for any host that has the home's identity.
+	appliesRules bool
 	// marked is the home with a marker that this laptop has stored. That counts only if its swap wins.
 	marked format.Home
 }
@@ -41,10 +47,16 @@ func (client *Client) AtHome() bool {
 	return found != nil && found.atHome
 }
 
-// IsCopyOfHome reports whether the host has been found to be a carrier that began as the home, or with its files.
+// AppliesRules reports whether work on the host must pass the survey's rules: it is the home, may be, or is about to be.
+func (client *Client) AppliesRules() bool {
+	found := client.role.Load()
+	return found != nil && found.appliesRules
+}
+
+// IsCopyOfHome reports whether the host has been found to be a carrier that began with the home's files.
 func (client *Client) IsCopyOfHome() bool {
 	found := client.role.Load()
-	return found != nil && !found.atHome && client.Current().Holds(found.home.Host)
+	return found != nil && !found.atHome && client.Current().Identity.IsAlike(found.home.Host)
 }
 
 // learnRole is FindRole for a command that only reads. That names no home, and learns of none from what may be another
@@ -72,14 +84,15 @@ func (client *Client) knownHome() (*repo.Metadata, format.Home, error) {
 // roleBy returns the host's role by a manifest. A command that has begun to act on one role can't go on in another.
 func (client *Client) roleBy(ctx context.Context, m *format.Manifest) (*role, error) {
 	earlier := client.role.Load()
-	if earlier != nil && earlier.identity == m.Identity && slices.Equal(earlier.shown.Encode(), m.Home.Encode()) {
+	sameHost := earlier != nil && earlier.identity == m.Identity // each try to found a host has its own identity
+	if sameHost && slices.Equal(earlier.shown.Encode(), m.Home.Encode()) && earlier.appliesRules == m.Holds(earlier.home.Host) {
 		return earlier, nil
 	}
 	found, err := client.judge(ctx, m)
 	if err != nil {
 		return nil, err
 	}
-	if earlier != nil && earlier.identity == m.Identity && earlier.atHome != found.atHome { // each try to found a host has its own
+	if sameHost && (earlier.atHome != found.atHome || earlier.appliesRules != found.appliesRules) {
 		return nil, remedy.Retry.For(errors.New("the survey's home has just been moved"), ": try again")
 	}
 	client.role.Store(found)
@@ -91,20 +104,47 @@ func (client *Client) judge(ctx context.Context, m *format.Manifest) (*role, err
 	if err != nil {
 		return nil, err
 	}
+	if client.proposed.Replaces(known) {
+		known = client.proposed
+	}
 	found := &role{identity: m.Identity, shown: m.Home, home: m.Home}
 	switch {
 	case !known.IsNamed() && !m.Home.IsNamed():
 		found.home = format.Home{Host: m.Identity, Address: client.Options.Address}
 		found.atHome = true
+		found.appliesRules = true
 		return found, client.requirePlainChoice(notes)
+	case client.mayBeRealHome(notes, m, known):
+		rivals := fmt.Errorf("%w: %s is from before homes were named, and this laptop has been told that the home is at %s", ErrWhichHome, client.Name, known.Address)
+		return nil, remedy.NameHome.For(rivals, ". Name the right one")
 	case known.Replaces(m.Home), known.Agrees(m.Home) && !m.Home.IsMarked():
 		found.home = known
 	case !m.Home.Replaces(known) && !m.Home.Agrees(known):
 		rivals := fmt.Errorf("%w: %s has it at %s, and this laptop at %s", ErrWhichHome, client.Name, m.Home.Address, known.Address)
 		return nil, remedy.NameHome.For(rivals, ". Name the right one")
 	}
+	found.appliesRules = m.Holds(found.home.Host)
 	found.atHome, err = client.isHome(ctx, notes, m, found.home)
 	return found, err
+}
+
+// mayBeRealHome reports whether a host in use that names no home may be the one that everybody syncs with, though the
+// laptop has heard of another. A laptop that has only a stick names that when it upgrades. So a first naming stands
+// unasked only if it is of this laptop's origin, and would not put a folder in the place of a bucket.
+func (client *Client) mayBeRealHome(notes *repo.Metadata, m *format.Manifest, known format.Home) bool {
+	name := notes.HomeRemote()
+	home := notes.Remotes[name]
+	if !m.Outdated || m.Home.IsNamed() || m.Holds(known.Host) || known.Naming() != 1 || home.Role != repo.Home || home.Chosen {
+		return false
+	}
+	return name != repo.Origin || bucketIn(home.URL) == "" && bucketIn(client.Options.Address) != ""
+}
+
+// bucketIn returns the bucket and the prefix in an address, or nothing for a folder's.
+func bucketIn(address string) string {
+	url, _, _ := strings.Cut(address, ServerMark)
+	_, name, _ := strings.Cut(url, "://")
+	return strings.TrimRight(name, "/")
 }
 
 // requirePlainChoice refuses to name this host as the home if another remote might be meant.
@@ -128,12 +168,21 @@ func (client *Client) isHome(ctx context.Context, notes *repo.Metadata, m *forma
 	switch {
 	case !m.Holds(home.Host):
 		return false, nil
-	case home.Address == client.Options.Address, stored.Role == repo.Home && stored.Naming == home.Naming():
+	case home.Address == client.Options.Address:
+		return true, nil
+	case stored.Role == repo.Home && stored.Naming == home.Naming() && stored.Environment == client.Options.Environment:
 		return true, nil
 	case !home.IsMarked(): // it was named from afar, by a laptop that may have another address for it
 		hasTwin, err := client.hasTwin(notes, m)
 		return !m.Home.IsNamed() && !hasTwin, err
+	case bucketIn(home.Address) != bucketIn(client.Options.Address): // a replica keeps each file's time
+		return false, nil
 	}
+	return client.hasStamps(ctx, home)
+}
+
+// hasStamps reports whether the host's marker is the very file that a record of the home tells of.
+func (client *Client) hasStamps(ctx context.Context, home format.Home) (bool, error) {
 	stamps, err := client.stamps(ctx, home.MarkerName())
 	return slices.ContainsFunc(stamps, func(stamp string) bool { return slices.Contains(home.Stamps, stamp) }), err
 }
@@ -226,6 +275,9 @@ func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error 
 	if found == nil || v == nil || found.identity != v.Identity { // a first manifest may have lost its swap
 		return nil
 	}
+	if client.proposed.IsNamed() && !v.Home.Agrees(client.proposed) {
+		return nil
+	}
 	known, err := format.DecodeHome(n.Home)
 	if err != nil || known.Replaces(found.home) {
 		return err
@@ -237,8 +289,10 @@ func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error 
 	noteHome(n, home)
 	stored.Role = repo.Carrier
 	stored.Naming = home.Naming()
+	stored.Environment = client.Options.Environment
 	if found.atHome {
 		stored.Role = repo.Home
+		n.ForgetRemovedHome()
 	}
 	return nil
 }

@@ -1,176 +1,248 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
-// NameHome makes this host the survey's home. others are the laptop's other remotes, which are told first, so that the
-// survey never has two homes. If the one that is home now can't be told, it fails unless oldIsGone.
+// A move has three steps, and may be killed between any two.
 //
-// A host that is the home already, or a survey's first, can be named offline.
-func (client *Client) NameHome(ctx context.Context, others []*Client, oldIsGone bool) error {
-	failure := client.visit(ctx)
-	if failure != nil && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrEmpty) {
-		return failure
+//  1. The new host takes the home's identity as a former one, if it has no work that the rules would have held. From then
+//     on it applies them.
+//  2. It gets all that the old home has, and its log is told of the old one's files.
+//  3. One swap names it. That is the old home's, and is made only if nothing has been saved there since the copying.
+
+// mostMoveTries bounds how often the copying is made up to date.
+const mostMoveTries = 12
+
+var errStillInUse = errors.New("the home kept getting new work, so it has not been moved")
+
+// move makes the host the home in place of another.
+func (n *namer) move(ctx context.Context, notes *repo.Metadata) error {
+	if at := slices.IndexFunc(n.Others, (*Client).AtHome); at >= 0 {
+		return n.takeOver(ctx, n.Others[at])
 	}
-	// One that can't be reached hears of it with its next swap.
-	others = slices.DeleteFunc(others, func(other *Client) bool { return other.visit(ctx) != nil })
-	notes, known, err := client.knownHome()
+	if !n.OldIsGone {
+		untold := fmt.Errorf("the survey's home is at %s, which this laptop can't reach to tell it of the move", n.known.Address)
+		return remedy.ReachHome.About(n.client.Name, untold, ": add it as a remote, or say that it is gone")
+	}
+	return n.replace(ctx, notes)
+}
+
+// takeOver moves the home from a host that still works.
+func (n *namer) takeOver(ctx context.Context, old *Client) error {
+	home, err := n.handOver(ctx, old)
+	for tries := 0; errors.Is(err, errStillInUse) && tries < mostMoveTries; tries++ {
+		if err = async.Sleep(ctx, n.client.Backoff(tries, format.LeastPoll, 3*time.Second)); err == nil {
+			err = old.Fetch(ctx)
+		}
+		if err == nil {
+			home, err = n.handOver(ctx, old)
+		}
+	}
+	if errors.Is(err, errStillInUse) {
+		return remedy.Retry.For(err, ": try again")
+	}
+	if err == nil {
+		err = n.tell(ctx, home)
+	}
 	if err != nil {
 		return err
 	}
-	namings := client.namingsAmong(known, others)
-	moves := known.IsNamed() && !notes.Remotes[client.Name].IsSurelyHome()
-	old := slices.IndexFunc(others, func(other *Client) bool { return notes.Remotes[other.Name].Role == repo.Home })
-	switch {
-	case moves && errors.Is(failure, ErrEmpty):
-		return fmt.Errorf("%s holds no survey yet: sync with it first", client.Name)
-	case moves && failure != nil:
-		return failure
-	case failure != nil, namings[0].Naming() == 0: // a first naming must agree with those of other laptops
-		return client.nameFromAfar(known, namings)
-	case moves && old >= 0:
-		return client.takeOver(ctx, others[old], others, namings)
-	case moves && !oldIsGone:
-		untold := fmt.Errorf("the survey's home is at %s, which this laptop can't reach to tell it of the move", known.Address)
-		return remedy.ReachHome.About(client.Name, untold, ": add it as a remote, or say that it is gone")
-	}
-	return client.becomeHome(ctx, others, namings, known.Host)
+	return old.TellOfHome(ctx)
 }
 
-// IsNamedHome reports whether the host's manifest names it as the home, and the laptop knows of nothing else. It
-// downloads no work.
-func (client *Client) IsNamedHome(ctx context.Context) bool {
-	v, err := client.ReadManifest(ctx)
-	return err == nil && v.Home.IsNamed() && v.Holds(client.Mirror.Identity) && client.FindRole(ctx) == nil && client.AtHome()
-}
-
-// visit fetches from a host, and fails unless that holds this laptop's survey.
-func (client *Client) visit(ctx context.Context) error {
-	if err := client.Fetch(ctx); err != nil {
-		return err
+// handOver takes the three steps, by the old home as it was last fetched.
+func (n *namer) handOver(ctx context.Context, old *Client) (home format.Home, err error) {
+	refs := maps.Clone(old.Mirror.Refs)
+	copied := old.Mirror.Fetched.Generation
+	if err := n.MayMove(ctx, refs); err != nil {
+		return home, err
 	}
-	if len(client.Mirror.Refs) == 0 {
-		return ErrEmpty
+	if v := old.Current(); len(old.Mirror.Queue) > 0 && v.HasLander() {
+		return home, errStillInUse
+	} else if len(old.Mirror.Queue)+len(v.Unread)+len(old.Mirror.Lost) > 0 {
+		return home, fmt.Errorf("%s has saved work that has not been merged yet: sync with it first, and check it if that is not enough", old.Name)
 	}
-	w, err := client.Repo.View()
+	if err := n.fence(ctx, refs, true); err != nil {
+		return home, err
+	}
+	diverged, err := n.client.copyRefs(ctx, refs)
 	if err != nil {
-		return err
+		return home, err
 	}
-	return client.RequireRelated(client.Mirror.Refs, w.Head)
-}
-
-// namingsAmong returns the laptop's record of the home, and those of the hosts that it has reached.
-func (client *Client) namingsAmong(known format.Home, others []*Client) []format.Home {
-	namings := []format.Home{known}
-	for _, c := range append(others, client) {
-		if v := c.Current(); v != nil {
-			namings = append(namings, v.Home)
+	if len(diverged) > 0 {
+		return home, n.errNotTaken(diverged[0])
+	}
+	notes, err := old.Repo.Metadata()
+	if err == nil {
+		err = n.ExpectFiles(ctx, notes.Remotes[old.Name])
+	}
+	if err == nil {
+		home, err = n.draft(ctx)
+	}
+	if err != nil {
+		return home, err
+	}
+	return home, old.announce(ctx, home, func(v *View) error {
+		if v.Generation != copied {
+			return errStillInUse
 		}
-	}
-	slices.SortStableFunc(namings, func(a, b format.Home) int { return b.Naming() - a.Naming() })
-	return namings
-}
-
-// nameFromAfar is NameHome on the laptop alone. The next swap on each host records the naming there.
-func (client *Client) nameFromAfar(known format.Home, namings []format.Home) error {
-	if !known.IsNamed() {
-		known = format.Home{Host: client.Identity, Address: client.Options.Address}
-	}
-	isRival := func(h format.Home) bool { return h.IsNamed() && !h.Agrees(known) && !known.Replaces(h) }
-	if slices.ContainsFunc(namings, isRival) {
-		known = known.Replacing(namings...)
-	}
-	return client.choose(known)
-}
-
-// choose records on the laptop that this host is the home, under a naming. That is zero for a host that was never reached.
-func (client *Client) choose(home format.Home) error {
-	client.role.Store(nil)
-	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
-		for name, stored := range n.Remotes {
-			if stored.Role == repo.Home {
-				stored.Role = repo.Carrier
-			}
-			if name == client.Name {
-				stored.Role = repo.Home
-				stored.Naming = home.Naming()
-			}
-			n.Remotes[name] = stored
-		}
-		n.Home = home.Encode()
 		return nil
 	})
 }
 
-// becomeHome marks this host, and tells the laptop, the others and last the host itself that it is the home.
-func (client *Client) becomeHome(ctx context.Context, others []*Client, namings []format.Home, former format.ID) error {
-	if err := client.CheckUpgrade(ctx, client.Current()); err != nil {
-		return err
-	}
-	home, err := client.Mark(ctx, format.Home{Host: client.Identity, Address: client.Options.Address}.Replacing(namings...))
-	if err == nil {
-		err = client.choose(home)
-	}
+// replace moves the home from a host that is gone, by what the laptop has of that. The next sync puts back what can't
+// simply be pushed.
+func (n *namer) replace(ctx context.Context, notes *repo.Metadata) error {
+	client := n.client
+	stored, err := notes.LastHome()
 	if err != nil {
 		return err
 	}
-	for _, other := range others {
-		if err := other.announce(ctx, format.ID{}); err != nil {
-			return remedy.Retry.For(fmt.Errorf("telling %s of the new home: %w", other.Name, err), ": try again")
-		}
+	old, err := n.lastSeenOf(notes, stored)
+	if err != nil {
+		return err
 	}
-	return client.announce(ctx, former)
+	if err := n.requireReplacer(ctx, old.Refs); err != nil {
+		return err
+	}
+	if err := n.fence(ctx, old.Refs, false); err != nil {
+		return err
+	}
+	diverged, err := client.copyRefs(ctx, old.Refs)
+	if err != nil {
+		return err
+	}
+	for _, ref := range diverged {
+		old.loseSeen(ref, old.Refs[ref])
+	}
+	old.loseBrought(func(string) bool { return true })
+	maps.Copy(client.Mirror.Lost, old.Lost)
+	if err := errors.Join(client.Remember(), n.ExpectFiles(ctx, stored)); err != nil {
+		return err
+	}
+	return n.nameAnew(ctx)
 }
 
-// announce has a swap write the laptop's record of the home. A home takes the old one's identity as a former one, so
-// that a laptop which is given its address goes on as after a recovery.
-func (client *Client) announce(ctx context.Context, former format.ID) error {
-	client.role.Store(nil)
+// lastSeenOf returns the mirror of the home, with any later main that a carrier has told of.
+func (n *namer) lastSeenOf(notes *repo.Metadata, stored repo.Remote) (*mirror, error) {
+	old, err := loadMirror(n.client.Repo.Store, stored)
+	if err != nil {
+		return nil, err
+	}
+	heard, err := notes.HeardOfHome()
+	if err != nil || heard[repo.MainBranch].IsZero() {
+		return old, err
+	}
+	if higher, err := isHigher(n.client.Repo.Graph, heard, old.Refs, repo.MainBranch); !higher {
+		return old, err
+	}
+	maps.DeleteFunc(old.Refs, func(ref string, _ chunk.Hash) bool { return repo.IsMainOrItsReview(ref) })
+	maps.Copy(old.Refs, heard)
+	return old, nil
+}
+
+// requireReplacer is MayMove for a home that is gone, and was last seen with these refs. A host that applies the
+// rules may have a later main, as when a curator has joined on a restored backup.
+func (n *namer) requireReplacer(ctx context.Context, old history.Refs) error {
+	own := n.client.Mirror.Refs
+	switch {
+	case old[repo.MainBranch].IsZero() && len(own) == 0:
+		return n.errEmpty()
+	case old[repo.MainBranch].IsZero():
+		return n.MayMove(ctx, own)
+	case !n.client.AppliesRules():
+		return n.MayMove(ctx, old)
+	}
+	isLater, err := n.client.Reaches(history.Refs{repo.MainBranch: own[repo.MainBranch]}, old[repo.MainBranch])
+	if err != nil {
+		return err
+	}
+	if isLater {
+		return n.MayMove(ctx, own)
+	}
+	return n.MayMove(ctx, old)
+}
+
+// fence has the host apply the rules from now on. It refuses one with work that they would have held at a home with
+// these refs. If that home works, it must have taken all of main.
+func (n *namer) fence(ctx context.Context, old history.Refs, works bool) error {
+	client := n.client
+	if len(client.Mirror.Refs) == 0 {
+		if _, err := client.copyRefs(ctx, history.Refs{repo.MainBranch: old[repo.MainBranch]}); err != nil {
+			return err
+		}
+	}
+	if err := client.Convert(ctx); err != nil {
+		return err
+	}
 	_, err := client.Amend(ctx, func(v *View, _ history.Refs) (*format.Manifest, error) {
+		refs, err := client.CatchUp(ctx, v)
+		if err != nil || v.Holds(n.known.Host) {
+			return nil, err
+		}
+		if err := n.requireJudged(ctx, refs, old, works); err != nil {
+			return nil, err
+		}
 		next, err := client.Successor(ctx, v, &format.Record{})
-		if err == nil && former != (format.ID{}) && !next.Holds(former) {
-			next.Former = append(slices.Clone(next.Former), former)
+		if err == nil {
+			next.Former = append(slices.Clone(next.Former), n.known.Host)
+			client.role.Store(nil)
 		}
 		return next, err
 	})
 	return err
 }
 
-// takeOver moves the home from another host, with all that it has.
-func (client *Client) takeOver(ctx context.Context, old *Client, others []*Client, namings []format.Home) error {
-	landed, err := client.Reaches(history.Refs{repo.MainBranch: old.Mirror.Refs[repo.MainBranch]}, client.Mirror.Refs[repo.MainBranch])
-	if !landed {
-		return cmp.Or(err, fmt.Errorf("%s has work that the home, %s, has not taken: sync with the one and then the other first", client.Name, old.Name))
+// requireJudged refuses a carrier's refs unless a home with the old ones has taken the work of each, or would.
+func (n *namer) requireJudged(ctx context.Context, refs, old history.Refs, works bool) error {
+	if old[repo.MainBranch].IsZero() {
+		return nil
 	}
-	if err := client.copyRefs(ctx, old); err != nil {
-		return err
+	for _, ref := range refs.Names() {
+		if IsReview(ref) || strings.HasPrefix(ref, format.HiddenPrefix) {
+			continue
+		}
+		taken, err := n.client.Reaches(history.Refs{ref: old[ref]}, refs[ref])
+		switch {
+		case taken || err != nil:
+		case works && ref == repo.MainBranch:
+			err = n.errNotTaken(ref)
+		default:
+			err = n.Admit(ctx, old, []format.Move{{Ref: ref, Head: refs[ref]}})
+		}
+		if errors.Is(err, rules.ErrNotCurator) {
+			return fmt.Errorf("%s has work on %s that the home has not taken, and that a rule would hold. Name an empty host instead, with force: that work then comes by sync, and waits for review",
+				n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err := client.becomeHome(ctx, others, namings, old.Identity); err != nil {
-		return err
-	}
-	if err := old.Fetch(ctx); err != nil {
-		return err
-	}
-	if err := client.copyRefs(ctx, old); err != nil && !errors.Is(err, ErrNotFastForward) { // or else the next sync carries it
-		return err
-	}
-	return old.TellOfHome(ctx)
+	return nil
 }
 
-// copyRefs pushes all that another host has.
-func (client *Client) copyRefs(ctx context.Context, from *Client) error {
-	refs := from.Mirror.Refs
+func (n *namer) errNotTaken(ref string) error {
+	return fmt.Errorf("%s has work on %s that the home has not taken: sync with the one and then the other first",
+		n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
+}
+
+// copyRefs pushes another host's refs, and returns those that can't be since this host's have gone another way.
+func (client *Client) copyRefs(ctx context.Context, refs history.Refs) (diverged []string, err error) {
 	for _, ref := range refs.Names() {
 		if strings.HasPrefix(ref, format.HeardPrefix) || refs[ref] == client.Mirror.Refs[ref] {
 			continue
@@ -179,9 +251,11 @@ func (client *Client) copyRefs(ctx context.Context, from *Client) error {
 		if err == nil {
 			_, err = client.PushRef(ctx, ref, head)
 		}
-		if err != nil {
-			return fmt.Errorf("copying %s to %s: %w", ref, client.Name, err)
+		if errors.Is(err, ErrNotFastForward) {
+			diverged = append(diverged, ref)
+		} else if err != nil {
+			return nil, fmt.Errorf("copying %s to %s: %w", ref, client.Name, err)
 		}
 	}
-	return nil
+	return diverged, nil
 }

@@ -89,7 +89,7 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 // admit is the gate of every push and deletion. It goes by the manifest that the swap would replace, for the host's
 // role too, and never by what the laptop last knew.
 func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, moves []format.Move) error {
-	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AtHome() || refs[repo.MainBranch].IsZero() {
+	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AppliesRules() || refs[repo.MainBranch].IsZero() {
 		return err
 	}
 	if !client.Repo.Store.Has(refs[repo.MainBranch]) {

@@ -21,22 +21,27 @@ func KnownIdentity(r *repo.Repo, stored repo.Remote) (format.ID, error) {
 	return m.Identity, nil
 }
 
-// Holds returns ErrEmpty if a host holds no database, and ErrOtherDatabase unless that has or had each of these identities.
-// It changes nothing, there or here.
-func Holds(ctx context.Context, b bucket.Bucket, identities ...format.ID) error {
+// Peek returns a host's manifest, or ErrEmpty. It changes nothing, there or here.
+func Peek(ctx context.Context, b bucket.Bucket) (*format.Manifest, error) {
 	got, err := (&Client{Bucket: b}).GetManifest(ctx, "")
 	if errors.Is(err, bucket.ErrNotFound) {
-		return ErrEmpty
+		return nil, ErrEmpty
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	m, err := format.DecodeManifest(got.Data)
+	return format.DecodeManifest(got.Data)
+}
+
+// Holds is Peek that returns ErrOtherDatabase unless the host has or had each of these identities, or has taken the
+// place of a home that had.
+func Holds(ctx context.Context, b bucket.Bucket, identities ...format.ID) error {
+	m, err := Peek(ctx, b)
 	if err != nil {
 		return err
 	}
 	for _, identity := range identities {
-		if !m.Holds(identity) {
+		if !m.Holds(identity) && !m.Succeeds(identity) {
 			return ErrOtherDatabase
 		}
 	}

@@ -101,3 +101,33 @@ func (w *Work) LastShared() (nearest *history.Commit, err error) {
 	}
 	return nearest, nil
 }
+
+// removedHome names the record of a home that is no longer among the remotes.
+const removedHome = "removed home"
+
+// RemoveRemote forgets a remote. What is known of the survey's home stays, for whoever names another in its place.
+func (n *Metadata) RemoveRemote(name string) error {
+	stored := n.Remotes[name]
+	delete(n.Remotes, name)
+	if stored.Role != Home {
+		return nil
+	}
+	return n.Remember(removedHome, stored, stored.chunks()...)
+}
+
+// LastHome returns what is known of the remote that was last found to be the home, though it may have been removed.
+func (n *Metadata) LastHome() (stored Remote, err error) {
+	if stored := n.Remotes[n.HomeRemote()]; stored.Role == Home {
+		return stored, nil
+	}
+	_, err = n.Recall(removedHome, &stored)
+	return stored, err
+}
+
+// ForgetRemovedHome is for a laptop that has a remote for the home again.
+func (n *Metadata) ForgetRemovedHome() { n.Forget(removedHome) }
+
+// chunks returns those that the record refers to.
+func (r Remote) chunks() []chunk.Hash {
+	return append([]chunk.Hash{r.Branches, r.Tags, r.Seen, r.Landings, r.Shipments}, r.LostShipments...)
+}

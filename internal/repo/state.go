@@ -85,6 +85,10 @@ type Remote struct {
 	// Role is what it was last found to be, under that Naming of the survey's home. Naming is 0 until that is at this address.
 	Role   Role `json:"role,omitempty"`
 	Naming int  `json:"naming,omitempty"`
+	// Environment is what variables added to its address then. With others, it may be another host.
+	Environment string `json:"environment,omitempty"`
+	// Chosen is set if this laptop's user has named it as the home.
+	Chosen bool `json:"chosen,omitempty"`
 	// Cargo are the tips that were synced to it as a carrier, oldest first, until home is known to have them.
 	Cargo []Tip `json:"cargo,omitempty"`
 	// Delivered is the value of Branches by which home had all of their work.
@@ -137,8 +141,7 @@ func (s *State) save() (chunk.Hash, error) {
 		refs = append(refs, stamp.Roots()...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Remotes)) {
-		refs = append(refs, s.Remotes[name].Branches, s.Remotes[name].Tags, s.Remotes[name].Seen, s.Remotes[name].Landings)
-		refs = append(append(refs, s.Remotes[name].Shipments), s.Remotes[name].LostShipments...)
+		refs = append(refs, s.Remotes[name].chunks()...)
 	}
 	for _, name := range s.Recorded("") {
 		refs = append(refs, s.Records[name])

@@ -30,6 +30,7 @@ const (
 	NewKey          Code = "new-key"
 	GiveName        Code = "give-name"
 	CloneOrPull     Code = "clone-or-pull"
+	CarryFirst      Code = "carry-first"
 	NameHome        Code = "name-home"
 	ReachHome       Code = "reach-home"
 	Retry           Code = "retry"

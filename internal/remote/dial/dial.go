@@ -87,11 +87,18 @@ func placeOf(stored repo.Remote) remote.Options {
 		}
 		return remote.Options{Address: stored.URL, Stamps: stamps}
 	}
-	_, endpoint, _ := open.FromEnvironment(stored.URL) // an error is about the key
-	if endpoint = cmp.Or(endpoint, stored.Endpoint); endpoint == "" {
-		return remote.Options{Address: stored.URL}
+	key, endpoint, _ := open.FromEnvironment(stored.URL) // an error is about the key
+	endpoint = withoutLogin.ReplaceAllString(endpoint, "")
+	account := ""
+	if strings.HasPrefix(stored.URL, "az://") { // a container's name is unique only in its account
+		kept, _ := KeyOf(stored) // opening the bucket has told of an error
+		account = cmp.Or(kept.ID, key.ID)
 	}
-	return remote.Options{Address: stored.URL + " at " + withoutLogin.ReplaceAllString(endpoint, "")}
+	o := remote.Options{Address: stored.URL, Environment: strings.TrimSpace(endpoint + " " + account)}
+	if server := strings.TrimSpace(cmp.Or(endpoint, stored.Endpoint) + " " + account); server != "" {
+		o.Address += remote.ServerMark + server
+	}
+	return o
 }
 
 // withoutLogin matches a user's name and password in an endpoint, which must not reach the manifest.

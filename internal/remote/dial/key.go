@@ -88,3 +88,12 @@ func Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.
 	}
 	return remote.Holds(ctx, b, identities...)
 }
+
+// Peek is remote.Peek for such a remote.
+func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
+	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+	if err != nil {
+		return nil, err
+	}
+	return remote.Peek(ctx, b)
+}

@@ -39,13 +39,15 @@ func (h Home) Naming() int {
 
 // Replaces reports whether whoever named h knew of another naming, and so put an end to it.
 func (h Home) Replaces(other Home) bool {
-	return h.Naming() > other.Naming() && (!other.IsNamed() || slices.Contains(h.Earlier, other.Host))
+	return h.Naming() > other.Naming() && (!other.IsNamed() || slices.ContainsFunc(h.Earlier, other.Host.IsAlike))
 }
 
-// Agrees reports whether two records are of one naming. Laptops that name the same host at once agree.
+// Agrees reports whether two records are of one naming. Laptops that name the same host at once agree, and so do
+// those that name it at one address before and after it is restored.
 func (h Home) Agrees(other Home) bool {
 	sameFiles := h.Marker == other.Marker || !h.IsMarked() || !other.IsMarked()
-	return h.Host == other.Host && h.Naming() == other.Naming() && sameFiles
+	sameHost := h.Host == other.Host && sameFiles || h.Host.IsAlike(other.Host) && h.Address == other.Address
+	return sameHost && h.Naming() == other.Naming()
 }
 
 // Replacing returns h as the naming that puts an end to some others.

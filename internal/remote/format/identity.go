@@ -15,14 +15,30 @@ func (i ID) Renewed(random ID) ID {
 	return random
 }
 
-// Holds reports whether the manifest is of the survey that has or had an identity.
+// IsAlike reports whether two identities are one host's, perhaps from before and after a recovery.
+func (i ID) IsAlike(other ID) bool { return bytes.Equal(i[:surveyBytes], other[:surveyBytes]) }
+
+// Holds reports whether the manifest is of the host that has or had an identity, or of a copy of its files.
 func (m *Manifest) Holds(identity ID) bool {
-	isAlike := func(other ID) bool { return bytes.Equal(other[:surveyBytes], identity[:surveyBytes]) }
-	return isAlike(m.Identity) || slices.ContainsFunc(m.Former, isAlike)
+	return identity.IsAlike(m.Identity) || slices.ContainsFunc(m.Former, identity.IsAlike)
 }
 
-// Follows reports whether the host has been recovered since it had an identity and an epoch. A recovery raises the
-// floor over every epoch that it finds, which tells it from a backup of an earlier identity.
+// NamesItself reports whether the manifest is of the home that it names, or of a copy of that.
+func (m *Manifest) NamesItself() bool { return m.Home.IsNamed() && m.Holds(m.Home.Host) }
+
+// Succeeds reports whether the home has moved to this host from the one with an identity, in any number of steps.
+func (m *Manifest) Succeeds(identity ID) bool {
+	return m.NamesItself() && !identity.IsAlike(m.Identity) && slices.ContainsFunc(m.Home.Earlier, identity.IsAlike)
+}
+
+// KnowsAsHome reports whether the manifest's survey has or had its home on the host with an identity.
+func (m *Manifest) KnowsAsHome(identity ID) bool {
+	return identity.IsAlike(m.Home.Host) || slices.ContainsFunc(m.Home.Earlier, identity.IsAlike)
+}
+
+// Follows reports whether the host has been recovered since it had an identity and an epoch, or has taken the place of
+// the home that had them. A recovery raises the floor over every epoch that it finds, which tells it from a backup of an
+// earlier identity.
 func (m *Manifest) Follows(identity ID, epoch uint64) bool {
-	return slices.Contains(m.Former, identity) || m.Identity != identity && m.Holds(identity) && m.Floor > epoch
+	return slices.Contains(m.Former, identity) || m.Succeeds(identity) || m.Identity != identity && m.Holds(identity) && m.Floor > epoch
 }

@@ -32,7 +32,11 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 		return taken, err
 	}
 	defer unlock()
-	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool { return s.Kind == format.ForHome && !delivered })
+	// A former home's shipments are not marked for carrying. Only a laptop that knows the new one can tell which it lacks.
+	takesUnmarked := len(n.RemotesThatAre(repo.Home)) > 0 && !client.IsCopyOfHome()
+	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool {
+		return (s.Kind == format.ForHome || takesUnmarked) && !delivered
+	})
 	task := progress.Start(ctx, "fetching the crew's files", progress.Bytes, 0)
 	defer task.End()
 	var receipts []format.Shipment

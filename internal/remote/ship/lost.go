@@ -88,7 +88,12 @@ func recordLosses(ctx context.Context, client *remote.Client, n *repo.Metadata) 
 	if stored.Role == repo.Carrier {
 		return nil
 	}
-	losses, err := lossesBetween(formerly(client.Repo, stored), entriesOf(client.Repo, n, client.Name))
+	return writeLosses(ctx, client, n, formerly(client.Repo, stored))
+}
+
+// writeLosses has the log call lost each file of a ledger that it doesn't speak of.
+func writeLosses(ctx context.Context, client *remote.Client, n *repo.Metadata, saved remote.Ledger) error {
+	losses, err := lossesBetween(saved, entriesOf(client.Repo, n, client.Name))
 	if len(losses) == 0 || err != nil {
 		return err
 	}
@@ -186,19 +191,13 @@ func oweAgain(ctx context.Context, r *repo.Repo, name string, was repo.Remote) e
 	})
 }
 
-// GiveUp takes all files that a former home had, and the new one lacks, for lost.
-func GiveUp(ctx context.Context, former string, home *remote.Client) error {
-	if err := home.Fetch(ctx); err != nil {
+// Expect has the log of a host that is about to be the home call lost each file which the old one had or had lost, and
+// which it lacks. So whatever is never copied is named by a check, and sent by any laptop that has it.
+func Expect(ctx context.Context, client *remote.Client, old repo.Remote) error {
+	r := client.Repo
+	n, err := r.Metadata()
+	if err != nil {
 		return err
 	}
-	err := home.Repo.ChangeMetadata(func(n *repo.Metadata) error {
-		stored := n.Remotes[home.Name]
-		stored.LostShipments = append(slices.Clone(stored.LostShipments), n.Remotes[former].Shipments)
-		n.Remotes[home.Name] = stored
-		return nil
-	})
-	if err == nil {
-		_, err = Send(ctx, home, chunk.Hash{}, nil)
-	}
-	return err
+	return writeLosses(ctx, client, n, joined(remote.LedgerAt(r.Store, old.Shipments), formerly(r, old)))
 }

@@ -119,7 +119,7 @@ func (b *Batch) lane(branch string) (*lane, error) {
 	if l := b.lanes[branch]; l != nil {
 		return l, nil
 	}
-	l, err := newLane(b.client.Repo.Graph, b.client.AtHome(), b.refs, branch)
+	l, err := newLane(b.client.Repo.Graph, b.client.AtHome(), b.client.AppliesRules(), b.refs, branch)
 	if err == nil {
 		b.lanes[branch] = l
 	}

@@ -32,11 +32,11 @@ type lane struct {
 	untried []chunk.Hash
 	// refs are the host's in the batch.
 	refs history.Refs
-	// No rules apply on a carrier, nor to an item that they have let pass before.
+	// No rules apply on a host that is surely a carrier, nor to an item that they have let pass before.
 	onCarrier, waivesRules bool
 }
 
-func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*lane, error) {
+func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := reviewHeads(g, refs, branch)
 	l := &lane{graph: g, name: branch, held: g.Ancestry(), splitter: split.Splitter{Graph: g}, waiting: map[chunk.Hash]bool{}, refs: refs}
 	err = cmp.Or(err, l.await(reviews...))
@@ -45,8 +45,8 @@ func newLane(g *history.Graph, atHome bool, refs history.Refs, branch string) (*
 			l.untried = append(l.untried, refs[name])
 		}
 	}
-	l.onCarrier = !atHome
-	l.splitter.Elsewhere = l.onCarrier || branch != repo.MainBranch
+	l.onCarrier = !appliesRules
+	l.splitter.Elsewhere = !atHome || branch != repo.MainBranch
 	if main := refs[repo.MainBranch]; branch != repo.MainBranch && !main.IsZero() && err == nil {
 		l.main, err = g.Load(main)
 	}

@@ -1,0 +1,10 @@
+# H21: a move made a carrier's unjudged work the survey's
+
+- **Found by** the tester of the operator's tools, a model.
+- **How it showed.** A locked table was empty after a forced move to a crew's drive. A revoked laptop's branch survived a plain move.
+- **Cause.** Only `main` was compared, and with `--force` nothing was.
+- **Fix.** Every branch and tag that the old home has not taken passes the gate of pushes, by the old home's refs. A forced move may name an empty host.
+- **Tests.** `forced-move-passes-carriers-unjudged-work`, `moved-home-keeps-revoked-work-on-branch` and `TestAnEmptyHostReplacesALostHomeWhenACarrierCannot`.
+- **Cost.** One more swap in a move. A carrier's syncs are judged together, so `most-rows` may refuse it needlessly.
+
+[Moving the home](../moving-the-home.md) has the design.

@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# The office moves the home, and later empties the old bucket to stop paying for it. Ana was away throughout. Her sync advises a recovery, which she runs.
+# Expected: she is not told that her work is at home, or the advice says that the survey may have moved. CONTROL=1: the old bucket is left as it is.
+. "$(dirname "$0")/lib.sh"
+on_bucket "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana; curated; must on ana sync
+must on office remote add second "$W/second"; must on office sync second; must on office remote home second
+if triggered; then
+  for key in $(http "$url/surveys?list-type=2" | grep -o '<Key>[^<]*' | cut -c6-); do must http -f -X DELETE "$url/surveys/$key"; done
+fi
+edit ana "INSERT INTO t VALUES (1, 'a month of work')"
+if refused "$LOST" ana sync; then
+  grep -qi 'moved' "$W/said" && exit 0
+  refused 'moved|curator' ana remote recover && exit 0
+fi
+works ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+exit 0
