@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
@@ -50,6 +51,11 @@ func (s *syncer) onlyMerged(refs history.Refs) (bool, error) {
 		return false, err
 	}
 	shared := g.Ancestry(head)
+	waiting, err := shared.Missing(s.tip)
+	if err != nil {
+		return false, err
+	}
+	ownEditWaits := slices.ContainsFunc(waiting, func(c *history.Commit) bool { return len(c.Parents) < 2 && c.Holding() == nil && s.isOwn(c) })
 	for c, err := range g.Line(s.tip, (*history.Commit).FirstParent) {
 		landed := false
 		if err == nil {
@@ -57,6 +63,9 @@ func (s *syncer) onlyMerged(refs history.Refs) (bool, error) {
 		}
 		if landed || err != nil || len(c.Parents) < 2 || c.IsLanders() {
 			return landed, err
+		}
+		if ownEditWaits && !s.isOwn(c) { // the branch has moved on to a colleague's merge of that edit
+			return false, nil
 		}
 	}
 	return false, nil
