@@ -3,7 +3,6 @@ package files
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"tabletrail/internal/data/value"
@@ -23,10 +22,23 @@ type order struct {
 	// addedAt has the rows that the file adds, by their lines.
 	addedAt map[int64]*addedRow
 	// gaps has the gap of each row that the file lacks.
-	gaps map[int]*gap
+	gaps   map[int]*gap
+	inStep map[*gap]bool
+	// shifted has the places in the base of the rows of any shift, and ends the added rows in which those end.
+	shifted map[int]bool
+	ends    map[*addedRow]bool
 }
 
 const unmatched = -1
+
+// A standing says where an added row is, beside a lacked one.
+type standing struct {
+	// isInGap says that it is between that row's neighbours, and isInPlace that it is at its very place in a gap that has as
+	// many rows as it had.
+	isInGap, isInPlace bool
+	// isShifted says that either row is in a shift, so that their places prove nothing.
+	isShifted bool
+}
 
 // A gap is a run of the base's rows that the file lacks, between two places in the file.
 type gap struct {
@@ -36,7 +48,7 @@ type gap struct {
 
 // newOrder is for a draft whose equal and respelled rows have been matched, and no others.
 func newOrder(d *draft) (*order, error) {
-	o := &order{draft: d, addedAt: map[int64]*addedRow{}, gaps: map[int]*gap{}}
+	o := &order{draft: d, addedAt: map[int64]*addedRow{}, gaps: map[int]*gap{}, inStep: map[*gap]bool{}, shifted: map[int]bool{}, ends: map[*addedRow]bool{}}
 	respelled := map[string]int64{}
 	for _, a := range d.added {
 		o.addedAt[a.line] = a
@@ -91,106 +103,125 @@ func (o *order) findGaps() {
 	}
 }
 
-// standing says whether an added row is in the gap of a lacked one, and whether it is at that row's very place in a gap
-// that has as many rows as it had.
-func (o *order) standing(l *lackedRow, a *addedRow) (isInGap, isInPlace bool, err error) {
+func (o *order) standingOf(l *lackedRow, a *addedRow) (standing, error) {
 	rank, err := o.base.Rank(l.key)
 	if err != nil {
-		return false, false, err
+		return standing{}, err
 	}
-	g := o.gaps[int(rank)]
+	at := int(rank)
+	g := o.gaps[at]
 	place, _ := slices.BinarySearch(o.lines, a.line)
-	isInPlace = g.before-g.after-1 == g.count && place-g.after-1 == int(rank)-g.first
-	return g.after < place && place < g.before, isInPlace, nil
+	isBesideShift := o.shifted[g.first-1] || o.shifted[g.first+g.count]
+	s := standing{
+		isInGap:   g.after < place && place < g.before,
+		isInPlace: g.before-g.after-1 == g.count && place-g.after-1 == at-g.first && !isBesideShift,
+		isShifted: o.shifted[at] || o.ends[a],
+	}
+	if s.isInPlace && l.isDisputed() {
+		s.isInPlace, err = o.isInStep(g)
+	}
+	return s, err
 }
 
-// A shift is a run of rows of which each may be an edit of the one before. When 21, 31 and 41 become 31, 41 and 51, two rows
-// look untouched, but each of the three may as well be an edit of the row that stood in its place.
-type shift struct {
-	// rows are places in the base. The file lacks the first, and has each of the others in the place of the one before.
-	rows []int
-	// end is the added row in the place of the last.
-	end *addedRow
-}
-
-// shifts returns those that there are, with no row in two.
-func (o *order) shifts() (shifts []shift, err error) {
-	used := map[int32]bool{}
-	for _, start := range slices.Sorted(maps.Keys(o.gaps)) {
-		for _, offset := range o.offsets(o.gaps[start]) {
-			s, err := o.shiftFrom(start, offset, used)
-			if err != nil {
-				return nil, err
-			}
-			if s.end == nil {
-				continue
-			}
-			for _, at := range s.rows {
-				used[int32(at+offset)] = true
-			}
-			shifts = append(shifts, s)
-			break
+// isInStep reports whether every row of a gap may have been edited in its place. If not, one row may have been added
+// and another deleted, and the places agree by chance.
+func (o *order) isInStep(g *gap) (bool, error) {
+	if isInStep, isKnown := o.inStep[g]; isKnown {
+		return isInStep, nil
+	}
+	o.inStep[g] = false
+	for n := range g.count {
+		if edited, err := o.editedColumns(g.first+n, g.after+1+n); edited == nil || err != nil {
+			return false, err
 		}
 	}
-	return shifts, nil
+	o.inStep[g] = true
+	return true, nil
 }
 
-// offsets returns by how much the places around a gap may differ between the file and the base.
-func (o *order) offsets(g *gap) []int {
-	const mostAdded = 64
-	byEarlier := g.after + 1 - g.first
-	byLater := g.before - g.first - g.count
-	return slices.Compact([]int{
-		0, len(o.inBase) - len(o.inFile),
-		byEarlier, byEarlier + o.addedRun(g.after, 1, mostAdded),
-		byLater, byLater - o.addedRun(g.before, -1, mostAdded),
-	})
-}
-
-// addedRun counts the added rows that are next to a place in the file, on one side.
-func (o *order) addedRun(place, step, most int) (count int) {
-	for place += step; count < most && 0 <= place && place < len(o.inBase) && o.inBase[place] == unmatched; place += step {
-		count++
+// findShifts fills in the rows that have been shifted. When 21, 31 and 41 become 31, 41 and 51, two rows look untouched, but
+// each of the three may as well be an edit of the row that stood in its place.
+func (o *order) findShifts() error {
+	for start, g := range o.gaps {
+		for _, offset := range o.offsets(g) {
+			rows, end, err := o.shiftFrom(start, offset)
+			if err != nil {
+				return err
+			}
+			for _, at := range rows {
+				o.shifted[at] = true
+			}
+			if end != nil {
+				o.ends[end] = true
+			}
+		}
 	}
-	return count
+	return nil
 }
 
-// shiftFrom returns the shift that starts at a lacked row and avoids some places in the file. It has no end if there is none.
-func (o *order) shiftFrom(at, offset int, used map[int32]bool) (shift, error) {
-	var rows []int
+// offsets returns by how much the places around a gap may differ between the file and the base. Its neighbours may
+// have been shifted themselves, so it allows for a few rows more or less.
+func (o *order) offsets(g *gap) (offsets []int) {
+	const slack = 3
+	for _, offset := range [...]int{0, len(o.inBase) - len(o.inFile), g.after + 1 - g.first, g.before - g.first - g.count} {
+		for near := offset - slack; near <= offset+slack; near++ {
+			offsets = append(offsets, near)
+		}
+	}
+	slices.Sort(offsets)
+	return slices.Compact(offsets)
+}
+
+// shiftFrom starts at a lacked row. The row in its place may be an edit of it, which leaves that row's own match without
+// one, and so on. If that ends at an added row, it returns the rows of the base that it passed, and that one.
+// A shift is one correction, so each of its rows differs in the same few columns. Only the last may have other edits too.
+func (o *order) shiftFrom(at, offset int) (rows []int, end *addedRow, err error) {
+	const mostCorrected = 2
+	var corrected []int
 	for {
 		place := at + offset
-		if place < 0 || place >= len(o.inBase) || used[int32(place)] || rows == nil && o.inBase[place] == unmatched {
-			return shift{}, nil
+		if place < 0 || place >= len(o.inBase) || rows == nil && o.inBase[place] == unmatched {
+			return nil, nil, nil
 		}
-		if mayBeEdit, err := o.mayBeEdit(at, place); !mayBeEdit || err != nil {
-			return shift{}, err
+		edited, err := o.editedColumns(at, place)
+		if len(edited) == 0 || err != nil {
+			return nil, nil, err
 		}
 		rows = append(rows, at)
-		if at = int(o.inBase[place]); at == unmatched {
-			return shift{rows, o.addedAt[o.lines[place]]}, nil
+		at = int(o.inBase[place])
+		switch {
+		case at == unmatched && !slices.ContainsFunc(corrected, func(i int) bool { return !slices.Contains(edited, i) }):
+			return rows, o.addedAt[o.lines[place]], nil
+		case at == unmatched, len(edited) > mostCorrected, corrected != nil && !slices.Equal(edited, corrected):
+			return nil, nil, nil
 		}
+		corrected = edited
 	}
 }
 
-// mayBeEdit reports whether a row of the file has most of the cells of one of the base.
-func (o *order) mayBeEdit(at, place int) (bool, error) {
+// editedColumns returns the columns in which a row of the file differs from one of the base, or nil if most do.
+func (o *order) editedColumns(at, place int) (edited []int, err error) {
 	was, wasErr := o.baseRow(at)
 	is, marks, isErr := o.fileRow(place)
 	if err := errors.Join(wasErr, isErr); err != nil || is == nil {
-		return false, err
+		return nil, err
 	}
 	columns := o.contentColumns()
 	var r resemblance
 	for _, i := range columns {
-		if o.shows(was[i], is[i], i, marks) {
-			r.agree++
-			if !was[i].IsNull() {
-				r.filled++
-			}
+		if !o.shows(was[i], is[i], i, marks) {
+			edited = append(edited, i)
+			continue
+		}
+		r.agree++
+		if !was[i].IsNull() {
+			r.filled++
 		}
 	}
-	return r.isClose(len(columns)), nil
+	if !r.isClose(len(columns)) {
+		return nil, nil
+	}
+	return edited, nil
 }
 
 func (o *order) baseRow(at int) ([]value.Value, error) {

@@ -42,8 +42,7 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 	if len(x.rows) == 0 || len(lacked) == 0 {
 		return nil
 	}
-	lacked, err := p.lineUp(lacked)
-	if err != nil {
+	if err := p.lineUp(); err != nil {
 		return err
 	}
 	p.columns = len(x.columns)
@@ -217,8 +216,8 @@ func (p *pairing) keepsLabelsOrPlace(l *lackedRow) (bool, error) {
 		now, _, err := p.current.Get(l.key)
 		return bytes.Equal(now, l.cells), err
 	}
-	isInGap, _, err := p.order.standing(l, l.best.row)
-	return isInGap, err
+	s, err := p.order.standingOf(l, l.best.row)
+	return s.isInGap, err
 }
 
 func (p *pairing) hasMoved(isAlike, isTwin bool) bool {

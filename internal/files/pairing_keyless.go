@@ -1,63 +1,37 @@
 package files
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 )
 
-// lineUp finds the order of a table without a key, and pairs the rows of its shifts. It returns the other lacked rows.
-func (p *pairing) lineUp(lacked []*lackedRow) (rest []*lackedRow, err error) {
+// lineUp finds the order of a table without a key. A row that only looks untouched is deleted and added again, so that
+// anyone else's change to it clashes. A move would not do, since a row that has only moved counts as untouched.
+func (p *pairing) lineUp() (err error) {
 	if !p.layout.Keyless() {
-		return lacked, nil
+		return nil
 	}
 	if p.order, err = newOrder(p.draft); err != nil || !p.deletes {
-		return lacked, err
+		return err
 	}
-	shifts, err := p.order.shifts()
-	if err != nil {
-		return nil, err
+	if err := p.order.findShifts(); err != nil {
+		return err
 	}
-	paired := map[string]bool{}
-	for _, s := range shifts {
-		start, err := p.takeShift(s)
+	for at := range p.order.shifted {
+		if p.order.inFile[at] == unmatched {
+			continue
+		}
+		key, err := p.base.KeyAt(int64(at))
+		if err == nil {
+			_, err = p.putBeside(p.order.keyInFile(at, key), key)
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		paired[string(start)] = true
 	}
-	return slices.DeleteFunc(lacked, func(l *lackedRow) bool { return paired[string(l.key)] }), nil
-}
-
-// takeShift makes each row of a shift an edit of the one in whose place it stands, as a guess. It returns the first's key.
-func (p *pairing) takeShift(s shift) (key []byte, err error) {
-	var inFile, cells []byte
-	for _, at := range slices.Backward(s.rows) {
-		if key, err = p.base.KeyAt(int64(at)); err != nil {
-			return nil, err
-		}
-		key = slices.Clone(key)
-		old, _, err := p.base.Get(key)
-		if err != nil {
-			return nil, err
-		}
-		if inFile == nil {
-			inFile = s.end.key
-			err = p.rekey(p.editor, s.end, key, old)
-		} else {
-			p.countChange(old, cells)
-			err = p.editor.Put(key, cells)
-		}
-		if err := cmp.Or(err, p.moveInPlace(inFile, key)); err != nil {
-			return nil, err
-		}
-		inFile = p.order.keyInFile(at, key)
-		cells = slices.Clone(old)
-	}
-	return key, nil
+	return nil
 }
 
 // countLabels counts the lacked rows and the added ones by their texts.
@@ -88,14 +62,20 @@ func (p *pairing) countLabels(x *rowIndex, lacked []*lackedRow) {
 // moveInPlace is for a row without a key that may as well be another thing. It stays where it is but counts as moved, so
 // that anyone else's change to it clashes. inFile is the key that the file's row has.
 func (p *pairing) moveInPlace(inFile, old []byte) error {
+	key, err := p.putBeside(inFile, old)
+	p.moves = append(p.moves, table.KeyChange{From: old, To: key})
+	return err
+}
+
+// putBeside gives a row a new hidden key in the same place, and returns that.
+func (p *pairing) putBeside(inFile, old []byte) ([]byte, error) {
 	cells, _, err := p.editor.Get(old)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	key := table.HiddenKeyBeside(old)
 	p.rekeyed[string(inFile)] = key
-	p.moves = append(p.moves, table.KeyChange{From: slices.Clone(old), To: key})
-	return errors.Join(p.editor.Put(key, cells), p.editor.Delete(old))
+	return key, errors.Join(p.editor.Put(key, cells), p.editor.Delete(old))
 }
 
 // isSure reports whether an added row without a key is an edit of the lacked one beyond a guess. It must have the same
@@ -105,12 +85,17 @@ func (p *pairing) isSure(l *lackedRow) (bool, error) {
 	if err != nil || p.hasText(overwritten) {
 		return false, err
 	}
-	isInGap, isInPlace, err := p.order.standing(l, l.best.row)
+	s, err := p.order.standingOf(l, l.best.row)
 	switch {
-	case isInPlace || err != nil:
-		return isInPlace, err
-	case l.sharesLabels && (l.contested || l.best.tied), len(overwritten) > 1:
+	case err != nil || s.isShifted:
+		return false, err
+	case s.isInPlace:
+		return true, nil
+	case l.isDisputed(), len(overwritten) > 1:
 		return false, nil
 	}
-	return isInGap || len(overwritten) == 0 || p.layout.Columns[overwritten[0]].Type.Kind == value.KindCounter, nil
+	return s.isInGap || len(overwritten) == 0 || p.layout.Columns[overwritten[0]].Type.Kind == value.KindCounter, nil
 }
+
+// isDisputed reports whether another row with the same texts fits as well into the row's pair.
+func (l *lackedRow) isDisputed() bool { return l.sharesLabels && (l.contested || l.best.tied) }
