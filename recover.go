@@ -24,6 +24,8 @@ type Recovery struct {
 	// LostFiles counts the files of FILE cells that the host had saved and lacks. Each comes back with the next Sync of
 	// a copy that has it.
 	LostFiles int
+	// RescuedFiles counts those that were found whole though the log doesn't name them. This copy's next Sync sends them.
+	RescuedFiles int
 }
 
 // A LostCommit is one that a host can't give.
@@ -57,5 +59,8 @@ func (db *DB) RecoverRemote(ctx context.Context, name string) (*Recovery, error)
 	lost := convertAll(done.Lost, func(c upkeep.LostCommit) LostCommit {
 		return LostCommit{Hash: hashOf(c.Hash), Record: c.Record, Refs: c.Refs, Gone: c.Gone, Author: c.Author, Time: c.Time, Message: c.Message}
 	})
-	return &Recovery{Renewed: done.Renewed, Repaired: done.Repaired, Damage: done.Damage, Rescued: done.Rescued, Lost: lost, LogLost: done.LogLost, LostFiles: done.LostFiles}, nil
+	return &Recovery{
+		Renewed: done.Renewed, Repaired: done.Repaired, Damage: done.Damage, Rescued: done.Rescued, Lost: lost, LogLost: done.LogLost,
+		LostFiles: done.LostFiles, RescuedFiles: done.RescuedFiles,
+	}, nil
 }

@@ -118,6 +118,10 @@ func (d *desk) sort(ctx context.Context, chosen []repo.Source, named bool) (open
 			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. A rule holds it until it is reviewed by name, accepted or rejected.", r.Branch, strings.Join(r.Why, "; ")))
 			continue
 		}
+		if r.Rescued && !named {
+			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. Ask its author, and then review it by name or reject it.", r.Branch, rescuedReason))
+			continue
+		}
 		if r.Untried && !named {
 			notes = append(notes, fmt.Sprintf("%s is left waiting, since it %s. Review it by name on a larger machine, or reject it.", r.Branch, split.UntriedReason))
 			continue

@@ -130,8 +130,6 @@ type RemoteVerification struct {
 	// Records counts the log's records, Files the files that they name, and Commits those that were rebuilt.
 	// Earlier are those among the commits that an earlier call on this copy had rebuilt already.
 	Records, Files, Commits, Earlier int
-	// Resumed counts the records whose files were not read again, since a call that was cut short had found them sound.
-	Resumed int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
 }

@@ -38,6 +38,8 @@ type Review struct {
 	Holds []RuleHold `json:"holds"`
 	// Untried says that merging it killed a process, so that nobody knows whether it clashes.
 	Untried bool `json:"untried"`
+	// Rescued says that a recovery found it, and can't tell whether it was ever saved. It may have been refused and done again.
+	Rescued bool `json:"rescued"`
 }
 
 // A RuleHold is what one rule holds of a branch, in one table or view.
@@ -157,6 +159,8 @@ func (d *desk) describe(ctx context.Context, waiting []repo.Source) ([]Review, e
 	return reviews, nil
 }
 
+const rescuedReason = "was found by a recovery, which can't tell whether it was ever saved, or for which branch"
+
 func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds []RuleHold) Review {
 	r := Review{
 		Branch: branch, Head: head.Hash.String(), Author: head.Author, Time: head.Time.UTC(), Commits: found.Commits,
@@ -165,6 +169,8 @@ func reviewOf(branch string, head *history.Commit, found inspect.Waiting, holds 
 	}
 	if r.Untried = remote.IsUntried(branch); r.Untried {
 		r.Why = append(r.Why, split.UntriedReason)
+	} else if r.Rescued = remote.IsRescued(branch); r.Rescued {
+		r.Why = append(r.Why, rescuedReason)
 	} else if found.Clashes || !r.HeldByRule {
 		r.Why = append(r.Why, "clashes with others' work")
 	}

@@ -61,7 +61,7 @@ func (a *app) reportRecovery(name string, r *tabletrail.Recovery) error {
 }
 
 const logLostLine = "lost: part of the log, and any small sync that was only in that part and is on no laptop. " +
-	"Work that can't be shown to have been saved goes to review"
+	"Work that can't be shown to have been saved waits until a curator names it in a review"
 
 func errorTexts(errs []error) []string {
 	texts := make([]string, len(errs))
@@ -86,6 +86,9 @@ func lostLine(c tabletrail.LostCommit) string {
 func recoveryAdvice(name string, r *tabletrail.Recovery) (lines []string) {
 	if r.Rescued > 0 {
 		lines = append(lines, fmt.Sprintf("rescued %s, which this laptop's next sync puts back", plural(r.Rescued, "commit")))
+	}
+	if r.RescuedFiles > 0 {
+		lines = append(lines, fmt.Sprintf("rescued %s of FILE cells, which this laptop's next sync sends", plural(r.RescuedFiles, "file")))
 	}
 	switch {
 	case r.Renewed:

@@ -120,10 +120,7 @@ func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o 
 	if v.Earlier > 0 {
 		summary += fmt.Sprintf(" (%d of them by an earlier check)", v.Earlier)
 	}
-	if v.Resumed > 0 {
-		summary += fmt.Sprintf(", going on from record %d, where a check was cut short", v.Resumed)
-	}
-	fields := map[string]any{"records": v.Records, "resumed": v.Resumed, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files, "lost_files": files.Lost}
+	fields := map[string]any{"records": v.Records, "files": v.Files, "commits": v.Commits, "earlier": v.Earlier, "attached_files": files.Checked.Files, "lost_files": files.Lost}
 	if files.Lost > 0 {
 		summary += fmt.Sprintf(", attached files that were lost: %d", files.Lost)
 	}

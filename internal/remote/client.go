@@ -134,7 +134,9 @@ func New(r *repo.Repo, name string, b bucket.Bucket, o Options) (*Client, error)
 	r.GoOnline()
 	client := newClient(r, name, b, o, m)
 	if client.isForeign() {
-		return newClient(r, name, b, o, newMirror()), nil
+		blank := newMirror()
+		blank.stored = m.stored
+		return newClient(r, name, b, o, blank), nil
 	}
 	return client, nil
 }

@@ -144,3 +144,19 @@ func mayHaveMoved(err error) bool { return errors.Is(err, bucket.ErrNotFound) }
 
 // ErrOutdated is for a file that is known to have gone because the log has moved on. RetryAfterCleanup tries again on it.
 var ErrOutdated = fmt.Errorf("%w any more", bucket.ErrNotFound)
+
+// WithRecord returns the manifest that adds a record to m, which need not be on the host yet.
+func (client *Client) WithRecord(ctx context.Context, m *format.Manifest, rec *format.Record) (*format.Manifest, error) {
+	rec.ID = client.NewID()
+	return client.keepSmall(ctx, m.FollowedBy(rec))
+}
+
+// CopyFile uploads one of the host's files again, under a new name in an epoch.
+func (client *Client) CopyFile(ctx context.Context, f format.File, epoch uint64) (format.File, error) {
+	data, err := client.Download(ctx, f)
+	if err != nil {
+		return f, err
+	}
+	f = client.newFile(epoch, data)
+	return f, client.putDurably(ctx, f, data)
+}

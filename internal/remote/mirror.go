@@ -40,19 +40,35 @@ type mirror struct {
 	ofHome bool
 	// passed are the records that it has entered since it was last saved.
 	passed []*format.Record
+	// stored is what it was when it was last loaded or saved. Other processes save theirs too.
+	stored storedMirror
+}
+
+type storedMirror struct {
+	identity format.ID
+	fetched  format.Mark
+	lost     history.Refs
+}
+
+func (m *mirror) noteStored() {
+	m.stored = storedMirror{identity: m.Identity, fetched: m.Fetched, lost: maps.Clone(m.Lost)}
 }
 
 func newMirror() *mirror {
 	return &mirror{Refs: history.Refs{}, Lost: history.Refs{}, brought: history.Refs{}, early: newEarlyPacks(history.Refs{})}
 }
 
-// startOver follows a host that has been recovered. The log is read again, but no pack whose commits are here.
-func (m *mirror) startOver(identity format.ID) {
+// startOver follows a host that has been recovered, or to which the home has moved. The log is read again, but no pack whose commits are here.
+func (m *mirror) startOver(identity format.ID, moved bool) {
 	for ref, head := range m.Refs {
-		m.loseSeen(ref, head)
+		if moved && m.ofHome {
+			m.Lost[ref+" "+head.String()+movedMark+judgedSuffix] = head
+		} else {
+			m.LoseSeen(ref, head)
+		}
 	}
 	m.loseBrought(func(string) bool { return true })
-	*m = mirror{Identity: identity, Refs: history.Refs{}, Lost: m.Lost, ofHome: m.ofHome, brought: history.Refs{}, early: m.early}
+	*m = mirror{Identity: identity, Refs: history.Refs{}, Lost: m.Lost, ofHome: m.ofHome, brought: history.Refs{}, early: m.early, stored: m.stored}
 }
 
 // Reachable returns the refs whose commits a pack may leave out. The queue's are not among them: an entry may be set aside.
@@ -90,8 +106,23 @@ func LostRequest(name string) format.ID {
 // judgedSuffix ends the name of a lost ref that the survey's home had.
 const judgedSuffix = " judged"
 
-// loseSeen is Lose for a ref that the host once had.
-func (m *mirror) loseSeen(ref string, head chunk.Hash) {
+// movedMark comes before that if the home has moved since, and so need not have lost anything.
+const movedMark = " moved"
+
+// WasDeletedBeforeMove reports whether one of Lost's names is of a branch that a new home with these refs lacks only
+// because it had been deleted.
+func (client *Client) WasDeletedBeforeMove(name string, refs history.Refs) (bool, error) {
+	ref, _ := ParseLost(name)
+	if !strings.HasSuffix(name, movedMark+judgedSuffix) || !format.IsShared(ref) || !refs[ref].IsZero() {
+		return false, nil
+	}
+	deleted := maps.Clone(refs)
+	maps.DeleteFunc(deleted, func(ref string, _ chunk.Hash) bool { return !isDeletedHead(ref) })
+	return client.Reaches(deleted, client.Mirror.Lost[name])
+}
+
+// LoseSeen is Lose for a ref that the host once had.
+func (m *mirror) LoseSeen(ref string, head chunk.Hash) {
 	if m.ofHome {
 		m.Lost[ref+" "+head.String()+judgedSuffix] = head
 	} else {
@@ -148,6 +179,7 @@ func loadMirror(store chunk.Reader, stored repo.Remote) (*mirror, error) {
 		}
 	}
 	m.early.stored, err = history.LoadRefs(store, lists.At(2))
+	m.noteStored()
 	return m, err
 }
 
@@ -200,6 +232,7 @@ func (client *Client) saveMirror() error {
 	confirmed := client.stampMirror()
 	client.keepBrought()
 	defer client.pieces.dropUsed()
+	overtaken := false
 	err := client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
 		stored, ok := n.Remotes[client.Name]
 		if !ok {
@@ -207,6 +240,12 @@ func (client *Client) saveMirror() error {
 		}
 		other, err := loadMirror(client.Repo.Store, stored)
 		if err != nil {
+			return err
+		}
+		if overtaken = client.Mirror.isOvertakenBy(other); overtaken {
+			other.Lost = client.Mirror.lostWith(other)
+			err = other.save(client.Repo.Store, &stored)
+			n.Remotes[client.Name] = stored
 			return err
 		}
 		merged := client.Mirror.furthestWith(other)
@@ -225,6 +264,10 @@ func (client *Client) saveMirror() error {
 	})
 	if err == nil {
 		client.Mirror.passed = nil
+		client.Mirror.stored.lost = maps.Clone(client.Mirror.Lost)
+		if !overtaken {
+			client.Mirror.noteStored()
+		}
 	}
 	return err
 }
@@ -278,10 +321,33 @@ func (client *Client) stampMirror() (confirmed bool) {
 	return client.unconfirmed == 0
 }
 
+// isOvertakenBy reports whether another process has followed the host to an identity that m knows nothing of.
+func (m *mirror) isOvertakenBy(other *mirror) bool {
+	return other.Identity != m.Identity && other.Identity != m.stored.identity && other.Identity != format.ID{}
+}
+
+// lostWith returns the lost refs of another process's mirror, with those that m has gained and without those that it has put back.
+func (m *mirror) lostWith(other *mirror) history.Refs {
+	lost := maps.Clone(other.Lost)
+	maps.DeleteFunc(lost, func(name string, _ chunk.Hash) bool { return !m.stored.lost[name].IsZero() && m.Lost[name].IsZero() })
+	for name, head := range m.Lost {
+		if m.stored.lost[name].IsZero() {
+			lost[name] = head
+		}
+	}
+	return lost
+}
+
 // furthestWith returns m, with whatever another process's mirror of the same host has more.
 func (m *mirror) furthestWith(other *mirror) *mirror {
 	merged := *m
+	merged.Lost = m.lostWith(other)
 	if other.Identity != m.Identity {
+		if other.Fetched != m.stored.fetched { // it had seen more before the recovery
+			former := *other
+			former.Lost = merged.Lost
+			former.startOver(m.Identity, false)
+		}
 		return &merged
 	}
 	if other.Fetched.Generation > m.Fetched.Generation {

@@ -128,7 +128,7 @@ func (n *namer) replace(ctx context.Context, notes *repo.Metadata) error {
 		return err
 	}
 	for _, ref := range diverged {
-		old.loseSeen(ref, old.Refs[ref])
+		old.LoseSeen(ref, old.Refs[ref])
 	}
 	old.loseBrought(func(string) bool { return true })
 	maps.Copy(client.Mirror.Lost, old.Lost)

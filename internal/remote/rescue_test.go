@@ -226,3 +226,30 @@ func checkNothingLostInSilence(o *office, found upkeep.Recovered) {
 		o.T.Errorf("%d of %d changes are missing, and %d commits were said to be lost", missing, len(o.saved), len(found.Lost))
 	}
 }
+
+func TestWorkThatBuildsOnALostLogOutlivesCleanupUntilThatIsBack(t *testing.T) {
+	inOffice(t, func(t *testing.T, o *office) {
+		survivor, witness := o.Copy(), o.Copy()
+		o.Save(o.change(1)) // only the manifest holds it
+		o.Must(witness.Fetch())
+		second := o.Save(o.change(packRows)).Commit
+		o.Must(o.Host.Put(t.Context(), format.ManifestName, []byte("hello")))
+		if found := recovery(survivor); !isLost(found, second) {
+			t.Fatalf("%+v", found)
+		}
+		survivor.Save(nil)
+		if _, err := survivor.Clean(upkeep.CleanOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		witness.Save(nil)
+		if found := recovery(survivor); found.Rescued != 1 || len(found.Lost) > 0 {
+			t.Fatalf("%+v", found)
+		}
+		survivor.Save(nil)
+		clone := o.Clone()
+		branches := hostBranches(clone)
+		if len(branches) != 2 || !remote.IsRescued(branches[1]) || !maps.Equal(clone.Rows("origin/"+branches[1]), sim.Join(o.saved...)) {
+			t.Errorf("the branches are %v", branches)
+		}
+	})
+}

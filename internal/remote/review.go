@@ -22,6 +22,21 @@ const UntriedMark = ".untried"
 // IsUntried reports whether a review branch has that mark.
 func IsUntried(branch string) bool { return strings.Contains(path.Base(branch), UntriedMark) }
 
+// rescuedMark is in the name of a review branch that a recovery made, of work that it can't show to have been saved there.
+const rescuedMark = ".rescued"
+
+// IsRescued reports whether a review branch has that mark.
+func IsRescued(branch string) bool { return strings.Contains(path.Base(branch), rescuedMark) }
+
+// RescuedBranch returns the name of such a branch, for a commit that may have been meant for a shared one.
+func RescuedBranch(shared string, c *history.Commit) string {
+	name := ReviewBranch(nil, shared, []*history.Commit{c}) + rescuedMark
+	if history.CheckName(name) != nil {
+		return ReviewPrefix + "other/" + c.Hash.Short() + rescuedMark
+	}
+	return name
+}
+
 // reviewFolder is where clashes with a shared branch are saved.
 func reviewFolder(shared string) string {
 	if shared == repo.MainBranch {

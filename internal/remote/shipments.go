@@ -120,7 +120,7 @@ func (client *Client) ShipmentsAfter(ctx context.Context, v *View, generation ui
 func (client *Client) WithShipments(ctx context.Context, m *format.Manifest, shipments []format.Shipment) (_ *format.Manifest, err error) {
 	const inRecord = 64
 	for some := range slices.Chunk(shipments, inRecord) {
-		if m, err = client.keepSmall(ctx, m.FollowedBy(&format.Record{ID: client.NewID(), Shipments: some})); err != nil {
+		if m, err = client.WithRecord(ctx, m, &format.Record{Shipments: some}); err != nil {
 			return nil, err
 		}
 	}

@@ -85,6 +85,9 @@ func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
 // GetManifest downloads the manifest, unless it still has this version. Of one that is too large it reads only the start.
 func (client *Client) GetManifest(ctx context.Context, unless bucket.Version) (bucket.Object, error) {
 	got, err := client.Bucket.Get(ctx, format.ManifestName, bucket.GetOptions{Length: format.MaxManifest + 1, IfNot: unless})
+	if err == nil && got.Version == "" { // a host gives no range of an empty file, and so no version
+		return client.Bucket.Get(ctx, format.ManifestName, bucket.GetOptions{})
+	}
 	if limit := format.ManifestLimit(got.Data); err == nil && len(got.Data) > format.MaxManifest && limit > format.MaxManifest {
 		return client.Bucket.Get(ctx, format.ManifestName, bucket.GetOptions{Length: int64(limit) + 1})
 	}
@@ -100,15 +103,19 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 	case client.Identity == format.ID{}:
 		client.Identity = v.Identity
 	case v.Follows(client.Identity, client.lastEpoch()) && client.latest == nil:
+		moved := v.Succeeds(client.Identity)
 		client.Identity = v.Identity
 		client.witnessed = map[uint64]format.ID{}
 		client.newest = 0
 		client.unconfirmed = 0
 		least = 0
-		client.Mirror.startOver(v.Identity)
+		client.Mirror.startOver(v.Identity, moved)
 	case v.Follows(client.Identity, client.lastEpoch()):
 		client.mu.Unlock()
 		return nil, remedy.Retry.For(fmt.Errorf("%w, and has just been recovered", ErrRewound), ": try again")
+	case isOtherCarrier(v.Manifest, client.Identity) && v.KnowsAsHome(client.Identity):
+		client.mu.Unlock()
+		return nil, client.ErrOtherHost()
 	default:
 		client.mu.Unlock()
 		return nil, remedy.RecoverReplaced.About(client.Name, fmt.Errorf("%w than it did before", ErrOtherDatabase),
@@ -116,7 +123,11 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 	}
 	client.mu.Unlock()
 	if isShorter(v.Manifest, least) {
-		return nil, client.rewound(least)
+		found := fmt.Sprint("generation ", least)
+		if v.Generation == 0 {
+			found = "it is empty, so first ask a curator whether the survey has moved"
+		}
+		return nil, client.rewound(found)
 	}
 	if err := client.Witness(v.Tail); err != nil {
 		return nil, err
@@ -127,6 +138,23 @@ func (client *Client) accept(v *View, least uint64) (*View, error) {
 		client.latest = v
 	}
 	return client.latest, nil
+}
+
+// isOtherCarrier reports whether a manifest is a carrier's, and not of the host that had an identity.
+func isOtherCarrier(m *format.Manifest, identity format.ID) bool {
+	return m.Home.IsNamed() && !m.NamesItself() && !m.Holds(identity)
+}
+
+// ErrOtherHost returns the error for another of the survey's hosts at this remote's address, as when two drives get one letter.
+func (client *Client) ErrOtherHost() error {
+	return fmt.Errorf("%w than it did before: another host of this survey is in the place of %s. Put the right one back, or add this one as a remote of its own",
+		ErrOtherDatabase, client.Name)
+}
+
+// IsOtherHost reports whether a recovery of a manifest would change a host's role, since it is not of this remote's host.
+func (client *Client) IsOtherHost(m *format.Manifest) bool {
+	wasCarrier := !client.Mirror.ofHome
+	return isOtherCarrier(m, client.Identity) || wasCarrier && m.NamesItself() && !m.Holds(client.Identity) && !m.Succeeds(client.Identity)
 }
 
 // lastEpoch returns the last epoch that this laptop has read. The lock must be held.
@@ -157,7 +185,7 @@ func (client *Client) Witness(records []*format.Record) error {
 	defer client.mu.Unlock()
 	for _, rec := range records {
 		if client.contradicts(rec) {
-			return client.rewound(rec.Generation)
+			return client.rewound(fmt.Sprint("generation ", rec.Generation))
 		}
 	}
 	for _, rec := range records {
@@ -176,8 +204,8 @@ func (client *Client) HasSeen(rec *format.Record) bool {
 	return client.witnessed[rec.Generation] == rec.ID
 }
 
-func (client *Client) rewound(generation uint64) error {
-	return remedy.RecoverRewound.About(client.Name, fmt.Errorf("%w (generation %d)", ErrRewound, generation),
+func (client *Client) rewound(found string) error {
+	return remedy.RecoverRewound.About(client.Name, fmt.Errorf("%w (%s)", ErrRewound, found),
 		". If it was restored from a backup, recover it from one laptop; each laptop's next sync then puts back what it has")
 }
 

@@ -79,7 +79,7 @@ interface HeldRows { rows: HeldRow[]; columns: Record<string, Column[]>; more: b
 interface MergeResult { outcome: string; conflicts: number }
 
 interface Review extends Losing {
-  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; added: number; changed: number; deleted: number;
+  branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; added: number; changed: number; deleted: number;
   holds: { authors: string[] }[]; reviewed: boolean;
 }
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }

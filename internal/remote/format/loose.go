@@ -24,11 +24,11 @@ func RecordsInside(index []byte) []*Record {
 	return records
 }
 
-// PacksInside returns whatever looks like a record's inline pack in a damaged manifest: a pack's header after a length.
-func PacksInside(manifest []byte) (packs [][]byte) {
-	for at := range manifest {
-		size, n := binary.Uvarint(manifest[at:])
-		rest := manifest[at+max(n, 0):]
+// PacksInside returns whatever looks like a record's inline pack in a damaged file: a pack's header after a length.
+func PacksInside(file []byte) (packs [][]byte) {
+	for at := range file {
+		size, n := binary.Uvarint(file[at:])
+		rest := file[at+max(n, 0):]
 		if n > 0 && size <= uint64(len(rest)) && bytes.HasPrefix(rest, []byte(packMagic)) {
 			packs = append(packs, rest[:size])
 		}

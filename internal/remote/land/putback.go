@@ -48,7 +48,10 @@ func (s *syncer) putBack(ctx context.Context, host remote.Fetched) (remote.Fetch
 	lost := s.client.Mirror.Lost
 	for _, entry := range lost.Names() {
 		ref, judged := remote.ParseLost(entry)
-		err := s.putBackRef(ctx, host, ref, lost[entry], judged)
+		deleted, err := s.client.WasDeletedBeforeMove(entry, host.Refs)
+		if !deleted && err == nil {
+			err = s.putBackRef(ctx, host, ref, lost[entry], judged)
+		}
 		if err == nil {
 			err = s.client.DropUnread(ctx, remote.LostRequest(entry))
 		}

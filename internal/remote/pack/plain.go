@@ -9,13 +9,14 @@ import (
 )
 
 // appendPlain appends a zstd frame of the chunks, each after its length. Format 1 has no other layout.
+// The frame has a checksum, since a recovery reads packs that no log vouches for.
 func appendPlain(dst []byte, chunks []Chunk) []byte {
 	contents := make(wire.Writer, 0, sizeOf(chunks))
 	for _, c := range chunks {
 		contents.Count(len(c.Data))
 		contents.Raw(c.Data)
 	}
-	return column.Compress(dst, contents)
+	return column.CompressChecked(dst, contents)
 }
 
 func readPlain(frame []byte, size int, what string) ([]Chunk, error) {

@@ -251,8 +251,19 @@ func TestARecoveryFromALostLogNamesNothingThatCleanupIsDeleting(t *testing.T) {
 				if send(ana.Via(noSwap)) == nil {
 					t.Fatal("the shipment was named")
 				}
+				// Cleanup deletes a whole shipment only if another has its files. That one is then lost with the log.
+				before := sim.Backup(t, ana.Host)
+				other := ana.Clone()
+				owe(other, 5)
+				other.Must(send(other))
+				after := sim.Backup(t, ana.Host)
 				recovered := false
 				loseLog := func() {
+					for name := range after {
+						if _, isOld := before[name]; !isOld {
+							ben.Must(ben.Host.Delete(t.Context(), name))
+						}
+					}
 					ben.Must(ben.Host.Delete(t.Context(), format.ManifestName))
 					ben.Must(ben.Online(func(ctx context.Context, _ *repo.Repo, h *remote.Client) error {
 						done, err := upkeep.Recover(ctx, h)

@@ -54,9 +54,7 @@ func (v Verified) Loss(f value.File) error {
 type audit struct {
 	client *remote.Client
 	task   *progress.Task
-	// checked has the shipments that were downloaded and found sound.
-	checked *remote.Checklist
-	mu      sync.Mutex
+	mu     sync.Mutex
 	// faults has, for each file that is damaged somewhere, what is wrong in each such shipment.
 	faults map[format.FileKey]map[format.File]error
 }
@@ -81,10 +79,7 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 		all = append(all, s)
 		found.Checked.addShipment(s)
 	}
-	if !o.SizesOnly {
-		a.checked = client.Checklist("files")
-	}
-	if err := a.checked.End(a.checkAll(ctx, all, found.Checked, o.SizesOnly)); err != nil {
+	if err := a.checkAll(ctx, all, found.Checked, o.SizesOnly); err != nil {
 		return found, err
 	}
 	damaged := a.damaged(listed(all))
@@ -116,9 +111,6 @@ func (a *audit) checkAll(ctx context.Context, all []format.Shipment, total Tally
 }
 
 func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) error {
-	if a.checked.Has(s.List.ListName()) {
-		return nil
-	}
 	b := a.client.Bucket
 	files, err := readList(ctx, b, s)
 	if described, _ := format.NewShipment(s.List.FileName, files); err == nil && (described.Bytes != s.Bytes || !slices.Equal(described.Keys, s.Keys)) {
@@ -136,10 +128,7 @@ func (a *audit) check(ctx context.Context, s format.Shipment, sizesOnly bool) er
 	case sizesOnly:
 		return a.checkSizes(ctx, s, files)
 	}
-	if err = matchAll(ctx, b, s, placeAll(files)); err == nil {
-		a.checked.Add(s.List.ListName())
-	}
-	if !isDamage(err) {
+	if err := matchAll(ctx, b, s, placeAll(files)); !isDamage(err) {
 		return err
 	}
 	for _, f := range placeAll(files) {

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-func TestVerifyGoesOnWithTheFilesThatAreLeft(t *testing.T) {
+func TestVerifyThatWasCutShortReadsEveryFileAgain(t *testing.T) {
 	sim.Bubble(t, func(t *testing.T) {
 		const size = 100_000
 		l := sim.Found(t, bucket.NewMemory(), sim.Rows{1: "one"})
@@ -39,10 +39,8 @@ func TestVerifyGoesOnWithTheFilesThatAreLeft(t *testing.T) {
 		if !errors.Is(err, bucket.ErrUnreachable) {
 			t.Fatal(err)
 		}
-		for _, want := range []int64{1, 2} {
-			if files, err := verify(nil); files != want || err != nil {
-				t.Errorf("it downloaded %d files, and not %d: %v", files, want, err)
-			}
+		if files, err := verify(nil); files != 2 || err != nil {
+			t.Errorf("it downloaded %d files, and not 2: %v", files, err)
 		}
 	})
 }

@@ -151,7 +151,7 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 			c.listed[name] = f
 		}
 	}
-	if err := c.listShipments(ctx); err != nil {
+	if err := c.listShipments(ctx, log); err != nil {
 		return nil, err
 	}
 	w := newRewrite(v.Manifest)

@@ -178,7 +178,7 @@ func (a *audit) wreckEntries(ctx context.Context, client *remote.Client, log *wh
 			return err
 		}
 		if !sound || a.firstSpoilt > 0 && log.queue.Has(e.Request) {
-			claim := &format.Record{Generation: rec.Generation, Stranded: []format.Move{work.asked}}
+			claim := &format.Record{Generation: rec.Generation, Stranded: []format.Move{work.asked, unjudgedMark}}
 			a.wrecks = append(a.wrecks, wreck{claim, work.linked})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
@@ -34,6 +35,8 @@ type Recovered struct {
 	Lost []LostCommit
 	// LostFiles counts the files of FILE cells that it had saved and lacks, as far as this laptop knows.
 	LostFiles int
+	// RescuedFiles counts those that were found whole though the log doesn't name them. This laptop's next sync sends them.
+	RescuedFiles int
 }
 
 // A recovery is one call of Recover.
@@ -45,7 +48,9 @@ type recovery struct {
 	audit   *audit
 	audited format.ID
 	scratch *repo.Scratch
-	result  Recovered
+	// unsettled are the wrecks of a lost log that the new one must keep.
+	unsettled []*format.Record
+	result    Recovered
 }
 
 // Recover lets everyone go on with a host that was restored from a backup, emptied or damaged. It reads all that the
@@ -105,6 +110,9 @@ func (r *recovery) try(ctx context.Context) error {
 	if !rewound && r.audit.firstSpoilt == 0 {
 		unread, err := r.audit.giveUpUnread(ctx, stranger, v.Manifest)
 		r.result.Damage = append(r.result.Damage, unread...)
+		if err == nil {
+			r.result.RescuedFiles, err = ship.Salvage(ctx, client, format.ShipmentsOf(records))
+		}
 		return err
 	}
 	if err := client.CheckUpgradeByRecovery(ctx, v); err != nil {
@@ -209,6 +217,8 @@ func hasLost(client *remote.Client, v *remote.View, records []*format.Record) (b
 	switch {
 	case !ours && !shared && !v.Holds(client.Identity):
 		return false, fmt.Errorf("%w, which shares no commit with this one", remote.ErrOtherDatabase)
+	case client.IsOtherHost(v.Manifest):
+		return false, client.ErrOtherHost()
 	case !ours || len(records) == 0: // the backup may be from before an earlier recovery
 		return true, nil
 	case v.Identity != client.Identity: // it has been recovered already
@@ -249,6 +259,12 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	next.Floor = next.Epoch
 	next.Lander = format.Lander{}
 	next.Snapshot = format.Snapshot{}
+	next.Home = v.Home
+	if r.audit == nil {
+		if next, err = r.keepUnsettled(ctx, stranger, next); err != nil {
+			return nil, err
+		}
+	}
 	if next, err = r.accountForFiles(ctx, stranger, kept, next); err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (a *audit) mend(rec *format.Record, faults []error) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if err := copyCommits(from, a.client.Repo, commits); err != nil {
+	if err := copyCommits(from, a.client, commits); err != nil {
 		return false, fmt.Errorf("this laptop's own copy: %w", err)
 	}
 	if !a.client.Holds(rec) {
@@ -41,9 +41,9 @@ func (a *audit) mend(rec *format.Record, faults []error) (bool, error) {
 	return true, nil
 }
 
-// copyCommits copies commits, given oldest first, to a database that has their parents.
-func copyCommits(from, to *repo.Repo, commits []*history.Commit) error {
-	for name, err := range remote.ContentsOf(from.Graph, commits) {
+// copyCommits copies commits, given oldest first, and their signatures to a client's database, which has their parents.
+func copyCommits(from *repo.Repo, to *remote.Client, commits []*history.Commit) error {
+	for name, err := range remote.SignedContentsOf(from.Graph, commits) {
 		if err != nil {
 			return err
 		}
@@ -51,7 +51,7 @@ func copyCommits(from, to *repo.Repo, commits []*history.Commit) error {
 		if err != nil {
 			return err
 		}
-		if err := remote.PutClosed(to.Store, data); err != nil {
+		if err := to.PutAll([][]byte{data}); err != nil {
 			return err
 		}
 	}
@@ -178,4 +178,24 @@ func unlessMoved(ctx context.Context, client *remote.Client, m *format.Manifest,
 		return cmp.Or(lookErr, err)
 	}
 	return fmt.Errorf("%w: %s is not on the host", chunk.ErrMissing, f.FileName)
+}
+
+// addMoved adds to a set the commits that a record moves refs to, and returns those that are new in it.
+func addMoved(g *history.Graph, set *history.Ancestry, rec *format.Record) (added []*history.Commit, err error) {
+	for _, m := range rec.Moves {
+		if m.Head.IsZero() {
+			continue
+		}
+		head, err := g.Load(m.Head)
+		if err != nil {
+			return nil, err
+		}
+		commits, err := set.Missing(head)
+		if err != nil {
+			return nil, err
+		}
+		set.Add(head)
+		added = append(added, commits...)
+	}
+	return added, nil
 }

@@ -2,6 +2,8 @@ package upkeep
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -39,9 +41,33 @@ type wreck struct {
 	linked [][]byte
 }
 
+// These stand among a wreck's stranded moves, with no head, and say how much is known of it.
+var (
+	// looseMark is for a pack that no record names. It may never have been saved.
+	looseMark = format.Move{Ref: format.HiddenPrefix + "loose"}
+	// unjudgedMark is for work that was saved, and that the rules have not let pass.
+	unjudgedMark = format.Move{Ref: format.HiddenPrefix + "unjudged"}
+)
+
+func (w wreck) has(mark format.Move) bool { return slices.Contains(w.Stranded, mark) }
+
+// isJudged reports whether the record's moves were made under the rules, if its host is the home.
+func (w wreck) isJudged() bool { return len(w.Tips) == 0 && !w.has(unjudgedMark) }
+
+// moves returns those that the record made, or would have.
+func (w wreck) moves() []format.Move {
+	return slices.DeleteFunc(slices.Concat(w.Moves, w.Stranded), func(m format.Move) bool { return m == looseMark || m == unjudgedMark })
+}
+
 // claims returns the refs that the record set.
 func (w wreck) claims() []format.Move {
-	return slices.DeleteFunc(slices.Concat(w.Moves, w.Stranded), func(m format.Move) bool { return m.Head.IsZero() })
+	return slices.DeleteFunc(w.moves(), func(m format.Move) bool { return m.Head.IsZero() })
+}
+
+// A rescued move puts whole commits back on a host. If it is judged, they had landed there.
+type rescued struct {
+	format.Move
+	judged bool
 }
 
 // commits returns the commits in the wreck's packs, whole or not, oldest first.
@@ -76,7 +102,7 @@ func (r *recovery) rescue(ctx context.Context) error {
 	if err := r.laptop.Fetch(ctx); err != nil {
 		return err
 	}
-	return r.takeWholeCommits()
+	return r.takeWholeCommits(ctx)
 }
 
 // rescueWithoutLog gives this laptop all that can be found on a host whose log can't be read. That comes before the
@@ -86,11 +112,40 @@ func (r *recovery) rescueWithoutLog(ctx context.Context, v *remote.View) error {
 		return err
 	}
 	defer r.dropAudit()
-	if err := r.audit.scavenge(ctx); err != nil {
+	if err := r.audit.scavenge(ctx, v); err != nil {
 		return err
 	}
 	r.result.LogLost = v.Version != "" || len(r.audit.wrecks) > 0
-	return r.takeWholeCommits()
+	r.unsettled = r.audit.unsettled(r.laptop)
+	return r.takeWholeCommits(ctx)
+}
+
+// borrowFrom copies from a laptop what it last saw on the host, and any other commit that the wrecks name or build on.
+func (a *audit) borrowFrom(laptop *remote.Client) error {
+	wanted := slices.Collect(maps.Values(laptop.Mirror.Refs))
+	for _, w := range a.wrecks {
+		for _, c := range w.commits(a.client.Repo.Env.TempDir) {
+			wanted = append(wanted, c.Parents...)
+		}
+		for _, m := range w.claims() {
+			wanted = append(wanted, m.Head)
+		}
+	}
+	var heads []*history.Commit
+	for _, h := range wanted {
+		if laptop.Repo.Store.Has(h) && !a.client.Repo.Store.Has(h) {
+			head, err := laptop.Repo.Graph.Load(h)
+			if err != nil {
+				return err
+			}
+			heads = append(heads, head)
+		}
+	}
+	commits, err := laptop.Repo.Graph.Ancestry().Missing(heads...)
+	if err != nil {
+		return err
+	}
+	return copyCommits(laptop.Repo, a.client, slices.DeleteFunc(commits, func(c *history.Commit) bool { return a.client.Repo.Store.Has(c.Hash) }))
 }
 
 // closeWrecks stores the wrecks' chunks again for as long as that makes more of them whole, since what one lacked may
@@ -111,8 +166,11 @@ func (a *audit) closeWrecks() error {
 
 // takeWholeCommits copies to this laptop the wrecks' whole commits that it lacks, for its next sync to put back. It
 // lists the others as lost.
-func (r *recovery) takeWholeCommits() error {
+func (r *recovery) takeWholeCommits(ctx context.Context) error {
 	client, a := r.laptop, r.audit
+	if err := a.borrowFrom(client); err != nil {
+		return fmt.Errorf("this laptop's own copy: %w", err)
+	}
 	if err := a.closeWrecks(); err != nil {
 		return err
 	}
@@ -120,7 +178,7 @@ func (r *recovery) takeWholeCommits() error {
 	if err != nil {
 		return err
 	}
-	moves, err := a.wholeMoves(onHost, client.Mirror.Refs)
+	moves, err := a.wholeMoves(ctx, onHost, client.Mirror.Refs)
 	if err != nil {
 		return err
 	}
@@ -133,11 +191,15 @@ func (r *recovery) takeWholeCommits() error {
 		if err != nil {
 			return err
 		}
-		if err := copyCommits(a.client.Repo, client.Repo, commits); err != nil {
+		if err := copyCommits(a.client.Repo, client, commits); err != nil {
 			return err
 		}
 		onHost.Add(head)
-		client.Mirror.Lose(m.Ref, m.Head)
+		if m.judged {
+			client.Mirror.LoseSeen(m.Ref, m.Head)
+		} else {
+			client.Mirror.Lose(m.Ref, m.Head)
+		}
 		r.result.Rescued += len(commits)
 	}
 	r.result.Lost = slices.DeleteFunc(a.lostCommits(), func(c LostCommit) bool { return client.Repo.Store.Has(c.Hash) })
@@ -145,29 +207,28 @@ func (r *recovery) takeWholeCommits() error {
 }
 
 // wholeMoves returns the moves that would put every whole commit of the wrecks back on a host with these refs.
-func (a *audit) wholeMoves(onHost *history.Ancestry, refs history.Refs) (moves []format.Move, err error) {
+func (a *audit) wholeMoves(ctx context.Context, onHost *history.Ancestry, refs history.Refs) (moves []rescued, err error) {
 	claimed, err := a.client.OnHost(refs)
 	if err != nil {
 		return nil, err
 	}
-	named, err := a.namedHeads(onHost, claimed)
+	named, err := a.namedHeads(onHost, claimed, refs)
 	if err != nil {
 		return nil, err
 	}
-	unnamed, err := a.unnamedHeads(claimed)
+	unnamed, err := a.unnamedHeads(ctx, claimed)
 	return append(named, unnamed...), err
 }
 
 // namedHeads returns the wrecks' own moves that are whole, and that no later move makes needless. It adds them to claimed.
-func (a *audit) namedHeads(onHost, claimed *history.Ancestry) (moves []format.Move, err error) {
+func (a *audit) namedHeads(onHost, claimed *history.Ancestry, refs history.Refs) (moves []rescued, err error) {
 	later := map[string]bool{}
 	for _, w := range slices.Backward(a.wrecks) {
-		for _, m := range slices.Concat(w.Moves, w.Stranded) {
+		for _, m := range w.moves() {
 			if !a.client.Repo.Store.Has(m.Head) {
 				later[m.Ref] = later[m.Ref] || m.Head.IsZero()
 				continue
 			}
-			// A name for a commit that the host has is put back only once, so that a branch deleted since stays deleted.
 			needless := onHost
 			if later[m.Ref] {
 				needless = claimed
@@ -176,14 +237,21 @@ func (a *audit) namedHeads(onHost, claimed *history.Ancestry) (moves []format.Mo
 			if err != nil {
 				return nil, err
 			}
-			if !held || len(w.Moves) > 0 && !later[m.Ref] {
-				moves = append(moves, m)
+			if !held || !later[m.Ref] && (len(w.Moves) > 0 || a.lacksName(refs, m.Ref, w)) {
+				moves = append(moves, rescued{m, w.isJudged()})
 				claimed.Add(head)
 			}
 			later[m.Ref] = true
 		}
 	}
 	return moves, nil
+}
+
+// lacksName reports whether a host with these refs has yet to get back a tag or a shared branch that a wreck names. A
+// branch that has been deleted since stays deleted.
+func (a *audit) lacksName(refs history.Refs, ref string, w wreck) bool {
+	isName := format.IsShared(ref) || strings.HasPrefix(ref, format.TagPrefix)
+	return isName && refs[ref].IsZero() && a.deletedAt[ref] <= w.Generation
 }
 
 // loadAndFind returns a whole commit, and whether a set has it.
@@ -197,7 +265,7 @@ func (a *audit) loadAndFind(h chunk.Hash, set *history.Ancestry) (*history.Commi
 }
 
 // unnamedHeads returns moves for the wrecks' whole commits that claimed lacks.
-func (a *audit) unnamedHeads(claimed *history.Ancestry) (moves []format.Move, err error) {
+func (a *audit) unnamedHeads(ctx context.Context, claimed *history.Ancestry) (moves []rescued, err error) {
 	for _, w := range slices.Backward(a.wrecks) {
 		for _, c := range slices.Backward(w.commits(a.client.Repo.Env.TempDir)) {
 			if !a.client.Repo.Store.Has(c.Hash) {
@@ -207,9 +275,14 @@ func (a *audit) unnamedHeads(claimed *history.Ancestry) (moves []format.Move, er
 			if err != nil {
 				return nil, err
 			}
-			if !held {
-				moves = append(moves, format.Move{Ref: a.homeOf(w, c), Head: c.Hash})
+			if held {
+				continue
+			}
+			if _, err := a.client.Repo.Graph.Snapshot(ctx, c); err == nil {
+				moves = append(moves, rescued{Move: format.Move{Ref: a.homeOf(w, c), Head: c.Hash}})
 				claimed.Add(c)
+			} else if !format.IsDamage(err) { // nothing had vouched for its bytes
+				return nil, err
 			}
 		}
 	}
@@ -225,7 +298,11 @@ func (a *audit) homeOf(w wreck, c *history.Commit) string {
 	if len(broken) == 1 {
 		return broken[0].Ref
 	}
-	return remote.ReviewBranch(nil, repo.MainBranch, []*history.Commit{c})
+	shared := repo.MainBranch
+	if asked, isEntry := askedBy(w.linked); isEntry && format.IsShared(asked.Ref) {
+		shared = asked.Ref
+	}
+	return remote.RescuedBranch(shared, c)
 }
 
 // lostCommits lists the commits that the wrecks hold or name, and that are not whole.

@@ -11,16 +11,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/storage/chunk"
 )
 
-// When the manifest or an index file is damaged, the log is gone but the work mostly isn't. The index files that are
-// left still say what was saved where. A pack that none of them names was either saved in a lost record or abandoned,
-// and nothing tells which, so its commits go to review.
+// When the manifest or an index file is damaged, the log is gone but the work mostly isn't. What is left of the log
+// still says what was saved where. A pack that it doesn't name was either saved in a lost record or abandoned, and
+// nothing tells which, so its commits wait until a curator names them.
 
-// scavenge reads all of a host's files without its log, and makes wrecks of what they hold.
-func (a *audit) scavenge(ctx context.Context) error {
+// scavenge reads all of a host's files without its log, and makes wrecks of what they hold. v is empty unless the
+// manifest itself is sound.
+func (a *audit) scavenge(ctx context.Context, v *remote.View) error {
 	listing, err := a.client.Bucket.List(ctx, format.FilesFolder)
 	if err != nil {
 		return err
@@ -29,25 +32,30 @@ func (a *audit) scavenge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records, err := a.readLooseRecords(ctx, indexes)
+	manifest, err := a.client.GetManifest(ctx, "")
+	if err := unlessDamage(err); err != nil {
+		return err
+	}
+	left, err := a.readRemains(ctx, indexes, manifest.Data, v)
 	if err != nil {
 		return err
 	}
-	if err := a.scavengeRecords(ctx, records); err != nil {
+	if err := a.scavengeRecords(ctx, left.records); err != nil {
 		return err
 	}
-	named := map[string]bool{}
-	for _, f := range format.PacksOf(records) {
-		named[f.String()] = true
+	if err := a.scavengeEntries(ctx, slices.Concat(queueOf(left.records), v.Unread)); err != nil {
+		return err
 	}
-	for _, f := range slices.DeleteFunc(packs, func(f bucket.File) bool { return named[f.Name] }) {
-		got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{})
-		if err := a.addLoosePacks(err, got.Data); err != nil {
+	if err := a.scavengeFiles(ctx, packs); err != nil {
+		return err
+	}
+	for _, pack := range left.loose {
+		a.linked = nil
+		if err := a.addWreck(&format.Record{Inline: pack, Stranded: []format.Move{looseMark}}, pack); err != nil {
 			return err
 		}
 	}
-	got, err := a.client.GetManifest(ctx, "")
-	return a.addLoosePacks(err, format.PacksInside(got.Data)...)
+	return nil
 }
 
 // sortByKind returns the index files and the packs among some files, oldest first.
@@ -76,22 +84,61 @@ func (a *audit) sortByKind(ctx context.Context, files []bucket.File) (indexes, p
 	return indexes, packs, nil
 }
 
-// readLooseRecords returns the records of the index files that can be read, in order. Where cleanup has rewritten one,
-// the later file counts.
-func (a *audit) readLooseRecords(ctx context.Context, indexes []bucket.File) ([]*format.Record, error) {
-	byID := map[format.ID]*format.Record{}
-	for _, f := range indexes {
+// remains are what is left of a log.
+type remains struct {
+	// records were saved, and are in order. loose are the inline packs of any others.
+	records []*format.Record
+	loose   [][]byte
+}
+
+// readRemains reads the index files and the manifest's own records. Where cleanup has rewritten a record, the later
+// file counts.
+//
+// An index file's name and checksum are in the manifest or in another index file. If only its name is found there, it
+// is damaged. If neither is, its swap may have been lost, which matters for a large one: see Client.keepSmall.
+func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest []byte, v *remote.View) (left remains, err error) {
+	files := make([][]byte, len(indexes))
+	lists := [][]byte{manifest}
+	for i, f := range indexes {
 		got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{Length: format.MaxIndex})
 		if err := unlessDamage(err); err != nil {
-			return nil, err
+			return left, err
 		}
-		for _, rec := range format.RecordsInside(got.Data) {
+		if files[i] = got.Data; len(format.RecordsInside(got.Data)) == 0 {
+			lists = append(lists, got.Data)
+		}
+	}
+	isListed := func(text []byte) bool {
+		return slices.ContainsFunc(lists, func(list []byte) bool { return bytes.Contains(list, text) })
+	}
+	byID := map[format.ID]*format.Record{}
+	for i, data := range files {
+		name, _ := format.ParseFileName(indexes[i].Name)
+		sum := format.Checksum(data)
+		records := format.RecordsInside(data)
+		switch {
+		case isListed(sum[:]):
+		case isListed(name.ID[:]) || len(records) == 0:
+			records = nil
+			left.loose = append(left.loose, format.PacksInside(data)...)
+		case len(data) > format.LongTail:
+			left.loose = append(left.loose, records[len(records)-1].Inline)
+			records = records[:len(records)-1]
+		}
+		for _, rec := range records {
 			byID[rec.ID] = rec
 		}
 	}
-	return slices.SortedFunc(maps.Values(byID), func(x, y *format.Record) int {
+	for _, rec := range v.Tail {
+		byID[rec.ID] = rec
+	}
+	if v.Generation == 0 {
+		left.loose = append(left.loose, format.PacksInside(manifest)...)
+	}
+	left.records = slices.SortedFunc(maps.Values(byID), func(x, y *format.Record) int {
 		return cmp.Or(cmp.Compare(x.Generation, y.Generation), bytes.Compare(x.ID[:], y.ID[:]))
-	}), nil
+	})
+	return left, nil
 }
 
 func (a *audit) scavengeRecords(ctx context.Context, records []*format.Record) error {
@@ -99,8 +146,10 @@ func (a *audit) scavengeRecords(ctx context.Context, records []*format.Record) e
 	defer stop()
 	for _, rec := range records {
 		a.linked = nil
-		for range rec.Packs {
-			if err := unlessDamage(a.readPack(next)); err != nil {
+		for _, f := range rec.Packs {
+			err := a.readPack(next)
+			a.spoilt[f.Sum] = err != nil
+			if err := unlessDamage(err); err != nil {
 				return err
 			}
 		}
@@ -111,30 +160,114 @@ func (a *audit) scavengeRecords(ctx context.Context, records []*format.Record) e
 	return nil
 }
 
-// addLoosePacks makes a wreck of each of the packs that a request, which ended in err, has brought.
-func (a *audit) addLoosePacks(err error, packs ...[]byte) error {
-	for _, pack := range packs {
+// scavengeEntries makes a wreck of each entry that was saved and is not known to have been merged.
+func (a *audit) scavengeEntries(ctx context.Context, queue format.Queue) error {
+	for _, e := range queue {
+		packs, err := a.client.PacksOf(ctx, e)
+		var linked [][]byte
 		if err == nil {
-			a.linked = nil
-			err = a.addWreck(&format.Record{}, pack)
+			linked, err = a.downloadEntry(ctx, e)
+		}
+		if err := unlessDamage(err); err != nil {
+			return err
+		}
+		if asked, ok := askedBy(linked); ok {
+			claim := &format.Record{Generation: e.Generation, Packs: packs, Stranded: []format.Move{asked, unjudgedMark}}
+			a.wrecks = append(a.wrecks, wreck{claim, linked})
 		}
 	}
-	return unlessDamage(err)
+	return nil
 }
 
-// addWreck reads a record's last pack, and keeps the record with all that its packs held.
+// scavengeFiles makes a wreck of each of some packs that no wreck has yet.
+func (a *audit) scavengeFiles(ctx context.Context, packs []bucket.File) error {
+	named := map[string]bool{}
+	for _, w := range a.wrecks {
+		for _, f := range w.Packs {
+			named[f.String()] = true
+		}
+	}
+	for _, f := range packs {
+		name, ok := format.ParseFileName(f.Name)
+		if named[f.Name] || !ok {
+			continue
+		}
+		got, err := a.client.Bucket.Get(ctx, f.Name, bucket.GetOptions{})
+		if err == nil {
+			a.linked = nil
+			file := format.File{FileName: name, Size: int64(len(got.Data)), Sum: format.Checksum(got.Data)}
+			err = a.addWreck(&format.Record{Packs: []format.File{file}, Stranded: []format.Move{looseMark}}, got.Data)
+		}
+		if err := unlessDamage(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unsettled returns, as stranded records, the wrecks that have anything which a laptop lacks. A new log keeps them, so
+// that cleanup leaves them, and a later recovery can rescue what this one can't.
+func (a *audit) unsettled(laptop *remote.Client) (records []*format.Record) {
+	lacksAny := false
+	for _, w := range a.wrecks {
+		commits := w.commits(a.client.Repo.Env.TempDir)
+		lacks := slices.ContainsFunc(commits, func(c *history.Commit) bool { return !laptop.Repo.Store.Has(c.Hash) }) ||
+			slices.ContainsFunc(w.claims(), func(m format.Move) bool { return !laptop.Repo.Store.Has(m.Head) || laptop.Mirror.Refs[m.Ref].IsZero() })
+		lacksAny = lacksAny || lacks
+		rec := &format.Record{Stranded: slices.Concat(w.Moves, w.Stranded)}
+		if len(w.Tips) > 0 || len(rec.Stranded) == 0 {
+			rec.Stranded = append(rec.Stranded, unjudgedMark)
+		}
+		switch mayHoldRows := w.has(looseMark) && len(commits) == 0; { // a large sync's first packs have no commit
+		case lacks || mayHoldRows:
+			rec.Packs = slices.DeleteFunc(slices.Clone(w.Packs), func(f format.File) bool { return a.spoilt[f.Sum] })
+			rec.Inline = w.Inline
+		case len(w.claims()) == len(w.moves()): // it deletes no branch either
+			continue
+		}
+		records = append(records, rec)
+	}
+	if !lacksAny {
+		return nil
+	}
+	return records
+}
+
+// keepUnsettled adds those records to a new log. Their packs get new names, since a cleanup may be deleting the old.
+func (r *recovery) keepUnsettled(ctx context.Context, stranger *remote.Client, next *format.Manifest) (_ *format.Manifest, err error) {
+	for _, rec := range r.unsettled {
+		for i, f := range rec.Packs {
+			rec.Packs[i], err = stranger.CopyFile(ctx, f, next.Epoch)
+			if errors.Is(err, bucket.ErrNotFound) {
+				return nil, errTryAgain
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if next, err = stranger.WithRecord(ctx, next, rec); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+// addWreck reads a record's last pack, and keeps the record with all that its packs held. It keeps no loose pack that
+// is damaged.
 func (a *audit) addWreck(rec *format.Record, pack []byte) error {
 	linked, err := a.client.PutLeaves(pack, "a pack")
 	if err == nil {
 		err = a.putLinked(linked)
 	}
-	a.wrecks = append(a.wrecks, wreck{rec, a.linked})
+	if w := (wreck{rec, a.linked}); err == nil || !w.has(looseMark) {
+		a.wrecks = append(a.wrecks, w)
+	}
 	return unlessDamage(err)
 }
 
 // unlessDamage returns err, or nil if it only means that a file is spoilt or missing.
 func unlessDamage(err error) error {
-	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) {
+	if format.IsDamage(err) || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, chunk.ErrNewerFormat) {
 		return nil
 	}
 	return err

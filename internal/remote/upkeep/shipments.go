@@ -22,12 +22,14 @@ func (log *wholeLog) nameShipments(records []*format.Record) {
 	}
 }
 
-// listShipments adds the host's shipments to the listed files.
-func (c *cleaner) listShipments(ctx context.Context) error {
+// listShipments adds the host's shipments to the listed files. It leaves out a whole one with a file that the log lacks,
+// since that may have been saved in a part of the log that was lost.
+func (c *cleaner) listShipments(ctx context.Context, log *wholeLog) error {
 	listing, err := c.client.Bucket.List(ctx, format.ShipmentsFolder)
 	if err != nil {
 		return err
 	}
+	entries := format.ShipmentsOf(log.records())
 	for _, f := range listing.Files {
 		name, ok := format.ParseListName(f.Name)
 		if !ok || c.read[name] {
@@ -37,13 +39,19 @@ func (c *cleaner) listShipments(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		size := int64(0)
 		for _, piece := range pieces.Files {
-			f.Size += piece.Size
+			size += piece.Size
 			if piece.Modified.After(f.Modified) {
 				f.Modified = piece.Modified
 			}
 		}
-		c.listed[name] = f
+		f.Size += size
+		if only, err := ship.IsOnlyCopy(ctx, c.client.Bucket, name, size, entries); err != nil {
+			return err
+		} else if !only {
+			c.listed[name] = f
+		}
 	}
 	return nil
 }

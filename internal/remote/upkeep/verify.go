@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
@@ -21,8 +22,6 @@ type Verified struct {
 	// Records counts the log's records, Files the files that they name, and Commits those that were rebuilt.
 	// Earlier are those among the commits that an earlier call on this laptop had rebuilt already.
 	Records, Files, Commits, Earlier int
-	// Resumed counts the records whose files were not read again, since a call that was cut short had found them sound.
-	Resumed int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
 }
@@ -35,9 +34,6 @@ type audit struct {
 	// donor, if set, is the laptop that makes up for damaged records, and mended holds the commits that each needs.
 	donor  *remote.Client
 	mended map[uint64][]*history.Commit
-
-	// checked may be nil.
-	checked *remote.Checklist
 
 	// done is the last record that has been checked, and refs are the host's as of then.
 	done            uint64
@@ -58,6 +54,8 @@ type audit struct {
 	wrecks []wreck
 	// rescues is set if the wrecks are to include entries.
 	rescues bool
+	// deletedAt has the last record that deleted each ref.
+	deletedAt map[string]uint64
 	// dropped are the damaged joined files that a repair has deleted.
 	dropped []error
 }
@@ -65,27 +63,21 @@ type audit struct {
 // newAudit returns an audit that reads the host into an empty database.
 func newAudit(client *remote.Client, scratch *repo.Scratch) *audit {
 	return &audit{
-		client:  client.Stranger(scratch.Repo),
-		refs:    history.Refs{},
-		decided: map[format.ID]bool{},
-		queued:  map[format.ID]bool{},
-		mended:  map[uint64][]*history.Commit{},
-		spoilt:  map[format.Digest]bool{},
+		client:    client.Stranger(scratch.Repo),
+		refs:      history.Refs{},
+		decided:   map[format.ID]bool{},
+		queued:    map[format.ID]bool{},
+		mended:    map[uint64][]*history.Commit{},
+		spoilt:    map[format.Digest]bool{},
+		deletedAt: map[string]uint64{},
 	}
 }
 
 // Verify rebuilds every commit from the host's files alone, and checks each against its hash. With repair, this
 // laptop uploads again what is damaged, as far as it has it.
 //
-// It reads every file each time, unless it goes on from a call that was cut short. A commit that once gave its hash
-// always will, so each is rebuilt only once.
+// It reads every file each time. A commit that once gave its hash always will, so each is rebuilt only once.
 func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, error) {
-	checked := client.Checklist("packs")
-	found, err := verify(ctx, client, checked, repair)
-	return found, checked.End(err)
-}
-
-func verify(ctx context.Context, client *remote.Client, checked *remote.Checklist, repair bool) (Verified, error) {
 	v, err := readDatabase(ctx, client)
 	if err != nil {
 		return Verified{}, err
@@ -96,7 +88,6 @@ func verify(ctx context.Context, client *remote.Client, checked *remote.Checklis
 	}
 	defer scratch.Close()
 	a := newAudit(client, scratch)
-	a.checked = checked
 	if repair {
 		a.donor = client
 	}
@@ -107,9 +98,6 @@ func verify(ctx context.Context, client *remote.Client, checked *remote.Checklis
 		}
 		a.Records = int(v.Generation)
 		a.Files = len(log.names)
-		if err := a.passChecked(ctx, client.Repo, log); err != nil {
-			return err
-		}
 		if err := a.readAll(ctx, client, log); err != nil {
 			return err
 		}
@@ -161,9 +149,6 @@ func (a *audit) readAll(ctx context.Context, client *remote.Client, log *wholeLo
 		}
 		if a.firstSpoilt > 0 || len(rec.Stranded) > 0 {
 			a.wrecks = append(a.wrecks, wreck{rec, a.linked})
-		}
-		if len(a.Damage)+len(a.Repaired) == 0 {
-			a.checked.Add(checkedName(rec))
 		}
 		a.done = rec.Generation
 	}
@@ -217,6 +202,9 @@ func (a *audit) enterChecked(rec *format.Record, faults []error) error {
 		if old, existed := a.refs[m.Ref]; existed {
 			before[m.Ref] = old
 		}
+		if m.Head.IsZero() {
+			a.deletedAt[m.Ref] = rec.Generation
+		}
 	}
 	rec.Apply(a.refs)
 	return a.checkMoves(rec, before)
@@ -239,7 +227,7 @@ func (a *audit) checkMoves(rec *format.Record, before history.Refs) error {
 			continue
 		}
 		keepers := a.refs
-		if !m.Head.IsZero() {
+		if !m.Head.IsZero() && !strings.HasPrefix(m.Ref, format.HeardPrefix) { // a restored home's main may go another way
 			keepers = history.Refs{m.Ref: m.Head}
 		}
 		if kept, err := a.client.Reaches(keepers, old); !kept {

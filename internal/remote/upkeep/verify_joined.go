@@ -26,14 +26,9 @@ func (a *audit) checkJoined(ctx context.Context, client *remote.Client, records 
 		if j.Last.Generation > uint64(len(records)) {
 			break
 		}
-		if a.checked.Has(j.String()) {
-			continue
-		}
 		err := c.check(ctx, j)
 		switch {
-		case err == nil:
-			a.checked.Add(j.String())
-		case errors.Is(err, bucket.ErrNotFound):
+		case err == nil, errors.Is(err, bucket.ErrNotFound):
 		case !format.IsDamage(err):
 			return err
 		case a.donor == nil:

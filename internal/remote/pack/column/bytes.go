@@ -39,6 +39,7 @@ const (
 // Coders are shared by the whole process, and made together.
 type coders struct {
 	small, large, quick *zstd.Encoder
+	checked             *zstd.Encoder
 	decoder             *zstd.Decoder
 }
 
@@ -54,17 +55,18 @@ var (
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(mostDecompressed),
 			zstd.WithDecoderConcurrency(0)) // the options are valid
 		return coders{
-			small:   newEncoder(zstd.SpeedBetterCompression, 1),
-			large:   newEncoder(zstd.SpeedBetterCompression, mostCompressing),
-			quick:   newEncoder(zstd.SpeedFastest, mostCompressing),
+			small:   newEncoder(zstd.SpeedBetterCompression, 1, false),
+			large:   newEncoder(zstd.SpeedBetterCompression, mostCompressing, false),
+			checked: newEncoder(zstd.SpeedBetterCompression, 1, true),
+			quick:   newEncoder(zstd.SpeedFastest, mostCompressing, false),
 			decoder: decoder,
 		}
 	})
 	huffmanCoders = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
 )
 
-func newEncoder(level zstd.EncoderLevel, atOnce int) *zstd.Encoder {
-	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(atOnce), zstd.WithEncoderCRC(false),
+func newEncoder(level zstd.EncoderLevel, atOnce int, checked bool) *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(atOnce), zstd.WithEncoderCRC(checked),
 		zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true)) // the options are valid
 	return e
 }
@@ -76,6 +78,9 @@ func Compress(dst, data []byte) []byte {
 	}
 	return shared().large.EncodeAll(data, dst)
 }
+
+// CompressChecked is Compress for a frame that ends in a checksum of data, which Decompress checks.
+func CompressChecked(dst, data []byte) []byte { return shared().checked.EncodeAll(data, dst) }
 
 // QuickSize returns about how long a zstd frame of data is.
 func QuickSize(data []byte) int { return len(shared().quick.EncodeAll(data, nil)) }

@@ -116,7 +116,7 @@ function advice() {
 export async function showWaiting(into, signal, fetch = false) {
   const { shared, home } = now.status;
   const reviews = shared ? await call("waiting", { fetch }, signal) : [];
-  const clashing = reviews.filter((review) => !review.held_by_rule && !review.reviewed);
+  const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.reviewed);
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),
       home && button([icon("sync"), "Check the host"], () => changing(showWaiting(into, signal, true))),
