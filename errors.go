@@ -71,6 +71,8 @@ var (
 	ErrFileNotSent = ship.ErrNotSent
 	// ErrFileLost means that the survey's home had those bytes, and has lost them.
 	ErrFileLost = ship.ErrLost
+	// ErrFileDamaged means that a host has those bytes, but not whole. VerifyRemoteFiles repairs that from a copy that has them.
+	ErrFileDamaged = ship.ErrSpoilt
 	// ErrUnconfirmed means that this copy's disk failed while it saved a change, which may have been made all the same.
 	ErrUnconfirmed = store.ErrUnconfirmed
 	// ErrDamagedChanges means that the uncommitted changes can't be read. Restoring all tables from "HEAD" drops them.

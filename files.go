@@ -161,6 +161,9 @@ func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped F
 		dropped = FileCount(tally)
 		return err
 	}
+	if err := ship.Claim(ctx, db.repo); err != nil {
+		return dropped, err
+	}
 	if err := db.repo.ReleaseFiles(ctx); err != nil {
 		return dropped, err
 	}

@@ -25,7 +25,7 @@ type PushResult struct {
 // Push saves a branch or a tag on a remote, without merging; an empty name stands for the current branch. The error
 // may wrap ErrNotFastForward, ErrNotCurator, ErrUnknownOutcome, ErrUnreachable or ErrFilesUnsent.
 func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, error) {
-	if err := db.joinBeforeSending(ctx); err != nil {
+	if err := db.prepareToSend(ctx); err != nil {
 		return PushResult{}, err
 	}
 	w, err := db.repo.View()

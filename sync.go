@@ -125,7 +125,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		err = db.commitBeforeSync(ctx, o)
 	}
 	if err == nil {
-		err = db.joinBeforeSending(ctx)
+		err = db.prepareToSend(ctx)
 	}
 	if err != nil {
 		return SyncReport{}, err

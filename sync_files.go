@@ -22,6 +22,14 @@ func unsentError(left ship.Tally, cause error) error {
 	return fmt.Errorf("%w (%d left, which the next sync goes on with): %s", ErrFilesUnsent, left.Files, cause.Error())
 }
 
+// prepareToSend lists this laptop's key if that is due, and owes the files that may be only here.
+func (db *DB) prepareToSend(ctx context.Context) error {
+	if err := db.joinBeforeSending(ctx); err != nil {
+		return err
+	}
+	return ship.Claim(ctx, db.repo)
+}
+
 // A fileSync is the part of one sync that follows the rows.
 type fileSync struct {
 	host   *remote.Client

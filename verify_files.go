@@ -1,9 +1,12 @@
 package tabletrail
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
@@ -26,10 +29,23 @@ func (db *DB) badFiles(ctx context.Context, v *Verification) (bad []repo.BadFile
 	if format.IsDamage(err) && len(v.Damage) > 0 { // the list of debts is among that
 		return nil, nil
 	}
+	if len(v.Damage) > 0 || err != nil { // the tables may not be readable
+		return bad, err
+	}
+	w, err := db.repo.View()
+	if err != nil {
+		return nil, err
+	}
+	missing, err := ship.Missing(ctx, w)
+	for _, f := range slices.SortedFunc(maps.Values(missing), func(a, b value.File) int { return bytes.Compare(a.Sum[:], b.Sum[:]) }) {
+		if !slices.ContainsFunc(bad, func(b repo.BadFile) bool { return b.Sum == f.Sum }) {
+			bad = append(bad, repo.BadFile{File: f})
+		}
+	}
 	return bad, err
 }
 
-// repairFiles drops the damaged files. One that is owed is fetched again, or else given up as lost.
+// repairFiles drops the damaged files of the cache. Any other is fetched again, or else given up as lost.
 func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions) error {
 	bad, err := db.badFiles(ctx, v)
 	if err != nil {
@@ -41,10 +57,11 @@ func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions)
 		case failure == nil:
 			v.Repaired = append(v.Repaired, b)
 		case ship.IsOnNoHost(failure) || errors.Is(failure, filestore.ErrDamaged):
-			if err := errors.Join(db.repo.Forgive(ctx, b.Debts), db.repo.Files.Remove(b.Place, b.File)); err != nil {
+			where, err := db.giveUpFile(ctx, b)
+			if err != nil {
 				return err
 			}
-			lost := fmt.Errorf("%w, and no host has it. Its cell stays", b)
+			lost := fmt.Errorf("%w, and no host has it. Its cell stays%s", b, where)
 			v.Lost = append(v.Lost, lost)
 			o.tell([]error{lost})
 		default:
@@ -55,11 +72,22 @@ func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions)
 	return nil
 }
 
-func (db *DB) fetchAgain(ctx context.Context, fetcher *ship.Fetcher, b repo.BadFile) error {
-	if len(b.Debts) == 0 {
-		return db.repo.Files.Remove(b.Place, b.File)
+// giveUpFile returns the end of a sentence that says where the damaged bytes are kept, if there are any.
+func (db *DB) giveUpFile(ctx context.Context, b repo.BadFile) (string, error) {
+	if err := db.repo.Forgive(ctx, b.Debts); b.Place == filestore.Absent || err != nil {
+		return "", err
 	}
-	f := b.Debts[0].File
+	path, err := db.repo.Files.SetAside(b.Place, b.File)
+	return ", and its damaged bytes are kept as " + path, err
+}
+
+func (db *DB) fetchAgain(ctx context.Context, fetcher *ship.Fetcher, b repo.BadFile) error {
+	f := b.File
+	if len(b.Debts) > 0 {
+		f = b.Debts[0].File
+	} else if b.Place == filestore.Cached {
+		return db.repo.Files.Remove(b.Place, f)
+	}
 	r, err := fetcher.Open(ctx, f)
 	if err != nil {
 		return err

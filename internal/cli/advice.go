@@ -60,6 +60,8 @@ func (a *app) advice(cmd *cobra.Command, err error) string {
 		return fmt.Sprintf("Run '%s --help' for examples.", cmd.CommandPath())
 	case errors.Is(err, tabletrail.ErrAmbiguousRevision):
 		return "Give REMOTE/TAG, HEAD@DATE or a longer hash. If a tag or branch of this laptop is in the way, make it again under another name, and delete it."
+	case errors.Is(err, tabletrail.ErrFileDamaged):
+		return "Run 'tabletrail verify --remote --repair' on a laptop that has the file."
 	case errors.Is(err, tabletrail.ErrHostDamaged):
 		return "Run 'tabletrail remote recover' on one laptop that has a copy. It mends what it can, and says what was lost."
 	case errors.Is(err, tabletrail.ErrUnknownRevision) && cmd.Flags().Lookup("table") != nil:

@@ -92,10 +92,14 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 		return nil, err
 	}
 	classes := make([]value.Class, len(shown))
+	hasOthers := make([]bool, len(shown))
 	for rows.Step() {
 		for i := range shown {
 			v := rows.Column(i)
 			classes[i] = max(classes[i], v.Class())
+			if !hasOthers[i] && !v.IsNull() {
+				hasOthers[i] = !isFileCell(v)
+			}
 			if shown[i].Type.Kind == 0 {
 				continue
 			}
@@ -107,7 +111,17 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 	if err := rows.Err(); err != nil {
 		return nil, err
 	}
+	for i := range shown {
+		if shown[i].Type.Kind == 0 && classes[i] == value.ClassText && !hasOthers[i] {
+			shown[i].Type.Kind = value.KindFile
+		}
+	}
 	return designColumns(query, shown, classes)
+}
+
+func isFileCell(v value.Value) bool {
+	f, ok := value.FileOf(v)
+	return ok && f.Value().Equal(v) && f.Name == value.CleanFileName(f.Name)
 }
 
 // designColumns names and types the columns of a query, given the widest class of each one's values.

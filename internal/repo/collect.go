@@ -142,6 +142,9 @@ func (r *Repo) collect(ctx context.Context, drop func(context.Context) (store.Fr
 	if err != nil {
 		return freed, err
 	}
+	if err := r.oweHeld(ctx); err != nil {
+		return freed, err
+	}
 	return freed, r.ReleaseFiles(ctx)
 }
 

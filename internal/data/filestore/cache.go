@@ -106,12 +106,12 @@ func (s *Store) trim(spared value.File) error {
 		weight += Weight(e.file)
 	}
 	target := weight
-	if weight > limit {
+	if weight > limit && (s.MayEvict == nil || s.MayEvict()) {
 		target = limit - limit/slack
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return a.used.Compare(b.used) })
 	for _, e := range entries {
-		if weight > target && e.file.Sum != spared.Sum && s.fs.RemoveAll(e.path) == nil { // Windows keeps one that is open
+		if weight > target && e.file.Sum != spared.Sum && s.drop(e) == nil { // Windows keeps one that is open
 			weight -= Weight(e.file)
 		}
 	}
@@ -132,11 +132,30 @@ func (s *Store) Refresh(f value.File) { _ = s.fs.Touch(s.path(Cached, f)) }
 func (s *Store) DropParts() error {
 	entries, err := s.entries(s.folder(Cached))
 	for _, e := range entries {
-		if !e.whole {
-			err = cmp.Or(err, s.fs.RemoveAll(e.path))
+		if e.whole {
+			continue
+		}
+		if failure := s.drop(e); !errors.Is(failure, disk.ErrLocked) {
+			err = cmp.Or(err, failure)
 		}
 	}
 	return err
+}
+
+// drop removes an entry of the cache, unless it may be a download that is going on.
+func (s *Store) drop(e entry) error {
+	if !e.whole {
+		unlock, err := s.fs.TryLock(s.downloadLock(e.file))
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
+	return s.fs.RemoveAll(e.path)
+}
+
+func (s *Store) downloadLock(f value.File) string {
+	return filepath.Join(s.dir, fmt.Sprintf("download-%02x.lock", f.Sum[0]))
 }
 
 // A Download writes a file's bytes from an offset to its end, in order.
@@ -148,7 +167,7 @@ func (s *Store) Receive(ctx context.Context, p Place, f value.File, download Dow
 	if err := s.makeFolder(s.folder(Cached)); err != nil {
 		return err
 	}
-	unlock, err := s.fs.Lock(ctx, filepath.Join(s.dir, fmt.Sprintf("download-%02x.lock", f.Sum[0])))
+	unlock, err := s.fs.Lock(ctx, s.downloadLock(f))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 //	held/XX/HASH   what the survey's home may lack. Nothing here is ever dropped
 //	cache/HASH     what can be fetched again. The least recently used goes when there is too much
 //	cache/HASH.part  the start of a download
+//	damaged/HASH   what a repair has given up, for people to look at
 //
 // A file is whole and synced before it gets its name, and is checked against its hash whenever it is opened. Any number
 // of processes may use one folder.
@@ -34,6 +35,9 @@ var (
 
 // A Store is safe for concurrent use. It makes its folder only when it is first written to.
 type Store struct {
+	// MayEvict, if it is set before first use, says whether the cache may drop files now to keep within its limit.
+	MayEvict func() bool
+
 	fs      disk.FS
 	dir     string
 	tempDir func() string
@@ -192,6 +196,18 @@ func (s *Store) Release(f value.File) error {
 
 // Remove removes a file from one place.
 func (s *Store) Remove(p Place, f value.File) error { return s.fs.RemoveAll(s.path(p, f)) }
+
+// SetAside moves a damaged file out of its place, and returns where it is kept.
+func (s *Store) SetAside(p Place, f value.File) (string, error) {
+	to := filepath.Join(s.dir, "damaged", hex.EncodeToString(f.Sum[:]))
+	if err := disk.MkdirAll(s.fs, filepath.Dir(to)); err != nil {
+		return "", err
+	}
+	if err := s.fs.Rename(s.path(p, f), to); err != nil {
+		return "", err
+	}
+	return to, s.fs.SyncDir(filepath.Dir(to))
+}
 
 // A Reader reads a file that has been checked.
 type Reader struct {

@@ -49,6 +49,8 @@ type Env struct {
 
 	// KeepBlob must be set before first use, or else no blob fits a FILE column.
 	KeepBlob BlobKeeper
+	// NeedsCell, unless it is nil, reports whether only a FILE cell would keep a file from being lost.
+	NeedsCell func(value.File) (bool, error)
 
 	compileChecks CheckCompiler
 	catalogs      sync.Map // chunk.Hash to *Catalog

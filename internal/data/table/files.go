@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -19,6 +20,51 @@ func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Val
 		return env.KeepBlob(ctx, v.Bytes())
 	}
 	return t.Coerce(v)
+}
+
+// FitNew is Fit for what a statement writes. Only a FILE column has a file sent and kept. So it refuses a file's cell in
+// a BLOB, where it would pass for the bytes, and in any other column if that would lose the file.
+func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
+	if t.Kind == value.KindFile || v.Class() != value.ClassText {
+		return env.Fit(ctx, t, v)
+	}
+	for _, f := range value.FilesIn(v.Bytes()) {
+		refused := t.Kind == value.KindBlob
+		if !refused && env.NeedsCell != nil {
+			var err error
+			if refused, err = env.NeedsCell(f); err != nil {
+				return v, err
+			}
+		}
+		if refused {
+			return v, &value.MisfitError{Value: f.String(), Type: t, Why: "an attached file is kept and sent only if its column is a FILE"}
+		}
+	}
+	return t.Coerce(v)
+}
+
+// CheckFilesKept asks FitNew about the cells of each FILE column that a conversion gives another type.
+func (env *Env) CheckFilesKept(ctx context.Context, c *Converter, rows tree.Tree) error {
+	row := c.From.NewRow()
+	for to, from := range c.Sources {
+		column := c.To.Columns[to]
+		if from < 0 || c.From.Columns[from].Type.Kind != value.KindFile || column.Type.Kind == value.KindFile {
+			continue
+		}
+		cursor := rows.Cursor()
+		for cursor.Next() {
+			if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
+				return err
+			}
+			if _, err := env.FitNew(ctx, column.Type, row.Column(from)); err != nil {
+				return fmt.Errorf("%s, %s, column %s: %w", c.To.Name, c.From.DescribeKey(cursor.Key()), column.Name, err)
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // BecomesFile reports whether Fit would store a value's bytes as a file.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -59,6 +60,30 @@ func FileOf(v Value) (f File, ok bool) {
 		return f, false
 	}
 	return File{Name: *cell.Name, Size: *cell.Size, Sum: [sha256.Size]byte(sum)}, true
+}
+
+// SumOfCell is a quick way to the hash in a cell of a FILE column.
+func SumOfCell(v Value) (sum [sha256.Size]byte) {
+	if end := len(v.b) - len(`"}`); end > 2*len(sum) {
+		_, _ = hex.Decode(sum[:], v.Bytes()[end-2*len(sum):end]) // what is no cell gives a hash that no file has
+	}
+	return sum
+}
+
+// cellEnd matches the end of a FILE cell, also where that is quoted in JSON.
+var cellEnd = regexp.MustCompile(`"size\\*":\d+,\\*"sha256\\*":\\*"([0-9a-f]{64})`)
+
+// FilesIn returns the files whose cells are anywhere in some text. They have only their hashes.
+func FilesIn(text []byte) (files []File) {
+	if len(text) < 2*sha256.Size || !bytes.Contains(text, []byte(`"sha256`)) {
+		return nil
+	}
+	for _, match := range cellEnd.FindAllSubmatch(text, -1) {
+		var f File
+		_, _ = hex.Decode(f.Sum[:], match[1]) // the pattern takes only digits
+		files = append(files, f)
+	}
+	return files
 }
 
 func toFile(v Value) (Value, string) {

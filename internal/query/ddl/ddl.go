@@ -130,7 +130,10 @@ func (c *change) reshape(at int, s *table.Schema) error {
 		return err
 	}
 	converter := table.NewConverter(c.tables[at].Layout, l)
-	converter.Fit = func(t value.Type, v value.Value) (value.Value, error) { return c.before.Env.Fit(c.ctx, t, v) }
+	converter.Fit = func(t value.Type, v value.Value) (value.Value, error) { return c.before.Env.FitNew(c.ctx, t, v) }
+	if err := c.before.Env.CheckFilesKept(c.ctx, converter, c.tables[at].Rows); err != nil {
+		return err
+	}
 	rows, err := c.before.Env.Convert(c.ctx, converter, c.tables[at].Rows)
 	c.tables[at] = table.Table{Layout: l, Rows: rows}
 	return err

@@ -68,7 +68,7 @@ func (t *Table) fit(i int, v value.Value, mode Mode) (value.Value, error) {
 	if v.IsNull() && mode == Replace && t.Columns[i].NotNull {
 		return t.Default(i)
 	}
-	v, err := t.writer.editor.Env().Fit(t.writer.ctx, t.Columns[i].Type, v)
+	v, err := t.writer.editor.Env().FitNew(t.writer.ctx, t.Columns[i].Type, v)
 	if err != nil {
 		err = fmt.Errorf("%s.%s: %w", t.Name, t.Columns[i].Name, err)
 	}

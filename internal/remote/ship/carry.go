@@ -18,7 +18,7 @@ import (
 
 // Whoever next syncs with home takes a crew's rows along, and may have left the carrier in camp. So a sync with a
 // carrier downloads the files that were sent there and that home lacks, and owes them as if they were its own. A laptop
-// that knows home to have a shipment's files leaves a receipt, so that nobody carries them again.
+// that knows home to have a shipment's files leaves a receipt, so that nobody carries them again unless home loses them.
 
 // Carry is for a laptop that has caught up with a carrier. It counts the files that it took on.
 func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) {
@@ -32,10 +32,15 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 		return taken, err
 	}
 	defer unlock()
+	lost, err := stillLost(entriesOf(r, n, n.HomeRemote()))
+	if err != nil {
+		return taken, err
+	}
+	isLost := func(key format.FileKey) bool { return lost[key] }
 	// A former home's shipments are not marked for carrying. Only a laptop that knows the new one can tell which it lacks.
 	takesUnmarked := len(n.RemotesThatAre(repo.Home)) > 0 && !client.IsCopyOfHome()
 	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool {
-		return (s.Kind == format.ForHome || takesUnmarked) && !delivered
+		return (s.Kind == format.ForHome || takesUnmarked) && !delivered || slices.ContainsFunc(s.Keys, isLost)
 	})
 	task := progress.Start(ctx, "fetching the crew's files", progress.Bytes, 0)
 	defer task.End()

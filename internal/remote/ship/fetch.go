@@ -23,6 +23,9 @@ import (
 // ErrNotSent means that no host of the laptop's has a file.
 var ErrNotSent = errors.New("has not been sent yet: it is still on the laptop of whoever attached it")
 
+// ErrSpoilt means that a host has a file, but not whole.
+var ErrSpoilt = errors.New("is damaged")
+
 const (
 	// filesAtOnce is how many files are downloaded side by side.
 	filesAtOnce = 4
@@ -309,6 +312,9 @@ func (src *source) readLog(ctx context.Context, f *Fetcher) ([]format.Shipment, 
 	if err == nil {
 		src.recent, err = src.client.ShipmentsAfter(ctx, v, src.client.Mirror.Fetched.Generation)
 	}
+	if len(src.recent) > 0 && err == nil { // so that the laptop knows if the host later loses them
+		err = src.client.NoteShipments(src.recent...)
+	}
 	src.readRecent = err == nil
 	src.noteFailure(ctx, err)
 	return src.recent, err
@@ -345,7 +351,7 @@ func (src *source) list(ctx context.Context, f *Fetcher, s format.Shipment) ([]p
 func (src *source) fetch(ctx context.Context, f *Fetcher, s format.Shipment, file value.File) error {
 	list, err := src.list(ctx, f, s)
 	if format.IsDamage(err) {
-		return fmt.Errorf("%s is damaged on %s: %w", file, src.name, err)
+		return fmt.Errorf("%s %w on %s: %w", file, ErrSpoilt, src.name, err)
 	}
 	if err == nil {
 		at := slices.IndexFunc(list, func(p placed) bool { return p.Sum == file.Sum && p.Size == file.Size })

@@ -73,13 +73,19 @@ func lossesBetween(before, now remote.Ledger) (losses []format.Shipment, err err
 }
 
 // LossesOf returns the entries that a recovered log needs beside these, by what a laptop knows the host to have had.
-func LossesOf(laptop *remote.Client, entries []format.Shipment) ([]format.Shipment, error) {
+// The laptop holds those of the files that it has.
+func LossesOf(ctx context.Context, laptop *remote.Client, entries []format.Shipment) ([]format.Shipment, error) {
 	n, err := laptop.Repo.Metadata()
 	if err != nil || n.Remotes[laptop.Name].Role == repo.Carrier { // a laptop holds what only a carrier has
 		return nil, err
 	}
 	known := joined(entriesOf(laptop.Repo, n, laptop.Name), formerly(laptop.Repo, n.Remotes[laptop.Name]))
-	return lossesBetween(known, listed(entries))
+	losses, err := lossesBetween(known, listed(entries))
+	if err != nil {
+		return nil, err
+	}
+	lost, _ := stillLost(listed(slices.Concat(entries, losses))) // a ledger in memory has no errors
+	return losses, keepLacking(ctx, laptop, func(key format.FileKey) bool { return lost[key] })
 }
 
 // recordLosses adds to the log those that the laptop knows of, and it doesn't.
@@ -168,18 +174,8 @@ func oweAgain(ctx context.Context, r *repo.Repo, name string, was repo.Remote) e
 		if err != nil {
 			return err
 		}
-		var debts []repo.Debt
-		for _, f := range files {
-			debts = append(debts, repo.Debt{File: f})
-		}
-		// The debts come first: a file that is held without one would be taken for unneeded, and never be looked for again.
-		if err := r.Owe(ctx, debts); err != nil {
+		if err := r.OweAndHold(ctx, debtsFor(files)); err != nil {
 			return err
-		}
-		for _, f := range files {
-			if _, err := r.Files.Hold(f); err != nil {
-				return err
-			}
 		}
 	}
 	return r.ChangeMetadata(func(n *repo.Metadata) error {

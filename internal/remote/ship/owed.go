@@ -113,7 +113,7 @@ func countLacking(files iter.Seq2[value.File, error], ledger remote.Ledger) (t T
 
 // Unsent counts the files that a sync of tip with a remote would send, as far as the laptop knows.
 func Unsent(r *repo.Repo, n *repo.Metadata, name string, tip chunk.Hash) (Tally, error) {
-	return countLacking(dueOrLost(r, n, tip), ledgerOf(r, n, name))
+	return countLacking(dueOrLost(r, n, tip), soundOn(r, n, name))
 }
 
 // NotAtHome calls found for each file that the laptop owes for tip or for work that has left, and that the survey's
@@ -166,10 +166,8 @@ func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error)
 	if err != nil {
 		return t, err
 	}
-	for name, stored := range n.Remotes {
-		if stored.Rewound || len(stored.LostShipments) > 0 {
-			return t, errors.New(name + " has lost changes, and this laptop may have the only copy of some files: sync first")
-		}
+	if name := n.RemoteWithLosses(); name != "" {
+		return t, errors.New(name + " has lost changes, and this laptop may have the only copy of some files: sync first")
 	}
 	for f, err := range files {
 		var place filestore.Place

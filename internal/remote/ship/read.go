@@ -105,7 +105,7 @@ func receive(ctx context.Context, client *remote.Client, s format.Shipment, f pl
 		err = format.Damagef("%w: its bytes in %s don't match its hash", chunk.ErrCorrupt, s.List.PiecesPrefix())
 	}
 	if format.IsDamage(err) {
-		return fmt.Errorf("%s is damaged on %s: %w", f.File, client.Name, err)
+		return fmt.Errorf("%s %w on %s: %w", f.File, ErrSpoilt, client.Name, err)
 	}
 	return err
 }

@@ -95,7 +95,7 @@ func (s *sender) sendDue(ctx context.Context, tip chunk.Hash, left func(Tally)) 
 	if n, err = s.repo.Metadata(); err != nil {
 		return err
 	}
-	err = sift(due(s.repo, n, tip), itself, ledgerOf(s.repo, n, s.client.Name), func(f value.File, has bool) error {
+	err = sift(due(s.repo, n, tip), itself, soundOn(s.repo, n, s.client.Name), func(f value.File, has bool) error {
 		if has {
 			return nil
 		}
@@ -219,7 +219,7 @@ func (s *sender) filesOf(ctx context.Context, n *repo.Metadata, p plan) (files [
 		f, _ := value.FileOf(value.Text(cell)) // if it is none, the laptop doesn't have it
 		files = append(files, f)
 	}
-	lacking, err := countLacking(each(files), ledgerOf(s.repo, n, s.client.Name))
+	lacking, err := countLacking(each(files), soundOn(s.repo, n, s.client.Name))
 	if err != nil || lacking.Files == 0 || p.Identity != s.client.Identity {
 		return nil, false, err
 	}
@@ -267,7 +267,10 @@ func (s *sender) complete(ctx context.Context, u *upload, begun bool) error {
 	if err := s.client.NoteShipments(u.Shipment); err != nil {
 		return err
 	}
-	return s.forgetPlan()
+	return s.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		n.Forget(planRecord(s.client.Name))
+		return markLacking(n, s.client.Name, u.Keys, false)
+	})
 }
 
 // sendAgain sends some files that the laptop has, whatever the host is known to have.
@@ -284,5 +287,5 @@ func sendAgain(ctx context.Context, client *remote.Client, files []value.File) e
 			return err
 		}
 	}
-	return cmp.Or(s.flush(ctx), s.unreadable)
+	return cmp.Or(s.flush(ctx), s.unreadable, settle(ctx, client.Repo))
 }

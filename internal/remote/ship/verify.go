@@ -60,14 +60,14 @@ type audit struct {
 }
 
 // Verify checks every file that a host's log names against its hash. One that is damaged counts as sound if another
-// shipment has it whole. It keeps nothing on the laptop.
+// shipment has it whole. The laptop holds its own copies of those that the host lacks.
 func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found Verified, err error) {
 	v, err := client.ReadManifest(ctx)
 	if err != nil {
 		return found, err
 	}
 	shipments, err := client.ShipmentsAfter(ctx, v, 0)
-	if err != nil || len(shipments) == 0 {
+	if err != nil {
 		return found, err
 	}
 	a := &audit{client: client, faults: map[format.FileKey]map[format.File]error{}}
@@ -85,11 +85,29 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 	damaged := a.damaged(listed(all))
 	found.host = client.Name
 	found.lost, _ = stillLost(listed(shipments)) // a ledger in memory has no errors
+	if err := found.keep(ctx, client, damaged, shipments); err != nil {
+		return found, err
+	}
 	if o.Repair && len(damaged)+len(found.lost) > 0 {
 		found.Repaired, err = repair(ctx, client, damaged, found.lost)
 	}
 	found.Damage = inOrder(damaged)
 	return found, err
+}
+
+// keep has the laptop hold its files that are damaged or lost on the host, or that the host's log no longer names.
+func (v Verified) keep(ctx context.Context, client *remote.Client, damaged map[format.FileKey]error, shipments []format.Shipment) error {
+	r := client.Repo
+	n, err := r.Metadata()
+	if err != nil {
+		return err
+	}
+	losses, err := lossesBetween(ledgerOf(r, n, client.Name), listed(shipments))
+	if err != nil {
+		return err
+	}
+	forgotten, _ := stillLost(listed(losses)) // a ledger in memory has no errors
+	return keepLacking(ctx, client, func(key format.FileKey) bool { return damaged[key] != nil || v.lost[key] || forgotten[key] })
 }
 
 func inOrder(faults map[format.FileKey]error) []error {

@@ -125,7 +125,7 @@ func (r *recovery) accountForFiles(ctx context.Context, stranger *remote.Client,
 			strays[i].Kind = format.ForHome
 		}
 	}
-	losses, err := ship.LossesOf(r.laptop, append(entries, strays...))
+	losses, err := ship.LossesOf(ctx, r.laptop, append(entries, strays...))
 	if err != nil {
 		return nil, err
 	}

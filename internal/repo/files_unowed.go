@@ -1,0 +1,166 @@
+package repo
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A commit owes only the cells that it changes. But a laptop may also have the only copy of a file that others' cells
+// name, as when it was attached again to its own cell, or fetched from a host that has since lost it.
+
+// Unowed are some of the laptop's files that no debt holds, by hash.
+type Unowed map[chunk.Hash]value.File
+
+// UnowedIn returns those in some places.
+func (r *Repo) UnowedIn(n *Metadata, places ...filestore.Place) (Unowed, error) {
+	files := Unowed{}
+	for _, place := range places {
+		for f, err := range r.Files.All(place) {
+			if err != nil {
+				return nil, err
+			}
+			files[f.Sum] = f
+		}
+	}
+	for d, err := range r.Debts(n) {
+		if err != nil {
+			return nil, err
+		}
+		delete(files, d.Sum)
+	}
+	return files, nil
+}
+
+// oweHeld is OweNamed for the held files, which cleanup would otherwise move to the cache.
+func (r *Repo) oweHeld(ctx context.Context) error {
+	if r.Files.IsUnused() {
+		return nil
+	}
+	w, err := r.View()
+	if err != nil {
+		return err
+	}
+	files, err := r.UnowedIn(w.Metadata, filestore.Held)
+	if err != nil {
+		return err
+	}
+	return w.OweNamed(ctx, files)
+}
+
+// OweNamed owes and holds those of some files that a cell names at the head of a branch.
+func (w *Work) OweNamed(ctx context.Context, files Unowed) error {
+	r := w.Repo
+	var debts []Debt
+	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
+		head, err := r.Graph.Load(w.Branches[name])
+		if err != nil {
+			return err
+		}
+		if len(files) == 0 || !r.Graph.Built(head) && name != w.Branch { // nothing was attached or opened there
+			continue
+		}
+		data, err := r.Graph.Snapshot(ctx, head)
+		if err != nil {
+			return err
+		}
+		named, err := files.NamedIn(ctx, data)
+		if err != nil {
+			return err
+		}
+		for _, f := range named {
+			debts = append(debts, Debt{File: f, Commit: head.Hash})
+		}
+	}
+	return r.OweAndHold(ctx, debts)
+}
+
+// NamedIn returns, with their names, those that a FILE cell of a snapshot has.
+func (files Unowed) NamedIn(ctx context.Context, data table.Snapshot) (Unowed, error) {
+	named := Unowed{}
+	empty, err := data.Env.Assemble(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	for cell, err := range table.Written(ctx, empty, data, value.KindFile) {
+		if err != nil {
+			return nil, err
+		}
+		sum := value.SumOfCell(cell.Value)
+		if _, wanted := files[sum]; wanted {
+			named[sum], _ = value.FileOf(cell.Value) // the column has only such
+		}
+	}
+	return named, nil
+}
+
+// OweAndHold is Owe for files that may be in the cache. The debts come first: a file that is held without one would
+// be taken for unneeded.
+func (r *Repo) OweAndHold(ctx context.Context, debts []Debt) error {
+	err := r.Owe(ctx, debts)
+	for i := 0; i < len(debts) && err == nil; i++ {
+		_, err = r.Files.Hold(debts[i].File)
+	}
+	return err
+}
+
+// AbsentUncommitted returns the files that uncommitted cells bring in, and that the laptop lacks.
+func (w *Work) AbsentUncommitted(ctx context.Context) (Unowed, error) {
+	absent := Unowed{}
+	if !w.Merge.IsZero() { // the cells are others'
+		return absent, nil
+	}
+	_, err := w.newFiles(ctx, chunk.Hash{}, func(f value.File) (bool, error) {
+		place, err := w.Repo.Files.Find(f)
+		if place == filestore.Absent {
+			absent[f.Sum] = f
+		}
+		return false, err
+	})
+	if len(absent) == 0 || err != nil {
+		return absent, err
+	}
+	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
+	if err != nil {
+		return nil, err
+	}
+	copied, err := absent.NamedIn(ctx, committed)
+	for sum := range copied {
+		delete(absent, sum)
+	}
+	return absent, err
+}
+
+// needsCell reports whether a file is held, and no commit owes it.
+func (r *Repo) needsCell(f value.File) (bool, error) {
+	if place, err := r.Files.Find(f); place != filestore.Held || err != nil {
+		return false, err
+	}
+	n, err := r.Metadata()
+	if err != nil {
+		return false, err
+	}
+	owed, err := anyHasFile(f, r.Env.Trees.Open(n.Owed))
+	return !owed, err
+}
+
+// RemoteWithLosses returns one that has lost changes which the laptop has yet to look into, or nothing. Until it has,
+// the cache may have the only copy of a file.
+func (n *Metadata) RemoteWithLosses() string {
+	for _, name := range slices.Sorted(maps.Keys(n.Remotes)) {
+		if stored := n.Remotes[name]; stored.Rewound || len(stored.LostShipments) > 0 {
+			return name
+		}
+	}
+	return ""
+}
+
+func (r *Repo) mayEvict() bool {
+	n, err := r.Metadata()
+	return err == nil && n.RemoteWithLosses() == ""
+}

@@ -1,0 +1,9 @@
+# N1: a photo that was attached to another type of column was lost
+
+- **Found by** the tester of clients and connectors, a model.
+- **How it showed.** `attach()` in a `BLOB` column stored the text of the cell, and `CREATE TABLE … AS` made a `TEXT` column. `sync` said `saved`, and sent nothing.
+- **Cause.** A cell is plain text, and only `FILE` columns are owed.
+- **Fix.** A statement may not put a cell in a `BLOB`, nor in any other column if the file is held and no commit owes it. That covers a cell inside JSON, and a change of type. A new column whose values are all cells is a `FILE`. Merges and the frozen conversions are as they were.
+- **Tests.** `photo-attached-to-blob-column-is-lost`, `photo-in-copied-table-is-never-sent`, `photo-in-text-column-is-lost`.
+- **Cost.** One search of each text of 64 bytes or more that a statement writes, not measured.
+- **Left.** A statement that takes the cell apart, as `attach(p)->>'name'` does, keeps no file and is not refused.
