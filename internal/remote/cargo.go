@@ -54,7 +54,7 @@ type Load struct {
 // Cargo returns, oldest first, the tips that a laptop has from carriers, and that a host with these refs lacks.
 func Cargo(r *repo.Repo, n *repo.Metadata, refs history.Refs) (cargo []Load, err error) {
 	host := newHoldings(r, refs)
-	for _, name := range otherThanHome(n) {
+	for _, name := range slices.Sorted(maps.Keys(n.Remotes)) { // the home's name may have been a carrier's
 		for _, tip := range n.Remotes[name].Cargo {
 			if cargo, err = host.addIfLacking(cargo, name, tip); err != nil {
 				return nil, err
@@ -68,8 +68,8 @@ func otherThanHome(n *repo.Metadata) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.Remotes)), func(name string) bool { return n.Remotes[name].Role == repo.Home })
 }
 
-// CargoFor is Cargo for this host, which has these refs. It leaves out what came from the host itself. For home, it
-// adds the work that carriers hold without a record of its tips: that of an earlier format, or of an earlier home.
+// CargoFor is Cargo for this host, which has these refs. For a carrier, it leaves out what came from there. For home,
+// it adds the work that carriers hold without a record of its tips: that of an earlier format, or of an earlier home.
 func (client *Client) CargoFor(notes *repo.Metadata, refs history.Refs, atHome bool) ([]Load, error) {
 	cargo, err := Cargo(client.Repo, notes, refs)
 	host := newHoldings(client.Repo, refs)
@@ -82,7 +82,7 @@ func (client *Client) CargoFor(notes *repo.Metadata, refs history.Refs, atHome b
 	if err != nil {
 		return nil, err
 	}
-	return withoutRejected(client.Repo.Graph, slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name }))
+	return withoutRejected(client.Repo.Graph, slices.DeleteFunc(cargo, func(l Load) bool { return l.Carrier == client.Name && !atHome }))
 }
 
 // withoutRejected leaves out the tips that another has turned down on their own carrier. They travel inside that

@@ -249,6 +249,11 @@ func (client *Client) saveMirror() error {
 			return err
 		}
 		merged := client.Mirror.furthestWith(other)
+		if other.Identity != merged.Identity && other.ofHome {
+			if err := keepLandings(n, client.Name, stored.Landings); err != nil {
+				return err
+			}
+		}
 		stored.Rewound = stored.Rewound && !confirmed
 		stored.Upgraded = stored.Upgraded || client.Current().isUpgraded()
 		stored.Queued = len(merged.Queue)

@@ -22,7 +22,7 @@ import (
 //
 //  1. The new host takes the home's identity as a former one, if it has no work that the rules would have held. From then
 //     on it applies them.
-//  2. It gets all that the old home has, and its log is told of the old one's files.
+//  2. It gets all that the old home has, and its log is told of the old one's files and landings.
 //  3. One swap names it. That is the old home's, and is made only if nothing has been saved there since the copying.
 
 // mostMoveTries bounds how often the copying is made up to date.
@@ -89,7 +89,7 @@ func (n *namer) handOver(ctx context.Context, old *Client) (home format.Home, er
 	}
 	notes, err := old.Repo.Metadata()
 	if err == nil {
-		err = n.ExpectFiles(ctx, notes.Remotes[old.Name])
+		err = n.passOn(ctx, notes.Remotes[old.Name])
 	}
 	if err == nil {
 		home, err = n.draft(ctx)
@@ -132,10 +132,27 @@ func (n *namer) replace(ctx context.Context, notes *repo.Metadata) error {
 	}
 	old.loseBrought(func(string) bool { return true })
 	maps.Copy(client.Mirror.Lost, old.Lost)
-	if err := errors.Join(client.Remember(), n.ExpectFiles(ctx, stored)); err != nil {
+	if err := client.Remember(); err != nil {
+		return err
+	}
+	if err := n.passOn(ctx, stored); err != nil {
 		return err
 	}
 	return n.nameAnew(ctx)
+}
+
+// passOn tells the new home's log what the old one's said of files, and of when work landed.
+func (n *namer) passOn(ctx context.Context, old repo.Remote) (err error) {
+	if n.client.Identity.IsAlike(n.known.Host) { // a backup has the home's own log, as far as that goes
+		err = n.client.Repo.ChangeMetadata(func(notes *repo.Metadata) error { return keepLandings(notes, n.client.Name, old.Landings) })
+	} else {
+		err = n.client.adoptLandings(ctx, old.Landings, n.passedOn)
+		n.passedOn = true
+	}
+	if err != nil {
+		return err
+	}
+	return n.ExpectFiles(ctx, old)
 }
 
 // lastSeenOf returns the mirror of the home, with any later main that a carrier has told of.

@@ -33,6 +33,8 @@ type namer struct {
 	// known is the laptop's record of the home. namings has that and those of the hosts, the latest first.
 	known   format.Home
 	namings []format.Home
+	// passedOn is set once the host has been given the old home's landings.
+	passedOn bool
 }
 
 // NameHome makes this host the survey's home, and returns the other remotes that it could reach. They are told first, so

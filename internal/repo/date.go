@@ -56,7 +56,7 @@ func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error
 			return
 		}
 		oldest := moment{commit: cmp.Or(branches[branch], head.Hash)}
-		for l, err := range w.Metadata.landingsOn(w.Metadata.logOf(remote), branch) {
+		for l, err := range w.Timeline(w.Metadata.Remotes[w.Metadata.logOf(remote)].Landings, branch) {
 			oldest.commit = l.Commit
 			if l.Time == 0 && err == nil {
 				break

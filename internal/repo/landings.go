@@ -67,15 +67,20 @@ func (n *Metadata) loadLandings(h chunk.Hash) (landings []Landing, older chunk.H
 
 // landingsOn yields those of a remote's branch, newest first. An error ends the sequence.
 func (n *Metadata) landingsOn(remote, branch string) iter.Seq2[Landing, error] {
+	return n.landingsIn(n.Remotes[remote].Landings, branch)
+}
+
+// landingsIn is landingsOn for any list, and any of some names.
+func (n *Metadata) landingsIn(list chunk.Hash, branches ...string) iter.Seq2[Landing, error] {
 	return func(yield func(Landing, error) bool) {
-		for h := n.Remotes[remote].Landings; !h.IsZero(); {
+		for h := list; !h.IsZero(); {
 			landings, older, err := n.loadLandings(h)
 			if err != nil {
 				yield(Landing{}, err)
 				return
 			}
 			for _, l := range slices.Backward(landings) {
-				if l.Branch == branch && !yield(l, nil) {
+				if slices.Contains(branches, l.Branch) && !yield(l, nil) {
 					return
 				}
 			}

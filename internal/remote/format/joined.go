@@ -172,7 +172,10 @@ func (rec *Record) PackBytes() int64 {
 }
 
 // IsJoinable reports whether the record is small enough to be joined.
-func (rec *Record) IsJoinable() bool { return rec.PackBytes() <= mostJoinable }
+func (rec *Record) IsJoinable() bool {
+	const landingBytes = 64
+	return rec.PackBytes()+int64(len(rec.landings))*landingBytes <= mostJoinable
+}
 
 // Effort measures the requests that joining the record would spare each reader.
 func (rec *Record) Effort() uint64 {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,7 +26,11 @@ func IsShared(ref string) bool {
 // Landings returns the moves that the record made of shared branches, or all that a summary's records made.
 func (rec *Record) Landings() (landings []Landing) {
 	if len(rec.landings) > 0 {
-		return rec.landings
+		landings = slices.Clone(rec.landings)
+		for i := range landings {
+			landings[i].Generation = cmp.Or(landings[i].Generation, rec.Generation)
+		}
+		return landings
 	}
 	for _, m := range rec.Moves {
 		if IsShared(m.Ref) && !m.Head.IsZero() {
@@ -34,6 +39,9 @@ func (rec *Record) Landings() (landings []Landing) {
 	}
 	return landings
 }
+
+// Restating returns a record that moves nothing, and tells of landings that another log had.
+func Restating(landings []Landing, now int64) *Record { return &Record{landings: landings, Time: now} }
 
 // timedLandings returns those of some records, or none if no record has a time.
 func timedLandings(records []*Record) (landings []Landing) {

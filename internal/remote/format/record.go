@@ -37,7 +37,7 @@ type Record struct {
 	Job Job
 	// Shipments are whole on the host from this record on.
 	Shipments []Shipment
-	// landings is set only in a summary.
+	// landings is set only in a summary, and by Restating.
 	landings []Landing
 	fields   []field
 }

@@ -99,7 +99,8 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 	if empty || err != nil {
 		return nil, err
 	}
-	host, err = s.putBack(ctx, host)
+	// A former carrier's branches have others' syncs in them, which go first, under their own names.
+	host, err = s.putBack(ctx, host, len(host.Refs) > 0 && s.client.AtHome())
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +108,9 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 		return s.found(ctx)
 	}
 	if host, err = s.carry(ctx, host); err != nil {
+		return nil, err
+	}
+	if host, err = s.putBack(ctx, host, false); err != nil {
 		return nil, err
 	}
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)

@@ -29,7 +29,7 @@ func (s *syncer) sendAgain(ctx context.Context) error {
 	}
 	host, err := s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 	if err == nil {
-		host, err = s.putBack(ctx, host)
+		host, err = s.putBack(ctx, host, false)
 	}
 	for _, sent := range setAside {
 		if err == nil {
@@ -43,11 +43,14 @@ func (s *syncer) sendAgain(ctx context.Context) error {
 	return s.moveTo(ctx, host.Refs)
 }
 
-// putBack lands the refs that the host has lost, and returns the host as it is afterwards.
-func (s *syncer) putBack(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
+// putBack lands the refs that the host has lost, or only those that had been judged, and returns the host as it is afterwards.
+func (s *syncer) putBack(ctx context.Context, host remote.Fetched, onlyJudged bool) (remote.Fetched, error) {
 	lost := s.client.Mirror.Lost
 	for _, entry := range lost.Names() {
 		ref, judged := remote.ParseLost(entry)
+		if onlyJudged && !judged {
+			continue
+		}
 		deleted, err := s.client.WasDeletedBeforeMove(entry, host.Refs)
 		if !deleted && err == nil {
 			err = s.putBackRef(ctx, host, ref, lost[entry], judged)

@@ -125,7 +125,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	var undone error
 	if err == nil {
 		s.takeLaterWork(ctx)
-		undone = errors.Join(s.sendAgain(ctx), client.Upgrade(ctx))
+		undone = errors.Join(s.sendAgain(ctx), client.Upgrade(ctx), client.RestateLandings(ctx))
 	}
 	ending := client.Finish(nil, cmp.Or(err, undone))
 	if s.stage == upToDate {
