@@ -49,8 +49,11 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	count, err := m.table.Count()
-	if err != nil || !ddl.IsNewlyMade(committed, m.table.Layout) {
-		return nil, err // rows that are added to a shared table are new rows
+	if err != nil {
+		return nil, err
+	}
+	if !ddl.IsNewlyMade(committed, m.table.Layout) {
+		return m.planRefill(count, committed), nil
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
 	isFirst := count == 0 && !committed.Has(c.to.ID)
@@ -72,6 +75,16 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 	// The rows of an uncommitted table may have got other keys on their way there.
 	c.untraced = c.untraced || !committed.Has(c.from.ID) || c.from.IsUntraced() && ddl.IsNewlyMade(committed, c.from)
 	return c, err
+}
+
+// planRefill is planCopy for a shared table with so many rows. What is added to it is new rows, unless it was emptied and
+// gets its own back from a copy that was made since the last commit.
+func (m *modification) planRefill(count int64, committed *table.Catalog) *copying {
+	isScratch := func(l *table.Layout) bool { return !committed.Has(l.ID) }
+	if count > 0 || m.table.Keyless() || !slices.ContainsFunc(m.relativesRead(), isScratch) {
+		return nil
+	}
+	return &copying{to: m.table.Layout, untraced: true}
 }
 
 // copiedTable returns the table whose rows the statement's one SELECT copies, or nil. Of several that are joined, that is
@@ -98,9 +111,14 @@ func (m *modification) copiedTable(query *sqlite3.Stmt, sources []int) *table.La
 
 // readsOriginal reports whether the statement may read the table of which its own is a copy, or is to take the place.
 func (m *modification) readsOriginal(committed *table.Catalog) bool {
+	return !slices.ContainsFunc(committed.Tables, m.table.CopyOf) || len(m.relativesRead()) > 0
+}
+
+// relativesRead returns the other tables that the statement may read, and whose columns its own table shares.
+func (m *modification) relativesRead() []*table.Layout {
 	read := namedIn(m.engine.catalog, m.SourceQuery(), map[string]bool{})
-	return !slices.ContainsFunc(committed.Tables, m.table.CopyOf) || slices.ContainsFunc(m.engine.catalog.Tables, func(l *table.Layout) bool {
-		return l != m.table.Layout && read[table.Fold(l.Name)] && m.table.CopyOf(l)
+	return slices.DeleteFunc(slices.Clone(m.engine.catalog.Tables), func(l *table.Layout) bool {
+		return l.ID == m.table.ID || !read[table.Fold(l.Name)] || !m.table.CopyOf(l)
 	})
 }
 

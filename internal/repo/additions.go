@@ -98,5 +98,8 @@ func (w *Work) dropIdleFacts() (err error) {
 	if w.Data.Hash() == w.Head.Snapshot {
 		w.Facts, err = counts.Confirm(context.Background(), counts.Only(w.Facts), w.Data, w.Data)
 	}
+	if !w.Dirty() {
+		w.Facts = nil
+	}
 	return err
 }

@@ -7,4 +7,4 @@
 - **Tests.** `saved-work-that-cant-be-merged-goes-nowhere` and `saved-clash-in-a-table-with-a-long-name-goes-nowhere`.
 - **Cost.** None.
 
-A cascade past a key's limit still makes the merge itself fail. A review of such a branch says why. The curator can reject it, or review it once one of the two keys is shorter.
+A child whose key would pass the limit by following its parent is in a tangle with that parent, as a story in `identities.story` shows.

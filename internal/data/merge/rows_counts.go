@@ -92,12 +92,11 @@ func (s *step) appliedWork(v Version) (work counts.Work, err error) {
 
 // exposeCancelledCounts makes the base unknown in the counts that both sides changed, although one has the base's number.
 func (s *step) exposeCancelledCounts(ctx context.Context) error {
-	changes := *s.deltas[Theirs]
-	if !slices.ContainsFunc(changes.To.Tables, (*table.Layout).HasCounter) {
+	if !slices.ContainsFunc(s.catalogs[Base].Tables, (*table.Layout).HasCounter) && !slices.ContainsFunc(s.catalogs[Theirs].Tables, (*table.Layout).HasCounter) {
 		return nil
 	}
 	versions := counts.Versions{Routes: s.routes, Ours: s.editor, Base: s.base, Theirs: s.theirs}
-	base, err := counts.Compare(s.book, changes.To, s.stops, s.workOf).ExposeCancelled(ctx, versions, changes)
+	base, err := counts.Compare(s.book, s.catalogs[Theirs], s.stops, s.workOf).ExposeCancelled(ctx, versions, *s.deltas[Theirs])
 	if base == nil || err != nil {
 		return err
 	}

@@ -79,13 +79,33 @@ func (s *step) followsKeys(commits []*history.Commit, base, merged *table.Layout
 		if newKeys < 0 || hasThirdKey || isEdit && hidesAKey(was, now) {
 			return false, nil
 		}
-		moved, errMoves := s.movesUnderOtherKey(c, merged, was, now)
-		undone, err := s.undoesBase(c, base, was, now)
-		if err := errors.Join(errMoves, err); moved || undone || err != nil {
+		if lost, err := s.losesRows(c, base, merged, was, now); lost || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// losesRows reports whether a commit, which found a table as was and left it as now, lost track of its rows in another way
+// than by changing its key.
+func (s *step) losesRows(c *history.Commit, base, merged, was, now *table.Layout) (bool, error) {
+	moved, errMoves := s.movesUnderOtherKey(c, merged, was, now)
+	swapped, errSwap := s.swapsInStranger(c, was, now)
+	undone, err := s.undoesBase(c, base, was, now)
+	return moved || swapped || undone, errors.Join(errMoves, errSwap, err)
+}
+
+// swapsInStranger reports whether a commit gave a table's name to an older table that is not known as a copy of it.
+func (s *step) swapsInStranger(c *history.Commit, was, now *table.Layout) (bool, error) {
+	if len(c.Parents) != 1 || was == nil || now == nil || was.ID == now.ID || now.CopyOf(was) {
+		return false, nil
+	}
+	parent, err := s.graph.Load(c.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	before, err := s.graph.Catalog(parent)
+	return err == nil && before.Has(now.ID), err
 }
 
 // replacesATable reports whether a commit took any table whole from another than its first parent.

@@ -27,7 +27,7 @@ type Versions struct {
 	Routes       [3]*moves.Route
 }
 
-// A place is a cell of a column as their side declares it, in the row that has a key in the base.
+// A place is a cell of a column as one version declares it, in the row that has a key in the base.
 type place struct {
 	countColumn
 	key string
@@ -68,7 +68,13 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
 		s.tips[side] = moves.StopAfter(in.Routes[side])
 	}
-	if err := s.run(changes); len(s.found) == 0 || err != nil {
+	err := s.run(changes)
+	if changes.From.Hash() != changes.To.Hash() && err == nil {
+		// Their changes show no count in a column that they dropped or retyped, or under a key that they replaced.
+		s.toMerged = rowops.NewConverters(changes.From)
+		err = s.checkAdditionsOf(record.Ours, nil)
+	}
+	if len(s.found) == 0 || err != nil {
 		return nil, err
 	}
 	return s.markedBase(ctx)
@@ -97,12 +103,21 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 			return err
 		}
 	}
-	work, err := s.book.graph.WorkIn(theirs.Commits)
+	return s.checkAdditionsOf(record.Theirs, changed)
+}
+
+// checkAdditionsOf checks the cells to which a side added, but for those in changed.
+func (s *cancelledSearch) checkAdditionsOf(side record.Side, changed map[countColumn][]string) error {
+	if err := s.readSide(side); err != nil {
+		return err
+	}
+	own := s.sides[side]
+	work, err := s.book.graph.WorkIn(own.Commits)
 	for i := 0; i < len(work) && err == nil; i++ {
 		err = s.checkAddedTo(work[i], changed)
 	}
-	if theirs.Catalog != nil && err == nil {
-		err = s.checkFields(theirs.Facts, theirs.Catalog, s.tips[record.Theirs], changed)
+	if own.Catalog != nil && err == nil {
+		err = s.checkFields(own.Facts, own.Catalog, s.tips[side], changed)
 	}
 	return err
 }
@@ -123,7 +138,7 @@ func (s *cancelledSearch) checkChanged(at place, was, now value.Value) error {
 	return s.judge(at, keys, false, [3]value.Value{was, ours, now})
 }
 
-// checkAddedTo checks the cells to which one of their commits added.
+// checkAddedTo checks the cells to which one commit added.
 func (s *cancelledSearch) checkAddedTo(commit *history.Commit, changed map[countColumn][]string) error {
 	if !Recorded(commit.Fields) {
 		return nil

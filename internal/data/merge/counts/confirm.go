@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
@@ -14,6 +15,10 @@ import (
 // of their cell. Of any other count that was added to and is still there, they say just that. So a commit tells nothing
 // of a row or an amount that was corrected before it.
 func Confirm(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
+	fields, err := markDisowned(ctx, fields, after)
+	if err != nil {
+		return nil, err
+	}
 	var confirmed Recorder
 	for _, f := range fields {
 		l, i := columnOf(f, after.Catalog)
@@ -25,8 +30,32 @@ func Confirm(ctx context.Context, fields history.Fields, before, after table.Sna
 			return nil, err
 		}
 	}
-	fields, err := confirmed.AddTo(ctx, fields.Without(isAdded))
+	fields, err = confirmed.AddTo(ctx, fields.Without(isAdded))
 	return fields.Without(func(f history.Field) bool { return isAdded(f) && f.Trees[0].IsZero() }), err
+}
+
+// markDisowned returns fields in which each count with a disowned addition is noted as added to and set.
+func markDisowned(ctx context.Context, fields history.Fields, data table.Snapshot) (history.Fields, error) {
+	var marks Recorder
+	fields = slices.Clone(fields)
+	for n, f := range fields {
+		if isAdded(f) || !namesCounts(f) {
+			continue
+		}
+		fields[n].Trees = nil
+		f.Tag = history.TagAdded
+		l, i := columnOf(f, data.Catalog)
+		keys := data.Env.Trees.Open(f.Trees[0]).Cursor()
+		for l != nil && keys.Next() {
+			if err := marks.NoteStart(data.Env, fields, l, i, keys.Key()); err != nil {
+				return nil, err
+			}
+		}
+		if keys.Err() != nil {
+			return nil, keys.Err()
+		}
+	}
+	return marks.AddTo(ctx, fields)
 }
 
 // confirmColumn puts in kept what a commit may tell of the amounts that were noted for one column.

@@ -103,12 +103,12 @@ func (r Recorder) AddTo(ctx context.Context, fields history.Fields) (history.Fie
 }
 
 // Disown returns fields in which each field of additions only says that another copy of the folder may have those too.
-// They then set their counts, and a clash over one can't be added up.
+// They then set their counts, and a clash over one can't be added up. The field names those counts until Confirm.
 func Disown(fields history.Fields) history.Fields {
 	fields = slices.Clone(fields)
 	for i, f := range fields {
 		if isAdded(f) {
-			fields[i] = history.Field{Tag: history.TagCopied, Table: f.Table, Bytes: f.Bytes}
+			fields[i] = history.Field{Tag: history.TagCopied, Table: f.Table, Bytes: f.Bytes, Trees: f.Trees}
 		}
 	}
 	return fields
@@ -116,11 +116,16 @@ func Disown(fields history.Fields) history.Fields {
 
 // Only returns the additions among some fields.
 func Only(fields history.Fields) history.Fields {
-	return fields.Without(func(f history.Field) bool { return !isAdded(f) })
+	return fields.Without(func(f history.Field) bool { return !isAdded(f) && f.Tag != history.TagCopied })
 }
 
 // Recorded reports whether fields have any additions.
-func Recorded(fields history.Fields) bool { return slices.ContainsFunc(fields, isAdded) }
+func Recorded(fields history.Fields) bool { return slices.ContainsFunc(fields, namesCounts) }
+
+// namesCounts reports whether a field has additions, though they may be disowned.
+func namesCounts(f history.Field) bool {
+	return isAdded(f) || f.Tag == history.TagCopied && len(f.Trees) == 1
+}
 
 // columnOf returns the column that a field has additions to, or nil if it has none or a catalog lacks that column.
 func columnOf(f history.Field, catalog *table.Catalog) (*table.Layout, int) {

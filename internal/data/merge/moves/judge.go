@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // A group is the rows that stand or fall together. Each row leads to the one that speaks for its group.
@@ -296,6 +297,9 @@ func (r *row) canFollowValues(side Side, link int) bool {
 	other := side.Other()
 	if l.isRespelling(rowops.Pick(p.sides[side].values, l.TargetColumns), rowops.Pick(p.sides[other].values, l.TargetColumns)) {
 		return true
+	}
+	if len(r.key(side, as(other))) > tree.MaxKeySize {
+		return false
 	}
 	for n, i := range l.TargetColumns {
 		_, fits := r.fit(l.ChildColumns[n], p.sides[other].values[i])

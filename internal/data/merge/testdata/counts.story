@@ -630,3 +630,28 @@ theirs: DELETE FROM t; INSERT INTO t VALUES ('S1', 'fly', 31), ('S2', 'heron', 1
 conflicts: cell,t,["S1","fly"],n / cell,t,["S2","heron"],n
 do: UPDATE trail_conflicts SET take = 'add'
 want: SELECT n FROM t => {30|31} / 2
+
+== a tally that was emptied and refilled, in a table that is dropped
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: DROP TABLE t
+conflicts: schema,t,-,-
+
+== a tally that was emptied and refilled, against a new type and a typed value
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: ALTER TABLE t ALTER COLUMN n TYPE INTEGER; UPDATE t SET n = 0
+conflicts: cell,t,[1],n
+
+== a tally that was emptied and refilled, against a new key and a typed value
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id, v); UPDATE t SET n = 0
+conflicts: cell,t,[1,0],n
+
+== a tally that was emptied and refilled, in a column that is renamed
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: ALTER TABLE t RENAME n TO m
+conflicts:
+want: SELECT m FROM t => 3

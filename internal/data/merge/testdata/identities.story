@@ -98,3 +98,33 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, image BLOB); INSERT INTO t VALUES 
 ours: ALTER TABLE t ADD COLUMN a TEXT DEFAULT 'thirty letters, give or take'
 theirs: ALTER TABLE t ADD COLUMN b TEXT DEFAULT 'thirty letters, give or take'
 conflicts: schema,t,-,-
+
+== a rebuild into a table that was committed empty
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
+ours: INSERT INTO new SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a table is emptied, and gets its rows back with other keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT id + 1, name, note FROM keep; DROP TABLE keep
+conflicts: schema,t,-,-
+
+== a table is emptied, and gets some of its rows back
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM keep WHERE id = 2; DROP TABLE keep
+conflicts:
+want: SELECT * FROM t => 2,marsh,dry
+
+== a new child whose key would be too long if it followed its parent
+main: CREATE TABLE p (code TEXT PRIMARY KEY); INSERT INTO p VALUES ('weir');
+  CREATE TABLE c (p TEXT REFERENCES p ON UPDATE CASCADE, label TEXT, PRIMARY KEY (p, label))
+ours: UPDATE p SET code = printf('%.*c', 10000, 'x')
+theirs: INSERT INTO c VALUES ('weir', printf('%.*c', 10000, 'y'))
+conflicts: tangle,p,["weir"],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT code, length(label) FROM p, c => weir,10000
+done
