@@ -131,7 +131,7 @@ func (e *Editor) Restore(ctx context.Context, revision string, tables ...string)
 }
 
 // Restore puts the named tables, or all of them, back as they are at a revision such as "HEAD". Their uncommitted
-// changes are lost. It commits nothing.
+// changes are lost. The rules and the members go back beyond HEAD only if they are named. It commits nothing.
 func (db *DB) Restore(ctx context.Context, revision string, tables ...string) error {
 	if _, err := db.repo.View(); errors.Is(err, ErrDamagedChanges) && revision == "HEAD" && len(tables) == 0 {
 		if err := db.repo.DropDamagedChanges(ctx); err != nil {

@@ -114,7 +114,7 @@ func (g *gate) requireUnheld(ctx context.Context, branch string, tip *history.Co
 	if err != nil {
 		return err
 	}
-	breaches, err := r.BreachesUnder(ctx, inForce, g.refs, shared, tip)
+	breaches, err := r.BreachesUnder(ctx, remote.WithJoinsOn(ctx, r.Graph, g.refs, inForce), g.refs, shared, tip)
 	reasons := strings.Join(reasonsOf(breaches), "; ")
 	switch {
 	case err != nil:

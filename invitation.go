@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/base/userdir"
-	"tabletrail/internal/files"
+	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
@@ -78,13 +79,34 @@ func (inv Invitation) Title() string {
 
 // Save writes the invitation to a file that only this user can read. It replaces no file but another invitation.
 func (inv Invitation) Save(path string) error {
+	if err := checkInvitationPath(path); err != nil {
+		return err
+	}
+	return userdir.WritePrivate(path, inv.Text())
+}
+
+// SaveAside is Save in two steps. It writes the file under another name, and end then gives it its own, or removes it.
+func (inv Invitation) SaveAside(path string) (end func(keep bool) error, err error) {
+	if err := checkInvitationPath(path); err != nil {
+		return nil, err
+	}
+	aside := filepath.Join(filepath.Dir(path), ".tabletrail-"+rand.Text()+".tmp")
+	return func(keep bool) error {
+		if keep {
+			return os.Rename(aside, path)
+		}
+		return os.Remove(aside)
+	}, userdir.WritePrivate(aside, inv.Text())
+}
+
+func checkInvitationPath(path string) error {
 	if full, _ := filepath.Abs(path); slices.Contains(strings.Split(filepath.ToSlash(full), "/"), Folder) {
 		return fmt.Errorf("%s is inside a database, whose copies would carry the key: choose another folder", path)
 	}
 	if _, err := ReadInvitation(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is there already, and is no invitation: choose another name", path)
 	}
-	return userdir.WritePrivate(path, inv.Text())
+	return nil
 }
 
 // Text returns what Save writes.
@@ -133,7 +155,7 @@ func ReadInvitation(path string) (Invitation, error) {
 
 // ParseInvitation reads the text of such a file, which mail or an editor may have given other line ends. Its errors quote none of it.
 func ParseInvitation(text []byte) (Invitation, error) {
-	if len(text) > MaxInvitation || !bytes.Contains(text, []byte(files.InvitationMark)) {
+	if len(text) > MaxInvitation || !bytes.Contains(text, []byte(filestore.InvitationMark)) {
 		return Invitation{}, errors.New("this file is no invitation to a survey")
 	}
 	var file invitationFile

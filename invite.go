@@ -30,7 +30,7 @@ var ErrNoKey = errors.New("there is no key to put in the invitation")
 type InviteOptions struct {
 	// Person is "Name <mail>", or just the name.
 	Person string
-	// Remote is the one to join. URL and Endpoint replace its address, if the person reaches it by another.
+	// Remote is the one to join, or empty for the survey's home. URL and Endpoint replace its address, if the person reaches it by another.
 	Remote, URL, Endpoint string
 	// Key is the person's. NoKey is for a host that needs none, or a person who has their own. EnvironmentKey hands on
 	// the one in the environment's variables instead, which is likely this user's own.
@@ -51,7 +51,7 @@ func (db *DB) Invite(ctx context.Context, o InviteOptions) (inv Invitation, err 
 }
 
 // InviteAll is Invite for many, in one commit. It checks all of them, and then gives each invitation to keep. If that
-// fails, nobody is listed.
+// fails, nobody is listed. The commit may yet fail, so keep should replace no earlier invitation: see SaveAside.
 func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(Invitation) error) error {
 	invitations := make([]Invitation, len(people))
 	addresses := map[string]bool{}
@@ -132,7 +132,11 @@ func (db *DB) invitationFor(ctx context.Context, o InviteOptions) (inv Invitatio
 	if inv.Name, inv.Email, err = splitPerson(o.Person); err != nil {
 		return inv, err
 	}
-	stored, err := dial.Stored(db.repo, cmp.Or(o.Remote, Origin))
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return inv, err
+	}
+	stored, err := dial.Stored(db.repo, cmp.Or(o.Remote, notes.HomeRemote()))
 	if err != nil {
 		return inv, err
 	}

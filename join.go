@@ -1,6 +1,7 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 // source returns the remote that a new copy in dir is cloned from.
 func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Remote, error) {
 	if carrier == "" {
-		return inv.try(ctx, dir)
+		return inv.try(ctx, dir, repo.Remote{})
 	}
 	if err := checkSettings(personSettings(inv.Name, inv.Email)); err != nil {
 		return repo.Remote{}, err
@@ -100,33 +101,35 @@ func (db *DB) keepPass(ctx context.Context, inv Invitation) error {
 		return err
 	}
 	row := members.Join(pass, inv.author(), key)
-	if err := db.checkJoin(ctx, row); err != nil {
-		return err
-	}
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row) })
-}
-
-func (db *DB) checkJoin(ctx context.Context, row members.Row) error {
-	w, err := db.repo.View()
+	isAdmitted, err := db.checkJoin(ctx, row)
 	if err != nil {
 		return err
 	}
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row, isAdmitted) })
+}
+
+// checkJoin reports whether the survey has admitted this laptop already.
+func (db *DB) checkJoin(ctx context.Context, row members.Row) (isAdmitted bool, err error) {
+	w, err := db.repo.View()
+	if err != nil {
+		return false, err
+	}
 	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
 	if shared == nil {
-		return err
+		return false, err
 	}
 	inForce, err := w.RulesAt(ctx, shared)
-	if !inForce.NamesProved || err != nil {
-		return err
+	if err != nil {
+		return false, err
 	}
 	person, err := inForce.Members.Person(row.Address)
-	if person.MaySign(row.Key) || err != nil {
-		return err
+	if isAdmitted = person.MaySign(row.Key); isAdmitted || !inForce.NamesProved || err != nil {
+		return isAdmitted, err
 	}
 	if refusal := person.CheckJoin(row); refusal != nil && !errors.Is(refusal, members.ErrUnknownInvitation) { // its curator may not have synced yet
-		return fmt.Errorf("%w: ask for a new one", refusal)
+		return false, fmt.Errorf("%w: ask for a new one", refusal)
 	}
-	return nil
+	return false, nil
 }
 
 // Accept gives a copy the name, the address and the key in an invitation, once the host has taken the key. The error wraps
@@ -144,7 +147,7 @@ func (db *DB) Accept(ctx context.Context, inv Invitation) error {
 	if own == (format.ID{}) {
 		return another
 	}
-	stored, err := inv.try(ctx, db.Dir())
+	stored, err := inv.try(ctx, db.Dir(), notes.Remotes[Origin])
 	if err != nil {
 		return err
 	}
@@ -159,24 +162,32 @@ func (db *DB) Accept(ctx context.Context, inv Invitation) error {
 	if err == nil && wasCarrier {
 		err = db.keepCarrier(Origin)
 	}
-	if err != nil {
+	if err == nil {
+		err = db.moveRemote(Origin, stored, inv.Key, personSettings(inv.Name, inv.Email))
+	}
+	if inv.Pass == "" || err != nil {
 		return err
 	}
-	return db.moveRemote(Origin, stored, inv.Key, personSettings(inv.Name, inv.Email))
+	// The laptop may have been revoked since its last sync, and only the new key may reach the host.
+	if _, err := db.fetch(ctx, Origin); errors.Is(err, ErrUnreachable) || ctx.Err() != nil { // a sync tells of any other failure
+		return fmt.Errorf("this copy has the invitation's key and address, but can't tell whether it is admitted. Take the invitation again: %w", cmp.Or(err, ctx.Err()))
+	}
+	return db.keepPass(ctx, inv)
 }
 
 // Try asks the host whether it takes the invitation's key, and holds its survey. It changes nothing.
 func (inv Invitation) Try(ctx context.Context) error {
-	_, err := inv.try(ctx, "")
+	_, err := inv.try(ctx, "", repo.Remote{})
 	return err
 }
 
-// try is Try for a copy in dir. It returns the remote that this would have.
-func (inv Invitation) try(ctx context.Context, dir string) (repo.Remote, error) {
+// try is Try for a copy in dir. It returns the remote that this would have in place of its present one.
+func (inv Invitation) try(ctx context.Context, dir string, present repo.Remote) (repo.Remote, error) {
 	if err := errors.Join(checkSettings(personSettings(inv.Name, inv.Email)), RequireAbsolute(inv.URL)); err != nil {
 		return repo.Remote{}, err
 	}
 	stored, err := dial.Address(ctx, inv.URL, inv.Endpoint, inv.Key, dir)
+	stored.Unchosen = stored.Endpoint != "" && (stored.Endpoint != present.Endpoint || present.Unchosen)
 	if err == nil {
 		err = dial.Try(ctx, stored, inv.Key, format.ParseID(inv.Survey))
 	}

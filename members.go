@@ -87,65 +87,6 @@ func (s *State) NamesProved() (bool, error) {
 	return inForce.NamesProved, err
 }
 
-// Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under
-// every name that it has. It commits that by itself: see ShareMembers. It returns how many keys it revoked.
-// It refuses unless names are proved.
-func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err error) {
-	if err := db.requireNamesProved(); err != nil {
-		return 0, err
-	}
-	err = db.changeMembers(ctx, "revoke", func(all []census.Member) (rows []members.Row, message string, err error) {
-		m, err := findMember(all, person)
-		if err != nil {
-			return nil, "", err
-		}
-		rows = m.Keys
-		message = "Revoke " + m.Address
-		if key != "" {
-			chosen, err := oneKey(m, keysOf(m.Keys.Laptops()), key)
-			if err != nil {
-				return nil, "", err
-			}
-			rows = rowsOfLaptop(all, chosen)
-			message = fmt.Sprintf("Revoke the laptop %s of %s", chosen.Short(), m.Address)
-		}
-		rows = slices.DeleteFunc(slices.Clone(rows), func(row members.Row) bool { return row.Revoked })
-		for i := range rows {
-			rows[i].Revoked = true
-		}
-		if revoked = len(rows); revoked == 0 {
-			return nil, "", fmt.Errorf("%s has no laptop or invitation that is not revoked", m.Address)
-		}
-		return rows, message, nil
-	})
-	return revoked, err
-}
-
-func (db *DB) requireNamesProved() error {
-	state, err := db.State()
-	if err != nil {
-		return err
-	}
-	proved, err := state.NamesProved()
-	if !proved && err == nil {
-		err = errors.New("revoking would stop nobody, since anybody may use any name in this survey: set the rule names to proved first")
-	}
-	return err
-}
-
-// rowsOfLaptop returns those that list a key, and those of the invitations that it used.
-func rowsOfLaptop(all []census.Member, key signature.Key) (rows []members.Row) {
-	for _, m := range all {
-		if row, listed := m.Keys.Row(key); listed {
-			rows = append(rows, row)
-			if invitation, used := m.Keys.Row(row.Invitation); used {
-				rows = append(rows, invitation)
-			}
-		}
-	}
-	return rows
-}
-
 // Admit lets in one laptop of a person: one that has sent work under their name, or that was revoked. It commits that by
 // itself, and returns the key. key is the start of one, or all of one that has sent nothing yet. It may be empty if
 // there is just one, unless that is for a curator or is somebody else's too.
@@ -325,7 +266,7 @@ func (db *DB) firstKeys(ctx context.Context, w *repo.Work, author string) ([]mem
 }
 
 // joinBeforeSending commits the row that lists this laptop's key, if that is due and there is a need: the author has
-// work that main lacks, or is a curator.
+// work that main lacks, is a curator, or has taken a further invitation.
 func (db *DB) joinBeforeSending(ctx context.Context) error {
 	w, err := db.repo.View()
 	if err != nil {
@@ -335,7 +276,8 @@ func (db *DB) joinBeforeSending(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, due, err := w.JoiningRow(ctx, who.Author); !due || err != nil {
+	row, due, err := w.JoiningRow(ctx, who.Author)
+	if !due || err != nil {
 		return err
 	}
 	shared, err := w.RemoteHead(repo.Survey, repo.MainBranch)
@@ -347,7 +289,7 @@ func (db *DB) joinBeforeSending(ctx context.Context) error {
 		return err
 	}
 	landed, err := w.Repo.Graph.IsAncestor(w.Head, shared)
-	if landed && !slices.Contains(inForce.Curators, members.Address(who.Author)) || err != nil {
+	if landed && row.Kind == members.Joined && !slices.Contains(inForce.Curators, members.Address(who.Author)) || err != nil {
 		return err
 	}
 	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error { return w.Join(ctx, who) })

@@ -192,6 +192,7 @@ func (db *DB) moveRemote(name string, to repo.Remote, key Key, settings map[stri
 		moved.URL = to.URL
 		moved.Endpoint = to.Endpoint
 		moved.Key = to.Key
+		moved.Unchosen = to.Unchosen
 		n.Remotes[name] = moved
 		applySettings(n, settings)
 		return nil

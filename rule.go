@@ -131,7 +131,9 @@ func (db *DB) requireCurator(ctx context.Context, w *repo.Work, shared *history.
 // requireCuratorToMerge is requireCurator if any of these commits is the head of a remote's review branch.
 func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches history.Refs, sources ...repo.Source) error {
 	isMerged := func(name string) bool {
-		return slices.ContainsFunc(sources, func(src repo.Source) bool { return src.Commit.Hash == branches[name] })
+		return slices.ContainsFunc(sources, func(src repo.Source) bool {
+			return src.Commit.Hash == branches[name] && !isSharedHead(branches, src)
+		})
 	}
 	if branches[w.Branch].IsZero() || !slices.ContainsFunc(remote.Reviews(branches, w.Branch), isMerged) {
 		return nil
@@ -141,6 +143,12 @@ func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches 
 		return err
 	}
 	return db.requireCurator(ctx, w, shared)
+}
+
+// isSharedHead reports whether a source is named as a remote's branch that holds no work for review.
+func isSharedHead(branches history.Refs, src repo.Source) bool {
+	_, name, _ := strings.Cut(src.Name, "/")
+	return branches[name] == src.Commit.Hash && !remote.IsReview(name)
 }
 
 // wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's

@@ -24,7 +24,7 @@ func isAboutMembers(c *history.Commit) bool {
 // other work, and uncommitted changes stay as they are. It reports whether all such changes have landed. If not, they
 // go with the next Sync.
 func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
-	if err := db.landMembersApart(ctx); err != nil {
+	if _, err := db.landMembersApart(ctx); err != nil {
 		return false, err
 	}
 	w, err := db.repo.View()
@@ -125,51 +125,52 @@ func (db *DB) membersToLand(w *repo.Work) (apart, shared *history.Commit, err er
 }
 
 // landMembersApart pushes the changes to the members that were committed beside other work. Those that clash with
-// another curator's, or that a rule would hold, are left to go with that work.
-func (db *DB) landMembersApart(ctx context.Context) error {
+// another curator's, or that a rule would hold, are left to go with that work. It reports whether the host may have changed.
+func (db *DB) landMembersApart(ctx context.Context) (sent bool, err error) {
 	w, err := db.repo.View()
 	if err != nil {
-		return err
+		return false, err
 	}
 	home := w.Metadata.HomeRemote()
 	if apart, _, err := db.membersToLand(w); apart == nil || w.Metadata.Remotes[home].Role == repo.Carrier {
-		return err
+		return false, err
 	}
 	for range rejectTries {
-		if err = db.pushMembersApart(ctx, home); !errors.Is(err, ErrNotFastForward) {
+		if sent, err = db.pushMembersApart(ctx, home); !errors.Is(err, ErrNotFastForward) {
 			break
 		}
 	}
-	return err
+	return sent, err
 }
 
-func (db *DB) pushMembersApart(ctx context.Context, home string) error {
+func (db *DB) pushMembersApart(ctx context.Context, home string) (sent bool, err error) {
 	if _, err := db.fetch(ctx, home); err != nil {
-		return err
+		return false, err
 	}
 	w, err := db.repo.View()
 	if err != nil {
-		return err
+		return false, err
 	}
 	apart, shared, err := db.membersToLand(w)
 	if apart == nil || w.Metadata.Remotes[home].Role == repo.Carrier { // the fetch may have told of a move
-		return err
+		return false, err
 	}
 	who, err := db.sign(w)
 	if err != nil {
-		return err
+		return false, err
 	}
 	tip, err := w.MergeElsewhere(ctx, shared, apart, who)
 	if tip == nil {
-		return err
+		return false, err
 	}
 	if breaches, err := w.Breaches(ctx, shared, tip); len(breaches) > 0 || err != nil {
-		return err
+		return false, err
 	}
-	return db.onRemote(ctx, home, func(client *remote.Client) error {
-		_, err := client.Push(ctx, repo.MainBranch, tip)
+	err = db.onRemote(ctx, home, func(client *remote.Client) (err error) {
+		sent, err = client.Push(ctx, repo.MainBranch, tip)
 		return err
 	})
+	return sent || errors.Is(err, ErrUnknownOutcome), err
 }
 
 // carriedDoubts returns a note if a carrier has brought work for which the branch would wait whole at home.

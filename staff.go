@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strings"
 
 	"tabletrail/internal/files"
 )
@@ -28,8 +30,13 @@ func (db *DB) ReadStaff(ctx context.Context, fileName string, from io.Reader, co
 		return nil, fmt.Errorf("%s is larger than %d MB, which no list of staff is", fileName, largestStaffList>>20)
 	}
 	rows, err := files.ReadList(ctx, fileName, content, mostStaff, db.TempDir())
-	if len(rows) == 0 {
-		return nil, fmt.Errorf("%s: %w", fileName, cmp.Or(err, errors.New("it lists nobody")))
+	switch {
+	case ctx.Err() != nil:
+		return nil, context.Cause(ctx)
+	case err != nil:
+		return nil, withoutContents(fileName, err)
+	case len(rows) == 0:
+		return nil, fmt.Errorf("%s: it lists nobody", fileName)
 	}
 	people := make([]InviteOptions, len(rows))
 	for i, row := range rows {
@@ -40,10 +47,40 @@ func (db *DB) ReadStaff(ctx context.Context, fileName string, from io.Reader, co
 	return people, nil
 }
 
+// faultyLine finds the line or the row that a reader's message starts with.
+var faultyLine = regexp.MustCompile(`^(?:reading from )?(?:lines? |row |object |cell [A-Z]+)(\d{1,7})\b`)
+
+// withoutContents words a reader's error anew. That may quote the file, which holds secrets, and advise settings that
+// only an import has.
+func withoutContents(fileName string, err error) error {
+	text := err.Error()
+	if match := faultyLine.FindStringSubmatch(text); match != nil {
+		fileName += ", line " + match[1]
+	}
+	causes := []struct{ sign, advice string }{
+		{"the list has more than", fmt.Sprintf("a list has at most %d rows", mostStaff)},
+		{"fields and the header has", "it has more fields than the header, or fewer. A name with a comma goes in quotes"},
+		{"UTF-8", `it is not UTF-8 text: save the list as "CSV UTF-8"`},
+		{"quote", "a quote is out of place. One that is inside a field is written twice"},
+		{"the file is empty", "it lists nobody"},
+		{"is an invitation", "it is an invitation, and no list"},
+		{"choose one with", "it has several sheets: save the list in a file by itself"},
+		{"separator", "it has both commas and another separator: save the list with commas alone"},
+		{"head", "the first line must have a heading for each column, such as name and email"},
+		{"JSON", "it is not a list of JSON objects"},
+	}
+	for _, cause := range causes {
+		if strings.Contains(text, cause.sign) {
+			return fmt.Errorf("%s: %s", fileName, cause.advice)
+		}
+	}
+	return fmt.Errorf("%s: it can't be read as a table: save the list as .csv or .xlsx", fileName)
+}
+
 func staffMember(cells map[string]string, o InviteOptions) (InviteOptions, error) {
 	name := cmp.Or(cells["name"], cells["full name"], cells["full_name"])
 	email := cmp.Or(cells["email"], cells["e-mail"], cells["mail"], cells["email address"])
-	if name == "" || email == "" {
+	if name == "" || !strings.Contains(email, "@") {
 		return o, errors.New("each person needs a name and an address, in columns headed name and email")
 	}
 	o.Person = name + " <" + email + ">"
@@ -51,6 +88,8 @@ func staffMember(cells map[string]string, o InviteOptions) (InviteOptions, error
 		o.Key = Key{ID: cmp.Or(cells["key_id"], cells["key-id"], cells["key id"]), Secret: secret, Region: o.Key.Region}
 		o.NoKey = false
 	}
-	_, _, err := splitPerson(o.Person)
-	return o, err
+	if _, _, err := splitPerson(o.Person); err != nil { // not quoted, since a cell may have slipped
+		return o, errors.New("its name or its address is too long, or has a character that none may have")
+	}
+	return o, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -134,8 +135,13 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err != nil {
 		return SyncReport{}, err
 	}
+	var missed []members.Row
+	mayHaveLanded := false
 	if host.Name == before.Metadata.HomeRemote() {
-		_ = db.landMembersApart(ctx) // or else they go with the rest
+		if missed, err = db.rowsToRevokeLate(ctx, before); err != nil {
+			return SyncReport{}, err
+		}
+		mayHaveLanded, _ = db.landMembersApart(ctx) // or else they go with the rest
 	}
 	who, err := db.sign(before)
 	if err != nil {
@@ -164,6 +170,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		},
 	})
 	stopChecking()
+	if err != nil && mayHaveLanded && !errors.Is(err, ErrUnknownOutcome) {
+		err = fmt.Errorf("%w: the changes to the members were sent, and the rest was not: %s", ErrUnknownOutcome, err.Error())
+	}
 	if err != nil {
 		return SyncReport{}, err
 	}
@@ -173,6 +182,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	report.Behind = cmp.Or(report.Behind, done.Unread)
 	if done.Undone != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
+	}
+	if err := db.revokeLate(ctx, missed); err != nil {
+		report.Notes = append(report.Notes, err.Error())
 	}
 	unsent := files.send(ctx, o, done)
 	files.tellLosses(&report)

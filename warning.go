@@ -143,10 +143,10 @@ func (s *State) nameMarker() (*nameMarker, error) {
 	return &nameMarker{inForce: inForce, prover: members.NewProver(s.work.Repo.Graph)}, err
 }
 
-// commitOf is the function of that name, with the mark. The first commit and those of a split are nobody's work.
+// commitOf is the function of that name, with the mark. The first commit and those of a split or a rejoining are nobody's work.
 func (m *nameMarker) commitOf(c *history.Commit) Commit {
 	commit := commitOf(c)
-	if m.inForce.NamesProved && len(c.Parents) > 0 && c.Holding() == nil {
+	if m.inForce.NamesProved && len(c.Parents) > 0 && c.Holding() == nil && !rules.IsRejoining(c) {
 		proved, _ := m.prover.ProvesName(m.inForce.Members, c) // a signature that can't be read proves nothing
 		commit.Unproved = !proved
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ if each person has a bucket key of their own.`,
 	addKeyFlags(cmd, &o.Key)
 	cmd.Flags().BoolVar(&o.NoKey, "no-key", false, "leave the key out, for a person who has their own")
 	cmd.Flags().BoolVar(&o.EnvironmentKey, "env-key", false, "hand on the bucket key in this terminal's environment")
-	cmd.Flags().StringVar(&o.Remote, "remote", "", "the `remote` to join, in place of origin")
+	cmd.Flags().StringVar(&o.Remote, "remote", "", "the `remote` to join, in place of the survey's home")
 	cmd.Flags().StringVar(&o.URL, "url", "", "the survey's `address`, if the person reaches it by another")
 	cmd.Flags().StringVar(&o.Endpoint, "endpoint", "", "the host's `URL`, if the person reaches it by another")
 	cmd.MarkFlagsOneRequired("name", "list")
@@ -58,7 +59,7 @@ if each person has a bucket key of their own.`,
 }
 
 func (a *app) invite(ctx context.Context, db *tabletrail.DB, path string, o tabletrail.InviteOptions) error {
-	made, err := a.writeInvitations(ctx, db, []tabletrail.InviteOptions{o}, func(inv tabletrail.Invitation) error { return inv.Save(path) })
+	made, err := a.writeInvitations(ctx, db, []tabletrail.InviteOptions{o}, func(tabletrail.Invitation) (string, error) { return path, nil })
 	if err != nil {
 		return err
 	}
@@ -80,13 +81,10 @@ func (a *app) inviteStaff(ctx context.Context, db *tabletrail.DB, list, dir stri
 		return err
 	}
 	var written []map[string]string
-	made, err := a.writeInvitations(ctx, db, people, func(inv tabletrail.Invitation) error {
+	made, err := a.writeInvitations(ctx, db, people, func(inv tabletrail.Invitation) (string, error) {
 		path := filepath.Join(dir, inv.FileName())
 		written = append(written, map[string]string{"file": path, "name": inv.Name, "email": inv.Email})
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return err
-		}
-		return inv.Save(path)
+		return path, os.MkdirAll(dir, 0o700)
 	})
 	if err != nil {
 		return err
@@ -97,12 +95,25 @@ func (a *app) inviteStaff(ctx context.Context, db *tabletrail.DB, list, dir stri
 }
 
 // writeInvitations invites some people, and says so if that has had names proved.
-func (a *app) writeInvitations(ctx context.Context, db *tabletrail.DB, people []tabletrail.InviteOptions, save func(tabletrail.Invitation) error) (made []tabletrail.Invitation, err error) {
+func (a *app) writeInvitations(ctx context.Context, db *tabletrail.DB, people []tabletrail.InviteOptions, pathOf func(tabletrail.Invitation) (string, error)) (made []tabletrail.Invitation, err error) {
 	proved := namesAreProved(db)
+	var ends []func(keep bool) error
 	err = db.InviteAll(ctx, people, func(inv tabletrail.Invitation) error {
 		made = append(made, inv)
-		return save(inv)
+		path, err := pathOf(inv)
+		if err != nil {
+			return err
+		}
+		end, err := inv.SaveAside(path)
+		if err == nil {
+			ends = append(ends, end)
+		}
+		return err
 	})
+	listed := err == nil
+	for _, end := range ends {
+		err = cmp.Or(err, end(listed))
+	}
 	if errors.Is(err, tabletrail.ErrNoKey) {
 		return nil, fmt.Errorf("%w. Give the person's with --key-id and --secret, or say --no-key. --env-key hands on the one in this terminal's environment", err)
 	}

@@ -148,12 +148,34 @@ func (a *attachments) open(name string) (*os.File, error) {
 	if name, err = a.followLinks(name); err != nil {
 		return nil, err
 	}
+	if err := filestore.CheckNotSetting(filepath.Join(a.folder, name)); err != nil {
+		return nil, err
+	}
 	return root.Open(name)
 }
 
 // isVisible reports whether a path goes only downward, and through nothing hidden.
 func isVisible(name string) bool {
 	return !slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return part == "" || part[0] == '.' })
+}
+
+// leadsIntoSettings reports whether a path in a folder enters one where programs keep a user's settings. Those have no dot
+// in their names on Windows and macOS.
+func leadsIntoSettings(folder, inside string) bool {
+	config, _ := os.UserConfigDir() // if there is none, no path leads there
+	cache, _ := os.UserCacheDir()
+	isSettings := func(info fs.FileInfo) bool {
+		return slices.ContainsFunc([]string{config, cache}, func(dir string) bool {
+			settings, err := os.Stat(dir)
+			return err == nil && os.SameFile(info, settings)
+		})
+	}
+	for dir := filepath.Dir(inside); dir != "."; dir = filepath.Dir(dir) {
+		if info, err := os.Stat(filepath.Join(folder, dir)); err == nil && isSettings(info) {
+			return true
+		}
+	}
+	return false
 }
 
 // followLinks returns the path in the folder that a name leads to. Links may have come with the table, as in an archive.
@@ -167,7 +189,7 @@ func (a *attachments) followLinks(name string) (string, error) {
 		return "", err
 	}
 	inside, _ := filepath.Rel(folder, target) // if it fails, the name is empty
-	if !isVisible(filepath.ToSlash(inside)) {
+	if !isVisible(filepath.ToSlash(inside)) || leadsIntoSettings(folder, inside) {
 		return "", errOutside
 	}
 	return inside, nil

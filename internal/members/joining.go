@@ -34,32 +34,66 @@ func Join(invitation ed25519.PrivateKey, author string, laptop signature.Key) Ro
 func (row Row) vouched() []byte {
 	w := wire.Writer("tabletrail: I let this laptop join\x00")
 	w.Text(row.Address)
-	w.Text(string(row.Key))
+	w.Text(string(row.Laptop()))
 	return w
 }
 
-// HasJoined reports whether the person's rows have one that Join returned.
-func (p Person) HasJoined(row Row) bool {
-	listed, found := p.Row(row.Key)
-	return found && listed.Invitation == row.Invitation
+// Again returns a row of Join's as one of the kind Taken or Rejoined, which stands beside the laptop's own.
+func (row Row) Again(kind Kind) Row {
+	row.Key = row.Laptop() + "/" + row.Invitation
+	row.Kind = kind
+	return row
 }
 
-func (p Person) hasUnusedInvitation() bool {
+// usesInvitation reports whether the row is one of those that a laptop writes for itself.
+func (row Row) usesInvitation() bool {
+	if row.Kind == Joined {
+		return row.Key == row.Laptop()
+	}
+	return (row.Kind == Taken || row.Kind == Rejoined) && row.Key == row.Again(row.Kind).Key
+}
+
+// HasJoined reports whether the person's rows say that a row's laptop has used its invitation.
+func (p Person) HasJoined(row Row) bool {
+	return slices.ContainsFunc(p, func(listed Row) bool { return listed.Laptop() == row.Laptop() && listed.Invitation == row.Invitation })
+}
+
+// HasUnusedInvitation reports whether one could still admit a laptop.
+func (p Person) HasUnusedInvitation() bool {
 	return slices.ContainsFunc(p, func(invitation Row) bool {
 		isUsed := slices.ContainsFunc(p, func(row Row) bool { return row.Invitation == invitation.Key })
 		return invitation.Kind == Invitation && !invitation.Revoked && !isUsed
 	})
 }
 
+// withJoins adds those of some rows that an invitation vouches for, and is still unused.
+func (p Person) withJoins(rows []Row) Person {
+	for _, row := range rows {
+		if _, listed := p.Row(row.Key); !listed && row.usesInvitation() && p.CheckJoin(row) == nil {
+			p = append(p, row)
+		}
+	}
+	return p
+}
+
+// isInvited reports whether one of the person's invitations has signed a row.
+func (p Person) isInvited(row Row) bool {
+	invitation, found := p.Row(row.Invitation)
+	return found && invitation.Kind == Invitation && invitation.Name == row.Name && row.Invitation.Signed(row.vouched(), row.Proof)
+}
+
 // CheckJoin returns why a row that Join returned may not be added to the person's, or nil.
 func (p Person) CheckJoin(row Row) error {
-	invitation, found := p.Row(row.Invitation)
+	invitation, _ := p.Row(row.Invitation)
+	isRival := func(other Row) bool {
+		return other.Invitation == row.Invitation && (other.Laptop() != row.Laptop() || other.Kind == Taken && row.Kind != Taken)
+	}
 	switch {
 	case invitation.Revoked:
 		return ErrRevokedInvitation
-	case slices.ContainsFunc(p, func(other Row) bool { return other.Invitation == row.Invitation && other.Key != row.Key }):
+	case slices.ContainsFunc(p, isRival):
 		return ErrUsedInvitation
-	case !found || invitation.Kind != Invitation || invitation.Name != row.Name || !row.Invitation.Signed(row.vouched(), row.Proof):
+	case !p.isInvited(row):
 		return ErrUnknownInvitation
 	}
 	listed, isListed := p.Row(row.Key)
@@ -88,7 +122,25 @@ func JoinedBy(ctx context.Context, g *history.Graph, c *history.Commit) (row Row
 		return row, false, err
 	}
 	row, ok, err = onlyRowIn(delta)
-	return row, ok && row.Kind == Joined && !row.Revoked && row.Address == Address(c.Author), err
+	return row, ok && row.usesInvitation() && !row.Revoked && row.Address == Address(c.Author), err
+}
+
+// joinsBeyond returns the rows with which laptops have joined in the commits that some heads have, and main lacks.
+func joinsBeyond(ctx context.Context, g *history.Graph, main *history.Commit, heads []*history.Commit) (rows []Row, err error) {
+	commits, err := g.Ancestry(main).MissingOf(history.Tagged(history.TagJoins), heads...)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range commits {
+		row, joins, err := JoinedBy(ctx, g, c)
+		if err != nil {
+			return nil, err
+		}
+		if joins {
+			rows = append(rows, row)
+		}
+	}
+	return rows, nil
 }
 
 // onlyRowIn returns the row of the members that a delta writes, if it does nothing else than that and make their table.

@@ -52,8 +52,8 @@ func (r Roster) borrowsName(p Person, author string) (bool, error) {
 	return false, nil
 }
 
-// hasWordsOf reports whether a name has, in any order, all the words of another that has several.
+// hasWordsOf reports whether a name has, in any order, all the words of another.
 func hasWordsOf(name, other string) bool {
 	has, wanted := wordsOf(name), wordsOf(other)
-	return len(wanted) > 1 && !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(has, word) })
+	return len(wanted) > 0 && !slices.ContainsFunc(wanted, func(word string) bool { return !slices.Contains(has, word) })
 }

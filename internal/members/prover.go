@@ -130,7 +130,7 @@ func (p *Prover) KeysNamed(c *history.Commit) (keys []signature.Key) {
 
 func (p Person) keys() (keys []signature.Key) {
 	for _, row := range p {
-		keys = append(keys, row.Key)
+		keys = append(keys, row.Laptop())
 	}
 	return keys
 }
@@ -190,13 +190,21 @@ type Gate struct {
 // Gate returns the gate for some commits, which are given oldest first.
 func (p *Prover) Gate(ctx context.Context, r Roster, commits []*history.Commit) (*Gate, error) {
 	gate := &Gate{Prover: p, ctx: ctx, roster: r, people: map[string]Person{}, joins: map[chunk.Hash]error{}}
+	rows := map[chunk.Hash]Row{}
 	for _, c := range commits {
 		row, joins, err := JoinedBy(ctx, p.graph, c)
 		if joins && err == nil {
+			rows[c.Hash] = row
 			err = gate.join(c, row)
 		}
 		if err != nil {
 			return nil, err
+		}
+	}
+	for hash, row := range rows { // a laptop that another invitation admits may have tried one that was no good
+		person := gate.people[row.Address]
+		if _, listed := person.Row(row.Key); !listed && person.isInvited(row) && person.MaySign(row.Laptop()) {
+			gate.joins[hash] = nil
 		}
 	}
 	return gate, p.Expect(commits)
@@ -232,7 +240,7 @@ func (g *Gate) LetsJoin(c *history.Commit) bool {
 // revoked". It is empty if a key that may sign for them made it.
 func (g *Gate) Doubt(c *history.Commit) (string, error) {
 	person, proof, err := g.byValidKey(c)
-	if proof.Key == "" && err == nil && person.hasUnusedInvitation() {
+	if proof.Key == "" && err == nil && person.HasUnusedInvitation() {
 		if err = g.joinEarlier(c); err == nil {
 			person, proof, err = g.byValidKey(c)
 		}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/members/signature"
@@ -32,11 +33,17 @@ const (
 	Joined Kind = "joined"
 	// Admitted is a laptop's key that a curator let in.
 	Admitted Kind = "admitted"
+	// Taken says that a laptop which was admitted already has used up another invitation. It grants nothing.
+	Taken Kind = "taken"
+	// Rejoined says that an invitation has let a laptop in again. That is a row of its own, since the laptop may not have
+	// heard of its revocation.
+	Rejoined Kind = "rejoined"
 )
 
 // A Row is one key of one person.
 type Row struct {
 	Address string
+	// Key is followed, if the kind is Taken or Rejoined, by a slash and the invitation's.
 	Key     signature.Key
 	Name    string
 	Kind    Kind
@@ -44,6 +51,12 @@ type Row struct {
 	// Invitation is the one that the laptop used up, and Proof is that key's signature of this row.
 	Invitation signature.Key
 	Proof      []byte
+}
+
+// Laptop returns the key that the row is about.
+func (row Row) Laptop() signature.Key {
+	key, _, _ := strings.Cut(string(row.Key), "/")
+	return signature.Key(key)
 }
 
 // Layout returns the table's. It has fixed IDs, so that two laptops that each write a first row make the same table.
@@ -109,6 +122,8 @@ type Roster struct {
 	rows *tree.Tree
 	// branch is the roster of another branch, whose laptops may have joined there alone.
 	branch *Roster
+	// elsewhere, unless it is nil, returns the rows with which laptops have joined on yet other branches, oldest first.
+	elsewhere func() ([]Row, error)
 }
 
 // RosterIn returns the roster whose table has these rows.
@@ -127,6 +142,19 @@ func RosterOf(data table.Snapshot) Roster {
 // person also has the laptops that the branch lists, if an invitation which is still unused on main vouches for them.
 func (r Roster) On(branch Roster) Roster {
 	r.branch = &branch
+	return r
+}
+
+// WithJoinsOn returns the roster as it counts beside the heads of the survey's shared branches. An invitation that was
+// used on any of those is used. heads is called only if somebody with an unused invitation is asked about.
+func (r Roster) WithJoinsOn(ctx context.Context, g *history.Graph, heads func() (main *history.Commit, others []*history.Commit, err error)) Roster {
+	r.elsewhere = sync.OnceValues(func() ([]Row, error) {
+		main, others, err := heads()
+		if main == nil || len(others) == 0 {
+			return nil, err
+		}
+		return joinsBeyond(ctx, g, main, others)
+	})
 	return r
 }
 
@@ -171,16 +199,53 @@ func (r Roster) Person(address string) (p Person, err error) {
 			p = append(p, row)
 		}
 	}
-	if r.branch == nil {
+	if r.branch != nil {
+		onBranch, err := r.branch.Person(address)
+		if err != nil {
+			return nil, err
+		}
+		p = p.withJoins(onBranch)
+	}
+	if r.elsewhere == nil || !p.HasUnusedInvitation() {
 		return p, nil
 	}
-	onBranch, err := r.branch.Person(address)
-	for _, row := range onBranch {
-		if _, listed := p.Row(row.Key); !listed && row.Kind == Joined && p.CheckJoin(row) == nil {
-			p = append(p, row)
-		}
+	rows, err := r.elsewhere()
+	return p.withJoins(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return row.Address != address })), err
+}
+
+// With returns the roster once some changes are made to its table.
+func (r Roster) With(ctx context.Context, changes tree.Changes) (Roster, error) {
+	if r.rows == nil {
+		return r, nil
 	}
-	return p, err
+	rows, err := r.rows.Apply(ctx, func(yield func(tree.Edit, error) bool) {
+		for change, err := range changes {
+			if !yield(tree.Edit{Key: change.Key, Value: change.New}, err) {
+				return
+			}
+		}
+	})
+	return RosterIn(rows), err
+}
+
+// RevokedAsIn returns the roster without the revocations of the keys that another lists, and has not revoked.
+func (r Roster) RevokedAsIn(ctx context.Context, other Roster) (Roster, error) {
+	if r.rows == nil || other.rows == nil {
+		return r, nil
+	}
+	return r.With(ctx, func(yield func(tree.Change, error) bool) {
+		for change, err := range tree.Diff(*r.rows, *other.rows) {
+			var row Row
+			if err == nil && change.Old != nil && change.New != nil {
+				row, err = DecodeRow(change.Key, change.Old)
+			}
+			wasRevoked := row.Revoked
+			row.Revoked = false
+			if (err != nil || wasRevoked && history.SameRow(row.Cells(), change.New)) && !yield(change, err) {
+				return
+			}
+		}
+	})
 }
 
 // A Person is the rows of one address.
@@ -202,17 +267,18 @@ func (p Person) Laptops() Person {
 
 // MaySign reports whether a laptop's key is the person's, and is not revoked.
 func (p Person) MaySign(key signature.Key) bool {
-	row, found := p.Laptops().Row(key)
-	if !found || row.Revoked {
-		return false
-	}
-	invitation, _ := p.Row(row.Invitation)
-	return row.Kind == Admitted || !invitation.Revoked
+	return slices.ContainsFunc(p, func(row Row) bool {
+		if row.Revoked || row.Laptop() != key {
+			return false
+		}
+		invitation, _ := p.Row(row.Invitation)
+		return row.Kind == Admitted || (row.Kind == Joined || row.Kind == Rejoined) && !invitation.Revoked
+	})
 }
 
 // HasLaptop reports whether any key may sign for the person.
 func (p Person) HasLaptop() bool {
-	return slices.ContainsFunc(p, func(row Row) bool { return p.MaySign(row.Key) })
+	return slices.ContainsFunc(p, func(row Row) bool { return p.MaySign(row.Laptop()) })
 }
 
 // Put returns a snapshot with these rows written, and with the table if it lacked that.

@@ -68,9 +68,10 @@ func ownRunBefore(g *history.Graph, c *history.Commit, key signature.Key) (signa
 	return signature.Signature{}, err
 }
 
-// ToSend returns, by commit, the signatures that go with some commits, which are given oldest first. It leaves out
-// those of this laptop's that a later one covers.
-func ToSend(g *history.Graph, commits []*history.Commit) (map[chunk.Hash][]signature.Signature, error) {
+// ToSend returns, by commit, the signatures that go with some commits, which are given oldest first. If they go to
+// main at home, it leaves out those of this laptop's that a later one covers. From anywhere else, others may take an
+// earlier commit on without the later.
+func ToSend(g *history.Graph, commits []*history.Commit, toMain bool) (map[chunk.Hash][]signature.Signature, error) {
 	sent := map[chunk.Hash][]signature.Signature{}
 	covered := map[chunk.Hash]bool{}
 	for _, c := range slices.Backward(commits) {
@@ -79,7 +80,7 @@ func ToSend(g *history.Graph, commits []*history.Commit) (map[chunk.Hash][]signa
 			return nil, err
 		}
 		for _, e := range entries {
-			if e.Own && e.Run > 1 {
+			if toMain && e.Own && e.Run > 1 {
 				covered[c.Parents[0]] = true
 			}
 			if (!e.Own || !covered[c.Hash]) && !slices.Contains(sent[c.Hash], e.Signature) {

@@ -73,9 +73,10 @@ func listCommit(g *history.Graph, c *history.Commit, list func(chunk.Hash, error
 }
 
 // SignedContentsOf is ContentsOf for commits that are to be sent. Each is followed by the chunks of its signatures.
-func SignedContentsOf(g *history.Graph, commits []*history.Commit, extra ...chunk.Hash) iter.Seq2[chunk.Hash, error] {
+// toMain is as for members.ToSend.
+func SignedContentsOf(g *history.Graph, commits []*history.Commit, toMain bool, extra ...chunk.Hash) iter.Seq2[chunk.Hash, error] {
 	return func(yield func(chunk.Hash, error) bool) {
-		signatures, err := members.ToSend(g, commits)
+		signatures, err := members.ToSend(g, commits, toMain)
 		if err != nil {
 			yield(chunk.Hash{}, err)
 			return

@@ -26,6 +26,7 @@ func DoubtsFounding(ctx context.Context, g *history.Graph, refs history.Refs, ti
 	if inForce, err = inForce.WithNamesAt(ctx, g, main); err != nil {
 		return false, err
 	}
+	inForce = WithJoinsOn(ctx, g, refs, inForce)
 	taken, err := takenElsewhere(g, refs, main)
 	if taken[tip.Hash] || err != nil {
 		return false, err
@@ -39,16 +40,9 @@ func DoubtsFounding(ctx context.Context, g *history.Graph, refs history.Refs, ti
 
 // takenElsewhere returns the commits that main lacks, and that a shared branch or a tag has, or had until it was deleted.
 func takenElsewhere(g *history.Graph, refs history.Refs, main *history.Commit) (map[chunk.Hash]bool, error) {
-	var heads []*history.Commit
-	for ref, hash := range refs {
-		if IsReview(ref) || strings.HasPrefix(ref, format.HeardPrefix) {
-			continue
-		}
-		head, err := g.Load(hash)
-		if err != nil {
-			return nil, err
-		}
-		heads = append(heads, head)
+	_, heads, err := repo.MainAndOthers(g, refs, hasLanded)
+	if err != nil {
+		return nil, err
 	}
 	commits, err := g.Ancestry(main).Missing(heads...)
 	taken := map[chunk.Hash]bool{}
@@ -56,4 +50,15 @@ func takenElsewhere(g *history.Graph, refs history.Refs, main *history.Commit) (
 		taken[c.Hash] = true
 	}
 	return taken, err
+}
+
+// hasLanded reports whether a ref names work that doesn't wait.
+func hasLanded(ref string) bool { return !IsReview(ref) && !strings.HasPrefix(ref, format.HeardPrefix) }
+
+// WithJoinsOn returns the rules for a home with these refs, on any of whose branches an invitation may have been used.
+func WithJoinsOn(ctx context.Context, g *history.Graph, refs history.Refs, inForce rules.Rules) rules.Rules {
+	inForce.Members = inForce.Members.WithJoinsOn(ctx, g, func() (*history.Commit, []*history.Commit, error) {
+		return repo.MainAndOthers(g, refs, hasLanded)
+	})
+	return inForce
 }

@@ -114,7 +114,7 @@ func (client *Client) putDurably(ctx context.Context, f format.File, data []byte
 // Ship makes commits ready for a record to name: what is not small enough to go inline is uploaded. Their parents
 // must be among them, or reachable on the host.
 func (client *Client) Ship(ctx context.Context, commits []*history.Commit, epoch uint64) (Parcel, error) {
-	p, err := client.Pack(ctx, SignedContentsOf(client.Repo.Graph, commits), epoch)
+	p, err := client.Pack(ctx, SignedContentsOf(client.Repo.Graph, commits, false), epoch)
 	if err != nil {
 		return p, err
 	}

@@ -9,47 +9,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/members"
 )
-
-// invitationNote and an address name the record of the row with which an invitation vouches for this laptop's key.
-const invitationNote = "invitation of "
-
-// KeepInvitation keeps a row that members.Join returned, until its person first commits.
-func (n *Metadata) KeepInvitation(row members.Row) error {
-	return n.Remember(invitationNote+row.Address, row)
-}
-
-// Join commits the row with which the author's invitation vouches for this laptop's key, unless the branch has it or
-// knows that it won't do. It comes before the author's first commit, so that one who only reads has nothing to send.
-func (w *Work) Join(ctx context.Context, who Authorship) error {
-	row, due, err := w.JoiningRow(ctx, who.Author)
-	if !due || err != nil {
-		return err
-	}
-	list := func(data table.Snapshot) (table.Snapshot, error) { return members.Put(ctx, data, row) }
-	return w.CommitApart(ctx, who, "Join the survey", list, members.JoinField())
-}
-
-// JoiningRow returns the row that Join would commit, if it would.
-func (w *Work) JoiningRow(ctx context.Context, author string) (row members.Row, due bool, err error) {
-	if found, err := w.Metadata.Recall(invitationNote+members.Address(author), &row); !found || !w.Merge.IsZero() {
-		return row, false, err
-	}
-	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
-	if err != nil {
-		return row, false, err
-	}
-	person, err := members.RosterOf(committed).Person(row.Address)
-	if err != nil || person.HasJoined(row) || person.MaySign(row.Key) {
-		return row, false, err
-	}
-	if own, _ := w.Repo.OwnKey(); own != row.Key { // the folder has gone to another computer
-		return row, false, nil
-	}
-	refusal := person.CheckJoin(row)
-	return row, refusal == nil || errors.Is(refusal, members.ErrUnknownInvitation), nil // its curator may not have synced yet
-}
 
 // CommitApart commits one change by itself. The uncommitted changes stay as they are, on top of it.
 func (w *Work) CommitApart(ctx context.Context, who Authorship, message string, change func(table.Snapshot) (table.Snapshot, error), facts ...history.Field) error {

@@ -87,7 +87,7 @@ func (r *Repo) dropHostMemory(s *State) (dropped []error) {
 		if r.canRead(known.Branches, 0) && r.canRead(known.Tags, 0) && r.canRead(known.Seen, 1) && s.canReadLandings(name) && r.canReadShipments(known) {
 			continue
 		}
-		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Rewound: known.Rewound, Role: known.Role, Naming: known.Naming, Environment: known.Environment}
+		s.Remotes[name] = Remote{URL: known.URL, Endpoint: known.Endpoint, Key: known.Key, Unchosen: known.Unchosen, Rewound: known.Rewound, Role: known.Role, Naming: known.Naming, Environment: known.Environment}
 		dropped = append(dropped, fmt.Errorf("what this laptop knew of %s, which the next sync reads again", name))
 	}
 	return dropped

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -53,14 +54,36 @@ func (w *Work) MergeIn(ctx context.Context, theirs *history.Commit, source strin
 
 // MergeAll is MergeIn for any number of commits, in order, as one merge.
 func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
-	switch {
-	case len(sources) == 1 && w.isUpstream(sources[0].Name):
+	if len(sources) == 1 && w.isUpstream(sources[0].Name) {
 		return w.mergeAs(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
-	case w.Branch == MainBranch:
-		return w.mergeAs(ctx, sources, conflict.Guarded, who, message)
-	default:
-		return w.mergeAs(ctx, sources, conflict.Plain, who, message)
 	}
+	mode := conflict.Plain
+	if w.Branch == MainBranch {
+		mode = conflict.Guarded
+	}
+	if needed, err := w.needsCuratorsCommit(ctx, sources, who); err != nil {
+		return MergeOutcome{}, err
+	} else if needed {
+		return w.mergeAndCommit(ctx, sources, mode, who, message)
+	}
+	return w.mergeAs(ctx, sources, mode, who, message)
+}
+
+// needsCuratorsCommit reports whether a curator is taking in work that a rule would hold, where a fast-forward would leave
+// no sign that she chose it.
+func (w *Work) needsCuratorsCommit(ctx context.Context, sources []Source, who Authorship) (bool, error) {
+	if len(sources) != 1 || w.RequireClean() != nil {
+		return false, nil //nolint:nilerr // the merge says so
+	}
+	inForce, err := rules.Of(w.Data)
+	if !inForce.Guarded() || !inForce.Trusts(who.Author) || err != nil {
+		return false, err
+	}
+	if behind, err := w.Repo.Graph.IsAncestor(w.Head, sources[0].Commit); !behind {
+		return false, err
+	}
+	breaches, err := w.Breaches(ctx, w.Head, sources[0].Commit)
+	return len(breaches) > 0, err
 }
 
 // mergeAs is mergeAndCommit, unless there is nothing to merge, or the branch can simply move.

@@ -14,8 +14,9 @@ import (
 )
 
 // Restore makes the named tables of the working set as they are in a commit, or all of it if none is named. A table
-// that the commit lacks is dropped. It refuses to break a foreign key, to give a row to another parent, and to run during a
-// merge, where it would pick a side without a record.
+// that the commit lacks is dropped. The rules and the members go back beyond the head only if they are named. It refuses
+// to break a foreign key or a view, to give a row to another parent, and to run during a merge, where it would pick a side
+// without a record.
 func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) error {
 	if !w.Merge.IsZero() {
 		return remedy.ResolveOrAbort.For(errors.New("a merge is open"), ": take a side, or abort the merge")
@@ -25,7 +26,13 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		return err
 	}
 	if len(names) == 0 {
-		if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, from, nil); err != nil {
+		data := from
+		if c.Hash != w.Head.Hash {
+			if data, err = withReserved(from, w.Data); err != nil {
+				return err
+			}
+		}
+		if w.Data, err = moves.Retrace(ctx, w.Repo.Graph, w.Head, c, data, nil); err != nil {
 			return err
 		}
 		w.Facts = nil
@@ -37,6 +44,9 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	}
 	data, err := w.Data.Reassemble(tables, w.Data.Catalog.Views)
 	if err != nil {
+		return err
+	}
+	if err := auditViews(w.Data, data); err != nil {
 		return err
 	}
 	restoring := func(l *table.Layout) bool {
@@ -54,6 +64,28 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 	}
 	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
 	return w.noteRestore(c, ids...)
+}
+
+// withReserved returns a snapshot with the rules and the members of another.
+func withReserved(data, other table.Snapshot) (table.Snapshot, error) {
+	own := slices.DeleteFunc(data.Tables(), func(t table.Table) bool { return t.IsReserved() })
+	reserved := slices.DeleteFunc(other.Tables(), func(t table.Table) bool { return !t.IsReserved() })
+	return data.Reassemble(append(own, reserved...), data.Catalog.Views)
+}
+
+// auditViews refuses a change that breaks a view.
+func auditViews(before, after table.Snapshot) error {
+	broken, err := after.Env.BrokenViews(after.Catalog)
+	if len(broken) == 0 || err != nil {
+		return err
+	}
+	already, err := before.Env.BrokenViews(before.Catalog)
+	for _, name := range broken {
+		if !slices.Contains(already, name) && err == nil {
+			return fmt.Errorf("that would break the view %s: drop the view first, or restore all tables", name)
+		}
+	}
+	return err
 }
 
 // noteRestore records that some tables, or all of them, were restored from a commit.

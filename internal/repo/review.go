@@ -124,8 +124,11 @@ func (w *Work) RulesAt(ctx context.Context, c *history.Commit) (rules.Rules, err
 		return inForce, err
 	}
 	main, err := w.RemoteHead(Survey, MainBranch)
-	if main == nil || main.Hash == c.Hash {
+	if main == nil {
 		return inForce, err
+	}
+	if main.Hash == c.Hash {
+		main = nil
 	}
 	return inForce.WithNamesAt(ctx, w.Repo.Graph, main)
 }

@@ -22,6 +22,7 @@ type savedBook struct {
 func (r *Repo) keepSignatures(signer members.Signer) {
 	r.signer = signer
 	r.Graph.Signatures.Root = r.savedSignatures
+	r.Graph.SharedHeads = r.sharedHeads
 	if signer.Key != nil {
 		r.Graph.Sign = signer.Sign
 	}

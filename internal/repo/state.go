@@ -69,6 +69,8 @@ type Remote struct {
 	Endpoint string `json:"endpoint,omitempty"`
 	// Key names the key that its user keeps for it, outside the database.
 	Key string `json:"key,omitempty"`
+	// Unchosen says that an invitation named the endpoint, so that no token of the user's own goes there.
+	Unchosen bool `json:"unchosen,omitempty"`
 	// Branches and Tags are the history.Refs that the host had when it was last fetched from.
 	Branches chunk.Hash `json:"branches,omitzero"`
 	Tags     chunk.Hash `json:"tags,omitzero"`

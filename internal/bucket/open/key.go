@@ -38,3 +38,21 @@ func FromEnvironment(url string) (key Key, endpoint string, err error) {
 	}
 	return key, cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), err
 }
+
+// WouldShowToken returns the variable that names a URL's endpoint, if that is unset while the environment has credentials
+// which a host could use for itself. It is otherwise empty. A signature for S3 is good only at the host that it was made for.
+func WouldShowToken(url string) (variable string) {
+	key, endpoint, _ := FromEnvironment(url) // what can't be read is not sent
+	p, _ := parse(url)
+	switch {
+	case endpoint != "":
+		return ""
+	case p.Scheme == "gs" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":
+		return "STORAGE_EMULATOR_HOST"
+	case p.Scheme == "az" && key.Secret != "":
+		return "AZURE_STORAGE_SERVICE_ENDPOINT"
+	case p.Scheme == "s3" && os.Getenv("AWS_SESSION_TOKEN") != "":
+		return "AWS_ENDPOINT_URL"
+	}
+	return ""
+}

@@ -10,6 +10,8 @@
 package filestore
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -93,13 +95,21 @@ func (s *Store) IsUnused() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// Add holds the bytes of r durably, and returns the file that they are.
+// Add holds the bytes of r durably, and returns the file that they are. It refuses an invitation.
 func (s *Store) Add(ctx context.Context, name string, r io.Reader) (value.File, error) {
 	f := value.File{Name: value.CleanFileName(name)}
+	peeking := bufio.NewReader(r)
+	start, err := peeking.Peek(MarkedWithin)
+	if IsInvitation(start) {
+		err = fmt.Errorf("%s: %w", name, errInvitation)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return f, err
+	}
 	hash := sha256.New()
 	temp := filepath.Join(s.tempDir(), "attach-"+rand.Text())
-	err := disk.WriteNew(s.fs, temp, func(w io.Writer) (err error) {
-		f.Size, err = io.Copy(io.MultiWriter(w, hash), interruptible{ctx, io.LimitReader(r, value.MaxFileSize+1)})
+	err = disk.WriteNew(s.fs, temp, func(w io.Writer) (err error) {
+		f.Size, err = io.Copy(io.MultiWriter(w, hash), interruptible{ctx, io.LimitReader(peeking, value.MaxFileSize+1)})
 		if err == nil {
 			err = checkSize(name, f.Size)
 		}
@@ -122,7 +132,7 @@ func (s *Store) AddPath(ctx context.Context, path string) (value.File, error) {
 		err = fmt.Errorf("%s is not an ordinary file", path)
 	}
 	if err == nil {
-		err = checkSize(path, info.Size())
+		err = cmp.Or(checkSize(path, info.Size()), CheckNotSetting(path))
 	}
 	if err != nil {
 		return value.File{}, err

@@ -24,6 +24,8 @@ type Graph struct {
 	// commit that is written and is not derived, with its tables.
 	Signatures *signature.Book
 	Sign       func(*Graph, *Commit, table.Snapshot) error
+	// SharedHeads, if it is set before first use, returns those of the branches on the survey's home, as last fetched.
+	SharedHeads func() (main *Commit, others []*Commit, err error)
 	// SharedDigests has each commit pass any filter that names a digest, as one may by chance. It is for tests of callers.
 	SharedDigests bool
 

@@ -59,15 +59,14 @@ func (r Rules) Judge(ctx context.Context, g *history.Graph, commits []*history.C
 // ofSuspects returns those of a backlog's breaches that are in the tables which the suspects among its commits change.
 // Where names are proved, so is a change that no commit accounts for, which only a false merge can make.
 func (r Rules) ofSuspects(ctx context.Context, g *history.Graph, breaches []Breach, commits, suspects []*history.Commit) ([]Breach, error) {
-	touched, err := namesWritten(ctx, g, suspects)
-	var accounted map[string]bool
+	touched, err := writtenBy(ctx, g, suspects)
+	var accounted writings
 	if r.NamesProved && err == nil {
 		others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
-		accounted, err = namesWritten(ctx, g, others)
+		accounted, err = writtenBy(ctx, g, others)
 	}
 	return slices.DeleteFunc(breaches, func(b Breach) bool {
-		name := table.Fold(b.Name)
-		return !touched[name] && (accounted[name] || !r.NamesProved)
+		return !touched.haveMade(b) && (accounted.haveMade(b) || !r.NamesProved)
 	}), err
 }
 

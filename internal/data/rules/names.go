@@ -3,8 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -21,15 +19,20 @@ const (
 )
 
 // WithNamesAt returns the rules of another branch, with the rule of names and the members that main has at its head.
-// What main has already is not judged by those again. If main is nil, the rules stay as they are.
+// What main has already is not judged by those again. main is nil for its own rules. Either way, an invitation
+// that was used on any shared branch is used.
 func (r Rules) WithNamesAt(ctx context.Context, g *history.Graph, main *history.Commit) (Rules, error) {
-	if main == nil {
-		return r, nil
+	var err error
+	if main != nil {
+		var mains Rules
+		mains, err = Alone(ctx, g, main)
+		r.NamesProved = mains.NamesProved
+		r.Members = mains.Members.On(r.Members)
+		r.main = main
 	}
-	mains, err := Alone(ctx, g, main)
-	r.NamesProved = mains.NamesProved
-	r.Members = mains.Members.On(r.Members)
-	r.main = main
+	if g.SharedHeads != nil {
+		r.Members = r.Members.WithJoinsOn(ctx, g, g.SharedHeads)
+	}
 	return r, err
 }
 
@@ -130,6 +133,9 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 	if repeats, err := members.RepeatsItsWork(g, c); repeats || err != nil {
 		return "", err
 	}
+	if sound, err := isSoundSplit(ctx, g, c); sound || err != nil {
+		return "", err
+	}
 	doubt, err := gate.Doubt(c)
 	if doubt == "" || err != nil || !c.IsLanders() && !IsRejoining(c) {
 		return doubt, err
@@ -192,45 +198,4 @@ func comesToNothing(t table.TableDelta) bool {
 		return false
 	})
 	return unchanged
-}
-
-// ErrLockedOut marks a change after which nobody could act as a curator.
-var ErrLockedOut = errors.New("the survey would lock itself out")
-
-// CheckWayIn returns an error that wraps ErrLockedOut if going from head to data leaves no curator with a laptop whose
-// key may sign.
-func CheckWayIn(head, data table.Snapshot) error {
-	after, err := Of(data)
-	if !after.NamesProved || err != nil {
-		return err
-	}
-	before, err := Of(head)
-	if before.NamesProved && before.Members.Is(after.Members) && slices.Equal(before.Curators, after.Curators) || err != nil {
-		return err
-	}
-	if open, err := after.hasWayIn(); open || err != nil {
-		return err
-	}
-	if open, err := before.hasWayIn(); before.NamesProved && !open || err != nil { // this change is not to blame
-		return err
-	}
-	if !after.Guarded() {
-		return fmt.Errorf("%w: names are proved, and no laptop would be admitted", ErrLockedOut)
-	}
-	return fmt.Errorf("%w: names are proved, and none of the curators (%s) would have a laptop that is admitted", ErrLockedOut, after.Text(Curators))
-}
-
-func (r Rules) hasWayIn() (bool, error) {
-	for row, err := range r.Members.All() {
-		if err != nil {
-			return false, err
-		}
-		if !r.Trusts(row.Address) {
-			continue
-		}
-		if person, err := r.Members.Person(row.Address); person.HasLaptop() || err != nil {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

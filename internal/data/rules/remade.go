@@ -5,6 +5,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/storage/chunk"
 )
 
 // ComesOutAlike reports whether a merge has just the tables that a clean merge of its parents gives. It then says nothing
@@ -35,6 +36,24 @@ func ComesOutAlike(ctx context.Context, g *history.Graph, c *history.Commit, add
 	}
 	result, err := m.Result(ctx)
 	return err == nil && result.Data.Hash() == c.Snapshot, err
+}
+
+// mergerOf merges some commits, and takes the earlier side wherever they clash.
+func mergerOf(ctx context.Context, g *history.Graph, commits []chunk.Hash) (m *merge.Merger, err error) {
+	for _, hash := range commits {
+		c, err := g.Load(hash)
+		switch {
+		case err != nil:
+		case m == nil:
+			m, err = merge.Start(ctx, g, c)
+		default:
+			_, err = m.Add(ctx, c, hash.Short())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
 }
 
 // IsRejoining reports whether a commit is marked as a lander's merge of a backlog with the held rows that it goes on from.

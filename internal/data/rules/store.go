@@ -40,6 +40,8 @@ func Of(data table.Snapshot) (Rules, error) {
 	for _, name := range r.Locked {
 		if l := data.Catalog.Table(name); l != nil {
 			r.lockedIDs = append(r.lockedIDs, l.ID)
+		} else {
+			r.strayLocks = append(r.strayLocks, name)
 		}
 	}
 	return r, err
@@ -192,22 +194,60 @@ func Prepare(ctx context.Context, head, data table.Snapshot) (table.Snapshot, er
 			return data, fmt.Errorf("%s: %w", table.RulesTable, err)
 		}
 	}
-	if locked := renamed(r.Locked, head.Catalog, data.Catalog); !slices.Equal(locked, r.Locked) {
+	if locked := renamed(r.Locked, items(was[Locked]), head.Catalog, data.Catalog); !slices.Equal(locked, r.Locked) {
 		return put(ctx, data, Locked, strings.Join(locked, ","))
 	}
 	return data, nil
 }
 
-// renamed returns the names that some tables of one catalog have in the next. A name that is still in use stays.
-func renamed(names []string, from, to *table.Catalog) []string {
-	names = slices.Clone(names)
-	for i, name := range names {
-		if to.Table(name) != nil || from.Table(name) == nil {
-			continue
+// renamed returns the names that the locked tables of one catalog have in the next. If another table has taken the name of
+// one that was locked before, both are locked.
+func renamed(names, before []string, from, to *table.Catalog) (now []string) {
+	for _, name := range names {
+		at := -1
+		if from.Table(name) != nil {
+			at = slices.Index(table.MatchTables(from, to), from.Position(name))
 		}
-		if at := slices.Index(table.MatchTables(from, to), from.Position(name)); at >= 0 {
-			names[i] = to.Tables[at].Name
+		if at < 0 || to.Table(name) != nil {
+			now = append(now, name)
+		}
+		if at >= 0 && (to.Table(name) == nil || has(before, name)) {
+			now = append(now, to.Tables[at].Name)
 		}
 	}
-	return names
+	return items(strings.Join(now, ","))
+}
+
+// FollowRenames returns the rules with each lock that names no table on the table that had that name when it was locked.
+// A merge may have brought a rename that had not seen the lock, and so left the rule as it was.
+func (r Rules) FollowRenames(g *history.Graph, heads func() ([]*history.Commit, error)) (Rules, error) {
+	if len(r.strayLocks) == 0 {
+		return r, nil
+	}
+	l, err := Layout()
+	if err != nil {
+		return r, err
+	}
+	shared, err := heads()
+	if err != nil {
+		return r, err
+	}
+	edits, err := g.Ancestry().MissingOf(history.Editing(history.RefTo(l)), shared...)
+	if err != nil {
+		return r, err
+	}
+	r.lockedIDs = slices.Clone(r.lockedIDs)
+	for _, name := range r.strayLocks {
+		for _, c := range slices.Backward(edits) {
+			catalog, err := g.Catalog(c)
+			if err != nil {
+				return r, err
+			}
+			if was := catalog.Table(name); was != nil {
+				r.lockedIDs = append(r.lockedIDs, was.ID)
+				break
+			}
+		}
+	}
+	return r, nil
 }

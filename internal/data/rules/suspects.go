@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
-	"tabletrail/internal/storage/tree"
 )
 
 // unvouched returns the commits that no curator made or chose to merge in, and that have not landed on main at home.
@@ -47,103 +46,108 @@ func (r Rules) hasLanded(c *history.Commit, names nameCheck) bool {
 	return c.LandedAtHome() && (!r.NamesProved || names.onMain[c.Hash])
 }
 
-// namesWritten returns the folded names of the tables and views that the authors of some commits changed in them.
-func namesWritten(ctx context.Context, g *history.Graph, commits []*history.Commit) (map[string]bool, error) {
-	names := map[string]bool{}
-	for _, c := range commits {
-		var err error
-		switch {
-		case len(c.Parents) < 2 || c.Holding() != nil: // a split's second parent only saves bytes
-			err = addEdited(ctx, g, c, names)
-		case !c.Resolutions.IsZero(): // a clean merge writes nothing
-			err = addSettled(ctx, g, c, names)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return names, nil
+// writings are the tables and views that some commits changed. A table is there by its folded names and by its IDs, since
+// another commit may have renamed or rebuilt it.
+type writings struct {
+	names map[string]bool
+	// ids says, of each table, whether its definition was changed.
+	ids map[table.ID]bool
 }
 
-// addEdited adds the names of what differs between a commit and its first parent.
-func addEdited(ctx context.Context, g *history.Graph, c *history.Commit, names map[string]bool) error {
-	delta, err := deltaFromParent(ctx, g, c, 0)
+// writtenBy returns what the authors of some commits changed in them.
+func writtenBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (w writings, err error) {
+	w = writings{names: map[string]bool{}, ids: map[table.ID]bool{}}
+	for _, c := range commits {
+		switch {
+		case len(c.Parents) < 2 || c.Holding() != nil: // a split's second parent only saves bytes
+			err = w.addEdited(ctx, g, c)
+		case !c.Resolutions.IsZero(): // a clean merge writes nothing
+			err = w.addSettled(ctx, g, c)
+		}
+		if err != nil {
+			return w, err
+		}
+	}
+	return w, nil
+}
+
+// haveMade reports whether a breach may be their doing.
+func (w writings) haveMade(b Breach) bool {
+	if w.names[table.Fold(b.Name)] {
+		return true
+	}
+	for _, l := range []*table.Layout{b.From, b.To} {
+		if l == nil {
+			continue
+		}
+		redefined, written := w.ids[l.ID]
+		if redefined || b.Rule != Curators && (written || w.names[table.Fold(l.Name)]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (w writings) add(delta table.Delta) {
+	for _, name := range delta.ChangedViews() {
+		w.names[table.Fold(name)] = true
+	}
+	for _, t := range delta.Tables {
+		if comesToNothing(t) {
+			continue
+		}
+		for _, l := range []*table.Layout{t.From, t.To} {
+			if l != nil {
+				w.names[table.Fold(l.Name)] = true
+				w.ids[l.ID] = w.ids[l.ID] || !table.SameSchema(t.From, t.To)
+			}
+		}
+	}
+}
+
+// addEdited adds what differs between a commit and its first parent.
+func (w writings) addEdited(ctx context.Context, g *history.Graph, c *history.Commit) (err error) {
+	var parent *history.Commit
+	if len(c.Parents) > 0 {
+		if parent, err = g.Load(c.Parents[0]); err != nil {
+			return err
+		}
+	}
+	delta, err := g.Delta(ctx, parent, c)
+	if err == nil {
+		w.add(delta)
+	}
+	return err
+}
+
+// addSettled adds what a merge had conflict rows in, and what was edited while it was open. That is where it differs from
+// the merge of its parents.
+func (w writings) addSettled(ctx context.Context, g *history.Graph, c *history.Commit) error {
+	committed, err := g.Snapshot(ctx, c)
 	if err != nil {
 		return err
 	}
-	for name := range differences(delta) {
-		names[name] = true
-	}
-	return nil
-}
-
-// addSettled adds the names of what a merge had conflict rows in, and of what was edited while it was open. Such an
-// edit leaves a row as no parent has it.
-func addSettled(ctx context.Context, g *history.Graph, merge *history.Commit, names map[string]bool) error {
-	for r, err := range record.Resolutions(g, merge) {
+	for r, err := range record.Resolutions(g, c) {
 		if err != nil {
 			return err
 		}
-		names[table.Fold(rowops.TextOf(r.Get("table_name")))] = true
-	}
-	var edited map[string]difference
-	for i := range merge.Parents {
-		delta, err := deltaFromParent(ctx, g, merge, i)
-		if err != nil {
-			return err
-		}
-		if i == 0 {
-			edited = differences(delta)
-		} else {
-			edited = common(edited, differences(delta))
+		name := rowops.TextOf(r.Get("table_name"))
+		w.names[table.Fold(name)] = true
+		if l := committed.Catalog.Table(name); l != nil && !w.ids[l.ID] {
+			w.ids[l.ID] = false
 		}
 	}
-	for name, d := range edited {
-		rows, err := table.CountChanges(ctx, d.rows)
-		if err != nil {
-			return err
-		}
-		names[name] = names[name] || d.inDefinition || rows.Total() > 0
-	}
-	return nil
-}
-
-// A difference is how one table or view differs between commits.
-type difference struct {
-	inDefinition bool
-	rows         tree.Changes
-}
-
-// differences returns those of a delta, by folded name.
-func differences(delta table.Delta) map[string]difference {
-	all := map[string]difference{}
-	for _, name := range delta.ChangedViews() {
-		all[table.Fold(name)] = difference{inDefinition: true, rows: func(func(tree.Change, error) bool) {}}
-	}
-	for _, t := range delta.Tables {
-		all[table.Fold(t.Layout().Name)] = difference{inDefinition: !table.SameSchema(t.From, t.To), rows: t.Rows}
-	}
-	return all
-}
-
-// common returns what differs in both of two ways.
-func common(a, b map[string]difference) map[string]difference {
-	both := map[string]difference{}
-	for name, one := range a {
-		if other, found := b[name]; found {
-			both[name] = difference{inDefinition: one.inDefinition && other.inDefinition, rows: tree.Common(one.rows, other.rows)}
-		}
-	}
-	return both
-}
-
-func deltaFromParent(ctx context.Context, g *history.Graph, c *history.Commit, n int) (table.Delta, error) {
-	if len(c.Parents) == 0 {
-		return g.Delta(ctx, nil, c)
-	}
-	parent, err := g.Load(c.Parents[n])
+	m, err := mergerOf(ctx, g, c.Parents)
 	if err != nil {
-		return table.Delta{}, err
+		return err
 	}
-	return g.Delta(ctx, parent, c)
+	opened, err := m.Result(ctx)
+	if err != nil {
+		return err
+	}
+	delta, err := table.Diff(ctx, opened.Data, committed)
+	if err == nil {
+		w.add(delta)
+	}
+	return err
 }

@@ -30,7 +30,14 @@ func (s *Splitter) breaches(ctx context.Context, shared func() ([]*history.Commi
 	if s.Rules.Waived || len(commits) == 0 {
 		return nil, nil, nil
 	}
-	if standing, err = s.Rules.Judge(ctx, s.Graph, commits, change); err != nil {
+	inForce, err := s.Rules.FollowRenames(s.Graph, shared)
+	if err == nil {
+		standing, err = inForce.Judge(ctx, s.Graph, commits, change)
+	}
+	if len(standing) == 0 && err == nil {
+		standing, err = inForce.LocksOut(ctx, s.Graph, commits, change)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	open := unreviewed(s.Rules, commits)

@@ -74,7 +74,7 @@ func (p *process) keepInvitation() error {
 		return nil
 	}
 	row := members.Join(invitationKeys[l.number], invitee(l.number, l.curates), must.Get(p.repo.OwnKey()))
-	return p.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row) })
+	return p.repo.ChangeMetadata(func(n *repo.Metadata) error { return n.KeepInvitation(row, false) })
 }
 
 // joinBeforeSending lists the laptop's key, if its first commit was a merge, or it has made none.

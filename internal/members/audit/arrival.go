@@ -8,7 +8,6 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/rules"
-	"tabletrail/internal/data/split"
 	"tabletrail/internal/members"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -40,6 +39,9 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 			return err
 		}
 	}
+	if err := a.findPassed(ctx, arrival); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(arrival.Commits, func(c *history.Commit) bool { return c.Hash == a.Believed }) {
 		warned = true
 		a.Findings = nil
@@ -51,6 +53,24 @@ func (a *auditor) take(ctx context.Context, arrival repo.Arrival) error {
 	a.rows = after
 	a.Roots = after.Roots()
 	a.Head = arrival.Head.Hash
+	return err
+}
+
+// findPassed notes the commits of a move that a rule should have held, if every merge is being made again.
+func (a *auditor) findPassed(ctx context.Context, arrival repo.Arrival) error {
+	if !a.remerges || !a.trusted.NamesProved || a.Head.IsZero() {
+		return nil
+	}
+	before, err := a.graph.Load(a.Head)
+	if err != nil {
+		return err
+	}
+	passed, err := rules.PassedIn(ctx, a.graph, before, arrival.Head, arrival.Commits)
+	for _, p := range passed {
+		if !slices.ContainsFunc(a.Findings, func(f Finding) bool { return f.Commit == p.Commit.Hash }) {
+			a.note(Finding{Commit: p.Commit.Hash, Text: fmt.Sprintf("commit %s of %s %s, and no curator let it through", p.Commit.Hash.Short(), p.Commit.Author, p.Reason)})
+		}
+	}
 	return err
 }
 
@@ -103,6 +123,28 @@ func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
 			err = h.heed(c, false)
 		} else {
 			err = h.hearOne(gate, inForce, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := h.hearLandedBefore(ctx, inForce); err != nil {
+		return err
+	}
+	return h.heedChosen(inForce)
+}
+
+// heedChosen takes note of the wishes of the commits that have passed, and that a curator has merged in by hand.
+func (h *hearing) heedChosen(inForce rules.Rules) error {
+	for _, c := range h.Commits {
+		if !c.IsChosen() || h.doubts[c.Hash] != "" || !inForce.Trusts(c.Author) {
+			continue
+		}
+		brought, err := h.graph.BroughtBy(c)
+		for i := 0; i < len(brought) && err == nil; i++ {
+			if h.doubts[brought[i].Hash] == "" && slices.ContainsFunc(h.Commits, func(arrived *history.Commit) bool { return arrived.Hash == brought[i].Hash }) {
+				err = h.heed(brought[i], false)
+			}
 		}
 		if err != nil {
 			return err
@@ -167,8 +209,12 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 	}
 	for _, c := range h.Commits {
 		isRejoining := h.doubts[c.Hash] != "" && rules.IsRejoining(c)
-		if answered[c.Hash] && (c.Holding() != nil || isRejoining) && h.followsItsAuthor(c) {
-			delete(h.doubts, c.Hash)
+		if lander := answered[c.Hash]; lander != nil && (c.Holding() != nil || isRejoining) {
+			if follows, err := h.followsNewWork(c, lander); err != nil {
+				return err
+			} else if follows {
+				delete(h.doubts, c.Hash)
+			}
 		}
 		if (c.IsLanders() || isRejoining) && (h.remerges || h.doubts[c.Hash] != "") {
 			if err := h.remerge(ctx, c); err != nil {
@@ -180,17 +226,44 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 	return nil
 }
 
-// underMembersMerges returns the commits that are ancestors of a lander's merge which has passed.
-func (h *hearing) underMembersMerges() map[chunk.Hash]bool {
-	under := map[chunk.Hash]bool{}
+// underMembersMerges returns, for each commit that is an ancestor of a lander's merge which has passed, the oldest such.
+func (h *hearing) underMembersMerges() map[chunk.Hash]*history.Commit {
+	return h.under(func(c *history.Commit) bool { return c.IsLanders() && h.doubts[c.Hash] == "" })
+}
+
+// under returns, for each commit that is an ancestor of one of the wanted among the arrival's, the oldest such.
+func (h *hearing) under(wanted func(*history.Commit) bool) map[chunk.Hash]*history.Commit {
+	under := map[chunk.Hash]*history.Commit{}
 	for _, c := range slices.Backward(h.Commits) {
-		if under[c.Hash] || c.IsLanders() && h.doubts[c.Hash] == "" {
-			for _, parent := range c.Parents {
-				under[parent] = true
+		above := under[c.Hash]
+		if wanted(c) {
+			above = c
+		}
+		for _, parent := range c.Parents {
+			if was := under[parent]; above != nil && (was == nil || above.Height < was.Height) {
+				under[parent] = above
 			}
 		}
 	}
 	return under
+}
+
+// followsNewWork reports whether a commit's first parent is under the same name, and was new to the branch that a lander's
+// merge added it to. This laptop may have had it for longer, from before the host was restored.
+func (h *hearing) followsNewWork(c, lander *history.Commit) (bool, error) {
+	parent, err := h.graph.Load(c.Parents[0])
+	if err != nil || parent.Author != c.Author {
+		return false, err
+	}
+	if h.followsItsAuthor(c) {
+		return true, nil
+	}
+	onto, err := h.graph.Load(lander.Parents[0])
+	if err != nil {
+		return false, err
+	}
+	had, err := h.graph.IsAncestor(parent, onto)
+	return !had, err
 }
 
 // followsItsAuthor reports whether a commit's first parent has just arrived, under the same name.
@@ -201,10 +274,13 @@ func (h *hearing) followsItsAuthor(c *history.Commit) bool {
 // remerge makes a merge again, and passes or doubts it by that.
 func (h *hearing) remerge(ctx context.Context, c *history.Commit) error {
 	alike, err := rules.ComesOutAlike(ctx, h.graph, c, func(m *merge.Merger, parent *history.Commit) error {
-		if h.doubts[parent.Hash] == "" || parent.Holding() == nil || !h.followsItsAuthor(parent) {
+		if h.doubts[parent.Hash] == "" || parent.Holding() == nil {
 			return nil
 		}
-		sound, err := split.OnlyPutsBack(ctx, h.graph, m, parent)
+		if follows, err := h.followsNewWork(parent, c); !follows || err != nil {
+			return err
+		}
+		sound, err := rules.OnlyPutsBack(ctx, h.graph, m, parent)
 		if sound {
 			delete(h.doubts, parent.Hash)
 		}

@@ -77,11 +77,17 @@ func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, is
 	if err != nil {
 		return nil, remedy.NewKey.For(err, ": use your invitation again")
 	}
+	if err := checkChosen(stored, key); err != nil {
+		return nil, err
+	}
 	return open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key, Stats: stats, Existing: isFilled})
 }
 
 // Try is remote.Holds for a remote that need not be stored, and a key that need not be kept.
 func Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.ID) error {
+	if err := checkChosen(stored, key); err != nil {
+		return err
+	}
 	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
 	if err != nil {
 		return err
@@ -96,4 +102,14 @@ func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, e
 		return nil, err
 	}
 	return remote.Peek(ctx, b)
+}
+
+// checkChosen refuses to show the user's own token to an endpoint that somebody else has named.
+func checkChosen(stored repo.Remote, key Key) error {
+	variable := open.WouldShowToken(stored.URL)
+	if !stored.Unchosen || key != (Key{}) || variable == "" {
+		return nil
+	}
+	return fmt.Errorf("the invitation has no key, and the credentials in your environment would go to the endpoint that it names, %s. "+
+		"If you trust that host with them, put its address in %s. If not, unset them", withoutLogin.ReplaceAllString(stored.Endpoint, ""), variable)
 }

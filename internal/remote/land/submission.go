@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 )
 
 // A submission is this laptop's own request to land a commit on a shared branch.
@@ -52,7 +53,8 @@ func (s *submission) pack(ctx context.Context, epoch uint64) (remote.Parcel, err
 	if err != nil {
 		return remote.Parcel{}, err
 	}
-	return s.client.Pack(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, asks), epoch)
+	toMain := s.branch == repo.MainBranch && s.client.AtHome()
+	return s.client.Pack(ctx, remote.SignedContentsOf(s.client.Repo.Graph, s.commits, toMain, asks), epoch)
 }
 
 // upload packs and sends the commits, unless they are few enough to go in a record.

@@ -43,7 +43,7 @@ func (a *audit) mend(rec *format.Record, faults []error) (bool, error) {
 
 // copyCommits copies commits, given oldest first, and their signatures to a client's database, which has their parents.
 func copyCommits(from *repo.Repo, to *remote.Client, commits []*history.Commit) error {
-	for name, err := range remote.SignedContentsOf(from.Graph, commits) {
+	for name, err := range remote.SignedContentsOf(from.Graph, commits, false) {
 		if err != nil {
 			return err
 		}

@@ -101,10 +101,10 @@ func (l *lane) rules(ctx context.Context) (rules.Rules, error) {
 		return rules.None(), nil
 	}
 	own, err := l.ownRules(ctx)
-	if l.main == nil || err != nil {
-		return own, err
+	if err == nil {
+		own, err = own.WithNamesAt(ctx, l.graph, l.main)
 	}
-	return own.WithNamesAt(ctx, l.graph, l.main)
+	return remote.WithJoinsOn(ctx, l.graph, l.refs, own), err
 }
 
 func (l *lane) ownRules(ctx context.Context) (rules.Rules, error) {

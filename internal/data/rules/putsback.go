@@ -1,4 +1,4 @@
-package split
+package rules
 
 import (
 	"context"
@@ -45,6 +45,26 @@ func OnlyPutsBack(ctx context.Context, g *history.Graph, m *merge.Merger, first 
 		}
 	}
 	return true, nil
+}
+
+// isSoundSplit is OnlyPutsBack by the bases that a split records. It is for one that comes again, after its host has lost it.
+func isSoundSplit(ctx context.Context, g *history.Graph, first *history.Commit) (bool, error) {
+	holding := first.Holding()
+	if holding == nil || len(holding.Bases) == 0 {
+		return false, nil
+	}
+	tip, err := g.Load(first.Parents[0])
+	if err != nil || tip.Author != first.Author {
+		return false, err
+	}
+	m, err := mergerOf(ctx, g, holding.Bases)
+	if err != nil {
+		return false, err
+	}
+	if has, err := m.Has(tip); has || err != nil {
+		return false, err
+	}
+	return OnlyPutsBack(ctx, g, m, first)
 }
 
 // takesBack is OnlyPutsBack for one table. One whose definition is put back must be all as it was.

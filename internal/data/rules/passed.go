@@ -1,0 +1,81 @@
+package rules
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+)
+
+// A Passed is a commit on main that the rules should have held.
+type Passed struct {
+	Commit *history.Commit
+	Breach
+}
+
+// PassedIn looks for such commits among those with which main moved from one head to the next. One move may stand for
+// many syncs, so it names only a commit that is a breach by itself, under the rules before and after and under those that
+// its author had, and whose table no curator, hold or decision has touched in that move.
+func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Commit, commits []*history.Commit) (passed []Passed, err error) {
+	inForce, err := At(ctx, g, before, before)
+	if !inForce.Guarded() || err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Holding() != nil || c.TurnsDown() || !c.Resolutions.IsZero() }) {
+		return nil, nil
+	}
+	inForce.NamesProved = true // so that no lander's word counts
+	suspects, err := inForce.unvouched(g, commits, nameCheck{})
+	suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return len(c.Parents) != 1 })
+	if len(suspects) == 0 || err != nil {
+		return nil, err
+	}
+	breaches, err := breachesBetween(ctx, g, before, after, before, after)
+	if len(breaches) == 0 || err != nil {
+		return nil, err
+	}
+	accounted, err := writtenBy(ctx, g, slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) }))
+	if err != nil {
+		return nil, err
+	}
+	breaches = slices.DeleteFunc(breaches, accounted.haveMade)
+	for _, c := range suspects {
+		parent, err := g.Load(c.Parents[0])
+		if err != nil {
+			return nil, err
+		}
+		own, err := breachesBetween(ctx, g, parent, c, parent)
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(own, func(b Breach) bool { return slices.ContainsFunc(breaches, b.Is) }); at >= 0 {
+			passed = append(passed, Passed{Commit: c, Breach: own[at]})
+		}
+	}
+	return passed, nil
+}
+
+// breachesBetween returns what the rules of each of some commits would hold of the changes between two. It leaves out the
+// rules and the members themselves, which every laptop checks.
+func breachesBetween(ctx context.Context, g *history.Graph, from, to *history.Commit, under ...*history.Commit) (common []Breach, err error) {
+	delta, err := g.Delta(ctx, from, to)
+	if err != nil {
+		return nil, err
+	}
+	delta.Tables = slices.DeleteFunc(slices.Clone(delta.Tables), func(t table.TableDelta) bool { return t.Layout().IsReserved() })
+	for i, c := range under {
+		inForce, err := At(ctx, g, c, c)
+		if err != nil {
+			return nil, err
+		}
+		breaches, err := inForce.Breaches(ctx, delta)
+		if err != nil {
+			return nil, err
+		}
+		if common = slices.DeleteFunc(breaches, func(b Breach) bool { return i > 0 && !slices.ContainsFunc(common, b.Is) }); len(common) == 0 {
+			break
+		}
+	}
+	return common, nil
+}

@@ -1,0 +1,201 @@
+package tabletrail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/census"
+	"tabletrail/internal/members/signature"
+	"tabletrail/internal/repo"
+)
+
+// A revocation marks the rows that its laptop knows of. Another curator may have listed more meanwhile. So Revoke asks
+// the home first, and the sync that brings an offline revocation asks again.
+
+const (
+	// askHomeFor is how long Revoke waits for the home before it takes the laptop to be offline.
+	askHomeFor = 10 * time.Second
+	// revokeMessage, with an address, is the message of a commit that revokes a person.
+	revokeMessage = "Revoke "
+)
+
+// Revoke shuts out all of a person's laptops and invitations or, if the start of a key is given, that one laptop under
+// every name that it has. It commits that by itself: see ShareMembers. It returns how many keys it revoked.
+// It refuses unless names are proved, and if the survey's home lists keys that this copy must first sync to revoke.
+func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err error) {
+	if err := db.requireNamesProved(); err != nil {
+		return 0, err
+	}
+	asking, cancel := context.WithTimeout(ctx, askHomeFor)
+	defer cancel()
+	onMain, _ := db.fetchMembers(asking) // the sync that lands it looks again
+	err = db.changeMembers(ctx, "revoke", func(all []census.Member) (rows []members.Row, message string, err error) {
+		m, err := findMember(all, person)
+		if err != nil {
+			return nil, "", err
+		}
+		rows = m.Keys
+		message = revokeMessage + m.Address
+		var chosen signature.Key
+		if key != "" {
+			if chosen, err = oneKey(m, keysOf(m.Keys.Laptops()), key); err != nil {
+				return nil, "", err
+			}
+			rows = rowsOfLaptop(all, chosen)
+			message = fmt.Sprintf("Revoke the laptop %s of %s", chosen.Short(), m.Address)
+		}
+		if err := checkNoneMissed(onMain, m.Address, chosen, rows); err != nil {
+			return nil, "", err
+		}
+		rows = revoking(rows)
+		if revoked = len(rows); revoked == 0 {
+			return nil, "", fmt.Errorf("%s has no laptop or invitation that is not revoked", m.Address)
+		}
+		return rows, message, nil
+	})
+	return revoked, err
+}
+
+// revoking returns those of some rows that are not revoked, as they are once they are.
+func revoking(rows []members.Row) []members.Row {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row members.Row) bool { return row.Revoked })
+	for i := range rows {
+		rows[i].Revoked = true
+	}
+	return rows
+}
+
+func (db *DB) requireNamesProved() error {
+	state, err := db.State()
+	if err != nil {
+		return err
+	}
+	proved, err := state.NamesProved()
+	if !proved && err == nil {
+		err = errors.New("revoking would stop nobody, since anybody may use any name in this survey: set the rule names to proved first")
+	}
+	return err
+}
+
+// rowsOfLaptop returns those that list a key, and those of the invitations that only it has used.
+func rowsOfLaptop(all []census.Member, key signature.Key) (rows []members.Row) {
+	for _, m := range all {
+		for _, row := range m.Keys {
+			if row.Laptop() != key {
+				continue
+			}
+			rows = append(rows, row)
+			admitsAnother := func(other members.Row) bool {
+				return other.Invitation == row.Invitation && other.Laptop() != key && other.Kind != members.Taken
+			}
+			if invitation, used := m.Keys.Row(row.Invitation); used && !slices.ContainsFunc(m.Keys, admitsAnother) {
+				rows = append(rows, invitation)
+			}
+		}
+	}
+	return rows
+}
+
+// fetchMembers returns the members that the survey's home has now.
+func (db *DB) fetchMembers(ctx context.Context) (members.Roster, error) {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return members.Roster{}, err
+	}
+	branches, err := db.fetch(ctx, notes.HomeRemote())
+	if branches[repo.MainBranch].IsZero() {
+		return members.Roster{}, err
+	}
+	main, err := db.repo.Graph.Load(branches[repo.MainBranch])
+	if err != nil {
+		return members.Roster{}, err
+	}
+	inForce, err := rules.Alone(context.WithoutCancel(ctx), db.repo.Graph, main)
+	return inForce.Members, err
+}
+
+// checkNoneMissed fails if revoking some rows would leave a laptop a way in or, if none is named, the person.
+func checkNoneMissed(onMain members.Roster, address string, laptop signature.Key, rows []members.Row) error {
+	person, err := onMain.Person(address)
+	for i := range person {
+		_, isNamed := members.Person(rows).Row(person[i].Key)
+		person[i].Revoked = person[i].Revoked || isNamed
+	}
+	if person.MaySign(laptop) || laptop == "" && (person.HasLaptop() || person.HasUnusedInvitation()) {
+		return fmt.Errorf("nothing is revoked, since %s has a laptop or an invitation that is newer than this copy: sync first, and revoke again", address)
+	}
+	return err
+}
+
+// rowsToRevokeLate returns the rows that the home has now for the people whom this copy has revoked without telling it.
+func (db *DB) rowsToRevokeLate(ctx context.Context, w *repo.Work) (rows []members.Row, err error) {
+	shared, err := w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch)
+	if shared == nil || w.Branch != repo.MainBranch {
+		return nil, err
+	}
+	addresses, err := revokedSince(w, shared)
+	if len(addresses) == 0 || err != nil {
+		return nil, err
+	}
+	onMain, err := db.fetchMembers(ctx)
+	if err != nil {
+		return nil, nil //nolint:nilerr // the sync meets the same failure, and words it
+	}
+	if w, err = db.repo.View(); err == nil {
+		shared, err = w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch)
+	}
+	if shared == nil || err != nil {
+		return nil, err
+	}
+	addresses, err = revokedSince(w, shared) // one that has landed may have been followed by a new invitation
+	for i := 0; i < len(addresses) && err == nil; i++ {
+		var listed, known members.Person
+		if listed, err = onMain.Person(addresses[i]); err == nil {
+			known, err = members.RosterOf(w.Data).Person(addresses[i])
+		}
+		rows = append(rows, slices.DeleteFunc(listed, func(row members.Row) bool {
+			_, isKnown := known.Row(row.Key)
+			_, followsKnown := known.Row(row.Invitation)
+			return isKnown || followsKnown && row.Kind != members.Admitted
+		})...)
+	}
+	return rows, err
+}
+
+// revokedSince returns the addresses of those whom the branch's commits revoke, as far as a shared commit lacks them.
+func revokedSince(w *repo.Work, shared *history.Commit) (addresses []string, err error) {
+	if shared.Hash == w.Head.Hash || w.Data.Catalog.Table(members.Layout().Name) == nil {
+		return nil, nil
+	}
+	commits, err := w.Repo.Graph.Ancestry(shared).MissingOf(history.Tagged(history.TagMembers), w.Head)
+	for _, c := range commits {
+		if address, revokes := strings.CutPrefix(c.Message, revokeMessage); revokes {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, err
+}
+
+// revokeLate revokes rows that rowsToRevokeLate returned, once a sync has brought them, and lands that.
+func (db *DB) revokeLate(ctx context.Context, missed []members.Row) error {
+	if missed = revoking(missed); len(missed) == 0 {
+		return nil
+	}
+	err := db.changeMembers(ctx, "revoke", func([]census.Member) ([]members.Row, string, error) {
+		return missed, "Also revoke the keys that were listed meanwhile", nil
+	})
+	if err == nil {
+		_, err = db.ShareMembers(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s got another laptop or invitation before the revocation arrived. Sync, and revoke them again: %w", missed[0].Address, err)
+	}
+	return nil
+}
