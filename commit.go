@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
@@ -17,6 +18,8 @@ type CommitResult struct {
 	WouldBeHeld []string `json:"would_be_held,omitempty"`
 	// LargeBlobs are the BLOB columns in which it put megabytes, which every copy will download.
 	LargeBlobs []LargeBlobs `json:"large_blobs,omitempty"`
+	// MissingFiles are those of its new FILE cells that neither this copy nor any host is known to have.
+	MissingFiles []File `json:"missing_files,omitempty"`
 }
 
 // RowCounts are numbers of rows. One whose key changed was deleted and added.
@@ -54,6 +57,7 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 		}
 		was := w.Head
 		blobs, _ := findLargeBlobs(ctx, w) // only a warning, which must not cost the commit
+		missing, _ := ship.Missing(ctx, w) // likewise
 		if err := w.Commit(ctx, who, message); err != nil {
 			return err
 		}
@@ -64,7 +68,7 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 			}
 			keepNews(w, who.Author, was, merged)
 		}
-		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch, LargeBlobs: blobs}
+		result = CommitResult{Commit: w.Head.Hash.String(), Branch: w.Branch, LargeBlobs: blobs, MissingFiles: convertAll(missing, fileOf)}
 		if len(w.Head.Parents) == 1 {
 			result.Rows = new(RowCounts(w.Head.Rows()))
 		}

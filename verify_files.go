@@ -1,11 +1,9 @@
 package tabletrail
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/value"
@@ -37,7 +35,7 @@ func (db *DB) badFiles(ctx context.Context, v *Verification) (bad []repo.BadFile
 		return nil, err
 	}
 	missing, err := ship.Missing(ctx, w)
-	for _, f := range slices.SortedFunc(maps.Values(missing), func(a, b value.File) int { return bytes.Compare(a.Sum[:], b.Sum[:]) }) {
+	for _, f := range missing {
 		if !slices.ContainsFunc(bad, func(b repo.BadFile) bool { return b.Sum == f.Sum }) {
 			bad = append(bad, repo.BadFile{File: f})
 		}

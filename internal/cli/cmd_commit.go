@@ -51,6 +51,10 @@ func (a *app) tellWarnings(done tabletrail.CommitResult, advice string) {
 			"A FILE travels only to those who open it. Undo the commit unless it has been synced, and convert the column with this SQL: %s",
 			megabytes(b.Bytes), oneLine(b.Column), oneLine(b.Table), oneLine(b.Convert))
 	}
+	if n := len(done.MissingFiles); n > 0 {
+		a.tell("warning: this commit names %s that neither this laptop nor any host is known to have, such as %s. If you have the original, attach it again",
+			plural(n, "file"), oneLine(done.MissingFiles[0].Name))
+	}
 	if len(done.WouldBeHeld) > 0 {
 		a.tell("warning: a rule will hold part of this work for a curator, since it %s%s", oneLine(strings.Join(done.WouldBeHeld, "; ")), advice)
 	}

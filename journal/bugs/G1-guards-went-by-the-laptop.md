@@ -1,6 +1,6 @@
 # G1: guards went by what the laptop last knew
 
-- **Found by** the first pass of testers, each, a model.
+- **Found by** the first pass of testers, each a model.
 - **How it showed.** A push passed the rules after a move of the home, a revoked laptop pushed, a stranger moved the home, and `members revoke` missed a newer laptop.
 - **Cause.** Each guard asked the laptop's own head, or the `main` of its last sync.
 - **Fix.** A push and a move of the home are judged by the `main` that was just read. `members revoke` fetches first, and refuses if that `main` has a way in which it would leave. The sync that brings an offline revocation revokes what was listed meanwhile.

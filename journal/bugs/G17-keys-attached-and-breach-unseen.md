@@ -1,6 +1,6 @@
 # G17: keys could be attached, and a breach on `main` went unseen
 
-- **Found by** the first pass of testers, each, a model.
+- **Found by** the first pass of testers, each a model.
 - **How it showed.** An imported path attached the signing key, `attach()` took an invitation, and `verify --merges` passed an emptied locked table.
 - **Cause.** A path was hidden only by a dot, only a table was checked for being an invitation, and the audit knew only of names and the rules themselves.
 - **Fix.** The store refuses any invitation. No path leads into the program's settings, and no imported path into the user's folders for settings. `verify --merges` names a member's commit that is a breach by itself, under the rules before and after its arrival and those that she had.

@@ -1,6 +1,6 @@
 # G7, G18: secrets leaked from a staff list, and to an invitation's endpoint
 
-- **Found by** the first pass of testers, each, a model.
+- **Found by** the first pass of testers, each a model.
 - **How it showed.** An error quoted a line with a bucket secret, and advised settings that `invite` lacks. `join` sent the user's own token to the endpoint of a keyless invitation.
 - **Cause.** The readers' messages were passed on. Nothing told an endpoint that the user chose from one that a file named.
 - **Fix.** A list's error is worded anew, from its line number and a fixed set of causes. A remote remembers that an invitation named its endpoint. With no key of its own it is refused while the environment has a Google, Azure or AWS session token, unless the environment names the endpoint too.

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -86,6 +87,11 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	reviewed := held && !exists && remote.IsReview(ref)
 	switch {
 	case isBranch && !reviewed:
+		if judged && ref == repo.MainBranch {
+			if head, err = s.attest(ctx, host, head); err != nil {
+				return err
+			}
+		}
 		return s.sendBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged}, func(v format.Verdict) { s.notePutBack(ref, head, v) })
 	case !isBranch && !exists:
 		_, err = s.client.PushRef(ctx, ref, head)

@@ -34,14 +34,17 @@ func Claim(ctx context.Context, r *repo.Repo) error {
 }
 
 // Missing returns the files that uncommitted cells bring in, and that neither the laptop nor any host is known to have.
-func Missing(ctx context.Context, w *repo.Work) (repo.Unowed, error) {
+func Missing(ctx context.Context, w *repo.Work) ([]value.File, error) {
 	files, err := w.AbsentUncommitted(ctx)
 	for name := range w.Metadata.Remotes {
 		if err == nil {
 			err = leaveOut(files, entriesOf(w.Repo, w.Metadata, name))
 		}
 	}
-	return files, err
+	if err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(maps.Values(files), func(a, b value.File) int { return slices.Compare(a.Sum[:], b.Sum[:]) }), nil
 }
 
 func leaveOut(files repo.Unowed, ledger remote.Ledger) error {
