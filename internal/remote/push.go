@@ -92,7 +92,8 @@ func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, mov
 	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AppliesRules() || refs[repo.MainBranch].IsZero() {
 		return err
 	}
-	if !client.Repo.Store.Has(refs[repo.MainBranch]) {
+	isUnfetched := func(name string) bool { return !client.Repo.Store.Has(refs[name]) }
+	if slices.ContainsFunc(refs.Names(), isUnfetched) { // the gate reads main, and the review branches too
 		if _, err := client.CatchUp(ctx, v); err != nil {
 			return err
 		}
