@@ -4,12 +4,15 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"sync"
 
 	"tabletrail/internal/members"
 	"tabletrail/internal/query/check"
 	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/lite"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -52,6 +55,9 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 
 // Init makes an empty database in dir, which is made too if need be, and opens it.
 func Init(ctx context.Context, dir string) (*DB, error) {
+	if full, err := filepath.Abs(dir); err == nil && dial.Try(ctx, repo.Remote{URL: full}, Key{}) == nil {
+		return nil, fmt.Errorf("%s is where a survey is shared, and a database there would stop everybody from joining: choose another folder", dir)
+	}
 	who, err := repo.Sign(nil)
 	if err != nil {
 		return nil, err

@@ -48,6 +48,20 @@ func fetchFile(ctx context.Context, db *tabletrail.DB, f tabletrail.File) (fetch
 	return fetchedFile{Picture: isPicture(contentType)}, err
 }
 
+// countFilesHere returns how many of some files this laptop has.
+func countFilesHere(_ context.Context, db *tabletrail.DB, in struct{ Files []tabletrail.File }) (here int, err error) {
+	for _, f := range in.Files {
+		has, err := db.HasFile(f)
+		if err != nil {
+			return 0, err
+		}
+		if has {
+			here++
+		}
+	}
+	return here, nil
+}
+
 func typeOf(content io.ReadSeeker) (string, error) {
 	const enough = 512
 	start, err := io.ReadAll(io.LimitReader(content, enough))

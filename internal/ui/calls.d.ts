@@ -57,6 +57,7 @@ interface PageStatus {
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
+  by_itself: boolean; watch_problem: string; reasons: string;
   start?: { surveys: Survey[]; copying: string; problem: string };
 }
 interface Place { name: string; url: string; endpoint: string; home: boolean; carrier: boolean; reached: boolean; has_key: boolean }
@@ -80,7 +81,7 @@ interface MergeResult { outcome: string; conflicts: number }
 
 interface Review extends Losing {
   branch: string; head: string; author: string; time: string; commits: number; why: string[]; held_by_rule: boolean; rescued: boolean; added: number; changed: number; deleted: number;
-  holds: { authors: string[] }[]; reviewed: boolean;
+  holds: { authors: string[] }[]; reviewed: boolean; authors: string[] | null;
 }
 interface Rejection { branch: string; head: string; why: string; what?: string[]; commit: Entry }
 interface Member {
@@ -91,7 +92,7 @@ interface MemberChange { shared: boolean }
 interface Rules { values: Record<string, string>; may_review: boolean }
 interface ClashFilter { parts?: { id: string; seen: string }[]; facets?: Record<string, string>; text?: string }
 interface Clash {
-  id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean;
+  id: string; seen: string; row: string; source: string; table: string; column: string; kind: string; about: string; revised: boolean; overtaken: boolean; row_clashes: number;
   key: { column: string; value: string }[]; title: string; lines: { column: string; type: string; sides: Cell[] }[];
   absent: boolean[]; our_author: string; their_author: string; settable: boolean; parent: Link | null; sum: Cell; why_no_sum: string;
   tangle: TangledTable[][] | null;
@@ -111,13 +112,13 @@ interface Imported {
 }
 interface ImportChoice { text: string; answer: { base?: string; same_as?: string; removed?: string; verbatim?: boolean }; overwrites?: number; losses?: string[] }
 interface Question { kind: string; why: string; rows?: string[]; choices: ImportChoice[] }
-interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; effects: Effects | null }
+interface SQLResult { columns: Column[] | null; rows: Cell[][]; more: boolean; results: number; effects: Effects | null }
 
 /** Each call's input and result. */
 interface Calls {
   status: [{}, PageStatus];
   activity: [{}, { tasks: Task[]; sync: SyncStage }];
-  setup: [{ how: string; folder: string; invitation: string; remote: string; endpoint: string; seed: string }, {}];
+  setup: [{ how: string; folder: string; invitation: string; remote: string; endpoint: string; seed: string; from: string }, {}];
   "stop-setup": [{}, {}];
   invitation: [{ invitation: string }, Invited];
   accept: [{ invitation: string }, {}];
@@ -137,13 +138,15 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; cells?: { column: string; was?: Cell; value: Cell }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean }[] }[] }, EditOutcome[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
   discard: [{ table: string; seen: string }, {}];
   sync: [{ place: string }, SyncResult];
   "fetch-file": [Attached, { picture: boolean }];
+  "files-here": [{ files: Attached[] }, number];
+  "note-reason": [{ id: string; why: string }, {}];
   "stop-sync": [{}, {}];
   "sync-step": [{ after: number }, {}];
   recover: [{ place: string }, { lost: number; damage: string[] }];
@@ -186,7 +189,7 @@ interface ShownCell { value: Cell; title?: string; clipped: boolean; adds?: bool
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
  * picked means that it came along with a parent that was picked in another cell. correction is what has been typed for it in the list of refused edits.
  */
-interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; correction?: Cell }
+interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; pasted?: boolean; correction?: Cell }
 /** A change to one row, which is saved whole or not at all. */
 interface Edit {
   table: string; columns: Column[]; kind: "set" | "add" | "remove"; cells: EditedCell[];

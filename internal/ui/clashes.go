@@ -40,7 +40,10 @@ type clash struct {
 	Seen string `json:"seen"`
 
 	// Row is the same for the clashes over one row.
-	Row    string `json:"row"`
+	Row string `json:"row"`
+	// RowClashes counts them for a row that both sides added, also if a filter leaves some out.
+	RowClashes int `json:"row_clashes"`
+
 	Source string `json:"source"`
 	Table  string `json:"table"`
 	Column string `json:"column"`
@@ -112,6 +115,7 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 	data := state.Working()
 	picks := in.Filter.in(data)
 	var last string
+	cellsOfRow := map[string]int{}
 	for row, err := range state.Conflicts(ctx) {
 		if err != nil {
 			return page, err
@@ -120,6 +124,9 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 			page.Facets[name][has]++
 		}
 		page.Total++
+		if row.Kind == "cell" && row.Absent[tabletrail.Base] {
+			cellsOfRow[digest(rowOf(row))]++
+		}
 		if !picks(row) {
 			continue
 		}
@@ -136,6 +143,9 @@ func clashes(ctx context.Context, state *tabletrail.State, in struct {
 		shown := clashOf(data, row)
 		shown.showStanding(data, row)
 		page.Clashes = append(page.Clashes, shown)
+	}
+	for n, c := range page.Clashes {
+		page.Clashes[n].RowClashes = cellsOfRow[c.Row]
 	}
 	return page, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"tabletrail"
 )
@@ -76,21 +77,20 @@ func textsOf(c clash) []string {
 }
 
 // mentions reports whether a card has each of some words, which are in lower case. A word must begin one of the card's,
-// and one with a digit must be all of it. After the name of one of the key's columns, that is the key's value: "id 21".
+// and one that is short or has a digit must be all of it. After the name of one of the key's columns, it is about that
+// column's value, as in "id 21" or "plot b". A longer word may then be from the row's title too.
 func mentions(c clash, words []string) bool {
 	all := searchWords(strings.Join(textsOf(c), " "))
 	for n, word := range words {
-		if !strings.ContainsFunc(word, unicode.IsDigit) {
-			if !slices.ContainsFunc(all, func(has string) bool { return strings.HasPrefix(has, word) }) {
-				return false
-			}
-			continue
-		}
+		isWhole := utf8.RuneCountInString(word) < shortestName || strings.ContainsFunc(word, unicode.IsDigit)
 		among := all
 		if i := slices.IndexFunc(c.Key, func(part keyPart) bool { return n > 0 && strings.EqualFold(part.Column, words[n-1]) }); i >= 0 {
 			among = searchWords(c.Key[i].Value)
+			if !isWhole {
+				among = append(among, searchWords(c.Title)...)
+			}
 		}
-		if !slices.Contains(among, word) {
+		if !slices.ContainsFunc(among, func(has string) bool { return has == word || !isWhole && strings.HasPrefix(has, word) }) {
 			return false
 		}
 	}

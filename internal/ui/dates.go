@@ -2,6 +2,7 @@ package ui
 
 import (
 	"cmp"
+	"regexp"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ func isDate(c tabletrail.Column) bool { return c.Type == "DATE" || c.Type == "TI
 // plainDate respells a date that has only one reading. Text that is no date stays as it is.
 func plainDate(c tabletrail.Column, text string) (string, error) {
 	if _, err := c.Parse(text); err == nil {
-		return text, nil
+		return text, refuseSpan(c, text)
 	}
 	dayFirst, monthFirst := tabletrail.DateReadings(text)
 	if dayFirst != "" && monthFirst != "" && dayFirst != monthFirst {
@@ -30,7 +31,44 @@ func plainDate(c tabletrail.Column, text string) (string, error) {
 	if !strings.Contains(text, year) && date > time.Now().AddDate(yearsAhead, 0, 0).Format(time.DateOnly) {
 		return "", wrongValue(c, "%s doesn't say its century. Type all four digits of the year.", quoted(text))
 	}
-	return date, nil
+	return date, refuseSpan(c, date)
+}
+
+// timeAndOffset matches the end of a timestamp that has no seconds, and whose offset is behind UTC.
+var timeAndOffset = regexp.MustCompile(`\s(\d\d:\d\d)\s*-(\d\d:\d\d)$`)
+
+// refuseSpan refuses a timestamp such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which something ended.
+func refuseSpan(c tabletrail.Column, text string) error {
+	const furthestBehind = "12:00"
+	times := timeAndOffset.FindStringSubmatch(text)
+	if times == nil || times[2] <= min(times[1], furthestBehind) {
+		return nil
+	}
+	return wrongValue(c, "%s looks like a span of time. Type one moment, and give its seconds if -%s is its offset from UTC.", quoted(text), times[2])
+}
+
+// wholeDay returns the filters that a filter stands for. In a column of moments, a day without a time means all of that day.
+func wholeDay(c tabletrail.Column, f tabletrail.Filter) ([]tabletrail.Filter, error) {
+	if c.Type != "TIMESTAMP" || strings.Contains(f.Value, ":") || !comparesValues(f) {
+		return []tabletrail.Filter{f}, nil
+	}
+	midnight, err := parseCell(c, &f.Value)
+	if err != nil {
+		return nil, err
+	}
+	day := midnight.Text()[:len(time.DateOnly)]
+	from := tabletrail.Filter{Column: f.Column, Op: "at-least", Value: day}
+	until := tabletrail.Filter{Column: f.Column, Op: "at-most", Value: day + " 23:59:59.999999"}
+	switch f.Op {
+	case "is":
+		return []tabletrail.Filter{from, until}, nil
+	case "at-most":
+		return []tabletrail.Filter{until}, nil
+	case "is-not":
+		return nil, wrongValue(c, "%s has times too, so a whole day can't be left out. Filter for the days before it, or after it.", c.Name)
+	default:
+		return []tabletrail.Filter{f}, nil
+	}
 }
 
 // settleDateOrder respells the dates of a pasted column that could be read in two ways, if its other dates show the

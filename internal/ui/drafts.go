@@ -34,6 +34,7 @@ func exchangeDrafts(_ context.Context, db *tabletrail.DB, in struct {
 		}
 	}
 	names, err := drafts.Names()
+	names = slices.DeleteFunc(names, func(name string) bool { return name == reasonsDraft })
 	kept = keptDrafts{Names: append([]string{}, names...), Unknown: map[string]json.RawMessage{}}
 	for _, name := range names {
 		if slices.Contains(in.Known, name) {

@@ -11,9 +11,11 @@ import (
 )
 
 // A cellEdit gives a cell another Value. Was is what the person saw there, or its digest if that was cut short.
+// Pasted means that nobody chose its letters with the list of parents in view, so that they must be a whole name.
 type cellEdit struct {
 	Column     string
 	Was, Value cell
+	Pasted     bool
 }
 
 func (e cellEdit) saw(v tabletrail.Value) bool {
@@ -208,9 +210,11 @@ func (w rowWriter) read(ctx context.Context, data *tabletrail.Snapshot, t *table
 		case w.finder == nil:
 			cells[i], err = t.Columns[i].Parse(*edit.Value)
 		case parent != nil:
-			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, parent.Name == t.Name)
+			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, lookup{mayBeNew: parent.Name == t.Name, whole: edit.Pasted})
 		default:
-			cells[i], err = parseCell(t.Columns[i], edit.Value)
+			if err = refuseDoubtful(t, i, edit); err == nil {
+				cells[i], err = parseCell(t.Columns[i], edit.Value)
+			}
 		}
 		if err != nil {
 			return nil, err

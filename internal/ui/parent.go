@@ -32,9 +32,16 @@ func newParentFinder() *parentFinder {
 	return &parentFinder{deadline: time.Now().Add(findingTime), known: map[[2]string][]*tabletrail.Row{}}
 }
 
+// A lookup says how a text may stand for a parent.
+type lookup struct {
+	// mayBeNew lets pass a key that no row has yet, as for a row that refers to itself.
+	mayBeNew bool
+	// whole means that the start of a name is not enough.
+	whole bool
+}
+
 // keyFor reads what was typed for a column that holds a parent's key: that key, or words that name one row.
-// mayBeNew lets pass a key that no row has yet, as for a row that refers to itself.
-func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *tabletrail.Table, text string, mayBeNew bool) (tabletrail.Value, error) {
+func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *tabletrail.Table, text string, how lookup) (tabletrail.Value, error) {
 	key, misfit := parseCell(c, &text)
 	if !strings.ContainsFunc(text, unicode.IsLetter) {
 		return key, misfit
@@ -51,11 +58,13 @@ func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *
 		return key, err
 	case !complete:
 		return key, wrongValue(c, "It takes too long to find %s in %s. Pick it from the list.", quoted(text), parent.Name)
+	case len(rows) == 1 && how.whole && !isCalled(parent.Schema, rows[0], text):
+		return key, wrongValue(c, "%s is only part of a name. Do you mean %s?", quoted(text), alternatives(parent, rows))
 	case len(rows) == 1:
 		return rows[0].Values[parent.Key[0]], nil
 	case len(rows) > 1:
 		return key, wrongValue(c, "%s could be %s. Type more of it, or pick one from the list.", quoted(text), alternatives(parent, rows))
-	case misfit == nil && mayBeNew:
+	case misfit == nil && how.mayBeNew:
 		return key, nil // the foreign key has the last word
 	default:
 		return key, wrongValue(c, "There is no row of %s called %s.%s", parent.Name, quoted(text), suggestion(ctx, parent, text))
@@ -105,6 +114,27 @@ func namesOfRow(schema *tabletrail.Schema, row *tabletrail.Row) (names []string)
 	return names
 }
 
+// isCalled reports whether a text is the whole of one of a row's names. Beside those of namesOfRow, that may be a column
+// such as scientificname, or a title of two cells, such as a genus and a species.
+func isCalled(schema *tabletrail.Schema, row *tabletrail.Row, text string) bool {
+	names := namesOfRow(schema, row)
+	title := titleOf(schema, row)
+	isOneCell := false
+	for i, c := range schema.Columns {
+		if !isText(c) || row.Values[i].IsNull() {
+			continue
+		}
+		isOneCell = isOneCell || row.Values[i].Text() == title
+		if strings.HasSuffix(strings.ToLower(c.Name), "name") && !refers(schema, i) {
+			names = append(names, row.Values[i].Text())
+		}
+	}
+	if !isOneCell {
+		names = append(names, title)
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, strings.TrimSpace(text)) })
+}
+
 // spellNames words a row as in "MIL (Old weir)".
 func spellNames(schema *tabletrail.Schema, row *tabletrail.Row) string {
 	title := titleOf(schema, row)
@@ -136,7 +166,7 @@ func (f *parentFinder) named(ctx context.Context, t *tabletrail.Table, text stri
 			return nil, false, err
 		}
 		names := namesOfRow(t.Schema, row)
-		if slices.ContainsFunc(names, func(name string) bool { return strings.EqualFold(name, strings.TrimSpace(text)) }) {
+		if isCalled(t.Schema, row, text) {
 			same = append(same, row)
 		} else if len(begun) <= namedMatches && begins(strings.Join(names, " "), text) {
 			begun = append(begun, row)
@@ -199,6 +229,6 @@ func parentKey(ctx context.Context, state *tabletrail.State, in struct{ Table, C
 	if parent == nil {
 		return in.Text, err
 	}
-	key, err := newParentFinder().keyFor(ctx, t.Columns[i], parent, in.Text, false)
+	key, err := newParentFinder().keyFor(ctx, t.Columns[i], parent, in.Text, lookup{})
 	return key.Text(), err
 }

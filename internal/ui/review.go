@@ -16,6 +16,8 @@ type waitingWork struct {
 	DroppedColumns []droppedColumn `json:"dropped_columns"`
 	// Reviewed means that this laptop has merged it, and has yet to sync.
 	Reviewed bool `json:"reviewed"`
+	// Authors wrote its first rows. Its last commit may be by somebody who only carried them.
+	Authors []string `json:"authors"`
 }
 
 // waiting lists the work that waits for a curator, after asking the host if Fetch is set.
@@ -33,11 +35,21 @@ func waiting(ctx context.Context, db *tabletrail.DB, in struct{ Fetch bool }) ([
 	if err != nil {
 		return nil, err
 	}
+	authors := map[string][]string{}
+	for row, err := range state.FirstHeld(ctx, "", mostHeld) {
+		if err != nil {
+			return nil, err
+		}
+		if row.Author != "" && !slices.Contains(authors[row.Branch], row.Author) {
+			authors[row.Branch] = append(authors[row.Branch], row.Author)
+		}
+	}
 	all := make([]waitingWork, len(reviews))
 	for i, r := range reviews {
 		if all[i], err = describeWaiting(ctx, state, r); err != nil {
 			return nil, err
 		}
+		all[i].Authors = authors[r.Branch]
 	}
 	return all, nil
 }

@@ -106,6 +106,9 @@ func (s *Server) prepareSearch(ctx context.Context, data *tabletrail.Snapshot, t
 	if err != nil {
 		return nil, nil, err
 	}
+	if search.Filters, err = withWholeDays(t, search.Filters); err != nil {
+		return nil, nil, err
+	}
 	filtered, err := readFilters(t, search.Filters)
 	if err != nil {
 		return nil, nil, err
@@ -114,11 +117,30 @@ func (s *Server) prepareSearch(ctx context.Context, data *tabletrail.Snapshot, t
 	return t, filtered, err
 }
 
+func comparesValues(f tabletrail.Filter) bool {
+	return slices.Contains([]string{"is", "is-not", "at-least", "at-most"}, f.Op)
+}
+
+func withWholeDays(t *tabletrail.Table, filters []tabletrail.Filter) (all []tabletrail.Filter, err error) {
+	for _, f := range filters {
+		i, err := t.Position(f.Column)
+		if err != nil {
+			return nil, err
+		}
+		some, err := wholeDay(t.Columns[i], f)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, some...)
+	}
+	return all, nil
+}
+
 // readFilters respells the filters' values as a file would hold them, and returns a row with those that must be matched.
 func readFilters(t *tabletrail.Table, filters []tabletrail.Filter) ([]tabletrail.Value, error) {
 	matched := make([]tabletrail.Value, len(t.Columns))
 	for n, f := range filters {
-		if !slices.Contains([]string{"is", "is-not", "at-least", "at-most"}, f.Op) {
+		if !comparesValues(f) {
 			continue
 		}
 		i, err := t.Position(f.Column)

@@ -151,6 +151,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"delete":     inDB(s, deleteRow),
 		"attach":     s.streaming(attachFile),
 		"fetch-file": inDB(s, fetchFile),
+		"files-here": inDB(s, countFilesHere),
 		"import":     s.streaming(s.importFile),
 		"export":     s.streaming(s.downloads.exporter(lifetime)),
 
@@ -192,9 +193,10 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"end-warnings": inDB(s, signed(stoppable(&s.waits, endWarnings))),
 		"watch":        inDB(s, setWatch),
 
-		"set-rules":  inDB(s, setRules),
-		"reject":     inDB(s, signed(stoppable(&s.waits, reject))),
-		"mark-read":  inDB(s, markRead),
-		"rejections": viewing(s, rejections),
+		"note-reason": inDB(s, noteReason),
+		"set-rules":   inDB(s, setRules),
+		"reject":      inDB(s, signed(stoppable(&s.waits, reject))),
+		"mark-read":   inDB(s, markRead),
+		"rejections":  viewing(s, rejections),
 	}
 }

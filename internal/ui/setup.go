@@ -77,7 +77,7 @@ func (s *setups) stop(context.Context, nothing) (nothing, error) {
 }
 
 // A setup says how to get a database: How is "join", "clone", "create" or "open". Invitation is the text of that file.
-type setup struct{ How, Folder, Invitation, Remote, Endpoint, Seed string }
+type setup struct{ How, Folder, Invitation, Remote, Endpoint, Seed, From string }
 
 // setUp returns the call that gives a page without a database one.
 func (s *Server) setUp(lifetime context.Context) func(context.Context, setup) (nothing, error) {
@@ -87,6 +87,7 @@ func (s *Server) setUp(lifetime context.Context) func(context.Context, setup) (n
 		}
 		in.Folder = s.fullPath(in.Folder)
 		in.Seed = s.fullPath(in.Seed)
+		in.From = s.fullPath(in.From)
 		if in.Folder == "" {
 			return nothing{}, errors.New("name a folder")
 		}
@@ -107,7 +108,7 @@ func (in setup) open(ctx context.Context) (*tabletrail.DB, error) {
 		if err != nil {
 			return nil, err
 		}
-		return tabletrail.Join(ctx, inv, in.Folder, tabletrail.JoinOptions{Seed: in.Seed})
+		return tabletrail.Join(ctx, inv, in.Folder, tabletrail.JoinOptions{Seed: in.Seed, From: in.From})
 	case "clone":
 		url := unquoted(in.Remote)
 		if err := tabletrail.RequireAbsolute(url); err != nil {

@@ -24,6 +24,8 @@ type sqlResult struct {
 	Columns []column `json:"columns"`
 	Rows    [][]cell `json:"rows"`
 	More    bool     `json:"more"`
+	// Results counts the statements that have columns.
+	Results int `json:"results"`
 	// Effects is nil if the script only reads.
 	Effects *effects `json:"effects"`
 }
@@ -77,7 +79,7 @@ func wholeSQL(ctx context.Context, db *tabletrail.DB, in struct{ SQL string }) (
 				size += len(v.Text())
 			}
 			if len(result.Rows) == copiedRows || size > copiedBytes {
-				return errors.New("that is too much to copy: download it instead")
+				return errors.Join(errors.New("that is too much to copy: download it instead"), rows.Close())
 			}
 			result.Rows = append(result.Rows, clipAll(rows.Values(), copiedBytes))
 		}
@@ -94,7 +96,7 @@ func readSQL(ctx context.Context, db *tabletrail.DB, script string, read func(*t
 }
 
 func (r *sqlResult) read(rows *tabletrail.Rows) error {
-	*r = sqlResult{Columns: columnsOf(rows.Columns()), Rows: [][]cell{}}
+	*r = sqlResult{Columns: columnsOf(rows.Columns()), Rows: [][]cell{}, Results: r.Results + 1}
 	for rows.Next() {
 		if len(r.Rows) == sqlRows {
 			r.More = true

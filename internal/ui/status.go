@@ -47,6 +47,11 @@ type pageStatus struct {
 	SyncPlace string  `json:"sync_place"`
 	// Watching says that commits are synced as soon as the main place can be reached.
 	Watching bool `json:"watching"`
+	// ByItself says that the last sync was such a one, and WatchProblem why that failed although the place was reached.
+	ByItself     bool   `json:"by_itself"`
+	WatchProblem string `json:"watch_problem"`
+	// Reasons says why work was turned down in the open merge.
+	Reasons string `json:"reasons"`
 }
 
 type tableSize struct {
@@ -78,6 +83,8 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	status.Safety = memory.safetyOf(status.Status)
 	status.Sync = memory.stage
 	status.SyncPlace = memory.place
+	status.ByItself = memory.byItself
+	status.WatchProblem = memory.problem
 	status.Step = memory.step
 	status.HeldRows = memory.heldRows(status.Status)
 	status.Unmerged = memory.isUnmerged(status.Status)
@@ -113,6 +120,9 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 		return pageStatus{}, err
 	}
 	status.Drafts = digest(drafts)
+	if status.Reasons, err = reasonsGiven(db, status.Status); err != nil {
+		return pageStatus{}, err
+	}
 	status.Author, err = state.Author()
 	return status, err
 }

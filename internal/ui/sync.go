@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"tabletrail"
@@ -34,6 +35,9 @@ type syncMemory struct {
 	savedAsOf string
 	// unanswered means that one has since ended without an answer.
 	unanswered bool
+	// byItself means that nobody asked for the last one. problem says why it failed, if waiting for a network won't mend that.
+	byItself bool
+	problem  string
 }
 
 // asOf returns the memory without the last report, if anything has been learnt of the remotes since that sync ended.
@@ -144,8 +148,9 @@ type syncResult struct {
 
 // runner returns the call that syncs. It works under lifetime, so that closing the tab doesn't stop it.
 func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletrail.DB, syncRequest) (syncResult, error) {
-	return func(_ context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
-		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place})
+	return func(ctx context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
+		s.makeWay(ctx)
+		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place}, false)
 		if errors.Is(err, tabletrail.ErrFilesUnsent) {
 			result.FilesLeft = explain(err)
 			return result, nil
@@ -154,11 +159,28 @@ func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletra
 	}
 }
 
+// makeWay stops a sync that nobody asked for, and waits for its end. A home that hangs must not keep a stick from being synced.
+func (s *syncs) makeWay(ctx context.Context) {
+	for ctx.Err() == nil {
+		s.mu.Lock()
+		known := s.known
+		isInTheWay := known.stage != "" && known.byItself
+		if isInTheWay {
+			s.cancel()
+		}
+		s.mu.Unlock()
+		if !isInTheWay {
+			return
+		}
+		_, _ = s.nextStep(ctx, struct{ After int }{known.step}) // it never fails
+	}
+}
+
 // run syncs, and notes each stage for the page.
-func (s *syncs) run(lifetime context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) (syncResult, error) {
+func (s *syncs) run(lifetime context.Context, db *tabletrail.DB, o tabletrail.SyncOptions, byItself bool) (syncResult, error) {
 	ctx, cancel := context.WithCancel(lifetime)
 	defer cancel()
-	if !s.begin(o.Remote, cancel) {
+	if !s.begin(o.Remote, byItself, cancel) {
 		return syncResult{}, errors.New("a sync is under way already")
 	}
 	report, err := db.Sync(ctx, tabletrail.SyncOptions{
@@ -173,6 +195,10 @@ func (s *syncs) run(lifetime context.Context, db *tabletrail.DB, o tabletrail.Sy
 	state, unreadable := db.State()
 	s.note(func(m *syncMemory) {
 		m.stage = ""
+		m.problem = ""
+		if err != nil && byItself && !slices.Contains([]string{"unreachable", "unknown", "stopped"}, errorKind(err)) {
+			m.problem = explain(err)
+		}
 		if unreadable != nil {
 			m.saved = tabletrail.SyncReport{}
 			return
@@ -204,12 +230,13 @@ func (s *syncs) reached(stage syncStage) func(tabletrail.SyncReport) {
 	}
 }
 
-func (s *syncs) begin(place string, cancel func()) (began bool) {
+func (s *syncs) begin(place string, byItself bool, cancel func()) (began bool) {
 	s.note(func(m *syncMemory) {
 		began = m.stage == ""
 		if began {
 			m.stage = saving
 			m.place = place
+			m.byItself = byItself
 			s.cancel = cancel
 		}
 	})

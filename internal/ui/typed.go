@@ -59,6 +59,20 @@ func parseCell(c tabletrail.Column, typed cell) (tabletrail.Value, error) {
 	return v, wrongValue(c, "%s doesn't fit %s: %s.", quoted(*typed), c.Name, why)
 }
 
+// refuseDoubtful refuses a value that would fit the column at a position, and is probably not what was meant.
+func refuseDoubtful(t *tabletrail.Table, i int, edit cellEdit) error {
+	c := t.Columns[i]
+	trimmed := strings.TrimSpace(*edit.Value)
+	switch {
+	case c.Type == "INTEGER" && edit.Was != nil && strings.HasPrefix(trimmed, "+"):
+		return wrongValue(c, "%s would replace %s, since only a COUNTER can be added to. Type the new number itself.", quoted(trimmed), *edit.Was)
+	case c.Key && isText(c) && !refers(t.Schema, i) && trimmed != *edit.Value && !sameCell(edit.Was, edit.Value):
+		return wrongValue(c, "%s begins or ends with a space, so it would be another key than %s. Take the space out.", quoted(*edit.Value), quoted(trimmed))
+	default:
+		return nil
+	}
+}
+
 // plainNumber respells a number that has a decimal comma, or marks between its thousands. One that could be either is refused.
 func plainNumber(c tabletrail.Column, text string) (string, error) {
 	without := func(mark string) string { return strings.ReplaceAll(text, mark, "") }

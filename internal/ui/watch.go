@@ -45,7 +45,7 @@ func (w *watcher) follow(s *Server, dir, place string) {
 	ctx, stop := context.WithCancel(w.lifetime)
 	w.stop = stop
 	run := func(_ context.Context, db *tabletrail.DB, o tabletrail.SyncOptions) error {
-		_, err := s.syncs.run(s.activity.watch(w.lifetime), db, o)
+		_, err := s.syncs.run(s.activity.watch(w.lifetime), db, o, true)
 		return err
 	}
 	w.running.Go(func() {

@@ -137,7 +137,7 @@ func (t *tally) addWaiting(ctx context.Context, w *repo.Work) (held map[string]i
 				return nil, err
 			}
 		}
-		if h := review.Head.Holding(); h == nil || !h.Coauthored {
+		if h := review.Head.Holding(); h != nil && !h.Coauthored {
 			rows, err := split.Count(ctx, g, review.Shared, review.Head)
 			if err != nil {
 				return nil, err

@@ -94,3 +94,43 @@ test("two edits of different cells of a deleted row can both be kept", async (t)
   await see("Everything is settled");
   assert.deepEqual(query(dir, "SELECT * FROM sites WHERE id = 3"), ["3,Old mill,4.0"]);
 });
+
+test("a filter that picks some cells of a row offers no answer for the whole row", async (t) => {
+  const { page, cards, see, left } = await desk(t, "INSERT INTO sites VALUES (4, 'Pool', 1)", "INSERT INTO sites VALUES (4, 'Bend', 2)");
+  await see("Keep only this row");
+  await page.getByLabel("Filter by column").selectOption({ label: "depth (1)" });
+  await left(1);
+  assert.equal(await cards.getByRole("button", { name: "Keep only this row" }).count(), 0);
+});
+
+test("a search for one letter finds the key that is that letter", async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Ana", "CREATE TABLE plots (plot TEXT PRIMARY KEY, n INTEGER); INSERT INTO plots VALUES ('A', 1), ('B', 1), ('C', 1)");
+  for (const [n, laptop] of [dir, ...share(dir, "Ben")].entries()) {
+    commit(laptop, `UPDATE plots SET n = ${n + 2}`);
+    run(laptop, "sync");
+  }
+  run(dir, "review");
+  const { page, see } = await open(dir, "#/review");
+  await see("3 clashes to settle");
+  await page.getByLabel("Search the clashes").fill("plot B");
+  await page.waitForFunction(() => document.querySelectorAll(".clash").length === 1);
+  await see("plot B", page.locator(".clash"));
+});
+
+test("the example rule leaves a count that one side has cleared", async (t) => {
+  const rename = "ALTER TABLE tally RENAME COLUMN n TO individuals";
+  const { database, share, open } = await rig(t);
+  const dir = database("Ana", `${survey}; ${rename}`);
+  for (const [n, laptop] of [dir, ...share(dir, "Ben")].entries()) {
+    commit(laptop, `UPDATE tally SET individuals = ${["20", "nullif(individuals, 1) + 30"][n]}`);
+    run(laptop, "sync");
+  }
+  run(dir, "review");
+  const { page, press, see } = await open(dir, "#/review");
+  await page.getByText("Settle with SQL").click();
+  await press("Run");
+  await press("Save the change");
+  await see("1 clash to settle");
+  assert.deepEqual(query(dir, "SELECT individuals FROM tally ORDER BY 1"), ["20", "32", "33"]);
+});

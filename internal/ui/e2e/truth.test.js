@@ -1,6 +1,6 @@
 // The bar, the cards and the dialogs say what is so now.
 import assert from "node:assert/strict";
-import { cpSync, rmSync } from "node:fs";
+import { cpSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { gatedBucket, runBehindGate } from "./bucket.js";
@@ -18,6 +18,7 @@ async function syncedSinceBackup(t) {
   cpSync(host, backup, { recursive: true });
   commit(ben, "UPDATE t SET a = 2 WHERE id = 2");
   run(ben, "sync");
+  run(dir, "sync");
   commit(dir, "UPDATE t SET a = 1 WHERE id = 1");
   const ana = await open(dir, "#/review");
   await ana.press("Sync");
@@ -138,4 +139,128 @@ test("a revoking that is cancelled before it reaches the host is not called done
   await press("Cancel");
   await see("That counts only once you have synced");
   hanging();
+});
+
+test("the reason for turning work down outlasts a restart", async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Carla", numbered(2));
+  run(dir, "config", "user.email", "carla@example.org");
+  run(dir, "rule", "curators", "carla@example.org");
+  run(dir, "rule", "locked", "t");
+  run(dir, "commit", "-m", "Rules");
+  const [ben] = share(dir, "Ben");
+  commit(ben, "UPDATE t SET a = 1");
+  run(ben, "sync");
+  run(dir, "sync");
+  const first = await open(dir, "#/review");
+  await first.press("Review");
+  await first.press("Turn it down…");
+  await first.type("Those counts are real{Enter}");
+  await first.see("Everything is settled");
+  await first.stop();
+  const { page, press } = await open(dir, "#/review");
+  await press("Finish and sync");
+  assert.equal(await page.getByLabel("What did you do?").inputValue(), "Those counts are real");
+});
+
+test("the preview of an undoing counts what it will delete", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("Ana", numbered(1));
+  commit(dir, "INSERT INTO t (id) VALUES (2)");
+  const { page, press, see } = await open(dir, "#/history");
+  await press("Undo…");
+  await see("1 deleted", page.locator("dialog"));
+});
+
+test("a survey is not started in a host's folder, and can be joined from a stick", async (t) => {
+  const { root, database, share, folder, doubleClick } = await rig(t);
+  const dir = database("Carla", numbered(1));
+  run(dir, "config", "user.email", "carla@example.org");
+  run(dir, "rule", "curators", "carla@example.org");
+  run(dir, "commit", "-m", "Rules");
+  share(dir);
+  run(dir, "invite", join(root, "ben.invitation"), "--name", "Ben <ben@example.org>");
+  run(dir, "remote", "add", "stick", folder("stick"));
+  run(dir, "sync", "stick");
+  const { page, press, see } = await doubleClick(folder("home"));
+  await page.getByText("Start a survey").click();
+  await page.getByLabel("Folder on this laptop").fill(folder("host"));
+  await press("Create it");
+  await see("would stop everybody from joining");
+  rmSync(folder("host"), { recursive: true });
+  await page.getByText("Join a survey").click();
+  await page.getByLabel("Invitation", { exact: true }).setInputFiles(join(root, "ben.invitation"));
+  await page.getByLabel("Your crew's stick").fill(folder("stick"));
+  await page.getByLabel("Folder on this laptop").fill(join(root, "tent"));
+  await press("Join");
+  await see("branch main");
+  assert.deepEqual(query(join(root, "tent"), "SELECT id FROM t"), ["1"]);
+});
+
+test("a result without an end is refused a copy, and two results are offered no download", async (t) => {
+  const { database, open } = await rig(t);
+  const { page, press, see } = await open(database("Ana", numbered(1)), "#/sql");
+  await page.getByLabel("SQL", { exact: true }).fill("SELECT 1; WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT n FROM s");
+  await press("Run");
+  await press("Copy");
+  await see("too much to copy");
+  assert.equal(await page.getByRole("button", { name: "Download…" }).count(), 0);
+});
+
+test("work that waits whole is shown under its author, and not under whoever carried it", async (t) => {
+  const { root, database, share, folder, open } = await rig(t);
+  const office = database("Carla", numbered(2));
+  run(office, "config", "user.email", "carla@example.org");
+  run(office, "rule", "curators", "carla@example.org");
+  run(office, "commit", "-m", "Rules");
+  share(office);
+  const [ana, ben] = ["Ana", "Ben"].map((name) => {
+    run(office, "invite", join(root, `${name}.invitation`), "--name", `${name} <${name}@example.org>`);
+    run(root, "join", join(root, `${name}.invitation`), name);
+    run(folder(name), "remote", "add", "stick", folder("stick"));
+    return folder(name);
+  });
+  run(office, "members", "revoke", "ana@example.org");
+  for (const [n, laptop] of [ana, ben].entries()) {
+    commit(laptop, `UPDATE t SET a = 1 WHERE id = ${n + 1}`);
+    run(laptop, "sync", "stick");
+  }
+  run(ben, "sync");
+  run(office, "sync");
+  const authors = query(office, "SELECT DISTINCT author FROM trail_held WHERE table_name = 't'").map((author) => author.split(" ")[0]);
+  assert.ok(authors.includes("Ana"));
+  const { page, go, see } = await open(office, "#/review");
+  for (const author of authors) await see(author, page.locator(".card.waiting .row b"));
+  await go("Rows that wait");
+  for (const author of authors) await page.locator(".card.waiting .row b").getByText(author, { exact: true }).first().waitFor();
+  await go("Members");
+  for (const author of authors) await see(/\d rows?/, page.getByRole("row").filter({ hasText: author }));
+});
+
+test("the survey's own stick, given as a new address, is called a carrier", async (t) => {
+  const { database, share, folder, open } = await rig(t);
+  const dir = database("Ana", numbered(1));
+  share(dir);
+  run(dir, "remote", "add", "stick", folder("stick"));
+  run(dir, "sync", "stick");
+  const { page, press, see } = await open(dir);
+  await press("Address and key");
+  await page.getByText("Or type them").click();
+  await page.getByLabel("Shared address").fill(folder("stick"));
+  await press("Change");
+  await see("is a carrier of this survey");
+});
+
+test("Fetch files counts those that the cache has kept", async (t) => {
+  const { root, database, share, open } = await rig(t);
+  const files = ["a", "b", "c", "d"].map((name) => {
+    writeFileSync(join(root, name), name.repeat(400_000));
+    return `(attach('${join(root, name)}'))`;
+  });
+  const [ben] = share(database("Ana", `CREATE TABLE t (photo FILE); INSERT INTO t VALUES ${files}`), "Ben");
+  run(ben, "config", "files.cache", "1");
+  const { press, see } = await open(ben);
+  await press("Fetch files");
+  await see("The cache has no room");
+  await see(`On this laptop: ${JSON.parse(run(ben, "files", "--json")).cached.files} file`);
 });

@@ -59,7 +59,7 @@ const entities = { quot: '"', amp: "&", lt: "<", gt: ">", "#39": "'" };
  */
 export function pastedBlock(pasted) {
   const [text, html] = [pasted.getData("text/plain"), pasted.getData("text/html")];
-  if (!text) return undefined;
+  if (!text) return /<td[\s>]/i.test(html) ? [[null]] : undefined; // an empty cell
   const block = readUnmistaken(text, html);
   if (!html.includes('content="LibreOffice')) return block;
   const table = html.split("<tr").slice(1).map((row) => [...row.matchAll(/<td[^>]*>([^]*?)<\/td>/g)]

@@ -28,7 +28,7 @@ function group(rows, columns) {
 }
 
 /**
- * @param {HeldRow[]} rows of one branch
+ * @param {HeldRow[]} rows of one branch and one author
  * @param {HeldRows["columns"]} columns
  * @param {boolean} maySettle
  */
@@ -55,7 +55,7 @@ export function heldView(params, signal) {
   async function refresh() {
     const signal = next();
     const { rows, columns, more } = await call("held", { table }, signal);
-    const branches = [...Map.groupBy(rows, (row) => row.branch).values()].sort((a, b) => Number(b[0].own) - Number(a[0].own));
+    const branches = [...Map.groupBy(rows, (row) => JSON.stringify([row.branch, row.author])).values()].sort((a, b) => Number(b[0].own) - Number(a[0].own));
     fill(element,
       h("div", "toolbar", h("h1", {}, table ? `Rows of ${visible(table)} that wait` : "Rows that wait"), h("span", "spacer"),
         table && h("a", { className: "button", href: address("held") }, "All tables")),

@@ -86,8 +86,9 @@ addEventListener("keydown", (event) => {
   const key = commandKey(event);
   if (!(event.ctrlKey || event.metaKey) || event.altKey || stage !== "database" || !["s", "k"].includes(key)) return;
   event.preventDefault();
-  if (event.repeat || document.querySelector("dialog")) return;
-  if (key === "k") findTable();
+  if (event.repeat) return;
+  if (document.querySelector("dialog")) toast("note", "That key does nothing while a dialog is open. Finish or close it first.");
+  else if (key === "k") findTable();
   else if (event.shiftKey) sync();
   else commitTyped();
 });

@@ -14,11 +14,19 @@ import { stopUndoAt } from "./table/undo.js";
 /** @param {string} view */
 const selectAll = (view) => `SELECT * FROM "${view.replaceAll('"', '""')}"`;
 
-/** @param {string} sql a script that only reads */
-async function copyResult(sql) {
-  const { columns, rows } = await call("sql-whole", { sql });
-  await copyBlock([columns?.map((c) => c.name) ?? [], ...rows], columns?.map((c) => c.type) ?? []);
-  toast("good", `Copied ${count(rows.length, "row")}, with the headings. Paste them into a spreadsheet.`);
+/**
+ * Makes the button that copies all of a result. A browser allows that only just after a press, so rows that take long to read are kept for the next.
+ * @param {SQLResult} shown
+ * @param {string} sql a script that only reads
+ */
+function copyButton(shown, sql) {
+  const isCutShort = shown.more || shown.rows.some((row) => row.some((cell) => cell?.endsWith("…")));
+  let whole = isCutShort ? undefined : shown;
+  return button("Copy", async () => {
+    const { columns, rows } = (whole ??= await call("sql-whole", { sql }));
+    await copyBlock([columns?.map((c) => c.name) ?? [], ...rows], columns?.map((c) => c.type) ?? []);
+    toast("good", `Copied ${count(rows.length, "row")}, with the headings. Paste them into a spreadsheet.`);
+  }, "small");
 }
 
 /**
@@ -26,12 +34,13 @@ async function copyResult(sql) {
  * @param {string} sql
  * @param {AbortSignal} signal
  */
-function showRows({ columns, rows, more, effects }, sql, signal) {
+function showRows(result, sql, signal) {
+  const { columns, rows, more, results, effects } = result;
   const stem = now.views.find((view) => sql === selectAll(view)) ?? "result";
   if (!columns) return null;
   const total = h("small", {}, more ? `The first ${rows.length} rows${effects ? "" : ". Counting the rest…"}` : count(rows.length, "row"));
   if (more && !effects) call("sql-count", { sql }, signal).then((n) => fill(total, `The first ${rows.length} of ${n < 0 ? "too many rows to count" : count(n, "row")}`));
-  const actions = !effects && [button("Copy", () => copyResult(sql), "small"), button("Download…", () => askExportResult(sql, stem), "small")];
+  const actions = !effects && [copyButton(result, sql), results === 1 && button("Download…", () => askExportResult(sql, stem), "small")];
   const body = h("tbody", {}, rows.map((row) => h("tr", {}, row.map((cell, i) => h("td", isNumber(columns[i].type) ? "number" : "", h("div", {}, showCell(cell, columns[i].type)))))));
   return h("section", "diff", plainGrid(columns, body, false), h("footer", "row", total, h("span", "spacer"), actions));
 }

@@ -101,5 +101,7 @@ export async function fetchListed({ columns, rows }, say, signal) {
     }
   }
   const left = failures.length > 0 ? ` ${count(failures.length, "file")} couldn't be fetched: ${sentence(failures[0])}` : "";
-  say(`On this laptop: ${count(files.length - failures.length, "file")} of these rows.${left}`);
+  const here = await call("files-here", { files }, signal);
+  const dropped = files.length - failures.length - here;
+  say(`On this laptop: ${count(here, "file")} of these rows.${dropped > 0 ? ` The cache has no room for ${count(dropped, "other")}.` : ""}${left}`);
 }

@@ -1,9 +1,10 @@
 // The work that one rule holds in one table. It has no sides to compare: a curator takes it, or turns it down and says why.
+import { call } from "../api.js";
 import { ask } from "../dialog.js";
 import { button, fill, h, labelled } from "../dom.js";
 import { askEffects, losses, showSummary } from "../effects.js";
 import { people, sentence, visible } from "../format.js";
-import { now } from "../state.js";
+import { changing } from "../state.js";
 import { decide, onSight, settle, whenSeen } from "./settle.js";
 
 /**
@@ -18,20 +19,11 @@ export const ruledAuthors = (clash) => people(clash.their_author.split("; "));
  */
 export const whatIsRuled = (clash) => visible(clash.lines[0]?.sides[2] ?? "");
 
-/** The reasons become the message of the commit that ends the merge, which is what the authors are shown. */
-const reasonsKey = () => `reasons ${now.status.head} ${now.status.merging}`;
-
-/** @returns {Record<string, string>} by the clash's id */
-const reasons = () => JSON.parse(sessionStorage.getItem(reasonsKey()) ?? "{}");
-
 /**
  * @param {Clash} clash
- * @param {string} [why] none for work that is accepted after all
+ * @param {string} why empty for work that is accepted after all
  */
-const noteReason = (clash, why) => sessionStorage.setItem(reasonsKey(), JSON.stringify({ ...reasons(), [clash.id]: why }));
-
-/** Returns why work was turned down in the open merge. */
-export const reasonsGiven = () => [...new Set(Object.values(reasons()))].join("; ");
+const noteReason = (clash, why) => changing(call("note-reason", { id: clash.id, why }));
 
 /** @param {Clash} clash */
 function askTurnDown(clash) {
@@ -39,8 +31,13 @@ function askTurnDown(clash) {
 
   async function action() {
     if (!why.value.trim()) throw new Error("Say in a few words why.");
-    const done = await decide([clash], { take: "ours" });
-    if (done) noteReason(clash, why.value.trim());
+    await noteReason(clash, why.value.trim()); // first, so that the merge can't be finished without it
+    let done = false;
+    try {
+      done = await decide([clash], { take: "ours" });
+    } finally {
+      if (!done) await noteReason(clash, "");
+    }
     return done;
   }
   const body = [h("p", {}, `It is the work of ${ruledAuthors(clash)}, and ${whatIsRuled(clash)}.`), labelled("Why? They will be told.", why)];
@@ -52,7 +49,7 @@ async function askAccept(clash) {
   /** @param {string} [seen] */
   const make = (seen) => settle([clash], { take: "theirs" }, seen);
   const label = (/** @type {Effects} */ effects) => (losses(effects) ? `Accept, and delete ${losses(effects)}` : "Accept");
-  if (await askEffects({ title: "Accept this?", about: "This is all that would change:", effects: await make(), label, make })) noteReason(clash);
+  if (await askEffects({ title: "Accept this?", about: "This is all that would change:", effects: await make(), label, make })) await noteReason(clash, "");
 }
 
 /**

@@ -102,9 +102,10 @@ export function rulesCard(rules) {
 export async function warnIfHeld(reasons, syncing) {
   if (!reasons) return true;
   const body = [h("p", {}, `It ${visible(reasons.join("; "))}.`),
-    h("p", {}, "If that is a mistake, take the commit back under ", h("a", { href: address("changes") }, "Changes"), " before you sync.")];
+    now.watching ? h("p", {}, "This laptop syncs by itself, so it is being sent. If that is a mistake, tell a curator.")
+      : h("p", {}, "If that is a mistake, take the commit back under ", h("a", { href: address("changes") }, "Changes"), " before you sync.")];
   const title = "Committed, but part of this will wait for a curator";
-  if (syncing) return ask({ title, body, confirm: "Sync anyway", action: () => true });
+  if (syncing && !now.watching) return ask({ title, body, confirm: "Sync anyway", action: () => true });
   toast("note", h("b", {}, title), body);
   return true;
 }

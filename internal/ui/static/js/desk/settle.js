@@ -223,8 +223,11 @@ export async function askBulk(filter, page) {
       previewed = { ...choice, seen: trial.seen };
       sayLosses(confirm, trial, "Settle them");
       const then = trial.tables.length + trial.views.length > 0 ? "The tables would change like this:" : "The tables hold these values already, so they stay as they are.";
-      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(trial.settled)}, and leaves ${trial.clashes_after}. `), then),
-        trial.not_added?.map((left) => h("p", "muted", `It leaves ${clashes(left.conflicts)}, since ${left.reason}.`)), showEffects(trial));
+      const settled = Math.min(trial.settled, trial.clashes_before); // it may have raised some on its way, and settled those too
+      const left = Math.min(trial.clashes_after, trial.clashes_before - settled);
+      const raised = trial.clashes_after > left && `It also raises ${clashes(trial.clashes_after - left)}. `;
+      fill(outcome, h("p", {}, h("b", {}, `This settles ${clashes(settled)}, and leaves ${left}. `, raised), then),
+        trial.not_added?.map(({ conflicts, reason }) => h("p", "muted", `It leaves ${clashes(conflicts)}, since ${reason}.`)), showEffects(trial));
     } catch (error) {
       if (!wasAborted(error)) fill(outcome, h("p", "problem", sentence(error)));
     }

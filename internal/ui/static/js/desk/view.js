@@ -16,7 +16,7 @@ import { showWaiting } from "./waiting.js";
 const facetNames = { table: "All tables", column: "All columns", kind: "All kinds", author: "Everyone", source: "All branches" };
 
 const example = `-- Settle clashes by a rule. You are shown what it changes before anything is saved.
-UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals';`;
+UPDATE trail_conflicts SET value = max(ours, theirs) WHERE column_name = 'individuals' AND ours NOT NULL AND theirs NOT NULL;`;
 
 /** @param {string} seen the version of the merge that is shown */
 function askAbort(seen) {
@@ -31,10 +31,13 @@ function askAbort(seen) {
  * @param {AbortSignal} signal
  */
 function cardsOf(clashes, signal) {
-  const groups = Map.groupBy(clashes, (clash) => (isAddedTwice(clash) ? clash.row : clash));
+  const rows = Map.groupBy(clashes.filter(isAddedTwice), (clash) => clash.row);
+  // A filter may pick just some of a row's cells. A card for the whole row would then settle only those.
+  const isWholeRow = (/** @type {Clash} */ clash) => isAddedTwice(clash) && rows.get(clash.row)?.length === clash.row_clashes;
+  const groups = Map.groupBy(clashes, (clash) => (isWholeRow(clash) ? clash.row : clash));
   return [...groups.values()].map((some) => {
     if (some[0].kind === "rule") return ruledCard(some[0], signal);
-    return isAddedTwice(some[0]) ? addedTwiceCard(some, signal) : openClash(some[0], signal);
+    return isWholeRow(some[0]) ? addedTwiceCard(some, signal) : openClash(some[0], signal);
   });
 }
 

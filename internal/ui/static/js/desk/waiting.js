@@ -4,7 +4,7 @@ import { ask, toast } from "../dialog.js";
 import { showDiff } from "../diff.js";
 import { address, button, fill, h, labelled, placeholder } from "../dom.js";
 import { losses, showSummary } from "../effects.js";
-import { count, people, person, sentence, visible, when } from "../format.js";
+import { count, people, sentence, visible, when } from "../format.js";
 import { haveName } from "../frame/settings.js";
 import { sync } from "../frame/sync.js";
 import { icon } from "../icons.js";
@@ -27,7 +27,7 @@ export async function openReview(reviews, accept = false) {
 }
 
 /** @param {Review} review */
-const authorsOf = (review) => people([review.author, ...review.holds.flatMap((hold) => hold.authors)]);
+const authorsOf = (review) => people([...(review.authors ?? [review.author]), ...review.holds.flatMap((hold) => hold.authors)]);
 
 /**
  * Asks about some work, and acts on just what it shows. If that has moved on, it shows the work again.
@@ -68,7 +68,7 @@ function askAccept(review) {
   return askAbout(review, {
     title: "Accept all of this work?", act: (shown) => openReview([shown], true),
     label: (shown) => (losses(shown) ? `Accept, and delete ${losses(shown)}` : shown.changed > 0 ? `Accept, and overwrite ${count(shown.changed, "row")}` : "Accept"),
-    show: (shown) => [h("p", {}, `It is the work of ${authorsOf(shown)}.`), showSummary(shown), h("p", "muted", "It is merged on this laptop. Nothing changes for others until you sync.")],
+    show: (shown) => [h("p", {}, `It is the work of ${authorsOf(shown)}.`), showSummary(shown), h("p", "muted", now.watching ? "This laptop syncs by itself, so others get it at once." : "It is merged on this laptop. Nothing changes for others until you sync.")],
   });
 }
 
@@ -80,7 +80,7 @@ async function askReject(review) {
   const rejected = await askAbout(review, {
     title: "Reject all of this work?", first: labelled("Why? They will be told.", why), act, stop: stopWaiting, label: () => "Reject",
     show: (shown) => [h("p", {}, `It is the work of ${authorsOf(shown)}.`), showSummary(shown),
-      h("p", "muted", "It is closed on the host at once, and none of it is merged. It stays readable in the history. To reject only a part, review it.")],
+      h("p", "muted", "It is closed on the host at once, and none of it is merged. It stays readable in the history. Review shows whether a part of it can be kept.")],
   });
   if (rejected && !document.querySelector(".toast")) toast("good", "It is rejected.");
 }
@@ -90,16 +90,18 @@ async function askReject(review) {
  * @param {AbortSignal} signal
  */
 function waitingCard(review, signal) {
-  const { branch, head, author, time, commits, why, held_by_rule: held, reviewed } = review;
+  const { branch, head, time, commits, why, held_by_rule: held, reviewed } = review;
   const changes = h("div", "stack");
   const ref = { commit: head, since: now.status.upstream };
   const look = async () => fill(changes, !changes.hasChildNodes() && showDiff(ref, await call("diff", ref, signal), signal));
-  const deeds = reviewed ? button("Sync to finish", () => sync(), "primary")
+  const isSent = now.status.unsaved === 0;
+  const deeds = reviewed ? !isSent && button("Sync to finish", () => sync(), "primary")
     : [button("Reject all…", () => askReject(review), "quiet"), held && button("Accept all…", () => askAccept(review), "quiet"), button("Review", () => openReview([review]))];
   return h("article", "card waiting",
-    h("div", "row", h("div", {}, h("b", { title: author }, person(author)), h("small", {}, `${count(commits, "commit")} · ${when(time)} · ${visible(branch)}`)),
+    h("div", "row", h("div", {}, h("b", { title: (review.authors ?? [review.author]).join("; ") }, authorsOf(review)), h("small", {}, `${count(commits, "commit")} · ${when(time)} · ${visible(branch)}`)),
       h("span", "spacer"), button("See the changes", look, "quiet"), now.rules.may_review && deeds),
-    reviewed && h("p", "callout", "You have reviewed this on this laptop. To decide otherwise, take that back under ", h("a", { href: address("changes") }, "Changes"), "."),
+    reviewed && isSent && h("p", "callout", "You have reviewed this, and your review is on the host. It has not landed yet: this goes once it has."),
+    reviewed && !isSent && h("p", "callout", "You have reviewed this on this laptop. To decide otherwise, take that back under ", h("a", { href: address("changes") }, "Changes"), "."),
     why.map((reason, n) => h("p", {}, n < review.holds.length && [h("span", "chip changed", "Held by a rule"), " "], sentence(`it ${reason}.`))),
     showSummary(review), changes);
 }

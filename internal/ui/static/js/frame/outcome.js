@@ -35,12 +35,13 @@ function atCarrier({ outcome, behind }, work, place) {
 /**
  * @param {SyncResult} result
  * @param {string} work
+ * @param {boolean} wasSafe whether the host was known to have it before this sync
  */
-function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind, files_sent: filesSent }, work) {
+function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLanded, carried, behind, files_sent: filesSent }, work, wasSafe) {
   const said = {
     "rows-saved": "Your rows are saved on the host, but not all of their files.",
     landed: `${work} is saved on the host, and merged.`,
-    "nothing-to-save": filesSent ? `${work} is saved on the host.` : `${work} was on the host already.`,
+    "nothing-to-save": filesSent || !wasSafe ? `${work} is saved on the host.` : `${work} was on the host already.`,
     queued: `${work} is saved on the host. Anyone's next sync merges it.`,
     "in-review": waitsWhole ? `${work} is saved on the host, where all of it waits for review.` : `${work} is saved on the host.`,
   }[outcome];
@@ -56,12 +57,13 @@ function atHome({ outcome, held, waits_whole: waitsWhole, rest_landed: restLande
 /**
  * @param {SyncResult} result
  * @param {string} place
+ * @param {boolean} wasSafe
  */
-export function tellOutcome(result, place) {
+export function tellOutcome(result, place, wasSafe) {
   const left = hasWorkLeft();
   const work = left ? "What you had committed" : "Your work";
   const isAllWell = result.home && !left && result.held === 0 && !result.behind && ["landed", "nothing-to-save"].includes(result.outcome);
-  news(isAllWell ? "good" : "note", result.home ? atHome(result, work) : atCarrier(result, work, place), showSent(result.rows),
+  news(isAllWell ? "good" : "note", result.home ? atHome(result, work, wasSafe) : atCarrier(result, work, place), showSent(result.rows),
     result.files_sent !== undefined && h("p", {}, `Files sent: ${number(result.files_sent)}.`), result.files_left && h("small", {}, sentence(result.files_left)),
     left && h("p", {}, "What you have typed since is only on this laptop."));
 }

@@ -40,7 +40,8 @@ function answerSaved() {
   if (now.sync === "saving") return ["good", "sync", "Saved", "All your work is on the host. Looking for your colleagues' work…"];
   const later = status.behind > 0 ? ` Sync to take in ${count(status.behind, "newer commit")}.` : status.queued > 0 && " Sync to take in your colleagues' work.";
   if (now.safety === "in-review") {
-    const waits = [heldLink(), ` of yours ${now.held_rows === 1 ? "waits" : "wait"} for a decision, safe on the host. You can go on working.`];
+    const whose = now.held_rows > 0 ? "of yours" : "of yours or your crew's";
+    const waits = [heldLink(), ` ${whose} ${now.held_rows === 1 ? "waits" : "wait"} for a decision, safe on the host. You can go on working.`];
     return ["note", "check", "Saved for review", now.sync ? steps() : waits];
   }
   if (now.sync) return ["good", "check", "Saved", steps()];
@@ -74,7 +75,8 @@ function answerRowsSaved() {
 function answer() {
   const { status } = now;
   const byHand = status.home ? "Sync when you are online." : "Sync shares them with your crew.";
-  const nextStep = now.watching ? "This laptop syncs by itself once it is online." : byHand;
+  const byItself = now.watch_problem ? `Syncing by itself has failed. ${sentence(now.watch_problem)}` : "This laptop syncs by itself once it is online.";
+  const nextStep = now.watching ? byItself : byHand;
   if (trouble) return ["bad", "question", "Unknown", sentence(trouble)];
   if (refused.length > 0) return ["bad", "question", "Not saved", `${refused.some((edit) => edit.block) ? "Something" : count(refused.length, "value")} that you typed couldn't be saved: see below.`];
   if (isHalfTyped() && now.safety !== "merging") return ["warn", "changes", "Not committed", "What you are typing is only in this tab until you finish it."];
@@ -136,7 +138,7 @@ export function safetyBar() {
     commit.hidden = now.safety !== "uncommitted";
     recover.hidden = !now.status.rewound || Boolean(now.sync);
     stop.hidden = !now.sync;
-    const names = now.sync ? [] : otherPlaces().slice(0, 2).map((place) => place.name);
+    const names = now.sync && !now.by_itself ? [] : otherPlaces().slice(0, 2).map((place) => place.name);
     if (names.join() !== others.dataset.names) fill(others, names.map((name) => button([icon("stick"), `Sync with ${visible(name)}`], () => sync(name), "tip")));
     others.dataset.names = names.join();
     start.disabled = Boolean(now.sync);

@@ -1,6 +1,6 @@
 // Committing and syncing, and what is said afterwards.
 import { call, kindOf, stopWaiting } from "../api.js";
-import { reasonsGiven } from "../desk/ruled.js";
+import { isUndoing } from "../desk/clash.js";
 import { warnIfHeld } from "../desk/rules.js";
 import { ask, dismissNews, toast } from "../dialog.js";
 import { address, fill, h, labelled } from "../dom.js";
@@ -20,7 +20,9 @@ import { askRemote, authorFields, haveName } from "./settings.js";
 export async function askCommit(syncing) {
   finishTyping();
   const merging = now.status.merging.length > 0;
-  const message = h("input", { required: true, placeholder: "Three days at the weir", value: merging ? reasonsGiven() || "Settle the clashes" : "" });
+  const { reasons } = now;
+  const settled = now.status.merging.some(isUndoing) ? "Undo a commit, and settle its clashes" : "Settle the clashes";
+  const message = h("input", { required: true, placeholder: "Three days at the weir", value: merging ? reasons || settled : "" });
   const author = now.named ? null : authorFields();
   const summary = h("div", "stack");
   let seen = "";
@@ -45,7 +47,7 @@ export async function askCommit(syncing) {
       throw new Error("Something was changed while this was open, so nothing was committed. The list now shows all that would be.", { cause: error });
     }
   }
-  const body = [labelled("What did you do?", message, merging && reasonsGiven() && "Those whose work you turned down are shown this."), author?.element, summary];
+  const body = [labelled("What did you do?", message, reasons && "Those whose work you turned down are shown this."), author?.element, summary];
   const title = merging ? "Finish the merge" : "Commit your changes";
   const committed = await ask({ title, body, confirm: syncing ? "Commit and sync" : "Commit", action: () => betweenEdits(commit), behind: true });
   return committed && warnIfHeld(held, syncing);
@@ -65,7 +67,7 @@ export async function commitTyped() {
 export async function sync(place) {
   const typed = finishTyping();
   if (!typed && now.safety !== "uncommitted") await refreshStatus();
-  if (now.sync) return;
+  if (now.sync && !now.by_itself) return toast("note", "A sync is under way. Wait for it, or stop it first.");
   if (now.status.conflicts > 0) {
     location.hash = address("review");
     toast("note", `Settle the ${clashes(now.status.conflicts)} first, or abort the merge.`);
@@ -75,10 +77,11 @@ export async function sync(place) {
   if (!(await haveName())) return; // a sync may make a merge commit
   if (!now.status.shared && !(await askRemote())) return;
   dismissNews();
+  const wasSafe = ["saved", "in-review"].includes(now.safety);
   const syncing = changing(call("sync", { place: place ?? now.main_place }));
   followSync(syncing);
   try {
-    tellOutcome(await syncing, place ?? now.main_place);
+    tellOutcome(await syncing, place ?? now.main_place, wasSafe);
   } catch (error) {
     if (kindOf(error) !== "which-home") tellFailure(error, place ?? now.main_place);
     else if (await askHome()) await sync(place);

@@ -9,12 +9,27 @@ import { haveName } from "../frame/settings.js";
 import { changing, now } from "../state.js";
 import { stopUndoAt } from "../table/undo.js";
 
+/** @type {Record<ChangeKind, ChangeKind>} */
+const opposites = { added: "deleted", changed: "changed", deleted: "added" };
+
+/**
+ * Returns what undoing some changes does.
+ * @param {DiffSummary} changes
+ * @returns {DiffSummary}
+ */
+function reversed({ tables, views }) {
+  return {
+    tables: tables?.map((t) => ({ ...t, change: opposites[t.change], added: t.deleted, deleted: t.added, schema: t.schema?.map((line) => `undoes: ${line}`) ?? null })) ?? null,
+    views: views?.map((v) => ({ ...v, change: opposites[v.change] })) ?? null,
+  };
+}
+
 /** @param {Entry} entry */
 async function askRevert({ commit, message }) {
   if (!(await haveName())) return;
   const changes = await call("diff", { commit });
   const locked = now.rules.may_review ? [] : (changes.tables ?? []).map((t) => t.table).filter(isLocked);
-  const summary = [showSummary(changes), locked.length > 0 && h("p", "callout", `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`)];
+  const summary = [showSummary(reversed(changes)), locked.length > 0 && h("p", "callout", `The undoing will wait for a curator, since it changes what is locked: ${visible(locked.join(", "))}.`)];
   await ask({
     title: "Undo this commit?", confirm: "Undo it",
     body: [h("p", {}, `A new commit will reverse what “${subject(message)}” changed, and delete what it added. Later work is kept, and so is the history: colleagues can still read what it said.`), summary],

@@ -15,7 +15,7 @@ const ways = [
   { how: "clone", title: "Copy from an address", about: "A shared drive, or a bucket that needs no invitation.", confirm: "Copy it to this laptop" },
 ];
 
-const blank = { invitation: "", remote: "", endpoint: "", seed: "" };
+const blank = { invitation: "", remote: "", endpoint: "", seed: "", from: "" };
 
 /** @param {string} name */
 const folderFor = (name) => now.folder.replace(/[\\/]?$/, () => (now.folder.includes("\\") ? "\\" : "/") + name);
@@ -41,6 +41,7 @@ function surveyButton({ name, folder }) {
 function newSurvey(page) {
   const folder = h("input", { required: true, spellcheck: false, value: folderFor("survey"), oninput: () => (typed = true) });
   const seed = h("input", { spellcheck: false });
+  const from = h("input", { spellcheck: false });
   const host = remoteFields();
   const details = h("div");
   let typed = false;
@@ -60,9 +61,10 @@ function newSurvey(page) {
     const body = [
       how === "clone" && host.element,
       labelled("Folder on this laptop", folder),
+      how === "join" && labelled("Your crew's stick (optional)", from, "Without a network, join from the folder that your crew syncs with."),
       (how === "clone" || how === "join") && labelled("Nearby copy (optional)", seed, "A colleague's folder, say on a USB stick, saves most of the download."),
     ];
-    const action = () => setUp({ how, folder: folder.value, invitation, seed: seed.value, ...host.value() });
+    const action = () => setUp({ how, folder: folder.value, invitation, seed: seed.value, from: from.value, ...host.value() });
     fill(details, h("div", "stack", how === "join" && picker.element, (how !== "join" || invitation) && form(body, h("button", "primary", confirm), action)));
   }
 

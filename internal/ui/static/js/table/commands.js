@@ -67,14 +67,15 @@ export function gridCommands(table, draft, listing, g) {
     if (!hasCell()) throw new Refusal("Nothing was pasted: first click the cell where it should begin.");
     const { left, right } = range();
     const fills = block.length === 1 && [1, right - left + 1].includes(block[0].length) && at().row !== blankRow;
-    const laid = fills ? repeat(block[0], changeable()) : layOut(block, g.page().columns, left);
+    const placed = fills ? repeat(block[0], changeable()) : layOut(block, g.page().columns, left);
+    const laid = placed.map((cells) => cells.map((cell) => ({ ...cell, pasted: true })));
     refuseDoubtful(laid, g.page().columns);
     if (draft.isPastedOver(laid)) g.addDraft();
     if (at().row !== blankRow) {
       if (g.selected().through.before) changeable();
       await put(laid, seen);
     } else if (laid.length === 1) {
-      draft.paste(laid[0]);
+      draft.put(laid[0]);
       showSelection();
     } else {
       const added = draft.takeBlock(laid.filter((row) => row.some((cell) => cell.value !== null)), left);

@@ -63,8 +63,6 @@ export function draftRow(table, above) {
   let filled = [];
   /** @type {EditedCell[][]} What was typed, one cell after another. */
   let typed = [];
-  /** @type {WeakSet<EditedCell>} Those of them that were pasted or dropped. */
-  const pasted = new WeakSet();
   /** Where the typing of the last row began. */
   let began = -1;
 
@@ -126,16 +124,11 @@ export function draftRow(table, above) {
     },
     /** @param {EditedCell[]} cells */
     put: (cells) => void typed.push(cells.map((cell) => addedTo(typed.flat(), cell, page.columns))),
-    /** @param {EditedCell[]} cells one row's */
-    paste(cells) {
-      cells.forEach((cell) => pasted.add(cell));
-      typed.push(cells);
-    },
     /**
      * Reports whether a block would take the place of what an earlier one has put here.
      * @param {EditedCell[][]} block
      */
-    isPastedOver: (block) => typed.flat().some((cell) => pasted.has(cell) && block.flat().some(({ position }) => position === cell.position)),
+    isPastedOver: (block) => typed.flat().some((cell) => cell.pasted && block.flat().some(({ position }) => position === cell.position)),
     /** Takes back the last cell that was typed, and returns its position. */
     unput: () => typed.pop()?.[0].position,
     /** Empties the row, and returns the edit that adds it if any value was typed. */

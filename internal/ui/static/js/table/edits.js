@@ -284,6 +284,7 @@ function prepare(edit) {
   const { row } = edit;
   if (edit.fill?.() === false || !row) return false;
   if (!edit.fill && !edit.problem) takeOver(edit, row);
+  if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
   if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
@@ -324,7 +325,7 @@ function takeOver(edit, row) {
 function asRequest({ kind, row, cells, columns, seen, exact, anyway, called }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, cells: given.map(({ position, value, was }) => ({ column: columns[position].name, value, was })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, cells: given.map(({ position, value, was, pasted }) => ({ column: columns[position].name, value, was, pasted })) };
 }
 
 /**

@@ -236,6 +236,7 @@ export function grid(table, listing, signal, on) {
    */
   async function putFiles(files, seen) {
     if (!isOnFile()) throw new Refusal("A file goes into a column of the type FILE.");
+    if (rangeOf(selected).left < rangeOf(selected).right) select(selectionOf(selected.at)); // the other columns take no files
     const block = [];
     for (const file of files) block.push([await attach(file)]);
     await commands.paste(block, seen);
@@ -264,7 +265,7 @@ export function grid(table, listing, signal, on) {
   function paste(block) {
     act(() => {
       if (isBlock(selected) || block.flat().length > 1) return commands.paste(block);
-      const cells = [{ position: selected.at.column, value: block[0][0] }];
+      const cells = [{ position: selected.at.column, value: block[0][0], pasted: true }];
       refuseDoubtful([cells], page.columns);
       on.say("");
       enter(cells, false);
