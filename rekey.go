@@ -40,20 +40,7 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	if err != nil {
 		return err
 	}
-	mistaken, err := db.isAnotherSurveys(name)
-	if mistaken {
-		old = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key}
-	}
-	if err == nil {
-		err = db.trySameSurvey(ctx, old, stored, key)
-	}
-	if errors.Is(err, errHomeForCarrier) {
-		err = db.keepCarrier(name)
-	}
-	if err == nil && mistaken {
-		err = db.storeRemote(name, old, func(repo.Remote) error { return nil })
-	}
-	if err != nil {
+	if err := db.readyToMove(ctx, name, old, stored, key); err != nil {
 		return err
 	}
 	if err := db.moveRemote(name, stored, key, nil); err != nil {
@@ -67,6 +54,24 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 		return fmt.Errorf("the address is changed, but it is not known whether all of your work is there: %w", err)
 	}
 	return nil
+}
+
+// readyToMove checks that a host can take the place of a remote, and forgets what of the old one would not hold there.
+func (db *DB) readyToMove(ctx context.Context, name string, old, stored repo.Remote, key Key) error {
+	mistaken, err := db.isAnotherSurveys(name)
+	if mistaken {
+		old = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key}
+	}
+	if err == nil {
+		err = db.trySameSurvey(ctx, old, stored, key)
+	}
+	if errors.Is(err, errHomeForCarrier) {
+		err = db.keepCarrier(name)
+	}
+	if err == nil && mistaken {
+		err = db.storeRemote(name, old, func(repo.Remote) error { return nil })
+	}
+	return err
 }
 
 // isAnotherSurveys reports whether a remote has branches, and they share no commit with this copy: its address was a mistake.

@@ -125,8 +125,12 @@ func (s *syncs) noteUnanswered(err error) {
 	}
 }
 
-// A syncRequest names the remote to sync with.
-type syncRequest struct{ Place string }
+// A syncRequest names the remote to sync with. KeepEdits means that the page has offered to commit, so that any
+// uncommitted change was typed since, and stays on the laptop.
+type syncRequest struct {
+	Place     string
+	KeepEdits bool
+}
 
 type syncResult struct {
 	Outcome tabletrail.SyncOutcome `json:"outcome"`
@@ -150,7 +154,7 @@ type syncResult struct {
 func (s *syncs) runner(lifetime context.Context) func(context.Context, *tabletrail.DB, syncRequest) (syncResult, error) {
 	return func(ctx context.Context, db *tabletrail.DB, in syncRequest) (syncResult, error) {
 		s.makeWay(ctx)
-		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place}, false)
+		result, err := s.run(lifetime, db, tabletrail.SyncOptions{Remote: in.Place, KeepEdits: in.KeepEdits}, false)
 		if errors.Is(err, tabletrail.ErrFilesUnsent) {
 			result.FilesLeft = explain(err)
 			return result, nil

@@ -129,7 +129,7 @@ test("a row that is deleted from elsewhere keeps its place, and its value is ref
 });
 
 test("notes stay with their sites when those trade keys", async (t) => {
-  const { dir, cell, type, press, see, caughtUp } = await table(t, sites);
+  const { dir, cell, type, press, see } = await table(t, sites);
   /** @type {(a: number, b: number) => unknown} */
   const trade = (a, b) => run(dir, "sql", `UPDATE sites SET id = 9 WHERE id = ${a}; UPDATE sites SET id = ${a} WHERE id = ${b}; UPDATE sites SET id = ${b} WHERE id = 9`);
   await cell(0, 2).click();
@@ -138,7 +138,7 @@ test("notes stay with their sites when those trade keys", async (t) => {
   await type("ir{Enter}");
   await see("This was typed for “Weir”");
   trade(3, 4);
-  await caughtUp();
+  await see("4", cell(2, 0));
   await type("at the ford{Enter}at the mill{Enter}");
   await press("Save");
   await comesToHold(dir, "SELECT name, note FROM sites WHERE note NOT NULL ORDER BY name", ["Ford,at the ford", "Mill,at the mill", "Weir,at the weir"]);
@@ -198,4 +198,15 @@ test("undo and redo in an opened cell stay in that cell", async (t) => {
   await cell(0, 1).click();
   await type("{F2}{Backspace}45{Enter}{F2}{Control+z}{Control+z}{Enter}{F2}12{Control+z}{Control+z}{Control+z}{Control+y}{Enter}");
   await comesToHold(dir, "SELECT a FROM t", ["45", "7", "91"]);
+});
+
+test("typing that goes on at once doesn't stop the sync", async (t) => {
+  const { dir, cell, type, see, hold, closed } = await table(t, numbered(3));
+  const release = await hold("sync");
+  await cell(0, 1).click();
+  await type("11{Enter}{Control+Shift+s}First{Enter}21{Enter}");
+  await closed();
+  await comesToHold(dir, "SELECT a FROM t WHERE a NOT NULL", ["11", "21"]);
+  release();
+  await see("What you had committed is saved on the host");
 });

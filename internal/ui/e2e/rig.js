@@ -242,6 +242,8 @@ function helpers(page) {
     async caughtUp() {
       for (let n = 0; n < 3; n++) await page.waitForResponse("**/api/status");
     },
+    /** Waits until the tab holds nothing that the program lacks, so that it would close without a warning. */
+    kept: () => page.waitForFunction(() => dispatchEvent(new Event("beforeunload", { cancelable: true }))),
     /**
      * Holds each request for a call until the returned function is called.
      * @param {string} name

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { comesToHold, give, numbered, query, rig, run } from "./rig.js";
 
-const tallies = "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)";
+const tallies = "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 100)";
 const photos = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, photo FILE)";
 
 /**
@@ -21,8 +21,7 @@ async function table(t, sql) {
   const { page } = laptop;
   /** Waits until the program has what was refused, and stops it. */
   async function stop() {
-    await laptop.saved();
-    await laptop.caughtUp();
+    await laptop.kept();
     await laptop.stop();
   }
   return { ...tools, ...laptop, dir, stop, list: page.locator(".refused"), blankCell: (/** @type {number} */ n) => page.locator("tfoot td").nth(n) };
@@ -56,21 +55,21 @@ test("a chosen photo doesn't replace one that came while the chooser was open", 
 });
 
 test("an addition doesn't take the place of one that was refused", async (t) => {
-  const { dir, cell, type, see, press, caughtUp, list } = await table(t, tallies);
+  const { dir, cell, type, see, press, list } = await table(t, tallies);
   await cell(0, 1).click();
   await type("+3");
   run(dir, "sql", "UPDATE t SET n = n + 5");
   await type("{Enter}");
   await see("now holds “15”");
-  await caughtUp();
+  await see("105", cell(1, 1));
   await cell(0, 1).click();
   await type("+2{Enter}");
-  await comesToHold(dir, "SELECT n FROM t", ["17"]);
+  await comesToHold(dir, "SELECT n FROM t", ["17", "105"]);
   assert.equal(await list.getByLabel("Value of n").inputValue(), "+3");
   await press("Save");
   await see("now holds “17”");
   await press("Save");
-  await comesToHold(dir, "SELECT n FROM t", ["20"]);
+  await comesToHold(dir, "SELECT n FROM t", ["20", "105"]);
 });
 
 test("an addition in a new row adds to the count that was typed there", async (t) => {
@@ -81,16 +80,16 @@ test("an addition in a new row adds to the count that was typed there", async (t
 });
 
 test("the form's refused rows, and half a correction, outlast a reload", async (t) => {
-  const { dir, page, type, see, press, list, caughtUp } = await table(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
+  const { dir, page, type, see, press, list, kept } = await table(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
   await press("Add row");
   await type("1o{Control+Enter}");
   await see("Not added");
   await see("Not saved", page.locator(".safety"));
-  await caughtUp();
+  await kept();
   await page.reload();
   await list.getByLabel("Value of n").click();
   await type("{End}{Backspace}2");
-  await caughtUp();
+  await kept();
   await page.reload();
   await list.getByLabel("Value of n").click();
   await type("{End}3{Enter}");

@@ -67,18 +67,19 @@ export async function commitTyped() {
 export async function sync(place) {
   const typed = finishTyping();
   if (!typed && now.safety !== "uncommitted") await refreshStatus();
-  if (now.sync && !now.by_itself) return toast("note", "A sync is under way. Wait for it, or stop it first.");
   if (now.status.conflicts > 0) {
     location.hash = address("review");
     toast("note", `Settle the ${clashes(now.status.conflicts)} first, or abort the merge.`);
     return;
   }
   if ((typed || !now.status.clean) && !(await askCommit(true))) return;
+  // This comes after the commit's dialog, or a message that is typed at once would go into a cell.
+  if (now.sync && !now.by_itself) return toast("note", "A sync is under way. Wait for it, or stop it, and then sync again.");
   if (!(await haveName())) return; // a sync may make a merge commit
   if (!now.status.shared && !(await askRemote())) return;
   dismissNews();
   const wasSafe = ["saved", "in-review"].includes(now.safety);
-  const syncing = changing(call("sync", { place: place ?? now.main_place }));
+  const syncing = changing(call("sync", { place: place ?? now.main_place, keepEdits: true }));
   followSync(syncing);
   try {
     tellOutcome(await syncing, place ?? now.main_place, wasSafe);
