@@ -8,6 +8,8 @@ trail_run <- function(db, ..., input = character()) {
   writeLines(enc2utf8(input), stdin, useBytes = TRUE)
   code <- system2("tabletrail", shQuote(c("-C", db, "--json", ...)), stdin = stdin, stdout = stdout)
   if (code != 0) stop("tabletrail exited with ", code)
+  has_nul <- grepl("\\u0000", gsub("\\\\[^u]", "", readLines(stdout, warn = FALSE), useBytes = TRUE), fixed = TRUE, useBytes = TRUE)
+  if (any(has_nul)) stop("a text has a NUL character, which R can't hold: select hex() of that column, or leave it out")
   jsonlite::read_json(stdout, bigint_as_char = TRUE)
 }
 
@@ -45,6 +47,7 @@ in_utc <- function(x) {
 
 # Applies the cells in which a frame differs from the commit base, and adds its new rows. It needs the key's columns.
 trail_write <- function(db, table, frame, base) {
+  if (any(rowSums(!is.na(frame)) == 0)) stop("a row has only NA, as frame[condition, ] gives where the condition is NA: use subset() or which()")
   lines <- rawConnection(raw(), "wb")
   on.exit(close(lines))
   rownames(frame) <- NULL

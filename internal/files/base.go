@@ -200,7 +200,7 @@ func (im *importer) layouts(first *origin.Record) (layouts []*table.Layout) {
 
 // askBase returns a Question if the base is only presumed, and another would give another result.
 func (im *importer) askBase(ctx context.Context, d *draft) error {
-	if im.base.sure {
+	if im.base.sure && !im.hasNewerColumn(d) {
 		return nil
 	}
 	if err := im.askRenamed(ctx, d); err != nil {
@@ -224,6 +224,15 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 	}
 	q.Choices = append(q.Choices, overwrite(doubt.Now))
 	return q
+}
+
+// hasNewerColumn reports whether the file has a column that its label's version lacks. Those cells came from somewhere else.
+func (im *importer) hasNewerColumn(d *draft) bool {
+	if im.Base != "" || im.base.record == nil {
+		return false
+	}
+	sources := table.MatchColumns(im.base.record.Layout, d.layout)
+	return slices.ContainsFunc(d.given(), func(i int) bool { return sources[i] < 0 })
 }
 
 // askLaterExport is for a file that has the edits of earlier imports. An export that was made since has them too, and

@@ -36,22 +36,32 @@ func (c *conventions) isNull(cell *grid.Cell, inText bool) bool {
 		return true
 	}
 	if cell.Form > grid.Broken && cell.Class() != value.ClassText {
-		return len(c.nulls) > 0 && c.marksNull(cell.AppendText(nil)) // such as -999
+		return len(c.nulls) > 0 && c.marksNull(cell.AppendText(nil), cell.Class() == value.ClassReal) // such as -999
 	}
 	text := cell.Bytes()
 	if !inText && (len(text) == 0 || text[0] <= ' ' || text[0] >= 0x80) && len(bytes.TrimSpace(text)) == 0 {
 		return true
 	}
-	return len(c.nulls) > 0 && (cell.Form != grid.Quoted || !inText) && c.marksNull(bytes.TrimSpace(text))
+	return len(c.nulls) > 0 && (cell.Form != grid.Quoted || !inText) && c.marksNull(bytes.TrimSpace(text), !inText)
 }
 
-func (c *conventions) marksNull(text []byte) bool {
+// marksNull reports whether a text is one of those that mean no value. A number may have zeros after its point.
+func (c *conventions) marksNull(text []byte, isNumber bool) bool {
 	for _, null := range c.nulls {
-		if string(text) == null {
+		if string(text) == null || isNumber && string(withoutZeros(text)) == string(withoutZeros([]byte(null))) {
 			return true
 		}
 	}
 	return false
+}
+
+// withoutZeros returns -999 for -999.0 or -999.00. It leaves 1.000, which may be a thousand.
+func withoutZeros(number []byte) []byte {
+	point := bytes.IndexByte(number, '.')
+	if point < 0 || len(number)-point == len(".000") {
+		return number
+	}
+	return bytes.TrimSuffix(bytes.TrimRight(number, "0"), []byte("."))
 }
 
 // read returns a cell as a value of type t, which may share memory with the cell.
@@ -191,10 +201,13 @@ func (c *conventions) markOrPoint() spelling.Mark {
 func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
 	v, err := t.Parse(text)
 	if err == nil {
-		return v, nil
+		return v, t.KeepsDay(text, v)
 	}
 	if iso, ok := spelling.AppendDate(make([]byte, 0, 40), text, c.order, c.shortYears); ok {
-		if v, err = t.Parse(iso); err != nil && !bytes.Equal(iso, text) {
+		if v, err = t.Parse(iso); err == nil {
+			err = t.KeepsDay(iso, v)
+		}
+		if err != nil && !bytes.Equal(iso, text) {
 			err = fmt.Errorf("%s, read as %w", grid.Show(text), err)
 		}
 		return v, err

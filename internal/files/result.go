@@ -73,7 +73,10 @@ func (c *resultColumn) typeOf() value.Type {
 // withResult runs a query to its end, and passes its rows to use as a table of this name.
 func (e *exporter) withResult(ctx context.Context, name, sql string, use func(grid.Table) error) (err error) {
 	s := new(spool)
-	if s.file, err = os.CreateTemp(e.repo.Env.TempDir(), "result"); err != nil {
+	if s.file, err = os.CreateTemp(e.repo.Env.TempDir(), "result"); err != nil { // the database may be on a read-only disk
+		s.file, err = os.CreateTemp("", "tabletrail-result")
+	}
+	if err != nil {
 		return err
 	}
 	defer os.Remove(s.file.Name())

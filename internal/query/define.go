@@ -100,10 +100,7 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 			if !hasOthers[i] && !v.IsNull() {
 				hasOthers[i] = !isFileCell(v)
 			}
-			if shown[i].Type.Kind == 0 {
-				continue
-			}
-			if fitted, err := shown[i].Type.Coerce(v); err != nil || !fitted.Equal(v) {
+			if shown[i].Type.Kind != 0 && !fitsAsItIs(v, shown[i].Type) {
 				shown[i].Type = value.Type{}
 			}
 		}
@@ -117,6 +114,11 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 		}
 	}
 	return designColumns(query, shown, classes)
+}
+
+func fitsAsItIs(v value.Value, t value.Type) bool {
+	fitted, err := t.Coerce(v)
+	return err == nil && fitted.Equal(v)
 }
 
 func isFileCell(v value.Value) bool {

@@ -273,9 +273,10 @@ func (m *modification) change() error {
 		each = m.eachTarget
 	}
 	taken := map[string]bool{} // the keys to which OR REPLACE has moved rows
+	followed := m.table.Follow()
 	return each(set, func(row write.Row, values []value.Value) (err error) {
 		if !isolated {
-			if row.Cells, err = m.table.Get(row.Key); row.Cells == nil {
+			if row, err = m.rowNow(row, followed.Key(row.Key), set, values); row.Cells == nil || err != nil {
 				return err
 			}
 		}
@@ -284,6 +285,27 @@ func (m *modification) change() error {
 		}
 		return m.wrote(m.updateOnce(row, set, values, taken))
 	})
+}
+
+// rowNow returns a row that the statement found, as the changes to earlier rows have left it. It has no cells if it has gone.
+// The values were worked out from the row as it was found, so it is an error if one would undo a foreign key's action.
+func (m *modification) rowNow(found write.Row, key []byte, set *setter, values []value.Value) (now write.Row, err error) {
+	now.Key = key
+	if now.Cells, err = m.table.Get(key); now.Cells == nil || bytes.Equal(now.Key, found.Key) && bytes.Equal(now.Cells, found.Cells) {
+		return now, err
+	}
+	if err := cmp.Or(m.oldRow.Reset(found.Key, found.Cells), m.row.Reset(now.Key, now.Cells)); err != nil {
+		return now, err
+	}
+	for n, i := range set.columns {
+		was := m.oldRow.Column(i)
+		v, err := m.table.Columns[i].Type.Coerce(values[n])
+		if err == nil && v.Equal(was) && !was.Equal(m.row.Column(i)) && m.table.RefersBy(i) {
+			return now, fmt.Errorf("the UPDATE would put %s back in %s.%s, which its own cascade has changed: set the key and that column in separate statements",
+				was, m.table.Name, m.table.Columns[i].Name)
+		}
+	}
+	return now, nil
 }
 
 // updateOnce is update for a row of an UPDATE. It keeps up the keys that are taken.

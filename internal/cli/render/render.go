@@ -9,7 +9,6 @@ import (
 	"tabletrail"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/csv"
-	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
 )
 
@@ -114,11 +113,7 @@ func (p *Printer) Notes(spell func(tabletrail.Setting) string) []string {
 
 func (p *Printer) csv(rows Rows, more bool) error {
 	write := func(row []value.Value) error {
-		line := p.out.AvailableBuffer()
-		if grid.AllNull(row) {
-			line = append(line, grid.NullRow...)
-		}
-		line, guarded := csv.AppendRow(line, ',', row, p.Verbatim)
+		line, guarded := csv.AppendRow(p.out.AvailableBuffer(), ',', row, p.Verbatim)
 		p.guarded += guarded
 		if p.terminal {
 			line = []byte(value.SpellOut(string(line), "\n\t"))

@@ -40,7 +40,11 @@ func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.
 			return v, &value.MisfitError{Value: f.String(), Type: t, Why: "an attached file is kept and sent only if its column is a FILE"}
 		}
 	}
-	return t.Coerce(v)
+	fitted, err := t.Coerce(v)
+	if err != nil {
+		return fitted, err
+	}
+	return fitted, t.KeepsDay(v.Bytes(), fitted)
 }
 
 // CheckFilesKept asks FitNew about the cells of each FILE column that a conversion gives another type.

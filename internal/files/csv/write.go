@@ -7,6 +7,7 @@ import (
 	"bytes"
 
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/setting"
 )
 
@@ -67,6 +68,9 @@ func GuardNote(cells int64) setting.Message {
 
 // AppendRow appends one line. Unless verbatim is set it guards formulas as Write does, and returns how many.
 func AppendRow(dst []byte, separator byte, row []value.Value, verbatim bool) (line []byte, guarded int64) {
+	if grid.AllNull(row) {
+		dst = append(dst, grid.NullRow...)
+	}
 	for i, v := range row {
 		if i > 0 {
 			dst = append(dst, separator)

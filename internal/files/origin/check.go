@@ -309,6 +309,10 @@ func (s *search) examineLater(st *step, e edit, base, row []value.Value) {
 func (s *search) examineLaterCell(st *step, e edit, i int, base, cell value.Value) {
 	switch {
 	case base.Equal(e.new[i]):
+		if !cell.Equal(base) && s.file.Shows(e.old[i], cell, i) {
+			setOnce(&st.sign, "%s, which was taken out again", s.nameCell(e, i, cell))
+			st.stake = st.sign
+		}
 	case cell.Equal(base):
 		st.witness = true
 		st.keptCell = true

@@ -129,7 +129,7 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 	switch {
 	case r.kind == "inlineStr":
 		return keep(grid.String), nil
-	case len(raw) == 0 && r.formula && r.kind != "str":
+	case r.lacksResult():
 		return grid.Cell{Value: value.Text("a formula that was never worked out"), Form: grid.Broken}, nil
 	case len(raw) == 0:
 		return grid.Cell{}, nil
@@ -148,6 +148,12 @@ func (r *sheetReader) cell() (grid.Cell, error) {
 		return grid.Cell{Value: v, Form: grid.Boolean}, err
 	}
 	return r.numberCell(raw)
+}
+
+// lacksResult reports whether the cell has a formula that was never worked out.
+func (r *sheetReader) lacksResult() bool {
+	raw := r.text.data
+	return r.formula && r.kind != "str" && (len(raw) == 0 || r.isUncalculated && string(raw) == "0")
 }
 
 func (r *sheetReader) numberCell(raw []byte) (grid.Cell, error) {

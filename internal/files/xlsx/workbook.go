@@ -28,6 +28,8 @@ type workbook struct {
 	styles   []style
 	from1904 bool
 	label    string
+	// isUncalculated says that its writer asked for every formula to be worked out. Libraries then store 0 for each.
+	isUncalculated bool
 }
 
 type sheetEntry struct {
@@ -87,6 +89,8 @@ func (w *workbook) describe(outline io.Reader, book links) error {
 		return err
 	}
 	w.from1904 = settings.Date1904 != nil && *settings.Date1904
+	calculation := file.WorkBook.CalcPr
+	w.isUncalculated = calculation != nil && calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
 	if len(file.WorkBook.Sheets.Sheet) > maxSheets {
 		return fmt.Errorf("it has more than the limit of %d sheets", maxSheets)
 	}

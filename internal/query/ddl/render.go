@@ -1,10 +1,12 @@
 package ddl
 
 import (
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/syntax"
 )
 
 // An Object is a table, an index or a view, with the statement that would make it.
@@ -21,10 +23,28 @@ func Objects(c *table.Catalog) (objects []Object) {
 			objects = append(objects, TableObjects(l.Schema)...)
 		}
 	}
+	listed := map[string]bool{}
 	for _, v := range c.Views {
-		objects = append(objects, Object{"view", v.Name, v.Name, v.SQL})
+		objects = appendView(objects, v, c.Views, listed)
 	}
 	return objects
+}
+
+// appendView appends a view unless it is listed, after the others that it may read.
+func appendView(objects []Object, v table.View, all []table.View, listed map[string]bool) []Object {
+	if listed[v.Name] {
+		return objects
+	}
+	listed[v.Name] = true
+	if view, err := syntax.ParseView(v.SQL); err == nil {
+		syntax.Visitor{Source: func(s *syntax.Source, scope *syntax.Scope) {
+			at := slices.IndexFunc(all, func(other table.View) bool { return same(other.Name, s.Name) })
+			if cte, _ := scope.CTE(s); at >= 0 && cte == nil {
+				objects = appendView(objects, all[at], all, listed)
+			}
+		}}.WalkQuery(view.Query, nil)
+	}
+	return append(objects, Object{"view", v.Name, v.Name, v.SQL})
 }
 
 // TableObjects returns a table, and then its indexes.

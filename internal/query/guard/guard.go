@@ -11,7 +11,8 @@ import (
 // A Guard is for one schema, and for one goroutine at a time.
 type Guard struct {
 	resolver
-	room syntax.Room
+	room    syntax.Room
+	isCheck bool
 }
 
 // New returns a guard. A name must keep the meaning that the schema first gives it.
@@ -29,6 +30,8 @@ type guarding struct {
 	*resolver
 	rewrite syntax.Rewrite
 	err     error
+	// isCheck says that the statement will run as it was written.
+	isCheck bool
 }
 
 // Query returns a query as SQLite is to see it.
@@ -64,8 +67,8 @@ func isPlainValues(sql string) bool {
 
 func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.queries)
-	p := &guarding{resolver: &g.resolver}
-	syntax.Visitor{Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
+	p := &guarding{resolver: &g.resolver, isCheck: g.isCheck}
+	syntax.Visitor{Core: p.core, Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
 	p.rewrite.KeepNames(q)
 	return p.rewrite.Apply(sql), p.err
 }
@@ -86,6 +89,9 @@ func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
 		return
 	}
 	collations := p.collations(e, left, others, scope)
+	if p.isCheck && collations != nil {
+		p.fail(p.refuseSpellings(e, collations, scope))
+	}
 	switch {
 	case misleadsScan(e), left.Kind == syntax.Row && collations != nil:
 		p.hide(e)

@@ -24,6 +24,8 @@ type origin struct {
 	collation lite.Collation
 	// direct says that SQLite sees that column itself, with its affinity and collation.
 	direct bool
+	// isNull says that the expression is NULL itself, which fits any type.
+	isNull bool
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
@@ -47,7 +49,9 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 		if results := r.results(e.Query, scope); len(results) == 1 {
 			o = results[0]
 		}
-	case syntax.Function:
+	case syntax.Literal:
+		return origin{isNull: e.Token.Is("NULL")}
+	case syntax.Function, syntax.Case:
 		for _, arg := range passedThrough(e) {
 			if o.kind == 0 {
 				o = r.origin(arg, scope)
@@ -55,18 +59,35 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 		}
 	}
 	o.direct = false
+	o.isNull = false
 	return o
 }
 
-// passedThrough returns the arguments whose values a function returns as they are.
+// passedThrough returns the arguments whose values a function or a CASE returns as they are.
 func passedThrough(call *syntax.Expr) []*syntax.Expr {
+	switch {
+	case call.Kind == syntax.Case && call.Op == "OF":
+		return branches(call.Args[1:])
+	case call.Kind == syntax.Case:
+		return branches(call.Args)
+	}
 	switch table.Fold(call.Name()) {
 	case "min", "max", "coalesce", "ifnull":
 		return call.Args
-	case "nullif", "lag", "lead", "first_value", "last_value", "nth_value":
+	case "iif", "if":
+		return branches(call.Args)
+	case "likely", "unlikely", "likelihood", "nullif", "lag", "lead", "first_value", "last_value", "nth_value":
 		return call.Args[:min(1, len(call.Args))]
 	}
 	return nil
+}
+
+// branches returns the results among pairs of a condition and a result, which one more result may follow.
+func branches(args []*syntax.Expr) (results []*syntax.Expr) {
+	for pair := range slices.Chunk(args, 2) {
+		results = append(results, pair[len(pair)-1])
+	}
+	return results
 }
 
 func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
@@ -100,6 +121,13 @@ func sharesColumns(s *syntax.Source) bool { return s.Join.Natural || s.Using != 
 func common(origins []origin) origin {
 	first := origins[0]
 	for _, o := range origins[1:] {
+		if first.isNull {
+			first = origin{name: first.name, kind: o.kind, collation: o.collation, isNull: o.isNull}
+		}
+		if o.isNull {
+			first.direct = false
+			continue
+		}
 		if o.kind != first.kind || o.collation != first.collation {
 			return origin{name: first.name}
 		}

@@ -23,6 +23,9 @@ func overlap(a, b []int) bool {
 	return slices.ContainsFunc(a, func(i int) bool { return slices.Contains(b, i) })
 }
 
+// RefersBy reports whether a column is part of one of the table's foreign keys.
+func (t *Table) RefersBy(column int) bool { return slices.Contains(t.referring, column) }
+
 // follow handles the foreign keys at both ends of a row that has been stored. before are the cells that it had
 // under the same key, if any.
 func (t *Table) follow(old, row Row, before []byte, columns []int) error {
@@ -117,7 +120,8 @@ func (t *Table) act(action string, orphan *table.Violation, row Row) error {
 		}
 		_ = t.writer.noteOrphan(orphan) // its default may be the very parent that went
 	}
-	_, err = child.Update(Row{orphan.Key, cells}, link.ChildColumns, values, Abort)
+	written, err := child.Update(Row{orphan.Key, cells}, link.ChildColumns, values, Abort)
+	t.writer.followed.note(child, orphan.Key, written.Key)
 	return err
 }
 

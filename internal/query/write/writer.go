@@ -20,12 +20,13 @@ type Rules struct {
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.
 type Writer struct {
-	ctx     context.Context
-	editor  *table.Editor
-	rules   Rules
-	tables  map[string]*Table
-	orphans []orphanRow
-	depth   int // of actions within actions
+	ctx      context.Context
+	editor   *table.Editor
+	rules    Rules
+	tables   map[string]*Table
+	orphans  []orphanRow
+	depth    int // of actions within actions
+	followed *Followed
 }
 
 // New returns a writer for a statement that runs under ctx.
