@@ -1,7 +1,7 @@
 // A curator invites, watches and revokes, and a field worker joins and syncs, all without a terminal.
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
-import { cpSync, mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { execFileSync, spawnSync } from "node:child_process";
+import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -187,14 +187,12 @@ test("a claim that nothing proves is warned of, until a curator settles it", asy
   run(office, "sync");
   const stranger = join(tools.root, "stranger");
   mkdirSync(stranger);
-  const copy = join(tools.root, "copy"); // which is a carrier, and so applies no rule
-  cpSync(host, copy, { recursive: true });
-  runAs(stranger, "clone", copy, ".");
+  runAs(stranger, "clone", host, ".");
   runAs(stranger, "config", "user.email", "dev@example.org");
   const key = runAs(stranger, "members", "key").trim();
   runAs(stranger, "sql", `INSERT INTO trail_keys (email, key, name, kind, revoked) VALUES ('dev@example.org', '${key}', 'Dev', 'admitted', 0)`);
-  runAs(stranger, "sync", "-m", "Admit myself");
-  cpSync(join(copy, "manifest"), join(host, "manifest"));
+  runAs(stranger, "commit", "-m", "Admit myself");
+  execFileSync("go", ["run", "./testdata/forge", stranger], { cwd: import.meta.dirname });
 
   await carla.press("Sync");
   await carla.see("leaves a key of dev@example.org otherwise than the curators did");
