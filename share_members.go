@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -44,6 +45,31 @@ func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
 		err = nil
 	}
 	return err == nil && report.Home && (report.RowsOutcome == Landed || report.RowsOutcome == NothingToSave), err
+}
+
+// membersSent is what a sync has done about the members, ahead of its other work.
+type membersSent struct {
+	mayHaveLanded bool
+	// missed are for revokeLate.
+	missed []members.Row
+}
+
+func (db *DB) sendMembersFirst(ctx context.Context, w *repo.Work, remoteName string) (sent membersSent, err error) {
+	if remoteName != w.Metadata.HomeRemote() {
+		return sent, nil
+	}
+	if sent.missed, err = db.rowsToRevokeLate(ctx, w); err == nil {
+		sent.mayHaveLanded, _ = db.landMembersApart(ctx) // or else they go with the rest
+	}
+	return sent, err
+}
+
+// explain words the failure of the rest of the sync, which can't say that nothing was saved if the members were.
+func (sent membersSent) explain(err error) error {
+	if !sent.mayHaveLanded || errors.Is(err, ErrUnknownOutcome) {
+		return err
+	}
+	return fmt.Errorf("%w: the changes to the members were sent, and the rest was not: %s", ErrUnknownOutcome, err.Error())
 }
 
 // commitMembers commits a change to the members. Other work that main lacks may have to wait for review, and a

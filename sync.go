@@ -9,7 +9,6 @@ import (
 
 	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/members"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -135,13 +134,9 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err != nil {
 		return SyncReport{}, err
 	}
-	var missed []members.Row
-	mayHaveLanded := false
-	if host.Name == before.Metadata.HomeRemote() {
-		if missed, err = db.rowsToRevokeLate(ctx, before); err != nil {
-			return SyncReport{}, err
-		}
-		mayHaveLanded, _ = db.landMembersApart(ctx) // or else they go with the rest
+	first, err := db.sendMembersFirst(ctx, before, host.Name)
+	if err != nil {
+		return SyncReport{}, err
 	}
 	who, err := db.sign(before)
 	if err != nil {
@@ -170,11 +165,8 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 		},
 	})
 	stopChecking()
-	if err != nil && mayHaveLanded && !errors.Is(err, ErrUnknownOutcome) {
-		err = fmt.Errorf("%w: the changes to the members were sent, and the rest was not: %s", ErrUnknownOutcome, err.Error())
-	}
 	if err != nil {
-		return SyncReport{}, err
+		return SyncReport{}, first.explain(err)
 	}
 	watch.upToDate = cmp.Or(watch.upToDate, time.Since(began))
 	report := watch.describe(done)
@@ -183,7 +175,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if done.Undone != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
 	}
-	if err := db.revokeLate(ctx, missed); err != nil {
+	if err := db.revokeLate(ctx, first.missed); err != nil {
 		report.Notes = append(report.Notes, err.Error())
 	}
 	unsent := files.send(ctx, o, done)

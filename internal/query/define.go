@@ -97,9 +97,7 @@ func (e *engine) Describe(query string) ([]table.Column, error) {
 		for i := range shown {
 			v := rows.Column(i)
 			classes[i] = max(classes[i], v.Class())
-			if !hasOthers[i] && !v.IsNull() {
-				hasOthers[i] = !isFileCell(v)
-			}
+			hasOthers[i] = hasOthers[i] || !isFileOrNull(v)
 			if shown[i].Type.Kind != 0 && !fitsAsItIs(v, shown[i].Type) {
 				shown[i].Type = value.Type{}
 			}
@@ -121,9 +119,9 @@ func fitsAsItIs(v value.Value, t value.Type) bool {
 	return err == nil && fitted.Equal(v)
 }
 
-func isFileCell(v value.Value) bool {
+func isFileOrNull(v value.Value) bool {
 	f, ok := value.FileOf(v)
-	return ok && f.Value().Equal(v) && f.Name == value.CleanFileName(f.Name)
+	return v.IsNull() || ok && f.Value().Equal(v) && f.Name == value.CleanFileName(f.Name)
 }
 
 // designColumns names and types the columns of a query, given the widest class of each one's values.

@@ -87,18 +87,22 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	reviewed := held && !exists && remote.IsReview(ref)
 	switch {
 	case isBranch && !reviewed:
-		if judged && ref == repo.MainBranch {
-			if head, err = s.attest(ctx, host, head); err != nil {
-				return err
-			}
-		}
-		return s.sendBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged}, func(v format.Verdict) { s.notePutBack(ref, head, v) })
+		return s.putBackBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged})
 	case !isBranch && !exists:
 		_, err = s.client.PushRef(ctx, ref, head)
 	case !isBranch && !held: // its name has gone to another commit meanwhile
 		_, err = s.client.PushRef(ctx, format.HiddenPrefix+hash.String(), head)
 	}
 	return err
+}
+
+func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) (err error) {
+	if work.Judged && work.Branch == repo.MainBranch {
+		if work.Tip, err = s.attest(ctx, host, work.Tip); err != nil {
+			return err
+		}
+	}
+	return s.sendBranch(ctx, host, work, func(v format.Verdict) { s.notePutBack(work.Branch, work.Tip, v) })
 }
 
 // sendBranch is a sync of one branch that tells only its verdict, and moves nothing on the laptop.
