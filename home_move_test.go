@@ -47,7 +47,9 @@ func TestWorkThatIsSavedDuringAMoveIsCopiedAndJudged(t *testing.T) {
 
 func TestAnEmptyHostReplacesALostHomeWhenACarrierCannot(t *testing.T) {
 	dir := t.TempDir()
-	host, drive, next := filepath.Join(dir, "host"), filepath.Join(dir, "drive"), filepath.Join(dir, "new")
+	host := filepath.Join(dir, "host")
+	drive := filepath.Join(dir, "drive")
+	next := filepath.Join(dir, "new")
 	ana := founder(t, host, "")
 	ana.guardSpecies()
 	ana.addRemote("drive", drive)

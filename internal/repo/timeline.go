@@ -17,35 +17,50 @@ const Restated = "^"
 // Timeline yields the landings of a branch in a list, newest first, with each restated one in its place.
 func (w *Work) Timeline(list chunk.Hash, branch string) iter.Seq2[Landing, error] {
 	return func(yield func(Landing, error) bool) {
-		var restated []Landing
-		sorted := true
-		// yieldAfter yields the restated landings that are later than one, or all of them.
-		yieldAfter := func(l *Landing) bool {
-			if !sorted {
-				slices.SortStableFunc(restated, func(a, b Landing) int { return w.compareLandings(b, a) })
-				sorted = true
-			}
-			for ; len(restated) > 0 && (l == nil || w.compareLandings(restated[0], *l) > 0); restated = restated[1:] {
-				if !yield(restated[0], nil) {
-					return false
-				}
-			}
-			return true
-		}
+		restated := restatedLandings{work: w}
 		for l, err := range w.Metadata.landingsIn(list, branch, Restated+branch, Restated) {
-			if l.Branch == Restated {
-				break
-			}
-			if l.Branch == Restated+branch {
+			switch {
+			case err != nil:
+				yield(l, err)
+				return
+			case l.Branch == Restated:
+				restated.yieldAfter(nil, yield)
+				return
+			case l.Branch != branch:
 				l.Branch = branch
-				restated = append(restated, l)
-				sorted = false
-			} else if err == nil && !yieldAfter(&l) || !yield(l, err) || err != nil {
+				restated.add(l)
+			case !restated.yieldAfter(&l, yield) || !yield(l, nil):
 				return
 			}
 		}
-		yieldAfter(nil)
+		restated.yieldAfter(nil, yield)
 	}
+}
+
+// restatedLandings are those that have been read, and wait for their place.
+type restatedLandings struct {
+	work    *Work
+	waiting []Landing
+	sorted  bool
+}
+
+func (r *restatedLandings) add(l Landing) {
+	r.waiting = append(r.waiting, l)
+	r.sorted = false
+}
+
+// yieldAfter yields, newest first, those that are later than a landing, or all if that is nil. It reports whether to go on.
+func (r *restatedLandings) yieldAfter(l *Landing, yield func(Landing, error) bool) bool {
+	if !r.sorted {
+		slices.SortStableFunc(r.waiting, func(a, b Landing) int { return r.work.compareLandings(b, a) })
+		r.sorted = true
+	}
+	for ; len(r.waiting) > 0 && (l == nil || r.work.compareLandings(r.waiting[0], *l) > 0); r.waiting = r.waiting[1:] {
+		if !yield(r.waiting[0], nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // compareLandings orders two by their times, and within one second by their commits' heights.

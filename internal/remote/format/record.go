@@ -64,6 +64,8 @@ const (
 	HiddenPrefix = "^"
 	// HeardPrefix and a branch's name are a carrier's copy of that branch of the survey's home. It is a hidden ref.
 	HeardPrefix = HiddenPrefix + "home/"
+	// UnbuiltPrefix and a hash name the head of a review branch that a recovery dropped, since it can't be built.
+	UnbuiltPrefix = HiddenPrefix + "unbuilt/"
 	// ReviewPrefix starts the name of every branch that sync saved for review.
 	ReviewPrefix = "review/"
 )

@@ -109,13 +109,7 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	s.becomeIdle = sync.OnceFunc(func() { close(s.idle) })
 	defer s.jobs.Wait()
 	defer s.becomeIdle()
-	err = s.run(ctx)
-	if errors.Is(err, errSetAside) || errors.Is(err, errBranchGone) {
-		err = s.run(ctx)
-	}
-	if errors.Is(err, errSetAside) {
-		err = fmt.Errorf("%w twice, and is safe only on this laptop: %s", err, s.report.SentAgain)
-	}
+	err = s.runOrRepeat(ctx)
 	if s.stage == unsaved {
 		if err != nil && slices.ContainsFunc(s.sentFirst, func(q *remote.Request) bool { return q.SavedAt > 0 }) {
 			err = remote.PartlySaved(err)
@@ -142,6 +136,18 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	s.join(ctx)
 	s.report.SwapsTried = client.Swaps
 	return s.report, nil
+}
+
+// runOrRepeat is run, with one more try if the work was set aside or its branch deleted.
+func (s *syncer) runOrRepeat(ctx context.Context) error {
+	err := s.run(ctx)
+	if errors.Is(err, errSetAside) || errors.Is(err, errBranchGone) {
+		err = s.run(ctx)
+	}
+	if errors.Is(err, errSetAside) {
+		return fmt.Errorf("%w twice, and is safe only on this laptop: %s", err, s.report.SentAgain)
+	}
+	return err
 }
 
 // run uploads the work, and drives the sync to its end.

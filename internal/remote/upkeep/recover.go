@@ -108,12 +108,7 @@ func (r *recovery) try(ctx context.Context) error {
 		return err
 	}
 	if !rewound && r.audit.firstSpoilt == 0 {
-		unread, err := r.audit.giveUpUnread(ctx, stranger, v.Manifest)
-		r.result.Damage = append(r.result.Damage, unread...)
-		if err == nil {
-			r.result.RescuedFiles, err = ship.Salvage(ctx, client, format.ShipmentsOf(records))
-		}
-		return err
+		return r.tidy(ctx, stranger, v, records)
 	}
 	if err := client.CheckUpgradeByRecovery(ctx, v); err != nil {
 		return err
@@ -131,6 +126,21 @@ func (r *recovery) try(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errTryAgain, err)
 	}
 	r.result.Renewed = err == nil
+	return err
+}
+
+// tidy ends the recovery of a host that needs no new identity.
+func (r *recovery) tidy(ctx context.Context, stranger *remote.Client, v *remote.View, records []*format.Record) error {
+	unread, err := r.audit.giveUpUnread(ctx, stranger, v.Manifest)
+	if err != nil {
+		return err
+	}
+	unbuilt, err := r.audit.dropUnbuiltReviews(ctx)
+	if err != nil {
+		return err
+	}
+	r.result.Damage = slices.Concat(r.result.Damage, unread, unbuilt)
+	r.result.RescuedFiles, err = ship.Salvage(ctx, r.laptop, format.ShipmentsOf(records))
 	return err
 }
 

@@ -104,7 +104,8 @@ func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest
 		if err := unlessDamage(err); err != nil {
 			return left, err
 		}
-		if files[i] = got.Data; len(format.RecordsInside(got.Data)) == 0 {
+		files[i] = got.Data
+		if len(format.RecordsInside(got.Data)) == 0 {
 			lists = append(lists, got.Data)
 		}
 	}

@@ -253,7 +253,9 @@ func (a *audit) replay(ctx context.Context, client *remote.Client, scratch *repo
 	if notes, err := client.Repo.Metadata(); err == nil {
 		_, _ = notes.Recall(replayedNote, &done) // without it, all are rebuilt
 	}
-	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(a.refs))
+	refs := maps.Clone(a.refs)
+	maps.DeleteFunc(refs, func(ref string, _ chunk.Hash) bool { return strings.HasPrefix(ref, format.UnbuiltPrefix) })
+	heads := slices.AppendSeq(slices.Clone(a.waiting), maps.Values(refs))
 	found, err := scratch.ReplayAll(ctx, heads, done, func(done repo.Rebuilt) {
 		_ = client.Repo.ChangeMetadata(func(n *repo.Metadata) error { return n.Remember(replayedNote, done) }) // or they are rebuilt again
 	})
