@@ -254,14 +254,18 @@ func (r *Repo) update(change func(*State) error) error { return r.updateBy(r.Sto
 
 var errEarlierFormat = errors.New("only a change converts a database of an earlier format")
 
-// updateCache is update for a reader. It fails rather than wait for a writer, or convert the database.
+// updateCache is update for a reader. It saves nothing rather than wait for a writer, or convert the database.
 func (r *Repo) updateCache(change func(*State) error) error {
-	return r.updateBy(r.Store.TryUpdate, func(s *State) error {
+	err := r.updateBy(r.Store.TryUpdate, func(s *State) error {
 		if s.Format < stateFormat {
 			return errEarlierFormat
 		}
 		return change(s)
 	})
+	if errors.Is(err, disk.ErrLocked) || errors.Is(err, errEarlierFormat) {
+		return nil
+	}
+	return err
 }
 
 // CacheMetadata is ChangeMetadata for a reader, who may ignore its error.
