@@ -13,7 +13,10 @@ must on office sync; must on office branch north; must on office push origin nor
 branch=main; triggered && { branch=north; must on mal switch north; }
 save office "INSERT INTO t VALUES (100, $BIG)"; must on ben sync
 edit mal "INSERT INTO t VALUES (2, 'revoked')"
-rule mal drop 'GET .*/(packs|joined)/'; begin mal sync; within 15 grep -q '^saved' mal.said || broke "Mal never saved"; stop $pid
+# Her laptop can't get the office's pack, which is the largest file. It must still get the log's index files, or it could not save.
+pack=$(http "$url/surveys?list-type=2&prefix=rivers/packs/" | python3 -c 'import re, sys
+print(max(re.findall(r"<Key>(.*?)</Key>.*?<Size>(.*?)</Size>", sys.stdin.read(), re.S), key=lambda f: int(f[1]))[0])') || broke "no pack"
+rule mal drop "GET .*/($pack|joined/)"; begin mal sync; within 15 grep -q '^saved' mal.said || broke "Mal never saved"; stop $pid
 edit office "INSERT INTO t VALUES (101, 'unsent')" # so the revocation is sent by itself
 rule ben hold 'PUT .*manifest'; begin ben sync; caught ben
 works office members revoke mal@example.org; works office fetch
