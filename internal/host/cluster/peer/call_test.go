@@ -3,11 +3,15 @@ package peer
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tabletrail/internal/host/sigv4"
 )
@@ -47,4 +51,20 @@ func TestCallsAreSignedBothWays(t *testing.T) {
 		}
 		server.Close()
 	}
+}
+
+func TestACallOnADeadConnectionEndsThoughNoPingIsMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caller := New(1, []string{"", "silent:1"}, sigv4.NewKey("id", "secret"), nil)
+		caller.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			go func() { _, _ = io.Copy(io.Discard, far) }()
+			return near, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := caller.Call(ctx, 2, "/raft", []byte("hello")); err == nil || ctx.Err() != nil {
+			t.Errorf("the call did not end by itself: %v", err)
+		}
+	})
 }
