@@ -91,3 +91,24 @@ func TestALaptopThatWasClonedFromAStickKeepsItWhenGivenTheHome(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACopyThatWentByOutdatedRulesIsNotMadeTheHome(t *testing.T) {
+	dir := t.TempDir()
+	host, drive := filepath.Join(dir, "host"), filepath.Join(dir, "drive")
+	ana := founder(t, host, "")
+	check(os.CopyFS(drive, os.DirFS(host)))
+	check(ana.db.SetRules(t.Context(), map[string]string{"curators": "ana@example.org", "locked": "t"}))
+	ana.sync()
+	ben := cloneAs(t, "ben", drive, "")
+	ben.exec("DELETE FROM t")
+	ben.syncWith("origin")
+	ana.addRemote("drive", drive)
+	ana.syncWith("drive")
+	for _, force := range []bool{false, true} {
+		err := ana.db.SetHome(t.Context(), "drive", tabletrail.HomeOptions{Force: force})
+		if err == nil || !strings.Contains(err.Error(), "has not taken") {
+			t.Fatal(force, err)
+		}
+		check(os.RemoveAll(host))
+	}
+}

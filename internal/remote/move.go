@@ -207,12 +207,19 @@ func (n *namer) fence(ctx context.Context, old history.Refs, works bool) error {
 	if err := client.Convert(ctx); err != nil {
 		return err
 	}
-	_, err := client.Amend(ctx, func(v *View, _ history.Refs) (*format.Manifest, error) {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	// A copy that nobody has synced with has only what the home took, though the laptop may not have seen it all. One
+	// that a crew has used may have gone by outdated rules.
+	isBackup := client.Identity.IsAlike(n.known.Host) && len(notes.Remotes[client.Name].Cargo) == 0
+	_, err = client.Amend(ctx, func(v *View, _ history.Refs) (*format.Manifest, error) {
 		refs, err := client.CatchUp(ctx, v)
-		if err != nil || v.Holds(n.known.Host) {
-			return nil, err
+		if err == nil && (works || !isBackup) {
+			err = n.requireJudged(ctx, refs, old, works)
 		}
-		if err := n.requireJudged(ctx, refs, old, works); err != nil {
+		if err != nil || v.Holds(n.known.Host) {
 			return nil, err
 		}
 		next, err := client.Successor(ctx, v, &format.Record{})

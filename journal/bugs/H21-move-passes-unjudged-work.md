@@ -7,4 +7,6 @@
 - **Tests.** `forced-move-passes-carriers-unjudged-work`, `moved-home-keeps-revoked-work-on-branch` and `TestAnEmptyHostReplacesALostHomeWhenACarrierCannot`.
 - **Cost.** One more swap in a move. A carrier's syncs are judged together, so `most-rows` may refuse it needlessly.
 
+The first fix passed over any host that applied the rules already. But a copy of the home goes by its own `main`, whose rules may be outdated. `TestACopyThatWentByOutdatedRulesIsNotMadeTheHome` shows that.
+
 [Moving the home](../moving-the-home.md) has the design.
