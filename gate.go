@@ -120,14 +120,14 @@ func (g *gate) requireUnheld(ctx context.Context, branch string, tip *history.Co
 	case err != nil:
 		return err
 	case len(breaches) == 0:
-		return g.requireNoMeddling(inForce, branch, shared, tip)
+		return g.requireNoMeddling(ctx, inForce, branch, shared, tip)
 	case breaches[0].Rule == rules.Names:
 		return fmt.Errorf("%w take in work that %s, and only by a review. A sync saves it for that", ErrNotCurator, reasons)
 	}
 	return fmt.Errorf("%w push work that %s. A sync saves it for review", ErrNotCurator, reasons)
 }
 
-func (g *gate) requireNoMeddling(inForce rules.Rules, branch string, shared, tip *history.Commit) error {
+func (g *gate) requireNoMeddling(ctx context.Context, inForce rules.Rules, branch string, shared, tip *history.Commit) error {
 	if !inForce.Guarded() && !inForce.NamesProved {
 		return nil
 	}
@@ -139,8 +139,9 @@ func (g *gate) requireNoMeddling(inForce rules.Rules, branch string, shared, tip
 	for _, name := range remote.Reviews(g.refs, branch) {
 		heads[g.refs[name]] = true
 	}
-	if len(inForce.MeddledWith(commits, heads)) == 0 {
-		return nil
+	withdraws, err := g.db.repo.Withdraws(ctx, inForce, g.refs, commits)
+	if err != nil || !withdraws && len(inForce.MeddledWith(commits, heads)) == 0 {
+		return err
 	}
 	return fmt.Errorf("%w push work that settles or changes what somebody else has waiting for review. A sync saves it", ErrNotCurator)
 }

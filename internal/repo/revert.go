@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -25,7 +26,7 @@ func (w *Work) Revert(ctx context.Context, c *history.Commit, n int, who Authors
 	if err != nil {
 		return MergeOutcome{}, err
 	}
-	if err := w.refuseUndone(ctx, c, false); err != nil {
+	if err := w.refuseUndone(ctx, c, parent, false); err != nil {
 		return MergeOutcome{}, err
 	}
 	review, authors, err := w.reviewHolding(ctx, c, parent)
@@ -47,7 +48,7 @@ func (w *Work) revertTo(ctx context.Context, c, parent *history.Commit, who Auth
 	}
 	unchanged := result.Conflicts == 0 && result.Data.Hash() == w.Head.Snapshot
 	if unchanged || result.Conflicts > 0 {
-		if err := w.refuseUndone(ctx, c, true); unchanged || err != nil {
+		if err := w.refuseUndone(ctx, c, parent, true); unchanged || err != nil {
 			return MergeOutcome{Kind: UpToDate}, err
 		}
 	}
@@ -88,50 +89,51 @@ func (w *Work) revertTarget(c *history.Commit, n int) (*history.Commit, error) {
 	return w.Repo.Graph.Load(c.Parents[max(n, 1)-1])
 }
 
-// refuseUndone returns an error if a commit has reverted c, and has not been reverted itself. A revert of which a curator
-// turned down some or all counts only if another is in vain, since it would clash or change nothing.
-func (w *Work) refuseUndone(ctx context.Context, c *history.Commit, inVain bool) error {
-	later, err := w.Repo.Graph.Ancestry(c).MissingOf(history.Tagged(history.TagWentBack), w.Head)
-	if err != nil {
+// refuseUndone returns an error if a commit has reverted c, and has not been reverted itself. That may have undone
+// nothing, or been turned down or restored away. So it counts only if another revert is in vain, since it would clash or
+// change nothing, or if somebody has since done again what c did.
+func (w *Work) refuseUndone(ctx context.Context, c, parent *history.Commit, inVain bool) error {
+	by, err := w.lastRevertOf(c)
+	if by == nil {
 		return err
 	}
+	if !inVain {
+		edits, err := w.editsAfter(by)
+		if err != nil {
+			return err
+		}
+		if again, err := dispute.Repeats(ctx, w.Repo.Graph, parent, c, edits); !again {
+			return err
+		}
+	}
+	return fmt.Errorf("%s is %w, by %s in commit %s", c.Hash.Short(), ErrAlreadyUndone, by.Author, by.Hash.Short())
+}
+
+// lastRevertOf returns the newest commit that reverts c and has not been reverted itself, or nil.
+func (w *Work) lastRevertOf(c *history.Commit) (*history.Commit, error) {
+	later, err := w.Repo.Graph.Ancestry(c).MissingOf(history.Tagged(history.TagWentBack), w.Head)
 	reverted := map[chunk.Hash]bool{}
 	for _, by := range slices.Backward(later) {
-		if reverted[by.Hash] || by.Reverted().IsZero() {
-			continue
-		}
-		if out, err := w.wasTurnedDown(ctx, by); err != nil {
-			return err
-		} else if out && !inVain {
+		if reverted[by.Hash] {
 			continue
 		}
 		if by.Reverted() == c.Hash {
-			return fmt.Errorf("%s is %w, by %s in commit %s", c.Hash.Short(), ErrAlreadyUndone, by.Author, by.Hash.Short())
+			return by, err
 		}
 		reverted[by.Reverted()] = true
 	}
-	return nil
+	return nil, err
 }
 
-// wasTurnedDown reports whether a curator has taken any of a commit's changes out of the current branch.
-func (w *Work) wasTurnedDown(ctx context.Context, c *history.Commit) (bool, error) {
-	g := w.Repo.Graph
-	refusals, err := g.Ancestry(c).MissingOf(history.Tagged(history.TagTurnsDown, history.TagVerdict), w.Head)
-	var out []*history.Commit
-	for i := 0; i < len(refusals) && len(out) == 0 && err == nil; i++ {
-		out, err = w.takenOutAmong(ctx, refusals[i], c)
+// editsAfter returns the commits that follow one, and that neither merge, hold nor go back to anything.
+func (w *Work) editsAfter(first *history.Commit) (edits []*history.Commit, err error) {
+	later, err := w.Repo.Graph.Ancestry(first).Missing(w.Head)
+	follows := map[chunk.Hash]bool{first.Hash: true}
+	for _, c := range later {
+		follows[c.Hash] = slices.ContainsFunc(c.Parents, func(h chunk.Hash) bool { return follows[h] })
+		if follows[c.Hash] && len(c.Parents) == 1 && c.Holding() == nil && !c.Fields.WentBack() {
+			edits = append(edits, c)
+		}
 	}
-	return len(out) > 0, err
-}
-
-// takenOutAmong returns c if a refusal takes out any of its changes.
-func (w *Work) takenOutAmong(ctx context.Context, refusal, c *history.Commit) ([]*history.Commit, error) {
-	if refusal.Holding() != nil {
-		return w.heldAmong(ctx, refusal, []*history.Commit{c})
-	}
-	rejected, err := w.Repo.Graph.Rejected(refusal)
-	if err == nil {
-		rejected, err = w.Repo.Graph.WorkIn(rejected)
-	}
-	return slices.DeleteFunc(rejected, func(other *history.Commit) bool { return other.Hash != c.Hash }), err
+	return edits, err
 }

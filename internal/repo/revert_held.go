@@ -80,6 +80,7 @@ func (w *Work) heldAmong(ctx context.Context, first *history.Commit, commits []*
 	if err != nil {
 		return nil, err
 	}
+	holdings.Follow(backlog)
 	for _, c := range commits {
 		if !slices.ContainsFunc(backlog, func(other *history.Commit) bool { return other.Hash == c.Hash }) {
 			continue

@@ -154,9 +154,6 @@ func (w *Work) Breaches(ctx context.Context, shared, tip *history.Commit) ([]rul
 // BreachesUnder is Breaches, given the rules of the shared commit and the branches of its host.
 func (r *Repo) BreachesUnder(ctx context.Context, inForce rules.Rules, branches history.Refs, shared, tip *history.Commit) ([]rules.Breach, error) {
 	g := r.Graph
-	if catalog, err := g.Catalog(shared); err != nil || catalog.Table(table.RulesTable) == nil && !inForce.NamesProved {
-		return nil, err // it has never had a rule
-	}
 	commits, err := g.Ancestry(shared).Missing(tip)
 	if err != nil {
 		return nil, err
@@ -168,6 +165,17 @@ func (r *Repo) BreachesUnder(ctx context.Context, inForce rules.Rules, branches 
 	s.Rules = inForce
 	heads := func() ([]*history.Commit, error) { return []*history.Commit{shared}, nil }
 	return s.Breaches(ctx, heads, commits, func() (table.Delta, error) { return g.DeltaSince(ctx, shared, tip) })
+}
+
+// Withdraws reports whether some commits take others' rows from the review branches of a host, as its rules forbid.
+func (r *Repo) Withdraws(ctx context.Context, inForce rules.Rules, branches history.Refs, commits []*history.Commit) (bool, error) {
+	s, err := r.splitterOf(branches)
+	if err != nil {
+		return false, err
+	}
+	s.Rules = inForce
+	withdrawn, err := s.Withdrawn(ctx, commits)
+	return len(withdrawn) > 0, err
 }
 
 // RemoteHead returns the head of a remote's branch as of the last fetch, or nil if it has no such branch or there is no

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -84,14 +85,14 @@ var reasonPattern = regexp.MustCompile(`(?s)rule (\S+): the sync (.*?)(?:; |$)`)
 
 // recordedBreaches returns those that the splits among some commits record, as far as a change still has what they held.
 func recordedBreaches(ctx context.Context, g *history.Graph, commits []*history.Commit, change func() (table.Delta, error)) (breaches []rules.Breach, err error) {
-	commits = slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return !c.WaitsForReview() || len(c.Holding().Rules) == 0 })
-	if len(commits) == 0 {
+	reviews := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return !c.WaitsForReview() || len(c.Holding().Rules) == 0 })
+	if len(reviews) == 0 {
 		return nil, nil
 	}
 	delta, err := change()
-	for i := 0; i < len(commits) && err == nil; i++ {
+	for i := 0; i < len(reviews) && err == nil; i++ {
 		var own []rules.Breach
-		own, err = recordedBy(ctx, g, commits[i], delta)
+		own, err = recordedBy(ctx, g, reviews[i], commits, delta)
 		breaches = withNew(breaches, own)
 	}
 	if err != nil {
@@ -100,14 +101,15 @@ func recordedBreaches(ctx context.Context, g *history.Graph, commits []*history.
 	return rules.StillHolding(ctx, breaches, delta)
 }
 
-func recordedBy(ctx context.Context, g *history.Graph, review *history.Commit, change table.Delta) (breaches []rules.Breach, err error) {
+func recordedBy(ctx context.Context, g *history.Graph, review *history.Commit, commits []*history.Commit, change table.Delta) (breaches []rules.Breach, err error) {
 	held, err := dispute.HoldingsOf(g, review)
 	if err != nil {
 		return nil, err
 	}
+	held.Follow(commits)
 	for i, b := range rules.Changes(change) { // tables come first, in their order
-		reason, _, err := g.Env.Trees.Open(review.Holding().Reasons).Get(record.RowPlace(b.Name, nil))
-		matches := reasonPattern.FindAllStringSubmatch(string(reason), -1)
+		reason, err := ruleReasonsIn(g, review, b.Name)
+		matches := reasonPattern.FindAllStringSubmatch(reason, -1)
 		remains := true
 		if len(matches) > 0 && i < len(change.Tables) {
 			remains, err = held.HasAnyIn(ctx, change.Tables[i])
@@ -122,6 +124,18 @@ func recordedBy(ctx context.Context, g *history.Graph, review *history.Commit, c
 		}
 	}
 	return breaches, nil
+}
+
+// ruleReasonsIn returns the reasons for which a split holds a table or, failing that, the first row of it that a rule holds.
+func ruleReasonsIn(g *history.Graph, review *history.Commit, name string) (string, error) {
+	places := g.Env.Trees.Open(review.Holding().Reasons).Cursor()
+	inTable := record.TablePlace(name)
+	for ok := places.Seek(inTable); ok && bytes.HasPrefix(places.Key(), inTable); ok = places.Next() {
+		if reasonPattern.Match(places.Value()) {
+			return string(places.Value()), nil
+		}
+	}
+	return "", places.Err()
 }
 
 // breachesOfWhole returns what earlier rules held of those of some commits that wait whole on a review branch.
@@ -231,25 +245,22 @@ func (b *backlog) holdBreaches(ctx context.Context, breaches []rules.Breach) err
 	return nil
 }
 
-// holdAgain picks, of the rows that a breach is about, those that the splits in the backlog held. If they are many, or
-// the table was altered, it picks all.
+// holdAgain picks, of the rows that a breach is about, those that the splits in the backlog held. If the table was
+// altered, it picks all.
 func (b *backlog) holdAgain(ctx context.Context, breach rules.Breach) error {
 	parts := b.held.partsOf(cmp.Or(breach.To, breach.From))
 	if len(parts) != 1 || parts[0].redefined() {
 		return b.holdBreaches(ctx, []rules.Breach{breach})
 	}
 	keys, err := b.heldBefore(ctx, parts[0])
-	if len(keys) > history.Bulk || err != nil {
-		return cmp.Or(err, b.holdBreaches(ctx, []rules.Breach{breach}))
-	}
-	if len(keys) == 0 {
-		return nil
+	if len(keys) == 0 || err != nil {
+		return err
 	}
 	b.rules = append(b.rules, breach.Reason)
 	return b.held.holdRowsFor(ctx, breach, parts[0], keys)
 }
 
-// heldBefore returns the keys of a part's rows that any split in the backlog held. It stops once they pass history.Bulk.
+// heldBefore returns the keys of a part's rows that any split in the backlog held.
 func (b *backlog) heldBefore(ctx context.Context, p *part) (keys [][]byte, err error) {
 	for _, c := range b.input.Brought {
 		if !c.WaitsForReview() {
@@ -259,17 +270,12 @@ func (b *backlog) heldBefore(ctx context.Context, p *part) (keys [][]byte, err e
 		if err != nil {
 			return nil, err
 		}
-		for change, err := range p.Rows {
-			has := false
-			if err == nil {
-				has, err = held.HasRow(ctx, p.To, change.Key)
+		held.Follow(b.input.Brought)
+		for change, err := range held.RowsIn(ctx, p.TableDelta) {
+			if err != nil {
+				return nil, err
 			}
-			if has {
-				keys = append(keys, slices.Clone(change.Key))
-			}
-			if len(keys) > history.Bulk || err != nil {
-				return keys, err
-			}
+			keys = append(keys, slices.Clone(change.Key))
 		}
 	}
 	return keys, nil

@@ -3,9 +3,11 @@ package split
 import (
 	"bytes"
 	"context"
+	"slices"
+	"strings"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
@@ -18,54 +20,87 @@ import (
 // as the deletions, or if more than half of the lost rows come back under any key. Where too many were deleted to
 // compare them, it goes by their numbers and picks the table.
 func (s *selection) holdReturning(ctx context.Context, p *part, reason string) error {
-	rows, err := table.CountChanges(ctx, p.unmovedRows())
-	deletions, insertions := int(rows.Deleted), int(rows.Added)
-	if insertions == 0 || err != nil {
-		return err
-	}
-	var back returned
-	if deletions > history.Bulk {
-		back.inserted = insertions
-	} else if err := back.findIn(p); err != nil {
-		return err
-	}
-	replacesDeleted := deletions > 0 && 2*back.inserted > deletions
-	p.returns = replacesDeleted || back.inserted > 0 && 2*back.all > back.lost
+	back, err := returnedIn(ctx, p.unmovedRows())
+	p.returns = back.isMost()
 	if p.returns && len(back.keys) < back.inserted {
 		s.holdTables([]*part{p}, reason)
 	}
 	for i := 0; i < len(back.keys) && p.returns && p.whole == ""; i++ {
 		s.holdRow(p, back.keys[i], reason)
 	}
-	return nil
+	return err
 }
 
-// mayBringBack reports whether a change adds rows to a table whose deletions and overwrites a review holds for their number.
-func mayBringBack(ctx context.Context, g *history.Graph, review *history.Commit, change table.Delta) (bool, error) {
-	recorded := g.Env.Trees.Open(review.Holding().Reasons)
+// bringsBack reports whether a change adds again the rows whose deletions and overwrites a review holds for their number.
+func bringsBack(ctx context.Context, g *history.Graph, review *history.Commit, held *dispute.Holdings, change table.Delta) (bool, error) {
 	for _, t := range change.Tables {
-		reason, _, err := recorded.Get(record.RowPlace(t.Layout().Name, nil))
+		reason, err := ruleReasonsIn(g, review, t.Layout().Name)
 		var rows table.Counts
-		if bytes.Contains(reason, []byte(ruleReason(rules.Breach{Rule: rules.MostRows}))) {
+		if strings.Contains(reason, ruleReason(rules.Breach{Rule: rules.MostRows})) {
 			rows, err = table.CountChanges(ctx, t.Rows)
 		}
-		if rows.Added > 0 || err != nil {
+		var back returned
+		if rows.Added > 0 && err == nil {
+			back, err = returnedBy(ctx, held, t)
+		}
+		if back.isMost() || err != nil {
 			return err == nil, err
 		}
 	}
 	return false, nil
 }
 
+// returnedBy is returnedIn for the changes that wait in a table, together with the rows that other work adds to it.
+func returnedBy(ctx context.Context, held *dispute.Holdings, t table.TableDelta) (returned, error) {
+	waiting, err := held.Change(ctx)
+	at := slices.IndexFunc(waiting.Tables, func(other table.TableDelta) bool { return other.Layout().ID == t.Layout().ID })
+	if at < 0 || err != nil {
+		return returned{}, err
+	}
+	return returnedIn(ctx, func(yield func(tree.Change, error) bool) {
+		for c, err := range waiting.Tables[at].Rows {
+			if !yield(c, err) {
+				return
+			}
+		}
+		for c, err := range t.Rows {
+			if (err != nil || c.Old == nil) && !yield(c, err) {
+				return
+			}
+		}
+	})
+}
+
 // returned counts the rows that a table lost, all that came back under other keys, and those of them that were inserted.
 type returned struct {
 	lost, all, inserted int
+	// deleted counts the lost rows that were not overwritten.
+	deleted int
 	// keys are those of the inserted ones, up to history.Bulk.
 	keys [][]byte
 }
 
-func (r *returned) findIn(p *part) error {
+func returnedIn(ctx context.Context, changes tree.Changes) (back returned, err error) {
+	rows, err := table.CountChanges(ctx, changes)
+	back.deleted = int(rows.Deleted)
+	switch {
+	case rows.Added == 0 || err != nil:
+	case back.deleted > history.Bulk:
+		back.inserted = int(rows.Added)
+	default:
+		err = back.findIn(changes)
+	}
+	return back, err
+}
+
+// isMost reports whether so many came back that the inserted ones must wait.
+func (r *returned) isMost() bool {
+	return r.deleted > 0 && 2*r.inserted > r.deleted || r.inserted > 0 && r.lost > 0 && 2*r.all > r.lost
+}
+
+func (r *returned) findIn(changes tree.Changes) error {
 	lost := map[uint64]int32{}
-	for c, err := range p.unmovedRows() {
+	for c, err := range changes {
 		if err != nil {
 			return err
 		}
@@ -76,7 +111,7 @@ func (r *returned) findIn(p *part) error {
 	}
 	// Insertions are matched first, since it is they that would land.
 	for _, inserted := range [...]bool{true, false} {
-		for c, err := range p.unmovedRows() {
+		for c, err := range changes {
 			if err != nil {
 				return err
 			}

@@ -117,7 +117,7 @@ func (s *selection) holdRow(p *part, key []byte, reason string) {
 	if known == "" {
 		p.rows[string(key)] = reason
 		s.size++
-	} else if len(known) < longestReason && !strings.Contains(known, reason) {
+	} else if (len(known) < longestReason || reasonPattern.MatchString(reason)) && !strings.Contains(known, reason) {
 		p.rows[string(key)] = known + "; " + reason
 	}
 }
@@ -157,11 +157,10 @@ func (s *selection) holdBreach(ctx context.Context, b rules.Breach) error {
 	return s.holdReturning(ctx, parts[0], reason)
 }
 
-// holdRowsFor picks only some of the rows that a rule is about.
+// holdRowsFor picks only some of the rows that a rule is about. The table gets no reason, which would count for all of them.
 func (s *selection) holdRowsFor(ctx context.Context, b rules.Breach, p *part, keys [][]byte) error {
 	s.byRule = true
 	reason := ruleReason(b)
-	p.breached = append(p.breached, reason)
 	for _, key := range keys {
 		s.holdRow(p, key, reason)
 	}

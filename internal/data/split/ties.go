@@ -26,6 +26,14 @@ type claim struct {
 	// inDoubt says that the backlog gave the value to another row, or to a new one, so that no row can begin or cease
 	// to refer to it. Otherwise the value must stay with the row that has it in the base, if any.
 	inDoubt bool
+	// replaced says that the row which has the value may have been deleted and entered again, as by INSERT OR REPLACE.
+	// No commit tells that from an edit, so whatever looks like the cascade of it goes with the row.
+	replaced bool
+}
+
+func (c claim) ofReplaced() claim {
+	c.replaced = true
+	return c
 }
 
 func (c claim) unsettled() claim {
@@ -41,6 +49,8 @@ type tie struct {
 	// columns are the table's own, in the same order, and refers says that the index is a parent's.
 	columns []int
 	refers  bool
+	// onDelete is what becomes of a row whose parent is deleted.
+	onDelete string
 }
 
 func newTie(target *table.Layout, targetColumns, columns []int, refers bool) tie {
@@ -62,7 +72,9 @@ func (s *selection) tiesOf(p *part) (ties []tie) {
 	isOpen := func(p *part) bool { return p.whole == "" }
 	for _, link := range catalog.Links() {
 		if link.Broken == nil && link.Child.ID == l.ID && slices.ContainsFunc(append(s.partsOf(link.Target), p), isOpen) {
-			ties = append(ties, s.tieToParent(link))
+			t := s.tieToParent(link)
+			t.onDelete = link.OnDelete
+			ties = append(ties, t)
 		}
 		if link.Broken == nil && link.Target.ID == l.ID && !isOpen(p) && slices.ContainsFunc(s.partsOf(link.Child), isOpen) {
 			ties = append(ties, newTie(l, link.TargetColumns, link.TargetColumns, false))
@@ -115,14 +127,32 @@ func (t tie) claims(was, now *table.Row, moved bool) (yields, lays []claim) {
 		gained = t.claimOf(now.Column)
 	}
 	switch {
-	case lost == gained && !moved:
+	case lost == gained && !moved && t.refers:
 		return nil, nil
+	case lost == gained && !moved:
+		return nil, []claim{lost.ofReplaced()}
+	case t.refers && t.mayHaveCascaded(now, gained):
+		return []claim{gained.unsettled(), lost.unsettled(), lost.ofReplaced()}, []claim{lost}
 	case t.refers:
 		return []claim{gained.unsettled(), lost.unsettled()}, []claim{lost}
 	case moved:
 		return []claim{lost, gained}, []claim{lost, gained, gained.unsettled(), lost.unsettled()}
 	default:
 		return []claim{lost, gained}, []claim{lost, gained, gained.unsettled()}
+	}
+}
+
+// mayHaveCascaded reports whether a child, which now has this claim, is as the deletion of its parent would leave it.
+func (t tie) mayHaveCascaded(now *table.Row, gained claim) bool {
+	switch t.onDelete {
+	case "CASCADE":
+		return now == nil
+	case "SET NULL":
+		return now != nil && gained == claim{}
+	case "SET DEFAULT":
+		return now != nil
+	default:
+		return false
 	}
 }
 
@@ -235,7 +265,7 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 	for _, t := range ties {
 		yields, lays := t.claims(was, now, p.moved[string(change.Key)])
 		all = append(all, lays...)
-		if was != nil && lays != nil && !t.refers { // what the loss of its value did to its children waits with it
+		if was != nil && yields != nil && !t.refers { // what the loss of its value did to its children waits with it
 			all = append(all, t.claimOf(was.Column).unsettled())
 		}
 		for _, c := range yields {

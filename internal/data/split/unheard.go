@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -134,7 +135,7 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 		bears, err = held.Touches(ctx, b.change)
 	}
 	if !bears && err == nil {
-		bears, err = mayBringBack(ctx, s.Graph, review, b.change)
+		bears, err = bringsBack(ctx, s.Graph, review, held, b.change)
 	}
 	for i := 0; i < len(b.input.Brought) && !bears && err == nil; i++ {
 		if c := b.input.Brought[i]; len(c.Parents) == 1 {
@@ -171,7 +172,7 @@ func (s *Splitter) edits(ctx context.Context, c *history.Commit, held *dispute.H
 // sharesClashes reports whether a backlog's clashes belong with a review. One author's do. A crew's laptops also have
 // each other's work, and another's clashes belong there only if they are with what the split took back.
 func (s *Splitter) sharesClashes(ctx context.Context, b *backlog, review *history.Commit) (bool, error) {
-	if review.Author == b.tip().Author {
+	if members.Address(review.Author) == members.Address(b.tip().Author) {
 		return true, nil
 	}
 	if near, err := b.clashes.mayBeOver(s.Graph.Env.Trees.Open(review.Holding().Reasons)); !near {
@@ -237,7 +238,11 @@ func (s *Splitter) rejoinOvertaken(ctx context.Context, b *backlog) (*backlog, e
 		b.made = made
 	}
 	for _, review := range rivals {
-		if err := b.holdAfter(ctx, review); err != nil {
+		unheard, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(tip), review) // a later join may have brought its hold along
+		if unheard {
+			err = b.holdAfter(ctx, review)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

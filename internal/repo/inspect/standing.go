@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -100,11 +101,12 @@ func (s *Standings) markAll(commits []*history.Commit, standing Standing) error 
 
 func (s *Standings) claimHeld(first *history.Commit, standing Standing) error {
 	work, err := s.graph.WorkBehind(first)
-	s.add(work, &claim{standing: standing, isSole: len(work) == 1, load: func(ctx context.Context) (places, error) { return heldBy(ctx, s.graph, first) }})
+	s.add(work, &claim{standing: standing, by: first, isSole: len(work) == 1, load: func(ctx context.Context) (places, error) { return heldBy(ctx, s.graph, first) }})
 	return err
 }
 
 func (s *Standings) add(work []*history.Commit, c *claim) {
+	c.work = work
 	for _, made := range work {
 		s.claims[made.Hash] = append(s.claims[made.Hash], c)
 	}
@@ -166,7 +168,7 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 		if err != nil {
 			return err
 		}
-		s.add(work, &claim{standing: TurnedDown, load: func(context.Context) (places, error) { return lost.of(parent) }})
+		s.add(work, &claim{standing: TurnedDown, by: merge, load: func(context.Context) (places, error) { return lost.of(parent) }})
 	}
 	return nil
 }
@@ -185,9 +187,25 @@ func (s *Standings) OfRow(ctx context.Context, c *history.Commit, of history.Tab
 			return false, err
 		}
 		l := of.In(catalog)
-		rows, err := held.places(ctx)
-		return l != nil && rows.has(l.Name, key, columns), err
+		if err := held.read(ctx, s.graph); l == nil || err != nil {
+			return false, err
+		}
+		rows, err := held.in(l)
+		if err != nil {
+			return false, err
+		}
+		return rows.has(key, positionsIn(l, columns))
 	})
+}
+
+// positionsIn returns those of the named columns that a table has.
+func positionsIn(l *table.Layout, names []string) (positions []int) {
+	for _, name := range names {
+		if i := l.Position(name); i >= 0 {
+			positions = append(positions, i)
+		}
+	}
+	return positions
 }
 
 func (s *Standings) find(c *history.Commit, bears func(*claim) (bool, error)) (Standing, error) {

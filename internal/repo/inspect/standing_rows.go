@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -22,6 +23,11 @@ type claim struct {
 	isSole bool
 	load   func(context.Context) (places, error)
 	loaded places
+	// The rows go by the names and keys that they have in by. The backlog's work may have had others for them.
+	by      *history.Commit
+	work    []*history.Commit
+	catalog *table.Catalog
+	route   *moves.Route
 }
 
 // places are rows, and whole tables or views, by their record.RowPlace. Each has the names of the cells that are meant,
@@ -39,29 +45,68 @@ func (p places) has(name string, key []byte, columns []string) bool {
 	return len(meant) > 0 && (len(columns) == 0 || isMeant("") || slices.ContainsFunc(columns, isMeant))
 }
 
-// hasChange reports whether they have any cell that a change writes. One that adds or deletes the row writes them all.
-func (p places) hasChange(l *table.Layout, change tree.Change) (bool, error) {
-	if !p.has(l.Name, change.Key, nil) {
-		return false, nil
+func (c *claim) read(ctx context.Context, g *history.Graph) (err error) {
+	if c.loaded != nil {
+		return nil
+	}
+	if c.catalog, err = g.Catalog(c.by); err != nil {
+		return err
+	}
+	c.route = moves.Through(g, c.work)
+	c.loaded, err = c.load(ctx)
+	return err
+}
+
+// A claimed is a claim's places in one table, to be asked about in the terms of another version of that.
+type claimed struct {
+	places places
+	// name and columns are what the claim calls the table, and each of that version's columns.
+	name    string
+	columns []string
+	trail   *moves.Trail
+}
+
+// in is for a claim that has been read.
+func (c *claim) in(l *table.Layout) (t claimed, err error) {
+	own := cmp.Or(history.RefTo(l).In(c.catalog), l)
+	t = claimed{places: c.loaded, name: own.Name}
+	for i, at := range table.MatchColumns(own, l) {
+		column := l.Columns[i]
+		if at >= 0 {
+			column = own.Columns[at]
+		}
+		t.columns = append(t.columns, column.Name)
+	}
+	t.trail, err = c.route.Trail(l)
+	return t, err
+}
+
+// has reports whether a row is claimed under any of its keys: in any of some cells or, if none is given, at all.
+func (t claimed) has(key []byte, columns []int) (bool, error) {
+	names := rowops.Pick(t.columns, columns)
+	if t.places.has(t.name, key, names) {
+		return true, nil
+	}
+	chain, err := t.trail.Chain(key)
+	return slices.ContainsFunc(chain, func(key []byte) bool { return t.places.has(t.name, key, names) }), err
+}
+
+// hasChange reports whether any cell that a change writes is claimed. One that adds or deletes the row writes them all.
+func (t claimed) hasChange(l *table.Layout, change tree.Change) (bool, error) {
+	if some, err := t.has(change.Key, nil); !some {
+		return false, err
 	}
 	was, now, err := rowops.NewChangeReader(l).Read(change, nil)
 	if was == nil || now == nil || err != nil {
 		return err == nil, err
 	}
-	var written []string
-	for i, column := range l.Columns {
+	var written []int
+	for i := range l.Columns {
 		if rowops.Wrote(was, now, i) {
-			written = append(written, column.Name)
+			written = append(written, i)
 		}
 	}
-	return p.has(l.Name, change.Key, written), nil
-}
-
-func (c *claim) places(ctx context.Context) (_ places, err error) {
-	if c.loaded == nil {
-		c.loaded, err = c.load(ctx)
-	}
-	return c.loaded, err
+	return t.has(change.Key, written)
 }
 
 // bearsOn reports whether a commit changed any of the claim's rows, in a cell that is meant.
@@ -69,8 +114,7 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 	if c.isSole || len(made.Parents) != 1 {
 		return c.isSole, nil
 	}
-	rows, err := c.places(ctx)
-	if len(rows) == 0 || err != nil {
+	if err := c.read(ctx, g); len(c.loaded) == 0 || err != nil {
 		return false, err
 	}
 	diff, err := Commit(ctx, g, made)
@@ -78,20 +122,28 @@ func (c *claim) bearsOn(ctx context.Context, g *history.Graph, made *history.Com
 		return false, err
 	}
 	for _, t := range diff.Tables {
-		if rows.has(t.Layout().Name, nil, nil) {
-			return true, nil
-		}
-		for change, err := range t.Rows {
-			has := false
-			if err == nil {
-				has, err = rows.hasChange(t.Layout(), change)
-			}
-			if has || err != nil {
-				return has, err
-			}
+		if has, err := c.hasAnyOf(t); has || err != nil {
+			return has, err
 		}
 	}
-	return slices.ContainsFunc(diff.Views, func(v ViewDiff) bool { return rows.has(v.Name, nil, nil) }), nil
+	return slices.ContainsFunc(diff.Views, func(v ViewDiff) bool { return c.loaded.has(v.Name, nil, nil) }), nil
+}
+
+func (c *claim) hasAnyOf(t TableDiff) (bool, error) {
+	rows, err := c.in(t.Layout())
+	if err != nil || c.loaded.has(rows.name, nil, nil) {
+		return err == nil, err
+	}
+	for change, err := range t.Rows {
+		has := false
+		if err == nil {
+			has, err = rows.hasChange(t.Layout(), change)
+		}
+		if has || err != nil {
+			return has, err
+		}
+	}
+	return false, nil
 }
 
 // mostPlaces is how many of one table's held rows are told apart. If there are more, the whole table counts.
@@ -116,7 +168,7 @@ func heldBy(ctx context.Context, g *history.Graph, first *history.Commit) (place
 }
 
 func (p places) addTable(t TableDiff) error {
-	name := cmp.Or(t.From, t.To).Name
+	name := t.Layout().Name
 	if !table.SameSchema(t.From, t.To) {
 		p.add(record.RowPlace(name, nil), "")
 		return nil

@@ -6,6 +6,7 @@
 //
 //   - Each side has answered a conflict row about one cell, row or definition (answers.go).
 //   - One side has turned work down, and the other has merged it, or decided about its rows or tables (rejections.go).
+//     A curator's revert of somebody else's held rows turns those down (reverts.go).
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).
 //   - One side writes held rows again, and the other went on with them before it heard of the hold (held.go), or has
 //     their author's later word on them (later.go).
@@ -79,6 +80,9 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 		return nil, err
 	}
 	for _, side := range [...]record.Side{record.Ours, record.Theirs} {
+		if err := m.markWithdrawals(ctx, side); err != nil {
+			return nil, err
+		}
 		for _, c := range m.Commits[side] {
 			stands, err := m.markIfStoodBy(ctx, c, side)
 			if stands {

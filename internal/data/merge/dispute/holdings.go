@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
@@ -25,12 +26,14 @@ type Holdings struct {
 	change *table.Delta
 	// keys has the sorted digests of the keys in each of its tables that has been asked about.
 	keys map[*table.Layout][]uint64
+	// route has the changes of key by which a held row may be found under another.
+	route *moves.Route
 }
 
 // HoldingsOf returns what a split holds, given either of its commits.
 func HoldingsOf(g *history.Graph, c *history.Commit) (*Holdings, error) {
 	parent, err := g.Load(c.Parents[0])
-	h := &Holdings{graph: g, first: c, with: parent, keys: map[*table.Layout][]uint64{}}
+	h := &Holdings{graph: g, first: c, with: parent, keys: map[*table.Layout][]uint64{}, route: moves.Through(g, nil)}
 	if c.WaitsForReview() {
 		h.first = parent
 		h.with = c
@@ -39,6 +42,9 @@ func HoldingsOf(g *history.Graph, c *history.Commit) (*Holdings, error) {
 	h.definitions = c.Holding().Definitions > 0
 	return h, err
 }
+
+// Follow has RowsIn, and all that rests on it, know a held row under any key that some commits gave it or took from it.
+func (h *Holdings) Follow(commits []*history.Commit) { h.route = moves.Through(h.graph, commits) }
 
 // HasTable reports whether anything waits in a table or view.
 func (h *Holdings) HasTable(name string) (bool, error) {
@@ -159,16 +165,42 @@ func (h *Holdings) HasAnyIn(ctx context.Context, t table.TableDelta) (bool, erro
 		}
 		return h.hasVersionOf(ctx, t.To) // under another name
 	}
-	for change, err := range t.Rows {
-		held := false
-		if err == nil {
-			held, err = h.HasRow(ctx, t.To, change.Key)
-		}
-		if held || err != nil {
-			return held, err
-		}
+	for _, err := range h.RowsIn(ctx, t) {
+		return err == nil, err
 	}
 	return false, nil
+}
+
+// RowsIn yields those of a table's changes that are to rows which wait.
+func (h *Holdings) RowsIn(ctx context.Context, t table.TableDelta) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		trail, err := h.route.Trail(t.Layout(), t.From)
+		if err != nil {
+			yield(tree.Change{}, err)
+			return
+		}
+		for change, err := range t.Rows {
+			held := false
+			if err == nil {
+				held, err = h.hasAlong(ctx, trail, t.Layout(), change.Key)
+			}
+			if (held || err != nil) && !yield(change, err) {
+				return
+			}
+		}
+	}
+}
+
+// hasAlong is HasRow for a key, and for all that a trail connects it with.
+func (h *Holdings) hasAlong(ctx context.Context, trail *moves.Trail, l *table.Layout, key []byte) (bool, error) {
+	if held, err := h.HasRow(ctx, l, key); held || err != nil || trail == nil {
+		return held, err
+	}
+	chain, err := trail.Chain(key)
+	if err != nil {
+		return false, err
+	}
+	return h.has(ctx, bases.Doubt{Table: l, Keys: chain})
 }
 
 // hasVersionOf reports whether anything waits in a table, by any of its names.

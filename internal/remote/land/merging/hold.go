@@ -33,7 +33,11 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 		out.Outcome = split.Outcome{Waits: tip, Untried: true}
 		return out, nil
 	}
-	if out.beside, err = l.stillHeld(ctx, out.beside); err != nil {
+	withdrawn, err := l.splitter.Withdrawn(ctx, commits)
+	if err != nil {
+		return out, err
+	}
+	if out.beside, err = l.stillHeld(ctx, append(out.beside, withdrawn...)); err != nil {
 		return out, err
 	}
 	doubted, err := l.doubtsFounding(ctx, commits)

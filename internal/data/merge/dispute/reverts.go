@@ -1,0 +1,76 @@
+package dispute
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/members"
+)
+
+// Repeats reports whether any of some later commits has itself written anything that leads from parent to c: the same
+// value in a cell, a row's coming or going, or a change to a definition.
+func Repeats(ctx context.Context, g *history.Graph, parent, c *history.Commit, later []*history.Commit) (repeats bool, err error) {
+	if len(later) == 0 {
+		return false, nil
+	}
+	m := Merge{Graph: g, Moves: func(_, _ *history.Commit, delta table.Delta) ([][]table.KeyChange, error) {
+		return make([][]table.KeyChange, len(delta.Tables)), nil
+	}}
+	written := map[cell]value.Value{}
+	err = m.eachChange(ctx, parent, c, func(_ context.Context, w write) error {
+		written[w.cell()] = w.now.Clone()
+		return nil
+	})
+	for i := 0; i < len(later) && !repeats && err == nil; i++ {
+		err = m.eachWrite(ctx, later[i], func(_ context.Context, w write) error {
+			first, found := written[w.cell()]
+			repeats = repeats || found && (first.Equal(w.now) || w.Column < 0 && first.IsNull() == w.now.IsNull())
+			return nil
+		})
+	}
+	return repeats, err
+}
+
+// markWithdrawals marks the held rows that one side has withdrawn, and the other has chosen to have.
+func (m Merge) markWithdrawals(ctx context.Context, side record.Side) error {
+	if !slices.ContainsFunc(m.Commits[side.Other()], (*history.Commit).IsChosen) {
+		return nil
+	}
+	reverts, err := m.Own(side, history.Tagged(history.TagWentBack))
+	for i := 0; i < len(reverts) && err == nil; i++ {
+		if !reverts[i].Reverted().IsZero() {
+			err = m.markIfWithdrawn(ctx, reverts[i], side)
+		}
+	}
+	return err
+}
+
+// markIfWithdrawn is for a revert that was made on a review branch. If it is of somebody else's work, it is a curator's
+// decision against those rows, and meets the other side's choice to have them.
+func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side record.Side) error {
+	review, err := m.Graph.Load(revert.Parents[0])
+	if err != nil || !review.WaitsForReview() {
+		return err
+	}
+	reverted, err := m.Graph.Load(revert.Reverted())
+	if err != nil || members.Address(reverted.Author) == members.Address(revert.Author) {
+		return err
+	}
+	if chose, err := m.chose(m.Commits[side.Other()], []*history.Commit{review}); !chose {
+		return err
+	}
+	held, err := HoldingsOf(m.Graph, review)
+	if err != nil {
+		return err
+	}
+	return m.eachWrite(ctx, revert, func(ctx context.Context, w write) error {
+		if waits, err := held.has(ctx, w.Doubt); !waits {
+			return err
+		}
+		return m.markAlways(ctx, w)
+	})
+}

@@ -1,0 +1,74 @@
+package split
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/members"
+	"tabletrail/internal/storage/chunk"
+)
+
+// Only its author or a curator may withdraw a held row. A laptop that has a colleague's work from a stick, and has not
+// heard of its hold, can't know that a revert or a restore would do that.
+
+// Withdrawn returns the reviews from which some commits take rows without leave. A curator gives that by reviewing them.
+func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (reviews []chunk.Hash, err error) {
+	for _, c := range unreviewed(s.Rules, commits) {
+		if !c.Fields.WentBack() || len(c.Parents) != 1 || s.Rules.Trusts(c.Author) {
+			continue
+		}
+		for _, review := range s.reviews {
+			withdraws, err := s.withdraws(ctx, c, review)
+			if err != nil {
+				return nil, err
+			}
+			if withdraws {
+				reviews = append(reviews, review.Hash)
+			}
+		}
+	}
+	return reviews, nil
+}
+
+// withdraws reports whether a revert or a restore undoes somebody else's work in the rows that a review holds.
+func (s *Splitter) withdraws(ctx context.Context, c, review *history.Commit) (bool, error) {
+	if unheard, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(c), review); !unheard {
+		return false, err
+	}
+	held, err := dispute.HoldingsOf(s.Graph, review)
+	if err != nil {
+		return false, err
+	}
+	work, err := s.Graph.WorkBehind(review)
+	if err != nil {
+		return false, err
+	}
+	held.Follow(work)
+	if edits, err := held.HasWorkOf(ctx, c); !edits {
+		return false, err
+	}
+	undone, err := s.undoneBy(c, work)
+	for _, own := range undone {
+		if members.Address(own.Author) == members.Address(c.Author) {
+			continue
+		}
+		if waits, err := held.HasWorkOf(ctx, own); waits || err != nil {
+			return waits, err
+		}
+	}
+	return false, err
+}
+
+// undoneBy returns those of some commits that a revert or a restore may undo.
+func (s *Splitter) undoneBy(c *history.Commit, work []*history.Commit) ([]*history.Commit, error) {
+	if c.Reverted().IsZero() {
+		return work, nil
+	}
+	reverted, err := s.Graph.Load(c.Reverted())
+	if err != nil || len(reverted.Parents) > 1 {
+		return work, err
+	}
+	return slices.DeleteFunc(work, func(own *history.Commit) bool { return own.Hash != reverted.Hash }), nil
+}
