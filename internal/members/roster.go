@@ -312,11 +312,8 @@ func Put(ctx context.Context, data table.Snapshot, rows ...Row) (_ table.Snapsho
 	return data.With(t)
 }
 
-// Address returns what tells an author, given as "Name <address>", from all others. For one with no address it is the name.
-func Address(author string) string {
-	address := strings.TrimSuffix(strings.TrimSpace(author[strings.LastIndexByte(author, '<')+1:]), ">")
-	return strings.ToLower(strings.TrimSpace(address))
-}
+// Address returns what tells a member from all others: see history.AddressOf.
+func Address(author string) string { return history.AddressOf(author) }
 
 // Name returns what stands before an author's address.
 func Name(author string) string {

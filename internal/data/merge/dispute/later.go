@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/members"
 )
 
 // Ben's 14 waits, and he then makes the cell 12, as the base has it. To a three-way merge nothing has happened there, and
@@ -101,7 +100,7 @@ func (m Merge) lastWords(ctx context.Context, held *Holdings, review *history.Co
 	last := lastWords{}
 	for i := 0; i < len(later) && err == nil; i++ {
 		c := later[i]
-		if !slices.ContainsFunc(authors, func(author string) bool { return members.Address(author) == members.Address(c.Author) }) {
+		if !slices.ContainsFunc(authors, func(author string) bool { return history.AddressOf(author) == history.AddressOf(c.Author) }) {
 			continue
 		}
 		err = m.eachWrite(ctx, c, func(ctx context.Context, w write) error {

@@ -8,7 +8,6 @@ import (
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/members"
 )
 
 // Repeats reports whether any of some later commits has itself written anything that leads from parent to c: the same
@@ -57,7 +56,7 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 		return err
 	}
 	reverted, err := m.Graph.Load(revert.Reverted())
-	if err != nil || members.Address(reverted.Author) == members.Address(revert.Author) {
+	if err != nil || history.AddressOf(reverted.Author) == history.AddressOf(revert.Author) {
 		return err
 	}
 	if chose, err := m.chose(m.Commits[side.Other()], []*history.Commit{review}); !chose {
