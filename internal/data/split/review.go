@@ -189,6 +189,9 @@ func (b *backlog) findAuthors(ctx context.Context, h *Hold) error {
 		return err
 	}
 	everyone, err := b.graph.AuthorsIn(b.input.Brought)
+	if len(everyone) > 1 && err == nil {
+		err = b.held.findSteps(b.graph, b.input.Brought)
+	}
 	if err != nil {
 		return err
 	}
@@ -216,7 +219,7 @@ func (b *backlog) holdsWorkOf(ctx context.Context, c *history.Commit) (bool, err
 	}
 	for _, t := range own.Tables {
 		for _, p := range b.held.partsOf(t.Layout()) {
-			if holds, err := p.holdsAnyOf(t.Rows); holds || err != nil {
+			if holds, err := p.holdsWorkOf(t); holds || err != nil {
 				return holds, err
 			}
 		}

@@ -82,6 +82,20 @@ func (p *part) holdsAnyOf(changes tree.Changes) (bool, error) {
 	return false, nil
 }
 
+// holdsWorkOf reports whether any of one commit's changes to the table waits. A row that the backlog leaves as the base has
+// it doesn't, though all the table's changes do: it has landed. That can't be told from its key once rows have moved.
+func (p *part) holdsWorkOf(own table.TableDelta) (bool, error) {
+	if p.redefined() || !table.SameSchema(own.From, p.To) || !table.SameSchema(own.To, p.To) || len(p.moves)+len(p.steps) > 0 {
+		return p.holdsAnyOf(own.Rows)
+	}
+	for change, err := range tree.Common(p.Rows, own.Rows) {
+		if err != nil || p.holdsChange(change) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // partsOf returns the parts for a table of any version. One that was given a new key has two.
 func (s *selection) partsOf(l *table.Layout) []*part {
 	if l == nil {
