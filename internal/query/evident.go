@@ -26,8 +26,15 @@ func evidentType(sql string, column, columns int) (value.Type, error) {
 	if e == nil {
 		return value.Type{}, errUntyped
 	}
+	if (e.Op == "-" || e.Op == "+") && len(e.Args) == 1 && e.Args[0].Token.Kind == sqltext.Number {
+		e = e.Args[0]
+	}
 	name := e.Op
 	switch e.Kind {
+	case syntax.Literal, syntax.Column:
+		if kind := constantKind(e.Token); kind != 0 {
+			return value.Type{Kind: kind}, nil
+		}
 	case syntax.Cast:
 		after := sql[e.Args[0].To:e.To]
 		r := sqltext.NewReader(after, sqltext.Tokens(after))
@@ -44,6 +51,21 @@ func evidentType(sql string, column, columns int) (value.Type, error) {
 		}
 	}
 	return value.Type{}, errUntyped
+}
+
+// constantKind returns the kind of the value that a token stands for, or zero if it is NULL or a name.
+func constantKind(t sqltext.Token) value.Kind {
+	switch {
+	case t.Kind == sqltext.String, t.Is("CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP"):
+		return value.KindText
+	case t.Kind == sqltext.Blob:
+		return value.KindBlob
+	case t.Kind == sqltext.Number && strings.ContainsAny(t.Text, ".eE") && !strings.ContainsAny(t.Text, "xX"):
+		return value.KindReal
+	case t.Kind == sqltext.Number, t.Is("TRUE", "FALSE"):
+		return value.KindInteger
+	}
+	return 0
 }
 
 // resultAt returns the expression of one of a query's columns, or nil if a star hides it.

@@ -4,8 +4,10 @@
 
 **Cause.** The guard gave up on a star over a join with shared columns. `RETURNING` and upserts read their row through functions, whose types it did not know.
 
-**Fix.** The guard works out such a star as SQLite does, and those calls carry their column's name and kind. A join with `USING` that is in brackets after another table, or has an alias, is still not looked into.
+**Fix.** The guard works out such a star as SQLite does, and those calls carry their column's name and kind.
 
-**Test.** `sheets/sql-using-hides-column-types`, `sheets/sql-upsert-compares-boolean-with-text` and `internal/query/testdata/hidden_types.txt`.
+**What the first fix missed.** The tester of these fixes, a model, put the join in brackets, with an alias. The guard now looks into those, and knows that SQLite puts the shared columns first there. A star over brackets that lie within such brackets still hides its types.
+
+**Test.** `sheets/sql-using-in-brackets-hides-column-types`, `sheets/sql-using-hides-column-types`, `sheets/sql-upsert-compares-boolean-with-text` and `internal/query/testdata/hidden_types.txt`.
 
 **Cost.** Not measured.

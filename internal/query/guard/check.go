@@ -28,6 +28,9 @@ func (p *guarding) refuseSpellings(e *syntax.Expr, collations []lite.Collation, 
 	}
 	collation := slices.Max(collations)
 	isHeeded := len(operands) == 2 && e.Kind != syntax.In && p.origin(operands[1], scope).direct // SQLite takes that column's
+	for i := 0; i < len(operands) && !isHeeded; i++ {
+		operands = append(operands, passedThrough(operands[i])...)
+	}
 	for _, operand := range operands {
 		if o := p.origin(operand, scope); o.kind == value.KindText {
 			return fmt.Errorf("it would compare %s as mere text with a date, a time or a UUID: put that column first, by itself", o.name)

@@ -32,6 +32,8 @@ type guarding struct {
 	err     error
 	// isCheck says that the statement will run as it was written.
 	isCheck bool
+	// spelled has the cores whose joins have been written out.
+	spelled map[*syntax.Core]*spelledFrom
 }
 
 // Query returns a query as SQLite is to see it.
@@ -83,6 +85,9 @@ func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Kind == syntax.Function {
 		p.fail(lite.GuardZone(&p.rewrite, e))
 		return
+	}
+	if e.Kind == syntax.Column && e.Table == "" && p.spelled != nil {
+		p.qualify(e, scope)
 	}
 	left, others := compared(e)
 	if left == nil {

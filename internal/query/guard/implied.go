@@ -1,89 +1,100 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/syntax"
 )
 
 // USING, NATURAL, INTERSECT and their like compare columns too, by the collation of the first. If that is text and a later
-// one is a date, a time or a UUID, the first is given that type's collation.
+// one is a date, a time or a UUID, the comparison is written out, so that it can be given that type's collation.
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
-	for at, s := range c.Sources {
-		if later := c.Sources[at+1:]; s.Nested == nil && slices.ContainsFunc(later, sharesColumns) {
-			p.shared(s, later, scope)
-		}
+	var collations []lite.Collation
+	if c == q.Cores[0] && q.Compares {
+		collations = p.compound(q, scope)
 	}
-	if c == q.Cores[0] && len(q.Cores) > 1 {
-		p.compound(q, scope)
+	joinedAsText := p.joinedAsText(c.Sources, scope)
+	if collations == nil && joinedAsText == "" {
+		return
 	}
-}
-
-// shared gives collations to the columns of a source that later ones are joined by.
-func (p *guarding) shared(s *syntax.Source, later []*syntax.Source, scope *syntax.Scope) {
-	var results []string
-	needed := ""
-	for _, o := range p.source(s, scope) {
-		name := sqltext.Quote(o.name)
-		if collation := p.joinedBy(o, later, scope); collation != "" {
-			needed = o.name
-			name += " COLLATE " + string(collation) + " AS " + name
-		}
-		results = append(results, name)
-	}
-	selection := "SELECT " + strings.Join(results, ", ") + " FROM "
+	from, isPlain := p.spell(c.Sources, scope)
 	switch {
-	case needed == "":
-	case s.Function || len(slices.Compact(slices.Sorted(slices.Values(results)))) < len(results):
-		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", needed))
-	case s.Query != nil:
-		p.rewrite.Wrap(s.Query.Span, selection+"(", ")")
-	case s.Aliased:
-		p.rewrite.Wrap(s.NameSpan, "("+selection, ")")
-	default:
-		p.rewrite.Wrap(s.NameSpan, "("+selection, ") AS "+sqltext.Quote(s.Alias))
+	case isPlain && (joinedAsText != "" || slices.ContainsFunc(c.Results, isStar)):
+		p.writeOut(q, c, from)
+	case joinedAsText != "":
+		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", joinedAsText))
+		return
+	case slices.ContainsFunc(c.Results, isStar):
+		p.fail(errStarOfText)
+		return
 	}
+	p.writeResults(c, from, collations)
 }
 
-// joinedBy returns the collation of a type with which some sources are joined to a column of text, or "".
-func (p *guarding) joinedBy(o origin, later []*syntax.Source, scope *syntax.Scope) lite.Collation {
-	if o.direct && o.kind != value.KindText {
-		return ""
-	}
-	isNamed := func(name string) bool { return syntax.SameName(name, o.name) }
-	for _, s := range later {
-		if s.Nested != nil || !s.Join.Natural && !slices.ContainsFunc(s.Using, isNamed) {
+var errStarOfText = errors.New("the query would compare a date, a time or a UUID as mere text: name the columns of its first SELECT in place of the star")
+
+func isStar(r *syntax.Result) bool { return r.Expr == nil }
+
+// joinedAsText returns the name of a column that USING or NATURAL would compare without its type's collation, or "".
+func (p *guarding) joinedAsText(sources []*syntax.Source, scope *syntax.Scope) string {
+	for at, s := range sources {
+		if name := p.joinedAsText(s.Nested, scope); name != "" {
+			return name
+		}
+		if !s.Join.Natural && s.Using == nil {
 			continue
 		}
-		for _, other := range p.source(s, scope) {
-			if isNamed(other.name) && other.collation.OfType() {
-				return other.collation
+		left := p.known(sources[:at], scope)
+		for _, o := range p.known(sources[at:at+1], scope) {
+			if i := sharedWith(left, o.name, s); i >= 0 && missingCollation(left[i], o) != "" {
+				return o.name
 			}
 		}
 	}
 	return ""
 }
 
-// compound gives collations to the columns of text in the first of a query's cores.
-func (p *guarding) compound(q *syntax.Query, scope *syntax.Scope) {
-	first := q.Cores[0]
-	if len(yielded(first)) != len(first.Results) { // it has a star, or is a VALUES
-		return
+// known returns as many of some sources' columns as are known.
+func (r *resolver) known(sources []*syntax.Source, scope *syntax.Scope) []origin {
+	columns, complete := r.starred(sources, "", scope)
+	if !complete {
+		r.visible(sources, "", scope, func(o origin) { columns = append(columns, o) })
 	}
-	origins := p.coreResults(first, scope)
+	return columns
+}
+
+// missingCollation returns the collation of a type that SQLite would leave out of a comparison of two columns, or "".
+func missingCollation(left, right origin) lite.Collation {
+	switch {
+	case left.direct && left.kind != value.KindText:
+	case left.collation.OfType():
+		return left.collation
+	case right.collation.OfType():
+		return right.collation
+	}
+	return ""
+}
+
+// compound returns the collations for the columns of text in the first of a query's cores, or nil if none needs one.
+func (p *guarding) compound(q *syntax.Query, scope *syntax.Scope) (collations []lite.Collation) {
+	origins := p.coreResults(q.Cores[0], scope)
 	for _, c := range q.Cores[1:] {
 		others := p.coreResults(c, scope)
 		for i := range min(len(origins), len(others)) {
-			if e := first.Results[i].Expr; origins[i].kind == value.KindText && others[i].collation.OfType() && !hasCollate(e) {
-				p.rewrite.Wrap(e.Span, "(", ") COLLATE "+string(others[i].collation))
-				origins[i] = others[i]
+			if origins[i].kind != value.KindText || !others[i].collation.OfType() {
+				continue
 			}
+			if collations == nil {
+				collations = make([]lite.Collation, len(origins))
+			}
+			collations[i] = others[i].collation
+			origins[i] = others[i]
 		}
 	}
+	return collations
 }

@@ -3,6 +3,7 @@ package guard
 import (
 	"slices"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/syntax"
 )
 
@@ -14,15 +15,33 @@ func (p *guarding) join(s *syntax.Source, scope *syntax.Scope) {
 		return
 	}
 	for _, term := range s.On.Terms() {
-		if term.Op == "OR" && p.picksOthers(term, s, scope) {
+		if p.hasPickingOr(term, s, scope) {
 			p.hide(term)
 		}
 	}
 }
 
+func (p *guarding) hasPickingOr(e *syntax.Expr, joined *syntax.Source, scope *syntax.Scope) bool {
+	if e = unhinted(e); e.Op == "AND" {
+		return p.hasPickingOr(e.Args[0], joined, scope) || p.hasPickingOr(e.Args[1], joined, scope)
+	}
+	return e.Op == "OR" && p.picksOthers(e, joined, scope)
+}
+
+// unhinted returns a condition without the COLLATE, likely() and their like that SQLite's planner looks through.
+func unhinted(e *syntax.Expr) *syntax.Expr {
+	e = e.Uncollated()
+	if e.Kind == syntax.Function && len(e.Args) > 0 && slices.Contains(hints, table.Fold(e.Name())) {
+		return unhinted(e.Args[0])
+	}
+	return e
+}
+
+var hints = []string{"likely", "unlikely", "likelihood"}
+
 // picksOthers reports whether a condition may narrow down other tables without reading the joined one.
 func (p *guarding) picksOthers(e *syntax.Expr, joined *syntax.Source, scope *syntax.Scope) bool {
-	switch e.Op {
+	switch e = unhinted(e); e.Op {
 	case "OR":
 		return p.picksOthers(e.Args[0], joined, scope) && p.picksOthers(e.Args[1], joined, scope)
 	case "AND":

@@ -154,8 +154,10 @@ func (r *resolver) visible(sources []*syntax.Source, qualifier string, scope *sy
 	complete = true
 	for _, s := range sources {
 		switch {
+		case s.Nested != nil && s.Aliased && syntax.SameName(s.Alias, qualifier):
+			complete = r.visible(s.Nested, "", scope, visit) && complete
 		case s.Nested != nil:
-			complete = !s.Aliased && r.visible(s.Nested, qualifier, scope, visit) && complete
+			complete = r.visible(s.Nested, qualifier, scope, visit) && complete
 		case qualifier == "" || syntax.SameName(s.Alias, qualifier):
 			columns := r.source(s, scope)
 			for _, o := range columns {
@@ -262,11 +264,13 @@ func (r *resolver) starred(sources []*syntax.Source, qualifier string, scope *sy
 	}
 	for _, s := range sources {
 		var own []origin
-		isReordered := (s != sources[0] || s.Aliased) && slices.ContainsFunc(s.Nested, sharesColumns) // SQLite puts the shared columns first
-		if s.Nested == nil {
+		switch {
+		case s.Nested == nil:
 			own = r.source(s, scope)
-		} else if !isReordered {
+		case s == sources[0] && !s.Aliased:
 			own, _ = r.starred(s.Nested, "", scope)
+		default:
+			own = r.bracketed(s.Nested, scope)
 		}
 		if own == nil {
 			return nil, false
@@ -276,14 +280,71 @@ func (r *resolver) starred(sources []*syntax.Source, qualifier string, scope *sy
 	return columns, true
 }
 
+// bracketed returns the columns of a join that SQLite makes a subquery of, or nil if they aren't known. The columns that
+// a table shares with those before it come just before those of the last of them.
+func (r *resolver) bracketed(sources []*syntax.Source, scope *syntax.Scope) (columns []origin) {
+	all, complete := r.starred(sources, "", scope)
+	if !complete || !slices.ContainsFunc(sources, sharesColumns) {
+		return all
+	}
+	var left []origin
+	var places []int
+	for at, s := range sources {
+		if s.Nested != nil {
+			return nil
+		}
+		before := len(left)
+		left = joinColumns(left, r.source(s, scope), s)
+		if at+1 < len(sources) {
+			places = append(places, r.sharedPlaces(left, sources[at+1], scope)...)
+		}
+		for i := before; i < len(left); i++ {
+			places = append(places, i)
+		}
+	}
+	for n, i := range places {
+		if slices.Index(places, i) == n {
+			columns = append(columns, all[i])
+		}
+	}
+	return columns
+}
+
+// sharedPlaces returns the places of the columns that a source is joined by, among those before it.
+func (r *resolver) sharedPlaces(left []origin, s *syntax.Source, scope *syntax.Scope) (places []int) {
+	names := s.Using
+	if s.Join.Natural {
+		names = nil
+		for _, o := range r.source(s, scope) {
+			names = append(names, o.name)
+		}
+	}
+	for _, name := range names {
+		if at := indexOf(left, name); at >= 0 {
+			places = append(places, at)
+		}
+	}
+	return places
+}
+
+func indexOf(columns []origin, name string) int {
+	return slices.IndexFunc(columns, func(o origin) bool { return syntax.SameName(o.name, name) })
+}
+
+// sharedWith returns the place of the column to the left of a source that it joins its column of this name to, or -1.
+func sharedWith(left []origin, name string, s *syntax.Source) int {
+	if !s.Join.Natural && !slices.ContainsFunc(s.Using, func(using string) bool { return syntax.SameName(using, name) }) {
+		return -1
+	}
+	return indexOf(left, name)
+}
+
 // joinColumns returns the columns of a join, given those before a source and its own.
 func joinColumns(left, own []origin, s *syntax.Source) []origin {
 	before := len(left)
 	for _, o := range own {
-		isNamed := func(name string) bool { return syntax.SameName(name, o.name) }
-		at := slices.IndexFunc(left[:before], func(other origin) bool { return isNamed(other.name) })
-		switch {
-		case at < 0 || !s.Join.Natural && !slices.ContainsFunc(s.Using, isNamed):
+		switch at := sharedWith(left[:before], o.name, s); {
+		case at < 0:
 			left = append(left, o)
 		case s.Join.Right: // it has the values of either
 			left[at] = common([]origin{left[at], o})

@@ -67,9 +67,13 @@ func Default(c table.Column) (func() (value.Value, error), error) {
 	}
 	query := "SELECT " + expr
 	next := func() (value.Value, error) {
-		v, err := evaluate(query)
+		written, err := evaluate(query)
+		var v value.Value
 		if err == nil {
-			v, err = c.Type.Coerce(v)
+			v, err = c.Type.Coerce(written)
+		}
+		if err == nil {
+			err = c.Type.KeepsDay(written.Bytes(), v)
 		}
 		if err != nil {
 			return v, fmt.Errorf("the default of column %s: %s", c.Name, Message(err))

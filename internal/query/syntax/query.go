@@ -13,7 +13,11 @@ func (p *parser) query() *Query {
 	from := p.start()
 	q := &Query{With: p.with()}
 	q.Cores = []*Core{p.core()}
-	for p.Accept("UNION", "ALL") || p.Accept("UNION") || p.Accept("EXCEPT") || p.Accept("INTERSECT") {
+	for p.Peek(0).Is("UNION", "EXCEPT", "INTERSECT") {
+		if !p.Accept("UNION", "ALL") {
+			p.Next()
+			q.Compares = true
+		}
 		q.Cores = append(q.Cores, p.core())
 	}
 	if q.Cores[len(q.Cores)-1].Rows == nil {
@@ -107,15 +111,16 @@ func (p *parser) clause(keyword string) *Expr {
 }
 
 func (p *parser) result() *Result {
+	from := p.start()
 	if p.Accept("*") {
-		return &Result{}
+		return &Result{Star: p.since(from)}
 	}
 	if p.Peek(1).Is(".") && p.Peek(2).Is("*") {
 		r := &Result{Table: p.Name()}
 		p.Expect(".", "*")
+		r.Star = p.since(from)
 		return r
 	}
-	from := p.start()
 	r := &Result{Expr: p.expr()}
 	r.Text = strings.TrimRight(p.sql[from:p.start()], " \t\n\f\r")
 	r.Alias, r.Aliased = p.alias()
@@ -161,7 +166,10 @@ func (p *parser) join() (join Join, ok bool) {
 		word := p.Next()
 		join.Left = join.Left || word.Is("LEFT", "FULL")
 		join.Right = join.Right || word.Is("RIGHT", "FULL")
-		join.Natural = join.Natural || word.Is("NATURAL")
+		if word.Is("NATURAL") {
+			join.Natural = true
+			join.Sharing = p.since(word.Pos)
+		}
 		ok = true
 	}
 	if ok {
@@ -172,6 +180,7 @@ func (p *parser) join() (join Join, ok bool) {
 
 func (p *parser) source(join Join) *Source {
 	s := &Source{Join: join}
+	from := p.start()
 	switch {
 	case !p.Accept("("):
 		p.namedSource(s)
@@ -187,13 +196,15 @@ func (p *parser) source(join Join) *Source {
 		s.Alias = s.Name
 	}
 	s.Indexed = p.indexed()
+	s.Span = p.since(from)
 	// After INSERT's query, ON may start an upsert.
 	if p.Peek(0).Is("ON") && p.Peek(1).Is("CONFLICT") && p.Peek(2).Is("(", "DO") {
 		return s
 	}
 	s.On = p.clause("ON")
-	if s.On == nil && p.Accept("USING") {
+	if from = p.start(); s.On == nil && p.Accept("USING") {
 		s.Using = p.Names()
+		s.Join.Sharing = p.since(from)
 	}
 	return s
 }

@@ -89,8 +89,8 @@ func (r *Rewrite) KeepNames(q *Query) {
 	Visitor{Core: func(q *Query, c *Core, _ *Scope) {
 		for _, result := range c.Results {
 			if result.Expr != nil && !result.Aliased && changed(result.Expr.Span) {
-				r.insert(result.Expr.To, " AS "+sqltext.Quote(result.Text)+" ", naming)
-				r.passOverAlias(q, result.Text)
+				r.insert(result.Expr.To, " AS "+sqltext.Quote(result.Name())+" ", naming)
+				r.passOverAlias(q, result.Name())
 			}
 		}
 	}}.WalkQuery(q, nil)

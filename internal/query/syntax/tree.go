@@ -18,8 +18,10 @@ type Query struct {
 	Implied bool // it stands for the name of a table after IN
 	With    []*CTE
 	Cores   []*Core
-	OrderBy []*Expr
-	Limit   []*Expr // with the offset, in the order written
+	// Compares says that some cores are joined by another operator than UNION ALL.
+	Compares bool
+	OrderBy  []*Expr
+	Limit    []*Expr // with the offset, in the order written
 }
 
 // A CTE is a table that WITH defines.
@@ -53,6 +55,7 @@ type Core struct {
 type Result struct {
 	Expr  *Expr  // nil for a star
 	Table string // what qualifies a star
+	Star  Span   // with its qualifier
 	Alias string
 	// Aliased tells an empty alias from none. Without one, SQLite names a column for its Text.
 	Aliased bool
@@ -73,6 +76,7 @@ func (r *Result) Name() string {
 
 // A Source is an item of a FROM clause: a table or view, a table-valued function, a query, or a join in brackets.
 type Source struct {
+	Span // without its join's keywords and condition
 	Join Join
 
 	Schema, Name string
@@ -90,7 +94,10 @@ type Source struct {
 }
 
 // A Join says how a Source is joined to those before it. A full join is both left and right.
-type Join struct{ Left, Right, Natural bool }
+type Join struct {
+	Left, Right, Natural bool
+	Sharing              Span // the word NATURAL, or the USING clause
+}
 
 // Kind says what an Expr is.
 type Kind uint8
