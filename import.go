@@ -106,12 +106,12 @@ type Imported struct {
 // if need be. With Update or Replace, a file that began as an export is merged, so that it undoes no newer work.
 // The error may be a [*Question] or a [*SettingError].
 func (db *DB) Import(ctx context.Context, table, path string, o ImportOptions) (*Imported, error) {
-	return importResult(files.ImportFile(ctx, db.repo, table, path, o.forFiles()))
+	return importResult(files.ImportFile(ctx, db.repo, table, path, db.importOptions(&o)))
 }
 
 // ImportFrom is Import from a stream. Set the options' Name to what the file is called, if it has a name.
 func (db *DB) ImportFrom(ctx context.Context, table string, from io.Reader, o ImportOptions) (*Imported, error) {
-	return importResult(files.Import(ctx, db.repo, table, from, o.forFiles()))
+	return importResult(files.Import(ctx, db.repo, table, from, db.importOptions(&o)))
 }
 
 // ImportAll merges the edits in a file that [DB.ExportAll] made, three-way, all or nothing. It takes the options that
@@ -144,6 +144,12 @@ func (o *ImportOptions) Answer(a Answer) {
 	o.Removed = answered.Removed
 	o.Verbatim = answered.Verbatim
 	o.ExactKeys = answered.ExactKeys
+}
+
+func (db *DB) importOptions(o *ImportOptions) files.ImportOptions {
+	converted := o.forFiles()
+	converted.Run = db.runner("")
+	return converted
 }
 
 func (o *ImportOptions) forFiles() files.ImportOptions {

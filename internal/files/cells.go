@@ -66,6 +66,20 @@ func withoutZeros(number []byte) []byte {
 
 // read returns a cell as a value of type t, which may share memory with the cell.
 func (s *sheet) read(cell *grid.Cell, t value.Type) (value.Value, error) {
+	v, err := s.readValue(cell, t)
+	if len(s.nulls) > 0 && err == nil && isNumeric(t.Kind) && s.isNullNumber(v) {
+		return value.Value{}, nil
+	}
+	return v, err
+}
+
+// isNullNumber reports whether a number, however the file spelled it, is one that means no value.
+func (c *conventions) isNullNumber(v value.Value) bool {
+	n, isNumber := numberIn(v)
+	return isNumber && math.Abs(n) <= xlsx.MaxInteger && c.marksNull(strconv.AppendFloat(make([]byte, 0, 32), n, 'f', -1, 64), true)
+}
+
+func (s *sheet) readValue(cell *grid.Cell, t value.Type) (value.Value, error) {
 	if s.isNull(cell, t.Kind == value.KindText || t.Kind == value.KindBlob) {
 		return value.Value{}, nil
 	}

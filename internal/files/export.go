@@ -70,6 +70,9 @@ func ExportFile(ctx context.Context, r *repo.Repo, name, path string, o ExportOp
 	return export(ctx, r, name, o, func(e *exporter) error { return e.toFile(ctx, path) })
 }
 
+// aQuery is what the record of a query's export says that it holds.
+const aQuery = "a query"
+
 // An exporter is one export.
 type exporter struct {
 	ExportOptions
@@ -151,7 +154,7 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 	use := func(t grid.Table) error {
 		t.Origin.Result = "the view " + t.Name
 		if e.Query != "" {
-			t.Origin.Result = "a query"
+			t.Origin.Result = aQuery
 		}
 		e.record.Result = t.Origin.Result
 		e.record.Headings = t.Names

@@ -70,13 +70,13 @@ func (im *importer) namesake() (*table.Layout, error) {
 }
 
 // askResult returns a Question if the file may hold a view's or a query's rows, and would overwrite cells with them.
-func (im *importer) askResult(_ context.Context, d *draft) error {
+func (im *importer) askResult(ctx context.Context, d *draft) error {
 	if im.Base != "" || d.Changed+d.Deleted == 0 || d.Origin.Export != "" {
 		return nil
 	}
 	r := im.base.record
 	if r == nil {
-		r = im.records.Last(func(r *origin.Record) bool { return r.Result != "" && slices.Equal(r.Headings, d.Names) })
+		r = im.records.Last(d.mayBeResult)
 	} else {
 		r = cmp.Or(im.records.Export(r.Export), r)
 	}
@@ -87,12 +87,28 @@ func (im *importer) askResult(_ context.Context, d *draft) error {
 		choices = append(choices, Choice{Text: "It began as " + r.String() + ", and its columns showed the table's cells unchanged",
 			Answer: Answer{Base: r.Name()}, Who: r.Author, When: r.Time})
 	}
+	if result == "" && r == nil {
+		view, err := im.computingView(ctx, d)
+		if err != nil {
+			return err
+		}
+		if view != "" {
+			result = "the view " + view
+		}
+	}
 	if result == "" {
 		return nil
 	}
 	why := setting.Messagef("it seems to be an export of %s, whose cells may have been computed. Those would overwrite the cells of %s, though nobody edited them: "+
 		"leave such columns out with %v, or edit an export of the table", result, im.table.Name, setting.Ignore)
 	return im.askBaseOrNow(im.Spell.Text(why), choices...)
+}
+
+// mayBeResult reports whether the file's headings are those of a view's or a query's export. A query can't be run again,
+// so some of its headings will do, if the file changes most of its rows.
+func (d *draft) mayBeResult(r *origin.Record) bool {
+	isPart := !slices.ContainsFunc(d.Names, func(name string) bool { return !slices.Contains(r.Headings, name) })
+	return r.Result != "" && slices.Equal(r.Headings, d.Names) || r.Result == aQuery && isPart && d.Rows > 1 && 2*d.Changed > d.Rows
 }
 
 // fitAsExported pairs the file's columns with the table's by the names and the types that they had when it was exported.

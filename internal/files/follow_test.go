@@ -131,8 +131,15 @@ func TestAKeyThatMayBeRespelledOrNew(t *testing.T) {
 func TestAFileFromR(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER, big INTEGER, note TEXT);
 		INSERT INTO t VALUES ('NA', NULL, 9007199254740993, 'NA'), ('b', 2, 9007199254740993, NULL), ('c', 3, NULL, 'goes')`)
-	d.load("t", d.write("t.csv", "k,n,big,note\nNA,NA,9007199254740992,NA\nb,5,9.00719925474099e+15,NA\nc,NA,NA,NA\nd,NA,NA,NA\n"), update)
-	d.expect(sheetRows, "'NA',NULL,9007199254740993,'NA' 'b',5,9007199254740993,NULL 'c',NULL,NULL,NULL 'd',NULL,NULL,NULL")
+	const file = "k,n,big,note\nNA,NA,9007199254740992,NA\nb,5,9.00719925474099e+15,NA\nc,NA,NA,NA\nd,NA,NA,NA\n"
+	d.refuse("t", d.write("t.csv", file), update, "line 4, column note has NA")
+	d.load("t", d.write("t.csv", strings.Replace(file, "c,NA,NA,NA\nd,NA,NA,NA", "c,NA,NA,goes", 1)), update)
+	d.expect(sheetRows, "'NA',NULL,9007199254740993,'NA' 'b',5,9007199254740993,NULL 'c',NULL,NULL,'goes'")
+
+	d = exported(t, `CREATE TABLE t (k TEXT PRIMARY KEY, n INTEGER, big INTEGER, note TEXT);
+		INSERT INTO t VALUES ('NA', NULL, 9007199254740993, 'n/a'), ('b', 2, 9007199254740993, NULL), ('c', 3, NULL, 'goes')`)
+	d.load("t", d.write("t.csv", file), update)
+	d.expect(sheetRows, "'NA',NULL,9007199254740993,'n/a' 'b',5,9007199254740993,NULL 'c',NULL,NULL,NULL 'd',NULL,NULL,NULL")
 }
 
 func TestARespellingInAFileOfUnknownOrigin(t *testing.T) {

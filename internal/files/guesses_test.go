@@ -26,6 +26,10 @@ func TestNAIsACodeOrNoValue(t *testing.T) {
 		{"(1, NULL, NULL), (2, 'DM', 2)", "1,NA,NA|2,DM,", "NULL 'DM'"},
 		{"(1, 'DM', 1), (2, 'NA', 2)", "1,NA,NA|2,NA,2", ""},
 		{"(1, NULL, 1), (2, 'NA', 2)", "1,,NA|2,NA,2", "NULL 'NA'"},
+		{"(1, 'DM', NULL), (2, 'NA', 2)", "1,NA,NA|2,NA,2", ""},
+		{"(1, NULL, NULL), (2, 'NA', 2)", "1,NA,NA|2,NA,2", "NULL 'NA'"},
+		{"(1, 'DM', NULL), (2, 'NA', 2)", `1,"NA",NA|2,NA,2`, "'NA' 'NA'"},
+		{"(1, NULL, 1), (2, 'DM', 2)", "1,NA,1|2,DM,2", ""},
 	} {
 		d := exported(t, catches+c.rows)
 		d.write("t.csv", lines("id,species,grams|"+c.file))
@@ -111,6 +115,12 @@ func TestEveryFormulaInATextIsGuarded(t *testing.T) {
 	d.expect("SELECT x FROM copy", d.sql(sheetRows))
 }
 
+func TestQuotedSignsKeepTheirApostrophes(t *testing.T) {
+	d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT)")
+	d.load("t", d.write("t.csv", lines("id,x|1,'-ish' suffix|2,'+ve'")), ImportOptions{})
+	d.expect("SELECT length(x) FROM t", "13 5")
+}
+
 func TestAColleaguesEditClashesWithARowThatWasPairedByGuess(t *testing.T) {
 	const colonies = `CREATE TABLE t (plot INTEGER, stake INTEGER, sp TEXT, n INTEGER, flag INTEGER);
 		INSERT INTO t VALUES (4, 21, 'a', 1, NULL), (4, 31, 'a', 1, NULL), (4, 41, 'a', 1, NULL), (5, 21, 'b', 2, NULL), (5, 31, 'b', 2, NULL), (6, 7, 'c', 3, NULL)`
@@ -124,7 +134,10 @@ func TestAColleaguesEditClashesWithARowThatWasPairedByGuess(t *testing.T) {
 		{"4,41,a,1,|4,31,a,1,|4,61,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 41", 1},
 		{"4,21,a,1,|4,31,a,1,|4,41,a,1,|5,31,b,2,|6,7,c,3,|5,99,b,2,", "plot = 5 AND stake = 21", 1},
 		{"4,121,a,1,|4,131,a,1,|4,141,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 31", 0},
-		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,8,c,4,", "plot = 6 OR stake = 41", 0},
+		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,8,c,4,", "plot = 6 OR stake = 41", 1},
+		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,4,", "plot = 6 OR stake = 41", 0},
+		{"6,7,c,3,|5,31,b,2,|5,21,b,2,|4,51,a,1,|4,41,a,1,|4,31,a,1,", "stake = 31", 1},
+		{"4,410,a,1,|4,310,a,1,|4,210,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "plot = 4 AND stake = 21", 1},
 		{"6,7,c,3,|5,31,b,2,|5,21,b,2,|4,41,a,1,|4,31,a,1,|4,21,a,1,|7,7,d,7,", "stake = 31", 0},
 	} {
 		d := exported(t, colonies)

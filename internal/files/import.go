@@ -62,6 +62,8 @@ type ImportOptions struct {
 	// Decimal is "point", "comma" or "either", and Dates is "dmy", "mdy" or "ymd".
 	Decimal, Dates string
 	grid.Hints
+	// Run runs the views, to see whether the file is the export of one.
+	Run Runner
 	// Spell words the settings that errors and notes name.
 	Spell setting.Speller
 }

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -97,6 +98,11 @@ func (s *sheet) hasEmptyCell(ctx context.Context) (bool, error) {
 func (im *importer) settleMissing(d *draft) (isMisread bool, err error) {
 	m := &d.missing
 	isNAOpen := !m.isTextNull && !m.isCode && (d.overlay.sawNA || m.isTypedNull)
+	if m.isTextNull {
+		if err := im.refuseEmptiedByNA(d); err != nil {
+			return false, err
+		}
+	}
 	if !isNAOpen && len(d.overlay.lost) == 0 {
 		return false, nil
 	}
@@ -111,12 +117,85 @@ func (im *importer) settleMissing(d *draft) (isMisread bool, err error) {
 	return true, im.settleNA(d, seen)
 }
 
+// refuseEmptiedByNA is for a file from R, which writes the code NA just as it writes no value. So in a column that knows
+// that code, NA is in doubt wherever it is new.
+func (im *importer) refuseEmptiedByNA(d *draft) error {
+	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.Columns[i].Type.Kind != value.KindText || d.layout.InKey(i) })
+	emptied := map[int]int64{}
+	err := d.eachCell(columns, func(column int, line int64, was *value.Value, is value.Value) {
+		hadNone := was != nil && (isEmpty(*was) || respell.IsWordForMissing(*was))
+		if is.IsNull() && !hadNone && emptied[column] == 0 {
+			emptied[column] = line
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, i := range slices.Sorted(maps.Keys(emptied)) {
+		if isCode, err := im.knowsCodeNA(i); isCode || err != nil {
+			return cmp.Or(err, d.doubtNA(i, emptied[i]))
+		}
+	}
+	return nil
+}
+
+func (d *draft) doubtNA(column int, line int64) error {
+	remedy := setting.Messagef("%v", setting.Verbatim)
+	if d.missing.isTypedNull {
+		remedy = setting.Messagef(`write it as "NA" in quotes, or empty the cells that have no value and add %v`, setting.Verbatim)
+	}
+	return setting.Errorf("%s %d, column %s has NA, which may be a code, or how R writes no value: if it is no value, add %v; if it is a code, %s",
+		d.Unit, line, d.layout.Columns[column].Name, setting.Null.To(respell.NA), remedy)
+}
+
+// eachCell visits the file's cells in some columns, each with the base's. was is nil if the base lacks the row.
+func (d *draft) eachCell(columns []int, visit func(column int, line int64, was *value.Value, is value.Value)) error {
+	movedFrom := map[string][]byte{}
+	for _, move := range d.moves {
+		movedFrom[string(move.To)] = move.From
+	}
+	for p, err := range d.pairs(d.base, false) {
+		if err != nil {
+			return err
+		}
+		old, oldErr := origin.Decode(d.layout, p.key, p.old)
+		if key := d.formerKey(p.key, movedFrom); old == nil && key != nil {
+			old, oldErr = origin.Row(d.layout, d.base, key)
+		}
+		row, rowErr := origin.Decode(d.layout, p.key, p.cells)
+		if err := errors.Join(oldErr, rowErr); err != nil {
+			return err
+		}
+		for _, i := range columns {
+			var was *value.Value
+			if old != nil {
+				was = &old[i]
+			}
+			visit(i, p.line, was, row[i])
+		}
+	}
+	return nil
+}
+
+// formerKey returns the key of the base's row that an added one has been paired with, or nil.
+func (d *draft) formerKey(key []byte, movedFrom map[string][]byte) []byte {
+	taken := d.rekeyed[string(key)]
+	if taken == nil {
+		return movedFrom[string(key)]
+	}
+	if from, hasMoved := movedFrom[string(taken)]; hasMoved {
+		return from
+	}
+	return taken
+}
+
 // seenWords is what a file has for no value, beside its base.
 type seenWords struct {
 	// kept counts the words for no value that are as they were exported. The empty word stands for NULL.
 	kept map[word]int
-	// newNA has, by column, the first line with an NA that the base lacks.
-	newNA map[int]int64
+	// newNA has, by column, the first line with an NA that the base lacks, and countNA counts those cells.
+	newNA   map[int]int64
+	countNA int
 	// hasKeptEmpty says that a cell of any column was empty and still is, as R leaves none.
 	hasKeptEmpty bool
 }
@@ -124,20 +203,10 @@ type seenWords struct {
 func (d *draft) observeWords() (seenWords, error) {
 	seen := seenWords{kept: map[word]int{}, newNA: map[int]int64{}}
 	columns := slices.DeleteFunc(d.given(), func(i int) bool { return d.layout.InKey(i) || d.readsNAAsNull(i) })
-	for p, err := range d.pairs(d.base, false) {
-		if err != nil {
-			return seen, err
-		}
-		was, wasErr := origin.Decode(d.layout, p.key, p.old)
-		is, isErr := origin.Decode(d.layout, p.key, p.cells)
-		if err := errors.Join(wasErr, isErr); err != nil {
-			return seen, err
-		}
-		for _, i := range columns {
-			seen.add(d.layout.Columns[i].Type.Kind, i, p.line, is[i], was != nil && was[i].Equal(is[i]))
-		}
-	}
-	return seen, nil
+	err := d.eachCell(columns, func(column int, line int64, was *value.Value, is value.Value) {
+		seen.add(d.layout.Columns[column].Type.Kind, column, line, is, was != nil && was.Equal(is))
+	})
+	return seen, err
 }
 
 // add notes one cell. isKept says that the base has the same.
@@ -147,8 +216,9 @@ func (seen *seenWords) add(kind value.Kind, column int, line int64, is value.Val
 	case kind != value.KindText:
 	case isKept && (is.IsNull() || respell.IsWordForMissing(is)):
 		seen.kept[word{column, string(is.Bytes())}]++
-	case !isKept && isTextNA(is) && seen.newNA[column] == 0:
-		seen.newNA[column] = line
+	case !isKept && isTextNA(is):
+		seen.newNA[column] = cmp.Or(seen.newNA[column], line)
+		seen.countNA++
 	}
 }
 
@@ -179,14 +249,14 @@ func (im *importer) settleNA(d *draft, seen seenWords) error {
 		m.isCode = true
 		return nil
 	}
+	isOnlySign := !m.isTypedNull && seen.countNA == 1 && d.overlay.respelled <= 1
 	for _, i := range columns {
 		isCode, err := im.knowsCodeNA(i)
 		if err != nil {
 			return err
 		}
-		if isCode || seen.hasKeptEmpty {
-			return setting.Errorf("%s %d, column %s has NA, which may be a code, or how R writes no value: if it is no value, add %v; if it is a code, %v",
-				d.Unit, seen.newNA[i], d.layout.Columns[i].Name, setting.Null.To(respell.NA), setting.Verbatim)
+		if isCode || seen.hasKeptEmpty || isOnlySign {
+			return d.doubtNA(i, seen.newNA[i])
 		}
 	}
 	if !m.isTypedNull {

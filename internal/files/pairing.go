@@ -42,9 +42,6 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 	if len(x.rows) == 0 || len(lacked) == 0 {
 		return nil
 	}
-	if err := p.lineUp(); err != nil {
-		return err
-	}
 	p.columns = len(x.columns)
 	p.isSole = len(lacked) == 1 && len(x.rows) == 1
 	for _, l := range lacked {
@@ -53,6 +50,9 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 			return err
 		}
 		l.hashes = x.hash(old)
+	}
+	if err := p.lineUp(x, lacked); err != nil {
+		return err
 	}
 	p.countLabels(x, lacked)
 	if err := p.pairBest(x, slices.Clone(lacked)); err != nil {

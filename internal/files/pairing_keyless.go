@@ -2,6 +2,7 @@ package files
 
 import (
 	"errors"
+	"slices"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -9,14 +10,14 @@ import (
 
 // lineUp finds the order of a table without a key. A row that only looks untouched is deleted and added again, so that
 // anyone else's change to it clashes. A move would not do, since a row that has only moved counts as untouched.
-func (p *pairing) lineUp() (err error) {
+func (p *pairing) lineUp(x *rowIndex, lacked []*lackedRow) (err error) {
 	if !p.layout.Keyless() {
 		return nil
 	}
 	if p.order, err = newOrder(p.draft); err != nil || !p.deletes {
 		return err
 	}
-	if err := p.order.findShifts(); err != nil {
+	if err := errors.Join(p.order.findShifts(), p.order.findResorted(x, lacked)); err != nil {
 		return err
 	}
 	for at := range p.order.shifted {
@@ -89,13 +90,15 @@ func (p *pairing) isSure(l *lackedRow) (bool, error) {
 	switch {
 	case err != nil || s.isShifted:
 		return false, err
-	case s.isInPlace:
-		return true, nil
+	case s.isInPlace: // where a new row may have replaced it
+		return len(slices.DeleteFunc(overwritten, p.isCounter)) <= 1, nil
 	case l.isDisputed(), len(overwritten) > 1:
 		return false, nil
 	}
-	return s.isInGap || len(overwritten) == 0 || p.layout.Columns[overwritten[0]].Type.Kind == value.KindCounter, nil
+	return s.isInGap || len(overwritten) == 0 || p.isCounter(overwritten[0]), nil
 }
+
+func (p *pairing) isCounter(i int) bool { return p.layout.Columns[i].Type.Kind == value.KindCounter }
 
 // isDisputed reports whether another row with the same texts fits as well into the row's pair.
 func (l *lackedRow) isDisputed() bool { return l.sharesLabels && (l.contested || l.best.tied) }

@@ -46,12 +46,17 @@ func atMidnight(timestamp value.Value) value.Value {
 func (p *precision) cut(v value.Value) []value.Value {
 	switch {
 	case v.Class() == value.ClassReal:
-		fixed, _ := strconv.ParseFloat(strconv.FormatFloat(v.Real(), 'f', p.decimals, 64), 64) // it was just written
-		return []value.Value{value.Real(fixed), value.Real(respell.Rounded(v.Real(), max(p.digits, 1)))}
+		const nudge = 1 + 1e-15 // a spreadsheet rounds a half away from zero, and other programs to even
+		return append(p.round(v.Real()), p.round(v.Real()*nudge)...)
 	case p.hasClock:
 		return nil
 	}
 	return []value.Value{atMidnight(v)}
+}
+
+func (p *precision) round(n float64) []value.Value {
+	fixed, _ := strconv.ParseFloat(strconv.FormatFloat(n, 'f', p.decimals, 64), 64) // it was just written
+	return []value.Value{value.Real(fixed), value.Real(respell.Rounded(n, max(p.digits, 1)))}
 }
 
 // A shortening has the first values that one column has lost and gained.

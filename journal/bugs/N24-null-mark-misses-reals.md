@@ -4,8 +4,10 @@
 
 **Cause.** The mark was compared with the text `-999.0`.
 
-**Fix.** Zeros after the point don't count in a number, in any format.
+**Fix.** Zeros after the point don't count in a number.
 
-**Test.** `clients/null-mark-misses-real-column`.
+**What the first fix missed.** The tester of these fixes, a model, wrote `-999.000` and `-999,0`. A number is now also compared with the mark after it has been read.
+
+**Test.** `sheets/null-mark-misses-other-spellings`, `clients/null-mark-misses-real-column`.
 
 **Cost.** Not measured.

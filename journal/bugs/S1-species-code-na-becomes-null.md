@@ -6,8 +6,9 @@
 
 **Fix.** A program treats all such cells alike, so the cells that are still as they were exported decide (`internal/files/missing.go`). R leaves no NULL empty, and pandas leaves no `None`. Where the signs disagree, the import is refused and names `--null NA` and `--verbatim`.
 Looking only at the file would not do: a pandas script that writes one `None` would turn all the emptied ones into edits. So the file is compared with its base. We first took any empty cell as a sign against R, which refused the penguin data once one number was emptied.
-If the only NULL of a table is filled with its first `NA`, and no table that it refers to knows that code, it is still taken for R's, with a note. That file is byte for byte what readr writes.
 
-**Test.** `sheets/species-code-na-becomes-null`, `sheets/emptied-none-cell-is-kept`, `TestNAIsACodeOrNoValue` and `TestWhoEmptiedAWord`.
+**What the first fix missed.** The tester of these fixes, a model, showed two more files that can be read in two ways. In a file from R, a column that knows the code `NA` had it in place of another code, and in a new row. And a table's only NULL was filled with its first `NA`. Both are now refused. An `NA` from R where the export had a NULL stays no value, or no untouched file from R would go in. So do several new ones, if they leave no cell empty and no table knows the code.
+
+**Test.** `sheets/known-code-na-from-r-empties-species`, `sheets/only-empty-cell-cant-get-code-na`, `sheets/species-code-na-becomes-null`, `sheets/emptied-none-cell-is-kept`, `TestNAIsACodeOrNoValue` and `TestWhoEmptiedAWord`.
 
 **Cost.** A file with such cells is read once or twice more, which was not measured. A file from R may need `--null NA`, if a column has `NA` as a code.

@@ -7,6 +7,8 @@
 **Fix.** A whole number is refused if the export shows that its digits were lost, or can't show that they weren't. A whole column that has lost its digits or its times of day is refused (`internal/files/shortened.go`). That compares sets of values, since rows without a key may no longer pair up. The compact forms are read.
 The first try also refused numbers of 16 digits that LibreOffice saves with 15, which were already kept.
 
-**Test.** `season/scientific-form-rounds-untouched-integer`, `season/shown-decimals-round-untouched-reals`, `season/compact-time-respelled-by-readr` and `TestAColumnThatWasCutShortIsRefused`.
+**What the first fix missed.** The tester of these fixes, a model, let LibreOffice round 12.5 to 13, where we expected 12. A half may now go either way.
+
+**Test.** `sheets/shown-halves-round-untouched-reals`, `season/scientific-form-rounds-untouched-integer`, `season/shown-decimals-round-untouched-reals`, `season/compact-time-respelled-by-readr` and `TestAColumnThatWasCutShortIsRefused`.
 
 **Cost.** Rounding a whole column on purpose needs `--verbatim`. The time was not measured.

@@ -11,6 +11,8 @@ import (
 // calls are the signs by which a formula can call something.
 const calls = "(|!"
 
+const separators = ",;\t\r\n"
+
 // isFormula reports whether a spreadsheet would run text, once any apostrophes before it are gone. Text such as
 // "-5 to 10" or "@home" can call nothing, and is left alone.
 func isFormula(text []byte) bool {
@@ -19,7 +21,13 @@ func isFormula(text []byte) bool {
 	}
 	start := trimGuards(text)
 	isSignedWord := len(start) > 1 && (start[0] == '+' || start[0] == '-') && start[1]|0x20-'a' < 26
-	return isSignedWord || startsFormula(start, bytes.ContainsAny(text, calls))
+	return isSignedWord && !closesQuote(start) || startsFormula(start, bytes.ContainsAny(text, calls))
+}
+
+// closesQuote reports whether a text has an apostrophe before any separator. One before '+ve' is then no guard.
+func closesQuote(start []byte) bool {
+	at := bytes.IndexAny(start, "'"+separators)
+	return at >= 0 && start[at] == '\''
 }
 
 func trimGuards(text []byte) []byte { return bytes.TrimLeft(text, "'\" \t\r\n") }
@@ -34,7 +42,7 @@ func parts(text []byte) iter.Seq2[[]byte, bool] {
 		lastCall := bytes.LastIndexAny(text, calls)
 		for start := 0; start < len(text); {
 			part := text[start:]
-			if end := bytes.IndexAny(part, ",;\t\r\n"); end >= 0 {
+			if end := bytes.IndexAny(part, separators); end >= 0 {
 				part = part[:end+1]
 			}
 			if !yield(part, start == 0 && isFormula(text) || startsFormula(trimGuards(part), start < lastCall)) {
@@ -66,6 +74,14 @@ func Guard(text []byte) (guarded []byte) {
 		guarded = append(guarded, part...)
 	}
 	return guarded
+}
+
+// Misread returns what Open makes of a text that 0.3.0 exported. That release guarded a formula only at the very start.
+func Misread(text []byte) []byte {
+	if startsFormula(bytes.TrimLeft(text, "' \t\r\n"), bytes.ContainsAny(text, calls)) {
+		text = append([]byte("'"), text...)
+	}
+	return withoutGuards(text)
 }
 
 // withoutGuards undoes Guard.

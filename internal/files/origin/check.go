@@ -309,8 +309,13 @@ func (s *search) examineLater(st *step, e edit, base, row []value.Value) {
 func (s *search) examineLaterCell(st *step, e edit, i int, base, cell value.Value) {
 	switch {
 	case base.Equal(e.new[i]):
-		if !cell.Equal(base) && s.file.Shows(e.old[i], cell, i) {
+		switch {
+		case cell.Equal(base):
+		case s.file.Shows(e.old[i], cell, i):
 			setOnce(&st.sign, "%s, which was taken out again", s.nameCell(e, i, cell))
+			st.stake = st.sign
+		case s.isNewer(i):
+			setOnce(&st.sign, "%s, in a newer column, where %s was taken out", s.nameCell(e, i, cell), show(e.old[i]))
 			st.stake = st.sign
 		}
 	case cell.Equal(base):
@@ -374,6 +379,11 @@ func (s *search) shareCell(a, b []value.Value) bool {
 
 func (s *search) isInAnyKey(i int) bool {
 	return slices.ContainsFunc(s.now.Paths, func(p *table.Path) bool { return p.Unique && slices.Contains(p.Columns, i) })
+}
+
+// isNewer reports whether the presumed base lacks a column, and so can't say what the file's cell was edited from.
+func (s *search) isNewer(i int) bool {
+	return s.file.Record != nil && table.MatchColumns(s.file.Record.Layout, s.now.Layout)[i] < 0
 }
 
 func (s *search) isCounter(i int) bool { return s.now.Columns[i].Type.Kind == value.KindCounter }

@@ -2,6 +2,7 @@ package respell
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -168,11 +169,26 @@ func isSameInstant(was, is string) bool {
 	return ok && (after.Equal(before) || after.Equal(before.Truncate(time.Second)))
 }
 
+// fraction matches the seconds of a time that has a fraction of one.
+var fraction = regexp.MustCompile(`(\d:\d\d)\.\d+`)
+
+// isPadded reports whether a time has only got more zeros at the end of its fraction of a second.
+func isPadded(was, is string) bool {
+	if len(is) <= len(was) {
+		return false
+	}
+	at := fraction.FindStringIndex(was)
+	return at != nil && is == was[:at[1]]+strings.Repeat("0", len(is)-len(was))+was[at[1]:]
+}
+
 // blurMoment returns what a program keeps of a date or a time: two numbers of the date in either order, and the minute.
 // It may add a year, or shorten one.
 func blurMoment(text string) (form string, ok bool) {
 	if instant, isInstant := readInstant(text); isInstant {
 		text = instant.UTC().Format(time.DateTime)
+	}
+	if strings.Contains(text, ":") {
+		text = fraction.ReplaceAllString(text, "$1")
 	}
 	m, ok := readMoment(text)
 	if !ok {

@@ -79,7 +79,7 @@ func (m Medium) isAlike(was, is value.Value, kind value.Kind, retyped bool) bool
 	}
 	before := string(was.AppendText(nil))
 	after := string(is.AppendText(nil))
-	if isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) {
+	if isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) || m == Delimited && isUnguarded(before, after) {
 		return true
 	}
 	return retyped && (m.retypes(before, after) || isFailedFormula(before, after))
@@ -115,7 +115,7 @@ func (m Medium) retypes(was, is string) bool {
 	if truth := truthOf(was); truth != "" {
 		return truth == truthOf(is) && (len(is) > 1 && is != strings.ToLower(is) || m != Delimited)
 	}
-	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is)
+	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is)
 }
 
 // isRespaced reports whether a text has only lost its carriage returns, or the spaces at its ends.
@@ -135,6 +135,11 @@ func isRespaced(was, is string) bool {
 // that file is saved in another format.
 func isGuarded(was, is string) bool {
 	return len(is) > len(was) && is == string(csv.Guard([]byte(was)))
+}
+
+// isUnguarded reports whether a text has lost apostrophes of its own, which were taken for those before formulas.
+func isUnguarded(was, is string) bool {
+	return len(is) < len(was) && strings.Contains(was, "'") && is == string(csv.Misread([]byte(was)))
 }
 
 // isMisdecoded reports whether a text is another whose UTF-8 was read as one of the encodings that spreadsheets assume.

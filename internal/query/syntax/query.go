@@ -202,7 +202,8 @@ func (p *parser) source(join Join) *Source {
 		return s
 	}
 	s.On = p.clause("ON")
-	if from = p.start(); s.On == nil && p.Accept("USING") {
+	from = p.start()
+	if s.On == nil && p.Accept("USING") {
 		s.Using = p.Names()
 		s.Join.Sharing = p.since(from)
 	}

@@ -1,0 +1,11 @@
+# S19: an untouched export of 0.3.0 lost apostrophes
+
+**Found by** the tester of the fixes to files and SQL, a model. `'+ve' on the label` came back without its first one. No release had this bug.
+
+**Cause.** The fix of N14 guards more places than 0.3.0 did, and an import takes an apostrophe off in each of them.
+
+**Fix.** A cell that is just what the import makes of that release's export is no edit. A signed word with an apostrophe after it gets no guard, so `'-ish' suffix` comes in whole from any file. A file from elsewhere still loses the apostrophe in `x,'=y'` unless `--verbatim` is given, since that is how a formula after a separator is guarded.
+
+**Test.** `sheets/earlier-releases-export-loses-apostrophes` and `TestQuotedSignsKeepTheirApostrophes`.
+
+**Cost.** Deleting just such an apostrophe in an export is taken for no edit. The time was not measured.
