@@ -6,4 +6,4 @@ A sync went on from work that three splits had held, and had heard of none. One 
 
 The rivals are now checked again after all the joins.
 
-That seed fails at that commit, and passes there with just this change. Seeds play differently at each commit, and no fixed test has the story. It has no cost worth measuring.
+That seed fails at that commit, and passes there with just this change. Seeds play differently at each commit, so `testdata/faults/reviews/row-waits-behind-a-rival-it-no-longer-has.sh` has the story. The cost was not measured.
