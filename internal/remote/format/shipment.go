@@ -24,6 +24,9 @@ const (
 	PiecesFolder    = "files/"
 	VoidedFolder    = "voided/"
 	shipmentMagic   = "TTSH"
+	// shipmentVersion doesn't rise with Version. A list is encoded anew to go on with an upload and to name a stray, and
+	// must then have the bytes that an earlier release put on the host.
+	shipmentVersion = 3
 	// PieceSize is that of every piece but a shipment's last. Two are on their way on a slow link.
 	PieceSize = 512 << 10
 	// MostShipped bounds the files of one shipment.
@@ -101,7 +104,8 @@ func (s Shipment) SizeOfPiece(piece int64) int64 { return min(PieceSize, s.Bytes
 
 // NewShipment returns the shipment of some files, and its list.
 func NewShipment(name FileName, files []value.File) (s Shipment, list []byte) {
-	w := header(shipmentMagic)
+	w := wire.Writer(shipmentMagic)
+	w.Uint(shipmentVersion)
 	w.Count(len(files))
 	for _, f := range files {
 		w.Hash(f.Sum)
