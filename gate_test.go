@@ -10,10 +10,14 @@ import (
 
 func TestAHoldsSecondCommitIsMadeAgainAsItWas(t *testing.T) {
 	for name, script := range map[string]string{
-		"a cell":          "UPDATE notes SET v = 'Ana' WHERE k = 'n'; " + note("clean"),
-		"a deleted row":   "DELETE FROM notes WHERE k = 'n'; " + note("clean"),
-		"a new column":    "ALTER TABLE notes ADD COLUMN w TEXT; UPDATE notes SET v = 'Ana', w = 'x'",
-		"a dropped table": "DROP TABLE notes",
+		"a cell":             "UPDATE notes SET v = 'Ana' WHERE k = 'n'; " + note("clean"),
+		"a deleted row":      "DELETE FROM notes WHERE k = 'n'; " + note("clean"),
+		"a new column":       "ALTER TABLE notes ADD COLUMN w TEXT; UPDATE notes SET v = 'Ana', w = 'x'",
+		"a dropped table":    "DROP TABLE notes",
+		"a new key":          "UPDATE notes SET k = 'm', v = 'Ana' WHERE k = 'n'; " + note("clean"),
+		"two new keys":       "UPDATE notes SET k = 'm', v = 'Ana' WHERE k = 'n'; UPDATE notes SET k = 'second' WHERE k = 'first'",
+		"a key that lands":   "UPDATE notes SET v = 'Ana' WHERE k = 'n'; UPDATE notes SET k = 'second' WHERE k = 'first'",
+		"a key and a column": "ALTER TABLE notes ADD COLUMN w TEXT; UPDATE notes SET k = 'm', v = 'Ana' WHERE k = 'n'",
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newGuild(t, nil)

@@ -5,4 +5,4 @@
 - **Cause.** Neither a sync nor a push asked for that branch.
 - **Fix.** Whenever the home's `main` gains the first commit of a split, and no branch has the second, the second is made again from the first. It has the same hash, so the real one changes nothing if it comes back too.
 - **Tests.** `held-row-vanishes-after-restore`, `held-row-vanishes-after-adding-remote-again` and `TestAHoldsSecondCommitIsMadeAgainAsItWas`.
-- **Cost.** A held change of key can't be read from the first commit. It comes back as a deleted row and a new one, and may wait twice if the real branch returns.
+- **Cost.** None. The first fix dropped held changes of key: see [H30](H30-held-addition-counts-twice.md).
