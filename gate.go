@@ -37,7 +37,7 @@ func (db *DB) admit(ctx context.Context, refs history.Refs, moves []format.Move)
 	}
 	asked := moves[0]
 	if asked.Head.IsZero() {
-		return g.requireAdmitted("delete a shared branch")
+		return g.requireAdmitted(ctx, "delete a shared branch")
 	}
 	tip, err := db.repo.Graph.Load(asked.Head)
 	switch {
@@ -46,7 +46,7 @@ func (db *DB) admit(ctx context.Context, refs history.Refs, moves []format.Move)
 	case remote.IsReview(asked.Ref):
 		return db.requireCuratorUnder(g.inForce, "push to a review branch", g.author)
 	case strings.HasPrefix(asked.Ref, format.TagPrefix):
-		return cmp.Or(g.requireAdmitted("share a tag"), g.requireProved(ctx, tip))
+		return cmp.Or(g.requireAdmitted(ctx, "share a tag"), g.requireProved(ctx, tip))
 	case refs[asked.Ref].IsZero():
 		return g.requireProved(ctx, tip)
 	}
@@ -71,7 +71,8 @@ func (db *DB) gateAt(ctx context.Context, refs history.Refs) (g *gate, err error
 }
 
 // requireAdmitted refuses a deed that leaves no signed commit, if names are proved and this laptop is not admitted.
-func (g *gate) requireAdmitted(deed string) error {
+// One that has taken an invitation is admitted before its first commit lists it, if that invitation still holds.
+func (g *gate) requireAdmitted(ctx context.Context, deed string) error {
 	if !g.inForce.NamesProved {
 		return nil
 	}
@@ -79,11 +80,14 @@ func (g *gate) requireAdmitted(deed string) error {
 	if err != nil {
 		return err
 	}
-	person, err := g.inForce.Members.Person(members.Address(g.author))
+	person, err := remote.WithJoinsOn(ctx, g.db.repo.Graph, g.refs, g.inForce).Members.Person(members.Address(g.author))
+	if err == nil {
+		person, err = g.work.WithOwnJoins(person, g.author)
+	}
 	if person.MaySign(key) || err != nil {
 		return err
 	}
-	return fmt.Errorf("only an admitted laptop can %s: names are proved, and this one, %s, is revoked or not admitted under %s. If it has just joined, sync first",
+	return fmt.Errorf("only an admitted laptop can %s: names are proved, and this one, %s, is revoked or not admitted under %s. Ask a curator for an invitation, or sync if it has taken one",
 		deed, key.Short(), members.Address(g.author))
 }
 

@@ -66,8 +66,8 @@ func (p Person) HasUnusedInvitation() bool {
 	})
 }
 
-// withJoins adds those of some rows that an invitation vouches for, and is still unused.
-func (p Person) withJoins(rows []Row) Person {
+// WithJoins adds those of some rows that an invitation vouches for, and is still unused.
+func (p Person) WithJoins(rows []Row) Person {
 	for _, row := range rows {
 		if _, listed := p.Row(row.Key); !listed && row.usesInvitation() && p.CheckJoin(row) == nil {
 			p = append(p, row)

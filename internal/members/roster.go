@@ -204,13 +204,13 @@ func (r Roster) Person(address string) (p Person, err error) {
 		if err != nil {
 			return nil, err
 		}
-		p = p.withJoins(onBranch)
+		p = p.WithJoins(onBranch)
 	}
 	if r.elsewhere == nil || !p.HasUnusedInvitation() {
 		return p, nil
 	}
 	rows, err := r.elsewhere()
-	return p.withJoins(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return row.Address != address })), err
+	return p.WithJoins(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return row.Address != address })), err
 }
 
 // With returns the roster once some changes are made to its table.

@@ -89,6 +89,16 @@ func (w *Work) JoiningRow(ctx context.Context, author string) (row members.Row, 
 	return row, due, err
 }
 
+// WithOwnJoins adds to the author's rows those of the invitations that this laptop has taken, and that still hold.
+func (w *Work) WithOwnJoins(person members.Person, author string) (members.Person, error) {
+	taken, err := w.Metadata.invitationsOf(members.Address(author))
+	var rows []members.Row
+	for _, t := range taken {
+		rows = append(rows, t.Row)
+	}
+	return person.WithJoins(rows), err
+}
+
 // rowFor returns the row that uses an invitation, given the person's on the branch.
 func (w *Work) rowFor(ctx context.Context, person members.Person, t takenInvitation, isLast bool) (row members.Row, due bool, err error) {
 	_, listed := person.Row(t.Key)
