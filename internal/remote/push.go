@@ -201,13 +201,14 @@ func (client *Client) Delete(ctx context.Context, branch string) (moved bool, er
 	})
 }
 
-// requireNoneQueued refuses to delete a branch for which saved work waits to be merged. That would make it anew.
+// requireNoneQueued refuses to delete a branch for which saved work waits to be merged, or has been set aside. That would
+// make it anew.
 func (client *Client) requireNoneQueued(ctx context.Context, v *View, branch string) error {
 	host, err := client.CatchUpUntil(ctx, v, nil)
 	if err != nil {
 		return err
 	}
-	return client.ReadEntries(ctx, host.Queue, func(_ format.Entry, work Work, bad error) error {
+	return client.ReadEntries(ctx, slices.Concat(host.Queue, v.Unread), func(_ format.Entry, work Work, bad error) error {
 		if bad != nil || work.Branch != branch {
 			return nil
 		}

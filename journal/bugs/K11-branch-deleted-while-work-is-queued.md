@@ -3,6 +3,6 @@
 - **Found by** a later tester of the core, a model.
 - **How it showed.** The next sync made the branch anew, with that work unmerged.
 - **Cause.** A deletion asked only about review branches.
-- **Fix.** It reads the queue too, and is refused if an entry is for that branch.
-- **Tests.** `branch-is-deleted-while-saved-work-waits`.
+- **Fix.** It reads the queue too, and is refused if an entry is for that branch. The first fix overlooked entries that were set aside, as the tester of landing and format 4, a model, showed. Those now count too, if this laptop can read them.
+- **Tests.** `branch-is-deleted-while-saved-work-waits` and `branch-is-deleted-while-set-aside-work-waits`.
 - **Cost.** A deletion first fetches.
