@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"tabletrail/internal/members"
+	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
-	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/lite"
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
@@ -43,7 +43,7 @@ type DB struct {
 
 func repoOptions() repo.Options {
 	signer := members.Signer{Key: sync.OnceValues(members.UsersKey), Version: Version}
-	return repo.Options{Signer: signer, Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView, Defaults: lite.Draw}
+	return repo.Options{Signer: signer, Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView, Defaults: lite.Draw}
 }
 
 func opened(r *repo.Repo, err error) (*DB, error) {

@@ -123,7 +123,7 @@ func namedIn(catalog *table.Catalog, sql string, names map[string]bool) map[stri
 	tokens := append(sqltext.Tokens(sql), sqltext.Token{})
 	for i, t := range tokens {
 		name := table.Fold(t.Unquoted())
-		isName := t.IsName() || t.Kind == sqltext.String && i > 0 && tokens[i-1].Is("FROM", "JOIN", "IN", ".", ",", "(")
+		isName := t.IsName() || t.Kind == sqltext.String && mayNameTable(tokens[:i])
 		if !isName || tokens[i+1].Is(".") || names[name] {
 			continue
 		}
@@ -135,6 +135,29 @@ func namedIn(catalog *table.Catalog, sql string, names map[string]bool) map[stri
 		}
 	}
 	return names
+}
+
+// mayNameTable reports whether a table's name may follow some tokens.
+func mayNameTable(before []sqltext.Token) bool {
+	last := len(before) - 1
+	switch {
+	case last < 0 || before[last].Is("FROM", "JOIN", "IN", "."):
+		return true
+	case before[last].Is("("):
+		return (last == 0 || !before[last-1].Is("IN")) && mayNameTable(before[:last])
+	case !before[last].Is(","):
+		return false
+	}
+	depth := 0
+	for i, t := range slices.Backward(before) {
+		if depth += t.Nesting(); depth > 0 {
+			return mayNameTable(before[:i+1])
+		}
+		if depth == 0 && t.Is("FROM", "SELECT", "VALUES") {
+			return t.Is("FROM")
+		}
+	}
+	return true
 }
 
 // outcomesOf returns the parts that an expression picks its value from, if it does no more than that. What stands in

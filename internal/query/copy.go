@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
@@ -36,7 +37,9 @@ type copying struct {
 	isLater bool
 	// untraced says that nothing tells which row of the copy is which.
 	untraced bool
-	moves    []table.KeyChange
+	// renumbered says that it is no INSERT, but a later statement that gave rows of the copy other keys.
+	renumbered bool
+	moves      []table.KeyChange
 }
 
 // planCopy returns the copying that an INSERT is, or nil. sources says which of the query's columns each column gets.
@@ -53,7 +56,7 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	if !ddl.IsNewlyMade(committed, m.table.Layout) {
-		return m.planRefill(count, committed), nil
+		return m.planRefill(count), nil
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
 	isFirst := count == 0 && !committed.Has(c.to.ID)
@@ -72,16 +75,14 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 	}
 	c.isLater = count > 0
 	err = m.traceKeys(c, query.ColumnCount(), filledFrom)
-	// The rows of an uncommitted table may have got other keys on their way there.
-	c.untraced = c.untraced || !committed.Has(c.from.ID) || c.from.IsUntraced() && ddl.IsNewlyMade(committed, c.from)
+	c.untraced = c.untraced || ddl.IsSecondHand(committed, c.from, c.to)
 	return c, err
 }
 
 // planRefill is planCopy for a shared table with so many rows. What is added to it is new rows, unless it was emptied and
-// gets its own back from a copy that was made since the last commit.
-func (m *modification) planRefill(count int64, committed *table.Catalog) *copying {
-	isScratch := func(l *table.Layout) bool { return !committed.Has(l.ID) }
-	if count > 0 || m.table.Keyless() || !slices.ContainsFunc(m.relativesRead(), isScratch) {
+// gets its own back from a copy.
+func (m *modification) planRefill(count int64) *copying {
+	if count > 0 || m.table.Keyless() || len(m.relativesRead()) == 0 {
 		return nil
 	}
 	return &copying{to: m.table.Layout, untraced: true}
@@ -235,13 +236,13 @@ func (s *Session) finishCopy(ctx context.Context, c *copying) error {
 	if err != nil {
 		return err
 	}
-	untraced, err := c.losesTrack(before)
+	untraced, err := c.losesTrack(before, filled)
 	switch {
 	case err != nil:
 	case untraced:
 		c.moves = nil
 		c.to, err = ddl.WithRekeyed(c.to, table.UntracedID())
-	case len(c.moves) > 0 && !c.to.Keyless(): // its moves are lost unless it takes the source's place before the commit
+	case c.renumbered, len(c.moves) > 0 && !c.to.Keyless(): // its moves are lost unless it takes the source's place before the commit
 		c.to, err = ddl.WithRekeyed(c.to, table.NewID())
 	}
 	if err != nil {
@@ -261,12 +262,52 @@ func (s *Session) finishCopy(ctx context.Context, c *copying) error {
 	return s.complete(ctx, outcome)
 }
 
+// noteRenumberedCopy gives a new Rekeyed to an uncommitted copy in which a statement has moved rows. Those moves are lost
+// unless the copy takes its source's place before the commit.
+func (s *Session) noteRenumberedCopy(ctx context.Context, name string) error {
+	l := s.txn.state.Editor.Catalog().Table(name)
+	if l == nil || l.Rekeyed != "" || l.Keyless() || !ddl.WasFilled(l) {
+		return nil
+	}
+	committed, err := s.txn.state.committed()
+	if err != nil || committed.Has(l.ID) {
+		return err
+	}
+	root, err := s.txn.state.Editor.Moves(ctx)
+	if err != nil {
+		return err
+	}
+	moved, err := s.txn.state.Editor.Env().MovedSpaces(root)
+	if !slices.Contains(moved, l.KeySpace()) || err != nil {
+		return err
+	}
+	return s.finishCopy(ctx, &copying{to: l, renumbered: true})
+}
+
 // losesTrack reports whether nothing says for certain which row of the copy is which. The moves of several statements
 // all start from the source's keys, so they can't be recorded one after another, unless they lead to new hidden keys.
-func (c *copying) losesTrack(data table.Snapshot) (bool, error) {
+func (c *copying) losesTrack(data table.Snapshot, filled table.Table) (bool, error) {
+	switch {
+	case c.untraced, c.renumbered:
+		return c.untraced, nil
+	case c.isLater && c.to.Keyless():
+		return c.repeatsRows(data, filled)
+	}
 	moved, err := data.Env.MovedSpaces(data.Moves)
-	chains := c.isLater && !c.to.Keyless() && (len(c.moves) > 0 || slices.Contains(moved, c.to.KeySpace()))
-	return c.untraced || chains, err
+	return c.isLater && len(c.moves) > 0 || slices.Contains(moved, c.to.KeySpace()), err
+}
+
+// repeatsRows is for a copy without a key. It reports whether an earlier statement has copied any of this one's rows too.
+func (c *copying) repeatsRows(data table.Snapshot, filled table.Table) (bool, error) {
+	earlier := data.Env.OpenMoves(data.Moves, c.to.KeySpace())
+	for _, change := range c.moves {
+		_, kept, errKept := filled.Rows.Get(change.From)
+		_, moved, errMoved := earlier.Get(change.From)
+		if err := errors.Join(errKept, errMoved); kept || moved || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // succeed completes the outcome of a statement that found the tables as in before, and may have replaced one by its copy.
@@ -278,8 +319,15 @@ func (s *Session) succeed(ctx context.Context, before table.Snapshot, outcome dd
 	if outcome, err = ddl.Succeed(ctx, committed, before, outcome); err != nil {
 		return outcome, err
 	}
-	work := s.txn.state.Work
-	outcome.Data, err = ddl.Retrace(committed, outcome.Data, func() (table.Snapshot, error) { return work.Repo.Graph.Snapshot(ctx, work.Head) })
+	if outcome.Data, err = ddl.MarkStrangers(committed, before.Catalog, outcome.Data); err != nil {
+		return outcome, err
+	}
+	state := s.txn.state
+	if state.originals, err = state.originals.With(committed, before); err != nil {
+		return outcome, err
+	}
+	work := state.Work
+	outcome.Data, err = ddl.Retrace(committed, state.originals, outcome.Data, func() (table.Snapshot, error) { return work.Repo.Graph.Snapshot(ctx, work.Head) })
 	return outcome, err
 }
 

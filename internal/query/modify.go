@@ -100,6 +100,9 @@ func (s *Session) modify(ctx context.Context, sql string, tokens []sqltext.Token
 	if err := s.finishCopy(ctx, m.copying); err != nil {
 		return nil, err
 	}
+	if err := s.noteRenumberedCopy(ctx, m.Table); err != nil {
+		return nil, err
+	}
 	s.changes = m.changed
 	s.totalChanges += m.changed
 	s.fates.Add(next.fates())

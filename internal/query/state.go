@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 )
 
@@ -22,6 +23,8 @@ type State struct {
 	// added holds what the transaction has added to counts. It joins Work's facts when the state is saved.
 	added counts.Recorder
 	parts map[string]Part
+	// originals are what a rebuild in this transaction is compared with.
+	originals ddl.Originals
 }
 
 // A Part is what a virtual table adds to a State, such as the conflict rows of an open merge.
@@ -59,7 +62,7 @@ func (s *State) Part(name string) Part { return s.parts[name] }
 
 func (s *State) clone() *State {
 	work := *s.Work
-	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), parts: maps.Clone(s.parts)}
+	clone := &State{Work: &work, Editor: s.Editor.Clone(), added: s.added.Clone(), originals: s.originals, parts: maps.Clone(s.parts)}
 	for name, part := range s.parts {
 		clone.parts[name] = part.Clone()
 	}

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/storage/chunk"
 )
@@ -85,7 +86,10 @@ func (w *Work) uncommit(ctx context.Context, steps []undoStep) (err error) {
 	if w.Data, err = moves.Rebase(ctx, w.Repo.Graph, oldest.parent, w.Head, w.Data); err != nil {
 		return err
 	}
-	w.Facts = history.FactsOf(commitsOf(steps), w.Facts)
+	commits := commitsOf(steps)
+	if w.Facts, err = counts.SetAgain(ctx, w.Repo.Graph, history.FactsOf(commits, w.Facts), commits, w.Head); err != nil {
+		return err
+	}
 	w.Head = oldest.parent
 	w.Merge = oldest.ended.Merge
 	w.factsBeforeMerge, err = history.LoadFields(w.Repo.Store, oldest.ended.FactsBeforeMerge)

@@ -12,4 +12,4 @@ The first pass of testing found it, and a second tester showed it again. Both we
 
 **The cost.** A merge of additions now reads what ours has recorded about counts even where ours has the base's number. A commit of upserts names their new rows once more. An addition clashes with a colleague's addition that was typed over with the old number, which used to merge. Times were not measured.
 
-**Still open.** A side that itself gives the table a new key, beside emptying and refilling a count, is not seen to have changed it.
+**A second try.** The tester of this fix, a model, showed that the tally was still lost if its own side gave the table a new key or the column a new type. Counts are now read across keys (`counts/column.go`), both sides' additions are gone through under the base's definitions, and a commit that changes the key keeps its marks. The two scripts `merges/refilled-count-is-lost-beside-its-new-*` and four stories show it.

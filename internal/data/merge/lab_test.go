@@ -12,7 +12,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
-	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/tree"
 )
@@ -26,7 +25,7 @@ type lab struct {
 }
 
 func newLab(t testing.TB) *lab {
-	r, err := repo.Init(t.Context(), "/db", repo.Authorship{Author: "init"}, repo.Options{FS: crashfs.New(), Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView})
+	r, err := repo.Init(t.Context(), "/db", repo.Authorship{Author: "init"}, repo.Options{FS: crashfs.New(), Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -51,16 +51,17 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 
 // worthReversing reports whether to merge in the other direction, and then returns the commits that only ours has.
 //
-// Besides the cost, there is a reason to if theirs has answered a tangle and ours has moved no row. No moves lead from
-// our rows through that answer, so a later merge with work that has it would find them all replaced. From theirs, none moves.
+// Besides the cost, there is a reason to if theirs has answered a tangle and ours has not. No moves lead from our rows
+// through that answer, so a later merge with work that has it would find them all replaced. From theirs, they do lead.
 func (m *Merger) worthReversing(src source) (own []*history.Commit, pays bool, err error) {
 	if len(m.sources) > 0 {
 		return nil, false, nil
 	}
 	theirs := m.graph.Ancestry(src.theirs.Commit)
-	if len(src.bases) == 1 && src.bases[0].Movers() == m.ours.Commit.Movers() && slices.ContainsFunc(src.brought, hasKnots) {
-		own, err = theirs.Missing(m.ours.Commit)
-		return own, err == nil && len(own) > 0, err
+	if len(src.bases) == 1 && slices.ContainsFunc(src.brought, hasKnots) {
+		if own, err = theirs.Missing(m.ours.Commit); !slices.ContainsFunc(own, hasKnots) || err != nil {
+			return own, err == nil && len(own) > 0, err
+		}
 	}
 	weight := history.Weigh(src.brought)
 	if weight < reversalWeight {

@@ -9,7 +9,6 @@ import (
 	"tabletrail"
 	"tabletrail/internal/query"
 	"tabletrail/internal/query/check"
-	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/repo"
 )
 
@@ -23,7 +22,7 @@ func newLaptop(t *testing.T, name string, db *tabletrail.DB, err error) laptop {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := repo.Open(db.Dir(), repo.Options{Checks: check.Compile, Views: ddl.BrokenViews, Renamer: ddl.RenameInView})
+	r, err := repo.Open(db.Dir(), repo.Options{Checks: check.Compile, Views: query.BrokenViews, Renamer: query.RenameInView})
 	if err != nil {
 		t.Fatal(err)
 	}

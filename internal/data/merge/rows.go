@@ -48,8 +48,8 @@ type rowMerger struct {
 	deletes bool
 	// counts merges the cells that both sides changed.
 	counts *counts.Comparison
-	// bothDeleted returns the rowops.KeyResemblances of the rows that both sides deleted.
-	bothDeleted func() (map[uint64]bool, error)
+	// bothDeleted reports whether both sides deleted some row of the table.
+	bothDeleted func() (bool, error)
 	mismatches  []mismatch
 }
 
@@ -79,7 +79,7 @@ func (s *step) mergeRows(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.bothDeleted = sync.OnceValues(func() (map[uint64]bool, error) { return r.findBothDeleted(unmerged) })
+		r.bothDeleted = sync.OnceValues(func() (bool, error) { return r.findBothDeleted(ctx, unmerged) })
 		r.finder = r.rows.Finder()
 		r.values = make([]value.Value, len(p.Layout.Columns))
 		if err := r.findTypeMismatches(ctx); err != nil {

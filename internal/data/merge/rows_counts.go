@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -18,7 +19,7 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 	cell.Values = [3]value.Value{rowops.DecodeCell(base), r.ourRow.Column(i), now.Column(i)}
 	cell.Moved = r.plan.moves != nil
 	if base == nil {
-		cell.Retyped = r.mayBeRetyped
+		cell.Retyped = r.bothDeleted
 		cell.Inserted = r.plan.moves == nil // rows that are merged again by identity may be one row that lost its trail
 		cell.Values[Base] = rowops.Unknown()
 	}
@@ -28,35 +29,29 @@ func (r *rowMerger) cellAt(i int, base []byte, was, now *table.Row) counts.Cell 
 	return cell
 }
 
-// mayBeRetyped reports whether a row that both sides inserted may stand for one that both deleted, with its key corrected.
-func (r *rowMerger) mayBeRetyped(row *table.Row) (bool, error) {
-	deleted, err := r.bothDeleted()
-	return slices.ContainsFunc(rowops.KeyResemblances(r.rows.Layout, row), func(digest uint64) bool { return deleted[digest] }), err
-}
-
 // findBothDeleted is given our rows as they were before the step.
-func (r *rowMerger) findBothDeleted(ours *table.Rows) (map[uint64]bool, error) {
-	deleted := map[uint64]bool{}
-	reader := rowops.NewChangeReader(r.rows.Layout)
+func (r *rowMerger) findBothDeleted(ctx context.Context, ours *table.Rows) (bool, error) {
 	for c, err := range r.changes {
-		was, now, err := reader.Read(c, err)
 		if err != nil {
-			return nil, err
+			return false, err
 		}
-		if now != nil {
+		if c.New != nil {
 			continue
 		}
-		kept, err := ours.Get(c.Key)
-		if err != nil {
-			return nil, err
-		}
-		if kept == nil {
-			for _, digest := range rowops.KeyResemblances(r.rows.Layout, was) {
-				deleted[digest] = true
-			}
+		if kept, err := ours.Get(c.Key); kept == nil || err != nil {
+			return err == nil, err
 		}
 	}
-	return deleted, nil
+	// A sync's deletions have landed by now, though its new rows were held.
+	for _, c := range r.brought {
+		if !c.WaitsForReview() {
+			continue
+		}
+		if deleted, err := moves.DeletedBesideHeld(ctx, r.graph, c, r.heads(), r.plan.Layout); deleted || err != nil {
+			return deleted, err
+		}
+	}
+	return false, nil
 }
 
 // workOf returns what leads from the base to one side.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,9 @@ type DefaultDrawer func(c *Column, key []byte) (value.Value, error)
 // A ViewRenamer returns the SQL of a view over a catalog's tables, once those and their columns have other names. to has
 // an entry for each table. A view that can't be read stays as it is.
 type ViewRenamer func(c *Catalog, v View, to []Names) (string, error)
+
+// ErrViewLeftBehind is a ViewRenamer's error for a view that it can't make read the same columns under their new names.
+var ErrViewLeftBehind = errors.New("the view can't follow a renamed column")
 
 // Names are those of a table and of its columns.
 type Names struct {

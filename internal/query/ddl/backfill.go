@@ -85,11 +85,15 @@ func stopClock(c *table.Column) (value.Value, error) {
 func backfillRemade(committed *table.Catalog, data table.Snapshot) (table.Snapshot, error) {
 	for i, source := range table.MatchTables(committed, data.Catalog) {
 		t := data.At(i)
-		if source < 0 || !IsNewlyMade(committed, t.Layout) {
-			continue
+		was := committed.Table(t.Name)
+		switch {
+		case source >= 0 && IsNewlyMade(committed, t.Layout):
+			was = committed.Tables[source]
+		case was == nil || was.ID == t.ID || data.Catalog.Has(was.ID) && !t.CopyOf(was):
+			continue // it is no committed copy that has taken a table's place
 		}
 		schema := t.Clone()
-		err := backfillColumns(&schema, committed.Tables[source], table.MatchColumns(committed.Tables[source], t.Layout))
+		err := backfillColumns(&schema, was, table.MatchColumns(was, t.Layout))
 		if err == nil {
 			t.Layout, err = table.Compile(schema)
 		}

@@ -1,12 +1,10 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/data/value"
 )
 
 // A copy may be filled in a way that doesn't tell which of its rows is which of the original: from a subquery, a view or
@@ -32,9 +30,73 @@ func isNewlyUntraced(committed *table.Catalog, l *table.Layout) bool {
 	return l.IsUntraced() && !slices.ContainsFunc(committed.Tables, func(old *table.Layout) bool { return old.Rekeyed == l.Rekeyed })
 }
 
+// IsSecondHand reports whether the rows of a table that fills a copy may have got other keys on their way there. They have
+// not if it is the very table whose place the copy takes.
+func IsSecondHand(committed *table.Catalog, from, to *table.Layout) bool {
+	if !committed.Has(from.ID) || from.IsUntraced() && IsNewlyMade(committed, from) {
+		return true
+	}
+	if replaced := committed.Table(to.Name); replaced != nil {
+		return replaced.ID != from.ID
+	}
+	return WasFilled(from) && slices.ContainsFunc(committed.Tables, func(l *table.Layout) bool { return l.ID != from.ID && from.CopyOf(l) })
+}
+
+// WasFilled reports whether a table began as a copy of another.
+func WasFilled(l *table.Layout) bool {
+	return slices.ContainsFunc(l.Columns, func(c table.Column) bool { return c.Remade != "" })
+}
+
+// MarkStrangers marks each new table to which a statement has given a committed one's name, though it was filled from another.
+func MarkStrangers(committed, before *table.Catalog, data table.Snapshot) (_ table.Snapshot, err error) {
+	for _, t := range data.Tables() {
+		replaced, holder := committed.Table(t.Name), before.Table(t.Name)
+		takesName := replaced != nil && !committed.Has(t.ID) && (holder == nil || holder.ID != t.ID)
+		if !takesName || !WasFilled(t.Layout) || t.CopyOf(replaced) || t.IsUntraced() {
+			continue
+		}
+		if t.Layout, err = WithRekeyed(t.Layout, table.UntracedID()); err != nil {
+			return data, err
+		}
+		if data, err = data.With(t); err != nil {
+			return data, err
+		}
+	}
+	return data, nil
+}
+
+// Originals are committed tables, by their identities, with the edits that were made before a rebuild began.
+type Originals map[table.ID]table.Table
+
+// With returns the originals with those tables of a working set whose rows still have their committed keys.
+func (o Originals) With(committed *table.Catalog, data table.Snapshot) (Originals, error) {
+	moved, err := data.Env.MovedSpaces(data.Moves)
+	next := Originals{}
+	maps.Copy(next, o)
+	for _, t := range data.Tables() {
+		isKept := func(l *table.Layout) bool { return l.KeySpace() == t.KeySpace() && l.Rekeyed == t.Rekeyed }
+		switch {
+		case slices.Contains(moved, t.KeySpace()):
+			delete(next, t.ID)
+		case slices.ContainsFunc(committed.Tables, isKept) && !IsNewlyMade(committed, t.Layout):
+			next[t.ID] = t
+		}
+	}
+	return next, err
+}
+
+// holdRowsOf reports whether a copy has only rows of a committed table, as that was committed or has been edited since.
+func (o Originals) holdRowsOf(copied, committed table.Table) (bool, error) {
+	faithful, err := copied.HasOnlyRowsOf(committed)
+	if edited, ok := o[committed.ID]; ok && !faithful && err == nil {
+		return copied.HasOnlyRowsOf(edited)
+	}
+	return faithful, err
+}
+
 // Retrace takes the mark off each copy that has taken a committed table's place, and has only rows which that has too.
 // head builds the committed tables.
-func Retrace(committed *table.Catalog, data table.Snapshot, head func() (table.Snapshot, error)) (table.Snapshot, error) {
+func Retrace(committed *table.Catalog, originals Originals, data table.Snapshot, head func() (table.Snapshot, error)) (table.Snapshot, error) {
 	for i, source := range table.MatchTables(committed, data.Catalog) {
 		now := data.At(i)
 		if source < 0 || !isNewlyUntraced(committed, now.Layout) {
@@ -45,7 +107,7 @@ func Retrace(committed *table.Catalog, data table.Snapshot, head func() (table.S
 			return data, err
 		}
 		was := before.At(source)
-		if faithful, err := hasOnlyRowsOf(now, was); err != nil {
+		if faithful, err := originals.holdRowsOf(now, was); err != nil {
 			return data, err
 		} else if !faithful {
 			continue
@@ -62,49 +124,4 @@ func Retrace(committed *table.Catalog, data table.Snapshot, head func() (table.S
 		}
 	}
 	return data, nil
-}
-
-// hasOnlyRowsOf reports whether each row of a copy equals one of the original, in the columns that both have.
-func hasOnlyRowsOf(copied, original table.Table) (bool, error) {
-	var own, shared []int
-	var types []value.Type
-	for i, source := range table.MatchColumns(original.Layout, copied.Layout) {
-		if source >= 0 {
-			own = append(own, i)
-			shared = append(shared, source)
-			types = append(types, copied.Columns[i].Type)
-		}
-	}
-	known, err := rowDigests(original, shared, types)
-	if err != nil {
-		return false, err
-	}
-	found, err := rowDigests(copied, own, types)
-	return !slices.ContainsFunc(found, func(digest uint64) bool {
-		_, has := slices.BinarySearch(known, digest)
-		return !has
-	}), err
-}
-
-// rowDigests returns, in order, a digest of what each row has in some columns, as some types would hold it.
-func rowDigests(t table.Table, columns []int, types []value.Type) (digests []uint64, err error) {
-	cursor := t.Rows.Cursor()
-	row := t.NewRow()
-	var cells []byte
-	for cursor.Next() {
-		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
-			return nil, err
-		}
-		cells = cells[:0]
-		for n, i := range columns {
-			v := row.Column(i)
-			if fitted, err := types[n].Coerce(v); err == nil {
-				v = fitted
-			}
-			cells = value.AppendCell(cells, v)
-		}
-		digests = append(digests, xxh3.Hash(cells))
-	}
-	slices.Sort(digests)
-	return digests, cursor.Err()
 }

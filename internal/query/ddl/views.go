@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -11,10 +10,12 @@ import (
 	"tabletrail/internal/query/lite"
 )
 
-// BrokenViews is the table.ViewChecker. It names the views that SQLite can't compile, which include all that read a
-// built-in table.
-func BrokenViews(catalog *table.Catalog) (broken []string, err error) {
-	conn, err := bareMirror(catalog.Tables, catalog.Views)
+// BuiltIns shows a connection the built-in tables and functions that some views of a catalog may name.
+type BuiltIns func(*sqlite3.Conn, *table.Catalog, []table.View) error
+
+// BrokenViews names the views that SQLite can't compile.
+func BrokenViews(catalog *table.Catalog, declare BuiltIns) (broken []string, err error) {
+	conn, err := bareMirror(catalog, catalog.Views, declare)
 	if err != nil {
 		return nil, err
 	}
@@ -28,12 +29,16 @@ func BrokenViews(catalog *table.Catalog) (broken []string, err error) {
 }
 
 // bareMirror returns a connection with some views, and tables that have only their columns. The caller closes it.
-func bareMirror(tables []*table.Layout, views []table.View) (*sqlite3.Conn, error) {
+func bareMirror(catalog *table.Catalog, views []table.View, declare BuiltIns) (*sqlite3.Conn, error) {
 	conn, err := lite.Open()
 	if err != nil {
 		return nil, err
 	}
-	for _, l := range tables {
+	if err := declare(conn, catalog, views); err != nil {
+		lite.Close(conn)
+		return nil, err
+	}
+	for _, l := range catalog.Tables {
 		bare := table.Schema{Name: l.Name}
 		for _, c := range l.Columns {
 			bare.Columns = append(bare.Columns, table.Column{Name: c.Name, Type: c.Type})
@@ -49,68 +54,4 @@ func bareMirror(tables []*table.Layout, views []table.View) (*sqlite3.Conn, erro
 		}
 	}
 	return conn, nil
-}
-
-// RenameInView is the table.ViewRenamer. Only SQLite knows which of a view's names stand for what, so it does the renaming.
-func RenameInView(catalog *table.Catalog, v table.View, to []table.Names) (string, error) {
-	others := slices.DeleteFunc(slices.Clone(catalog.Views), func(other table.View) bool { return same(other.Name, v.Name) })
-	conn, err := bareMirror(catalog.Tables, append(others, v))
-	if err != nil {
-		return "", err
-	}
-	defer lite.Close(conn)
-	statements := []string{"PRAGMA writable_schema = ON"} // so that a view which can't be read stops no rename
-	var was, now []string
-	for i, l := range catalog.Tables {
-		var columns []string
-		for _, c := range l.Columns {
-			columns = append(columns, c.Name)
-		}
-		for _, step := range renameSteps(columns, to[i].Columns) {
-			statements = append(statements, "ALTER TABLE "+sqltext.Quote(l.Name)+" RENAME "+sqltext.Quote(step[0])+" TO "+sqltext.QuoteIfNeeded(step[1]))
-		}
-		was = append(was, l.Name)
-		now = append(now, to[i].Table)
-	}
-	for _, other := range others { // none is needed to tell which names are tables', and one may have a new name of those
-		statements = append(statements, "DROP VIEW IF EXISTS "+sqltext.Quote(other.Name))
-	}
-	for _, step := range renameSteps(was, now) {
-		if !same(step[1], v.Name) {
-			statements = append(statements, "ALTER TABLE "+sqltext.Quote(step[0])+" RENAME TO "+sqltext.Quote(step[1]))
-		}
-	}
-	for _, statement := range statements {
-		if err := lite.Run(conn, statement); err != nil {
-			return "", fmt.Errorf("view %s: %s", v.Name, lite.Message(err))
-		}
-	}
-	stmt, _, err := conn.Prepare("SELECT sql FROM sqlite_schema WHERE type = 'view'")
-	if err != nil {
-		return "", err
-	}
-	if !stmt.Step() {
-		return v.SQL, stmt.Err()
-	}
-	return stmt.ColumnText(0), nil
-}
-
-// renameSteps returns the renames, each from one name to another, that lead from some names to others one at a time.
-// Whatever is in the way gets a spare name first. It keeps that if it was to stay as it is, since it is then gone.
-func renameSteps(was, now []string) (steps [][2]string) {
-	current := slices.Clone(was)
-	rename := func(i int, name string) {
-		steps = append(steps, [2]string{current[i], name})
-		current[i] = name
-	}
-	for i, name := range now {
-		if name == was[i] {
-			continue
-		}
-		if holder := slices.IndexFunc(current, func(other string) bool { return same(other, name) }); holder >= 0 {
-			rename(holder, fmt.Sprintf("trail_spare_%d", len(steps)))
-		}
-		rename(i, name)
-	}
-	return steps
 }

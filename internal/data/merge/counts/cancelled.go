@@ -39,6 +39,7 @@ type cancelledSearch struct {
 	// tables builds each version, which is seldom needed, and readers has the columns that were read in it.
 	tables  [3]func() (*table.Editor, error)
 	readers [3]map[countColumn]*columnReader
+	open    func(record.Side, countColumn) (*columnReader, error)
 	// tips are the stops of the two sides.
 	tips [3]*moves.Stop
 	// hasCopy is findCopy for each side, asked once.
@@ -64,15 +65,25 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 	s.tables[record.Base] = builder(in.Base)
 	s.tables[record.Ours] = func() (*table.Editor, error) { return in.Ours, nil }
 	s.tables[record.Theirs] = builder(in.Theirs)
+	s.open = func(side record.Side, column countColumn) (*columnReader, error) {
+		e, err := s.tables[side]()
+		if err != nil {
+			return nil, err
+		}
+		return column.in(ctx, e)
+	}
 	for _, side := range bothSides {
 		s.hasCopy[side] = sync.OnceValues(func() (bool, error) { return c.findCopy(side) })
 		s.tips[side] = moves.StopAfter(in.Routes[side])
 	}
 	err := s.run(changes)
+	// Their changes show no count in a column that they dropped or retyped, or under a key that they replaced.
 	if changes.From.Hash() != changes.To.Hash() && err == nil {
-		// Their changes show no count in a column that they dropped or retyped, or under a key that they replaced.
-		s.toMerged = rowops.NewConverters(changes.From)
-		err = s.checkAdditionsOf(record.Ours, nil)
+		err = s.checkAdditionsIn(changes.From, bothSides[:]...)
+	}
+	// No values lead back to a hidden key, so a table that ours gave its first key is read under that.
+	if gainsKey(changes.From, in.Ours.Catalog()) && err == nil {
+		err = s.checkAdditionsIn(in.Ours.Catalog(), record.Ours)
 	}
 	if len(s.found) == 0 || err != nil {
 		return nil, err
@@ -104,6 +115,27 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 		}
 	}
 	return s.checkAdditionsOf(record.Theirs, changed)
+}
+
+// gainsKey reports whether a table with counts has no key in one catalog, and has one in a later.
+func gainsKey(was, now *table.Catalog) bool {
+	for i, source := range table.MatchTables(was, now) {
+		if source >= 0 && was.Tables[source].Keyless() && !now.Tables[i].Keyless() && now.Tables[i].HasCounter() {
+			return true
+		}
+	}
+	return false
+}
+
+// checkAdditionsIn checks the cells to which some sides added, as another catalog declares them.
+func (s *cancelledSearch) checkAdditionsIn(catalog *table.Catalog, sides ...record.Side) error {
+	s.toMerged = rowops.NewConverters(catalog)
+	for _, side := range sides {
+		if err := s.checkAdditionsOf(side, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkAdditionsOf checks the cells to which a side added, but for those in changed.
@@ -156,14 +188,17 @@ func (s *cancelledSearch) checkFields(fields history.Fields, catalog *table.Cata
 	for _, f := range fields {
 		then, _ := columnOf(f, catalog)
 		l, i := columnOf(f, s.toMerged.Catalog)
-		if then == nil || l == nil || then.KeySpace() != l.KeySpace() {
+		if then == nil || l == nil {
 			continue
 		}
 		trail, err := stop.Trail(l)
 		amounts := s.book.graph.Env.Trees.Open(f.Trees[0]).Cursor()
 		for err == nil && amounts.Next() {
 			var key []byte
-			if key, err = trail.Came(amounts.Key()); key == nil {
+			if key, err = s.keyUnder(countColumn{l, i}, then, amounts.Key()); key == nil {
+				continue
+			}
+			if key, err = trail.Came(key); key == nil {
 				continue
 			}
 			if _, checked := slices.BinarySearch(changed[countColumn{l, i}], string(key)); !checked {
@@ -175,6 +210,26 @@ func (s *cancelledSearch) checkFields(fields history.Fields, catalog *table.Cata
 		}
 	}
 	return nil
+}
+
+// keyUnder returns the key in a column's table of the row that had a key in another layout, or nil if no version tells.
+func (s *cancelledSearch) keyUnder(c countColumn, then *table.Layout, key []byte) ([]byte, error) {
+	if then.KeySpace() == c.table.KeySpace() {
+		return key, nil
+	}
+	for side := record.Base; side <= record.Theirs; side++ {
+		reader, err := s.reader(side, c)
+		switch {
+		case err != nil:
+			return nil, err
+		case reader == nil || reader.rows.KeySpace() != then.KeySpace():
+		case reader.back == nil:
+			return key, nil
+		default:
+			return reader.declaredKey(key)
+		}
+	}
+	return nil, nil
 }
 
 // check looks a count up in all three versions, and judges it.
@@ -235,6 +290,23 @@ func (s *cancelledSearch) describe(at place, keys [3][]byte, moved bool, values 
 		}
 	}
 	s.cell.Table = at.table
+	return s.findOtherKeys(at, keys)
+}
+
+// findOtherKeys tells s.cell what its row's key is in each version that has other keys.
+func (s *cancelledSearch) findOtherKeys(at place, keys [3][]byte) error {
+	s.cell.otherKeys = s.cell.otherKeys[:0]
+	for side, key := range keys {
+		reader := s.readers[side][at.countColumn] // a version that wasn't read has the key that is given
+		if reader == nil || reader.back == nil {
+			continue
+		}
+		stored, err := reader.storedKey(key)
+		if err != nil {
+			return err
+		}
+		s.cell.otherKeys = append(s.cell.otherKeys, otherKey{reader.rows.KeySpace(), stored})
+	}
 	return nil
 }
 
@@ -269,11 +341,7 @@ func (s *cancelledSearch) reader(side record.Side, c countColumn) (*columnReader
 	if reader, known := s.readers[side][c]; known {
 		return reader, nil
 	}
-	e, err := s.tables[side]()
-	if err != nil {
-		return nil, err
-	}
-	reader, err := c.in(e)
+	reader, err := s.open(side, c)
 	if s.readers[side] == nil {
 		s.readers[side] = map[countColumn]*columnReader{}
 	}
@@ -285,8 +353,12 @@ func (s *cancelledSearch) reader(side record.Side, c countColumn) (*columnReader
 func (s *cancelledSearch) markedBase(ctx context.Context) (*table.Snapshot, error) {
 	for _, at := range s.found {
 		base, err := s.reader(record.Base, at.countColumn)
-		if base != nil {
-			err = rowops.MarkUnknown(base.rows, []byte(at.key), []int{base.column})
+		if err != nil {
+			return nil, err
+		}
+		key, err := base.storedKey([]byte(at.key))
+		if key != nil {
+			err = rowops.MarkUnknown(base.rows, key, []int{base.column})
 		}
 		if err != nil {
 			return nil, err

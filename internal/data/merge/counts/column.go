@@ -1,6 +1,9 @@
 package counts
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
@@ -23,25 +26,88 @@ type columnReader struct {
 	row    *table.Row
 	// kind is the type that the countColumn declares.
 	kind value.Type
+	// back leads to the countColumn's table. It is nil if that has the version's keys.
+	back *table.Converter
+	// all are the version's rows, if there is a back.
+	all tree.Tree
+	// stored has the version's keys by those that back gives their rows. It is nil until one is needed.
+	stored map[string][]byte
 }
 
-// in returns a reader of the column in another version. That is nil if the version lacks it, or has other keys.
-func (c countColumn) in(e *table.Editor) (*columnReader, error) {
+// in returns a reader of the column in another version. That is nil if the version lacks it.
+func (c countColumn) in(ctx context.Context, e *table.Editor) (*columnReader, error) {
 	to := rowops.NewConverters(e.Catalog()).From(c.table)
-	if to == nil || !to.SameKeys() || !slices.Contains(to.Sources, c.column) {
+	if to == nil || !slices.Contains(to.Sources, c.column) {
 		return nil, nil
 	}
 	rows, err := e.Table(to.To.Name)
 	if err != nil {
 		return nil, err
 	}
-	return &columnReader{rows, slices.Index(to.Sources, c.column), rows.Finder(), rows.NewRow(), c.table.Columns[c.column].Type}, nil
+	r := &columnReader{rows: rows, column: slices.Index(to.Sources, c.column), finder: rows.Finder(), row: rows.NewRow()}
+	r.kind = c.table.Columns[c.column].Type
+	if !to.SameKeys() {
+		r.back = table.NewLenientConverter(to.To, c.table)
+		r.all, err = rowops.TreeOf(ctx, e, to.To.Name)
+	}
+	return r, err
+}
+
+// storedKey returns the version's key for a key of the countColumn's table, or nil if no one row stands for that.
+func (r *columnReader) storedKey(key []byte) ([]byte, error) {
+	switch {
+	case r == nil || key == nil:
+		return nil, nil
+	case r.back == nil:
+		return key, nil
+	case r.stored == nil:
+		if err := r.listKeys(); err != nil {
+			return nil, err
+		}
+	}
+	return r.stored[string(key)], nil
+}
+
+func (r *columnReader) listKeys() error {
+	r.stored = map[string][]byte{}
+	cursor := r.all.Cursor()
+	for cursor.Next() {
+		key, _, err := r.back.Row(cursor.Key(), cursor.Value())
+		_, shared := r.stored[string(key)]
+		switch {
+		case errors.Is(err, table.ErrRekey):
+		case err != nil:
+			return err
+		case shared:
+			r.stored[string(key)] = nil
+		default:
+			r.stored[string(key)] = bytes.Clone(cursor.Key())
+		}
+	}
+	return cursor.Err()
+}
+
+// declaredKey is the reverse of storedKey, for a version with other keys. For any other it returns nil.
+func (r *columnReader) declaredKey(stored []byte) ([]byte, error) {
+	if r == nil || r.back == nil {
+		return nil, nil
+	}
+	cells, found, err := r.finder.Get(stored)
+	if !found || err != nil {
+		return nil, err
+	}
+	key, _, err := r.back.Row(stored, cells)
+	if errors.Is(err, table.ErrRekey) {
+		return nil, nil
+	}
+	return bytes.Clone(key), err
 }
 
 // read returns the cell in the row with a key, which may be nil. It is NULL if there is no such row.
 func (r *columnReader) read(key []byte) (value.Value, error) {
-	if r == nil || key == nil {
-		return value.Value{}, nil
+	key, err := r.storedKey(key)
+	if key == nil {
+		return value.Value{}, err
 	}
 	cells, found, err := r.finder.Get(key)
 	if found {

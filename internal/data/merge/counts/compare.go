@@ -24,7 +24,7 @@ type Comparison struct {
 	// sides are nil until a cell needs them.
 	sides   [3]*side
 	locator locator
-	// stops and adders tell which keys a row that moved has had. adders is nil until such a row needs it.
+	// stops and adders tell which keys a row that moved has had. adders is nil until a count needs it.
 	stops  *moves.Stops
 	adders map[*moves.Stop]map[int]bool
 }
@@ -45,11 +45,19 @@ type Cell struct {
 	// Inserted says that both sides inserted the row, so that the base's value is of no account.
 	Inserted bool
 	// Retyped reports, of such a row, whether both sides may have typed it in place of one that they deleted.
-	Retyped func(*table.Row) (bool, error)
+	Retyped func() (bool, error)
 	// Moved says that the row may have had other keys since the base, or that other rows may have had its key.
 	Moved bool
 	// Counter says that some side declares it a COUNTER.
 	Counter bool
+	// otherKeys are the row's keys in the versions whose table has another key.
+	otherKeys []otherKey
+}
+
+// An otherKey is a row's key in one form of its table's key.
+type otherKey struct {
+	space table.KeySpace
+	key   []byte
 }
 
 // An Outcome is what becomes of a cell.
@@ -205,7 +213,7 @@ func (c *Comparison) addingInserts(cell Cell) (record.Adding, error) {
 	if c.sides[record.Ours].mayRevive() && c.sides[record.Theirs].mayRevive() {
 		return record.MayBeOneRow, nil
 	}
-	if retyped, err := cell.Retyped(cell.Rows[record.Ours]); retyped || err != nil {
+	if retyped, err := cell.Retyped(); retyped || err != nil {
 		return record.MayBeOneRow, err
 	}
 	return record.CanAdd, nil

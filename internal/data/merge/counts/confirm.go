@@ -44,15 +44,8 @@ func markDisowned(ctx context.Context, fields history.Fields, data table.Snapsho
 		}
 		fields[n].Trees = nil
 		f.Tag = history.TagAdded
-		l, i := columnOf(f, data.Catalog)
-		keys := data.Env.Trees.Open(f.Trees[0]).Cursor()
-		for l != nil && keys.Next() {
-			if err := marks.NoteStart(data.Env, fields, l, i, keys.Key()); err != nil {
-				return nil, err
-			}
-		}
-		if keys.Err() != nil {
-			return nil, keys.Err()
+		if err := marks.noteStarts(data.Env, fields, f, data.Catalog); err != nil {
+			return nil, err
 		}
 	}
 	return marks.AddTo(ctx, fields)
@@ -60,22 +53,29 @@ func markDisowned(ctx context.Context, fields history.Fields, data table.Snapsho
 
 // confirmColumn puts in kept what a commit may tell of the amounts that were noted for one column.
 func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, after table.Snapshot, kept *tree.Editor) error {
-	older, errOlder := c.in(before.Edit())
-	newer, errNewer := c.in(after.Edit())
+	older, errOlder := c.in(ctx, before.Edit())
+	newer, errNewer := c.in(ctx, after.Edit())
 	if err := errors.Join(errOlder, errNewer); err != nil {
 		return err
 	}
 	moves := after.Env.OpenMoves(after.Moves, c.table.KeySpace())
+	var setKeys [][]byte
 	amounts := noted.Cursor()
 	for amounts.Next() {
 		key := amounts.Key()
 		was, errWas := older.read(key)
 		now, errNow := newer.read(key)
 		move, _, errMove := moves.Get(key)
-		err := errors.Join(errWas, errNow, errMove, ctx.Err())
+		// If the commit changes the table's key, the amount may have been noted under the old one.
+		rekeyed, errKey := older.declaredKey(key)
+		ambiguous := rekeyed != nil && !bytes.Equal(rekeyed, key)
+		if ambiguous {
+			setKeys = append(setKeys, rekeyed)
+		}
+		err := errors.Join(errWas, errNow, errMove, errKey, ctx.Err())
 		switch {
 		case err != nil || now.IsNull():
-		case bytes.Equal(move.Came, key) && differsBy(was, now, amountIn(amounts.Value())):
+		case !ambiguous && bytes.Equal(move.Came, key) && differsBy(was, now, amountIn(amounts.Value())):
 			err = kept.Put(key, bytes.Clone(amounts.Value()))
 		default:
 			err = kept.Put(key, setMark)
@@ -84,5 +84,17 @@ func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, 
 			return err
 		}
 	}
-	return amounts.Err()
+	if amounts.Err() != nil {
+		return amounts.Err()
+	}
+	for _, key := range setKeys {
+		now, err := newer.read(key)
+		if !now.IsNull() {
+			err = kept.Put(key, setMark)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

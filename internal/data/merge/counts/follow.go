@@ -91,3 +91,30 @@ func keyAfter(to *table.Converter, trail *moves.Trail, rows tree.Tree, key []byt
 	}
 	return trail.Went(key)
 }
+
+// SetAgain is for commits that are taken back, of which head is the newest. It returns fields in which each count that
+// they added to is noted as added to and set, so that it has changed even if it ends on its old number.
+func SetAgain(ctx context.Context, g *history.Graph, fields history.Fields, commits []*history.Commit, head *history.Commit) (history.Fields, error) {
+	catalog, err := g.Catalog(head)
+	if err != nil {
+		return nil, err
+	}
+	var marks Recorder
+	for _, c := range commits {
+		if !Recorded(c.Fields) {
+			continue
+		}
+		data, err := g.Snapshot(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		added, err := Follow(ctx, g, c.Fields, data, c, head)
+		for i := 0; i < len(added) && err == nil; i++ {
+			err = marks.noteStarts(g.Env, fields, added[i], catalog)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return marks.AddTo(ctx, fields)
+}

@@ -59,7 +59,9 @@ func (c *Comparison) locate(cell Cell) (cellHistory, error) {
 // findAdditions enters a column's additions to a cell in its history. The locator must have the cell's keys.
 func (c *Comparison) findAdditions(cell Cell, column *column, to *table.Converter) error {
 	l := &c.locator
-	if cell.Moved && cell.Rows[record.Base] != nil {
+	if moved, err := c.hasMoved(cell); err != nil {
+		return err
+	} else if moved {
 		return c.followAdditions(cell, column, to)
 	}
 	for _, key := range l.keys {
@@ -78,11 +80,20 @@ func (l *locator) findKeys(cell Cell, to *table.Converter) error {
 		if err != nil {
 			return err
 		}
-		if key != nil && !slices.ContainsFunc(l.keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
-			l.keys = append(l.keys, key)
+		l.addKey(key)
+	}
+	for _, other := range cell.otherKeys {
+		if to != nil && to.From.KeySpace() == other.space {
+			l.addKey(other.key)
 		}
 	}
 	return nil
+}
+
+func (l *locator) addKey(key []byte) {
+	if key != nil && !slices.ContainsFunc(l.keys, func(known []byte) bool { return bytes.Equal(known, key) }) {
+		l.keys = append(l.keys, key)
+	}
 }
 
 // name adds what column i of the rows with those keys is called in one version of their table.

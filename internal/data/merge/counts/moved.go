@@ -12,6 +12,28 @@ import (
 
 // A commit records an addition under the key that the row had then. Another row may have that key by now.
 
+// hasMoved reports whether a cell is in a row of the base that has had to do with a move: on the way to a side, or to any
+// commit that adds. Such a commit may be older than a move that the base has.
+func (c *Comparison) hasMoved(cell Cell) (bool, error) {
+	base := cell.Rows[record.Base]
+	if base == nil || cell.Moved {
+		return base != nil, nil
+	}
+	if err := c.findAdders(); err != nil {
+		return false, err
+	}
+	for stop := range c.adders {
+		trail, err := stop.Trail(cell.Table)
+		if err != nil {
+			return false, err
+		}
+		if touched, err := trail.Touches(base.Key()); touched || err != nil {
+			return touched, err
+		}
+	}
+	return false, nil
+}
+
 // followAdditions is findAdditions for a row of the base that has had to do with moves.
 func (c *Comparison) followAdditions(cell Cell, column *column, to *table.Converter) error {
 	if err := c.findAdders(); err != nil {

@@ -59,6 +59,21 @@ func (r *Recorder) NoteStart(env *table.Env, fields history.Fields, l *table.Lay
 	return r.amountsOf(env, fields, l, i).Put(key, setMark)
 }
 
+// noteStarts is NoteStart for each count that a field of additions names.
+func (r *Recorder) noteStarts(env *table.Env, fields history.Fields, f history.Field, catalog *table.Catalog) error {
+	l, i := columnOf(f, catalog)
+	if l == nil {
+		return nil
+	}
+	keys := env.Trees.Open(f.Trees[0]).Cursor()
+	for keys.Next() {
+		if err := r.NoteStart(env, fields, l, i, keys.Key()); err != nil {
+			return err
+		}
+	}
+	return keys.Err()
+}
+
 func (r *Recorder) amountsOf(env *table.Env, fields history.Fields, l *table.Layout, i int) *tree.Editor {
 	at := slices.IndexFunc(r.columns, func(c recordedColumn) bool { return c.table == l.ID && c.column == l.Columns[i].ID })
 	if at < 0 {

@@ -61,7 +61,7 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 	}
 	kept := map[*Table][]schemaops.Rule{}
 	for _, r := range all {
-		if rival := cmp.Or(ours[label(r)], r.rivalAmong(all)); rival != nil && !r.has[Ours] {
+		if rival := cmp.Or(ours[label(r)], m.rivalOf(r, all)); rival != nil && !r.has[Ours] {
 			rivals = append(rivals, [3]*placedRule{Ours: rival, Theirs: r})
 			continue
 		}
@@ -73,14 +73,14 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 	return rivals
 }
 
-// rivalAmong is for a foreign key that only theirs has. It returns one that only ours has from the same columns, if the two
+// rivalOf is for a foreign key that only theirs has. It returns one that only ours has from the same columns, if the two
 // say different things about one parent, or have both replaced one of the base's.
-func (r *placedRule) rivalAmong(all []*placedRule) *placedRule {
+func (m *merger) rivalOf(r *placedRule, all []*placedRule) *placedRule {
 	if r.ForeignKey == nil || r.has[Ours] {
 		return nil
 	}
 	for _, ours := range all {
-		if ours.plan != r.plan || !ours.has[Ours] || ours.has[Theirs] || !ours.RefersFrom(r.Rule) || ours.Unnamed().Meaning() == r.Unnamed().Meaning() {
+		if ours.plan != r.plan || !ours.has[Ours] || ours.has[Theirs] || !ours.RefersFrom(r.Rule) || m.demandOf(ours) == m.demandOf(r) {
 			continue
 		}
 		if r.replaces || table.Fold(ours.ForeignKey.Parent) == table.Fold(r.ForeignKey.Parent) {
@@ -88,6 +88,16 @@ func (r *placedRule) rivalAmong(all []*placedRule) *placedRule {
 		}
 	}
 	return nil
+}
+
+// demandOf returns what a foreign key asks of the merged tables.
+func (m *merger) demandOf(r *placedRule) string {
+	for _, p := range m.plans {
+		if table.Fold(p.schema.Name) == table.Fold(r.ForeignKey.Parent) {
+			return r.Demand(p.schema.Key)
+		}
+	}
+	return r.Demand(nil)
 }
 
 // mergeRuleLists keeps the rules that both sides have, and those that one added. The order is alike from either side.

@@ -28,8 +28,8 @@ func (m *merger) newlyViewed(p *Table, side Side, column string) (bool, error) {
 		} else {
 			probe.Columns[l.Position(column)].Name = schemaops.SpareName(l.ID)
 		}
-		renamed, err := schemaops.NewRenaming(catalog, schemas).View(m.Env, v)
-		if err != nil || schemaops.NormalSQL(renamed.SQL) != schemaops.NormalSQL(v.SQL) {
+		renamed, followed, err := schemaops.NewRenaming(catalog, schemas).FollowView(m.Env, v)
+		if err != nil || !followed && schemaops.Mentions(v, l.Name) || schemaops.NormalSQL(renamed.SQL) != schemaops.NormalSQL(v.SQL) {
 			return err == nil, err
 		}
 	}
@@ -39,17 +39,22 @@ func (m *merger) newlyViewed(p *Table, side Side, column string) (bool, error) {
 // mergeViews merges the views, each as a whole, after following every renamed table and column through them.
 func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View, err error) {
 	byName := map[string][3]table.View{}
+	leftBehind := map[table.View]bool{}
 	for side, catalog := range m.Catalogs {
 		for _, v := range catalog.Views {
 			sides := byName[table.Fold(v.Name)]
-			if sides[side], err = renamings[side].View(m.Env, v); err != nil {
+			var followed bool
+			if sides[side], followed, err = renamings[side].FollowView(m.Env, v); err != nil {
 				return nil, err
 			}
+			leftBehind[v] = leftBehind[v] || !followed && Side(side) != Base && renamings[side].PassesName(v)
 			byName[table.Fold(v.Name)] = sides
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		kept, clash := m.mergeView(name, byName[name])
+		// A new view that can't follow a rename would read another column under the old name.
+		clash = clash || leftBehind[kept] && kept.SQL != byName[name][Base].SQL
 		if kept.SQL != "" {
 			merged = append(merged, kept)
 		}

@@ -2,11 +2,13 @@ package moves
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/storage/tree"
 )
@@ -42,10 +44,6 @@ type deletion struct {
 
 // deletionsBy returns, by key, how a side removed some rows. It returns nothing if the side's changes are those of one commit.
 func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (map[string]*deletion, error) {
-	deleted := map[string]*deletion{}
-	for _, row := range batch {
-		deleted[string(row.Versions[Base].Key)] = nil
-	}
 	commits, err := g.merger.Commits(side, nil)
 	if err != nil {
 		return nil, err
@@ -54,15 +52,74 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 	if len(work) < 2 || err != nil {
 		return nil, err
 	}
+	deleted := map[string]*deletion{}
+	// A row may have moved before it was deleted, and its successor may have been typed again in its turn.
+	sought := map[string][][]byte{}
+	for _, row := range batch {
+		key := row.Versions[Base].Key
+		last, err := g.trails[side].Went(key)
+		if err != nil {
+			return nil, err
+		}
+		sought[string(key)] = [][]byte{key, last}
+	}
+	for len(sought) > 0 {
+		found, err := g.findDeletions(ctx, work, sought)
+		if err != nil {
+			return nil, err
+		}
+		next := map[string][][]byte{}
+		for row, keys := range sought {
+			for _, heir := range extendDeletion(deleted, row, keys, found) {
+				last, err := g.trails[side].Went(heir)
+				if err != nil {
+					return nil, err
+				}
+				next[row] = append(next[row], last)
+			}
+		}
+		sought = next
+	}
+	return deleted, nil
+}
+
+// findDeletions returns how some commits removed the keys in some lists.
+func (g *guesser) findDeletions(ctx context.Context, work []*history.Commit, sought map[string][][]byte) (map[string]*deletion, error) {
+	found := map[string]*deletion{}
+	for _, keys := range sought {
+		for _, key := range keys {
+			found[string(key)] = nil
+		}
+	}
 	for _, c := range work {
 		if !c.MayDelete() {
 			continue
 		}
-		if err := g.noteDeletes(editsOf(ctx, g.merger.Graph, c, g.Layout), deleted); err != nil {
+		if err := g.noteDeletes(editsOf(ctx, g.merger.Graph, c, g.Layout), found); err != nil {
 			return nil, err
 		}
 	}
-	return deleted, nil
+	return found, nil
+}
+
+// extendDeletion adds to a row's deletion those that were found under some later keys of it, and returns its new successors.
+func extendDeletion(deleted map[string]*deletion, row string, keys [][]byte, found map[string]*deletion) (heirs [][]byte) {
+	for _, key := range keys {
+		d := found[string(key)]
+		if d == nil || d.plain && string(key) != row {
+			continue
+		}
+		own := cmp.Or(deleted[row], &deletion{plain: true})
+		deleted[row] = own
+		own.plain = own.plain && d.plain
+		for _, heir := range d.successors {
+			if !slices.ContainsFunc(own.successors, func(known []byte) bool { return bytes.Equal(known, heir) }) {
+				own.successors = append(own.successors, heir)
+				heirs = append(heirs, heir)
+			}
+		}
+	}
+	return heirs
 }
 
 // noteDeletes fills in those of the keys in deleted that one commit removes.

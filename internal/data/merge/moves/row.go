@@ -328,11 +328,31 @@ func (r *row) value(side Side, i int, names naming) value.Value {
 		}
 		was := rowops.Pick(p.sides[side].values, l.TargetColumns)
 		now := p.targetUnder(l, side, names)
-		if fitted, fits := r.fit(i, now[at]); fits && !now[at].Equal(was[at]) && !l.isRespelling(was, now) {
+		if fitted, fits := r.fit(i, now[at]); fits && !now[at].Equal(was[at]) && (!l.isRespelling(was, now) || r.tookSpelling(n, p)) {
 			return fitted
 		}
 	}
 	return own
+}
+
+// tookSpelling reports whether a side changed the row's reference to just the spelling that it gave the parent. A cascade
+// does so if the parent had another name in between.
+func (r *row) tookSpelling(link int, parent *row) bool {
+	l := r.table.links[link]
+	if !r.has(Base) || r.sides[Base].parents[link] != parent || !rowops.Cascades(l.Link) {
+		return false
+	}
+	holds := func(v version, columns []int, values []value.Value) bool {
+		return slices.EqualFunc(rowops.Pick(v.values, columns), values, value.Value.Equal)
+	}
+	return slices.ContainsFunc(bothSides[:], func(side Side) bool {
+		if !r.has(side) || r.sides[side].parents[link] != parent {
+			return false
+		}
+		spelling := rowops.Pick(parent.sides[side].values, l.TargetColumns)
+		isNew := !holds(parent.sides[Base], l.TargetColumns, spelling) && !holds(r.sides[Base], l.ChildColumns, spelling)
+		return isNew && holds(r.sides[side], l.ChildColumns, spelling)
+	})
 }
 
 // targetUnder returns the values by which a link refers to the row under a naming. Where that names a side which lacks

@@ -11,6 +11,8 @@ type Stops struct {
 	graph *history.Graph
 	from  Position
 	known map[chunk.Hash]*Stop
+	// unmoved is the stop of every commit that no move parts from the start.
+	unmoved *Stop
 }
 
 // A Stop is shared by a run of commits between which no row moves.
@@ -21,11 +23,14 @@ type Stop struct {
 
 // StopsFrom returns the stops of the rows at a position.
 func StopsFrom(g *history.Graph, from Position) *Stops {
-	return &Stops{graph: g, from: from, known: map[chunk.Hash]*Stop{}}
+	return &Stops{graph: g, from: from, known: map[chunk.Hash]*Stop{}, unmoved: StopAfter(&Route{env: g.Env})}
 }
 
 // Of returns the stop of a commit.
 func (s *Stops) Of(c *history.Commit) (stop *Stop, err error) {
+	if s.from.Commit != nil && s.from.Moves.IsZero() && s.from.Commit.Movers()+c.Movers() == 0 {
+		return s.unmoved, nil
+	}
 	var run []chunk.Hash
 	for s.known[c.Hash] == nil && s.isPassed(c) {
 		run = append(run, c.Hash)
@@ -38,7 +43,10 @@ func (s *Stops) Of(c *history.Commit) (stop *Stop, err error) {
 		if err != nil {
 			return nil, err
 		}
-		stop = StopAfter(route)
+		stop = s.unmoved
+		if !route.IsEmpty() {
+			stop = StopAfter(route)
+		}
 	}
 	for _, h := range append(run, c.Hash) {
 		s.known[h] = stop

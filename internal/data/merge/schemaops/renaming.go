@@ -1,6 +1,7 @@
 package schemaops
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -167,8 +168,14 @@ func isTypeName(text string, t sqltext.Token) bool {
 	return len(before) > 0 && before[len(before)-1].Is("AS")
 }
 
-// View returns a view with the tables and columns that it reads renamed.
-func (r *Renaming) View(env *table.Env, v table.View) (_ table.View, err error) {
+// View returns a view with the tables and columns that it reads renamed. One that can't follow them keeps its text.
+func (r *Renaming) View(env *table.Env, v table.View) (table.View, error) {
+	v, _, err := r.FollowView(env, v)
+	return v, err
+}
+
+// FollowView is View, and reports whether the view could follow.
+func (r *Renaming) FollowView(env *table.Env, v table.View) (_ table.View, followed bool, err error) {
 	renamed := map[string]bool{}
 	to := make([]table.Names, len(r.from.Tables))
 	note := func(was, now string) string {
@@ -183,10 +190,34 @@ func (r *Renaming) View(env *table.Env, v table.View) (_ table.View, err error) 
 		}
 	}
 	mentions := slices.ContainsFunc(sqltext.Tokens(v.SQL), func(t sqltext.Token) bool { return renamed[table.Fold(t.Unquoted())] })
-	if mentions && env.RenameInView != nil {
-		v.SQL, err = env.RenameInView(r.from, v, to)
+	if !mentions || env.RenameInView == nil {
+		return v, true, nil
 	}
-	return v, err
+	sql, err := env.RenameInView(r.from, v, to)
+	if errors.Is(err, table.ErrViewLeftBehind) {
+		return v, false, nil
+	}
+	v.SQL = sql
+	return v, true, err
+}
+
+// PassesName reports whether a view has the old name of a renamed column, which another column of that table has taken.
+func (r *Renaming) PassesName(v table.View) bool {
+	for i, l := range r.from.Tables {
+		for _, c := range l.Columns {
+			name, _ := r.column(l.Name, c.Name)
+			takes := func(other table.Column) bool { return table.Fold(other.Name) == table.Fold(c.Name) }
+			if table.Fold(name) != table.Fold(c.Name) && slices.ContainsFunc(r.to[i].Columns, takes) && Mentions(v, c.Name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Mentions reports whether a name stands anywhere in a view.
+func Mentions(v table.View, name string) bool {
+	return slices.ContainsFunc(sqltext.Tokens(v.SQL), func(t sqltext.Token) bool { return table.Fold(t.Unquoted()) == table.Fold(name) })
 }
 
 // inFromList reports whether a token stands where a query names a table.

@@ -74,17 +74,38 @@ func (r Rule) IsGlobal() bool { return r.Index != nil && !r.Index.Constraint }
 // Meaning is equal for rules that say the same under the same name.
 func (r Rule) Meaning() string { return NormalSQL(r.String()) }
 
-// RefersFrom reports whether both rules are foreign keys, and from the same columns.
+// RefersFrom reports whether both rules are foreign keys, and from the same columns in any order.
 func (r Rule) RefersFrom(other Rule) bool {
-	return r.ForeignKey != nil && other.ForeignKey != nil &&
-		slices.EqualFunc(r.ForeignKey.Columns, other.ForeignKey.Columns, func(a, b string) bool { return table.Fold(a) == table.Fold(b) })
+	sorted := func(fk *table.ForeignKey) (names []string) {
+		for _, name := range fk.Columns {
+			names = append(names, table.Fold(name))
+		}
+		slices.Sort(names)
+		return names
+	}
+	return r.ForeignKey != nil && other.ForeignKey != nil && slices.Equal(sorted(r.ForeignKey), sorted(other.ForeignKey))
 }
 
-// Unnamed returns a foreign key without its name.
-func (r Rule) Unnamed() Rule {
-	r.ForeignKey = new(*r.ForeignKey)
-	r.ForeignKey.Name = ""
-	return r
+// Demand is equal for foreign keys that ask the same, whatever their names and the order of their columns. parentKey has
+// the columns that one means if it names none.
+func (r Rule) Demand(parentKey []string) string {
+	fk := *r.ForeignKey
+	targets := fk.ParentColumns
+	if len(targets) == 0 {
+		targets = parentKey
+	}
+	var pairs []string
+	for i, name := range fk.Columns {
+		if i < len(targets) {
+			name += "\x00" + targets[i]
+		}
+		pairs = append(pairs, table.Fold(name))
+	}
+	slices.Sort(pairs)
+	fk.Name = ""
+	fk.Columns = pairs
+	fk.ParentColumns = nil
+	return Rule{ForeignKey: &fk}.Meaning()
 }
 
 // Columns returns the columns of a table that the rule reads.

@@ -629,7 +629,7 @@ ours: DELETE FROM t; INSERT INTO t VALUES ('S1', 'fly', 30), ('S2', 'heron', 1)
 theirs: DELETE FROM t; INSERT INTO t VALUES ('S1', 'fly', 31), ('S2', 'heron', 1)
 conflicts: cell,t,["S1","fly"],n / cell,t,["S2","heron"],n
 do: UPDATE trail_conflicts SET take = 'add'
-want: SELECT n FROM t => {30|31} / 2
+want: SELECT n FROM t => {30|31} / 1
 
 == a tally that was emptied and refilled, in a table that is dropped
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
@@ -655,3 +655,38 @@ ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
 theirs: ALTER TABLE t RENAME n TO m
 conflicts:
 want: SELECT m FROM t => 3
+
+== two sightings add up where only one side deleted a row
+main: CREATE TABLE t (sample TEXT, species TEXT, n COUNTER, PRIMARY KEY (sample, species)); INSERT INTO t VALUES ('S1', 'midge', 30)
+ours: DELETE FROM t; INSERT INTO t VALUES ('S2', 'heron', 1)
+theirs: INSERT INTO t VALUES ('S2', 'heron', 1)
+conflicts: cell,t,["S2","heron"],n
+do: UPDATE trail_conflicts SET take = 'add'
+want: SELECT n FROM t => 2
+
+== a tally that was emptied and refilled after its own side's new key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id, v)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,[1,0],n
+
+== a tally that was emptied and refilled before its own side gave the key another type
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+ours: ALTER TABLE t ALTER COLUMN id TYPE TEXT
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,["1"],n
+
+== a tally that was emptied and refilled before its own side gave the table its first key
+main: CREATE TABLE t (id INTEGER, n COUNTER); INSERT INTO t VALUES (1, 3)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3
+ours: ALTER TABLE t ADD PRIMARY KEY (id)
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,[1],n
+
+== a tally that was emptied and refilled in the commit of its own side's new key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO t VALUES (1, 3, 0)
+ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id, v)
+theirs: UPDATE t SET n = 0
+conflicts: cell,t,[1,0],n

@@ -399,3 +399,46 @@ main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (2
 theirs: UPDATE t SET note = 'dry' WHERE n = 20
 ours: CREATE TABLE new (n INTEGER, note TEXT); INSERT INTO new SELECT DISTINCT n * 2, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
 conflicts: schema,t,-,-
+
+== a rebuild through a staging table, after an edit in the same commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: UPDATE t SET name = 'dam' WHERE id = 1; INSERT INTO t VALUES (3, 'bay', NULL); CREATE TABLE staging AS SELECT * FROM t; DROP TABLE t;
+  CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT NOT NULL, note TEXT); INSERT INTO t SELECT * FROM staging; DROP TABLE staging
+conflicts:
+want: SELECT name FROM t WHERE note = 'dry' => marsh
+
+== a renumbered copy of a committed staging table takes the table's name
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE staging (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
+ours: INSERT INTO staging SELECT id + 1, name, note FROM t; CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+  INSERT INTO new SELECT * FROM staging; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a copy of a committed and renumbered backup takes the table's name
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE backup (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO backup SELECT id + 1, name, note FROM t
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM backup; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts: schema,t,-,-
+
+== a rebuild without a key in batches
+main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (20, NULL)
+theirs: UPDATE t SET note = 'dry' WHERE n = 20
+ours: CREATE TABLE new (n INTEGER, note TEXT); INSERT INTO new SELECT n * 2, note FROM t WHERE n = 10;
+  INSERT INTO new SELECT n * 2, note FROM t WHERE n = 20; DROP TABLE t; ALTER TABLE new RENAME TO t
+conflicts:
+want: SELECT n FROM t WHERE note = 'dry' => 40
+
+== a new view that can't follow a renamed column, whose name another has taken
+main: CREATE TABLE a (id INTEGER PRIMARY KEY, mass INTEGER); CREATE TABLE b (id INTEGER PRIMARY KEY, mass INTEGER)
+ours: ALTER TABLE a RENAME mass TO mass_oz; ALTER TABLE a ADD mass INTEGER
+theirs: CREATE VIEW v AS SELECT x.mass + b.mass AS total FROM (SELECT * FROM a) AS x JOIN b USING (id)
+conflicts: schema,v,-,-
+
+== one foreign key that names its parent's key, and one that leaves it out
+main: CREATE TABLE s (id INTEGER PRIMARY KEY); CREATE TABLE t (id INTEGER PRIMARY KEY, site INTEGER)
+ours: ALTER TABLE t ADD FOREIGN KEY (site) REFERENCES s
+theirs: ALTER TABLE t ADD FOREIGN KEY (site) REFERENCES s (id)
+conflicts:
