@@ -189,7 +189,7 @@ interface ShownCell { value: Cell; title?: string; clipped: boolean; adds?: bool
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
  * picked means that it came along with a parent that was picked in another cell. correction is what has been typed for it in the list of refused edits.
  */
-interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; pasted?: boolean; correction?: Cell }
+interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; pasted?: boolean; correction?: Cell; amends?: Cell }
 /** A change to one row, which is saved whole or not at all. */
 interface Edit {
   table: string; columns: Column[]; kind: "set" | "add" | "remove"; cells: EditedCell[];

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"strings"
 	"time"
@@ -35,16 +36,21 @@ func plainDate(c tabletrail.Column, text string) (string, error) {
 }
 
 // timeAndOffset matches the end of a timestamp that has no seconds, and whose offset is behind UTC.
-var timeAndOffset = regexp.MustCompile(`\s(\d\d:\d\d)\s*-(\d\d:\d\d)$`)
+var timeAndOffset = regexp.MustCompile(`\s(\d\d?:\d\d)\s*-\s*(\d\d?):?(\d\d)?\s*$`)
 
 // refuseSpan refuses a timestamp such as 2026-05-01 14:30-15:30, whose offset is more likely the time at which something ended.
 func refuseSpan(c tabletrail.Column, text string) error {
 	const furthestBehind = "12:00"
 	times := timeAndOffset.FindStringSubmatch(text)
-	if times == nil || times[2] <= min(times[1], furthestBehind) {
+	if times == nil {
 		return nil
 	}
-	return wrongValue(c, "%s looks like a span of time. Type one moment, and give its seconds if -%s is its offset from UTC.", quoted(text), times[2])
+	start := fmt.Sprintf("%05s", times[1])
+	end := fmt.Sprintf("%02s:%02s", times[2], times[3])
+	if end <= min(start, furthestBehind) {
+		return nil
+	}
+	return wrongValue(c, "%s looks like a span of time. Type one moment, and give its seconds if -%s is its offset from UTC.", quoted(text), end)
 }
 
 // wholeDay returns the filters that a filter stands for. In a column of moments, a day without a time means all of that day.

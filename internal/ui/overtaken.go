@@ -24,13 +24,16 @@ func standingOf(data *tabletrail.Snapshot, c *tabletrail.Conflict) (cells map[st
 		return nil, false
 	case c.Kind == "cell":
 		i, err := t.Position(c.Column)
-		if err != nil || row == nil || sameCell(cellOf(row.Values[i]), cellOf(ours)) {
+		if err != nil || row != nil && sameCell(cellOf(row.Values[i]), cellOf(ours)) {
 			return nil, false
+		}
+		if row == nil {
+			return nil, true
 		}
 		return map[string]cell{c.Column: clip(row.Values[i], detailBytes)}, true
 	case row == nil:
 		return nil, !ours.IsNull() && !hasKeyOf(t, ours.Text()) // ours may have given it another key
-	case !ours.IsNull():
+	case !ours.IsNull() && !isEditOf(t, row, ours.Text()):
 		return nil, false
 	}
 	cells = map[string]cell{}
@@ -38,6 +41,26 @@ func standingOf(data *tabletrail.Snapshot, c *tabletrail.Conflict) (cells map[st
 		cells[column.Name] = clip(row.Values[i], detailBytes)
 	}
 	return cells, true
+}
+
+// isEditOf reports whether a row has the key of one that is spelled in JSON, and another value in some column.
+func isEditOf(t *tabletrail.Table, row *tabletrail.Row, spelled string) (edited bool) {
+	parsed := rowFromJSON(t.Schema, spelled)
+	for _, m := range members(spelled) {
+		i, err := t.Position(m.name)
+		if err != nil {
+			continue
+		}
+		stands := clip(row.Values[i], detailBytes)
+		if sameCell(stands, m.cell) || m.cell != nil && stands != nil && sameCell(stands, cellOf(parsed[i])) {
+			continue
+		}
+		if t.Columns[i].Key {
+			return false
+		}
+		edited = true
+	}
+	return edited
 }
 
 // hasKeyOf reports whether a table may have a row with the key of one that is spelled in JSON.
@@ -87,7 +110,7 @@ func requireGiven(ctx context.Context, before, after *tabletrail.State, picks fu
 		}
 		was, overtaken := standingOf(before.Working(), c)
 		now, stillOvertaken := standingOf(after.Working(), c)
-		if !overtaken || !stillOvertaken || !sameCell(was[c.Column], now[c.Column]) {
+		if !overtaken || !stillOvertaken || was == nil || !sameCell(was[c.Column], now[c.Column]) {
 			continue
 		}
 		if wanted, ok := answerTo(before.Working(), c, o); ok && !sameCell(clip(wanted, detailBytes), now[c.Column]) {

@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -57,4 +58,21 @@ func noteReason(ctx context.Context, db *tabletrail.DB, in struct{ ID, Why strin
 		return nothing{}, err
 	}
 	return nothing{}, db.Drafts().Keep(reasonsDraft, content)
+}
+
+// dropOpenReasons forgets the reasons for the clashes that are open again, since those may get another answer.
+func dropOpenReasons(ctx context.Context, db *tabletrail.DB) error {
+	state, err := db.State()
+	if err != nil {
+		return err
+	}
+	for c, err := range state.Conflicts(ctx) {
+		if err == nil && c.Kind == "rule" {
+			_, err = noteReason(ctx, db, struct{ ID, Why string }{ID: base64.StdEncoding.EncodeToString(c.ID)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,4 +8,4 @@
 
 **Test.** In `internal/ui/e2e/truth.test.js`, the two tests of cards.
 
-**Cost.** Each card reads its row. That was not measured. `trail_conflicts` still shows the turn's own ours.
+**Cost.** Each card reads its row. That was not measured. `trail_conflicts` still shows the turn's own ours, which `testdata/faults/reviews/resolve-ours-leaves-another-value-than-it-lists.sh` shows.

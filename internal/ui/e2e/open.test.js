@@ -1,5 +1,6 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import { test } from "node:test";
 import { commit, numbered, query, rig, run } from "./rig.js";
 
@@ -72,4 +73,81 @@ test("a value that was withdrawn from review is marked in its cell's past", know
   await type(" ");
   await see("14", page.locator(".past"));
   assert.deepEqual(await page.locator(".past li:not(.aside) .was b").allInnerTexts(), ["13", "10"]);
+});
+
+test("a card doesn't put Ana's value under Ben's name", known, async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Ana", `${numbered(1)}; UPDATE t SET a = 10`);
+  for (const [n, laptop] of [dir, ...share(dir, "Ben", "Dan")].entries()) {
+    commit(laptop, ["UPDATE t SET a = 20", "UPDATE t SET a = 30", "DELETE FROM t"][n]);
+    run(laptop, "sync");
+  }
+  run(dir, "review");
+  const { page } = await open(dir, "#/review");
+  await page.locator(".version.ours").first().waitFor();
+  assert.deepEqual((await page.locator(".version.ours").allInnerTexts()).filter((text) => /Ben[^]*20/.test(text)), []);
+});
+
+test("the reason for a refusal in a merge that was aborted is not offered as the message", known, async (t) => {
+  const { database, share, open } = await rig(t);
+  const dir = database("Carla", numbered(2));
+  run(dir, "config", "user.email", "carla@example.org");
+  run(dir, "rule", "curators", "carla@example.org");
+  run(dir, "rule", "locked", "t");
+  run(dir, "commit", "-m", "Rules");
+  const [ben] = share(dir, "Ben");
+  commit(ben, "UPDATE t SET a = 1");
+  run(ben, "sync");
+  run(dir, "sync");
+  const { page, press, type, see } = await open(dir, "#/review");
+  await press("Review");
+  await press("Turn it down…");
+  await type("Those are wrong{Enter}");
+  await see("Everything is settled");
+  run(dir, "merge", "--abort");
+  await press("Review");
+  await see("1 clash to settle");
+  run(dir, "resolve", "--theirs");
+  await see("Everything is settled");
+  await press("Finish and sync");
+  assert.notEqual(await page.getByLabel("What did you do?").inputValue(), "Those are wrong");
+});
+
+test("the bar counts only one's own rows of work that waits whole", known, async (t) => {
+  const { root, database, share, folder, open } = await rig(t);
+  const office = database("Carla", numbered(2));
+  run(office, "config", "user.email", "carla@example.org");
+  run(office, "rule", "curators", "carla@example.org");
+  run(office, "commit", "-m", "Rules");
+  share(office);
+  const [ana, ben] = ["Ana", "Ben"].map((name) => {
+    run(office, "invite", join(root, `${name}.invitation`), "--name", `${name} <${name}@example.org>`);
+    run(root, "join", join(root, `${name}.invitation`), name);
+    run(folder(name), "remote", "add", "stick", folder("stick"));
+    return folder(name);
+  });
+  run(office, "members", "revoke", "ana@example.org");
+  for (const [n, laptop] of [ana, ben].entries()) {
+    commit(laptop, `UPDATE t SET a = 1 WHERE id = ${n + 1}`);
+    run(laptop, "sync", "stick");
+  }
+  run(ben, "sync");
+  const [own] = query(ben, "SELECT count(*) FROM trail_held WHERE author LIKE 'Ben%'");
+  const { page, safety } = await open(ben);
+  await safety("Saved for review");
+  assert.equal(/(\d+) rows? of yours/.exec(await page.locator(".safety").innerText())?.[1] ?? "0", own);
+});
+
+test("a value stays with a row that has no column called name when that trades its key", known, async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n INTEGER); INSERT INTO t (id, site) VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Mill')");
+  const { cell, type, saved, caughtUp } = await open(dir);
+  await cell(0, 2).click();
+  await type("1{Enter}");
+  await saved();
+  run(dir, "sql", "UPDATE t SET id = 9 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 3; UPDATE t SET id = 3 WHERE id = 9");
+  await caughtUp();
+  await type("2{Enter}");
+  await saved();
+  assert.deepEqual(query(dir, "SELECT n FROM t WHERE site = 'Mill' AND n NOT NULL"), []);
 });

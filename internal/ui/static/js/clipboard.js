@@ -8,16 +8,16 @@ const plainCell = /[^\t\r\n]*/y;
 /**
  * Reads a block. A blank cell has no value, and "" is empty text. Other quotes are text, unless the cell needed them.
  * @param {string} text
- * @param {boolean} [linesAreRows] whether a line end always ends a row, even between quotes
+ * @param {RegExp} [separators] those that end a cell even between quotes
  * @returns {Cell[][]}
  */
-export function readBlock(text, linesAreRows = false) {
+export function readBlock(text, separators) {
   /** @type {Cell[][]} */
   const rows = [[]];
   for (let at = 0; ; ) {
     quotedCell.lastIndex = plainCell.lastIndex = at;
     const quoted = quotedCell.exec(text);
-    const needed = quoted && (quoted[1] === "" || /["\t\r\n]/.test(quoted[1])) && !(linesAreRows && /[\r\n]/.test(quoted[1]));
+    const needed = quoted && (quoted[1] === "" || /["\t\r\n]/.test(quoted[1])) && !separators?.test(quoted[1]);
     const spelled = needed ? quoted[0] : plainCell.exec(text)?.[0] ?? "";
     rows[rows.length - 1].push(needed ? quoted[1].replaceAll('""', '"') : spelled || null);
     at += spelled.length;
@@ -29,6 +29,23 @@ export function readBlock(text, linesAreRows = false) {
   }
 }
 
+/** @param {Cell[][]} block */
+const isEven = (block) => block.every((cells) => cells.length === block[0].length);
+
+/**
+ * Chooses between two readings of the tabs that stand between quotes.
+ * @param {Cell[][]} joined has them as text
+ * @param {Cell[][]} parted has them between cells
+ * @param {string} html
+ */
+function byWidth(joined, parted, html) {
+  const cells = html.match(/<t[dh][\s>]/gi)?.length;
+  if ([parted.flat().length, cells].includes(joined.flat().length)) return joined;
+  if (cells === parted.flat().length) return parted;
+  if (isEven(joined) !== isEven(parted)) return isEven(joined) ? joined : parted;
+  throw new Refusal("Nothing was pasted: a tab stands between quotes, so that may be one cell or several. Take the quotes out, or paste that cell by itself after F2.");
+}
+
 /**
  * Reads a block in which one cell may begin with a quote and a later one end with one, as in 12" for inches. That looks like
  * a single cell of several lines. The table that a spreadsheet copies along tells which it is, and so do rows of unequal width.
@@ -36,15 +53,15 @@ export function readBlock(text, linesAreRows = false) {
  * @param {string} html
  */
 function readUnmistaken(text, html) {
-  const [quoted, lines] = [readBlock(text), readBlock(text, true)];
+  const [quoted, lines] = [readBlock(text), readBlock(text, /[\r\n]/)];
   // Two ditto marks look like quotes around the cells between them.
   if (quoted.flat().some((value) => /^[\t\r\n]([^]*[\t\r\n])?$/.test(value ?? ""))) {
     throw new Refusal('Nothing was pasted: some cells seem to hold only a ditto mark ("). Write their values out, and copy them again.');
   }
   const rows = html.match(/<tr[\s>]/gi)?.length;
-  if (lines.length === quoted.length || rows === quoted.length) return quoted;
-  if (rows === lines.length) return lines;
-  if (lines.some((cells) => cells.length !== lines[0].length)) return quoted;
+  if (lines.length === quoted.length || rows === quoted.length) return byWidth(quoted, readBlock(text, /\t/), html);
+  if (rows === lines.length) return byWidth(lines, readBlock(text, /[\t\r\n]/), html);
+  if (!isEven(lines)) return quoted;
   throw new Refusal("Nothing was pasted: some lines stand between quotes, so they may be one cell or several rows. Take the quotes out, or paste that cell by itself after F2.");
 }
 

@@ -87,7 +87,7 @@ addEventListener("keydown", (event) => {
   if (!(event.ctrlKey || event.metaKey) || event.altKey || stage !== "database" || !["s", "k"].includes(key)) return;
   event.preventDefault();
   if (event.repeat) return;
-  if (document.querySelector("dialog")) toast("note", "That key does nothing while a dialog is open. Finish or close it first.");
+  if (document.querySelector("dialog:modal")) toast("note", "That key does nothing while a dialog is open. Finish or close it first.");
   else if (key === "k") findTable();
   else if (event.shiftKey) sync();
   else commitTyped();

@@ -57,6 +57,7 @@ function version(clash, n) {
   const { lines, absent, kind, settable } = clash;
   const show = n > 0 && !("by" in clash) ? showOpened : showCell; // only the files that are to be chosen between are fetched
   if (clash.tangle) return tangledRows(clash.tangle, n);
+  if (absent[n] && n === 1 && clash.overtaken && kind === "cell") return h("i", "muted", "Row deleted, or given another key");
   if (absent[n]) return h("i", "muted", kind === "schema" ? (n === 0 || absent[0] ? "Not there" : "Removed") : n === 0 || absent[0] ? "No such row" : "Row deleted");
   if (nullIsUnclear(clash) && lines[0].sides[n] === null) return h("i", "muted", "No such row, or no value");
   if (settable || lines.length === 1 && kind !== "cell") return h("div", settable ? "one" : "", show(lines[0].sides[n], lines[0].type));

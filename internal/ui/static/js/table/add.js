@@ -157,7 +157,7 @@ export async function askNewRow(table, page, filters) {
   /** Clears the form at once and adds its row behind the typing, which may go on. */
   function addAndGoOn() {
     const edit = addition(table, page, read());
-    const start = fields.find((f, i) => !f.keep.checked && (!isAutomatic(columns[i], parents) || f.read().value !== null)) ?? fields[0];
+    const start = fields.find((f, i) => !f.keep.checked && (!isAutomatic(columns[i], parents) || f.read().value !== null)) ?? first ?? fields[0];
     fields.filter((f) => !f.keep.checked).forEach((f) => f.show());
     start.input.focus();
     leftOver = read().map((cell) => cell.value);

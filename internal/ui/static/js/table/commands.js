@@ -46,7 +46,9 @@ export function gridCommands(table, draft, listing, g) {
     const saving = save(...overwriting(table, g.page(), top, asShown));
     const positions = block.flat().map((cell) => cell.position);
     const [left, right] = [positions.reduce((a, b) => Math.min(a, b)), positions.reduce((a, b) => Math.max(a, b))];
-    select(selectionOf({ row: top, column: left }, { row: top + block.length - 1, column: right }));
+    // A new row that was saved half typed goes on as the blank row would.
+    const goesOn = g.selected().unfinished && block.length === 1;
+    select(goesOn ? g.selected() : selectionOf({ row: top, column: left }, { row: top + block.length - 1, column: right }));
     sayPasted(saving, block.length);
   }
 

@@ -54,9 +54,9 @@ export function addition(table, { columns, parents }, cells) {
 
 /**
  * @param {string} table
- * @param {() => Row | undefined} above returns the row that stands above it
+ * @param {() => Row | undefined} previous returns the row that the person added last
  */
-export function draftRow(table, above) {
+export function draftRow(table, previous) {
   /** @type {RowsPage} */
   let page;
   /** @type {EditedCell[]} */
@@ -67,11 +67,11 @@ export function draftRow(table, above) {
   let began = -1;
 
   /**
-   * Returns the cells that are not typed: as on a paper sheet, a heading that is passed over is the same as above.
+   * Returns the cells that are not typed: as on a paper sheet, a heading that is passed over is that of the row before.
    * @param {number} first the column where the typing begins
    */
   function given(first) {
-    const row = above();
+    const row = previous();
     if (!row) return filled;
     const edits = editsOf(row);
     const dittos = page.columns.slice(0, first).flatMap((column, position) => {

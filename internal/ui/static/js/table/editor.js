@@ -45,6 +45,8 @@ export function cellEditor(table, grid) {
   /** Whether typing opened it. The arrows then go on to the next cell, as in a spreadsheet, and don't move the caret. */
   let typedOver = false;
   let blind = false;
+  /** @type {Cell | undefined} The count or the addition that it was opened with. */
+  let amends;
 
   const isOpen = () => target !== undefined;
 
@@ -69,6 +71,7 @@ export function cellEditor(table, grid) {
     title = undefined;
     const { page, position, value, late } = target;
     blind = !typing && (late || target.clipped || Boolean(target.adds));
+    amends = typing || page.columns[position].type !== "COUNTER" ? undefined : value;
     const column = page.columns[position];
     const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
     parents = link && picker(input, link, column.name, (values, named) => pick(page, link, position, values, named));
@@ -120,7 +123,7 @@ export function cellEditor(table, grid) {
   function finish(move) {
     if (!target) return;
     const closing = target;
-    const cells = touched ? [{ position: closing.position, value: box.value(), title }, ...picked] : [];
+    const cells = touched ? [{ position: closing.position, value: box.value(), title, amends }, ...picked] : [];
     if (element.contains(document.activeElement)) input.focus({ preventScroll: true });
     target = undefined;
     parents?.close();

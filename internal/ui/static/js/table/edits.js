@@ -141,7 +141,27 @@ function amountOf(value) {
 }
 
 /**
- * Returns what a new row's cell holds after some typing. An addition such as +3 adds to the count that was typed there before.
+ * Reports whether a value is a count or an addition. A bare -3 is neither, since it could be both.
+ * @param {Cell | undefined} value
+ */
+const isClearAmount = (value) => amountOf(value) !== undefined && !/^\s*-/.test(value ?? "");
+
+/**
+ * Reports whether a value leaves a refused one in its cell to be dealt with. An addition comes on top of a count or another
+ * addition, and corrects only what was mistyped. A slip corrects no addition.
+ * @param {Edit} edit
+ * @param {EditedCell} cell
+ * @param {Edit} earlier
+ */
+function leavesAmount(edit, cell, earlier) {
+  const before = cellOf(earlier, cell.position);
+  if (!before || !isClearAmount(before.value)) return false;
+  return isAddition(edit, cell) || isAddition(earlier, before) && cell.value !== null && !isClearAmount(cell.value);
+}
+
+/**
+ * Returns what a new row's cell holds after some typing. An addition such as +3 adds to the count that was typed there before,
+ * unless it is that very text, amended.
  * @param {EditedCell[]} earlier
  * @param {EditedCell} cell
  * @param {Column[]} columns
@@ -149,7 +169,7 @@ function amountOf(value) {
  */
 export function addedTo(earlier, cell, columns) {
   const before = amountOf(earlier.findLast((c) => c.position === cell.position)?.value);
-  if (before === undefined || !addsToCount(cell, columns)) return cell;
+  if (before === undefined || !addsToCount(cell, columns) || addsToCount({ ...cell, value: cell.amends ?? null }, columns)) return cell;
   const amount = amountOf(cell.value);
   return { ...cell, value: amount === undefined ? `${before}${cell.value}` : String(before + amount) };
 }
@@ -178,7 +198,7 @@ export function stands(row) {
 export function latestCell(row, position, edits = editsOf(row)) {
   const latest = edits.findLast((edit) => cellOf(edit, position));
   const typed = latest && cellOf(latest, position);
-  if (typed) return { value: typed.value, title: typed.title, clipped: false, adds: isAddition(latest, typed) && !latest.problem };
+  if (typed) return { value: typed.value, title: typed.title, clipped: false, adds: addsToCount(typed, latest.columns) && !latest.problem };
   return { value: row.cells[position], title: row.titles?.[position], clipped: Boolean(row.clipped?.[position]) };
 }
 
@@ -305,8 +325,7 @@ function takeOver(edit, row) {
   for (const earlier of refused.filter((e) => e.row === row)) {
     const others = earlier.cells.filter((cell) => !cellOf(edit, cell.position));
     if (earlier.kind !== "add" && others.length === earlier.cells.length) continue;
-    // An addition comes on top of a count or another addition, and corrects only what was mistyped.
-    if (earlier.kind !== "add" && edit.cells.some((cell) => isAddition(edit, cell) && amountOf(cellOf(earlier, cell.position)?.value) !== undefined)) continue;
+    if (earlier.kind !== "add" && edit.cells.some((cell) => leavesAmount(edit, cell, earlier))) continue;
     // The other columns of a picked parent go only with the value that was picked.
     const kept = others.filter((cell) => !cell.picked || earlier.kind === "add");
     toggle(earlier);
@@ -352,6 +371,8 @@ function keepOutcome(edit, { row: stored, before }) {
   edit.saved = { before: before ?? [], after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
   row.key = stored?.key ?? "";
   if (!stored) return;
+  // The person's own edit may change the title by which a refused value knows this row.
+  refused.filter((other) => other.row === row && other.called === row.title).forEach((other) => (other.called = stored.title));
   Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title });
   for (const position of positions) {
     row.cells[position] = stored.cells[position];
@@ -370,8 +391,10 @@ async function explainStale(edits) {
   rows.forEach((current, n) => {
     const edit = edits[n];
     const changed = current ? edit.cells.filter((cell) => cell.was !== asSeen(current, cell.position)) : [];
-    if (current && edit.called && edit.called !== current.title) {
+    const isRetitled = current && edit.called && edit.called !== current.title;
+    if (isRetitled) {
       edit.problem = `This was typed for “${edit.called}”, and that row's key now belongs to “${current.title ?? ""}”. Look at the row before you save it.`;
+      edit.called = "";
     }
     if (!current || changed.length === 0) return;
     const sentences = changed.map((cell) => {
@@ -380,7 +403,7 @@ async function explainStale(edits) {
       const which = edit.cells.length === 1 ? "This cell" : edit.columns[cell.position].name;
       return `${which} was changed meanwhile, and now holds ${held === null ? "no value" : `“${held}”`}.`;
     });
-    edit.problem = `${sentences.join(" ")} Save ${changed.every((cell) => isAddition(edit, cell)) ? "adds to" : "replaces"} that.`;
+    edit.problem = `${isRetitled ? `${edit.problem} ` : ""}${sentences.join(" ")} Save ${changed.every((cell) => isAddition(edit, cell)) ? "adds to" : "replaces"} that.`;
     edit.wrong = changed.map((cell) => edit.columns[cell.position].name);
   });
 }

@@ -9,8 +9,9 @@ import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
 import { commandKey, undoWay } from "./keys.js";
-import { asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, stands, tellTyping, watchTyping } from "./edits.js";
+import { asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, tellTyping, watchTyping } from "./edits.js";
 import { gridMoves } from "./moves.js";
+import { previousRow } from "./previous.js";
 import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
 import { sheet } from "./sheet.js";
 import { sameColumns, withEdited } from "./steady.js";
@@ -48,10 +49,12 @@ const readAhead = 25;
  */
 export function grid(table, listing, signal, on) {
   const cells = sheet(table, listing, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: selected.at.column }) });
-  const draft = draftRow(table, rowAbove);
+  const previous = previousRow(table, () => page.rows);
+  const draft = draftRow(table, previous.get);
   /** @type {RowsPage} */
   let page;
   let selected = selectionOf({ row: -1, column: 0 });
+  let isAttaching = false;
 
   /** @type {Parts} */
   const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say };
@@ -77,12 +80,6 @@ export function grid(table, listing, signal, on) {
       tellTyping();
       on.rest();
     });
-  }
-
-  /** Returns the row that stands above the blank one, unless others between them aren't loaded. */
-  function rowAbove() {
-    const r = page.rows.findLastIndex(stands);
-    return listing.hasMore(false) && r < listing.listed() ? undefined : page.rows[r];
   }
 
   /**
@@ -237,9 +234,15 @@ export function grid(table, listing, signal, on) {
   async function putFiles(files, seen) {
     if (!isOnFile()) throw new Refusal("A file goes into a column of the type FILE.");
     if (rangeOf(selected).left < rangeOf(selected).right) select(selectionOf(selected.at)); // the other columns take no files
-    const block = [];
-    for (const file of files) block.push([await attach(file)]);
-    await commands.paste(block, seen);
+    isAttaching = true;
+    tellTyping();
+    try {
+      const block = [];
+      for (const file of files) block.push([await attach(file)]);
+      await commands.paste(block, seen);
+    } finally {
+      isAttaching = false;
+    }
   }
 
   /** @param {DragEvent} event */
@@ -347,7 +350,9 @@ export function grid(table, listing, signal, on) {
     const before = page;
     page = { ...next, rows: withEdited(table, next) };
     listing.setApart(page.rows.slice(next.rows.length));
-    draft.follow(page, search.filters, Boolean(before) && sameColumns(before.columns, page.columns));
+    const isSameTable = Boolean(before) && sameColumns(before.columns, page.columns);
+    if (!isSameTable) previous.forget();
+    draft.follow(page, search.filters, isSameTable);
     cells.draw(page, search, held);
     /** @param {Place} place */
     function find(place) {
@@ -359,7 +364,7 @@ export function grid(table, listing, signal, on) {
     const [at, anchor, corner] = [selected.at, selected.anchor, selected.corner].map(find);
     // A block that has gained or lost rows is no longer the one that was selected.
     const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
-    select(isSame && before && sameColumns(before.columns, page.columns) ? { ...selected, at, anchor, corner } : selectionOf(at));
+    select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
     editor.element.hidden = false;
     editor.follow();
   }
@@ -406,7 +411,7 @@ export function grid(table, listing, signal, on) {
     if (path.includes(cells.scroller)) editor.finish("");
     else finish();
   }, { signal, capture: true });
-  watchTyping(() => editor.isTouched() || draft.isBegun(), signal);
+  watchTyping(() => editor.isTouched() || draft.isBegun() || isAttaching, signal);
   signal.addEventListener("abort", finish);
   onFinish(finish, signal);
   onEdit((edits) => {
@@ -419,6 +424,7 @@ export function grid(table, listing, signal, on) {
       if (row && r !== undefined) cells.repaint(r);
       else if (row && kind === "add" && !refusedWith && sameColumns(columns, page.columns)) added.push(row);
     }
+    previous.follow(edits.filter((edit) => edit.table === table && sameColumns(edit.columns, page.columns)));
     listing.setApart(added);
     if (added.length > 0) insert(page.rows.length, added);
     showSelection();

@@ -55,18 +55,22 @@ export function shareRows(edits) {
 }
 
 /**
- * Pairs the rows that are shown with what they are now. A row is known by its key, unless its title has gone to one other key.
+ * Pairs the rows that are shown with what they are now. A row is known by its key, unless its name has gone to one other key.
+ * Other texts don't tell which row is which, since people move a note or a day from row to row.
  * @param {Row[]} shown
  * @param {Map<string, Row>} current by key
+ * @param {Column[]} columns
  */
-function pairRows(shown, current) {
-  const titles = new Map(shown.map((row) => [row.key, row.title]));
-  const arrived = Map.groupBy([...current.values()].filter((row) => row.title && row.title !== titles.get(row.key)), (row) => row.title);
-  const left = Map.groupBy(shown.filter((row) => row.key && row.title !== current.get(row.key)?.title), (row) => row.title);
+function pairRows(shown, current, columns) {
+  const position = columns.findIndex((column) => !column.key && column.name.toLowerCase() === "name");
+  const nameOf = (/** @type {Row | undefined} */ row) => row?.cells[position];
+  const names = new Map(shown.map((row) => [row.key, nameOf(row)]));
+  const arrived = Map.groupBy([...current.values()].filter((row) => nameOf(row) && nameOf(row) !== names.get(row.key)), nameOf);
+  const left = Map.groupBy(shown.filter((row) => row.key && nameOf(row) !== nameOf(current.get(row.key))), nameOf);
   /** @type {Map<Row, Row>} */
   const pairs = new Map();
-  for (const [title, rows] of left) {
-    const moved = arrived.get(title);
+  for (const [name, rows] of left) {
+    const moved = arrived.get(name);
     if (rows.length === 1 && moved?.length === 1) pairs.set(rows[0], moved[0]);
   }
   const taken = new Set(pairs.values());
@@ -104,7 +108,7 @@ export async function keepInPlace(table, shown, found, signal) {
   }
   return () => {
     const unsaved = new Set(refusedRows(table, found.columns));
-    const pairs = pairRows(shown, current);
+    const pairs = pairRows(shown, current, found.columns);
     const kept = shown.filter((row) => row.key || unsaved.has(row));
     for (const row of kept.filter(({ key }) => key)) {
       const now = pairs.get(row);

@@ -8,7 +8,7 @@ import { count, sentence, visible } from "../format.js";
 import { icon } from "../icons.js";
 import { askNewRow } from "./add.js";
 import { askDelete, details } from "./details.js";
-import { allSent, editsSent, onEdit, waiting } from "./edits.js";
+import { allSent, editsSent, keysWait, onEdit, waiting } from "./edits.js";
 import { askFilter, filterChip } from "./filters.js";
 import { findRows } from "./find.js";
 import { grid } from "./grid.js";
@@ -82,7 +82,7 @@ export function tableView(params, signal) {
    * @param {Partial<Search>} [changes]
    */
   function go(to, changes) {
-    next();
+    if (!keysWait()) next(); // those keys need the rows that are being read
     rows.finish();
     rows.act(() => {
       Object.assign(search, changes);
@@ -293,7 +293,7 @@ export function tableView(params, signal) {
 
   // Undo works wherever the focus is, unless that is in a box with an undo of its own.
   addEventListener("keydown", (event) => {
-    if (!undoWay(event) || event.defaultPrevented || document.querySelector("dialog") || document.activeElement?.matches("input, textarea")) return;
+    if (!undoWay(event) || event.defaultPrevented || document.querySelector("dialog:modal") || document.activeElement?.matches("input, textarea")) return;
     event.preventDefault();
     rows.focus();
     rows.take(event);
