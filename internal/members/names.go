@@ -33,8 +33,9 @@ func mixesAlphabets(word string) bool {
 }
 
 // borrowsName reports whether a person's commit is under a name that could be taken for somebody else's. People may
-// spell their own name as they like.
-func (r Roster) borrowsName(p Person, author string) (bool, error) {
+// spell their own name as they like. Earlier releases didn't look for a name of one word in a longer one, so it isn't
+// looked for in work that they let land.
+func (r Roster) borrowsName(p Person, author string, landedEarlier bool) (bool, error) {
 	name := Name(author)
 	isAlike := func(row Row) bool { return plainName(row.Name) == plainName(name) }
 	if slices.ContainsFunc(p, isAlike) || strings.EqualFold(name, Address(author)) || name == "" {
@@ -45,7 +46,8 @@ func (r Roster) borrowsName(p Person, author string) (bool, error) {
 	}
 	for row, err := range r.All() {
 		ownHasIt := func(own Row) bool { return hasWordsOf(own.Name, row.Name) }
-		if err != nil || isAlike(row) || hasWordsOf(name, row.Name) && !slices.ContainsFunc(p, ownHasIt) {
+		isSought := !landedEarlier || len(wordsOf(row.Name)) > 1
+		if err != nil || isAlike(row) || isSought && hasWordsOf(name, row.Name) && !slices.ContainsFunc(p, ownHasIt) {
 			return true, err
 		}
 	}

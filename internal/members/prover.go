@@ -172,13 +172,16 @@ func (p *Prover) ProvesName(r Roster, c *history.Commit) (bool, error) {
 	if proof.Key == "" || err != nil {
 		return false, err
 	}
-	borrowed, err := r.borrowsName(person, c.Author)
+	borrowed, err := r.borrowsName(person, c.Author, !c.IsStamped())
 	return !borrowed, err
 }
 
 // A Gate judges some commits that arrive together, by the members that the survey had before them.
 type Gate struct {
 	*Prover
+	// LandedEarlier has those that an earlier release let land, by its own test of names.
+	LandedEarlier map[chunk.Hash]bool
+
 	ctx    context.Context
 	roster Roster
 	// people has the rows of those who have been asked about, with what they have joined with among the commits.
@@ -251,7 +254,7 @@ func (g *Gate) Doubt(c *history.Commit) (string, error) {
 	case proof.Key == "":
 		return g.explain(c, person)
 	}
-	if borrowed, err := g.roster.borrowsName(person, c.Author); borrowed || err != nil {
+	if borrowed, err := g.roster.borrowsName(person, c.Author, g.LandedEarlier[c.Hash]); borrowed || err != nil {
 		return fmt.Sprintf("work of %s under the name %q, which is not theirs", Address(c.Author), Name(c.Author)), err
 	}
 	return "", nil

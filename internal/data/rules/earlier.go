@@ -53,12 +53,17 @@ func versionsSince(ctx context.Context, g *history.Graph, base *history.Commit, 
 	if err != nil {
 		return nil, err
 	}
+	return versionsAt(ctx, g, append(commits, base))
+}
+
+// versionsAt returns the different rules that some commits have.
+func versionsAt(ctx context.Context, g *history.Graph, commits []*history.Commit) (versions []Rules, err error) {
 	charter, err := NewCharter(g)
 	if err != nil {
 		return nil, err
 	}
 	seen := map[chunk.Hash]bool{}
-	for _, c := range append(commits, base) {
+	for _, c := range commits {
 		rows, err := charter.At(ctx, c)
 		if err != nil {
 			return nil, err

@@ -15,8 +15,8 @@ type Passed struct {
 }
 
 // PassedIn looks for such commits among those with which main moved from one head to the next. One move may stand for
-// many syncs, so it names only a commit that is a breach by itself, under the rules before and after and under those that
-// its author had, and whose table no curator, hold or decision has touched in that move.
+// many syncs, as after a restore. So it names only a commit that is a breach by itself under all the rules that the move
+// has known, and whose table no curator, hold or decision has touched in that move.
 func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Commit, commits []*history.Commit) (passed []Passed, err error) {
 	inForce, err := At(ctx, g, before, before)
 	if !inForce.Guarded() || err != nil {
@@ -31,9 +31,21 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if len(suspects) == 0 || err != nil {
 		return nil, err
 	}
-	breaches, err := breachesBetween(ctx, g, before, after, before, after)
+	breaches, err := breachesBetween(ctx, g, before, after, inForce)
 	if len(breaches) == 0 || err != nil {
 		return nil, err
+	}
+	versions, err := versionsAt(ctx, g, commits)
+	if err != nil {
+		return nil, err
+	}
+	for _, version := range versions {
+		version.NamesProved = true
+		theirs, err := version.unvouched(g, commits, nameCheck{})
+		if err != nil {
+			return nil, err
+		}
+		suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return !slices.Contains(theirs, c) })
 	}
 	accounted, err := writtenBy(ctx, g, slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) }))
 	if err != nil {
@@ -45,7 +57,11 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 		if err != nil {
 			return nil, err
 		}
-		own, err := breachesBetween(ctx, g, parent, c, parent)
+		had, err := At(ctx, g, parent, parent)
+		if err != nil {
+			return nil, err
+		}
+		own, err := breachesBetween(ctx, g, parent, c, append([]Rules{had}, versions...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -56,19 +72,15 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	return passed, nil
 }
 
-// breachesBetween returns what the rules of each of some commits would hold of the changes between two. It leaves out the
+// breachesBetween returns what each of some rules would hold of the changes between two commits. It leaves out the
 // rules and the members themselves, which every laptop checks.
-func breachesBetween(ctx context.Context, g *history.Graph, from, to *history.Commit, under ...*history.Commit) (common []Breach, err error) {
+func breachesBetween(ctx context.Context, g *history.Graph, from, to *history.Commit, under ...Rules) (common []Breach, err error) {
 	delta, err := g.Delta(ctx, from, to)
 	if err != nil {
 		return nil, err
 	}
 	delta.Tables = slices.DeleteFunc(slices.Clone(delta.Tables), func(t table.TableDelta) bool { return t.Layout().IsReserved() })
-	for i, c := range under {
-		inForce, err := At(ctx, g, c, c)
-		if err != nil {
-			return nil, err
-		}
+	for i, inForce := range under {
 		breaches, err := inForce.Breaches(ctx, delta)
 		if err != nil {
 			return nil, err

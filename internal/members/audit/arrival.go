@@ -109,7 +109,7 @@ func (h *hearing) run(ctx context.Context) error {
 
 // hear passes the commits that some rules let in.
 func (h *hearing) hear(ctx context.Context, inForce rules.Rules) error {
-	gate, err := h.prover.Gate(ctx, inForce.Members, h.Commits)
+	gate, err := h.gate(ctx, inForce.Members)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"context"
+
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -47,4 +50,13 @@ func (h *hearing) excuse(excusable map[chunk.Hash]bool) {
 			h.earlier = append(h.earlier, c.Hash)
 		}
 	}
+}
+
+// gate returns one for the arrival's commits, which knows those that main had before its first stamped commit.
+func (h *hearing) gate(ctx context.Context, roster members.Roster) (*members.Gate, error) {
+	gate, err := h.prover.Gate(ctx, roster, h.Commits)
+	if !h.Stamped && err == nil {
+		gate.LandedEarlier, err = h.unstamped()
+	}
+	return gate, err
 }

@@ -33,7 +33,7 @@ func (h *hearing) hearLandedBefore(ctx context.Context, inForce rules.Rules) err
 		if gates[then.Root()] == nil {
 			roster, err := inForce.Members.RevokedAsIn(ctx, members.RosterIn(then))
 			if err == nil {
-				gates[then.Root()], err = h.prover.Gate(ctx, roster, h.Commits)
+				gates[then.Root()], err = h.gate(ctx, roster)
 			}
 			if err != nil {
 				return err
