@@ -144,7 +144,10 @@ func (db *DB) onRemote(ctx context.Context, name string, use func(*remote.Client
 	if err != nil {
 		return err
 	}
-	return use(client)
+	if err = use(client); remote.IsLoss(err) {
+		_ = client.NoteLoss() // a copy that can't be written to drops no file either
+	}
+	return err
 }
 
 // dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.

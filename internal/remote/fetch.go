@@ -44,14 +44,8 @@ func (client *Client) fetch(ctx context.Context, cloning bool) error {
 // Finish ends a call: it keeps what was fetched, and words the error, if any, for a request with no verdict.
 func (client *Client) Finish(q *Request, err error) error {
 	var saving error
-	if errors.Is(err, ErrRewound) || errors.Is(err, ErrOtherDatabase) {
-		saving = client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
-			if stored, ok := n.Remotes[client.Name]; ok {
-				stored.Rewound = !stored.Branches.IsZero()
-				n.Remotes[client.Name] = stored
-			}
-			return nil
-		})
+	if IsLoss(err) {
+		saving = client.NoteLoss()
 	} else if client.Current() != nil {
 		saving = client.Remember()
 	}
@@ -61,6 +55,20 @@ func (client *Client) Finish(q *Request, err error) error {
 		return q.giveUp(err)
 	}
 	return saving
+}
+
+// IsLoss reports whether an error says that the host no longer has what this laptop saw there.
+func IsLoss(err error) bool { return errors.Is(err, ErrRewound) || errors.Is(err, ErrOtherDatabase) }
+
+// NoteLoss records such a loss, so that nothing counts as saved on the host, and the cache keeps its files.
+func (client *Client) NoteLoss() error {
+	return client.Repo.ChangeMetadata(func(n *repo.Metadata) error {
+		if stored, ok := n.Remotes[client.Name]; ok {
+			stored.Rewound = !stored.Branches.IsZero()
+			n.Remotes[client.Name] = stored
+		}
+		return nil
+	})
 }
 
 // Fetched is the host as of one record, all of whose branches the laptop has.
