@@ -7,3 +7,7 @@
 - **Tests.** `staff-list-error-quotes-secret`, `staff-list-error-advises-missing-setting`, `join-sends-own-token-to-invitations-endpoint`.
 - **Cost.** Whoever joins such a host with her own token must name the endpoint once. A list's addresses need an `@`.
 - **Left.** A copy that joined with 0.3.0 has no such mark.
+
+## A second look
+
+The tester of the fixes, a model, found more. An AWS session token was looked for only in the variables, and Azure's `EndpointSuffix` passed for a chosen endpoint. Now all AWS credentials count but a written-out key with no token, and only an endpoint that wins over the invitation's is chosen. The cost is that somebody whose credentials come from a role or a program must name the endpoint herself. The tests are `join-sends-profiles-token-to-invitations-endpoint` and `TestWouldShowToken`.

@@ -57,6 +57,9 @@ func KeyInEnvironment() (key rest.Key, endpoint string) {
 	return key, fields["blobendpoint"]
 }
 
+// HasOwnEndpoint reports whether the variables name an endpoint that wins over a place's. A suffix doesn't.
+func HasOwnEndpoint() bool { return settings()["blobendpoint"] != "" }
+
 func findAccount(p rest.Place) (account, []*url.URL, error) {
 	fields := settings()
 	hint := "check " + credentialSources

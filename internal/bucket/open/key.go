@@ -2,12 +2,14 @@ package open
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"os"
 
 	"tabletrail/internal/bucket/azure"
 	"tabletrail/internal/bucket/gcs"
 	"tabletrail/internal/bucket/rest"
+	"tabletrail/internal/bucket/s3"
 )
 
 // A Key is used in place of any credentials in the environment. The zero value is none.
@@ -41,17 +43,15 @@ func FromEnvironment(url string) (key Key, endpoint string, err error) {
 
 // WouldShowToken returns the variable that names a URL's endpoint, if that is unset while the environment has credentials
 // which a host could use for itself. It is otherwise empty. A signature for S3 is good only at the host that it was made for.
-func WouldShowToken(url string) (variable string) {
+func WouldShowToken(ctx context.Context, url string) (variable string) {
 	key, endpoint, _ := FromEnvironment(url) // what can't be read is not sent
 	p, _ := parse(url)
 	switch {
-	case endpoint != "":
-		return ""
-	case p.Scheme == "gs" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":
+	case p.Scheme == "gs" && endpoint == "" && key.Secret+os.Getenv("GOOGLE_OAUTH_ACCESS_TOKEN") != "":
 		return "STORAGE_EMULATOR_HOST"
-	case p.Scheme == "az" && key.Secret != "":
+	case p.Scheme == "az" && !azure.HasOwnEndpoint() && key.Secret != "":
 		return "AZURE_STORAGE_SERVICE_ENDPOINT"
-	case p.Scheme == "s3" && os.Getenv("AWS_SESSION_TOKEN") != "":
+	case p.Scheme == "s3" && endpoint == "" && s3.MaySendToken(ctx):
 		return "AWS_ENDPOINT_URL"
 	}
 	return ""

@@ -121,6 +121,24 @@ func findCredentials(ctx context.Context, env config.EnvConfig) (aws.Credentials
 	return cfg.Credentials, nil
 }
 
+// MaySendToken reports whether the user's own credentials may have a session token. It sends no request and runs no
+// program, so all count that are not written out in the variables or a file.
+func MaySendToken(ctx context.Context) bool {
+	env, err := config.NewEnvConfig()
+	if err != nil {
+		return false // Open fails too
+	}
+	provider, err := findCredentials(ctx, env)
+	if provider == nil || err != nil {
+		return false
+	}
+	if !aws.IsCredentialsProvider(provider, credentials.StaticCredentialsProvider{}) {
+		return true
+	}
+	found, err := provider.Retrieve(ctx)
+	return err != nil || found.SessionToken != ""
+}
+
 // isLabel reports whether s can stand between two dots of a host name.
 func isLabel(s string) bool {
 	return s != "" && len(s) < 64 && strings.Trim(s, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""

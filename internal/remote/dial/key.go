@@ -77,7 +77,7 @@ func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, is
 	if err != nil {
 		return nil, remedy.NewKey.For(err, ": use your invitation again")
 	}
-	if err := checkChosen(stored, key); err != nil {
+	if err := checkChosen(ctx, stored, key); err != nil {
 		return nil, err
 	}
 	return open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key, Stats: stats, Existing: isFilled})
@@ -85,7 +85,7 @@ func openStored(ctx context.Context, stored repo.Remote, stats *bucket.Stats, is
 
 // Try is remote.Holds for a remote that need not be stored, and a key that need not be kept.
 func Try(ctx context.Context, stored repo.Remote, key Key, identities ...format.ID) error {
-	if err := checkChosen(stored, key); err != nil {
+	if err := checkChosen(ctx, stored, key); err != nil {
 		return err
 	}
 	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
@@ -105,11 +105,14 @@ func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, e
 }
 
 // checkChosen refuses to show the user's own token to an endpoint that somebody else has named.
-func checkChosen(stored repo.Remote, key Key) error {
-	variable := open.WouldShowToken(stored.URL)
-	if !stored.Unchosen || key != (Key{}) || variable == "" {
+func checkChosen(ctx context.Context, stored repo.Remote, key Key) error {
+	if !stored.Unchosen || key != (Key{}) {
 		return nil
 	}
-	return fmt.Errorf("the invitation has no key, and the credentials in your environment would go to the endpoint that it names, %s. "+
+	variable := open.WouldShowToken(ctx, stored.URL)
+	if variable == "" {
+		return nil
+	}
+	return fmt.Errorf("the invitation has no key, and your own credentials would go to the endpoint that it names, %s. "+
 		"If you trust that host with them, put its address in %s. If not, unset them", withoutLogin.ReplaceAllString(stored.Endpoint, ""), variable)
 }
