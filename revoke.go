@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/members"
 	"tabletrail/internal/members/census"
@@ -17,7 +15,7 @@ import (
 )
 
 // A revocation marks the rows that its laptop knows of. Another curator may have listed more meanwhile. So Revoke asks
-// the home first, and the sync that brings an offline revocation asks again.
+// the home first, and a curator's sync looks again: see revokeLate.
 
 const (
 	// askHomeFor is how long Revoke waits for the home before it takes the laptop to be offline.
@@ -35,7 +33,7 @@ func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err 
 	}
 	asking, cancel := context.WithTimeout(ctx, askHomeFor)
 	defer cancel()
-	onMain, _ := db.fetchMembers(asking) // the sync that lands it looks again
+	onMain, _ := db.fetchMembers(asking) // a later sync looks again
 	err = db.changeMembers(ctx, "revoke", func(all []census.Member) (rows []members.Row, message string, err error) {
 		m, err := findMember(all, person)
 		if err != nil {
@@ -132,70 +130,4 @@ func checkNoneMissed(onMain members.Roster, address string, laptop signature.Key
 		return fmt.Errorf("nothing is revoked, since %s has a laptop or an invitation that is newer than this copy: sync first, and revoke again", address)
 	}
 	return err
-}
-
-// rowsToRevokeLate returns the rows that the home has now for the people whom this copy has revoked without telling it.
-func (db *DB) rowsToRevokeLate(ctx context.Context, w *repo.Work) (rows []members.Row, err error) {
-	shared, err := w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch)
-	if shared == nil || w.Branch != repo.MainBranch {
-		return nil, err
-	}
-	addresses, err := revokedSince(w, shared)
-	if len(addresses) == 0 || err != nil {
-		return nil, err
-	}
-	onMain, err := db.fetchMembers(ctx)
-	if err != nil {
-		return nil, nil //nolint:nilerr // the sync meets the same failure, and words it
-	}
-	if w, err = db.repo.View(); err == nil {
-		shared, err = w.RemoteHead(w.Metadata.HomeRemote(), repo.MainBranch)
-	}
-	if shared == nil || err != nil {
-		return nil, err
-	}
-	addresses, err = revokedSince(w, shared) // one that has landed may have been followed by a new invitation
-	for i := 0; i < len(addresses) && err == nil; i++ {
-		var listed, known members.Person
-		if listed, err = onMain.Person(addresses[i]); err == nil {
-			known, err = members.RosterOf(w.Data).Person(addresses[i])
-		}
-		rows = append(rows, slices.DeleteFunc(listed, func(row members.Row) bool {
-			_, isKnown := known.Row(row.Key)
-			_, followsKnown := known.Row(row.Invitation)
-			return isKnown || followsKnown && row.Kind != members.Admitted
-		})...)
-	}
-	return rows, err
-}
-
-// revokedSince returns the addresses of those whom the branch's commits revoke, as far as a shared commit lacks them.
-func revokedSince(w *repo.Work, shared *history.Commit) (addresses []string, err error) {
-	if shared.Hash == w.Head.Hash || w.Data.Catalog.Table(members.Layout().Name) == nil {
-		return nil, nil
-	}
-	commits, err := w.Repo.Graph.Ancestry(shared).MissingOf(history.Tagged(history.TagMembers), w.Head)
-	for _, c := range commits {
-		if address, revokes := strings.CutPrefix(c.Message, revokeMessage); revokes {
-			addresses = append(addresses, address)
-		}
-	}
-	return addresses, err
-}
-
-// revokeLate revokes rows that rowsToRevokeLate returned, once a sync has brought them, and lands that.
-func (db *DB) revokeLate(ctx context.Context, missed []members.Row) error {
-	if missed = revoking(missed); len(missed) == 0 {
-		return nil
-	}
-	err := db.changeMembers(ctx, "revoke", func([]census.Member) ([]members.Row, string, error) {
-		return missed, "Also revoke the keys that were listed meanwhile", nil
-	})
-	if err == nil {
-		_, err = db.ShareMembers(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("%s got another laptop or invitation before the revocation arrived. Sync, and revoke them again: %w", missed[0].Address, err)
-	}
-	return nil
 }

@@ -50,18 +50,13 @@ func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
 // membersSent is what a sync has done about the members, ahead of its other work.
 type membersSent struct {
 	mayHaveLanded bool
-	// missed are for revokeLate.
-	missed []members.Row
 }
 
-func (db *DB) sendMembersFirst(ctx context.Context, w *repo.Work, remoteName string) (sent membersSent, err error) {
-	if remoteName != w.Metadata.HomeRemote() {
-		return sent, nil
-	}
-	if sent.missed, err = db.rowsToRevokeLate(ctx, w); err == nil {
+func (db *DB) sendMembersFirst(ctx context.Context, w *repo.Work, remoteName string) (sent membersSent) {
+	if remoteName == w.Metadata.HomeRemote() {
 		sent.mayHaveLanded, _ = db.landMembersApart(ctx) // or else they go with the rest
 	}
-	return sent, err
+	return sent
 }
 
 // explain words the failure of the rest of the sync, which can't say that nothing was saved if the members were.

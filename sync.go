@@ -134,10 +134,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if err != nil {
 		return SyncReport{}, err
 	}
-	first, err := db.sendMembersFirst(ctx, before, host.Name)
-	if err != nil {
-		return SyncReport{}, err
-	}
+	first := db.sendMembersFirst(ctx, before, host.Name)
 	who, err := db.sign(before)
 	if err != nil {
 		return SyncReport{}, err
@@ -175,8 +172,12 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	if done.Undone != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("the next sync tries this again: ", done.Undone))
 	}
-	if err := db.revokeLate(ctx, first.missed); err != nil {
-		report.Notes = append(report.Notes, err.Error())
+	if report.Home {
+		if note, err := db.revokeLate(ctx, before); err != nil {
+			report.Notes = append(report.Notes, err.Error())
+		} else if note != "" {
+			report.Notes = append(report.Notes, note)
+		}
 	}
 	unsent := files.send(ctx, o, done)
 	files.tellLosses(&report)

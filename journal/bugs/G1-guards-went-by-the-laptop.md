@@ -6,4 +6,9 @@
 - **Fix.** A push and a move of the home are judged by the `main` that was just read. `members revoke` fetches first, and refuses if that `main` has a way in which it would leave. The sync that brings an offline revocation revokes what was listed meanwhile.
 - **Tests.** `push-after-home-moved-passes-rules`, `revoked-laptop-pushes-to-branch`, `revoked-laptop-pushes-to-main`, `revoked-curator-moves-home`, `stranger-moves-home`, `revoke-misses-newer-laptop`, `offline-revoke-misses-newer-laptop`.
 - **Cost.** A revocation waits up to 10 seconds for the home, and may ask for a sync first. The sync that lands it makes one more fetch.
-- **Left.** A naming of the home is not signed. So a revoked curator who can't reach the home, and hasn't heard of the revocation, can force a move. An offline revocation that goes home by a stick or a `push` is not looked at again.
+
+## A second look
+
+The tester of the fixes, a model, found more. An offline revocation missed a laptop if it went home by a push or a stick, or if that laptop had been admitted again. Only the sync that landed it had looked, and only for unknown keys. Now every curator's sync with the home reads the history of the members, and revokes each key that was granted beside a revocation and not after it. That replaces the extra fetch. Revocations that 0.3.0 landed are left alone. While anybody has both a revoked key and a valid one, a curator's sync walks the edits of the members, which was not measured. The tests are `offline-revoke-by-push-misses-newer-laptop`, `offline-revoke-by-stick-misses-newer-laptop` and `offline-revoke-misses-readmitted-laptop`.
+
+Such a laptop can land work until a curator has synced. A naming of the home is not signed, so a revoked curator can force a move. That is open: `revoked-curator-forces-a-move`.
