@@ -1,11 +1,13 @@
 package repo
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
 
 	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
@@ -53,41 +55,83 @@ func (r *Repo) oweHeld(ctx context.Context) error {
 	return w.OweNamed(ctx, files)
 }
 
-// OweNamed owes and holds those of some files that a cell names at the head of a branch.
+// OweNamed owes and holds those of some files that a cell names at the head of a branch, or in a commit that its next sync
+// sends. The debt is that of the earliest such commit, so it outlasts the undoing of later ones.
 func (w *Work) OweNamed(ctx context.Context, files Unowed) error {
+	if len(files) == 0 {
+		return nil
+	}
 	r := w.Repo
 	var debts []Debt
 	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
-		head, err := r.Graph.Load(w.Branches[name])
+		commits, err := w.builtSinceShared(name)
 		if err != nil {
 			return err
 		}
-		if len(files) == 0 || !r.Graph.Built(head) && name != w.Branch { // nothing was attached or opened there
-			continue
-		}
-		data, err := r.Graph.Snapshot(ctx, head)
+		was, err := r.Env.Assemble(nil, nil)
 		if err != nil {
 			return err
 		}
-		named, err := files.NamedIn(ctx, data)
-		if err != nil {
-			return err
-		}
-		for _, f := range named {
-			debts = append(debts, Debt{File: f, Commit: head.Hash})
+		for _, c := range commits {
+			data, err := r.Graph.Snapshot(ctx, c)
+			if err != nil {
+				return err
+			}
+			named, err := files.namedSince(ctx, was, data)
+			if err != nil {
+				return err
+			}
+			for _, f := range named {
+				debts = append(debts, Debt{File: f, Commit: c.Hash})
+			}
+			was = data
 		}
 	}
 	return r.OweAndHold(ctx, debts)
 }
 
+// builtSinceShared returns the last commit that a branch has in common with the survey's, and its later ones, oldest first.
+// It leaves out those whose tables would have to be built, but for the two ends of the current branch.
+func (w *Work) builtSinceShared(branch string) (commits []*history.Commit, err error) {
+	g := w.Repo.Graph
+	head, err := g.Load(w.Branches[branch])
+	if err != nil {
+		return nil, err
+	}
+	shared, err := w.RemoteHead(Survey, branch)
+	if shared == nil && err == nil {
+		shared, err = w.RemoteHead(Survey, MainBranch)
+	}
+	left := g.Ancestry()
+	var base *history.Commit
+	if shared != nil {
+		left.Add(shared)
+		base, err = g.Ancestry(shared).FirstBase(head)
+	}
+	if err == nil {
+		commits, err = left.Missing(head)
+	}
+	if base != nil {
+		commits = slices.Insert(commits, 0, base)
+	}
+	return slices.DeleteFunc(commits, func(c *history.Commit) bool {
+		return !g.Built(c) && (branch != w.Branch || c != base && c.Hash != head.Hash)
+	}), err
+}
+
 // NamedIn returns, with their names, those that a FILE cell of a snapshot has.
 func (files Unowed) NamedIn(ctx context.Context, data table.Snapshot) (Unowed, error) {
-	named := Unowed{}
 	empty, err := data.Env.Assemble(nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	for cell, err := range table.Written(ctx, empty, data, value.KindFile) {
+	return files.namedSince(ctx, empty, data)
+}
+
+// namedSince is NamedIn for the cells that another snapshot lacks.
+func (files Unowed) namedSince(ctx context.Context, was, data table.Snapshot) (Unowed, error) {
+	named := Unowed{}
+	for cell, err := range table.Written(ctx, was, data, value.KindFile) {
 		if err != nil {
 			return nil, err
 		}
@@ -136,17 +180,34 @@ func (w *Work) AbsentUncommitted(ctx context.Context) (Unowed, error) {
 	return absent, err
 }
 
-// needsCell reports whether a file is held, and no commit owes it.
+// needsCell reports whether a file is held, and owed for no commit that a branch still has.
 func (r *Repo) needsCell(f value.File) (bool, error) {
 	if place, err := r.Files.Find(f); place != filestore.Held || err != nil {
 		return false, err
 	}
-	n, err := r.Metadata()
+	w, err := r.View()
 	if err != nil {
 		return false, err
 	}
-	owed, err := anyHasFile(f, r.Env.Trees.Open(n.Owed))
-	return !owed, err
+	kept := r.Graph.Ancestry()
+	for _, hash := range w.Branches {
+		head, err := r.Graph.Load(hash)
+		if err != nil {
+			return false, err
+		}
+		kept.Add(head)
+	}
+	cursor := r.Env.Trees.Open(w.Metadata.Owed).Cursor()
+	for more := cursor.Seek(f.Sum[:]); more && bytes.HasPrefix(cursor.Key(), f.Sum[:]); more = cursor.Next() {
+		var commit chunk.Hash
+		if copy(commit[:], cursor.Key()[len(f.Sum):]); commit.IsZero() {
+			return false, nil
+		}
+		if found, err := kept.Find(commit); found != nil || err != nil {
+			return false, err
+		}
+	}
+	return true, cursor.Err()
 }
 
 // RemoteWithLosses returns one that has lost changes which the laptop has yet to look into, or nothing. Until it has,

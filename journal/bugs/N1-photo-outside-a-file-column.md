@@ -7,3 +7,7 @@
 - **Tests.** `photo-attached-to-blob-column-is-lost`, `photo-in-copied-table-is-never-sent`, `photo-in-text-column-is-lost`.
 - **Cost.** One search of each text of 64 bytes or more that a statement writes, not measured.
 - **Left.** A statement that takes the cell apart, as `attach(p)->>'name'` does, keeps no file and is not refused.
+
+## A second look
+
+The tester of the fixes, a model, found more. A cell got past the check as a blob, with white space in it, and after `undo`, whose commit still had a debt. Blobs are now searched, white space is allowed, and a debt counts only if a branch has its commit. The tests are `respelled-photo-cell-is-lost` and `photo-in-text-column-after-undo-is-lost`. The cost of searching blobs was not measured.

@@ -25,11 +25,12 @@ func (env *Env) Fit(ctx context.Context, t value.Type, v value.Value) (value.Val
 // FitNew is Fit for what a statement writes. Only a FILE column has a file sent and kept. So it refuses a file's cell in
 // a BLOB, where it would pass for the bytes, and in any other column if that would lose the file.
 func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.Value, error) {
-	if t.Kind == value.KindFile || v.Class() != value.ClassText {
+	isText := v.Class() == value.ClassText
+	if t.Kind == value.KindFile || !isText && v.Class() != value.ClassBlob {
 		return env.Fit(ctx, t, v)
 	}
 	for _, f := range value.FilesIn(v.Bytes()) {
-		refused := t.Kind == value.KindBlob
+		refused := isText && t.Kind == value.KindBlob
 		if !refused && env.NeedsCell != nil {
 			var err error
 			if refused, err = env.NeedsCell(f); err != nil {
@@ -41,7 +42,7 @@ func (env *Env) FitNew(ctx context.Context, t value.Type, v value.Value) (value.
 		}
 	}
 	fitted, err := t.Coerce(v)
-	if err != nil {
+	if !isText || err != nil {
 		return fitted, err
 	}
 	return fitted, t.KeepsDay(v.Bytes(), fitted)

@@ -70,8 +70,11 @@ func SumOfCell(v Value) (sum [sha256.Size]byte) {
 	return sum
 }
 
-// cellEnd matches the end of a FILE cell, also where that is quoted in JSON.
-var cellEnd = regexp.MustCompile(`"size\\*":\d+,\\*"sha256\\*":\\*"([0-9a-f]{64})`)
+// gap matches the white space that JSON allows between two tokens, also where that is quoted.
+const gap = `(?:\s|\\+[nrt])*`
+
+// cellEnd matches the end of a FILE cell, also where that is quoted in JSON or laid out anew.
+var cellEnd = regexp.MustCompile(`"size\\*"` + gap + `:` + gap + `\d+` + gap + `,` + gap + `\\*"sha256\\*"` + gap + `:` + gap + `\\*"([0-9a-f]{64})`)
 
 // FilesIn returns the files whose cells are anywhere in some text. They have only their hashes.
 func FilesIn(text []byte) (files []File) {
