@@ -35,8 +35,10 @@ func (s *Splitter) breaches(ctx context.Context, shared func() ([]*history.Commi
 	if err == nil {
 		standing, err = inForce.Judge(ctx, s.Graph, commits, change)
 	}
-	if len(standing) == 0 && err == nil {
-		standing, err = inForce.LocksOut(ctx, s.Graph, commits, change)
+	if err == nil && !slices.ContainsFunc(standing, func(b rules.Breach) bool { return b.Rule == rules.Names }) {
+		var locks []rules.Breach
+		locks, err = inForce.LocksOut(ctx, s.Graph, commits, change)
+		standing = withNew(standing, locks)
 	}
 	if err != nil {
 		return nil, nil, err
