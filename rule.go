@@ -145,10 +145,11 @@ func (db *DB) requireCuratorToMerge(ctx context.Context, w *repo.Work, branches 
 	return db.requireCurator(ctx, w, shared)
 }
 
-// isSharedHead reports whether a source is named as a remote's branch that holds no work for review.
+// isSharedHead reports whether a source is named as a branch that holds no work for review, and is where a remote has that.
 func isSharedHead(branches history.Refs, src repo.Source) bool {
-	_, name, _ := strings.Cut(src.Name, "/")
-	return branches[name] == src.Commit.Hash && !remote.IsReview(name)
+	isShared := func(name string) bool { return branches[name] == src.Commit.Hash && !remote.IsReview(name) }
+	_, withoutRemote, _ := strings.Cut(src.Name, "/")
+	return isShared(src.Name) || isShared(withoutRemote)
 }
 
 // wouldBeHeld returns the reasons for which the survey's rules, as last heard of, would hold part of the current branch's
