@@ -140,6 +140,9 @@ func (db *DB) invitationFor(ctx context.Context, o InviteOptions) (inv Invitatio
 	if err != nil {
 		return inv, err
 	}
+	if o.Remote == "" && o.URL == "" && stored.Role == repo.Carrier {
+		return inv, fmt.Errorf("%s is a carrier, and this copy has no remote for the survey's home: add that and sync with it, or name the remote to invite to", notes.HomeRemote())
+	}
 	survey, err := remote.KnownIdentity(db.repo, stored)
 	if err != nil || survey == (format.ID{}) {
 		return inv, cmp.Or(err, fmt.Errorf("there is nothing to join at %s yet: sync first", stored.URL))
