@@ -139,8 +139,10 @@ func (s *State) nameMarker() (*nameMarker, error) {
 	if err != nil {
 		return nil, err
 	}
+	g := s.work.Repo.Graph
 	inForce, err := rules.Of(data)
-	return &nameMarker{inForce: inForce, prover: members.NewProver(s.work.Repo.Graph)}, err
+	inForce.Members = inForce.Members.WithJoinsOn(context.Background(), g, g.SharedHeads)
+	return &nameMarker{inForce: inForce, prover: members.NewProver(g)}, err
 }
 
 // commitOf is the function of that name, with the mark. The first commit and those of a split or a rejoining are nobody's work.

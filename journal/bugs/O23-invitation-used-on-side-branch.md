@@ -6,4 +6,9 @@
 - **Fix.** For a person with an unused invitation, the joins on every shared branch count: for the lander, a push, a review and `join`.
 - **Tests.** `one-invitation-admits-a-laptop-on-each-branch`, `two-laptops-join-on-two-branches`.
 - **Cost.** One lookup of the joins beyond `main`, when such a person's work is judged. Not measured.
-- **Left.** `members` calls her `invited` until `main` has her join.
+
+## A second look
+
+The tester of the fixes, a model, found more. `log` marked the work of a laptop that had joined on a side branch, and `members` called her `invited`. Both now count the joins on every shared branch. The test is `laptop-that-joined-on-a-branch-is-unproved`.
+
+Until `main` has her join, `members` shows no last sync for her, and `members revoke --key` doesn't know that laptop. Revoking the person works.

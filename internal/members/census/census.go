@@ -80,9 +80,17 @@ func Take(ctx context.Context, w *repo.Work) ([]Member, error) {
 	}
 	addresses := slices.Concat(slices.Collect(maps.Keys(listed)), slices.Collect(maps.Keys(seen.People)), inForce.Curators)
 	slices.Sort(addresses)
+	onAnyBranch := inForce.Members.WithJoinsOn(ctx, w.Repo.Graph, w.Repo.Graph.SharedHeads)
 	var all []Member
 	for _, address := range slices.Compact(addresses) {
 		m := memberOf(address, listed[address], seen.People[address])
+		if m.State == Invited {
+			keys, err := onAnyBranch.Person(address)
+			if err != nil {
+				return nil, err
+			}
+			m.State = stateOf(keys)
+		}
 		m.Curator = slices.Contains(inForce.Curators, address)
 		m.HeldRows = held[address]
 		all = append(all, m)
