@@ -7,3 +7,7 @@
 - **Tests.** `import-attaches-signing-key`, `invitation-attached-as-a-photo`, `breach-on-main-goes-unseen`.
 - **Cost.** `verify --merges` takes a diff of each move of `main`. Not measured.
 - **Left.** The log doesn't say where one sync ends, so a check of more would accuse honest people. It misses `most-rows` spread over commits, a breach that arrives beside a hold, a decision or a curator's change to that table, and any breach while names are trusted. A false split by a member is still not found.
+
+## A second look
+
+The tester of the fixes, a model, found more. It is open: `breach-beside-curators-change-goes-unseen`. Ignoring a curator's commit that is below the member's was considered and not built. It would accuse a member who had undone her own change within one sync.

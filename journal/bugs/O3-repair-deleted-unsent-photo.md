@@ -7,3 +7,7 @@
 - **Tests.** `repair-deletes-unsent-photo`, `repair-calls-deleted-photo-repaired`, `laptop-backup-lacks-photo-and-verify-says-ok`.
 - **Cost.** None to speak of.
 - **Left.** The bit is not mended: a photo has only its SHA-256, and trying each bit of 3 MB would hash 36 TB. A commit only warns of a missing photo, and its sync still says `saved`, since the cell may be a copy of a colleague's.
+
+## A second look
+
+The tester of the fixes, a model, found more. Both cases are open. A sync says `saved` for a photo that went missing before its commit, after one warning: `sync-says-saved-without-missing-photo`. A bad bit in an unsent photo is not mended: `repair-leaves-bad-bit-in-photo`. The manual no longer says that it is.
