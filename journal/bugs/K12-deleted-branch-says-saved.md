@@ -6,3 +6,9 @@
 - **Fix.** With nothing new on a branch other than `main`, it catches up before it says anything. A branch that is deleted in the very course of the sync is still sent again after `saved`.
 - **Tests.** `sync-of-deleted-branch-says-saved-and-fails`.
 - **Cost.** That `saved` comes after the download.
+
+## Work that is set aside after `saved`
+
+The tester of landing and format 4, a model, had such a sync end with "nothing was saved" and exit 5, though the work landed later. An entry that is set aside stays on the host, and the sync forgot that when it tried again.
+
+It now downloads its own entry first. If that is whole, the work still counts as saved, and a second try that fails leaves the laptop only behind. Otherwise the sync exits 6, since its work may be on this laptop alone. `set-aside-sync-exits-5-and-lands` shows it. The cost is one download of the work, which was not timed.

@@ -138,16 +138,28 @@ func Sync(ctx context.Context, client *remote.Client, o Options) (Report, error)
 	return s.report, nil
 }
 
-// runOrRepeat is run, with one more try if the work was set aside or its branch deleted.
+// runOrRepeat is run, with one more try if the work was set aside or its branch deleted. The first try may yet
+// land, so a failure of the second never says that nothing was saved.
 func (s *syncer) runOrRepeat(ctx context.Context) error {
 	err := s.run(ctx)
-	if errors.Is(err, errSetAside) || errors.Is(err, errBranchGone) {
-		err = s.run(ctx)
+	if !errors.Is(err, errSetAside) && !errors.Is(err, errBranchGone) {
+		return err
 	}
+	isKept := errors.Is(err, errSetAside) && s.undecided != nil && s.isWholeOnHost(ctx, s.undecided.ID)
+	err = s.run(ctx)
 	if errors.Is(err, errSetAside) {
-		return fmt.Errorf("%w twice, and is safe only on this laptop: %s", err, s.report.SentAgain)
+		err = fmt.Errorf("%w twice: %s", err, s.report.SentAgain)
 	}
-	return err
+	switch {
+	case err == nil || s.stage > unsaved:
+		return err
+	case isKept && !errors.Is(err, remote.ErrRewound):
+		s.report.Outcome = Queued
+		s.report.SentAgain = ""
+		s.noteSaved()
+		return fmt.Errorf("another laptop couldn't read this work, which is whole on the host and waits for a later sync: %w", err)
+	}
+	return fmt.Errorf("%w: it had to be sent again, and may be safe only on this laptop: %v", remote.ErrUnknown, err) //nolint:errorlint // the cause must not pass for the outcome
 }
 
 // run uploads the work, and drives the sync to its end.
@@ -184,7 +196,6 @@ func (s *syncer) run(ctx context.Context) error {
 	switch {
 	case errors.Is(err, errSetAside):
 		s.stage = unsaved
-		s.undecided = nil
 	case errors.Is(err, remote.ErrRewound) && d.unsaved():
 		own.voidTicketIfBaseIsLost()
 	case err != nil && !d.unsaved():

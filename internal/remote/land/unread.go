@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -35,6 +36,20 @@ func (s *syncer) readUnread(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// isWholeOnHost reports whether an entry that was set aside can be downloaded, so that any later sync will send it again.
+func (s *syncer) isWholeOnHost(ctx context.Context, request format.ID) bool {
+	unread := s.client.Current().Unread
+	at := slices.IndexFunc(unread, func(e format.Entry) bool { return e.Request == request })
+	if at < 0 {
+		return false
+	}
+	packs, err := s.client.PacksOf(ctx, unread[at])
+	for i := 0; i < len(packs) && err == nil; i++ {
+		_, err = s.client.Download(ctx, packs[i])
+	}
+	return err == nil
 }
 
 // unreadIn returns why no laptop is up to date with a manifest, or nil.
