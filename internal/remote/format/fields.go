@@ -26,6 +26,7 @@ const (
 	tagJob       = 4
 	tagShipments = 8
 	tagWaiting   = 9
+	tagSpoilt    = 10
 )
 
 // writeFields writes those that have any bytes.
@@ -85,7 +86,10 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings, job, waiting wire.Writer
+	var time, tips, landings, job, waiting, spoilt wire.Writer
+	for _, f := range rec.Spoilt {
+		f.write(&spoilt)
+	}
 	for i, v := range rec.Verdicts {
 		if v.Whole || v.ByRule {
 			waiting.Count(i)
@@ -108,7 +112,7 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	}
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
-		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWaiting, string(waiting)},
+		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWaiting, string(waiting)}, {tagSpoilt, string(spoilt)},
 	}, rec.fields)
 }
 
@@ -129,6 +133,10 @@ func (rec *Record) readFields(r *wire.Reader) {
 				v := &rec.Verdicts[inner.Below(len(rec.Verdicts))]
 				v.Whole = inner.Bool()
 				v.ByRule = inner.Bool()
+			}
+		case tagSpoilt:
+			for inner.More() && inner.OK() {
+				rec.Spoilt = append(rec.Spoilt, readFile(inner))
 			}
 		case tagLandings:
 			rec.landings = readLandings(inner)

@@ -28,6 +28,9 @@ type Record struct {
 	// Stranded are moves that a recovery took back, since this record or one before it had lost a pack. The record
 	// keeps its sound packs, so that their commits can still be rescued. A fetch passes over them.
 	Stranded []Move
+	// Spoilt are the packs that a recovery took from it, since it couldn't read them. The fault may have been the link's,
+	// so cleanup keeps them, and each later recovery tries them again.
+	Spoilt []File
 	// Time is when it was made, in Unix seconds, if it moves a shared branch.
 	Time int64
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.

@@ -88,10 +88,40 @@ func (a *audit) strand(rec format.Record) *format.Record {
 	if rec.Generation < a.firstSpoilt {
 		return nil
 	}
-	rec.Packs = slices.DeleteFunc(slices.Clone(rec.Packs), func(f format.File) bool { return a.spoilt[f.Sum] })
+	a.setSpoiltAside(&rec)
 	rec.Stranded = slices.Concat(rec.Stranded, rec.Moves)
 	rec.Moves = nil
 	return &rec
+}
+
+// setSpoiltAside moves the packs that can't be read to a record's Spoilt.
+func (a *audit) setSpoiltAside(rec *format.Record) {
+	var sound []format.File
+	for _, f := range rec.Packs {
+		if a.spoilt[f.Sum] {
+			rec.Spoilt = append(slices.Clip(rec.Spoilt), f)
+		} else {
+			sound = append(sound, f)
+		}
+	}
+	rec.Packs = sound
+}
+
+// retrySpoilt adds to the wrecks those packs that an earlier recovery couldn't read and this one can.
+func (a *audit) retrySpoilt(ctx context.Context) error {
+	for i := 0; i < len(a.wrecks) && a.rescues; i++ {
+		a.linked = nil
+		for _, f := range a.wrecks[i].Spoilt {
+			next, stop := a.client.DownloadAll(ctx, []format.File{f})
+			err := a.readPack(next)
+			stop()
+			if unlessDamage(err) != nil {
+				return err
+			}
+		}
+		a.wrecks[i].linked = slices.Concat(a.linked, a.wrecks[i].linked)
+	}
+	return nil
 }
 
 // rescue fetches the recovered host, and gives this laptop the stranded commits that are whole.

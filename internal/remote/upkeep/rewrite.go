@@ -62,6 +62,11 @@ func readWholeLog(ctx context.Context, client *remote.Client, m *format.Manifest
 	for _, f := range slices.Concat(format.PacksOf(records), format.PacksOf(m.Tail), snapshot) {
 		log.names[f.FileName] = true
 	}
+	for _, rec := range slices.Concat(records, m.Tail) {
+		for _, f := range rec.Spoilt {
+			log.names[f.FileName] = true
+		}
+	}
 	log.nameShipments(slices.Concat(records, m.Tail))
 	if err := log.nameEntries(ctx, client, slices.Concat(records, m.Tail)); err != nil {
 		return nil, err

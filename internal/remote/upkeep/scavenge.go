@@ -221,7 +221,9 @@ func (a *audit) unsettled(laptop *remote.Client) (records []*format.Record) {
 		}
 		switch mayHoldRows := w.has(looseMark) && len(commits) == 0; { // a large sync's first packs have no commit
 		case lacks || mayHoldRows:
-			rec.Packs = slices.DeleteFunc(slices.Clone(w.Packs), func(f format.File) bool { return a.spoilt[f.Sum] })
+			rec.Packs = w.Packs
+			rec.Spoilt = w.Spoilt
+			a.setSpoiltAside(rec)
 			rec.Inline = w.Inline
 		case len(w.claims()) == len(w.moves()): // it deletes no branch either
 			continue

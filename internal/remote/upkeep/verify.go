@@ -147,12 +147,12 @@ func (a *audit) readAll(ctx context.Context, client *remote.Client, log *wholeLo
 		if err := a.enterChecked(rec, faults); err != nil {
 			return err
 		}
-		if a.firstSpoilt > 0 || len(rec.Stranded) > 0 {
+		if a.firstSpoilt > 0 || len(rec.Stranded)+len(rec.Spoilt) > 0 {
 			a.wrecks = append(a.wrecks, wreck{rec, a.linked})
 		}
 		a.done = rec.Generation
 	}
-	return nil
+	return a.retrySpoilt(ctx)
 }
 
 // readPack stores the next pack.
