@@ -64,6 +64,13 @@ func (h *host) land(tip *history.Commit) split.Outcome {
 	if out.Waits != nil {
 		h.reviews = append(h.reviews, out.Waits)
 	}
+	if out.Waits != nil && out.Lands != nil {
+		again, err := split.WriteAgain(h.Context(), h.repo.Graph, out.Lands)
+		h.ok(err)
+		if again.Hash != out.Waits.Hash {
+			h.Fatalf("the hold is %+v, and is made again as %+v", out.Waits, again)
+		}
+	}
 	return out
 }
 
