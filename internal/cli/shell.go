@@ -16,6 +16,8 @@ import (
 	"tabletrail"
 
 	"golang.org/x/term"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 
 	"tabletrail/internal/cli/render"
 )
@@ -37,7 +39,7 @@ type shell struct {
 }
 
 func (a *app) shell(ctx context.Context, db *tabletrail.DB, session *tabletrail.Session, format render.Format, verbatim bool) error {
-	s := &shell{app: a, session: session, format: format, verbatim: verbatim, keys: &keyboard{Reader: a.stdin, Writer: a.stderr}}
+	s := &shell{app: a, session: session, format: format, verbatim: verbatim, keys: newKeyboard(a.stdin, a.stderr)}
 	defer enableEscapes(os.Stderr)()
 	defer keepPastesWhole(int(os.Stdin.Fd()))()
 	s.terminal = term.NewTerminal(s.keys, "")
@@ -133,12 +135,15 @@ func (s *shell) list(ctx context.Context, sql string, args ...any) error {
 	return err
 }
 
-// keepKey puts in the line the keys that package term would drop: a tab, and the one that follows 4,096 others.
+// keepKey puts in the line the keys that package term would drop: a tab, U+FFFD, and the one that follows 4,096 others.
 // Past that one it takes them again.
 func keepKey(line string, at int, key rune) (newLine string, newAt int, kept bool) {
 	const fullLine = 4096
 	isText := key >= ' ' && utf8.ValidRune(key)
-	if key == '\t' || isText && utf8.RuneCountInString(line) == fullLine {
+	if key == garbled {
+		key = utf8.RuneError
+	}
+	if key == '\t' || key == utf8.RuneError || isText && utf8.RuneCountInString(line) == fullLine {
 		return line[:at] + string(key) + line[at:], at + utf8.RuneLen(key), true
 	}
 	return "", 0, false
@@ -149,6 +154,19 @@ type keyboard struct {
 	io.Reader
 	io.Writer
 	interrupted bool
+}
+
+// garbled is a noncharacter. It stands in for U+FFFD, which package term takes for no key at all.
+const garbled = '\uFDD0'
+
+func newKeyboard(in io.Reader, out io.Writer) *keyboard {
+	standIn := runes.Map(func(r rune) rune {
+		if r == utf8.RuneError {
+			return garbled
+		}
+		return r
+	})
+	return &keyboard{Reader: transform.NewReader(in, standIn), Writer: out}
 }
 
 func (k *keyboard) Read(p []byte) (int, error) {
@@ -170,7 +188,9 @@ const shellHistoryLines = 1000
 
 func loadShellHistory(path string) *shellHistory {
 	data, _ := os.ReadFile(path)
-	return &shellHistory{path, strings.FieldsFunc(printable(string(data)), func(r rune) bool { return r == '\n' })}
+	lines := strings.FieldsFunc(string(data), func(r rune) bool { return r == '\n' })
+	unsafe := func(line string) bool { return printable(line) != line } // spelt out, it would be another statement
+	return &shellHistory{path, slices.DeleteFunc(lines, unsafe)}
 }
 
 func (h *shellHistory) Add(line string) {

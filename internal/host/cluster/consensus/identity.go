@@ -6,8 +6,10 @@ package consensus
 // the others, and finds that none has an identity yet, takes all of their marks
 // for its own identity. Two disks are of one cluster if they share a mark. So
 // the nodes need not agree on anything first, and any may crash at any step.
+// A starting node's fence passes the identity on to those that are running.
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -28,6 +30,10 @@ type marks []string
 
 func (m marks) isIdentity() bool { return len(m) > 1 }
 
+func (m marks) shares(other marks) bool {
+	return slices.ContainsFunc(m, func(mark string) bool { return slices.Contains(other, mark) })
+}
+
 func (m marks) save(f *folder.Folder) error {
 	return f.Replace(marksFile, []byte(strings.Join(m, "\n")+"\n"))
 }
@@ -44,7 +50,7 @@ func openMarks(f *folder.Folder) (marks, error) {
 // mayBeOf reports whether the disk shares a mark with identity, or is new.
 func (s logState) mayBeOf(identity marks) bool {
 	isNew := !s.Marks.isIdentity() && s.End.Index <= origin
-	return isNew || slices.ContainsFunc(s.Marks, func(mark string) bool { return slices.Contains(identity, mark) })
+	return isNew || s.Marks.shares(identity)
 }
 
 // identify returns the identity that a starting node goes by: its own, or else
@@ -88,13 +94,22 @@ func (l *Log) found(own logState, others map[peer.ID]logState) marks {
 	return all
 }
 
-// adoptIdentity durably gives this disk its witnesses' identity, if it has none.
-func (l *Log) adoptIdentity(own logState, witnesses map[peer.ID]logState) error {
+// adoptIdentity gives this disk its witnesses' identity, if it has none, and returns the one that it goes by.
+func (l *Log) adoptIdentity(ctx context.Context, witnesses map[peer.ID]logState) (marks, error) {
+	own, err := l.fenceAndReport(ctx, fence{})
+	if err != nil {
+		return nil, err
+	}
 	identity := identify(own, witnesses)
 	if identity == nil {
 		identity = l.found(own, witnesses)
 	}
-	if identity == nil || own.Marks.isIdentity() {
+	return identity, l.do(ctx, func() error { return l.takeIdentity(identity) })
+}
+
+// takeIdentity durably gives this disk an identity, if it has none. It belongs to the loop.
+func (l *Log) takeIdentity(identity marks) error {
+	if l.marks.isIdentity() || !identity.isIdentity() {
 		return nil
 	}
 	l.marks = identity

@@ -34,6 +34,7 @@ import (
 type fence struct {
 	Term     uint64 `json:"term"`
 	Campaign bool   `json:"campaign"` // the fence deposes this node, so it should stand again at once
+	Identity marks  `json:"identity,omitempty"`
 }
 
 // A logState is what a node's disk holds.
@@ -67,13 +68,17 @@ func (l *Log) tryRejoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	identity, err := l.adoptIdentity(ctx, witnesses)
+	if err != nil {
+		return err
+	}
 	var term uint64
 	for _, w := range witnesses {
 		term = max(term, w.Term+2)
 	}
 	clear(fences)
 	for id, w := range witnesses {
-		fences[id] = fence{Term: term, Campaign: w.Leading}
+		fences[id] = fence{Term: term, Campaign: w.Leading, Identity: identity}
 	}
 	if witnesses, err = l.ask(ctx, fences); err != nil {
 		return err
@@ -85,9 +90,6 @@ func (l *Log) tryRejoin(ctx context.Context) error {
 		}
 	}
 	own, err := l.fenceAndReport(ctx, fence{Term: term})
-	if err == nil {
-		err = l.do(ctx, func() error { return l.adoptIdentity(own, witnesses) })
-	}
 	if err == nil && witnesses[source].End.after(own.End) {
 		err = l.copyLog(ctx, source, witnesses[source].End)
 	}
@@ -166,6 +168,11 @@ func (l *Log) answerFence(ctx context.Context, request []byte) ([]byte, error) {
 func (l *Log) fenceAndReport(ctx context.Context, f fence) (logState, error) {
 	t := new(logState)
 	err := l.do(ctx, func() (err error) {
+		if l.marks.shares(f.Identity) {
+			if err := l.takeIdentity(f.Identity); err != nil {
+				return err
+			}
+		}
 		if l.raft != nil {
 			l.raiseTerm(f.Term)
 			if s := l.raft.BasicStatus(); f.Campaign && s.GetTerm() == f.Term {
