@@ -23,14 +23,7 @@ func standingOf(data *tabletrail.Snapshot, c *tabletrail.Conflict) (cells map[st
 	case err != nil:
 		return nil, false
 	case c.Kind == "cell":
-		i, err := t.Position(c.Column)
-		if err != nil || row != nil && sameCell(cellOf(row.Values[i]), cellOf(ours)) {
-			return nil, false
-		}
-		if row == nil {
-			return nil, true
-		}
-		return map[string]cell{c.Column: clip(row.Values[i], detailBytes)}, true
+		return standingCell(t, row, c)
 	case row == nil:
 		return nil, !ours.IsNull() && !hasKeyOf(t, ours.Text()) // ours may have given it another key
 	case !ours.IsNull() && !isEditOf(t, row, ours.Text()):
@@ -41,6 +34,18 @@ func standingOf(data *tabletrail.Snapshot, c *tabletrail.Conflict) (cells map[st
 		cells[column.Name] = clip(row.Values[i], detailBytes)
 	}
 	return cells, true
+}
+
+// standingCell is standingOf for a conflict over one cell of a row, which may be nil.
+func standingCell(t *tabletrail.Table, row *tabletrail.Row, c *tabletrail.Conflict) (cells map[string]cell, overtaken bool) {
+	if row == nil {
+		return nil, true
+	}
+	i, err := t.Position(c.Column)
+	if err != nil || sameCell(cellOf(row.Values[i]), cellOf(c.Sides[tabletrail.Ours])) {
+		return nil, false
+	}
+	return map[string]cell{c.Column: clip(row.Values[i], detailBytes)}, true
 }
 
 // isEditOf reports whether a row has the key of one that is spelled in JSON, and another value in some column.
