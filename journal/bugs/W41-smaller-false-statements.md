@@ -2,7 +2,7 @@
 
 **Found by** a tester of the page's fixes, a model. The bar said "Saved" while a photo was being read. The reason for a refusal that was taken back was offered as the commit's message. A card put Ana's value under Ben's name.
 
-**Cause.** A photo on its way didn't count as typing. Only the Accept button cleared a reason. The card's name comes from the conflict's `our_author`, and why that is wrong was not traced.
+**Cause.** A photo on its way didn't count as typing. Only the Accept button cleared a reason. The card's name comes from the conflict's `our_author`. By reading, `readChange` in `internal/data/conflict/authors.go` takes any writer of the row, or of a count, for the sure author of ours, even one whose own work still waits.
 
 **Fix.** The bar counts a photo as half typed until it is in its cell. Taking a decision back forgets the reasons of the clashes that are open again.
 
