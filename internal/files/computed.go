@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"time"
 
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
@@ -16,6 +17,12 @@ import (
 
 // The export of a view may come back with no label, under any name, and on a laptop that didn't write it. It is then known
 // by its cells: the file changes a cell to just what the view shows for it.
+
+// A view may never end. Each gets viewTime, and viewTimePerRow for each of the file's rows.
+const (
+	viewTime       = 3 * time.Second
+	viewTimePerRow = time.Millisecond
+)
 
 // computingView returns the name of a view that shows one of the file's edits already, or "".
 func (im *importer) computingView(ctx context.Context, d *draft) (string, error) {
@@ -40,17 +47,29 @@ func (im *importer) computingView(ctx context.Context, d *draft) (string, error)
 	}
 	for _, view := range views {
 		var found bool
+		limited, cancel := context.WithTimeout(ctx, viewTime+time.Duration(d.Rows)*viewTimePerRow)
 		sql := fmt.Sprintf("SELECT %s FROM %s v LIMIT %d", strings.Join(results, ", "), sqltext.Quote(view.Name), count+d.Rows)
 		// A view that lacks one of the file's columns fails here, and so does one that could not be exported.
-		_ = im.Run(ctx, sql, func(r Result) (err error) {
+		_ = im.Run(limited, sql, func(r Result) (err error) {
 			found, err = d.showsEdit(r, edits)
 			return err
 		})
-		if found {
+		isSlow := limited.Err() != nil
+		cancel()
+		if found || isSlow && im.hasHeadings(ctx, view.Name, d.Names) {
 			return view.Name, nil
 		}
 	}
 	return "", ctx.Err()
+}
+
+// hasHeadings reports whether a view has just these columns. That is all that is known of one that is too slow to run.
+func (im *importer) hasHeadings(ctx context.Context, view string, headings []string) (has bool) {
+	_ = im.Run(ctx, "SELECT * FROM "+sqltext.Quote(view)+" LIMIT 0", func(r Result) error { // one that fails has no export
+		has = slices.Equal(distinct(r.Names), headings)
+		return nil
+	})
+	return has
 }
 
 // editSums returns the sums of the first cells that the file changes.

@@ -146,6 +146,7 @@ func (e *exporter) begin(ctx context.Context) error {
 		e.record.Author = who.Author
 	}
 	e.record.Path = origin.FullPath(e.Name)
+	e.record.Guarded = !e.Verbatim
 	return nil
 }
 

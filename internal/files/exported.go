@@ -124,6 +124,7 @@ func (im *importer) fitAsExported(ctx context.Context) (err error) {
 	}
 	if r != nil {
 		im.sheet.noteFormerTypes(r.Layout)
+		im.sheet.isGuarded = cmp.Or(im.records.Export(r.Export), r).Guarded
 	} else if last := im.presumed(); im.Mode == Insert && last != nil && im.sheet.Origin.Export == "" {
 		return im.refuseRenamed(last)
 	}

@@ -33,6 +33,8 @@ type reading struct {
 	// isExport says that it is known what the file began as, so that NA may be how R wrote no value.
 	isExport bool
 	missing  missingValues
+	// isGuarded says that its export is known to have guarded every formula, so that a lost apostrophe is an edit.
+	isGuarded bool
 	// formerTypes has, by column, the types that have changed since the export.
 	formerTypes map[int]value.Type
 }
@@ -224,7 +226,7 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 		return false
 	}
 	kind := s.layout.Columns[column].Type.Kind
-	if s.medium().Is(was, is, kind, retyped) {
+	if s.medium().Is(was, is, kind, retyped) || s.Separator != 0 && !s.isGuarded && respell.IsUnguarded(was, is) {
 		return true
 	}
 	return s.Separator == ';' && kind == value.KindText && !is.IsNull() && s.medium().Is(was, value.TextBytes(withPoint(is.Bytes())), kind, retyped)

@@ -8,4 +8,4 @@
 
 **Test.** `sheets/earlier-releases-export-loses-apostrophes` and `TestQuotedSignsKeepTheirApostrophes`.
 
-**Cost.** Deleting just such an apostrophe in an export is taken for no edit. The time was not measured.
+**Cost.** Deleting just such an apostrophe is taken for no edit, unless the export is known to be of a later release (see S21). The time was not measured.

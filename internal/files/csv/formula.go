@@ -3,6 +3,7 @@ package csv
 import (
 	"bytes"
 	"iter"
+	"regexp"
 )
 
 // A spreadsheet may divide a line at another separator than the file's, and then heeds no quotes. So a formula can
@@ -21,14 +22,12 @@ func isFormula(text []byte) bool {
 	}
 	start := trimGuards(text)
 	isSignedWord := len(start) > 1 && (start[0] == '+' || start[0] == '-') && start[1]|0x20-'a' < 26
-	return isSignedWord && !closesQuote(start) || startsFormula(start, bytes.ContainsAny(text, calls))
+	return isSignedWord && !closesQuote.Match(start) || startsFormula(start, bytes.ContainsAny(text, calls))
 }
 
-// closesQuote reports whether a text has an apostrophe before any separator. One before '+ve' is then no guard.
-func closesQuote(start []byte) bool {
-	at := bytes.IndexAny(start, "'"+separators)
-	return at >= 0 && start[at] == '\''
-}
+// closesQuote matches a text with an apostrophe that may end a quotation, so that the one before '+ve' is no guard. It
+// comes before any separator, and is neither inside a word nor in a formula's string.
+var closesQuote = regexp.MustCompile(`^[^"` + separators + `]*'(\PL|$)`)
 
 func trimGuards(text []byte) []byte { return bytes.TrimLeft(text, "'\" \t\r\n") }
 

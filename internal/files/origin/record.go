@@ -47,6 +47,8 @@ type Record struct {
 	// Result names the view or the query whose rows the file has in place of a table's, and Headings are its columns.
 	Result   string   `json:"result,omitempty"`
 	Headings []string `json:"headings,omitempty"`
+	// Guarded says that an export put an apostrophe wherever an import takes one off. Those of 0.3.0 did not.
+	Guarded bool `json:"guarded,omitempty"`
 	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
 	Imported  bool `json:"imported,omitempty"`
 	Overwrote bool `json:"overwrote,omitempty"`

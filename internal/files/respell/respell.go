@@ -79,7 +79,7 @@ func (m Medium) isAlike(was, is value.Value, kind value.Kind, retyped bool) bool
 	}
 	before := string(was.AppendText(nil))
 	after := string(is.AppendText(nil))
-	if isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) || m == Delimited && isUnguarded(before, after) {
+	if isRespaced(before, after) || isGuarded(before, after) || isMisdecoded(before, after) {
 		return true
 	}
 	return retyped && (m.retypes(before, after) || isFailedFormula(before, after))
@@ -137,9 +137,11 @@ func isGuarded(was, is string) bool {
 	return len(is) > len(was) && is == string(csv.Guard([]byte(was)))
 }
 
-// isUnguarded reports whether a text has lost apostrophes of its own, which were taken for those before formulas.
-func isUnguarded(was, is string) bool {
-	return len(is) < len(was) && strings.Contains(was, "'") && is == string(csv.Misread([]byte(was)))
+// IsUnguarded reports whether a text in a CSV file has lost apostrophes of its own, which were taken for those before formulas.
+func IsUnguarded(was, is value.Value) bool {
+	before, after := was.Bytes(), is.Bytes()
+	return was.Class() == value.ClassText && is.Class() == value.ClassText &&
+		len(after) < len(before) && bytes.ContainsRune(before, '\'') && bytes.Equal(after, csv.Misread(before))
 }
 
 // isMisdecoded reports whether a text is another whose UTF-8 was read as one of the encodings that spreadsheets assume.

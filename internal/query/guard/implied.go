@@ -23,13 +23,14 @@ func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 		return
 	}
 	from, isPlain := p.spell(c.Sources, scope)
+	hasStar := slices.ContainsFunc(c.Results, isStar)
 	switch {
-	case isPlain && (joinedAsText != "" || slices.ContainsFunc(c.Results, isStar)):
+	case isPlain && hasStar && !from.isPartial, isPlain && !hasStar && joinedAsText != "":
 		p.writeOut(q, c, from)
 	case joinedAsText != "":
 		p.fail(fmt.Errorf("the join would compare %s as mere text: write its condition with ON", joinedAsText))
 		return
-	case slices.ContainsFunc(c.Results, isStar):
+	case hasStar:
 		p.fail(errStarOfText)
 		return
 	}

@@ -21,6 +21,8 @@ type spelledFrom struct {
 	shared map[int]bool
 	// named has the ORDER BY terms that stand for a result, and for no source's column.
 	named []*syntax.Expr
+	// isPartial says that some columns are not known, so that no star can be written out.
+	isPartial bool
 }
 
 type spelledSource struct {
@@ -33,7 +35,8 @@ func (s spelledSource) value(o origin) string {
 	return sqltext.Quote(s.alias) + "." + sqltext.Quote(o.name)
 }
 
-// spell reports false unless every column of the sources is known, and can be named by itself.
+// spell reports false unless every column of the sources is known, and can be named by itself. Those of a source that
+// comes after all the joins by USING or NATURAL need not be known.
 func (p *guarding) spell(sources []*syntax.Source, scope *syntax.Scope) (from *spelledFrom, ok bool) {
 	from = &spelledFrom{shared: map[int]bool{}}
 	for at, s := range sources {
@@ -45,7 +48,8 @@ func (p *guarding) spell(sources []*syntax.Source, scope *syntax.Scope) (from *s
 			own.alias = fmt.Sprint("trail_from_", at)
 		}
 		isTaken := slices.ContainsFunc(from.sources, func(other spelledSource) bool { return syntax.SameName(other.alias, own.alias) })
-		if own.columns == nil || isTaken || !from.join(own, s) {
+		from.isPartial = from.isPartial || own.columns == nil
+		if from.isPartial && sharesColumns(s) || isTaken || !from.join(own, s) {
 			return nil, false
 		}
 	}
