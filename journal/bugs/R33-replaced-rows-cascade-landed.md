@@ -6,6 +6,6 @@ A row that one commit deletes and enters again is stored as an edit, and a held 
 
 No commit says whether a cascade ran, so the split now goes by what one would leave. A held edit holds the children of that row which were deleted under `ON DELETE CASCADE`, emptied under `SET NULL`, or moved under `SET DEFAULT`. Recording a replacement as a move was considered and dropped: a colleague's edit of the row would then clash as if it had been deleted.
 
-`rejected-replacement-keeps-its-cascade` and `rejected-replacement-leaves-children-null` in `testdata/faults/reviews` show it. The cost is that a child which was deleted by hand waits with a held edit of its parent. Time was not measured.
+`rejected-replacement-keeps-its-cascade` and `rejected-replacement-leaves-children-null` in `testdata/faults/reviews` show it. The cost is that a child which was deleted by hand waits with a held edit of its parent, which R48 narrows. Time was not measured.
 
 A parent that is entered again unchanged is no change, and nothing of it waits. The deletion of its children then lands, as it would in a sync with no held row. So does that of a grandchild, if the row between was entered again under the same parent.

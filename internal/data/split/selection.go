@@ -27,6 +27,8 @@ type selection struct {
 	byRule bool
 	// wentBack says that it has a restore or a revert. That can't always record which row went to which key.
 	wentBack bool
+	// knowsCommits says that the parts have their steps and byHand.
+	knowsCommits bool
 }
 
 // A part is what a backlog changed in one table.
@@ -37,6 +39,8 @@ type part struct {
 	moved map[string]bool
 	// steps are the moves of single commits, once rows are to be picked.
 	steps []table.KeyChange
+	// byHand says of some changed rows whether no cascade can have reached them: see cascades.go.
+	byHand map[string]bool
 	// whole is the reason for which the definition and all the changed rows wait, if they do.
 	whole string
 	// rows holds the reasons of the rows that wait, by key.

@@ -207,6 +207,9 @@ const patience = 6
 
 // divide returns the two commits of the split.
 func (b *backlog) divide(ctx context.Context) (first, second *history.Commit, err error) {
+	if err := b.readCommits(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := b.held.holdConflictsBeyond(ctx, b.clashes, 0); err != nil {
 		return nil, nil, err
 	}
@@ -222,10 +225,22 @@ func (b *backlog) divide(ctx context.Context) (first, second *history.Commit, er
 	return first, second, err
 }
 
+// readCommits tells the selection what the ties need to know of single commits, unless it knows that.
+func (b *backlog) readCommits(ctx context.Context) error {
+	if b.held.knowsCommits {
+		return nil
+	}
+	b.held.knowsCommits = true
+	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
+		return err
+	}
+	return b.findEditsByHand(ctx)
+}
+
 // pickUntil picks the tied rows, and more and more, until an attempt with them passes. One that fails may itself pick
 // what it found at fault. The error is errInseparable once there is nothing more to pick.
 func (b *backlog) pickUntil(ctx context.Context, attempt func(context.Context) (passed bool, err error)) error {
-	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
+	if err := b.readCommits(ctx); err != nil {
 		return err
 	}
 	for round, picked := 0, 0; ; round++ {

@@ -118,7 +118,8 @@ func (t tie) claimOf(column func(int) value.Value) claim {
 
 // claims returns the claims that a change yields to, and those that it lays if it waits. Some may have no value. If a
 // row moved from or to its key, the old and the new row are two, even where they hold one value.
-func (t tie) claims(was, now *table.Row, moved bool) (yields, lays []claim) {
+func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []claim) {
+	moved := p.moved[string(key)]
 	var lost, gained claim
 	if was != nil {
 		lost = t.claimOf(was.Column)
@@ -131,7 +132,7 @@ func (t tie) claims(was, now *table.Row, moved bool) (yields, lays []claim) {
 		return nil, nil
 	case lost == gained && !moved:
 		return nil, []claim{lost.ofReplaced()}
-	case t.refers && t.mayHaveCascaded(now, gained):
+	case t.refers && !p.byHand[string(key)] && t.mayHaveCascaded(now, gained, moved):
 		return []claim{gained.unsettled(), lost.unsettled(), lost.ofReplaced()}, []claim{lost}
 	case t.refers:
 		return []claim{gained.unsettled(), lost.unsettled()}, []claim{lost}
@@ -143,10 +144,10 @@ func (t tie) claims(was, now *table.Row, moved bool) (yields, lays []claim) {
 }
 
 // mayHaveCascaded reports whether a child, which now has this claim, is as the deletion of its parent would leave it.
-func (t tie) mayHaveCascaded(now *table.Row, gained claim) bool {
+func (t tie) mayHaveCascaded(now *table.Row, gained claim, moved bool) bool {
 	switch t.onDelete {
 	case "CASCADE":
-		return now == nil
+		return now == nil && !moved
 	case "SET NULL":
 		return now != nil && gained == claim{}
 	case "SET DEFAULT":
@@ -229,7 +230,7 @@ func (s *selection) wantClaimsOf(p *part) error {
 			return err
 		}
 		for _, t := range ties {
-			yields, _ := t.claims(was, now, p.moved[string(change.Key)])
+			yields, _ := t.claims(p, change.Key, was, now)
 			for _, c := range yields {
 				s.wanted[c] = true
 			}
@@ -263,7 +264,7 @@ func (s *selection) followTies(p *part) error {
 func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, now *table.Row) {
 	var all []claim
 	for _, t := range ties {
-		yields, lays := t.claims(was, now, p.moved[string(change.Key)])
+		yields, lays := t.claims(p, change.Key, was, now)
 		all = append(all, lays...)
 		if was != nil && yields != nil && !t.refers { // what the loss of its value did to its children waits with it
 			all = append(all, t.claimOf(was.Column).unsettled())

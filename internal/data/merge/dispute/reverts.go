@@ -11,7 +11,7 @@ import (
 )
 
 // Repeats reports whether any of some later commits has itself written anything that leads from parent to c: the same
-// value in a cell, a row's coming or going, or a change to a definition.
+// value in a cell, also with the whole row, a row's coming or going, or a change to a definition.
 func Repeats(ctx context.Context, g *history.Graph, parent, c *history.Commit, later []*history.Commit) (repeats bool, err error) {
 	if len(later) == 0 {
 		return false, nil
@@ -26,8 +26,16 @@ func Repeats(ctx context.Context, g *history.Graph, parent, c *history.Commit, l
 	})
 	for i := 0; i < len(later) && !repeats && err == nil; i++ {
 		err = m.eachWrite(ctx, later[i], func(_ context.Context, w write) error {
-			first, found := written[w.cell()]
-			repeats = repeats || found && (first.Equal(w.now) || w.Column < 0 && first.IsNull() == w.now.IsNull())
+			words := lastWords{w.cell(): w}
+			if w.Keys != nil {
+				if err := words.enter(w); err != nil {
+					return err
+				}
+			}
+			for at, w := range words {
+				first, found := written[at]
+				repeats = repeats || found && (first.Equal(w.now) || w.Column < 0 && first.IsNull() == w.now.IsNull())
+			}
 			return nil
 		})
 	}
