@@ -127,21 +127,28 @@ func isFirstInvitation(w *repo.Work) (bool, error) {
 	return len(first) > 0, err
 }
 
+// remoteToJoin returns the one that an invitation names. That is a carrier only if the curator has asked for it.
+func (db *DB) remoteToJoin(o InviteOptions) (repo.Remote, error) {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return repo.Remote{}, err
+	}
+	name := cmp.Or(o.Remote, notes.HomeRemote())
+	stored, err := dial.Stored(db.repo, name)
+	if err == nil && o.Remote == "" && o.URL == "" && stored.Role == repo.Carrier {
+		err = fmt.Errorf("%s is a carrier, and this copy has no remote for the survey's home: add that and sync with it, or name the remote to invite to", name)
+	}
+	return stored, err
+}
+
 // invitationFor returns all of an invitation but its pass.
 func (db *DB) invitationFor(ctx context.Context, o InviteOptions) (inv Invitation, err error) {
 	if inv.Name, inv.Email, err = splitPerson(o.Person); err != nil {
 		return inv, err
 	}
-	notes, err := db.repo.Metadata()
+	stored, err := db.remoteToJoin(o)
 	if err != nil {
 		return inv, err
-	}
-	stored, err := dial.Stored(db.repo, cmp.Or(o.Remote, notes.HomeRemote()))
-	if err != nil {
-		return inv, err
-	}
-	if o.Remote == "" && o.URL == "" && stored.Role == repo.Carrier {
-		return inv, fmt.Errorf("%s is a carrier, and this copy has no remote for the survey's home: add that and sync with it, or name the remote to invite to", notes.HomeRemote())
 	}
 	survey, err := remote.KnownIdentity(db.repo, stored)
 	if err != nil || survey == (format.ID{}) {

@@ -39,6 +39,11 @@ func (db *DB) revokeLate(ctx context.Context, before *repo.Work) (note string, e
 	if len(missed) == 0 || err != nil {
 		return "", err
 	}
+	return db.revokeMissed(ctx, missed)
+}
+
+// revokeMissed commits and lands some revoked rows, and returns the note that tells of it.
+func (db *DB) revokeMissed(ctx context.Context, missed []members.Row) (note string, err error) {
 	var addresses []string
 	for _, row := range missed {
 		addresses = append(addresses, row.Address)

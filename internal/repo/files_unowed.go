@@ -200,7 +200,8 @@ func (r *Repo) needsCell(f value.File) (bool, error) {
 	cursor := r.Env.Trees.Open(w.Metadata.Owed).Cursor()
 	for more := cursor.Seek(f.Sum[:]); more && bytes.HasPrefix(cursor.Key(), f.Sum[:]); more = cursor.Next() {
 		var commit chunk.Hash
-		if copy(commit[:], cursor.Key()[len(f.Sum):]); commit.IsZero() {
+		copy(commit[:], cursor.Key()[len(f.Sum):])
+		if commit.IsZero() {
 			return false, nil
 		}
 		if found, err := kept.Find(commit); found != nil || err != nil {

@@ -39,19 +39,18 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if err != nil {
 		return nil, err
 	}
-	for _, version := range versions {
-		version.NamesProved = true
-		theirs, err := version.unvouched(g, commits, nameCheck{})
-		if err != nil {
-			return nil, err
-		}
-		suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return !slices.Contains(theirs, c) })
+	if suspects, err = suspectUnderAll(g, versions, commits, suspects); err != nil {
+		return nil, err
 	}
 	accounted, err := writtenBy(ctx, g, slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) }))
 	if err != nil {
 		return nil, err
 	}
-	breaches = slices.DeleteFunc(breaches, accounted.haveMade)
+	return whoMade(ctx, g, slices.DeleteFunc(breaches, accounted.haveMade), suspects, versions)
+}
+
+// whoMade returns the suspects that are by themselves one of some breaches, under each version and their own rules.
+func whoMade(ctx context.Context, g *history.Graph, breaches []Breach, suspects []*history.Commit, versions []Rules) (passed []Passed, err error) {
 	for _, c := range suspects {
 		parent, err := g.Load(c.Parents[0])
 		if err != nil {
@@ -70,6 +69,19 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 		}
 	}
 	return passed, nil
+}
+
+// suspectUnderAll returns those of the suspects among some commits that no version of the rules has a curator answer for.
+func suspectUnderAll(g *history.Graph, versions []Rules, commits, suspects []*history.Commit) ([]*history.Commit, error) {
+	for _, version := range versions {
+		version.NamesProved = true
+		theirs, err := version.unvouched(g, commits, nameCheck{})
+		if err != nil {
+			return nil, err
+		}
+		suspects = slices.DeleteFunc(suspects, func(c *history.Commit) bool { return !slices.Contains(theirs, c) })
+	}
+	return suspects, nil
 }
 
 // breachesBetween returns what each of some rules would hold of the changes between two commits. It leaves out the
