@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	invitationFormat = 2
+	invitationFormat = 3
 	// MaxInvitation is the most bytes that an invitation's file has.
 	MaxInvitation = 64 << 10
 )
@@ -39,6 +39,8 @@ type Invitation struct {
 	Key    Key    `json:"key,omitzero"`
 	// Pass lets one laptop of the person's join the members. It is empty if the invitation admits nobody.
 	Pass Pass `json:"pass,omitempty"`
+	// First is the survey's first commit, by which any of its carriers is known. Earlier releases left it empty.
+	First string `json:"first,omitempty"`
 }
 
 // A Pass is the secret of an invitation. It is never printed.
@@ -56,6 +58,9 @@ func (inv Invitation) check() string {
 	fields := []string{inv.Name, inv.Email, inv.URL, inv.Endpoint, inv.Survey, inv.Key.ID, inv.Key.Secret, inv.Key.Region}
 	if inv.Pass != "" {
 		fields = append(fields, string(inv.Pass))
+	}
+	if inv.First != "" {
+		fields = append(fields, inv.First)
 	}
 	return chunk.Sum([]byte(strings.Join(fields, "\x00"))).Short()
 }

@@ -71,12 +71,28 @@ func (db *DB) InviteAll(ctx context.Context, people []InviteOptions, keep func(I
 		invitations[i] = inv
 	}
 	return db.edit(ctx, func(w *repo.Work, who repo.Authorship) error {
-		err := db.listInvited(ctx, w, who, invitations)
+		first, err := firstCommit(w)
+		if err != nil {
+			return err
+		}
+		for i := range invitations {
+			invitations[i].First = first.Hash.String()
+		}
+		err = db.listInvited(ctx, w, who, invitations)
 		for i := 0; i < len(invitations) && err == nil; i++ {
 			err = keep(invitations[i])
 		}
 		return err
 	})
+}
+
+// firstCommit returns the commit with which the current branch began.
+func firstCommit(w *repo.Work) (c *history.Commit, err error) {
+	c = w.Head
+	for err == nil && len(c.Parents) > 0 {
+		c, err = w.Repo.Graph.Load(c.Parents[0])
+	}
+	return c, err
 }
 
 // listInvited gives each invitation a pass, and commits the rows that list those.

@@ -3,6 +3,7 @@ package tabletrail
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // JoinOptions say where else Join can look. The zero value is ready to use.
@@ -53,7 +55,13 @@ func Join(ctx context.Context, inv Invitation, dir string, o JoinOptions) (*DB, 
 		undo() // the next try brings it again
 		return nil, err
 	}
-	if err := db.keepPass(ctx, inv); err != nil {
+	if o.From != "" && inv.First != "" {
+		err = db.requireFirstCommit(inv, o.From)
+	}
+	if err == nil {
+		err = db.keepPass(ctx, inv)
+	}
+	if err != nil {
 		undo()
 		err = errors.Join(err, db.Close(), os.RemoveAll(filepath.Join(dir, Folder)))
 		if made != "" {
@@ -80,10 +88,18 @@ func (inv Invitation) source(ctx context.Context, dir, carrier string) (repo.Rem
 	if err != nil {
 		return stored, fmt.Errorf("%s: %w", carrier, err)
 	}
-	if survey := format.ParseID(inv.Survey); m.Home.IsNamed() && !m.KnowsAsHome(survey) && !m.Holds(survey) {
+	if survey := format.ParseID(inv.Survey); inv.First == "" && m.Home.IsNamed() && !m.KnowsAsHome(survey) && !m.Holds(survey) {
 		return stored, otherSurveyError(carrier + " holds another survey than the one in this invitation, or has not been synced since that one's home moved")
 	}
 	return stored, nil
+}
+
+// requireFirstCommit refuses a copy that was cloned from another survey's carrier.
+func (db *DB) requireFirstCommit(inv Invitation, carrier string) error {
+	if first, err := hex.DecodeString(inv.First); err == nil && len(first) == len(chunk.Hash{}) && db.repo.Store.Has(chunk.Hash(first)) {
+		return nil
+	}
+	return otherSurveyError(carrier + " holds another survey than the one in this invitation")
 }
 
 // keepPass has an invitation vouch for this laptop's key, and keeps that for the person's first commit. If names are

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -169,10 +170,11 @@ func Undelivered(r *repo.Repo, n *repo.Metadata) ([]Load, error) {
 	return Cargo(r, n, heard)
 }
 
-// OnlyCarriedFrom returns the undelivered tips of a carrier that none of the laptop's own branches has.
+// OnlyCarriedFrom returns the undelivered tips of a carrier that the laptop's main lacks. A sync sends only one branch,
+// so the others can't be counted on.
 func OnlyCarriedFrom(w *repo.Work, carrier string) (only []Load, err error) {
 	cargo, err := Undelivered(w.Repo, w.Metadata)
-	own := newHoldings(w.Repo, w.Branches)
+	own := newHoldings(w.Repo, history.Refs{repo.MainBranch: w.Branches[repo.MainBranch]})
 	for _, l := range cargo {
 		if l.Carrier == carrier && err == nil {
 			only, err = own.addIfLacking(only, carrier, repo.Tip{Branch: l.Branch, Commit: l.Tip.Hash})
@@ -209,6 +211,25 @@ func (h holdings) of(branch string) (*history.Ancestry, error) {
 	return h.byBranch[branch], h.repo.AddHeads(h.byBranch[branch], heads)
 }
 
+// HasTaken reports whether a host with these refs has merged the head of a review branch, or has it waiting on another.
+// A tag or a hidden ref that only keeps the commit readable doesn't count. Rescued work may belong on any shared branch.
+func (client *Client) HasTaken(refs history.Refs, review string, head *history.Commit) (bool, error) {
+	if IsRescued(review) {
+		branches := maps.Clone(refs)
+		maps.DeleteFunc(branches, func(ref string, _ chunk.Hash) bool { return !format.IsShared(ref) && !IsReview(ref) && !isDeletedHead(ref) })
+		return client.Reaches(branches, head.Hash)
+	}
+	shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix))
+	if shared == "." {
+		shared = repo.MainBranch
+	}
+	set, err := newHoldings(client.Repo, refs).of(shared)
+	if err != nil {
+		return false, err
+	}
+	return set.Contains(head)
+}
+
 func isDeletedHead(ref string) bool {
 	return strings.HasPrefix(ref, format.HiddenPrefix) && !strings.HasPrefix(ref, format.HeardPrefix)
 }
@@ -232,14 +253,14 @@ func (h holdings) addIfLacking(cargo []Load, carrier string, tip repo.Tip) ([]Lo
 	return append(cargo, Load{Carrier: carrier, Branch: tip.Branch, Tip: c}), nil
 }
 
-// addUnrecorded adds the tips that show in a carrier's main and its review branches.
+// addUnrecorded adds the tips that show in a carrier's main and its review branches. Rescued work may never have been meant for main.
 func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) ([]Load, error) {
 	branches, err := n.RemoteBranches(carrier)
 	if err != nil {
 		return nil, err
 	}
 	var heads []*history.Commit
-	for _, name := range slices.DeleteFunc(branches.Names(), func(name string) bool { return !repo.IsMainOrItsReview(name) }) {
+	for _, name := range slices.DeleteFunc(branches.Names(), func(name string) bool { return !repo.IsMainOrItsReview(name) || IsRescued(name) }) {
 		head, err := h.repo.Graph.Load(branches[name])
 		if err != nil {
 			return nil, err

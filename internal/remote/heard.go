@@ -102,6 +102,23 @@ func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mir
 	return err
 }
 
+// NewsForCopy returns the head of home's main, if tip builds on it and a copy of the home with these refs lacks
+// it. A copy applies the rules, and must not judge again, as part of one person's sync, all that has landed since it was made.
+func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, tip *history.Commit) (*history.Commit, error) {
+	heard, err := notes.HeardOfHome()
+	if err != nil || heard[repo.MainBranch].IsZero() {
+		return nil, err
+	}
+	lacking, err := newHoldings(client.Repo, refs).addIfLacking(nil, client.Name, repo.Tip{Branch: repo.MainBranch, Commit: heard[repo.MainBranch]})
+	if len(lacking) == 0 || err != nil {
+		return nil, err
+	}
+	if buildsOn, err := client.Repo.Graph.IsAncestor(lacking[0].Tip, tip); !buildsOn || err != nil {
+		return nil, err
+	}
+	return lacking[0].Tip, nil
+}
+
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.
 func (client *Client) TellOfHome(ctx context.Context) error {
 	notes, err := client.Repo.Metadata()

@@ -166,7 +166,7 @@ func (client *Client) requirePlainChoice(notes *repo.Metadata) error {
 func (client *Client) isHome(ctx context.Context, notes *repo.Metadata, m *format.Manifest, home format.Home) (bool, error) {
 	stored := notes.Remotes[client.Name]
 	switch {
-	case !m.Holds(home.Host):
+	case !m.Holds(home.Host), m.HasBorrowed(home.Host):
 		return false, nil
 	case home.Address == client.Options.Address:
 		return true, nil

@@ -110,10 +110,10 @@ const judgedSuffix = " judged"
 const movedMark = " moved"
 
 // WasDeletedBeforeMove reports whether one of Lost's names is of a branch that a new home with these refs lacks only
-// because it had been deleted.
+// because it had been deleted. After a forced move that can't be told.
 func (client *Client) WasDeletedBeforeMove(name string, refs history.Refs) (bool, error) {
 	ref, _ := ParseLost(name)
-	if !strings.HasSuffix(name, movedMark+judgedSuffix) || !format.IsShared(ref) || !refs[ref].IsZero() {
+	if !strings.HasSuffix(name, movedMark+judgedSuffix) || !format.IsShared(ref) || !refs[ref].IsZero() || !refs[forcedRef].IsZero() {
 		return false, nil
 	}
 	deleted := maps.Clone(refs)

@@ -12,7 +12,6 @@ import (
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/rules"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -27,6 +26,9 @@ import (
 
 // mostMoveTries bounds how often the copying is made up to date.
 const mostMoveTries = 12
+
+// forcedRef is on a home that was once moved by force, and so got only the refs that one laptop had seen. Its head says nothing.
+const forcedRef = format.HiddenPrefix + "forced"
 
 var errStillInUse = errors.New("the home kept getting new work, so it has not been moved")
 
@@ -48,6 +50,9 @@ func (n *namer) takeOver(ctx context.Context, old *Client) error {
 	for tries := 0; errors.Is(err, errStillInUse) && tries < mostMoveTries; tries++ {
 		if err = async.Sleep(ctx, n.client.Backoff(tries, format.LeastPoll, 3*time.Second)); err == nil {
 			err = old.Fetch(ctx)
+		}
+		if err == nil && old.Current().Home.Replaces(n.known) {
+			return fmt.Errorf("somebody else has just moved the survey's home to %s, so it has not been moved to %s", old.Current().Home.Address, n.client.Name)
 		}
 		if err == nil {
 			home, err = n.handOver(ctx, old)
@@ -125,6 +130,9 @@ func (n *namer) replace(ctx context.Context, notes *repo.Metadata) error {
 	}
 	diverged, err := client.copyRefs(ctx, old.Refs)
 	if err != nil {
+		return err
+	}
+	if _, err := client.copyRefs(ctx, history.Refs{forcedRef: client.Mirror.Refs[repo.MainBranch]}); err != nil {
 		return err
 	}
 	for _, ref := range diverged {
@@ -224,7 +232,7 @@ func (n *namer) fence(ctx context.Context, old history.Refs, works bool) error {
 		}
 		next, err := client.Successor(ctx, v, &format.Record{})
 		if err == nil {
-			next.Former = append(slices.Clone(next.Former), n.known.Host)
+			next.Borrow(n.known.Host)
 			client.role.Store(nil)
 		}
 		return next, err
@@ -232,43 +240,11 @@ func (n *namer) fence(ctx context.Context, old history.Refs, works bool) error {
 	return err
 }
 
-// requireJudged refuses a carrier's refs unless a home with the old ones has taken the work of each, or would.
-func (n *namer) requireJudged(ctx context.Context, refs, old history.Refs, works bool) error {
-	if old[repo.MainBranch].IsZero() {
-		return nil
-	}
-	for _, ref := range refs.Names() {
-		if IsReview(ref) || strings.HasPrefix(ref, format.HiddenPrefix) {
-			continue
-		}
-		taken, err := n.client.Reaches(history.Refs{ref: old[ref]}, refs[ref])
-		switch {
-		case taken || err != nil:
-		case works && ref == repo.MainBranch:
-			err = n.errNotTaken(ref)
-		default:
-			err = n.Admit(ctx, old, []format.Move{{Ref: ref, Head: refs[ref]}})
-		}
-		if errors.Is(err, rules.ErrNotCurator) {
-			return fmt.Errorf("%s has work on %s that the home has not taken, and that a rule would hold. Name an empty host instead, with force: that work then comes by sync, and waits for review",
-				n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (n *namer) errNotTaken(ref string) error {
-	return fmt.Errorf("%s has work on %s that the home has not taken: sync with the one and then the other first",
-		n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
-}
-
 // copyRefs pushes another host's refs, and returns those that can't be since this host's have gone another way.
 func (client *Client) copyRefs(ctx context.Context, refs history.Refs) (diverged []string, err error) {
 	for _, ref := range refs.Names() {
-		if strings.HasPrefix(ref, format.HeardPrefix) || refs[ref] == client.Mirror.Refs[ref] {
+		own := client.Mirror.Refs[ref]
+		if strings.HasPrefix(ref, format.HeardPrefix) || refs[ref] == own || ref == forcedRef && !own.IsZero() {
 			continue
 		}
 		head, err := client.Repo.Graph.Load(refs[ref])

@@ -154,7 +154,8 @@ func (client *Client) ErrOtherHost() error {
 // IsOtherHost reports whether a recovery of a manifest would change a host's role, since it is not of this remote's host.
 func (client *Client) IsOtherHost(m *format.Manifest) bool {
 	wasCarrier := !client.Mirror.ofHome
-	return isOtherCarrier(m, client.Identity) || wasCarrier && m.NamesItself() && !m.Holds(client.Identity) && !m.Succeeds(client.Identity)
+	wasHome := !wasCarrier || m.KnowsAsHome(client.Identity)
+	return wasHome && isOtherCarrier(m, client.Identity) || wasCarrier && m.NamesItself() && !m.Holds(client.Identity) && !m.Succeeds(client.Identity)
 }
 
 // lastEpoch returns the last epoch that this laptop has read. The lock must be held.

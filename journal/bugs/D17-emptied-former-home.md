@@ -6,3 +6,7 @@
 - **Fix.** The message for an empty host says to ask first whether the survey has moved, and the manual says to keep the old manifest. No check is possible: an emptied home and an emptied former home look the same.
 - **Tests.** `emptied-former-home-is-recovered-as-home`.
 - **Cost.** None.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `former-home-is-recovered-as-second-home` fails. A recovery reads nothing of a damaged manifest, and a move leaves no other trace on the old host.

@@ -10,3 +10,7 @@
 The first fix passed over any host that applied the rules already. But a copy of the home goes by its own `main`, whose rules may be outdated. `TestACopyThatWentByOutdatedRulesIsNotMadeTheHome` shows that.
 
 [Moving the home](../moving-the-home.md) has the design.
+
+## A second look
+
+The tester of the fixes of moves and recovery, a model, found this. After a forced move to a drive with work of its own, a revoked laptop's work landed until the curator synced. The drive's `main` lacked the revocation. Such a move is now refused while the drive lacks a change to the home's rules or members, and one sync ends that. `forced-move-forgets-revocation` and `forced-move-works-after-advised-sync` show it.

@@ -8,3 +8,7 @@
 - **Cost.** None.
 
 [Moving the home](../moving-the-home.md) has the design.
+
+## A second look
+
+The tester of the fixes of moves and recovery, a model, found this. A drive's own tag kept the name of a shared one after a forced move. A move now refuses a host that has one of the home's tags on another commit. `forced-move-changes-a-shared-tag` shows it.

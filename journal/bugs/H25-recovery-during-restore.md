@@ -8,3 +8,7 @@
 - **Cost.** As for D6.
 
 Packs that arrive after such a recovery are not looked at again. So rows that only the backup has need the backup to be restored once more.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `recovery-during-restore-loses-rows` fails: cleanup deletes the packs that arrived after the recovery.

@@ -6,3 +6,7 @@
 - **Fix.** `remote remove` refuses while there is cargo that no branch of the laptop has. `--force` goes on.
 - **Tests.** `removing-stick-drops-crews-work`.
 - **Cost.** None.
+
+## A second look
+
+The tester of the fixes of moves and recovery, a model, found this. Cargo on a side branch that the laptop also had was dropped, since a sync sends only the current branch. Now only the laptop's `main` excuses cargo. `removing-stick-drops-side-branch` shows it.

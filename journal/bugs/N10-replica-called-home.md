@@ -8,3 +8,7 @@
 - **Cost.** None.
 
 A replica with the same name and times on another server can't be told from a second endpoint of the home. Nothing that a laptop can read differs.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `replica-under-same-name-is-called-home` fails, and shows the case above.

@@ -8,3 +8,7 @@
 - **Cost.** One listing when the endpoint changes.
 
 Deleting the remembered role was considered. A laptop at a second address could then not recover an emptied home as the home.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `real-home-is-called-restored-after-copy` fails. The copy and the home share one remote's mirror, so the real home is then said to have lost changes.

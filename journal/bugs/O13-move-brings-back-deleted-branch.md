@@ -6,3 +6,7 @@
 - **Fix.** After a move, a branch is not put back if the new home has its head among those of deleted branches.
 - **Tests.** `moved-home-brings-back-deleted-branch`.
 - **Cost.** None.
+
+## A second look
+
+The tester of the fixes of moves and recovery, a model, found this. A drive that still had a deleted branch brought it back by becoming the home. The move is now refused if the home has deleted a branch with that head. A branch that went further at home before its deletion still comes back. `move-to-drive-brings-back-deleted-branch` shows the first case. See also H33.

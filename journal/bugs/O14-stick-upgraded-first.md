@@ -8,3 +8,7 @@
 - **Cost.** Some laptops with several remotes are asked once.
 
 One case remains: the stick is the laptop's `origin`, and the real host is a folder too. The laptop then sees just what it sees in an ordinary upgrade. Asking always would stop every crew's first sync with its stick.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `stick-as-origin-turns-folder-into-carrier` fails. The real folder then applies no rules, and can't be named in place if it has taken work that one would hold.

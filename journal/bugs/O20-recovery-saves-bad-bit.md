@@ -8,3 +8,7 @@
 - **Cost.** Four bytes in each plain pack, and one more compressor. Not measured.
 
 One thing remains. A plain pack of an earlier format has no checksum, so a bad bit in its message can still give a commit that waits, and that can be rejected.
+
+## Still open
+
+The tester of the fixes of moves and recovery, a model, found this. `recovery-invents-commit-from-old-pack` fails, and shows the case above.

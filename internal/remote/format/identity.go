@@ -23,6 +23,18 @@ func (m *Manifest) Holds(identity ID) bool {
 	return identity.IsAlike(m.Identity) || slices.ContainsFunc(m.Former, identity.IsAlike)
 }
 
+// stem returns an identity without the part that recoveries change. Among a manifest's former ones, it marks those
+// alike as borrowed.
+func (i ID) stem() ID { return i.Renewed(ID{}) }
+
+// Borrow gives the manifest the identity of a home whose place its host is about to take.
+func (m *Manifest) Borrow(home ID) { m.Former = append(slices.Clone(m.Former), home, home.stem()) }
+
+// HasBorrowed reports whether the manifest holds an identity only because a move from that host was begun.
+func (m *Manifest) HasBorrowed(identity ID) bool {
+	return !identity.IsAlike(m.Identity) && slices.Contains(m.Former, identity.stem())
+}
+
 // NamesItself reports whether the manifest is of the home that it names, or of a copy of that.
 func (m *Manifest) NamesItself() bool { return m.Home.IsNamed() && m.Holds(m.Home.Host) }
 

@@ -23,7 +23,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
-	carries, err := s.mayCarry(known)
+	carries, err := s.mayCarry(known, identity)
 	usual := whole && !carries && err == nil
 	if usual {
 		usual, err = client.IsRelated(known, s.tip)

@@ -38,13 +38,43 @@ func (s *syncer) cargo(refs history.Refs, atHome bool) ([]remote.Load, error) {
 }
 
 // mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it.
-func (s *syncer) mayCarry(known history.Refs) (bool, error) {
+func (s *syncer) mayCarry(known history.Refs, identity format.ID) (bool, error) {
 	cargo, err := s.cargo(known, s.notes.Remotes[s.client.Name].Role != repo.Carrier)
-	return len(cargo) > 0, err
+	if len(cargo) > 0 || err != nil {
+		return true, err
+	}
+	home, err := format.DecodeHome(s.notes.Home)
+	if err != nil || s.notes.Remotes[s.client.Name].Role != repo.Carrier || !identity.IsAlike(home.Host) {
+		return false, err
+	}
+	news, err := s.client.NewsForCopy(s.notes, known, s.tip)
+	return news != nil, err
+}
+
+// updateCopy gives a copy of the home what has landed at home, as judged work. It returns the host as it is afterwards.
+func (s *syncer) updateCopy(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
+	if !s.client.IsCopyOfHome() {
+		return host, nil
+	}
+	news, err := s.client.NewsForCopy(s.notes, host.Refs, s.tip)
+	if news == nil || err != nil {
+		return host, err
+	}
+	if related, err := s.client.IsRelated(host.Refs, news); !related {
+		return host, err
+	}
+	if err := s.sendBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: news, Judged: true}, func(format.Verdict) {}); err != nil {
+		return host, err
+	}
+	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 }
 
 // carry sends the cargo, and returns the host as it is afterwards.
 func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
+	host, err := s.updateCopy(ctx, host)
+	if err != nil {
+		return host, err
+	}
 	cargo, err := s.cargo(host.Refs, s.client.AtHome())
 	for len(cargo) > 0 && err == nil {
 		var next int

@@ -84,7 +84,12 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	}
 	_, exists := host.Refs[ref]
 	isBranch := !strings.HasPrefix(ref, format.TagPrefix) && !strings.HasPrefix(ref, format.HiddenPrefix)
-	reviewed := held && !exists && remote.IsReview(ref)
+	reviewed := false
+	if held && !exists && remote.IsReview(ref) {
+		if reviewed, err = s.client.HasTaken(host.Refs, ref, head); err != nil {
+			return err
+		}
+	}
 	switch {
 	case isBranch && !reviewed:
 		return s.putBackBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged})

@@ -199,7 +199,7 @@ func (f *Fetcher) fetch(ctx context.Context, files []value.File, ended func(valu
 			unasked = fmt.Errorf("%s, which didn't have it at the last sync, can't be asked: %w", src.name, failure)
 		}
 		err = r.from(ctx, src, withoutLosses(listed(recent)))
-		if failure == nil && err == nil {
+		if failure == nil && err == nil && n.Remotes[src.name].Role != repo.Carrier {
 			err = r.noteLosses(src.name, joined(listed(recent), entriesOf(f.Repo, n, src.name)))
 		}
 	}

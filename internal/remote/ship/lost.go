@@ -124,9 +124,17 @@ func stillLost(entries remote.Ledger) (map[format.FileKey]bool, error) {
 	return keys, err
 }
 
+// lostBy is stillLost for a remote. A carrier has lost nothing, though a move that failed may have left such entries there.
+func lostBy(r *repo.Repo, n *repo.Metadata, name string) (map[format.FileKey]bool, error) {
+	if n.Remotes[name].Role == repo.Carrier {
+		return nil, nil
+	}
+	return stillLost(entriesOf(r, n, name))
+}
+
 // CountLost counts the files that a remote is known to have lost, and not got back.
 func CountLost(r *repo.Repo, n *repo.Metadata, name string) (int, error) {
-	keys, err := stillLost(entriesOf(r, n, name))
+	keys, err := lostBy(r, n, name)
 	return len(keys), err
 }
 

@@ -84,7 +84,9 @@ func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found 
 	}
 	damaged := a.damaged(listed(all))
 	found.host = client.Name
-	found.lost, _ = stillLost(listed(shipments)) // a ledger in memory has no errors
+	if !v.HasBorrowed(v.Home.Host) { // or else they are the files of a move that has not ended
+		found.lost, _ = stillLost(listed(shipments)) // a ledger in memory has no errors
+	}
 	if err := found.keep(ctx, client, damaged, shipments); err != nil {
 		return found, err
 	}

@@ -98,7 +98,9 @@ func (b *Batch) add(ctx context.Context, it item) error {
 			return err
 		}
 		b.Record.Packs = append(b.Record.Packs, it.Packs...)
-		b.Record.Tips = append(b.Record.Tips, format.Move{Ref: shared, Head: it.Tip.Hash})
+		if !remote.IsRescued(it.Branch) { // it may never have been meant for that branch, so nobody takes it home
+			b.Record.Tips = append(b.Record.Tips, format.Move{Ref: shared, Head: it.Tip.Hash})
+		}
 		b.tips = append(b.tips, it.Tip)
 	}
 	b.Record.Verdicts = append(b.Record.Verdicts, verdict)
@@ -143,6 +145,11 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 		}
 		for _, m := range remote.CloseReviews(b.refs, branch, l.gained) {
 			b.closeReview(m.Ref)
+		}
+		for _, name := range remote.Reviews(b.refs, repo.MainBranch) {
+			if remote.IsRescued(name) && remote.Among(l.gained, b.refs[name]) { // its work is back on its own branch
+				b.closeReview(name)
+			}
 		}
 		if err := b.restoreHolds(ctx, l); err != nil {
 			return err

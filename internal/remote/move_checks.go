@@ -1,0 +1,111 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// These checks come before a move changes the new host, so that a refused move leaves that as it was.
+
+// requireJudged refuses a carrier's refs unless a home with the old ones has taken the work of each, or would.
+func (n *namer) requireJudged(ctx context.Context, refs, old history.Refs, works bool) error {
+	if old[repo.MainBranch].IsZero() {
+		return nil
+	}
+	for _, ref := range refs.Names() {
+		if IsReview(ref) || strings.HasPrefix(ref, format.HiddenPrefix) {
+			continue
+		}
+		err := n.requireRefJudged(ctx, format.Move{Ref: ref, Head: refs[ref]}, old, works)
+		if errors.Is(err, rules.ErrNotCurator) {
+			return fmt.Errorf("%s has work on %s that the home has not taken, and that a rule would hold. Name an empty host instead, with force: that work then comes by sync, and waits for review",
+				n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireRefJudged is requireJudged for one branch or tag.
+func (n *namer) requireRefJudged(ctx context.Context, own format.Move, old history.Refs, works bool) error {
+	atHome := old[own.Ref]
+	if atHome.IsZero() {
+		if err := n.requireNotDeleted(own, old); err != nil {
+			return err
+		}
+		return n.Admit(ctx, old, []format.Move{own})
+	}
+	if neverMoves(own.Ref) && atHome != own.Head {
+		return fmt.Errorf("the tag %s is on another commit at %s than at the home, and tags don't move. Name an empty host instead",
+			strings.TrimPrefix(own.Ref, format.TagPrefix), n.client.Name)
+	}
+	if taken, err := n.client.Reaches(history.Refs{own.Ref: atHome}, own.Head); taken || err != nil {
+		return err
+	}
+	isAhead, err := n.client.Reaches(history.Refs{own.Ref: own.Head}, atHome)
+	if err != nil {
+		return err
+	}
+	if works && (own.Ref == repo.MainBranch || !isAhead) {
+		return n.errNotTaken(own.Ref)
+	}
+	if err := n.Admit(ctx, old, []format.Move{own}); err != nil || isAhead || own.Ref != repo.MainBranch {
+		return err
+	}
+	return n.requireHomesRules(ctx, own.Head, atHome)
+}
+
+// requireNotDeleted refuses a branch that a home with the old refs lacks, if one that was deleted there had the same head.
+func (n *namer) requireNotDeleted(own format.Move, old history.Refs) error {
+	if neverMoves(own.Ref) || old[format.HiddenPrefix+own.Head.String()].IsZero() {
+		return nil
+	}
+	return fmt.Errorf("%s has the branch %s, which the home seems to have deleted: delete it there too, or push it to the home", n.client.Name, own.Ref)
+}
+
+// requireHomesRules refuses a main that has gone another way than the home's, and lacks a change to its rules or members.
+// The new home would judge without that until the next sync.
+func (n *namer) requireHomesRules(ctx context.Context, own, atHome chunk.Hash) error {
+	g := n.client.Repo.Graph
+	home, err := g.Load(atHome)
+	if err != nil {
+		return err
+	}
+	onHost, err := n.client.OnHost(history.Refs{repo.MainBranch: own})
+	if err != nil {
+		return err
+	}
+	base, err := onHost.FirstBase(home)
+	if base == nil || err != nil {
+		return err
+	}
+	then, err := rules.Alone(ctx, g, base)
+	if err != nil {
+		return err
+	}
+	now, err := rules.Alone(ctx, g, home)
+	if err != nil {
+		return err
+	}
+	differs := func(rule string) bool { return then.Text(rule) != now.Text(rule) }
+	if slices.ContainsFunc(rules.All(), differs) || now.NamesProved && !then.Members.Is(now.Members) {
+		return fmt.Errorf("%s lacks the home's latest rules or members: sync with it first, or name an empty host instead", n.client.Name)
+	}
+	return nil
+}
+
+func (n *namer) errNotTaken(ref string) error {
+	return fmt.Errorf("%s has work on %s that the home has not taken: sync with the one and then the other first",
+		n.client.Name, strings.TrimPrefix(ref, format.TagPrefix))
+}

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# The office moves the home. The old host's manifest is then damaged. Ana was away throughout, and does what her sync advises.
+# Expected: she is not told that her work is at home, or the advice says that the survey may have moved. CONTROL=1: the manifest stays sound.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)" ana; curated; must on ana sync
+must on office remote add second "$W/second"; must on office sync second; must on office remote home second
+triggered && flip host/manifest $(($(wc -c <host/manifest) - 1))
+edit ana "INSERT INTO t VALUES (1, 'a month of work')"
+if refused "$LOST|damaged|checksum" ana sync; then
+  grep -qi 'moved' "$W/said" && exit 0
+  refused 'moved|curator' ana remote recover && exit 0
+fi
+works ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+exit 0
