@@ -11,6 +11,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/query/scan"
 )
 
 // KeepBothScript returns SQL that settles the conflicts over a key under which both sides added a row, by keeping both rows.
@@ -28,7 +29,8 @@ func (s *State) KeepBothScript(ctx context.Context, c *Conflict, key []Value) (s
 	if len(key) != len(t.Key) || len(key) == 0 {
 		return "", fmt.Errorf("the key of %s has %d columns", c.Table, len(t.Key))
 	}
-	if err := cmp.Or(p.requireUndecided(), p.requireFree(key)); err != nil {
+	ours, err := p.ourRow()
+	if err := cmp.Or(err, p.requireFree(key)); err != nil {
 		return "", err
 	}
 	rekeyed := p.row.with(keyNames(t), key)
@@ -43,15 +45,39 @@ func (s *State) KeepBothScript(ctx context.Context, c *Conflict, key []Value) (s
 			return "", err
 		}
 	}
-	values := convertAll(rekeyed.at(columnNames(t)), Value.String)
+	merged, err := s.Working().Table(t.Name)
+	if err != nil {
+		return "", err
+	}
+	columns := slices.DeleteFunc(columnNames(t), func(column string) bool { return !slices.Contains(columnNames(merged), column) })
+	values := convertAll(rekeyed.at(columns), Value.String)
+	resets, err := p.resets(merged, ours)
+	if err != nil {
+		return "", err
+	}
 	script := []string{
 		"PRAGMA foreign_keys = OFF", // which stops their actions, and checks them at the end
 		fmt.Sprintf("UPDATE trail_conflicts SET take = 'ours' WHERE kind = 'cell' AND source = %s AND table_name = %s AND row_key = %s",
 			textLiteral(c.Source), textLiteral(c.Table), textLiteral(c.RowKey)),
-		fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", sqltext.Quote(t.Name), strings.Join(convertAll(columnNames(t), sqltext.Quote), ", "), strings.Join(values, ", ")),
 	}
+	script = append(script, resets...)
+	script = append(script, fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)",
+		sqltext.Quote(t.Name), strings.Join(convertAll(columns, sqltext.Quote), ", "), strings.Join(values, ", ")))
 	script = append(script, convertAll(p.order, (*movedRow).statement)...)
 	return strings.Join(append(script, "PRAGMA foreign_keys = ON"), ";\n"), nil
+}
+
+// resets returns the SQL that takes their values out of our row, in the columns that it never had.
+func (p *parting) resets(merged *Table, ours namedRow) (statements []string, err error) {
+	now, err := rowIn(p.state.Working(), merged.Name, p.id)
+	for _, column := range merged.Columns {
+		_, had := ours[column.Name]
+		if theirs, has := p.row[column.Name]; has && !had && theirs.Equal(now[column.Name]) {
+			statements = append(statements, fmt.Sprintf("UPDATE %s SET %s = (%s) WHERE %s = x'%x'",
+				sqltext.Quote(merged.Name), sqltext.Quote(column.Name), cmp.Or(column.Default, "NULL"), scan.KeyColumn, []byte(p.id)))
+		}
+	}
+	return statements, err
 }
 
 func textLiteral(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
@@ -68,6 +94,8 @@ type parting struct {
 	// versions are ours and each source. rivals are those that have another row under the key.
 	versions []*Snapshot
 	rivals   []*Snapshot
+	// base is what theirs was merged against.
+	base *Snapshot
 	// open holds the conflicts that are about rows, by table.
 	open map[string][]Conflict
 	// moved holds the rows that go along, and order lists them as they were found.
@@ -77,7 +105,7 @@ type parting struct {
 
 func (s *State) newParting(ctx context.Context, c *Conflict) (p *parting, err error) {
 	p = &parting{state: s, conflict: c, open: map[string][]Conflict{}, moved: map[rowPlace]*movedRow{}}
-	if p.theirs, err = s.At(ctx, c.Source); err != nil {
+	if p.theirs, err = p.versionAt(ctx, c.Source); err != nil {
 		return nil, err
 	}
 	if p.table, err = p.theirs.Table(c.Table); err != nil {
@@ -102,8 +130,24 @@ func (s *State) newParting(ctx context.Context, c *Conflict) (p *parting, err er
 
 func cloneValue(v Value) Value { return Value(value.Value(v).Clone()) }
 
+// versionAt returns a version under the names of the merged tables.
+func (p *parting) versionAt(ctx context.Context, revision string) (*Snapshot, error) {
+	version, err := p.state.At(ctx, revision)
+	if err != nil {
+		return nil, err
+	}
+	return version.underNamesOf(p.state.Working())
+}
+
 func (p *parting) readVersions(ctx context.Context) error {
 	open, err := conflict.Load(p.state.work.Repo.Graph, p.state.work.Merge)
+	if err != nil {
+		return err
+	}
+	base, err := open.BaseOf(ctx, max(slices.Index(open.Names(), p.conflict.Source), 0))
+	if err == nil {
+		p.base, err = (&Snapshot{data: base}).underNamesOf(p.state.Working())
+	}
 	if err != nil {
 		return err
 	}
@@ -112,7 +156,7 @@ func (p *parting) readVersions(ctx context.Context) error {
 		revisions = append(revisions, cmp.Or(src.Head, src.Theirs.Commit).String())
 	}
 	for _, revision := range revisions {
-		version, err := p.state.At(ctx, revision)
+		version, err := p.versionAt(ctx, revision)
 		if err != nil {
 			return err
 		}
@@ -128,11 +172,12 @@ func (p *parting) readVersions(ctx context.Context) error {
 	return nil
 }
 
-// requireUndecided refuses a row that is no longer any rival's, since an answer has mixed the two.
-func (p *parting) requireUndecided() error {
+// ourRow returns the rival's row that stays under the key. It refuses if the merged row is no longer any rival's, since an
+// answer has mixed the two.
+func (p *parting) ourRow() (namedRow, error) {
 	merged, err := rowIn(p.state.Working(), p.table.Name, p.id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var asked []string
 	for _, c := range p.open[p.table.Name] {
@@ -143,16 +188,16 @@ func (p *parting) requireUndecided() error {
 	for _, version := range p.rivals {
 		rival, err := rowIn(version, p.table.Name, p.id)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		isMixed := func(column string) bool {
 			return rival.differs(p.row, column) && rival.differs(merged, column) && !slices.Contains(asked, column)
 		}
 		if merged != nil && !slices.ContainsFunc(columnNames(p.table), isMixed) {
-			return nil
+			return rival, nil
 		}
 	}
-	return fmt.Errorf("some cells of %s %s have been decided as if it were one row: take that back before you keep both", p.table.Name, p.conflict.RowKey)
+	return nil, fmt.Errorf("some cells of %s %s have been decided as if it were one row: take that back before you keep both", p.table.Name, p.conflict.RowKey)
 }
 
 // requireFree refuses a key under which another answer may bring a row back.

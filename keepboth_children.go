@@ -164,21 +164,45 @@ func (p *parting) isTheirs(t *Table, fk ForeignKey, child *Row, theirs map[strin
 			isAsOurs = isAsOurs || rival.agrees(merged, nil)
 		}
 	}
+	old, err := rowIn(p.base, t.Name, child.ID)
 	switch {
-	case p.isParted(t, child):
-		return false, nil
-	case own != nil && isOurs && own.agrees(merged, nil) == isAsOurs:
-		key := strings.Join(convertAll(merged.at(keyNames(t)), Value.String), ", ")
-		return false, fmt.Errorf("both sides have a row of %s with the key %s on this row, so it isn't clear whose that is: settle this with SQL", t.Name, key)
+	case err != nil || p.isParted(t, child):
+		return false, err
+	case own != nil && isOurs && (old != nil || own.agrees(merged, nil) == isAsOurs):
+		return false, fmt.Errorf("both sides have a row of %s with the key %s on this row, so it isn't clear whose that is: settle this with SQL", t.Name, describeKey(t, merged))
 	case own != nil:
 		return !isAsOurs, nil
 	case isOurs:
 		return false, nil
 	}
-	for _, other := range theirs {
+	return p.isTheirsRekeyed(t, child, theirs)
+}
+
+func describeKey(t *Table, row namedRow) string {
+	return strings.Join(convertAll(row.at(keyNames(t)), Value.String), ", ")
+}
+
+// isTheirsRekeyed reports whether a child is one of theirs that got another key in this merge. That is known only by its
+// values. So if one of theirs is nowhere to be found, a new child with other values may be that one, and is refused.
+func (p *parting) isTheirsRekeyed(t *Table, child *Row, theirs map[string]namedRow) (bool, error) {
+	if isNew, err := p.isNew(t, child); !isNew {
+		return false, err
+	}
+	merged := nameRow(t, child)
+	isDisplaced := false
+	for id, other := range theirs {
 		if other.agrees(merged, keyNames(t)) {
-			return p.isNew(t, child)
+			return true, nil
 		}
+		there, err := rowIn(p.state.Working(), t.Name, RowID(id))
+		if err != nil {
+			return false, err
+		}
+		isDisplaced = isDisplaced || there == nil || !there.agrees(other, nil)
+	}
+	if isDisplaced {
+		return false, fmt.Errorf("the row of %s with the key %s hangs on this row, and is as neither side has it, so it isn't clear whose that is: "+
+			"take back your edit of it, or settle this with SQL", t.Name, describeKey(t, merged))
 	}
 	return false, nil
 }

@@ -39,6 +39,8 @@ type ResolveResult struct {
 	Revived []RowName `json:"revived"`
 	// DroppedConstraints describes each constraint that went, after the name of its table.
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
+	// UndoneEdits names the rows in which ours for a constraint has replaced what was edited by hand in the merge.
+	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded says why "add" left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -83,7 +85,7 @@ func (db *DB) Resolve(ctx context.Context, o ResolveOptions) (ResolveResult, err
 		return ResolveResult{}, err
 	}
 	return ResolveResult{
-		Settled: done.Settled, Remaining: done.Remaining, DroppedConstraints: done.DroppedConstraints,
+		Settled: done.Settled, Remaining: done.Remaining, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
 		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
 	}, nil
 }

@@ -35,6 +35,8 @@ type ScriptResult struct {
 	Revived []RowName `json:"revived,omitempty"`
 	// DroppedConstraints describes each constraint that went for that reason, after the name of its table.
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
+	// UndoneEdits names the rows in which ours for a constraint has replaced what was edited by hand in the merge.
+	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded says why take = 'add' left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -55,7 +57,7 @@ func (s *Session) Run(ctx context.Context, script string, read func(*Rows) error
 	s.files.fetcher = nil // a host that failed the last script is asked again
 	done, err := s.session.Run(ctx, script, func(found *query.Rows) error { return read(&Rows{found: found}) }, args...)
 	return ScriptResult{
-		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints,
+		Changed: done.Changed, DroppedConstraints: done.DroppedConstraints, UndoneEdits: rowNamesOf(done.UndoneEdits),
 		Deleted: rowNamesOf(done.Deleted), Revived: rowNamesOf(done.Revived), NotAdded: notAddedOf(done.NotAdded),
 	}, err
 }

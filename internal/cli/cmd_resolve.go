@@ -36,7 +36,7 @@ func (a *app) resolveCommand() *cobra.Command {
 				a.tell("Commit to finish the merge.")
 			}
 			counts := fmt.Sprintf("conflict rows settled: %d; remaining: %d", result.Settled, result.Remaining)
-			lines := append(fateLines(result.Deleted, result.Revived, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
+			lines := append(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints), notAddedLines(result.NotAdded)...)
 			return a.report(result, "%s", strings.Join(append(lines, counts), "\n"))
 		}),
 	}
@@ -68,8 +68,9 @@ func addFilterFlags(cmd *cobra.Command, filter *tabletrail.ConflictFilter) {
 }
 
 // fateLines names the rows that settling conflicts deleted and brought back.
-func fateLines(deleted, revived []tabletrail.RowName, constraints []string) []string {
+func fateLines(deleted, revived, undone []tabletrail.RowName, constraints []string) []string {
 	lines := append(rowLines("deleted", deleted), rowLines("brought back", revived)...)
+	lines = append(lines, rowLines("undid your edit of", undone)...)
 	for _, constraint := range constraints {
 		lines = append(lines, oneLine("dropped from "+constraint))
 	}

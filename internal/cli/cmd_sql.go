@@ -118,7 +118,7 @@ func (a *app) printScript(ctx context.Context, session *tabletrail.Session, scri
 		return result, err
 	}
 	err = printer.End()
-	a.tellAll(fateLines(result.Deleted, result.Revived, result.DroppedConstraints))
+	a.tellAll(fateLines(result.Deleted, result.Revived, result.UndoneEdits, result.DroppedConstraints))
 	a.tellAll(notAddedLines(result.NotAdded))
 	a.tellNotes(printer.Notes(asFlag))
 	return result, err

@@ -76,6 +76,7 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 		return err
 	}
 	p.adding = nil
+	p.fates.UndoneEdits = p.open.TakeUndoneEdits()
 	p.fates.Deleted = append(p.fates.Deleted, dropped...)
 	p.dropped = append(p.dropped, dropped...)
 	p.withheld = nil

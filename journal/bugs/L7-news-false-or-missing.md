@@ -11,3 +11,13 @@
 **Tests.** `news-says-kept-row-was-deleted`, `new-unit-second-author-not-told` and `rejection-untold-if-it-comes-with-a-merge-that-clashes`.
 
 **Cost.** In a review of many, an answer of `theirs` encodes its resolution twice. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+**Still open, and not tried.** The tables are right in all three cases.
+
+- A child whose key changes with its parent's is told as deleted (`news-says-child-of-renumbered-row-was-deleted`).
+- After a tangle, news compares two different rows that had one key (`news-compares-two-rows-that-had-one-key`). Both come from comparing rows by key, without their moves.
+- An answer of `ours` is neither logged nor told if an earlier answer has given the cell that very value (`refusal-whose-conflict-row-goes-is-not-logged`).

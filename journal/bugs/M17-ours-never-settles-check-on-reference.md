@@ -11,3 +11,10 @@
 **Tests.** `resolve-ours-never-settles-check-on-reference`, and "a child that can't follow its parent takes it back" in `merge/testdata/constraints.story`.
 
 **Cost.** None is expected, and none was measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+If another row had taken the parent's old key, `ours` put both back, and deleted the children that only theirs had. Making way put every child as ours has it, and ours lacks these. That came with the fix above.
+Children now follow a parent that stays. They are put as ours has them only if there is no room for that. `ours-for-a-check-deletes-children-of-rows-that-stay` shows it.

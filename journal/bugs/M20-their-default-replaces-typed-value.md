@@ -11,3 +11,9 @@
 **Tests.** `their-default-replaces-a-typed-value`, and the story about a default in `merge/testdata/edits.story`.
 
 **Cost.** The answer compares the two tables once more. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+Taking their default overturned an earlier answer about a cell, if that had left our default in it. The open merge now lists the cells that answers have decided, and a default passes over those. `their-default-overturns-an-answer-about-a-cell` shows it.

@@ -11,3 +11,10 @@
 **Tests.** `first-releases-open-review-takes-no-answers`.
 
 **Cost.** Until the next change saves it, each command opens that review anew. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+**Still open, and not tried.** A count that 0.1.0 had added up may clash when the review is opened again. The sum then counts as an edit by hand, so `theirs` is refused with a false reason. `ours` keeps the sum, and nothing is lost.
+`first-releases-open-review-calls-a-sum-an-edit` shows it.

@@ -24,3 +24,14 @@ but it would refuse the second of two answers about one row, which is ordinary w
 **Tests.** The eight scripts of R1, those of R21 and R26, and `merge/testdata/edits.story`.
 
 **Cost.** Plain SQL in an open merge reads its changes once more, and stores 12 bytes for each row. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+The list of edits went by a row's key at the time, so `ours` dropped an edit once the row had moved or its key had a new type. It now goes by what the row was in the merged tables, and has cells ([R45](R45-answer-taken-for-an-edit.md)).
+Taking their default replaced a value that was typed by hand, and now passes over it. See also [R41](R41-ours-lands-dropped-column.md), [R44](R44-double-deletion-refused.md) and [R46](R46-ours-drops-another-branch.md).
+
+**Still open.** `ours` for a constraint replaces an edit of a cell that the constraint reads. It did so in silence, and now names the row, but the edit is gone. Carrying an addition over would be a guess, since the list doesn't say whether a count was added to or set.
+
+**Tests.** `addition-by-hand-is-dropped-after-its-row-has-moved`, `addition-by-hand-is-dropped-after-its-key-is-retyped` and `their-default-replaces-an-edit-by-hand`. `ours-for-a-check-drops-an-addition-by-hand` and `ours-for-a-unique-value-undoes-an-edit-of-another-row` pass because the row is named.

@@ -17,3 +17,13 @@ That text is added only in the listing. In the stored resolution it would make t
 **Tests.** `two-answers-about-a-column-drop-others-rows`, `rejected-column-makes-the-table-clash-whole`, and four stories at the end of `merge/testdata/answered.story`.
 
 **Cost.** A merge with such a doubt rewrites the base's table once. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+Two answers about one dropped column still made the table clash whole if they were given in one review. The doubt that keeps the refused change out had no parts. It now names the column, whose cells then clash one by one.
+`two-answers-in-one-review-make-the-table-clash-whole` shows it. Two such answers about a dropped table still ask about all of it.
+
+**Still open.** Where two decisions differ on one constraint, the answer puts all of a side's, and so drops an index that landed meanwhile. It names that index. Keeping whatever the base lacks would not do: a constraint that one decision kept against its drop looks just the same.
+`two-answers-about-a-check-drop-an-unrelated-index` shows it.

@@ -16,3 +16,12 @@ This is also the account of W25.
 **Tests.** The four scripts of R3, the stories about types and constraints in `merge/testdata/edits.story`, `cli/testdata/fates.txt`, and "a card says that keeping a row drops an index" in `ui/e2e/desk.test.js`.
 
 **Cost.** `resolve --theirs` may now leave such values open, and need a second call. No time was measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+Their new name still dropped our column of that name if all its values equalled its default. Any value but NULL now refuses the answer (`their-name-drops-a-column-that-holds-its-default`).
+
+In a review of many, `ours` for a misfit brought our type back. A later branch's value then fitted, and landed although it had been turned down. That was a regression. An answer about a misfit now counts as one that may take such a conflict away, and the later branch is made to clash there.
+If the base lacks the column it has no one cell to make unknown, so every cell of it in which the sides differ is asked about (`refused-value-lands-when-ours-brings-a-type-back`).

@@ -17,3 +17,16 @@ A child that is equal on both sides, key and all, is refused: it may be one row 
 **Tests.** `merge/keepboth_test.go`.
 
 **Cost.** Keeping both builds the tables of every branch in the review. That was not measured.
+
+## What a second test found
+
+**Found by** the tester of the fixes of answers, a model.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After ours had renamed a table or column, their children stayed at our row. This was a regression. | Their side was searched by today's names. | Every version is first given the names of the merged tables (`keepboth_names.go`). |
+| A child that was kept beside ours, and then corrected, stayed behind. | It was known only by its values. | If one of their children is nowhere to be found, a new child with other values is refused. |
+| Our row kept their value in a column that they had added. | Only the cells that clashed were put back. | Such a column gets its default. |
+| An old child that each side had moved to its own row went with theirs. | Its other cells decided whose it was. | A child that the base has too is refused. |
+
+**Tests.** The four scripts whose names start with `keep-both`, and `TestKeepingBothFollowsOurNewNames`.

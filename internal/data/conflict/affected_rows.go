@@ -28,6 +28,8 @@ type Fates struct {
 	Revived []RowName `json:"revived"`
 	// DroppedConstraints describes each constraint that went, after the name of its table.
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
+	// UndoneEdits names the rows in which ours for a constraint has replaced what was edited by hand in the merge.
+	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded tells of the conflict rows that they left open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
 }
@@ -37,6 +39,7 @@ func (f *Fates) Add(later Fates) {
 	f.Deleted = append(f.Deleted, later.Deleted...)
 	f.Revived = append(f.Revived, later.Revived...)
 	f.DroppedConstraints = append(f.DroppedConstraints, later.DroppedConstraints...)
+	f.UndoneEdits = append(f.UndoneEdits, later.UndoneEdits...)
 	f.NotAdded = append(f.NotAdded, later.NotAdded...)
 }
 
@@ -62,6 +65,29 @@ func (o *Open) FatesBetween(ctx context.Context, before, after table.Snapshot) (
 		fates.DroppedConstraints = schemaops.DroppedConstraints(before.Catalog, after.Catalog)
 	}
 	return fates, nil
+}
+
+// TakeUndoneEdits returns the rows whose edits by hand were undone since the last call.
+func (o *Open) TakeUndoneEdits() []RowName {
+	undone := o.undoneEdits
+	o.undoneEdits = nil
+	return undone
+}
+
+// noteUndoneEdit enters a row that stays, if a change to it undoes an edit by hand.
+func (o *Open) noteUndoneEdit(ctx context.Context, p *placement) error {
+	if !o.Edited || p.Now.Data == nil || p.Was.Data == nil {
+		return nil
+	}
+	if err := o.requireUnedited(ctx, p.table, p.Change); !errors.Is(err, errInTheWay) {
+		return err
+	}
+	key, _, err := rowops.KeyAsJSON(p.table, p.Now.Key)
+	isSame := func(row RowName) bool { return row.Table == p.table.Name && bytes.Equal(row.Key, key) }
+	if !slices.ContainsFunc(o.undoneEdits, isSame) {
+		o.undoneEdits = append(o.undoneEdits, RowName{p.table.Name, key})
+	}
+	return err
 }
 
 func compare(ctx context.Context, before, after table.Snapshot) (fates Fates, err error) {

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -175,7 +176,11 @@ func (o *Open) replaceMisfit(ctx context.Context, l *table.Layout, old *table.Ro
 	if err := o.askAboutMisfit(ctx, l, key, i, old.Column(i), from); err != nil {
 		return err
 	}
-	return rows.Set(key, l.AppendCells(nil, row))
+	listed, err := o.listed(ctx, l, key)
+	if err == nil {
+		err = o.note(listed, i, byAnswer) // if the value was typed by hand, the conflict row has it now
+	}
+	return cmp.Or(err, rows.Set(key, l.AppendCells(nil, row)))
 }
 
 // cellThen is versionReader.cell for a row that may have had another key in that version.
@@ -285,8 +290,8 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 }
 
 // dropTable removes a table.
-func (o *Open) dropTable(ctx context.Context, l *table.Layout) error {
-	if err := o.requireUneditedColumn(ctx, l, -1); err != nil {
+func (o *Open) dropTable(ctx context.Context, l *table.Layout, side Side) error {
+	if err := o.requireUneditedColumn(ctx, l, -1, side); err != nil {
 		return err
 	}
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {

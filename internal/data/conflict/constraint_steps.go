@@ -249,10 +249,13 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
 		return nil, err
 	}
-	if !e.insists {
-		if err := e.requireUnedited(ctx, l, p.Change); err != nil {
-			return nil, err
-		}
+	if e.insists {
+		err = e.noteUndoneEdit(ctx, p)
+	} else {
+		err = e.requireUnedited(ctx, l, p.Change)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
 }

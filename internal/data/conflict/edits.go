@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 )
 
 // People may edit the tables while a merge is open, and no conflict row shows that. So an answer that would undo such an
-// edit is refused, and ours leaves the place as it is. A cell counts as edited if its row was written by hand, and it is
+// edit is refused, and ours leaves the place as it is. A cell counts as edited if it was written by hand, and is
 // no longer as the merge made it.
 
 // refuseUndoing refuses an answer that would undo an edit.
@@ -27,58 +28,13 @@ func describeRow(l *table.Layout, key []byte) string {
 	return fmt.Sprintf("in %s, the row with %s", l.Name, l.DescribeKey(key))
 }
 
-// definitionKey stands for a table's definition among its edited rows.
-var definitionKey = []byte("\xffdefinition")
-
-// noteEdits enters what some plain SQL wrote. A table is entered as the row without a key.
-func (o *Open) noteEdits(delta table.Delta) error {
-	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
-	for _, t := range delta.Tables {
-		if t.To == nil {
-			continue
-		}
-		err := o.noteEdit(t.To, nil)
-		if err == nil && !table.SameSchema(t.From, t.To) {
-			err = o.noteEdit(t.To, definitionKey)
-		}
-		if err != nil {
-			return err
-		}
-		for change, err := range t.Rows {
-			if err == nil {
-				err = o.noteEdit(t.To, change.Key)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (o *Open) noteEdit(l *table.Layout, key []byte) error {
-	id := idOf(l, key)
-	o.Edited = true
-	return o.edits.Put(id[:], []byte{})
-}
-
-// mayBeEdited reports whether a row or, for a nil key, anything in a table may have been written by hand.
-func (o *Open) mayBeEdited(l *table.Layout, key []byte) (bool, error) {
-	if !o.Edited || o.EditsUnlisted {
-		return o.EditsUnlisted, nil
-	}
-	id := idOf(l, key)
-	_, found, err := o.edits.Get(id[:])
-	return found, err
-}
-
 // requireUnedited refuses a change to a row of the working set that would undo an edit.
 func (o *Open) requireUnedited(ctx context.Context, l *table.Layout, c rowops.Change) error {
 	key := c.Was.Key
 	if c.Was.Data == nil && key == nil {
 		key = c.Now.Key
 	}
-	if edited, err := o.mayBeEdited(l, key); !edited || key == nil || c.Was.Equal(c.Now) {
+	if edited, err := o.mayBeEdited(ctx, l, key); !edited || key == nil || c.Was.Equal(c.Now) {
 		return err
 	}
 	b, err := o.conflictBridge(ctx)
@@ -95,28 +51,35 @@ func (o *Open) requireUnedited(ctx context.Context, l *table.Layout, c rowops.Ch
 			return err
 		}
 	}
-	if undoes(rows[Base], rows[Ours], rows[Theirs]) {
-		return refuseUndoing(describeRow(l, key))
+	row, err := o.listed(ctx, l, key)
+	if err != nil {
+		return err
+	}
+	for _, i := range undone(rows[Base], rows[Ours], rows[Theirs]) {
+		if edited, err := o.mayBeByHand(row, i); edited || err != nil {
+			return cmp.Or(err, refuseUndoing(describeRow(l, key)))
+		}
 	}
 	return nil
 }
 
-// undoes reports whether a row that was merged in one way, and is now another, loses any of the difference by becoming a third.
-func undoes(merged, now, next []value.Value) bool {
-	if now == nil {
-		return merged != nil && next != nil
+// undone is for a row that was merged in one way, and is now another. It returns the columns in which it loses that
+// difference by becoming a third. -1 stands for its absence.
+func undone(merged, now, next []value.Value) (columns []int) {
+	if now == nil && merged != nil && next != nil {
+		return []int{-1}
 	}
 	for i, v := range now {
 		if (merged == nil || !merged[i].Equal(v)) && (next == nil || !next[i].Equal(v)) {
-			return true
+			columns = append(columns, i)
 		}
 	}
-	return false
+	return columns
 }
 
 // requireUneditedCell is requireUnedited for a change of one cell, in a row that may be gone.
 func (o *Open) requireUneditedCell(ctx context.Context, l *table.Layout, key []byte, i int, v value.Value) error {
-	if edited, err := o.mayBeEdited(l, key); !edited {
+	if edited, err := o.mayBeEdited(ctx, l, key); !edited {
 		return err
 	}
 	was, err := o.rowAt(l, key)
@@ -132,9 +95,10 @@ func (o *Open) requireUneditedCell(ctx context.Context, l *table.Layout, key []b
 	return o.requireUnedited(ctx, l, rowops.Change{Was: was, Now: now})
 }
 
-// requireUneditedColumn refuses to drop a column or, for -1, a table in which a value was written by hand.
-func (o *Open) requireUneditedColumn(ctx context.Context, l *table.Layout, i int) error {
-	if edited, err := o.mayBeEdited(l, nil); !edited {
+// requireUneditedColumn refuses to drop a column or, for -1, a table in which a value was written by hand. Ours is
+// not refused: the tables have what it lacks only until the answer, and what was turned down in there must not stay.
+func (o *Open) requireUneditedColumn(ctx context.Context, l *table.Layout, i int, side Side) error {
+	if edited, err := o.mayBeEdited(ctx, l, nil); !edited || side == Ours {
 		return err
 	}
 	rows, err := rowops.TreeOf(ctx, o.editor, l.Name)
@@ -158,7 +122,7 @@ func (o *Open) requireUneditedColumn(ctx context.Context, l *table.Layout, i int
 
 // requireUneditedTable refuses to replace a table that was changed by hand.
 func (o *Open) requireUneditedTable(ctx context.Context, l *table.Layout) error {
-	if edited, err := o.mayBeEdited(l, nil); !edited {
+	if edited, err := o.mayBeEdited(ctx, l, nil); !edited {
 		return err
 	}
 	b, err := o.conflictBridge(ctx)
@@ -177,8 +141,8 @@ func (o *Open) requireUneditedTable(ctx context.Context, l *table.Layout) error 
 
 // requireUneditedDefinition refuses to put a definition that was changed by hand, in what a conflict is about. l is the
 // conflict's table by now, and i the position of its column there, or -1.
-func (o *Open) requireUneditedDefinition(c *record.Conflict, l *table.Layout, i int) error {
-	if edited, err := o.isRedefined(l); !edited {
+func (o *Open) requireUneditedDefinition(ctx context.Context, c *record.Conflict, l *table.Layout, i int) error {
+	if edited, err := o.mayBeEdited(ctx, l, definitionKey); !edited {
 		return err
 	}
 	if c.Column < 0 {
@@ -194,9 +158,6 @@ func (o *Open) requireUneditedDefinition(c *record.Conflict, l *table.Layout, i 
 	}
 	return nil
 }
-
-// isRedefined reports whether a table's definition may have been changed by hand.
-func (o *Open) isRedefined(l *table.Layout) (bool, error) { return o.mayBeEdited(l, definitionKey) }
 
 // differencesOf returns the aspects whose answers would undo a change to a column.
 func differencesOf(was, now table.Column) (aspects record.Aspect) {

@@ -3,8 +3,10 @@ package conflict
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
+
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -21,22 +23,36 @@ type wayMaker struct {
 	all    []*placement
 	// left and reached have the keys that the placements lead from, and those that they lead to.
 	left, reached map[rowName]bool
+	// childrenFollow says that the children of a row that stays just follow it.
+	childrenFollow bool
 }
 
 // makeWay puts a row as a version has it, together with all that is in its way. The key is the working set's, unless
-// there says that it is the version's.
-func (o *Open) makeWay(ctx context.Context, from *versionReader, l *table.Layout, key []byte, there bool) (placed []*placement, err error) {
-	w := &wayMaker{Open: o, left: map[rowName]bool{}, reached: map[rowName]bool{}}
-	if w.bridge, err = o.bridgeFrom(ctx, from); err == nil {
+// there says that it is the version's. Children follow their parents, unless there is no room for that.
+func (o *Open) makeWay(ctx context.Context, from *versionReader, l *table.Layout, key []byte, there bool) ([]*placement, error) {
+	before := o.editor.Clone()
+	placed, err := (&wayMaker{Open: o, childrenFollow: true}).put(ctx, from, l, key, there)
+	if errors.Is(err, errInTheWay) {
+		o.use(before)
+		return (&wayMaker{Open: o}).put(ctx, from, l, key, there)
+	}
+	return placed, err
+}
+
+// put is one try of makeWay.
+func (w *wayMaker) put(ctx context.Context, from *versionReader, l *table.Layout, key []byte, there bool) (placed []*placement, err error) {
+	w.left = map[rowName]bool{}
+	w.reached = map[rowName]bool{}
+	if w.bridge, err = w.bridgeFrom(ctx, from); err == nil {
 		err = w.add(l, key, there)
 	}
 	for i := 0; i < len(w.all) && err == nil; i++ {
-		err = w.addTied(ctx, w.all[i])
+		err = cmp.Or(w.noteUndoneEdit(ctx, w.all[i]), w.addTied(ctx, w.all[i]))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return o.place(ctx, w.all, func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil })
+	return w.place(ctx, w.all, func(*table.Layout, []value.Value) (*versionReader, error) { return from, nil })
 }
 
 // add enters a row, unless it is there already. Only its key and its references change, and the values that others refer to.
@@ -103,7 +119,8 @@ func (w *wayMaker) addRivalsAndChildren(ctx context.Context, link *table.Link, p
 	if err == nil && now != nil {
 		err = w.addAll(link.Target, parents.Find(ctx, link.TargetColumns, now))
 	}
-	if err == nil && was != nil && !rowops.HasNull(was) {
+	follow := w.childrenFollow && now != nil && !rowops.HasNull(now)
+	if err == nil && was != nil && !rowops.HasNull(was) && !follow {
 		err = w.addAll(link.Child, w.editor.Children(ctx, link, was))
 	}
 	return err

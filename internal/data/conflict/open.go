@@ -35,8 +35,10 @@ type Open struct {
 	conflicts *record.Ledger
 	// log holds the resolutions, and answers those that are carried out again whenever the turns are played.
 	log, answers *tree.Editor
-	// edits has the rows that were written by hand.
+	// edits lists what was written by hand, and the cells that answers have decided.
 	edits *tree.Editor
+	// undoneEdits are the rows in which an answer had to undo an edit, and that nobody has been told of.
+	undoneEdits []RowName
 	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
 	putOff    []settlement
 	mayPutOff bool
@@ -84,7 +86,7 @@ type header struct {
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
 	Counted bool `json:"counted,omitempty"`
-	// Edited says that plain SQL has changed something, and Edits lists the rows. EditsUnlisted says that any may have been edited, since format 3 kept no list.
+	// Edited says that plain SQL has changed something, and Edits lists what. EditsUnlisted says that any may have been edited, since format 3 kept no list.
 	Edits         chunk.Hash `json:"edits,omitzero"`
 	Edited        bool       `json:"edited,omitempty"`
 	EditsUnlisted bool       `json:"edits_unlisted,omitempty"`
@@ -149,6 +151,11 @@ func (o *Open) Undone(ctx context.Context) (table.Snapshot, error) {
 	return o.Ours.snapshot(ctx, o.graph)
 }
 
+// BaseOf returns the tables against which the source with this position was merged.
+func (o *Open) BaseOf(ctx context.Context, source int) (table.Snapshot, error) {
+	return o.Sources[source].Base.snapshot(ctx, o.graph)
+}
+
 // AsOpened returns the merged tables before anything was settled.
 func (o *Open) AsOpened() table.Snapshot { return o.opened }
 
@@ -162,6 +169,7 @@ func (o *Open) Clone() *Open {
 	clone.answers = o.answers.Clone()
 	clone.edits = o.edits.Clone()
 	clone.waiting = slices.Clip(o.waiting)
+	clone.undoneEdits = slices.Clip(o.undoneEdits)
 	clone.putOff = slices.Clip(o.putOff)
 	return &clone
 }

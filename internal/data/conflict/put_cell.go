@@ -51,6 +51,9 @@ func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choi
 			return err
 		}
 	}
+	if err := o.noteDecided(ctx, c.Table, key, c.Column); err != nil {
+		return err
+	}
 	if chosen.how == record.ByValue {
 		return o.putValue(ctx, c, key, chosen)
 	}

@@ -1,9 +1,11 @@
 package conflict
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,7 +13,9 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
 )
 
 // redefine settles a conflict over a definition.
@@ -140,14 +144,14 @@ func (o *Open) defineTable(ctx context.Context, c *record.Conflict, side Side, w
 	case wanted == nil && l == nil:
 		return nil
 	case wanted == nil:
-		return o.dropTable(ctx, l)
+		return o.dropTable(ctx, l, side)
 	case wanted.Side != Ours || l == nil:
 		var err error
 		if l, err = o.putWantedTable(ctx, c, wanted, l); err != nil {
 			return err
 		}
 	}
-	if err := o.requireUneditedDefinition(c, l, -1); err != nil {
+	if err := o.requireUneditedDefinition(ctx, c, l, -1); err != nil {
 		return err
 	}
 	if c.Aspects&record.OfConstraints != 0 {
@@ -234,7 +238,7 @@ func (o *Open) vacateTable(ctx context.Context, name string, side Side) error {
 	if count, err := rows.Count(); err != nil || count > 0 && side != Ours {
 		return cmp.Or(err, fmt.Errorf("another table is called %s, and has rows: rename or drop that one first, or take ours", l.Name))
 	}
-	return o.dropTable(ctx, l)
+	return o.dropTable(ctx, l, side)
 }
 
 // defineColumn puts the aspects of a column that clash as a side has them. If wanted is nil, it drops the column.
@@ -245,13 +249,13 @@ func (o *Open) defineColumn(ctx context.Context, c *record.Conflict, side Side, 
 	}
 	i := slices.Index(table.MatchColumns(c.Table, l), c.Column)
 	if wanted == nil {
-		return o.dropColumn(ctx, l, i)
+		return o.dropColumn(ctx, l, i, side)
 	}
 	from, err := o.side(ctx, side)
 	if err != nil {
 		return err
 	}
-	if err := o.requireUneditedDefinition(c, l, i); err != nil {
+	if err := o.requireUneditedDefinition(ctx, c, l, i); err != nil {
 		return err
 	}
 	if i < 0 {
@@ -294,16 +298,50 @@ func (o *Open) putAttributes(ctx context.Context, c *record.Conflict, side Side,
 	switch {
 	case err != nil || l.InKey(i):
 	case c.Aspects&record.OfDefault != 0 && c.Sides[Base].Data == nil && !oldFill.Equal(rowops.DecodeCell(l.Columns[i].Fill)):
-		err = o.copyColumn(ctx, l, i, from, oldFill.Equal) // both sides added it, and filled it differently
+		err = o.refill(ctx, l, i, from, oldFill) // both sides added it, and filled it differently
 	}
 	return l, err
 }
 
-func (o *Open) dropColumn(ctx context.Context, l *table.Layout, i int) error {
+// refill gives the cells of column i that hold its old default the values that from has. Those that were decided or
+// edited in this merge keep theirs.
+func (o *Open) refill(ctx context.Context, l *table.Layout, i int, from *versionReader, old value.Value) error {
+	before, err := rowops.TreeOf(ctx, o.editor, l.Name)
+	if err == nil {
+		err = o.copyColumn(ctx, l, i, from, old.Equal)
+	}
+	if err != nil {
+		return err
+	}
+	after, errAfter := rowops.TreeOf(ctx, o.editor, l.Name)
+	rows, err := o.editor.Table(l.Name)
+	if err := errors.Join(errAfter, err); err != nil {
+		return err
+	}
+	for change, err := range tree.Diff(before, after) {
+		if err != nil {
+			return err
+		}
+		row, err := o.listed(ctx, l, change.Key)
+		if err != nil {
+			return err
+		}
+		w, err := o.writerOf(row, i)
+		if w != byMerge && err == nil {
+			err = rows.Set(bytes.Clone(change.Key), bytes.Clone(change.Old))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *Open) dropColumn(ctx context.Context, l *table.Layout, i int, side Side) error {
 	if i < 0 {
 		return nil
 	}
-	if err := o.requireUneditedColumn(ctx, l, i); err != nil {
+	if err := o.requireUneditedColumn(ctx, l, i, side); err != nil {
 		return err
 	}
 	_, err := o.alter(ctx, l, func(s *table.Schema) { s.Columns = slices.Delete(s.Columns, i, i+1) })
@@ -353,10 +391,10 @@ func (o *Open) vacateColumn(ctx context.Context, l *table.Layout, i int, side Si
 	if holds, err := o.holdsValues(ctx, l, i); err != nil || holds && side != Ours {
 		return cmp.Or(err, fmt.Errorf("another column of %s is called %s, and holds values: rename or drop that one first, or take ours", l.Name, holder.Name))
 	}
-	return o.dropColumn(ctx, l, i)
+	return o.dropColumn(ctx, l, i, side)
 }
 
-// holdsValues reports whether any row has a value in column i, other than its default.
+// holdsValues reports whether any row has a value in column i.
 func (o *Open) holdsValues(ctx context.Context, l *table.Layout, i int) (bool, error) {
 	rows, err := rowops.TreeOf(ctx, o.editor, l.Name)
 	if err != nil {
@@ -368,7 +406,7 @@ func (o *Open) holdsValues(ctx context.Context, l *table.Layout, i int) (bool, e
 		if err := row.Reset(cursor.Key(), cursor.Value()); err != nil {
 			return false, err
 		}
-		if v := row.Column(i); !v.IsNull() && !v.Equal(rowops.DecodeCell(l.Columns[i].Fill)) {
+		if !row.Column(i).IsNull() {
 			return true, nil
 		}
 	}

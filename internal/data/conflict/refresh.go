@@ -43,7 +43,7 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 		return err
 	}
 	if !o.stale {
-		if err := o.noteEdits(delta); err != nil {
+		if err := o.noteEdits(ctx, delta); err != nil {
 			return err
 		}
 	}

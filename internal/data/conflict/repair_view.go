@@ -122,7 +122,7 @@ func (r *viewRepairer) dropExtraColumns(ctx context.Context, tables []*table.Lay
 		if err := r.refuseLoss(ctx, l, i); err != nil {
 			return err
 		}
-		if err := r.dropColumn(ctx, l, i); err != nil {
+		if err := r.dropColumn(ctx, l, i, r.side); err != nil {
 			return err
 		}
 	}

@@ -184,9 +184,17 @@ func (s *series) openDrops() (*record.Ledger, error) {
 // doubtVoidAnswers is for a change that was turned down, and that has now merged cleanly, because an earlier answer has
 // brought back its row, say. The turn is to be merged again with a clash there, so that the change stays out.
 func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
+	if len(t.answers) == 0 {
+		return nil
+	}
+	base, err := t.Base.Catalog(t.series.graph)
+	if err != nil {
+		return err
+	}
+	toBase := rowops.NewConverters(base)
 	doubts := map[record.Identity]bases.Doubt{}
 	for _, a := range t.answers {
-		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog()); ok && t.series.effects.mayHaveVoided(a) {
+		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog(), toBase); ok && t.series.effects.mayHaveVoided(a) {
 			doubts[a.stamp.Identity] = d
 		}
 	}

@@ -58,6 +58,10 @@ var inConstraint = location{column: "constraint"}
 
 // mayHaveVoided reports whether an answer so far may have taken away the conflict that a later turn's was to.
 func (s effects) mayHaveVoided(a storedAnswer) bool {
+	isMisfit := a.kind == record.Schema && a.key != nil
+	if isMisfit && s.locations[location{table: a.table, column: a.column}] {
+		return true
+	}
 	return s.locations[a.cause()] || a.cause() == anywhere && !a.takes(Ours) && s.locations[inConstraint]
 }
 
@@ -79,6 +83,9 @@ func (s effects) add(fits []fit, e effect) {
 		}
 		if c := f.conflict; c.Key != nil { // the row was decided, even if the tables had it so already
 			s.decided[c.Table.ID] = max(s.decided[c.Table.ID], round)
+		}
+		if c := f.conflict; c.Kind == record.Schema && c.Key != nil { // even ours may bring a type back
+			s.locations[location{table: c.Table.ID, column: c.ColumnID()}] = true
 		}
 		if f.kind != record.Rule && !f.takes(Ours) {
 			at := locationOf(f.conflict)

@@ -256,7 +256,8 @@ func splitReplaced(answers []storedAnswer) (kept, replaced []storedAnswer) {
 }
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
-func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (d bases.Doubt, ok bool) {
+// base is that of its turn.
+func (a storedAnswer) turnsDownIn(catalog *table.Catalog, base *rowops.Converters) (d bases.Doubt, ok bool) {
 	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == a.table })
 	if at < 0 || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
 		return d, false
@@ -264,10 +265,16 @@ func (a storedAnswer) turnsDownIn(catalog *table.Catalog) (d bases.Doubt, ok boo
 	d.Table = catalog.Tables[at]
 	d.Name = d.Table.Name
 	d.Column = slices.IndexFunc(d.Table.Columns, func(column table.Column) bool { return column.ID == a.column })
-	if a.key != nil {
+	if a.key == nil && (a.aspects != record.OfExistence || a.column != "" && d.Column < 0) {
+		return d, false
+	}
+	toBase := base.From(d.Table)
+	if d.Column >= 0 && (a.key == nil || toBase != nil && !slices.Contains(toBase.Sources, d.Column)) {
+		d.Parts = []bases.Part{{Column: &d.Table.Columns[d.Column], Aspects: record.OfWhole}} // a base has no one cell to doubt
+	} else if a.key != nil {
 		d.Keys = [][]byte{a.key}
 	}
-	return d, a.key != nil || a.aspects == record.OfExistence
+	return d, true
 }
 
 // cause returns where an earlier turn's answer may have taken away the conflict that this one was to.

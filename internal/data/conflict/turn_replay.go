@@ -29,8 +29,11 @@ func (o *Open) takeAnswers(ctx context.Context, answered []fit) error {
 func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	next, err := o.playTurns(ctx, anyAnswer)
 	if errors.Is(err, errInTheWay) && o.Edited {
-		return fmt.Errorf("%w. Edits by hand make no room in this review, since its answers come before them: "+
-			"review that branch by itself, or take ours and then make its change with SQL", err)
+		advice := "take ours, and then make the branch's change with SQL"
+		if len(o.Sources) > 1 {
+			advice = "review that branch by itself, or take ours and then make its change with SQL"
+		}
+		return fmt.Errorf("%w. Edits by hand make no room in this review, since its answers come before them: %s", err, advice)
 	}
 	if err != nil {
 		return err
@@ -55,44 +58,6 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 	}
 	*o = *next
 	return nil
-}
-
-// takeEditsOver makes some newly played tables the working set, with what was changed by hand in an earlier state of the
-// merge. Where those clash the answers are refused, unless all keep ours: then the edits stand.
-func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Snapshot, answered []fit) error {
-	edited, errEdited := earlier.editor.Snapshot(ctx)
-	was, errWas := earlier.played()
-	if err := errors.Join(errEdited, errWas); err != nil {
-		return err
-	}
-	if was.Hash() == edited.Hash() {
-		o.use(played.Edit())
-		return o.Refresh(ctx, played)
-	}
-	merged, err := merge.Apply(ctx, o.graph, merge.Version{Data: &was}, merge.Version{Data: &edited}, merge.Version{Data: &played}, "")
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(answered, func(f fit) bool { return !f.takes(Ours) }) {
-		for c, err := range merged.Conflicts.All(nil) {
-			if err != nil {
-				return err
-			}
-			if !c.Kind.IsConstraint() { // a constraint gets its conflict row below
-				return refuseUndoing(placeOf(c))
-			}
-		}
-	}
-	o.use(merged.Data.Edit())
-	return o.Refresh(ctx, merged.Data)
-}
-
-// placeOf names a conflict's row, or else its table or view.
-func placeOf(c *record.Conflict) string {
-	if c.Key == nil {
-		return c.TableName()
-	}
-	return describeRow(c.Table, c.Key)
 }
 
 // noteRevisions counts a revision for each conflict over a cell or row whose ours has changed since an earlier ledger.

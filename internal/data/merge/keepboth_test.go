@@ -123,3 +123,14 @@ func TestKeepingBothMovesGrandchildrenUnderCompositeKeys(t *testing.T) {
 	curator.finish()
 	curator.want("SELECT * FROM finds", "2,A,mayfly / 3,B,midge")
 }
+
+func TestKeepingBothFollowsOurNewNames(t *testing.T) {
+	fleet := newFleet(t, sitesWithChildren, "ana", "ben")
+	fleet["ana"].sync(anasFord+`ALTER TABLE sites RENAME name TO title; ALTER TABLE sites DROP bank;
+		ALTER TABLE sites RENAME TO places; ALTER TABLE samples RENAME TO jars`, "landed")
+	fleet["ben"].sync("INSERT INTO sites VALUES (2, 'mill', NULL); INSERT INTO samples VALUES (2, 2, 'ben')", "in-review")
+	curator := fleet["curator"].review(1)
+	curator.ok(curator.keepBoth("places", 3))
+	curator.want("SELECT label, title FROM jars JOIN places ON places.id = site", "ben,mill")
+	curator.want("SELECT * FROM places", "1,weir / 2,ford / 3,mill")
+}

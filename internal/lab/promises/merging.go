@@ -19,7 +19,7 @@ const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN row_key IS NULL THEN 'no 
 
 // aboutAKey picks the conflict rows about a member's laptop, which may be among work that was rejected, or have been revoked
 // twice. The ledger knows none.
-const aboutAKey = "table_name = 'trail_keys' AND kind IN ('delete', 'cell')"
+const aboutAKey = "table_name = 'trail_keys' AND (kind = 'delete' OR kind = 'cell' AND column_name = 'revoked')"
 
 // A question is the conflict rows that one source has at one place.
 type question struct {

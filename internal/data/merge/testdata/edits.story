@@ -161,3 +161,57 @@ conflicts of ana: schema,x,-,-
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM x => view
+
+== ours drops a column that it lacks, though it was written by hand
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, g INT); INSERT INTO t VALUES (1, 1, 1), (2, 1, 2)
+ours: ALTER TABLE t DROP g; UPDATE t SET a = 2 WHERE id = 2
+ana: UPDATE t SET g = 5 WHERE id = 1
+ben: UPDATE t SET a = 3 WHERE id = 2
+conflicts of ana ben: schema,t,-,g / cell,t,[2],a
+do: UPDATE t SET g = 6 WHERE id = 2; UPDATE t SET a = 7 WHERE id = 1
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,7 / 2,2
+
+== a misfit in a row that was added by hand comes back with ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
+ours: ALTER TABLE t ADD depth TEXT
+ana: ALTER TABLE t ADD depth INTEGER
+conflicts of ana: schema,t,-,depth
+do: INSERT INTO t VALUES (2, 'shallow')
+do: UPDATE trail_conflicts SET take = 'theirs'
+want: SELECT row_key, ours FROM trail_conflicts => [2],shallow
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT depth FROM t WHERE id = 2 => shallow
+
+== an edit is still known after its table and column are renamed
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)
+ours: UPDATE t SET a = 2
+ana: UPDATE t SET a = 3
+conflicts of ana: cell,t,[1],a
+do: UPDATE t SET a = 9
+do: ALTER TABLE t RENAME a TO b; ALTER TABLE t RENAME TO u; UPDATE u SET id = 4
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM u => 4,9
+
+== their new name doesn't drop a column of ours that holds only its default
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)
+ours: ALTER TABLE t ADD b TEXT DEFAULT 'new'
+ana: ALTER TABLE t RENAME a TO b
+conflicts of ana: schema,t,-,b_theirs
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT a, b FROM t => 1,new
+
+== their new column takes its name, and brings its default
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1)
+ours: ALTER TABLE t RENAME a TO b
+ana: ALTER TABLE t ADD b TEXT DEFAULT 'new'
+conflicts of ana: schema,t,-,b_theirs
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT a, b FROM t => 1,new

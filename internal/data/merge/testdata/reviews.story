@@ -198,7 +198,7 @@ done:
 want: SELECT * FROM t => 2,marsh,23 / 1,weir,10
 
 == edits by hand and earlier decisions outlast later ones
-main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, c COUNTER); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0), (4, 0, 4), (5, 0, 0)
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n INT, c COUNTER); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0), (3, 0, 0), (4, 0, 0), (5, 0, 0)
 ours: UPDATE t SET n = 1
 ana: UPDATE t SET n = 2, c = 1 WHERE id < 3
 ben: DELETE FROM t WHERE id IN (3, 4); UPDATE t SET c = 2 WHERE id = 5
@@ -222,7 +222,7 @@ ana: UPDATE t SET a = 1 WHERE id = 1; INSERT INTO u VALUES (1)
 ben: UPDATE t SET a = 2 WHERE id = 2; INSERT INTO u VALUES (2)
 conflicts of ana ben: schema,t,-,a / schema,t,-,a / schema,u,-,- / schema,u,-,-
 do: UPDATE trail_conflicts SET take = iif(source = 'ana', 'theirs', 'ours')
-want: SELECT source, kind, table_name FROM trail_conflicts => ben,schema,t / ben,schema,u
+want: SELECT source, kind, table_name, row_key FROM trail_conflicts => ben,cell,t,[1] / ben,cell,t,[2] / ben,schema,u,-
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,1 / 2,0

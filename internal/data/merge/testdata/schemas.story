@@ -84,11 +84,11 @@ want: SELECT c, w.* FROM u, w => 10,30 / 20,30
 == one name for two things
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1); CREATE TABLE u (id INTEGER PRIMARY KEY)
 ours: ALTER TABLE t RENAME a TO b; ALTER TABLE u RENAME TO v
-theirs: ALTER TABLE t ADD b TEXT DEFAULT 'new'; CREATE TABLE v (code TEXT PRIMARY KEY)
+theirs: ALTER TABLE t ADD b TEXT; CREATE TABLE v (code TEXT PRIMARY KEY)
 conflicts: schema,t,-,b_theirs / schema,v_theirs,-,-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
-want: SELECT a, b, code FROM t LEFT JOIN u USING (id) LEFT JOIN v => 1,new,-
+want: SELECT a, b, code FROM t LEFT JOIN u USING (id) LEFT JOIN v => 1,-,-
 
 == both sides add the same column, table, index and view
 main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)

@@ -1,0 +1,170 @@
+package conflict
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
+)
+
+// An open merge lists the tables, rows and cells that were written by hand, and the cells that answers have decided. Each
+// goes by what it was in the tables that the conflicts are given in, so a new key or name doesn't lose it.
+
+// A writer says how a place came by its value. The numbers are stored.
+type writer byte
+
+const (
+	byMerge writer = iota
+	byHand
+	byAnswer
+)
+
+// definitionKey stands for a table's definition among its edited rows.
+var definitionKey = []byte("\xffdefinition")
+
+// A listedRow finds a row's entries in the list.
+type listedRow struct {
+	id     rowID
+	table  *table.Layout
+	merged *versionReader
+}
+
+// listed returns the entries of a row of the working set. A table is entered as the row without a key.
+func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedRow, error) {
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return listedRow{}, err
+	}
+	row := listedRow{idOf(l, key), l, b.from}
+	back := b.from.toVersion.From(l)
+	if back == nil {
+		return row, nil
+	}
+	if key == nil || bytes.Equal(key, definitionKey) {
+		row.id = idOf(back.To, key)
+		return row, nil
+	}
+	then, err := b.counterpart(l, key)
+	if then.Data == nil {
+		return row, err
+	}
+	if key, err = rowops.ConvertKey(back, then.Key); err == nil {
+		row.id = idOf(back.To, key)
+	}
+	if errors.Is(err, table.ErrRekey) {
+		return row, nil
+	}
+	return row, err
+}
+
+// entry returns the key of a cell's entry or, for -1, of the row's.
+func (r listedRow) entry(i int) []byte {
+	if i < 0 {
+		return r.id[:]
+	}
+	id := r.table.Columns[i].ID
+	if column := r.merged.column(r.table, i); column != nil {
+		id = column.ID
+	}
+	return slices.Concat(r.id[:], []byte(id))
+}
+
+// noteEdits enters what some plain SQL wrote.
+func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
+	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
+	for _, t := range delta.Tables {
+		if t.To == nil {
+			continue
+		}
+		err := o.noteEdit(ctx, t.To, nil)
+		if err == nil && !table.SameSchema(t.From, t.To) {
+			err = o.noteEdit(ctx, t.To, definitionKey)
+		}
+		if err != nil {
+			return err
+		}
+		for change, err := range t.Rows {
+			if err == nil {
+				err = o.noteEditedRow(ctx, t.To, change)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (o *Open) noteEditedRow(ctx context.Context, l *table.Layout, change tree.Change) error {
+	was, errWas := rowops.Decode(l, change.Key, change.Old)
+	now, errNow := rowops.Decode(l, change.Key, change.New)
+	if err := errors.Join(errWas, errNow); err != nil {
+		return err
+	}
+	var columns []int
+	for i, v := range now {
+		if was == nil || !was[i].Equal(v) {
+			columns = append(columns, i)
+		}
+	}
+	return o.noteEdit(ctx, l, change.Key, columns...)
+}
+
+func (o *Open) noteEdit(ctx context.Context, l *table.Layout, key []byte, columns ...int) error {
+	o.Edited = true
+	row, err := o.listed(ctx, l, key)
+	if err == nil {
+		err = o.note(row, -1, byHand)
+	}
+	for n := 0; n < len(columns) && err == nil; n++ {
+		err = o.note(row, columns[n], byHand)
+	}
+	return err
+}
+
+func (o *Open) note(row listedRow, i int, w writer) error {
+	return o.edits.Put(row.entry(i), []byte{byte(w)})
+}
+
+// writerOf returns who last wrote a cell or, for -1, anything in a row.
+func (o *Open) writerOf(row listedRow, i int) (writer, error) {
+	entry, _, err := o.edits.Get(row.entry(i))
+	if len(entry) == 0 {
+		return byMerge, err
+	}
+	return writer(entry[0]), err
+}
+
+// noteDecided enters a cell that an answer has decided. One that was edited by hand to the same value stays an edit.
+func (o *Open) noteDecided(ctx context.Context, l *table.Layout, key []byte, i int) error {
+	row, err := o.listed(ctx, l, key)
+	if err != nil {
+		return err
+	}
+	if w, err := o.writerOf(row, i); w != byMerge || err != nil {
+		return err
+	}
+	return o.note(row, i, byAnswer)
+}
+
+// mayBeByHand reports whether a cell or, for -1, anything in a row may have been written by hand.
+func (o *Open) mayBeByHand(row listedRow, i int) (bool, error) {
+	w, err := o.writerOf(row, i)
+	return w == byHand || w == byMerge && o.EditsUnlisted, err
+}
+
+// mayBeEdited reports whether a row or, for a nil key, anything in a table may have been written by hand.
+func (o *Open) mayBeEdited(ctx context.Context, l *table.Layout, key []byte) (bool, error) {
+	if !o.Edited || o.EditsUnlisted {
+		return o.EditsUnlisted, nil
+	}
+	row, err := o.listed(ctx, l, key)
+	if err != nil {
+		return false, err
+	}
+	return o.mayBeByHand(row, -1)
+}

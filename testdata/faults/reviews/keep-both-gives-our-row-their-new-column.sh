@@ -1,0 +1,32 @@
+#!/usr/bin/env bash
+# The office adds the ford as site 2. Ana adds a column, and the mill as site 2, with a depth of 9. The curator keeps both.
+# Right: the ford has no depth, or the page refuses. Today it has the mill's. Control: Ana gives the mill no depth.
+. "$(dirname "$0")/lib.sh"
+# keep_both WORDS KEY: presses "They are two rows: keep both" in the office's page, on the first card that has these words, and confirms.
+# It fails if the page refuses.
+keep_both() {
+  TABLETRAIL_AUTHOR="office <office@example.org>" "$T" -C office ui --no-browser >page 2>&1 & local pid=$! url code
+  appears page; url=$(grep -o 'http://127.0.0.1:[^ ]*' page | head -1)
+  [ -n "$url" ] || { kill $pid; broke "the page has no address"; }
+  python3 - "$url" "$@" <<'END'
+import json, sys, urllib.error, urllib.request
+url, words, key = sys.argv[1:]
+def call(seen):
+    body = json.dumps({"Filter": {"Text": words}, "Key": [key], "Seen": seen}).encode()
+    request = urllib.request.Request(url + "api/keep-both", body, {"Content-Type": "application/json", "Origin": "/".join(url.split("/")[:3])})
+    return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request))
+try:
+    call(call("")["seen"])
+except urllib.error.HTTPError as e:
+    sys.exit(e.read().decode())
+END
+  code=$?; kill $pid; wait $pid; rm page; return $code
+}
+start "CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir');
+  CREATE TABLE jars (id TEXT PRIMARY KEY, site INT REFERENCES sites, note TEXT); INSERT INTO jars VALUES ('J1', 1, NULL)" ana
+trigger && depth=9 || depth=NULL
+lands office "INSERT INTO sites VALUES (2, 'ford')"
+waits ana "ALTER TABLE sites ADD depth INT; INSERT INTO sites VALUES (2, 'mill', $depth)"
+gives 3 office review
+keep_both mill 3 || { trigger && right "the page refuses"; broke "the page refuses"; }
+want "the ford's depth" "$(ask office "SELECT ifnull(depth, 'none') FROM sites WHERE name = 'ford'")" none
