@@ -150,7 +150,7 @@ func (o *Open) layoutForCell(ctx context.Context, c *record.Conflict, side Side,
 	if err != nil {
 		return nil, err
 	}
-	if there, err := from.row(l, c.Key); there.Data == nil && c.Sides[Base].Data != nil {
+	if deleted, err := o.isDeletedIn(ctx, from, c); deleted || err != nil {
 		return nil, err
 	}
 	own := from.column(l, c.Column)
@@ -158,6 +158,19 @@ func (o *Open) layoutForCell(ctx context.Context, c *record.Conflict, side Side,
 		return l, nil
 	}
 	return o.retype(ctx, l, c.Column, own.Type, from, false)
+}
+
+// isDeletedIn reports whether a side has deleted the row of a conflict in a cell. One that was added by hand is in no version.
+func (o *Open) isDeletedIn(ctx context.Context, from *versionReader, c *record.Conflict) (bool, error) {
+	there, err := from.row(c.Table, c.Key)
+	if there.Data != nil || c.Sides[Base].Data == nil || err != nil {
+		return false, err
+	}
+	if !o.Edited {
+		return true, nil
+	}
+	merged, err := o.openedRow(ctx, c.Table, c.Key)
+	return merged != nil, err
 }
 
 // lostRow is for a cell that is decided after its row has gone. It returns the row as it was when the merge opened, or
