@@ -103,7 +103,9 @@ func (o *Open) isDoubleDeletion(ctx context.Context, c *record.Conflict) (bool, 
 // followMove is for a row that was edited under its key, and that an answer has given another. It moves the row with its
 // edits, if there is room.
 func (o *Open) followMove(ctx context.Context, c *record.Conflict) error {
-	base, edited, moved := c.Sides[Base], c.Sides[Ours], c.Sides[Theirs]
+	base := c.Sides[Base]
+	edited := c.Sides[Ours]
+	moved := c.Sides[Theirs]
 	if base.Data == nil || edited.Data == nil || moved.Data == nil || !bytes.Equal(base.Key, edited.Key) {
 		return nil
 	}
