@@ -13,7 +13,6 @@ import (
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
-	"tabletrail/internal/storage/chunk"
 )
 
 // A push passes no lander, and can't wait for a curator. So whatever a lander would hold, a push refuses.
@@ -135,16 +134,21 @@ func (g *gate) requireNoMeddling(ctx context.Context, inForce rules.Rules, branc
 	if !inForce.Guarded() && !inForce.NamesProved {
 		return nil
 	}
-	commits, err := g.db.repo.Graph.Ancestry(shared).Missing(tip)
+	landed := g.db.repo.Graph.Ancestry(shared)
+	commits, err := landed.Missing(tip)
 	if err != nil {
 		return err
 	}
-	heads := map[chunk.Hash]bool{}
-	for _, name := range remote.Reviews(g.refs, branch) {
-		heads[g.refs[name]] = true
+	heads, err := remote.ReviewHeads(g.db.repo.Graph, g.refs, branch)
+	if err != nil {
+		return err
+	}
+	meddled, err := inForce.MeddledWith(landed, commits, heads)
+	if err != nil {
+		return err
 	}
 	withdraws, err := g.db.repo.Withdraws(ctx, inForce, g.refs, commits)
-	if err != nil || !withdraws && len(inForce.MeddledWith(commits, heads)) == 0 {
+	if err != nil || !withdraws && len(meddled) == 0 {
 		return err
 	}
 	return fmt.Errorf("%w push work that settles or changes what somebody else has waiting for review. A sync saves it", ErrNotCurator)

@@ -55,13 +55,9 @@ func (client *Client) unwatchedHolds(refs history.Refs, gained []*history.Commit
 		return nil, nil
 	}
 	g := client.Repo.Graph
-	var heads []*history.Commit
-	for _, name := range Reviews(refs, repo.MainBranch) {
-		head, err := g.Load(refs[name])
-		if err != nil {
-			return nil, err
-		}
-		heads = append(heads, head)
+	heads, err := ReviewHeads(g, refs, repo.MainBranch)
+	if err != nil {
+		return nil, err
 	}
 	if holds = withoutSecondIn(holds, heads); len(holds) == 0 { // as with a split that has just been made
 		return nil, nil

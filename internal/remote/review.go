@@ -84,6 +84,18 @@ func ReviewBranch(refs history.Refs, shared string, commits []*history.Commit) s
 	return name
 }
 
+// ReviewHeads returns the heads of the branches that wait to be merged into a shared one.
+func ReviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*history.Commit, err error) {
+	for _, name := range Reviews(refs, shared) {
+		head, err := g.Load(refs[name])
+		if err != nil {
+			return nil, err
+		}
+		heads = append(heads, head)
+	}
+	return heads, nil
+}
+
 // CloseReviews returns the moves that remove the review branches whose heads are among the commits that a shared
 // branch gains.
 func CloseReviews(refs history.Refs, shared string, gained []*history.Commit) (moves []format.Move) {

@@ -8,4 +8,11 @@
 - **Cost.** A crew member who builds on a colleague's waiting work now waits on a branch of her own, even if she has settled the clash by a pull.
 
 The simulation's members merge others' review branches, which the program refuses. Its auditor had to learn that such a sync now waits whole.
-A crew member who has the held value from a stick, and edits that cell before she hears of the hold, still replaces it. That is an ordinary later edit.
+
+## Three more ways
+
+The tester of landing and format 4, a model, found them.
+
+- **A member settled an earlier commit of a sync that waits whole.** Only the heads of review branches were guarded. An answer or a merge by name now counts for the author's earlier commits too. `member-settles-earlier-commit-of-waiting-sync` shows it.
+- **Any later commit of a curator or of the author let a member's answer land.** Once another member has answered, only a curator's review or merge of that does. `unrelated-commit-lets-members-answer-land` shows it. The cost is that work which builds on such an answer waits with it, even a curator's.
+- **This one is open.** A crew member has the held value from a stick, and types over it before she hears of the hold. Her edit replaces it, and no curator is asked. `crew-members-edit-erases-held-value` shows it.

@@ -28,7 +28,9 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 	if l.splitter.Rules, err = l.rules(ctx); err != nil {
 		return out, err
 	}
-	out.beside = l.splitter.Rules.MeddledWith(commits, l.waiting)
+	if out.beside, err = l.splitter.Rules.MeddledWith(l.held, commits, l.waiting); err != nil {
+		return out, err
+	}
 	if l.goesOnUntried(commits) {
 		out.Outcome = split.Outcome{Waits: tip, Untried: true}
 		return out, nil
@@ -127,18 +129,6 @@ func (l *lane) ownRules(ctx context.Context) (rules.Rules, error) {
 	return rules.Of(data)
 }
 
-// reviewHeads returns the heads of the branches that wait to be merged into a shared one.
-func reviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*history.Commit, err error) {
-	for _, name := range remote.Reviews(refs, shared) {
-		head, err := g.Load(refs[name])
-		if err != nil {
-			return nil, err
-		}
-		heads = append(heads, head)
-	}
-	return heads, nil
-}
-
 // decide lands what it can of an item, whose commits the branch lacks, and saves the rest for review.
 func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
 	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
@@ -178,7 +168,10 @@ func (b *Batch) waitAgain(ctx context.Context, l *lane, it item, commits []*hist
 	if l.splitter.Rules, err = l.rules(ctx); err != nil {
 		return verdict, err
 	}
-	beside := l.splitter.Rules.MeddledWith(commits, l.waiting)
+	beside, err := l.splitter.Rules.MeddledWith(l.held, commits, l.waiting)
+	if err != nil {
+		return verdict, err
+	}
 	verdict = format.Verdict{Request: it.request, Outcome: format.InReview, Branch: it.Branch, Whole: true}
 	for _, name := range remote.Reviews(b.refsBut(beside), l.name) {
 		within, err := b.client.Reaches(history.Refs{name: b.refs[name]}, it.Tip.Hash)

@@ -28,7 +28,7 @@ type lane struct {
 	// splitter divides the work that can't land whole.
 	splitter split.Splitter
 	// waiting has the heads of the review branches, and untried those that have that mark.
-	waiting map[chunk.Hash]bool
+	waiting []*history.Commit
 	untried []chunk.Hash
 	// refs are the host's in the batch.
 	refs history.Refs
@@ -37,8 +37,8 @@ type lane struct {
 }
 
 func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, branch string) (*lane, error) {
-	reviews, err := reviewHeads(g, refs, branch)
-	l := &lane{graph: g, name: branch, held: g.Ancestry(), splitter: split.Splitter{Graph: g}, waiting: map[chunk.Hash]bool{}, refs: refs}
+	reviews, err := remote.ReviewHeads(g, refs, branch)
+	l := &lane{graph: g, name: branch, held: g.Ancestry(), splitter: split.Splitter{Graph: g}, refs: refs}
 	err = cmp.Or(err, l.await(reviews...))
 	for _, name := range remote.Reviews(refs, branch) {
 		if remote.IsUntried(name) {
@@ -64,9 +64,7 @@ func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, bra
 
 // await tells the lane of the heads of review branches.
 func (l *lane) await(heads ...*history.Commit) error {
-	for _, head := range heads {
-		l.waiting[head.Hash] = true
-	}
+	l.waiting = append(l.waiting, heads...)
 	return l.splitter.Await(heads...)
 }
 
