@@ -6,17 +6,25 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/members"
 	"tabletrail/internal/storage/chunk"
 )
 
 // Only its author or a curator may withdraw a held row. A laptop that has a colleague's work from a stick, and has not
-// heard of its hold, can't know that a revert or a restore would do that.
+// heard of its hold, can't know that a revert, a restore or an edit would do that.
 
 // Withdrawn returns the reviews from which some commits take rows without leave. A curator gives that by reviewing them.
 func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (reviews []chunk.Hash, err error) {
+	var edits []*history.Commit
 	for _, c := range unreviewed(s.Rules, commits) {
-		if !c.Fields.WentBack() || len(c.Parents) != 1 || s.Rules.Trusts(c.Author) {
+		if len(c.Parents) != 1 || s.Rules.Trusts(c.Author) {
+			continue
+		}
+		if !c.Fields.WentBack() {
+			if c.Holding() == nil && !rules.IsRejoining(c) {
+				edits = append(edits, c)
+			}
 			continue
 		}
 		for _, review := range s.reviews {
@@ -29,7 +37,8 @@ func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (re
 			}
 		}
 	}
-	return reviews, nil
+	overwritten, err := s.overwritten(ctx, edits, commits)
+	return append(reviews, overwritten...), err
 }
 
 // withdraws reports whether a revert or a restore undoes somebody else's work in the rows that a review holds.
