@@ -114,7 +114,7 @@ func (g *Graph) enter(hash string) {
 	for _, earlier := range slices.Concat(c.Parents, g.onto[hash]) {
 		g.enter(earlier)
 	}
-	entry := ledger.Commit{Parents: c.Parents, Deed: g.deedOf(hash), WritesAgain: strings.HasPrefix(c.Message, secondOfSplit)}
+	entry := ledger.Commit{Parents: c.Parents, Author: c.Author, Deed: g.deedOf(hash), WritesAgain: strings.HasPrefix(c.Message, secondOfSplit)}
 	entry.Joins = strings.HasPrefix(c.Message, joinsHeldRows)
 	switch {
 	case strings.HasPrefix(c.Message, takesOutAll):

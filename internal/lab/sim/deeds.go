@@ -37,7 +37,7 @@ func (w *World) enter(g *history.Graph, c *history.Commit, onto []string) error 
 	if w.ledger.Has(c.Hash.String()) {
 		return nil
 	}
-	entry := ledger.Commit{Deed: w.deeds[c.Message], WritesAgain: c.WaitsForReview()}
+	entry := ledger.Commit{Author: c.Author, Deed: w.deeds[c.Message], WritesAgain: c.WaitsForReview()}
 	entry.Joins = len(c.Fields.Tagged(history.TagJoined)) > 0
 	entry.StandsFor = w.sourceBehind(c)
 	entry.TakesAll = entry.StandsFor != "" && c.TurnsDown() && c.Holding() == nil

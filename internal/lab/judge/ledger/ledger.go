@@ -69,6 +69,7 @@ type Write struct {
 // A Commit is what the ledger must know of one. A merge lists its parents in the order in which they were merged.
 type Commit struct {
 	Parents []string
+	Author  string
 	Deed
 	// Holds is set in the first commit of a split, and WritesAgain in the second.
 	Holds       *Hold
@@ -144,6 +145,9 @@ type node struct {
 	number  int
 	history set // of nodes, with itself
 	stories []*story
+	// author and deed are set if it writes anything.
+	author string
+	deed   Deed
 }
 
 // New returns an empty ledger for a survey that has had these rules since before its first write.
@@ -180,6 +184,10 @@ func (l *Ledger) Add(hash string, c Commit) {
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(c.Writes), Place.Compare) {
 		l.write(n, p, c.Writes[p], c.Curator)
+	}
+	if len(c.Writes) > 0 {
+		n.author = c.Author
+		n.deed = c.Deed
 	}
 	if c.Joins {
 		l.joins[c.Parents[0]] = append(l.joins[c.Parents[0]], hash)

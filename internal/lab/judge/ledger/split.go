@@ -126,6 +126,9 @@ func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
 }
 
 func (m meeting) mayWaitWhole(b Branch) bool {
+	if b.Guarded && slices.ContainsFunc(m.splits, m.writesOverHeld) {
+		return true
+	}
 	waits := m.rowsThatWait(b.Guarded)
 	ruled := map[string]bool{} // a rule holds all of the changes to these tables, decided or not
 	for s := range m.heldByRules(false) {
@@ -137,6 +140,38 @@ func (m meeting) mayWaitWhole(b Branch) bool {
 		}
 		return waits[s.row()] != Never && (!b.Splits || m.staysWhole(s))
 	})
+}
+
+// writesOverHeld reports whether a member, in theirs, replaces what somebody else wrote in a row that a split holds,
+// without having heard of that split.
+func (m meeting) writesOverHeld(sp *split) bool {
+	if !sp.isOpenIn(m.ours) {
+		return false
+	}
+	for i := range m.theirs.minus(m.ours).members() {
+		edit := m.nodes[i]
+		if edit.deed.Curator || edit.history.has(sp.first.number) {
+			continue
+		}
+		for j := range sp.behind.and(edit.history).members() {
+			if held := m.nodes[j]; held.author != edit.author && sp.replaces(edit.deed, held.deed) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// replaces reports whether one deed sets a place that another wrote in a held row, or deletes that row.
+func (sp *split) replaces(later, earlier Deed) bool {
+	for p := range earlier.Writes {
+		write, written := later.Writes[p]
+		_, deleted := later.Writes[p.row()]
+		if sp.rows[p.row()] && (written && write.Kind != Adds || deleted) {
+			return true
+		}
+	}
+	return false
 }
 
 // staysWhole reports whether a place may be one that can't be put back: it was decided, or has no known base.
