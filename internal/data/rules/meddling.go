@@ -59,6 +59,11 @@ func earlierWork(shared *history.Ancestry, commits, heads []*history.Commit) (ma
 // settles reports whether a commit answers conflicts, or merges something by name.
 func settles(c *history.Commit) bool { return c.IsChosen() || !c.Resolutions.IsZero() }
 
+// saysNothing reports whether a commit is the program's, with no word of its author's.
+func saysNothing(c *history.Commit) bool {
+	return c.IsLanders() || c.Holding() != nil || IsRejoining(c) && c.Reverted().IsZero()
+}
+
 // meddles reports whether others have settled a waiting commit with no curator's review after that, and whether only
 // others have gone on from it.
 func (r Rules) meddles(commits []*history.Commit, waiting *history.Commit) (settled, continued bool) {
@@ -71,7 +76,7 @@ func (r Rules) meddles(commits []*history.Commit, waiting *history.Commit) (sett
 		}
 		after[c.Hash] = true
 		switch {
-		case c.IsLanders() || c.Holding() != nil || IsRejoining(c) && c.Reverted().IsZero(): // it says nothing of its own
+		case saysNothing(c):
 		case r.Trusts(c.Author) && c.IsChosen() && slices.ContainsFunc(c.Parents[1:], isAfter):
 			return false, false
 		case r.Trusts(c.Author) || members.Address(c.Author) == members.Address(waiting.Author):
