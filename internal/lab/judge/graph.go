@@ -76,7 +76,9 @@ func NewGraph(r *Record) *Graph {
 		if w := works[c.WorkName()]; w != nil {
 			g.place(placed{Work: w, commit: hash, number: number})
 		}
-		g.noteLandings(c)
+	}
+	for _, hash := range hashes {
+		g.noteLandings(r.Commits[hash])
 	}
 	for _, v := range r.Views {
 		if v.Contents != nil {
@@ -100,6 +102,9 @@ func (g *Graph) place(w placed) {
 func (g *Graph) noteLandings(merge Commit) {
 	for i := 1; i < len(merge.Parents); i++ {
 		for hash := merge.Parents[i]; g.record.Commits[hash].HoldsBack(); hash = g.record.Commits[hash].Parents[0] {
+			if slices.ContainsFunc(merge.Parents[:i], func(earlier string) bool { return g.has(earlier, hash) }) {
+				break // it had landed before
+			}
 			g.onto[hash] = merge.Parents[:i]
 		}
 	}
