@@ -95,7 +95,8 @@ type remains struct {
 // file counts.
 //
 // An index file's name and checksum are in the manifest or in another index file. If only its name is found there, it
-// is damaged. If neither is, its swap may have been lost, which matters for a large one: see Client.keepSmall.
+// is damaged. If neither is, or the file that lists it was uploaded with it, its swap may have been lost. That matters for
+// a large one: see Client.keepSmall.
 func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest []byte, v *remote.View) (left remains, err error) {
 	files := make([][]byte, len(indexes))
 	lists := [][]byte{manifest}
@@ -112,14 +113,15 @@ func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest
 	isListed := func(text []byte) bool {
 		return slices.ContainsFunc(lists, func(list []byte) bool { return bytes.Contains(list, text) })
 	}
+	doubted := lastUnderStrayLists(indexes, files, manifest)
 	byID := map[format.ID]*format.Record{}
 	for i, data := range files {
 		name, _ := format.ParseFileName(indexes[i].Name)
 		sum := format.Checksum(data)
 		records := format.RecordsInside(data)
 		switch {
-		case isListed(sum[:]):
-		case isListed(name.ID[:]) || len(records) == 0:
+		case isListed(sum[:]) && !doubted[i]:
+		case isListed(name.ID[:]) && !doubted[i] || len(records) == 0:
 			records = nil
 			left.loose = append(left.loose, format.PacksInside(data)...)
 		case len(data) > format.LongTail:
@@ -140,6 +142,44 @@ func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest
 		return cmp.Or(cmp.Compare(x.Generation, y.Generation), bytes.Compare(x.ID[:], y.ID[:]))
 	})
 	return left, nil
+}
+
+// lastUnderStrayLists returns the positions of the index files that come last in a list to which the manifest doesn't lead.
+// Such a list was uploaded with that file, before any swap.
+func lastUnderStrayLists(indexes []bucket.File, files [][]byte, manifest []byte) map[int]bool {
+	strays := map[int]bool{}
+	lastGenerations := make([]uint64, len(files))
+	sums := make([][]byte, len(files))
+	for i, data := range files {
+		if records := format.RecordsInside(data); len(records) > 0 {
+			sum := format.Checksum(data)
+			sums[i] = sum[:]
+			lastGenerations[i] = records[len(records)-1].Generation
+		} else {
+			strays[i] = true
+		}
+	}
+	for reached := [][]byte{manifest}; len(reached) > 0; reached = reached[1:] {
+		for i := range strays {
+			if name, _ := format.ParseFileName(indexes[i].Name); bytes.Contains(reached[0], name.ID[:]) {
+				delete(strays, i)
+				reached = append(reached, files[i])
+			}
+		}
+	}
+	doubted := map[int]bool{}
+	for list := range strays {
+		var listed []int
+		for i, sum := range sums {
+			if sum != nil && bytes.Contains(files[list], sum) {
+				listed = append(listed, i)
+			}
+		}
+		if len(listed) > 0 {
+			doubted[slices.MaxFunc(listed, func(x, y int) int { return cmp.Compare(lastGenerations[x], lastGenerations[y]) })] = true
+		}
+	}
+	return doubted
 }
 
 func (a *audit) scavengeRecords(ctx context.Context, records []*format.Record) error {
