@@ -211,12 +211,17 @@ func (h holdings) of(branch string) (*history.Ancestry, error) {
 	return h.byBranch[branch], h.repo.AddHeads(h.byBranch[branch], heads)
 }
 
-// HasTaken reports whether a host with these refs has merged the head of a review branch, or has it waiting on another.
+// WasReviewed reports whether a ref is a review branch that a host lacks because it has merged that head, or has it waiting on another.
 // A tag or a hidden ref that only keeps the commit readable doesn't count. Rescued work may belong on any shared branch.
-func (client *Client) HasTaken(refs history.Refs, review string, head *history.Commit) (bool, error) {
+func (client *Client) WasReviewed(refs history.Refs, review string, head *history.Commit) (bool, error) {
+	if !IsReview(review) || !refs[review].IsZero() {
+		return false, nil
+	}
 	if IsRescued(review) {
 		branches := maps.Clone(refs)
-		maps.DeleteFunc(branches, func(ref string, _ chunk.Hash) bool { return !format.IsShared(ref) && !IsReview(ref) && !isDeletedHead(ref) })
+		maps.DeleteFunc(branches, func(ref string, _ chunk.Hash) bool {
+			return !format.IsShared(ref) && !IsReview(ref) && !isDeletedHead(ref)
+		})
 		return client.Reaches(branches, head.Hash)
 	}
 	shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix))

@@ -84,11 +84,9 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	}
 	_, exists := host.Refs[ref]
 	isBranch := !strings.HasPrefix(ref, format.TagPrefix) && !strings.HasPrefix(ref, format.HiddenPrefix)
-	reviewed := false
-	if held && !exists && remote.IsReview(ref) {
-		if reviewed, err = s.client.HasTaken(host.Refs, ref, head); err != nil {
-			return err
-		}
+	reviewed, err := s.client.WasReviewed(host.Refs, ref, head)
+	if err != nil {
+		return err
 	}
 	switch {
 	case isBranch && !reviewed:
