@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,13 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"tabletrail"
 
 	"golang.org/x/term"
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
 
 	"tabletrail/internal/cli/render"
 )
@@ -89,7 +85,7 @@ func (s *shell) read() (input string, err error) {
 			s.keys.interrupted = false
 			return "", err
 		}
-		input += line + "\n"
+		input += strings.Map(fromStandIn, line) + "\n"
 		if strings.HasPrefix(input, ".") || tabletrail.IsComplete(input) {
 			return input, nil
 		}
@@ -133,49 +129,6 @@ func (s *shell) list(ctx context.Context, sql string, args ...any) error {
 		return err
 	}, args...)
 	return err
-}
-
-// keepKey puts in the line the keys that package term would drop: a tab, U+FFFD, and the one that follows 4,096 others.
-// Past that one it takes them again.
-func keepKey(line string, at int, key rune) (newLine string, newAt int, kept bool) {
-	const fullLine = 4096
-	isText := key >= ' ' && utf8.ValidRune(key)
-	if key == garbled {
-		key = utf8.RuneError
-	}
-	if key == '\t' || key == utf8.RuneError || isText && utf8.RuneCountInString(line) == fullLine {
-		return line[:at] + string(key) + line[at:], at + utf8.RuneLen(key), true
-	}
-	return "", 0, false
-}
-
-// A keyboard is the terminal, where Ctrl-C drops what has been typed rather than end the shell.
-type keyboard struct {
-	io.Reader
-	io.Writer
-	interrupted bool
-}
-
-// garbled is a noncharacter. It stands in for U+FFFD, which package term takes for no key at all.
-const garbled = '\uFDD0'
-
-func newKeyboard(in io.Reader, out io.Writer) *keyboard {
-	standIn := runes.Map(func(r rune) rune {
-		if r == utf8.RuneError {
-			return garbled
-		}
-		return r
-	})
-	return &keyboard{Reader: transform.NewReader(in, standIn), Writer: out}
-}
-
-func (k *keyboard) Read(p []byte) (int, error) {
-	n, err := k.Reader.Read(p)
-	if i := bytes.IndexByte(p[:n], 'C'&0x1f); i >= 0 {
-		k.interrupted = true
-		return copy(p, "\r"), err
-	}
-	return n, err
 }
 
 // shellHistory is the lines that were typed, kept in a file between runs. Losing them is no error.
