@@ -16,3 +16,5 @@ The tester of landing and format 4, a model, found them.
 - **A member settled an earlier commit of a sync that waits whole.** Only the heads of review branches were guarded. An answer or a merge by name now counts for the author's earlier commits too. `member-settles-earlier-commit-of-waiting-sync` shows it.
 - **Any later commit of a curator or of the author let a member's answer land.** Once another member has answered, only a curator's review or merge of that does. `unrelated-commit-lets-members-answer-land` shows it. The cost is that work which builds on such an answer waits with it, even a curator's.
 - **A crew member typed over the held value, which she had from a stick, before she heard of the hold.** Her work was joined with the hold as if it were the author's last word. An edit that replaces or deletes a value which somebody else wrote in a held row now waits whole, as a revert does. An addition, or an edit of another cell, goes on as before. `crew-members-edit-erases-held-value` shows it. The cost is that all of her sync waits. The value is not recognised if the table's definition or the row's key changed between the two edits.
+
+A later tester, a model, showed four more ways, which are open: typing over the value in an open merge, adding to a count and then setting it, a column added between the two edits, and an earlier commit of a sync that waits whole. `testdata/faults/open.txt` names the scripts.

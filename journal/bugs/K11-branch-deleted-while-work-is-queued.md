@@ -6,3 +6,5 @@
 - **Fix.** It reads the queue too, and is refused if an entry is for that branch. The first fix overlooked entries that were set aside, as the tester of landing and format 4, a model, showed. Those now count too, if this laptop can read them.
 - **Tests.** `branch-is-deleted-while-saved-work-waits` and `branch-is-deleted-while-set-aside-work-waits`.
 - **Cost.** A deletion first fetches.
+
+A later tester, a model, showed the case of an entry that can't be read, which is open. `testdata/faults/open.txt` names the scripts.

@@ -12,3 +12,5 @@
 The tester of landing and format 4, a model, had such a sync end with "nothing was saved" and exit 5, though the work landed later. An entry that is set aside stays on the host, and the sync forgot that when it tried again.
 
 It now downloads its own entry first. If that is whole, the work still counts as saved, and a second try that fails leaves the laptop only behind. Otherwise the sync exits 6, since its work may be on this laptop alone. `set-aside-sync-exits-5-and-lands` shows it. The cost is one download of the work, which was not timed.
+
+A later tester, a model, showed the two cases in which sending again fails, which are open. `testdata/faults/open.txt` names the scripts.

@@ -10,6 +10,8 @@ type Rules struct {
 	MostRows int `json:",omitempty"`
 }
 
+func (r Rules) namesCurators() bool { return r != Rules{} }
+
 func (r Rules) isExceededBy(deletes int) bool { return r.MostRows > 0 && deletes > r.MostRows }
 
 // forbids reports whether a write needs a curator, whatever comes with it.

@@ -126,7 +126,7 @@ func (l *Ledger) MayWaitWhole(tip string, b Branch, from, to string) bool {
 }
 
 func (m meeting) mayWaitWhole(b Branch) bool {
-	if b.Guarded && slices.ContainsFunc(m.splits, m.writesOverHeld) {
+	if b.Guarded && m.rules.namesCurators() && slices.ContainsFunc(m.splits, m.writesOverHeld) {
 		return true
 	}
 	waits := m.rowsThatWait(b.Guarded)
