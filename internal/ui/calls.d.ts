@@ -13,6 +13,8 @@ interface Row {
   clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
+  /** The title that it had before its name went to another key. Edits are sent with that, and so refused, until one is confirmed. */
+  formerTitle?: string;
 }
 interface Filter { column: string; op: string; value: string; any_case?: boolean }
 interface Search { text: string; filters: Filter[]; sort: string; descending: boolean }

@@ -11,7 +11,7 @@
 | Ctrl+Z in a run of Tabs | The run goes on, so Enter returns to its first column. |
 | "Same as above" | It reads the last row that was added and still stands. See [W32](W32-day-taken-from-a-strangers-row.md). |
 | A row is deleted from elsewhere | It keeps its place, struck out, and a value for it is refused. |
-| Rows trade keys | An edit names its row's title, and is refused if that key has another now. The grid follows a `name` to its new key. |
+| Rows trade keys | An edit names its row's title, and is refused if that key has another now. So is a value for a row whose `name` has gone to another key: see [W42](W42-value-follows-a-name.md). |
 | Rows come after the typing has run past the end | The typing stays without a place until a cell is selected. |
 | Keys follow a slow search | They wait for its rows. |
 | Quotes in two pasted rows | The spreadsheet's table says how many rows there are. Plain text that reads both ways is refused. |

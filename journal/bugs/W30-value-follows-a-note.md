@@ -4,7 +4,7 @@
 
 **Cause.** The fix of W3 took any title that went to another key for a change of key. A title is often a note or a day.
 
-**Fix.** The grid follows only a column called `name`. Comparing the other cells too was considered and dropped: if they are blank, a moved note and a trade of keys leave the same table.
+**Fix.** The grid followed only a column called `name`, until [W42](W42-value-follows-a-name.md) ended that too. Comparing the other cells too was considered and dropped: if they are blank, a moved note and a trade of keys leave the same table.
 
 **Test.** `internal/ui/e2e/value-follows-a-note.test.js`.
 

@@ -128,8 +128,8 @@ test("a row that is deleted from elsewhere keeps its place, and its value is ref
   assert.equal(await page.locator(".refused").getByLabel("Value of note").inputValue(), "four");
 });
 
-test("notes stay with their sites when those trade keys", async (t) => {
-  const { dir, cell, type, press, see } = await table(t, sites);
+test("notes for sites that trade keys are refused, and stay in view", async (t) => {
+  const { dir, page, cell, type, see } = await table(t, sites);
   /** @type {(a: number, b: number) => unknown} */
   const trade = (a, b) => run(dir, "sql", `UPDATE sites SET id = 9 WHERE id = ${a}; UPDATE sites SET id = ${a} WHERE id = ${b}; UPDATE sites SET id = ${b} WHERE id = 9`);
   await cell(0, 2).click();
@@ -138,10 +138,13 @@ test("notes stay with their sites when those trade keys", async (t) => {
   await type("ir{Enter}");
   await see("This was typed for “Weir”");
   trade(3, 4);
-  await see("4", cell(2, 0));
+  await see("Mill", cell(3, 1));
   await type("at the ford{Enter}at the mill{Enter}");
-  await press("Save");
-  await comesToHold(dir, "SELECT name, note FROM sites WHERE note NOT NULL ORDER BY name", ["Ford,at the ford", "Mill,at the mill", "Weir,at the weir"]);
+  await see("This was typed for “Ford”");
+  await see("This was typed for “Mill”");
+  assert.deepEqual(query(dir, "SELECT name, note FROM sites WHERE note NOT NULL"), []);
+  const boxes = await page.locator(".refused").getByLabel("Value of note").all();
+  assert.deepEqual((await Promise.all(boxes.map((box) => box.inputValue()))).sort(), ["at the ford", "at the mill", "at the weir"]);
 });
 
 test("typing that has run past the last row doesn't reach rows that come later", async (t) => {

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig, run } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("a refused addition that is amended in its cell is no longer offered to be saved", known, async (t) => {
+test("a refused addition that is amended in its cell is no longer offered to be saved", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 100)");
   const { page, cell, type, see, saved, caughtUp } = await open(dir);

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig, run } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("F8 and a correction don't put the weir's value in the mill, which has its key after a restart", known, async (t) => {
+test("F8 and a correction don't put the weir's value in the mill, which has its key after a restart", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER); INSERT INTO t (id, name) VALUES (1, 'Weir'), (2, 'Ford')");
   const first = await open(dir);

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("a pasted row doesn't replace the one that was pasted and committed before it", known, async (t) => {
+test("a pasted row doesn't replace the one that was pasted and committed before it", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER)");
   const { page, type, paste, see, saved, inGrid, caughtUp } = await open(dir);

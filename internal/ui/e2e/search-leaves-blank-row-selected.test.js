@@ -9,7 +9,7 @@ const control = Boolean(process.env.CONTROL);
 
 const sites = "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER); INSERT INTO t (id, name) VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Mill')";
 
-test("a count goes to the mill when a slip in its search is corrected and the rows are slow", known, async (t) => {
+test("a count goes to the mill when a slip in its search is corrected and the rows are slow", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", sites);
   const { type, see, hold, inGrid, caughtUp } = await open(dir);

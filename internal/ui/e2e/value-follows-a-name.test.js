@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { commit, query, rig, run } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("a count stays with its row when a colleague corrects that row's species and adds a row of the old one", known, async (t) => {
+test("a count stays with its row when a colleague corrects that row's species and adds a row of the old one", async (t) => {
   const { database, share, open } = await rig(t);
   const ana = database("Ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER); INSERT INTO t (id, name) VALUES (1, 'Baetis'), (2, 'Baetis'), (3, 'Gammarus')");
   const [ben] = share(ana, "Ben");

@@ -3,10 +3,11 @@ import { copyBlock } from "../clipboard.js";
 import { Refusal } from "../refusal.js";
 import { count, number } from "../format.js";
 import { layOut, mostRows, overwriting, refuseDoubtful, repeat, valuesOf } from "./blocks.js";
+import { coversPasted } from "./draft.js";
 import { latestCell, refused } from "./edits.js";
-import { blankRow, isPastEnd, selectionOf } from "./selection.js";
+import { blankRow, isBlock, isPastEnd, selectionOf } from "./selection.js";
 import { blames } from "./sheet.js";
-import { save, takeBack, whyNoUndo } from "./undo.js";
+import { rememberedEdits, save, takeBack, whyNoUndo } from "./undo.js";
 
 /**
  * @param {string} table
@@ -62,6 +63,16 @@ export function gridCommands(table, draft, listing, g) {
   }
 
   /**
+   * Reports whether a block would take the place of what an earlier one has put in a new row that was saved half typed.
+   * @param {EditedCell[][]} block
+   */
+  function isUnfinishedPastedOver(block) {
+    if (!g.selected().unfinished || isBlock(g.selected())) return false;
+    const edits = rememberedEdits(table).filter((edit) => edit.row === g.page().rows[at().row]);
+    return coversPasted(block, edits.flatMap((edit) => edit.cells));
+  }
+
+  /**
    * @param {Cell[][]} block
    * @param {Map<string, Cell>} [seen] what the block's one column held, by each row's key, if that may not be what it shows now
    */
@@ -73,6 +84,7 @@ export function gridCommands(table, draft, listing, g) {
     const laid = placed.map((cells) => cells.map((cell) => ({ ...cell, pasted: true })));
     refuseDoubtful(laid, g.page().columns);
     if (draft.isPastedOver(laid)) g.addDraft();
+    else if (!seen && isUnfinishedPastedOver(laid)) goTo(selectionOf({ row: blankRow, column: left }));
     if (at().row !== blankRow) {
       if (g.selected().through.before) changeable();
       await put(laid, seen);

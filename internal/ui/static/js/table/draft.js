@@ -24,6 +24,13 @@ export const isAutomatic = (column, parents) => getsID(column, parents) || colum
 export const isHeading = (column, parents) => column.type === "DATE" || parents.some((link) => link.columns.includes(column.name));
 
 /**
+ * Reports whether a block has a column in which one of some cells was pasted.
+ * @param {EditedCell[][]} block
+ * @param {EditedCell[]} cells
+ */
+export const coversPasted = (block, cells) => cells.some((cell) => cell.pasted && block.flat().some(({ position }) => position === cell.position));
+
+/**
  * Returns the cells that filters fill in.
  * @param {RowsPage} page
  * @param {Filter[]} filters
@@ -128,7 +135,7 @@ export function draftRow(table, previous) {
      * Reports whether a block would take the place of what an earlier one has put here.
      * @param {EditedCell[][]} block
      */
-    isPastedOver: (block) => typed.flat().some((cell) => cell.pasted && block.flat().some(({ position }) => position === cell.position)),
+    isPastedOver: (block) => coversPasted(block, typed.flat()),
     /** Takes back the last cell that was typed, and returns its position. */
     unput: () => typed.pop()?.[0].position,
     /** Empties the row, and returns the edit that adds it if any value was typed. */

@@ -148,7 +148,7 @@ const isClearAmount = (value) => amountOf(value) !== undefined && !/^\s*-/.test(
 
 /**
  * Reports whether a value leaves a refused one in its cell to be dealt with. An addition comes on top of a count or another
- * addition, and corrects only what was mistyped. A slip corrects no addition.
+ * addition, and corrects only what was mistyped. A slip corrects no addition, but one that is amended replaces itself.
  * @param {Edit} edit
  * @param {EditedCell} cell
  * @param {Edit} earlier
@@ -156,6 +156,8 @@ const isClearAmount = (value) => amountOf(value) !== undefined && !/^\s*-/.test(
 function leavesAmount(edit, cell, earlier) {
   const before = cellOf(earlier, cell.position);
   if (!before || !isClearAmount(before.value)) return false;
+  const isShown = earlier === refused.findLast((other) => other.row === edit.row && cellOf(other, cell.position));
+  if (isShown && isAddition(earlier, before) && cell.amends === before.value) return false;
   return isAddition(edit, cell) || isAddition(earlier, before) && cell.value !== null && !isClearAmount(cell.value);
 }
 
@@ -306,7 +308,7 @@ function prepare(edit) {
   if (!edit.fill && !edit.problem) takeOver(edit, row);
   if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
-  if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
+  if (edit.kind === "set" && !edit.exact) edit.called ??= row.formerTitle ?? row.title;
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
   return !edit.problem;
 }
@@ -329,6 +331,7 @@ function takeOver(edit, row) {
     // The other columns of a picked parent go only with the value that was picked.
     const kept = others.filter((cell) => !cell.picked || earlier.kind === "add");
     toggle(earlier);
+    edit.called ??= earlier.called;
     if (earlier.kind === "add") {
       edit.kind = "add";
       edit.cells = edit.cells.map((cell) => addedTo(earlier.cells, cell, edit.columns));
@@ -372,8 +375,8 @@ function keepOutcome(edit, { row: stored, before }) {
   row.key = stored?.key ?? "";
   if (!stored) return;
   // The person's own edit may change the title by which a refused value knows this row.
-  refused.filter((other) => other.row === row && other.called === row.title).forEach((other) => (other.called = stored.title));
-  Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title });
+  refused.flatMap((other) => other.block ?? other).filter((other) => other.row === row && other.called === row.title).forEach((other) => (other.called = stored.title));
+  Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title, formerTitle: undefined });
   for (const position of positions) {
     row.cells[position] = stored.cells[position];
     row.clipped = { ...row.clipped, [position]: stored.clipped?.[position] };

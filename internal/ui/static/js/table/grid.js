@@ -440,7 +440,7 @@ export function grid(table, listing, signal, on) {
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {
       editor.input.focus({ preventScroll: true });
-      if (page?.rows.length === 0) startRow();
+      if (page?.rows.length === 0) act(() => page.rows.length === 0 && startRow()); // a search may yet find some
     },
     /**
      * Acts on a key that was pressed outside the grid, as if it had been pressed in it.

@@ -35,7 +35,7 @@ function again(edit, changed = new Map()) {
   const { table, columns, row, kind, seen, anyway, called } = edit;
   // The other columns of a picked parent go only with the value that was picked.
   const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
-    .map((cell) => ({ ...cell, correction: undefined, ...(changed.has(cell) && { value: changed.get(cell) ?? null, title: undefined, pasted: false }) }));
+    .map((cell) => ({ ...cell, correction: undefined, amends: undefined, ...(changed.has(cell) && { value: changed.get(cell) ?? null, title: undefined, pasted: false }) }));
   return { table, columns, row, kind, seen, anyway, cells, called, exact: edit.exact && changed.size === 0, problem: "" };
 }
 

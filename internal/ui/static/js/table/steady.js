@@ -55,32 +55,19 @@ export function shareRows(edits) {
 }
 
 /**
- * Pairs the rows that are shown with what they are now. A row is known by its key, unless its name has gone to one other key.
- * Other texts don't tell which row is which, since people move a note or a day from row to row.
+ * Returns the rows that alone had a name which has gone to another key. Nothing tells whether the key or the name was changed.
+ * Other texts raise no doubt, since people move a note or a day from row to row.
  * @param {Row[]} shown
  * @param {Map<string, Row>} current by key
  * @param {Column[]} columns
  */
-function pairRows(shown, current, columns) {
+function rowsInDoubt(shown, current, columns) {
   const position = columns.findIndex((column) => !column.key && column.name.toLowerCase() === "name");
   const nameOf = (/** @type {Row | undefined} */ row) => row?.cells[position];
-  const names = new Map(shown.map((row) => [row.key, nameOf(row)]));
-  const arrived = Map.groupBy([...current.values()].filter((row) => nameOf(row) && nameOf(row) !== names.get(row.key)), nameOf);
-  const left = Map.groupBy(shown.filter((row) => row.key && nameOf(row) !== nameOf(current.get(row.key))), nameOf);
-  /** @type {Map<Row, Row>} */
-  const pairs = new Map();
-  for (const [name, rows] of left) {
-    const moved = arrived.get(name);
-    if (rows.length === 1 && moved?.length === 1) pairs.set(rows[0], moved[0]);
-  }
-  const taken = new Set(pairs.values());
-  for (const row of shown) {
-    const now = current.get(row.key);
-    if (!now || pairs.has(row) || taken.has(now)) continue;
-    pairs.set(row, now);
-    taken.add(now);
-  }
-  return pairs;
+  const names = new Set([...current.values()].map(nameOf));
+  return [...Map.groupBy(shown.filter((row) => row.key), nameOf)]
+    .filter(([name, rows]) => name && rows.length === 1 && names.has(name) && nameOf(current.get(rows[0].key)) !== name)
+    .map(([, rows]) => rows[0]);
 }
 
 /**
@@ -108,15 +95,15 @@ export async function keepInPlace(table, shown, found, signal) {
   }
   return () => {
     const unsaved = new Set(refusedRows(table, found.columns));
-    const pairs = pairRows(shown, current, found.columns);
+    for (const row of rowsInDoubt(shown, current, found.columns)) row.formerTitle ??= row.title;
     const kept = shown.filter((row) => row.key || unsaved.has(row));
     for (const row of kept.filter(({ key }) => key)) {
-      const now = pairs.get(row);
+      const now = current.get(row.key);
+      current.delete(row.key);
       if (now) renew(row, now);
       else row.gone = true;
     }
-    const paired = new Set(pairs.values());
-    return { kept, fresh: [...current.values()].filter((row) => !paired.has(row)) };
+    return { kept, fresh: [...current.values()] };
   };
 }
 
