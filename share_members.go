@@ -76,10 +76,42 @@ func (db *DB) commitMembers(ctx context.Context, w *repo.Work, who repo.Authorsh
 	if err != nil {
 		return err
 	}
-	if base.Hash == w.Head.Hash {
+	follows, err := grantsAfterRevocation(ctx, w, base, rows)
+	if err != nil {
+		return err
+	}
+	if follows || base.Hash == w.Head.Hash {
 		return w.CommitApart(ctx, who, message, put, field)
 	}
 	return w.CommitBeside(ctx, base, who, message, put, field)
+}
+
+// grantsAfterRevocation reports whether some rows let in a person who has been revoked since base. Their commit must then
+// follow that revocation, or it would be taken for one that had not heard of it.
+func grantsAfterRevocation(ctx context.Context, w *repo.Work, base *history.Commit, rows []members.Row) (bool, error) {
+	for _, row := range rows {
+		if !grants(row) || base.Hash == w.Head.Hash {
+			continue
+		}
+		atBase, err := rules.At(ctx, w.Repo.Graph, base, base)
+		if err != nil {
+			return false, err
+		}
+		was, err := atBase.Members.Person(row.Address)
+		if err != nil {
+			return false, err
+		}
+		person, err := members.RosterOf(w.Data).Person(row.Address)
+		if err != nil {
+			return false, err
+		}
+		for _, now := range person {
+			if old, _ := was.Row(now.Key); now.Revoked && !old.Revoked {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }
 
 // baseForMembers returns the newest commit of the branch that has no work which main lacks, or the head if the author
