@@ -141,7 +141,7 @@ func (s *State) nameMarker() (*nameMarker, error) {
 	}
 	g := s.work.Repo.Graph
 	inForce, err := rules.Of(data)
-	inForce.Members = inForce.Members.WithJoinsOn(context.Background(), g, g.SharedHeads)
+	inForce.Members = inForce.Members.WithJoinsOn(context.Background(), g, g.SharedHeads).IgnoringRevocations()
 	return &nameMarker{inForce: inForce, prover: members.NewProver(g)}, err
 }
 

@@ -124,6 +124,8 @@ type Roster struct {
 	branch *Roster
 	// elsewhere, unless it is nil, returns the rows with which laptops have joined on yet other branches, oldest first.
 	elsewhere func() ([]Row, error)
+	// ignoresRevocations is set if Person returns no row as revoked.
+	ignoresRevocations bool
 }
 
 // RosterIn returns the roster whose table has these rows.
@@ -155,6 +157,12 @@ func (r Roster) WithJoinsOn(ctx context.Context, g *history.Graph, heads func() 
 		}
 		return joinsBeyond(ctx, g, main, others)
 	})
+	return r
+}
+
+// IgnoringRevocations returns the roster for telling who made work that has landed, which no later revocation changes.
+func (r Roster) IgnoringRevocations() Roster {
+	r.ignoresRevocations = true
 	return r
 }
 
@@ -196,6 +204,7 @@ func (r Roster) Person(address string) (p Person, err error) {
 			return nil, err
 		}
 		if row.Address == address {
+			row.Revoked = row.Revoked && !r.ignoresRevocations
 			p = append(p, row)
 		}
 	}

@@ -12,3 +12,7 @@
 The tester of the fixes, a model, found more. `log` marked the work of a laptop that had joined on a side branch, and `members` called her `invited`. Both now count the joins on every shared branch. The test is `laptop-that-joined-on-a-branch-is-unproved`.
 
 Until `main` has her join, `members` shows no last sync for her, and `members revoke --key` doesn't know that laptop. Revoking the person works.
+
+## A third look
+
+The tester of the latest fixes, a model, found that `log` marked her landed work once she was revoked, since a revoked invitation vouches for no join on another branch. The marks now ignore revocations, as they did for a laptop that joined on `main`. The test is `revocation-marks-side-branch-work-unproved`. The cost was not measured.
