@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/query"
 	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/extsort"
 )
 
@@ -161,7 +162,7 @@ func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped F
 		dropped = FileCount(tally)
 		return err
 	}
-	if err := ship.Claim(ctx, db.repo); err != nil {
+	if err := ship.Claim(ctx, db.repo, repo.AllBuilt); err != nil {
 		return dropped, err
 	}
 	if err := db.repo.ReleaseFiles(ctx); err != nil {

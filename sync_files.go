@@ -27,7 +27,7 @@ func (db *DB) prepareToSend(ctx context.Context) error {
 	if err := db.joinBeforeSending(ctx); err != nil {
 		return err
 	}
-	return ship.Claim(ctx, db.repo)
+	return ship.Claim(ctx, db.repo, repo.SinceShared)
 }
 
 // A fileSync is the part of one sync that follows the rows.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/history"
@@ -16,11 +17,12 @@ import (
 // A commit owes only the cells that it changes. But a laptop may also have the only copy of a file that others' cells
 // name, as when it was attached again to its own cell, or fetched from a host that has since lost it.
 
-// Unowed are some of the laptop's files that no debt holds, by hash.
+// Unowed are some of the laptop's files that are owed for no commit which a branch still has, by hash.
 type Unowed map[chunk.Hash]value.File
 
 // UnowedIn returns those in some places.
-func (r *Repo) UnowedIn(n *Metadata, places ...filestore.Place) (Unowed, error) {
+func (w *Work) UnowedIn(places ...filestore.Place) (Unowed, error) {
+	r := w.Repo
 	files := Unowed{}
 	for _, place := range places {
 		for f, err := range r.Files.All(place) {
@@ -30,13 +32,49 @@ func (r *Repo) UnowedIn(n *Metadata, places ...filestore.Place) (Unowed, error) 
 			files[f.Sum] = f
 		}
 	}
-	for d, err := range r.Debts(n) {
+	isKept := w.keptCommits()
+	for d, err := range r.Debts(w.Metadata) {
+		kept := false
+		if err == nil {
+			kept, err = isKept(d.Commit)
+		}
 		if err != nil {
 			return nil, err
 		}
-		delete(files, d.Sum)
+		if kept {
+			delete(files, d.Sum)
+		}
 	}
 	return files, nil
+}
+
+// keptCommits returns a function that reports whether a branch still has a debt's commit, or that is zero.
+func (w *Work) keptCommits() func(chunk.Hash) (bool, error) {
+	g := w.Repo.Graph
+	branches := sync.OnceValues(func() (*history.Ancestry, error) {
+		kept := g.Ancestry()
+		for _, hash := range w.Branches {
+			head, err := g.Load(hash)
+			if err != nil {
+				return nil, err
+			}
+			kept.Add(head)
+		}
+		return kept, nil
+	})
+	known := map[chunk.Hash]bool{{}: true}
+	return func(commit chunk.Hash) (bool, error) {
+		if kept, ok := known[commit]; ok {
+			return kept, nil
+		}
+		kept, err := branches()
+		if err != nil {
+			return false, err
+		}
+		found, err := kept.Find(commit)
+		known[commit] = found != nil
+		return found != nil, err
+	}
 }
 
 // oweHeld is OweNamed for the held files, which cleanup would otherwise move to the cache.
@@ -48,23 +86,33 @@ func (r *Repo) oweHeld(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	files, err := r.UnowedIn(w.Metadata, filestore.Held)
+	files, err := w.UnowedIn(filestore.Held)
 	if err != nil {
 		return err
 	}
-	return w.OweNamed(ctx, files)
+	return w.OweNamed(ctx, files, SinceShared)
 }
 
-// OweNamed owes and holds those of some files that a cell names at the head of a branch, or in a commit that its next sync
-// sends. The debt is that of the earliest such commit, so it outlasts the undoing of later ones.
-func (w *Work) OweNamed(ctx context.Context, files Unowed) error {
+// A Depth says which of a branch's commits are searched for files.
+type Depth int
+
+const (
+	// SinceShared is the branch's head, and the commits that its next sync sends.
+	SinceShared Depth = iota
+	// AllBuilt is also every earlier commit whose tables are at hand.
+	AllBuilt
+)
+
+// OweNamed owes and holds those of some files that a cell names in a commit of a branch. The debt is that of the
+// earliest such commit, so it outlasts the undoing of later ones.
+func (w *Work) OweNamed(ctx context.Context, files Unowed, depth Depth) error {
 	if len(files) == 0 {
 		return nil
 	}
 	r := w.Repo
 	var debts []Debt
 	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
-		commits, err := w.builtSinceShared(name)
+		commits, err := w.toSearch(name, depth)
 		if err != nil {
 			return err
 		}
@@ -90,9 +138,9 @@ func (w *Work) OweNamed(ctx context.Context, files Unowed) error {
 	return r.OweAndHold(ctx, debts)
 }
 
-// builtSinceShared returns the last commit that a branch has in common with the survey's, and its later ones, oldest first.
-// It leaves out those whose tables would have to be built, but for the two ends of the current branch.
-func (w *Work) builtSinceShared(branch string) (commits []*history.Commit, err error) {
+// toSearch returns a branch's commits to some depth, oldest first. It leaves out those whose tables would have to be built,
+// but for the current branch's head and the last commit that it has in common with the survey's.
+func (w *Work) toSearch(branch string, depth Depth) (commits []*history.Commit, err error) {
 	g := w.Repo.Graph
 	head, err := g.Load(w.Branches[branch])
 	if err != nil {
@@ -105,17 +153,20 @@ func (w *Work) builtSinceShared(branch string) (commits []*history.Commit, err e
 	left := g.Ancestry()
 	var base *history.Commit
 	if shared != nil {
-		left.Add(shared)
+		if depth == SinceShared {
+			left.Add(shared)
+		}
 		base, err = g.Ancestry(shared).FirstBase(head)
 	}
 	if err == nil {
 		commits, err = left.Missing(head)
 	}
-	if base != nil {
+	if base != nil && depth == SinceShared {
 		commits = slices.Insert(commits, 0, base)
 	}
 	return slices.DeleteFunc(commits, func(c *history.Commit) bool {
-		return !g.Built(c) && (branch != w.Branch || c != base && c.Hash != head.Hash)
+		isEnd := c.Hash == head.Hash || base != nil && c.Hash == base.Hash
+		return !g.Built(c) && (branch != w.Branch || !isEnd)
 	}), err
 }
 
@@ -189,22 +240,12 @@ func (r *Repo) needsCell(f value.File) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	kept := r.Graph.Ancestry()
-	for _, hash := range w.Branches {
-		head, err := r.Graph.Load(hash)
-		if err != nil {
-			return false, err
-		}
-		kept.Add(head)
-	}
+	isKept := w.keptCommits()
 	cursor := r.Env.Trees.Open(w.Metadata.Owed).Cursor()
 	for more := cursor.Seek(f.Sum[:]); more && bytes.HasPrefix(cursor.Key(), f.Sum[:]); more = cursor.Next() {
 		var commit chunk.Hash
 		copy(commit[:], cursor.Key()[len(f.Sum):])
-		if commit.IsZero() {
-			return false, nil
-		}
-		if found, err := kept.Find(commit); found != nil || err != nil {
+		if kept, err := isKept(commit); kept || err != nil {
 			return false, err
 		}
 	}

@@ -6,4 +6,16 @@
 - **Fix.** So are the commits that the next sync sends.
 - **Tests.** `new-remote-keeps-earlier-photo-lost`.
 - **Cost.** See N27.
-- **Left.** An earlier commit is passed over if the laptop would have to build its tables, as after a cleanup.
+
+## A second look
+
+The tester of the latest fixes, a model, found that the photo was still lost if a colleague had put its commit back, and its owner fetched before he synced. The commit was then no longer among those to send. `files drop` now searches the whole history of each branch for the files that the home is not known to have. It keeps those that it finds, and the next sync sends them. The test is `fetch-before-sync-keeps-earlier-photo-lost`. The cost of that search was not measured.
+
+Keeping every file that the home lacks would be simpler, but a photo that was taken back could then never be dropped.
+
+## Still open
+
+No script shows these two cases.
+
+- An earlier commit is passed over if the laptop would have to build its tables, as after a cleanup.
+- A sync doesn't search commits that the home already has. Until `files drop` has found such a photo, it is not sent, and a full cache may evict it.

@@ -11,3 +11,7 @@
 ## A second look
 
 The tester of the fixes, a model, found more. A cell got past the check as a blob, with white space in it, and after `undo`, whose commit still had a debt. Blobs are now searched, white space is allowed, and a debt counts only if a branch has its commit. The tests are `respelled-photo-cell-is-lost` and `photo-in-text-column-after-undo-is-lost`. The cost of searching blobs was not measured.
+
+## Still open
+
+The tester of the latest fixes, a model, found that a photo is never sent if it is committed, its cell is moved to a `TEXT` column, and the commit is then taken back. The check runs with the statement, and the debt that satisfied it stops counting with the `undo`. No fix was tried. `photo-moved-to-text-before-undo-is-lost` shows it.

@@ -15,7 +15,7 @@ import (
 // A file may be dropped only while the survey's home is known to have it. This file holds the others.
 
 // Claim owes the laptop's files that a committed cell names, and that the survey's home is not known to have.
-func Claim(ctx context.Context, r *repo.Repo) error {
+func Claim(ctx context.Context, r *repo.Repo, depth repo.Depth) error {
 	if r.Files.IsUnused() {
 		return nil
 	}
@@ -23,14 +23,14 @@ func Claim(ctx context.Context, r *repo.Repo) error {
 	if err != nil {
 		return err
 	}
-	files, err := r.UnowedIn(w.Metadata, filestore.Held, filestore.Cached)
+	files, err := w.UnowedIn(filestore.Held, filestore.Cached)
 	if err == nil {
 		err = leaveOut(files, atHome(r, w.Metadata))
 	}
 	if err != nil {
 		return err
 	}
-	return w.OweNamed(ctx, files)
+	return w.OweNamed(ctx, files, depth)
 }
 
 // Missing returns the files that uncommitted cells bring in, and that neither the laptop nor any host is known to have.
