@@ -12,4 +12,4 @@ The tester of the merge's fixes found it. It was a model.
 
 **The cost.** Offline rows get the time of the swap, and not that of the copying.
 
-**Still open.** A rebuild's new `uuid()` column clashes with a colleague's deletion of a row. That was not tried. Nothing is lost there.
+**Still open.** A rebuild's new `uuid()` column clashes with a colleague's deletion of a row (`merges/uuid-default-of-a-rebuild-clashes-with-deletion`). That was not tried. Nothing is lost there.

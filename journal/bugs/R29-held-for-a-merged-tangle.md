@@ -12,4 +12,4 @@ The first pass of testing found it, and a second tester showed it again. Both we
 
 **The cost.** Such a merge reads all that ours has changed since the base. Not measured.
 
-**Still open.** The needless hold remains where ours has answered a tangle too, or where the decision is not the first sync of a lander's batch. A commit's moves have one start, and they would need one for each table and parent. Nothing is lost there: the row waits for a curator.
+**Still open.** The needless hold remains where ours has answered a tangle too (`reviews/sync-is-held-for-a-merged-tangle-beside-another-tangle`), or where the decision is not the first sync of a lander's batch. A commit's moves have one start, and they would need one for each table and parent. Nothing is lost there: the row waits for a curator.

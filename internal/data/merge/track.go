@@ -2,7 +2,6 @@ package merge
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -20,7 +19,7 @@ import (
 // Otherwise the side has lost track of the rows, and any that it changed may be any of the base's.
 
 // keptTrack reports whether the moves lead from the base's rows to a side's.
-func (s *step) keptTrack(ctx context.Context, p *tablePlan, side Side) (bool, error) {
+func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
 	base := cmp.Or(s.rekeyed[p.Sides[Base].ID], p.Sides[Base])
 	if p.Rekeyed && p.Layout.Keyless() || !hasKeyOf(p.Sides[Base], p.Sides[side]) || hidesAKey(base, p.Sides[side]) && !p.Rekeyed {
 		return false, nil
@@ -33,9 +32,9 @@ func (s *step) keptTrack(ctx context.Context, p *tablePlan, side Side) (bool, er
 	// revert or a restore may not.
 	steady := !p.Rekeyed && base.ID == p.Sides[side].ID && base.Rekeyed == p.Sides[side].Rekeyed && !slices.ContainsFunc(commits, replacesATable)
 	if !steady {
-		return s.followsKeys(ctx, commits, base, p.Layout, 1)
+		return s.followsKeys(commits, base, p.Layout, 1)
 	}
-	return s.followsKeys(ctx, slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
+	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
 		return !c.Fields.WentBack() && len(c.Fields.Tagged(history.TagTookWhole)) == 0
 	}), base, p.Layout, 0)
 }
@@ -66,7 +65,7 @@ func (s *step) checkRevived(p *tablePlan) error {
 }
 
 // followsKeys reports whether some commits keep track of a table, and give it no more than a number of new keys.
-func (s *step) followsKeys(ctx context.Context, commits []*history.Commit, base, merged *table.Layout, newKeys int) (bool, error) {
+func (s *step) followsKeys(commits []*history.Commit, base, merged *table.Layout, newKeys int) (bool, error) {
 	for _, c := range commits {
 		was, now, err := s.layoutsAround(c, base)
 		if err != nil {
@@ -80,9 +79,7 @@ func (s *step) followsKeys(ctx context.Context, commits []*history.Commit, base,
 		if newKeys < 0 || hasThirdKey || isEdit && hidesAKey(was, now) {
 			return false, nil
 		}
-		lost, errLost := s.losesRows(c, base, merged, was, now)
-		swapped, err := s.swapsInStranger(ctx, c, commits, was, now)
-		if err := errors.Join(errLost, err); lost || swapped || err != nil {
+		if lost, err := s.losesRows(c, base, merged, was, now); lost || err != nil {
 			return false, err
 		}
 	}
@@ -93,13 +90,13 @@ func (s *step) followsKeys(ctx context.Context, commits []*history.Commit, base,
 // than by changing its key.
 func (s *step) losesRows(c *history.Commit, base, merged, was, now *table.Layout) (bool, error) {
 	moved, errMoves := s.movesUnderOtherKey(c, merged, was, now)
+	swapped, errSwap := s.swapsInStranger(c, was, now)
 	undone, err := s.undoesBase(c, base, was, now)
-	return moved || undone, errors.Join(errMoves, err)
+	return moved || swapped || undone, errors.Join(errMoves, errSwap, err)
 }
 
-// swapsInStranger reports whether a commit gave a table's name to an older table that is not known as a copy of it, and
-// doesn't hold its rows as they were. others are the side's commits that may have moved rows.
-func (s *step) swapsInStranger(ctx context.Context, c *history.Commit, others []*history.Commit, was, now *table.Layout) (bool, error) {
+// swapsInStranger reports whether a commit gave a table's name to an older table that is not known as a copy of it.
+func (s *step) swapsInStranger(c *history.Commit, was, now *table.Layout) (bool, error) {
 	if len(c.Parents) != 1 || was == nil || now == nil || was.ID == now.ID || now.CopyOf(was) {
 		return false, nil
 	}
@@ -108,31 +105,7 @@ func (s *step) swapsInStranger(ctx context.Context, c *history.Commit, others []
 		return false, err
 	}
 	before, err := s.graph.Catalog(parent)
-	if err != nil || !before.Has(now.ID) {
-		return false, err
-	}
-	for _, other := range others { // such moves would be taken for the table's own
-		spaces, err := s.graph.Env.MovedSpaces(other.Fields.Moves())
-		if other.Height <= c.Height && slices.Contains(spaces, now.KeySpace()) || err != nil {
-			return true, err
-		}
-	}
-	original, errOriginal := s.tableIn(ctx, parent, was)
-	copied, err := s.tableIn(ctx, c, now)
-	if err := errors.Join(errOriginal, err); err != nil {
-		return false, err
-	}
-	faithful, err := copied.HasOnlyRowsOf(original)
-	return !faithful, err
-}
-
-// tableIn returns one of a commit's tables.
-func (s *step) tableIn(ctx context.Context, c *history.Commit, l *table.Layout) (table.Table, error) {
-	data, err := s.graph.Snapshot(ctx, c)
-	if err != nil {
-		return table.Table{}, err
-	}
-	return data.Table(l.Name)
+	return err == nil && before.Has(now.ID), err
 }
 
 // replacesATable reports whether a commit took any table whole from another than its first parent.

@@ -14,7 +14,7 @@ import (
 // isUntraced reports whether the rows that a side changed in a table may be any of the base's. If the side has lost track,
 // and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	kept, err := s.keptTrack(ctx, p, side)
+	kept, err := s.keptTrack(p, side)
 	untraced := !kept
 	if kept {
 		untraced, err = s.changesFormerKey(ctx, p, side)

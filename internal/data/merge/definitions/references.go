@@ -37,7 +37,7 @@ func (m *merger) misreadsReferences(ctx context.Context, p *Table) (bool, error)
 }
 
 // leftReferencesBehind reports whether a side wrote references and dropped their foreign key, while the other side gave
-// the values of some parents to others.
+// the values of some parents to others, or added a parent with the values of one that this side added.
 func (m *merger) leftReferencesBehind(ctx context.Context, child *Table, side Side) (bool, error) {
 	if slices.Contains(child.Sides[:], nil) || child.Sides[side] == child.Sides[Base] {
 		return false, nil
@@ -52,11 +52,38 @@ func (m *merger) leftReferencesBehind(ctx context.Context, child *Table, side Si
 			continue
 		}
 		lost, err := m.passesValues(ctx, parent, link, side.Other())
+		if !lost && err == nil {
+			lost, err = m.bothAddParent(ctx, parent, link)
+		}
 		if lost {
 			lost, err = m.wroteReference(ctx, child, own, side)
 		}
 		if lost || err != nil {
 			return lost, err
+		}
+	}
+	return false, nil
+}
+
+// bothAddParent reports whether each side added a parent, and one of the base's links refers to both by the same values.
+func (m *merger) bothAddParent(ctx context.Context, parent *Table, link *table.Link) (bool, error) {
+	adders := map[string]Side{}
+	for _, side := range [...]Side{Ours, Theirs} {
+		columns := rowops.Pick(table.MatchColumns(parent.Sides[side], link.Target), link.TargetColumns)
+		if slices.Contains(columns, -1) {
+			return false, nil
+		}
+		both, err := m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
+			if was != nil {
+				return false
+			}
+			values := link.AsParent(rowops.Pick(now.AppendValues(nil), columns))
+			adder, added := adders[values]
+			adders[values] = side
+			return added && adder != side
+		})
+		if both || err != nil {
+			return both, err
 		}
 	}
 	return false, nil

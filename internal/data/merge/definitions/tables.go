@@ -282,7 +282,7 @@ func (m *merger) finishPlans(ctx context.Context) ([]table.View, error) {
 	for side, catalog := range m.Catalogs {
 		renamings[side] = plannedRenaming(catalog, Side(side), m.plans)
 	}
-	views, err := m.mergeViews(renamings)
+	views, stranded, err := m.mergeViews(renamings)
 	if err != nil {
 		return nil, err
 	}
@@ -293,6 +293,9 @@ func (m *merger) finishPlans(ctx context.Context) ([]table.View, error) {
 		} else if p.Layout, err = table.Compile(p.schema); err != nil {
 			return nil, err
 		}
+	}
+	if err := m.recordStranded(views, stranded); err != nil {
+		return nil, err
 	}
 	if err := m.recordSchemaConflicts(ctx, rivals); err != nil {
 		return nil, err

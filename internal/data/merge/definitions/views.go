@@ -37,7 +37,8 @@ func (m *merger) newlyViewed(p *Table, side Side, column string) (bool, error) {
 }
 
 // mergeViews merges the views, each as a whole, after following every renamed table and column through them.
-func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View, err error) {
+// stranded has a conflict, not yet recorded, for each new view that couldn't follow.
+func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.View, stranded []*record.Conflict, err error) {
 	byName := map[string][3]table.View{}
 	leftBehind := map[table.View]bool{}
 	for side, catalog := range m.Catalogs {
@@ -45,24 +46,50 @@ func (m *merger) mergeViews(renamings [3]*schemaops.Renaming) (merged []table.Vi
 			sides := byName[table.Fold(v.Name)]
 			var followed bool
 			if sides[side], followed, err = renamings[side].FollowView(m.Env, v); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
-			leftBehind[v] = leftBehind[v] || !followed && Side(side) != Base && renamings[side].PassesName(v)
+			leftBehind[v] = leftBehind[v] || !followed && Side(side) != Base
 			byName[table.Fold(v.Name)] = sides
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		kept, clash := m.mergeView(name, byName[name])
-		// A new view that can't follow a rename would read another column under the old name.
-		clash = clash || leftBehind[kept] && kept.SQL != byName[name][Base].SQL
 		if kept.SQL != "" {
 			merged = append(merged, kept)
 		}
 		if clash {
 			m.found = append(m.found, viewConflict(name, byName[name]))
+		} else if leftBehind[kept] && kept.SQL != byName[name][Base].SQL {
+			stranded = append(stranded, viewConflict(name, byName[name]))
 		}
 	}
-	return merged, nil
+	return merged, stranded, nil
+}
+
+// recordStranded records the conflicts of the stranded views that still work, since the old name may stand for another
+// column now. A broken one gets its conflict when the merged definitions are checked.
+func (m *merger) recordStranded(views []table.View, stranded []*record.Conflict) error {
+	if len(stranded) == 0 {
+		return nil
+	}
+	var layouts []*table.Layout
+	for _, p := range m.plans {
+		layouts = append(layouts, p.Layout)
+	}
+	merged, err := table.NewCatalog(layouts, views)
+	if err != nil {
+		return err
+	}
+	for _, c := range stranded {
+		broken, err := c.BrokenIn(m.Env, merged)
+		if err != nil {
+			return err
+		}
+		if !broken {
+			m.found = append(m.found, c)
+		}
+	}
+	return nil
 }
 
 // mergeView chooses among the sides' views of one name. A view without SQL is none.

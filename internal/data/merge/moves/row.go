@@ -336,7 +336,7 @@ func (r *row) value(side Side, i int, names naming) value.Value {
 }
 
 // tookSpelling reports whether a side changed the row's reference to just the spelling that it gave the parent. A cascade
-// does so if the parent had another name in between.
+// does so if the parent had another name in between. It says no if either side gave the reference a spelling of its own.
 func (r *row) tookSpelling(link int, parent *row) bool {
 	l := r.table.links[link]
 	if !r.has(Base) || r.sides[Base].parents[link] != parent || !rowops.Cascades(l.Link) {
@@ -345,14 +345,19 @@ func (r *row) tookSpelling(link int, parent *row) bool {
 	holds := func(v version, columns []int, values []value.Value) bool {
 		return slices.EqualFunc(rowops.Pick(v.values, columns), values, value.Value.Equal)
 	}
-	return slices.ContainsFunc(bothSides[:], func(side Side) bool {
-		if !r.has(side) || r.sides[side].parents[link] != parent {
-			return false
+	original := rowops.Pick(r.sides[Base].values, l.ChildColumns)
+	took := false
+	for _, side := range bothSides {
+		if !r.has(side) || r.sides[side].parents[link] != parent || holds(r.sides[side], l.ChildColumns, original) {
+			continue
 		}
 		spelling := rowops.Pick(parent.sides[side].values, l.TargetColumns)
-		isNew := !holds(parent.sides[Base], l.TargetColumns, spelling) && !holds(r.sides[Base], l.ChildColumns, spelling)
-		return isNew && holds(r.sides[side], l.ChildColumns, spelling)
-	})
+		if holds(parent.sides[Base], l.TargetColumns, spelling) || !holds(r.sides[side], l.ChildColumns, spelling) {
+			return false
+		}
+		took = true
+	}
+	return took
 }
 
 // targetUnder returns the values by which a link refers to the row under a naming. Where that names a side which lacks

@@ -201,20 +201,6 @@ func (r *Renaming) FollowView(env *table.Env, v table.View) (_ table.View, follo
 	return v, true, err
 }
 
-// PassesName reports whether a view has the old name of a renamed column, which another column of that table has taken.
-func (r *Renaming) PassesName(v table.View) bool {
-	for i, l := range r.from.Tables {
-		for _, c := range l.Columns {
-			name, _ := r.column(l.Name, c.Name)
-			takes := func(other table.Column) bool { return table.Fold(other.Name) == table.Fold(c.Name) }
-			if table.Fold(name) != table.Fold(c.Name) && slices.ContainsFunc(r.to[i].Columns, takes) && Mentions(v, c.Name) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // Mentions reports whether a name stands anywhere in a view.
 func Mentions(v table.View, name string) bool {
 	return slices.ContainsFunc(sqltext.Tokens(v.SQL), func(t sqltext.Token) bool { return table.Fold(t.Unquoted()) == table.Fold(name) })

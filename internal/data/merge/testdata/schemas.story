@@ -442,3 +442,18 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY); CREATE TABLE t (id INTEGER PRIMAR
 ours: ALTER TABLE t ADD FOREIGN KEY (site) REFERENCES s
 theirs: ALTER TABLE t ADD FOREIGN KEY (site) REFERENCES s (id)
 conflicts:
+
+== a table is emptied in one commit, and refilled with other keys in the next
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: CREATE TABLE backup AS SELECT * FROM t; DELETE FROM t
+ours: INSERT INTO t SELECT 3 - id, name, note FROM backup
+conflicts: tangle,t,[2],-
+want: SELECT count(*) FROM t WHERE name = 'weir' AND note = 'dry' => 0
+
+== a copy is refilled from its original with other keys
+main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'weir'), (2, 'marsh');
+  CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'dry' WHERE id = 2
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT 3 - id, name FROM s
+conflicts: schema,t,-,-
