@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
 const sites = "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER); INSERT INTO t (id, name) VALUES (1, 'Weir'), (2, 'Ford'), (3, 'Mill')";
@@ -26,7 +25,7 @@ test("a count goes to the mill when a slip in its search is corrected and the ro
   assert.deepEqual(query(dir, "SELECT name, n FROM t"), ["Weir,", "Ford,", "Mill,9"]);
 });
 
-test("a count goes to the mill after a search that found nothing", known, async (t) => {
+test("a count goes to the mill after a search that found nothing", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", sites);
   const { type, see, inGrid, caughtUp } = await open(dir);
@@ -41,7 +40,7 @@ test("a count goes to the mill after a search that found nothing", known, async 
   assert.deepEqual(query(dir, "SELECT name, n FROM t"), ["Weir,", "Ford,", "Mill,9"]);
 });
 
-test("a count goes to the mill after a row was added", known, async (t) => {
+test("a count goes to the mill after a row was added", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", sites);
   const { type, saved, inGrid, caughtUp } = await open(dir);

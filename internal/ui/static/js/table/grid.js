@@ -437,6 +437,10 @@ export function grid(table, listing, signal, on) {
     rows: () => page?.rows ?? [],
     isInBlank: () => selected.at.row === blankRow || selected.unfinished,
     isTyping: () => editor.isOpen() || draft.isBegun() || keysWait(),
+    /** Selects nothing in place of the blank row, so that the next arrow goes to the first row. */
+    leaveBlank() {
+      if (selected.at.row === blankRow && page.rows.length > 0) select(selectionOf({ row: -1, column: 0 }));
+    },
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {
       editor.input.focus({ preventScroll: true });

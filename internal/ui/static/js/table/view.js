@@ -281,6 +281,7 @@ export function tableView(params, signal) {
       /** @type {HTMLElement | null} */ (panel.element.querySelector(".related a"))?.focus();
     } else if (event.target === box && (event.key === "Enter" || event.key === "ArrowDown")) {
       rows.act(showFound);
+      if (box.value) rows.act(rows.leaveBlank);
       rows.focus();
     } else if (event.key === "Escape" && !event.defaultPrevented && panel.element.contains(document.activeElement)) {
       panel.element.hidden = true;
