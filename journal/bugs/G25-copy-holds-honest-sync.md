@@ -8,3 +8,14 @@
 - **Cost.** One more swap, when the home has news for the copy. Not measured.
 
 That step is taken only if the laptop's branch builds on the home's `main` as last heard. What has landed on another branch of the home is still judged again.
+
+## What is open
+
+The tester of the latest fixes of moves and recovery, a model, found four cases in which an honest sync still waits. All four are regressions against 0.3.0, where a copy applied no rules (G3).
+
+| Script | Case |
+| --- | --- |
+| `copied-stick-holds-sync-after-fetch` | The laptop has fetched a newer `main` than it builds on. |
+| `copied-stick-holds-side-branch` | The new column landed on another branch of the home. |
+| `copied-stick-holds-settled-clash` | The home's `main` clashed with the stick's, and she settled that with `pull`. |
+| `former-home-holds-honest-sync` | The carrier was once the home, so it applies the rules but is not taken for a copy. |

@@ -10,3 +10,5 @@
 ## A second look
 
 The tester of the fixes of moves and recovery, a model, found this. A drive that still had a deleted branch brought it back by becoming the home. The move is now refused if the home has deleted a branch with that head. A branch that went further at home before its deletion still comes back. `move-to-drive-brings-back-deleted-branch` shows the first case. See also H33.
+
+The case of a branch that went further at home is open, and `move-to-drive-brings-back-older-branch` shows it. The check looks only for a deleted head that equals the drive's.

@@ -8,3 +8,7 @@
 - **Cost.** None.
 
 A rejection that comes before the owner has put the branch back still counts as a rejection of that commit.
+
+## What is open
+
+The tester of the latest fixes of moves and recovery, a model, found two cases in which a rejection still makes a later merge drop the side branch's rows in silence. In `pushed-side-branch-stays-rescued`, the owner puts the branch back with `push`, which closes no rescued branch. In `early-rejection-voids-side-branch`, the rejection comes first. Version 0.3.0 has both.
