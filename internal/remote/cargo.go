@@ -212,12 +212,12 @@ func (h holdings) of(branch string) (*history.Ancestry, error) {
 }
 
 // WasReviewed reports whether a ref is a review branch that a host lacks because it has merged that head, or has it waiting on another.
-// A tag or a hidden ref that only keeps the commit readable doesn't count. Rescued work may belong on any shared branch.
+// A tag or a hidden ref that only keeps the commit readable doesn't count. Stray work may belong on any shared branch.
 func (client *Client) WasReviewed(refs history.Refs, review string, head *history.Commit) (bool, error) {
 	if !IsReview(review) || !refs[review].IsZero() {
 		return false, nil
 	}
-	if IsRescued(review) {
+	if IsStray(review) {
 		branches := maps.Clone(refs)
 		maps.DeleteFunc(branches, func(ref string, _ chunk.Hash) bool {
 			return !format.IsShared(ref) && !IsReview(ref) && !isDeletedHead(ref)

@@ -28,9 +28,21 @@ const rescuedMark = ".rescued"
 // IsRescued reports whether a review branch has that mark.
 func IsRescued(branch string) bool { return strings.Contains(path.Base(branch), rescuedMark) }
 
-// RescuedBranch returns the name of such a branch, for a commit that may have been meant for a shared one.
-func RescuedBranch(shared string, c *history.Commit) string {
-	name := ReviewBranch(nil, shared, []*history.Commit{c}) + rescuedMark
+// syncedMark comes before that mark if the work was a sync's, which named the branch that it was for.
+const syncedMark = ".synced"
+
+// IsStray reports whether a review branch has rescued work that may belong on any shared branch.
+func IsStray(branch string) bool {
+	return IsRescued(branch) && !strings.Contains(path.Base(branch), syncedMark)
+}
+
+// RescuedBranch returns the name for a rescued commit. asked is the shared branch that its sync named, or empty if none is known.
+func RescuedBranch(asked string, c *history.Commit) string {
+	shared, mark := repo.MainBranch, rescuedMark
+	if asked != "" {
+		shared, mark = asked, syncedMark+rescuedMark
+	}
+	name := ReviewBranch(nil, shared, []*history.Commit{c}) + mark
 	if history.CheckName(name) != nil {
 		return ReviewPrefix + "other/" + c.Hash.Short() + rescuedMark
 	}

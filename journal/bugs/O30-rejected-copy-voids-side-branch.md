@@ -3,7 +3,7 @@
 - **Found by** the tester of the fixes of moves and recovery, a model.
 - **How it showed.** A later merge of that branch brought no rows to `main`.
 - **Cause.** The rescued review branch stayed after its commit was back on its own branch, and so invited a rejection.
-- **Fix.** A lander closes a rescued review branch when any shared branch gains its head.
+- **Fix.** A lander closes a rescued review branch when any shared branch gains its head. O32 has the exception for a sync.
 - **Tests.** `rejecting-rescued-copy-voids-side-branch`.
 - **Cost.** None.
 

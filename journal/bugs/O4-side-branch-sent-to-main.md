@@ -11,4 +11,4 @@ The mark `.untried` would not do, since later work that builds on such a branch 
 
 ## A second look
 
-The tester of the fixes of moves and recovery, a model, found this. Rescued work on a stick went home as work for `main`, and landed. A laptop took it from the stick's review branches, and also from the tip that the putting back recorded. Both now pass over a `.rescued` branch, so it waits on the stick. Mending only the first was not enough. `rescued-work-on-stick-lands-on-main` shows it.
+The tester of the fixes of moves and recovery, a model, found this. Rescued work on a stick went home as work for `main`, and landed. A laptop took it from the stick's review branches, and also from the tip that the putting back recorded. Both now pass over a `.rescued` branch, so it waits on the stick. O31 has the exception for a sync. Mending only the first was not enough. `rescued-work-on-stick-lands-on-main` shows it.

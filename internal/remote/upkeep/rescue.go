@@ -12,7 +12,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -328,11 +327,10 @@ func (a *audit) homeOf(w wreck, c *history.Commit) string {
 	if len(broken) == 1 {
 		return broken[0].Ref
 	}
-	shared := repo.MainBranch
 	if asked, isEntry := askedBy(w.linked); isEntry && format.IsShared(asked.Ref) {
-		shared = asked.Ref
+		return remote.RescuedBranch(asked.Ref, c)
 	}
-	return remote.RescuedBranch(shared, c)
+	return remote.RescuedBranch("", c)
 }
 
 // lostCommits lists the commits that the wrecks hold or name, and that are not whole.

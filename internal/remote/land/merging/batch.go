@@ -98,7 +98,11 @@ func (b *Batch) add(ctx context.Context, it item) error {
 			return err
 		}
 		b.Record.Packs = append(b.Record.Packs, it.Packs...)
-		if !remote.IsRescued(it.Branch) { // it may never have been meant for that branch, so nobody takes it home
+		switch {
+		case remote.IsStray(it.Branch): // it may never have been meant for that branch, so nobody takes it home
+		case remote.IsRescued(it.Branch): // it may never have been saved, so it goes home to wait there too
+			b.Record.Tips = append(b.Record.Tips, format.Move{Ref: it.Branch, Head: it.Tip.Hash})
+		default:
 			b.Record.Tips = append(b.Record.Tips, format.Move{Ref: shared, Head: it.Tip.Hash})
 		}
 		b.tips = append(b.tips, it.Tip)
@@ -147,7 +151,7 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 			b.closeReview(m.Ref)
 		}
 		for _, name := range remote.Reviews(b.refs, repo.MainBranch) {
-			if remote.IsRescued(name) && remote.Among(l.gained, b.refs[name]) { // its work is back on its own branch
+			if remote.IsStray(name) && remote.Among(l.gained, b.refs[name]) { // its work is back on its own branch
 				b.closeReview(name)
 			}
 		}
