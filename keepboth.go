@@ -72,7 +72,13 @@ func (p *parting) resets(merged *Table, ours namedRow) (statements []string, err
 	now, err := rowIn(p.state.Working(), merged.Name, p.id)
 	for _, column := range merged.Columns {
 		_, had := ours[column.Name]
-		if theirs, has := p.row[column.Name]; has && !had && theirs.Equal(now[column.Name]) {
+		theirs, has := p.row[column.Name]
+		switch cell := now[column.Name]; {
+		case !has || had:
+		case !theirs.Equal(cell) && !cell.IsNull():
+			return nil, fmt.Errorf("%s of %s %s has changed in this merge, and could be meant for either row: take that back before you keep both",
+				column.Name, merged.Name, p.conflict.RowKey)
+		case theirs.Equal(cell):
 			statements = append(statements, fmt.Sprintf("UPDATE %s SET %s = (%s) WHERE %s = x'%x'",
 				sqltext.Quote(merged.Name), sqltext.Quote(column.Name), cmp.Or(column.Default, "NULL"), scan.KeyColumn, []byte(p.id)))
 		}

@@ -35,3 +35,13 @@ Taking their default replaced a value that was typed by hand, and now passes ove
 **Still open.** `ours` for a constraint replaces an edit of a cell that the constraint reads. It did so in silence, and now names the row, but the edit is gone. Carrying an addition over would be a guess, since the list doesn't say whether a count was added to or set.
 
 **Tests.** `addition-by-hand-is-dropped-after-its-row-has-moved`, `addition-by-hand-is-dropped-after-its-key-is-retyped` and `their-default-replaces-an-edit-by-hand`. `ours-for-a-check-drops-an-addition-by-hand` and `ours-for-a-unique-value-undoes-an-edit-of-another-row` pass because the row is named.
+
+## What a later test found
+
+**Found by** the tester of the latest fixes of answers, a model.
+
+Their default replaced a correction that was made with 0.2.0, since such a merge has no list of edits.
+
+**Fix.** There the answer is refused if it would replace a cell that differs from what the merge made. `their-default-replaces-an-edit-made-before-an-upgrade` passes.
+
+**Still open.** `ours` for a `CHECK` takes back a subtraction by hand that would have fitted, and only names the row: `ours-for-a-check-takes-back-a-subtraction-that-would-fit` fails.

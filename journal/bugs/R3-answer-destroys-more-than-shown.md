@@ -25,3 +25,5 @@ Their new name still dropped our column of that name if all its values equalled 
 
 In a review of many, `ours` for a misfit brought our type back. A later branch's value then fitted, and landed although it had been turned down. That was a regression. An answer about a misfit now counts as one that may take such a conflict away, and the later branch is made to clash there.
 If the base lacks the column it has no one cell to make unknown, so every cell of it in which the sides differ is asked about (`refused-value-lands-when-ours-brings-a-type-back`).
+
+**Still open.** `refused-value-lands-when-ours-brings-a-type-back` fails in about a third of its runs: a value that was turned down lands. The cause is not known.

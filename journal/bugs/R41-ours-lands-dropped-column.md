@@ -14,3 +14,13 @@ The column stayed, with the value that she had turned down. So it was with a tab
 **Tests.** `guide-to-a-new-unit-leaves-the-old-column`, `ours-lands-refused-value-after-an-edit-by-hand`, `ours-lands-refused-table-after-an-edit-by-hand`, `upgrade-in-a-review-leaves-the-dropped-column`, and a story in `merge/testdata/edits.story`.
 
 **Cost.** What the curator typed in that column or table goes with it, as in 0.3.0.
+
+## What a later test found
+
+**Found by** the tester of the latest fixes of answers, a model.
+
+The refusal of `theirs` said "ours keeps it" of a renamed column that `ours` then dropped.
+
+**Fix.** The refusal now says to take the edit back, and to make it after the answer. `refusal-says-that-ours-keeps-a-column-that-it-drops` passes.
+
+**Still open.** `ours` drops that column without naming it. In a review of many, a view that was made by hand over the dropped column lands broken: `ours-for-a-dropped-column-leaves-a-broken-view` fails.

@@ -30,3 +30,11 @@ A child that is equal on both sides, key and all, is refused: it may be one row 
 | An old child that each side had moved to its own row went with theirs. | Its other cells decided whose it was. | A child that the base has too is refused. |
 
 **Tests.** The four scripts whose names start with `keep-both`, and `TestKeepingBothFollowsOurNewNames`.
+
+## What a later test found
+
+**Found by** the tester of the latest fixes of answers, a model.
+
+The curator converted a column that only theirs had, and kept both rows. Our row got the converted value, since only a cell that equalled theirs was reset.
+
+**Fix.** Keeping both is refused if such a cell holds another value than theirs, since it could be meant for either row. `keep-both-gives-our-row-their-converted-value` passes.

@@ -250,7 +250,9 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 		return nil, err
 	}
 	if e.insists {
-		err = e.noteUndoneEdit(ctx, p)
+		if err = e.requireTurnsKept(ctx, l, p.Change); err == nil {
+			err = e.noteUndoneEdit(ctx, p)
+		}
 	} else {
 		err = e.requireUnedited(ctx, l, p.Change)
 	}

@@ -21,7 +21,7 @@ import (
 
 // refuseUndoing refuses an answer that would undo an edit.
 func refuseUndoing(place string) error {
-	return fmt.Errorf("%s was edited by hand in this merge, and the answer would undo that (ours keeps it): %w", place, errInTheWay)
+	return fmt.Errorf("%s was edited by hand in this merge, and the answer would undo that (take the edit back, and make it after the answer): %w", place, errInTheWay)
 }
 
 func describeRow(l *table.Layout, key []byte) string {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -84,22 +86,53 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 		if err == nil && !table.SameSchema(t.From, t.To) {
 			err = o.noteEdit(ctx, t.To, definitionKey)
 		}
+		if err == nil {
+			err = o.noteEditedRows(ctx, t.To, t.Rows)
+		}
 		if err != nil {
 			return err
-		}
-		for change, err := range t.Rows {
-			if err == nil {
-				err = o.noteEditedRow(ctx, t.To, change)
-			}
-			if err != nil {
-				return err
-			}
 		}
 	}
 	return nil
 }
 
-func (o *Open) noteEditedRow(ctx context.Context, l *table.Layout, change tree.Change) error {
+func (o *Open) noteEditedRows(ctx context.Context, l *table.Layout, changes iter.Seq2[tree.Change, error]) error {
+	left := map[chunk.Hash]bool{}
+	for change, err := range changes {
+		if err != nil {
+			return err
+		}
+		if change.New == nil {
+			left[chunk.Sum(change.Old)] = true
+		}
+	}
+	for change, err := range changes {
+		if err == nil {
+			err = o.noteEditedRow(ctx, l, change, left)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteEditedRow enters one change. left has a digest of the cells of each row that has left its key meanwhile: a merged
+// row that turns up with such cells has only got a new key.
+func (o *Open) noteEditedRow(ctx context.Context, l *table.Layout, change tree.Change, left map[chunk.Hash]bool) error {
+	if change.Old == nil && left[chunk.Sum(change.New)] {
+		b, err := o.conflictBridge(ctx)
+		if err != nil {
+			return err
+		}
+		then, err := b.counterpart(l, change.Key)
+		if err != nil {
+			return err
+		}
+		if then.Data != nil && !bytes.Equal(then.Key, change.Key) {
+			return o.noteEdit(ctx, l, change.Key, l.KeyColumns...)
+		}
+	}
 	was, errWas := rowops.Decode(l, change.Key, change.Old)
 	now, errNow := rowops.Decode(l, change.Key, change.New)
 	if err := errors.Join(errWas, errNow); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge"
@@ -127,6 +128,36 @@ func (o *Open) followMove(ctx context.Context, c *record.Conflict) error {
 		return err
 	}
 	o.use(before)
+	return nil
+}
+
+// requireTurnsKept is for a constraint that only the edits break. Its conflict has no turn, so its ours is the head, which
+// lacks what the sources have brought. It refuses a change to a row that would take some of that back.
+// An orphan is exempt: it goes with the parent that was deleted, or gets ours back.
+func (o *Open) requireTurnsKept(ctx context.Context, l *table.Layout, c rowops.Change) error {
+	if !o.InTurn || c.Was.Data == nil || o.answering.Kind == record.ForeignKey {
+		return nil
+	}
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return err
+	}
+	row, err := b.counterpart(l, c.Was.Key)
+	if row.Data == nil {
+		return err
+	}
+	played, errPlayed := rowops.Decode(l, row.Key, row.Data)
+	was, errWas := rowops.Decode(l, c.Was.Key, c.Was.Data)
+	now, errNow := rowops.Decode(l, c.Now.Key, c.Now.Data)
+	if err := errors.Join(errPlayed, errWas, errNow); err != nil {
+		return err
+	}
+	for i := range was {
+		if now == nil || !now[i].Equal(was[i]) && !now[i].Equal(played[i]) {
+			return fmt.Errorf("%s breaks a constraint after an edit by hand, and ours would take back another branch's work there: "+
+				"take the edit back and answer again, or mend the row with SQL", describeRow(l, c.Was.Key))
+		}
+	}
 	return nil
 }
 
