@@ -14,8 +14,9 @@ import (
 // through it as the 32 noncharacters that start here. U+FFFD has the place of NUL.
 const firstStandIn = '\uFDD0'
 
-// alwaysKeys are the control characters that mean the same in a paste: Ctrl-C, Ctrl-D, backspace, tab, enter and escape.
-const alwaysKeys = "\x00\x03\x04\b\t\n\r\x1b"
+// alwaysKeys are the control characters that mean the same in a paste: Ctrl-A to Ctrl-F, backspace, tab, enter, escape,
+// and Ctrl-N, P, T, U and W. Texts don't have those, and over a slow link typed keys arrive together too.
+const alwaysKeys = "\x00\x01\x02\x03\x04\x05\x06\b\t\n\r\x1b\x0e\x10\x14\x15\x17"
 
 // A keyboard is the terminal, where Ctrl-C drops what has been typed rather than end the shell.
 type keyboard struct {

@@ -56,7 +56,7 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	if !ddl.IsNewlyMade(committed, m.table.Layout) {
-		return m.planRefill(query, sources, count, committed), nil
+		return m.planRefill(count), nil
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
 	isFirst := count == 0 && !committed.Has(c.to.ID)
@@ -81,24 +81,11 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 
 // planRefill is planCopy for a shared table with so many rows. What is added to it is new rows, unless it was emptied and
 // gets its own back from a copy.
-func (m *modification) planRefill(query *sqlite3.Stmt, sources []int, count int64, committed *table.Catalog) *copying {
-	if count > 0 || m.table.Keyless() || len(m.relativesRead()) == 0 || m.refreshes(query, sources, committed) {
+func (m *modification) planRefill(count int64) *copying {
+	if count > 0 || m.table.Keyless() || len(m.relativesRead()) == 0 {
 		return nil
 	}
 	return &copying{to: m.table.Layout, untraced: true}
-}
-
-// refreshes reports whether the statement takes its table's keys, as they are, from the committed table that they first
-// came from. A summary or a work list is refreshed so.
-func (m *modification) refreshes(query *sqlite3.Stmt, sources []int, committed *table.Catalog) bool {
-	from := m.copiedTable(query, sources)
-	if from == nil || !committed.Has(from.ID) || ddl.WasFilled(from) {
-		return false
-	}
-	filledFrom := origins(query, from, sources)
-	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool {
-		return filledFrom[i] < 0 || from.Columns[filledFrom[i]].ID != m.table.Columns[i].ID
-	})
 }
 
 // copiedTable returns the table whose rows the statement's one SELECT copies, or nil. Of several that are joined, that is

@@ -95,7 +95,7 @@ func (o Originals) holdRowsOf(copied, committed table.Table) (bool, error) {
 }
 
 // Retrace takes the mark off each copy that has taken a committed table's place, and has only rows which that has too.
-// A table that was committed empty loses it too, since it has no row to mistake for another. head builds the committed tables.
+// head builds the committed tables.
 func Retrace(committed *table.Catalog, originals Originals, data table.Snapshot, head func() (table.Snapshot, error)) (table.Snapshot, error) {
 	for i, source := range table.MatchTables(committed, data.Catalog) {
 		now := data.At(i)
@@ -107,10 +107,9 @@ func Retrace(committed *table.Catalog, originals Originals, data table.Snapshot,
 			return data, err
 		}
 		was := before.At(source)
-		isFirstFilling := was.Rows.Root().IsZero() && !IsNewlyMade(committed, now.Layout)
 		if faithful, err := originals.holdRowsOf(now, was); err != nil {
 			return data, err
-		} else if !faithful && !isFirstFilling {
+		} else if !faithful {
 			continue
 		}
 		id := was.Rekeyed

@@ -448,7 +448,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE backup AS SELECT * FROM t; DELETE FROM t
 ours: INSERT INTO t SELECT 3 - id, name, note FROM backup
-conflicts: tangle,t,[2],-
+conflicts: schema,t,-,-
 want: SELECT count(*) FROM t WHERE name = 'weir' AND note = 'dry' => 0
 
 == a copy is refilled from its original with other keys
