@@ -8,7 +8,7 @@ The second tester of the merge's fixes found it. It was a model.
 
 **The fix.** The child's table also clashes whole if both sides added a parent with the same values (`bothAddParent`).
 
-**Tests.** `merges/child-of-a-held-parent-lands-without-its-foreign-key`.
+**Tests.** `merges/child-of-a-held-parent-lands-without-its-foreign-key`. It was reported to pass, but it fails on every run at 5b18b2af and later: Ben's site waits, and his sample still lands. So this case is open too, and its cause was not traced.
 
 **The cost.** It clashes even if the two parents are alike, or no child refers to them. Times were not measured.
 
