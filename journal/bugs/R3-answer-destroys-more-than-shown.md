@@ -26,4 +26,15 @@ Their new name still dropped our column of that name if all its values equalled 
 In a review of many, `ours` for a misfit brought our type back. A later branch's value then fitted, and landed although it had been turned down. That was a regression. An answer about a misfit now counts as one that may take such a conflict away, and the later branch is made to clash there.
 If the base lacks the column it has no one cell to make unknown, so every cell of it in which the sides differ is asked about (`refused-value-lands-when-ours-brings-a-type-back`).
 
-**Still open.** `refused-value-lands-when-ours-brings-a-type-back` fails in about a third of its runs: a value that was turned down lands. The cause is not known.
+## Why that fix held only two times in three
+
+**Found by** the script above, which failed in about a third of its runs.
+
+**Cause.** Where several people add a column of one name, a merge keeps the lowest of their random IDs. That is the same on every laptop, but in a review of many the ID changes from turn to turn.
+The later answer named the column by its last ID, and the earlier answer's effect by the ID in its own turn. They differed whenever Ben had drawn the lowest of the three.
+
+**Fix.** The turns note each change of ID, and all that is compared across them goes by the first (`conflict/series_ids.go`). That covers tables too, and the other places that compared IDs: the effects of answers, void answers, and rows that have only lost columns.
+
+**Test.** `TestAnswersDoNotDependOnTheOrderOfIDs` sets the IDs in six orders, four of which failed.
+
+**Cost.** A turn that changes a definition compares two catalogs once more. That was not measured.

@@ -100,6 +100,8 @@ type header struct {
 	// Answered counts the answers, and Rounds the statements that gave them.
 	Answered int `json:"replied,omitempty"`
 	Rounds   int `json:"rounds,omitempty"`
+	// FirstIDs has the tables and columns whose IDs have changed in the turns.
+	FirstIDs firstIDs `json:"first_ids,omitempty"`
 	// Footprints says which rows the turns are about, and Previewed that the latest answers were written straight to the tables.
 	Footprints chunk.Hash `json:"footprints,omitzero"`
 	Previewed  bool       `json:"previewed,omitempty"`

@@ -44,6 +44,7 @@ type series struct {
 	log       *tree.Editor
 	logged    int
 	effects   effects
+	first     firstIDs
 	// drops has one of those conflicts for each table or column that ours has dropped.
 	drops []*record.Conflict
 	// spent are the answers that were replaced, or no longer fit their conflict rows, which then ask again.
@@ -62,6 +63,7 @@ type playedTurn struct {
 
 // newSeries returns a series without turns, given a merger that has just started from ours.
 func newSeries(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mode, inTurn bool) *series {
+	first := firstIDs{}
 	return &series{
 		graph:     g,
 		ours:      ours,
@@ -70,7 +72,8 @@ func newSeries(g *history.Graph, m *merge.Merger, ours *history.Commit, mode Mod
 		batch:     newBatch(g, m, ours, mode),
 		conflicts: record.NewLedger(g.Env),
 		log:       rowops.EmptyTree(g.Env).Edit(),
-		effects:   newEffects(),
+		effects:   newEffects(first),
+		first:     first,
 	}
 }
 
@@ -135,7 +138,8 @@ func (t *turn) merge(ctx context.Context) (err error) {
 	if !t.series.inTurn {
 		return nil
 	}
-	_, found := b.merger.State()
+	tables, found := b.merger.State()
+	t.series.first.follow(b.tables.Catalog(), tables.Catalog())
 	for c, err := range drops.All(nil) {
 		if err == nil {
 			err = found.Remove(c)
@@ -194,7 +198,7 @@ func (t *turn) doubtVoidAnswers(found *record.Ledger) error {
 	toBase := rowops.NewConverters(base)
 	doubts := map[record.Identity]bases.Doubt{}
 	for _, a := range t.answers {
-		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog(), toBase); ok && t.series.effects.mayHaveVoided(a) {
+		if d, ok := a.turnsDownIn(t.series.batch.tables.Catalog(), toBase, t.series.first); ok && t.series.effects.mayHaveVoided(a) {
 			doubts[a.stamp.Identity] = d
 		}
 	}
@@ -297,6 +301,7 @@ func (s *series) open(ctx context.Context, merged merge.Result) (*Open, error) {
 	o.conflicts = merged.Conflicts
 	o.log = s.log
 	o.Logged = s.logged
+	o.FirstIDs = s.first
 	for i, t := range s.turns {
 		o.Sources[i].Head = t.head.Hash
 		o.Sources[i].Unanswered = t.unanswered

@@ -53,6 +53,7 @@ func (t *turn) settle(ctx context.Context) error {
 		if err := t.logVoidAnswers(); err != nil {
 			return err
 		}
+		t.series.first.follow(t.open.opened.Catalog, t.open.editor.Catalog())
 		tables = t.open.editor
 		remaining = t.open.conflicts
 		b.log = t.open.log
@@ -132,11 +133,12 @@ func (t *turn) logVoidAnswers() error {
 		if standsAlone(c) {
 			at.key, at.column = string(c.Key), c.ColumnID()
 		}
-		asked[at] = true
+		asked[t.series.first.at(at)] = true
 	}
 	for _, a := range t.answers {
-		row, cell := location{table: a.table, key: string(a.key)}, location{table: a.table, key: string(a.key), column: a.column}
-		if a.asLogged[0] == nil || asked[location{table: a.table}] || asked[row] || asked[cell] {
+		cell := t.series.first.at(location{table: a.table, key: string(a.key), column: a.column})
+		row := location{table: cell.table, key: cell.key}
+		if a.asLogged[0] == nil || asked[location{table: cell.table}] || asked[row] || asked[cell] {
 			continue
 		}
 		asked[cell] = true
@@ -251,11 +253,11 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 // stillMeans reports whether an answer means for a conflict what it did when it was given. It never does if a preview
 // showed other sides than these, unless an answer that the curator had not seen yet has changed the row.
 func (t *turn) stillMeans(a storedAnswer, c *record.Conflict) bool {
-	if a.Take != "" && a.hasOnlyLostColumns(c) {
+	if a.Take != "" && a.hasOnlyLostColumns(c, t.series.first) {
 		return true
 	}
 	if a.previewed != 0 && a.previewed != digestOfSides(c) {
-		return a.standsAnyway(c) && t.series.effects.meetsUnseen(a.round, effect{c.Table.ID: {idOf(c.Table, c.Key)}})
+		return a.standsAnyway(c) && t.series.effects.meetsUnseen(a.round, effect{c.Table.ID: {string(c.Key)}})
 	}
 	return a.stamp == c.Stamp || a.standsAnyway(c)
 }

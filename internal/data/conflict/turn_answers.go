@@ -194,10 +194,14 @@ func digestsOfCells(c *record.Conflict) map[table.ID]uint64 {
 }
 
 // hasOnlyLostColumns reports whether a conflict is as the answer's was, but for columns that have been dropped since.
-func (a storedAnswer) hasOnlyLostColumns(c *record.Conflict) bool {
+func (a storedAnswer) hasOnlyLostColumns(c *record.Conflict, first firstIDs) bool {
+	was := map[table.ID]uint64{}
+	for id, digest := range a.cells {
+		was[first.of(id)] = digest
+	}
 	now := digestsOfCells(c)
 	for id, digest := range now {
-		if a.cells[id] != digest {
+		if was[first.of(id)] != digest {
 			return false
 		}
 	}
@@ -257,14 +261,14 @@ func splitReplaced(answers []storedAnswer) (kept, replaced []storedAnswer) {
 
 // turnsDownIn returns the place in which an answer turned its source's change down, in the terms of a catalog.
 // base is that of its turn.
-func (a storedAnswer) turnsDownIn(catalog *table.Catalog, base *rowops.Converters) (d bases.Doubt, ok bool) {
-	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == a.table })
+func (a storedAnswer) turnsDownIn(catalog *table.Catalog, base *rowops.Converters, first firstIDs) (d bases.Doubt, ok bool) {
+	at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return first.of(l.ID) == first.of(a.table) })
 	if at < 0 || a.takes(Theirs) || a.Adds() || a.kind == record.Rule || a.kind.IsConstraint() {
 		return d, false
 	}
 	d.Table = catalog.Tables[at]
 	d.Name = d.Table.Name
-	d.Column = slices.IndexFunc(d.Table.Columns, func(column table.Column) bool { return column.ID == a.column })
+	d.Column = slices.IndexFunc(d.Table.Columns, func(column table.Column) bool { return first.of(column.ID) == first.of(a.column) })
 	if a.key == nil && (a.aspects != record.OfExistence || a.column != "" && d.Column < 0) {
 		return d, false
 	}

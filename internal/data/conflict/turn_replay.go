@@ -105,6 +105,7 @@ func (o *Open) startAgain(ctx context.Context) (*series, error) {
 		return nil, err
 	}
 	s := newSeries(o.graph, o.merger, ours, o.Mode, true)
+	maps.Copy(s.first, o.FirstIDs) // answers have the IDs of the last turn
 	if !o.Main.IsZero() {
 		s.main, err = o.graph.Load(o.Main)
 	}
