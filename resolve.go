@@ -39,7 +39,7 @@ type ResolveResult struct {
 	Revived []RowName `json:"revived"`
 	// DroppedConstraints describes each constraint that went, after the name of its table.
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
-	// UndoneEdits names the rows in which ours for a constraint has replaced what was edited by hand in the merge.
+	// UndoneEdits names the rows in which ours has undone an edit by hand in the merge. A null key stands for a column, table or view.
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded says why "add" left conflict rows open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`

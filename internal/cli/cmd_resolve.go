@@ -79,7 +79,7 @@ func fateLines(deleted, revived, undone []tabletrail.RowName, constraints []stri
 
 func rowLines(verb string, rows []tabletrail.RowName) (lines []string) {
 	for _, row := range rows[:min(len(rows), fatesShown)] {
-		lines = append(lines, oneLine(fmt.Sprintf("%s: %s %.200s", verb, row.Table, row.Key)))
+		lines = append(lines, oneLine(strings.TrimSuffix(fmt.Sprintf("%s: %s %.200s", verb, row.Table, row.Key), " null")))
 	}
 	if len(rows) > fatesShown {
 		lines = append(lines, fmt.Sprintf("%s: %d more rows, which --json names", verb, len(rows)-fatesShown))

@@ -120,7 +120,7 @@ func (s *Session) Resolve(ctx context.Context, r Resolution) (result Resolved, e
 		return Resolved{}, err
 	}
 	result.Deleted = append(result.Deleted, s.txn.state.Part(mergePartName).(*mergePart).dropped...)
-	result.UndoneEdits = s.txn.state.fates().UndoneEdits
+	result.UndoneEdits = s.txn.state.Part(mergePartName).(*mergePart).undone
 	result.NotAdded = s.txn.state.fates().NotAdded
 	for _, left := range result.NotAdded {
 		result.Settled -= left.Rows

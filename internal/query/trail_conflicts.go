@@ -29,6 +29,8 @@ type mergePart struct {
 	adding [][]byte
 	// dropped names all such rows that the transaction's answers have turned down.
 	dropped []conflict.RowName
+	// undone names the edits by hand that those answers have undone.
+	undone []conflict.RowName
 	// answered says that the transaction has answered a conflict row.
 	answered bool
 }
@@ -44,7 +46,7 @@ func newMergePart(_ context.Context, s *State) (Part, error) {
 }
 
 func (p *mergePart) Clone() Part {
-	return &mergePart{open: p.open.Clone(), fresh: p.fresh, dropped: slices.Clip(p.dropped), answered: p.answered}
+	return &mergePart{open: p.open.Clone(), fresh: p.fresh, dropped: slices.Clip(p.dropped), undone: slices.Clip(p.undone), answered: p.answered}
 }
 
 func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
@@ -77,6 +79,7 @@ func (p *mergePart) EndStatement(ctx context.Context, s *State) error {
 	}
 	p.adding = nil
 	p.fates.UndoneEdits = p.open.TakeUndoneEdits()
+	p.undone = append(p.undone, p.fates.UndoneEdits...)
 	p.fates.Deleted = append(p.fates.Deleted, dropped...)
 	p.dropped = append(p.dropped, dropped...)
 	p.withheld = nil
@@ -222,6 +225,11 @@ func settle(ctx context.Context, s *State, id []byte, answer conflict.Answer) er
 			return err
 		}
 		p.beforeAnswers = &data
+		facts, err := s.added.AddTo(ctx, s.Work.Facts)
+		if err != nil {
+			return err
+		}
+		open.UseAdditions(facts)
 	}
 	withheld, ok, err := open.Withheld(id)
 	if err != nil {

@@ -19,7 +19,7 @@ R21 got the lesser cure. Answers in a review of many still come before the edits
 `ours` for a constraint may still delete an edited orphan, since it must end the merge. The row is named.
 
 **What I rejected.** Showing the edit as the conflict row's `ours` is not enough, since a rule's row and a definition's show no cells. Protecting every cell that differs from the merge would need no list,
-but it would refuse the second of two answers about one row, which is ordinary work. Adding the 100 to the sum of `add` is a guess: the curator may have typed the sum herself.
+but it would refuse the second of two answers about one row, which is ordinary work.
 
 **Tests.** The eight scripts of R1, those of R21 and R26, and `merge/testdata/edits.story`.
 
@@ -32,7 +32,7 @@ but it would refuse the second of two answers about one row, which is ordinary w
 The list of edits went by a row's key at the time, so `ours` dropped an edit once the row had moved or its key had a new type. It now goes by what the row was in the merged tables, and has cells ([R45](R45-answer-taken-for-an-edit.md)).
 Taking their default replaced a value that was typed by hand, and now passes over it. See also [R41](R41-ours-lands-dropped-column.md), [R44](R44-double-deletion-refused.md) and [R46](R46-ours-drops-another-branch.md).
 
-**Still open.** `ours` for a constraint replaces an edit of a cell that the constraint reads. It did so in silence, and now names the row, but the edit is gone. Carrying an addition over would be a guess, since the list doesn't say whether a count was added to or set.
+`ours` for a constraint replaces an edit of a cell that the constraint reads. It did so in silence, and now names the row.
 
 **Tests.** `addition-by-hand-is-dropped-after-its-row-has-moved`, `addition-by-hand-is-dropped-after-its-key-is-retyped` and `their-default-replaces-an-edit-by-hand`. `ours-for-a-check-drops-an-addition-by-hand` and `ours-for-a-unique-value-undoes-an-edit-of-another-row` pass because the row is named.
 
@@ -44,4 +44,12 @@ Their default replaced a correction that was made with 0.2.0, since such a merge
 
 **Fix.** There the answer is refused if it would replace a cell that differs from what the merge made. `their-default-replaces-an-edit-made-before-an-upgrade` passes.
 
-**Still open.** `ours` for a `CHECK` takes back a subtraction by hand that would have fitted, and only names the row: `ours-for-a-check-takes-back-a-subtraction-that-would-fit` fails.
+`ours` for a `CHECK` took back a subtraction by hand that would have fitted.
+
+**Fix.** I had called it a guess whether a count was added to or set, but the working set records every addition. Where those are all the difference from what the merge made, they count on top of any side, and of `add` (`conflict/edits_counts.go`).
+A `value` is still refused, since it may include them. If the sum breaks a constraint too, `ours` goes on to our own number, and names the row.
+In a review of many, a row that only the edit or only the answer has renumbered is merged cell by cell.
+
+**Tests.** `ours-for-a-check-takes-back-a-subtraction-that-would-fit`, and the stories about additions in `merge/testdata/edits.story`.
+
+**Cost.** An answer to a count reads its row once more, if anything was edited. That was not measured.

@@ -23,4 +23,6 @@ The refusal of `theirs` said "ours keeps it" of a renamed column that `ours` the
 
 **Fix.** The refusal now says to take the edit back, and to make it after the answer. `refusal-says-that-ours-keeps-a-column-that-it-drops` passes.
 
-**Still open.** `ours` drops that column without naming it. In a review of many, a view that was made by hand over the dropped column lands broken: `ours-for-a-dropped-column-leaves-a-broken-view` fails.
+`ours` also dropped that column without a word, and in a review of many, a view that was made by hand over it landed broken. Views were checked after answers, but not after the edits had been merged with those.
+
+**Fix.** That merge is checked too, and the view gets a conflict row (`ours-for-a-dropped-column-leaves-a-broken-view`). `ours` names each table or view in which it drops an edit, and `resolve` names those of all its rounds, not just the last.

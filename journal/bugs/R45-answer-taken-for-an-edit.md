@@ -19,10 +19,10 @@ A merge that format 3 left open still has no list of what was done before the up
 
 A row that was renumbered by hand looked like a new one, so all its cells counted as edited. `ours` then left a misfit NULL, and their default passed over the row.
 
-**Fix.** If a merged row turns up under a new key with the cells of a row that has just left its key, only its key is listed.
+**What failed.** I first took a row for renumbered if it had the cells of any row that had just left its key. That hid an edit which made two rows alike (R50), and missed a row that got its old key back (R51).
 
-**Still open**, from reading. All cells still count as edited if one statement changes both the key and another cell, or moves a row to a key that another row has just left.
+**Fix.** The open merge keeps the moves of the tables that it last checked. So each changed row is followed back to its own earlier self, and compared with that.
 
-**Tests.** `ours-empties-a-misfit-in-a-row-that-was-renumbered` and `their-default-passes-over-a-renumbered-row`.
+**Tests.** `renumbering-hides-an-edit-that-matches-another-row`, `their-default-passes-over-a-row-that-got-its-key-back`, two stories in `merge/testdata/edits.story`, `ours-empties-a-misfit-in-a-row-that-was-renumbered` and `their-default-passes-over-a-renumbered-row`.
 
-**Cost.** Plain SQL in an open merge reads its changes once more. That was not measured.
+**Cost.** Plain SQL in an open merge looks up where each changed row came from. That was not measured.

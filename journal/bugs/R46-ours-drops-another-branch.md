@@ -18,11 +18,13 @@
 
 No edit of a key was needed. Ana added 30 to a count of 50 and Ben 40, past its `CHECK`. The curator took 5 off and answered `ours`, and the count was 50. The edit broke the constraint again, and the new conflict row's `ours` was the head.
 
-**Fix.** `ours` for such a conflict row is refused if it would delete a row that the turns left, or give a cell another value than they did (`requireTurnsKept`). The refusal says to take the edit back, or to mend the row with SQL.
+**What failed.** I first refused `ours` wherever it would take back what the turns had left. That missed orphans and rows that made way, and `ours` no longer ended every merge.
 
-**Still open.** The answer is refused where it could go through, and a conflict row of this kind still shows the head as `ours`. The guard covers the rows that the answer puts itself, and not those that make way or follow by cascade, nor a deleted row that comes back.
-Foreign keys are left out, so an orphan may still lose another branch's change. With them in, `TestRandomReviewsWithMixedDecisionsEndValid` met a refusal after a parent was deleted by hand.
+**Fix.** A conflict row without a turn has the outcome of the turns as its `ours`, in place of the head (`conflict/sides.go`). That answer can then undo only edits by hand, which it names. The guard is deleted.
+`theirs` and `base` are refused there, since they stood for whichever branch came last. An undone edit may have been all that mended a turn's conflict, so the turns are played again if the answer breaks anything.
+An addition by hand no longer clashes with an answer at all: see [R1](R1-answer-drops-edit-by-hand.md).
 
-**Tests.** `ours-keeps-another-branchs-addition-once-the-edit-is-taken-back` passes. Three scripts want the answer to go through, and fail at the refusal: `ours-takes-back-another-branchs-addition-after-an-edit`, `ours-drops-anothers-work-after-a-key-is-edited-by-hand` and `ours-deletes-another-branchs-new-row-after-an-edit`.
+**Tests.** `ours-takes-back-another-branchs-addition-after-an-edit`, `ours-drops-anothers-work-after-a-key-is-edited-by-hand`, `ours-deletes-another-branchs-new-row-after-an-edit`, the last stories of `merge/testdata/edits.story`,
+and `TestOursEndsAReviewAfterAnyEditsByHand`.
 
-**Cost.** `ours` no longer ends every merge by itself.
+**Cost.** Such an answer may play the turns once more. That was not measured. Its conflict row is still listed under the last branch.

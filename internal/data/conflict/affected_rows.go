@@ -28,7 +28,7 @@ type Fates struct {
 	Revived []RowName `json:"revived"`
 	// DroppedConstraints describes each constraint that went, after the name of its table.
 	DroppedConstraints []string `json:"dropped_constraints,omitempty"`
-	// UndoneEdits names the rows in which ours for a constraint has replaced what was edited by hand in the merge.
+	// UndoneEdits names the rows in which ours has undone an edit by hand in the merge. A null key stands for a column, table or view.
 	UndoneEdits []RowName `json:"undone_edits,omitempty"`
 	// NotAdded tells of the conflict rows that they left open.
 	NotAdded []NotAdded `json:"not_added,omitempty"`
@@ -75,19 +75,26 @@ func (o *Open) TakeUndoneEdits() []RowName {
 }
 
 // noteUndoneEdit enters a row that stays, if a change to it undoes an edit by hand.
-func (o *Open) noteUndoneEdit(ctx context.Context, p *placement) error {
-	if !o.Edited || p.Now.Data == nil || p.Was.Data == nil {
+func (o *Open) noteUndoneEdit(ctx context.Context, l *table.Layout, c rowops.Change) error {
+	if !o.Edited || c.Now.Data == nil || c.Was.Data == nil {
 		return nil
 	}
-	if err := o.requireUnedited(ctx, p.table, p.Change); !errors.Is(err, errInTheWay) {
+	if err := o.requireUnedited(ctx, l, c); !errors.Is(err, errInTheWay) {
 		return err
 	}
-	key, _, err := rowops.KeyAsJSON(p.table, p.Now.Key)
-	isSame := func(row RowName) bool { return row.Table == p.table.Name && bytes.Equal(row.Key, key) }
-	if !slices.ContainsFunc(o.undoneEdits, isSame) {
-		o.undoneEdits = append(o.undoneEdits, RowName{p.table.Name, key})
-	}
+	key, _, err := rowops.KeyAsJSON(l, c.Now.Key)
+	o.noteUndone(RowName{l.Name, key})
 	return err
+}
+
+// noteUndoneIn enters a table or a view, if an edit by hand goes with it or with one of its columns.
+func (o *Open) noteUndoneIn(name string) { o.noteUndone(RowName{name, json.RawMessage("null")}) }
+
+func (o *Open) noteUndone(name RowName) {
+	isSame := func(row RowName) bool { return row.Table == name.Table && bytes.Equal(row.Key, name.Key) }
+	if !slices.ContainsFunc(o.undoneEdits, isSame) {
+		o.undoneEdits = append(o.undoneEdits, name)
+	}
 }
 
 func compare(ctx context.Context, before, after table.Snapshot) (fates Fates, err error) {

@@ -291,7 +291,7 @@ func (o *Open) underPresentKeys(ctx context.Context, l *table.Layout, rows tree.
 
 // dropTable removes a table.
 func (o *Open) dropTable(ctx context.Context, l *table.Layout, side Side) error {
-	if err := o.requireUneditedColumn(ctx, l, -1, side); err != nil {
+	if err := o.mindEditsIn(ctx, l, -1, side); err != nil {
 		return err
 	}
 	return o.rearrange(ctx, func(tables *[]table.Table, _ *[]table.View) error {

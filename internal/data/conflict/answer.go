@@ -61,6 +61,10 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 		o.waiting = append(o.waiting, fit{storedAnswer{Answer: answer}, c})
 		return e, o.remember(c, answer)
 	}
+	if o.InTurn && !o.EditsUnlisted && mayFollow(c) && (answer.takes(Theirs) || answer.takes(Base)) {
+		return e, fmt.Errorf("%s comes from what was edited by hand in this merge, and no branch has a side in it: "+
+			"change that edit with SQL, or take ours there, which undoes it", c)
+	}
 	o.stale = true
 	o.mayPutOff = true
 	err = o.carryOut(ctx, c, answer)
@@ -224,11 +228,16 @@ func (o *Open) Finish(ctx context.Context, e *table.Editor) (*table.Editor, erro
 	if err := o.writeLog(); err != nil {
 		return nil, err
 	}
-	if waiting := o.waiting; len(waiting) > 0 {
-		o.waiting = nil
-		if err := o.takeAnswers(ctx, waiting); err != nil {
-			return nil, err
-		}
+	waiting := o.waiting
+	o.waiting = nil
+	var err error
+	if len(waiting) > 0 {
+		err = o.takeAnswers(ctx, waiting)
+	} else if o.InTurn && o.stale {
+		err = o.returnToTurns(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if o.InTurn {
 		o.Rounds++

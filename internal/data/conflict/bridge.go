@@ -59,12 +59,7 @@ func (o *Open) routeFrom(v storedVersion, root chunk.Hash) (*moves.Route, error)
 
 // conflictBridge returns the bridge from the tables in whose terms the conflicts are given.
 func (o *Open) conflictBridge(ctx context.Context) (*bridge, error) {
-	version := o.openedVersion()
-	if o.InTurn {
-		version.Data = o.Played
-		version.Moves = o.PlayedMoves
-	}
-	from, err := o.reader(ctx, version)
+	from, err := o.reader(ctx, o.mergedVersion())
 	if err != nil {
 		return nil, err
 	}

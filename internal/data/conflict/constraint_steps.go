@@ -95,6 +95,9 @@ func (e *enforcer) lastResort(ctx context.Context, v *table.Violation) error {
 		_, err := e.putTable(ctx, e.from, parents.Name, parent)
 		return err
 	}
+	if e.InTurn {
+		return nil // the turns have left it broken, so it is one of theirs to settle
+	}
 	return e.dropConstraint(ctx, v)
 }
 
@@ -249,17 +252,28 @@ func (e *enforcer) putAlone(ctx context.Context, l *table.Layout, key []byte, th
 	if p.Now, err = withColumnsOf(l, p.Change, columns); err != nil || p.Now.Equal(p.Was) || p.Now.Data == nil && p.Was.Data == nil {
 		return nil, err
 	}
-	if e.insists {
-		if err = e.requireTurnsKept(ctx, l, p.Change); err == nil {
-			err = e.noteUndoneEdit(ctx, p)
-		}
-	} else {
-		err = e.requireUnedited(ctx, l, p.Change)
-	}
-	if err != nil {
+	if err := e.mindEdits(ctx, p); err != nil {
 		return nil, err
 	}
 	return e.place(ctx, []*placement{p}, func(*table.Layout, []value.Value) (*versionReader, error) { return e.from, nil })
+}
+
+// mindEdits makes a placement keep what was added to its counts by hand, unless it would then change nothing. Any other
+// edit that it undoes is named if the version is ours, and otherwise refuses it.
+func (e *enforcer) mindEdits(ctx context.Context, p *placement) error {
+	now, rest, err := e.carryAdditions(ctx, p.table, p.Change)
+	if err != nil {
+		return err
+	}
+	if now.Equal(p.Was) {
+		rest = p.Change
+	} else {
+		p.Now = now
+	}
+	if e.insists {
+		return e.noteUndoneEdit(ctx, p.table, rest)
+	}
+	return e.requireUnedited(ctx, p.table, rest)
 }
 
 // withColumnsOf returns the row that a change comes to if it changes only these columns, and those only where the new

@@ -7,10 +7,10 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// addBrokenDefinitions gives a conflict row to each view and foreign key that decisions have broken since the last check.
-func (o *Open) addBrokenDefinitions(ctx context.Context) error {
+// addDefinitionsBrokenSince gives a conflict row to each view and foreign key that decisions have broken since a catalog.
+func (o *Open) addDefinitionsBrokenSince(ctx context.Context, before *table.Catalog) error {
 	now := o.editor.Catalog()
-	if !o.stale || now.Hash() == o.checked.Catalog.Hash() {
+	if now.Hash() == before.Hash() {
 		return nil
 	}
 	broken, err := record.BrokenDefinitions(o.graph.Env, now)
@@ -18,7 +18,7 @@ func (o *Open) addBrokenDefinitions(ctx context.Context) error {
 		return err
 	}
 	for _, c := range broken {
-		excused, err := record.BrokenAlready(o.graph.Env, c, now, o.checked.Catalog)
+		excused, err := record.BrokenAlready(o.graph.Env, c, now, before)
 		if err == nil && !excused {
 			excused, err = o.conflicts.ListsOrphans(c)
 		}

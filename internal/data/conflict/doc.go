@@ -17,7 +17,7 @@
 //   - The open merge: open.go, start.go, listing.go and refresh.go. A conflict gets its authors in authors.go.
 //   - Carrying out an answer: answer.go. It goes on in put_*.go for a cell, a row or a definition, in constraint*.go
 //     for a broken constraint, and in dependencies.go and repair_view.go for a broken view or foreign key. They read
-//     the sides through sides.go, and change schemas through alter.go. edits.go keeps them from undoing an edit by hand.
+//     the sides through sides.go, and change schemas through alter.go. edits*.go keep them from undoing an edit by hand.
 //   - A review of several sources, which ends as if they were merged one at a time: series*.go, then turn*.go.
 //     format1.go converts one that the first release left open.
 //   - Telling people: consequences.go, decisions.go and affected_rows.go.

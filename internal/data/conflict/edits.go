@@ -16,7 +16,7 @@ import (
 )
 
 // People may edit the tables while a merge is open, and no conflict row shows that. So an answer that would undo such an
-// edit is refused, and ours leaves the place as it is. A cell counts as edited if it was written by hand, and is
+// edit is refused, and ours leaves the place as it is, or else names it. A cell counts as edited if it was written by hand, and is
 // no longer as the merge made it.
 
 // refuseUndoing refuses an answer that would undo an edit.
@@ -95,10 +95,41 @@ func (o *Open) requireUneditedCell(ctx context.Context, l *table.Layout, key []b
 	return o.requireUnedited(ctx, l, rowops.Change{Was: was, Now: now})
 }
 
-// requireUneditedColumn refuses to drop a column or, for -1, a table in which a value was written by hand. Ours is
-// not refused: the tables have what it lacks only until the answer, and what was turned down in there must not stay.
-func (o *Open) requireUneditedColumn(ctx context.Context, l *table.Layout, i int, side Side) error {
-	if edited, err := o.mayBeEdited(ctx, l, nil); !edited || side == Ours {
+// mindEditsIn refuses to drop a column or, for -1, a table in which a value was written by hand. Ours only names the
+// table: what ours lacks is there only until the answer, and what was turned down in there must not stay.
+func (o *Open) mindEditsIn(ctx context.Context, l *table.Layout, i int, side Side) error {
+	if side != Ours {
+		return o.requireUneditedColumn(ctx, l, i)
+	}
+	if !o.Edited {
+		return nil
+	}
+	edited, err := o.wasAltered(ctx, l, i)
+	if err == nil {
+		err = o.requireUneditedColumn(ctx, l, i)
+	}
+	if edited || errors.Is(err, errInTheWay) {
+		o.noteUndoneIn(l.Name)
+		return nil
+	}
+	return err
+}
+
+// wasAltered reports whether the definition of a column or, for -1, of a table was changed by hand.
+func (o *Open) wasAltered(ctx context.Context, l *table.Layout, i int) (bool, error) {
+	if edited, err := o.mayBeEdited(ctx, l, definitionKey); !edited || i < 0 {
+		return edited, err
+	}
+	merged, err := o.reader(ctx, o.mergedVersion())
+	if err != nil {
+		return false, err
+	}
+	was := merged.column(l, i)
+	return was == nil || differencesOf(*was, l.Columns[i]) != 0, nil
+}
+
+func (o *Open) requireUneditedColumn(ctx context.Context, l *table.Layout, i int) error {
+	if edited, err := o.mayBeEdited(ctx, l, nil); !edited {
 		return err
 	}
 	rows, err := rowops.TreeOf(ctx, o.editor, l.Name)

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"iter"
 	"slices"
 
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
-	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -78,6 +76,10 @@ func (r listedRow) entry(i int) []byte {
 // noteEdits enters what some plain SQL wrote.
 func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
+	before, err := o.bridgeFrom(ctx, newReader(storedVersion{Moves: o.checked.Moves, Start: o.Ours.Commit}, o.checked))
+	if err != nil {
+		return err
+	}
 	for _, t := range delta.Tables {
 		if t.To == nil {
 			continue
@@ -86,54 +88,28 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 		if err == nil && !table.SameSchema(t.From, t.To) {
 			err = o.noteEdit(ctx, t.To, definitionKey)
 		}
-		if err == nil {
-			err = o.noteEditedRows(ctx, t.To, t.Rows)
-		}
 		if err != nil {
 			return err
+		}
+		for change, err := range t.Rows {
+			if err == nil {
+				err = o.noteEditedRow(ctx, before, t.To, change)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (o *Open) noteEditedRows(ctx context.Context, l *table.Layout, changes iter.Seq2[tree.Change, error]) error {
-	left := map[chunk.Hash]bool{}
-	for change, err := range changes {
-		if err != nil {
-			return err
-		}
-		if change.New == nil {
-			left[chunk.Sum(change.Old)] = true
-		}
+// noteEditedRow enters the cells in which a row differs from what it was before, under whichever key.
+func (o *Open) noteEditedRow(ctx context.Context, before *bridge, l *table.Layout, change tree.Change) error {
+	old, err := before.earlierSelf(l, change)
+	if err != nil {
+		return err
 	}
-	for change, err := range changes {
-		if err == nil {
-			err = o.noteEditedRow(ctx, l, change, left)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// noteEditedRow enters one change. left has a digest of the cells of each row that has left its key meanwhile: a merged
-// row that turns up with such cells has only got a new key.
-func (o *Open) noteEditedRow(ctx context.Context, l *table.Layout, change tree.Change, left map[chunk.Hash]bool) error {
-	if change.Old == nil && left[chunk.Sum(change.New)] {
-		b, err := o.conflictBridge(ctx)
-		if err != nil {
-			return err
-		}
-		then, err := b.counterpart(l, change.Key)
-		if err != nil {
-			return err
-		}
-		if then.Data != nil && !bytes.Equal(then.Key, change.Key) {
-			return o.noteEdit(ctx, l, change.Key, l.KeyColumns...)
-		}
-	}
-	was, errWas := rowops.Decode(l, change.Key, change.Old)
+	was, errWas := rowops.Decode(l, old.Key, old.Data)
 	now, errNow := rowops.Decode(l, change.Key, change.New)
 	if err := errors.Join(errWas, errNow); err != nil {
 		return err
@@ -145,6 +121,23 @@ func (o *Open) noteEditedRow(ctx context.Context, l *table.Layout, change tree.C
 		}
 	}
 	return o.noteEdit(ctx, l, change.Key, columns...)
+}
+
+// earlierSelf returns what the version has of the row that a change from that version leaves under its key.
+func (b *bridge) earlierSelf(l *table.Layout, change tree.Change) (rowops.Row, error) {
+	trail, err := b.trail(l)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	came, errCame := trail.Came(change.Key)
+	went, errWent := trail.Went(change.Key)
+	switch err := errors.Join(errCame, errWent); {
+	case err != nil || came == nil && went != nil:
+		return rowops.Row{}, err
+	case came == nil || bytes.Equal(came, change.Key):
+		return rowops.Row{Key: change.Key, Data: change.Old}, nil
+	}
+	return b.from.row(l, came)
 }
 
 func (o *Open) noteEdit(ctx context.Context, l *table.Layout, key []byte, columns ...int) error {

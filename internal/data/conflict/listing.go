@@ -98,7 +98,11 @@ func (o *Open) prefixFor(catalog *table.Catalog, tableName string, key []byte) [
 // MayFollow reports whether a conflict row is of a kind that a decision can cause: a broken constraint or definition.
 func (o *Open) MayFollow(id []byte) (bool, error) {
 	c, err := o.byPublicID(id)
-	return c != nil && (c.Kind.IsConstraint() || c.Aspects&record.OfDependency != 0), err
+	return c != nil && mayFollow(c), err
+}
+
+func mayFollow(c *record.Conflict) bool {
+	return c.Kind.IsConstraint() || c.Aspects&record.OfDependency != 0
 }
 
 // WasOverturned reports whether a conflict row had another answer than ours, and asks again because of the answers that

@@ -47,7 +47,7 @@ func (w *wayMaker) put(ctx context.Context, from *versionReader, l *table.Layout
 		err = w.add(l, key, there)
 	}
 	for i := 0; i < len(w.all) && err == nil; i++ {
-		err = cmp.Or(w.noteUndoneEdit(ctx, w.all[i]), w.addTied(ctx, w.all[i]))
+		err = cmp.Or(w.noteUndoneEdit(ctx, w.all[i].table, w.all[i].Change), w.addTied(ctx, w.all[i]))
 	}
 	if err != nil {
 		return nil, err

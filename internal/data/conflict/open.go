@@ -37,6 +37,8 @@ type Open struct {
 	log, answers *tree.Editor
 	// edits lists what was written by hand, and the cells that answers have decided.
 	edits *tree.Editor
+	// additions are the working set's record of what was added to counts.
+	additions history.Fields
 	// undoneEdits are the rows in which an answer had to undo an edit, and that nobody has been told of.
 	undoneEdits []RowName
 	// putOff are the settlements that log still lacks. mayPutOff is set while a call of Finish is sure to follow.
@@ -80,8 +82,9 @@ type header struct {
 	Remaining int            `json:"remaining"`
 	Broken    int            `json:"broken"`
 	Logged    int            `json:"logged"`
-	// OpenedMoves is the moves that go with Opened.
-	OpenedMoves chunk.Hash `json:"opened_moves,omitzero"`
+	// OpenedMoves and CheckedMoves are the moves that go with Opened and Checked.
+	OpenedMoves  chunk.Hash `json:"opened_moves,omitzero"`
+	CheckedMoves chunk.Hash `json:"checked_moves,omitzero"`
 	// Reaching says that the tables may have changed beyond the cells of the conflict rows.
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
@@ -211,11 +214,12 @@ func (o *Open) Save(ctx context.Context) (_ chunk.Hash, err error) {
 	if err != nil {
 		return chunk.Hash{}, err
 	}
+	h.CheckedMoves = o.checked.Moves
 	h.Edits = edits.Root()
 	h.Conflicts = conflicts.Root()
 	h.Answers = answers.Root()
 	h.Log = log.Root()
-	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints, h.Edits}
+	refs := []chunk.Hash{h.Opened, h.OpenedMoves, h.Checked, h.CheckedMoves, h.Conflicts, h.Played, h.PlayedMoves, h.Answers, h.Log, h.Footprints, h.Edits}
 	refs = slices.Concat(refs, h.Ours.refs(), h.Parents)
 	for _, src := range h.Sources {
 		refs = append(refs, slices.Concat(src.Base.refs(), src.Theirs.refs(), src.Before.refs())...)
@@ -251,6 +255,10 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	}
 	if o.checked, err = g.Env.Load(o.Checked); err != nil {
 		return nil, err
+	}
+	o.checked.Moves = o.CheckedMoves
+	if o.Format < format {
+		o.checked.Moves = cmp.Or(o.PlayedMoves, o.OpenedMoves)
 	}
 	var layouts []*table.Layout
 	for _, schema := range o.Layouts {
@@ -305,6 +313,14 @@ func (v storedVersion) refs() []chunk.Hash { return []chunk.Hash{v.Commit, v.Dat
 // openedVersion returns the tables as they were when the merge opened.
 func (o *Open) openedVersion() storedVersion {
 	return storedVersion{Data: o.Opened, Moves: o.OpenedMoves, Start: o.Ours.Commit}
+}
+
+// mergedVersion returns the tables in whose terms the conflicts are given, and which have no edit by hand.
+func (o *Open) mergedVersion() storedVersion {
+	if o.InTurn {
+		return storedVersion{Data: o.Played, Moves: o.PlayedMoves, Start: o.Ours.Commit}
+	}
+	return o.openedVersion()
 }
 
 // position returns where the version's rows are.

@@ -47,7 +47,7 @@ func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choi
 		return err
 	}
 	if !c.Kind.IsConstraint() { // a value for one of those is itself an edit
-		if err := o.requireUneditedCell(ctx, c.Table, key, c.Column, rowops.DecodeCell(chosen.Data)); err != nil {
+		if chosen.Data, err = o.cellBesideEdits(ctx, c, key, chosen); err != nil {
 			return err
 		}
 	}
@@ -58,6 +58,16 @@ func (o *Open) putCell(ctx context.Context, stored *record.Conflict, chosen choi
 		return o.putValue(ctx, c, key, chosen)
 	}
 	return o.putSideCell(ctx, c, key, chosen)
+}
+
+// cellBesideEdits returns a chosen cell with what was added to it by hand, and refuses it if it would undo another edit.
+func (o *Open) cellBesideEdits(ctx context.Context, c *record.Conflict, key []byte, chosen choice) ([]byte, error) {
+	v := rowops.DecodeCell(chosen.Data)
+	sum, carried, err := o.carryAddition(ctx, c.Table, key, c.Column, v)
+	if err != nil || carried && chosen.how != record.ByValue {
+		return rowops.EncodeCell(sum), err
+	}
+	return chosen.Data, o.requireUneditedCell(ctx, c.Table, key, c.Column, v)
 }
 
 // carryCell returns the key that the row of a cell conflict has by now, or nil if another row took its place. If the

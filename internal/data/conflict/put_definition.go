@@ -344,7 +344,7 @@ func (o *Open) dropColumn(ctx context.Context, l *table.Layout, i int, side Side
 	if i < 0 {
 		return nil
 	}
-	if err := o.requireUneditedColumn(ctx, l, i, side); err != nil {
+	if err := o.mindEditsIn(ctx, l, i, side); err != nil {
 		return err
 	}
 	_, err := o.alter(ctx, l, func(s *table.Schema) { s.Columns = slices.Delete(s.Columns, i, i+1) })

@@ -63,8 +63,10 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 		return err
 	}
 	noteIfOnlyUpdated()
-	if err := o.addBrokenDefinitions(ctx); err != nil {
-		return err
+	if o.stale {
+		if err := o.addDefinitionsBrokenSince(ctx, o.checked.Catalog); err != nil {
+			return err
+		}
 	}
 	o.checked = data
 	o.stale = false

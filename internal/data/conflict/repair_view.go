@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,11 @@ type viewRepairer struct {
 
 // repair takes ever larger steps, and stops as soon as the view works.
 func (r *viewRepairer) repair(ctx context.Context) error {
+	if err := r.requireUneditedNamed(ctx, r.conflict); r.side == Ours && errors.Is(err, errInTheWay) {
+		r.noteUndoneIn(r.conflict.Subject)
+	} else if err != nil {
+		return err
+	}
 	views, tables := schemaops.ReadBy(r.from.data.Catalog, r.conflict.Subject)
 	if len(views) == 0 {
 		return r.dropView(ctx, r.conflict.Subject)

@@ -29,6 +29,11 @@ type versionReader struct {
 	bridge *bridge
 }
 
+func newReader(v storedVersion, data table.Snapshot) *versionReader {
+	return &versionReader{version: v, data: data, editor: data.Edit(), toVersion: rowops.NewConverters(data.Catalog),
+		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]moves.Reuses{}}
+}
+
 func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, error) {
 	if r, ok := o.versions[v]; ok {
 		return r, nil
@@ -37,8 +42,7 @@ func (o *Open) reader(ctx context.Context, v storedVersion) (*versionReader, err
 	if err != nil {
 		return nil, err
 	}
-	o.versions[v] = &versionReader{version: v, data: data, editor: data.Edit(), toVersion: rowops.NewConverters(data.Catalog),
-		back: map[*table.Layout]*table.Converter{}, rules: map[*table.Layout][]schemaops.Rule{}, reused: map[*table.Layout]moves.Reuses{}}
+	o.versions[v] = newReader(v, data)
 	return o.versions[v], nil
 }
 
@@ -51,8 +55,11 @@ func (o *Open) openedReader(ctx context.Context) (*versionReader, error) {
 // that was caused by hand in a merge of several. The others are settled in their turns.
 func (o *Open) lastSource() int { return len(o.Sources) - 1 }
 
-// side returns a reader of one side.
+// side returns a reader of one side. Outside the turns, ours is what they have made.
 func (o *Open) side(ctx context.Context, side Side) (*versionReader, error) {
+	if o.InTurn && side == Ours {
+		return o.reader(ctx, o.mergedVersion())
+	}
 	src := o.Sources[o.lastSource()]
 	return o.reader(ctx, [...]storedVersion{Base: src.Base, Ours: cmp.Or(src.Before, o.Ours), Theirs: src.Theirs}[side])
 }

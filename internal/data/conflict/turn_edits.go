@@ -2,19 +2,23 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
 // Answers are carried out in their turns, before any edit by hand. The edits are then merged with the outcome. In that
 // merge the edits are ours, and what the latest answers have changed is theirs.
+//
+// Edits that the outcome has no room for may break a constraint or a view. Such a conflict has no turn. Its ours is what
+// the turns have made, so that answer takes back edits, and never a source's work.
 
 // takeEditsOver makes some newly played tables the working set, with what was changed by hand in an earlier state of the
 // merge. Where those clash the answers are refused, unless all keep ours.
@@ -24,6 +28,8 @@ func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Sn
 	if err := errors.Join(errEdited, errWas); err != nil {
 		return err
 	}
+	o.additions = earlier.additions
+	o.undoneEdits = slices.Clip(earlier.undoneEdits)
 	if was.Hash() == edited.Hash() {
 		o.use(played.Edit())
 		return o.Refresh(ctx, played)
@@ -34,20 +40,26 @@ func (o *Open) takeEditsOver(ctx context.Context, earlier *Open, played table.Sn
 	}
 	data := merged.Data
 	if merged.Conflicts.Count() > merged.Conflicts.BrokenConstraints() { // a constraint gets its conflict row below
-		keepsOurs := !slices.ContainsFunc(answered, func(f fit) bool { return !f.takes(Ours) })
-		if data, err = o.reconcile(ctx, merged, keepsOurs); err != nil {
+		if data, err = o.reconcile(ctx, merged, answered); err != nil {
 			return err
 		}
 	}
 	o.use(data.Edit())
-	return o.Refresh(ctx, data)
+	if err := o.Refresh(ctx, data); err != nil {
+		return err
+	}
+	return o.addDefinitionsBrokenSince(ctx, edited.Catalog)
 }
 
 // reconcile returns the tables of a merge of edits with answers, once its clashes are settled.
-func (o *Open) reconcile(ctx context.Context, merged merge.Result, keepsOurs bool) (table.Snapshot, error) {
+func (o *Open) reconcile(ctx context.Context, merged merge.Result, answered []fit) (table.Snapshot, error) {
 	both, err := newOpen(o.graph, merged)
 	if err != nil {
 		return table.Snapshot{}, err
+	}
+	keepsOurs := !slices.ContainsFunc(answered, func(f fit) bool { return !f.takes(Ours) })
+	if !slices.ContainsFunc(answered, func(f fit) bool { return f.Take == "" }) {
+		both.additions = o.additions
 	}
 	for c, err := range merged.Conflicts.All(nil) {
 		if err == nil && !c.Kind.IsConstraint() {
@@ -57,27 +69,107 @@ func (o *Open) reconcile(ctx context.Context, merged merge.Result, keepsOurs boo
 			return table.Snapshot{}, err
 		}
 	}
+	o.undoneEdits = append(o.undoneEdits, both.undoneEdits...)
 	return both.editor.Snapshot(ctx)
 }
 
-// reconcileClash settles one of those. Against ours an edit stands, but it follows its row, and goes with a column or
-// table that was turned down.
+// reconcileClash settles one of those. Unless the edit and the answer can both stand, the edit stands against ours, but
+// goes with a column or table that was turned down.
 func (o *Open) reconcileClash(ctx context.Context, c *record.Conflict, keepsOurs bool) error {
 	o.answering = c
-	isDouble, err := o.isDoubleDeletion(ctx, c)
-	switch {
-	case err != nil:
+	if isDouble, err := o.isDoubleDeletion(ctx, c); err != nil {
 		return err
-	case isDouble:
+	} else if isDouble {
 		return o.put(ctx, c, choice{how: Theirs.String(), side: Theirs})
+	}
+	switch combined, err := o.combine(ctx, c, keepsOurs); {
+	case combined || err != nil:
+		return err
 	case !keepsOurs:
 		return refuseUndoing(placeOf(c))
 	case c.Aspects&record.OfExistence != 0 && c.Sides[Theirs].Data == nil:
+		o.noteUndoneIn(c.TableName())
 		return o.put(ctx, c, choiceOf(c, Theirs))
-	case c.Kind == record.Delete:
-		return o.followMove(ctx, c)
 	}
 	return nil
+}
+
+// combine puts both an edit and an answer, and reports whether it could. That is so for a count that was only added to
+// by hand, and for a row that just one of the two has given another key.
+func (o *Open) combine(ctx context.Context, c *record.Conflict, keepsOurs bool) (ok bool, err error) {
+	chosen := choiceOf(c, Theirs)
+	switch c.Kind {
+	case record.Cell:
+		chosen.Row, ok, err = o.combinedCount(ctx, c)
+	case record.Delete:
+		chosen.Row, ok, err = o.combinedRow(c, keepsOurs)
+	default:
+	}
+	if !ok || err != nil {
+		return false, err
+	}
+	before := o.editor.Clone()
+	if err := o.put(ctx, c, chosen); !errors.Is(err, errInTheWay) {
+		return true, err
+	}
+	o.use(before)
+	return false, nil
+}
+
+func (o *Open) combinedCount(ctx context.Context, c *record.Conflict) (_ rowops.Row, ok bool, err error) {
+	var cells [3]value.Value
+	keys := [][]byte{c.Key}
+	for side, own := range c.Sides {
+		cells[side] = rowops.DecodeCell(own.Data)
+	}
+	for _, side := range [...]Side{Base, Ours} {
+		b, err := o.sideBridge(ctx, side)
+		if err != nil {
+			return rowops.Row{}, false, err
+		}
+		row, err := b.rowThen(c.Table, c.Key)
+		if err != nil {
+			return rowops.Row{}, false, err
+		}
+		keys = append(keys, row.Key)
+	}
+	sum, ok, err := o.withAddition(c.Table, c.Column, cells, keys...)
+	return rowops.Row{Data: rowops.EncodeCell(sum)}, ok, err
+}
+
+// combinedRow merges a moved row cell by cell. Where those clash, the edit stands if the answers keep ours.
+func (o *Open) combinedRow(c *record.Conflict, keepsOurs bool) (row rowops.Row, ok bool, err error) {
+	var rows [3][]value.Value
+	for side, own := range c.Sides {
+		if rows[side], err = rowops.Decode(c.Table, own.Key, own.Data); rows[side] == nil {
+			return row, false, err
+		}
+	}
+	switch base := c.Sides[Base].Key; {
+	case bytes.Equal(base, c.Sides[Ours].Key):
+		row.Key = c.Sides[Theirs].Key
+	case bytes.Equal(base, c.Sides[Theirs].Key):
+		row.Key = c.Sides[Ours].Key
+	default:
+		return row, false, nil
+	}
+	values := slices.Clone(rows[Ours])
+	for _, i := range rowops.CellColumns(c.Table) {
+		cells := [3]value.Value{rows[Base][i], rows[Ours][i], rows[Theirs][i]}
+		sum, added, err := o.withAddition(c.Table, i, cells, c.Sides[Base].Key, c.Sides[Ours].Key)
+		switch {
+		case err != nil:
+			return row, false, err
+		case added:
+			values[i] = sum
+		case cells[Ours].Equal(cells[Base]):
+			values[i] = cells[Theirs]
+		case !keepsOurs && !cells[Theirs].Equal(cells[Base]):
+			return row, false, nil
+		}
+	}
+	row.Data = c.Table.AppendCells(nil, values)
+	return row, true, nil
 }
 
 // isDoubleDeletion reports whether a conflict is there since each side has deleted one of two rows that look alike. Two
@@ -101,61 +193,23 @@ func (o *Open) isDoubleDeletion(ctx context.Context, c *record.Conflict) (bool, 
 	return !c.OverTrackedRow(), nil
 }
 
-// followMove is for a row that was edited under its key, and that an answer has given another. It moves the row with its
-// edits, if there is room.
-func (o *Open) followMove(ctx context.Context, c *record.Conflict) error {
-	base := c.Sides[Base]
-	edited := c.Sides[Ours]
-	moved := c.Sides[Theirs]
-	if base.Data == nil || edited.Data == nil || moved.Data == nil || !bytes.Equal(base.Key, edited.Key) {
-		return nil
-	}
-	was, errWas := rowops.Decode(c.Table, base.Key, base.Data)
-	now, errNow := rowops.Decode(c.Table, edited.Key, edited.Data)
-	row, err := rowops.Decode(c.Table, moved.Key, moved.Data)
-	if err := errors.Join(errWas, errNow, err); err != nil {
-		return err
-	}
-	for i, v := range now {
-		if !v.Equal(was[i]) {
-			row[i] = v
-		}
-	}
-	chosen := choiceOf(c, Theirs)
-	chosen.Data = c.Table.AppendCells(nil, row)
-	before := o.editor.Clone()
-	if err := o.put(ctx, c, chosen); !errors.Is(err, errInTheWay) {
-		return err
-	}
-	o.use(before)
-	return nil
-}
-
-// requireTurnsKept is for a constraint that only the edits break. Its conflict has no turn, so its ours is the head, which
-// lacks what the sources have brought. It refuses a change to a row that would take some of that back.
-// An orphan is exempt: it goes with the parent that was deleted, or gets ours back.
-func (o *Open) requireTurnsKept(ctx context.Context, l *table.Layout, c rowops.Change) error {
-	if !o.InTurn || c.Was.Data == nil || o.answering.Kind == record.ForeignKey {
-		return nil
-	}
-	b, err := o.conflictBridge(ctx)
+// returnToTurns follows answers that had no turn. An edit that they took back may have been all that mended a turn's
+// conflict, which only that turn can settle. So if they have broken anything, the turns are played again.
+func (o *Open) returnToTurns(ctx context.Context) error {
+	data, err := o.editor.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	row, err := b.counterpart(l, c.Was.Key)
-	if row.Data == nil {
+	before := o.conflicts.Clone()
+	if err := o.Refresh(ctx, data); err != nil {
 		return err
 	}
-	played, errPlayed := rowops.Decode(l, row.Key, row.Data)
-	was, errWas := rowops.Decode(l, c.Was.Key, c.Was.Data)
-	now, errNow := rowops.Decode(l, c.Now.Key, c.Now.Data)
-	if err := errors.Join(errPlayed, errWas, errNow); err != nil {
-		return err
-	}
-	for i := range was {
-		if now == nil || !now[i].Equal(was[i]) && !now[i].Equal(played[i]) {
-			return fmt.Errorf("%s breaks a constraint after an edit by hand, and ours would take back another branch's work there: "+
-				"take the edit back and answer again, or mend the row with SQL", describeRow(l, c.Was.Key))
+	for c, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		if known, err := before.Get(c.ID); known == nil {
+			return cmp.Or(err, o.playAgain(ctx, nil))
 		}
 	}
 	return nil

@@ -98,6 +98,19 @@ func AddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key 
 	return added, err
 }
 
+// AmountAdded returns what some fields record as added to column i of a row that has had these keys.
+func AmountAdded(env *table.Env, fields history.Fields, l *table.Layout, i int, keys ...[]byte) (sum int64, err error) {
+	amounts := amountsIn(env, fields, l, i)
+	for _, key := range slices.CompactFunc(slices.SortedFunc(slices.Values(keys), bytes.Compare), bytes.Equal) {
+		stored, _, err := amounts.Get(key)
+		if err != nil {
+			return 0, err
+		}
+		sum += amountIn(stored)
+	}
+	return sum, nil
+}
+
 // amountIn reads a value of a tree of amounts. Nil is zero.
 func amountIn(stored []byte) int64 {
 	amount, _ := binary.Varint(stored)

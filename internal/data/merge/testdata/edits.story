@@ -215,3 +215,134 @@ conflicts of ana: schema,t,-,b_theirs
 do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT a, b FROM t => 1,new
+
+== what is added to a count by hand counts on top of a side, but not of a value
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10), (3, 10)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = n + 3
+conflicts of ana: cell,t,[1],n / cell,t,[2],n / cell,t,[3],n
+do: UPDATE t SET n = n + 100 WHERE id < 3; UPDATE t SET n = 112 WHERE id = 3
+do: UPDATE t SET id = 4 WHERE id = 2; UPDATE t SET n = n + 1000 WHERE id = 4
+refuse: UPDATE trail_conflicts SET value = 20 WHERE row_key = '[1]'
+refuse: UPDATE trail_conflicts SET take = 'add' WHERE row_key = '[3]'
+do: UPDATE trail_conflicts SET take = CASE row_key WHEN '[1]' THEN 'theirs' WHEN '[2]' THEN 'add' ELSE 'ours' END
+done:
+want: SELECT * FROM t => 1,113 / 3,112 / 4,1115
+
+== so it does in a merge of several
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10), (2, 10), (3, 10)
+ours: UPDATE t SET n = 12
+ana: UPDATE t SET n = n + 3
+ben: UPDATE t SET n = n + 4 WHERE id = 2
+conflicts of ana ben: cell,t,[1],n / cell,t,[2],n / cell,t,[2],n / cell,t,[3],n
+do: UPDATE t SET n = n + 100 WHERE id < 3; UPDATE t SET n = 112 WHERE id = 3
+refuse: UPDATE trail_conflicts SET value = 20 WHERE row_key = '[1]'
+refuse: UPDATE trail_conflicts SET take = 'add' WHERE row_key = '[3]'
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE row_key = '[1]'
+do: UPDATE trail_conflicts SET take = 'add' WHERE row_key = '[2]' AND source = 'ana'
+do: UPDATE t SET id = 4 WHERE id = 2; UPDATE t SET n = n + 1000 WHERE id = 4
+do: UPDATE trail_conflicts SET take = iif(row_key = '[2]', 'add', 'ours')
+done:
+want: SELECT * FROM t => 1,113 / 3,112 / 4,1119
+
+== ours for a check takes an addition by hand back only if that breaks it too
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER CHECK (n <= 100)); INSERT INTO t VALUES (1, 50), (2, 50)
+ours: UPDATE t SET n = n + 30
+ana: UPDATE t SET n = n + 40
+conflicts of ana: check,t,[1],n / check,t,[2],n
+do: UPDATE t SET n = n + 5 WHERE id = 1; UPDATE t SET n = n + 25 WHERE id = 2
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,85 / 2,80
+
+== a constraint that only an edit breaks costs that edit, and no branch's work
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, CHECK (a < b)); INSERT INTO t VALUES (1, 1, 10)
+ours: INSERT INTO t VALUES (2, 1, 2)
+ana: UPDATE t SET a = 8
+ben: UPDATE t SET b = 6
+conflicts of ana ben: check,t,[1],-
+do: UPDATE t SET b = 7 WHERE id = 1
+do: UPDATE trail_conflicts SET take = 'ours'
+refuse: UPDATE trail_conflicts SET take = 'theirs'
+refuse: UPDATE trail_conflicts SET take = 'base'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,8,10 / 2,1,2
+
+== a parent that was deleted by hand comes back for the child that an answer brings
+main: CREATE TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1), (2), (3), (4);
+  CREATE TABLE c (id INTEGER PRIMARY KEY, p INT REFERENCES p); INSERT INTO c VALUES (1, 1)
+ours: UPDATE c SET p = 2
+ana: UPDATE c SET p = 3
+ben: INSERT INTO p VALUES (5)
+conflicts of ana ben: cell,c,[1],p
+do: DELETE FROM p WHERE id IN (3, 4)
+do: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT c.p, (SELECT group_concat(id, ' ') FROM p) FROM c => 3,1 2 3 5
+
+== a conflict that an edit had mended goes back to its turn once that edit is undone
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, ring INT UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)
+ours: UPDATE t SET ring = 7 WHERE id = 1; UPDATE t SET ring = 4 WHERE id = 3
+ana: UPDATE t SET ring = 7 WHERE id = 2
+ben: UPDATE t SET ring = 9 WHERE id = 3
+conflicts of ana ben: unique,t,[1],ring / unique,t,[2],ring / cell,t,[3],ring
+do: UPDATE t SET ring = 9 WHERE id = 2
+do: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours' WHERE row_key = '[3]'
+want: SELECT source, row_key FROM trail_conflicts => ana,[1] / ana,[2]
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+refuse: INSERT INTO t VALUES (4, 7)
+want: SELECT * FROM t => 1,7 / 2,2 / 3,9
+
+== an edit that mends one check and breaks another costs neither
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, c INT, CHECK (a < b), CHECK (b < c)); INSERT INTO t VALUES (1, 1, 10, 50)
+ours: UPDATE t SET a = 8, c = 40
+ana: UPDATE t SET b = 6
+ben: UPDATE t SET c = 11
+conflicts of ana ben: check,t,[1],- / cell,t,[1],c
+do: UPDATE t SET b = 20
+do: UPDATE trail_conflicts SET take = 'theirs'
+do: UPDATE trail_conflicts SET take = 'ours'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+refuse: UPDATE t SET a = 10
+want: SELECT * FROM t => 1,8,10,11
+
+== in a merge of several, a correction by hand follows the row that an answer renumbers
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 1);
+  CREATE TABLE c (id INTEGER PRIMARY KEY, t INT REFERENCES t ON UPDATE CASCADE); INSERT INTO c VALUES (1, 1)
+ours: UPDATE t SET id = 2
+ana: UPDATE t SET id = 3
+ben: INSERT INTO t VALUES (5, 5)
+conflicts of ana ben: delete,t,[1],-
+do: UPDATE t SET a = 7 WHERE id = 2; INSERT INTO c VALUES (2, 2)
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT t.id, a, c.id FROM t JOIN c ON c.t = t.id => 3,7,1 / 3,7,2
+
+== a row that is renumbered by hand counts as edited only where it differs from itself
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')
+ours: ALTER TABLE t ADD depth INT DEFAULT 0; UPDATE t SET depth = 3 WHERE id = 2
+ana: ALTER TABLE t ADD depth INT DEFAULT 5
+conflicts of ana: schema,t,-,depth
+do: UPDATE t SET id = 9, name = 'z' WHERE id = 4
+do: BEGIN; UPDATE t SET id = 4 WHERE id = 3; UPDATE t SET id = 3, depth = 0 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 1; COMMIT
+do: UPDATE t SET id = 1 WHERE id = 2
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => 1,a,5 / 3,b,0 / 4,c,5 / 9,z,5
+
+== ours brings a misfit back to a row that has had its key back
+main: CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)
+ours: ALTER TABLE t ADD depth TEXT; UPDATE t SET depth = 'shallow'
+ana: ALTER TABLE t ADD depth INTEGER
+conflicts of ana: schema,t,-,depth
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE row_key IS NULL
+do: UPDATE t SET id = 5
+do: UPDATE t SET id = 1
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,shallow
