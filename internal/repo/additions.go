@@ -3,6 +3,7 @@ package repo
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
 
 	"tabletrail/internal/data/conflict"
@@ -29,20 +30,25 @@ func (w *Work) hasAdditions() bool {
 }
 
 // ownsAdditions reports whether the additions in a state were made in this folder.
-func (r *Repo) ownsAdditions(s *State) bool {
+func (r *Repo) ownsAdditions(s *State) (bool, error) {
 	if s.Additions == "" {
-		return false
+		return false, nil
 	}
 	identity, err := r.FS.Identity(r.Path(additionsFile))
-	return err == nil && identity == s.Additions
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && identity == s.Additions, err
 }
 
 // disownCopiedAdditions is for a working set that has just been read from a state.
-func (w *Work) disownCopiedAdditions(s *State) {
-	if !w.Repo.ownsAdditions(s) {
-		w.Facts = counts.Disown(w.Facts)
-		w.factsBeforeMerge = counts.Disown(w.factsBeforeMerge)
+func (w *Work) disownCopiedAdditions(s *State) error {
+	if owns, err := w.Repo.ownsAdditions(s); owns || err != nil {
+		return err
 	}
+	w.Facts = counts.Disown(w.Facts)
+	w.factsBeforeMerge = counts.Disown(w.factsBeforeMerge)
+	return nil
 }
 
 // claimAdditions notes that the additions which are being saved were made in this folder.
@@ -52,8 +58,8 @@ func (w *Work) claimAdditions(s *State) error {
 		s.Additions = ""
 		return nil
 	}
-	if r.ownsAdditions(s) {
-		return nil
+	if owns, err := r.ownsAdditions(s); owns || err != nil {
+		return err
 	}
 	path := r.Path(additionsFile)
 	if err := r.FS.RemoveAll(path); err != nil {

@@ -61,7 +61,9 @@ func (r *Repo) View() (*Work, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	w.disownCopiedAdditions(s)
+	if err := w.disownCopiedAdditions(s); err != nil {
+		return nil, err
+	}
 	w.saved = w.Head
 	w.Data.Moves = w.Facts.Moves()
 	r.Graph.Anchor(w.Head.Hash)
