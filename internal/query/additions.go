@@ -1,8 +1,10 @@
 package query
 
 import (
+	"context"
 	"slices"
 
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -54,6 +56,29 @@ func (m *modification) update(old write.Row, set *setter, values []value.Value, 
 // noteStart records that an addition to column i found no number to add to.
 func (m *modification) noteStart(i int, key []byte) error {
 	return m.next.added.NoteStart(m.next.Editor.Env(), m.next.Work.Facts, m.table.Layout, i, key)
+}
+
+// noteStarts is noteStart for several columns.
+func (m *modification) noteStarts(columns []int, key []byte) (err error) {
+	for n := 0; n < len(columns) && err == nil; n++ {
+		err = m.noteStart(columns[n], key)
+	}
+	return err
+}
+
+// rekeyAdditions moves the additions so far to the keys that their rows have in the tables after a change of definitions.
+func (s *State) rekeyAdditions(ctx context.Context, after table.Snapshot) error {
+	facts, err := s.added.AddTo(ctx, s.Work.Facts)
+	if !counts.Recorded(facts) || err != nil {
+		return err
+	}
+	before, err := s.Editor.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	s.added = counts.Recorder{}
+	s.Work.Facts, err = counts.Rekey(ctx, facts, before, after)
+	return err
 }
 
 // upsertedColumns returns the COUNTERs that the statement's ON CONFLICT clauses add to.

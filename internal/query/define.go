@@ -28,6 +28,9 @@ func (s *Session) define(ctx context.Context, sql string) error {
 // complete makes an outcome the transaction's state, and does what it leaves to do.
 func (s *Session) complete(ctx context.Context, outcome ddl.Outcome) error {
 	next := s.txn.state.clone()
+	if err := next.rekeyAdditions(ctx, outcome.Data); err != nil {
+		return err
+	}
 	next.Editor = outcome.Data.Edit()
 	if outcome.Then != "" {
 		s.txn.state = next

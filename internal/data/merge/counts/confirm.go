@@ -66,16 +66,15 @@ func confirmColumn(ctx context.Context, c countColumn, noted tree.Tree, before, 
 		was, errWas := older.read(key)
 		now, errNow := newer.read(key)
 		move, _, errMove := moves.Get(key)
-		// If the commit changes the table's key, the amount may have been noted under the old one.
 		rekeyed, errKey := older.declaredKey(key)
-		ambiguous := rekeyed != nil && !bytes.Equal(rekeyed, key)
-		if ambiguous {
+		confirmed := bytes.Equal(move.Came, key) && !bytes.Equal(amounts.Value(), setMark) && differsBy(was, now, amountIn(amounts.Value()))
+		if !confirmed && rekeyed != nil { // if an answer gave the table its new key, the amount is under the old one
 			setKeys = append(setKeys, rekeyed)
 		}
 		err := errors.Join(errWas, errNow, errMove, errKey, ctx.Err())
 		switch {
 		case err != nil || now.IsNull():
-		case !ambiguous && bytes.Equal(move.Came, key) && differsBy(was, now, amountIn(amounts.Value())):
+		case confirmed:
 			err = kept.Put(key, bytes.Clone(amounts.Value()))
 		default:
 			err = kept.Put(key, setMark)

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -90,6 +91,50 @@ func keyAfter(to *table.Converter, trail *moves.Trail, rows tree.Tree, key []byt
 		return nil, nil
 	}
 	return trail.Went(key)
+}
+
+// Rekey is for a statement that found the tables as in before, and may have given some of them other keys. It returns
+// fields with each addition under the key that its row has afterwards.
+func Rekey(ctx context.Context, fields history.Fields, before, after table.Snapshot) (history.Fields, error) {
+	fields = slices.Clone(fields)
+	toNew := rowops.NewConverters(after.Catalog)
+	for n, f := range fields {
+		if !namesCounts(f) {
+			continue
+		}
+		f.Tag = history.TagAdded
+		l, _ := columnOf(f, before.Catalog)
+		to := toNew.From(l)
+		if to == nil || to.SameKeys() {
+			continue
+		}
+		amounts, err := rekeyed(ctx, before, to, before.Env.Trees.Open(f.Trees[0]))
+		if err != nil {
+			return nil, err
+		}
+		fields[n].Trees = []chunk.Hash{amounts.Root()}
+	}
+	return fields, nil
+}
+
+// rekeyed returns a tree of amounts under the keys that a conversion gives their rows.
+func rekeyed(ctx context.Context, data table.Snapshot, to *table.Converter, noted tree.Tree) (tree.Tree, error) {
+	rows := data.At(data.Catalog.Position(to.From.Name)).Rows
+	moved := rowops.EmptyTree(data.Env).Edit()
+	amounts := noted.Cursor()
+	for amounts.Next() {
+		key, err := keyAfter(to, nil, rows, bytes.Clone(amounts.Key()))
+		if key != nil {
+			err = moved.Put(key, bytes.Clone(amounts.Value()))
+		}
+		if err != nil {
+			return noted, err
+		}
+	}
+	if amounts.Err() != nil {
+		return noted, amounts.Err()
+	}
+	return moved.Flush(ctx)
 }
 
 // SetAgain is for commits that are taken back, of which head is the newest. It returns fields in which each count that

@@ -690,3 +690,32 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER, v INTEGER); INSERT INTO
 ours: UPDATE t SET n = 0; UPDATE t SET n = n + 3; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (id, v)
 theirs: UPDATE t SET n = 0
 conflicts: cell,t,[1,0],n
+
+== additions before and after a new key, in one commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag INTEGER, n COUNTER); INSERT INTO t VALUES (1, 2, 10), (2, 1, 20)
+ours: UPDATE t SET n = n + 3 WHERE id = 1; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (tag); UPDATE t SET n = n + 4
+theirs: UPDATE t SET n = n + 100
+conflicts:
+want: SELECT n FROM t ORDER BY id => 117 / 124
+
+== an addition, and a typed count under the key that the first row had
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag INTEGER, n COUNTER); INSERT INTO t VALUES (1, 2, 10), (2, 1, 20)
+ours: UPDATE t SET n = n + 3 WHERE id = 1; UPDATE t SET n = 23 WHERE id = 2; ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (tag)
+theirs: UPDATE t SET n = n + 100
+conflicts: cell,t,[1],n
+want: SELECT n FROM t WHERE id = 1 => 113
+
+== an addition before a rebuild with another key, in one commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag INTEGER, n COUNTER); INSERT INTO t VALUES (1, 2, 10), (2, 1, 20)
+ours: UPDATE t SET n = n + 3 WHERE id = 1; CREATE TABLE new (id INTEGER, tag INTEGER PRIMARY KEY, n COUNTER); INSERT INTO new SELECT * FROM t;
+  DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET n = n + 100
+conflicts:
+want: SELECT n FROM t ORDER BY id => 113 / 120
+
+== an addition before the key gets another type, in one commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 10)
+ours: UPDATE t SET n = n + 3; ALTER TABLE t ALTER COLUMN id TYPE TEXT
+theirs: UPDATE t SET n = n + 100
+conflicts:
+want: SELECT n FROM t => 113
