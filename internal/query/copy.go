@@ -39,24 +39,26 @@ type copying struct {
 	untraced bool
 	// renumbered says that it is no INSERT, but a later statement that gave rows of the copy other keys.
 	renumbered bool
-	moves      []table.KeyChange
+	// derived are the copy's new columns that the statement leaves to their default of uuid().
+	derived []int
+	moves   []table.KeyChange
 }
 
 // planCopy returns the copying that an INSERT is, or nil. sources says which of the query's columns each column gets.
 func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, error) {
-	if m.Source == nil || !slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 }) {
+	if !m.selectsRows() {
 		return nil, nil
 	}
 	committed, err := m.engine.state.committed()
 	if err != nil {
 		return nil, err
 	}
+	if !ddl.IsNewlyMade(committed, m.table.Layout) {
+		return nil, nil
+	}
 	count, err := m.table.Count()
 	if err != nil {
 		return nil, err
-	}
-	if !ddl.IsNewlyMade(committed, m.table.Layout) {
-		return m.planRefill(count), nil
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
 	isFirst := count == 0 && !committed.Has(c.to.ID)
@@ -72,6 +74,7 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
 			return nil, err
 		}
+		c.derived = c.newUUIDColumns(sources)
 	}
 	c.isLater = count > 0
 	err = m.traceKeys(c, query.ColumnCount(), filledFrom)
@@ -79,13 +82,9 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 	return c, err
 }
 
-// planRefill is planCopy for a shared table with so many rows. What is added to it is new rows, unless it was emptied and
-// gets its own back from a copy.
-func (m *modification) planRefill(count int64) *copying {
-	if count > 0 || m.table.Keyless() || len(m.relativesRead()) == 0 {
-		return nil
-	}
-	return &copying{to: m.table.Layout, untraced: true}
+// selectsRows reports whether an INSERT takes its rows from anywhere but its own text.
+func (m *modification) selectsRows() bool {
+	return m.Source != nil && slices.ContainsFunc(m.Source.Cores, func(core *syntax.Core) bool { return len(core.Sources) > 0 })
 }
 
 // copiedTable returns the table whose rows the statement's one SELECT copies, or nil. Of several that are joined, that is

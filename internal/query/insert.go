@@ -34,26 +34,32 @@ func (m *modification) insert() error {
 	if m.copying.traces() {
 		query = m.copying.query
 	}
+	refill, err := m.planRefill()
+	if err != nil {
+		return err
+	}
 	lastID := m.engine.session.lastID
 	tallies := m.upsertedColumns()
 	err = m.eachSourceRow(query, func(given []value.Value) error {
 		if err := m.fill(row, given, sources); err != nil {
 			return err
 		}
+		m.copying.deriveUUIDs(row, given)
 		*upserted = false
 		written, err := m.copying.insert(m.table, given, func() (write.Row, error) { return m.table.Insert(row, m.Mode, upsert) })
-		if i := m.table.MadeUpKey(); i >= 0 && written.Key != nil && !*upserted {
+		if written.Key == nil || *upserted || err != nil {
+			return m.wrote(written, err)
+		}
+		if i := m.table.MadeUpKey(); i >= 0 {
 			lastID = row[i].Int()
 		}
-		for n := 0; n < len(tallies) && written.Key != nil && !*upserted && err == nil; n++ {
-			err = m.noteStart(tallies[n], written.Key)
-		}
-		return m.wrote(written, err)
+		return m.wrote(written, errors.Join(m.noteStarts(tallies, written.Key), refill.inserted(written)))
 	})
-	if err == nil {
-		m.engine.session.lastID = lastID
+	if err != nil {
+		return err
 	}
-	return err
+	m.engine.session.lastID = lastID
+	return m.finishRefill(refill)
 }
 
 // eachSourceRow calls visit with each row of an INSERT's query, perhaps on another goroutine.

@@ -13,3 +13,5 @@ The first pass of testing found it, and a second tester showed it again. Both we
 **The cost.** An untraced rebuild that also changes values now clashes whole with any change to that table. Checking a marked copy reads both tables once. Not measured.
 
 Rebuilds that 0.3.0 committed have no mark, and are merged as they were.
+
+[refills.md](../refills.md) has since narrowed the clash to the rows that changed, and replaced the mark on a refill.

@@ -12,4 +12,5 @@ The tester of the merge's fixes found it. It was a model.
 
 **The cost.** Offline rows get the time of the swap, and not that of the copying.
 
-**Still open.** A rebuild's new `uuid()` column clashes with a colleague's deletion of a row (`merges/uuid-default-of-a-rebuild-clashes-with-deletion`). That was not tried. Nothing is lost there.
+**A second case.** A rebuild's new `uuid()` column clashed with a colleague's deletion of a row, since the copying drew its values at random and they looked like edits. The statement that first fills a copy now derives them from the keys, as `ADD COLUMN` does (`deriveUUIDs`).
+The tests are `merges/uuid-default-of-a-rebuild-clashes-with-deletion` and two stories in `refills.story`. Rows that a later statement adds to the copy get random ones, since their keys may have been used already.

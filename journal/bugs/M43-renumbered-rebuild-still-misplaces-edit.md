@@ -1,19 +1,15 @@
-# M43: an edit still lands on another row after some rebuilds with new keys
+# M43: an edit landed on another row after some rebuilds with new keys
 
 The second tester of the merge's fixes found it. It was a model.
 
-**How it showed.** A colleague's note went to another site, with no conflict, after five kinds of rebuild. Two are mended, and three are open.
+**How it showed.** A colleague's note went to another site, with no conflict. The table had been refilled from a standing staging table or in two statements, or its copy had been filled in two commits, or committed empty.
 
-**The cause.** In two, a table that was committed empty was believed, by the fix of M35. It was still empty at the swap, or lacked the column that told the rows apart.
+**The cause.** Only the first `INSERT` into an empty table, from a known copy, counted as a refill. A committed copy was believed whatever it got later.
 
-**The fix.** That part is undone, as for M47, which gives the cost.
+**The fix.** [refills.md](../refills.md) has the rule. Each row that a query puts under a committed key is compared with the old one. A committed copy is believed only if neither it nor its original was edited before the swap.
 
-**Tests.** `merges/empty-table-swapped-in-and-filled-later-misplaces-edit` and `merges/table-split-into-committed-tables-misplaces-edit`.
+**Tests.** `merges/refill-from-standing-staging-table-misplaces-edit`, `merges/refill-in-two-batches-misplaces-edit`, `merges/copy-filled-in-two-commits-misplaces-edit`, `merges/empty-table-swapped-in-and-filled-later-misplaces-edit`, `merges/table-split-into-committed-tables-misplaces-edit`, and `refills.story`. That also has `REPLACE`, and an original that is renumbered beside its copy.
 
-**Still open.** The edit is silently misplaced in these, as it was in 0.3.0:
+**The cost.** It is in refills.md. Refills that 0.3.0 committed have no record, and are merged as they were.
 
-- `merges/refill-from-standing-staging-table-misplaces-edit`: a staging table that was committed empty shares no column with the table.
-- `merges/refill-in-two-batches-misplaces-edit`: only an `INSERT` into an empty table counts as a refill.
-- `merges/copy-filled-in-two-commits-misplaces-edit`: what a committed copy gets later counts as new rows.
-
-No fix was tried. Marking these statements would also mark an ordinary load from a staging table or an addition to an archive, which is how M44 came about.
+**What failed.** The first fix of M35 believed a table that was committed empty, and was undone.

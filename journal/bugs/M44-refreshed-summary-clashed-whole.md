@@ -6,10 +6,10 @@ The second tester of the merge's fixes found it. It was a model.
 
 **The cause.** The fix of M29 marked every filling of an empty table from one that shares a column with it.
 
-**The fix that we tried.** A table isn't marked if it takes its keys, as they are, from the committed table that they first came from (`refreshes`). One that was committed empty loses the mark (`Retrace`). Undoing the fix of M29 would have let edits be misplaced again.
+**The fix.** A refill marks no table. Only the rows that it changed are in doubt ([refills.md](../refills.md)).
 
-**Tests.** `merges/refreshed-summary-clashes-whole`, `merges/new-seasons-rows-from-the-archive-clash-whole`, and two stories of refills with other keys in `schemas.story`.
+**Tests.** `merges/refreshed-summary-clashes-whole`, `merges/new-seasons-rows-from-the-archive-clash-whole`, and `refills.story`.
 
-**The cost.** Not measured.
+**The cost.** An edit of a row whose total changed still waits, since a renumbered list looks just the same.
 
-**It is open.** That fix let edits land on other rows ([M50](M50-refreshed-list-misplaces-edit.md)), so we undid it. The two scripts are expected to fail. A cure must ask whether the source's rows have moved since the table was filled.
+**What failed.** We first believed keys that came unchanged from the table's first source. That source may have been renumbered ([M50](M50-refreshed-list-misplaces-edit.md)).

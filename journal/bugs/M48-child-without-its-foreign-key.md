@@ -1,15 +1,15 @@
-# M48: a new child changes parent if its foreign key is dropped afterwards
+# M48: a new child changed parent if its foreign key was dropped afterwards
 
 The second tester of the merge's fixes found it. It was a model.
 
-**How it showed.** Both sides added a site 3. Ben's site waited, but his sample landed under the office's, since he had dropped the foreign key.
+**How it showed.** Both sides added a site 3. Ben's site waited, but his sample landed under the office's, since he had dropped the foreign key. A sample in a new table likewise went to another site after a swap.
 
-**The cause.** The fix of M33 asked only about the base's parents.
+**The cause.** The fix of M33 went through only the base's foreign keys. And it asked for the child's table to be taken whole, which is no clash if the other side left that table alone. A move of a parent then made a family all the same, but a new parent did not.
 
-**The fix.** The child's table also clashes whole if both sides added a parent with the same values (`bothAddParent`).
+**The fix.** The merge goes through every foreign key that a side has had since the base and no longer has. If its references may be misread, the child and the parent clash as a family at once (`definitions/references_dropped.go`). Two new parents that are alike are no reason.
 
-**Tests.** `merges/child-of-a-held-parent-lands-without-its-foreign-key`. It was reported to pass, but it fails on every run at 5b18b2af and later: Ben's site waits, and his sample still lands. So this case is open too, and its cause was not traced.
+**Tests.** `merges/child-of-a-held-parent-lands-without-its-foreign-key`, `merges/child-in-a-new-table-changes-parent-without-its-foreign-key`, and two stories in `refills.story`.
 
-**The cost.** It clashes even if the two parents are alike, or no child refers to them. Times were not measured.
+**The cost.** Both tables clash whole, even if no child refers to the parents in question. A merge reads each catalog that a side has had. Not measured.
 
-**Still open.** If the foreign key was both made and dropped since the base, the child still silently ends under another parent (`merges/child-in-a-new-table-changes-parent-without-its-foreign-key`). No fix was tried: it needs the foreign keys of every commit since the base.
+**What failed.** The first fix added the test for two new parents but still took the table whole, so it changed nothing. It was reported to pass.

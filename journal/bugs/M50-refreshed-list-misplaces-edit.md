@@ -8,4 +8,4 @@
 
 **Test.** `merges/edit-lands-on-another-row-after-refresh` and `merges/rebuild-into-committed-empty-copy-misplaces-edit`.
 
-**Cost.** M44 is open again.
+**Cost.** M44 was open again, until [refills.md](../refills.md) mended both.

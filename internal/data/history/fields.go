@@ -45,6 +45,8 @@ const (
 	TagTies  Tag = 57 // it goes back, and names the commits that moved the rows which it brings back
 	TagKnots Tag = 62 // its notes have the keys of tangles that it settled
 
+	TagRefilled Tag = 64 // a query refilled a table, so a row that it removed there may be any that it added
+
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
 

@@ -10,6 +10,7 @@ import (
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -38,6 +39,7 @@ func (s *step) definitions() definitions.Input {
 		Rekeyed:        slices.Collect(maps.Keys(s.rekeyed)),
 		MayHaveCounted: s.mayHaveCounted,
 		Moves:          s.movesOf,
+		Former:         s.catalogsOf,
 		Unmatched:      s.unmatched,
 		Changes:        s.changesOf,
 		Rows:           s.treeOf,
@@ -60,6 +62,27 @@ func (s *step) plan(ctx context.Context) ([]table.View, error) {
 		}
 	}
 	return plan.Views, nil
+}
+
+// catalogsOf returns the catalogs that a side's commits have made.
+func (s *step) catalogsOf(side Side) (catalogs []*table.Catalog, err error) {
+	commits, err := s.reshapersOf(side)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[chunk.Hash]bool{}
+	for _, c := range commits {
+		if seen[c.Catalog] {
+			continue
+		}
+		seen[c.Catalog] = true
+		catalog, err := s.graph.Catalog(c)
+		if err != nil {
+			return nil, err
+		}
+		catalogs = append(catalogs, catalog)
+	}
+	return catalogs, nil
 }
 
 // mayHaveCounted reports whether a side may have changed a table's counts otherwise than by merging and deciding.

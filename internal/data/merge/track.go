@@ -2,6 +2,7 @@ package merge
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"tabletrail/internal/data/history"
@@ -19,7 +20,7 @@ import (
 // Otherwise the side has lost track of the rows, and any that it changed may be any of the base's.
 
 // keptTrack reports whether the moves lead from the base's rows to a side's.
-func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
+func (s *step) keptTrack(ctx context.Context, p *tablePlan, side Side) (bool, error) {
 	base := cmp.Or(s.rekeyed[p.Sides[Base].ID], p.Sides[Base])
 	if p.Rekeyed && p.Layout.Keyless() || !hasKeyOf(p.Sides[Base], p.Sides[side]) || hidesAKey(base, p.Sides[side]) && !p.Rekeyed {
 		return false, nil
@@ -32,6 +33,9 @@ func (s *step) keptTrack(p *tablePlan, side Side) (bool, error) {
 	// revert or a restore may not.
 	steady := !p.Rekeyed && base.ID == p.Sides[side].ID && base.Rekeyed == p.Sides[side].Rekeyed && !slices.ContainsFunc(commits, replacesATable)
 	if !steady {
+		if swapped, err := s.swappedInStranger(ctx, base, side); swapped || err != nil {
+			return false, err
+		}
 		return s.followsKeys(commits, base, p.Layout, 1)
 	}
 	return s.followsKeys(slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool {
@@ -90,22 +94,8 @@ func (s *step) followsKeys(commits []*history.Commit, base, merged *table.Layout
 // than by changing its key.
 func (s *step) losesRows(c *history.Commit, base, merged, was, now *table.Layout) (bool, error) {
 	moved, errMoves := s.movesUnderOtherKey(c, merged, was, now)
-	swapped, errSwap := s.swapsInStranger(c, was, now)
 	undone, err := s.undoesBase(c, base, was, now)
-	return moved || swapped || undone, errors.Join(errMoves, errSwap, err)
-}
-
-// swapsInStranger reports whether a commit gave a table's name to an older table that is not known as a copy of it.
-func (s *step) swapsInStranger(c *history.Commit, was, now *table.Layout) (bool, error) {
-	if len(c.Parents) != 1 || was == nil || now == nil || was.ID == now.ID || now.CopyOf(was) {
-		return false, nil
-	}
-	parent, err := s.graph.Load(c.Parents[0])
-	if err != nil {
-		return false, err
-	}
-	before, err := s.graph.Catalog(parent)
-	return err == nil && before.Has(now.ID), err
+	return moved || undone, errors.Join(errMoves, err)
 }
 
 // replacesATable reports whether a commit took any table whole from another than its first parent.
@@ -226,5 +216,5 @@ func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
 }
 
 func mayReshape() history.Filter {
-	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagTookWhole))
+	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagTookWhole, history.TagRefilled))
 }

@@ -11,10 +11,10 @@ import (
 
 // This file says what becomes of a table of whose rows a side has lost track (track.go).
 
-// isUntraced reports whether the rows that a side changed in a table may be any of the base's. If the side has lost track,
-// and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
+// isUntraced reports whether the rows that a side changed in a table may be any of the base's. If not even its unchanged
+// rows are known, and the other changed any row, or if the children are unmatched, the step gives up on the table instead.
 func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, error) {
-	kept, err := s.keptTrack(p, side)
+	kept, err := s.keptTrack(ctx, p, side)
 	untraced := !kept
 	if kept {
 		untraced, err = s.changesFormerKey(ctx, p, side)
@@ -26,6 +26,9 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 		return true, s.giveUpOn(p)
 	case kept || p.Only != Base:
 		return untraced, nil
+	}
+	if knows, err := s.knowsUnchangedRows(ctx, p, side); knows || err != nil {
+		return true, err
 	}
 	worker, isConverted := s.keepers[p.Sides[Base].ID]
 	if !isConverted {

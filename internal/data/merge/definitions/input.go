@@ -39,6 +39,8 @@ type Input struct {
 	Rows func(context.Context, *Table, Side) (tree.Tree, error)
 	// Moves returns the changes of key that lead from the base to a side.
 	Moves func(context.Context, *Table, Side) ([]table.KeyChange, error)
+	// Former returns the catalogs that a side has had since the base.
+	Former func(Side) ([]*table.Catalog, error)
 	// MayHaveCounted reports whether a side may have changed a table's counts by work of its own.
 	MayHaveCounted func(*Table, Side) (bool, error)
 	// MayChange reports whether a table must be merged row by row even though theirs changed none of its rows.

@@ -14,9 +14,6 @@ import (
 // misreadsReferences reports whether a side wrote references in a table that may name other parents after the merge.
 func (m *merger) misreadsReferences(ctx context.Context, p *Table) (bool, error) {
 	for _, side := range [...]Side{Ours, Theirs} {
-		if lost, err := m.leftReferencesBehind(ctx, p, side); lost || err != nil {
-			return lost, err
-		}
 		if p.Sides[Base] == nil || m.Catalogs[side.Other()].Hash() == m.Catalogs[Base].Hash() {
 			continue
 		}
@@ -34,68 +31,6 @@ func (m *merger) misreadsReferences(ctx context.Context, p *Table) (bool, error)
 		}
 	}
 	return false, nil
-}
-
-// leftReferencesBehind reports whether a side wrote references and dropped their foreign key, while the other side gave
-// the values of some parents to others, or added a parent with the values of one that this side added.
-func (m *merger) leftReferencesBehind(ctx context.Context, child *Table, side Side) (bool, error) {
-	if slices.Contains(child.Sides[:], nil) || child.Sides[side] == child.Sides[Base] {
-		return false, nil
-	}
-	for _, link := range m.Catalogs[Base].Links() {
-		if link.Child != child.Sides[Base] || link.Broken != nil || m.keeps(child, link, side) {
-			continue
-		}
-		parent := planOf(m.Align(), link.Target, Base)
-		own := &table.Link{ChildColumns: rowops.Pick(table.MatchColumns(child.Sides[side], link.Child), link.ChildColumns)}
-		if slices.Contains(parent.Sides[:], nil) || slices.Contains(own.ChildColumns, -1) {
-			continue
-		}
-		lost, err := m.passesValues(ctx, parent, link, side.Other())
-		if !lost && err == nil {
-			lost, err = m.bothAddParent(ctx, parent, link)
-		}
-		if lost {
-			lost, err = m.wroteReference(ctx, child, own, side)
-		}
-		if lost || err != nil {
-			return lost, err
-		}
-	}
-	return false, nil
-}
-
-// bothAddParent reports whether each side added a parent, and one of the base's links refers to both by the same values.
-func (m *merger) bothAddParent(ctx context.Context, parent *Table, link *table.Link) (bool, error) {
-	adders := map[string]Side{}
-	for _, side := range [...]Side{Ours, Theirs} {
-		columns := rowops.Pick(table.MatchColumns(parent.Sides[side], link.Target), link.TargetColumns)
-		if slices.Contains(columns, -1) {
-			return false, nil
-		}
-		both, err := m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
-			if was != nil {
-				return false
-			}
-			values := link.AsParent(rowops.Pick(now.AppendValues(nil), columns))
-			adder, added := adders[values]
-			adders[values] = side
-			return added && adder != side
-		})
-		if both || err != nil {
-			return both, err
-		}
-	}
-	return false, nil
-}
-
-// keeps reports whether a side still has one of the base's foreign keys, or a wider one in its place.
-func (m *merger) keeps(child *Table, link *table.Link, side Side) bool {
-	there, _ := counterpart(m.Catalogs[side], link)
-	sources := table.MatchColumns(link.Child, child.Sides[side])
-	return there != nil || slices.ContainsFunc(m.Catalogs[side].Links(), func(newer *table.Link) bool {
-		return newer.Child == child.Sides[side] && newer.Broken == nil && widens(newer, link, sources)
-	})
 }
 
 // losesMeaning is for a foreign key that a side has kept. It reports whether the other side pointed its columns elsewhere,

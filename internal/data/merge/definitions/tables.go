@@ -59,6 +59,9 @@ func (m *merger) plan(ctx context.Context) ([]table.View, error) {
 			m.plans = append(m.plans, p)
 		}
 	}
+	if err := m.clashDroppedLinks(ctx); err != nil {
+		return nil, err
+	}
 	if err := m.clashFamilies(ctx); err != nil {
 		return nil, err
 	}

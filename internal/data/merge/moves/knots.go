@@ -16,27 +16,34 @@ type knot struct {
 	tracked bool
 }
 
+// knots are listed under each of their keys.
+type knots map[string][]*knot
+
+func (all *knots) add(keys [][]byte) {
+	if *all == nil {
+		*all = knots{}
+	}
+	k := &knot{keys: keys}
+	for _, key := range keys {
+		(*all)[string(key)] = append((*all)[string(key)], k)
+	}
+}
+
 // listKnots lists a side's knots by their keys.
 func (t *tracker) listKnots(side Side) {
 	if t.Layouts[side] == nil {
 		return
 	}
 	for _, keys := range t.Knots[side] {
-		if t.knots[side] == nil {
-			t.knots[side] = map[string][]*knot{}
-		}
-		k := &knot{keys: keys}
-		for _, key := range keys {
-			t.knots[side][string(key)] = append(t.knots[side][string(key)], k)
-		}
+		t.knots[side].add(keys)
 	}
 }
 
 func (t *tracker) isKnotted(side Side, key []byte) bool { return t.knots[side][string(key)] != nil }
 
-// knottedWith returns the keys that share a knot with one that is being tracked, unless it has returned them before.
-func (t *tracker) knottedWith(side Side, key []byte) (keys [][]byte) {
-	for _, k := range t.knots[side][string(key)] {
+// tiedTo returns the keys that share a knot with one that is being tracked, unless it has returned them before.
+func (all knots) tiedTo(key []byte) (keys [][]byte) {
+	for _, k := range all[string(key)] {
 		if !k.tracked {
 			k.tracked = true
 			keys = append(keys, k.keys...)

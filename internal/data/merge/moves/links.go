@@ -108,7 +108,8 @@ func (l *link) isCalm(ctx context.Context, side Side) (bool, error) {
 		return len(passed) == 0, err
 	}
 	deleted, err := l.parent.deleted(ctx, side)
-	return l.parent.trails[side] == nil && len(deleted) == 0 && !l.parent.Untraced[side] && l.parent.knots[side] == nil, err
+	tied := l.parent.Untraced[side] || l.parent.knots[side] != nil || l.parent.refills[side] != nil
+	return l.parent.trails[side] == nil && len(deleted) == 0 && !tied, err
 }
 
 // trackParents tracks the parents with these values, if one of the sides disturbs those. It reports whether some side has a

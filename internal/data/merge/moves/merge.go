@@ -25,6 +25,8 @@ type Input struct {
 	// Commits returns the commits that a side has and the base lacks, oldest first. It may leave out those that
 	// don't pass a filter.
 	Commits func(Side, history.Filter) ([]*history.Commit, error)
+	// Refills returns at least those commits of a side that refilled a table, held ones included.
+	Refills func(Side) ([]*history.Commit, error)
 	// Log returns a log that has those commits.
 	Log func(Side) (*Log, error)
 	// IsLong says that a side has so many commits that looking for a few keys is quicker than reading its Log.
@@ -189,6 +191,11 @@ func start(ctx context.Context, in Input) (_ *merger, err error) {
 	for _, l := range in.Merged.Catalog().Links() {
 		if l.Broken == nil {
 			m.links = append(m.links, newLink(l, byLayout[l.Child.Name], byLayout[l.Target.Name]))
+		}
+	}
+	for _, t := range m.tables {
+		if err := cmp.Or(t.listRefills(ctx, Ours), t.listRefills(ctx, Theirs)); err != nil {
+			return nil, err
 		}
 	}
 	return m, ctx.Err()

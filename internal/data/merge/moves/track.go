@@ -34,7 +34,9 @@ type tracker struct {
 	// untraced has the keys that a side changed, if it is Untraced. They are one chain.
 	untraced [3]map[string]bool
 	// knots has each side's, by their keys.
-	knots [3]map[string][]*knot
+	knots [3]knots
+	// refills has the keys that each refill by a side changed. They are tracked together, but the trail holds among them.
+	refills [3]knots
 	// asked counts the keys whose uses were looked for one at a time.
 	asked [3]int
 	// suspects are those among them that the other side inserted.
@@ -164,7 +166,7 @@ func (t *tracker) reuses(ctx context.Context, side Side, key []byte) (bool, erro
 
 // disturbs reports whether a side may have another row under a key than the base has, or that row under another key.
 func (t *tracker) disturbs(ctx context.Context, side Side, key []byte) (bool, error) {
-	if touched, err := t.trails[side].Touches(key); touched || t.isKnotted(side, key) || err != nil {
+	if touched, err := t.trails[side].Touches(key); touched || t.isKnotted(side, key) || t.isRefilled(side, key) || err != nil {
 		return err == nil, err
 	}
 	return t.reuses(ctx, side, key)
@@ -352,7 +354,7 @@ func (t *tracker) track(start []byte) error {
 			if err != nil {
 				return err
 			}
-			keys = append(append(keys, next...), t.knottedWith(side, at.key)...)
+			keys = append(keys, slices.Concat(next, t.knots[side].tiedTo(at.key), t.refills[side].tiedTo(at.key))...)
 			if t.untraced[side][string(at.key)] && !chained[side] {
 				chained[side] = true
 				for key := range t.untraced[side] {

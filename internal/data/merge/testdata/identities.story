@@ -104,13 +104,13 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
 ours: INSERT INTO new SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a table is emptied, and gets its rows back with other keys
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT id + 1, name, note FROM keep; DROP TABLE keep
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a table is emptied, and gets some of its rows back
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)

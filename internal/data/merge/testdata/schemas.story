@@ -325,35 +325,35 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE keep AS SELECT id + 1 AS id, name, note FROM t; DROP TABLE t;
   CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT NOT NULL, note TEXT); INSERT INTO t SELECT * FROM keep; DROP TABLE keep
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a rebuild from a join with itself
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT b.id, a.name, a.note FROM t a JOIN t b ON b.id = 3 - a.id; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a rebuild from UNION ALL
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT * FROM t WHERE 0 UNION ALL SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a rebuild from a view
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   CREATE VIEW v AS SELECT id + 1, name, note FROM t; INSERT INTO new SELECT * FROM v; DROP VIEW v; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a rebuild that renumbers the rows, and makes the key text
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE new (id TEXT PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT id + 1, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,["2"],-
 
 == a rebuild that renumbers the rows, and widens the key
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
@@ -414,14 +414,14 @@ theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE staging (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
 ours: INSERT INTO staging SELECT id + 1, name, note FROM t; CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
   INSERT INTO new SELECT * FROM staging; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a copy of a committed and renumbered backup takes the table's name
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'marsh', NULL)
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE backup (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO backup SELECT id + 1, name, note FROM t
 ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM backup; DROP TABLE t; ALTER TABLE new RENAME TO t
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 
 == a rebuild without a key in batches
 main: CREATE TABLE t (n INTEGER, note TEXT); INSERT INTO t VALUES (10, NULL), (20, NULL)
@@ -448,7 +448,7 @@ main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: CREATE TABLE backup AS SELECT * FROM t; DELETE FROM t
 ours: INSERT INTO t SELECT 3 - id, name, note FROM backup
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-
 want: SELECT count(*) FROM t WHERE name = 'weir' AND note = 'dry' => 0
 
 == a copy is refilled from its original with other keys
@@ -456,4 +456,4 @@ main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (
   CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t (id, name) SELECT * FROM s
 theirs: UPDATE t SET note = 'dry' WHERE id = 2
 ours: DELETE FROM t; INSERT INTO t (id, name) SELECT 3 - id, name FROM s
-conflicts: schema,t,-,-
+conflicts: tangle,t,[2],-

@@ -1,0 +1,153 @@
+== a refill from a table that is no copy, against an edit of a row that it left as it was
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'marsh'), (2, 'ford'), (3, 'weir')
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE id = 2
+conflicts:
+want: SELECT name FROM t WHERE note = 'deep' => ford
+
+== such a refill, against an edit of a row whose key it gave to another
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'marsh'), (2, 'ford'), (3, 'weir')
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== such a refill, against the deletion of that row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'marsh'), (2, 'ford'), (3, 'weir')
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT * FROM s
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== such a refill, against a new child of that row
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford');
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'ford'), (2, 'weir');
+  CREATE TABLE c (id INTEGER PRIMARY KEY, site INTEGER REFERENCES t)
+ours: DELETE FROM t; INSERT INTO t SELECT * FROM s
+theirs: INSERT INTO c VALUES (7, 1)
+conflicts: tangle,t,[1],-
+
+== rows are renumbered by REPLACE
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
+ours: REPLACE INTO t SELECT 3 - id, name, note FROM t
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== an upsert from another table is an edit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'weir')
+ours: INSERT INTO t (id, name) SELECT * FROM s WHERE true ON CONFLICT DO UPDATE SET name = excluded.name
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts:
+want: SELECT * FROM t => 1,weir,deep
+
+== a load from another table, beside a deletion and an edit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL), (2, 'ford', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (5, 'bay')
+ours: DELETE FROM t WHERE id = 2; UPDATE t SET name = 'weir'; INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE id = 1; DELETE FROM t WHERE id = 2
+conflicts:
+want: SELECT * FROM t => 1,weir,deep / 5,bay,-
+
+== both sides refresh a summary alike
+main: CREATE TABLE s (id INTEGER PRIMARY KEY, site TEXT, n INTEGER); INSERT INTO s VALUES (1, 'weir', 2), (2, 'ford', 3);
+  CREATE TABLE t (site TEXT PRIMARY KEY, total INTEGER); INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site; INSERT INTO s VALUES (3, 'weir', 5)
+ours: DELETE FROM t; INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site
+theirs: DELETE FROM t; INSERT INTO t SELECT site, sum(n) FROM s GROUP BY site; INSERT INTO s VALUES (4, 'bay', 1)
+conflicts:
+want: SELECT * FROM t => ford,3 / weir,7
+
+== a copy gets some of its rows from a table that is no copy
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'marsh'), (3, 'weir')
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM t WHERE id = 2;
+  INSERT INTO new (id, name) SELECT * FROM s; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== the original is renumbered after its copy was committed
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford');
+  CREATE TABLE c (id INTEGER PRIMARY KEY, site INTEGER REFERENCES t ON UPDATE CASCADE)
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO new SELECT * FROM t
+ours: UPDATE t SET id = id + 10; UPDATE t SET id = 13 - id
+ours: DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: INSERT INTO c VALUES (7, 1)
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT name FROM c JOIN t ON t.id = site => weir
+
+== an untraced rebuild, against an addition to a row that it left as it was
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 5), (2, 'ford', 5), (3, 'marsh', 5)
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, n COUNTER)
+ours: INSERT INTO new SELECT 4 - id, name, n FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET n = n + 2 WHERE id = 2
+conflicts:
+want: SELECT * FROM t => 1,marsh,5 / 2,ford,7 / 3,weir,5
+
+== an untraced rebuild, against a deletion and new keys that the table never had
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT)
+ours: INSERT INTO new SELECT id + 100, upper(name) FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== an untraced rebuild, against the dropping of the column that tells the rows apart
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
+ours: CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
+ours: INSERT INTO new SELECT 3 - id, name, note FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET note = 'deep' WHERE id = 1; ALTER TABLE t DROP name
+conflicts: schema,t,-,-
+
+== a foreign key is made and dropped again, against a swap of its parents
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO p VALUES (1, 'weir'), (2, 'ford'); CREATE TABLE c (id INTEGER PRIMARY KEY, site INTEGER)
+ours: UPDATE p SET id = id + 10; UPDATE p SET id = 13 - id
+theirs: ALTER TABLE c ADD CONSTRAINT at_site FOREIGN KEY (site) REFERENCES p; INSERT INTO c VALUES (7, 2)
+theirs: ALTER TABLE c DROP CONSTRAINT at_site
+conflicts: schema,c,-,- / schema,p,-,-
+
+== a foreign key is dropped, and both sides have added its parent alike
+main: CREATE TABLE p (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE c (id INTEGER PRIMARY KEY, site INTEGER, CONSTRAINT at_site FOREIGN KEY (site) REFERENCES p)
+ours: INSERT INTO p VALUES (3, 'bay'); INSERT INTO c VALUES (6, 3)
+theirs: INSERT INTO p VALUES (3, 'bay'); INSERT INTO c VALUES (7, 3)
+theirs: ALTER TABLE c DROP CONSTRAINT at_site
+conflicts:
+want: SELECT * FROM c => 6,3 / 7,3
+
+== a refill from a backup with keys that the table never had, against a deletion
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT id + 100, upper(name) FROM keep; DROP TABLE keep
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 2,ford
+
+== a refill, against the dropping of the column that tells the rows apart
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 3 - id, name, note FROM keep; DROP TABLE keep
+theirs: UPDATE t SET note = 'deep' WHERE id = 1; ALTER TABLE t DROP name
+conflicts: schema,t,-,name / tangle,t,[1],-
+
+== an edit before a refill from a backup, against an edit of another cell
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'wier', NULL), (2, 'ford', NULL)
+ours: UPDATE t SET name = 'weir' WHERE id = 1; CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM keep; DROP TABLE keep
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts:
+want: SELECT * FROM t => 1,weir,deep / 2,ford,-
+
+== a rebuild without a key adds a column of UUIDs, against a deletion
+main: CREATE TABLE t (name TEXT); INSERT INTO t VALUES ('weir'), ('ford'), ('ford')
+ours: CREATE TABLE new (name TEXT, tag UUID DEFAULT (uuid())); INSERT INTO new (name) SELECT * FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: DELETE FROM t WHERE name = 'weir'
+conflicts:
+want: SELECT name, count(DISTINCT tag) FROM t GROUP BY name => ford,2
+
+== a rebuild through a staging table adds a column of UUIDs, against a deletion
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford'), (3, 'ford')
+ours: CREATE TABLE staging AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, tag TEXT DEFAULT (uuid()));
+  INSERT INTO t (id, name) SELECT * FROM staging; DROP TABLE staging
+theirs: DELETE FROM t WHERE name = 'weir'
+conflicts:
+want: SELECT name, count(DISTINCT tag) FROM t GROUP BY name => ford,2

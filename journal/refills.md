@@ -1,0 +1,27 @@
+# Rows that a query put back
+
+Three passes over rebuilds and refills each broke something (M3, M35, M43, M44, M50). They had one tool, a mark that made the whole table clash, and tried to guess from a statement's source whether to use it.
+Every guess was either too wide or unsound, since the same statement refreshes a summary and renumbers a list.
+
+**The rule.** Where nothing traced a row, it is the old row only if it is just as it was, in its key and every column. The rows that changed are in doubt, and stand or fall together. The source of a statement no longer decides whether a key is believed.
+
+| what happened | the record | who is in doubt |
+| --- | --- | --- |
+| `INSERT … SELECT` put another row under a committed key | a replacement in the moves, and field 64 (`query/refill.go`) | the rows that this commit removed, added or replaced (`merge/moves/refills.go`) |
+| A copy was filled in an untraced way | the mark, as before | all rows that the side changed (`merge/rebuilt.go`) |
+| An older table took the name, and is no copy or was edited beside its original | none: the merge reads the commits | the same |
+
+The last two use what the merge already had for a side whose old and new keys disagree. They still clash whole if a column is gone, since rows that differ only there would look unchanged.
+
+## What was turned down
+
+- **The mark for refills too.** It is a change of definition, and puts all of a side's rows in doubt. One corrected day in a large table would have made edits of different cells clash for every stale laptop.
+- **Replacements alone.** They passed the scripts. But the tangle then had one key, so taking the editor's side left the weir at both its old and its new number. Field 64 makes one group of them.
+- **Knots.** A knot believes a row whose cells are equal in the merged layout, which is wrong once the other side has dropped the column that differs.
+
+## The cost
+
+`INSERT … SELECT` into a committed table looks each new row up in the last commit. A merge reads a refill's edits if the table has a contested row or a foreign key. Neither was timed.
+A row that `DELETE` and `INSERT … SELECT`, or `REPLACE … SELECT`, corrected from an unrelated table used to merge cell by cell. It now clashes with any edit of that row.
+
+Two rows that are equal in all but their keys can still trade places unseen. Only their children could tell.
