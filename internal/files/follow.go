@@ -32,6 +32,8 @@ type following struct {
 	// rekeyed maps the key that a row has in the file to the old key that it has taken again.
 	rekeyed map[string][]byte
 	moves   []table.KeyChange
+	// doubted has the rows without a key that may be others, whatever their cells say. It maps each old key to the new one.
+	doubted map[string][]byte
 	// respelledKeys counts the rows whose keys were respelled, and editedKeys those of them that were edited too.
 	respelledKeys, editedKeys int
 	// twins counts the moved rows that differ only in one column of their keys. unpaired says that none was looked for.
@@ -54,8 +56,8 @@ type lackedRow struct {
 	best       resemblance
 	// contested says that another lacked row is as like its best one.
 	paired, contested bool
-	// sharesLabels says that some row besides it and its pair has its texts.
-	sharesLabels bool
+	// hasPlace says that its pair has taken its key.
+	hasPlace bool
 }
 
 func (d *draft) noteAdded(ctx context.Context, p *pair) {
@@ -79,27 +81,37 @@ func (d *draft) follow(ctx context.Context, catalog *table.Catalog) error {
 	count, err := d.base.Count()
 	d.lacking = count - (d.Rows - d.Added)
 	d.unpaired = !d.isKnown && !d.deletes && d.earlier == nil && d.lacking > max(history.Bulk, d.Rows)
-	if err != nil || len(d.added) == 0 || d.lacking == 0 || d.unpaired || d.inserts {
+	if err != nil || count == 0 || d.unpaired || d.inserts {
 		return err
 	}
 	d.rekeyed = map[string][]byte{}
+	d.doubted = map[string][]byte{}
 	editor := d.rows.Edit()
-	lacked, err := d.followRespelled(ctx, editor)
-	if err != nil {
-		return err
+	var lacked []*lackedRow
+	if len(d.added) > 0 && d.lacking > 0 {
+		if lacked, err = d.followRespelled(ctx, editor); err != nil {
+			return err
+		}
 	}
 	if d.addedSize > mostHeld && len(d.rekeyed) > 0 {
 		return fmt.Errorf("%s, and too many rows are like that to put right: save the file again, with every column as text", d.overlay.example)
 	}
 	p := &pairing{draft: d, editor: editor, isRelated: d.isKnown || d.Rows > d.Added, exact: cascades(catalog, d.layout)}
+	if d.layout.Keyless() {
+		if p.order, err = newOrder(d); err != nil {
+			return err
+		}
+	}
 	if err := p.pairAll(lacked); err != nil {
 		return err
 	}
 	for _, a := range d.added {
 		a.taken = false
 	}
-	d.rows, err = editor.Flush(ctx)
-	return err
+	if d.rows, err = editor.Flush(ctx); err != nil || p.order == nil {
+		return err
+	}
+	return p.order.arrange(ctx)
 }
 
 // cascades reports whether another row would follow one of the table's that moves.

@@ -133,9 +133,14 @@ func TestAColleaguesEditClashesWithARowThatWasPairedByGuess(t *testing.T) {
 		{"9,9,z,9,|4,31,a,1,|4,41,a,1,|4,51,a,1,|5,31,b,2,|5,41,b,2,", "plot = 5 AND stake = 31", 1},
 		{"4,41,a,1,|4,31,a,1,|4,61,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 41", 1},
 		{"4,21,a,1,|4,31,a,1,|4,41,a,1,|5,31,b,2,|6,7,c,3,|5,99,b,2,", "plot = 5 AND stake = 21", 1},
-		{"4,121,a,1,|4,131,a,1,|4,141,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 31", 0},
+		{"4,121,a,1,|4,131,a,1,|4,141,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 31", 1},
 		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,8,c,4,", "plot = 6 OR stake = 41", 1},
-		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,4,", "plot = 6 OR stake = 41", 0},
+		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,4,", "plot = 6 OR stake = 41", 1},
+		{"4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,4,", "stake = 41", 0},
+		{"4,21,a,1,|4,35,a,1,|4,41,a,1,|4,51,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake IN (21, 41)", 0},
+		{"4,31,a,1,|4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 31", 1},
+		{"4,31,a,1,|4,21,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "stake = 41", 0},
+		{"4,21,a,1,|4,31,a,1,|4,41,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,,", "plot = 6", 1},
 		{"6,7,c,3,|5,31,b,2,|5,21,b,2,|4,51,a,1,|4,41,a,1,|4,31,a,1,", "stake = 31", 1},
 		{"4,410,a,1,|4,310,a,1,|4,210,a,1,|5,21,b,2,|5,31,b,2,|6,7,c,3,", "plot = 4 AND stake = 21", 1},
 		{"6,7,c,3,|5,31,b,2,|5,21,b,2,|4,41,a,1,|4,31,a,1,|4,21,a,1,|7,7,d,7,", "stake = 31", 0},
@@ -162,7 +167,7 @@ func TestAShiftAmongVeryManyRowsClashes(t *testing.T) {
 	d.load("t", d.write("first.csv", text(0, 1)), ImportOptions{})
 	d.commit()
 	d.colleague("UPDATE t SET flag = 8 WHERE stake IN (2, 200)")
-	if done := d.load("t", d.write("t.csv", text(1, 2)), d.exportedBase(Replace)); done.Conflicts != 1 {
+	if done := d.load("t", d.write("t.csv", text(1, 2)), d.exportedBase(Replace)); done.Conflicts != 2 {
 		t.Errorf("%+v", done)
 	}
 }

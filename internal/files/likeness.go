@@ -52,7 +52,9 @@ func (x *rowIndex) hash(row []value.Value) []uint32 {
 
 // A resemblance is how much one of the index's rows is like another.
 type resemblance struct {
+	// row is the one at this position in the index.
 	row *addedRow
+	at  int
 	// agree counts the columns in which they agree, and filled those of them that have a value.
 	agree, filled int
 	// distance is how far apart they are in their orders, and tied says that another row agrees as well.
@@ -112,7 +114,7 @@ func (x *rowIndex) nearest(cells []uint32, place int) (best resemblance) {
 }
 
 func (x *rowIndex) compare(cells []uint32, at int) resemblance {
-	r := resemblance{row: x.rows[at]}
+	r := resemblance{row: x.rows[at], at: at}
 	for c, cell := range x.cells[at] {
 		if cell != cells[c] {
 			continue

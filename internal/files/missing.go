@@ -179,14 +179,10 @@ func (d *draft) eachCell(columns []int, visit func(column int, line int64, was *
 
 // formerKey returns the key of the base's row that an added one has been paired with, or nil.
 func (d *draft) formerKey(key []byte, movedFrom map[string][]byte) []byte {
-	taken := d.rekeyed[string(key)]
-	if taken == nil {
-		return movedFrom[string(key)]
+	if taken := d.rekeyed[string(key)]; taken != nil {
+		return taken
 	}
-	if from, hasMoved := movedFrom[string(taken)]; hasMoved {
-		return from
-	}
-	return taken
+	return movedFrom[string(key)]
 }
 
 // seenWords is what a file has for no value, beside its base.

@@ -1,227 +1,147 @@
 package files
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
+	"tabletrail/internal/storage/tree"
 )
 
-// In a table without a key, only its cells and its place say which row of the file is which. Where the two disagree, the
-// match is a guess, and the row counts as moved, so that anyone else's change to it clashes.
+// A row without a key may look untouched and yet be an edit of a row like it. When the stakes 21, 31 and 41 become 31, 41
+// and 51, two rows look so, and both do when two trade their stakes. Only the order of the rows can show that.
 
-// An order lines up the rows of a file with those of its base. Each is named by its place, from zero.
+// An order lines up the rows of a file with those of its base. Each row of the base is named by its place, from zero.
 type order struct {
 	*draft
-	// inFile has the file's place for each row of the base, and inBase the reverse. Both have unmatched for a row that
-	// the other lacks.
-	inFile, inBase []int32
-	lines          []int64
-	// addedAt has the rows that the file adds, by their lines.
-	addedAt map[int64]*addedRow
-	// gaps has the gap of each row that the file lacks.
-	gaps   map[int]*gap
-	inStep map[*gap]bool
-	// shifted has the places in the base of the rows of any shift, and ends the added rows in which those end.
-	shifted map[int]bool
-	ends    map[*addedRow]bool
+	// lines has the file's line for each row of the base, or zero if the file lacks it. gaps has the lines of the rows
+	// around each of those.
+	lines []int64
+	gaps  map[int]*gap
+	// pairs has the rows that have been paired with added ones.
+	pairs map[int]*lackedRow
+	// mixed has the groups of rows among which only a guess says which is which.
+	mixed [][]int
 }
 
-const unmatched = -1
-
-// A standing says where an added row is, beside a lacked one.
-type standing struct {
-	// isInGap says that it is between that row's neighbours, and isInPlace that it is at its very place in a gap that has as
-	// many rows as it had.
-	isInGap, isInPlace bool
-	// isShifted says that either row is in a shift, so that their places prove nothing.
-	isShifted bool
-}
-
-// A gap is a run of the base's rows that the file lacks, between two places in the file.
-type gap struct {
-	first, count  int
-	after, before int
-}
+// A gap is a run of rows that the file lacks. before is zero if no row follows it.
+type gap struct{ after, before int64 }
 
 // newOrder is for a draft whose equal and respelled rows have been matched, and no others.
 func newOrder(d *draft) (*order, error) {
-	o := &order{draft: d, addedAt: map[int64]*addedRow{}, gaps: map[int]*gap{}, inStep: map[*gap]bool{}, shifted: map[int]bool{}, ends: map[*addedRow]bool{}}
+	o := &order{draft: d, gaps: map[int]*gap{}, pairs: map[int]*lackedRow{}}
 	respelled := map[string]int64{}
 	for _, a := range d.added {
-		o.addedAt[a.line] = a
 		if a.taken {
 			respelled[string(d.rekeyed[string(a.key)])] = a.line
 		}
 	}
-	var baseLines []int64
+	open := &gap{}
 	for p, err := range d.pairs(d.base, true) {
 		if err != nil {
 			return nil, err
 		}
-		if p.line > 0 {
-			o.lines = append(o.lines, p.line)
+		if p.old == nil {
+			continue
 		}
-		if p.old != nil {
-			baseLines = append(baseLines, cmp.Or(p.line, respelled[string(p.key)]))
+		line := cmp.Or(p.line, respelled[string(p.key)])
+		if line == 0 {
+			o.gaps[len(o.lines)] = open
+		} else {
+			open.before = line
+			open = &gap{after: line}
 		}
+		o.lines = append(o.lines, line)
 	}
-	slices.Sort(o.lines)
-	o.inBase = slices.Repeat([]int32{unmatched}, len(o.lines))
-	o.inFile = slices.Repeat([]int32{unmatched}, len(baseLines))
-	for at, line := range baseLines {
-		if place, found := slices.BinarySearch(o.lines, line); found {
-			o.inFile[at] = int32(place)
-			o.inBase[place] = int32(at)
-		}
-	}
-	o.findGaps()
-	return o, nil
+	return o, o.doubtTrades()
 }
 
-func (o *order) findGaps() {
-	open := gap{after: -1, before: len(o.lines)}
-	var current *gap
-	for at, place := range o.inFile {
-		switch {
-		case place != unmatched && current != nil:
-			current.before = int(place)
-			current = nil
-			fallthrough
-		case place != unmatched:
-			open.first = at + 1
-			open.after = int(place)
-		default:
-			if current == nil {
-				current = new(open)
-			}
-			current.count++
-			o.gaps[at] = current
-		}
-	}
-}
-
-func (o *order) standingOf(l *lackedRow, a *addedRow) (standing, error) {
-	rank, err := o.base.Rank(l.key)
+// isInGap reports whether a line is between the neighbours of a row that the file lacks.
+func (o *order) isInGap(key []byte, line int64) (bool, error) {
+	at, err := o.base.Rank(key)
 	if err != nil {
-		return standing{}, err
+		return false, err
 	}
-	at := int(rank)
-	g := o.gaps[at]
-	place, _ := slices.BinarySearch(o.lines, a.line)
-	isBesideShift := o.shifted[g.first-1] || o.shifted[g.first+g.count]
-	s := standing{
-		isInGap:   g.after < place && place < g.before,
-		isInPlace: g.before-g.after-1 == g.count && place-g.after-1 == at-g.first && !isBesideShift,
-		isShifted: o.shifted[at] || o.ends[a],
-	}
-	if s.isInPlace && l.isDisputed() {
-		s.isInPlace, err = o.isInStep(g)
-	}
-	return s, err
+	g := o.gaps[int(at)]
+	return g.after < line && (g.before == 0 || line < g.before), nil
 }
 
-// isInStep reports whether every row of a gap may have been edited in its place. If not, one row may have been added
-// and another deleted, and the places agree by chance.
-func (o *order) isInStep(g *gap) (bool, error) {
-	if isInStep, isKnown := o.inStep[g]; isKnown {
-		return isInStep, nil
+// addPairs lines up the rows that have been paired since, and looks again.
+func (o *order) addPairs(x *rowIndex, lacked []*lackedRow) error {
+	for _, l := range lacked {
+		if !l.hasPlace {
+			continue
+		}
+		at, err := o.base.Rank(l.key)
+		if err != nil {
+			return err
+		}
+		o.lines[at] = l.best.row.line
+		o.pairs[int(at)] = l
 	}
-	o.inStep[g] = false
-	for n := range g.count {
-		if edited, err := o.editedColumns(g.first+n, g.after+1+n); edited == nil || err != nil {
-			return false, err
+	return errors.Join(o.doubtTrades(), o.doubtSeries(x, lacked))
+}
+
+// doubtTrades doubts the rows that have taken each other's places, if each is like the row whose place it has. Rows
+// that are unlike can only have been sorted.
+func (o *order) doubtTrades() error {
+	var held []int32
+	for at, line := range o.lines {
+		if line > 0 {
+			held = append(held, int32(at))
 		}
 	}
-	o.inStep[g] = true
-	return true, nil
-}
-
-// findShifts fills in the rows that have been shifted. When 21, 31 and 41 become 31, 41 and 51, two rows look untouched, but
-// each of the three may as well be an edit of the row that stood in its place.
-func (o *order) findShifts() error {
-	for start, g := range o.gaps {
-		for _, offset := range o.offsets(g) {
-			rows, end, err := o.shiftFrom(start, offset)
-			if err != nil {
-				return err
-			}
-			for _, at := range rows {
-				o.shifted[at] = true
-			}
-			if end != nil {
-				o.ends[end] = true
-			}
+	// inFile has the positions in held of the file's rows.
+	inFile := make([]int32, len(held))
+	for n := range inFile {
+		inFile[n] = int32(n)
+	}
+	slices.SortFunc(inFile, func(a, b int32) int { return cmp.Compare(o.lines[held[a]], o.lines[held[b]]) })
+	for first := range inFile {
+		var ring []int
+		for n := int32(first); inFile[n] != n; {
+			ring = append(ring, int(held[n]))
+			inFile[n], n = n, inFile[n]
+		}
+		isTrade, err := o.areAlike(ring)
+		if err != nil {
+			return err
+		}
+		if isTrade {
+			o.doubt(ring)
 		}
 	}
 	return nil
 }
 
-// offsets returns by how much the places around a gap may differ between the file and the base. Its neighbours may
-// have been shifted themselves, so it allows for a few rows more or less.
-func (o *order) offsets(g *gap) (offsets []int) {
-	const slack = 3
-	for _, offset := range [...]int{0, len(o.inBase) - len(o.inFile), g.after + 1 - g.first, g.before - g.first - g.count} {
-		for near := offset - slack; near <= offset+slack; near++ {
-			offsets = append(offsets, near)
-		}
-	}
-	slices.Sort(offsets)
-	return slices.Compact(offsets)
-}
-
-// shiftFrom starts at a lacked row. The row in its place may be an edit of it, which leaves that row's own match without
-// one, and so on. If that ends at an added row, it returns the rows of the base that it passed, and that one.
-// A shift is one correction, so each of its rows differs in the same few columns. Only the last may have other edits too.
-func (o *order) shiftFrom(at, offset int) (rows []int, end *addedRow, err error) {
+// areAlike reports whether each row of a ring could be made into the next by one correction.
+func (o *order) areAlike(ring []int) (bool, error) {
 	const mostCorrected = 2
-	var corrected []int
-	for {
-		place := at + offset
-		if place < 0 || place >= len(o.inBase) || rows == nil && o.inBase[place] == unmatched {
-			return nil, nil, nil
+	for n, at := range ring {
+		row, rowErr := o.baseRow(at)
+		next, nextErr := o.baseRow(ring[(n+1)%len(ring)])
+		if err := errors.Join(rowErr, nextErr); err != nil {
+			return false, err
 		}
-		edited, err := o.editedColumns(at, place)
-		if len(edited) == 0 || err != nil {
-			return nil, nil, err
+		columns := o.contentColumns()
+		var r resemblance
+		for _, i := range columns {
+			if row[i].Equal(next[i]) {
+				r.agree++
+			}
+			if row[i].Equal(next[i]) && !row[i].IsNull() {
+				r.filled++
+			}
 		}
-		rows = append(rows, at)
-		at = int(o.inBase[place])
-		switch {
-		case at == unmatched && !slices.ContainsFunc(corrected, func(i int) bool { return !slices.Contains(edited, i) }):
-			return rows, o.addedAt[o.lines[place]], nil
-		case at == unmatched, len(edited) > mostCorrected, corrected != nil && !slices.Equal(edited, corrected):
-			return nil, nil, nil
-		}
-		corrected = edited
-	}
-}
-
-// editedColumns returns the columns in which a row of the file differs from one of the base, or nil if most do.
-func (o *order) editedColumns(at, place int) (edited []int, err error) {
-	was, wasErr := o.baseRow(at)
-	is, marks, isErr := o.fileRow(place)
-	if err := errors.Join(wasErr, isErr); err != nil || is == nil {
-		return nil, err
-	}
-	columns := o.contentColumns()
-	var r resemblance
-	for _, i := range columns {
-		if !o.shows(was[i], is[i], i, marks) {
-			edited = append(edited, i)
-			continue
-		}
-		r.agree++
-		if !was[i].IsNull() {
-			r.filled++
+		if !r.isClose(len(columns)) || len(columns)-r.agree > mostCorrected {
+			return false, nil
 		}
 	}
-	if !r.isClose(len(columns)) {
-		return nil, nil
-	}
-	return edited, nil
+	return len(ring) > 0, nil
 }
 
 func (o *order) baseRow(at int) ([]value.Value, error) {
@@ -232,21 +152,149 @@ func (o *order) baseRow(at int) ([]value.Value, error) {
 	return origin.Row(o.layout, o.base, key)
 }
 
-// fileRow returns nil for an added row that is not held.
-func (o *order) fileRow(place int) (row []value.Value, m marks, err error) {
-	if at := o.inBase[place]; at != unmatched {
-		row, err = o.baseRow(int(at))
-	} else if a := o.addedAt[o.lines[place]]; a != nil {
-		row, err = origin.Decode(o.layout, a.key, a.cells)
-		m = a.marks
-	}
-	return row, m, err
+// doubt doubts those of some rows that the file has.
+func (o *order) doubt(places []int) {
+	o.mixed = append(o.mixed, slices.DeleteFunc(places, func(at int) bool { return o.lines[at] == 0 }))
 }
 
-// keyInFile returns the key under which the file has a row of the base.
-func (o *order) keyInFile(at int, key []byte) []byte {
-	if place := o.inFile[at]; place != unmatched && o.addedAt[o.lines[place]] != nil {
-		return o.addedAt[o.lines[place]].key
+// arrange gives each group of mixed rows the file's order, so that the same file raises no doubt again.
+func (o *order) arrange(ctx context.Context) (err error) {
+	slices.SortFunc(o.mixed, slices.Compare) // equal files must give equal tables
+	goesTo := map[int]int{}
+	for _, rows := range o.mixed {
+		var places []int
+		for _, at := range rows {
+			if _, isKnown := goesTo[at]; !isKnown {
+				goesTo[at] = at
+			}
+			places = append(places, goesTo[at])
+		}
+		slices.Sort(places)
+		slices.SortFunc(rows, o.compareLines)
+		for n, at := range rows {
+			goesTo[at] = places[n]
+		}
 	}
-	return key
+	editor := o.rows.Edit()
+	for at, place := range goesTo {
+		if err := o.move(editor, at, place); err != nil {
+			return err
+		}
+	}
+	o.rows, err = editor.Flush(ctx)
+	return err
+}
+
+func (o *order) compareLines(a, b int) int { return cmp.Compare(o.lines[a], o.lines[b]) }
+
+// move puts the draft's row at one place in another place, and counts that place again.
+func (o *order) move(editor *tree.Editor, at, place int) error {
+	from, fromErr := o.base.KeyAt(int64(at))
+	to, toErr := o.base.KeyAt(int64(place))
+	cells, _, cellsErr := o.rows.Get(from)
+	counted, _, countedErr := o.rows.Get(to)
+	old, _, oldErr := o.base.Get(to)
+	if err := errors.Join(fromErr, toErr, cellsErr, countedErr, oldErr); err != nil {
+		return err
+	}
+	if !bytes.Equal(old, counted) {
+		o.Changed--
+	}
+	o.countChange(old, cells)
+	o.doubted[string(from)] = slices.Clone(to)
+	return editor.Put(to, cells)
+}
+
+// A series names the rows that are alike in all but one of an index's columns.
+type series struct {
+	column int
+	sum    uint64
+}
+
+// doubtSeries is for a sheet that was corrected and then sorted. If a series has an edit in the cell that tells its rows
+// apart, only their order says which is which. So it doubts them all, unless the file has them all in that order.
+func (o *order) doubtSeries(x *rowIndex, lacked []*lackedRow) error {
+	if len(x.columns) == 1 || !slices.Contains(o.lines, 0) && slices.IsSorted(o.lines) {
+		return nil
+	}
+	members := o.editedSeries(x, lacked)
+	if len(members) == 0 {
+		return nil
+	}
+	cursor := o.base.Cursor()
+	for at, ok := 0, cursor.Seek(nil); ok; at, ok = at+1, cursor.Next() {
+		row, err := origin.Decode(o.layout, cursor.Key(), cursor.Value())
+		if err != nil {
+			return err
+		}
+		for _, s := range seriesOf(x.hash(row)) {
+			if places, isEdited := members[s]; isEdited && o.mayTake(cursor.Key()) {
+				members[s] = append(places, at)
+			}
+		}
+	}
+	for s, places := range members {
+		hasLeft := func(at int) bool { return o.lines[at] == 0 || o.pairs[at] != nil && o.leaves(x, o.pairs[at], s.column) }
+		if slices.ContainsFunc(places, hasLeft) || !slices.IsSortedFunc(places, o.compareLines) {
+			o.doubt(places)
+		}
+	}
+	return cursor.Err()
+}
+
+// editedSeries returns the series in which a number or a date may have been corrected, each without its rows.
+func (o *order) editedSeries(x *rowIndex, lacked []*lackedRow) map[series][]int {
+	edited := map[series][]int{}
+	for c, i := range x.columns {
+		if o.layout.Columns[i].Type.Kind == value.KindText {
+			continue
+		}
+		isAdded := map[uint64]bool{}
+		for _, hashes := range x.cells {
+			isAdded[sumWithout(hashes, c)] = true
+		}
+		for _, l := range lacked {
+			isCorrected := l.hasPlace && l.hashes[c] != noValue && l.hashes[c] != x.cells[l.best.at][c] && !o.leaves(x, l, c)
+			if sum := sumWithout(l.hashes, c); isCorrected || isAdded[sum] && o.mayTake(l.key) {
+				edited[series{c, sum}] = nil
+			}
+		}
+	}
+	return edited
+}
+
+// leaves reports whether a paired row is no longer in its series of one column, since another has been overwritten.
+func (o *order) leaves(x *rowIndex, l *lackedRow, column int) bool {
+	for c, hash := range l.hashes {
+		if c != column && hash != noValue && hash != x.cells[l.best.at][c] && !o.isCounter(x.columns[c]) {
+			return true
+		}
+	}
+	return false
+}
+
+// seriesOf returns the series of a row, one for each column.
+func seriesOf(hashes []uint32) []series {
+	whole := sumWithout(hashes, -1)
+	all := make([]series, len(hashes))
+	for c, hash := range hashes {
+		all[c] = series{c, whole - weigh(c, hash)}
+	}
+	return all
+}
+
+func sumWithout(hashes []uint32, left int) (sum uint64) {
+	for c, hash := range hashes {
+		if c != left {
+			sum += weigh(c, hash)
+		}
+	}
+	return sum
+}
+
+// weigh mixes a cell's hash with its column, so that the results can be added up.
+func weigh(column int, hash uint32) uint64 {
+	const mixer = 0x9e3779b97f4a7c15
+	mixed := (uint64(column)<<32 | uint64(hash)) * mixer
+	return (mixed ^ mixed>>32) * mixer
 }

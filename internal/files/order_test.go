@@ -60,3 +60,48 @@ func TestOneRowOutAndOneInIsNoShift(t *testing.T) {
 		t.Errorf("%+v", done)
 	}
 }
+
+// What a file may do to a table without a key, and whether a colleague's note on the first row must then clash.
+var keylessEdits = []struct {
+	file    string
+	clashes bool
+}{
+	{"a,1977,5,3,,|a,1978,5,3,,|b,1,2,3,,", false},
+	{"a,1977,5,3,wet,|a,1978,5,3,,|b,1,2,3,,", false},
+	{"a,1977,5,4,,|a,1978,5,3,,|b,1,2,3,,", false},
+	{"b,1,2,3,,|a,1977,5,3,,|a,1978,5,3,,", false},
+	{"a,1977,5,3,,|a,1978,6,3,,|b,1,2,3,,|c,0,0,0,,", false},
+	{"a,2026,5,3,,|a,1978,5,3,,|b,1,2,3,,", true},
+	{"a,,5,3,,|a,1978,5,3,,|b,1,2,3,,", true},
+	{"a,1978,5,3,,|a,1977,5,3,,|b,1,2,3,,", true},
+	{"a,1976,5,3,new,|a,1977,5,3,new,|b,1,2,3,,", true},
+	{"b,1,2,3,,|a,1976,5,3,new,|a,1977,5,3,new,", true},
+}
+
+const keylessRows = `CREATE TABLE t (sp TEXT, year INTEGER, nests INTEGER, seen COUNTER, soil TEXT, note TEXT);
+	INSERT INTO t (sp, year, nests, seen) VALUES ('a', 1977, 5, 3), ('a', 1978, 5, 3), ('b', 1, 2, 3)`
+
+func TestOnlyARowThatKeepsItsValuesTakesAColleaguesEdit(t *testing.T) {
+	for _, c := range keylessEdits {
+		for _, work := range []string{"UPDATE t SET note = 'x' WHERE year = 1977", "DELETE FROM t WHERE year = 1977"} {
+			d := exported(t, keylessRows)
+			d.colleague(work)
+			done := d.load("t", d.write("t.csv", lines("sp,year,nests,seen,soil,note|"+c.file)), d.exportedBase(Replace))
+			isEdited := !strings.Contains(c.file, "a,1977,5,3,,")
+			if want := c.clashes || isEdited && work[0] == 'D'; done.Conflicts > 0 != want {
+				t.Errorf("%s beside %s left %d conflicts", c.file, work, done.Conflicts)
+			}
+		}
+	}
+}
+
+func TestAFileWithoutKeysChangesNothingTheSecondTime(t *testing.T) {
+	for _, c := range keylessEdits {
+		d := exported(t, keylessRows)
+		d.load("t", d.write("t.csv", lines("sp,year,nests,seen,soil,note|"+c.file)), replace)
+		d.colleague("UPDATE t SET note = 'x'")
+		if done := d.load("t", "t.csv", replace); done.Conflicts > 0 || done.edits() > 0 {
+			t.Errorf("%s: %+v", c.file, done)
+		}
+	}
+}

@@ -30,7 +30,7 @@ type pairing struct {
 
 // pairAll pairs what rows it can, and refuses where to leave the rest would lose cells.
 func (p *pairing) pairAll(lacked []*lackedRow) error {
-	if !p.isRelated && p.lacking > history.Bulk {
+	if len(lacked) == 0 || !p.isRelated && p.lacking > history.Bulk {
 		return nil
 	}
 	// Where rows have keys, a merge sees for itself that a row may have moved.
@@ -39,7 +39,7 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 			"change the rows with SQL, or remove some and add the others in separate imports", p.lacking, p.Added)
 	}
 	x := p.indexAdded(func(a *addedRow) bool { return !a.taken })
-	if len(x.rows) == 0 || len(lacked) == 0 {
+	if len(x.rows) == 0 {
 		return nil
 	}
 	p.columns = len(x.columns)
@@ -51,12 +51,14 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 		}
 		l.hashes = x.hash(old)
 	}
-	if err := p.lineUp(x, lacked); err != nil {
-		return err
-	}
-	p.countLabels(x, lacked)
 	if err := p.pairBest(x, slices.Clone(lacked)); err != nil {
 		return err
+	}
+	if p.order != nil {
+		p.doubtTwins(x, lacked)
+		if err := p.order.addPairs(x, lacked); err != nil {
+			return err
+		}
 	}
 	return p.refuseUnpaired(x, lacked)
 }
@@ -131,7 +133,8 @@ func (p *pairing) pairUp(l *lackedRow) error {
 	}
 	if isSame {
 		l.paired = true
-		return p.takeKey(l)
+		l.hasPlace = true
+		return p.rekey(p.editor, a, l.key, l.cells)
 	}
 	isAlike := l.best.filled > 0 && (2*l.best.agree >= p.columns || p.isSole)
 	cells := a.cells
@@ -154,17 +157,6 @@ func (p *pairing) pairUp(l *lackedRow) error {
 		return nil
 	}
 	return p.editor.Put(a.key, cells)
-}
-
-// takeKey makes the added row an edit of the lacked one. Without a key, that may be a guess.
-func (p *pairing) takeKey(l *lackedRow) error {
-	if err := p.rekey(p.editor, l.best.row, l.key, l.cells); err != nil || !p.layout.Keyless() {
-		return err
-	}
-	if isSure, err := p.isSure(l); isSure || err != nil {
-		return err
-	}
-	return p.moveInPlace(l.best.row.key, l.key)
 }
 
 // overwritten returns the columns in which the added row has another value where the lacked one has a value.
@@ -216,8 +208,7 @@ func (p *pairing) keepsLabelsOrPlace(l *lackedRow) (bool, error) {
 		now, _, err := p.current.Get(l.key)
 		return bytes.Equal(now, l.cells), err
 	}
-	s, err := p.order.standingOf(l, l.best.row)
-	return s.isInGap, err
+	return p.order.isInGap(l.key, l.best.row.line)
 }
 
 func (p *pairing) hasMoved(isAlike, isTwin bool) bool {

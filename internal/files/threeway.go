@@ -129,6 +129,9 @@ func (g group) onto(ctx context.Context, data table.Snapshot) (_ table.Snapshot,
 // onto returns some tables with the draft's rows in place of its base.
 func (d *draft) onto(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
 	data, err := data.With(table.Table{Layout: d.layout, Rows: d.rows})
+	if err == nil {
+		data, err = d.recordGuesses(ctx, data)
+	}
 	if err != nil || len(d.moves) == 0 || !d.deletes {
 		return data, err
 	}

@@ -223,6 +223,8 @@ func rowReason(c *record.Conflict) string {
 	switch {
 	case c.Kind == record.Delete:
 		why = deleteReason(c)
+	case c.Kind == record.Tangle && c.Table.Keyless() && len(c.Table.ForeignKeys) == 0:
+		why = "the table has no key, and others' work leaves it in doubt which row is which"
 	case c.Kind == record.Tangle:
 		why = "it is tied to " + describeRow(c.Table, c.Key) + ", and someone else changed those rows or their keys too"
 	case c.Kind == record.Cell && c.Sides[record.Base].Data == nil:

@@ -3,7 +3,6 @@ package table
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"tabletrail/internal/data/value"
@@ -36,14 +35,4 @@ func (s Series) AppendHiddenKey(dst []byte, n int64) []byte {
 	copy(key[:], s.hidden[:])
 	binary.BigEndian.PutUint32(key[12:], uint32(n))
 	return value.AppendKey(dst, value.Blob(key[:]))
-}
-
-// HiddenKeyBeside returns a new hidden key that sorts where an old one did.
-func HiddenKeyBeside(key []byte) []byte {
-	const size = 16
-	var scratch []byte
-	old := value.DecodeKey(key, value.ClassBlob, &scratch).Bytes()
-	var random [size]byte
-	rand.Read(random[:])
-	return value.AppendKey(nil, value.Blob(slices.Concat(old[:min(len(old), size)], random[:])))
 }

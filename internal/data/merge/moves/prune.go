@@ -244,7 +244,7 @@ func countSoundMoves(moves *table.Moves, was, now tree.Tree) (sound int64, err e
 		}
 		_, had, errBefore := before.Get(move.Key)
 		_, has, errAfter := after.Get(move.Key)
-		passedThrough := move.Went == nil && move.Came == nil
+		passedThrough := move.Went == nil && move.Came == nil && (!had || !has)
 		if passedThrough || (move.Went != nil && !had) || (move.Came != nil && !has) || errBefore != nil || errAfter != nil {
 			return sound, errors.Join(errBefore, errAfter)
 		}

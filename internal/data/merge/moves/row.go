@@ -419,8 +419,12 @@ func (t *tracker) wasFilledIn(side Side, column int, v value.Value) bool {
 	return slices.Contains(t.Lacked[side], column) || slices.Contains(t.Lacked[side.Other()], column) && table.IsDerivedUUID(v)
 }
 
-// touched reports whether a side did anything to a row of the base. A hidden key is no part of a row.
+// touched reports whether a side did anything to a row of the base. A hidden key is no part of a row, but an import
+// moves one to say that the row may be another.
 func (r *row) touched(side Side) bool {
+	if r.table.Keyless() && r.moved(side) && !r.table.Rebuilt[side] {
+		return true
+	}
 	return !r.has(side) || rowops.HasUnknown(r.sides[Base].Data) || slices.Contains(r.changed[side], true) || !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
 }
 
