@@ -151,6 +151,8 @@ func TestHostRepairsTheLaptop(t *testing.T) {
 			_, err := r.Collect(ctx)
 			return errors.Join(indexErr, err)
 		}))
+		// A copy is what a power cut leaves, so without this it could have a pack that the collection removed.
+		o.Must(o.Disk.SyncDir(repo.StoreDir(sim.Dir)))
 		alone, helped := 0, 0
 		// These texts are in a commit's edits, in the head's table and in its index: each copy is damaged in turn.
 		for _, text := range []string{o.saved[0][7], o.saved[1][1300], o.saved[3][3005]} {
