@@ -1,7 +1,11 @@
-# H40: a node whose copy of the log stalls waits for good (open)
+# H40: a node whose copy of the log stalled waited for good
 
-**Found by** the tester of the nodes' and the laptop's fixes, a model.
+**Found by** the tester of the nodes' and the laptop's fixes, a model. A replaced node never joined, and logged nothing.
 
-The limit of H29's fix ends at an answer's headers, and `peer/call.go` reads the body with none. A limit on the time without progress would mend it. No fix was tried.
+**Cause.** The limit of H29's fix ended at an answer's headers, and the body was read with none.
 
-**Test.** `hosts/node-waits-for-good-on-a-stalled-log`, which is expected to fail.
+**Fix.** A call between nodes ends after 15 s in which no byte of its request or its answer has moved. That replaces the limit on the headers.
+
+**Test.** `hosts/node-waits-for-good-on-a-stalled-log`.
+
+**Cost.** A timer is reset at each read. That was not measured.

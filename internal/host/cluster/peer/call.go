@@ -29,7 +29,10 @@ const (
 	maxMessage = 2 << 30
 )
 
-var errAltered = errors.New("the message does not match its signature")
+var (
+	errAltered = errors.New("the message does not match its signature")
+	errSilent  = errors.New("the connection has stalled")
+)
 
 type handler func(r *http.Request) ([]byte, error)
 
@@ -83,6 +86,14 @@ func (n *Net) send(ctx context.Context, to ID, path, argument string, body io.Re
 }
 
 func (n *Net) exchange(r *http.Request) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	silence := time.AfterFunc(longestSilence, func() { cancel(errSilent) })
+	defer silence.Stop()
+	r = r.WithContext(ctx)
+	if r.Body != nil && r.Body != http.NoBody {
+		r.Body = watchedBody{r.Body, silence}
+	}
 	resp, err := n.transport.RoundTrip(r)
 	if err != nil {
 		return nil, err
@@ -95,7 +106,19 @@ func (n *Net) exchange(r *http.Request) ([]byte, error) {
 	if !hmac.Equal([]byte(resp.Header.Get(proofHeader)), []byte(n.proof(r, resp.Header))) {
 		return nil, errAltered
 	}
-	return readSigned(resp.Body, resp.ContentLength, resp.Header)
+	return readSigned(watchedBody{resp.Body, silence}, resp.ContentLength, resp.Header)
+}
+
+// A watchedBody puts off a call's timer whenever its bytes move.
+type watchedBody struct {
+	io.ReadCloser
+	silence *time.Timer
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.silence.Reset(longestSilence)
+	return n, err
 }
 
 func (n *Net) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -20,8 +20,8 @@ import (
 const (
 	pingEvery = 200 * time.Millisecond
 	patience  = time.Second
-	// answerWithin ends a call whose own connection has died, while pings get through on others.
-	answerWithin = 15 * time.Second
+	// longestSilence ends a call whose own connection has stalled, while pings get through on others.
+	longestSilence = 15 * time.Second
 )
 
 // An ID is a node's place in the list of addresses, counted from 1.
@@ -52,13 +52,12 @@ type peer struct {
 func New(self ID, addrs []string, key *sigv4.Key, clientTLS *tls.Config) *Net {
 	n := &Net{self: self, key: key, handlers: map[string]handler{}, peers: map[ID]*peer{}}
 	n.transport = &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: patience}).DialContext,
-		TLSClientConfig:       clientTLS,
-		TLSHandshakeTimeout:   5 * patience,
-		ResponseHeaderTimeout: answerWithin,
-		DisableCompression:    true,
-		MaxIdleConnsPerHost:   256,
-		IdleConnTimeout:       time.Minute,
+		DialContext:         (&net.Dialer{Timeout: patience}).DialContext,
+		TLSClientConfig:     clientTLS,
+		TLSHandshakeTimeout: 5 * patience,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 256,
+		IdleConnTimeout:     time.Minute,
 	}
 	scheme := "http://"
 	if clientTLS != nil {
