@@ -254,9 +254,10 @@ func (l *link) sendTime(s *attemptState, hedging bool) time.Duration {
 
 // overdue returns how much longer to wait before the attempt counts as stalled,
 // or 0 if it does now. It is allowed its patience times scale, and at least
-// floor, which is 0 for hedging, plus the time to send it. While the downlink is
-// busy it may merely be queued, and is given until the others have had their turns.
-func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
+// floor, which is 0 for hedging, but no more than most, if that is set. To that
+// is added the time to send it. While the downlink is busy it may merely be
+// queued, and is given until the others have had their turns.
+func (l *link) overdue(t *Trace, scale int, floor, most time.Duration) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &t.state
@@ -268,6 +269,9 @@ func (l *link) overdue(t *Trace, scale int, floor time.Duration) time.Duration {
 	allowed := max(patience*time.Duration(scale), floor)
 	if s.opening && floor > 0 {
 		allowed = max(allowed, firstOpening)
+	}
+	if most > 0 {
+		allowed = min(allowed, most)
 	}
 	if !s.answered {
 		allowed += l.sendTime(s, floor == 0) * time.Duration(max(scale/stallScale, 1))

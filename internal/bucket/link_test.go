@@ -17,7 +17,7 @@ func TestASleepDoesNotMakeLaterStallsPassForSlowAnswers(t *testing.T) {
 			l.end(asleep, true)
 
 			began, stalled := time.Now(), l.begin(request, 0)
-			for wait := l.overdue(stalled, stallScale, leastStall); wait > 0; wait = l.overdue(stalled, stallScale, leastStall) {
+			for wait := l.overdue(stalled, stallScale, leastStall, 0); wait > 0; wait = l.overdue(stalled, stallScale, leastStall, 0) {
 				time.Sleep(wait)
 			}
 			if took := time.Since(began); took > time.Minute {

@@ -32,7 +32,8 @@ type plan struct {
 	hedge  bool
 	detour int
 	scale  int           // abandon an attempt after this many times its patience,
-	floor  time.Duration // but no sooner than this
+	floor  time.Duration // but no sooner than this,
+	most   time.Duration // and, unless it is 0, no later than this
 	// together is for a call whose attempts may refuse each other. It fails only once all have, and as NotApplied only if
 	// none was applied. The hedges are abandoned with the first attempt.
 	together bool
@@ -126,7 +127,7 @@ func (rc *race[T]) watch(ctx context.Context) time.Duration {
 			answered = true
 			rc.cancelAllBut(a) // don't download it twice
 		}
-		if wait := rc.link.overdue(a.trace, rc.scale, rc.floor); wait > 0 && !stalled {
+		if wait := rc.link.overdue(a.trace, rc.scale, rc.floor, rc.most); wait > 0 && !stalled {
 			next = min(next, wait)
 		} else {
 			a.abandoned = true
@@ -147,7 +148,7 @@ func (rc *race[T]) hedgeIfDue(ctx context.Context, next time.Duration) time.Dura
 	if !rc.hedge || refused || last.abandoned || rc.started == mostRivals {
 		return next
 	}
-	wait := rc.link.overdue(last.trace, rc.started, 0)
+	wait := rc.link.overdue(last.trace, rc.started, 0, 0)
 	if wait == 0 {
 		rc.start(ctx)
 	}

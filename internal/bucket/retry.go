@@ -75,6 +75,17 @@ func (t *tries) longestWait() time.Duration {
 	return 2 * time.Second
 }
 
+// leastAttempts is how often a call that reaches the host is tried, since one large upload can outlast any patience.
+const leastAttempts = 3
+
+// longestSilence keeps the next attempt from outlasting the call's patience without moving. It is 0 for no limit.
+func (t *tries) longestSilence(patience time.Duration) time.Duration {
+	if t.failures < leastAttempts {
+		return 0
+	}
+	return max(patience-time.Since(t.since), leastStall)
+}
+
 // repeat runs c until it is settled or must be given up. progress, if not nil,
 // sees each failed attempt's value, and says whether it brought the call nearer.
 func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) bool) (T, error) {
@@ -94,6 +105,7 @@ func repeat[T any](ctx context.Context, r *retrier, c call[T], progress func(T) 
 			detour: max(t.failures-1, 0) + t.stalls,
 			scale:  stallScale << min(t.stalls, 2),
 			floor:  floor << min(t.stalls, 3),
+			most:   t.longestSilence(r.opt.Patience),
 		})
 		if err == nil {
 			r.pace.served(ctx)
@@ -132,8 +144,7 @@ func (r *retrier) backOff(ctx context.Context, t *tries, cause error) error {
 	if errors.Is(cause, ErrStalled) {
 		t.stalls++
 	}
-	// Three attempts at least, since one large upload can outlast any patience.
-	patience, least := r.opt.Patience, 3
+	patience, least := r.opt.Patience, leastAttempts
 	if notSent && (t.sent || r.link.wasReached()) {
 		patience = max(patience/3, r.opt.ConnectPatience)
 	} else if notSent {
