@@ -73,6 +73,12 @@ type Store interface {
 	Gauges() []Gauge
 }
 
+// A Checker is a Store whose Open doesn't notice rot.
+type Checker interface {
+	// Check reads all of a version that Stat returned, and fails unless its bytes are those that were stored.
+	Check(ctx context.Context, o Object) error
+}
+
 // A Gauge is one figure that a store reports about itself. It is served
 // unsigned, so it must reveal no key's name.
 type Gauge struct {

@@ -1,6 +1,6 @@
 # H15: rot on the stand-in host
 
-**Found by** the first pass of testing, a model. It has two cases, and the second is still open.
+**Found by** the first pass of testing, a model. It has two cases.
 
 ## A cluster's read deleted copies that could have mended each other
 
@@ -8,10 +8,10 @@ One piece of an object rotted on one node, and another piece on the other two. A
 A damaged copy now stays, and serves its sound pieces. It counts as missing until the repair has put a whole one in its place.
 `hosts/reading-destroys-copies-that-could-mend-each-other` shows it. It costs nothing.
 
-## `bucket serve` answers with rotten bytes (open)
+## `bucket serve` answered with rotten bytes
 
-Its files have no sums for their pieces, so a read checks nothing. A laptop finds the rot by its own checksums, but another S3 client gets wrong bytes with status 200.
-`hosts/bucket-serve-answers-with-rotten-bytes` shows it.
+A read checked nothing. A laptop finds rot by its own checksums, but another S3 client, such as a backup's, got wrong bytes with status 200.
 
-The plain cure is to check the MD5, and answer 500. We did not build that, since it would be worse: a laptop takes a lasting 500 for an outage, so `remote recover` could neither
-replace a rotten manifest nor save the sound parts of a pack. The client must first learn to tell such an answer from an outage.
+The server now checks the whole object's MD5 before it answers any client but a laptop, and answers 500 if that fails. We first held back from this, since a laptop takes a lasting 500 for an outage, and `remote recover` could then neither replace a rotten manifest nor save the sound parts of a pack. So a laptop, which its `User-Agent` names, still gets the bytes as they are.
+
+`hosts/bucket-serve-answers-with-rotten-bytes` shows it. For other clients each read, even of a range, first reads the whole object. That was not timed.

@@ -47,7 +47,7 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, o host.Object) er
 	body := io.ReadCloser(http.NoBody)
 	if r.Method == http.MethodGet && length > 0 {
 		var err error
-		if body, err = h.store.Open(r.Context(), o, offset, length); err != nil {
+		if body, err = h.open(r, o, offset, length); err != nil {
 			return err
 		}
 	}
@@ -66,6 +66,17 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, o host.Object) er
 	n, _ := io.CopyBuffer(struct{ io.Writer }{w}, body, buf[:])
 	h.metrics.bytesOut.Add(n)
 	return nil
+}
+
+// open reads part of an object. A laptop checks all that it reads, and saves the sound parts of a rotten file, so it
+// gets the bytes as they are. Any other client gets an error in place of rot.
+func (h *Handler) open(r *http.Request, o host.Object, offset, length int64) (io.ReadCloser, error) {
+	if checker, ok := h.store.(host.Checker); ok && r.UserAgent() != "tabletrail" {
+		if err := checker.Check(r.Context(), o); err != nil {
+			return nil, err
+		}
+	}
+	return h.store.Open(r.Context(), o, offset, length)
 }
 
 func describe(header http.Header, o host.Object) {

@@ -5,6 +5,7 @@ package single
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -176,6 +177,24 @@ func (s *Store) Open(_ context.Context, o host.Object, offset, length int64) (io
 	data := make([]byte, length)
 	_, err = io.ReadFull(body, data)
 	return io.NopCloser(bytes.NewReader(data)), errors.Join(err, f.Close())
+}
+
+// Check implements host.Checker.
+func (s *Store) Check(ctx context.Context, o host.Object) error {
+	body, err := s.Open(ctx, o, 0, o.Size)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	sum := md5.New()
+	if _, err := io.Copy(sum, body); err != nil {
+		return err
+	}
+	if hex.EncodeToString(sum.Sum(nil)) != o.ETag {
+		file, _ := s.locate(o.Name)
+		return fmt.Errorf("%s: %w", file, errDamaged)
+	}
+	return nil
 }
 
 // List implements host.Store.
