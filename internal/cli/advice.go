@@ -59,7 +59,7 @@ func (a *app) advice(cmd *cobra.Command, err error) string {
 	case exitCode(err) == exitUsage:
 		return fmt.Sprintf("Run '%s --help' for examples.", cmd.CommandPath())
 	case errors.Is(err, tabletrail.ErrAmbiguousRevision):
-		return "Give REMOTE/TAG, HEAD@DATE or a longer hash. If a tag or branch of this laptop is in the way, make it again under another name, and delete it."
+		return "Give the commit's hash, REMOTE/TAG or HEAD@DATE. If a tag or branch of this laptop is in the way, make it again under another name, and delete it."
 	case errors.Is(err, tabletrail.ErrFileDamaged):
 		return "Run 'tabletrail verify --remote --repair' on a laptop that has the file."
 	case errors.Is(err, tabletrail.ErrHostDamaged):

@@ -94,7 +94,8 @@ func (w *Work) branchOrTag(name string) (chunk.Hash, error) {
 	return found, nil
 }
 
-// remoteRef returns the commit that REMOTE/BRANCH or REMOTE/TAG stands for, or zero.
+// remoteRef returns the commit that REMOTE/BRANCH or REMOTE/TAG stands for, or zero. A host can have a branch and a
+// tag of one name, since two laptops may make them offline. That is an error, except for main and review branches.
 func (w *Work) remoteRef(name string) (chunk.Hash, error) {
 	remote, ref, _ := strings.Cut(name, "/")
 	branches, err := w.Metadata.RemoteBranches(remote)
@@ -102,7 +103,12 @@ func (w *Work) remoteRef(name string) (chunk.Hash, error) {
 		return chunk.Hash{}, err
 	}
 	tags, err := w.Metadata.RemoteTags(remote)
-	return cmp.Or(branches[ref], tags[ref]), err
+	head, shared := branches[ref], tags[ref]
+	isReserved := ref == MainBranch || strings.HasPrefix(ref, reviewPrefix)
+	if !head.IsZero() && !shared.IsZero() && head != shared && !isReserved {
+		return chunk.Hash{}, &AmbiguousNameError{Name: ref, Remote: remote, Shared: shared, Other: head, Rival: "the shared branch"}
+	}
+	return cmp.Or(head, shared), err
 }
 
 // AddTag gives c a name that never moves.
