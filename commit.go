@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
@@ -57,10 +58,14 @@ func (db *DB) commit(ctx context.Context, message string, check func(*repo.Work)
 		}
 		was := w.Head
 		blobs, _ := findLargeBlobs(ctx, w) // only a warning, which must not cost the commit
-		missing, _ := ship.Missing(ctx, w) // likewise
+		missing, err := ship.Missing(ctx, w)
+		if err != nil && !format.IsDamage(err) { // damage elsewhere must not cost it either
+			return err
+		}
 		if err := w.Commit(ctx, who, message); err != nil {
 			return err
 		}
+		w.OweLost(ctx, missing)
 		for i := 1; i < len(w.Head.Parents); i++ { // it ends a merge that clashed
 			merged, err := w.Repo.Graph.Load(w.Head.Parents[i])
 			if err != nil {

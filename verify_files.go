@@ -43,7 +43,7 @@ func (db *DB) badFiles(ctx context.Context, v *Verification) (bad []repo.BadFile
 	return bad, err
 }
 
-// repairFiles drops the damaged files of the cache. Any other is fetched again, or else given up as lost.
+// repairFiles drops the damaged files of the cache. Any other is mended or fetched again, or else given up as lost.
 func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions) error {
 	bad, err := db.badFiles(ctx, v)
 	if err != nil {
@@ -51,7 +51,7 @@ func (db *DB) repairFiles(ctx context.Context, v *Verification, o RepairOptions)
 	}
 	fetcher := db.fetcher()
 	for _, b := range bad {
-		switch failure := db.fetchAgain(ctx, fetcher, b); {
+		switch failure := db.repairFile(ctx, fetcher, b); {
 		case failure == nil:
 			v.Repaired = append(v.Repaired, b)
 		case ship.IsOnNoHost(failure) || errors.Is(failure, filestore.ErrDamaged):
@@ -79,7 +79,12 @@ func (db *DB) giveUpFile(ctx context.Context, b repo.BadFile) (string, error) {
 	return ", and its damaged bytes are kept as " + path, err
 }
 
-func (db *DB) fetchAgain(ctx context.Context, fetcher *ship.Fetcher, b repo.BadFile) error {
+func (db *DB) repairFile(ctx context.Context, fetcher *ship.Fetcher, b repo.BadFile) error {
+	if b.Place == filestore.Held {
+		if mended, err := db.repo.Files.Mend(ctx, b.File); mended || err != nil {
+			return err
+		}
+	}
 	f := b.File
 	if len(b.Debts) > 0 {
 		f = b.Debts[0].File

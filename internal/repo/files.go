@@ -94,7 +94,11 @@ func (r *Repo) changeDebts(ctx context.Context, debts []Debt, drop bool) error {
 	if len(debts) == 0 {
 		return nil
 	}
-	return r.ChangeMetadata(func(n *Metadata) error {
+	return r.ChangeMetadata(r.editOfDebts(ctx, debts, drop))
+}
+
+func (r *Repo) editOfDebts(ctx context.Context, debts []Debt, drop bool) func(*Metadata) error {
+	return func(n *Metadata) error {
 		editor := r.Env.Trees.Open(n.Owed).Edit()
 		var err error
 		for _, d := range debts {
@@ -110,7 +114,7 @@ func (r *Repo) changeDebts(ctx context.Context, debts []Debt, drop bool) error {
 		owed, err := editor.Flush(ctx)
 		n.Owed = owed.Root()
 		return err
-	})
+	}
 }
 
 // oweFiles records, with a new commit, the files that it brings in and that this laptop has.
@@ -131,6 +135,18 @@ func (w *Work) oweFiles(ctx context.Context, commit *history.Commit) error {
 	return nil
 }
 
+// OweLost records that the head owes some files which the laptop has lost, so that no sync calls it saved without them.
+func (w *Work) OweLost(ctx context.Context, files []value.File) {
+	if len(files) == 0 {
+		return
+	}
+	var debts []Debt
+	for _, f := range files {
+		debts = append(debts, Debt{File: f, Commit: w.Head.Hash})
+	}
+	w.ChangeMetadata(w.Repo.editOfDebts(ctx, debts, false))
+}
+
 func entriesOf(t tree.Tree) tree.Edits {
 	return func(yield func(tree.Edit, error) bool) {
 		cursor := t.Cursor()
@@ -149,8 +165,9 @@ func entriesOf(t tree.Tree) tree.Edits {
 func (w *Work) newFiles(ctx context.Context, commit chunk.Hash, wanted func(value.File) (bool, error)) (tree.Tree, error) {
 	const sortMemory = 16 << 20
 	empty := w.Repo.Env.Trees.Open(chunk.Hash{})
-	if !w.Data.Catalog.Uses(value.KindFile) {
-		return empty, nil
+	holdsAny, err := w.Repo.Files.HoldsAny()
+	if !holdsAny && !w.Data.Catalog.Uses(value.KindFile) || err != nil {
+		return empty, err
 	}
 	committed, err := w.Repo.Graph.Snapshot(ctx, w.Head)
 	if err != nil {
@@ -158,19 +175,48 @@ func (w *Work) newFiles(ctx context.Context, commit chunk.Hash, wanted func(valu
 	}
 	sorter := extsort.New(w.Repo.Env.TempDir(), sortMemory)
 	defer sorter.Close()
-	for cell, err := range table.Written(ctx, committed, w.Data, value.KindFile) {
-		f, ok := value.FileOf(cell.Value)
-		if ok {
-			ok, err = wanted(f)
+	add := func(f value.File) error {
+		if ok, err := wanted(f); !ok || err != nil {
+			return err
 		}
-		if ok && err == nil {
-			err = sorter.Add(Debt{File: f, Commit: commit}.key(), cell.Value.Bytes())
+		return sorter.Add(Debt{File: f, Commit: commit}.key(), f.Value().Bytes())
+	}
+	for cell, err := range table.Written(ctx, committed, w.Data, value.KindFile) {
+		if f, ok := value.FileOf(cell.Value); ok {
+			err = add(f)
 		}
 		if err != nil {
 			return empty, err
 		}
 	}
+	if holdsAny {
+		if err := w.eachHeldInText(ctx, committed, add); err != nil {
+			return empty, err
+		}
+	}
 	return empty.Apply(ctx, withoutRepeats(sorter.Sorted()))
+}
+
+// eachHeldInText calls found for the held files whose cells were written in columns of other types. A statement may put
+// one there while a commit owes the file, but that commit may be taken back, or never be sent.
+func (w *Work) eachHeldInText(ctx context.Context, committed table.Snapshot, found func(value.File) error) error {
+	for _, kind := range []value.Kind{value.KindText, value.KindJSON, value.KindBlob} {
+		for cell, err := range table.Written(ctx, committed, w.Data, kind) {
+			if err != nil {
+				return err
+			}
+			for _, named := range value.FilesIn(cell.Value.Bytes()) {
+				f, held, err := w.Repo.Files.HeldAs(named.Sum)
+				if held {
+					err = found(f)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 func withoutRepeats(sorted tree.Edits) tree.Edits {

@@ -12,6 +12,8 @@
 
 The tester of the fixes, a model, found more. A cell got past the check as a blob, with white space in it, and after `undo`, whose commit still had a debt. Blobs are now searched, white space is allowed, and a debt counts only if a branch has its commit. The tests are `respelled-photo-cell-is-lost` and `photo-in-text-column-after-undo-is-lost`. The cost of searching blobs was not measured.
 
-## Still open
+## A third look
 
-The tester of the latest fixes, a model, found that a photo is never sent if it is committed, its cell is moved to a `TEXT` column, and the commit is then taken back. The check runs with the statement, and the debt that satisfied it stops counting with the `undo`. No fix was tried. `photo-moved-to-text-before-undo-is-lost` shows it.
+The tester of the latest fixes, a model, found that a photo was never sent if it was committed, its cell was moved to a `TEXT` column, and the commit was then taken back. The check runs with the statement, and the debt that satisfied it stopped counting with the `undo`. A commit on a side branch that is deleted, or never sent, did the same.
+
+A commit now owes each held file whose cell it writes, in a column of any type, and cleanup counts such a cell too. Refusing the `undo` was considered, but would have missed the side branch. The tests are `photo-moved-to-text-before-undo-is-lost` and `photo-in-text-outlives-its-branch`. While a laptop holds a file, a commit searches the text that it writes. That was not measured.

@@ -6,8 +6,11 @@
 - **Fix.** Only a cached file is dropped. Any other is fetched again, or else reported as lost and kept in `files/damaged`. `verify` and `commit` name an uncommitted cell whose file is new, and is on neither the laptop nor a host.
 - **Tests.** `repair-deletes-unsent-photo`, `repair-calls-deleted-photo-repaired`, `laptop-backup-lacks-photo-and-verify-says-ok`.
 - **Cost.** None to speak of.
-- **Left.** The bit is not mended: a photo has only its SHA-256, and trying each bit of 3 MB would hash 36 TB. A commit only warns of a missing photo, and its sync still says `saved`, since the cell may be a copy of a colleague's.
 
 ## A second look
 
-The tester of the fixes, a model, found more. Both cases are open. A sync says `saved` for a photo that went missing before its commit, after one warning: `sync-says-saved-without-missing-photo`. A bad bit in an unsent photo is not mended: `repair-leaves-bad-bit-in-photo`. The manual no longer says that it is.
+The tester of the fixes, a model, found that two cases were left.
+
+**A sync said `saved` for a photo that went missing before its commit.** A commit owed only the files that the laptop had, since an absent file's cell may be a copy of a colleague's. It now also owes an absent file that no host has and no earlier commit has written, so the sync exits 7. `sync-says-saved-without-missing-photo` shows it, and `restored-cell-is-not-owed` shows that a colleague's cell is no debt. Such a commit, and `verify` before it, read the history. That was not measured. A cell that is written in an open merge is not looked at until the merge is committed, and then only if the laptop has its file.
+
+**A bad bit in an unsent photo was not mended.** Trying each bit of 3 MB against the SHA-256 would hash 36 TB. A held file now has a CRC-32 beside it, which says which bit has turned, and the hash confirms that before anything is written. `repair-leaves-bad-bit-in-photo` shows it. Holding a file reads it once more, which was not measured. A file that 0.3.0 attached has no CRC.

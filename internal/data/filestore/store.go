@@ -1,6 +1,7 @@
 // Package filestore keeps the bytes of FILE cells on a laptop, each under its SHA-256.
 //
 //	held/XX/HASH   what the survey's home may lack. Nothing here is ever dropped
+//	crc/HASH       the CRC-32 of a held file, by which a bad bit is found
 //	cache/HASH     what can be fetched again. The least recently used goes when there is too much
 //	cache/HASH.part  the start of a download
 //	damaged/HASH   what a repair has given up, for people to look at
@@ -89,6 +90,23 @@ func (s *Store) Find(f value.File) (Place, error) {
 	return Absent, nil
 }
 
+// HeldAs returns the held file that has a hash, without its name, and reports whether there is one.
+func (s *Store) HeldAs(sum [sha256.Size]byte) (f value.File, held bool, err error) {
+	f.Sum = sum
+	if f.Size, _, err = s.fs.Stat(s.path(Held, f)); errors.Is(err, fs.ErrNotExist) {
+		return f, false, nil
+	}
+	return f, err == nil, err
+}
+
+// HoldsAny reports whether any file is held.
+func (s *Store) HoldsAny() (bool, error) {
+	for _, err := range s.All(Held) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // IsUnused reports whether the store has never been written to.
 func (s *Store) IsUnused() bool {
 	_, err := s.fs.ReadDir(s.dir)
@@ -162,6 +180,7 @@ func (s *Store) move(from string, p Place, f value.File) error {
 		return err
 	}
 	if p == Held {
+		_ = s.keepCRC(f) // only a repair would miss it
 		return s.fs.SyncDir(filepath.Dir(to))
 	}
 	_ = s.fs.Touch(to) // it only goes sooner
@@ -198,6 +217,7 @@ func (s *Store) Hold(f value.File) (bool, error) {
 
 // Release moves a held file to the cache.
 func (s *Store) Release(f value.File) error {
+	s.dropCRC(f)
 	if err := s.move(s.path(Held, f), Cached, f); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -205,7 +225,12 @@ func (s *Store) Release(f value.File) error {
 }
 
 // Remove removes a file from one place.
-func (s *Store) Remove(p Place, f value.File) error { return s.fs.RemoveAll(s.path(p, f)) }
+func (s *Store) Remove(p Place, f value.File) error {
+	if p == Held {
+		s.dropCRC(f)
+	}
+	return s.fs.RemoveAll(s.path(p, f))
+}
 
 // SetAside moves a damaged file out of its place, and returns where it is kept.
 func (s *Store) SetAside(p Place, f value.File) (string, error) {
@@ -216,6 +241,7 @@ func (s *Store) SetAside(p Place, f value.File) (string, error) {
 	if err := s.fs.Rename(s.path(p, f), to); err != nil {
 		return "", err
 	}
+	s.dropCRC(f)
 	return to, s.fs.SyncDir(filepath.Dir(to))
 }
 

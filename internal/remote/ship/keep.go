@@ -1,11 +1,13 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"tabletrail/internal/data/filestore"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -34,12 +36,16 @@ func Claim(ctx context.Context, r *repo.Repo, depth repo.Depth) error {
 }
 
 // Missing returns the files that uncommitted cells bring in, and that neither the laptop nor any host is known to have.
+// It leaves out a cell that was copied from some commit, since that commit's laptop owes the file.
 func Missing(ctx context.Context, w *repo.Work) ([]value.File, error) {
 	files, err := w.AbsentUncommitted(ctx)
 	for name := range w.Metadata.Remotes {
 		if err == nil {
 			err = leaveOut(files, entriesOf(w.Repo, w.Metadata, name))
 		}
+	}
+	if len(files) > 0 && err == nil {
+		err = leaveOutCommitted(ctx, w, files)
 	}
 	if err != nil {
 		return nil, err
@@ -54,6 +60,42 @@ func leaveOut(files repo.Unowed, ledger remote.Ledger) error {
 		}
 		return nil
 	})
+}
+
+// leaveOutCommitted drops the files that a commit of the branch, or of any host, has written.
+func leaveOutCommitted(ctx context.Context, w *repo.Work, files repo.Unowed) error {
+	g := w.Repo.Graph
+	heads, err := departedHeads(w.Repo, w.Metadata, w.Head.Hash)
+	if err != nil {
+		return err
+	}
+	commits, err := g.Ancestry().Missing(heads...)
+	for i := len(commits) - 1; i >= 0 && len(files) > 0 && err == nil; i-- {
+		err = cmp.Or(ctx.Err(), leaveOutWrittenBy(g, commits[i], files))
+	}
+	return err
+}
+
+func leaveOutWrittenBy(g *history.Graph, c *history.Commit, files repo.Unowed) error {
+	catalog, err := g.Catalog(c)
+	if err != nil {
+		return err
+	}
+	for at, l := range catalog.Tables {
+		if len(l.ColumnsOf(value.KindFile)) == 0 {
+			continue
+		}
+		stored := g.Env.Trees.Open(c.ChangeAt(at).Root).Cursor()
+		for stored.Next() {
+			for _, f := range value.FilesIn(slices.Concat(stored.Key(), stored.Value())) {
+				delete(files, f.Sum)
+			}
+		}
+		if err := stored.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func debtsFor(files []value.File) (debts []repo.Debt) {

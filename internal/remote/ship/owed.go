@@ -55,6 +55,14 @@ func dueOrLost(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) iter.Seq2[value.F
 
 // departed returns tip's commits, and those that have reached any host.
 func departed(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (*history.Ancestry, error) {
+	heads, err := departedHeads(r, n, tip)
+	if err != nil {
+		return nil, err
+	}
+	return r.Graph.Ancestry(heads...), nil
+}
+
+func departedHeads(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) ([]*history.Commit, error) {
 	heads := map[chunk.Hash]bool{tip: true}
 	for _, stored := range n.Remotes {
 		for _, list := range []chunk.Hash{stored.Branches, stored.Tags} {
@@ -71,15 +79,7 @@ func departed(r *repo.Repo, n *repo.Metadata, tip chunk.Hash) (*history.Ancestry
 		}
 	}
 	maps.DeleteFunc(heads, func(head chunk.Hash, left bool) bool { return !left || !r.Store.Has(head) })
-	gone := r.Graph.Ancestry()
-	for head := range heads {
-		c, err := r.Graph.Load(head)
-		if err != nil {
-			return nil, err
-		}
-		gone.Add(c)
-	}
-	return gone, nil
+	return r.Graph.LoadAll(slices.Collect(maps.Keys(heads)))
 }
 
 // leaving returns a function that reports whether a debt's commit is among those, or is zero.

@@ -2,13 +2,12 @@ package store
 
 import (
 	"bytes"
-	"hash/crc32"
 	mathbits "math/bits"
+
+	"tabletrail/internal/base/bitflip"
 )
 
 // mendBit makes a frame match the CRC at its end, if flipping one bit will. sum gives the CRC of the bytes before that.
-//
-// A CRC is linear, so the difference between the two sums depends only on how far the bad bit is from the end.
 func mendBit(frame []byte, sum func([]byte) uint32) bool {
 	if len(frame) < crcSize {
 		return false
@@ -20,13 +19,9 @@ func mendBit(frame []byte, sum func([]byte) uint32) bool {
 		order.PutUint32(stored, actual)
 		return true
 	}
-	effect := uint32(1)
-	for bit := len(body)*8 - 1; bit >= 0; bit-- {
-		effect = effect>>1 ^ effect&1*crc32.IEEE
-		if effect == difference {
-			body[bit/8] ^= 1 << (bit % 8)
-			return true
-		}
+	for at, mask := range bitflip.Suspects(int64(len(body)), difference) {
+		body[at] ^= mask
+		return true
 	}
 	return false
 }
