@@ -123,7 +123,7 @@ func (w writings) addEdited(ctx context.Context, g *history.Graph, c *history.Co
 // addSettled adds what a merge had conflict rows in, and what was edited while it was open. That is where it differs from
 // the merge of its parents.
 func (w writings) addSettled(ctx context.Context, g *history.Graph, c *history.Commit) error {
-	committed, err := g.Snapshot(ctx, c)
+	catalog, err := g.Catalog(c)
 	if err != nil {
 		return err
 	}
@@ -133,21 +133,32 @@ func (w writings) addSettled(ctx context.Context, g *history.Graph, c *history.C
 		}
 		name := rowops.TextOf(r.Get("table_name"))
 		w.names[table.Fold(name)] = true
-		if l := committed.Catalog.Table(name); l != nil && !w.ids[l.ID] {
+		if l := catalog.Table(name); l != nil && !w.ids[l.ID] {
 			w.ids[l.ID] = false
 		}
 	}
+	edits, _, err := Reopen(ctx, g, c)
+	if err == nil {
+		w.add(edits)
+	}
+	return err
+}
+
+// Reopen makes a merge again. It returns the conflict rows that this has, and what was changed while it was open.
+func Reopen(ctx context.Context, g *history.Graph, c *history.Commit) (table.Delta, *record.Ledger, error) {
+	committed, err := g.Snapshot(ctx, c)
+	if err != nil {
+		return table.Delta{}, nil, err
+	}
 	m, err := mergerOf(ctx, g, c.Parents)
 	if err != nil {
-		return err
+		return table.Delta{}, nil, err
 	}
 	opened, err := m.Result(ctx)
 	if err != nil {
-		return err
+		return table.Delta{}, nil, err
 	}
-	delta, err := table.Diff(ctx, opened.Data, committed)
-	if err == nil {
-		w.add(delta)
-	}
-	return err
+	_, conflicts := m.State()
+	edits, err := table.Diff(ctx, opened.Data, committed)
+	return edits, conflicts, err
 }

@@ -179,14 +179,19 @@ func (s *Splitter) waitingWhole(commits []*history.Commit) (waiting []*history.C
 			branches.Add(s.whole[i])
 		}
 	}
+	return among(branches, commits)
+}
+
+// among returns those of some commits that a history has.
+func among(set *history.Ancestry, commits []*history.Commit) (found []*history.Commit, err error) {
 	for _, c := range commits {
-		if waits, err := branches.Contains(c); err != nil {
+		if has, err := set.Contains(c); err != nil {
 			return nil, err
-		} else if waits {
-			waiting = append(waiting, c)
+		} else if has {
+			found = append(found, c)
 		}
 	}
-	return waiting, nil
+	return found, nil
 }
 
 // inTermsOf returns the breaches of part of a backlog as those of all of it. It leaves out a table that has no change left.

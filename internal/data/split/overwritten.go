@@ -1,13 +1,13 @@
 package split
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/members"
@@ -15,16 +15,17 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// overwritten returns the reviews whose values are written over by some edits, which are among the commits of a backlog.
-func (s *Splitter) overwritten(ctx context.Context, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
-	if len(edits) == 0 {
-		return nil, nil
-	}
+// An edit writes over waiting work if it sets a cell in which it had somebody else's waiting write. Adding to a count
+// leaves that write in it, and so does an edit of another cell.
+
+// overwrittenHolds returns the splits whose held rows some edits write over, which had not heard of them. The edits are
+// among the commits of a backlog.
+func (s *Splitter) overwrittenHolds(ctx context.Context, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
 	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); !near {
 		return nil, err
 	}
 	for _, review := range s.reviews {
-		found, err := s.overwrites(ctx, edits, review)
+		found, err := s.overwritesHold(ctx, edits, commits, review)
 		if err != nil {
 			return nil, err
 		}
@@ -35,107 +36,140 @@ func (s *Splitter) overwritten(ctx context.Context, edits, commits []*history.Co
 	return reviews, nil
 }
 
-// overwrites reports whether any of some edits, made before hearing of a hold, replaces or deletes a value that somebody
-// else wrote in a held row. Adding to a count leaves that value in it, and so does an edit of another cell.
-func (s *Splitter) overwrites(ctx context.Context, edits []*history.Commit, review *history.Commit) (bool, error) {
+func (s *Splitter) overwritesHold(ctx context.Context, edits, commits []*history.Commit, review *history.Commit) (bool, error) {
 	work, err := s.Graph.WorkBehind(review)
 	if err != nil {
 		return false, err
 	}
-	held, err := dispute.HoldingsOf(s.Graph, review)
-	if err != nil {
-		return false, err
-	}
-	for _, c := range edits {
-		others := slices.DeleteFunc(slices.Clone(work), func(earlier *history.Commit) bool {
-			return len(earlier.Parents) != 1 || members.Address(earlier.Author) == members.Address(c.Author)
-		})
-		if len(others) == 0 {
-			continue
-		}
-		if found, err := s.overwritesAnyOf(ctx, c, others, review, held); found || err != nil {
-			return found, err
-		}
-	}
-	return false, nil
-}
-
-func (s *Splitter) overwritesAnyOf(ctx context.Context, c *history.Commit, work []*history.Commit, review *history.Commit, held *dispute.Holdings) (bool, error) {
-	if unheard, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(c), review); !unheard {
-		return false, err
-	}
-	own, err := s.Graph.OwnDelta(ctx, c)
-	if err != nil {
-		return false, err
-	}
-	for _, t := range own.Tables {
-		if t.From == nil || !table.SameSchema(t.From, t.To) {
-			continue
-		}
-		replaced, err := s.replacedCells(c, t.To, held.RowsIn(ctx, t))
-		for i := 0; i < len(work) && len(replaced) > 0 && err == nil; i++ {
-			var wrote bool
-			if wrote, err = s.wroteAnyOf(ctx, work[i], t.To, replaced); wrote {
-				return true, nil
-			}
-		}
-		if err != nil {
+	var unheard []*history.Commit
+	for _, c := range outside(work, edits) {
+		if has, err := dispute.StillHas(s.Graph, s.Graph.Ancestry(c), review); err != nil {
 			return false, err
+		} else if has {
+			unheard = append(unheard, c)
 		}
 	}
-	return false, nil
+	held, err := dispute.HoldingsOf(s.Graph, review)
+	if len(unheard) == 0 || err != nil {
+		return false, err
+	}
+	catalog, err := s.Graph.Catalog(review)
+	if err != nil {
+		return false, err
+	}
+	all := history.Union(work, commits)
+	held.Follow(all)
+	heldRows := func(t table.TableDelta) tree.Changes {
+		at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == t.Layout().ID })
+		if at < 0 {
+			return rowops.ListChanges()
+		}
+		return held.RowsIn(ctx, table.TableDelta{From: t.Layout(), To: catalog.Tables[at], Rows: t.Rows}) // under its name then
+	}
+	over, err := writeReader{s.Graph, moves.Through(s.Graph, all), heldRows}.writtenOver(ctx, work, unheard)
+	return over != nil, err
 }
 
-// A cell is a row's key and a column's position.
-type cell struct {
-	key    string
-	column int
-}
-
-// replacedCells returns the values that some of a commit's changes replace or delete.
-func (s *Splitter) replacedCells(c *history.Commit, l *table.Layout, changes tree.Changes) (map[cell][]byte, error) {
-	replaced := map[cell][]byte{}
-	reader := rowops.NewChangeReader(l)
-	for change, err := range changes {
-		was, now, err := reader.Read(change, err)
+// overwrittenWhole returns, for each sync that waits whole, a commit of its author's that some edits write over. It
+// returns the branch's head instead if that is in the backlog.
+func (s *Splitter) overwrittenWhole(ctx context.Context, edits, commits []*history.Commit) (waiting []chunk.Hash, err error) {
+	candidates, err := s.waitingWhole(commits)
+	if len(candidates) == 0 || err != nil {
+		return nil, err
+	}
+	reader := writeReader{s.Graph, moves.Through(s.Graph, commits), func(t table.TableDelta) tree.Changes { return t.Rows }}
+	for _, head := range s.whole {
+		onBranch, err := among(s.Graph.Ancestry(head), candidates)
 		if err != nil {
 			return nil, err
 		}
-		for i := range l.Columns {
-			if was == nil || now != nil && !rowops.Wrote(was, now, i) {
-				continue
-			}
-			added, err := counts.AddedTo(s.Graph.Env, c.Fields, l, i, change.Key)
-			if err != nil {
-				return nil, err
-			}
-			if !added {
-				replaced[cell{string(change.Key), i}] = bytes.Clone(was.Raw(i))
-			}
+		work := slices.DeleteFunc(slices.Clone(onBranch), func(c *history.Commit) bool { return !sameAuthor(c, head) || !isByHand(c) })
+		over, err := reader.writtenOver(ctx, work, outside(onBranch, edits))
+		switch {
+		case err != nil:
+			return nil, err
+		case over == nil:
+		case len(outside(commits, []*history.Commit{head})) == 0:
+			waiting = append(waiting, head.Hash)
+		default:
+			waiting = append(waiting, over.Hash)
 		}
 	}
-	return replaced, nil
+	return waiting, nil
 }
 
-// wroteAnyOf reports whether a commit wrote any of some values in a table. The empty cells of a new row don't count.
-func (s *Splitter) wroteAnyOf(ctx context.Context, c *history.Commit, l *table.Layout, values map[cell][]byte) (bool, error) {
-	own, err := s.Graph.OwnDelta(ctx, c)
-	at := slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return t.To != nil && table.SameSchema(t.To, l) })
-	if at < 0 || err != nil {
-		return false, err
-	}
-	reader := rowops.NewChangeReader(l)
-	for change, err := range own.Tables[at].Rows {
-		was, now, err := reader.Read(change, err)
-		if err != nil {
-			return false, err
+// writtenOver returns a commit of some waiting work, given oldest first, that any of some edits writes over, or nil.
+func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Commit) (*history.Commit, error) {
+	sets := map[cell][]*write{}
+	for _, c := range edits {
+		if !slices.ContainsFunc(work, func(own *history.Commit) bool { return !sameAuthor(own, c) }) {
+			continue
 		}
-		for i := range l.Columns {
-			value, found := values[cell{string(change.Key), i}]
-			if found && rowops.Wrote(was, now, i) && bytes.Equal(value, now.Raw(i)) && (was != nil || !now.Column(i).IsNull()) {
-				return true, nil
+		writes, err := r.writesOf(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		for at, w := range writes {
+			if !w.adds {
+				sets[at] = append(sets[at], w)
 			}
 		}
 	}
-	return false, nil
+	later := map[cell][]*write{}
+	order := newDescent(r.graph)
+	for i := len(work) - 1; i >= 0 && len(sets) > 0; i-- {
+		c := work[i]
+		writes, err := r.writesOf(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		for at, w := range writes {
+			erases := func(other *write) bool { return order.erases(other, c) }
+			byAnother := func(other *write) bool { return !sameAuthor(other.commit, c) && erases(other) }
+			if len(w.keeps) == 0 && slices.ContainsFunc(sets[at], byAnother) && !slices.ContainsFunc(later[at], erases) {
+				return c, order.err
+			}
+			if sets[at] != nil && !w.adds {
+				later[at] = append(later[at], w)
+			}
+		}
+	}
+	return nil, order.err
+}
+
+// A descent says which commits have which, and keeps the first error.
+type descent struct {
+	graph *history.Graph
+	of    map[chunk.Hash]*history.Ancestry
+	err   error
+}
+
+func newDescent(g *history.Graph) *descent {
+	return &descent{graph: g, of: map[chunk.Hash]*history.Ancestry{}}
+}
+
+// erases reports whether a write takes the place of what an earlier commit wrote in that cell.
+func (d *descent) erases(w *write, earlier *history.Commit) bool {
+	has := func(parent *history.Commit) bool {
+		if d.of[parent.Hash] == nil {
+			d.of[parent.Hash] = d.graph.Ancestry(parent)
+		}
+		found, err := d.of[parent.Hash].Contains(earlier)
+		d.err = cmp.Or(d.err, err)
+		return found
+	}
+	return slices.ContainsFunc(w.replaces, has) && !slices.ContainsFunc(w.keeps, has)
+}
+
+func sameAuthor(a, b *history.Commit) bool {
+	return members.Address(a.Author) == members.Address(b.Author)
+}
+
+// outside returns those of some commits that a list lacks.
+func outside(list, commits []*history.Commit) []*history.Commit {
+	listed := map[chunk.Hash]bool{}
+	for _, c := range list {
+		listed[c.Hash] = true
+	}
+	return slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return listed[c.Hash] })
 }

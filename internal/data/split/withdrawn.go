@@ -14,17 +14,16 @@ import (
 // Only its author or a curator may withdraw a held row. A laptop that has a colleague's work from a stick, and has not
 // heard of its hold, can't know that a revert, a restore or an edit would do that.
 
-// Withdrawn returns the reviews from which some commits take rows without leave. A curator gives that by reviewing them.
+// Withdrawn returns the waiting work from which some commits take rows without leave. A curator gives that by reviewing them.
 func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (reviews []chunk.Hash, err error) {
-	var edits []*history.Commit
-	for _, c := range unreviewed(s.Rules, commits) {
-		if len(c.Parents) != 1 || s.Rules.Trusts(c.Author) {
-			continue
-		}
-		if !c.Fields.WentBack() {
-			if c.Holding() == nil && !rules.IsRejoining(c) {
-				edits = append(edits, c)
-			}
+	edits := slices.DeleteFunc(unreviewed(s.Rules, commits), func(c *history.Commit) bool {
+		return s.Rules.Trusts(c.Author) || !isByHand(c)
+	})
+	if len(edits) == 0 {
+		return nil, nil
+	}
+	for _, c := range edits {
+		if len(c.Parents) != 1 || !c.Fields.WentBack() {
 			continue
 		}
 		for _, review := range s.reviews {
@@ -37,8 +36,20 @@ func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (re
 			}
 		}
 	}
-	overwritten, err := s.overwritten(ctx, edits, commits)
-	return append(reviews, overwritten...), err
+	holds, err := s.overwrittenHolds(ctx, edits, commits)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := s.overwrittenWhole(ctx, edits, commits)
+	return slices.Concat(reviews, holds, whole), err
+}
+
+// isByHand reports whether a commit has anything that a person wrote or chose.
+func isByHand(c *history.Commit) bool {
+	if len(c.Parents) != 1 {
+		return !c.Resolutions.IsZero()
+	}
+	return c.Fields.WentBack() || c.Holding() == nil && !rules.IsRejoining(c)
 }
 
 // withdraws reports whether a revert or a restore undoes somebody else's work in the rows that a review holds.

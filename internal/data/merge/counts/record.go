@@ -111,6 +111,12 @@ func AmountAdded(env *table.Env, fields history.Fields, l *table.Layout, i int, 
 	return sum, nil
 }
 
+// OnlyAddedTo is AddedTo for a count that was not set as well.
+func OnlyAddedTo(env *table.Env, fields history.Fields, l *table.Layout, i int, key []byte) (bool, error) {
+	amount, added, err := amountsIn(env, fields, l, i).Get(key)
+	return added && !bytes.Equal(amount, setMark), err
+}
+
 // amountIn reads a value of a tree of amounts. Nil is zero.
 func amountIn(stored []byte) int64 {
 	amount, _ := binary.Varint(stored)
