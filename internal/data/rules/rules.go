@@ -53,8 +53,6 @@ type Rules struct {
 	main *history.Commit
 	// lockedIDs know a locked table on a laptop that has it under an older name.
 	lockedIDs []table.ID
-	// strayLocks are the names among Locked that no table has.
-	strayLocks []string
 }
 
 // Defaults returns the rules of a survey that has set none.

@@ -40,8 +40,6 @@ func Of(data table.Snapshot) (Rules, error) {
 	for _, name := range r.Locked {
 		if l := data.Catalog.Table(name); l != nil {
 			r.lockedIDs = append(r.lockedIDs, l.ID)
-		} else {
-			r.strayLocks = append(r.strayLocks, name)
 		}
 	}
 	return r, err
@@ -216,38 +214,4 @@ func renamed(names, before []string, from, to *table.Catalog) (now []string) {
 		}
 	}
 	return items(strings.Join(now, ","))
-}
-
-// FollowRenames returns the rules with each lock that names no table on the table that had that name when it was locked.
-// A merge may have brought a rename that had not seen the lock, and so left the rule as it was.
-func (r Rules) FollowRenames(g *history.Graph, heads func() ([]*history.Commit, error)) (Rules, error) {
-	if len(r.strayLocks) == 0 {
-		return r, nil
-	}
-	l, err := Layout()
-	if err != nil {
-		return r, err
-	}
-	shared, err := heads()
-	if err != nil {
-		return r, err
-	}
-	edits, err := g.Ancestry().MissingOf(history.Editing(history.RefTo(l)), shared...)
-	if err != nil {
-		return r, err
-	}
-	r.lockedIDs = slices.Clone(r.lockedIDs)
-	for _, name := range r.strayLocks {
-		for _, c := range slices.Backward(edits) {
-			catalog, err := g.Catalog(c)
-			if err != nil {
-				return r, err
-			}
-			if was := catalog.Table(name); was != nil {
-				r.lockedIDs = append(r.lockedIDs, was.ID)
-				break
-			}
-		}
-	}
-	return r, nil
 }

@@ -48,6 +48,7 @@ type Splitter struct {
 	behind  dispute.HeldWork
 	// whole are the heads of the review branches that hold a whole backlog.
 	whole []*history.Commit
+	locks rules.Locks
 }
 
 // An Outcome says what becomes of a backlog.
