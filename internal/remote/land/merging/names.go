@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/members/audit"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/storage/chunk"
@@ -13,6 +15,7 @@ import (
 
 // waiveRulesFor has the lane apply no rules to an item that they have let pass before. That is only its sender's word.
 // So where names are proved, it counts only on main, and only if no laptop would warn of the item's commits.
+// Nor does it count if the item and what has landed since would together lock the survey out.
 func (l *lane) waiveRulesFor(ctx context.Context, it item, commits []*history.Commit) error {
 	l.waivesRules = false
 	if !it.Judged {
@@ -24,7 +27,11 @@ func (l *lane) waiveRulesFor(ctx context.Context, it item, commits []*history.Co
 	case !inForce.NamesProved:
 		l.waivesRules = true
 	case l.main == nil:
-		l.waivesRules, err = audit.Passes(ctx, l.graph, l.head, it.Tip, commits)
+		var lockOuts []rules.Breach
+		lockOuts, err = inForce.LocksOut(ctx, l.graph, commits, func() (table.Delta, error) { return l.graph.DeltaSince(ctx, l.head, it.Tip) })
+		if len(lockOuts) == 0 && err == nil {
+			l.waivesRules, err = audit.Passes(ctx, l.graph, l.head, it.Tip, commits)
+		}
 	}
 	return err
 }
