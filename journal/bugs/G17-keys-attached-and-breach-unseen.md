@@ -6,8 +6,8 @@
 - **Fix.** The store refuses any invitation. No path leads into the program's settings, and no imported path into the user's folders for settings. `verify --merges` names a member's commit that is a breach by itself, under the rules before and after its arrival and those that she had.
 - **Tests.** `import-attaches-signing-key`, `invitation-attached-as-a-photo`, `breach-on-main-goes-unseen`.
 - **Cost.** `verify --merges` takes a diff of each move of `main`. Not measured.
-- **Left.** The log doesn't say where one sync ends, so a check of more would accuse honest people. It misses `most-rows` spread over commits, a breach that arrives beside a hold, a decision or a curator's change to that table, and any breach while names are trusted. A false split by a member is still not found.
+- **Left.** The log doesn't say where one sync ends, so a check of more would accuse honest people. It misses `most-rows` spread over commits, a breach that arrives beside a hold, a decision or a curator's change to that table's definition, and any breach while names are trusted. A false split by a member is still not found.
 
 ## A second look
 
-The tester of the fixes, a model, found more. It is open: `breach-beside-curators-change-goes-unseen`. Ignoring a curator's commit that is below the member's was considered and not built. It would accuse a member who had undone her own change within one sync.
+The tester of the fixes, a model, found that any change of a curator's to the table hid the breach. Now only the rows that a curator changed in that move are left out, and the rest must still be a breach. `breach-beside-curators-change-goes-unseen` shows it. Ignoring a curator's commit that is below the member's was considered first. It would accuse a member who had undone her own change within one sync.

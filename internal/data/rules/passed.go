@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/tree"
 )
 
 // A Passed is a commit on main that the rules should have held.
@@ -16,7 +17,7 @@ type Passed struct {
 
 // PassedIn looks for such commits among those with which main moved from one head to the next. One move may stand for
 // many syncs, as after a restore. So it names only a commit that is a breach by itself under all the rules that the move
-// has known, and whose table no curator, hold or decision has touched in that move.
+// has known, in a move with no hold or decision. The move must be such a breach without the rows that curators changed in it.
 func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Commit, commits []*history.Commit) (passed []Passed, err error) {
 	inForce, err := At(ctx, g, before, before)
 	if !inForce.Guarded() || err != nil {
@@ -42,11 +43,67 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if suspects, err = suspectUnderAll(g, versions, commits, suspects); err != nil {
 		return nil, err
 	}
-	accounted, err := writtenBy(ctx, g, slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) }))
+	others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
+	if breaches, err = inForce.breachesWithout(ctx, g, before, after, others); err != nil {
+		return nil, err
+	}
+	return whoMade(ctx, g, breaches, suspects, versions)
+}
+
+// breachesWithout is breachesBetween, without the rows that some commits changed, and the tables and views that they defined.
+func (r Rules) breachesWithout(ctx context.Context, g *history.Graph, from, to *history.Commit, commits []*history.Commit) ([]Breach, error) {
+	accounted, err := writtenBy(ctx, g, commits)
 	if err != nil {
 		return nil, err
 	}
-	return whoMade(ctx, g, slices.DeleteFunc(breaches, accounted.haveMade), suspects, versions)
+	delta, err := g.Delta(ctx, from, to)
+	if err != nil {
+		return nil, err
+	}
+	edited, err := keysEditedBy(ctx, g, commits)
+	if err != nil {
+		return nil, err
+	}
+	delta.Tables = slices.Clone(delta.Tables)
+	for i, t := range delta.Tables {
+		keys := edited[t.Layout().ID]
+		delta.Tables[i].Rows = func(yield func(tree.Change, error) bool) {
+			for change, err := range t.Rows {
+				if (err != nil || !keys[history.CellsDigest(change.Key)]) && !yield(change, err) {
+					return
+				}
+			}
+		}
+	}
+	breaches, err := r.Breaches(ctx, delta)
+	return slices.DeleteFunc(breaches, accounted.haveDefined), err
+}
+
+// keysEditedBy returns the digests of the keys that those of some commits which are no merges have changed.
+func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (map[table.ID]map[uint64]bool, error) {
+	edited := map[table.ID]map[uint64]bool{}
+	for _, c := range commits {
+		if len(c.Parents) > 1 {
+			continue
+		}
+		own, err := g.OwnDelta(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range own.Tables {
+			id := t.Layout().ID
+			if edited[id] == nil {
+				edited[id] = map[uint64]bool{}
+			}
+			for change, err := range t.Rows {
+				if err != nil {
+					return nil, err
+				}
+				edited[id][history.CellsDigest(change.Key)] = true
+			}
+		}
+	}
+	return edited, nil
 }
 
 // whoMade returns the suspects that are by themselves one of some breaches, under each version and their own rules.

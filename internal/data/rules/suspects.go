@@ -49,9 +49,9 @@ func (r Rules) hasLanded(c *history.Commit, names nameCheck) bool {
 // writings are the tables and views that some commits changed. A table is there by its folded names and by its IDs, since
 // another commit may have renamed or rebuilt it.
 type writings struct {
+	// names and ids say, of each, whether its definition was changed.
 	names map[string]bool
-	// ids says, of each table, whether its definition was changed.
-	ids map[table.ID]bool
+	ids   map[table.ID]bool
 }
 
 // writtenBy returns what the authors of some commits changed in them.
@@ -71,21 +71,37 @@ func writtenBy(ctx context.Context, g *history.Graph, commits []*history.Commit)
 	return w, nil
 }
 
-// haveMade reports whether a breach may be their doing.
+// haveMade reports whether a breach may be their doing. Rows that they wrote are no change of a definition. But
+// in a table that is new or has a new key, no other rule looks at those.
 func (w writings) haveMade(b Breach) bool {
-	if w.names[table.Fold(b.Name)] {
+	return w.have(b, b.Rule == Curators && b.From != nil && b.To != nil)
+}
+
+// haveDefined reports whether they made, altered or dropped what a breach is about, or wrote the rules or the members there.
+func (w writings) haveDefined(b Breach) bool { return w.have(b, true) }
+
+func (w writings) have(b Breach, onlyDefined bool) bool {
+	counts := func(defined, written bool) bool { return defined || written && !onlyDefined }
+	if defined, written := w.names[table.Fold(b.Name)]; counts(defined, written) {
 		return true
 	}
 	for _, l := range []*table.Layout{b.From, b.To} {
 		if l == nil {
 			continue
 		}
-		redefined, written := w.ids[l.ID]
-		if redefined || b.Rule != Curators && (written || w.names[table.Fold(l.Name)]) {
+		_, named := w.names[table.Fold(l.Name)]
+		if defined, written := w.ids[l.ID]; counts(defined, written || named) {
 			return true
 		}
 	}
 	return false
+}
+
+// note adds a table, whose rows were written or whose definition was changed.
+func (w writings) note(l *table.Layout, defined bool) {
+	defined = defined || l.IsReserved()
+	w.names[table.Fold(l.Name)] = w.names[table.Fold(l.Name)] || defined
+	w.ids[l.ID] = w.ids[l.ID] || defined
 }
 
 func (w writings) add(delta table.Delta) {
@@ -98,8 +114,7 @@ func (w writings) add(delta table.Delta) {
 		}
 		for _, l := range []*table.Layout{t.From, t.To} {
 			if l != nil {
-				w.names[table.Fold(l.Name)] = true
-				w.ids[l.ID] = w.ids[l.ID] || !table.SameSchema(t.From, t.To)
+				w.note(l, !table.SameSchema(t.From, t.To))
 			}
 		}
 	}
@@ -132,9 +147,10 @@ func (w writings) addSettled(ctx context.Context, g *history.Graph, c *history.C
 			return err
 		}
 		name := rowops.TextOf(r.Get("table_name"))
-		w.names[table.Fold(name)] = true
-		if l := catalog.Table(name); l != nil && !w.ids[l.ID] {
-			w.ids[l.ID] = false
+		if l := catalog.Table(name); l != nil {
+			w.note(l, r.Get("row_key").IsNull())
+		} else {
+			w.names[table.Fold(name)] = true
 		}
 	}
 	edits, _, err := Reopen(ctx, g, c)
