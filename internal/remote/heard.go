@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"maps"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -102,21 +103,40 @@ func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mir
 	return err
 }
 
-// NewsForCopy returns the head of home's main, if tip builds on it and a copy of the home with these refs lacks
-// it. A copy applies the rules, and must not judge again, as part of one person's sync, all that has landed since it was made.
-func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, tip *history.Commit) (*history.Commit, error) {
+// NewsForCopy returns, as judged work, the last of home's main and of home's branch that tip builds on, if a host with
+// these refs lacks that. A copy of the home applies the rules, and must not judge again, as part of one person's sync,
+// all that has landed since it was made.
+func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, branch string, tip *history.Commit) (news []Work, err error) {
 	heard, err := notes.HeardOfHome()
 	if err != nil || heard[repo.MainBranch].IsZero() {
 		return nil, err
 	}
-	lacking, err := newHoldings(client.Repo, refs).addIfLacking(nil, client.Name, repo.Tip{Branch: repo.MainBranch, Commit: heard[repo.MainBranch]})
-	if len(lacking) == 0 || err != nil {
+	atHome, err := notes.RemoteBranches(repo.Survey)
+	if err != nil {
 		return nil, err
 	}
-	if buildsOn, err := client.Repo.Graph.IsAncestor(lacking[0].Tip, tip); !buildsOn || err != nil {
-		return nil, err
+	g := client.Repo.Graph
+	for _, name := range slices.Compact([]string{repo.MainBranch, branch}) {
+		if !client.Repo.Store.Has(atHome[name]) {
+			continue
+		}
+		head, err := g.Load(atHome[name])
+		if err != nil {
+			return nil, err
+		}
+		base, err := g.Ancestry(head).FirstBase(tip)
+		var lacking []Load
+		if base != nil {
+			lacking, err = newHoldings(client.Repo, refs).addIfLacking(nil, client.Name, repo.Tip{Branch: name, Commit: base.Hash})
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(lacking) > 0 {
+			news = append(news, Work{Branch: name, Tip: base, Judged: true})
+		}
 	}
-	return lacking[0].Tip, nil
+	return news, nil
 }
 
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.

@@ -7,15 +7,17 @@
 - **Tests.** `copied-stick-holds-honest-sync`.
 - **Cost.** One more swap, when the home has news for the copy. Not measured.
 
-That step is taken only if the laptop's branch builds on the home's `main` as last heard. What has landed on another branch of the home is still judged again.
+## Four more cases
 
-## What is open
+The tester of the latest fixes of moves and recovery, a model, found four cases in which an honest sync still waited.
 
-The tester of the latest fixes of moves and recovery, a model, found four cases in which an honest sync still waits. All four are regressions against 0.3.0, where a copy applied no rules (G3).
+| Script | Cause | Fix |
+| --- | --- | --- |
+| `copied-stick-holds-sync-after-fetch` | The laptop had fetched a newer `main` than it built on, so nothing was sent first. | It sends the last commit that it has in common with the home. |
+| `copied-stick-holds-side-branch` | Only `main` was sent first. | The branch that is synced is too. |
+| `former-home-holds-honest-sync` | The carrier applied the rules, but was not taken for a copy. | Any carrier that applies them gets that step. |
+| `copied-stick-holds-settled-clash` | The home's `main` waited on the stick, so settling it counted as meddling, and was judged with all of it. | The stick is told of the home first. What the home has is neither guarded nor judged again there. |
 
-| Script | Case |
-| --- | --- |
-| `copied-stick-holds-sync-after-fetch` | The laptop has fetched a newer `main` than it builds on. |
-| `copied-stick-holds-side-branch` | The new column landed on another branch of the home. |
-| `copied-stick-holds-settled-clash` | The home's `main` clashed with the stick's, and she settled that with `pull`. |
-| `former-home-holds-honest-sync` | The carrier was once the home, so it applies the rules but is not taken for a copy. |
+All four met one coarse rule: a member who wrote rows in a table answered for a curator's change to its definition in the same backlog. She now answers only for her own. That alone would pass three of the scripts, so `copied-stick-holds-what-landed-in-many-syncs` reaches the rest through `most-rows`. Time was not measured.
+
+What has landed on another branch of the home, and clashes with that branch on a copy, still waits there until a curator settles it or it is taken home.

@@ -35,7 +35,10 @@ func (s *Splitter) breaches(ctx context.Context, shared func() ([]*history.Commi
 	if err == nil {
 		standing, err = inForce.Judge(ctx, s.Graph, commits, change)
 	}
-	if err == nil && !slices.ContainsFunc(standing, func(b rules.Breach) bool { return b.Rule == rules.Names }) {
+	if err == nil {
+		standing, err = s.beyondLanded(ctx, inForce, commits, standing)
+	}
+	if err == nil && !doubtsNames(standing) {
 		var locks []rules.Breach
 		locks, err = inForce.LocksOut(ctx, s.Graph, commits, change)
 		standing = withNew(standing, locks)
@@ -50,6 +53,10 @@ func (s *Splitter) breaches(ctx context.Context, shared func() ([]*history.Commi
 	}
 	recorded, err = recordedBreaches(ctx, s.Graph, open, change)
 	return withNew(standing, earlier), recorded, err
+}
+
+func doubtsNames(breaches []rules.Breach) bool {
+	return slices.ContainsFunc(breaches, func(b rules.Breach) bool { return b.Rule == rules.Names })
 }
 
 // withNew appends those of some breaches that a list lacks.

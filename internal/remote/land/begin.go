@@ -23,7 +23,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
-	carries, err := s.mayCarry(known, identity)
+	carries, err := s.mayCarry(known)
 	usual := whole && !carries && err == nil
 	if usual {
 		usual, err = client.IsRelated(known, s.tip)
@@ -39,10 +39,14 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	v, err := reading.Wait()
+	updates := false
+	if usual && err == nil {
+		updates, err = s.mayUpdateCopy(known, v.Manifest)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case !usual || v.Identity != identity, own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
+	case !usual || updates || v.Identity != identity, own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		err = client.FindPlace(ctx, v, base)

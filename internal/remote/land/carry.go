@@ -38,32 +38,44 @@ func (s *syncer) cargo(refs history.Refs, atHome bool) ([]remote.Load, error) {
 }
 
 // mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it.
-func (s *syncer) mayCarry(known history.Refs, identity format.ID) (bool, error) {
+func (s *syncer) mayCarry(known history.Refs) (bool, error) {
 	cargo, err := s.cargo(known, s.notes.Remotes[s.client.Name].Role != repo.Carrier)
-	if len(cargo) > 0 || err != nil {
-		return true, err
-	}
-	home, err := format.DecodeHome(s.notes.Home)
-	if err != nil || s.notes.Remotes[s.client.Name].Role != repo.Carrier || !identity.IsAlike(home.Host) {
-		return false, err
-	}
-	news, err := s.client.NewsForCopy(s.notes, known, s.tip)
-	return news != nil, err
+	return len(cargo) > 0, err
 }
 
-// updateCopy gives a copy of the home what has landed at home, as judged work. It returns the host as it is afterwards.
+// mayUpdateCopy reports whether the host is a carrier that applies the rules, and then lacked what updateCopy sends.
+func (s *syncer) mayUpdateCopy(known history.Refs, m *format.Manifest) (bool, error) {
+	home, err := format.DecodeHome(s.notes.Home)
+	if err != nil || s.notes.Remotes[s.client.Name].Role != repo.Carrier || !m.Holds(home.Host) {
+		return false, err
+	}
+	news, err := s.client.NewsForCopy(s.notes, known, s.branch, s.tip)
+	return len(news) > 0, err
+}
+
+// updateCopy gives a carrier that applies the rules what has landed at home. It returns the host as it is afterwards.
 func (s *syncer) updateCopy(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
-	if !s.client.IsCopyOfHome() {
+	if !s.client.AppliesRules() || s.client.AtHome() {
 		return host, nil
 	}
-	news, err := s.client.NewsForCopy(s.notes, host.Refs, s.tip)
-	if news == nil || err != nil {
+	news, err := s.client.NewsForCopy(s.notes, host.Refs, s.branch, s.tip)
+	if len(news) == 0 || err != nil {
 		return host, err
 	}
-	if related, err := s.client.IsRelated(host.Refs, news); !related {
+	if related, err := s.client.IsRelated(host.Refs, news[0].Tip); !related {
 		return host, err
 	}
-	if err := s.sendBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: news, Judged: true}, func(format.Verdict) {}); err != nil {
+	waits := false
+	for i := 0; i < len(news) && err == nil; i++ {
+		err = s.sendBranch(ctx, host, news[i], func(v format.Verdict) { waits = waits || v.Outcome == format.InReview })
+		if err == nil {
+			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+		}
+	}
+	if !waits || err != nil {
+		return host, err
+	}
+	if err := s.client.TellOfHome(ctx); err != nil { // so that anybody may settle that clash
 		return host, err
 	}
 	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/split"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
@@ -34,6 +35,8 @@ type lane struct {
 	refs history.Refs
 	// No rules apply on a host that is surely a carrier, nor to an item that they have let pass before.
 	onCarrier, waivesRules bool
+	// onCopy is set on any other host but the home.
+	onCopy bool
 }
 
 func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, branch string) (*lane, error) {
@@ -46,6 +49,10 @@ func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, bra
 		}
 	}
 	l.onCarrier = !appliesRules
+	l.onCopy = appliesRules && !atHome
+	if heard := refs[format.HeardPrefix+repo.MainBranch]; l.onCopy && !heard.IsZero() && err == nil {
+		l.splitter.Landed, err = g.Load(heard)
+	}
 	l.splitter.Elsewhere = !atHome || branch != repo.MainBranch
 	if main := refs[repo.MainBranch]; branch != repo.MainBranch && !main.IsZero() && err == nil {
 		l.main, err = g.Load(main)

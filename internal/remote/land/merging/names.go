@@ -15,6 +15,7 @@ import (
 
 // waiveRulesFor has the lane apply no rules to an item that they have let pass before. That is only its sender's word.
 // So where names are proved, it counts only on main, and only if no laptop would warn of the item's commits.
+// On another branch of a copy of the home, their names must pass.
 // Nor does it count if the item and what has landed since would together lock the survey out.
 func (l *lane) waiveRulesFor(ctx context.Context, it item, commits []*history.Commit) error {
 	l.waivesRules = false
@@ -32,6 +33,10 @@ func (l *lane) waiveRulesFor(ctx context.Context, it item, commits []*history.Co
 		if len(lockOuts) == 0 && err == nil {
 			l.waivesRules, err = audit.Passes(ctx, l.graph, l.head, it.Tip, commits)
 		}
+	case l.onCopy:
+		var doubted bool
+		doubted, err = inForce.DoubtsNames(ctx, l.graph, commits)
+		l.waivesRules = !doubted
 	}
 	return err
 }
@@ -45,12 +50,17 @@ func (l *lane) doubtsFounding(ctx context.Context, commits []*history.Commit) (b
 	return remote.DoubtsFounding(ctx, l.graph, l.refs, commits[len(commits)-1])
 }
 
-// stillHeld returns those of some heads of review branches that could not land by themselves.
+// stillHeld returns those of some heads of review branches that could not land by themselves, and have not landed at home.
 func (l *lane) stillHeld(ctx context.Context, heads []chunk.Hash) (held []chunk.Hash, err error) {
 	for _, hash := range heads {
 		head, err := l.graph.Load(hash)
 		if err != nil {
 			return nil, err
+		}
+		if landed, err := l.splitter.HasLanded(head); err != nil {
+			return nil, err
+		} else if landed {
+			continue
 		}
 		m, err := l.mergerOf(ctx)
 		if err != nil {
