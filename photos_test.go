@@ -99,7 +99,7 @@ func scratch(t *testing.T, pattern ...string) {
 		t.Fatalf("%v matches %v", pattern, paths)
 	}
 	data := must(os.ReadFile(paths[0]))
-	data[len(data)-1] ^= 1
+	data[len(data)-1] ^= 3 // one bit alone would be mended
 	check(os.Remove(paths[0]))
 	check(os.WriteFile(paths[0], data, 0o666))
 }
