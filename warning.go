@@ -126,6 +126,7 @@ func (db *DB) BelieveMain() error { return audit.Believe(db.repo) }
 
 // A nameMarker marks the commits whose authors' names no key proves. It marks none unless names are proved.
 type nameMarker struct {
+	graph   *history.Graph
 	inForce rules.Rules
 	prover  *members.Prover
 }
@@ -142,14 +143,18 @@ func (s *State) nameMarker() (*nameMarker, error) {
 	g := s.work.Repo.Graph
 	inForce, err := rules.Of(data)
 	inForce.Members = inForce.Members.WithJoinsOn(context.Background(), g, g.SharedHeads).IgnoringRevocations()
-	return &nameMarker{inForce: inForce, prover: members.NewProver(g)}, err
+	return &nameMarker{graph: g, inForce: inForce, prover: members.NewProver(g)}, err
 }
 
 // commitOf is the function of that name, with the mark. The first commit and those of a split or a rejoining are nobody's work.
+// Neither is a lander's merge that comes out alike when it is made again.
 func (m *nameMarker) commitOf(c *history.Commit) Commit {
 	commit := commitOf(c)
 	if m.inForce.NamesProved && len(c.Parents) > 0 && c.Holding() == nil && !rules.IsRejoining(c) {
 		proved, _ := m.prover.ProvesName(m.inForce.Members, c) // a signature that can't be read proves nothing
+		if !proved && c.IsLanders() {
+			proved, _ = rules.ComesOutAlike(context.Background(), m.graph, c, nil) // nor does a merge that fails
+		}
 		commit.Unproved = !proved
 	}
 	return commit
