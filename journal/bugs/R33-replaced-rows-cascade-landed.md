@@ -8,4 +8,6 @@ No commit says whether a cascade ran, so the split now goes by what one would le
 
 `rejected-replacement-keeps-its-cascade` and `rejected-replacement-leaves-children-null` in `testdata/faults/reviews` show it. The cost is that a child which was deleted by hand waits with a held edit of its parent, which R48 narrows. Time was not measured.
 
-A parent that is entered again unchanged is no change, and nothing of it waits. The deletion of its children then lands, as it would in a sync with no held row. So does that of a grandchild, if the row between was entered again under the same parent.
+A parent that is entered again unchanged is no change, and nothing of it waits. The deletion of its children then lands, as it would in a sync with no held row.
+
+A later tester, a model, showed that a grandchild's deletion landed if the row between was entered again. Only changed rows laid claims, so the tie stopped there. A row that looks cascaded now has its parents looked up in the base, as far as cascades lead, and waits with a held edit of any of them. `rejected-replacement-keeps-loss-of-grandchildren` and `rejected-replacement-keeps-loss-far-below` show it. That takes a look-up for each such row and level, which was not measured. A row that was deleted by hand, in the commit that edits a held row above it, waits too.

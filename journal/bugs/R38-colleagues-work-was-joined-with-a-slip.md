@@ -16,4 +16,4 @@ There were four causes.
 
 Such a split now keeps a key in memory and a reason in the commit for each held row. That was not measured.
 
-One case is open. A change to a child of the held table still joins the sync with the review. All of it lands, but it exits 3 and lists the rows that still wait.
+A later tester, a model, showed that any change to a child of the held table still joined the sync with the review. All of it landed, but it exited 3. A child now joins it only if it refers, or did refer, to a held row. `landed-child-exits-as-if-it-waited` shows it.

@@ -1,9 +1,11 @@
-# R49: a revert waits though its row was rejected
+# R49: a revert waited though its row was rejected
 
-**Found by** the second tester of the late fixes to holds, files and SQL, a model. It is **open**. Ana's revert of Ben's locked site waits after the curator has rejected that site, though it changes nothing. Nothing is lost, and a curator must settle one more branch.
+**Found by** the second tester of the late fixes to holds, files and SQL, a model. Ana's revert of Ben's locked site waited after the curator had rejected that site, though it changed nothing.
 
-**Cause.** It was not traced. The whole wait that the fix of R37 added probably leaves her revert to be measured from a base that has his change.
+**Cause.** The rules judge a backlog against its base. Hers had Ben's change, so the lock saw her put the name back, although `main` had done the same.
 
-**Why that fix stays.** Without it, her revert removes his review branch and nobody is told, which is worse. No other fix was tried.
+**Fix.** `locked` and `most-rows` hold nothing in a table that the backlog merges into cleanly and leaves as the branch has it. While his row still waits, her revert is stopped by the guard of waiting work, as before.
 
-**Test.** `reviews/revert-waits-after-its-row-was-rejected` fails.
+**Test.** `reviews/revert-waits-after-its-row-was-rejected`.
+
+**Cost.** A split that a rule asks for builds that table's merged rows. That was not measured.

@@ -232,6 +232,9 @@ func (s *Splitter) applyRules(ctx context.Context, b *backlog) error {
 			return breach.Rule != rules.Names && !slices.ContainsFunc(alone, breach.Is)
 		})
 	}
+	if err == nil {
+		own, err = b.withEffect(ctx, own)
+	}
 	if err := cmp.Or(err, b.holdBreaches(ctx, own)); err != nil {
 		return err
 	}
@@ -241,6 +244,46 @@ func (s *Splitter) applyRules(ctx context.Context, b *backlog) error {
 		}
 	}
 	return nil
+}
+
+// withEffect leaves out the breaches of rules about rows, where the backlog would leave the table as the branch has it.
+func (b *backlog) withEffect(ctx context.Context, breaches []rules.Breach) (kept []rules.Breach, err error) {
+	for _, breach := range breaches {
+		idle := false
+		if breach.Rule == rules.Locked || breach.Rule == rules.MostRows {
+			if idle, err = b.leavesAlone(ctx, breach.To); err != nil {
+				return nil, err
+			}
+		}
+		if !idle {
+			kept = append(kept, breach)
+		}
+	}
+	return kept, nil
+}
+
+// leavesAlone reports whether the backlog merges cleanly into a table, and changes nothing there.
+func (b *backlog) leavesAlone(ctx context.Context, l *table.Layout) (bool, error) {
+	if b.clashes.hasAt(record.TablePlace(l.Name)) {
+		return false, nil
+	}
+	shared, _ := b.shared.State()
+	var roots []chunk.Hash
+	for _, tables := range []*table.Editor{shared, b.clashes.tables} {
+		if !table.SameSchema(tables.Catalog().Table(l.Name), l) {
+			return false, nil
+		}
+		rows, err := tables.Table(l.Name)
+		if err != nil {
+			return false, err
+		}
+		built, err := rows.Tree(ctx)
+		if err != nil {
+			return false, err
+		}
+		roots = append(roots, built.Root())
+	}
+	return roots[0] == roots[1], nil
 }
 
 func (s *Splitter) breachesOf(ctx context.Context, b *backlog) (standing, recorded []rules.Breach, err error) {

@@ -1,15 +1,138 @@
 package split
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
 )
 
-// A cascade is in a commit that also changes the parent's table. A child that only other commits changed was changed
-// by hand, and need not wait with an edit of its parent.
+// A cascade is in a commit that also changes the table where it began. A child that only other commits changed was
+// changed by hand, and need not wait with an edit of its parent. The rows between may have been entered again, and so
+// show no deletion.
+
+// tablesAbove returns a table and all whose deletions cascade to it.
+func tablesAbove(links []*table.Link, l *table.Layout) []*table.Layout {
+	tables := []*table.Layout{l}
+	for i := 0; i < len(tables); i++ {
+		for _, link := range cascadesTo(links, tables[i]) {
+			if !slices.ContainsFunc(tables, isVersionOf(link.Target)) {
+				tables = append(tables, link.Target)
+			}
+		}
+	}
+	return tables
+}
+
+func cascadesTo(links []*table.Link, child *table.Layout) []*table.Link {
+	return slices.DeleteFunc(slices.Clone(links), func(link *table.Link) bool {
+		return link.Broken != nil || link.Child.ID != child.ID || link.OnDelete != "CASCADE"
+	})
+}
+
+func isVersionOf(l *table.Layout) func(*table.Layout) bool {
+	return func(other *table.Layout) bool { return other.ID == l.ID }
+}
+
+// partsBelow returns the parts of a link's child, and those that a cascade through it may reach.
+func (s *selection) partsBelow(catalog *table.Catalog, link *table.Link) []*part {
+	parts := s.partsOf(link.Child)
+	for _, lower := range catalog.Links() {
+		if link.OnDelete == "CASCADE" && lower.Broken == nil && slices.ContainsFunc(tablesAbove(catalog.Links(), lower.Target), isVersionOf(link.Child)) {
+			parts = append(parts, s.partsOf(lower.Child)...)
+		}
+	}
+	return parts
+}
+
+// claimsOf is t.claims. A row that may have gone with a replaced parent also yields to the replacing of any row above that.
+func (s *selection) claimsOf(ctx context.Context, t tie, p *part, key []byte, was, now *table.Row) (yields, lays []claim, err error) {
+	yields, lays = t.claims(p, key, was, now)
+	if was == nil || !t.refers || !slices.Contains(yields, t.claimOf(was.Column).ofReplaced()) || !s.mayBeginAbove(t.link) {
+		return yields, lays, nil
+	}
+	above := map[claim]bool{}
+	err = s.addClaimsAbove(ctx, t.link, was, above)
+	return append(yields, slices.SortedFunc(maps.Keys(above), compareClaims)...), lays, err
+}
+
+func compareClaims(a, b claim) int {
+	return cmp.Or(cmp.Compare(a.columns, b.columns), cmp.Compare(a.value, b.value))
+}
+
+// mayBeginAbove reports whether the backlog changed a table whose deletions cascade to a link's parents.
+func (s *selection) mayBeginAbove(link *table.Link) bool {
+	links := s.change.To.Links()
+	return slices.ContainsFunc(cascadesTo(links, link.Target), func(up *table.Link) bool { return s.changesAnyOf(tablesAbove(links, up.Target)) })
+}
+
+func (s *selection) changesAnyOf(tables []*table.Layout) bool {
+	return slices.ContainsFunc(tables, func(l *table.Layout) bool { return len(s.partsOf(l)) > 0 })
+}
+
+// addClaimsAbove adds the claims that the replacing of each row lays, from which a cascade leads to a row's parent.
+func (s *selection) addClaimsAbove(ctx context.Context, link *table.Link, row *table.Row, claims map[claim]bool) error {
+	ups := cascadesTo(s.change.To.Links(), link.Target)
+	if len(ups) == 0 || !table.SameSchema(ups[0].Child, link.Target) {
+		return nil
+	}
+	parent, err := s.parentOf(ctx, link, row)
+	for i := 0; i < len(ups) && parent != nil && err == nil; i++ {
+		if c := s.tieToParent(ups[i]).claimOf(parent.Column).ofReplaced(); c.columns != "" && !claims[c] {
+			claims[c] = true
+			err = s.addClaimsAbove(ctx, ups[i], parent, claims)
+		}
+	}
+	return err
+}
+
+// parentOf returns a row's parent as the base has it or, if its table was altered, as the backlog does. It may be nil.
+func (s *selection) parentOf(ctx context.Context, link *table.Link, row *table.Row) (*table.Row, error) {
+	tables, err := s.baseTables()
+	if err == nil && !table.SameSchema(tables.Catalog().Table(link.Target.Name), link.Target) {
+		tables, err = s.tipTables()
+	}
+	if err != nil || !table.SameSchema(tables.Catalog().Table(link.Target.Name), link.Target) {
+		return nil, err
+	}
+	parents, err := tables.Table(link.Target.Name)
+	if err != nil {
+		return nil, err
+	}
+	var values []value.Value
+	for _, i := range link.ChildColumns {
+		values = append(values, row.Column(i))
+	}
+	for key, err := range parents.Find(ctx, link.TargetColumns, values) {
+		if err != nil {
+			return nil, err
+		}
+		cells, err := parents.Get(key)
+		if cells == nil || err != nil {
+			return nil, err
+		}
+		parent := link.Target.NewRow()
+		return parent, parent.Reset(bytes.Clone(key), bytes.Clone(cells))
+	}
+	return nil, nil
+}
+
+// lazily returns a function that opens some tables when it is first called.
+func lazily(open func() (table.Snapshot, error)) func() (*table.Editor, error) {
+	return sync.OnceValues(func() (*table.Editor, error) {
+		data, err := open()
+		if err != nil {
+			return nil, err
+		}
+		return data.Edit(), nil
+	})
+}
 
 // findEditsByHand fills in byHand for the tables that a cascade may have reached.
 func (b *backlog) findEditsByHand(ctx context.Context) error {
@@ -37,9 +160,9 @@ func (b *backlog) findEditsByHand(ctx context.Context) error {
 	return nil
 }
 
-// mayCascade reports whether a tie acts on the deletion of a parent, and the backlog changed the parent's table.
+// mayCascade reports whether a tie acts on the deletion of a parent, and the backlog changed the parent's table or one above it.
 func (s *selection) mayCascade(t tie) bool {
-	return slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, t.onDelete) && len(s.partsOf(t.index.Target)) > 0
+	return slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
 }
 
 // noteEdits is given what one commit changed.
@@ -51,8 +174,10 @@ func (p *part) noteEdits(own table.Delta) error {
 	if at < 0 {
 		return nil
 	}
-	changesParent := slices.ContainsFunc(slices.Concat(own.From.Links(), own.To.Links()), func(link *table.Link) bool {
-		return link.Broken == nil && link.Child.ID == p.To.ID && placeOf(link.Target) >= 0
+	links := slices.Concat(own.From.Links(), own.To.Links())
+	isChanged := func(l *table.Layout) bool { return placeOf(l) >= 0 }
+	changesParent := slices.ContainsFunc(links, func(link *table.Link) bool {
+		return link.Broken == nil && link.Child.ID == p.To.ID && slices.ContainsFunc(tablesAbove(links, link.Target), isChanged)
 	})
 	for change, err := range own.Tables[at].Rows {
 		if err != nil {

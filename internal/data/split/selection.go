@@ -29,6 +29,8 @@ type selection struct {
 	wentBack bool
 	// knowsCommits says that the parts have their steps and byHand.
 	knowsCommits bool
+	// baseTables and tipTables give those before and after the change.
+	baseTables, tipTables func() (*table.Editor, error)
 }
 
 // A part is what a backlog changed in one table.
@@ -53,10 +55,13 @@ type part struct {
 	breached []string
 }
 
-func newSelection(change table.Delta, moves [][]table.KeyChange) *selection {
-	s := &selection{change: change, views: map[string]string{}, claimed: map[claim]string{}}
-	for i, t := range change.Tables {
-		s.parts = append(s.parts, &part{TableDelta: t, moves: moves[i], moved: table.KeysOf(moves[i]), rows: map[string]string{}})
+// newSelection returns one of the backlog in which nothing is picked.
+func (b *backlog) newSelection(ctx context.Context) *selection {
+	s := &selection{change: b.change, views: map[string]string{}, claimed: map[claim]string{}}
+	s.baseTables = lazily(func() (table.Snapshot, error) { return b.input.BaseTables(ctx, b.graph) })
+	s.tipTables = lazily(func() (table.Snapshot, error) { return b.graph.Snapshot(ctx, b.tip()) })
+	for i, t := range b.change.Tables {
+		s.parts = append(s.parts, &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}})
 	}
 	return s
 }

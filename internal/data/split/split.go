@@ -179,7 +179,7 @@ func newBacklog(ctx context.Context, g *history.Graph, input merge.Input) (b *ba
 	if b.moves, err = input.Moves(ctx, g, b.change); err != nil {
 		return nil, err
 	}
-	b.held = newSelection(b.change, b.moves)
+	b.held = b.newSelection(ctx)
 	return b, nil
 }
 

@@ -3,6 +3,7 @@ package split
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -14,7 +15,7 @@ import (
 )
 
 // The base and the backlog each keep their constraints. So when some changes are put back, only other changes can be
-// at odds with them, and the backlog's own edits tell which: no table or index is read.
+// at odds with them, and the backlog's own edits tell which. Only cascades.go reads a table.
 //
 // A change that waits lays claim to the values of keys and unique indexes that it touches, and a change that touches
 // a claimed value waits too. So do both ends of a move.
@@ -51,6 +52,8 @@ type tie struct {
 	refers  bool
 	// onDelete is what becomes of a row whose parent is deleted.
 	onDelete string
+	// link is the foreign key, if the tie refers.
+	link *table.Link
 }
 
 func newTie(target *table.Layout, targetColumns, columns []int, refers bool) tie {
@@ -74,9 +77,10 @@ func (s *selection) tiesOf(p *part) (ties []tie) {
 		if link.Broken == nil && link.Child.ID == l.ID && slices.ContainsFunc(append(s.partsOf(link.Target), p), isOpen) {
 			t := s.tieToParent(link)
 			t.onDelete = link.OnDelete
+			t.link = link
 			ties = append(ties, t)
 		}
-		if link.Broken == nil && link.Target.ID == l.ID && !isOpen(p) && slices.ContainsFunc(s.partsOf(link.Child), isOpen) {
+		if link.Broken == nil && link.Target.ID == l.ID && !isOpen(p) && slices.ContainsFunc(s.partsBelow(catalog, link), isOpen) {
 			ties = append(ties, newTie(l, link.TargetColumns, link.TargetColumns, false))
 		}
 	}
@@ -114,6 +118,28 @@ func (t tie) claimOf(column func(int) value.Value) claim {
 		return claim{}
 	}
 	return claim{columns: t.name, value: t.index.AsParent(values)}
+}
+
+// claimsIn yields the claims to what the changed rows of a table have, and had.
+func (t tie) claimsIn(changes table.TableDelta) iter.Seq2[claim, error] {
+	return func(yield func(claim, error) bool) {
+		reader := rowops.NewChangeReader(changes.Layout())
+		for change, err := range changes.Rows {
+			was, now, err := reader.Read(change, err)
+			if err != nil {
+				yield(claim{}, err)
+				return
+			}
+			for _, row := range []*table.Row{was, now} {
+				if row == nil {
+					continue
+				}
+				if c := t.claimOf(row.Column); c != (claim{}) && !yield(c, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // claims returns the claims that a change yields to, and those that it lays if it waits. Some may have no value. If a
@@ -180,14 +206,14 @@ const mostPasses = 12
 
 // addTiedRows picks the rows that can't land without those that wait.
 func (s *selection) addTiedRows(ctx context.Context) error {
-	if err := s.findWantedClaims(); err != nil {
+	if err := s.findWantedClaims(ctx); err != nil {
 		return err
 	}
 	for pass := 1; ; pass++ {
 		before := s.size + len(s.claimed)
 		for _, p := range s.parts {
 			rows := len(p.rows)
-			if err := cmp.Or(s.followTies(p), ctx.Err()); err != nil {
+			if err := cmp.Or(s.followTies(ctx, p), ctx.Err()); err != nil {
 				return err
 			}
 			if pass > mostPasses && len(p.rows) > rows {
@@ -202,7 +228,7 @@ func (s *selection) addTiedRows(ctx context.Context) error {
 
 // findWantedClaims is for a rule's hold, which may be on millions of rows. Only the claims that another change
 // yields to are then kept.
-func (s *selection) findWantedClaims() error {
+func (s *selection) findWantedClaims(ctx context.Context) error {
 	if !s.byRule || s.wanted != nil {
 		return nil
 	}
@@ -211,14 +237,14 @@ func (s *selection) findWantedClaims() error {
 		if p.whole != "" {
 			continue
 		}
-		if err := s.wantClaimsOf(p); err != nil {
+		if err := s.wantClaimsOf(ctx, p); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *selection) wantClaimsOf(p *part) error {
+func (s *selection) wantClaimsOf(ctx context.Context, p *part) error {
 	ties := s.tiesOf(p)
 	reader := rowops.NewChangeReader(p.Layout())
 	for change, err := range p.Rows {
@@ -230,7 +256,10 @@ func (s *selection) wantClaimsOf(p *part) error {
 			return err
 		}
 		for _, t := range ties {
-			yields, _ := t.claims(p, change.Key, was, now)
+			yields, _, err := s.claimsOf(ctx, t, p, change.Key, was, now)
+			if err != nil {
+				return err
+			}
 			for _, c := range yields {
 				s.wanted[c] = true
 			}
@@ -240,7 +269,7 @@ func (s *selection) wantClaimsOf(p *part) error {
 }
 
 // followTies goes through one table's changes once.
-func (s *selection) followTies(p *part) error {
+func (s *selection) followTies(ctx context.Context, p *part) error {
 	s.followMoves(p, p.moves)
 	s.followMoves(p, p.steps)
 	if s.wentBack && len(p.moves)+len(p.steps) > 0 && p.whole == "" && p.holdsAny() {
@@ -253,18 +282,23 @@ func (s *selection) followTies(p *part) error {
 	reader := rowops.NewChangeReader(p.Layout())
 	for change, err := range p.Rows {
 		was, now, err := reader.Read(change, err)
+		if err == nil {
+			err = s.followChange(ctx, p, change, ties, was, now)
+		}
 		if err != nil {
 			return err
 		}
-		s.followChange(p, change, ties, was, now)
 	}
 	return nil
 }
 
-func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, now *table.Row) {
+func (s *selection) followChange(ctx context.Context, p *part, change tree.Change, ties []tie, was, now *table.Row) error {
 	var all []claim
 	for _, t := range ties {
-		yields, lays := t.claims(p, change.Key, was, now)
+		yields, lays, err := s.claimsOf(ctx, t, p, change.Key, was, now)
+		if err != nil {
+			return err
+		}
 		all = append(all, lays...)
 		if was != nil && yields != nil && !t.refers { // what the loss of its value did to its children waits with it
 			all = append(all, t.claimOf(was.Column).unsettled())
@@ -276,11 +310,12 @@ func (s *selection) followChange(p *part, change tree.Change, ties []tie, was, n
 		}
 	}
 	if !p.holdsChange(change) {
-		return
+		return nil
 	}
 	for _, c := range all {
 		s.lay(c, func() string { return goesWith(p, change.Key) })
 	}
+	return nil
 }
 
 // findSteps gives each part the moves of single commits. Where the trail of a row is cut, as by an answer, the net moves

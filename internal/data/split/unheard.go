@@ -2,6 +2,7 @@ package split
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -131,7 +132,7 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 	if err != nil {
 		return false, err
 	}
-	if bears, err = mayRefer(held, b.change); !bears && err == nil {
+	if bears, err = mayRefer(ctx, held, b.change); !bears && err == nil {
 		bears, err = held.Touches(ctx, b.change)
 	}
 	if !bears && err == nil {
@@ -147,14 +148,44 @@ func (s *Splitter) bearsOn(ctx context.Context, b *backlog, review *history.Comm
 	return bears, err
 }
 
-// mayRefer reports whether a change is to a table whose parents are among those that a review holds. The branch may have
-// another row under a held one's key.
-func mayRefer(held *dispute.Holdings, change table.Delta) (bool, error) {
+// mayRefer reports whether a changed row refers, or did refer, to one that a review holds. The branch may have another row
+// under a held one's key.
+func mayRefer(ctx context.Context, held *dispute.Holdings, change table.Delta) (bool, error) {
 	for _, t := range change.Tables {
-		for _, key := range t.Layout().ForeignKeys {
-			if waits, err := held.HasTable(key.Parent); waits || err != nil {
-				return waits, err
+		for _, link := range change.To.Links() {
+			if link.Child.ID != t.Layout().ID {
+				continue
 			}
+			refers, err := held.HasTable(link.Parent)
+			if refers && link.Broken == nil {
+				refers, err = refersToHeld(ctx, held, link, t)
+			}
+			if refers || err != nil {
+				return refers, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func refersToHeld(ctx context.Context, held *dispute.Holdings, link *table.Link, children table.TableDelta) (bool, error) {
+	waiting, err := held.Change(ctx)
+	at := slices.IndexFunc(waiting.Tables, func(t table.TableDelta) bool {
+		return table.SameSchema(t.From, link.Target) && table.SameSchema(t.To, link.Target)
+	})
+	if at < 0 || err != nil {
+		return err == nil, err
+	}
+	referred := map[claim]bool{}
+	for c, err := range newTie(link.Target, link.TargetColumns, link.ChildColumns, true).claimsIn(children) {
+		if err != nil {
+			return false, err
+		}
+		referred[c] = true
+	}
+	for c, err := range newTie(link.Target, link.TargetColumns, link.TargetColumns, false).claimsIn(waiting.Tables[at]) {
+		if referred[c] || err != nil {
+			return err == nil, err
 		}
 	}
 	return false, nil
