@@ -52,15 +52,11 @@ func (w *Work) UnowedIn(places ...filestore.Place) (Unowed, error) {
 func (w *Work) keptCommits() func(chunk.Hash) (bool, error) {
 	g := w.Repo.Graph
 	branches := sync.OnceValues(func() (*history.Ancestry, error) {
-		kept := g.Ancestry()
-		for _, hash := range w.Branches {
-			head, err := g.Load(hash)
-			if err != nil {
-				return nil, err
-			}
-			kept.Add(head)
+		heads, err := w.branchHeads()
+		if err != nil {
+			return nil, err
 		}
-		return kept, nil
+		return g.Ancestry(heads...), nil
 	})
 	known := map[chunk.Hash]bool{{}: true}
 	return func(commit chunk.Hash) (bool, error) {
@@ -90,7 +86,11 @@ func (r *Repo) oweHeld(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return w.OweNamed(ctx, files, SinceShared)
+	depth, err := w.Metadata.DepthDue()
+	if err != nil {
+		return err
+	}
+	return w.OweNamed(ctx, files, depth)
 }
 
 // A Depth says which of a branch's commits are searched for files.
@@ -99,7 +99,7 @@ type Depth int
 const (
 	// SinceShared is the branch's head, and the commits that its next sync sends.
 	SinceShared Depth = iota
-	// AllBuilt is also every earlier commit whose tables are at hand.
+	// AllBuilt is also every earlier commit, and the columns of other types.
 	AllBuilt
 )
 
@@ -111,8 +111,17 @@ func (w *Work) OweNamed(ctx context.Context, files Unowed, depth Depth) error {
 	}
 	r := w.Repo
 	var debts []Debt
+	if depth == AllBuilt {
+		heads, err := w.branchHeads()
+		if err == nil {
+			debts, err = files.TakeNamed(ctx, r.Graph, heads)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
-		commits, err := w.toSearch(name, depth)
+		commits, err := w.toSearch(name)
 		if err != nil {
 			return err
 		}
@@ -138,9 +147,9 @@ func (w *Work) OweNamed(ctx context.Context, files Unowed, depth Depth) error {
 	return r.OweAndHold(ctx, debts)
 }
 
-// toSearch returns a branch's commits to some depth, oldest first. It leaves out those whose tables would have to be built,
+// toSearch returns a branch's commits since it was shared, oldest first. It leaves out those whose tables would have to be built,
 // but for the current branch's head and the last commit that it has in common with the survey's.
-func (w *Work) toSearch(branch string, depth Depth) (commits []*history.Commit, err error) {
+func (w *Work) toSearch(branch string) (commits []*history.Commit, err error) {
 	g := w.Repo.Graph
 	head, err := g.Load(w.Branches[branch])
 	if err != nil {
@@ -153,15 +162,13 @@ func (w *Work) toSearch(branch string, depth Depth) (commits []*history.Commit, 
 	left := g.Ancestry()
 	var base *history.Commit
 	if shared != nil {
-		if depth == SinceShared {
-			left.Add(shared)
-		}
+		left.Add(shared)
 		base, err = g.Ancestry(shared).FirstBase(head)
 	}
 	if err == nil {
 		commits, err = left.Missing(head)
 	}
-	if base != nil && depth == SinceShared {
+	if base != nil {
 		commits = slices.Insert(commits, 0, base)
 	}
 	return slices.DeleteFunc(commits, func(c *history.Commit) bool {

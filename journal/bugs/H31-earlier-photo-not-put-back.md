@@ -15,7 +15,6 @@ Keeping every file that the home lacks would be simpler, but a photo that was ta
 
 ## Still open
 
-No script shows these two cases.
+[O41](O41-photos-that-an-earlier-release-never-sent.md) has the search read commits whose tables are not built. No script shows the case that remains.
 
-- An earlier commit is passed over if the laptop would have to build its tables, as after a cleanup.
-- A sync doesn't search commits that the home already has. Until `files drop` has found such a photo, it is not sent, and a full cache may evict it.
+After a laptop's first search, a sync doesn't search commits that the home already has. Until `files drop` has found such a photo, it is not sent, and a full cache may evict it.

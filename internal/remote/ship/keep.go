@@ -1,13 +1,11 @@
 package ship
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"tabletrail/internal/data/filestore"
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
@@ -17,6 +15,7 @@ import (
 // A file may be dropped only while the survey's home is known to have it. This file holds the others.
 
 // Claim owes the laptop's files that a committed cell names, and that the survey's home is not known to have.
+// Its first search goes through the whole history, whatever the depth.
 func Claim(ctx context.Context, r *repo.Repo, depth repo.Depth) error {
 	if r.Files.IsUnused() {
 		return nil
@@ -32,7 +31,14 @@ func Claim(ctx context.Context, r *repo.Repo, depth repo.Depth) error {
 	if err != nil {
 		return err
 	}
-	return w.OweNamed(ctx, files, depth)
+	due, err := w.Metadata.DepthDue()
+	if err == nil {
+		err = w.OweNamed(ctx, files, max(depth, due))
+	}
+	if due == repo.SinceShared || err != nil {
+		return err
+	}
+	return r.ChangeMetadata((*repo.Metadata).NoteSearched)
 }
 
 // Missing returns the files that uncommitted cells bring in, and that neither the laptop nor any host is known to have.
@@ -64,38 +70,11 @@ func leaveOut(files repo.Unowed, ledger remote.Ledger) error {
 
 // leaveOutCommitted drops the files that a commit of the branch, or of any host, has written.
 func leaveOutCommitted(ctx context.Context, w *repo.Work, files repo.Unowed) error {
-	g := w.Repo.Graph
 	heads, err := departedHeads(w.Repo, w.Metadata, w.Head.Hash)
-	if err != nil {
-		return err
-	}
-	commits, err := g.Ancestry().Missing(heads...)
-	for i := len(commits) - 1; i >= 0 && len(files) > 0 && err == nil; i-- {
-		err = cmp.Or(ctx.Err(), leaveOutWrittenBy(g, commits[i], files))
+	if err == nil {
+		_, err = files.TakeNamed(ctx, w.Repo.Graph, heads)
 	}
 	return err
-}
-
-func leaveOutWrittenBy(g *history.Graph, c *history.Commit, files repo.Unowed) error {
-	catalog, err := g.Catalog(c)
-	if err != nil {
-		return err
-	}
-	for at, l := range catalog.Tables {
-		if len(l.ColumnsOf(value.KindFile)) == 0 {
-			continue
-		}
-		stored := g.Env.Trees.Open(c.ChangeAt(at).Root).Cursor()
-		for stored.Next() {
-			for _, f := range value.FilesIn(slices.Concat(stored.Key(), stored.Value())) {
-				delete(files, f.Sum)
-			}
-		}
-		if err := stored.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func debtsFor(files []value.File) (debts []repo.Debt) {

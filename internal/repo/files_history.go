@@ -1,0 +1,52 @@
+package repo
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/value"
+)
+
+// searchedNote names the record that the whole history has been searched for the laptop's unowed files. That is done once,
+// since an earlier release may have left the only copy of a file without a debt.
+const searchedNote = "files searched"
+
+// DepthDue returns how deep a sync or a cleanup must search.
+func (n *Metadata) DepthDue() (Depth, error) {
+	var searched bool
+	if _, err := n.Recall(searchedNote, &searched); !searched {
+		return AllBuilt, err
+	}
+	return SinceShared, nil
+}
+
+// NoteSearched records that a search of the whole history has ended.
+func (n *Metadata) NoteSearched() error { return n.Remember(searchedNote, true) }
+
+// TakeNamed removes the files whose cells are in the history of some heads, in a column of any type. It returns each with the
+// first commit that has it. It reads what the commits store, and builds no tables.
+func (files Unowed) TakeNamed(ctx context.Context, g *history.Graph, heads []*history.Commit) (debts []Debt, err error) {
+	commits, err := g.Ancestry().Missing(heads...)
+	for i := 0; i < len(commits) && len(files) > 0 && err == nil; i++ {
+		for _, root := range commits[i].TableTrees() {
+			stored := g.Env.Trees.Open(root).Cursor()
+			for stored.Next() && ctx.Err() == nil {
+				for _, named := range slices.Concat(value.FilesIn(stored.Key()), value.FilesIn(stored.Value())) {
+					if f, wanted := files[named.Sum]; wanted {
+						debts = append(debts, Debt{File: f, Commit: commits[i].Hash})
+						delete(files, f.Sum)
+					}
+				}
+			}
+			err = cmp.Or(err, stored.Err(), ctx.Err())
+		}
+	}
+	return debts, err
+}
+
+func (w *Work) branchHeads() ([]*history.Commit, error) {
+	return w.Repo.Graph.LoadAll(slices.Collect(maps.Values(w.Branches)))
+}
