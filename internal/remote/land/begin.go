@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -127,6 +128,14 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 // found saves the first work on a host that has no branch. That is never queued: a host with nothing but a queue could
 // not be cloned, nor told from another database's.
 func (s *syncer) found(ctx context.Context) (*submission, error) {
+	if heard, err := s.lastHeardOfHome(); err != nil {
+		return nil, err
+	} else if heard != nil && heard.Hash != s.tip.Hash { // its rules judge the rest, and the cargo goes first
+		if _, err := s.client.PushAsSync(ctx, repo.MainBranch, heard); err != nil && !errors.Is(err, remote.ErrNotFastForward) {
+			return nil, err
+		}
+		return s.beginCaughtUp(ctx, s.client.Current())
+	}
 	moved, err := s.client.PushAsSync(ctx, s.branch, s.tip)
 	refused := errors.Is(err, remote.ErrNotFastForward) || errors.Is(err, remote.ErrOtherDatabase) && len(s.client.Mirror.Refs) > 0
 	if refused { // another laptop was quicker
@@ -139,4 +148,13 @@ func (s *syncer) found(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	return nil, s.findRole(ctx)
+}
+
+// lastHeardOfHome returns the head that main had on this host, if it is the home and a carrier has told of that.
+func (s *syncer) lastHeardOfHome() (*history.Commit, error) {
+	heard, err := s.notes.HeardOfHome()
+	if err != nil || !s.client.AtHome() || !s.client.Repo.Store.Has(heard[repo.MainBranch]) {
+		return nil, err
+	}
+	return s.client.Repo.Graph.Load(heard[repo.MainBranch])
 }
