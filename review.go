@@ -74,7 +74,7 @@ func (db *DB) Review(ctx context.Context, o ReviewOptions) (MergeResult, error) 
 }
 
 // openDesk fetches for a curator, and returns the chosen branches. It refuses one that has moved on from the head
-// that was shown. If asSeen is set, that is by default the one of the fetch before.
+// that was shown. If asSeen is set, that is by default the one of the fetch before or, failing that, the one in its name.
 func (db *DB) openDesk(ctx context.Context, o ReviewOptions, asSeen bool) (*desk, []repo.Source, error) {
 	seen, err := db.desk(o.Remote)
 	if err != nil {
@@ -98,6 +98,9 @@ func (db *DB) openDesk(ctx context.Context, o ReviewOptions, asSeen bool) (*desk
 		shown := o.Heads[name]
 		if head, known := seen.branches[name]; shown == "" && asSeen && known {
 			shown = head.String()
+		}
+		if isAsNamed := strings.Contains(name, src.Commit.Hash.Short()); shown == "" && asSeen && !isAsNamed {
+			return nil, nil, fmt.Errorf("%s has work that this laptop had not fetched, so %w: look at it first", name, ErrStale)
 		}
 		if shown != "" && shown != src.Commit.Hash.String() {
 			return nil, nil, fmt.Errorf("%s has gained work since this laptop last looked, so %w: look at it again", name, ErrStale)
