@@ -23,7 +23,7 @@ import (
 const (
 	invitationFormat = 3
 	// MaxInvitation is the most bytes that an invitation's file has.
-	MaxInvitation = 64 << 10
+	MaxInvitation = filestore.MarkedWithin
 )
 
 // An Invitation is all that one person needs to join a survey. It holds their key, so it is a secret.

@@ -9,7 +9,7 @@ import (
 
 var errInvitation = errors.New("this file is an invitation, and no table: to import it would share its key with everyone")
 
-// isInvitation reports whether a file starts as an invitation does.
+// isInvitation reports whether a file is one, or has one near its start.
 func isInvitation(data io.ReaderAt) bool {
 	start := make([]byte, filestore.MarkedWithin)
 	n, _ := data.ReadAt(start, 0) // whoever reads it next meets the error

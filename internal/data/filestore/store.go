@@ -113,13 +113,15 @@ func (s *Store) IsUnused() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// Add holds the bytes of r durably, and returns the file that they are. It refuses an invitation.
+// Add holds the bytes of r durably, and returns the file that they are. It refuses an invitation, and this user's keys.
 func (s *Store) Add(ctx context.Context, name string, r io.Reader) (value.File, error) {
 	f := value.File{Name: value.CleanFileName(name)}
-	peeking := bufio.NewReader(r)
+	peeking := bufio.NewReaderSize(r, MarkedWithin)
 	start, err := peeking.Peek(MarkedWithin)
 	if IsInvitation(start) {
 		err = fmt.Errorf("%s: %w", name, errInvitation)
+	} else if refusal := checkNoCopyOfKeys(start); refusal != nil {
+		err = fmt.Errorf("%s: %w", name, refusal)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return f, err
