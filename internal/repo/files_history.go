@@ -17,7 +17,8 @@ const searchedNote = "files searched"
 // DepthDue returns how deep a sync or a cleanup must search.
 func (n *Metadata) DepthDue() (Depth, error) {
 	var searched bool
-	if _, err := n.Recall(searchedNote, &searched); !searched {
+	_, err := n.Recall(searchedNote, &searched)
+	if !searched {
 		return AllBuilt, err
 	}
 	return SinceShared, nil
@@ -45,6 +46,18 @@ func (files Unowed) TakeNamed(ctx context.Context, g *history.Graph, heads []*hi
 		}
 	}
 	return debts, err
+}
+
+// takeNamedEarlier is TakeNamed for the branches, if the depth asks for that.
+func (w *Work) takeNamedEarlier(ctx context.Context, files Unowed, depth Depth) ([]Debt, error) {
+	if depth == SinceShared {
+		return nil, nil
+	}
+	heads, err := w.branchHeads()
+	if err != nil {
+		return nil, err
+	}
+	return files.TakeNamed(ctx, w.Repo.Graph, heads)
 }
 
 func (w *Work) branchHeads() ([]*history.Commit, error) {

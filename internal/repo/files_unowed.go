@@ -110,15 +110,9 @@ func (w *Work) OweNamed(ctx context.Context, files Unowed, depth Depth) error {
 		return nil
 	}
 	r := w.Repo
-	var debts []Debt
-	if depth == AllBuilt {
-		heads, err := w.branchHeads()
-		if err == nil {
-			debts, err = files.TakeNamed(ctx, r.Graph, heads)
-		}
-		if err != nil {
-			return err
-		}
+	debts, err := w.takeNamedEarlier(ctx, files, depth)
+	if err != nil {
+		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.Branches)) {
 		commits, err := w.toSearch(name)

@@ -100,20 +100,9 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, edits, commits []*histo
 
 // writtenOver returns a commit of some waiting work, given oldest first, that any of some edits writes over, or nil.
 func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Commit) (*history.Commit, error) {
-	sets := map[cell][]*write{}
-	for _, c := range edits {
-		if !slices.ContainsFunc(work, func(own *history.Commit) bool { return !sameAuthor(own, c) }) {
-			continue
-		}
-		writes, err := r.writesOf(ctx, c)
-		if err != nil {
-			return nil, err
-		}
-		for at, w := range writes {
-			if !w.adds {
-				sets[at] = append(sets[at], w)
-			}
-		}
+	sets, err := r.setsOver(ctx, work, edits)
+	if err != nil {
+		return nil, err
 	}
 	later := map[cell][]*write{}
 	order := newDescent(r.graph)
@@ -135,6 +124,26 @@ func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Com
 		}
 	}
 	return nil, order.err
+}
+
+// setsOver returns, by cell, what some edits set, if some of the work is by others than their authors.
+func (r writeReader) setsOver(ctx context.Context, work, edits []*history.Commit) (map[cell][]*write, error) {
+	sets := map[cell][]*write{}
+	for _, c := range edits {
+		if !slices.ContainsFunc(work, func(own *history.Commit) bool { return !sameAuthor(own, c) }) {
+			continue
+		}
+		writes, err := r.writesOf(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		for at, w := range writes {
+			if !w.adds {
+				sets[at] = append(sets[at], w)
+			}
+		}
+	}
+	return sets, nil
 }
 
 // A descent says which commits have which, and keeps the first error.

@@ -40,14 +40,10 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	v, err := reading.Wait()
-	updates := false
-	if usual && err == nil {
-		updates, err = s.mayUpdateCopy(known, v.Manifest)
-	}
 	switch {
 	case err != nil:
 		return nil, err
-	case !usual || updates || v.Identity != identity, own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
+	case !usual || v.Identity != identity, s.mayUpdateCopy(known, v.Manifest), own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		err = client.FindPlace(ctx, v, base)

@@ -44,13 +44,14 @@ func (s *syncer) mayCarry(known history.Refs) (bool, error) {
 }
 
 // mayUpdateCopy reports whether the host is a carrier that applies the rules, and then lacked what updateCopy sends.
-func (s *syncer) mayUpdateCopy(known history.Refs, m *format.Manifest) (bool, error) {
+// After an error it may be, and updateCopy then meets that.
+func (s *syncer) mayUpdateCopy(known history.Refs, m *format.Manifest) bool {
 	home, err := format.DecodeHome(s.notes.Home)
 	if err != nil || s.notes.Remotes[s.client.Name].Role != repo.Carrier || !m.Holds(home.Host) {
-		return false, err
+		return err != nil
 	}
 	news, err := s.client.NewsForCopy(s.notes, known, s.branch, s.tip)
-	return len(news) > 0, err
+	return len(news) > 0 || err != nil
 }
 
 // updateCopy gives a carrier that applies the rules what has landed at home. It returns the host as it is afterwards.
