@@ -3,4 +3,10 @@
 - **Found by** the tester of the fixes of guards, members and photos, a model.
 - **How it showed.** The second copy's sync exits 3. Its work lands, and the row waits for a curator.
 - **Cause.** Each copy writes the row of the laptop's key, with its own invitation.
-- **Open.** `two-copies-on-one-laptop-clash-in-members` shows it. No fix was tried.
+- **Open.** `two-copies-on-one-laptop-clash-in-members` shows it. No fix was built, and three were considered.
+
+| Idea | Why not |
+| --- | --- |
+| The second copy writes the first one's row, from a record beside the laptop's key. | A second invitation often replaces a first that is then revoked, and the laptop would be revoked with it. |
+| A person with two invitations writes a row for each, as after a revocation. | Signatures, revocation and the list of laptops all rest on the laptop's own row, which would be missing. |
+| The sync fetches first, and rewrites the row. | Every member's first sync would save later, and two that race would still clash. |
