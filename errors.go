@@ -1,6 +1,8 @@
 package tabletrail
 
 import (
+	"errors"
+
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
@@ -21,6 +23,8 @@ var (
 	ErrUnknownRevision = repo.ErrUnknownRevision
 	// ErrAmbiguousRevision means that a name stands for one commit as a shared tag, and for another on this laptop.
 	ErrAmbiguousRevision = repo.ErrAmbiguousRevision
+	// ErrAddressChanged means that ChangeRemote failed only after it had given the remote its new address.
+	ErrAddressChanged = errors.New("the address is changed")
 	// ErrNoTable and ErrNoRow mean that what was named is not there. A query's error doesn't wrap them.
 	ErrNoTable = table.ErrNoTable
 	ErrNoRow   = inspect.ErrNoRow

@@ -150,6 +150,15 @@ func (db *DB) onRemote(ctx context.Context, name string, use func(*remote.Client
 	return err
 }
 
+// onRemoteOrHome is onRemote, where no name means the survey's home. That is origin, unless the home has moved.
+func (db *DB) onRemoteOrHome(ctx context.Context, name string, use func(*remote.Client) error) error {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	return db.onRemote(ctx, cmp.Or(name, notes.HomeRemote()), use)
+}
+
 // dial returns a client for a remote, which acts as this copy's author. Traffic is counted in stats, unless it is nil.
 func (db *DB) dial(ctx context.Context, name string, stats *bucket.Stats) (*remote.Client, error) {
 	client, err := dial.Host(ctx, db.repo, name, stats)

@@ -135,10 +135,10 @@ type RemoteVerification struct {
 }
 
 // VerifyRemote rebuilds every commit from a host's files alone, and checks each against its hash. With repair, it
-// uploads again what is damaged, as far as this copy has it.
+// uploads again what is damaged, as far as this copy has it. With no name, it checks the survey's home.
 func (db *DB) VerifyRemote(ctx context.Context, name string, repair bool) (*RemoteVerification, error) {
 	var found upkeep.Verified
-	err := db.onRemote(ctx, name, func(client *remote.Client) (err error) {
+	err := db.onRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
 		found, err = upkeep.Verify(ctx, client, repair)
 		return err
 	})

@@ -122,7 +122,7 @@ type FileVerification struct {
 // VerifyRemoteFiles checks the bytes of every FILE cell that a host has saved against their hash. It keeps none.
 func (db *DB) VerifyRemoteFiles(ctx context.Context, name string, o FileVerifyOptions) (*FileVerification, error) {
 	var found ship.Verified
-	err := db.onRemote(ctx, name, func(client *remote.Client) (err error) {
+	err := db.onRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
 		found, err = ship.Verify(ctx, client, ship.VerifyOptions(o))
 		return err
 	})

@@ -20,6 +20,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		Long: `Read every chunk that any branch, tag or uncommitted change leads to, check its hash, and check each index against its rows.
 Where names are proved, also check the signatures on all of main. With --merges, make every lander's merge again too.
 With --remote, download all that the host names into a temporary folder, and rebuild every commit from that alone.
+That host is the survey's home, unless you name another.
 The files of FILE cells are checked against their hashes too: this laptop's, or with --remote all that the host has.
 
 With --repair, this laptop is mended from its own files, and then from the host's. With --remote --repair, this laptop
@@ -33,13 +34,12 @@ repairs the host, as far as it has the data. It exits 1 if damage remains, or if
 			if sizesOnly && !onHost {
 				return usageError{errors.New("--file-sizes goes with --remote")}
 			}
-			name := argOr(args, 0, tabletrail.Origin)
 			if repair && !onHost { // the database may not open until it is repaired
-				return a.repairLaptop(cmd.Context(), name)
+				return a.repairLaptop(cmd.Context(), argOr(args, 0, tabletrail.Origin))
 			}
 			return a.inDB(func(ctx context.Context, db *tabletrail.DB, _ []string) error {
 				if onHost {
-					return a.verifyHost(ctx, db, name, tabletrail.FileVerifyOptions{Repair: repair, SizesOnly: sizesOnly})
+					return a.verifyHost(ctx, db, argOr(args, 0, ""), tabletrail.FileVerifyOptions{Repair: repair, SizesOnly: sizesOnly})
 				}
 				return a.verifyLaptop(ctx, db, merges)
 			})(cmd, args)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"regexp"
+	"sort"
 	"strings"
 	"time"
 
@@ -18,8 +19,8 @@ var looksLikeDate = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d`)
 // ParsePeriod reads a day, a minute or a second, and returns its first second and its last. Without a zone it is in this
 // machine's.
 func ParsePeriod(text string) (first, last time.Time, err error) {
-	if day, err := time.ParseInLocation(time.DateOnly, text, time.Local); err == nil {
-		return day, day.AddDate(0, 0, 1).Add(-time.Second), nil
+	if day, err := time.Parse(time.DateOnly, text); err == nil {
+		return startHere(day), startHere(day.AddDate(0, 0, 1)).Add(-time.Second), nil
 	}
 	for _, between := range []string{" ", "T"} {
 		for clock, more := range map[string]time.Duration{"15:04": 59 * time.Second, "15:04:05": 0} {
@@ -31,6 +32,19 @@ func ParsePeriod(text string) (first, last time.Time, err error) {
 		}
 	}
 	return first, last, fmt.Errorf(`%q is not a date like 2026-05-04 or "2026-05-04 14:30"`, text)
+}
+
+// startHere returns the first second in this machine's zone of a day that is given in UTC. It searches, since a change
+// of the clocks may skip that midnight or repeat it.
+func startHere(day time.Time) time.Time {
+	const secondsInDay = 24 * 60 * 60
+	earliest := day.Unix() - secondsInDay
+	after := sort.Search(2*secondsInDay, func(i int) bool {
+		at := time.Unix(earliest+int64(i), 0)
+		_, offset := at.Zone()
+		return at.Unix()+int64(offset) >= day.Unix()
+	})
+	return time.Unix(earliest+int64(after), 0)
 }
 
 // A moment is a commit at which a shared branch stood, and since when.
