@@ -50,7 +50,7 @@ func (m *modification) planRefill() (*refilling, error) {
 		return nil, nil
 	}
 	was, err := m.committedTable()
-	if was.Layout == nil || was.Keyless() || was.Rows.Root().IsZero() {
+	if was.Layout == nil || was.Keyless() {
 		return nil, err
 	}
 	edited, ok := m.next.originals[was.ID]

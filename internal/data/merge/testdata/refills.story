@@ -151,3 +151,17 @@ ours: CREATE TABLE staging AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id 
 theirs: DELETE FROM t WHERE name = 'weir'
 conflicts:
 want: SELECT name, count(DISTINCT tag) FROM t GROUP BY name => ford,2
+
+== a table is emptied, and a later commit refills it with keys that it never had, against a deletion
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t
+ours: INSERT INTO t SELECT id + 100, name FROM keep
+theirs: DELETE FROM t WHERE id = 1
+conflicts: tangle,t,[1],-
+
+== an empty table gets rows from its archive, and the other side types one of them
+main: CREATE TABLE t (site TEXT PRIMARY KEY, n INTEGER); INSERT INTO t VALUES ('weir', 2), ('ford', 3)
+main: CREATE TABLE old AS SELECT * FROM t; DELETE FROM t
+ours: INSERT INTO t SELECT site, 0 FROM old
+theirs: INSERT INTO t VALUES ('ford', 1)
+conflicts: cell,t,["ford"],n

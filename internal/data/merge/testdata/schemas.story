@@ -450,6 +450,8 @@ ours: CREATE TABLE backup AS SELECT * FROM t; DELETE FROM t
 ours: INSERT INTO t SELECT 3 - id, name, note FROM backup
 conflicts: tangle,t,[2],-
 want: SELECT count(*) FROM t WHERE name = 'weir' AND note = 'dry' => 0
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,- / 2,marsh,dry
 
 == a copy is refilled from its original with other keys
 main: CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (1, 'weir'), (2, 'marsh');
