@@ -12,4 +12,8 @@ The first pass of testing found it, and a second tester showed it again. Both we
 
 **The cost.** Such a merge reads all that ours has changed since the base. Not measured.
 
-**Still open.** The needless hold remains where ours has answered a tangle too (`reviews/sync-is-held-for-a-merged-tangle-beside-another-tangle`), or where the decision is not the first sync of a lander's batch. A commit's moves have one start, and they would need one for each table and parent. Nothing is lost there: the row waits for a curator.
+**The other cases.** That left the hold where ours had answered a tangle too, or where the decision was not the first sync of a lander's batch. A commit's moves have one start, so no direction serves both.
+The later merge now asks whether any of a side's own commits has moved a row of the tangle's table. If none has, it passes over the moves that merges only repeated (`skipIdleMoves`).
+The tests are `reviews/sync-is-held-for-a-merged-tangle-beside-another-tangle`, and seed 1302 of `TestChosenMovesKeepEachRowOnce`. The tester's script for the batch passes too, but isn't kept, since its set-up depends on timing.
+
+The hold remains if that side has also moved another row of the same table, or has a split, or if the table's key holds a reference. Nothing is lost there: the row waits for a curator.

@@ -48,6 +48,8 @@ type Merger struct {
 	editor    *table.Editor
 	conflicts *record.Ledger
 	sources   []source
+	// handled says that a source clashed or was passed over, so that the tables may have what no commit says.
+	handled bool
 }
 
 // A source is something that was merged in.
@@ -134,6 +136,7 @@ func (m *Merger) TryAdd(ctx context.Context, theirs *history.Commit) (clashes in
 // Pass enters a commit as merged, and takes nothing from it.
 func (m *Merger) Pass(theirs *history.Commit, name string) {
 	m.sources = append(m.sources, source{name: name, base: Version{Commit: theirs}, theirs: Version{Commit: theirs}})
+	m.handled = true
 	m.advanceBase(theirs)
 }
 
@@ -218,6 +221,7 @@ func (m *Merger) runStep(ctx context.Context, src source, trying bool) (clashes 
 	if trying && clashes > 0 {
 		return clashes, nil
 	}
+	m.handled = m.handled || clashes > 0
 	m.editor = s.merged
 	m.conflicts = s.found
 	m.sources = append(m.sources, s.source)

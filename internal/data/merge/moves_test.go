@@ -31,28 +31,41 @@ type mover struct {
 	random *rand.Rand
 	serial int
 	// states has the rows of each commit that was looked at.
+	// reset has, for each restore, the tags of the rows whose additions it took back.
+	reset  map[*history.Commit][]string
 	states map[*history.Commit]tagged
 }
 
 // tagged has each row's values by its tag, in the order of the columns above.
 type tagged map[string][]string
 
-func TestRandomMovesKeepEachRowOnce(t *testing.T) {
-	eachSeed(t, func(l *lab, random *rand.Rand) {
-		m := &mover{lab: l, random: random, serial: 100, states: map[*history.Commit]tagged{}}
-		l.exec(taggedBase).commit()
-		laptops := []string{"ana", "ben", "caz"}
-		for range 4 {
-			for _, laptop := range laptops {
-				m.work(laptop)
-			}
-			random.Shuffle(len(laptops), func(i, j int) { laptops[i], laptops[j] = laptops[j], laptops[i] })
-			m.land(laptops)
-			l.fork("mark", laptops[0])
-			m.pull(laptops[0], laptops[1])
-			m.pull(laptops[1+random.IntN(2)], []string{"mark", laptops[0]}[random.IntN(2)])
+func TestRandomMovesKeepEachRowOnce(t *testing.T) { eachSeed(t, playMoves) }
+
+// In the first history a tangle's answer reaches a laptop in the middle of a batch. In the others a restore takes an
+// addition back.
+func TestChosenMovesKeepEachRowOnce(t *testing.T) {
+	for _, seed := range []uint64{1302, 1344, 1354, 1382} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playMoves(newLab(t), rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func playMoves(l *lab, random *rand.Rand) {
+	m := &mover{lab: l, random: random, serial: 100, states: map[*history.Commit]tagged{}, reset: map[*history.Commit][]string{}}
+	l.exec(taggedBase).commit()
+	laptops := []string{"ana", "ben", "caz"}
+	for range 4 {
+		for _, laptop := range laptops {
+			m.work(laptop)
 		}
-	})
+		random.Shuffle(len(laptops), func(i, j int) { laptops[i], laptops[j] = laptops[j], laptops[i] })
+		m.land(laptops)
+		l.fork("mark", laptops[0])
+		m.pull(laptops[0], laptops[1])
+		m.pull(laptops[1+random.IntN(2)], []string{"mark", laptops[0]}[random.IntN(2)])
+	}
 }
 
 // names returns what a table and its column v are called by now.
@@ -108,6 +121,7 @@ func (m *mover) work(laptop string) {
 	m.on(laptop)
 	for range m.random.IntN(3) {
 		before := m.view().Head
+		was := m.state()
 		for range 1 + m.random.IntN(2) {
 			sql := m.statement()
 			m.Logf("%s: %s", laptop, sql)
@@ -126,10 +140,49 @@ func (m *mover) work(laptop string) {
 			m.ok(err)
 		case 1:
 			m.Logf("%s restores", laptop)
+			added := recounted(was, m.state())
 			m.edit(func(w *repo.Work) error { return w.Restore(m.Context(), before) })
 			m.commit()
+			m.reset[m.view().Head] = added
 		}
 	}
+}
+
+// counter is the position of n in a row of counts.
+const counter = 3
+
+// recounted returns the tags of the rows whose counts differ between two states.
+func recounted(was, now tagged) (tags []string) {
+	for tag, row := range was {
+		if len(row) > counter && now[tag] != nil && now[tag][counter] != row[counter] {
+			tags = append(tags, tag)
+		}
+	}
+	return tags
+}
+
+// resetClashes returns the rows whose counts one side added to and then set, while the other changed those counts too, or
+// deleted those rows. A side that has added to a count has changed it, whatever number it ends on.
+func (m *mover) resetClashes(base *history.Commit, sides ...*history.Commit) (clashes []string) {
+	var reset [2][]string
+	for n, side := range sides {
+		commits, err := m.repo.Graph.Ancestry(base).Missing(side)
+		m.ok(err)
+		for restore, tags := range m.reset {
+			if slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == restore.Hash }) {
+				reset[n] = append(reset[n], tags...)
+			}
+		}
+	}
+	for n, side := range sides {
+		for _, tag := range reset[n] {
+			was, other := m.stateAt(base)[tag], m.stateAt(sides[1-n])[tag]
+			if was != nil && m.stateAt(side)[tag] != nil && (other == nil || other[counter] != was[counter] || slices.Contains(reset[1-n], tag)) {
+				clashes = append(clashes, tag)
+			}
+		}
+	}
+	return clashes
 }
 
 // state returns the working set's rows, and checks what holds for them in any history.
@@ -164,7 +217,6 @@ func (m *mover) stateAt(c *history.Commit) tagged {
 
 // expect merges three states by their tags. It returns the tags of the rows that clash.
 func expect(base, ours, theirs tagged) (merged tagged, clashes []string) {
-	const counter = 3
 	merged = maps.Clone(ours)
 	for tag, b := range base {
 		b = withoutCode(b)
@@ -229,6 +281,7 @@ func (m *mover) pull(laptop, other string) {
 	bases, err := m.repo.Graph.Ancestry(ours).Bases(theirs)
 	m.ok(err)
 	want, clashes := expect(m.stateAt(bases[0]), m.stateAt(ours), m.stateAt(theirs))
+	clashes = append(clashes, m.resetClashes(bases[0], ours, theirs)...)
 	side := []merge.Side{merge.Ours, merge.Theirs}[m.random.IntN(2)]
 	conflicts := m.on(laptop).merge(other)
 	m.Logf("%s merges %s from %d bases, and takes %s in %s", laptop, other, len(bases), side, m.rows("SELECT kind, table_name, row_key, base, ours, theirs FROM trail_conflicts"))

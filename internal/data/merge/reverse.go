@@ -40,6 +40,7 @@ func (m *Merger) runReversed(ctx context.Context, src source, trying bool) (clas
 		return 0, false, nil
 	}
 	if err == nil {
+		m.handled = clashes > 0
 		m.editor = reversed.editor
 		m.conflicts = conflicts
 		m.sources = append(m.sources, src)

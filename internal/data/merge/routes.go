@@ -30,6 +30,9 @@ func (s *step) findRoutes(ctx context.Context) (err error) {
 		if s.routes[side], err = moves.Between(s.graph, at[Base], at[side]); err != nil {
 			return err
 		}
+		if err := s.skipIdleMoves(side); err != nil {
+			return err
+		}
 	}
 	return nil
 }

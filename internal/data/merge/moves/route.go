@@ -31,6 +31,10 @@ func At(g *history.Graph, c *history.Commit, moves chunk.Hash) (Position, error)
 type Route struct {
 	env    *table.Env
 	stages []stage
+	// turn is a commit at which a route from Between has done with undoing moves, and has made none yet.
+	turn *history.Commit
+	// skipped are the tables whose moves come to nothing.
+	skipped []table.ID
 	// spaces says which stages have moves in each key space, once a trail has been asked for.
 	spaces map[table.KeySpace][]int
 }
@@ -89,7 +93,8 @@ func Between(g *history.Graph, from, to Position) (_ *Route, err error) {
 	up := &Route{env: g.Env}
 	down.addUncommitted(from, true)
 	up.addUncommitted(to, false)
-	for a, b := from.Commit, to.Commit; a != nil && b != nil && a.Hash != b.Hash && a.Movers()+b.Movers() > 0; {
+	a, b := from.Commit, to.Commit
+	for a != nil && b != nil && a.Hash != b.Hash && a.Movers()+b.Movers() > 0 {
 		if a.Height >= b.Height {
 			down.addCommit(a, true)
 			a, err = commitBeforeMoves(g, a)
@@ -102,8 +107,16 @@ func Between(g *history.Graph, from, to Position) (_ *Route, err error) {
 		}
 	}
 	slices.Reverse(up.stages)
-	return down.Then(up), nil
+	route := down.Then(up)
+	route.turn = b
+	return route, nil
 }
+
+// Turn returns the commit on the way to its end from which a route makes moves, or nil if that is not known.
+func (r *Route) Turn() *history.Commit { return r.turn }
+
+// Skip says that every row of a table ends where it started. A route that is made from this one doesn't know that.
+func (r *Route) Skip(l *table.Layout) { r.skipped = append(r.skipped, l.ID) }
 
 func commitBeforeMoves(g *history.Graph, c *history.Commit) (*history.Commit, error) {
 	if len(c.Parents) == 0 {

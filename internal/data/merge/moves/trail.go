@@ -35,7 +35,7 @@ const shortLeg = 256
 // route, and may be nil. Moves under a key of other columns are left out.
 func (r *Route) Trail(l *table.Layout, earlier ...*table.Layout) (*Trail, error) {
 	layouts, err := r.layoutsOf(l)
-	if r.IsEmpty() || err != nil {
+	if r.IsEmpty() || slices.Contains(r.skipped, l.ID) || err != nil {
 		return nil, err
 	}
 	var legs []leg
