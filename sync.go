@@ -191,7 +191,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 
 // completeReport adds what became of the rows. The work is done, so it has no errors.
 func (db *DB) completeReport(ctx context.Context, report *SyncReport, before *repo.Work, remoteName string, news []News) {
-	_ = db.countRows(report, before, remoteName)
+	_ = db.countRows(ctx, report, before, remoteName)
 	report.Notes = NotesOf(news)
 	report.Decided = DecisionsIn(news)
 	report.News = news

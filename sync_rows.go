@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 )
 
-// countRows counts the rows of a sync that began with the database as it was before. It reads commits alone.
-func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string) error {
+// countRows counts the rows of a sync that began with the database as it was before.
+func (db *DB) countRows(ctx context.Context, report *SyncReport, before *repo.Work, remoteName string) error {
 	g := db.repo.Graph
 	after, err := db.repo.View()
 	if err != nil {
@@ -25,15 +26,37 @@ func (db *DB) countRows(report *SyncReport, before *repo.Work, remoteName string
 	}
 	unsaved = slices.DeleteFunc(unsaved, isAboutMembers)
 	for _, c := range unsaved {
-		if c.Holding() == nil {
-			n := c.Rows()
-			report.RowCounts.Added += n.Added
-			report.RowCounts.Changed += n.Changed
-			report.RowCounts.Deleted += n.Deleted
+		if c.Holding() != nil {
+			continue
 		}
+		n, err := rowsOf(ctx, g, c)
+		if err != nil {
+			return err
+		}
+		report.RowCounts.Added += n.Added
+		report.RowCounts.Changed += n.Changed
+		report.RowCounts.Deleted += n.Deleted
 	}
 	report.RowsSent, err = g.RowsIn(history.Backward(unsaved))
 	return err
+}
+
+// rowsOf returns how many rows a commit added, changed and deleted. It reads them only if the commit doesn't say.
+func rowsOf(ctx context.Context, g *history.Graph, c *history.Commit) (n table.Counts, err error) {
+	if c.KnowsRows() {
+		return c.Rows(), nil
+	}
+	diff, err := inspect.Commit(ctx, g, c)
+	if err != nil {
+		return n, err
+	}
+	tables, err := diff.Summarize(ctx)
+	for _, t := range tables {
+		n.Added += t.Added
+		n.Changed += t.Changed
+		n.Deleted += t.Deleted
+	}
+	return n, err
 }
 
 // rowsReceived counts the rows of the commits that a branch has gained, but for those about members.

@@ -11,4 +11,5 @@
 
 - `status` said that commits were not merged, after a stick had brought them from the home. It now counts against the survey's branch as last heard of from anywhere. `status-denies-merge-after-a-stick` shows it.
 - `config` refused `page.watch`, which its own list lacked. `config-refuses-page-watch` shows it.
-- Two are open, and were not tried: `row-log-lists-review-as-writing-held-cell` and `sync-needs-room-after-a-failed-write`.
+- After a write had failed on a full disk, `sync` needed room for a whole pack, since half a batch was left as a torn tail, which ends a journal. The writer now cuts off a batch that a full disk left unfinished. Nobody can have read that one. `sync-needs-room-after-a-failed-write` shows it.
+- One is open, and was not tried: `row-log-lists-review-as-writing-held-cell`.

@@ -6,3 +6,7 @@
 - **Fix.** A damaged photo has an error of its own, `ErrFileDamaged`, which advises `verify --remote --repair`.
 - **Tests.** `damaged-photo-advises-useless-recovery`.
 - **Cost.** None.
+
+## A sync of the first release's commits called every row changed
+
+A commit of format 1 records only its weight, which the sync reported as changed rows. The sync now compares such a commit with its parent. `first-releases-deletions-are-told-as-changes` shows it. That one sync reads those commits' rows, which was not timed.

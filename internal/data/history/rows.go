@@ -26,6 +26,9 @@ func (c *Commit) Rows() table.Counts {
 	return table.Counts{Added: r.Int(), Changed: r.Int(), Deleted: r.Int()}
 }
 
+// KnowsRows reports whether Rows tells added, changed and deleted rows apart.
+func (c *Commit) KnowsRows() bool { return !c.format1 || len(c.Parents) > 1 }
+
 // MayAddOrDelete reports whether a commit may itself have added, deleted or moved a row. A merge counts only by its moves.
 func (c *Commit) MayAddOrDelete() bool {
 	rows := c.Rows()

@@ -12,8 +12,8 @@
 //
 // Five rules keep it safe:
 //
-//  1. A journal only grows, and one with a torn tail never grows again. A new journal gets its name only once it and
-//     all that it names are durable. Files are removed only once that name is durable too.
+//  1. A journal keeps every whole batch, and one with a torn tail never grows again. A new journal gets its name only
+//     once it and all that it names are durable. Files are removed only once that name is durable too.
 //  2. Files enter and leave the folder only under write.lock, so whatever the journal doesn't name then is garbage.
 //  3. A Store keeps open the files that a collection took from under it. So it can read whatever it ever could, and
 //     whatever it publishes takes back from those files the chunks that it refers to.

@@ -168,7 +168,11 @@ func (s *Store) appendBatch(j *journal, root chunk.Hash, from sources) error {
 		return err
 	}
 	end := len(j.data)
-	if _, err := f.WriteAt(batch, int64(end)); err != nil {
+	if written, err := f.WriteAt(batch, int64(end)); err != nil {
+		if written < len(batch) && disk.IsFull(err) {
+			// Nobody can have read half a batch. Left as a torn tail, it would make the next update need room for a whole pack.
+			_ = f.Truncate(int64(end))
+		}
 		return err
 	}
 	if err := syncBatch(f); err != nil {
