@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
+	"tabletrail/internal/remote/upkeep"
 	"tabletrail/internal/repo"
 )
 
@@ -39,11 +40,12 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 		}
 	}
 	reached, err := chosen.NameHome(ctx, remote.Naming{
-		Others:      others,
-		OldIsGone:   o.Force,
-		MayMove:     db.mayMoveHome,
-		Admit:       db.admit,
-		ExpectFiles: func(ctx context.Context, old repo.Remote) error { return ship.Expect(ctx, chosen, old) },
+		Others:         others,
+		OldIsGone:      o.Force,
+		MayMove:        db.mayMoveHome,
+		Admit:          db.admit,
+		PassOnStranded: func(ctx context.Context, old *remote.Client) error { return upkeep.PassOnStranded(ctx, old, chosen) },
+		ExpectFiles:    func(ctx context.Context, old repo.Remote) error { return ship.Expect(ctx, chosen, old) },
 	})
 	if err != nil || !chosen.AtHome() { // it was named from afar
 		return err

@@ -151,9 +151,9 @@ func (client *Client) WithRecord(ctx context.Context, m *format.Manifest, rec *f
 	return client.keepSmall(ctx, m.FollowedBy(rec))
 }
 
-// CopyFile uploads one of the host's files again, under a new name in an epoch.
-func (client *Client) CopyFile(ctx context.Context, f format.File, epoch uint64) (format.File, error) {
-	data, err := client.Download(ctx, f)
+// CopyFile uploads a file of this host's or another's, under a new name in an epoch.
+func (client *Client) CopyFile(ctx context.Context, from *Client, f format.File, epoch uint64) (format.File, error) {
+	data, err := from.Download(ctx, f)
 	if err != nil {
 		return f, err
 	}

@@ -21,7 +21,7 @@ import (
 //
 //  1. The new host takes the home's identity as a former one, if it has no work that the rules would have held. From then
 //     on it applies them.
-//  2. It gets all that the old home has, and its log is told of the old one's files and landings.
+//  2. It gets all that the old home has, stranded work too, and its log is told of the old one's files and landings.
 //  3. One swap names it. That is the old home's, and is made only if nothing has been saved there since the copying.
 
 // mostMoveTries bounds how often the copying is made up to date.
@@ -91,6 +91,11 @@ func (n *namer) handOver(ctx context.Context, old *Client) (home format.Home, er
 	}
 	if len(diverged) > 0 {
 		return home, n.errNotTaken(diverged[0])
+	}
+	if !n.passedOn { // no more is stranded unless the old home is recovered, which ends the move
+		if err := n.PassOnStranded(ctx, old); err != nil {
+			return home, fmt.Errorf("copying the work that a recovery of %s has yet to rescue: %w", old.Name, err)
+		}
 	}
 	notes, err := old.Repo.Metadata()
 	if err == nil {

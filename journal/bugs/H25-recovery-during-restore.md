@@ -7,8 +7,8 @@
 - **Tests.** `recovery-during-restore-orphans-photos`.
 - **Cost.** As for D6.
 
-Packs that arrive after such a recovery are not looked at again. So rows that only the backup has need the backup to be restored once more.
+## A second look
 
-## Still open
+The tester of the fixes of moves and recovery, a model, found that cleanup also deleted the packs which arrived after the recovery. A new log now lists the old files that the recovery searched, with their sizes. Cleanup spares any other old file, and the next recovery searches it. That one also rescues a saved sync which an earlier one gave up as unreadable. The tests are `recovery-during-restore-loses-rows` and `recovery-during-restore-gives-up-saved-sync`. The list takes about 15 bytes for each old file.
 
-The tester of the fixes of moves and recovery, a model, found this. `recovery-during-restore-loses-rows` fails: cleanup deletes the packs that arrived after the recovery.
+Searching all old files again would need no list. But the manifest that showed which index file was damaged is gone by then, so a bad bit would be believed.

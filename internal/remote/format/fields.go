@@ -27,6 +27,7 @@ const (
 	tagShipments = 8
 	tagWaiting   = 9
 	tagSpoilt    = 10
+	tagInventory = 11
 )
 
 // writeFields writes those that have any bytes.
@@ -86,7 +87,10 @@ func (m *Manifest) readFields(r *wire.Reader) {
 }
 
 func (rec *Record) writeFields(w *wire.Writer) {
-	var time, tips, landings, job, waiting, spoilt wire.Writer
+	var time, tips, landings, job, waiting, spoilt, inventory wire.Writer
+	if rec.Inventory.Below > 0 {
+		rec.Inventory.write(&inventory)
+	}
 	for _, f := range rec.Spoilt {
 		f.write(&spoilt)
 	}
@@ -113,6 +117,7 @@ func (rec *Record) writeFields(w *wire.Writer) {
 	writeFields(w, []field{
 		{tagTime, string(time)}, {tagTips, string(tips)}, {tagLandings, string(landings)}, {tagJob, string(job)},
 		{tagShipments, string(EncodeShipments(rec.Shipments...))}, {tagWaiting, string(waiting)}, {tagSpoilt, string(spoilt)},
+		{tagInventory, string(inventory)},
 	}, rec.fields)
 }
 
@@ -138,6 +143,8 @@ func (rec *Record) readFields(r *wire.Reader) {
 			for inner.More() && inner.OK() {
 				rec.Spoilt = append(rec.Spoilt, readFile(inner))
 			}
+		case tagInventory:
+			rec.Inventory = readInventory(inner)
 		case tagLandings:
 			rec.landings = readLandings(inner)
 		default:

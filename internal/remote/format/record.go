@@ -31,6 +31,8 @@ type Record struct {
 	// Spoilt are the packs that a recovery took from it, since it couldn't read them. The fault may have been the link's,
 	// so cleanup keeps them, and each later recovery tries them again.
 	Spoilt []File
+	// Inventory is set by a recovery that has searched a lost log's files.
+	Inventory Inventory
 	// Time is when it was made, in Unix seconds, if it moves a shared branch.
 	Time int64
 	// Tips are the commits that it brought to a carrier, in order, each with the shared branch that it is meant for.

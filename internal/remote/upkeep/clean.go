@@ -151,6 +151,10 @@ func (c *cleaner) survey(ctx context.Context, v *remote.View) (*rewrite, error) 
 			c.listed[name] = f
 		}
 	}
+	for _, f := range log.latecomersAmong(listing.Files) {
+		name, _ := format.ParseFileName(f.Name)
+		delete(c.listed, name)
+	}
 	if err := c.listShipments(ctx, log); err != nil {
 		return nil, err
 	}

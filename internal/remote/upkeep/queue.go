@@ -157,13 +157,15 @@ func askedBy(linked [][]byte) (asked format.Move, ok bool) {
 }
 
 // wreckEntries adds to the wrecks those of a record's unmerged entries that may build on what is stranded. A merger
-// can only set those aside, and their owners may never sync again.
+// can only set those aside, and their owners may never sync again. It also adds those that were given up as unreadable, and
+// can now be read.
 func (a *audit) wreckEntries(ctx context.Context, client *remote.Client, log *wholeLog, rec *format.Record) error {
-	if !a.rescues || len(a.wrecks) == 0 {
+	if !a.rescues {
 		return nil
 	}
 	for _, e := range rec.Entries {
-		if !log.unmerged.Has(e.Request) {
+		givenUp := !log.queue.Has(e.Request) && !log.Unread.Has(e.Request)
+		if !log.unmerged.Has(e.Request) || len(a.wrecks) == 0 && !givenUp {
 			continue
 		}
 		work, err := a.readEntry(ctx, client, log.Manifest, e)
@@ -177,8 +179,12 @@ func (a *audit) wreckEntries(ctx context.Context, client *remote.Client, log *wh
 		if err != nil {
 			return err
 		}
-		if !sound || a.firstSpoilt > 0 && log.queue.Has(e.Request) {
-			claim := &format.Record{Generation: rec.Generation, Stranded: []format.Move{work.asked, unjudgedMark}}
+		if !sound || givenUp || a.firstSpoilt > 0 && log.queue.Has(e.Request) {
+			packs, err := a.client.PacksOf(ctx, e)
+			if err != nil {
+				return err
+			}
+			claim := &format.Record{Generation: rec.Generation, Packs: packs, Stranded: []format.Move{work.asked, unjudgedMark}}
 			a.wrecks = append(a.wrecks, wreck{claim, work.linked})
 		}
 	}

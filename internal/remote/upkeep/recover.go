@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
 )
 
 // mostFormer bounds the identities that a manifest remembers.
@@ -48,9 +49,12 @@ type recovery struct {
 	audit   *audit
 	audited format.ID
 	scratch *repo.Scratch
-	// unsettled are the wrecks of a lost log that the new one must keep.
+	// searched are some files of a lost log, and unsettled those of their wrecks that the new log must keep.
+	searched  []bucket.File
 	unsettled []*format.Record
-	result    Recovered
+	// taken has the commits that have been rescued.
+	taken  map[chunk.Hash]bool
+	result Recovered
 }
 
 // Recover lets everyone go on with a host that was restored from a backup, emptied or damaged. It reads all that the
@@ -60,7 +64,7 @@ func Recover(ctx context.Context, client *remote.Client) (Recovered, error) {
 	if client.Identity == (format.ID{}) {
 		return Recovered{}, fmt.Errorf("this laptop has never seen %s, so it can't tell what that has lost: use one that has synced with it", client.Name)
 	}
-	r := &recovery{laptop: client, identity: client.Identity.Renewed(client.NewID())}
+	r := &recovery{laptop: client, identity: client.Identity.Renewed(client.NewID()), taken: map[chunk.Hash]bool{}}
 	defer r.dropAudit()
 	for tries := 0; ; tries++ {
 		err := r.try(ctx)
@@ -131,6 +135,9 @@ func (r *recovery) try(ctx context.Context) error {
 
 // tidy ends the recovery of a host that needs no new identity.
 func (r *recovery) tidy(ctx context.Context, stranger *remote.Client, v *remote.View, records []*format.Record) error {
+	if err := r.searchLatecomers(ctx, stranger, v); err != nil {
+		return err
+	}
 	unread, err := r.audit.giveUpUnread(ctx, stranger, v.Manifest)
 	if err != nil {
 		return err
@@ -271,7 +278,7 @@ func (r *recovery) reborn(ctx context.Context, stranger *remote.Client, v *remot
 	next.Snapshot = format.Snapshot{}
 	next.Home = v.Home
 	if r.audit == nil {
-		if next, err = r.keepUnsettled(ctx, stranger, next); err != nil {
+		if next, err = r.keepSearch(ctx, stranger, next, next.Epoch); err != nil {
 			return nil, err
 		}
 	}

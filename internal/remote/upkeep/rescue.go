@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
@@ -63,6 +64,15 @@ func (w wreck) claims() []format.Move {
 	return slices.DeleteFunc(w.moves(), func(m format.Move) bool { return m.Head.IsZero() })
 }
 
+// stranded returns a record for another log that says what this one did, and has none of its packs yet.
+func (w wreck) stranded() *format.Record {
+	rec := &format.Record{Stranded: slices.Concat(w.Moves, w.Stranded)}
+	if len(w.Tips) > 0 || len(rec.Stranded) == 0 {
+		rec.Stranded = append(rec.Stranded, unjudgedMark)
+	}
+	return rec
+}
+
 // A rescued move puts whole commits back on a host. If it is judged, they had landed there.
 type rescued struct {
 	format.Move
@@ -114,6 +124,7 @@ func (a *audit) retrySpoilt(ctx context.Context) error {
 			next, stop := a.client.DownloadAll(ctx, []format.File{f})
 			err := a.readPack(next)
 			stop()
+			a.spoilt[f.Sum] = err != nil
 			if unlessDamage(err) != nil {
 				return err
 			}
@@ -137,14 +148,29 @@ func (r *recovery) rescue(ctx context.Context) error {
 // rescueWithoutLog gives this laptop all that can be found on a host whose log can't be read. That comes before the
 // swap which starts a new log, since cleanup may then remove the old files.
 func (r *recovery) rescueWithoutLog(ctx context.Context, v *remote.View) error {
+	listing, err := r.laptop.Bucket.List(ctx, format.FilesFolder)
+	if err != nil {
+		return err
+	}
+	manifest, err := r.laptop.GetManifest(ctx, "")
+	if err := unlessDamage(err); err != nil {
+		return err
+	}
+	r.result.LogLost = v.Version != ""
+	return r.searchFiles(ctx, listing.Files, manifest.Data, v.Manifest)
+}
+
+// searchFiles gives this laptop all that is whole in some files of a lost log. Its other arguments are scavenge's.
+func (r *recovery) searchFiles(ctx context.Context, files []bucket.File, manifest []byte, m *format.Manifest) error {
 	if err := r.startAudit(); err != nil {
 		return err
 	}
 	defer r.dropAudit()
-	if err := r.audit.scavenge(ctx, v); err != nil {
+	if err := r.audit.scavenge(ctx, files, manifest, m); err != nil {
 		return err
 	}
-	r.result.LogLost = v.Version != "" || len(r.audit.wrecks) > 0
+	r.result.LogLost = r.result.LogLost || len(r.audit.wrecks) > 0
+	r.searched = files
 	r.unsettled = r.audit.unsettled(r.laptop)
 	return r.takeWholeCommits(ctx)
 }
@@ -197,17 +223,7 @@ func (a *audit) closeWrecks() error {
 // lists the others as lost.
 func (r *recovery) takeWholeCommits(ctx context.Context) error {
 	client, a := r.laptop, r.audit
-	if err := a.borrowFrom(client); err != nil {
-		return fmt.Errorf("this laptop's own copy: %w", err)
-	}
-	if err := a.closeWrecks(); err != nil {
-		return err
-	}
-	onHost, err := a.client.OnHost(client.Mirror.Refs)
-	if err != nil {
-		return err
-	}
-	moves, err := a.wholeMoves(ctx, onHost, client.Mirror.Refs)
+	moves, onHost, err := a.rescuable(ctx, client)
 	if err != nil {
 		return err
 	}
@@ -229,24 +245,38 @@ func (r *recovery) takeWholeCommits(ctx context.Context) error {
 		} else {
 			client.Mirror.Lose(m.Ref, m.Head)
 		}
-		r.result.Rescued += len(commits)
+		for _, c := range commits {
+			r.taken[c.Hash] = true
+		}
 	}
+	r.result.Rescued = len(r.taken)
 	r.result.Lost = slices.DeleteFunc(a.lostCommits(), func(c LostCommit) bool { return client.Repo.Store.Has(c.Hash) })
 	return client.Remember()
 }
 
-// wholeMoves returns the moves that would put every whole commit of the wrecks back on a host with these refs.
-func (a *audit) wholeMoves(ctx context.Context, onHost *history.Ancestry, refs history.Refs) (moves []rescued, err error) {
+// rescuable completes the wrecks from a laptop. It returns the moves that would put every whole commit of theirs back on
+// the host as that last saw it, and what the host had then.
+func (a *audit) rescuable(ctx context.Context, laptop *remote.Client) (moves []rescued, onHost *history.Ancestry, err error) {
+	if err := a.borrowFrom(laptop); err != nil {
+		return nil, nil, fmt.Errorf("this laptop's own copy: %w", err)
+	}
+	if err := a.closeWrecks(); err != nil {
+		return nil, nil, err
+	}
+	refs := laptop.Mirror.Refs
+	if onHost, err = a.client.OnHost(refs); err != nil {
+		return nil, nil, err
+	}
 	claimed, err := a.client.OnHost(refs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	named, err := a.namedHeads(onHost, claimed, refs)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	unnamed, err := a.unnamedHeads(ctx, claimed)
-	return append(named, unnamed...), err
+	return append(named, unnamed...), onHost, err
 }
 
 // namedHeads returns the wrecks' own moves that are whole, and that no later move makes needless. It adds them to claimed.

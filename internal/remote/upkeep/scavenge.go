@@ -21,29 +21,21 @@ import (
 // still says what was saved where. A pack that it doesn't name was either saved in a lost record or abandoned, and
 // nothing tells which, so its commits wait until a curator names them.
 
-// scavenge reads all of a host's files without its log, and makes wrecks of what they hold. v is empty unless the
-// manifest itself is sound.
-func (a *audit) scavenge(ctx context.Context, v *remote.View) error {
-	listing, err := a.client.Bucket.List(ctx, format.FilesFolder)
+// scavenge reads some of a host's files without their log, and makes wrecks of what they hold. manifest has the bytes of
+// that log's, if any are left. m is empty unless those are sound.
+func (a *audit) scavenge(ctx context.Context, files []bucket.File, manifest []byte, m *format.Manifest) error {
+	indexes, packs, err := a.sortByKind(ctx, files)
 	if err != nil {
 		return err
 	}
-	indexes, packs, err := a.sortByKind(ctx, listing.Files)
-	if err != nil {
-		return err
-	}
-	manifest, err := a.client.GetManifest(ctx, "")
-	if err := unlessDamage(err); err != nil {
-		return err
-	}
-	left, err := a.readRemains(ctx, indexes, manifest.Data, v)
+	left, err := a.readRemains(ctx, indexes, manifest, m)
 	if err != nil {
 		return err
 	}
 	if err := a.scavengeRecords(ctx, left.records); err != nil {
 		return err
 	}
-	if err := a.scavengeEntries(ctx, slices.Concat(queueOf(left.records), v.Unread)); err != nil {
+	if err := a.scavengeEntries(ctx, slices.Concat(queueOf(left.records), m.Unread)); err != nil {
 		return err
 	}
 	if err := a.scavengeFiles(ctx, packs); err != nil {
@@ -97,7 +89,7 @@ type remains struct {
 // An index file's name and checksum are in the manifest or in another index file. If only its name is found there, it
 // is damaged. If neither is, or the file that lists it was uploaded with it, its swap may have been lost. That matters for
 // a large one: see Client.keepSmall.
-func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest []byte, v *remote.View) (left remains, err error) {
+func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest []byte, m *format.Manifest) (left remains, err error) {
 	files := make([][]byte, len(indexes))
 	lists := [][]byte{manifest}
 	for i, f := range indexes {
@@ -132,10 +124,10 @@ func (a *audit) readRemains(ctx context.Context, indexes []bucket.File, manifest
 			byID[rec.ID] = rec
 		}
 	}
-	for _, rec := range v.Tail {
+	for _, rec := range m.Tail {
 		byID[rec.ID] = rec
 	}
-	if v.Generation == 0 {
+	if m.Generation == 0 {
 		left.loose = append(left.loose, format.PacksInside(manifest)...)
 	}
 	left.records = slices.SortedFunc(maps.Values(byID), func(x, y *format.Record) int {
@@ -255,10 +247,7 @@ func (a *audit) unsettled(laptop *remote.Client) (records []*format.Record) {
 		lacks := slices.ContainsFunc(commits, func(c *history.Commit) bool { return !laptop.Repo.Store.Has(c.Hash) }) ||
 			slices.ContainsFunc(w.claims(), func(m format.Move) bool { return !laptop.Repo.Store.Has(m.Head) || laptop.Mirror.Refs[m.Ref].IsZero() })
 		lacksAny = lacksAny || lacks
-		rec := &format.Record{Stranded: slices.Concat(w.Moves, w.Stranded)}
-		if len(w.Tips) > 0 || len(rec.Stranded) == 0 {
-			rec.Stranded = append(rec.Stranded, unjudgedMark)
-		}
+		rec := w.stranded()
 		switch mayHoldRows := w.has(looseMark) && len(commits) == 0; { // a large sync's first packs have no commit
 		case lacks || mayHoldRows:
 			rec.Packs = w.Packs
@@ -276,11 +265,14 @@ func (a *audit) unsettled(laptop *remote.Client) (records []*format.Record) {
 	return records
 }
 
-// keepUnsettled adds those records to a new log. Their packs get new names, since a cleanup may be deleting the old.
-func (r *recovery) keepUnsettled(ctx context.Context, stranger *remote.Client, next *format.Manifest) (_ *format.Manifest, err error) {
-	for _, rec := range r.unsettled {
+// withCopies adds stranded records of one host's to a log of the same or another. Their packs get new names, since a
+// cleanup may be deleting the old.
+func withCopies(ctx context.Context, from, to *remote.Client, next *format.Manifest, records []*format.Record) (_ *format.Manifest, err error) {
+	for _, original := range records {
+		rec := *original
+		rec.Packs = slices.Clone(rec.Packs)
 		for i, f := range rec.Packs {
-			rec.Packs[i], err = stranger.CopyFile(ctx, f, next.Epoch)
+			rec.Packs[i], err = to.CopyFile(ctx, from, f, next.Epoch)
 			if errors.Is(err, bucket.ErrNotFound) {
 				return nil, errTryAgain
 			}
@@ -288,7 +280,7 @@ func (r *recovery) keepUnsettled(ctx context.Context, stranger *remote.Client, n
 				return nil, err
 			}
 		}
-		if next, err = stranger.WithRecord(ctx, next, rec); err != nil {
+		if next, err = to.WithRecord(ctx, next, &rec); err != nil {
 			return nil, err
 		}
 	}

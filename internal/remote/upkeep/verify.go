@@ -147,7 +147,7 @@ func (a *audit) readAll(ctx context.Context, client *remote.Client, log *wholeLo
 		if err := a.enterChecked(rec, faults); err != nil {
 			return err
 		}
-		if a.firstSpoilt > 0 || len(rec.Stranded)+len(rec.Spoilt) > 0 {
+		if a.firstSpoilt > 0 || isStranded(rec) {
 			a.wrecks = append(a.wrecks, wreck{rec, a.linked})
 		}
 		a.done = rec.Generation
