@@ -69,9 +69,16 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
+	astray := history.Refs{}
 	for i := range chosen {
 		chosen[i].Name = strings.TrimPrefix(chosen[i].Name, d.from+"/")
 		o.Heads[chosen[i].Name] = chosen[i].Commit.Hash.String()
+		if remote.MayBelongElsewhere(chosen[i].Name, chosen[i].Commit.Hash, d.Branch) {
+			astray[chosen[i].Name] = chosen[i].Commit.Hash
+		}
+	}
+	if 0 < len(astray) && len(astray) < len(chosen) {
+		return nil, fmt.Errorf("%s may belong on another branch, so reject it apart from the work that is meant for %s", astray.Names()[0], d.Branch)
 	}
 	c, err := db.repo.Reject(ctx, d.shared, chosen, who, rejectionPrefix+why)
 	if err != nil {
@@ -81,8 +88,12 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
-	err = db.onRemote(ctx, d.from, func(client *remote.Client) error {
-		_, err := client.Push(ctx, d.Branch, c)
+	err = db.onRemote(ctx, d.from, func(client *remote.Client) (err error) {
+		if len(astray) > 0 {
+			err = client.Dismiss(ctx, astray, c)
+		} else {
+			_, err = client.Push(ctx, d.Branch, c)
+		}
 		if err == nil {
 			_, err = pushFiles(ctx, client, c.Hash)
 		}

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -103,7 +102,13 @@ func withoutRejected(g *history.Graph, cargo []Load) ([]Load, error) {
 			rejected[place{l.Carrier, l.Branch, c.Hash}] = true
 		}
 	}
-	return slices.DeleteFunc(cargo, func(l Load) bool { return rejected[place{l.Carrier, l.Branch, l.Tip.Hash}] }), nil
+	return slices.DeleteFunc(cargo, func(l Load) bool {
+		branch := l.Branch
+		if IsReview(branch) { // rescued work travels under that name
+			branch = sharedOf(branch)
+		}
+		return rejected[place{l.Carrier, branch, l.Tip.Hash}]
+	}), nil
 }
 
 // Unload drops from the cargo what home is known to have. If sent is not nil, home has been sent all that the
@@ -202,10 +207,9 @@ func (h holdings) of(branch string) (*history.Ancestry, error) {
 		return set, nil
 	}
 	reviews := Reviews(h.refs, branch)
-	heads := maps.Clone(h.refs)
-	maps.DeleteFunc(heads, func(ref string, _ chunk.Hash) bool {
+	heads := refsWhere(h.refs, func(ref string) bool {
 		mayHaveTakenIt := h.refs[branch].IsZero() && (ref == repo.MainBranch || isDeletedHead(ref))
-		return ref != branch && !mayHaveTakenIt && !slices.Contains(reviews, ref)
+		return ref == branch || mayHaveTakenIt || slices.Contains(reviews, ref) || IsRescued(branch) && isDismissal(ref)
 	})
 	h.byBranch[branch] = h.repo.Graph.Ancestry()
 	return h.byBranch[branch], h.repo.AddHeads(h.byBranch[branch], heads)
@@ -217,18 +221,14 @@ func (client *Client) WasReviewed(refs history.Refs, review string, head *histor
 	if !IsReview(review) || !refs[review].IsZero() {
 		return false, nil
 	}
-	if IsStray(review) {
-		branches := maps.Clone(refs)
-		maps.DeleteFunc(branches, func(ref string, _ chunk.Hash) bool {
-			return !format.IsShared(ref) && !IsReview(ref) && !isDeletedHead(ref)
-		})
-		return client.Reaches(branches, head.Hash)
+	settled, err := client.Reaches(refsWhere(refs, func(ref string) bool {
+		isBranch := format.IsShared(ref) || IsReview(ref) || isDeletedHead(ref)
+		return IsStray(review) && isBranch || IsRescued(review) && isDismissal(ref)
+	}), head.Hash)
+	if settled || err != nil {
+		return settled, err
 	}
-	shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix))
-	if shared == "." {
-		shared = repo.MainBranch
-	}
-	set, err := newHoldings(client.Repo, refs).of(shared)
+	set, err := newHoldings(client.Repo, refs).of(sharedOf(review))
 	if err != nil {
 		return false, err
 	}
@@ -236,7 +236,7 @@ func (client *Client) WasReviewed(refs history.Refs, review string, head *histor
 }
 
 func isDeletedHead(ref string) bool {
-	return strings.HasPrefix(ref, format.HiddenPrefix) && !strings.HasPrefix(ref, format.HeardPrefix)
+	return strings.HasPrefix(ref, format.HiddenPrefix) && !strings.HasPrefix(ref, format.HeardPrefix) && !isDismissal(ref)
 }
 
 func (h holdings) addIfLacking(cargo []Load, carrier string, tip repo.Tip) ([]Load, error) {

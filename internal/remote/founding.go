@@ -53,7 +53,9 @@ func takenElsewhere(g *history.Graph, refs history.Refs, main *history.Commit) (
 }
 
 // hasLanded reports whether a ref names work that doesn't wait.
-func hasLanded(ref string) bool { return !IsReview(ref) && !strings.HasPrefix(ref, format.HeardPrefix) }
+func hasLanded(ref string) bool {
+	return !IsReview(ref) && !isDismissal(ref) && !strings.HasPrefix(ref, format.HeardPrefix)
+}
 
 // WithJoinsOn returns the rules for a home with these refs, on any of whose branches an invitation may have been used.
 func WithJoinsOn(ctx context.Context, g *history.Graph, refs history.Refs, inForce rules.Rules) rules.Rules {

@@ -110,15 +110,16 @@ const judgedSuffix = " judged"
 const movedMark = " moved"
 
 // WasDeletedBeforeMove reports whether one of Lost's names is of a branch that a new home with these refs lacks only
-// because it had been deleted. After a forced move that can't be told.
+// because it had been deleted, or of work that was reviewed on such a one. After a forced move that can't be told. Nor can
+// the latter after a recovery: the deleted branch may only have tried out work that still waited.
 func (client *Client) WasDeletedBeforeMove(name string, refs history.Refs) (bool, error) {
 	ref, _ := ParseLost(name)
-	if !strings.HasSuffix(name, movedMark+judgedSuffix) || !format.IsShared(ref) || !refs[ref].IsZero() || !refs[forcedRef].IsZero() {
+	v := client.Current()
+	canTell := format.IsShared(ref) || IsReview(ref) && v.Identity == v.Home.Host
+	if !strings.HasSuffix(name, movedMark+judgedSuffix) || !canTell || !refs[ref].IsZero() || !refs[forcedRef].IsZero() {
 		return false, nil
 	}
-	deleted := maps.Clone(refs)
-	maps.DeleteFunc(deleted, func(ref string, _ chunk.Hash) bool { return !isDeletedHead(ref) })
-	return client.Reaches(deleted, client.Mirror.Lost[name])
+	return client.Reaches(refsWhere(refs, isDeletedHead), client.Mirror.Lost[name])
 }
 
 // LoseSeen is Lose for a ref that the host once had.

@@ -66,12 +66,36 @@ func (n *namer) requireRefJudged(ctx context.Context, own format.Move, old histo
 	return n.requireHomesRules(ctx, own.Head, atHome)
 }
 
-// requireNotDeleted refuses a branch that a home with the old refs lacks, if one that was deleted there had the same head.
+// requireNotDeleted refuses a branch that a home with the old refs lacks, if it seems to have been deleted there.
 func (n *namer) requireNotDeleted(own format.Move, old history.Refs) error {
-	if neverMoves(own.Ref) || old[format.HiddenPrefix+own.Head.String()].IsZero() {
-		return nil
+	if deleted, err := n.seemsDeleted(own, old); !deleted || err != nil {
+		return err
 	}
 	return fmt.Errorf("%s has the branch %s, which the home seems to have deleted: delete it there too, or push it to the home", n.client.Name, own.Ref)
+}
+
+// seemsDeleted reports whether a deleted branch had all of a branch's work. One that was started from main has all of
+// main's, so in that case the head must be the same, or the home must once have had the name.
+func (n *namer) seemsDeleted(own format.Move, old history.Refs) (bool, error) {
+	if had, err := n.client.Reaches(refsWhere(old, isDeletedHead), own.Head); !had || neverMoves(own.Ref) || err != nil {
+		return false, err
+	}
+	onMain, err := n.client.Reaches(history.Refs{repo.MainBranch: old[repo.MainBranch]}, own.Head)
+	if !onMain || !old[format.HiddenPrefix+own.Head.String()].IsZero() || err != nil {
+		return true, err
+	}
+	w, err := n.client.Repo.View()
+	if err != nil {
+		return false, err
+	}
+	home, err := w.Metadata.LastHome()
+	if err != nil {
+		return false, err
+	}
+	for _, err := range w.Timeline(home.Landings, own.Ref) {
+		return true, err
+	}
+	return false, nil
 }
 
 // requireHomesRules refuses a main that has gone another way than the home's, and lacks a change to its rules or members.

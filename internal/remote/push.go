@@ -125,9 +125,9 @@ func (client *Client) holdsOfPush(ctx context.Context, v *View, refs history.Ref
 func (client *Client) advance(ctx context.Context, v *View, refs history.Refs, ref string, tip *history.Commit) ([]format.Move, error) {
 	g, moves := client.Repo.Graph, []format.Move{{Ref: ref, Head: tip.Hash}}
 	switch head, exists := refs[ref]; {
-	case !exists && len(Reviews(refs, ref)) == 0:
+	case !exists && len(Reviews(refs, ref)) == 0 && !slices.ContainsFunc(refs.Names(), IsStray):
 		return moves, nil
-	case !exists: // it was deleted while work waited for review
+	case !exists: // it was deleted or lost while work waited for review
 		gained, err := g.Ancestry().Missing(tip)
 		if err != nil {
 			return nil, err

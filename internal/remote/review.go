@@ -68,9 +68,17 @@ func Reviews(branches history.Refs, shared string) []string {
 // IsReview reports whether a branch is one on which work waits.
 func IsReview(branch string) bool { return strings.HasPrefix(branch, ReviewPrefix) }
 
+// sharedOf returns the shared branch that a review branch's name tells of.
+func sharedOf(review string) string {
+	if shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix)); shared != "." {
+		return shared
+	}
+	return repo.MainBranch
+}
+
 // AwaitedBy returns the shared branch for which a review branch waits.
 func AwaitedBy(branches history.Refs, review string) string {
-	shared := path.Dir(strings.TrimPrefix(review, ReviewPrefix))
+	shared := sharedOf(review)
 	if branches[shared].IsZero() || IsReview(shared) {
 		return repo.MainBranch
 	}
@@ -109,10 +117,12 @@ func ReviewHeads(g *history.Graph, refs history.Refs, shared string) (heads []*h
 }
 
 // CloseReviews returns the moves that remove the review branches whose heads are among the commits that a shared
-// branch gains.
+// branch gains. Stray work needs no review once it is back on any shared branch.
 func CloseReviews(refs history.Refs, shared string, gained []*history.Commit) (moves []format.Move) {
-	for _, name := range Reviews(refs, shared) {
-		if isSettled(gained, refs[name]) {
+	reviews := Reviews(refs, shared)
+	for _, name := range refs.Names() {
+		waits := slices.Contains(reviews, name) || IsReview(name) && IsStray(name) && format.IsShared(shared)
+		if waits && isSettled(gained, refs[name]) {
 			moves = append(moves, format.Move{Ref: name})
 		}
 	}

@@ -9,6 +9,6 @@
 
 ## A second look
 
-The tester of the fixes of moves and recovery, a model, found this. A drive that still had a deleted branch brought it back by becoming the home. The move is now refused if the home has deleted a branch with that head. A branch that went further at home before its deletion still comes back. `move-to-drive-brings-back-deleted-branch` shows the first case. See also H33.
+The tester of the fixes of moves and recovery, a model, found this. A drive that still had a deleted branch brought it back by becoming the home. The move is now refused if the home has deleted a branch with that head. `move-to-drive-brings-back-deleted-branch` shows the first case. See also H33.
 
-The case of a branch that went further at home is open, and `move-to-drive-brings-back-older-branch` shows it. The check looks only for a deleted head that equals the drive's.
+A branch that went further at home before its deletion came back too, since the check looked only for an equal head. It now asks whether any deleted head has the drive's. Every branch has the older commits of `main`, so for a head on `main` the home's list of landings must also have the name. The test is `move-to-drive-brings-back-older-branch`.

@@ -7,8 +7,11 @@
 - **Tests.** `rejecting-rescued-copy-voids-side-branch`.
 - **Cost.** None.
 
-A rejection that comes before the owner has put the branch back still counts as a rejection of that commit.
+## A second look
 
-## What is open
+The tester of the latest fixes of moves and recovery, a model, found two cases in which a rejection still made a later merge drop the side branch's rows.
 
-The tester of the latest fixes of moves and recovery, a model, found two cases in which a rejection still makes a later merge drop the side branch's rows in silence. In `pushed-side-branch-stays-rescued`, the owner puts the branch back with `push`, which closes no rescued branch. In `early-rejection-voids-side-branch`, the rejection comes first. Version 0.3.0 has both.
+- The owner put the branch back with `push`, which closed no rescued branch. A push and a lander now share one rule. The test is `pushed-side-branch-stays-rescued`.
+- The rejection came first, and entered `main`'s history. The rejection of rescued work that is not known to be meant for that branch is now kept under a hidden ref. It withdraws only the recovery's guess. The test is `early-rejection-voids-side-branch`.
+
+The owner hears nothing of such a rejection. If his laptop still has the commit on `main`, his next sync offers it as it would have with no recovery. Such a branch can't be rejected in one call with ordinary ones.

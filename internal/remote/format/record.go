@@ -71,6 +71,8 @@ const (
 	HeardPrefix = HiddenPrefix + "home/"
 	// UnbuiltPrefix and a hash name the head of a review branch that a recovery dropped, since it can't be built.
 	UnbuiltPrefix = HiddenPrefix + "unbuilt/"
+	// DismissedPrefix and a hash name the rejection of rescued work that may belong on another branch.
+	DismissedPrefix = HiddenPrefix + "dismissed/"
 	// ReviewPrefix starts the name of every branch that sync saved for review.
 	ReviewPrefix = "review/"
 )

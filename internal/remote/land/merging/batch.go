@@ -150,11 +150,6 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 		for _, m := range remote.CloseReviews(b.refs, branch, l.gained) {
 			b.closeReview(m.Ref)
 		}
-		for _, name := range remote.Reviews(b.refs, repo.MainBranch) {
-			if remote.IsStray(name) && remote.Among(l.gained, b.refs[name]) { // its work is back on its own branch
-				b.closeReview(name)
-			}
-		}
 		if err := b.restoreHolds(ctx, l); err != nil {
 			return err
 		}
