@@ -114,7 +114,7 @@ func (client *Client) judge(ctx context.Context, m *format.Manifest) (*role, err
 		found.atHome = true
 		found.appliesRules = true
 		return found, client.requirePlainChoice(notes)
-	case client.mayBeRealHome(notes, m, known):
+	case mayBeRealHome(notes, m, known):
 		rivals := fmt.Errorf("%w: %s is from before homes were named, and this laptop has been told that the home is at %s", ErrWhichHome, client.Name, known.Address)
 		return nil, remedy.NameHome.For(rivals, ". Name the right one")
 	case known.Replaces(m.Home), known.Agrees(m.Home) && !m.Home.IsMarked():
@@ -125,19 +125,18 @@ func (client *Client) judge(ctx context.Context, m *format.Manifest) (*role, err
 	}
 	found.appliesRules = m.Holds(found.home.Host)
 	found.atHome, err = client.isHome(ctx, notes, m, found.home)
+	if !found.atHome && err == nil {
+		err = client.requireRightToReplace(ctx, notes, m, found.home)
+	}
 	return found, err
 }
 
 // mayBeRealHome reports whether a host in use that names no home may be the one that everybody syncs with, though the
 // laptop has heard of another. A laptop that has only a stick names that when it upgrades. So a first naming stands
-// unasked only if it is of this laptop's origin, and would not put a folder in the place of a bucket.
-func (client *Client) mayBeRealHome(notes *repo.Metadata, m *format.Manifest, known format.Home) bool {
-	name := notes.HomeRemote()
-	home := notes.Remotes[name]
-	if !m.Outdated || m.Home.IsNamed() || m.Holds(known.Host) || known.Naming() != 1 || home.Role != repo.Home || home.Chosen {
-		return false
-	}
-	return name != repo.Origin || bucketIn(home.URL) == "" && bucketIn(client.Options.Address) != ""
+// against such a host only if this laptop's user has chosen it.
+func mayBeRealHome(notes *repo.Metadata, m *format.Manifest, known format.Home) bool {
+	home := notes.Remotes[notes.HomeRemote()]
+	return m.Outdated && !m.Home.IsNamed() && !m.Holds(known.Host) && known.Naming() == 1 && home.Role == repo.Home && !home.Chosen
 }
 
 // bucketIn returns the bucket and the prefix in an address, or nothing for a folder's.
@@ -179,6 +178,27 @@ func (client *Client) isHome(ctx context.Context, notes *repo.Metadata, m *forma
 		return false, nil
 	}
 	return client.hasStamps(ctx, home)
+}
+
+// requireSameHost refuses a manifest from the home where the remote was a copy of it, or the other way round, since a
+// variable has changed the remote's address. What the laptop knows of the one would be held against the other.
+func (client *Client) requireSameHost(ctx context.Context, m *format.Manifest) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return err
+	}
+	stored := notes.Remotes[client.Name]
+	if stored.Environment == client.Options.Environment || !m.NamesItself() || stored.Naming != m.Home.Naming() {
+		return nil
+	}
+	if identity, err := KnownIdentity(client.Repo, stored); !m.Holds(identity) || err != nil {
+		return err
+	}
+	if atHome, err := client.isHome(ctx, notes, m, m.Home); atHome == (stored.Role == repo.Home) || err != nil {
+		return err
+	}
+	return fmt.Errorf("the environment now points %s at %s, which is not the host that it was: one is the survey's home, and the other a copy. Put the variables back, or add this host as a remote of its own",
+		client.Name, client.Options.Address)
 }
 
 // hasStamps reports whether the host's marker is the very file that a record of the home tells of.
@@ -233,6 +253,11 @@ func (client *Client) writeHome(ctx context.Context, next *format.Manifest) (atH
 	if err != nil {
 		return false, err
 	}
+	if next.NamesItself() && found.home.Replaces(next.Home) && !client.proposed.IsNamed() { // a proposed one is not a fact yet
+		if err := client.forward(ctx, next, found.home); err != nil {
+			return false, err
+		}
+	}
 	next.Home = found.home
 	if !found.atHome || found.home.IsMarked() {
 		return found.atHome, nil
@@ -252,6 +277,9 @@ func (client *Client) writeHome(ctx context.Context, next *format.Manifest) (atH
 // its files may have come from a backup, so it takes their stamps anew.
 func (client *Client) KeepHome(ctx context.Context, next *format.Manifest) error {
 	_, known, err := client.knownHome()
+	if err == nil {
+		next.Home, err = client.lastForwarded(ctx, next)
+	}
 	if err != nil || !known.IsNamed() && !next.Home.IsNamed() {
 		return err
 	}

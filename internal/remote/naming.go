@@ -150,6 +150,12 @@ func (n *namer) confirm(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if slices.ContainsFunc(n.Others, func(other *Client) bool { return other.refusesNaming(ctx) }) {
+		if err := n.MayMove(ctx, n.client.Mirror.Refs); err != nil {
+			return err
+		}
+		return n.nameAnew(ctx)
+	}
 	if isCurrent && !n.hasRivals() {
 		return n.tell(ctx, n.known)
 	}
@@ -157,7 +163,7 @@ func (n *namer) confirm(ctx context.Context) (err error) {
 }
 
 // settleDispute names a host whose own record of the home is a rival of the laptop's. Anybody may choose between first
-// namings, which upgrades made unasked.
+// namings, which upgrades made unasked, or keep a home that refuses the laptop's naming.
 func (n *namer) settleDispute(ctx context.Context) error {
 	client := n.client
 	own := client.Current().Home
@@ -165,7 +171,7 @@ func (n *namer) settleDispute(ctx context.Context) error {
 		rivals := fmt.Errorf("%w: %s has it at %s, and this laptop at %s", ErrWhichHome, client.Name, own.Address, n.known.Address)
 		return remedy.NameHome.For(rivals, ". Name one of those first")
 	}
-	if n.namings[0].Naming() > 1 {
+	if n.namings[0].Naming() > 1 && !client.refusesNaming(ctx) {
 		if err := n.MayMove(ctx, client.Mirror.Refs); err != nil {
 			return err
 		}
@@ -189,7 +195,7 @@ func (n *namer) draft(ctx context.Context) (format.Home, error) {
 			return format.Home{}, err
 		}
 	}
-	return client.Mark(ctx, format.Home{Host: client.Identity, Address: client.Options.Address}.Replacing(n.namings...))
+	return client.Mark(ctx, format.Home{Host: client.Identity, Address: client.Options.Address, By: client.self()}.Replacing(n.namings...))
 }
 
 // tell writes a naming to each host that has an earlier one, and last to the home itself.
@@ -200,6 +206,11 @@ func (n *namer) tell(ctx context.Context, home format.Home) error {
 		}
 		if err := c.announce(ctx, home, func(*View) error { return nil }); err != nil {
 			return remedy.Retry.For(fmt.Errorf("telling %s of the new home: %w", c.Name, err), ": try again")
+		}
+	}
+	for _, c := range n.hosts() {
+		if err := c.forward(ctx, c.Current().Manifest, home); err != nil {
+			return remedy.Retry.For(fmt.Errorf("the home has moved, but %s has no spare record of that yet: %w", c.Name, err), ": try again")
 		}
 	}
 	return n.client.choose(home)

@@ -79,6 +79,11 @@ func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
 		client.quickest = min(client.quickest, took)
 	}
 	client.mu.Unlock()
+	if known == nil {
+		if err := client.requireSameHost(ctx, v.Manifest); err != nil {
+			return nil, err
+		}
+	}
 	return client.accept(v, least)
 }
 

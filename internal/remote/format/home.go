@@ -3,6 +3,7 @@ package format
 import (
 	"slices"
 
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/wire"
 )
 
@@ -18,7 +19,21 @@ type Home struct {
 	// A copy of the file gets other stamps. Both are zero until the first swap there.
 	Marker ID
 	Stamps []string
+	// By is zero for a first naming, and for one of an earlier format.
+	By Namer
 }
+
+// A Namer is the person and the laptop's key that named a home, and the head of that host's main then.
+type Namer struct {
+	Author, Key string
+	Main        chunk.Hash
+}
+
+// NamingsPrefix starts the name of each file in which a former home keeps a later naming.
+const NamingsPrefix = "home/named-"
+
+// NamingName returns the name of the file that has an encoded Home.
+func NamingName(data []byte) string { return NamingsPrefix + Checksum(data).String() }
 
 // IsNamed reports whether h names a home.
 func (h Home) IsNamed() bool { return h.Host != ID{} }
@@ -78,6 +93,11 @@ func (h Home) Encode() []byte {
 	for _, stamp := range h.Stamps {
 		w.Text(stamp)
 	}
+	if h.By != (Namer{}) {
+		w.Text(h.By.Author)
+		w.Text(h.By.Key)
+		w.Hash(h.By.Main)
+	}
 	return w
 }
 
@@ -95,6 +115,9 @@ func DecodeHome(data []byte) (h Home, err error) {
 	h.Marker = ReadID(r)
 	for range r.Items(1) {
 		h.Stamps = append(h.Stamps, r.Text())
+	}
+	if r.More() {
+		h.By = Namer{Author: r.Text(), Key: r.Text(), Main: r.Hash()}
 	}
 	return h, r.End("the record of the survey's home")
 }
