@@ -1,9 +1,12 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+
 	"tabletrail/internal/data/filestore"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/value"
@@ -161,6 +164,9 @@ func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped F
 		tally, err := ship.Drop(db.repo, files)
 		dropped = FileCount(tally)
 		return err
+	}
+	if home, err := db.emptiedHome(); home != "" || err != nil {
+		return dropped, cmp.Or(err, fmt.Errorf("the home's folder %s is empty, so this laptop may have the only copy of some files: plug its drive in, or recover it", home))
 	}
 	if err := ship.Claim(ctx, db.repo, repo.AllBuilt); err != nil {
 		return dropped, err

@@ -5,6 +5,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
+	"tabletrail/internal/remote/dial"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/remote/land"
 	"tabletrail/internal/remote/ship"
@@ -63,6 +64,18 @@ func (db *DB) mayMoveHome(ctx context.Context, refs history.Refs) error {
 		return err
 	}
 	return db.requireCuratorUnder(g.inForce, "move the survey's home", g.author)
+}
+
+// emptiedHome returns the home's folder if that is empty. Other calls take it for an unplugged drive, and note no loss.
+func (db *DB) emptiedHome() (string, error) {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return "", err
+	}
+	if home := notes.Remotes[notes.HomeRemote()]; dial.LooksEmptied(home) {
+		return home.URL, nil
+	}
+	return "", nil
 }
 
 // HomeAddress returns the address at which the survey's home was named, or nothing if this copy has heard of no home.

@@ -139,6 +139,25 @@ func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, branc
 	return news, nil
 }
 
+// LostAtHome returns the heads of home's main that carriers have told of, and that a home with these refs lacks.
+// If it was named in another's place, they may be that one's, so they count only once it is known to have lost changes.
+func (client *Client) LostAtHome(notes *repo.Metadata, refs history.Refs) (lost []Load, err error) {
+	if v := client.Current(); !client.AtHome() || v.Home.Naming() > 1 && v.Identity == v.Home.Host {
+		return nil, nil
+	}
+	host := newHoldings(client.Repo, refs)
+	for _, name := range otherThanHome(notes) {
+		carrier, err := loadMirror(client.Repo.Store, notes.Remotes[name])
+		if err == nil {
+			lost, err = host.addIfLacking(lost, name, repo.Tip{Branch: repo.MainBranch, Commit: heardIn(carrier.Refs)[repo.MainBranch]})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return lost, nil
+}
+
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.
 func (client *Client) TellOfHome(ctx context.Context) error {
 	notes, err := client.Repo.Metadata()

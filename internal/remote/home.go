@@ -133,10 +133,11 @@ func (client *Client) judge(ctx context.Context, m *format.Manifest) (*role, err
 
 // mayBeRealHome reports whether a host in use that names no home may be the one that everybody syncs with, though the
 // laptop has heard of another. A laptop that has only a stick names that when it upgrades. So a first naming stands
-// against such a host only if this laptop's user has chosen it.
+// against such a host only if somebody chose it among several remotes, or this laptop's user has.
 func mayBeRealHome(notes *repo.Metadata, m *format.Manifest, known format.Home) bool {
 	home := notes.Remotes[notes.HomeRemote()]
-	return m.Outdated && !m.Home.IsNamed() && !m.Holds(known.Host) && known.Naming() == 1 && home.Role == repo.Home && !home.Chosen
+	unasked := known.Naming() == 1 && known.By == format.Namer{} && home.Role == repo.Home && !home.Chosen
+	return unasked && m.Outdated && !m.Home.IsNamed() && !m.Holds(known.Host)
 }
 
 // bucketIn returns the bucket and the prefix in an address, or nothing for a folder's.
@@ -320,7 +321,7 @@ func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error 
 	stored.Environment = client.Options.Environment
 	if found.atHome {
 		stored.Role = repo.Home
-		n.ForgetRemovedHome()
+		return n.ReplaceRemovedHome(stored)
 	}
 	return nil
 }

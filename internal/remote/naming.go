@@ -107,7 +107,7 @@ func (n *namer) name(ctx context.Context, failure error) error {
 	slices.SortStableFunc(n.namings, func(a, b format.Home) int { return b.Naming() - a.Naming() })
 	switch {
 	case !known.IsNamed(), failure != nil && notes.Remotes[client.Name].IsSurelyHome():
-		return n.nameFromAfar()
+		return n.nameFromAfar(notes)
 	case errors.Is(failure, ErrUnreachable):
 		return failure
 	case failure != nil && !n.OldIsGone:
@@ -130,9 +130,12 @@ func (n *namer) hasRivals() bool {
 }
 
 // nameFromAfar is NameHome on the laptop alone. The next swap on each host records the naming there.
-func (n *namer) nameFromAfar() error {
+func (n *namer) nameFromAfar(notes *repo.Metadata) error {
 	if !n.known.IsNamed() { // a first naming must agree with those of other laptops
 		n.known = format.Home{Host: n.client.Identity, Address: n.client.Options.Address}
+		if len(notes.Remotes) > 1 {
+			n.known.By = n.client.self()
+		}
 	}
 	if n.hasRivals() {
 		n.known = n.known.Replacing(n.namings...)

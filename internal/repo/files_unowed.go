@@ -257,12 +257,17 @@ func (r *Repo) needsCell(f value.File) (bool, error) {
 // the cache may have the only copy of a file.
 func (n *Metadata) RemoteWithLosses() string {
 	for _, name := range slices.Sorted(maps.Keys(n.Remotes)) {
-		if stored := n.Remotes[name]; stored.Rewound || len(stored.LostShipments) > 0 {
+		if n.Remotes[name].hasLosses() {
 			return name
 		}
 	}
+	if removed, _ := n.LastHome(); removed.hasLosses() { // verify tells of a record that can't be read
+		return removed.URL
+	}
 	return ""
 }
+
+func (r Remote) hasLosses() bool { return r.Rewound || len(r.LostShipments) > 0 }
 
 func (r *Repo) mayEvict() bool {
 	n, err := r.Metadata()

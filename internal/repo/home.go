@@ -124,8 +124,20 @@ func (n *Metadata) LastHome() (stored Remote, err error) {
 	return stored, err
 }
 
-// ForgetRemovedHome is for a laptop that has a remote for the home again.
-func (n *Metadata) ForgetRemovedHome() { n.Forget(removedHome) }
+// ReplaceRemovedHome is for a laptop that has a remote for the home again. That may have been restored meanwhile, so the
+// laptop has yet to look for files which the removed one had.
+func (n *Metadata) ReplaceRemovedHome(home *Remote) error {
+	var removed Remote
+	if found, err := n.Recall(removedHome, &removed); !found {
+		return err
+	}
+	home.LostShipments = slices.Concat(home.LostShipments, removed.LostShipments)
+	if !removed.Shipments.IsZero() {
+		home.LostShipments = append(home.LostShipments, removed.Shipments)
+	}
+	n.Forget(removedHome)
+	return nil
+}
 
 // chunks returns those that the record refers to.
 func (r Remote) chunks() []chunk.Hash {

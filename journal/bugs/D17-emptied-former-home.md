@@ -7,6 +7,8 @@
 - **Tests.** `emptied-former-home-is-recovered-as-home`.
 - **Cost.** None.
 
-## Still open
+## A second look
 
-The tester of the fixes of moves and recovery, a model, found this. `former-home-is-recovered-as-second-home` fails. A recovery reads nothing of a damaged manifest, and a move leaves no other trace on the old host.
+The tester of the fixes of moves and recovery, a model, found that one bad bit in a former home's manifest had the same effect. A former home now keeps each later naming in a file under `home/` too, and a recovery goes by the latest. The test is `former-home-is-recovered-as-second-home`. It costs one small file for each move, and one listing for each recovery.
+
+A home that 0.3.0 moved gets that file when somebody runs `remote home` with both hosts in reach.

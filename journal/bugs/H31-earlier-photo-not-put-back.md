@@ -13,8 +13,8 @@ The tester of the latest fixes, a model, found that the photo was still lost if 
 
 Keeping every file that the home lacks would be simpler, but a photo that was taken back could then never be dropped.
 
-## Still open
+## A third look
 
-[O41](O41-photos-that-an-earlier-release-never-sent.md) has the search read commits whose tables are not built. No script shows the case that remains.
+[O41](O41-photos-that-an-earlier-release-never-sent.md) has the search read commits whose tables are not built.
 
-After a laptop's first search, a sync doesn't search commits that the home already has. Until `files drop` has found such a photo, it is not sent, and a full cache may evict it.
+A sync still searched only what it sent, so such a photo stayed unsent, and a full cache could evict it. That came of removing the remote, which threw away the list of the files that the home had. The list now passes to the next remote that is found to be the home, as after a recovery. The cache also drops nothing while a removed home had lost changes. The test is `earlier-photo-stays-lost-after-cleanup`. After a remote is added again, `files drop` needs a sync first.

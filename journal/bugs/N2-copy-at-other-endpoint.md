@@ -9,6 +9,6 @@
 
 Deleting the remembered role was considered. A laptop at a second address could then not recover an emptied home as the home.
 
-## Still open
+## A second look
 
-The tester of the fixes of moves and recovery, a model, found this. `real-home-is-called-restored-after-copy` fails. The copy and the home share one remote's mirror, so the real home is then said to have lost changes.
+The tester of the fixes of moves and recovery, a model, found that the real home was then said to have lost changes, since both hosts shared one remote's mirror. A command is now refused, before it notes anything, if a variable has turned a remote from the home into a copy or the other way round. The test is `real-home-is-called-restored-after-copy`. The copy must be added as a remote of its own.

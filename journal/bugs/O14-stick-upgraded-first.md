@@ -7,8 +7,8 @@
 - **Tests.** `stick-upgraded-first-turns-bucket-into-carrier` and `member-cant-name-real-home-after-upgrade`.
 - **Cost.** Some laptops with several remotes are asked once.
 
-One case remains: the stick is the laptop's `origin`, and the real host is a folder too. The laptop then sees just what it sees in an ordinary upgrade. Asking always would stop every crew's first sync with its stick.
+## A second look
 
-## Still open
+The tester of the fixes of moves and recovery, a model, found that a stick at `origin` still made a real folder a carrier. The laptop then sees just what it sees in an ordinary upgrade, so it now asks in both cases, unless somebody chose the home among several remotes. The test is `stick-as-origin-turns-folder-into-carrier`.
 
-The tester of the fixes of moves and recovery, a model, found this. `stick-as-origin-turns-folder-into-carrier` fails. The real folder then applies no rules, and can't be named in place if it has taken work that one would hold.
+The cost is one `remote home`, which needs no network, on the first laptop that syncs with each stick from before 0.3.0. Telling the real host by which log began earlier was weighed, but a team may well have begun on a stick.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
@@ -10,22 +11,34 @@ import (
 	"tabletrail/internal/storage/tree"
 )
 
-// Somebody may be revoked between the restore of a host and the putting back of what it had. What had landed of theirs
-// is no less honest for that. The proof is a merge into main at home, signed by a member who is still admitted, and
-// made on a main that lacked the revocation.
+// Somebody may be revoked or taken off the curators between the restore of a host and the putting back of what it had.
+// What had landed of theirs is no less honest for that. The proof is a merge into main at home, signed by another member
+// who is still admitted, and made on a main that lacked the change.
 
-// hearLandedBefore tries each doubted commit under such a merge again, without the revocations that came after it.
+// hearLandedBefore tries the commits under such a merge again, without the revocations and demotions that came after it.
 func (h *hearing) hearLandedBefore(ctx context.Context, inForce rules.Rules) error {
-	if len(h.doubts) == 0 {
+	if len(h.doubts) == 0 && h.after.Roots() == h.rows.Roots() {
 		return nil
 	}
 	under := h.under(func(c *history.Commit) bool { return c.LandedAtHome() && len(c.Parents) > 1 && h.doubts[c.Hash] == "" })
 	gates := map[chunk.Hash]*members.Gate{}
+	curators := map[chunk.Hash][]string{}
 	for _, c := range h.Commits {
 		lander := under[c.Hash]
-		if lander == nil || h.doubts[c.Hash] == "" {
+		if lander == nil {
 			continue
 		}
+		if _, known := curators[lander.Hash]; !known {
+			var err error
+			if curators[lander.Hash], err = h.demotedSince(ctx, inForce, lander); err != nil {
+				return err
+			}
+		}
+		if h.doubts[c.Hash] == "" && !slices.Contains(curators[lander.Hash], members.Address(c.Author)) {
+			continue
+		}
+		earlier := inForce
+		earlier.Curators = slices.Concat(inForce.Curators, curators[lander.Hash])
 		then, err := h.membersBefore(ctx, lander)
 		if err != nil {
 			return err
@@ -39,11 +52,30 @@ func (h *hearing) hearLandedBefore(ctx context.Context, inForce rules.Rules) err
 				return err
 			}
 		}
-		if err := h.hearOne(gates[then.Root()], inForce, c); err != nil {
+		if err := h.hearOne(gates[then.Root()], earlier, c); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// demotedSince returns who is no longer a curator, and was one where a lander's merge parts from the main that has been
+// checked. It returns nobody if the lander is among them.
+func (h *hearing) demotedSince(ctx context.Context, inForce rules.Rules, lander *history.Commit) ([]string, error) {
+	checked, err := h.graph.Load(h.auditor.Head)
+	if err != nil {
+		return nil, err
+	}
+	base, err := h.graph.Ancestry(checked).FirstBase(lander)
+	if base == nil || base.Hash == checked.Hash || err != nil {
+		return nil, err
+	}
+	then, err := rules.Alone(ctx, h.graph, base)
+	demoted := slices.DeleteFunc(slices.Clone(then.Curators), inForce.Trusts)
+	if slices.Contains(demoted, members.Address(lander.Author)) {
+		return nil, err
+	}
+	return demoted, err
 }
 
 // membersBefore returns the rows of the members that main had when a lander merged into it.

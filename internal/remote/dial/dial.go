@@ -62,6 +62,15 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 	return remote.New(r, name, b, options)
 }
 
+// LooksEmptied reports whether a remote is a folder that had a survey, and is now there with nothing in it.
+func LooksEmptied(stored repo.Remote) bool {
+	if !open.IsFolder(stored.URL) || stored.Branches.IsZero() {
+		return false
+	}
+	entries, err := os.ReadDir(stored.URL)
+	return len(entries) == 0 && err == nil
+}
+
 // Stored returns the remote with a name.
 func Stored(r *repo.Repo, name string) (repo.Remote, error) {
 	notes, err := r.Metadata()

@@ -19,7 +19,7 @@ type Home struct {
 	// A copy of the file gets other stamps. Both are zero until the first swap there.
 	Marker ID
 	Stamps []string
-	// By is zero for a first naming, and for one of an earlier format.
+	// By is zero for a first naming that nobody chose among several remotes, and for any of an earlier format.
 	By Namer
 }
 

@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"slices"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
@@ -12,7 +13,7 @@ import (
 )
 
 // attest returns the commit to put back for a main that the home has lost. That is its head, unless somebody who worked on it
-// has been revoked since. It is then a merge that changes nothing, by which this laptop signs that the work had landed.
+// has been revoked or taken off the curators since. It is then a merge that changes nothing, by which this laptop signs that the work had landed.
 func (s *syncer) attest(ctx context.Context, host remote.Fetched, lost *history.Commit) (*history.Commit, error) {
 	g := s.client.Repo.Graph
 	if host.Refs[repo.MainBranch].IsZero() {
@@ -42,14 +43,14 @@ func (s *syncer) attest(ctx context.Context, host remote.Fetched, lost *history.
 	return signed, nil
 }
 
-// membersChanged reports whether names are proved at a commit, with other members than an earlier one has.
+// membersChanged reports whether names are proved at a commit, with other members or curators than an earlier one has.
 func membersChanged(ctx context.Context, g *history.Graph, from, to *history.Commit) (bool, error) {
 	now, err := rules.Alone(ctx, g, to)
 	if !now.NamesProved || err != nil {
 		return false, err
 	}
 	then, err := rules.Alone(ctx, g, from)
-	return err == nil && !then.Members.Is(now.Members), err
+	return err == nil && (!then.Members.Is(now.Members) || !slices.Equal(then.Curators, now.Curators)), err
 }
 
 func passesOn(ctx context.Context, g *history.Graph, main, tip *history.Commit) (bool, error) {

@@ -82,9 +82,24 @@ func (s *syncer) updateCopy(ctx context.Context, host remote.Fetched) (remote.Fe
 	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 }
 
+// putBackHeard gives a restored home what carriers show to have landed there. Their cargo builds on that, and would be
+// judged with it as one person's work. It returns the host as it is afterwards.
+func (s *syncer) putBackHeard(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
+	lost, err := s.client.LostAtHome(s.notes, host.Refs)
+	for i := 0; i < len(lost) && err == nil; i++ {
+		if err = s.putBackRef(ctx, host, repo.MainBranch, lost[i].Tip.Hash, true); err == nil {
+			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+		}
+	}
+	return host, err
+}
+
 // carry sends the cargo, and returns the host as it is afterwards.
 func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
 	host, err := s.updateCopy(ctx, host)
+	if err == nil {
+		host, err = s.putBackHeard(ctx, host)
+	}
 	if err != nil {
 		return host, err
 	}

@@ -1,0 +1,8 @@
+# O34: a rescued sync that was rejected on a stick was called merged
+
+- **Found by** the fixer of moves and recovery, a model, from a tester's lead.
+- **How it showed.** The sync that took the rejection home printed "carried: 1 sync of ben, merged". His rows stayed out.
+- **Cause.** Rescued work travels under its review branch's name, so it was not matched with its rejection, and went home by itself.
+- **Fix.** It is matched by the branch that it waits for.
+- **Tests.** `rejected-rescued-sync-is-called-merged`.
+- **Cost.** None.
