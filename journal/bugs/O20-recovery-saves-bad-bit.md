@@ -7,8 +7,8 @@
 - **Tests.** `recovery-saves-the-bad-bit-for-good`, `recovery-believes-damaged-index` and `unbuildable-review-cant-be-dropped`.
 - **Cost.** Four bytes in each plain pack, and one more compressor. Not measured.
 
-One thing remains. A plain pack of an earlier format has no checksum, so a bad bit in its message can still give a commit that waits, and that can be rejected.
+## A second look
 
-## Still open
+The tester of the fixes of moves and recovery, a model, found that a plain pack of an earlier format, which has no checksum, could still give a commit that nobody made. A recovery now passes over such a commit if the laptop saw its original on the host: one with the same parents and tables, and the same author or time, that no surviving pack has. The test is `recovery-invents-commit-from-old-pack`.
 
-The tester of the fixes of moves and recovery, a model, found this. `recovery-invents-commit-from-old-pack` fails, and shows the case above.
+Equal parents and tables alone would not do, since two people may each add 5 to one count. If the recovering laptop never fetched the original, the garbled commit is all that is left of that work, and it waits.

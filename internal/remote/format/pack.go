@@ -12,3 +12,9 @@ func PackBody(pack []byte, what string) ([]byte, error) {
 	_, body, err := afterHeader(pack, packMagic, what)
 	return body, err
 }
+
+// IsEarlierPack reports whether data starts as a pack of an earlier format does.
+func IsEarlierPack(data []byte) bool {
+	version, _, err := afterHeader(data, packMagic, "a pack")
+	return version < Version && err == nil
+}

@@ -275,7 +275,7 @@ func (a *audit) rescuable(ctx context.Context, laptop *remote.Client) (moves []r
 	if err != nil {
 		return nil, nil, err
 	}
-	unnamed, err := a.unnamedHeads(ctx, claimed)
+	unnamed, err := a.unnamedHeads(ctx, claimed, refs)
 	return append(named, unnamed...), onHost, err
 }
 
@@ -324,10 +324,14 @@ func (a *audit) loadAndFind(h chunk.Hash, set *history.Ancestry) (*history.Commi
 }
 
 // unnamedHeads returns moves for the wrecks' whole commits that claimed lacks.
-func (a *audit) unnamedHeads(ctx context.Context, claimed *history.Ancestry) (moves []rescued, err error) {
+func (a *audit) unnamedHeads(ctx context.Context, claimed *history.Ancestry, refs history.Refs) (moves []rescued, err error) {
+	garbled, err := a.garbled(refs)
+	if err != nil {
+		return nil, err
+	}
 	for _, w := range slices.Backward(a.wrecks) {
 		for _, c := range slices.Backward(w.commits(a.client.Repo.Env.TempDir)) {
-			if !a.client.Repo.Store.Has(c.Hash) {
+			if !a.client.Repo.Store.Has(c.Hash) || garbled[c.Hash] {
 				continue
 			}
 			held, err := claimed.Contains(c)
