@@ -62,9 +62,10 @@ func memberOf(m census.Member) Member {
 	if !m.LastSync.IsZero() {
 		member.LastSync = &m.LastSync
 	}
-	for _, row := range m.Keys.Laptops() {
+	keys := m.AllKeys()
+	for _, row := range keys.Laptops() {
 		laptop := Laptop{Key: row.Key.Short(), State: "revoked"}
-		if m.Keys.MaySign(row.Key) {
+		if keys.MaySign(row.Key) {
 			laptop.State = "admitted"
 		}
 		member.Laptops = append(member.Laptops, laptop)

@@ -43,7 +43,7 @@ func (db *DB) Revoke(ctx context.Context, person, key string) (revoked int, err 
 		message = revokeMessage + m.Address
 		var chosen signature.Key
 		if key != "" {
-			if chosen, err = oneKey(m, keysOf(m.Keys.Laptops()), key); err != nil {
+			if chosen, err = oneKey(m, keysOf(m.AllKeys().Laptops()), key); err != nil {
 				return nil, "", err
 			}
 			rows = rowsOfLaptop(all, chosen)
@@ -82,14 +82,17 @@ func (db *DB) requireNamesProved() error {
 	return err
 }
 
-// rowsOfLaptop returns those that list a key, and those of the invitations that only it has used.
+// rowsOfLaptop returns those that list a key, and those of the invitations that only it has used. A laptop that
+// has joined on another branch is shut out by its invitation alone.
 func rowsOfLaptop(all []census.Member, key signature.Key) (rows []members.Row) {
 	for _, m := range all {
-		for _, row := range m.Keys {
+		for _, row := range m.AllKeys() {
 			if row.Laptop() != key {
 				continue
 			}
-			rows = append(rows, row)
+			if _, listed := m.Keys.Row(row.Key); listed {
+				rows = append(rows, row)
+			}
 			admitsAnother := func(other members.Row) bool {
 				return other.Invitation == row.Invitation && other.Laptop() != key && other.Kind != members.Taken
 			}

@@ -11,7 +11,7 @@
 
 The tester of the fixes, a model, found more. `log` marked the work of a laptop that had joined on a side branch, and `members` called her `invited`. Both now count the joins on every shared branch. The test is `laptop-that-joined-on-a-branch-is-unproved`.
 
-Until `main` has her join, `members` shows no last sync for her, and `members revoke --key` doesn't know that laptop. Revoking the person works.
+Until `main` had her join, `members` showed no last sync for her, and `members revoke --key` didn't know that laptop. Both now count every shared branch, and such a laptop is revoked through its invitation. The test is `laptop-that-joined-on-a-branch-cant-be-revoked`. `members` now reads the commits that only other branches have, which was not measured.
 
 ## A third look
 

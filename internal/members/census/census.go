@@ -47,7 +47,12 @@ type Member struct {
 	// Keys are their rows of the members, and Asking the other keys that have signed work under their name.
 	Keys   members.Person
 	Asking []signature.Key
+	// Elsewhere are the rows of their laptops that have joined on another shared branch, and that Keys lack.
+	Elsewhere members.Person
 }
+
+// AllKeys returns their rows on any shared branch.
+func (m Member) AllKeys() members.Person { return slices.Concat(m.Keys, m.Elsewhere) }
 
 // Role is "curator" or "member".
 func (m Member) Role() string {
@@ -63,7 +68,11 @@ func Take(ctx context.Context, w *repo.Work) ([]Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	seen, err := arrived(ctx, w, inForce.Members)
+	onAnyBranch := inForce.Members.WithJoinsOn(ctx, w.Repo.Graph, w.Repo.Graph.SharedHeads)
+	seen, err := arrived(ctx, w, onAnyBranch)
+	if err == nil {
+		err = seen.addBranches()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,17 +89,15 @@ func Take(ctx context.Context, w *repo.Work) ([]Member, error) {
 	}
 	addresses := slices.Concat(slices.Collect(maps.Keys(listed)), slices.Collect(maps.Keys(seen.People)), inForce.Curators)
 	slices.Sort(addresses)
-	onAnyBranch := inForce.Members.WithJoinsOn(ctx, w.Repo.Graph, w.Repo.Graph.SharedHeads)
 	var all []Member
 	for _, address := range slices.Compact(addresses) {
-		m := memberOf(address, listed[address], seen.People[address])
-		if m.State == Invited {
-			keys, err := onAnyBranch.Person(address)
-			if err != nil {
-				return nil, err
-			}
-			m.State = stateOf(keys)
+		keys, err := onAnyBranch.Person(address)
+		if err != nil {
+			return nil, err
 		}
+		m := memberOf(address, keys, seen.People[address])
+		m.Keys = listed[address]
+		m.Elsewhere = keys[len(m.Keys):]
 		m.Curator = slices.Contains(inForce.Curators, address)
 		m.HeldRows = held[address]
 		all = append(all, m)
@@ -99,7 +106,7 @@ func Take(ctx context.Context, w *repo.Work) ([]Member, error) {
 }
 
 func memberOf(address string, keys members.Person, last sighting) Member {
-	m := Member{Name: last.Name, Address: address, State: stateOf(keys), Version: last.Version, Keys: keys}
+	m := Member{Name: last.Name, Address: address, State: stateOf(keys), Version: last.Version}
 	if len(keys) > 0 {
 		m.Name = keys[0].Name
 	}
@@ -128,6 +135,16 @@ func stateOf(keys members.Person) State {
 	default:
 		return Revoked
 	}
+}
+
+// addBranches adds the work that only other shared branches have.
+func (t *tally) addBranches() error {
+	main, others, err := t.graph.SharedHeads()
+	if main == nil || len(others) == 0 {
+		return err
+	}
+	commits, err := t.landed(main).Missing(others...)
+	return cmp.Or(err, t.addUnlanded(commits))
 }
 
 // addWaiting adds the work on review branches, and returns how many rows of each address wait.

@@ -134,8 +134,8 @@ func (t *tally) landed(shared *history.Commit) *history.Ancestry {
 	return t.shared[shared.Hash]
 }
 
-// addUnlanded counts work that waits whole. The log doesn't say when that arrived, so its own time stands for it. That
-// counts only if its name is proved, or if nobody has a key under that name.
+// addUnlanded counts work that main lacks. Its own time stands for when it arrived. That counts only if its name
+// is proved, or if nobody has a key under that name.
 func (t *tally) addUnlanded(commits []*history.Commit) error {
 	if err := t.prover.Expect(commits); err != nil {
 		return err
