@@ -266,6 +266,9 @@ func (client *Client) saveMirror() error {
 			client.rememberRole(n, &stored),
 		)
 		n.Remotes[client.Name] = stored
+		if v := client.Current(); v != nil && client.AtHome() && merged.Fetched.Generation >= v.Generation && err == nil {
+			err = n.NoteHomeRead(v.hostTime)
+		}
 		return cmp.Or(err, client.rememberHeard(n, stored, merged))
 	})
 	if err == nil {

@@ -53,9 +53,9 @@ type moment struct {
 	since  time.Time
 }
 
-// pastOf yields, newest first, where the shared branch stood that a name stands for. head is that name's commit.
-func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error] {
-	remote, branch, _ := strings.Cut(name, "/")
+// sharedBranchOf returns the remote and the branch of it that a name stands for.
+func (w *Work) sharedBranchOf(name string) (remote, branch string) {
+	remote, branch, _ = strings.Cut(name, "/")
 	if name == "HEAD" {
 		name = w.Branch
 	}
@@ -63,6 +63,12 @@ func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error
 		remote = Survey
 		branch = name
 	}
+	return remote, branch
+}
+
+// pastOf yields, newest first, where the shared branch stood that a name stands for. head is that name's commit.
+func (w *Work) pastOf(name string, head *history.Commit) iter.Seq2[moment, error] {
+	remote, branch := w.sharedBranchOf(name)
 	return func(yield func(moment, error) bool) {
 		branches, err := w.Metadata.RemoteBranches(remote)
 		if err != nil {

@@ -65,14 +65,14 @@ func (w *Work) named(name string) (*history.Commit, error) {
 
 func (w *Work) byDateOrHash(name string) (*history.Commit, error) {
 	if looksLikeDate.MatchString(name) {
-		return w.byDate(w.pastOf(w.Branch, w.Head), name)
+		return w.atDate(w.Branch, w.Head, name)
 	}
 	if at := strings.LastIndex(name, "@"); at > 0 && looksLikeDate.MatchString(name[at+1:]) {
 		head, err := w.named(name[:at])
 		if err != nil {
 			return nil, err
 		}
-		return w.byDate(w.pastOf(name[:at], head), name[at+1:])
+		return w.atDate(name[:at], head, name[at+1:])
 	}
 	return w.byHash(name)
 }

@@ -1,0 +1,77 @@
+package repo
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/storage/chunk"
+)
+
+// A landing's time is written before its swap, by its lander's clock. So work may land under a time at which this laptop
+// saw the home without it. A laptop remembers the answers that it gave for such past dates, and never gives another.
+
+const (
+	// readNote names the record of when the home was last read to its end, and answersNote that of the answers.
+	readNote    = "home read"
+	answersNote = "date answers"
+	// mostAnswers bounds those.
+	mostAnswers = 256
+)
+
+// An answer is the commit that a branch of the home had at the end of a second.
+type answer struct {
+	Branch string     `json:"branch"`
+	End    int64      `json:"end"`
+	Commit chunk.Hash `json:"commit"`
+}
+
+// NoteHomeRead records that the laptop has all that the home had at a time.
+func (n *Metadata) NoteHomeRead(at time.Time) error { return n.Remember(readNote, at.Unix()) }
+
+// atDate returns the commit at which the shared branch stood that a name stands for. head is that name's commit.
+func (w *Work) atDate(name string, head *history.Commit, date string) (*history.Commit, error) {
+	found, err := w.byDate(w.pastOf(name, head), date)
+	if err != nil {
+		return nil, err
+	}
+	_, end, _ := ParsePeriod(date) // byDate has read it
+	remote, branch := w.sharedBranchOf(name)
+	home := w.Metadata.Remotes[w.Metadata.logOf(remote)]
+	branches, err := history.LoadRefs(w.Repo.Store, home.Branches)
+	var read int64
+	_, _ = w.Metadata.Recall(readNote, &read) // without it, no answer is kept
+	if home.Role != Home || branches[branch].IsZero() || end.Unix() >= read || err != nil {
+		return found, err
+	}
+	given := answer{Branch: branch, End: end.Unix(), Commit: found.Hash}
+	earlier, known := w.Metadata.answerTo(given)
+	if !known {
+		_ = w.Repo.CacheMetadata(func(n *Metadata) error { return n.keepAnswer(given) }) // a reader may be unable to write
+	} else if earlier != found.Hash {
+		return nil, fmt.Errorf("%w: %s gave commit %s before, and the host's log now has %s. Work has landed late or by a wrong clock, or the host was restored, so name one of those commits",
+			ErrUnknownRevision, date, earlier.Short(), describeCommit(found))
+	}
+	return found, nil
+}
+
+func (n *Metadata) answers() (all []answer) {
+	_, _ = n.Recall(answersNote, &all) // a damaged record starts again
+	return all
+}
+
+// answerTo returns the commit that was given for an answer's branch and second.
+func (n *Metadata) answerTo(question answer) (_ chunk.Hash, known bool) {
+	for _, a := range n.answers() {
+		if a.Branch == question.Branch && a.End == question.End {
+			return a.Commit, true
+		}
+	}
+	return chunk.Hash{}, false
+}
+
+func (n *Metadata) keepAnswer(a answer) error {
+	all := slices.Concat(n.answers(), []answer{a})
+	return n.Remember(answersNote, all[max(0, len(all)-mostAnswers):])
+}
