@@ -44,6 +44,8 @@ type Options struct {
 	Stamps func(name string) ([]string, error)
 	// Author, if set, is who signs this laptop's commits. Unless that is a curator, it upgrades no survey that has any.
 	Author string
+	// OnlyChecks is for a command that changes neither the host nor the mirror, and so may be pointed at a copy of the host.
+	OnlyChecks bool
 	// Date, if set, is when work lands, in place of the time by the host's clock.
 	Date time.Time
 }

@@ -189,7 +189,7 @@ func (client *Client) requireSameHost(ctx context.Context, m *format.Manifest) e
 		return err
 	}
 	stored := notes.Remotes[client.Name]
-	if stored.Environment == client.Options.Environment || !m.NamesItself() || stored.Naming != m.Home.Naming() {
+	if stored.Environment == client.Options.Environment || stored.Naming != m.Home.Naming() {
 		return nil
 	}
 	if identity, err := KnownIdentity(client.Repo, stored); !m.Holds(identity) || err != nil {

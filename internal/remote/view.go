@@ -79,7 +79,7 @@ func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
 		client.quickest = min(client.quickest, took)
 	}
 	client.mu.Unlock()
-	if known == nil {
+	if known == nil && v.NamesItself() && !client.Options.OnlyChecks {
 		if err := client.requireSameHost(ctx, v.Manifest); err != nil {
 			return nil, err
 		}

@@ -62,6 +62,7 @@ type audit struct {
 // Verify checks every file that a host's log names against its hash. One that is damaged counts as sound if another
 // shipment has it whole. The laptop holds its own copies of those that the host lacks.
 func Verify(ctx context.Context, client *remote.Client, o VerifyOptions) (found Verified, err error) {
+	client.Options.OnlyChecks = !o.Repair
 	v, err := client.ReadManifest(ctx)
 	if err != nil {
 		return found, err

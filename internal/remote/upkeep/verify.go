@@ -78,6 +78,7 @@ func newAudit(client *remote.Client, scratch *repo.Scratch) *audit {
 //
 // It reads every file each time. A commit that once gave its hash always will, so each is rebuilt only once.
 func Verify(ctx context.Context, client *remote.Client, repair bool) (Verified, error) {
+	client.Options.OnlyChecks = !repair
 	v, err := readDatabase(ctx, client)
 	if err != nil {
 		return Verified{}, err
