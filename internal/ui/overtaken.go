@@ -113,13 +113,12 @@ func requireGiven(ctx context.Context, before, after *tabletrail.State, picks fu
 		if c.Kind != "cell" || !picks(c) {
 			continue
 		}
-		was, overtaken := standingOf(before.Working(), c)
-		now, stillOvertaken := standingOf(after.Working(), c)
-		if !overtaken || !stillOvertaken || was == nil || !sameCell(was[c.Column], now[c.Column]) {
+		now, stays := replacedCell(before.Working(), after.Working(), c)
+		if !stays {
 			continue
 		}
-		if wanted, ok := answerTo(before.Working(), c, o); ok && !sameCell(clip(wanted, detailBytes), now[c.Column]) {
-			ignored[cellPlace{placeOf(c), c.Column}] = now[c.Column]
+		if wanted, ok := answerTo(before.Working(), c, o); ok && !sameCell(clip(wanted, detailBytes), now) {
+			ignored[cellPlace{placeOf(c), c.Column}] = now
 		}
 	}
 	if len(ignored) == 0 {
@@ -136,6 +135,28 @@ func requireGiven(ctx context.Context, before, after *tabletrail.State, picks fu
 			"Take that decision back, or keep its value here and then correct the cell in the table", place.column, place.key)
 	}
 	return nil
+}
+
+// replacedCell returns the cell of a conflict, and reports whether that has replaced ours, and is alike before and after.
+func replacedCell(before, after *tabletrail.Snapshot, c *tabletrail.Conflict) (_ cell, stays bool) {
+	_, overtaken := standingOf(before, c)
+	was, had := cellIn(before, c)
+	now, has := cellIn(after, c)
+	return now, (overtaken || c.Revised) && had && has && sameCell(was, now)
+}
+
+// cellIn returns what some tables have in the cell of a conflict, and whether they have that cell.
+func cellIn(data *tabletrail.Snapshot, c *tabletrail.Conflict) (_ cell, found bool) {
+	t, err := data.Table(c.Table)
+	if err != nil {
+		return nil, false
+	}
+	row, errRow := t.RowByKey(c.RowKey)
+	i, err := t.Position(c.Column)
+	if row == nil || errRow != nil || err != nil {
+		return nil, false
+	}
+	return clip(row.Values[i], detailBytes), true
 }
 
 // answerTo returns the value that is asked for in a cell, if that is named and is not ours.

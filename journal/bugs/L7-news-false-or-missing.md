@@ -6,7 +6,7 @@
 
 **Cause.** Consequences compared rows by key. An answer whose conflict row had gone was never carried out, and so never logged. Only the commit that ends a pull looked for news.
 
-**Fix.** A row that a decision kept under one of its keys is followed there. An answer of `theirs` keeps its resolution, which is logged if its turn asks nothing at that place any more. The commit that ends any merge looks for news in each parent. A child whose key changes with its parent's is still told as deleted and brought back.
+**Fix.** A row that a decision kept under one of its keys is followed there. An answer of `theirs` keeps its resolution, which is logged if its turn asks nothing at that place any more. The commit that ends any merge looks for news in each parent.
 
 **Tests.** `news-says-kept-row-was-deleted`, `new-unit-second-author-not-told` and `rejection-untold-if-it-comes-with-a-merge-that-clashes`.
 
@@ -16,8 +16,13 @@
 
 **Found by** the tester of the fixes of answers, a model.
 
-**Still open, and not tried.** The tables are right in all three cases.
+The tables were right in all three cases.
 
-- A child whose key changes with its parent's is told as deleted (`news-says-child-of-renumbered-row-was-deleted`).
-- After a tangle, news compares two different rows that had one key (`news-compares-two-rows-that-had-one-key`). Both come from comparing rows by key, without their moves.
-- An answer of `ours` is neither logged nor told if an earlier answer has given the cell that very value (`refusal-whose-conflict-row-goes-is-not-logged`).
+- A child whose key changed with its parent's was told as deleted (`news-says-child-of-renumbered-row-was-deleted`).
+- After a tangle, news compared two different rows that had one key (`news-compares-two-rows-that-had-one-key`).
+- An answer of `ours` was neither logged nor told if an earlier answer had given the cell that very value (`refusal-whose-conflict-row-goes-is-not-logged`).
+
+**Fix.** Consequences follow every row along the moves since the merge opened, which replaces the special case for a decided row's own keys.
+Any answer to a cell or a deleted row now keeps its resolution. If its conflict has gone, that is logged with the value that stands.
+
+**Cost.** In a review of many, each such answer encodes and stores its resolution once more. That was not measured.

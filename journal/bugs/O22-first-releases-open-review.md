@@ -16,5 +16,8 @@
 
 **Found by** the tester of the fixes of answers, a model.
 
-**Still open, and not tried.** A count that 0.1.0 had added up may clash when the review is opened again. The sum then counts as an edit by hand, so `theirs` is refused with a false reason. `ours` keeps the sum, and nothing is lost.
-`first-releases-open-review-calls-a-sum-an-edit` shows it.
+A count that 0.1.0 had added up clashed when the review was opened again. The sum then counted as an edit by hand, so `theirs` was refused with a false reason.
+
+**Fix.** A clash over a count that the old merge never asked about gets the sum as its answer, and `trail_resolutions` lists it as a `value`. I first tried the answer `add`, which refuses changes that 0.1.0 made.
+
+**Test.** `first-releases-open-review-calls-a-sum-an-edit`.

@@ -14,7 +14,7 @@ It threw that merge's clashes away, and then forced each answered row to be ther
 it is refused, and `ours` leaves the place alone. Dropping a column, replacing a table and putting a definition are guarded alike. In a review of many, a clash with the edits refuses
 the statement, unless it only keeps ours: then the edits win. The forcing of rows is deleted. A merge that format 3 left open has no list, so there every cell that has changed counts.
 
-R21 got the lesser cure. Answers in a review of many still come before the edits, and the refusal now says so, and says what to do.
+[R21](R21-renumbering-makes-no-room.md) has its own fix.
 
 `ours` for a constraint may still delete an edited orphan, since it must end the merge. The row is named.
 

@@ -25,5 +25,9 @@ That text is added only in the listing. In the stored resolution it would make t
 Two answers about one dropped column still made the table clash whole if they were given in one review. The doubt that keeps the refused change out had no parts. It now names the column, whose cells then clash one by one.
 `two-answers-in-one-review-make-the-table-clash-whole` shows it. Two such answers about a dropped table still ask about all of it.
 
-**Still open.** Where two decisions differ on one constraint, the answer puts all of a side's, and so drops an index that landed meanwhile. It names that index. Keeping whatever the base lacks would not do: a constraint that one decision kept against its drop looks just the same.
-`two-answers-about-a-check-drop-an-unrelated-index` shows it.
+Where two decisions differed on one constraint, the answer put all of a side's, and so dropped an index that had landed meanwhile. Keeping whatever the base lacks would not do: a constraint that one decision kept against its drop looks just the same.
+
+**Fix.** A doubt names the index or constraint, which then clashes by itself, also if only one side has it (`definitions/rules.go`).
+A dispute over a constraint without a name, or over `NOT NULL`, still asks about all of a table's constraints. Its conflict row shows them all, and the answer names each that goes.
+
+**Tests.** `two-answers-about-a-check-drop-an-unrelated-index`, and the last two stories of `merge/testdata/answered.story`.

@@ -8,4 +8,18 @@
 
 **Test.** In `internal/ui/e2e/truth.test.js`, the two tests of cards.
 
-**Cost.** Each card reads its row. That was not measured. `trail_conflicts` still shows the turn's own ours, which `testdata/faults/reviews/resolve-ours-leaves-another-value-than-it-lists.sh` shows.
+**Cost.** Each card reads its row. That was not measured.
+
+## On the command line
+
+`trail_conflicts` still listed the turn's own ours, so `resolve --ours` left another value than it showed.
+
+**Fix.** A cell's conflict row lists what a later branch's answer has put there, with that author (`conflict/turn_overtaken.go`).
+
+**What I rejected.** Listing whatever stands in the table would make `value = ours + theirs - base` count a later branch's addition twice, since that branch's turn adds it again.
+
+**What remains.** For that reason the turn's own ours is still listed after a later `add`, a later `value` for a count, or a later change that merged cleanly. So it is if a later answer was about the whole row.
+
+**Tests.** `resolve-ours-leaves-another-value-than-it-lists`, and the last story of `merge/testdata/reviews.story`.
+
+**Cost.** Each listing of a review reads its stored answers. That was not measured.

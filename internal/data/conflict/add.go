@@ -44,6 +44,14 @@ func sumOf(c *record.Conflict) (value.Value, record.Adding) {
 	return value.Value{}, record.NoSum
 }
 
+// cellsOf returns the sides of a conflict in a cell.
+func cellsOf(c *record.Conflict) (cells [3]value.Value) {
+	for side, own := range c.Sides {
+		cells[side] = rowops.DecodeCell(own.Data)
+	}
+	return cells
+}
+
 // add carries out TakeAdd. If an earlier source's answer has made that unsafe, the conflict row stays open.
 func (o *Open) add(ctx context.Context, c *record.Conflict) error {
 	sum, adding := sumOf(c)

@@ -59,7 +59,7 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	}
 	if o.InTurn && c.Stamp != (record.Stamp{}) { // one that an edit by hand caused has no turn
 		o.waiting = append(o.waiting, fit{storedAnswer{Answer: answer}, c})
-		return e, o.remember(c, answer)
+		return e, o.remember(ctx, c, answer)
 	}
 	if o.InTurn && !o.EditsUnlisted && mayFollow(c) && (answer.takes(Theirs) || answer.takes(Base)) {
 		return e, fmt.Errorf("%s comes from what was edited by hand in this merge, and no branch has a side in it: "+

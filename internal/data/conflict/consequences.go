@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
@@ -25,7 +26,7 @@ import (
 func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, error) {
 	notes := o.log.Clone()
 	if o.Reaching && len(o.Parents) > 1 {
-		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, moved: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
+		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, tables: map[*table.Layout]*tableOutcome{}}
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -41,8 +42,8 @@ type consequenceFinder struct {
 	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
 	decided     map[string]bool
 	decidedKeys [][]byte
-	// moved has all the keys of each row that a decision kept under one of several, by the place of each.
-	moved map[string][][]byte
+	// route leads from the tables as the merge opened to the final ones.
+	route *moves.Route
 	// tables are by their layouts as the merge opened.
 	tables map[*table.Layout]*tableOutcome
 }
@@ -51,6 +52,7 @@ type consequenceFinder struct {
 type tableOutcome struct {
 	table.Table
 	final rowFinder
+	trail *moves.Trail
 	// changed holds the keys of the rows that differ. It is nil if any may.
 	changed map[string]bool
 }
@@ -58,6 +60,10 @@ type tableOutcome struct {
 // find notes what became of each edit since the bases.
 func (f *consequenceFinder) find(ctx context.Context) error {
 	if err := f.reviseResults(); err != nil {
+		return err
+	}
+	var err error
+	if f.route, err = f.routeFrom(f.openedVersion(), f.final.Moves); err != nil {
 		return err
 	}
 	commits, err := f.workSinceBases()
@@ -90,7 +96,6 @@ func (f *consequenceFinder) reviseResults() error {
 			continue
 		}
 		f.decided[string(r.RowPlace())] = true
-		f.noteIfMoved(r)
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
 		if err != nil || r.Get("column_name").IsNull() {
@@ -114,13 +119,6 @@ func (f *consequenceFinder) reviseResults() error {
 		}
 	}
 	return log.Err()
-}
-
-func (f *consequenceFinder) noteIfMoved(r record.Resolution) {
-	isKept := rowops.TextOf(r.Get("kind")) == record.Delete.String() && !r.Get("result").IsNull() && !keptBoth(r)
-	for i := 0; i < len(r.Keys) && len(r.Keys) > 1 && isKept; i++ {
-		f.moved[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), r.Keys[i]))] = r.Keys
-	}
 }
 
 // workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
@@ -178,8 +176,9 @@ func (f *consequenceFinder) outcome(l *table.Layout) (*tableOutcome, error) {
 	t := &tableOutcome{Table: f.opened.At(at)}
 	t.final = newRowFinder(l, f.final, table.MatchTables(f.final.Catalog, f.opened.Catalog)[at])
 	f.tables[l] = t
-	if t.final.there == nil || !t.final.there.SameRows() {
-		return t, nil
+	var err error
+	if t.trail, err = f.route.Trail(l); err != nil || t.final.there == nil || !t.final.there.SameRows() {
+		return t, err
 	}
 	changed := map[string]bool{}
 	for c, err := range tree.Diff(t.Rows, t.final.rows) {
@@ -214,10 +213,7 @@ func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits 
 
 // readEdit notes what became of one row that an author edited.
 func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.Change) error {
-	if keys := f.moved[string(record.RowPlace(t.Name, edit.Key))]; keys != nil {
-		return f.readMoved(author, t, edit, keys)
-	}
-	opened, final, err := t.versionsOf(edit)
+	opened, final, moved, err := t.versionsOf(edit)
 	if err != nil {
 		return err
 	}
@@ -226,38 +222,26 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 	switch {
 	case final == nil && edit.New != nil && (opened != nil || decided):
 		return f.note(c, author, Deleted, value.Value{}, value.Value{})
-	case final != nil && (opened == nil || decided && edit.New == nil):
+	case final != nil && !moved && (opened == nil || decided && edit.New == nil):
 		return f.note(c, author, Revived, value.Value{}, value.Value{})
 	}
 	if err := f.notes.Delete(consequenceKey(c, author)); err != nil { // an earlier edit of theirs may have left one
 		return err
 	}
-	if final == nil || edit.New == nil {
+	if opened == nil || final == nil || edit.New == nil {
 		return nil
 	}
 	return f.readCells(author, t, edit, opened, final)
 }
 
-// readMoved is readEdit for a row that was kept under one of some keys, and so neither went nor came back.
-func (f *consequenceFinder) readMoved(author string, t *tableOutcome, edit tree.Change, keys [][]byte) error {
-	opened, final, err := t.versionsOf(edit)
-	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
-		_, final, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
-	}
-	switch {
-	case err != nil || opened == nil || edit.New == nil:
-		return err
-	case final == nil:
-		return f.note(&record.Conflict{Kind: record.Delete, Table: t.Layout, Key: edit.Key, Column: -1}, author, Deleted, value.Value{}, value.Value{})
-	default:
-		return f.readCells(author, t, edit, opened, final)
-	}
-}
-
 // versionsOf returns the cells of an edited row as the merge opened, and as it is committed. Nil is no row.
-func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, err error) {
-	if opened, _, err = t.Rows.Get(edit.Key); err != nil {
-		return nil, nil, err
+// moved says that it has got another key meanwhile, or else that the row which is committed under its key has.
+func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, moved bool, err error) {
+	opened, _, errRow := t.Rows.Get(edit.Key)
+	went, errWent := t.trail.Went(edit.Key)
+	came, errCame := t.trail.Came(edit.Key)
+	if err := errors.Join(errRow, errWent, errCame); err != nil {
+		return nil, nil, false, err
 	}
 	// A new key may have columns that were cells, so the row is sought by the latest cells that are known.
 	sought := rowops.Row{Key: edit.Key, Data: edit.Old}
@@ -266,8 +250,13 @@ func (t *tableOutcome) versionsOf(edit tree.Change) (opened, final []byte, err e
 	} else if edit.New != nil {
 		sought.Data = edit.New
 	}
-	found, err := t.final.find(sought)
-	return opened, found.Data, err
+	if moved = opened != nil && went != nil && !bytes.Equal(went, edit.Key); moved {
+		sought.Key = went
+	} else if opened == nil && came != nil {
+		_, moved, err = t.Rows.Get(came)
+	}
+	found, errFound := t.final.find(sought)
+	return opened, found.Data, moved, errors.Join(err, errFound)
 }
 
 // readCells notes each value of an edit that stood when the merge opened, and doesn't in the end.

@@ -7,7 +7,14 @@ import (
 	"tabletrail/internal/data/table"
 )
 
-// addDefinitionsBrokenSince gives a conflict row to each view and foreign key that decisions have broken since a catalog.
+// addBrokenDefinitions gives a conflict row to each view and foreign key that decisions have broken since the last check.
+func (o *Open) addBrokenDefinitions(ctx context.Context) error {
+	if !o.stale {
+		return nil
+	}
+	return o.addDefinitionsBrokenSince(ctx, o.checked.Catalog)
+}
+
 func (o *Open) addDefinitionsBrokenSince(ctx context.Context, before *table.Catalog) error {
 	now := o.editor.Catalog()
 	if now.Hash() == before.Hash() {

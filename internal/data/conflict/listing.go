@@ -22,7 +22,7 @@ type Row struct {
 	Key []value.Value
 	// Absent says, for each Side, that it has no such row or definition. Values shows that as it shows a cell of NULL.
 	Absent [3]bool
-	// Revised says that an earlier decision has caused it, or changed our side of it.
+	// Revised says that another decision has caused it, or changed our side of it.
 	Revised bool
 	// Adding says whether TakeAdd answers it, and Sum is what the cell would then hold.
 	Adding record.Adding
@@ -37,8 +37,12 @@ func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
 	if c == nil || err != nil {
 		return Row{}, false, err
 	}
+	later, err := o.overtakers()
+	if err != nil {
+		return Row{}, false, err
+	}
 	c, _ = c.In(rowops.NewConverters(catalog))
-	row, err := o.list(c)
+	row, err := o.list(c, later)
 	return row, err == nil && bytes.Equal(row.ID, id), err
 }
 
@@ -46,6 +50,11 @@ func (o *Open) Row(catalog *table.Catalog, id []byte) (Row, bool, error) {
 // yields only those of that table, and with an encoded key too, at least those of that row.
 func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
+		later, err := o.overtakers()
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
 		converters := rowops.NewConverters(catalog)
 		for c, err := range o.conflicts.All(o.prefixFor(catalog, tableName, key)) {
 			if err != nil {
@@ -56,7 +65,7 @@ func (o *Open) Rows(catalog *table.Catalog, tableName string, key []byte) iter.S
 			if tableName != "" && table.Fold(c.TableName()) != table.Fold(tableName) {
 				continue
 			}
-			if row, err := o.list(c); !yield(row, err) || err != nil {
+			if row, err := o.list(c, later); !yield(row, err) || err != nil {
 				return
 			}
 		}
@@ -129,8 +138,11 @@ func publicID(c *record.Conflict) []byte {
 }
 
 // list is show for a conflict that is still open. If its table clashes whole, each side says that its rows go with it.
-func (o *Open) list(c *record.Conflict) (Row, error) {
+func (o *Open) list(c *record.Conflict, later overtakers) (Row, error) {
 	row, err := o.show(c)
+	if err == nil {
+		err = later.update(&row, c)
+	}
 	for side, own := range c.Sides {
 		if count, known := c.RowsAtStake(Side(side)); known && err == nil {
 			text := fmt.Sprintf("%s -- with its own rows (%d) in place of all others", own.Data, count)

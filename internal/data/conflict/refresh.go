@@ -63,10 +63,8 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 		return err
 	}
 	noteIfOnlyUpdated()
-	if o.stale {
-		if err := o.addDefinitionsBrokenSince(ctx, o.checked.Catalog); err != nil {
-			return err
-		}
+	if err := o.addBrokenDefinitions(ctx); err != nil {
+		return err
 	}
 	o.checked = data
 	o.stale = false

@@ -80,6 +80,8 @@ func (b *batch) commit(ctx context.Context, g *history.Graph) (_ *history.Commit
 	}
 	if o.Reaching = b.opened != nil; o.Reaching {
 		o.opened = *b.opened
+		o.OpenedMoves = o.opened.Moves
+		o.Ours.Commit = b.parents[0].Hash
 	}
 	if d.Data, err = b.tables.Snapshot(ctx); err != nil {
 		return nil, err

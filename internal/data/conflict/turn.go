@@ -118,8 +118,8 @@ func (t *turn) replay(ctx context.Context) error {
 	return nil
 }
 
-// logVoidAnswers logs each answer that took theirs, and whose conflict an earlier turn's answer has taken away. The change
-// has then merged cleanly, as the curator wanted, unless the turn asks something else there.
+// logVoidAnswers logs each answer whose conflict an earlier turn's answer has taken away, unless the turn asks something else
+// there. The result is theirs: either the curator wanted that, or she took the same from the earlier turn.
 func (t *turn) logVoidAnswers() error {
 	for c, err := range t.open.conflicts.All(nil) {
 		if err != nil {
@@ -300,6 +300,11 @@ func (t *turn) try(ctx context.Context, r *round) (ok bool, err error) {
 func (t *turn) after(ctx context.Context, fits []fit) (*Open, error) {
 	o := t.open.Clone()
 	o.use(t.open.editor.Clone())
+	for _, f := range fits {
+		if err := o.makeRoomFor(ctx, f); err != nil {
+			return nil, err
+		}
+	}
 	for _, f := range fits {
 		c, err := o.conflicts.Get(f.conflict.ID)
 		if c != nil {

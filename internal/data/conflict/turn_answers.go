@@ -2,6 +2,8 @@ package conflict
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -88,8 +90,10 @@ type storedAnswer struct {
 	previewed uint64
 	// cells has a digest of each column's three sides, if it is to a delete conflict.
 	cells map[table.ID]uint64
-	// asLogged is the key and the entry of its resolution, if it takes theirs after an earlier turn.
+	// asLogged is the key and the entry of its resolution, in case an earlier turn takes its conflict away.
 	asLogged [2][]byte
+	// room has the changes of key by hand that come before it.
+	room []table.KeyChange
 	// The rest is from the conflict row as it was shown.
 	kind    record.Kind
 	aspects record.Aspect
@@ -115,7 +119,7 @@ func digestOfSides(c *record.Conflict) uint64 {
 const lastTurn = 1<<31 - 1
 
 // remember stores an answer to a conflict.
-func (o *Open) remember(c *record.Conflict, answer Answer) error {
+func (o *Open) remember(ctx context.Context, c *record.Conflict, answer Answer) error {
 	var w wire.Writer
 	w.Count(o.Rounds)
 	c.Stamp.Write(&w)
@@ -133,7 +137,7 @@ func (o *Open) remember(c *record.Conflict, answer Answer) error {
 		previewed = digestOfSides(c)
 	}
 	w.Uint(previewed)
-	if err := o.writeAsShown(&w, c, answer); err != nil {
+	if err := o.writeAsShown(ctx, &w, c, answer); err != nil {
 		return err
 	}
 	o.Answered++
@@ -141,18 +145,25 @@ func (o *Open) remember(c *record.Conflict, answer Answer) error {
 	return o.answers.Put(binary.BigEndian.AppendUint32(key, uint32(o.Answered)), w)
 }
 
-// writeAsShown ends a stored answer with its asLogged and its cells.
-func (o *Open) writeAsShown(w *wire.Writer, c *record.Conflict, answer Answer) error {
+// writeAsShown ends a stored answer with its asLogged, its room and its cells.
+func (o *Open) writeAsShown(ctx context.Context, w *wire.Writer, c *record.Conflict, answer Answer) error {
 	var logged [2][]byte
-	if answer.takes(Theirs) && c.Source > 0 && c.Kind != record.Rule {
-		r, err := o.resolutionOf(settlement{conflict: c, how: Theirs.String(), result: c.Sides[Theirs]})
+	if c.Source > 0 && (answer.takes(Theirs) && c.Kind != record.Rule || standsAlone(c) && !answer.Adds()) {
+		how := cmp.Or(table.Fold(answer.Take), record.ByValue)
+		r, err := o.resolutionOf(settlement{conflict: c, how: how, result: c.Sides[Theirs]})
 		if err != nil {
 			return err
 		}
+		r.Amended = !answer.takes(Theirs)
 		logged = [2][]byte{c.Place(), r.Brief().Encode()}
 	}
 	record.WriteOptional(w, logged[0])
 	record.WriteOptional(w, logged[1])
+	room, err := o.roomFor(ctx, c, answer)
+	if err != nil {
+		return err
+	}
+	writeRoom(w, room)
 	cells := digestsOfCells(c)
 	for _, id := range slices.Sorted(maps.Keys(cells)) {
 		w.Text(string(id))
@@ -163,6 +174,7 @@ func (o *Open) writeAsShown(w *wire.Writer, c *record.Conflict, answer Answer) e
 
 func (a *storedAnswer) readAsShown(in *wire.Reader) {
 	a.asLogged = [2][]byte{record.ReadOptional(in), record.ReadOptional(in)}
+	a.room = readRoom(in)
 	a.cells = map[table.ID]uint64{}
 	for in.More() {
 		id := table.ID(in.Text())

@@ -117,11 +117,7 @@ func (o *Open) combine(ctx context.Context, c *record.Conflict, keepsOurs bool) 
 }
 
 func (o *Open) combinedCount(ctx context.Context, c *record.Conflict) (_ rowops.Row, ok bool, err error) {
-	var cells [3]value.Value
 	keys := [][]byte{c.Key}
-	for side, own := range c.Sides {
-		cells[side] = rowops.DecodeCell(own.Data)
-	}
 	for _, side := range [...]Side{Base, Ours} {
 		b, err := o.sideBridge(ctx, side)
 		if err != nil {
@@ -133,7 +129,7 @@ func (o *Open) combinedCount(ctx context.Context, c *record.Conflict) (_ rowops.
 		}
 		keys = append(keys, row.Key)
 	}
-	sum, ok, err := o.withAddition(c.Table, c.Column, cells, keys...)
+	sum, ok, err := o.withAddition(c.Table, c.Column, cellsOf(c), keys...)
 	return rowops.Row{Data: rowops.EncodeCell(sum)}, ok, err
 }
 

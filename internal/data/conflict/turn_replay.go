@@ -33,7 +33,7 @@ func (o *Open) playAgain(ctx context.Context, answered []fit) error {
 		if len(o.Sources) > 1 {
 			advice = "review that branch by itself, or take ours and then make its change with SQL"
 		}
-		return fmt.Errorf("%w. Edits by hand make no room in this review, since its answers come before them: %s", err, advice)
+		return fmt.Errorf("%w. In this review only a new key for one of the conflict's own rows makes room, since answers come before other edits by hand: %s", err, advice)
 	}
 	if err != nil {
 		return err

@@ -17,6 +17,8 @@ import (
 type Part struct {
 	// Column is nil for the table's name or its constraints, and Aspects says which.
 	Column *table.Column
+	// Rule is the record.NamedID of one index or constraint, if Aspects is OfRule.
+	Rule table.ID
 	// Aspects has OfWhole if a column's values are in doubt too.
 	Aspects record.Aspect
 }
@@ -31,23 +33,42 @@ func PartsBetween(from, to *table.Layout) (parts []Part) {
 	for i, source := range sources {
 		switch now := &to.Columns[i]; {
 		case source < 0:
-			parts = append(parts, Part{now, record.OfWhole})
+			parts = append(parts, Part{Column: now, Aspects: record.OfWhole})
 		case from.Columns[source].Making() != now.Making():
 			return nil
 		case !reflect.DeepEqual(from.Columns[source], *now):
-			parts = append(parts, Part{now, record.OfType})
+			parts = append(parts, Part{Column: now, Aspects: record.OfType})
 		}
 	}
 	for i := range from.Columns {
 		if !slices.Contains(sources, i) {
-			parts = append(parts, Part{&from.Columns[i], record.OfWhole})
+			parts = append(parts, Part{Column: &from.Columns[i], Aspects: record.OfWhole})
 		}
 	}
 	if from.Name != to.Name {
 		parts = append(parts, Part{Aspects: record.OfName})
 	}
-	if !schemaops.SameConstraints(from, to) {
-		parts = append(parts, Part{Aspects: record.OfConstraints})
+	return append(parts, constraintsBetween(from, to)...)
+}
+
+// constraintsBetween returns a part for each named index or constraint in which two versions of a table differ, or one
+// for all of them if they differ in any other.
+func constraintsBetween(from, to *table.Layout) (parts []Part) {
+	all := []Part{{Aspects: record.OfConstraints}}
+	if !schemaops.SameNotNull(from, to) {
+		return all
+	}
+	for _, pair := range [...][2]*table.Layout{{from, to}, {to, from}} {
+		others := schemaops.RulesOf(pair[1].Schema)
+		for _, r := range schemaops.RulesOf(pair[0].Schema) {
+			switch {
+			case slices.ContainsFunc(others, func(other schemaops.Rule) bool { return other.Meaning() == r.Meaning() }):
+			case r.Name() == "":
+				return all
+			default:
+				parts = append(parts, Part{Rule: record.NamedID(r.Name()), Aspects: record.OfRule})
+			}
+		}
 	}
 	return parts
 }
@@ -58,6 +79,9 @@ func (v Version) withUnknownPart(ctx context.Context, name string, part Part) (V
 	t, err := v.Data.Table(name)
 	if err != nil {
 		return v, err
+	}
+	if part.Rule != "" {
+		v = v.withUnknown(part.Rule, record.OfRule)
 	}
 	if part.Column == nil {
 		return v.withUnknown(t.ID, part.Aspects), nil

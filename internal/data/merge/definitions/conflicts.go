@@ -1,6 +1,7 @@
 package definitions
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -43,9 +44,9 @@ func (p *Table) columnConflict(i int) *record.Conflict {
 	return c
 }
 
-// ruleConflict returns the conflict over two rules of which a table can have only one.
+// ruleConflict returns the conflict over two rules of which a table can have only one, or over a disputed one.
 func ruleConflict(rivals [3]*placedRule) *record.Conflict {
-	theirs := rivals[Theirs]
+	theirs := cmp.Or(rivals[Theirs], rivals[Ours])
 	c := &record.Conflict{Kind: record.Schema, Table: theirs.plan.Layout, Column: -1, Aspects: record.OfRule, Subject: theirs.Name()}
 	if c.Subject == "" {
 		c.Subject = theirs.plan.Layout.Name + " (" + strings.Join(theirs.ForeignKey.Columns, ", ") + ")"

@@ -30,7 +30,7 @@ type placedRule struct {
 }
 
 // mergeRules gives each planned schema its rules. Where two have one name, or are rival foreign keys, it keeps ours, and returns the pairs,
-// each at the places of its sides.
+// each at the places of its sides. A disputed rule that one side lacks has no rival there.
 func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View) (rivals [][3]*placedRule) {
 	var all []*placedRule
 	taken := schemaops.TakenNames{}
@@ -47,23 +47,13 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 		}
 		all = append(all, m.mergeRuleLists(p, sides)...)
 	}
-	label := func(r *placedRule) string {
-		if r.IsGlobal() {
-			return table.Fold(r.Name())
-		}
-		return r.plan.schema.Name + "\x00" + table.Fold(r.Name())
-	}
-	ours := map[string]*placedRule{}
-	for _, r := range all {
-		if r.has[Ours] && !r.has[Theirs] && r.Name() != "" {
-			ours[label(r)] = r
-		}
-	}
 	kept := map[*Table][]schemaops.Rule{}
 	for _, r := range all {
-		if rival := cmp.Or(ours[label(r)], m.rivalOf(r, all)); rival != nil && !r.has[Ours] {
-			rivals = append(rivals, [3]*placedRule{Ours: rival, Theirs: r})
-			continue
+		if pair, clashes := m.clashOf(r, all); clashes {
+			rivals = append(rivals, pair)
+			if !r.has[Ours] {
+				continue
+			}
 		}
 		kept[r.plan] = append(kept[r.plan], taken.Admit(r.Rule))
 	}
@@ -71,6 +61,43 @@ func (m *merger) mergeRules(renamings [3]*schemaops.Renaming, views []table.View
 		schemaops.SetRules(&p.schema, kept[p])
 	}
 	return rivals
+}
+
+// clashOf returns the rules that clash because of one, at the places of their sides. Two rivals are found from theirs.
+func (m *merger) clashOf(r *placedRule, all []*placedRule) (pair [3]*placedRule, clashes bool) {
+	if r.has[Ours] == r.has[Theirs] {
+		return pair, false
+	}
+	own := Ours
+	if r.has[Theirs] {
+		own = Theirs
+	}
+	pair[own] = r
+	for _, other := range all {
+		if !other.has[own] && r.sharesNameWith(other) {
+			pair[own.Other()] = other
+		}
+	}
+	if own == Ours {
+		return pair, pair[Theirs] == nil && m.isDisputed(r)
+	}
+	pair[Ours] = cmp.Or(pair[Ours], m.rivalOf(r, all))
+	return pair, pair[Ours] != nil || m.isDisputed(r)
+}
+
+// sharesNameWith reports whether two rules have a name that only one of them can keep.
+func (r *placedRule) sharesNameWith(other *placedRule) bool {
+	return r.SameName(other.Rule) && r.IsGlobal() == other.IsGlobal() && (r.IsGlobal() || r.plan == other.plan)
+}
+
+// isDisputed reports whether two decisions differ about a rule. If they differ on all of its table's
+// constraints, the conflict over those speaks for it.
+func (m *merger) isDisputed(r *placedRule) bool {
+	base := r.plan.Sides[Base]
+	if base == nil || r.plan.Only != Base || r.plan.Clashes&^record.OfName != 0 {
+		return false
+	}
+	return m.Unknown[base.ID]&m.Unknown[record.NamedID(r.Name())]&record.OfRule != 0
 }
 
 // rivalOf is for a foreign key that only theirs has. It returns one that only ours has from the same columns, if the two

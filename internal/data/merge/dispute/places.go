@@ -8,6 +8,7 @@ import (
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/merge/schemaops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/chunk"
 )
@@ -127,10 +128,13 @@ func catalogsOf(g *history.Graph, merge *history.Commit) iter.Seq2[*table.Catalo
 // partsOf returns the part of a table's definition that an answer settled, or nil if it was about anything else.
 func partsOf(g *history.Graph, p Place) ([]bases.Part, error) {
 	r := p.Answer
+	isNamed := func(rule schemaops.Rule) bool { return record.NamedID(rule.Name()) == r.Object }
 	switch {
 	case r.Object == "" || p.Table == nil || r.Aspects&(record.OfWhole|record.OfDependency|record.OfView) != 0:
 		return nil, nil
-	case r.Aspects == record.OfRule:
+	case r.Aspects == record.OfRule && slices.ContainsFunc(schemaops.RulesOf(p.Table.Schema), isNamed):
+		return []bases.Part{{Rule: r.Object, Aspects: record.OfRule}}, nil
+	case r.Aspects == record.OfRule: // it may have had no name
 		return []bases.Part{{Aspects: record.OfConstraints}}, nil
 	case r.Get("column_name").IsNull() && r.Aspects&record.OfExistence != 0:
 		return nil, nil

@@ -149,13 +149,18 @@ func InvolvedColumns(v *table.Violation) []int {
 	return v.Columns
 }
 
-// SameConstraints reports whether two versions of a table have the same rules, and agree on NOT NULL in the columns that both have.
-func SameConstraints(a, b *table.Layout) bool {
+// SameNotNull reports whether two versions of a table agree on NOT NULL in the columns that both have.
+func SameNotNull(a, b *table.Layout) bool {
 	for i, source := range table.MatchColumns(a, b) {
 		if source >= 0 && a.Columns[source].NotNull != b.Columns[i].NotNull {
 			return false
 		}
 	}
+	return true
+}
+
+// SameConstraints reports whether two versions of a table have the same rules, and agree on NOT NULL.
+func SameConstraints(a, b *table.Layout) bool {
 	meanings := func(l *table.Layout) (all []string) {
 		for _, r := range RulesOf(l.Schema) {
 			all = append(all, r.Meaning())
@@ -163,7 +168,7 @@ func SameConstraints(a, b *table.Layout) bool {
 		slices.Sort(all)
 		return all
 	}
-	return slices.Equal(meanings(a), meanings(b))
+	return SameNotNull(a, b) && slices.Equal(meanings(a), meanings(b))
 }
 
 // TakenNames are those of tables, views and indexes.

@@ -155,3 +155,38 @@ ours: ALTER TABLE finds DROP PRIMARY KEY
 theirs: INSERT INTO finds VALUES ('midge', 40)
 conflicts: schema,finds,-,-
 want: SELECT substr({theirs}, instr({theirs}, '--')) FROM trail_conflicts => -- with its own rows (2) in place of all others
+
+== two decisions about a constraint leave other constraints alone
+main: CREATE TABLE finds (species TEXT PRIMARY KEY, ring TEXT, seen INT)
+ben: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 70)
+cy: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 90)
+ours: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 50)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+ours: CREATE UNIQUE INDEX rings ON finds (ring)
+theirs: ALTER TABLE finds ADD CHECK (seen > 0)
+conflicts: schema,finds,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+do: INSERT INTO finds VALUES ('snail', 'a', 80)
+refuse: INSERT INTO finds VALUES ('leech', 'a', 1)
+refuse: INSERT INTO finds VALUES ('leech', 'b', 0)
+refuse: INSERT INTO finds VALUES ('leech', 'b', 95)
+
+== so they do if one side has dropped that constraint since
+main: CREATE TABLE finds (species TEXT PRIMARY KEY, ring TEXT, seen INT)
+ben: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 70)
+cy: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 90)
+ours: ALTER TABLE finds ADD CONSTRAINT few CHECK (seen < 50)
+theirs marks ours:
+ours merges ben: UPDATE trail_conflicts SET take = 'ours'
+theirs merges cy: UPDATE trail_conflicts SET take = 'theirs'
+ours: CREATE UNIQUE INDEX rings ON finds (ring)
+theirs: ALTER TABLE finds DROP CONSTRAINT few
+conflicts: schema,finds,-,-
+want: SELECT {ours}, {theirs} FROM trail_conflicts => CONSTRAINT few CHECK (seen < 50),-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+do: INSERT INTO finds VALUES ('snail', 'a', 95)
+refuse: INSERT INTO finds VALUES ('leech', 'a', 1)

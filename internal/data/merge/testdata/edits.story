@@ -346,3 +346,18 @@ do: UPDATE t SET id = 1
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT * FROM t => 1,shallow
+
+== a new key by hand makes room for both in a merge of several
+main: CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO sites VALUES (1, 'weir'), (4, 'mill');
+  CREATE TABLE samples (id INTEGER PRIMARY KEY, site INT REFERENCES sites ON UPDATE CASCADE, n INT); INSERT INTO samples VALUES (1, 1, 0)
+ours: INSERT INTO sites VALUES (3, 'ford'); INSERT INTO samples VALUES (2, 3, 0); UPDATE samples SET n = 1
+ana: UPDATE sites SET id = 3 WHERE id = 1
+ben: UPDATE samples SET n = 2; UPDATE sites SET name = 'old mill' WHERE id = 4
+conflicts of ana ben: cell,samples,[1],n / tangle,sites,[1],-
+refuse: UPDATE trail_conflicts SET take = 'both' WHERE source = 'ana'
+do: UPDATE sites SET id = 5, name = 'deep ford' WHERE id = 3
+do: UPDATE trail_conflicts SET take = 'both' WHERE source = 'ana'
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM sites => 3,weir / 4,old mill / 5,deep ford
+want: SELECT * FROM samples => 1,3,2 / 2,5,1

@@ -170,7 +170,7 @@ ana: UPDATE t SET n = 14, ring = 14
 ben: UPDATE t SET n = 15, ring = 15
 conflicts of ana ben: cell,t,[1],n / cell,t,[1],n / cell,t,[1],ring / cell,t,[1],ring
 do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben'
-want: SELECT ours, theirs, our_author FROM trail_conflicts => 12,14,ours / 12,14,ours
+want: SELECT ours, theirs, our_author FROM trail_conflicts => 15,14,ben / 15,14,ben
 do: UPDATE trail_conflicts SET take = 'ours'
 done:
 want: SELECT n, ring FROM t => 15,15
@@ -307,3 +307,18 @@ ben merges work: UPDATE trail_conflicts SET take = 'theirs'
 conflicts of ana ben: cell,t,[1],n / cell,t,[1],n
 do: UPDATE trail_conflicts SET take = 'ours' WHERE source = 'ana'
 want: SELECT source, base, ours, theirs FROM trail_conflicts => ben,-,12,15
+
+== ours is listed as a later branch's answer has left it, unless that is a sum
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, a INT, b INT, n COUNTER); INSERT INTO t VALUES (1, 10, 10, 10)
+ours: UPDATE t SET a = 20, b = 20, n = 20
+ana: UPDATE t SET a = 30, b = 30, n = n + 3
+ben: UPDATE t SET a = 40, b = 40, n = n + 4
+conflicts of ana ben: cell,t,[1],a / cell,t,[1],a / cell,t,[1],b / cell,t,[1],b / cell,t,[1],n / cell,t,[1],n
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE source = 'ben' AND column_name = 'a'
+do: UPDATE trail_conflicts SET value = 35 WHERE source = 'ben' AND column_name = 'b'
+do: UPDATE trail_conflicts SET take = 'add' WHERE source = 'ben' AND column_name = 'n'
+want: SELECT ours, our_author FROM trail_conflicts => 40,ben / 35,- / 20,ours
+do: UPDATE trail_conflicts SET value = ours + theirs - base WHERE column_name = 'n'
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT * FROM t => 1,40,35,27
