@@ -28,12 +28,15 @@ type Standings struct {
 	claims map[chunk.Hash][]*claim
 	// closed has the first commit of each split whose second has been read.
 	closed map[chunk.Hash]bool
+	// takers counts, for a commit, the merges in the history of head that took it in and settled clashes.
+	takers map[chunk.Hash]int
+	head   *history.Commit
 }
 
 // standingsOf is for some of the ancestors of a head. What waits on the host counts as of the last fetch.
 func standingsOf(w *repo.Work, head *history.Commit, commits []*history.Commit) (*Standings, error) {
 	g := w.Repo.Graph
-	s := &Standings{graph: g, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}}
+	s := &Standings{graph: g, head: head, whole: map[chunk.Hash]Standing{}, claims: map[chunk.Hash][]*claim{}, closed: map[chunk.Hash]bool{}, takers: map[chunk.Hash]int{}}
 	if len(commits) == 0 {
 		return s, nil
 	}
@@ -152,12 +155,13 @@ func (s *Standings) claimLost(merge *history.Commit) error {
 		return err
 	}
 	known := s.graph.Ancestry(first)
-	lost := &losses{graph: s.graph, merge: merge, reviewPrefix: remote.ReviewPrefix}
+	lost := &losses{graph: s.graph, merge: merge, reviewPrefix: remote.ReviewPrefix, head: s.head, takers: s.takers}
 	for _, parent := range merge.Parents[1:] {
 		theirs, err := s.graph.Load(parent)
 		if err != nil {
 			return err
 		}
+		s.takers[parent]++
 		work := []*history.Commit{theirs}
 		if !theirs.WaitsForReview() {
 			work, err = known.Missing(theirs)

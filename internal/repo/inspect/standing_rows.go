@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -189,7 +190,10 @@ type losses struct {
 	graph        *history.Graph
 	merge        *history.Commit
 	reviewPrefix string
-	byHead       map[chunk.Hash]places
+	// head and takers are as in Standings.
+	head   *history.Commit
+	takers map[chunk.Hash]int
+	byHead map[chunk.Hash]places
 }
 
 func (l *losses) of(head chunk.Hash) (places, error) {
@@ -204,6 +208,11 @@ func (l *losses) of(head chunk.Hash) (places, error) {
 		if !l.isLoss(r) {
 			continue
 		}
+		if overruled, err := l.isOverruled(r); err != nil {
+			return nil, err
+		} else if overruled {
+			continue
+		}
 		if byHead[r.TheirCommit] == nil {
 			byHead[r.TheirCommit] = places{}
 		}
@@ -214,6 +223,36 @@ func (l *losses) of(head chunk.Hash) (places, error) {
 	}
 	l.byHead = byHead
 	return byHead[head], nil
+}
+
+// isOverruled reports whether another review took what a branch lost in this one, and won when the two met.
+func (l *losses) isOverruled(loss record.Resolution) (bool, error) {
+	if l.takers[loss.TheirCommit] < 2 {
+		return false, nil
+	}
+	for later, err := range l.graph.LogAbove(l.merge.Height, history.Deciding(), l.head) {
+		if err != nil {
+			return false, err
+		}
+		if won, asked, err := l.askedAgain(later, loss); asked || err != nil {
+			return won, err
+		}
+	}
+	return false, nil
+}
+
+// askedAgain reports whether a commit chose between the value that was lost and another decision, and whether that value won.
+func (l *losses) askedAgain(later *history.Commit, loss record.Resolution) (won, asked bool, err error) {
+	own := loss.Get("theirs")
+	for r, err := range record.ReadNotes(l.graph, later, loss.Place, nil) {
+		if err != nil || !bytes.Equal(r.Place, loss.Place) {
+			return false, false, err
+		}
+		if r.TheirCommit != loss.TheirCommit && (own.Equal(r.Get("ours")) || own.Equal(r.Get("theirs"))) {
+			return own.Equal(r.Get("result")), true, nil
+		}
+	}
+	return false, false, nil
 }
 
 // addTangles adds all the rows of each tangle that a review branch lost, since its resolution names only one.
