@@ -19,6 +19,10 @@ The last two use what the merge already had for a side whose old and new keys di
 - **Replacements alone.** They passed the scripts. But the tangle then had one key, so taking the editor's side left the weir at both its old and its new number. Field 64 makes one group of them.
 - **Knots.** A knot believes a row whose cells are equal in the merged layout, which is wrong once the other side has dropped the column that differs.
 
+## What it broke
+
+The split took a replaced row for a moved one, so `most-rows` no longer saw that a refill's rows came back, and let them land twice. Two scripts of R6 caught that. `unmovedRows` now leaves out only real moves.
+
 ## The cost
 
 `INSERT … SELECT` into a committed table looks each new row up in the last commit. A merge reads a refill's edits if the table has a contested row or a foreign key. Neither was timed.

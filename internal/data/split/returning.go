@@ -134,11 +134,12 @@ func (r *returned) add(c tree.Change) {
 	}
 }
 
-// unmovedRows yields the changes that are no part of a move.
+// unmovedRows yields the changes that are no part of a move. A row that was replaced has gone nowhere, so it is among them.
 func (p *part) unmovedRows() tree.Changes {
+	moved := table.KeysOf(slices.DeleteFunc(slices.Clone(p.moves), func(c table.KeyChange) bool { return c.Replaced }))
 	return func(yield func(tree.Change, error) bool) {
 		for c, err := range p.Rows {
-			if (err != nil || !p.moved[string(c.Key)]) && !yield(c, err) {
+			if (err != nil || !moved[string(c.Key)]) && !yield(c, err) {
 				return
 			}
 		}
