@@ -4,13 +4,12 @@ The tester of the core found it. It was a model.
 
 **How it showed.** A stick merged Dan's work with Ben's, and Cy had that merge. The home held Dan's row and landed Ben's addition. Cy's sync then clashed over the count with a NULL base, so `add` was refused.
 
-**The cause.** The nearest ancestors were the stick's merge and the hold. Joined in that order, the hold took out an addition that the other side had, beside Ben's, and that sets a count. So the base's count was unknown.
-The home had met no clash, since it took Ben's commit in before the stick's merge. The tester's guess, `markWentOn`, had no part in it.
+**The cause.** The nearest ancestors were the stick's merge and the hold. A hold set the count if the other side had the held commit at all, so those two clashed, and the base's count was unknown. The tester's guess, `markWentOn`, had no part in it.
 
-**The fix.** A base is joined as the home does it. A plain merge that lacks a hold of its work comes last, after the commits that it joins (`merge/base_order.go`). The rule for counts is unchanged.
+**The fix.** The reason for that rule is that a later addition may correct the held one. So it now applies only if one of the other side's additions was made on top of the held work (`counts/held.go`). Otherwise the hold takes its additions away, which is what the home gets by landing the two in the other order. The amounts must still explain both sides' numbers exactly.
 
-**Test.** `counts/additions-clash-after-stick-and-hold`.
+**Tests.** `counts/additions-clash-after-stick-and-hold` and `counts/additions-clash-when-a-stick-is-pulled-after-a-hold`.
 
-**The cost.** Such a base takes one more merge for each part. Not measured. A merge of more than 64 commits is joined whole, and may still clash.
+**The cost.** Such a cell reads the held commits. Not measured.
 
-**Turned down.** Letting a hold subtract inside a base. A side that had decided otherwise could then have equalled the base, and lost without a conflict row.
+**What failed.** We first took the stick's merge apart when joining a base. That passed the script, but the tester's random stories then met the same clash in a plain `pull` from the stick, where there is no base to join.

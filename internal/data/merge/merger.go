@@ -188,7 +188,7 @@ func (m *Merger) sourceFor(ctx context.Context, theirs *history.Commit, name str
 	if src.brought, err = m.known.Missing(theirs); err != nil {
 		return src, err
 	}
-	if src.base, err = m.baseOf(ctx, src.bases); err != nil {
+	if src.base, err = m.finder.Base(ctx, src.bases); err != nil {
 		return src, fmt.Errorf("joining the nearest ancestors of %s: %w", theirs.Hash.Short(), err)
 	}
 	marker := bases.NewMarker(m.graph, src.base)

@@ -148,6 +148,13 @@ func (c *Comparison) changesTo(cell Cell) (past cellHistory, changes [3]change, 
 		changes[s].tally, err = c.sides[s].added(past)
 		changes[s].onlyAdds = changes[s].explains(cell.Values[record.Base], cell.Values[s])
 	}
+	for s := record.Ours; s <= record.Theirs && err == nil; s++ {
+		if !changes[s].onlyAdds && changes[s.Other()].onlyAdds && len(changes[s].omissions) > 0 {
+			if changes[s].onlyAdds, err = c.onlyHoldsAndAdds(cell, s, changes); err == nil {
+				past, err = c.locate(cell) // the book may have read more
+			}
+		}
+	}
 	return past, changes, err
 }
 
