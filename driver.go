@@ -37,7 +37,10 @@ func (sqlDriver) Open(source string) (driver.Conn, error) {
 }
 
 func openSource(source string) (*connector, error) {
-	dir, at, _ := strings.Cut(source, "?at=")
+	dir, at, hasAt := strings.Cut(source, "?at=")
+	if hasAt && at == "" {
+		return nil, errors.New("the data source names no revision after ?at=")
+	}
 	db, err := Open(dir)
 	return &connector{db: db, at: at, owns: true}, err
 }
@@ -79,6 +82,12 @@ func (c conn) Close() error {
 
 // IsValid keeps a connection out of the pool if a bare BEGIN has left it holding the writer's lock.
 func (c conn) IsValid() bool { return !c.session.InTransaction() }
+
+// ResetSession keeps one script's PRAGMA from whoever gets the connection next.
+func (c conn) ResetSession(context.Context) error {
+	c.session.Reset()
+	return nil
+}
 
 func (c conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }
 

@@ -2,10 +2,12 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
 	"slices"
+	"strconv"
 	"time"
 
 	"tabletrail/internal/data/sqltext"
@@ -18,10 +20,13 @@ type Named struct {
 	Value any
 }
 
-// arguments hands a call's arguments out to its statements: those with names to all, and the others in turn.
+// arguments hands a call's arguments out to its statements: those with names to all, and the others in turn. A parameter
+// such as $2 stands for the call's second argument.
 type arguments struct {
-	rest  []any
+	plain []any
 	named []Named
+	// taken counts the plain ones that have been handed out in turn, and highest is the last that was taken by its number.
+	taken, highest int
 }
 
 func newArguments(args []any) *arguments {
@@ -30,7 +35,7 @@ func newArguments(args []any) *arguments {
 		if named, ok := arg.(Named); ok {
 			a.named = append(a.named, named)
 		} else {
-			a.rest = append(a.rest, arg)
+			a.plain = append(a.plain, arg)
 		}
 	}
 	return a
@@ -42,14 +47,9 @@ func (a *arguments) take(tokens []sqltext.Token, last bool) ([]value.Value, []sq
 	names, edits := sqltext.NumberParams(tokens)
 	values := make([]value.Value, len(names))
 	for n, name := range names {
-		var arg any
 		label := cmp.Or(name, fmt.Sprint("?", n+1))
-		if i := slices.IndexFunc(a.named, func(x Named) bool { return name != "" && x.Name == name[1:] }); i >= 0 {
-			arg = a.named[i].Value
-		} else if len(a.rest) > 0 {
-			arg = a.rest[0]
-			a.rest = a.rest[1:]
-		} else {
+		arg, ok := a.next(name)
+		if !ok {
 			return nil, nil, fmt.Errorf("there is no value for parameter %s", label)
 		}
 		var err error
@@ -57,10 +57,32 @@ func (a *arguments) take(tokens []sqltext.Token, last bool) ([]value.Value, []sq
 			return nil, nil, fmt.Errorf("parameter %s: %w", label, err)
 		}
 	}
-	if last && len(a.rest) > 0 {
-		return nil, nil, fmt.Errorf("there are %d more arguments than parameters", len(a.rest))
+	if a.taken > 0 && a.highest > 0 {
+		return nil, nil, errors.New("parameters such as $1 can't be mixed with others that take their arguments in turn")
+	}
+	if left := len(a.plain) - max(a.taken, a.highest); last && left > 0 {
+		return nil, nil, fmt.Errorf("there are %d more arguments than parameters", left)
 	}
 	return values, edits, nil
+}
+
+// next returns the argument for a parameter, whose name has its sign or is empty.
+func (a *arguments) next(name string) (arg any, ok bool) {
+	bare := name[min(1, len(name)):]
+	if i := slices.IndexFunc(a.named, func(x Named) bool { return name != "" && x.Name == bare }); i >= 0 {
+		return a.named[i].Value, true
+	}
+	number, err := strconv.Atoi(bare)
+	if err != nil {
+		a.taken++
+		number = a.taken
+	} else {
+		a.highest = max(a.highest, number)
+	}
+	if number < 1 || number > len(a.plain) {
+		return nil, false
+	}
+	return a.plain[number-1], true
 }
 
 // ValueOf converts nil, a value.Value, a number, a bool, a string, a []byte or a time.Time, or a pointer to one.

@@ -39,6 +39,7 @@ type Session struct {
 	indexes map[*table.Path]*table.Layout
 
 	foreignKeysOff                bool // PRAGMA foreign_keys is off
+	keepsKeysOff                  bool // as a call that wrote nothing has set it
 	changes, totalChanges, lastID int64
 	stats                         stats
 	room                          syntax.Room // for the write that is running
@@ -61,6 +62,13 @@ func (s *Session) Close() {
 		e.close()
 	}
 	s.idle = nil
+}
+
+// Reset is for a session that passes to another user. A script that turned foreign keys off for its own writes, as a dump does,
+// no longer has them off. A PRAGMA in a call that wrote nothing can only be meant for later calls, and stays.
+func (s *Session) Reset() {
+	s.foreignKeysOff = s.foreignKeysOff && s.keepsKeysOff
+	s.keepsKeysOff = s.foreignKeysOff
 }
 
 // A Result says what a call did.
@@ -139,6 +147,8 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 	}
 	if err != nil {
 		s.foreignKeysOff = foreignKeysOff
+	} else if !sc.locks && s.foreignKeysOff != foreignKeysOff {
+		s.keepsKeysOff = s.foreignKeysOff
 	}
 	if err != nil && outer != nil {
 		s.txn = outer

@@ -18,10 +18,11 @@ type Guard struct {
 // New returns a guard. A name must keep the meaning that the schema first gives it.
 func New(schema Schema) *Guard {
 	return &Guard{resolver: resolver{
-		schema:  schema,
-		queries: map[*syntax.Query][]origin{},
-		views:   map[string]*syntax.View{},
-		tables:  map[string][]origin{},
+		schema:   schema,
+		queries:  map[*syntax.Query][]origin{},
+		views:    map[string]*syntax.View{},
+		tables:   map[string][]origin{},
+		brackets: map[*syntax.Source][]origin{},
 	}}
 }
 
@@ -69,6 +70,7 @@ func isPlainValues(sql string) bool {
 
 func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.queries)
+	defer clear(g.brackets)
 	p := &guarding{resolver: &g.resolver, isCheck: g.isCheck}
 	syntax.Visitor{Core: p.core, Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
 	p.rewrite.KeepNames(q)
@@ -84,6 +86,7 @@ func (p *guarding) fail(err error) {
 func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Kind == syntax.Function {
 		p.fail(lite.GuardZone(&p.rewrite, e))
+		p.sortExact(e)
 		return
 	}
 	if e.Kind == syntax.Column && e.Table == "" && p.spelled != nil {
@@ -93,6 +96,7 @@ func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
 	if left == nil {
 		return
 	}
+	p.compareExact(e, append([]*syntax.Expr{left}, others...), scope)
 	collations := p.collations(e, left, others, scope)
 	if p.isCheck && collations != nil {
 		p.fail(p.refuseSpellings(e, collations, scope))

@@ -24,6 +24,7 @@ func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	}
 	from, isPlain := p.spell(c.Sources, scope)
 	hasStar := slices.ContainsFunc(c.Results, isStar)
+	isPlain = isPlain && !slices.ContainsFunc(c.Results, from.missesStar)
 	switch {
 	case isPlain && hasStar && !from.isPartial, isPlain && !hasStar && joinedAsText != "":
 		p.writeOut(q, c, from)

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -26,6 +27,8 @@ type origin struct {
 	direct bool
 	// isNull says that the expression is NULL itself, which fits any type.
 	isNull bool
+	// isExact says that it is a number as text, from decimal_sum or its like.
+	isExact bool
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
@@ -36,11 +39,16 @@ type resolver struct {
 	queries map[*syntax.Query][]origin // nil while a query is being worked out, and for one whose columns aren't known
 	views   map[string]*syntax.View
 	tables  map[string][]origin
+	// brackets has the columns of the joins in brackets.
+	brackets map[*syntax.Source][]origin
 }
 
 func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 	if c, ok := lite.CalledColumn(e); ok {
 		return origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c)}
+	}
+	if givesExact(e.Uncollated()) {
+		return origin{isExact: true}
 	}
 	switch e.Kind {
 	case syntax.Column:
@@ -53,7 +61,7 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 		return origin{isNull: e.Token.Is("NULL")}
 	case syntax.Function, syntax.Case:
 		for _, arg := range passedThrough(e) {
-			if o.kind == 0 {
+			if o.kind == 0 && !o.isExact {
 				o = r.origin(arg, scope)
 			}
 		}
@@ -132,6 +140,7 @@ func common(origins []origin) origin {
 			return origin{name: first.name}
 		}
 		first.direct = first.direct && o.direct
+		first.isExact = first.isExact && o.isExact
 	}
 	return first
 }
@@ -174,6 +183,12 @@ func (r *resolver) source(s *syntax.Source, scope *syntax.Scope) []origin {
 	if s.Query != nil {
 		return r.results(s.Query, scope)
 	}
+	if s.Nested != nil {
+		if _, isKnown := r.brackets[s]; !isKnown {
+			r.brackets[s] = r.bracketed(s.Nested, scope)
+		}
+		return r.brackets[s]
+	}
 	if cte, inner := scope.CTE(s); cte != nil {
 		return r.renamed(cte.Query, inner, cte.Columns)
 	}
@@ -190,7 +205,24 @@ func (r *resolver) stored(name string) (columns []origin) {
 	for _, c := range r.schema.Columns(name) {
 		columns = append(columns, origin{name: c.Name, kind: c.Type.Kind, collation: lite.CollationOf(c), direct: c.Type.Kind != 0})
 	}
+	if columns != nil {
+		return columns
+	}
+	for column := range strings.FieldsSeq(builtInColumns[table.Fold(name)]) {
+		columns = append(columns, origin{name: column})
+	}
 	return columns
+}
+
+const jsonColumns = "key value type atom id parent fullkey path"
+
+// builtInColumns has what a star gives for SQLite's own table-valued functions.
+var builtInColumns = map[string]string{
+	"json_each":       jsonColumns,
+	"json_tree":       jsonColumns,
+	"jsonb_each":      jsonColumns,
+	"jsonb_tree":      jsonColumns,
+	"generate_series": "value",
 }
 
 func (r *resolver) view(name string) *syntax.View {
@@ -262,16 +294,8 @@ func (r *resolver) starred(sources []*syntax.Source, qualifier string, scope *sy
 		complete = r.visible(sources, qualifier, scope, func(o origin) { columns = append(columns, o) })
 		return columns, complete && columns != nil
 	}
-	for _, s := range sources {
-		var own []origin
-		switch {
-		case s.Nested == nil:
-			own = r.source(s, scope)
-		case s == sources[0] && !s.Aliased:
-			own, _ = r.starred(s.Nested, "", scope)
-		default:
-			own = r.bracketed(s.Nested, scope)
-		}
+	for _, s := range unbracketed(sources) {
+		own := r.source(s, scope)
 		if own == nil {
 			return nil, false
 		}
@@ -280,9 +304,18 @@ func (r *resolver) starred(sources []*syntax.Source, qualifier string, scope *sy
 	return columns, true
 }
 
+// unbracketed returns sources without the brackets around the first few, which SQLite drops.
+func unbracketed(sources []*syntax.Source) []*syntax.Source {
+	if len(sources) == 0 || sources[0].Nested == nil || sources[0].Aliased {
+		return sources
+	}
+	return slices.Concat(unbracketed(sources[0].Nested), sources[1:])
+}
+
 // bracketed returns the columns of a join that SQLite makes a subquery of, or nil if they aren't known. The columns that
 // a table shares with those before it come just before those of the last of them.
 func (r *resolver) bracketed(sources []*syntax.Source, scope *syntax.Scope) (columns []origin) {
+	sources = unbracketed(sources)
 	all, complete := r.starred(sources, "", scope)
 	if !complete || !slices.ContainsFunc(sources, sharesColumns) {
 		return all
@@ -290,9 +323,6 @@ func (r *resolver) bracketed(sources []*syntax.Source, scope *syntax.Scope) (col
 	var left []origin
 	var places []int
 	for at, s := range sources {
-		if s.Nested != nil {
-			return nil
-		}
 		before := len(left)
 		left = joinColumns(left, r.source(s, scope), s)
 		if at+1 < len(sources) {

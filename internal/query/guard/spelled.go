@@ -23,6 +23,8 @@ type spelledFrom struct {
 	named []*syntax.Expr
 	// isPartial says that some columns are not known, so that no star can be written out.
 	isPartial bool
+	// hasBrackets says that one of the sources is a join.
+	hasBrackets bool
 }
 
 type spelledSource struct {
@@ -39,8 +41,9 @@ func (s spelledSource) value(o origin) string {
 // comes after all the joins by USING or NATURAL need not be known.
 func (p *guarding) spell(sources []*syntax.Source, scope *syntax.Scope) (from *spelledFrom, ok bool) {
 	from = &spelledFrom{shared: map[int]bool{}}
-	for at, s := range sources {
-		if s.Nested != nil {
+	for at, s := range unbracketed(sources) {
+		// A later join in brackets is left as it is, and needs a name.
+		if s.Nested != nil && (!s.Aliased || p.joinedAsText(s.Nested, scope) != "") {
 			return nil, false
 		}
 		own := spelledSource{alias: s.Alias, columns: p.source(s, scope)}
@@ -48,6 +51,7 @@ func (p *guarding) spell(sources []*syntax.Source, scope *syntax.Scope) (from *s
 			own.alias = fmt.Sprint("trail_from_", at)
 		}
 		isTaken := slices.ContainsFunc(from.sources, func(other spelledSource) bool { return syntax.SameName(other.alias, own.alias) })
+		from.hasBrackets = from.hasBrackets || s.Nested != nil
 		from.isPartial = from.isPartial || own.columns == nil
 		if from.isPartial && sharesColumns(s) || isTaken || !from.join(own, s) {
 			return nil, false
@@ -90,7 +94,7 @@ func collate(c lite.Collation) string {
 
 // writeOut puts a spelledFrom in the place of a core's own.
 func (p *guarding) writeOut(q *syntax.Query, c *syntax.Core, from *spelledFrom) {
-	for at, s := range c.Sources {
+	for at, s := range unbracketed(c.Sources) {
 		own := from.sources[at]
 		var end string
 		if own.alias != s.Alias {
@@ -141,6 +145,12 @@ func (p *guarding) writeResults(c *syntax.Core, from *spelledFrom, collations []
 			p.rewrite.Replace(r.Star, strings.Join(results, ", "))
 		}
 	}
+}
+
+// missesStar reports whether a result may be the star of a table within brackets, which can't be written out.
+func (f *spelledFrom) missesStar(r *syntax.Result) bool {
+	origins, _ := f.star(r.Table)
+	return f.hasBrackets && isStar(r) && origins == nil
 }
 
 func (f *spelledFrom) star(qualifier string) (origins []origin, values []string) {

@@ -1,0 +1,49 @@
+package tabletrail_test
+
+import (
+	"database/sql"
+	"testing"
+)
+
+func TestNumberedParametersTakeThoseArguments(t *testing.T) {
+	t.Parallel()
+	db := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY, n INTEGER); INSERT INTO t VALUES (1, 0), (7, 0)")
+	must(db.Exec(t.Context(), "UPDATE t SET n = $2 WHERE k = $1; UPDATE t SET n = n + $3 WHERE k = $1", 1, 7, 100))
+	var n int
+	check(db.SQL().QueryRow("SELECT n - $2 FROM t WHERE k = $1", 1, 2).Scan(&n))
+	if n != 105 {
+		t.Errorf("got %d, want 105", n)
+	}
+	for _, bad := range []string{"SELECT $1, ?", "SELECT $3, $1", "SELECT $0, $2", "SELECT $1"} {
+		if _, err := db.Exec(t.Context(), bad, 1, 2); err == nil {
+			t.Errorf("%s took two arguments", bad)
+		}
+	}
+}
+
+func TestADumpsPragmaDoesNotStayInThePool(t *testing.T) {
+	t.Parallel()
+	pool := newDB(t, "CREATE TABLE t (k INTEGER PRIMARY KEY)").SQL()
+	pool.SetMaxOpenConns(1)
+	for _, c := range []struct {
+		script string
+		want   int64
+	}{
+		{"PRAGMA foreign_keys=OFF; BEGIN; INSERT INTO t VALUES (1); COMMIT", 1},
+		{"PRAGMA foreign_keys=OFF", 0},
+		{"INSERT INTO t VALUES (2)", 0},
+		{"PRAGMA foreign_keys=ON", 1},
+	} {
+		must(pool.Exec(c.script))
+		if got := one(pool, "PRAGMA foreign_keys"); got != c.want {
+			t.Errorf("after %s foreign_keys is %v", c.script, got)
+		}
+	}
+}
+
+func TestAnEmptyRevisionIsNotTheWorkingSet(t *testing.T) {
+	t.Parallel()
+	if _, err := sql.Open("tabletrail", newDB(t, "CREATE TABLE t (k INTEGER)").Dir()+"?at="); err == nil {
+		t.Error("it was opened")
+	}
+}
