@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tabletrail/internal/data/sqltext"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/storage/tree"
@@ -46,6 +47,9 @@ func (im *importer) computingView(ctx context.Context, d *draft) (string, error)
 		results = append(results, "v."+sqltext.Quote(d.layout.Columns[i].Name))
 	}
 	for _, view := range views {
+		if !mayRead(im.work.Data.Catalog, view, d.layout) {
+			continue
+		}
 		var found bool
 		limited, cancel := context.WithTimeout(ctx, viewTime+time.Duration(d.Rows)*viewTimePerRow)
 		sql := fmt.Sprintf("SELECT %s FROM %s v LIMIT %d", strings.Join(results, ", "), sqltext.Quote(view.Name), count+d.Rows)
@@ -61,6 +65,15 @@ func (im *importer) computingView(ctx context.Context, d *draft) (string, error)
 		}
 	}
 	return "", ctx.Err()
+}
+
+// mayRead reports whether a view names a table, or another view.
+func mayRead(catalog *table.Catalog, view table.View, l *table.Layout) bool {
+	return slices.ContainsFunc(sqltext.Tokens(view.SQL), func(t sqltext.Token) bool {
+		name := table.Fold(t.Unquoted())
+		isOtherView := slices.ContainsFunc(catalog.Views, func(v table.View) bool { return v.Name != view.Name && table.Fold(v.Name) == name })
+		return name == table.Fold(l.Name) || isOtherView
+	})
 }
 
 // hasHeadings reports whether a view has just these columns. That is all that is known of one that is too slow to run.

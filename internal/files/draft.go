@@ -62,7 +62,7 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	if err != nil || !s.isExport || d.bad.any() {
 		return d, err
 	}
-	isMisread, err := im.settleMissing(d)
+	isMisread, err := im.settleMissing(ctx, d)
 	if err == nil && !isMisread {
 		return d, nil
 	}

@@ -156,6 +156,7 @@ func (e *exporter) withTables(ctx context.Context, name string, then func() erro
 		t.Origin.Result = "the view " + t.Name
 		if e.Query != "" {
 			t.Origin.Result = aQuery
+			e.noteCopied(t.Names)
 		}
 		e.record.Result = t.Origin.Result
 		e.record.Headings = t.Names

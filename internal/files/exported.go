@@ -96,6 +96,15 @@ func (im *importer) askResult(ctx context.Context, d *draft) error {
 			result = "the view " + view
 		}
 	}
+	if result == "" && r == nil && im.hasLeft() {
+		column, err := d.convertedColumn()
+		if err != nil {
+			return err
+		}
+		if column != "" {
+			result = "a query that converts every " + column + " by one formula"
+		}
+	}
 	if result == "" {
 		return nil
 	}
@@ -108,7 +117,13 @@ func (im *importer) askResult(ctx context.Context, d *draft) error {
 // so some of its headings will do, if the file changes most of its rows.
 func (d *draft) mayBeResult(r *origin.Record) bool {
 	isPart := !slices.ContainsFunc(d.Names, func(name string) bool { return !slices.Contains(r.Headings, name) })
-	return r.Result != "" && slices.Equal(r.Headings, d.Names) || r.Result == aQuery && isPart && d.Rows > 1 && 2*d.Changed > d.Rows
+	return !d.hasOnlyCopied(r) &&
+		(r.Result != "" && slices.Equal(r.Headings, d.Names) || r.Result == aQuery && isPart && d.Rows > 1 && 2*d.Changed > d.Rows)
+}
+
+// hasOnlyCopied reports whether a query's export has all the file's columns just as the table had them.
+func (d *draft) hasOnlyCopied(r *origin.Record) bool {
+	return r.Source == d.layout.ID && !d.deletes && !slices.ContainsFunc(d.Names, func(name string) bool { return !slices.Contains(r.Copied, name) })
 }
 
 // fitAsExported pairs the file's columns with the table's by the names and the types that they had when it was exported.

@@ -19,7 +19,10 @@ func TestNAIsACodeOrNoValue(t *testing.T) {
 	const catches = "CREATE TABLE t (id INTEGER PRIMARY KEY, species TEXT, grams INTEGER); INSERT INTO t VALUES "
 	for _, c := range []struct{ rows, file, want string }{
 		{"(1, NULL, 1), (2, NULL, 2), (3, 'DM', 3)", "1,NA,1|2,,2|3,NA,3", "'NA' NULL 'NA'"},
-		{"(1, NULL, 1), (2, NULL, 2), (3, 'DM', 3)", "1,NA,1|2,NA,2|3,NA,3", "NULL NULL NULL"},
+		{"(1, NULL, 1), (2, NULL, 2), (3, 'DM', 3)", "1,NA,1|2,NA,2|3,NA,3", ""},
+		{"(1, NULL, 1), (2, NULL, 2), (3, 'DM', 3)", "1,NA,1|2,NA,2|3,DM,3", ""},
+		{"(1, NULL, 1), (2, NULL, 2), (3, 'DM', 3)", `1,NA,1|2,NA,2|3,"DM",3`, "NULL NULL 'DM'"},
+		{"(1, NULL, 1), (2, NULL, NULL), (3, 'DM', 3)", "1,NA,1|2,NA,NA|3,NA,3", "NULL NULL NULL"},
 		{"(1, NULL, 1), (2, 'NA', 2)", "1,NA,1|2,NA,2", ""},
 		{"(1, NULL, 1), (2, 'DM', NULL)", "1,NA,1|2,DM,", ""},
 		{"(1, NULL, 1), (2, 'DM', 2)", "1,,NA|2,NA,2", ""},
@@ -105,8 +108,8 @@ func TestAColumnThatWasCutShortIsRefused(t *testing.T) {
 
 func TestEveryFormulaInATextIsGuarded(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (x TEXT);
-		INSERT INTO t VALUES ('a;=1+1'), ('a;''=1+1'), ('a' || char(10) || '=1,-f(2)'), ('+ve'), (char(39) || '-ve'), ('a, -ve'), ('a;"=1"'), (' ;=1')`)
-	for _, guarded := range []string{`"a;'=1+1"`, `"a;''=1+1"`, "\"a\n'=1,'-f(2)\"", `"'+ve"`, `"''-ve"`, `"a, -ve"`, `"a;'""=1"""`} {
+		INSERT INTO t VALUES ('a;=1+1'), ('a;''=1+1'), ('a;''''=1'), ('''x'',''=y'''), ('a' || char(10) || '=1,-f(2)'), ('+ve'), (char(39) || '-ve'), ('a, -ve'), ('a;"=1"'), (' ;=1')`)
+	for _, guarded := range []string{`"a;'=1+1"`, `"a;''=1+1"`, "\"a\n''=1,''-f(2)\"", `"'+ve"`, `"''-ve"`, `"a, -ve"`, `"a;''""=1"""`} {
 		if !strings.Contains(d.read("t.csv"), guarded+"\n") {
 			t.Errorf("%s is not in %s", guarded, d.read("t.csv"))
 		}
@@ -117,8 +120,8 @@ func TestEveryFormulaInATextIsGuarded(t *testing.T) {
 
 func TestQuotedSignsKeepTheirApostrophes(t *testing.T) {
 	d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, x TEXT)")
-	d.load("t", d.write("t.csv", lines("id,x|1,'-ish' suffix|2,'+ve'")), ImportOptions{})
-	d.expect("SELECT length(x) FROM t", "13 5")
+	d.load("t", d.write("t.csv", lines("id,x|1,'-ish' suffix|2,'+ve'|3,\"marked 'x','=y'\"|4,\"a;'=1\"")), ImportOptions{})
+	d.expect("SELECT length(x) FROM t", "13 5 15 5")
 }
 
 func TestAColleaguesEditClashesWithARowThatWasPairedByGuess(t *testing.T) {

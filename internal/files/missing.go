@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"regexp"
 	"slices"
 
 	"tabletrail/internal/data/table"
@@ -64,7 +65,7 @@ func (m *missingValues) isEdit(was, is value.Value, column int) bool {
 // has none left.
 func (im *importer) noteTypedNA(ctx context.Context) error {
 	s := im.sheet
-	hasEmpty, fileErr := s.hasEmptyCell(ctx)
+	hasEmpty, fileErr := s.hasCell(ctx, (*grid.Cell).IsNull)
 	hadEmpty, baseErr := holds(table.Table{Layout: s.layout, Rows: s.exported}, s.given(), value.Value.IsNull)
 	s.missing.isTypedNull = true
 	s.missing.isTextNull = hadEmpty && !hasEmpty
@@ -76,12 +77,20 @@ func (s *sheet) noteNA() {
 	s.Notes = append(s.Notes, setting.Messagef("read NA as no value, as R writes it"))
 }
 
-func (s *sheet) hasEmptyCell(ctx context.Context) (bool, error) {
-	errFound := errors.New("an empty cell")
+// quotesAllText reports whether the file has quotes around a word that needs none, as R's write.csv puts them. Such a
+// program would have quoted the code NA too.
+func (s *sheet) quotesAllText(ctx context.Context) (bool, error) {
+	return s.hasCell(ctx, func(cell *grid.Cell) bool { return cell.Form == grid.Quoted && plainWords.Match(cell.Bytes()) })
+}
+
+var plainWords = regexp.MustCompile(`^\pL+( \pL+)*$`)
+
+func (s *sheet) hasCell(ctx context.Context, wanted func(*grid.Cell) bool) (bool, error) {
+	errFound := errors.New("such a cell")
 	err := s.scan(ctx, func() grid.Visitor {
 		return func(_ int64, cells []grid.Cell) error {
 			for at, i := range s.places {
-				if i >= 0 && cells[at].IsNull() {
+				if i >= 0 && wanted(&cells[at]) {
 					return errFound
 				}
 			}
@@ -95,7 +104,7 @@ func (s *sheet) hasEmptyCell(ctx context.Context) (bool, error) {
 }
 
 // settleMissing works out what the file means by NA and by emptied words, and reports whether the draft has misread it.
-func (im *importer) settleMissing(d *draft) (isMisread bool, err error) {
+func (im *importer) settleMissing(ctx context.Context, d *draft) (isMisread bool, err error) {
 	m := &d.missing
 	isNAOpen := !m.isTextNull && !m.isCode && (d.overlay.sawNA || m.isTypedNull)
 	if m.isTextNull {
@@ -114,7 +123,7 @@ func (im *importer) settleMissing(d *draft) (isMisread bool, err error) {
 	if !isNAOpen || len(seen.newNA) == 0 {
 		return isMisread, nil
 	}
-	return true, im.settleNA(d, seen)
+	return true, im.settleNA(ctx, d, seen)
 }
 
 // refuseEmptiedByNA is for a file from R, which writes the code NA just as it writes no value. So in a column that knows
@@ -189,9 +198,8 @@ func (d *draft) formerKey(key []byte, movedFrom map[string][]byte) []byte {
 type seenWords struct {
 	// kept counts the words for no value that are as they were exported. The empty word stands for NULL.
 	kept map[word]int
-	// newNA has, by column, the first line with an NA that the base lacks, and countNA counts those cells.
-	newNA   map[int]int64
-	countNA int
+	// newNA has, by column, the first line with an NA that the base lacks.
+	newNA map[int]int64
 	// hasKeptEmpty says that a cell of any column was empty and still is, as R leaves none.
 	hasKeptEmpty bool
 }
@@ -214,7 +222,6 @@ func (seen *seenWords) add(kind value.Kind, column int, line int64, is value.Val
 		seen.kept[word{column, string(is.Bytes())}]++
 	case !isKept && isTextNA(is):
 		seen.newNA[column] = cmp.Or(seen.newNA[column], line)
-		seen.countNA++
 	}
 }
 
@@ -238,20 +245,25 @@ func (im *importer) settleEmptied(d *draft, seen seenWords) (found bool) {
 }
 
 // settleNA decides whether the new NA in columns that take text is a code or no value. If it may be either, that is an error.
-func (im *importer) settleNA(d *draft, seen seenWords) error {
+func (im *importer) settleNA(ctx context.Context, d *draft, seen seenWords) (err error) {
 	m := &d.missing
 	columns := slices.Sorted(maps.Keys(seen.newNA))
 	if !m.isTypedNull && slices.ContainsFunc(columns, func(i int) bool { return seen.kept[word{column: i}] > 0 }) {
 		m.isCode = true
 		return nil
 	}
-	isOnlySign := !m.isTypedNull && seen.countNA == 1 && d.overlay.respelled <= 1
+	isFromR := m.isTypedNull
+	if !isFromR {
+		if isFromR, err = d.quotesAllText(ctx); err != nil {
+			return err
+		}
+	}
 	for _, i := range columns {
 		isCode, err := im.knowsCodeNA(i)
 		if err != nil {
 			return err
 		}
-		if isCode || seen.hasKeptEmpty || isOnlySign {
+		if isCode || seen.hasKeptEmpty || !isFromR {
 			return d.doubtNA(i, seen.newNA[i])
 		}
 	}

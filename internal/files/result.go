@@ -15,6 +15,7 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
+	"tabletrail/internal/query/syntax"
 )
 
 // A Runner runs SQL that only reads, and passes the rows of each statement that has any columns to read.
@@ -184,4 +185,26 @@ func widen(v value.Value, class value.Class) value.Value {
 		return value.Real(float64(v.Int()))
 	}
 	return value.TextBytes(v.AppendText(nil))
+}
+
+// noteCopied records which of a query's columns are a table's own, so that a file with only those is not taken for computed.
+func (e *exporter) noteCopied(headings []string) {
+	q, err := syntax.ParseQuery(e.Query)
+	if err != nil || q.With != nil || len(q.Cores) > 1 || len(q.Cores[0].Sources) != 1 || q.Cores[0].GroupBy != nil {
+		return
+	}
+	l := e.data.Catalog.Table(q.Cores[0].Sources[0].Name)
+	if l == nil {
+		return
+	}
+	e.record.Source = l.ID
+	for _, heading := range headings {
+		isColumn := slices.ContainsFunc(l.Columns, func(c table.Column) bool { return syntax.SameName(c.Name, heading) })
+		isComputed := slices.ContainsFunc(q.Cores[0].Results, func(r *syntax.Result) bool {
+			return r.Expr != nil && syntax.SameName(r.Name(), heading) && (r.Expr.Kind != syntax.Column || !syntax.SameName(r.Expr.Name(), heading))
+		})
+		if isColumn && !isComputed {
+			e.record.Copied = append(e.record.Copied, heading)
+		}
+	}
 }

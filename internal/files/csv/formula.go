@@ -64,16 +64,23 @@ func hasFormula(text []byte) bool {
 	return false
 }
 
-// Guard returns a text with an apostrophe before each formula, which Open takes off again.
+// Guard returns a text with an apostrophe before each formula, which Open takes off again. Inside a text people write one
+// themselves, as in 'x','=y'. That one is left alone, and a formula with none gets two.
 func Guard(text []byte) (guarded []byte) {
 	for part, runs := range parts(text) {
-		if runs {
+		switch own := apostrophes(part); {
+		case !runs, guarded != nil && own == 1:
+		case guarded != nil && own == 0:
+			guarded = append(guarded, "''"...)
+		default:
 			guarded = append(guarded, '\'')
 		}
 		guarded = append(guarded, part...)
 	}
 	return guarded
 }
+
+func apostrophes(part []byte) int { return len(part) - len(bytes.TrimLeft(part, "'")) }
 
 // Misread returns what Open makes of a text that 0.3.0 exported. That release guarded a formula only at the very start.
 func Misread(text []byte) []byte {
@@ -87,7 +94,11 @@ func Misread(text []byte) []byte {
 func withoutGuards(text []byte) []byte {
 	plain := make([]byte, 0, len(text))
 	for part, runs := range parts(text) {
-		if runs && part[0] == '\'' {
+		switch own := apostrophes(part); {
+		case !runs, own == 0, len(plain) > 0 && own == 1:
+		case len(plain) > 0 && own == 2:
+			part = part[2:]
+		default:
 			part = part[1:]
 		}
 		plain = append(plain, part...)

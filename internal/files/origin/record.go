@@ -47,6 +47,9 @@ type Record struct {
 	// Result names the view or the query whose rows the file has in place of a table's, and Headings are its columns.
 	Result   string   `json:"result,omitempty"`
 	Headings []string `json:"headings,omitempty"`
+	// Source is the only table that a query read, and Copied are the headings under which it showed that table's columns as they are.
+	Source table.ID `json:"source,omitempty"`
+	Copied []string `json:"copied,omitempty"`
 	// Guarded says that an export put an apostrophe wherever an import takes one off. Those of 0.3.0 did not.
 	Guarded bool `json:"guarded,omitempty"`
 	// Imported marks the record of an import. Overwrote says that the file was not merged, so that Rows say nothing.
