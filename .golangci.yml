@@ -220,6 +220,7 @@ linters:
             - tabletrail/internal/repo
             - tabletrail/internal/files
             - tabletrail/internal/query/lite
+            - tabletrail/internal/query/syntax
         public:
           files: ["${config-path}/*.go", "!$test"]
           list-mode: lax

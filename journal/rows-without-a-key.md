@@ -19,6 +19,7 @@ That replaced the search for shifts at guessed offsets, the test for equal steps
 
 - Giving each guessed row a new hidden key beside its old one. `diff` then showed a correction as a deleted row and a new one, and the checks for a stale file no longer saw cells. A replacement keeps both.
 - Deleting and adding again the rows that look untouched, as the earlier fix did. Nothing then ties the two, so two imports of one file could each add them.
+- Excusing every moved hidden key on a side that rebuilt the table. A trade was then forgotten after a rebuild, which `sheets/keyless-trade-then-rebuild-gives-edit-to-neighbour` shows.
 - Treating a row between untouched neighbours as the old one. It would pass both scripts, since S2's row is the last, and fails as soon as the replaced row is in the middle.
 
 ## Cost

@@ -14,7 +14,8 @@ func TestAFileWithAConvertedColumnIsAskedAbout(t *testing.T) {
 		"id,depth|1,1000|2,2000|3,3500":                 false,
 	} {
 		d := exported(t, sites)
-		if d.write("mailed.csv", lines(file)); asks {
+		d.write("mailed.csv", lines(file))
+		if asks {
 			d.answer("t", "mailed.csv", update, AskBase, "overwrites")
 			continue
 		}

@@ -70,7 +70,7 @@ func (im *importer) namesake() (*table.Layout, error) {
 }
 
 // askResult returns a Question if the file may hold a view's or a query's rows, and would overwrite cells with them.
-func (im *importer) askResult(ctx context.Context, d *draft) error {
+func (im *importer) askResult(ctx context.Context, d *draft) (err error) {
 	if im.Base != "" || d.Changed+d.Deleted == 0 || d.Origin.Export != "" {
 		return nil
 	}
@@ -88,21 +88,8 @@ func (im *importer) askResult(ctx context.Context, d *draft) error {
 			Answer: Answer{Base: r.Name()}, Who: r.Author, When: r.Time})
 	}
 	if result == "" && r == nil {
-		view, err := im.computingView(ctx, d)
-		if err != nil {
+		if result, err = im.resultByCells(ctx, d); err != nil {
 			return err
-		}
-		if view != "" {
-			result = "the view " + view
-		}
-	}
-	if result == "" && r == nil && im.hasLeft() {
-		column, err := d.convertedColumn()
-		if err != nil {
-			return err
-		}
-		if column != "" {
-			result = "a query that converts every " + column + " by one formula"
 		}
 	}
 	if result == "" {
@@ -111,6 +98,22 @@ func (im *importer) askResult(ctx context.Context, d *draft) error {
 	why := setting.Messagef("it seems to be an export of %s, whose cells may have been computed. Those would overwrite the cells of %s, though nobody edited them: "+
 		"leave such columns out with %v, or edit an export of the table", result, im.table.Name, setting.Ignore)
 	return im.askBaseOrNow(im.Spell.Text(why), choices...)
+}
+
+// resultByCells describes the view or the query of which the file's cells show it to be an export, or returns "".
+func (im *importer) resultByCells(ctx context.Context, d *draft) (string, error) {
+	view, err := im.computingView(ctx, d)
+	if view != "" {
+		return "the view " + view, err
+	}
+	if err != nil || !im.hasLeft() {
+		return "", err
+	}
+	column, err := d.convertedColumn()
+	if column == "" {
+		return "", err
+	}
+	return "a query that converts every " + column + " by one formula", err
 }
 
 // mayBeResult reports whether the file's headings are those of a view's or a query's export. A query can't be run again,

@@ -87,28 +87,31 @@ func (d *draft) follow(ctx context.Context, catalog *table.Catalog) error {
 	d.rekeyed = map[string][]byte{}
 	d.doubted = map[string][]byte{}
 	editor := d.rows.Edit()
-	var lacked []*lackedRow
-	if len(d.added) > 0 && d.lacking > 0 {
-		if lacked, err = d.followRespelled(ctx, editor); err != nil {
-			return err
-		}
+	lacked, err := d.followRespelled(ctx, editor)
+	if err != nil {
+		return err
 	}
 	if d.addedSize > mostHeld && len(d.rekeyed) > 0 {
 		return fmt.Errorf("%s, and too many rows are like that to put right: save the file again, with every column as text", d.overlay.example)
 	}
 	p := &pairing{draft: d, editor: editor, isRelated: d.isKnown || d.Rows > d.Added, exact: cascades(catalog, d.layout)}
-	if d.layout.Keyless() {
-		if p.order, err = newOrder(d); err != nil {
+	return p.finish(ctx, lacked)
+}
+
+// finish pairs the rows that are no mere respellings, and gives the draft its rows.
+func (p *pairing) finish(ctx context.Context, lacked []*lackedRow) (err error) {
+	if p.layout.Keyless() {
+		if p.order, err = newOrder(p.draft); err != nil {
 			return err
 		}
 	}
 	if err := p.pairAll(lacked); err != nil {
 		return err
 	}
-	for _, a := range d.added {
+	for _, a := range p.added {
 		a.taken = false
 	}
-	if d.rows, err = editor.Flush(ctx); err != nil || p.order == nil {
+	if p.rows, err = p.editor.Flush(ctx); err != nil || p.order == nil {
 		return err
 	}
 	return p.order.arrange(ctx)

@@ -18,6 +18,9 @@ const mostTwins = 128
 // followRespelled finds the rows that differ from old ones only by respelling: in their keys or, if they have none,
 // in their cells. It returns the first of the other rows that the file lacks.
 func (d *draft) followRespelled(ctx context.Context, editor *tree.Editor) (lacked []*lackedRow, err error) {
+	if len(d.added) == 0 || d.lacking == 0 {
+		return nil, nil
+	}
 	added, err := d.blurAdded()
 	if err != nil {
 		return nil, err

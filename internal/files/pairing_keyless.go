@@ -57,12 +57,7 @@ func (d *draft) isCounter(i int) bool { return d.layout.Columns[i].Type.Kind == 
 // doubtTwins doubts the pairs for which another row would do as well, since it differs only in counters and in cells
 // that the file fills.
 func (p *pairing) doubtTwins(x *rowIndex, lacked []*lackedRow) {
-	isFilled := make([]bool, len(x.columns))
-	for _, l := range lacked {
-		for c := 0; c < len(isFilled) && l.hasPlace; c++ {
-			isFilled[c] = isFilled[c] || l.hashes[c] == noValue && x.cells[l.best.at][c] != noValue
-		}
-	}
+	isFilled := filledColumns(x, lacked)
 	label := func(hashes []uint32) (sum uint64) {
 		for c, hash := range hashes {
 			if !isFilled[c] && !p.isCounter(x.columns[c]) {
@@ -83,4 +78,15 @@ func (p *pairing) doubtTwins(x *rowIndex, lacked []*lackedRow) {
 			p.doubted[string(l.key)] = l.key
 		}
 	}
+}
+
+// filledColumns says in which of the index's columns some pair has filled an empty cell.
+func filledColumns(x *rowIndex, lacked []*lackedRow) []bool {
+	isFilled := make([]bool, len(x.columns))
+	for _, l := range lacked {
+		for c := 0; c < len(isFilled) && l.hasPlace; c++ {
+			isFilled[c] = isFilled[c] || l.hashes[c] == noValue && x.cells[l.best.at][c] != noValue
+		}
+	}
+	return isFilled
 }

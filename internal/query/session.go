@@ -145,11 +145,7 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 	if err == nil && len(s.txn.savepoints) == 0 {
 		err = s.txn.save(ctx, s.options.Approve)
 	}
-	if err != nil {
-		s.foreignKeysOff = foreignKeysOff
-	} else if !sc.locks && s.foreignKeysOff != foreignKeysOff {
-		s.keepsKeysOff = s.foreignKeysOff
-	}
+	s.settleForeignKeys(sc, foreignKeysOff, err)
 	if err != nil && outer != nil {
 		s.txn = outer
 	} else if err != nil || len(s.txn.savepoints) == 0 {
@@ -160,6 +156,15 @@ func (s *Session) run(ctx context.Context, sc script, args []any, use rowsUser) 
 		return nil, err
 	}
 	return kept, err
+}
+
+// settleForeignKeys ends a call, before which the PRAGMA was off or not. One that failed has not changed it.
+func (s *Session) settleForeignKeys(sc script, wasOff bool, failure error) {
+	if failure != nil {
+		s.foreignKeysOff = wasOff
+	} else if !sc.locks && s.foreignKeysOff != wasOff {
+		s.keepsKeysOff = s.foreignKeysOff
+	}
 }
 
 // A rowsUser is given a statement's rows, and told if it is the last. It returns them to keep them open, or else nil.

@@ -222,8 +222,7 @@ func (r *row) differs(i int) bool {
 // onlyRenumbered reports whether each side that moved a row rebuilt a table without a key. Any other move of a hidden
 // key is an import's guess that one row became another.
 func (r *row) onlyRenumbered() bool {
-	t := r.table
-	return t.Keyless() && (!r.moved(Ours) || t.Rebuilt[Ours]) && (!r.moved(Theirs) || t.Rebuilt[Theirs])
+	return r.table.Keyless() && !r.isGuessed(Ours) && !r.isGuessed(Theirs)
 }
 
 // goes reports whether a row is in no version of the merge.

@@ -422,10 +422,16 @@ func (t *tracker) wasFilledIn(side Side, column int, v value.Value) bool {
 // touched reports whether a side did anything to a row of the base. A hidden key is no part of a row, but an import
 // moves one to say that the row may be another.
 func (r *row) touched(side Side) bool {
-	if r.table.Keyless() && r.moved(side) && !r.table.Rebuilt[side] {
+	if r.table.Keyless() && r.isGuessed(side) {
 		return true
 	}
 	return !r.has(side) || rowops.HasUnknown(r.sides[Base].Data) || slices.Contains(r.changed[side], true) || !slices.Equal(r.sides[side].parents, r.sides[Base].parents)
+}
+
+// isGuessed reports whether an import has changed the row's hidden key. A rebuild changes it too, but never to one of the base's.
+func (r *row) isGuessed(side Side) bool {
+	at := r.table.slots[string(r.sides[side].Key)]
+	return r.moved(side) && (!r.table.Rebuilt[side] || at != nil && at.cells[Base] != nil)
 }
 
 // moved reports whether a side gave a row of the base another key, other than by following a parent.
