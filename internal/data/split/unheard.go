@@ -28,6 +28,21 @@ func (s *Splitter) Await(heads ...*history.Commit) error {
 	return s.awaitSplits(heads...)
 }
 
+// AwaitBehind is Await for one who knows what the shared branch has. It also finds the splits that wait behind any other
+// work, such as a curator's review that clashes in its turn.
+func (s *Splitter) AwaitBehind(shared *history.Ancestry, heads ...*history.Commit) error {
+	if err := s.Await(heads...); err != nil {
+		return err
+	}
+	whole := slices.DeleteFunc(slices.Clone(heads), (*history.Commit).WaitsForReview)
+	if len(whole) == 0 {
+		return nil
+	}
+	splits, err := shared.MissingOf(history.Tagged(history.TagHolding), whole...)
+	s.reviews = append(s.reviews, slices.DeleteFunc(outside(s.reviews, splits), func(c *history.Commit) bool { return !c.WaitsForReview() })...)
+	return err
+}
+
 func (s *Splitter) awaitSplits(heads ...*history.Commit) error {
 	for _, head := range heads {
 		if head.WaitsForReview() {

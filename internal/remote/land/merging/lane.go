@@ -1,7 +1,6 @@
 package merging
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -42,7 +41,6 @@ type lane struct {
 func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, branch string) (*lane, error) {
 	reviews, err := remote.ReviewHeads(g, refs, branch)
 	l := &lane{graph: g, name: branch, held: g.Ancestry(), splitter: split.Splitter{Graph: g}, refs: refs}
-	err = cmp.Or(err, l.await(reviews...))
 	for _, name := range remote.Reviews(refs, branch) {
 		if remote.IsUntried(name) {
 			l.untried = append(l.untried, refs[name])
@@ -57,22 +55,21 @@ func newLane(g *history.Graph, atHome, appliesRules bool, refs history.Refs, bra
 	if main := refs[repo.MainBranch]; branch != repo.MainBranch && !main.IsZero() && err == nil {
 		l.main, err = g.Load(main)
 	}
-	if refs[branch].IsZero() || err != nil {
-		return l, err
+	if !refs[branch].IsZero() && err == nil {
+		if l.head, err = g.Load(refs[branch]); err == nil {
+			l.held.Add(l.head)
+		}
 	}
-	c, err := g.Load(refs[branch])
 	if err != nil {
 		return nil, err
 	}
-	l.head = c
-	l.held.Add(c)
-	return l, nil
+	return l, l.await(reviews...)
 }
 
 // await tells the lane of the heads of review branches.
 func (l *lane) await(heads ...*history.Commit) error {
 	l.waiting = append(l.waiting, heads...)
-	return l.splitter.Await(heads...)
+	return l.splitter.AwaitBehind(l.held, heads...)
 }
 
 // take adds tip to the branch, which thereby gains these commits, unless they clash. If they do, or if it fails,
