@@ -19,7 +19,7 @@ The tester of landing and format 4, a model, found them.
 
 ## One rule for writing over
 
-A later tester, a model, showed four more ways: typing over the value in an open merge, adding to a count and then setting it, a column added between the two edits, and an earlier commit of a sync that waits whole. A held deletion could be replaced too.
+A later tester, a model, showed four more ways: typing over the value in an open merge, adding to a count and then setting it, a column added between the two edits, and an earlier commit of a sync that waits whole. A held deletion could be replaced too, and a held value went with its dropped column.
 
 The check had compared values, in tables of one definition, for commits with one parent. It now goes by history: an edit writes over waiting work if it sets a cell in which it had somebody else's waiting write. A cell is known by the IDs of its table and column, and through any change of key. A merge's edits are its answers, and what was typed while it was open. A commit that both adds to a count and sets it counts as setting it.
 

@@ -115,10 +115,11 @@ func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Com
 		for at, w := range writes {
 			erases := func(other *write) bool { return order.erases(other, c) }
 			byAnother := func(other *write) bool { return !sameAuthor(other.commit, c) && erases(other) }
-			if len(w.keeps) == 0 && slices.ContainsFunc(sets[at], byAnother) && !slices.ContainsFunc(later[at], erases) {
+			over := slices.Concat(sets[at], sets[at.wholeColumn()])
+			if len(w.keeps) == 0 && slices.ContainsFunc(over, byAnother) && !slices.ContainsFunc(later[at], erases) {
 				return c, order.err
 			}
-			if sets[at] != nil && !w.adds {
+			if len(over) > 0 && !w.adds {
 				later[at] = append(later[at], w)
 			}
 		}

@@ -17,9 +17,11 @@ import (
 // A cell is known by what no rename, new column or new key changes.
 type cell struct {
 	table, column table.ID
-	// key is the least of all that its row has had.
+	// key is the least of all that its row has had. It is empty for all of a column.
 	key string
 }
+
+func (c cell) wholeColumn() cell { return cell{table: c.table, column: c.column} }
 
 // A write is what a commit did to one cell.
 type write struct {
@@ -112,6 +114,9 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 // eachChanged calls found for the cells that a delta changes, and says whether some fields have only additions to each.
 func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found func(at cell, adds bool)) error {
 	for _, t := range delta.Tables {
+		for _, at := range droppedColumns(t) {
+			found(at, false)
+		}
 		l := t.Layout()
 		trail, err := r.route.Trail(l, t.From)
 		if err != nil {
@@ -137,6 +142,19 @@ func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found
 		}
 	}
 	return nil
+}
+
+// droppedColumns returns those that a table loses. One that is rebuilt loses all.
+func droppedColumns(t table.TableDelta) (dropped []cell) {
+	if t.From == nil || t.To == nil {
+		return nil
+	}
+	for _, column := range t.From.Columns {
+		if t.From.ID != t.To.ID || !slices.ContainsFunc(t.To.Columns, func(kept table.Column) bool { return kept.ID == column.ID }) {
+			dropped = append(dropped, cell{table: t.From.ID, column: column.ID})
+		}
+	}
+	return dropped
 }
 
 // changesCell reports whether a row's change is to a column. A deletion is to all, and a new row to those that it fills.

@@ -19,6 +19,7 @@ if trigger; then
   story b "DELETE FROM b" "" "INSERT INTO b VALUES (1, 13, NULL)" "held IS NULL"
   story c "UPDATE c SET n = 14" "ALTER TABLE c RENAME TO c2" "UPDATE c2 SET n = 13" "held LIKE '%14%'"
   story d "UPDATE d SET n = 14" "UPDATE d SET id = 5" "UPDATE d SET n = 13" "held LIKE '%14%'"
+  story e "UPDATE e SET n = 14" "" "ALTER TABLE e DROP COLUMN n" "held LIKE '%14%'"
 else
   story a "UPDATE a SET n = 14" "" "UPDATE a SET note = 'wet'; INSERT INTO visits VALUES ('note')" "held LIKE '%14%'"
   want "Mal's other row" "$(has fresh note)" 1
