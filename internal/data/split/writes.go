@@ -117,28 +117,35 @@ func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found
 		for _, at := range droppedColumns(t) {
 			found(at, false)
 		}
-		l := t.Layout()
-		trail, err := r.route.Trail(l, t.From)
+		if err := r.eachChangedIn(t, fields, found); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r writeReader) eachChangedIn(t table.TableDelta, fields history.Fields, found func(at cell, adds bool)) error {
+	l := t.Layout()
+	trail, err := r.route.Trail(l, t.From)
+	if err != nil {
+		return err
+	}
+	reader := rowops.NewChangeReader(l)
+	for change, err := range r.rowsOf(t) {
+		was, now, err := reader.Read(change, err)
 		if err != nil {
 			return err
 		}
-		reader := rowops.NewChangeReader(l)
-		for change, err := range r.rowsOf(t) {
-			was, now, err := reader.Read(change, err)
-			if err != nil {
-				return err
+		key, err := leastKey(trail, change.Key)
+		for i := 0; i < len(l.Columns) && err == nil; i++ {
+			if changesCell(was, now, i) {
+				var adds bool
+				adds, err = counts.OnlyAddedTo(r.graph.Env, fields, l, i, change.Key)
+				found(cell{l.ID, l.Columns[i].ID, key}, adds)
 			}
-			key, err := leastKey(trail, change.Key)
-			for i := 0; i < len(l.Columns) && err == nil; i++ {
-				if changesCell(was, now, i) {
-					var adds bool
-					adds, err = counts.OnlyAddedTo(r.graph.Env, fields, l, i, change.Key)
-					found(cell{l.ID, l.Columns[i].ID, key}, adds)
-				}
-			}
-			if err != nil {
-				return err
-			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
