@@ -168,7 +168,7 @@ func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped F
 	if home, err := db.emptiedHome(); home != "" || err != nil {
 		return dropped, cmp.Or(err, fmt.Errorf("the home's folder %s is empty, so this laptop may have the only copy of some files: plug its drive in, or recover it", home))
 	}
-	if err := ship.Claim(ctx, db.repo, repo.AllBuilt); err != nil {
+	if err := ship.Claim(ctx, db.repo, repo.WholeHistory); err != nil {
 		return dropped, err
 	}
 	if err := db.repo.ReleaseFiles(ctx); err != nil {

@@ -19,7 +19,7 @@ func (n *Metadata) DepthDue() (Depth, error) {
 	var searched bool
 	_, err := n.Recall(searchedNote, &searched)
 	if !searched {
-		return AllBuilt, err
+		return WholeHistory, err
 	}
 	return SinceShared, nil
 }

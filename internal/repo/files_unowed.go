@@ -99,8 +99,8 @@ type Depth int
 const (
 	// SinceShared is the branch's head, and the commits that its next sync sends.
 	SinceShared Depth = iota
-	// AllBuilt is also every earlier commit, and the columns of other types.
-	AllBuilt
+	// WholeHistory is also every earlier commit, and the columns of other types.
+	WholeHistory
 )
 
 // OweNamed owes and holds those of some files that a cell names in a commit of a branch. The debt is that of the
