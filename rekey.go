@@ -50,7 +50,7 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 		return nil
 	}
 	// The new address may be that of an older copy, which lacks work that counts as saved. A fetch notes that.
-	if _, err := db.fetch(ctx, name); err != nil && !errors.Is(err, ErrRewound) {
+	if _, err := db.fetch(ctx, name); err != nil && !remote.IsLoss(err) {
 		return fmt.Errorf("%w, but it is not known whether all of your work is there: %w", ErrAddressChanged, err)
 	}
 	return nil
@@ -156,6 +156,8 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 	switch {
 	case err != nil:
 		return err
+	case old.Role == repo.Home && m.IsFromBefore(home): // a backup
+		return nil
 	case !home.IsNamed() || !m.KnowsAsHome(home.Host):
 		return otherSurveyError(stored.URL + " holds another survey than this one")
 	case m.NamesItself():

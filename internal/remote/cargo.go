@@ -1,6 +1,8 @@
 package remote
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -43,6 +45,34 @@ func (client *Client) tipsIn(branch string, tip *history.Commit) (tips []format.
 		}
 	}
 	return append(tips, format.Move{Ref: branch, Head: tip.Hash}), nil
+}
+
+// RecordTip has a carrier record the tip of a sync that sent nothing, if it had only been pushed there.
+func (client *Client) RecordTip(ctx context.Context, branch string, tip *history.Commit) error {
+	notes, err := client.Repo.Metadata()
+	if err != nil || branch == repo.MainBranch { // a push of main records its tip
+		return err
+	}
+	known, err := notes.RemoteBranches(repo.Survey)
+	if err != nil {
+		return err
+	}
+	recorded := history.Refs{branch: known[branch]}
+	for i, t := range notes.Remotes[client.Name].Cargo {
+		if t.Branch == branch {
+			recorded[fmt.Sprint(format.HiddenPrefix, i)] = t.Commit
+		}
+	}
+	if has, err := client.Reaches(recorded, tip.Hash); has || err != nil {
+		return err
+	}
+	_, err = client.change(ctx, func(_ *View, refs history.Refs) (*format.Record, error) {
+		if has, err := client.Reaches(history.Refs{branch: client.Mirror.Refs[branch]}, tip.Hash); !has || refs[branch].IsZero() {
+			return nil, err
+		}
+		return &format.Record{Tips: []format.Move{{Ref: branch, Head: tip.Hash}}}, nil
+	})
+	return err
 }
 
 // A Load is one tip of the cargo, and the remote that it came from.

@@ -91,6 +91,8 @@ type Client struct {
 	role atomic.Pointer[role]
 	// proposed is a naming of the home that this command's swaps write. The laptop keeps it only once a host has it.
 	proposed format.Home
+	// isBeingNamed is set by NameHome.
+	isBeingNamed bool
 
 	mu       sync.Mutex
 	Identity format.ID

@@ -44,6 +44,7 @@ type namer struct {
 //
 // A host that is the home already, or a survey's first, can be named offline.
 func (client *Client) NameHome(ctx context.Context, o Naming) (reached []*Client, err error) {
+	client.isBeingNamed = true
 	failure := client.visit(ctx)
 	if failure != nil && !errors.Is(failure, ErrUnreachable) && !errors.Is(failure, ErrEmpty) {
 		return nil, failure

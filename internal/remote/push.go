@@ -72,7 +72,7 @@ func (client *Client) push(ctx context.Context, ref string, tip *history.Commit,
 
 // movesOfPush returns the moves of a push that passes every check, or none if the ref holds tip already.
 func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Refs, ref string, tip *history.Commit) ([]format.Move, error) {
-	if err := client.requireRelatedAt(ctx, v, tip); err != nil {
+	if err := cmp.Or(client.requireRelatedAt(ctx, v, tip), client.requireNotEmptiedHome(v)); err != nil {
 		return nil, err
 	}
 	moves, err := client.advance(ctx, v, refs, ref, tip)
@@ -89,7 +89,7 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 // admit is the gate of every push and deletion. It goes by the manifest that the swap would replace, for the host's
 // role too, and never by what the laptop last knew.
 func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, moves []format.Move) error {
-	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AppliesRules() || refs[repo.MainBranch].IsZero() {
+	if err := client.FindRole(ctx); err != nil || client.Admit == nil || !client.AppliesRules() {
 		return err
 	}
 	isUnfetched := func(name string) bool { return !client.Repo.Store.Has(refs[name]) }
@@ -97,6 +97,9 @@ func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, mov
 		if _, err := client.CatchUp(ctx, v); err != nil {
 			return err
 		}
+	}
+	if err := client.requireMainPutBack(refs); err != nil || refs[repo.MainBranch].IsZero() {
+		return err
 	}
 	return client.Admit(ctx, refs, moves)
 }

@@ -7,6 +7,8 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/rules"
+	"tabletrail/internal/members"
+	"tabletrail/internal/members/signature"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -47,10 +49,13 @@ func (client *Client) requireUpgrader(ctx context.Context, refs history.Refs) er
 		return err
 	}
 	inForce, err := client.rulesAt(ctx, refs)
-	if inForce.Trusts(client.Options.Author) || err != nil {
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w upgrade the survey to format %d, since that stops every laptop with an earlier release. Nothing was saved, and this laptop keeps its commits until one of them has synced: %s",
+	if may, err := client.mayUpgrade(inForce); may || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w upgrade the survey to format %d, since that stops every laptop with an earlier release. Nothing was saved, and this laptop keeps its commits until one of them has synced, on an admitted laptop: %s",
 		rules.ErrNotCurator, format.Version, strings.Join(inForce.Curators, ", "))
 }
 
@@ -77,13 +82,38 @@ func (client *Client) Upgrade(ctx context.Context) error {
 		return nil
 	}
 	inForce, err := client.rulesAt(ctx, refs)
-	if !inForce.Guarded() || !inForce.Trusts(client.Options.Author) || err != nil {
+	if !inForce.Guarded() || err != nil {
+		return err
+	}
+	if may, err := client.mayUpgrade(inForce); !may || err != nil {
 		return err
 	}
 	if err := client.Convert(ctx); err != nil {
 		return fmt.Errorf("%s was not upgraded to format %d, so upgraded laptops can't save their work yet: %w", client.Name, format.Version, err)
 	}
 	return nil
+}
+
+// mayUpgrade reports whether this laptop's author is a curator, and its key is neither revoked nor somebody else's. One
+// that is not listed passes: a curator who has lost her key can get back in only through the home.
+func (client *Client) mayUpgrade(inForce rules.Rules) (bool, error) {
+	self := client.self()
+	if !inForce.Trusts(self.Author) || !inForce.Guarded() || !inForce.NamesProved {
+		return inForce.Trusts(self.Author), nil
+	}
+	key := signature.Key(self.Key)
+	if owner, err := inForce.Members.OwnerOf(key); owner == "" || err != nil {
+		return true, err
+	}
+	w, err := client.Repo.View()
+	if err != nil {
+		return false, err
+	}
+	person, err := inForce.Members.Person(members.Address(self.Author))
+	if err == nil {
+		person, err = w.WithOwnJoins(person, self.Author)
+	}
+	return person.MaySign(key), err
 }
 
 func (client *Client) rulesAt(ctx context.Context, refs history.Refs) (rules.Rules, error) {

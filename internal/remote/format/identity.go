@@ -48,6 +48,11 @@ func (m *Manifest) KnowsAsHome(identity ID) bool {
 	return identity.IsAlike(m.Home.Host) || slices.ContainsFunc(m.Home.Earlier, identity.IsAlike)
 }
 
+// IsFromBefore reports whether the manifest is of an earlier home than a record names, and has not heard of the move.
+func (m *Manifest) IsFromBefore(home Home) bool {
+	return (m.NamesItself() || !m.Home.IsNamed()) && home.Replaces(m.Home) && slices.ContainsFunc(home.Earlier, m.Identity.IsAlike)
+}
+
 // Follows reports whether the host has been recovered since it had an identity and an epoch, or has taken the place of
 // the home that had them. A recovery raises the floor over every epoch that it finds, which tells it from a backup of an
 // earlier identity.

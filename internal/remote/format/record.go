@@ -28,8 +28,8 @@ type Record struct {
 	// Stranded are moves that a recovery took back, since this record or one before it had lost a pack. The record
 	// keeps its sound packs, so that their commits can still be rescued. A fetch passes over them.
 	Stranded []Move
-	// Spoilt are the packs that a recovery took from it, since it couldn't read them. The fault may have been the link's,
-	// so cleanup keeps them, and each later recovery tries them again.
+	// Spoilt are the packs that a recovery doesn't vouch for: it couldn't read them, perhaps for a fault of the link's, or
+	// they are from a lost log. Cleanup keeps them, and each later recovery tries them again.
 	Spoilt []File
 	// Inventory is set by a recovery that has searched a lost log's files.
 	Inventory Inventory

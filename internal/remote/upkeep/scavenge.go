@@ -238,29 +238,28 @@ func (a *audit) scavengeFiles(ctx context.Context, packs []bucket.File) error {
 	return nil
 }
 
-// unsettled returns, as stranded records, the wrecks that have anything which a laptop lacks. A new log keeps them, so
-// that cleanup leaves them, and a later recovery can rescue what this one can't.
+// unsettled returns the wrecks as stranded records. A new log keeps them, so that cleanup leaves them, and a later
+// recovery can rescue what this one can't, or what its laptop never puts back.
+//
+// The packs of which that laptop has everything are not copied. They go in Spoilt, which may name a file that is gone.
 func (a *audit) unsettled(laptop *remote.Client) (records []*format.Record) {
-	lacksAny := false
+	lacks := func(c *history.Commit) bool { return !laptop.Repo.Store.Has(c.Hash) }
+	lacksAny := slices.ContainsFunc(a.wrecks, func(w wreck) bool { return slices.ContainsFunc(w.commits(a.client.Repo.Env.TempDir), lacks) })
 	for _, w := range a.wrecks {
-		commits := w.commits(a.client.Repo.Env.TempDir)
-		lacks := slices.ContainsFunc(commits, func(c *history.Commit) bool { return !laptop.Repo.Store.Has(c.Hash) }) ||
-			slices.ContainsFunc(w.claims(), func(m format.Move) bool { return !laptop.Repo.Store.Has(m.Head) || laptop.Mirror.Refs[m.Ref].IsZero() })
-		lacksAny = lacksAny || lacks
-		rec := w.stranded()
-		switch mayHoldRows := w.has(looseMark) && len(commits) == 0; { // a large sync's first packs have no commit
-		case lacks || mayHoldRows:
-			rec.Packs = w.Packs
-			rec.Spoilt = w.Spoilt
-			a.setSpoiltAside(rec)
-			rec.Inline = w.Inline
-		case len(w.claims()) == len(w.moves()): // it deletes no branch either
+		if len(w.moves())+len(w.Packs)+len(w.Spoilt)+len(w.Inline) == 0 {
 			continue
 		}
+		rec := w.stranded()
+		rec.Inline = w.Inline
+		rec.Spoilt = w.Spoilt
+		commits := w.commits(a.client.Repo.Env.TempDir)
+		if slices.ContainsFunc(commits, lacks) || lacksAny && len(commits) == 0 { // a large sync's first packs have no commit
+			rec.Packs = w.Packs
+			a.setSpoiltAside(rec)
+		} else {
+			rec.Spoilt = slices.Concat(w.Packs, w.Spoilt)
+		}
 		records = append(records, rec)
-	}
-	if !lacksAny {
-		return nil
 	}
 	return records
 }
