@@ -237,7 +237,8 @@ func (r Roster) With(ctx context.Context, changes tree.Changes) (Roster, error) 
 	return RosterIn(rows), err
 }
 
-// RevokedAsIn returns the roster without the revocations of the keys that another lists, and has not revoked.
+// RevokedAsIn returns the roster without the revocations of the keys that another has not revoked. A key that this one
+// lists only as revoked, and the other not at all, is left out.
 func (r Roster) RevokedAsIn(ctx context.Context, other Roster) (Roster, error) {
 	if r.rows == nil || other.rows == nil {
 		return r, nil
@@ -245,12 +246,13 @@ func (r Roster) RevokedAsIn(ctx context.Context, other Roster) (Roster, error) {
 	return r.With(ctx, func(yield func(tree.Change, error) bool) {
 		for change, err := range tree.Diff(*r.rows, *other.rows) {
 			var row Row
-			if err == nil && change.Old != nil && change.New != nil {
+			if err == nil && change.Old != nil {
 				row, err = DecodeRow(change.Key, change.Old)
 			}
 			wasRevoked := row.Revoked
 			row.Revoked = false
-			if (err != nil || wasRevoked && history.SameRow(row.Cells(), change.New)) && !yield(change, err) {
+			undoes := wasRevoked && (change.New == nil || history.SameRow(row.Cells(), change.New))
+			if (err != nil || undoes) && !yield(change, err) {
 				return
 			}
 		}

@@ -140,10 +140,20 @@ func (s *syncer) found(ctx context.Context) (*submission, error) {
 	if moved {
 		s.report.Outcome = Landed
 	}
-	if err != nil {
+	if err == nil {
+		err = s.findRole(ctx)
+	}
+	if err != nil || !s.client.AtHome() {
 		return nil, err
 	}
-	return nil, s.findRole(ctx)
+	host, err := s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+	if err == nil {
+		_, err = s.carry(ctx, host) // the sync's end takes all the cargo for sent
+	}
+	if err != nil && moved {
+		err = remote.PartlySaved(err)
+	}
+	return nil, err
 }
 
 // lastHeardOfHome returns the head that main had on this host, if it is the home and a carrier has told of that.

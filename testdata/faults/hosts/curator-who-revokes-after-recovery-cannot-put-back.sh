@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Ana's row and then Ben's first work land on Tuesday, and the office has them. Monday's backup is restored. The office recovers, revokes Ben, and syncs.
+# Right: Tuesday's rows are on main again, since they had landed. Today they all wait, and so does the curator's own laptop. Control: she syncs before she revokes.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id TEXT PRIMARY KEY)"; curated
+joins ana; joins ben; save ana "INSERT INTO t VALUES ('ana monday')"; must on office sync
+backup; save ana "INSERT INTO t VALUES ('ana tuesday')"; must on ben sync; save ben "INSERT INTO t VALUES ('ben tuesday')"; must on ana sync; must on office sync; restore
+must on office remote recover
+triggered || must on office sync
+runs office members revoke ben@example.org
+works office sync
+look; want "the rows on main" "$(ask new "SELECT id FROM t")" "ana monday ana tuesday ben tuesday"
+want "Ben's state" "$(ask new "SELECT state FROM trail_members WHERE email = 'ben@example.org'")" revoked
+works ana sync; grep -qi warning "$W/said" && wrong "honest work gives a warning"
+exit 0
