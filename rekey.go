@@ -148,6 +148,11 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 	case err != nil || m.Holds(own) || m.Succeeds(own):
 		return err
 	}
+	return db.checkOtherHost(m, old, stored)
+}
+
+// checkOtherHost is trySameSurvey for a host that is neither the remote's own nor its successor.
+func (db *DB) checkOtherHost(m *format.Manifest, old, stored repo.Remote) error {
 	notes, err := db.repo.Metadata()
 	if err != nil {
 		return err

@@ -21,42 +21,54 @@ func (h *hearing) hearLandedBefore(ctx context.Context, inForce rules.Rules) err
 		return nil
 	}
 	under := h.under(func(c *history.Commit) bool { return c.LandedAtHome() && len(c.Parents) > 1 && h.doubts[c.Hash] == "" })
-	gates := map[chunk.Hash]*members.Gate{}
-	curators := map[chunk.Hash][]string{}
+	past := &earlierRules{hearing: h, inForce: inForce, gates: map[chunk.Hash]*members.Gate{}, demoted: map[chunk.Hash][]string{}}
 	for _, c := range h.Commits {
-		lander := under[c.Hash]
-		if lander == nil {
-			continue
-		}
-		if _, known := curators[lander.Hash]; !known {
-			var err error
-			if curators[lander.Hash], err = h.demotedSince(ctx, inForce, lander); err != nil {
+		if lander := under[c.Hash]; lander != nil {
+			if err := past.hearUnder(ctx, lander, c); err != nil {
 				return err
 			}
-		}
-		if h.doubts[c.Hash] == "" && !slices.Contains(curators[lander.Hash], members.Address(c.Author)) {
-			continue
-		}
-		earlier := inForce
-		earlier.Curators = slices.Concat(inForce.Curators, curators[lander.Hash])
-		then, err := h.membersBefore(ctx, lander)
-		if err != nil {
-			return err
-		}
-		if gates[then.Root()] == nil {
-			roster, err := inForce.Members.RevokedAsIn(ctx, members.RosterIn(then))
-			if err == nil {
-				gates[then.Root()], err = h.gate(ctx, roster)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := h.hearOne(gates[then.Root()], earlier, c); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+// earlierRules are those that held when landers made their merges.
+type earlierRules struct {
+	*hearing
+	inForce rules.Rules
+	// gates are kept by the root of the members then, and demoted by the merge.
+	gates   map[chunk.Hash]*members.Gate
+	demoted map[chunk.Hash][]string
+}
+
+// hearUnder tries a commit by the rules of a lander's merge, if it is doubted or its author was a curator then.
+func (e *earlierRules) hearUnder(ctx context.Context, lander, c *history.Commit) (err error) {
+	demoted, known := e.demoted[lander.Hash]
+	if !known {
+		if demoted, err = e.demotedSince(ctx, e.inForce, lander); err != nil {
+			return err
+		}
+		e.demoted[lander.Hash] = demoted
+	}
+	if e.doubts[c.Hash] == "" && !slices.Contains(demoted, members.Address(c.Author)) {
+		return nil
+	}
+	then, err := e.membersBefore(ctx, lander)
+	if err != nil {
+		return err
+	}
+	if e.gates[then.Root()] == nil {
+		roster, err := e.inForce.Members.RevokedAsIn(ctx, members.RosterIn(then))
+		if err == nil {
+			e.gates[then.Root()], err = e.gate(ctx, roster)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	earlier := e.inForce
+	earlier.Curators = slices.Concat(earlier.Curators, demoted)
+	return e.hearOne(e.gates[then.Root()], earlier, c)
 }
 
 // demotedSince returns who is no longer a curator, and was one where a lander's merge parts from the main that has been

@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# G1, P64, P80. Tom is taken off the curators, forces a move to a folder of his, and Ana syncs with that. She is then refused at the real home.
+# Right: she can name that again, and both hosts then agree. Control: Carla, a curator, names Tom's folder, and the home follows.
+. "$(dirname "$0")/lib.sh"
+CURATORS=carla@example.org,tom@example.org survey tom ana
+must tom remote add mine "$W/mine"; must tom sync mine
+must carla rule curators carla@example.org; must carla sync -m rule
+must tom remote remove origin; must tom remote home mine --force; must tom remote add origin "$W/host"
+REASON="$REASON|home"
+may tom remote home mine
+must ana remote add mine "$W/mine"; must ana sync mine
+may ana sync && wrong "the home has followed a move by somebody who is no curator"
+homes="True False"
+if trigger; then does ana remote home origin; else
+  homes="False True"; must carla remote add mine "$W/mine"; does carla remote home mine
+fi
+for n in ana tom; do want "whether $n's two hosts are the home" "$(json 'j["home"]' $n sync origin) $(json 'j["home"]' $n sync mine)" "$homes"; done
