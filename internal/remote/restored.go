@@ -33,7 +33,7 @@ func (client *Client) requireMainPutBack(refs history.Refs) error {
 // requireNotEmptiedHome refuses to found a host at the address where the survey had its home, unless it is being named
 // the home. It would be a carrier, on which no laptop that knew the home could go on.
 func (client *Client) requireNotEmptiedHome(v *View) error {
-	if v.Generation > 0 || client.isBeingNamed {
+	if v.Generation > 0 || client.isBeingNamed || client.Options.Address == "" {
 		return nil
 	}
 	_, known, err := client.knownHome()
