@@ -140,20 +140,25 @@ func (s *syncer) found(ctx context.Context) (*submission, error) {
 	if moved {
 		s.report.Outcome = Landed
 	}
-	if err == nil {
-		err = s.findRole(ctx)
-	}
-	if err != nil || !s.client.AtHome() {
+	if err != nil {
 		return nil, err
+	}
+	return nil, s.endFounding(ctx)
+}
+
+// endFounding gives a home that has just been founded the cargo, since the end of the sync takes that for sent.
+func (s *syncer) endFounding(ctx context.Context) error {
+	if err := s.findRole(ctx); err != nil || !s.client.AtHome() {
+		return err
 	}
 	host, err := s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 	if err == nil {
-		_, err = s.carry(ctx, host) // the sync's end takes all the cargo for sent
+		_, err = s.carry(ctx, host)
 	}
-	if err != nil && moved {
-		err = remote.PartlySaved(err)
+	if err != nil {
+		return remote.PartlySaved(err)
 	}
-	return nil, err
+	return nil
 }
 
 // lastHeardOfHome returns the head that main had on this host, if it is the home and a carrier has told of that.
