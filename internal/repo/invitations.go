@@ -115,18 +115,28 @@ func (w *Work) rowFor(ctx context.Context, person members.Person, t takenInvitat
 	if row.Kind != members.Taken {
 		return row, refusal == nil || isUnknown, nil
 	}
-	if !person.MaySign(t.Key) || !isUnknown {
-		return row, refusal == nil && person.MaySign(t.Key), nil
+	if !person.MaySign(t.Key) || refusal != nil && !isUnknown {
+		return row, false, nil
 	}
+	due, err = w.mayUseUp(ctx, row, isUnknown)
+	return row, due, err
+}
+
+// mayUseUp asks the survey's main about a row that only uses an invitation up, which the branch may not know. A laptop that
+// main has revoked leaves the invitation unused, since taking it again is its way back in.
+func (w *Work) mayUseUp(ctx context.Context, row members.Row, isUnknown bool) (bool, error) {
 	main, err := w.RemoteHead(Survey, MainBranch)
 	if main == nil {
-		return row, false, err
+		return !isUnknown && err == nil, err
 	}
 	shared, err := rules.Alone(ctx, w.Repo.Graph, main)
-	if err == nil {
-		person, err = shared.Members.Person(row.Address)
+	if err != nil {
+		return false, err
 	}
-	return row, err == nil && person.CheckJoin(row) == nil, err
+	person, err := shared.Members.Person(row.Address)
+	_, listed := person.Row(row.Laptop())
+	isRevoked := listed && !person.MaySign(row.Laptop())
+	return err == nil && !isRevoked && (!isUnknown || person.CheckJoin(row) == nil), err
 }
 
 // sharedHeads is the graph's SharedHeads.
