@@ -56,7 +56,7 @@ func (f *fileSync) rowsSaved(o SyncOptions) func(land.Report) {
 		w := f.watch
 		due, err := f.counting.Wait()
 		mayHaveLost := f.host.Current().Identity != known && !f.before.Metadata.Remotes[f.host.Name].Shipments.IsZero()
-		f.told = due.Files == 0 && err == nil && !mayHaveLost
+		f.told = due.Files == 0 && err == nil && !mayHaveLost && !f.endsHearsay()
 		w.rowsSaved = time.Since(w.began)
 		w.unsent = FileCount(due)
 		w.awaitsFiles = !f.told
@@ -72,6 +72,14 @@ func (f *fileSync) rowsSaved(o SyncOptions) func(land.Report) {
 	}
 }
 
+// endsHearsay reports whether the host is the home, of whose files the laptop has so far had only carriers' receipts. It
+// may have been restored since.
+func (f *fileSync) endsHearsay() bool {
+	n := f.before.Metadata
+	hadReceipts := len(n.RemotesThatAre(repo.Home)) == 0 && len(n.RemotesThatAre(repo.Carrier)) > 0
+	return hadReceipts && f.host.AtHome() && !f.host.Repo.Files.IsUnused()
+}
+
 // send sends the files, unless the link has ended. The error wraps ErrFilesUnsent.
 func (f *fileSync) send(ctx context.Context, o SyncOptions, rows land.Report) error {
 	w := f.watch
@@ -79,6 +87,9 @@ func (f *fileSync) send(ctx context.Context, o SyncOptions, rows land.Report) er
 	err := context.Cause(ctx)
 	if errors.Is(rows.Behind, ErrUnreachable) {
 		err = rows.Behind
+	}
+	if err == nil && f.endsHearsay() {
+		err = ship.Claim(ctx, f.host.Repo, repo.WholeHistory)
 	}
 	if err == nil {
 		sent, err = ship.Send(ctx, f.host, rows.Commit, func(left ship.Tally) {
