@@ -91,7 +91,7 @@ func (s *span) inOrder(ctx context.Context, q Query, deadline time.Time) (*Page,
 		}
 		page.Rows = append(page.Rows, slices.Concat(found...)...)
 		at = min(at+int64(stripes)*size, s.len())
-		if at < s.len() && len(page.Rows) < q.Limit && time.Now().After(deadline) {
+		if at < s.len() && len(page.Rows) < q.Limit && time.Until(deadline) <= 0 {
 			next := at
 			if q.Back {
 				next-- // going back starts beyond From
