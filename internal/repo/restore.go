@@ -97,18 +97,26 @@ func (w *Work) noteRestore(from *history.Commit, tables ...table.ID) error {
 }
 
 // restored returns the tables of now, with the named ones as from has them, and all that it replaced
-// or put back. A table that was renamed answers to both names.
+// or put back. A table that was renamed answers to both names, unless another has taken its old one.
 func restored(now, from table.Snapshot, names []string) (tables []table.Table, refs []history.TableRef, err error) {
 	sources := table.MatchTables(from.Catalog, now.Catalog)
 	taken, replaced := map[int]bool{}, map[int]bool{}
+	var named []int
+	for _, name := range names {
+		named = append(named, now.Catalog.Position(name))
+	}
 	for _, name := range names {
 		old := from.Catalog.Position(name)
 		present := now.Catalog.Position(name)
 		switch {
 		case old >= 0:
+			heir := slices.Index(sources, old)
+			if heir >= 0 && present >= 0 && !slices.Contains(named, heir) {
+				return nil, nil, fmt.Errorf("the %s of that commit is now called %s, and another table has its name: name both to replace both, or rename the other first", name, now.At(heir).Name)
+			}
 			taken[old] = true
 			replaced[present] = true
-			replaced[slices.Index(sources, old)] = true
+			replaced[heir] = true
 		case present >= 0:
 			taken[sources[present]] = true
 			replaced[present] = true
