@@ -228,7 +228,9 @@ func (im *importer) lay(ctx context.Context) error {
 			return err
 		}
 	}
-	questions := []func(context.Context, *draft) error{im.refuseCopy, im.askResult, im.askBase, im.askRespelled, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askRemoved}
+	questions := []func(context.Context, *draft) error{
+		im.refuseCopy, im.refuseRespelledCopy, im.askResult, im.askBase, im.askRespelled, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askRemoved,
+	}
 	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {
 			return err

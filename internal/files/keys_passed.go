@@ -16,7 +16,11 @@ import (
 
 // A file records no moves. Where two rows have swapped their keys, or rows were numbered again, it shows only that each
 // key has other cells. Taken as edits, those would leave children, and other people's edits, with the wrong row. The sign
-// of it is a value that only one row had, and that has gone from that row to just one other.
+// of it is a value that only one row had, and that has gone from that row to just one other. All of a row's cells
+// together count as such a value too, as where each site has a row for each day.
+
+// wholeRow stands for all of a row's columns outside its key.
+const wholeRow = -1
 
 // mostCompared bounds the changed rows that are looked into. Among that many, a table that was numbered again shows it.
 const mostCompared = 100_000
@@ -90,6 +94,12 @@ func (p *passing) readChanges(ctx context.Context) error {
 
 func (p *passing) readChange(change tree.Change, was, is *table.Row) {
 	key := string(change.Key)
+	if change.Old != nil {
+		p.lost[p.hash(was, wholeRow)] = key
+	}
+	if change.Old != nil && change.New != nil {
+		p.gained = append(p.gained, gain{hash: p.hash(is, wholeRow), key: key, column: wholeRow})
+	}
 	for i := range p.layout.Columns {
 		if p.layout.InKey(i) || change.Old != nil && change.New != nil && bytes.Equal(was.Raw(i), is.Raw(i)) {
 			continue
@@ -104,7 +114,16 @@ func (p *passing) readChange(change tree.Change, was, is *table.Row) {
 }
 
 func (p *passing) hash(row *table.Row, column int) uint64 {
-	return maphash.Bytes(p.seed, row.Raw(column)) + uint64(column)
+	if column != wholeRow {
+		return maphash.Bytes(p.seed, row.Raw(column)) + uint64(column)
+	}
+	var sum uint64
+	for i := range p.layout.Columns {
+		if !p.layout.InKey(i) {
+			sum = sum*1_000_003 + p.hash(row, i)
+		}
+	}
+	return sum + 1
 }
 
 // describe describes the first rows that seem to be others under new keys.
@@ -158,7 +177,7 @@ func (p *passing) isSuspect(g gain) (bool, error) {
 		return true, nil
 	}
 	taken, kept, edited := p.countCells(is, was, other)
-	isText := p.layout.Columns[g.column].Type.Kind == value.KindText
+	isText := g.column != wholeRow && p.layout.Columns[g.column].Type.Kind == value.KindText
 	return taken > kept && taken >= edited && (isText || taken > 1 || p.referred), nil
 }
 

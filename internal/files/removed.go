@@ -1,10 +1,13 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
+	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/setting"
 )
@@ -89,8 +92,7 @@ func (im *importer) refuseCopy(_ context.Context, d *draft) error {
 		return nil
 	}
 	count, err := d.base.Count()
-	last := im.records.AtPath(im.path).Last(func(*origin.Record) bool { return true })
-	isExport := last != nil && last.IsExport() || im.records.Export(d.Origin.Export) != nil || strings.EqualFold(d.Origin.Table, im.table.Name)
+	isExport := im.seemsExported()
 	probes, enough := count, int64(1)
 	if !isExport { // it takes most of the table's first rows
 		probes = min(count, mostProbes)
@@ -105,6 +107,46 @@ func (im *importer) refuseCopy(_ context.Context, d *draft) error {
 	}
 	return setting.Errorf("the file has rows that are in %s already, as an export does, and they would be added again: "+
 		"take only its edits with %v, or add every row with %v", im.table.Name, setting.Replace, setting.SameAs.To(SameAsNone))
+}
+
+// seemsExported reports whether the file's path or its label is that of an export of the table.
+func (im *importer) seemsExported() bool {
+	last := im.records.AtPath(im.path).Last(func(*origin.Record) bool { return true })
+	label := im.sheet.Origin
+	return last != nil && last.IsExport() || im.records.Export(label.Export) != nil || strings.EqualFold(label.Table, im.table.Name)
+}
+
+// refuseRespelledCopy is refuseCopy for an export whose keys are not found taken, since a program has respelled them.
+func (im *importer) refuseRespelledCopy(ctx context.Context, d *draft) error {
+	if !d.inserts || d.Added == d.madeUp || im.Verbatim || !im.seemsExported() {
+		return nil
+	}
+	keys := d.layout.KeyColumns
+	old := map[string][]value.Value{}
+	cursor := d.base.Cursor()
+	for ok := cursor.Seek(nil); ok && len(old) < mostHeldOfPlain; ok = cursor.Next() {
+		row, err := origin.Decode(d.layout, slices.Clone(cursor.Key()), slices.Clone(cursor.Value()))
+		if err != nil {
+			return err
+		}
+		old[string(d.blur(nil, row, keys))] = row
+	}
+	for p, err := range d.pairs(d.base, false) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		row, err := origin.Decode(d.layout, p.key, p.cells)
+		if err != nil {
+			return err
+		}
+		was := old[string(d.blur(nil, row, keys))]
+		isOther := func(i int) bool { return !was[i].Equal(row[i]) && !d.isRespelled(was[i], row[i], i, true) }
+		if was != nil && !slices.ContainsFunc(keys, isOther) {
+			return setting.Errorf("%s %d may be what a spreadsheet made of %s, which would be there twice: take only the file's edits with %v, or add every row with %v",
+				d.Unit, p.line, origin.Describe(d.layout, was), setting.Update, setting.Verbatim)
+		}
+	}
+	return cursor.Err()
 }
 
 // countHeld counts those of the base's first rows that the file adds again without a key, until it has found enough.

@@ -164,9 +164,11 @@ func (d *draft) hasContent(row []value.Value) bool {
 }
 
 // compare fills in an import's overlap with the file. Any import might share rows with a file of unknown origin, so
-// then it looks only at the first few.
+// then it looks only at some.
 func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) error {
 	l := im.table.Layout
+	seen := 0
+	isNamesake := s.name() == filepath.Base(im.Name)
 	for change, err := range changes {
 		before, after, now, decodeErr := decodeChange(l, change, im.table.Rows)
 		if err := errors.Join(err, decodeErr); err != nil {
@@ -181,15 +183,38 @@ func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) erro
 			if err := s.compareRow(d, change.Key, before, after, now); err != nil {
 				return err
 			}
-		case s.repeated+s.dropped == history.MostSampled:
+		case s.hasSeenEnough(seen, isNamesake):
 			return nil
-		case isMadeUp && now != nil && d.hasContent(after):
-			s.repeated++
-		case isMadeUp:
-			s.dropped++
+		case isMadeUp && now != nil:
+			s.compareAdded(d, after, isNamesake)
 		}
+		seen++
 	}
 	return nil
+}
+
+// hasSeenEnough reports whether so many rows of an import settle if a file of unknown origin repeats it. Its first rows
+// may all have been edited since, so they can only show that it does.
+func (o *overlap) hasSeenEnough(seen int, isNamesake bool) bool {
+	const mostOfOthers = 256
+	isRepeat := o.repeated+o.dropped >= history.MostSampled && o.repeated >= o.dropped
+	return isRepeat || seen == mostCompared || seen == mostOfOthers && !isNamesake
+}
+
+// compareAdded counts a row that the table still has. A file of the same name may also have filled its empty cells.
+func (o *overlap) compareAdded(d *draft, row []value.Value, isNamesake bool) {
+	if d.hasContent(row) || isNamesake && o.dropped < mostHeldOfPlain && d.hasFilledIn(row) {
+		o.repeated++
+	} else {
+		o.dropped++
+	}
+}
+
+// hasFilledIn reports whether the file adds a row without a key that has all of another's values.
+func (d *draft) hasFilledIn(row []value.Value) bool {
+	best := d.nearestUnkeyed(row)
+	values := slices.DeleteFunc(d.unkeyedIndex.hash(row), func(hash uint32) bool { return hash == noValue })
+	return best.row != nil && best.filled > 0 && best.filled == len(values)
 }
 
 // compareUnkeyed counts what the file does with a row that was added without a key, and that it has again or not.

@@ -46,8 +46,7 @@ func atMidnight(timestamp value.Value) value.Value {
 func (p *precision) cut(v value.Value) []value.Value {
 	switch {
 	case v.Class() == value.ClassReal:
-		const nudge = 1 + 1e-15 // a spreadsheet rounds a half away from zero, and other programs to even
-		return append(p.round(v.Real()), p.round(v.Real()*nudge)...)
+		return append(p.round(v.Real()), p.round(v.Real()*respell.HalfUp)...)
 	case p.hasClock:
 		return nil
 	}

@@ -65,7 +65,7 @@ type findings struct {
 	// has another such row.
 	lacksAdded string
 	holdsAdded bool
-	// replacesAdded describes a row that the step added, and that has nothing but its key in common with the file's.
+	// replacesAdded describes a row that the step added, and for which the file may have another under the same key.
 	replacesAdded string
 }
 
@@ -231,7 +231,7 @@ func (s *search) examineEarlier(st *step, e edit, base, row []value.Value) {
 		st.holdsAdded = true
 		s.examineMoved(st, e, base, row)
 		st.witness = st.witness || s.agree(row, base) || s.agree(row, e.new)
-		if s.base == nil && s.file.IsCopy && !s.agree(row, base) && !s.shareCell(row, base) {
+		if s.base == nil && s.file.IsCopy && s.mayReplace(row, base) {
 			setOnce(&st.replacesAdded, "it has %s, which may be a new row with the key of one that was added", Describe(s.now.Layout, row))
 		}
 	default:
@@ -366,6 +366,13 @@ func (s *search) changedColumns(e edit, since []value.Value) []int {
 
 func (s *search) agree(a, b []value.Value) bool {
 	return !slices.ContainsFunc(s.file.Columns, func(i int) bool { return !a[i].Equal(b[i]) })
+}
+
+// mayReplace reports whether the file's row may be another thing than one with its key. Cells in common are no proof if
+// it overwrites any value but a count, since two samples may well share a day and a site.
+func (s *search) mayReplace(row, other []value.Value) bool {
+	overwrites := slices.ContainsFunc(s.file.Columns, func(i int) bool { return !s.isCounter(i) && !other[i].IsNull() && !row[i].Equal(other[i]) })
+	return overwrites || !s.agree(row, other) && !s.shareCell(row, other)
 }
 
 // shareCell reports whether two rows have the same value in a column that is in no key. A unique code is no sign, since

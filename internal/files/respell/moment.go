@@ -120,7 +120,13 @@ func isSameMoment(was, is string) bool {
 	case after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
 		return false
 	}
-	return hasDateOf(after, before)
+	return after.isWrittenFor(before) && hasDateOf(after, before)
+}
+
+// isWrittenFor reports whether a date has a shape that programs write. One that adds a number to another writes no spaces.
+func (m moment) isWrittenFor(before moment) bool {
+	isCompact := slices.ContainsFunc([]string{"//", "--", "..", "-M-"}, func(shape string) bool { return strings.HasPrefix(m.shape, shape) })
+	return len(m.date) < 3 || isCompact || len(before.date) == 3 && strings.Contains(m.shape, "M")
 }
 
 // hasDateOf reports whether one date has all the numbers of another. A program may have added this year, or the first of the month.
@@ -133,7 +139,14 @@ func hasDateOf(after, before moment) bool {
 		}
 		rest = slices.Delete(rest, at, at+1)
 	}
-	return len(before.date) > 0
+	return len(before.date) > 0 && (len(rest) == 0 || mayAdd(rest[0], before))
+}
+
+// mayAdd reports whether a program may complete a date with a number. The clock is not asked, so any year of ours will do.
+func mayAdd(number int, before moment) bool {
+	const firstYear, lastYear = 2020, 2068
+	isYear := firstYear <= number && number <= lastYear || firstYear%100 <= number && number <= lastYear%100
+	return number == 1 && slices.Max(before.date) > 12 || isYear && slices.Max(before.date) <= 31
 }
 
 // isSameYear reports whether two numbers are equal, or one year with its century and without.

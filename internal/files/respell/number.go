@@ -151,6 +151,15 @@ func (m Medium) rounds(was, is float64) bool {
 	case JSON:
 		return roundsInJSON(was, is)
 	}
+	return isShown(was, is) || isShown(was*HalfUp, is)
+}
+
+// HalfUp is a factor that tips a half away from zero, as a spreadsheet rounds it. Other programs round it to even.
+const HalfUp = 1 + 1e-15
+
+// isShown reports whether a real is another to as many digits as a spreadsheet shows.
+func isShown(was, is float64) bool {
+	size := math.Abs(was)
 	least := shownDigits
 	if size < 1e-4 || size >= 1e11 {
 		least = scientificDigits
