@@ -213,6 +213,9 @@ func (c *conventions) markOrPoint() spelling.Mark {
 }
 
 func (c *conventions) readDate(text []byte, t value.Type) (value.Value, error) {
+	if spelling.IsSpan(text) {
+		return value.Value{}, fmt.Errorf("%s looks like a span of time: write one moment, with its seconds if it ends in an offset from UTC", grid.Show(text))
+	}
 	v, err := t.Parse(text)
 	if err == nil {
 		return v, t.KeepsDay(text, v)

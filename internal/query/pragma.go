@@ -63,6 +63,11 @@ func (s *Session) setting(ctx context.Context, r *sqltext.Reader) (*Rows, error)
 	return s.read(ctx, "SELECT * FROM pragma_"+name+"(?)", []value.Value{value.Text(argument)})
 }
 
+// isSequence reports whether a write is one by which a dump restores SQLite's counters for AUTOINCREMENT. We have none.
+func isSequence(r *sqltext.Reader) bool {
+	return (r.Accept("DELETE", "FROM") || r.Accept("INSERT", "INTO")) && table.Fold(r.TableName()) == "sqlite_sequence"
+}
+
 // toggle sets or shows a PRAGMA that is on when *flag equals on.
 func (s *Session) toggle(ctx context.Context, name, argument string, flag *bool, on bool) (*Rows, error) {
 	switch strings.ToLower(argument) {

@@ -120,7 +120,7 @@ func isSameMoment(was, is string) bool {
 	case after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
 		return false
 	}
-	return after.isWrittenFor(before) && hasDateOf(after, before)
+	return hasDateOf(after, before)
 }
 
 // isWrittenFor reports whether a date has a shape that programs write. One that adds a number to another writes no spaces.
@@ -139,7 +139,7 @@ func hasDateOf(after, before moment) bool {
 		}
 		rest = slices.Delete(rest, at, at+1)
 	}
-	return len(before.date) > 0 && (len(rest) == 0 || mayAdd(rest[0], before))
+	return len(before.date) > 0 && after.isWrittenFor(before) && (len(rest) == 0 || mayAdd(rest[0], before))
 }
 
 // mayAdd reports whether a program may complete a date with a number. The clock is not asked, so any year of ours will do.

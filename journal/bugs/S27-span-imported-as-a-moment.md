@@ -1,0 +1,11 @@
+# S27: an import stored a span of time as one moment
+
+**Found by** the second tester of clients and connectors, a model. `2026-05-01 10:30-11:30` became 22:00.
+
+**Cause.** The end was read as an offset from UTC.
+
+**Fix.** A text that ends with two times of day, the later one last, is refused. A span that ends in a bare hour, as in `10:30-11`, is not checked.
+
+**Test.** `sheets/span-of-time-is-imported-as-a-moment`.
+
+**Cost.** A true offset of that form needs seconds before it, or a `T`. The time was not measured.
