@@ -10,6 +10,8 @@ The tester of the core found it. It was a model.
 
 **Tests.** `counts/additions-clash-after-stick-and-hold` and `counts/additions-clash-when-a-stick-is-pulled-after-a-hold`.
 
+`counts/additions-clash-after-a-review-and-a-stick` has another hold in that row on the other side, for which the first form of the fix gave up.
+
 **The cost.** Such a cell reads the held commits. Not measured.
 
 **What failed.** We first took the stick's merge apart when joining a base. That passed the script, but the tester's random stories then met the same clash in a plain `pull` from the stick, where there is no base to join.

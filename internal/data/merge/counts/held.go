@@ -15,7 +15,7 @@ import (
 // whether such holds are the rest.
 func (c *Comparison) onlyHoldsAndAdds(cell Cell, s record.Side, changes [3]change) (bool, error) {
 	own, other := c.sides[s], c.sides[s.Other()]
-	if len(changes[s.Other()].omissions)+len(own.Undone)+len(other.Undone) > 0 || other.factsNumber >= 0 {
+	if len(own.Undone)+len(other.Undone) > 0 || other.factsNumber >= 0 {
 		return false, nil
 	}
 	held, err := own.heldFromBase(changes[s].omissions)
@@ -33,7 +33,7 @@ func (c *Comparison) onlyHoldsAndAdds(cell Cell, s record.Side, changes [3]chang
 	if err != nil {
 		return false, err
 	}
-	if built, err := other.addsAfter(past, held); built || err != nil {
+	if built, err := other.buildsOn(past, held); built || err != nil {
 		return false, err
 	}
 	net, err := taken.added(past)
@@ -57,8 +57,8 @@ func (s *side) heldFromBase(omissions []omission) (held []*history.Commit, err e
 	return slices.DeleteFunc(held, s.gained.contains), nil
 }
 
-// addsAfter reports whether a side added to a cell in a commit that has any of some others.
-func (s *side) addsAfter(cell cellHistory, others []*history.Commit) (has bool, err error) {
+// buildsOn reports whether a side has added to a cell, left out or written again any work that has one of some commits.
+func (s *side) buildsOn(cell cellHistory, others []*history.Commit) (has bool, err error) {
 	book := s.gained.book
 	adds := map[int]bool{}
 	for _, list := range append([][]addition{cell.single}, cell.lists...) {
@@ -70,6 +70,15 @@ func (s *side) addsAfter(cell cellHistory, others []*history.Commit) (has bool, 
 		return !s.gained.contains(c) || !adds[book.numbers[c.Hash]]
 	})
 	known := book.graph.Ancestry(adders...)
+	for _, o := range s.gained.omissionsIn(cell) {
+		left, err := o.left()
+		if err != nil {
+			return false, err
+		}
+		for _, c := range slices.Concat(left, book.backlogs[o.by.Hash]) {
+			known.Add(c)
+		}
+	}
 	for i := 0; i < len(others) && !has && err == nil; i++ {
 		has, err = known.Contains(others[i])
 	}
