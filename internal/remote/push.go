@@ -204,15 +204,18 @@ func (client *Client) Delete(ctx context.Context, branch string) (moved bool, er
 	})
 }
 
-// requireNoneQueued refuses to delete a branch for which saved work waits to be merged, or has been set aside. That would
-// make it anew.
+// requireNoneQueued refuses to delete a branch for which saved work may wait to be merged, or have been set aside. That
+// would make it anew.
 func (client *Client) requireNoneQueued(ctx context.Context, v *View, branch string) error {
 	host, err := client.CatchUpUntil(ctx, v, nil)
 	if err != nil {
 		return err
 	}
 	return client.ReadEntries(ctx, slices.Concat(host.Queue, v.Unread), func(_ format.Entry, work Work, bad error) error {
-		if bad != nil || work.Branch != branch {
+		if bad != nil {
+			return fmt.Errorf("a saved sync can't be read, and may be for %s/%s; run 'tabletrail verify --remote' (%v)", client.Name, branch, bad) //nolint:errorlint // the cause must not pass for the outcome
+		}
+		if work.Branch != branch {
 			return nil
 		}
 		return fmt.Errorf("%w: a sync of %s/%s is saved, and not merged yet; sync, and look at it again", ErrNotFastForward, client.Name, branch)

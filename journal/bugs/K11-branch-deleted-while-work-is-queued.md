@@ -7,4 +7,4 @@
 - **Tests.** `branch-is-deleted-while-saved-work-waits` and `branch-is-deleted-while-set-aside-work-waits`.
 - **Cost.** A deletion first fetches.
 
-A later tester, a model, showed the case of an entry that can't be read, which is open. `testdata/faults/open.txt` names the scripts.
+A later tester, a model, showed that an entry which this laptop can't read was passed over. Nothing says which branch it is for, so every deletion now waits until it can be read, or a recovery has gone on without it. `branch-is-deleted-while-unread-work-waits` shows it.
