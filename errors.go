@@ -23,8 +23,8 @@ var (
 	ErrUnknownRevision = repo.ErrUnknownRevision
 	// ErrAmbiguousRevision means that a name stands for one commit as a shared tag, and for another on this laptop.
 	ErrAmbiguousRevision = repo.ErrAmbiguousRevision
-	// ErrAddressChanged means that ChangeRemote failed only after it had given the remote its new address.
-	ErrAddressChanged = errors.New("the address is changed")
+	// ErrUnfinished means that ChangeRemote or SetHome failed only after it had made its change.
+	ErrUnfinished = errors.New("unfinished")
 	// ErrNoTable and ErrNoRow mean that what was named is not there. A query's error doesn't wrap them.
 	ErrNoTable = table.ErrNoTable
 	ErrNoRow   = inspect.ErrNoRow

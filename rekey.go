@@ -51,7 +51,7 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	}
 	// The new address may be that of an older copy, which lacks work that counts as saved. A fetch notes that.
 	if _, err := db.fetch(ctx, name); err != nil && !remote.IsLoss(err) {
-		return fmt.Errorf("%w, but it is not known whether all of your work is there: %w", ErrAddressChanged, err)
+		return fmt.Errorf("%w: the address is changed, but it is not known whether all of your work is there: %w", ErrUnfinished, err)
 	}
 	return nil
 }

@@ -163,7 +163,7 @@ func (db *DB) copyFilesHome(ctx context.Context, name string, others []*remote.C
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%s is the home now, but may lack some files. Name the home again to go on copying them: %s", name, err.Error())
+		return fmt.Errorf("%w: %s is the home now, but may lack some files. Name the home again to go on copying them: %s", ErrUnfinished, name, err.Error())
 	}
 	return nil
 }

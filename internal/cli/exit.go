@@ -67,7 +67,7 @@ func exitCode(err error) int {
 		return exitUnreachable
 	case closedPipe(err):
 		return exitClosedPipe
-	case errors.As(err, new(lateError)), errors.Is(err, tabletrail.ErrUnconfirmed), errors.Is(err, tabletrail.ErrAddressChanged):
+	case errors.As(err, new(lateError)), errors.Is(err, tabletrail.ErrUnconfirmed), errors.Is(err, tabletrail.ErrUnfinished):
 		return exitLate
 	default:
 		return exitError

@@ -4,7 +4,7 @@
 
 **Cause.** The fetch that follows the change is new in this release, and its failure was an ordinary error. Exit 1 says that nothing changed.
 
-**Fix.** That error wraps `ErrAddressChanged`, and the command exits 8.
+**Fix.** That error wraps `ErrUnfinished`, and the command exits 8.
 
 **Tests.** `hosts/failed-remote-set-changes-the-address` and `operator/remote-set-exits-1-after-changing-the-address`.
 
