@@ -34,6 +34,8 @@ type following struct {
 	moves   []table.KeyChange
 	// doubted has the rows without a key that may be others, whatever their cells say. It maps each old key to the new one.
 	doubted map[string][]byte
+	// corrected has those that have lost a value, and are the old ones all the same.
+	corrected map[string]bool
 	// respelledKeys counts the rows whose keys were respelled, and editedKeys those of them that were edited too.
 	respelledKeys, editedKeys int
 	// twins counts the moved rows that differ only in one column of their keys. unpaired says that none was looked for.
@@ -112,6 +114,9 @@ func (p *pairing) finish(ctx context.Context, lacked []*lackedRow) (err error) {
 		a.taken = false
 	}
 	if p.rows, err = p.editor.Flush(ctx); err != nil || p.order == nil {
+		return err
+	}
+	if err := p.order.findCorrections(); err != nil {
 		return err
 	}
 	return p.order.arrange(ctx)

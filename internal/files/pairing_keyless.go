@@ -11,8 +11,9 @@ import (
 )
 
 // A row without a key is known only by its values. So a row of the file is an old one for certain only if it has every value
-// that the old one had, besides counters, and if the order of the rows raises no doubt (see order.go). Any other pair is
-// a guess. It is recorded as a new row in the old one's place, so that anyone else's change to the old row clashes.
+// that the old one had, besides counters, or is a plain correction (see corrections.go), and if the order of the rows raises
+// no doubt (see order.go). Any other pair is a guess. It is recorded as a new row in the old one's place, so that anyone
+// else's change to the old row clashes.
 
 // recordGuesses returns some tables with a record of the draft's guesses.
 func (d *draft) recordGuesses(ctx context.Context, data table.Snapshot) (table.Snapshot, error) {
@@ -24,7 +25,7 @@ func (d *draft) recordGuesses(ctx context.Context, data table.Snapshot) (table.S
 	for change, err := range tree.Diff(d.base, d.rows) {
 		if err == nil && change.Old != nil && change.New != nil && d.doubted[string(change.Key)] == nil {
 			err = errors.Join(was.Reset(change.Key, change.Old), is.Reset(change.Key, change.New), ctx.Err())
-			if err == nil && !d.keepsValues(was, is) {
+			if err == nil && !d.corrected[string(change.Key)] && len(d.lostValues(was, is)) > 0 {
 				err = editor.RecordMoves(d.layout, table.Replacement(change.Key))
 			}
 		}
@@ -42,14 +43,14 @@ func (d *draft) recordGuesses(ctx context.Context, data table.Snapshot) (table.S
 	return editor.Snapshot(ctx)
 }
 
-// keepsValues reports whether an edit has only filled empty cells and changed counters.
-func (d *draft) keepsValues(was, is *table.Row) bool {
+// lostValues returns the columns in which an edit has done more than fill an empty cell or change a counter.
+func (d *draft) lostValues(was, is *table.Row) (lost []int) {
 	for i := range d.layout.Columns {
 		if !d.isCounter(i) && !d.layout.InKey(i) && !was.Column(i).IsNull() && !bytes.Equal(was.Raw(i), is.Raw(i)) {
-			return false
+			lost = append(lost, i)
 		}
 	}
-	return true
+	return lost
 }
 
 func (d *draft) isCounter(i int) bool { return d.layout.Columns[i].Type.Kind == value.KindCounter }

@@ -2,8 +2,8 @@
 
 **Found by** the second tester of the late fixes to holds, files and SQL, a model. It is **open**. Nothing is lost, since the addition waits for review.
 
-**Cause.** Since the fix of S2, a row that has lost a value in a file is a guess. That now goes for one number too.
+**Cause.** Since the fix of S2, a row that has lost two values in a file is a guess.
 
-**Why no fix is possible.** The row of `sheets/keyless-row-replaced-in-place-takes-edit` also keeps its place and texts that no other has, and differs in two numbers. It is another thing, and must not take a colleague's change. Nothing in the file or the table tells the two apart, so one of the two scripts must fail. See [the rule](../rows-without-a-key.md).
+**Why no fix is possible.** The row of `sheets/keyless-row-replaced-in-place-takes-edit` also keeps its place and texts that no other has, and differs in two numbers. It is another thing, and must not take a colleague's change. Only its being the last tells the two apart, and in a sorted sheet it would not be. See [the rule](../rows-without-a-key.md).
 
-**Test.** `sheets/keyless-edit-of-two-numbers-holds-an-addition` fails. Its control corrected one number, which S2 forbids to merge, and now fills two empty cells.
+**Test.** `sheets/keyless-edit-of-two-numbers-holds-an-addition` fails. Its control corrects one number, and merges, as `TestOneCorrectedCellMergesWithAColleaguesEdit` shows too.
