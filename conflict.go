@@ -106,6 +106,18 @@ func (s *State) CountConflicts(ctx context.Context) (int, error) {
 	return open.Count(), nil
 }
 
+// IsTurnedDown reports whether the open merge has turned down the work that a rule held, given the ID that its conflict row had.
+func (s *State) IsTurnedDown(ctx context.Context, id []byte) (bool, error) {
+	if !s.Merging() {
+		return false, nil
+	}
+	open, err := s.work.OpenMerge(ctx)
+	if err != nil {
+		return false, err
+	}
+	return open.IsTurnedDown(id)
+}
+
 // Conflicts yields the conflict rows, if a merge is open. Each is valid only until the next. An error ends the sequence.
 func (s *State) Conflicts(ctx context.Context) iter.Seq2[*Conflict, error] {
 	if !s.Merging() {

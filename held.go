@@ -121,7 +121,11 @@ func (s *State) countHeld(ctx context.Context, onlyOwn bool) (all, own int, err 
 		return 0, 0, err
 	}
 	for _, review := range reviews {
-		if onlyOwn && !isCoauthored(review) && !self.Is(review.Head.Author) {
+		coauthored, err := s.isCoauthored(review)
+		if err != nil {
+			return 0, 0, err
+		}
+		if onlyOwn && !coauthored && !self.Is(review.Head.Author) {
 			continue
 		}
 		rows, err := split.Count(ctx, s.work.Repo.Graph, review.Shared, review.Head)
@@ -129,27 +133,29 @@ func (s *State) countHeld(ctx context.Context, onlyOwn bool) (all, own int, err 
 			return 0, 0, err
 		}
 		all += rows
-		if rows, err = s.countOwn(ctx, review, rows, self); err != nil {
-			return 0, 0, err
+		if coauthored {
+			if rows, err = s.countOwn(ctx, review); err != nil {
+				return 0, 0, err
+			}
+		} else if !self.Is(review.Head.Author) {
+			rows = 0
 		}
 		own += rows
 	}
 	return all, own, nil
 }
 
-func isCoauthored(review inspect.Review) bool {
-	h := review.Head.Holding()
-	return h != nil && h.Coauthored
+// isCoauthored reports whether a review branch may have rows by others than the author of its last commit.
+func (s *State) isCoauthored(review inspect.Review) (bool, error) {
+	if h := review.Head.Holding(); h != nil {
+		return h.Coauthored, nil
+	}
+	work, err := s.work.Repo.Graph.Ancestry(review.Shared).Missing(review.Head)
+	return slices.ContainsFunc(work, func(c *history.Commit) bool { return c.Author != review.Head.Author }), err
 }
 
-// countOwn returns how many of the rows on a review branch someone wrote. It reads them only if others did too.
-func (s *State) countOwn(ctx context.Context, review inspect.Review, rows int, self repo.Self) (own int, err error) {
-	if !isCoauthored(review) {
-		if self.Is(review.Head.Author) {
-			return rows, nil
-		}
-		return 0, nil
-	}
+// countOwn reads the rows on a review branch, and returns how many this copy's author wrote.
+func (s *State) countOwn(ctx context.Context, review inspect.Review) (own int, err error) {
 	for row, err := range s.heldOn(ctx, []inspect.Review{review}, "") {
 		if err != nil {
 			return 0, err

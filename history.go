@@ -35,6 +35,7 @@ type Standing string
 const (
 	StandingWaits      = Standing(inspect.Waits)      // it waits for review
 	StandingTurnedDown = Standing(inspect.TurnedDown) // a curator rejected it, or settled its clash another way
+	StandingWithdrawn  = Standing(inspect.Withdrawn)  // a revert took it out of review; only a CellEvent says so
 )
 
 // A HistoryEntry is a commit and, with the option Stat, what it changed.

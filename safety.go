@@ -2,7 +2,10 @@ package tabletrail
 
 import (
 	"cmp"
+	"slices"
+
 	"tabletrail/internal/repo"
+	"tabletrail/internal/repo/inspect"
 )
 
 // A Safety answers "is my work safe?".
@@ -72,6 +75,28 @@ func (s *Status) After(report SyncReport) *Status {
 		after.OnCarrier = after.Unsaved
 	}
 	return &after
+}
+
+// OnlyCarries reports whether none of the commits that the survey's home lacks is work of anyone who uses this copy.
+func (s *State) OnlyCarries() (bool, error) {
+	if _, shared := s.work.Metadata.Remotes[s.work.Metadata.HomeRemote()]; !shared {
+		return false, nil
+	}
+	author, err := s.Author()
+	if err != nil {
+		return false, err
+	}
+	people := repo.Self(slices.Concat(s.work.Metadata.People(author)...))
+	unsaved, _, err := inspect.Unsaved(s.work, repo.Survey)
+	for _, c := range unsaved {
+		if !people.Is(c.Author) {
+			continue
+		}
+		if bySync, err := s.work.Repo.Graph.MadeBySync(c); !bySync {
+			return false, err
+		}
+	}
+	return err == nil, err
 }
 
 // UnsavedBranches names the branches, other than the current one, that have commits which neither it nor the survey's home has.

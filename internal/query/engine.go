@@ -63,7 +63,7 @@ func (s *Session) engine(ctx context.Context) (*engine, error) {
 		}
 	}
 	if e == nil {
-		conn, err := lite.Open()
+		conn, err := s.chance.Open()
 		if err != nil {
 			return nil, err
 		}

@@ -40,7 +40,7 @@ type modification struct {
 
 // rules returns how the transaction's next statement treats constraints.
 func (s *Session) rules() write.Rules {
-	return write.Rules{Merging: !s.txn.state.Work.Merge.IsZero(), Deferring: s.txn.deferring || s.foreignKeysOff, NoActions: s.foreignKeysOff}
+	return write.Rules{Merging: !s.txn.state.Work.Merge.IsZero(), Deferring: s.txn.deferring || s.foreignKeysOff, NoActions: s.foreignKeysOff, Chance: s.chance}
 }
 
 // advance ends a statement that has written next, and makes that the transaction's state.

@@ -9,6 +9,7 @@ import (
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/repo"
 )
@@ -45,12 +46,17 @@ type Session struct {
 	room                          syntax.Room // for the write that is running
 	// fates are those of the call that is running.
 	fates conflict.Fates
+	// chance is nil unless Seed was called.
+	chance *lite.Chance
 }
 
 // NewSession returns a session, which costs nothing until it is used. Close it afterwards.
 func NewSession(r *repo.Repo, o Options) *Session {
 	return &Session{repo: r, options: o, open: map[*Rows]bool{}, indexes: map[*table.Path]*table.Layout{}}
 }
+
+// Seed makes the session's random values follow from a seed. Call it before any statement.
+func (s *Session) Seed(seed string) { s.chance = lite.NewChance(seed) }
 
 // Close closes any Rows that are open, and rolls back any transaction.
 func (s *Session) Close() {
@@ -62,6 +68,7 @@ func (s *Session) Close() {
 		e.close()
 	}
 	s.idle = nil
+	s.chance.Close()
 }
 
 // Reset is for a session that passes to another user. A script that turned foreign keys off for its own writes, as a dump does,

@@ -109,6 +109,8 @@ func errorKind(err error) string {
 	switch {
 	case isDisputed:
 		return "disputed"
+	case errors.Is(err, errStrayed):
+		return "strayed"
 	case errors.Is(err, tabletrail.ErrStale):
 		return "stale"
 	case errors.Is(err, tabletrail.ErrUnknownOutcome):

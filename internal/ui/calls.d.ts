@@ -9,13 +9,15 @@ interface Column { name: string; type: string; key: boolean; required: boolean; 
 interface Link { columns: string[]; table: string; others: string[] }
 type ByPosition = Record<number, string | undefined>;
 interface Row {
-  key: string; place: string; seen: string; name: string; cells: Cell[];
+  key: string; place: string; seen: string; sighting: string; name: string; cells: Cell[];
   clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
-  /** The title that it had before its name went to another key. Edits are sent with that, and so refused, until one is confirmed. */
-  formerTitle?: string;
+  /** What stood in this place when the typing came to it, if it has been read again since. Edits are meant for that row. */
+  former?: Aim;
 }
+/** The row that an edit is meant for. */
+interface Aim { sighting: string; title?: string }
 interface Filter { column: string; op: string; value: string; any_case?: boolean }
 interface Search { text: string; filters: Filter[]; sort: string; descending: boolean }
 interface Spot { from?: string; back?: boolean; skip?: number }
@@ -43,7 +45,7 @@ interface Effects extends Losing {
 
 interface Entry { commit: string; parents: string[] | null; author: string; unproved?: boolean; date: string; message: string }
 interface SpineEntry extends Entry { brought: number; authors: number; merged: Entry[] | null }
-interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" }
+interface CellEvent extends Entry { kind: ChangeKind; value: Cell; clipped: boolean; standing: "" | "waits" | "turned-down" | "withdrawn" }
 interface News { id: string; kind: "decided" | "accepted" | "rejected" | "unknown"; commit: Entry; count: number; why?: string }
 
 type Safety = "merging" | "uncommitted" | "laptop-only" | "rows-saved" | "on-carrier" | "unknown" | "in-review" | "saved";
@@ -55,7 +57,7 @@ interface Status extends DiffSummary {
   unsent_files: number; unsent_bytes: number; files_on_carrier: number; warnings?: { commit: string; text: string }[];
 }
 interface PageStatus {
-  folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; sync: SyncStage;
+  folder: string; name: string; version: string; status: Status; safety: Safety; elsewhere: string[]; only_carries: boolean; sync: SyncStage;
   drafts: string; step: number; held_rows: number; unmerged: boolean; host_version: string;
   tables: { name: string; rows: number; files: boolean }[]; views: string[]; rules: Rules; news: News[];
   named: boolean; author: string; user_name: string; user_email: string; places: Place[]; main_place: string; sync_place: string; watching: boolean;
@@ -140,7 +142,7 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean }[] }[] }, EditOutcome[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
@@ -201,6 +203,8 @@ interface Edit {
   seen?: string;
   /** The title that its row must still have, unless it is empty. */
   called?: string;
+  /** It is null once the person has been told that another row may have the key. */
+  aim?: Aim | null;
   /** Why it was refused, the columns that this is about, and whether a cell was changed from elsewhere. */
   problem: string; wrong?: string[]; stale?: boolean;
   /** Whether it was refused because the person's own value waits for review there, and whether they have agreed to that. */
@@ -212,7 +216,7 @@ interface Edit {
   /** Whether a form shows its problem. */
   inForm?: boolean;
   /** What it did, once it is saved. */
-  saved?: { before: Cell[]; after: Cell[]; seen: string };
+  saved?: { before: Cell[]; after: Cell[]; seen: string; key?: string; aim?: Aim };
   /** An undo has this, which completes it when its turn comes, and reports whether there is anything to save. */
   fill?: () => boolean;
   /** The refused edits that it took off the list of those, or put there. */

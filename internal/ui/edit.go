@@ -27,14 +27,16 @@ func (e cellEdit) saw(v tabletrail.Value) bool {
 
 // A rowEdit sets cells of one row together, if they still hold what the person saw. Without a Key it adds a row, whose
 // other columns get their defaults. With Remove, which is the row's Seen, it takes back a row that was added.
-// Anyway means that the person knows that their own earlier value waits for review there. Called is the row's title as it
-// was seen, if it had one: after a sync its key may be another row's.
+// Anyway means that the person knows that their own earlier value waits for review there. Sighting is that of the row
+// which was meant, since its key may be another row's by now, and Called is the title that was seen, if there was one.
 type rowEdit struct {
 	Key    tabletrail.RowID
 	Cells  []cellEdit
 	Remove string
 	Anyway bool
 	Called string
+
+	Sighting tabletrail.Sighting
 }
 
 // An editOutcome has the Problem with a rowEdit, or what it did. It has neither if another's problem stopped it.
@@ -63,6 +65,11 @@ func (s *Server) editRows(ctx context.Context, db *tabletrail.DB, in struct {
 				return err
 			}
 		}
+		strayed, err := strayedEdits(ctx, e.State(), in.Table, in.Rows)
+		if err != nil {
+			return err
+		}
+		w.strayed = strayed
 		var refusal error
 		for _, edit := range in.Rows {
 			outcome, err := w.apply(ctx, edit)
@@ -83,6 +90,29 @@ func (s *Server) editRows(ctx context.Context, db *tabletrail.DB, in struct {
 		outcomes[i] = editOutcome{Problem: outcome.Problem}
 	}
 	return outcomes, nil
+}
+
+// errStrayed says that a row may not be the one for which an edit was meant.
+var errStrayed = errors.New("the row under that key may not be the one that this was typed for")
+
+// strayedEdits returns the keys of the edits that aren't surely for the rows which have those keys now.
+func strayedEdits(ctx context.Context, state *tabletrail.State, table string, edits []rowEdit) (map[string]bool, error) {
+	witness, err := state.Witness(table)
+	if err != nil {
+		return nil, err
+	}
+	strayed := map[string]bool{}
+	for _, edit := range edits {
+		if edit.Sighting == "" {
+			continue
+		}
+		known, err := witness.Knows(ctx, edit.Sighting, edit.Key)
+		if err != nil {
+			return nil, err
+		}
+		strayed[string(edit.Key)] = !known
+	}
+	return strayed, nil
 }
 
 // readyForTyping prepares a writer for edits that a person typed or pasted.
@@ -111,6 +141,7 @@ type rowWriter struct {
 	// finder is nil if a foreign key's value must be the key itself.
 	finder  *parentFinder
 	ownHeld ownHeldRows
+	strayed map[string]bool
 }
 
 // apply makes one edit. An error means that the whole call must save nothing.
@@ -176,8 +207,8 @@ func (w rowWriter) replaced(state *tabletrail.State, edit rowEdit) (before []cel
 	if err != nil {
 		return nil, err
 	}
-	if edit.Called != "" && edit.Called != titleOf(t.Schema, old) {
-		return nil, fmt.Errorf("the row was changed meanwhile, so %w", tabletrail.ErrStale)
+	if w.strayed[string(edit.Key)] || edit.Called != "" && edit.Called != titleOf(t.Schema, old) {
+		return nil, errStrayed
 	}
 	for _, c := range edit.Cells {
 		i, err := t.Position(c.Column)

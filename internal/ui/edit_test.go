@@ -211,10 +211,20 @@ func TestAScriptThatPicksOtherRowsTheSecondTimeIsNotSaved(t *testing.T) {
 	l := start(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, made TEXT);
 		WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 200) INSERT INTO t SELECT n, NULL FROM s`)
 	const half = "DELETE FROM t WHERE id IN (SELECT id FROM t ORDER BY random() LIMIT 100)"
-	l.refuses("sql", object{"sql": half, "seen": l.tried(half)}, "stale")
+	l.refuses("sql", object{"sql": half, "seen": "another-seed" + l.tried(half)}, "stale")
 	const madeUp = "INSERT INTO t (made) VALUES ('new'); UPDATE t SET made = hex(randomblob(8))"
 	ask[sqlResult](l, "sql", object{"sql": madeUp, "seen": l.tried(madeUp)})
 	l.holds("SELECT count(made) FROM t", "201")
+}
+
+func TestAScriptSavesTheRandomValuesOfItsTrial(t *testing.T) {
+	l := start(t, "CREATE TABLE t (id UUID PRIMARY KEY DEFAULT (uuid()), a INTEGER, b BLOB, c TEXT, d INTEGER DEFAULT (random()))")
+	const add = "INSERT INTO t (a, b, c) VALUES (random(), randomblob(8), uuid())"
+	trial := ask[sqlResult](l, "sql", object{"sql": add}).Effects
+	ask[sqlResult](l, "sql", object{"sql": add, "seen": trial.Seen})
+	equal(t, l.rows("t")[0].Cells, string(must.Get(json.Marshal(trial.Preview[0].Rows[0].New))))
+	ask[sqlResult](l, "sql", object{"sql": add, "seen": l.tried(add)})
+	l.holds("SELECT count(DISTINCT a) + count(DISTINCT b) + count(DISTINCT c) + count(DISTINCT d) FROM t", "8")
 }
 
 func TestEachFormatComesBack(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"strings"
 
@@ -36,12 +35,28 @@ func readReasons(db *tabletrail.DB, status *tabletrail.Status) (keptReasons, err
 	return kept, nil
 }
 
-func reasonsGiven(db *tabletrail.DB, status *tabletrail.Status) (string, error) {
+// reasonsGiven spells those for the work that stands turned down. An answer may have been taken back, or its merge aborted.
+func reasonsGiven(ctx context.Context, db *tabletrail.DB, state *tabletrail.State, status *tabletrail.Status) (string, error) {
 	kept, err := readReasons(db, status)
-	return strings.Join(slices.Compact(slices.Sorted(maps.Values(kept.Why))), "; "), err
+	if err != nil {
+		return "", err
+	}
+	var reasons []string
+	for name, why := range kept.Why {
+		id, _ := base64.StdEncoding.DecodeString(name) // no clash has any other
+		stands, err := state.IsTurnedDown(ctx, id)
+		if err != nil {
+			return "", err
+		}
+		if stands {
+			reasons = append(reasons, why)
+		}
+	}
+	slices.Sort(reasons)
+	return strings.Join(slices.Compact(reasons), "; "), nil
 }
 
-// noteReason keeps Why the work of a clash is turned down. That is empty for work that is accepted after all.
+// noteReason keeps Why the work of a clash is turned down.
 func noteReason(ctx context.Context, db *tabletrail.DB, in struct{ ID, Why string }) (nothing, error) {
 	status, err := db.Status(ctx)
 	if err != nil {
@@ -52,27 +67,9 @@ func noteReason(ctx context.Context, db *tabletrail.DB, in struct{ ID, Why strin
 		return nothing{}, err
 	}
 	kept.Why[in.ID] = in.Why
-	maps.DeleteFunc(kept.Why, func(_, why string) bool { return why == "" })
 	content, err := json.Marshal(kept)
 	if err != nil {
 		return nothing{}, err
 	}
 	return nothing{}, db.Drafts().Keep(reasonsDraft, content)
-}
-
-// dropOpenReasons forgets the reasons for the clashes that are open again, since those may get another answer.
-func dropOpenReasons(ctx context.Context, db *tabletrail.DB) error {
-	state, err := db.State()
-	if err != nil {
-		return err
-	}
-	for c, err := range state.Conflicts(ctx) {
-		if err == nil && c.Kind == "rule" {
-			_, err = noteReason(ctx, db, struct{ ID, Why string }{ID: base64.StdEncoding.EncodeToString(c.ID)})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

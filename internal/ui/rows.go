@@ -59,6 +59,8 @@ type shownRow struct {
 	// Seen changes with any of the row's cells.
 	Seen  string `json:"seen"`
 	Cells []cell `json:"cells"`
+	// Sighting tells this row from any that has its key later.
+	Sighting tabletrail.Sighting `json:"sighting"`
 	// Clipped has, by position, a digest of each cell that is cut short.
 	Clipped map[int]string `json:"clipped,omitempty"`
 	// Changed are the positions of the cells that are not yet committed.
@@ -211,6 +213,10 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 	if err != nil {
 		return nil, err
 	}
+	witness, err := state.Witness(t.Name)
+	if err != nil {
+		return nil, err
+	}
 	parents := parentsOf(state.Working(), t.Schema)
 	referred := referredColumns(state.Working(), t.Name)
 	shown := make([]shownRow, len(rows))
@@ -222,6 +228,9 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 		shown[n] = shownRow{
 			Key: row.ID, Place: row.Cursor, Seen: digestValues(row.Values), Cells: clipAll(row.Values, limit), Clipped: map[int]string{},
 			Changed: statuses[n].Changed, New: statuses[n].New, Name: nameOf(t.Schema, row.Values, titles), Title: titleOf(t.Schema, row), Titles: titles,
+		}
+		if shown[n].Sighting, err = witness.See(row.ID); err != nil {
+			return nil, err
 		}
 		for i, v := range row.Values {
 			if slices.Contains(referred, t.Columns[i].Name) {

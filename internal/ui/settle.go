@@ -78,16 +78,12 @@ func settle(ctx context.Context, db *tabletrail.DB, in settleRequest) (result se
 
 // takeBackDecision takes back the last decision, unless there has been another since the version that was Seen.
 func takeBackDecision(ctx context.Context, db *tabletrail.DB, in struct{ Seen string }) (nothing, error) {
-	err := db.Edit(ctx, func(e *tabletrail.Editor) error {
+	return nothing{}, db.Edit(ctx, func(e *tabletrail.Editor) error {
 		if err := e.State().RequireVersion(in.Seen); err != nil {
 			return err
 		}
 		return e.TakeBackDecision()
 	})
-	if err != nil {
-		return nothing{}, err
-	}
-	return nothing{}, dropOpenReasons(ctx, db)
 }
 
 // A rowPlace names the row of a conflict row.

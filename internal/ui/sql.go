@@ -2,6 +2,7 @@ package ui
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"strings"
 	"time"
@@ -31,15 +32,23 @@ type sqlResult struct {
 }
 
 // runSQL runs a script, all or nothing. One that writes is only tried, unless Seen is that of its trial.
+// That starts with the seed of the trial's random values.
 func runSQL(ctx context.Context, db *tabletrail.DB, in struct{ SQL, Seen string }) (result sqlResult, err error) {
 	if tabletrail.LeavesTransactionOpen(in.SQL) {
 		return sqlResult{}, errors.New("the script begins a transaction that it doesn't end")
 	}
+	seed, seen, isSeeded := strings.Cut(in.Seen, " ")
+	if !isSeeded {
+		seed, seen = rand.Text(), in.Seen
+	}
 	session := db.Session(tabletrail.SessionOptions{Confirm: func(before, after *tabletrail.State) error {
 		result.Effects = &effects{}
-		return result.Effects.approve(ctx, before, after, in.SQL, in.Seen)
+		err := result.Effects.approve(ctx, before, after, in.SQL, seen)
+		result.Effects.Seen = seed + " " + result.Effects.Seen
+		return err
 	}})
 	defer session.Close()
+	session.Seed(seed)
 	_, err = session.Run(ctx, in.SQL, result.read)
 	return result, unlessTried(err)
 }

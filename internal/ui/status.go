@@ -19,6 +19,8 @@ type pageStatus struct {
 	Version string             `json:"version"`
 	Status  *tabletrail.Status `json:"status"`
 	Safety  tabletrail.Safety  `json:"safety"`
+	// OnlyCarries means that all the work which the home lacks is colleagues'.
+	OnlyCarries bool `json:"only_carries"`
 	// Elsewhere names the other branches that hold work that is only on this laptop.
 	Elsewhere []string    `json:"elsewhere"`
 	Sync      syncStage   `json:"sync"`
@@ -52,6 +54,9 @@ type pageStatus struct {
 	WatchProblem string `json:"watch_problem"`
 	// Reasons says why work was turned down in the open merge.
 	Reasons string `json:"reasons"`
+
+	// heldKeys counts this author's keys that wait. Those are rows of trail_keys, which nobody takes for their work.
+	heldKeys int
 }
 
 type tableSize struct {
@@ -86,7 +91,7 @@ func (s *Server) status(ctx context.Context, _ nothing) (status pageStatus, err 
 	status.ByItself = memory.byItself
 	status.WatchProblem = memory.problem
 	status.Step = memory.step
-	status.HeldRows = memory.heldRows(status.Status)
+	status.HeldRows = memory.heldRows(status.Status) - status.heldKeys
 	status.Unmerged = memory.isUnmerged(status.Status)
 	return status, nil
 }
@@ -120,7 +125,7 @@ func (s *Server) readStatus(ctx context.Context, db *tabletrail.DB) (pageStatus,
 		return pageStatus{}, err
 	}
 	status.Drafts = digest(drafts)
-	if status.Reasons, err = reasonsGiven(db, status.Status); err != nil {
+	if status.Reasons, err = reasonsGiven(ctx, db, state, status.Status); err != nil {
 		return pageStatus{}, err
 	}
 	status.Author, err = state.Author()
@@ -177,9 +182,22 @@ func countWork(ctx context.Context, state *tabletrail.State) (status pageStatus,
 	if status.Elsewhere, err = state.UnsavedBranches(); err != nil {
 		return status, err
 	}
+	if status.OnlyCarries, err = state.OnlyCarries(); err != nil {
+		return status, err
+	}
 	if status.Rules, err = rulesOf(ctx, state); err != nil {
 		return status, err
 	}
-	status.Status, err = state.Status(ctx)
-	return status, err
+	if status.Status, err = state.Status(ctx); err != nil || status.Status.OwnHeld == 0 {
+		return status, err
+	}
+	for row, err := range state.Held(ctx, "trail_keys") {
+		if err != nil {
+			return status, err
+		}
+		if row.Own {
+			status.heldKeys++
+		}
+	}
+	return status, nil
 }

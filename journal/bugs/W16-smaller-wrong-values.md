@@ -23,4 +23,4 @@
 
 **Cost.** `08:00-09:00` needs its seconds to mean an offset.
 
-**Still open.** A script runs once for its preview and again when it is saved, so `random()` saves other values than were shown. To compare the new values would refuse every script that makes a key or reads the clock. The trial's tables would have to be kept and saved, and that was not built. `internal/ui/e2e/open.test.js` shows it.
+**Random values in a script.** A script runs once for its preview and again when it is saved, so `random()` saved other values than were shown. Both runs now draw `random()`, `randomblob()` and `uuid()` from one seed, also in defaults. To keep the trial's tables instead would have needed the writer's lock for as long as the preview is open. The time and a made-up integer key are still those of the second run. `TestAScriptSavesTheRandomValuesOfItsTrial` and `internal/ui/e2e/random-script.test.js` show it. The cost was not measured.

@@ -21,4 +21,10 @@
 
 **Cost.** An edit is refused once if a sync changes its row's title while it is typed. Plain text with one quoted cell of several lines and no other column is refused.
 
-**Still open.** A row without a title, which has neither a name nor a text nor a date, is known by its key alone. If two such rows trade keys, a value goes with the key. So does a value that is begun after the trade in a table with no column called `name`: see [W30](W30-value-follows-a-note.md). `open.test.js` shows both.
+**Rows without a name.** A row was at first known by its key and its title, so a trade of keys went unnoticed in a table with no column called `name`. Now each row comes with a sighting: the last commit, the key that the row had in it, and a hash of its cells. An edit sends the sighting of the row that stood in its place when the typing came there, and so does an undo. The program follows the recorded moves and deletions from that commit, and refuses the edit unless they lead to its key (`internal/repo/inspect/sighting.go`). Where nothing is recorded, only a row whose cells are all as they were passes. `internal/ui/sighting_test.go` and `internal/ui/e2e/traded-keys.test.js` show that.
+
+A sighting names no uncommitted tree of moves, since a commit prunes those and cleanup removes them. The grid doesn't follow a row to its new key, for the reason that the merge doesn't: the value may have been meant for what the key stood for.
+
+**What that costs.** A commit drops the moves of rows that are new in it. So if another program changes and commits a row that the page has shown only as uncommitted, the next value for it is refused once. An edit after a commit walks the commits since its sighting, which was not measured.
+
+**What no record tells.** Within one commit, a row that is deleted and added again under its key is the same row to the database. The check of a `name` that goes to another key stays for such scripts. It can only refuse.

@@ -10,4 +10,4 @@
 
 **Cost.** This undoes a part of the fix of W3. Without a column called `name`, a row is known by its key, as in 0.3.0. A value that is half typed when its row's title changes is still refused.
 
-**Still open.** If rows without that column trade keys, a value that is begun afterwards goes with the key. See [W3](W3-values-land-elsewhere.md).
+A trade of keys is now noticed from the recorded moves, whatever the columns are called. See [W3](W3-values-land-elsewhere.md).

@@ -4,10 +4,12 @@
 
 **Cause.** A photo on its way didn't count as typing. Only the Accept button cleared a reason. The card's name comes from the conflict's `our_author`. By reading, `readChange` in `internal/data/conflict/authors.go` takes any writer of the row, or of a count, for the sure author of ours, even one whose own work still waits.
 
-**Fix.** The bar counts a photo as half typed until it is in its cell. Taking a decision back forgets the reasons of the clashes that are open again.
+**Fix.** The bar counts a photo as half typed until it is in its cell.
 
 **Test.** `internal/ui/e2e/smaller-false-statements.test.js`.
 
 **Cost.** None was measured.
 
-**Still open.** The card's name is not mended. A reason also outlasts a merge that is aborted and opened again. `open.test.js` shows both.
+**The card's name.** In a review of many, a write of an earlier source counted for ours although it clashed itself, and so was not in the tables. It now counts only in the cells that have no clash of its own source. `internal/ui/e2e/whose-work.test.js` shows that.
+
+**A reason after an abort.** Forgetting reasons at each way of taking an answer back missed the command line's. A reason is now offered only while the open merge's own record says that its work is turned down, and nothing forgets them. `internal/ui/e2e/taken-back.test.js` shows that.

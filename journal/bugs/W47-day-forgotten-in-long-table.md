@@ -1,11 +1,11 @@
-# W47: a long table forgets the last row's day (open)
+# W47: a long table forgot the last row's day
 
 **Found by** a tester of the page's fixes, a model. In a table of 400 rows, a row that was added after a look at another view got today's date, and not that of the row added before it.
 
-**Cause.** The tab keeps only the key of the last row that was added, and looks for it among the loaded rows. A new row is seldom on a long table's first page.
+**Cause.** The tab kept only the key of the last row that was added, and looked for it among the loaded rows. A new row is seldom on a long table's first page.
 
-**Still open.** The row would have to be read before the first key is acted on. That was not tried, since there was too little time to test it. The blank row shows what will be saved.
+**Fix.** The view reads that row by its key before it draws the others.
 
-**Test.** `internal/ui/e2e/day-forgotten-in-long-table.test.js`. It is marked `todo`.
+**Test.** `internal/ui/e2e/day-forgotten-in-long-table.test.js`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** One more request with each reading of the rows, until a row is added in the view. It was not measured.

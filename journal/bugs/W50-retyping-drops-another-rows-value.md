@@ -1,5 +1,11 @@
-# W50: retyping one refused value drops another row's (open)
+# W50: retyping one refused value dropped another row's
 
-**Found by** the tester of the page's last fixes, a model. It takes a trade of keys, after which W42's fix refuses the values of both rows. That fix stays, since the old bug stored a value in the wrong row. No fix was tried.
+**Found by** the tester of the page's last fixes, a model. After a trade of keys, the mill's note was typed where the ford's had been refused, and the ford's left the list.
 
-**Test.** `internal/ui/e2e/retyping-drops-another-rows-value.test.js`, which is expected to fail.
+**Cause.** Any value in the cell counted as a correction of the refused one.
+
+**Fix.** A value that was refused as meant for another row is corrected by nothing in that cell. A new value there is saved, and the old one stays in the list without a row.
+
+**Test.** `internal/ui/e2e/retyping-drops-another-rows-value.test.js` and `traded-keys.test.js`.
+
+**Cost.** Whoever confirms a value by typing it again, and not with Save, must then forget the old entry.

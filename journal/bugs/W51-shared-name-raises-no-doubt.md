@@ -1,5 +1,7 @@
-# W51: a trade of keys goes unnoticed if two rows share a name (open)
+# W51: a trade of keys went unnoticed if two rows shared a name
 
-**Found by** the tester of the page's last fixes, a model. The value goes to the row that took the key, as in 0.3.0. W42's fix passes over shared names. No fix was tried.
+**Found by** the tester of the page's last fixes, a model. The value went to the row that took the key, as in 0.3.0.
 
-**Test.** `internal/ui/e2e/shared-name-raises-no-doubt.test.js`, which is expected to fail.
+**Cause and fix.** The page guessed from names which row was which. The program now checks each edit against the recorded moves. [W3](W3-values-land-elsewhere.md) has the account and the cost.
+
+**Test.** `internal/ui/e2e/shared-name-raises-no-doubt.test.js`.

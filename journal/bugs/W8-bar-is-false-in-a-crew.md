@@ -1,11 +1,20 @@
-# W8: the bar is false in a crew (open)
+# W8: the bar was false in a crew
 
 **Found by** a tester of the page, a model. It called a colleague's rows and commits one's own.
 
-**Cause.** The status counts this laptop's commits, whoever made them.
+**Cause.** The status counts this laptop's commits, whoever made them. Review listed only what the home itself had shown.
 
-**Fix.** Only one sentence is mended: with no row of one's own waiting, the bar says "of yours or your crew's". The rest was not tried: "Your work is on stick" for a colleague's commits, "Nothing waits" for a row that came by stick, and a photo that a colleague has carried home.
+**Fix.**
 
-**Test.** `internal/ui/e2e/open.test.js` shows the first of those.
+| case | now |
+| --- | --- |
+| Only a colleague's rows wait | The bar says "of yours or your crew's". |
+| Only a colleague's commits are on a stick | The bar says that one's own work is in the survey, and the crew's is not. A commit is a colleague's only if nobody who has committed on this laptop made it. |
+| A stick has told of a row that waits | Review says so, and not "Nothing waits". |
+| A colleague has carried a photo home | The laptop can't know that, so the bar says that it hasn't heard so. |
 
-**Cost.** None was measured.
+**Test.** `internal/ui/e2e/whose-work.test.js`. The sentence about the photo has none.
+
+**Cost.** The page's status walks the unsaved commits a second time. That was not measured.
+
+**A wrong try.** The bar at first said "Saved" to someone who only carries work. That hid that the tables on the screen have rows which the survey lacks.

@@ -10,4 +10,4 @@
 
 **Cost.** Review reads up to 1,000 rows of each branch, and Members all rows of work that waits whole. That was not measured.
 
-**Still open.** The bar's count of one's own rows still goes by the last commit for such work. See [W8](W8-bar-is-false-in-a-crew.md).
+**The bar.** Its count of one's own rows went by the last commit too. It now reads the rows if the work that waits whole has several authors, as it did for held rows. `internal/ui/e2e/whose-work.test.js` shows that. It costs `status` a pass over those rows, which was not measured.

@@ -330,8 +330,14 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 			return err
 		}
 	}
+	landed, err := f.landedColumns(l, place, was, now)
+	if err != nil {
+		return err
+	}
 	return f.assign(place, func(c *record.Conflict, side Side) (bool, bool) {
 		switch {
+		case side == Ours && landed != nil && (len(landed) == 0 || c.InCell() && !landed[c.Column]):
+			return false, false
 		case !table.SameSchema(c.Table, l): // a later source's conflict over the whole table has put other columns there
 			return true, false
 		case c.Kind.IsConstraint():
@@ -343,6 +349,38 @@ func (f *authorFinder) readChange(l *table.Layout, key []byte, was, now *table.R
 			return true, (now == nil) != rowops.Same(c.Sides[side].Key, key)
 		}
 	})
+}
+
+// landedColumns returns those that a change of one row gave to the ours of later sources. It is nil if that is all of the
+// change, since its own source has no clash there.
+func (f *authorFinder) landedColumns(l *table.Layout, place []byte, was, now *table.Row) (landed map[int]bool, err error) {
+	for ok := f.source != ourCommits && f.places.Seek(place); ok && bytes.HasPrefix(f.places.Key(), place); ok = f.places.Next() {
+		c, err := f.conflicts.Get(f.places.Key())
+		if err != nil {
+			return nil, err
+		}
+		if c.Source != f.source || c.Kind != record.Cell && c.Kind != record.Delete || !table.SameSchema(c.Table, l) {
+			continue
+		}
+		if c.Kind == record.Delete {
+			return map[int]bool{}, nil
+		}
+		if landed == nil {
+			landed = writtenColumns(l, was, now)
+		}
+		delete(landed, c.Column)
+	}
+	return landed, f.places.Err()
+}
+
+func writtenColumns(l *table.Layout, was, now *table.Row) map[int]bool {
+	written := map[int]bool{}
+	for i := range l.Columns {
+		if rowops.Wrote(was, now, i) && !slices.Contains(l.KeyColumns, i) {
+			written[i] = true
+		}
+	}
+	return written
 }
 
 // readResolutions assigns the author of a merge commit to the values that they typed while settling it, and to

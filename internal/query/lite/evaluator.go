@@ -53,7 +53,9 @@ func (e *Evaluator) Prepared(sql string) (stmt *sqlite3.Stmt, err error) {
 
 // Default returns a function that gives a column's default for one more row, coerced to its type. It is safe for
 // concurrent use. Without a default, that is NULL.
-func Default(c table.Column) (func() (value.Value, error), error) {
+func Default(c table.Column) (func() (value.Value, error), error) { return defaultBy(c, evaluate) }
+
+func defaultBy(c table.Column, evaluate func(string, ...value.Value) (value.Value, error)) (func() (value.Value, error), error) {
 	if c.Default == "" || len(c.Fill) > 0 {
 		var fill value.Value
 		if len(c.Fill) > 0 {
@@ -90,6 +92,10 @@ func evaluate(query string, parameters ...value.Value) (v value.Value, err error
 		return v, err
 	}
 	defer e.Return()
+	return e.evaluate(query, parameters...)
+}
+
+func (e *Evaluator) evaluate(query string, parameters ...value.Value) (v value.Value, err error) {
 	stmt, err := e.Prepared(query)
 	if err != nil {
 		return v, err

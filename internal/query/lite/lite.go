@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"slices"
 	"strings"
 	"unsafe"
@@ -21,7 +22,7 @@ func Open() (*sqlite3.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(conn.CreateFunction("uuid", 0, sqlite3.INNOCUOUS, newUUID), createGuards(conn))
+	err = errors.Join(conn.CreateFunction("uuid", 0, sqlite3.INNOCUOUS, uuidsFrom(rand.Reader)), createGuards(conn))
 	conn.Limit(sqlite3.LIMIT_ATTACHED, 0) // no SQL may reach a file
 	for _, c := range [...]Collation{dateOrder, timestampOrder, uuidOrder} {
 		err = errors.Join(err, conn.CreateCollation(string(c), c.Compare))
@@ -33,13 +34,15 @@ func Open() (*sqlite3.Conn, error) {
 	return conn, nil
 }
 
-// newUUID returns a random UUID (version 4).
-func newUUID(ctx sqlite3.Context, _ ...sqlite3.Value) {
-	var id [16]byte
-	rand.Read(id[:])
-	id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
-	text, _ := value.Type{Kind: value.KindUUID}.Coerce(value.Blob(id[:])) // any 16 bytes fit
-	Return(ctx, text)
+// uuidsFrom returns a function that makes random UUIDs (version 4), given a source that never fails.
+func uuidsFrom(source io.Reader) sqlite3.ScalarFunction {
+	return func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+		var id [16]byte
+		_, _ = source.Read(id[:])
+		id[6], id[8] = id[6]&0x0f|0x40, id[8]&0x3f|0x80
+		text, _ := value.Type{Kind: value.KindUUID}.Coerce(value.Blob(id[:])) // any 16 bytes fit
+		Return(ctx, text)
+	}
 }
 
 // Message returns what SQLite said, without the name of the error's code in front.

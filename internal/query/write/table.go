@@ -7,7 +7,6 @@ import (
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/query/lite"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -48,7 +47,7 @@ func (t *Table) Default(i int) (v value.Value, err error) {
 		t.defaults = make([]func() (value.Value, error), len(t.Columns))
 	}
 	if t.defaults[i] == nil {
-		next, err := lite.Default(t.Columns[i])
+		next, err := t.writer.rules.Chance.Default(t.Columns[i])
 		if err != nil {
 			return v, err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/lite"
 )
 
 // Rules say how strictly a Writer treats constraints.
@@ -16,6 +17,8 @@ type Rules struct {
 	Deferring bool
 	// NoActions carries out no action of a foreign key.
 	NoActions bool
+	// Chance is what defaults draw from.
+	Chance *lite.Chance
 }
 
 // A Writer makes the changes of one statement. It is not safe for concurrent use.

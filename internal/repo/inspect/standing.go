@@ -18,6 +18,8 @@ type Standing string
 const (
 	Waits      Standing = "waits"
 	TurnedDown Standing = "turned-down"
+	// Withdrawn is told only of a cell's values.
+	Withdrawn Standing = "withdrawn"
 )
 
 // Standings says what became of the work in some commits.

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("the day is still copied after a look at another view", known, async (t) => {
+test("the day is still copied after a look at another view", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE t (id INTEGER PRIMARY KEY, day DATE DEFAULT CURRENT_DATE, n INTEGER);
     WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < ${control ? 4 : 400}) INSERT INTO t SELECT n, '2019-01-01', 0 FROM s`);

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("a row that was looked for in vain can be typed at once", known, async (t) => {
+test("a row that was looked for in vain can be typed at once", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER); INSERT INTO t VALUES (1, 'Weir', 1)");
   const { type, saved, inGrid, caughtUp } = await open(dir);

@@ -4,10 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { query, rig, run } from "./rig.js";
 
-const known = { todo: true };
 const control = Boolean(process.env.CONTROL);
 
-test("a count for one of two Baetis rows doesn't go to the Caenis that took its key", known, async (t) => {
+test("a count for one of two Baetis rows doesn't go to the Caenis that took its key", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, n INTEGER);
     INSERT INTO t (id, name) VALUES (1, '${control ? "Ephemera" : "Baetis"}'), (2, 'Baetis'), (3, 'Caenis')`);

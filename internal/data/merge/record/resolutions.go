@@ -197,6 +197,11 @@ func ReadNotes(g *history.Graph, c *history.Commit, from, prefix []byte) iter.Se
 // NotesIn yields all the notes of a tree.
 func NotesIn(notes *tree.Cursor) iter.Seq2[Resolution, error] { return readNotes(notes, nil, nil) }
 
+// NotesAt yields those from a place on.
+func NotesAt(notes *tree.Cursor, place []byte) iter.Seq2[Resolution, error] {
+	return readNotes(notes, place, nil)
+}
+
 func readNotes(notes *tree.Cursor, from, prefix []byte) iter.Seq2[Resolution, error] {
 	return func(yield func(Resolution, error) bool) {
 		for ok := notes.Seek(from); ok && bytes.HasPrefix(notes.Key(), prefix); ok = notes.Next() {

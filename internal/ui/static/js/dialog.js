@@ -33,25 +33,33 @@ export function form(body, buttons, action) {
   return element;
 }
 
+/** Reports whether a grid has the keys. The person may then go on typing at any moment, so no dialog may take them unasked. */
+const gridHasKeys = () => Boolean(document.activeElement?.closest(".table-view"));
+
 /**
  * Leaves a dialog in sight, and gives the keys back to the page. The result takes them again if the dialog is still
- * open, unless the person has gone on typing.
+ * open, unless a grid has them.
  * @param {HTMLDialogElement} dialog
+ * @param {Element | null} before what had the keys before the dialog
  */
-function stepAside(dialog) {
+function stepAside(dialog, before) {
   const focused = document.activeElement;
-  const pause = new AbortController();
   dialog.close();
   dialog.open = true;
-  addEventListener("keydown", () => pause.abort(), { signal: pause.signal, capture: true });
+  if (before instanceof HTMLElement) before.focus({ preventScroll: true });
   return () => {
-    if (dialog.open && !pause.signal.aborted) {
-      dialog.open = false;
-      dialog.showModal();
-      if (focused instanceof HTMLElement) focused.focus();
-    }
-    pause.abort();
+    if (!dialog.open || gridHasKeys()) return;
+    dialog.open = false;
+    dialog.showModal();
+    if (focused instanceof HTMLElement) focused.focus();
   };
+}
+
+/** Cancels the dialogs that stand aside and wait for an answer. */
+export function dropAside() {
+  for (const dialog of document.querySelectorAll("dialog")) {
+    if (!dialog.matches(":modal, :has([aria-busy])")) dialog.close();
+  }
 }
 
 /**
@@ -66,9 +74,11 @@ function stepAside(dialog) {
  * @param {"danger" | "wide"} [o.look]
  * @param {() => unknown} [o.stop] stops the action, if that can be done
  * @param {boolean} [o.behind] whether the keys go back to the page while the action runs, so that the typing can go on at once
+ * @param {boolean} [o.late] whether it follows such an action, and so leaves the keys to a grid that has them
  * @returns {Promise<boolean>}
  */
-export function ask({ title, body, confirm, action, also, look, stop, behind }) {
+export function ask({ title, body, confirm, action, also, look, stop, behind, late }) {
+  const before = document.activeElement;
   const dialog = h("dialog", { className: look, "aria-label": title });
   // Enter presses the first button of a form, so the main one comes first; the style turns the row round.
   const main = typeof confirm === "string" ? h("button", look === "danger" ? "danger" : "primary", confirm) : confirm;
@@ -89,7 +99,7 @@ export function ask({ title, body, confirm, action, also, look, stop, behind }) 
   async function run(submitter) {
     running = true;
     stopped = false;
-    const comeBack = behind && stepAside(dialog);
+    const comeBack = behind && stepAside(dialog, before);
     try {
       if ((await action(submitter)) === false) return;
       dialog.close("done");
@@ -119,7 +129,8 @@ export function ask({ title, body, confirm, action, also, look, stop, behind }) 
   const buttons = [main, also, cancel];
   fill(dialog, h("h2", {}, title), form([body, said], buttons, run));
   document.body.append(dialog);
-  dialog.showModal();
+  if (late && gridHasKeys()) dialog.open = true;
+  else dialog.showModal();
   return new Promise((resolve) => {
     dialog.onclose = () => {
       if (dialog.open) return;

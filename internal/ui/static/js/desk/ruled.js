@@ -19,26 +19,14 @@ export const ruledAuthors = (clash) => people(clash.their_author.split("; "));
  */
 export const whatIsRuled = (clash) => visible(clash.lines[0]?.sides[2] ?? "");
 
-/**
- * @param {Clash} clash
- * @param {string} why empty for work that is accepted after all
- */
-const noteReason = (clash, why) => changing(call("note-reason", { id: clash.id, why }));
-
 /** @param {Clash} clash */
 function askTurnDown(clash) {
   const why = h("input", { required: true, autofocus: true, placeholder: "Those counts are real" });
 
   async function action() {
     if (!why.value.trim()) throw new Error("Say in a few words why.");
-    await noteReason(clash, why.value.trim()); // first, so that the merge can't be finished without it
-    let done = false;
-    try {
-      done = await decide([clash], { take: "ours" });
-    } finally {
-      if (!done) await noteReason(clash, "");
-    }
-    return done;
+    await changing(call("note-reason", { id: clash.id, why: why.value.trim() })); // first, so that the merge can't be finished without it
+    return decide([clash], { take: "ours" });
   }
   const body = [h("p", {}, `It is the work of ${ruledAuthors(clash)}, and ${whatIsRuled(clash)}.`), labelled("Why? They will be told.", why)];
   return ask({ title: "Turn this down?", body, confirm: "Turn it down", action });
@@ -49,7 +37,7 @@ async function askAccept(clash) {
   /** @param {string} [seen] */
   const make = (seen) => settle([clash], { take: "theirs" }, seen);
   const label = (/** @type {Effects} */ effects) => (losses(effects) ? `Accept, and delete ${losses(effects)}` : "Accept");
-  if (await askEffects({ title: "Accept this?", about: "This is all that would change:", effects: await make(), label, make })) await noteReason(clash, "");
+  await askEffects({ title: "Accept this?", about: "This is all that would change:", effects: await make(), label, make });
 }
 
 /**

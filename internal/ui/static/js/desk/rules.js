@@ -105,7 +105,7 @@ export async function warnIfHeld(reasons, syncing) {
     now.watching ? h("p", {}, "This laptop syncs by itself, so it is being sent. If that is a mistake, tell a curator.")
       : h("p", {}, "If that is a mistake, take the commit back under ", h("a", { href: address("changes") }, "Changes"), " before you sync.")];
   const title = "Committed, but part of this will wait for a curator";
-  if (syncing && !now.watching) return ask({ title, body, confirm: "Sync anyway", action: () => true });
+  if (syncing && !now.watching) return ask({ title, body, confirm: "Sync anyway", action: () => true, late: true });
   toast("note", h("b", {}, title), body);
   return true;
 }

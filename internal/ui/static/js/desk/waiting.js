@@ -106,6 +106,14 @@ function waitingCard(review, signal) {
     showSummary(review), changes);
 }
 
+/** A carrier may have told of work that this laptop has yet to see on the host. */
+function noneListed() {
+  const rows = now.status.held_rows;
+  return rows > 0
+    ? placeholder(`${count(rows, "row")} ${rows === 1 ? "waits" : "wait"} for review`, h("p", {}, "This laptop has heard of that from a carrier. To review it, check the host first."))
+    : placeholder("Nothing waits for review", h("p", {}, "Rows that clash with a colleague's, or that a rule holds, show here for a curator. This is as of the last sync or check."));
+}
+
 function advice() {
   if (!now.rules.may_review) return "This work is safe on the host, and waits for a curator. Only they can review it.";
   return "This work is safe on the host, but is not in the shared tables. Reviewing it needs no network, and changes nothing for others until you finish.";
@@ -124,8 +132,6 @@ export async function showWaiting(into, signal, fetch = false) {
       home && button([icon("sync"), "Check the host"], () => changing(showWaiting(into, signal, true))),
       now.rules.may_review && clashing.length > 1 &&
         button(`Review all ${clashing.length}${clashing.length < reviews.length ? " that clash" : ""}`, () => openReview(clashing), "primary")),
-    reviews.length === 0
-      ? placeholder("Nothing waits for review", h("p", {}, "Rows that clash with a colleague's, or that a rule holds, show here for a curator. This is as of the last sync or check."))
-      : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],
+    reviews.length === 0 ? noneListed() : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],
     rulesCard(now.rules));
 }

@@ -52,7 +52,7 @@ export function askHome() {
   const which = select([["", "Choose…"], ...now.places.map((place) => /** @type {[string, string]} */ ([place.name, `${place.name}: ${place.url}`]))]);
   which.required = true;
   const body = labelled("The survey's home", which, "It is the one that everybody syncs with in the end, and that the curators review. The others are carriers.");
-  return ask({ title: "Which of these is the survey's home?", body, confirm: "Save", action: () => changing(call("name-home", { name: which.value })), stop: stopWaiting });
+  return ask({ title: "Which of these is the survey's home?", body, confirm: "Save", action: () => changing(call("name-home", { name: which.value })), stop: stopWaiting, late: true });
 }
 
 /**

@@ -54,13 +54,13 @@ function answerSaved() {
 /** @returns {Answer} */
 function answerOnCarrier() {
   const { carriers, waits_on: waitsOn, home } = now.status;
-  if (now.status.unsaved === 0 && now.status.files_on_carrier > 0) {
-    return ["warn", "stick", "Not yet in the survey", `Your rows are, but its home still lacks ${count(now.status.files_on_carrier, "file")} from a carrier. Sync when you are online.`];
+  if (now.only_carries && now.status.files_on_carrier > 0) {
+    return ["warn", "stick", "Not yet in the survey", `Your rows are, but this laptop hasn't heard that its home has ${count(now.status.files_on_carrier, "file")} from a carrier. Sync when you are online.`];
   }
   const where = (carriers.length > 0 ? carriers : [now.sync_place]).map(carrierName).join(" and ");
   const next = home ? "Sync when you are online, or anyone of your crew can." : "It gets there once anyone of your crew syncs with the survey's home.";
   const clash = waitsOn && ["It clashes with your crew's. ", button("Settle the clashes", () => settleWithCrew(waitsOn), "small")];
-  return ["warn", "stick", "Not yet in the survey", [`Your work is on ${where}. `, clash || next]];
+  return ["warn", "stick", "Not yet in the survey", [now.only_carries ? `Your own work is, but some of your crew's is only on ${where}. ` : `Your work is on ${where}. `, clash || next]];
 }
 
 /** @returns {Answer} */
@@ -86,7 +86,8 @@ function answer() {
     return ["warn", "question", "No answer yet", `Nothing has moved for over ${Math.floor(stalledFor() / 10) * 10} seconds. ${stands}. You can stop, and sync later.`];
   }
   if (now.sync && isCarrier(now.sync_place)) return ["busy", "sync", `Syncing with ${carrierName(now.sync_place)}…`, "Leave it connected. This doesn't reach the survey's home."];
-  if (now.sync === "saving" && ["laptop-only", "on-carrier", "unknown"].includes(now.safety)) return ["busy", "sync", "Saving…", "Your work isn't on the host yet. Stay online."];
+  const isUnsaved = now.safety === "on-carrier" ? !now.only_carries : ["laptop-only", "unknown"].includes(now.safety);
+  if (now.sync === "saving" && isUnsaved) return ["busy", "sync", "Saving…", "Your work isn't on the host yet. Stay online."];
   switch (now.safety) {
     case "merging":
       return ["warn", "review", "Not committed: a merge is open",

@@ -58,13 +58,13 @@ export function keyFields(hasKey) {
   };
 }
 
-export function askRemote() {
+export function askRemote(late = false) {
   const place = mainPlace();
   const [fields, key] = [remoteFields(), keyFields(Boolean(place?.has_key))];
   const connect = () => changing(call("connect", { ...fields.value(), ...key.value() }));
   if (!place?.reached) {
     const about = h("p", "muted", "Sync saves your work there, and colleagues join from the same address. Choose a place that is empty.");
-    return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect, stop: stopWaiting });
+    return ask({ title: "Share this survey", body: [about, fields.element, key.element], confirm: "Connect", action: connect, stop: stopWaiting, late });
   }
   let invitation = "";
   const byHand = h("details", {}, h("summary", {}, "Or type them"), h("div", "fields", fields.element, key.element));
@@ -74,7 +74,7 @@ export function askRemote() {
   });
   const about = h("p", "muted", `Shared at ${visible(place.url)}. Your work stays as it is, and nothing changes unless the host takes the key and holds this survey.`);
   const action = () => (invitation ? changing(call("accept", { invitation })) : connect());
-  return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action, stop: stopWaiting });
+  return ask({ title: "Change the address or the key", body: [about, picker.element, byHand], confirm: "Change", action, stop: stopWaiting, late });
 }
 
 export function watchSwitch() {

@@ -69,7 +69,7 @@ export function sidebar() {
       now.tables.length === 0 && h("p", "muted", "None yet."));
     fill(foot,
       button([icon("settings"), h("span", {}, now.named ? person(now.author) : "Give your name")], askAuthor, "quiet"),
-      button([icon("key"), h("span", {}, mainPlace() ? "Address and key" : "Share this survey")], askRemote, "quiet"),
+      button([icon("key"), h("span", {}, mainPlace() ? "Address and key" : "Share this survey")], () => askRemote(), "quiet"),
       mainPlace()?.reached && button([icon("stick"), h("span", {}, "Sticks and crew")], showPlaces, "quiet"),
       mainPlace()?.reached && watchSwitch(),
       quitButton());

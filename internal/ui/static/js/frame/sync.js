@@ -2,7 +2,7 @@
 import { call, kindOf, stopWaiting } from "../api.js";
 import { isUndoing } from "../desk/clash.js";
 import { warnIfHeld } from "../desk/rules.js";
-import { ask, dismissNews, toast } from "../dialog.js";
+import { ask, dismissNews, dropAside, toast } from "../dialog.js";
 import { address, fill, h, labelled } from "../dom.js";
 import { showSummary } from "../effects.js";
 import { clashes, count, sentence } from "../format.js";
@@ -18,6 +18,7 @@ import { askRemote, authorFields, haveName } from "./settings.js";
  * @param {boolean} syncing whether a sync follows
  */
 export async function askCommit(syncing) {
+  dropAside();
   finishTyping();
   const merging = now.status.merging.length > 0;
   const { reasons } = now;
@@ -65,6 +66,7 @@ export async function commitTyped() {
  * @returns {Promise<void>}
  */
 export async function sync(place) {
+  dropAside();
   const typed = finishTyping();
   if (!typed && now.safety !== "uncommitted") await refreshStatus();
   if (now.status.conflicts > 0) {
@@ -72,11 +74,12 @@ export async function sync(place) {
     toast("note", `Settle the ${clashes(now.status.conflicts)} first, or abort the merge.`);
     return;
   }
-  if ((typed || !now.status.clean) && !(await askCommit(true))) return;
+  const commits = typed || !now.status.clean;
+  if (commits && !(await askCommit(true))) return;
   // This comes after the commit's dialog, or a message that is typed at once would go into a cell.
   if (now.sync && !now.by_itself) return toast("note", "A sync is under way. Wait for it, or stop it, and then sync again.");
   if (!(await haveName())) return; // a sync may make a merge commit
-  if (!now.status.shared && !(await askRemote())) return;
+  if (!now.status.shared && !(await askRemote(commits))) return;
   dismissNews();
   const wasSafe = ["saved", "in-review"].includes(now.safety);
   const syncing = changing(call("sync", { place: place ?? now.main_place, keepEdits: true }));

@@ -9,6 +9,8 @@ import { icon, named } from "../icons.js";
 import { allSent, finishTyping, refused } from "./edits.js";
 import { discard, remember, save, stopUndoAt } from "./undo.js";
 
+const standings = { waits: "Waits for review", "turned-down": "Turned down", withdrawn: "Withdrawn from review" };
+
 /**
  * @param {string} table
  * @param {Column[]} columns
@@ -90,7 +92,7 @@ export function details(table, signal, on) {
       h("div", "was", event.kind === "deleted" ? h("i", {}, "The row was deleted") : h("b", {}, showCell(event.value, type)),
         event.kind !== "deleted" && event.value !== cell && !event.clipped && event.standing !== "waits" &&
           button("Put back", () => save({ table, columns: page.columns, row, kind: "set", cells: [{ position: i, was: cell, value: event.value }], exact: true, problem: "" }), "small")),
-      event.standing && h("span", `chip ${event.standing === "waits" ? "held" : "deleted"}`, event.standing === "waits" ? "Waits for review" : "Turned down"),
+      event.standing && h("span", `chip ${event.standing === "waits" ? "held" : "deleted"}`, standings[event.standing]),
       byline(event), h("a", { href: address("history", { commit: event.commit }) }, subject(event.message)));
     const events = await call("past", { ...ref, column: name }, signal);
     fill(past,

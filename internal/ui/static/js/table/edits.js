@@ -112,6 +112,13 @@ export async function allSent() {
 export const asSeen = (row, position) => row.clipped?.[position] ?? row.cells[position];
 
 /**
+ * Returns the row that the person takes one for.
+ * @param {Row} row
+ * @returns {Aim}
+ */
+export const aimAt = (row) => row.former ?? { sighting: row.sighting, title: row.title };
+
+/**
  * Returns what an edit puts in a cell, if it sets it.
  * @param {Edit} edit
  * @param {number} position
@@ -209,7 +216,7 @@ export function latestCell(row, position, edits = editsOf(row)) {
  * @param {Column[]} columns
  * @returns {Row}
  */
-export const newRow = (columns) => ({ key: "", place: "", seen: "", name: "", cells: columns.map(() => null), new: true });
+export const newRow = (columns) => ({ key: "", place: "", seen: "", sighting: "", name: "", cells: columns.map(() => null), new: true });
 
 /** @param {Edit[]} edits some that were refused */
 export function forget(...edits) {
@@ -308,7 +315,8 @@ function prepare(edit) {
   if (!edit.fill && !edit.problem) takeOver(edit, row);
   if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
-  if (edit.kind === "set" && !edit.exact) edit.called ??= row.formerTitle ?? row.title;
+  if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
+  if (edit.kind === "set" && edit.aim === undefined) edit.aim = aimAt(row);
   if (edit.kind === "set") edit.cells.forEach((cell) => (cell.was = cell.was === undefined ? asSeen(row, cell.position) : cell.was));
   return !edit.problem;
 }
@@ -328,10 +336,18 @@ function takeOver(edit, row) {
     const others = earlier.cells.filter((cell) => !cellOf(edit, cell.position));
     if (earlier.kind !== "add" && others.length === earlier.cells.length) continue;
     if (earlier.kind !== "add" && edit.cells.some((cell) => leavesAmount(edit, cell, earlier))) continue;
+    if (earlier.aim === null) {
+      // The person has seen which row this is now. The earlier value was for another, so it only makes room.
+      edit.aim ??= { sighting: row.sighting, title: row.title };
+      toggle(earlier);
+      toggle({ ...earlier, row: undefined, problem: earlier.problem.replace(/ Look at the row .*/s, " Type it again in its own row.") });
+      continue;
+    }
     // The other columns of a picked parent go only with the value that was picked.
     const kept = others.filter((cell) => !cell.picked || earlier.kind === "add");
     toggle(earlier);
     edit.called ??= earlier.called;
+    edit.aim ??= earlier.aim;
     if (earlier.kind === "add") {
       edit.kind = "add";
       edit.cells = edit.cells.map((cell) => addedTo(earlier.cells, cell, edit.columns));
@@ -344,10 +360,10 @@ function takeOver(edit, row) {
 }
 
 /** @param {RowEdit} edit */
-function asRequest({ kind, row, cells, columns, seen, exact, anyway, called }) {
+function asRequest({ kind, row, cells, columns, seen, exact, anyway, called, aim }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, cells: given.map(({ position, value, was, pasted }) => ({ column: columns[position].name, value, was, pasted })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted }) => ({ column: columns[position].name, value, was, pasted })) };
 }
 
 /**
@@ -358,8 +374,20 @@ function noteProblem(edit, problem) {
   if (!problem) return;
   edit.problem = problem.columns ? problem.error : sentence(problem.error);
   edit.wrong = problem.columns;
-  edit.stale = problem.kind === "stale";
+  edit.stale = problem.kind === "stale" || problem.kind === "strayed";
+  if (problem.kind === "strayed") noteStrayed(edit);
   edit.disputed = problem.kind === "disputed";
+}
+
+/**
+ * Says for which row an edit was meant. Saving it again then puts it in whichever row has that key.
+ * @param {Edit} edit
+ */
+function noteStrayed(edit) {
+  const title = edit.aim?.title ?? edit.called;
+  edit.problem = `This was typed for ${title ? `“${title}”` : "the row that had this key"}, and the key may belong to another row now. Look at the row before you save it.`;
+  edit.called = "";
+  edit.aim = null;
 }
 
 /**
@@ -372,11 +400,15 @@ function keepOutcome(edit, { row: stored, before }) {
   const { row } = edit;
   const positions = edit.kind === "set" ? edit.cells.map((cell) => cell.position) : edit.columns.map((_, position) => position);
   edit.saved = { before: before ?? [], after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
+  if (stored) Object.assign(edit.saved, { key: stored.key, aim: aimAt(stored) });
   row.key = stored?.key ?? "";
   if (!stored) return;
-  // The person's own edit may change the title by which a refused value knows this row.
-  refused.flatMap((other) => other.block ?? other).filter((other) => other.row === row && other.called === row.title).forEach((other) => (other.called = stored.title));
-  Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title, formerTitle: undefined });
+  // The person's own edit changes what a refused value knows this row by.
+  for (const other of refused.flatMap((entry) => entry.block ?? entry).filter((other) => other.row === row)) {
+    if (other.called === row.title) other.called = stored.title;
+    if (other.aim && (edit.kind === "add" || other.aim.sighting === edit.aim?.sighting)) other.aim = aimAt(stored);
+  }
+  Object.assign(row, { seen: stored.seen, new: stored.new, changed: stored.changed, name: stored.name, title: stored.title, sighting: stored.sighting, former: undefined });
   for (const position of positions) {
     row.cells[position] = stored.cells[position];
     row.clipped = { ...row.clipped, [position]: stored.clipped?.[position] };
@@ -394,11 +426,6 @@ async function explainStale(edits) {
   rows.forEach((current, n) => {
     const edit = edits[n];
     const changed = current ? edit.cells.filter((cell) => cell.was !== asSeen(current, cell.position)) : [];
-    const isRetitled = current && edit.called && edit.called !== current.title;
-    if (isRetitled) {
-      edit.problem = `This was typed for “${edit.called}”, and that row's key now belongs to “${current.title ?? ""}”. Look at the row before you save it.`;
-      edit.called = "";
-    }
     if (!current || changed.length === 0) return;
     const sentences = changed.map((cell) => {
       cell.was = asSeen(current, cell.position);
@@ -406,7 +433,7 @@ async function explainStale(edits) {
       const which = edit.cells.length === 1 ? "This cell" : edit.columns[cell.position].name;
       return `${which} was changed meanwhile, and now holds ${held === null ? "no value" : `“${held}”`}.`;
     });
-    edit.problem = `${isRetitled ? `${edit.problem} ` : ""}${sentences.join(" ")} Save ${changed.every((cell) => isAddition(edit, cell)) ? "adds to" : "replaces"} that.`;
+    edit.problem = `${edit.aim === null ? `${edit.problem} ` : ""}${sentences.join(" ")} Save ${changed.every((cell) => isAddition(edit, cell)) ? "adds to" : "replaces"} that.`;
     edit.wrong = changed.map((cell) => edit.columns[cell.position].name);
   });
 }

@@ -9,7 +9,7 @@ import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
 import { commandKey, undoWay } from "./keys.js";
-import { asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, tellTyping, watchTyping } from "./edits.js";
+import { aimAt, asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, tellTyping, watchTyping } from "./edits.js";
 import { gridMoves } from "./moves.js";
 import { previousRow } from "./previous.js";
 import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
@@ -348,6 +348,7 @@ export function grid(table, listing, signal, on) {
    */
   function draw(next, search, held) {
     const before = page;
+    const aims = new Map(before?.rows.map((row) => [row, aimAt(row)]));
     page = { ...next, rows: withEdited(table, next) };
     listing.setApart(page.rows.slice(next.rows.length));
     const isSameTable = Boolean(before) && sameColumns(before.columns, page.columns);
@@ -362,6 +363,11 @@ export function grid(table, listing, signal, on) {
       return column < 0 ? { row: -1, column: 0 } : { row, column };
     }
     const [at, anchor, corner] = [selected.at, selected.anchor, selected.corner].map(find);
+    // The selected rows were found by their keys, which may be other rows' now.
+    for (const old of isSameTable ? before.rows.slice(Math.max(0, rangeOf(selected).top), rangeOf(selected).bottom + 1) : []) {
+      const row = page.rows.find((r) => r.key && r.key === old.key);
+      if (row) row.former = aims.get(old);
+    }
     // A block that has gained or lost rows is no longer the one that was selected.
     const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
     select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
@@ -379,6 +385,7 @@ export function grid(table, listing, signal, on) {
     if (event.detail === 2) return edit();
     act(() => {
       const to = { row: clicked ? page.rows.indexOf(clicked) : blankRow, column: place.isCell ? place.column : draft.start() };
+      if (clicked) clicked.former = undefined; // the person has looked at it
       if (event.shiftKey && clicked && page.rows[selected.at.row]) moves.stretchTo(to);
       else if (clicked) select(selectionOf(to));
       else goTo(selectionOf(to));
@@ -433,13 +440,15 @@ export function grid(table, listing, signal, on) {
 
   return {
     element: cells.scroller, draw, finish, insert, act,
+    readPrevious: previous.read,
     page: () => page,
     rows: () => page?.rows ?? [],
     isInBlank: () => selected.at.row === blankRow || selected.unfinished,
     isTyping: () => editor.isOpen() || draft.isBegun() || keysWait(),
-    /** Selects nothing in place of the blank row, so that the next arrow goes to the first row. */
-    leaveBlank() {
-      if (selected.at.row === blankRow && page.rows.length > 0) select(selectionOf({ row: -1, column: 0 }));
+    /** Selects nothing if a search has found rows, so that the next arrow goes to the first. Otherwise typing adds a row. */
+    startAtFound() {
+      if (page?.rows.some((row) => row.key)) select(selectionOf({ row: -1, column: 0 }));
+      else if (page) startRow();
     },
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {

@@ -32,11 +32,11 @@ export const spellCells = (cells) => cells.map((cell) => cell.title ?? cell.valu
  * @returns {Edit}
  */
 function again(edit, changed = new Map()) {
-  const { table, columns, row, kind, seen, anyway, called } = edit;
+  const { table, columns, row, kind, seen, anyway, called, aim } = edit;
   // The other columns of a picked parent go only with the value that was picked.
   const cells = edit.cells.filter((cell) => changed.size === 0 || !cell.picked || kind === "add")
     .map((cell) => ({ ...cell, correction: undefined, amends: undefined, ...(changed.has(cell) && { value: changed.get(cell) ?? null, title: undefined, pasted: false }) }));
-  return { table, columns, row, kind, seen, anyway, cells, called, exact: edit.exact && changed.size === 0, problem: "" };
+  return { table, columns, row, kind, seen, anyway, cells, called, aim, exact: edit.exact && changed.size === 0, problem: "" };
 }
 
 /**

@@ -1,7 +1,7 @@
 // Keeps rows in their places for someone who is typing in them. An edited row may no longer match the filter, or may
 // sort elsewhere, and the next key would then go to another row than the one that the person expects.
 import { call } from "../api.js";
-import { refused } from "./edits.js";
+import { aimAt, refused } from "./edits.js";
 import { rememberedEdits } from "./undo.js";
 
 /**
@@ -35,7 +35,7 @@ export function asKnown(table, rows, columns) {
   const edits = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
   return rows.map((row) => {
     const edit = row.key ? edits.get(row.key) : undefined;
-    return edit?.row && edit.row !== row && sameColumns(edit.columns, columns) ? renew(edit.row, row) : row;
+    return edit?.row && edit.row !== row && sameColumns(edit.columns, columns) ? Object.assign(renew(edit.row, row), { former: undefined }) : row;
   });
 }
 
@@ -55,7 +55,8 @@ export function shareRows(edits) {
 }
 
 /**
- * Returns the rows that alone had a name which has gone to another key. Nothing tells whether the key or the name was changed.
+ * Returns the rows that alone had a name which has gone to another key. A script that deletes rows and adds them again
+ * records no moves, so this is the only sign of one that renumbers them.
  * Other texts raise no doubt, since people move a note or a day from row to row.
  * @param {Row[]} shown
  * @param {Map<string, Row>} current by key
@@ -95,11 +96,12 @@ export async function keepInPlace(table, shown, found, signal) {
   }
   return () => {
     const unsaved = new Set(refusedRows(table, found.columns));
-    for (const row of rowsInDoubt(shown, current, found.columns)) row.formerTitle ??= row.title;
+    for (const row of [...rowsInDoubt(shown, current, found.columns), ...shown.filter(({ gone }) => gone)]) row.former = { ...aimAt(row), sighting: "unknown" };
     const kept = shown.filter((row) => row.key || unsaved.has(row));
     for (const row of kept.filter(({ key }) => key)) {
       const now = current.get(row.key);
       current.delete(row.key);
+      row.former = aimAt(row);
       if (now) renew(row, now);
       else row.gone = true;
     }

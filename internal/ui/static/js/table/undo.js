@@ -96,6 +96,7 @@ function inverse(done) {
     edit.toggled = [...(done.toggled ?? []), ...(refused.includes(entry) ? [entry] : [])];
     edit.toggled.forEach(toggleRefused);
     if (!saved) return false;
+    if (done.kind === "set" && saved.key === done.row?.key) edit.aim = saved.aim; // a row without a key gets a new one when it comes back
     if (done.kind === "add") Object.assign(edit, { kind: "remove", seen: saved.seen });
     else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value }));
     else edit.cells = done.cells.map((cell, n) => ({ position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n] }));

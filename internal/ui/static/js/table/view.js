@@ -124,7 +124,7 @@ export function tableView(params, signal) {
     await editsSent();
     if (!superseded) return;
     const signal = next();
-    held = await findHeld(search, signal);
+    [held] = await Promise.all([findHeld(search, signal), rows.readPrevious(signal)]);
     await findRows({ table, ...search, ...spot, limit: pageRows + 1 }, signal, draw);
   }
 
@@ -230,7 +230,7 @@ export function tableView(params, signal) {
     const slow = setTimeout(() => signal.aborted || showSearching(), 400);
     try {
       await allSent();
-      held = await findHeld(search, signal);
+      [held] = await Promise.all([findHeld(search, signal), rows.readPrevious(signal)]);
       steady ||= size > mostFound;
       if (steady) {
         // They are read from their first row on. Counted from anywhere else, earlier rows would be found, and taken for new ones.
@@ -281,7 +281,7 @@ export function tableView(params, signal) {
       /** @type {HTMLElement | null} */ (panel.element.querySelector(".related a"))?.focus();
     } else if (event.target === box && (event.key === "Enter" || event.key === "ArrowDown")) {
       rows.act(showFound);
-      if (box.value) rows.act(rows.leaveBlank);
+      if (box.value) rows.act(rows.startAtFound);
       rows.focus();
     } else if (event.key === "Escape" && !event.defaultPrevented && panel.element.contains(document.activeElement)) {
       panel.element.hidden = true;

@@ -1,0 +1,40 @@
+package tabletrail
+
+import (
+	"context"
+	"encoding/json"
+
+	"tabletrail/internal/repo/inspect"
+)
+
+// A Sighting says which row somebody saw, since its [RowID] may go to another row. It stays good in later States and runs.
+type Sighting string
+
+// A Witness makes and checks the sightings of one table of a State's working set.
+type Witness struct{ table *inspect.Witness }
+
+// Witness returns that of a table.
+func (s *State) Witness(table string) (Witness, error) {
+	w, err := inspect.WitnessOf(s.work, table)
+	return Witness{w}, err
+}
+
+// See returns the sighting of a row.
+func (w Witness) See(id RowID) (Sighting, error) {
+	seen, err := w.table.See(id)
+	if err != nil {
+		return "", err
+	}
+	text, err := json.Marshal(seen)
+	return Sighting(text), err
+}
+
+// Knows reports whether a row is surely the one that was seen, by the moves and the deletions that were recorded since.
+// No row is that of a sighting which can't be read.
+func (w Witness) Knows(ctx context.Context, sighting Sighting, id RowID) (bool, error) {
+	var seen inspect.Sighting
+	if isRead := json.Unmarshal([]byte(sighting), &seen) == nil; !isRead {
+		return false, nil
+	}
+	return w.table.Knows(ctx, seen, id)
+}
