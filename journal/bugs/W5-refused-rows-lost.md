@@ -12,4 +12,6 @@
 
 **A wrong guess.** Undo at first still passed over a step with nothing left to take back. But it judged that before earlier undos had had their turn, and the random test of undo ended with a refused row.
 
-**Still open.** Rows that are typed while the program is stopped stay in the old tab, as not saved, and the tab warns before it closes. The next run has another token and port, so that tab can't hand them over. `open.test.js` shows that.
+**Rows that are typed while the program is stopped.** They stay in the old tab, as not saved, and the tab warns before it closes. The person can now paste the next run's address there, and the tab opens that with the rows in the address's fragment. `internal/ui/e2e/handover.test.js` shows that.
+
+**Still open.** That doesn't happen by itself, and the rows go if the old tab is closed or reloaded past its warning. `open.test.js` shows the first. Two cures were weighed, and neither was built. The next run could listen on the old port, but would then take requests without its own token. Every run could use one port, so that the browser's storage is shared, but another user of the computer could then serve that origin between runs, and leave a service worker that reads the next token.

@@ -1,8 +1,7 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
-import { commit, numbered, query, rig, run } from "./rig.js";
+import { numbered, rig } from "./rig.js";
 
 const known = { todo: true };
 

@@ -20,6 +20,7 @@ import { Refusal } from "./refusal.js";
 import { sqlView } from "./sql.js";
 import { startView } from "./start/view.js";
 import { now, onStatus, trouble, watchStatus } from "./state.js";
+import { handoverView } from "./table/handover.js";
 import { commandKey } from "./table/keys.js";
 import { watchDrafts } from "./table/kept.js";
 import { refusedEdits } from "./table/refused.js";
@@ -28,7 +29,7 @@ import { tableView } from "./table/view.js";
 /** @type {Map<string, ViewMaker>} */
 const views = new Map(Object.entries({
   table: tableView, changes: changesView, history: historyView, review: deskView, held: heldView, decisions: decisionsView, sql: sqlView, import: importView,
-  members: membersView,
+  members: membersView, handover: handoverView,
 }));
 
 const main = h("main");

@@ -36,12 +36,14 @@ const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));
 
 const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit));
 
+/** Returns, by name, the refused edits that only this tab has. */
+export const unkeptDrafts = () => Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)]));
+
 async function exchange() {
   const [added, gone] = [unkept(), settled()];
   const known = [...refused];
   const states = added.map(stateOf);
-  const keep = Object.fromEntries(added.map((edit) => [nameOf(edit), plain(edit)]));
-  const answer = await call("drafts", { keep, forget: gone.map(nameOf), known: known.map(nameOf) });
+  const answer = await call("drafts", { keep: unkeptDrafts(), forget: gone.map(nameOf), known: known.map(nameOf) });
   gone.forEach((edit) => kept.delete(edit));
   added.forEach((edit, n) => kept.set(edit, states[n]));
   const settledElsewhere = known.filter((edit) => !answer.names.includes(nameOf(edit)));

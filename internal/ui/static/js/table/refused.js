@@ -4,6 +4,7 @@ import { address, button, fill, h } from "../dom.js";
 import { count, visible } from "../format.js";
 import { forget, mostProblems, onEdit, refused } from "./edits.js";
 import { field } from "./field.js";
+import { handoverOffer } from "./handover.js";
 import { keepDrafts } from "./kept.js";
 import { blames } from "./sheet.js";
 import { discard, save } from "./undo.js";
@@ -93,7 +94,7 @@ function line(entry) {
 
 export function refusedEdits() {
   const [head, list] = [h("header", "row"), h("div")];
-  const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, head, list);
+  const element = h("section", { className: "refused", hidden: true, "aria-label": "Values that were not saved" }, handoverOffer(), head, list);
   /** @type {Map<Edit, HTMLElement>} */
   const lines = new Map();
 
