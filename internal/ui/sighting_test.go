@@ -36,7 +36,7 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"add see trade commit":                          false,
 		"add see commit trade commit":                   false,
 		"add commit trade see discard":                  false,
-		"add level commit see trade change":             false,
+		"add level commit see change trade":             false,
 		"add commit see empty commit add change":        false,
 		"add commit see empty commit add change commit": false,
 	} {
