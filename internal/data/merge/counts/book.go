@@ -25,6 +25,8 @@ type Book struct {
 	omissions map[string][]omission
 	// backlogs holds, for each commit that writes held rows again, the work that those are of.
 	backlogs map[chunk.Hash][]*history.Commit
+	// behind holds what history.Graph.WorkBehind has returned.
+	behind map[chunk.Hash][]*history.Commit
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
 	finder history.Finder
@@ -59,7 +61,13 @@ type largeAddition struct {
 
 // NewBook returns a book that has read nothing.
 func NewBook(g *history.Graph) *Book {
-	return &Book{graph: g, numbers: map[chunk.Hash]int{}, omissions: map[string][]omission{}, backlogs: map[chunk.Hash][]*history.Commit{}}
+	return &Book{
+		graph:     g,
+		numbers:   map[chunk.Hash]int{},
+		omissions: map[string][]omission{},
+		backlogs:  map[chunk.Hash][]*history.Commit{},
+		behind:    map[chunk.Hash][]*history.Commit{},
+	}
 }
 
 // telling passes the commits that may bear on a count in any other way than by setting it.

@@ -94,6 +94,13 @@ func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (
 	if err != nil || !cell.Counter && !added {
 		return plain, err
 	}
+	repeated, err := c.findRepeated(changes)
+	if err != nil {
+		return plain, err
+	}
+	if len(repeated.commits) > 0 {
+		return c.mergeRepeated(ctx, cell, repeated)
+	}
 	if sum, ok := addUp(cell, changes); ok {
 		return Outcome{Value: sum}, nil
 	}
@@ -178,7 +185,7 @@ func (c *Comparison) onlyDecided(ctx context.Context, cell Cell) (bool, error) {
 		return false, nil
 	}
 	for _, s := range [...]*side{ours, theirs} {
-		if wrote, err := s.wrote(ctx, c.toMerged, cell); wrote || err != nil {
+		if wrote, err := s.wrote(ctx, c.toMerged, cell, true); wrote || err != nil {
 			return false, err
 		}
 	}

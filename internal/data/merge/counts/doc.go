@@ -6,7 +6,7 @@
 //
 // An addition no longer stands if a later commit of that side left it out: by holding its row back, by rejecting or
 // reverting it, or by taking the other side of a conflict. If the base has the addition, nothing accounts for its loss, and so that sets
-// the count. held.go has the one exception.
+// the count. held.go and held_twice.go have the exceptions.
 //
 // Read record.go for what a commit records, and compare.go for the rule. A [Book] (book.go, omissions.go) indexes what
 // commits recorded, and a span (span.go) sums that up for one side. cancelled.go finds the counts that changed although

@@ -30,13 +30,19 @@ type side struct {
 	Work
 	gained, lost span
 	// written holds, for the columns that were asked about, what writtenRows returns.
-	written map[*table.Column]map[string]bool
+	written map[writeSearch]map[string]bool
 	// factsNumber is the book's number for the Facts, or -1.
 	factsNumber int
 }
 
+// A writeSearch is a column whose written rows are sought, and whether the commits of splits count as writes.
+type writeSearch struct {
+	column     *table.Column
+	withSplits bool
+}
+
 func (b *Book) side(work Work) (_ *side, err error) {
-	s := &side{Work: work, written: map[*table.Column]map[string]bool{}, factsNumber: -1}
+	s := &side{Work: work, written: map[writeSearch]map[string]bool{}, factsNumber: -1}
 	if work.Heads != nil {
 		s.Commits, err = b.finder.Between(telling(), b.graph.Ancestry(work.Bases...), work.Known)
 	}
@@ -125,21 +131,21 @@ func (s *side) editing(l *table.Layout) ([]*history.Commit, error) {
 }
 
 // wrote reports whether anything but a merge and its decisions may have changed a cell on this side.
-func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell) (_ bool, err error) {
-	column := &cell.Table.Columns[cell.Column]
-	written, ok := s.written[column]
+func (s *side) wrote(ctx context.Context, toMerged *rowops.Converters, cell Cell, withSplits bool) (_ bool, err error) {
+	search := writeSearch{&cell.Table.Columns[cell.Column], withSplits}
+	written, ok := s.written[search]
 	if !ok {
-		if written, err = s.writtenRows(ctx, toMerged, cell); err != nil {
+		if written, err = s.writtenRows(ctx, toMerged, cell, withSplits); err != nil {
 			return false, err
 		}
-		s.written[column] = written
+		s.written[search] = written
 	}
 	wrote := func(row *table.Row) bool { return row != nil && written[string(row.Key())] }
 	return written == nil || slices.ContainsFunc(cell.Rows[:], wrote), nil
 }
 
 // writtenRows returns the keys of the rows in which people changed a cell's column, or nil if those can't be told.
-func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cell Cell) (map[string]bool, error) {
+func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cell Cell, withSplits bool) (map[string]bool, error) {
 	if s.Catalog != nil || slices.ContainsFunc(s.Commits, func(c *history.Commit) bool { return editedByHand(c) && len(c.Parents) == 1 }) {
 		return nil, nil
 	}
@@ -149,7 +155,7 @@ func (s *side) writtenRows(ctx context.Context, toMerged *rowops.Converters, cel
 	}
 	written := map[string]bool{}
 	for _, c := range commits {
-		if len(c.Parents) > 1 && c.Holding() == nil && !editedByHand(c) {
+		if len(c.Parents) > 1 && c.Holding() == nil && !editedByHand(c) || c.Holding() != nil && !withSplits {
 			continue
 		}
 		err := addWritten(ctx, written, s.gained.book.graph, c, toMerged, cell)

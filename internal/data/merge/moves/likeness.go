@@ -49,6 +49,7 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 		return nil, err
 	}
 	work, err := g.merger.Graph.WorkIn(commits)
+	work = append(history.OpenSplits(commits), work...) // a hold removes the rows that its backlog added
 	if len(work) < 2 || err != nil {
 		return nil, err
 	}
