@@ -46,7 +46,13 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 	if err := db.moveRemote(name, stored, key, nil); err != nil {
 		return err
 	}
-	if old.Branches.IsZero() || stored.URL == old.URL && stored.Endpoint == old.Endpoint {
+	redirected := change.URL != nil && dial.IsRedirected(old)
+	if redirected {
+		if err := db.forgetNaming(name); err != nil {
+			return err
+		}
+	}
+	if old.Branches.IsZero() || stored.URL == old.URL && stored.Endpoint == old.Endpoint && !redirected {
 		return nil
 	}
 	// The new address may be that of an older copy, which lacks work that counts as saved. A fetch notes that.
@@ -54,6 +60,17 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 		return fmt.Errorf("%w: the address is changed, but it is not known whether all of your work is there: %w", ErrUnfinished, err)
 	}
 	return nil
+}
+
+// forgetNaming has the laptop find out anew whether a remote is the home, or a copy of it.
+func (db *DB) forgetNaming(name string) error {
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		if stored, ok := n.Remotes[name]; ok {
+			stored.Naming = 0
+			n.Remotes[name] = stored
+		}
+		return nil
+	})
 }
 
 // readyToMove checks that a host can take the place of a remote, and forgets what of the old one would not hold there.

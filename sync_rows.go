@@ -20,7 +20,7 @@ func (db *DB) countRows(ctx context.Context, report *SyncReport, before *repo.Wo
 	if report.RowsReceived, err = rowsReceived(g, before.Head, after.Head); report.Outcome == NothingToSave || err != nil {
 		return err
 	}
-	unsaved, _, err := inspect.Unsaved(before, remoteName)
+	unsaved, _, err := inspect.NeverSaved(before, remoteName)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,16 @@ func heardIn(refs history.Refs) history.Refs {
 	return heard
 }
 
+// FirstHeard returns the move by which a copy of the home with these refs notes what it began with, unless it has done so.
+// Every swap that may change its main must make that: afterwards nothing tells the home's work from the copy's.
+func (client *Client) FirstHeard(refs history.Refs) []format.Move {
+	heard := format.HeardPrefix + repo.MainBranch
+	if !client.IsCopyOfHome() || !refs[heard].IsZero() || refs[repo.MainBranch].IsZero() {
+		return nil
+	}
+	return []format.Move{{Ref: heard, Head: refs[repo.MainBranch]}}
+}
+
 // later returns the later of two sights of home's main and its review branches. While main stands still, review
 // branches are only added and advanced.
 func later(g *history.Graph, a, b history.Refs) (history.Refs, error) {
@@ -88,8 +98,36 @@ func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mir
 	if stored.Role == repo.Home {
 		return client.dropHearsay(n, m)
 	}
-	told := heardIn(m.Refs)
-	if stored.Role != repo.Carrier || len(told) == 0 {
+	if stored.Role != repo.Carrier {
+		return nil
+	}
+	return client.hear(n, heardIn(m.Refs))
+}
+
+// keepAsHeard keeps what a mirror of the home knew, once its remote has turned out to be a carrier. A backup at a new
+// address is one until it is named, and what it lacks has landed all the same.
+func (client *Client) keepAsHeard(n *repo.Metadata, home *mirror) error {
+	known, err := home.lastKnown(client.Repo.Graph)
+	if err != nil {
+		return err
+	}
+	return client.hear(n, known)
+}
+
+// lastKnown returns main and its review branches in a mirror of the home, or just a later main that is to be put back.
+func (m *mirror) lastKnown(g *history.Graph) (known history.Refs, err error) {
+	known = refsWhere(m.Refs, repo.IsMainOrItsReview)
+	for _, name := range m.Lost.Names() {
+		if ref, judged := ParseLost(name); ref == repo.MainBranch && judged && err == nil {
+			known, err = later(g, known, history.Refs{ref: m.Lost[name]})
+		}
+	}
+	return known, err
+}
+
+// hear notes a sight of home's main and its review branches, unless the laptop knows of a later one.
+func (client *Client) hear(n *repo.Metadata, told history.Refs) error {
+	if len(told) == 0 {
 		return nil
 	}
 	known, err := n.HeardOfHome()
@@ -141,8 +179,10 @@ func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, branc
 
 // LostAtHome returns the heads of home's main that carriers have told of, and that a home with these refs lacks.
 // If it was named in another's place, they may be that one's, so they count only once it is known to have lost changes.
+// The same goes for a head from an earlier release, whose push to a copy of the home passed for home's own work.
 func (client *Client) LostAtHome(notes *repo.Metadata, refs history.Refs) (lost []Load, err error) {
-	if v := client.Current(); !client.AtHome() || v.Home.Naming() > 1 && v.Identity == v.Home.Host {
+	v := client.Current()
+	if !client.AtHome() || v.Home.Naming() > 1 && !v.IsRecovered() {
 		return nil, nil
 	}
 	host := newHoldings(client.Repo, refs)
@@ -155,7 +195,7 @@ func (client *Client) LostAtHome(notes *repo.Metadata, refs history.Refs) (lost 
 			return nil, err
 		}
 	}
-	return lost, nil
+	return slices.DeleteFunc(lost, func(l Load) bool { return !l.Tip.IsStamped() && !v.IsRecovered() }), nil
 }
 
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.

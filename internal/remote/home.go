@@ -198,7 +198,7 @@ func (client *Client) requireSameHost(ctx context.Context, m *format.Manifest) e
 	if atHome, err := client.isHome(ctx, notes, m, m.Home); atHome == (stored.Role == repo.Home) || err != nil {
 		return err
 	}
-	return fmt.Errorf("the environment now points %s at %s, which is not the host that it was: one is the survey's home, and the other a copy. Put the variables back, or add this host as a remote of its own",
+	return fmt.Errorf("the environment now points %s at %s, which is not the host that it was: one is the survey's home, and the other a copy. Put the variables back, add this host as a remote of its own, or set the remote's address again if the old host is gone",
 		client.Name, client.Options.Address)
 }
 

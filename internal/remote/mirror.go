@@ -125,10 +125,14 @@ func (client *Client) WasDeletedBeforeMove(name string, refs history.Refs) (bool
 // LoseSeen is Lose for a ref that the host once had.
 func (m *mirror) LoseSeen(ref string, head chunk.Hash) {
 	if m.ofHome {
-		m.Lost[ref+" "+head.String()+judgedSuffix] = head
+		m.loseJudged(ref, head)
 	} else {
 		m.Lose(ref, head)
 	}
+}
+
+func (m *mirror) loseJudged(ref string, head chunk.Hash) {
+	m.Lost[ref+" "+head.String()+judgedSuffix] = head
 }
 
 // ParseLost returns the ref in one of Lost's names, and whether the rules have judged its work.
@@ -230,6 +234,9 @@ func (client *Client) Remember() error {
 }
 
 func (client *Client) saveMirror() error {
+	if err := client.LoseKnownMain(); err != nil {
+		return err
+	}
 	confirmed := client.stampMirror()
 	client.keepBrought()
 	defer client.pieces.dropUsed()
@@ -255,6 +262,7 @@ func (client *Client) saveMirror() error {
 				return err
 			}
 		}
+		wasHome := stored.Role == repo.Home
 		stored.Rewound = stored.Rewound && !confirmed
 		stored.Upgraded = stored.Upgraded || client.Current().isUpgraded()
 		stored.Queued = len(merged.Queue)
@@ -268,6 +276,9 @@ func (client *Client) saveMirror() error {
 		n.Remotes[client.Name] = stored
 		if v := client.Current(); v != nil && client.AtHome() && merged.Fetched.Generation >= v.Generation && err == nil {
 			err = n.NoteHomeRead(v.hostTime)
+		}
+		if wasHome && stored.Role == repo.Carrier && err == nil {
+			err = client.keepAsHeard(n, other)
 		}
 		return cmp.Or(err, client.rememberHeard(n, stored, merged))
 	})

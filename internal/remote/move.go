@@ -123,7 +123,7 @@ func (n *namer) replace(ctx context.Context, notes *repo.Metadata) error {
 	if err != nil {
 		return err
 	}
-	old, err := n.lastSeenOf(notes, stored)
+	old, err := lastSeenOf(client.Repo, notes, stored)
 	if err != nil {
 		return err
 	}
@@ -169,8 +169,8 @@ func (n *namer) passOn(ctx context.Context, old repo.Remote) (err error) {
 }
 
 // lastSeenOf returns the mirror of the home, with any later main that a carrier has told of.
-func (n *namer) lastSeenOf(notes *repo.Metadata, stored repo.Remote) (*mirror, error) {
-	old, err := loadMirror(n.client.Repo.Store, stored)
+func lastSeenOf(r *repo.Repo, notes *repo.Metadata, stored repo.Remote) (*mirror, error) {
+	old, err := loadMirror(r.Store, stored)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ func (n *namer) lastSeenOf(notes *repo.Metadata, stored repo.Remote) (*mirror, e
 	if err != nil || heard[repo.MainBranch].IsZero() {
 		return old, err
 	}
-	if higher, err := isHigher(n.client.Repo.Graph, heard, old.Refs, repo.MainBranch); !higher {
+	if higher, err := isHigher(r.Graph, heard, old.Refs, repo.MainBranch); !higher {
 		return old, err
 	}
 	maps.DeleteFunc(old.Refs, func(ref string, _ chunk.Hash) bool { return repo.IsMainOrItsReview(ref) })

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,12 +59,38 @@ func (n *namer) requireRefJudged(ctx context.Context, own format.Move, old histo
 		return err
 	}
 	if works && (own.Ref == repo.MainBranch || !isAhead) {
-		return n.errNotTaken(own.Ref)
+		return cmp.Or(n.requireNoneWaiting(own, old), n.errNotTaken(own.Ref))
 	}
 	if err := n.Admit(ctx, old, []format.Move{own}); err != nil || isAhead || own.Ref != repo.MainBranch {
 		return err
 	}
 	return n.requireHomesRules(ctx, own.Head, atHome)
+}
+
+// requireNoneWaiting refuses a branch with work that waits for review at a home with the old refs. No sync would land that.
+func (n *namer) requireNoneWaiting(own format.Move, old history.Refs) error {
+	landed, err := n.client.OnHost(history.Refs{own.Ref: old[own.Ref]})
+	if err != nil {
+		return err
+	}
+	head, err := n.client.Repo.Graph.Load(own.Head)
+	if err != nil {
+		return err
+	}
+	untaken, err := landed.Missing(head)
+	for _, review := range Reviews(old, own.Ref) {
+		waiting, err := n.client.OnHost(history.Refs{review: old[review]})
+		for i := 0; i < len(untaken) && err == nil; i++ {
+			var waits bool
+			if waits, err = waiting.Contains(untaken[i]); waits {
+				return fmt.Errorf("%s has work on %s that waits for review at the home, on %s: review that, and sync with both, first", n.client.Name, own.Ref, review)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // requireNotDeleted refuses a branch that a home with the old refs lacks, if it seems to have been deleted there.

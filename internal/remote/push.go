@@ -79,8 +79,11 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 	if len(moves) == 0 || v.Generation == 0 {
 		return moves, err
 	}
-	if err := client.admit(ctx, v, refs, moves); err != nil || ref != repo.MainBranch || !client.AtHome() {
+	if err := client.admit(ctx, v, refs, moves); err != nil || ref != repo.MainBranch {
 		return moves, err
+	}
+	if !client.AtHome() {
+		return append(moves, client.FirstHeard(refs)...), nil
 	}
 	restored, err := client.holdsOfPush(ctx, v, refs, moves, tip)
 	return append(moves, restored...), err
@@ -98,8 +101,11 @@ func (client *Client) admit(ctx context.Context, v *View, refs history.Refs, mov
 			return err
 		}
 	}
-	if err := client.requireMainPutBack(refs); err != nil || refs[repo.MainBranch].IsZero() {
+	if err := client.requireMainPutBack(refs); err != nil {
 		return err
+	}
+	if refs[repo.MainBranch].IsZero() {
+		return client.RequireNoRulesLost(refs, moves[0].Head)
 	}
 	return client.Admit(ctx, refs, moves)
 }

@@ -88,6 +88,9 @@ func Stored(r *repo.Repo, name string) (repo.Remote, error) {
 	}
 }
 
+// IsRedirected reports whether variables give a remote another address than it had when it was last reached.
+func IsRedirected(stored repo.Remote) bool { return placeOf(stored).Environment != stored.Environment }
+
 // placeOf returns the options that tell a host from a copy of its files.
 func placeOf(stored repo.Remote) remote.Options {
 	if open.IsFolder(stored.URL) {

@@ -6,7 +6,6 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -44,6 +43,8 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	case err != nil:
 		return nil, err
 	case !usual || v.Identity != identity, s.mayUpdateCopy(known, v.Manifest), own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
+		return s.beginCaughtUp(ctx, v)
+	case v.IsRecovered() && known[repo.MainBranch].IsZero():
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		err = client.FindPlace(ctx, v, base)
@@ -100,9 +101,7 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 	if empty || err != nil {
 		return nil, err
 	}
-	// A former carrier's branches have others' syncs in them, which go first, under their own names.
-	host, err = s.putBack(ctx, host, len(host.Refs) > 0 && s.client.AtHome())
-	if err != nil {
+	if host, err = s.putBackRules(ctx, host); err != nil {
 		return nil, err
 	}
 	if len(host.Refs) == 0 {
@@ -121,17 +120,24 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 	return own, s.upload(ctx, own)
 }
 
+// putBackRules gives the home back what it had judged, so that its rules are there for all the rest. A former carrier's
+// branches are left for later: they have others' syncs in them, which go first, under their own names.
+func (s *syncer) putBackRules(ctx context.Context, host remote.Fetched) (_ remote.Fetched, err error) {
+	if err := s.client.LoseKnownMain(); err != nil {
+		return host, err
+	}
+	if host, err = s.putBack(ctx, host, s.client.AtHome()); err != nil {
+		return host, err
+	}
+	if err := s.client.RequireNoRulesLost(host.Refs, s.tip.Hash); err != nil || len(host.Refs) > 0 {
+		return host, err
+	}
+	return s.putBack(ctx, host, false)
+}
+
 // found saves the first work on a host that has no branch. That is never queued: a host with nothing but a queue could
 // not be cloned, nor told from another database's.
 func (s *syncer) found(ctx context.Context) (*submission, error) {
-	if heard, err := s.lastHeardOfHome(); err != nil {
-		return nil, err
-	} else if heard != nil && heard.Hash != s.tip.Hash { // its rules judge the rest, and the cargo goes first
-		if _, err := s.client.PushAsSync(ctx, repo.MainBranch, heard); err != nil && !errors.Is(err, remote.ErrNotFastForward) {
-			return nil, err
-		}
-		return s.beginCaughtUp(ctx, s.client.Current())
-	}
 	moved, err := s.client.PushAsSync(ctx, s.branch, s.tip)
 	refused := errors.Is(err, remote.ErrNotFastForward) || errors.Is(err, remote.ErrOtherDatabase) && len(s.client.Mirror.Refs) > 0
 	if refused { // another laptop was quicker
@@ -159,13 +165,4 @@ func (s *syncer) endFounding(ctx context.Context) error {
 		return remote.PartlySaved(err)
 	}
 	return nil
-}
-
-// lastHeardOfHome returns the head that main had on this host, if it is the home and a carrier has told of that.
-func (s *syncer) lastHeardOfHome() (*history.Commit, error) {
-	heard, err := s.notes.HeardOfHome()
-	if err != nil || !s.client.AtHome() || !s.client.Repo.Store.Has(heard[repo.MainBranch]) {
-		return nil, err
-	}
-	return s.client.Repo.Graph.Load(heard[repo.MainBranch])
 }

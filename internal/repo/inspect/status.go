@@ -114,19 +114,29 @@ func (s *Status) countUnmerged(w *repo.Work) error {
 // Unsaved returns the current branch's commits that a remote lacks, as of the last fetch. It also counts those that are
 // on none of its branches, but wait in its queue. The name may be repo.Survey.
 func Unsaved(w *repo.Work, remoteName string) (unsaved []*history.Commit, queued int, err error) {
+	if notesOf(w, remoteName).Rewound {
+		unsaved, err = w.Repo.Graph.Ancestry().Missing(w.Head)
+		return unsaved, 0, err
+	}
+	return NeverSaved(w, remoteName)
+}
+
+// notesOf returns what the laptop has noted of a remote, or of the home for repo.Survey.
+func notesOf(w *repo.Work, remoteName string) repo.Remote {
+	if home := w.Metadata.Remotes[w.Metadata.HomeRemote()]; remoteName == repo.Survey && home.Role != repo.Carrier {
+		return home
+	}
+	return w.Metadata.Remotes[remoteName]
+}
+
+// NeverSaved is Unsaved without the commits that the remote once had, and may have lost since.
+func NeverSaved(w *repo.Work, remoteName string) (unsaved []*history.Commit, queued int, err error) {
 	g := w.Repo.Graph
 	saved := g.Ancestry()
-	notes := w.Metadata.Remotes[remoteName]
-	if home := w.Metadata.Remotes[w.Metadata.HomeRemote()]; remoteName == repo.Survey && home.Role != repo.Carrier {
-		notes = home
-	}
+	notes := notesOf(w, remoteName)
 	branches, err := w.Metadata.RemoteBranches(remoteName)
 	if err != nil {
 		return nil, 0, err
-	}
-	if notes.Rewound {
-		unsaved, err = saved.Missing(w.Head)
-		return unsaved, 0, err
 	}
 	for _, h := range branches {
 		theirs, err := g.Load(h)

@@ -154,8 +154,8 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 			return err
 		}
 	}
-	if heard := format.HeardPrefix + repo.MainBranch; b.client.IsCopyOfHome() && b.refs[heard].IsZero() && !b.before[repo.MainBranch].IsZero() {
-		b.refs[heard] = b.before[repo.MainBranch] // so far it has had only what home has
+	for _, m := range b.client.FirstHeard(b.before) {
+		b.refs[m.Ref] = m.Head
 	}
 	b.Record.Moves = remote.MovesBetween(b.before, b.refs)
 	return b.check()
