@@ -47,30 +47,28 @@ func (db *DB) ChangeRemote(ctx context.Context, name string, change RemoteChange
 		return err
 	}
 	redirected := change.URL != nil && dial.IsRedirected(old)
-	if redirected {
-		if err := db.forgetNaming(name); err != nil {
-			return err
-		}
-	}
 	if old.Branches.IsZero() || stored.URL == old.URL && stored.Endpoint == old.Endpoint && !redirected {
 		return nil
 	}
-	// The new address may be that of an older copy, which lacks work that counts as saved. A fetch notes that.
-	if _, err := db.fetch(ctx, name); err != nil && !remote.IsLoss(err) {
-		return fmt.Errorf("%w: the address is changed, but it is not known whether all of your work is there: %w", ErrUnfinished, err)
-	}
-	return nil
+	return db.lookAtNewAddress(ctx, name)
 }
 
-// forgetNaming has the laptop find out anew whether a remote is the home, or a copy of it.
-func (db *DB) forgetNaming(name string) error {
-	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+// lookAtNewAddress has the laptop find out anew whether a remote is the home or a copy of it, and what it holds.
+func (db *DB) lookAtNewAddress(ctx context.Context, name string) error {
+	err := db.repo.ChangeMetadata(func(n *repo.Metadata) error {
 		if stored, ok := n.Remotes[name]; ok {
 			stored.Naming = 0
 			n.Remotes[name] = stored
 		}
 		return nil
 	})
+	if err == nil { // an older copy lacks work that counts as saved, and a fetch notes that
+		_, err = db.fetch(ctx, name)
+	}
+	if err != nil && !remote.IsLoss(err) {
+		return fmt.Errorf("%w: the address is changed, but it is not known whether all of your work is there: %w", ErrUnfinished, err)
+	}
+	return nil
 }
 
 // readyToMove checks that a host can take the place of a remote, and forgets what of the old one would not hold there.

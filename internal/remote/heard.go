@@ -106,7 +106,10 @@ func (client *Client) rememberHeard(n *repo.Metadata, stored repo.Remote, m *mir
 
 // keepAsHeard keeps what a mirror of the home knew, once its remote has turned out to be a carrier. A backup at a new
 // address is one until it is named, and what it lacks has landed all the same.
-func (client *Client) keepAsHeard(n *repo.Metadata, home *mirror) error {
+func (client *Client) keepAsHeard(n *repo.Metadata, was repo.Role, home *mirror) error {
+	if was != repo.Home || n.Remotes[client.Name].Role != repo.Carrier {
+		return nil
+	}
 	known, err := home.lastKnown(client.Repo.Graph)
 	if err != nil {
 		return err

@@ -237,6 +237,10 @@ func (client *Client) saveMirror() error {
 	if err := client.LoseKnownMain(); err != nil {
 		return err
 	}
+	return client.storeMirror()
+}
+
+func (client *Client) storeMirror() error {
 	confirmed := client.stampMirror()
 	client.keepBrought()
 	defer client.pieces.dropUsed()
@@ -262,7 +266,7 @@ func (client *Client) saveMirror() error {
 				return err
 			}
 		}
-		wasHome := stored.Role == repo.Home
+		was := stored.Role
 		stored.Rewound = stored.Rewound && !confirmed
 		stored.Upgraded = stored.Upgraded || client.Current().isUpgraded()
 		stored.Queued = len(merged.Queue)
@@ -277,10 +281,7 @@ func (client *Client) saveMirror() error {
 		if v := client.Current(); v != nil && client.AtHome() && merged.Fetched.Generation >= v.Generation && err == nil {
 			err = n.NoteHomeRead(v.hostTime)
 		}
-		if wasHome && stored.Role == repo.Carrier && err == nil {
-			err = client.keepAsHeard(n, other)
-		}
-		return cmp.Or(err, client.rememberHeard(n, stored, merged))
+		return cmp.Or(err, client.keepAsHeard(n, was, other), client.rememberHeard(n, stored, merged))
 	})
 	if err == nil {
 		client.Mirror.passed = nil

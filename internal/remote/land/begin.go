@@ -6,6 +6,7 @@ import (
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
@@ -42,9 +43,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case !usual || v.Identity != identity, s.mayUpdateCopy(known, v.Manifest), own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
-		return s.beginCaughtUp(ctx, v)
-	case v.IsRecovered() && known[repo.MainBranch].IsZero():
+	case !usual || v.Identity != identity, mayLackMain(v, known), s.mayUpdateCopy(known, v.Manifest), own == nil && s.branch != repo.MainBranch: // such a branch may have been deleted
 		return s.beginCaughtUp(ctx, v)
 	case own == nil: // the host had the work, but may have been restored since
 		err = client.FindPlace(ctx, v, base)
@@ -55,6 +54,11 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	return own, s.findRole(ctx)
+}
+
+// mayLackMain reports whether a host has been recovered, and had no main when the laptop last knew its refs.
+func mayLackMain(v *remote.View, known history.Refs) bool {
+	return v.IsRecovered() && known[repo.MainBranch].IsZero()
 }
 
 // openSpare opens a second connection, beside that of the first request, by reading one byte. Otherwise a retry,

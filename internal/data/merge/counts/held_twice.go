@@ -91,7 +91,8 @@ func (c *Comparison) mergeRepeated(ctx context.Context, cell Cell, repeated repe
 		if added.explains(cell.Values[record.Base], cell.Values[s]) { // it may have both held the work and written it again
 			continue
 		}
-		if added.add(once); !added.explains(cell.Values[record.Base], cell.Values[s]) {
+		added.add(once)
+		if !added.explains(cell.Values[record.Base], cell.Values[s]) {
 			return c.agreeOrClash(ctx, cell)
 		}
 		repeaters++
