@@ -67,6 +67,11 @@ func (p *Path) AppendPart(dst []byte, n int, v value.Value) []byte {
 	return value.AppendKey(dst, p.collations[n].fold(v))
 }
 
+// Equal reports whether the collation takes two values as equal.
+func (c Collation) Equal(a, b value.Value) bool {
+	return a.Equal(b) || a.Class() == value.ClassText && b.Class() == value.ClassText && c.fold(a).Equal(c.fold(b))
+}
+
 // fold returns the one text that stands for all those that the collation takes as equal to v.
 func (c Collation) fold(v value.Value) value.Value {
 	switch c {

@@ -74,6 +74,13 @@ func Blame(ctx context.Context, w *repo.Work, revision, name string, keyTexts []
 	if len(key) < len(t.KeyColumns) {
 		return nil, wrongKey(t.Layout, len(key))
 	}
+	stored, err := spellings(t, key)
+	if err != nil {
+		return nil, err
+	}
+	if len(stored) == 1 {
+		key = stored[0]
+	}
 	row, err := find(t, key)
 	if err != nil {
 		return nil, err
@@ -165,8 +172,26 @@ func Past(ctx context.Context, w *repo.Work, head *history.Commit, name string, 
 	if err != nil {
 		return nil, err
 	}
+	data, err := w.Repo.Graph.Snapshot(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	var stored [][]value.Value
+	if t, err := data.Table(name); err == nil && isFolded(followed.Layout, key) {
+		if stored, err = spellings(t, key); err != nil {
+			return nil, err
+		}
+	}
+	var wanted []value.Value
+	if len(stored) == 1 {
+		key = stored[0]
+	} else if isFolded(followed.Layout, key) { // the rows have gone, or have several spellings
+		wanted, key = key, nil
+	}
 	err = EachEvent(ctx, w, head, followed, key, func(e Event) error {
-		events = append(events, e)
+		if startsWith(followed.Layout, e.Key, wanted) {
+			events = append(events, e)
+		}
 		return nil
 	})
 	slices.Reverse(events)
