@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -30,13 +31,11 @@ func (im *importer) findRowsAddedBefore(ctx context.Context, d *draft, imports [
 		if !isNamed && (slices.Contains(named, SameAsNone) || !i.Unkeyed && !d.isKnown) {
 			continue
 		}
-		changes, err := im.work.ChangesBeside(ctx, i, d.layout)
-		if err != nil {
-			return nil, err
-		}
-		a := &addedBefore{earlierSave: &earlierSave{Import: i}, draft: d, changes: changes}
-		switch err := a.compare(); {
+		switch a, err := im.compareAddedBefore(ctx, d, i, d.layout); {
 		case errors.Is(err, table.ErrRekey):
+			if err := im.askUnderOldKey(ctx, d, i); err != nil {
+				return nil, err
+			}
 		case err != nil:
 			return nil, err
 		case isNamed || a.matters || !d.isKnown && im.mayAddAgain(a.earlierSave):
@@ -44,6 +43,40 @@ func (im *importer) findRowsAddedBefore(ctx context.Context, d *draft, imports [
 		}
 	}
 	return nil, nil
+}
+
+// compareAddedBefore compares the file with the rows of an import, which it reads in the layout l.
+func (im *importer) compareAddedBefore(ctx context.Context, d *draft, i repo.Import, l *table.Layout) (*addedBefore, error) {
+	changes, err := im.work.ChangesBeside(ctx, i, l)
+	if err != nil {
+		return nil, err
+	}
+	a := &addedBefore{earlierSave: &earlierSave{Import: i}, draft: d, layout: l, changes: changes}
+	return a, a.compare()
+}
+
+// askUnderOldKey is for an import whose rows can't be found, since the table has got another key. Their cells still show
+// whether the file has them.
+func (im *importer) askUnderOldKey(ctx context.Context, d *draft, i repo.Import) error {
+	if d.isKnown || i.Undone {
+		return nil
+	}
+	keyless, err := table.Compile(table.Schema{ID: d.layout.ID, Name: d.layout.Name, Columns: d.layout.Columns})
+	if err != nil {
+		return err
+	}
+	a, err := im.compareAddedBefore(ctx, d, i, keyless)
+	if err != nil || !im.mayAddAgain(a.earlierSave) {
+		return err
+	}
+	return im.askSeparate(a, "The table has got another key since, so they can't be followed:")
+}
+
+// askSeparate returns the Question for a file that may repeat rows which can't be left out for it.
+func (im *importer) askSeparate(a *addedBefore, reason string) error {
+	separate := Choice{Text: "It is a separate file, and all its rows are new", Answer: im.sameAs(a.draft, SameAsNone)}
+	why := fmt.Sprintf("the file may repeat some new rows of %s. %s take out the rows that %s has already", a.describe(), reason, im.table.Name)
+	return &Question{Kind: AskRepeat, Why: why, Rows: a.examples, Choices: []Choice{separate}}
 }
 
 // leaveOut returns the save whose edits are the rows that were added before, once the user has named it.
@@ -62,53 +95,62 @@ func (im *importer) leaveOut(ctx context.Context, a *addedBefore, isNamed bool) 
 	if err := im.askBase(ctx, d); err != nil {
 		return nil, err
 	}
-	separate := Choice{Text: "It is a separate file, and all its rows are new", Answer: im.sameAs(d, SameAsNone)}
-	why := fmt.Sprintf("the file may repeat some new rows of %s. Only the laptop that imported that file can tell what was edited since: "+
-		"import it there, or take out the rows that %s has already", s.describe(), im.table.Name)
-	return nil, &Question{Kind: AskRepeat, Why: why, Rows: a.examples, Choices: []Choice{separate}}
+	return nil, im.askSeparate(a, "Only the laptop that imported that file can tell what was edited since: import it there, or")
 }
 
 // addedBefore compares a file with the rows that the commit of an import added.
 type addedBefore struct {
 	*earlierSave
-	draft   *draft
+	draft *draft
+	// layout is that of the changes: the draft's, or the same without its key.
+	layout  *table.Layout
 	changes tree.Changes
 	// examples describe the first of them that the file may have too.
 	examples []string
 }
 
-// compare fills in the overlap. Any import might share rows with a file of unknown origin, so then it looks only at the sample.
+// compare fills in the overlap. Any import might share rows with a file of unknown origin, so then it looks only at some.
 func (a *addedBefore) compare() error {
 	d := a.draft
 	sampled := 0
 	for change, err := range a.changes {
-		if err == nil && (change.Old != nil || !d.isKnown && !a.Samples(change.Key)) {
+		if err == nil && (change.Old != nil || !d.isKnown && !a.mayHaveAdded(change.Key)) {
 			continue
 		}
-		_, row, now, decodeErr := decodeChange(d.layout, change, d.current)
-		if err := errors.Join(err, decodeErr, d.err); err != nil {
+		row, decodeErr := origin.Decode(a.layout, change.Key, change.New)
+		_, isThere, getErr := d.current.Get(change.Key)
+		if err := errors.Join(err, decodeErr, getErr, d.err); err != nil {
 			return err
 		}
-		if a.compareRow(change.Key, row, now != nil) && len(a.examples) < mostShown {
-			a.examples = append(a.examples, origin.Describe(d.layout, row))
+		if a.compareRow(change.Key, row, isThere || a.layout != d.layout) && len(a.examples) < mostShown {
+			a.examples = append(a.examples, origin.Describe(a.layout, row))
 		}
-		if sampled++; !d.isKnown && (sampled == history.MostSampled || sampled == len(a.Sample)) {
+		if sampled++; !d.isKnown && a.hasSeenEnough(sampled, false) {
 			break
 		}
 	}
 	return d.err
 }
 
+// mayHaveAdded reports whether a new row of the commit may be the import's. A full sample names only its first rows.
+func (a *addedBefore) mayHaveAdded(key []byte) bool {
+	isLater := len(a.Sample) == history.MostSampled && bytes.Compare(key, a.Sample[len(a.Sample)-1]) > 0
+	return a.Samples(key) || isLater && !a.draft.wasMadeUp(key)
+}
+
 // compareRow reports whether the file may add a row again. isThere says that the table still has it.
 func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (mayRepeat bool) {
 	d := a.draft
 	switch {
-	case !d.isKnown && isThere && a.isInFile(row):
+	case !d.isKnown && !isThere:
+		return false
+	case !d.isKnown && len(a.Rewritten) > 0 && d.addsRowWith(row, a.Rewritten): // it was not committed as its file had it
 		a.repeated++
 		return true
 	case !d.isKnown:
-		a.dropped++
-		return false
+		repeated := a.repeated
+		a.compareAdded(d, row, false)
+		return a.repeated > repeated
 	case d.baseHas(key) || a.Undone && !isThere:
 		return false
 	}
@@ -121,11 +163,6 @@ func (a *addedBefore) compareRow(key []byte, row []value.Value, isThere bool) (m
 func (a *addedBefore) mayBeUnkeyedInFile(row []value.Value) bool {
 	d := a.draft
 	return (a.Unkeyed || a.IsCopy && d.layout.Keyless()) && d.HasUnkeyed() && d.Likeness(row) != origin.Unlike
-}
-
-// isInFile reports whether the file has a sampled row, as far as that was committed as its own file had it.
-func (a *addedBefore) isInFile(row []value.Value) bool {
-	return a.draft.hasContent(row) || len(a.Rewritten) > 0 && a.draft.addsRowWith(row, a.Rewritten)
 }
 
 // gather fills in the trees, and reports whether the file has every row as it was added. If not, nothing tells a row

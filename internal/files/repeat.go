@@ -24,6 +24,10 @@ import (
 // An overlap counts what a file does with the edits of an earlier import, cell by cell.
 type overlap struct {
 	repeated, changed, dropped int
+	// telling counts the repeated rows that hardly agree by chance, and rewritten the changed ones that have no key.
+	telling, rewritten int
+	// isRefilled says that one of those has little left of what it was.
+	isRefilled bool
 	// matters says that some edit would be made twice, or would clash with itself.
 	matters bool
 }
@@ -198,23 +202,48 @@ func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) erro
 func (o *overlap) hasSeenEnough(seen int, isNamesake bool) bool {
 	const mostOfOthers = 256
 	isRepeat := o.repeated+o.dropped >= history.MostSampled && o.repeated >= o.dropped
-	return isRepeat || seen == mostCompared || seen == mostOfOthers && !isNamesake
+	return isRepeat || o.telling >= history.MostSampled || seen == mostCompared || seen == mostOfOthers && !isNamesake
 }
 
-// compareAdded counts a row that the table still has. A file of the same name may also have filled its empty cells.
+// compareAdded counts a row that the table still has.
 func (o *overlap) compareAdded(d *draft, row []value.Value, isNamesake bool) {
-	if d.hasContent(row) || isNamesake && o.dropped < mostHeldOfPlain && d.hasFilledIn(row) {
+	switch {
+	case d.hasContent(row):
 		o.repeated++
-	} else {
+		if isNamesake || d.hasDate(row) {
+			o.telling++
+		}
+	case o.dropped < mostHeldOfPlain && d.hasEditOf(row, isNamesake):
+		o.repeated++
+	default:
 		o.dropped++
 	}
 }
 
-// hasFilledIn reports whether the file adds a row without a key that has all of another's values.
-func (d *draft) hasFilledIn(row []value.Value) bool {
+// hasDate reports whether the file gives a date that a row has.
+func (d *draft) hasDate(row []value.Value) bool {
+	return slices.ContainsFunc(d.contentColumns(), func(i int) bool { return isDated(d.layout.Columns[i].Type.Kind) && !row[i].IsNull() })
+}
+
+// hasEditOf reports whether the file adds a row without a key that has another's values. A file of the same name may have
+// overwritten one of several, but no date, since that is how next week's sheet differs.
+func (d *draft) hasEditOf(row []value.Value, isNamesake bool) bool {
+	const leastKept = 2
 	best := d.nearestUnkeyed(row)
-	values := slices.DeleteFunc(d.unkeyedIndex.hash(row), func(hash uint32) bool { return hash == noValue })
-	return best.row != nil && best.filled > 0 && best.filled == len(values)
+	if best.row == nil || best.filled == 0 {
+		return false
+	}
+	x := d.unkeyedIndex
+	var lost []int
+	for c, hash := range x.hash(row) {
+		if hash != noValue && hash != x.cells[best.at][c] {
+			lost = append(lost, x.columns[c])
+		}
+	}
+	if len(lost) == 0 {
+		return isNamesake || best.filled >= leastKept
+	}
+	return isNamesake && len(lost) == 1 && best.filled >= leastKept && !isDated(d.layout.Columns[lost[0]].Type.Kind)
 }
 
 // compareUnkeyed counts what the file does with a row that was added without a key, and that it has again or not.
@@ -227,6 +256,8 @@ func (o *overlap) compareUnkeyed(d *draft, row []value.Value, hasAgain bool) boo
 		return false
 	case d.nearestUnkeyed(row).filled > 0:
 		o.changed++
+		o.rewritten++
+		o.isRefilled = o.isRefilled || d.Likeness(row) == origin.Unlike
 	default: // it may have been edited in every cell
 		o.dropped++
 	}
@@ -285,16 +316,20 @@ func (im *importer) judge(s *earlierSave) (isSure, isPossible bool) {
 	}
 	touches := s.repeated+s.changed > 0
 	if im.wasAtPath(s) || im.path == "" && s.name() == "" && touches {
-		isBorneOut := s.repeated > 0 && s.dropped == 0
-		return isBorneOut, touches || s.dropped > 0
+		return s.isBorneOut(), touches || s.dropped > 0
 	}
 	return false, s.matters && (s.repeated > 0 || s.dropped == 0)
+}
+
+// isBorneOut reports whether the file has an import's edits, and was not cleared and filled with other rows.
+func (o *overlap) isBorneOut() bool {
+	return o.repeated > 0 && o.dropped == 0 && o.rewritten <= o.repeated && !o.isRefilled
 }
 
 // mayAddAgain reports whether a file of unknown origin has enough of an import's new rows to be a later save of it.
 func (im *importer) mayAddAgain(s *earlierSave) bool {
 	isTelling := s.repeated > 1 || s.dropped == 0 || s.name() == filepath.Base(im.Name)
-	return s.repeated > 0 && s.repeated >= s.dropped && isTelling
+	return s.repeated > 0 && s.repeated >= s.dropped && isTelling || s.telling >= history.MostSampled
 }
 
 // lastImport returns the record of the last edits that were imported from the file's path. It is nil if there

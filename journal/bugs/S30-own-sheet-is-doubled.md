@@ -6,8 +6,10 @@
 
 **Fix.** The first rows can only show a repeat. Otherwise up to 100,000 rows are compared if the file has the same name, and 256 if not. Deleted rows don't count, and under the same name a row whose empty cells were filled is a repeat.
 
-**Still open.** A sheet in which more than half of the rows had a value overwritten is taken for a new one, as next week's sheet of that name would be. This was mended only for the laptop that first imported the sheet.
+**What that missed.** A sheet with a value overwritten in most rows, a logger's files that overlap a little, and an import on another laptop. Under the same name, a row that differs in one cell other than a date is now a repeat too. Sixteen equal rows are enough if they have a date or the name is the same. Other laptops read 256 rows of the commit, and not only its sample.
 
-**Test.** `sheets/own-sheet-is-doubled-after-its-first-rows-are-edited` and `sheets/own-sheet-is-doubled-after-its-first-rows-are-deleted`.
+A sheet in which nearly every row differs in two cells, or in one under another name, is the same as next week's, and is added.
 
-**Cost.** More rows of each earlier import are read, which was not measured.
+**Test.** `TestASheetThatWasMuchEditedIsNotAddedAgain`, `sheets/own-sheet-is-doubled-after-its-first-rows-are-edited` and `sheets/own-sheet-is-doubled-after-its-first-rows-are-deleted`.
+
+**Cost.** More rows of each earlier import are read, which was not measured. Next week's sheet asks for `--same-as none` if it has the same name, no date, and other values in just one column.

@@ -6,8 +6,8 @@
 
 **Fix.** A row that overwrites any value but a count may be another thing, and the import asks. Counts were at first included, which refused the ordinary file of `TestAFileThatUndoesNothingIsTaken`.
 
-**Still open.** An older file that is saved over a newer export is taken for that export, and its new row still overwrites. No fix was tried, and it has no script.
+**What that missed.** An older file that was saved over a newer export was taken for that export. There the import now asks if the row differs in most of its values, and in two at least. Asking for one would stop every correction of a recent row, so a new row that is so like the colleague's is still taken for an edit.
 
-**Test.** `sheets/mailed-sheets-new-row-overwrites-colleagues`.
+**Test.** `TestAnOlderFileOverANewerExportKeepsAColleaguesRow` and `sheets/mailed-sheets-new-row-overwrites-colleagues`.
 
 **Cost.** One more question, for a mailed copy that corrects a recent row and has no other sign of its age.

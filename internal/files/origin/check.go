@@ -176,7 +176,7 @@ func (s *search) mayBeAtStake(st *step, change tree.Change) bool {
 
 // mayLoseAdded reports whether the file may delete or replace a row that a step added, and none has been found yet.
 func (s *search) mayLoseAdded(st *step) bool {
-	mayReplace := s.base == nil && s.file.IsCopy && st.rival && st.replacesAdded == ""
+	mayReplace := s.file.IsCopy && st.rival && st.replacesAdded == ""
 	return s.file.Deletes && st.lacksAdded == "" || mayReplace
 }
 
@@ -231,7 +231,7 @@ func (s *search) examineEarlier(st *step, e edit, base, row []value.Value) {
 		st.holdsAdded = true
 		s.examineMoved(st, e, base, row)
 		st.witness = st.witness || s.agree(row, base) || s.agree(row, e.new)
-		if s.base == nil && s.file.IsCopy && s.mayReplace(row, base) {
+		if s.file.IsCopy && s.mayReplace(row, base) {
 			setOnce(&st.replacesAdded, "it has %s, which may be a new row with the key of one that was added", Describe(s.now.Layout, row))
 		}
 	default:
@@ -369,10 +369,23 @@ func (s *search) agree(a, b []value.Value) bool {
 }
 
 // mayReplace reports whether the file's row may be another thing than one with its key. Cells in common are no proof if
-// it overwrites any value but a count, since two samples may well share a day and a site.
+// it overwrites any value but a count, since two samples may well share a day and a site. At the path of an export that had
+// the row, it takes most of its values to suggest that an older file was saved there.
 func (s *search) mayReplace(row, other []value.Value) bool {
-	overwrites := slices.ContainsFunc(s.file.Columns, func(i int) bool { return !s.isCounter(i) && !other[i].IsNull() && !row[i].Equal(other[i]) })
-	return overwrites || !s.agree(row, other) && !s.shareCell(row, other)
+	var values, overwritten int
+	for _, i := range s.file.Columns {
+		if s.isCounter(i) || s.now.InKey(i) || other[i].IsNull() {
+			continue
+		}
+		values++
+		if !row[i].Equal(other[i]) {
+			overwritten++
+		}
+	}
+	if s.base != nil {
+		return overwritten > 1 && 2*overwritten > values
+	}
+	return overwritten > 0 || !s.agree(row, other) && !s.shareCell(row, other)
 }
 
 // shareCell reports whether two rows have the same value in a column that is in no key. A unique code is no sign, since
