@@ -307,7 +307,8 @@ func (im *importer) hasLeft() bool {
 
 // askRespelled returns a Question if cells were kept as respelled, though the file may be no export.
 func (im *importer) askRespelled(_ context.Context, d *draft) error {
-	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt() && !d.missing.isInDoubt
+	isLoneRounding := d.overlay.sawRounded && d.overlay.respelled == 1
+	isSettled := im.Base != "" || im.base.record != nil && !d.loneKeyInDoubt() && !d.missing.isInDoubt && !isLoneRounding
 	if d.overlay.respelled == 0 || isSettled {
 		return nil
 	}

@@ -1,10 +1,13 @@
 package files
 
 import (
+	"context"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/setting"
 	"tabletrail/internal/query/lite"
 )
 
@@ -35,6 +38,30 @@ func (d defaults) fill(row []value.Value) (err error) {
 	for _, i := range d.absent {
 		if row[i], err = d.of[i](); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// refuseOmitted refuses a new row that leaves out a member which other objects have, if its column has a default. R leaves
+// out a member that has no value, while a script may do so to get the default.
+func (im *importer) refuseOmitted(_ context.Context, d *draft) error {
+	columns := slices.DeleteFunc(d.given(), func(i int) bool {
+		c := d.layout.Columns[i]
+		return d.layout.InKey(i) || c.Default == "" || strings.EqualFold(c.Default, "NULL")
+	})
+	if d.format != JSONL || im.Verbatim || d.Added == 0 || len(columns) == 0 {
+		return nil
+	}
+	for p, err := range d.pairs(d.base, false) {
+		if err != nil {
+			return err
+		}
+		at := slices.IndexFunc(columns, func(i int) bool { return p.marks.has(i, omitted) })
+		if at >= 0 && p.old == nil && d.rekeyed[string(p.key)] == nil {
+			c := d.layout.Columns[columns[at]]
+			return setting.Errorf("%s %d leaves out %s, which may mean no value, or its default %s: write the member, or take it for no value with %v",
+				d.Unit, p.line, c.Name, c.Default, setting.Verbatim)
 		}
 	}
 	return nil

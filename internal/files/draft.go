@@ -53,6 +53,9 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	s.exported = im.base.rows
 	s.respells = im.mayBeExport() && !im.Verbatim
 	s.isExport = s.respells && (im.base.record != nil || im.Base != "")
+	if err := s.noteDecimals(ctx); err != nil {
+		return nil, err
+	}
 	d, err := im.draftOnce(ctx, earlier)
 	if errors.Is(err, errFromR) {
 		if err = im.noteTypedNA(ctx); err == nil {

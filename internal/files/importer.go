@@ -230,6 +230,7 @@ func (im *importer) lay(ctx context.Context) error {
 	}
 	questions := []func(context.Context, *draft) error{
 		im.refuseCopy, im.refuseRespelledCopy, im.askResult, im.askBase, im.askRespelled, im.refuseShortened, im.askPassedKeys, im.askAlikeKeys, im.askRemoved,
+		im.refuseRespelledNew, im.refusePercents, im.refuseOmitted,
 	}
 	for _, ask := range questions {
 		if err := ask(ctx, d); err != nil {

@@ -25,6 +25,10 @@ type overlay struct {
 	// sawNA says that one of those was NA for no value, and lost counts those in which a word such as None has gone.
 	sawNA bool
 	lost  map[word]int
+	// sawRounded says that one was a real that had been rounded as jsonlite does it.
+	sawRounded bool
+	// spellings has the texts that have come back as others, by those.
+	spellings map[word]value.Value
 
 	old, new *table.Row
 	values   []value.Value
@@ -32,7 +36,7 @@ type overlay struct {
 }
 
 func newOverlay(s *sheet, keeps bool) *overlay {
-	o := &overlay{sheet: s, keeps: keeps, lost: map[word]int{}, old: s.layout.NewRow(), new: s.layout.NewRow()}
+	o := &overlay{sheet: s, keeps: keeps, lost: map[word]int{}, spellings: map[word]value.Value{}, old: s.layout.NewRow(), new: s.layout.NewRow()}
 	for i := range s.layout.Columns {
 		if !keeps || slices.Contains(s.places, i) {
 			o.columns = append(o.columns, i)
@@ -75,6 +79,8 @@ func (o *overlay) isAsExported(was, is value.Value, column int) bool {
 
 func (o *overlay) noteRespelled(line int64, column int, was, is value.Value) {
 	o.respelled++
+	o.noteSpelling(column, was, is)
+	o.sawRounded = o.sawRounded || o.format == JSONL && respell.HasLostDecimals(was, is)
 	if !respell.IsWordForMissing(was) {
 		o.sawNA = o.sawNA || string(is.Bytes()) == respell.NA
 	} else if isEmpty(is) {

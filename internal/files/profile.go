@@ -49,6 +49,7 @@ type profile struct {
 	kinds           uint16         // a bit for the value.Kind of each cell that is no number
 	some, lacking   spelling.Shape // what some cell has, and what some cell has not
 	evidence        [evidenceKinds]witness
+	dotted          dotted
 }
 
 func (p *profile) join(q *profile) {
@@ -58,6 +59,7 @@ func (p *profile) join(q *profile) {
 	p.kinds |= q.kinds
 	p.some |= q.some
 	p.lacking |= q.lacking
+	p.dotted.join(&q.dotted)
 	for i, w := range q.evidence {
 		p.evidence[i] = earlier(p.evidence[i], w)
 	}

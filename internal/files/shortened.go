@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
 	"tabletrail/internal/files/respell"
 	"tabletrail/internal/files/setting"
@@ -17,6 +18,14 @@ import (
 
 // A spreadsheet saves a CSV file as it shows it, so a column's format may round every number, or drop every time of day.
 // One such cell is an edit. A whole column may be either.
+
+// noteDecimals looks for a number in JSON that shows that the file has not been rounded as a whole.
+func (s *sheet) noteDecimals(ctx context.Context) (err error) {
+	if s.format == JSONL && s.respells {
+		s.keepsDecimals, err = s.hasCell(ctx, func(cell *grid.Cell) bool { return cell.Form == grid.Number && respell.HasManyDecimals(cell.Bytes()) })
+	}
+	return err
+}
 
 // A precision is the most that any value of a column shows.
 type precision struct {

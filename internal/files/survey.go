@@ -80,6 +80,7 @@ func (s *sheet) observe(p *profile, line int64, cell *grid.Cell, kind value.Kind
 		shape := s.classify(cell.Bytes())
 		guessable := s.guessable(cell, shape)
 		p.add(line, cell, guessable, value.KindText)
+		p.dotted.add(cell, guessable)
 		if guessable == 0 && shape != 0 && shape&spelling.Code == 0 {
 			p.lookalikes++
 		}
@@ -225,6 +226,13 @@ func (s *sheet) design(ctx context.Context, name string, o *ImportOptions) (*tab
 	}
 	if err := s.refuseWordRows(ctx, profiles, types); err != nil {
 		return nil, err
+	}
+	for at := range profiles {
+		if p := &profiles[at]; s.mark != spelling.Comma && p.guess(&s.conventions) == value.KindReal {
+			if err := p.dotted.refuseFused(s.Names[at]); err != nil {
+				return nil, err
+			}
+		}
 	}
 	schema.Columns = s.designColumns(types, profiles)
 	return table.Compile(schema)

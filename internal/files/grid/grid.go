@@ -35,6 +35,8 @@ const (
 type Cell struct {
 	value.Value
 	Form Form
+	// IsPercent says that a spreadsheet shows the number a hundred times as large, with a per cent sign.
+	IsPercent bool
 }
 
 // Blank reports whether a person would see nothing in the cell, and its writer did not insist that it is text.
@@ -80,6 +82,8 @@ type File struct {
 	Notes []setting.Message
 	// Sums are the lines that the last scan found to have a formula which sums up rows of its own column.
 	Sums []int64
+	// HasPercents says that the last scan met a cell that is shown as a per cent.
+	HasPercents bool
 	// Scan passes every row to a visitor, and returns the first error in the file's order. It may use several
 	// goroutines, and calls start for each. It can be called again.
 	Scan func(ctx context.Context, start func() Visitor) error

@@ -34,7 +34,12 @@ type moment struct {
 	clock [3]int
 	// shape is the text without its digits, and with M for a month's name.
 	shape string
+	// isForeign says that the month's name is not English.
+	isForeign bool
 }
+
+// bareHour matches a time such as 10 pm.
+var bareHour = regexp.MustCompile(`^(\d|1[0-2])( ?[ap]m)$`)
 
 // readMoment returns false for a text that no program would take for one.
 func readMoment(text string) (m moment, ok bool) {
@@ -43,11 +48,11 @@ func readMoment(text string) (m moment, ok bool) {
 		return m, false
 	}
 	clockParts := 0
-	for previous, rest := "", strings.ToLower(text); rest != ""; {
+	for previous, rest := "", bareHour.ReplaceAllString(strings.ToLower(text), "$1:00$2"); rest != ""; {
 		token := firstToken(rest)
 		rest = rest[len(token):]
 		number, err := strconv.Atoi(token)
-		switch month := monthOf(token); {
+		switch month := max(monthOf(token), foreignMonths[token]); {
 		case err == nil && (previous == ":" || strings.HasPrefix(rest, ":")) && clockParts < len(m.clock):
 			m.clock[clockParts] = number
 			clockParts++
@@ -56,6 +61,7 @@ func readMoment(text string) (m moment, ok bool) {
 		case month > 0:
 			m.date = append(m.date, month)
 			m.shape += "M"
+			m.isForeign = monthOf(token) == 0
 		case clockParts > 0 && (token == "am" || token == "pm"):
 			m.clock[0] %= 12
 			if token == "pm" {
@@ -107,7 +113,7 @@ func isSameMoment(was, is string) bool {
 	}
 	after, ok := readMoment(is)
 	switch {
-	case !ok:
+	case !ok, before.isForeign, after.isForeign && len(after.date) != 2:
 		return false
 	case after.clock != before.clock && after.clock != [3]int{before.clock[0], before.clock[1]}:
 		return false
@@ -115,7 +121,7 @@ func isSameMoment(was, is string) bool {
 		return len(after.date) != 2 && after.clock == before.clock && slices.EqualFunc(before.date, after.date, isSameYear)
 	case len(after.date) == 0:
 		return len(before.date) == 0
-	case len(after.date) == 2 && after.shape != "-M" && after.shape != "M-": // as in 4-Mar
+	case len(after.date) == 2 && !slices.Contains([]string{"-M", "M-", "-M.", ". M"}, after.shape): // as in 4-Mar or 03. Apr
 		return false
 	case after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
 		return false
@@ -192,6 +198,19 @@ func isPadded(was, is string) bool {
 	}
 	at := fraction.FindStringIndex(was)
 	return at != nil && is == was[:at[1]]+strings.Repeat("0", len(is)-len(was))+was[at[1]:]
+}
+
+// lap matches minutes and seconds with a fraction, without the zeros that a spreadsheet adds.
+var lap = regexp.MustCompile(`^(?:00:)?0?(\d\d?:\d\d)(\.\d+?)0*$`)
+
+// isSameLap reports whether a time such as 1:30.5 has only got more zeros, or has been taken for hours and minutes as readr does.
+func isSameLap(was, is string) bool {
+	before := lap.FindStringSubmatch(was)
+	if before == nil {
+		return false
+	}
+	after := lap.FindStringSubmatch(is)
+	return after != nil && slices.Equal(before[1:], after[1:]) || is == fmt.Sprintf("%05s:00", before[1])
 }
 
 // blurMoment returns what a program keeps of a date or a time: two numbers of the date in either order, and the minute.

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"tabletrail/internal/data/value"
 )
 
 const (
@@ -31,6 +33,9 @@ func readNumber(text string) (float64, bool) {
 	}
 	if inner, ok := strings.CutPrefix(text, "("); ok && strings.HasSuffix(inner, ")") {
 		text = "-" + strings.TrimSuffix(inner, ")")
+	}
+	if unsigned, ok := strings.CutSuffix(text, "-"); ok {
+		text = "-" + unsigned
 	}
 	if digits, ok := strings.CutPrefix(strings.ToLower(text), "0x"); ok {
 		n, err := strconv.ParseUint(digits, 16, 64)
@@ -82,6 +87,8 @@ func (m Medium) isSameAmount(was, is string) bool {
 		return before == after && strings.EqualFold(strings.TrimPrefix(is, "-"), "inf")
 	case m == Delimited && !written().MatchString(is):
 		return false
+	case m == Delimited && unitOf(is) != "":
+		return isInHundredths(before, after)
 	case strings.Contains(is, "E"):
 		return Rounded(before, ScientificDigits(is)) == after
 	case before != math.Trunc(before) || m == JSON && math.Abs(before) >= exactLimit:
@@ -90,6 +97,18 @@ func (m Medium) isSameAmount(was, is string) bool {
 		return before == after
 	}
 	return isSameLongNumber(was, is, before, after)
+}
+
+// isInHundredths reports whether an amount is another with the two decimals that money and percentages are shown with.
+func isInHundredths(was, is float64) bool {
+	return is == rounded(was, 'f', 2) || is == rounded(was*HalfUp, 'f', 2)
+}
+
+// isImaginary reports whether R has taken a text such as 1i for a complex number, which it writes as 0+1i.
+func isImaginary(was, is string) bool {
+	number, ok := strings.CutSuffix(was, "i")
+	_, isNumber := readNumber(number)
+	return ok && isNumber && is == "0+"+was
 }
 
 // isSameLongNumber takes another last digit for an edit, unless those are the digits that a program would write.
@@ -174,8 +193,25 @@ func isShown(was, is float64) bool {
 
 // roundsInJSON knows that pandas writes 10 decimals, and jsonlite 4.
 func roundsInJSON(was, is float64) bool {
-	if is == rounded(was, 'f', 10) || is == rounded(was, 'e', 9) || is == rounded(was, 'f', 4) {
+	if isFromPandas(was, is) || is == rounded(was, 'f', 4) {
 		return true
 	}
 	return math.Abs(was) < 1 && (is == rounded(was, 'e', 4) || is == rounded(was, 'e', 5))
+}
+
+func isFromPandas(was, is float64) bool {
+	return is == rounded(was, 'f', 10) || is == rounded(was, 'e', 9)
+}
+
+// HasLostDecimals reports whether a real in JSON can be a respelling of another only if jsonlite wrote it.
+func HasLostDecimals(was, is value.Value) bool {
+	areReals := was.Class() == value.ClassReal && is.Class() == value.ClassReal
+	return areReals && !Typed.rounds(was.Real(), is.Real()) && !isFromPandas(was.Real(), is.Real())
+}
+
+// HasManyDecimals reports whether jsonlite would have rounded a number. It gives the very small and large ones an exponent.
+func HasManyDecimals(text []byte) bool {
+	number, err := strconv.ParseFloat(string(text), 64)
+	size := math.Abs(number)
+	return err == nil && size > 1e-5 && size < math.MaxInt32 && number != rounded(number, 'f', 4)
 }

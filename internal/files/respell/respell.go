@@ -115,7 +115,7 @@ func (m Medium) retypes(was, is string) bool {
 	if truth := truthOf(was); truth != "" {
 		return truth == truthOf(is) && (len(is) > 1 && is != strings.ToLower(is) || m != Delimited)
 	}
-	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is)
+	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is) || isSameLap(was, is) || isImaginary(was, is)
 }
 
 // isRespaced reports whether a text has only lost its carriage returns, or the spaces at its ends.

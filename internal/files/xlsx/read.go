@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/base/progress"
 	"tabletrail/internal/files/grid"
@@ -51,6 +52,7 @@ func Open(in grid.Input) (*grid.File, error) {
 			}
 			cells = append(cells, make([]grid.Cell, len(f.Names)-len(cells))...)
 			grid.ClearNullRow(cells)
+			f.HasPercents = f.HasPercents || slices.ContainsFunc(cells, func(c grid.Cell) bool { return c.IsPercent })
 			task.Add(1)
 			return errors.Join(visit(line, cells), ctx.Err())
 		})

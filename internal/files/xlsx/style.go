@@ -17,7 +17,8 @@ import (
 type style struct {
 	date, clock bool
 	elapsed     bool // the clock goes past 24 hours
-	digits      int  // for a code such as 007, the digits that it is padded to
+	percent     bool
+	digits      int // for a code such as 007, the digits that it is padded to
 }
 
 // stylesOf returns a workbook's styles, by their numbers.
@@ -56,6 +57,7 @@ func builtInStyle(id int) style {
 		date:    within(14, 17) || id == 22 || within(27, 31) || within(34, 36) || within(50, 58) || within(71, 74) || id == 77 || id == 81,
 		clock:   within(18, 22) || within(32, 33) || within(45, 47) || within(75, 80),
 		elapsed: id == 46 || id == 79,
+		percent: within(9, 10) || within(67, 68),
 	}
 }
 
@@ -73,6 +75,8 @@ func styleOf(code string) style {
 		switch token.TType {
 		case nfp.TokenTypeElapsedDateTimes:
 			return style{clock: true, elapsed: true}
+		case nfp.TokenTypePercent:
+			return style{percent: true}
 		case nfp.TokenTypeDateTimes:
 			letters += strings.ToLower(token.TValue[:1])
 		}
@@ -103,7 +107,7 @@ func (s style) cell(number value.Value, from1904 bool) grid.Cell {
 	case s.digits > 0 && number.Class() == value.ClassInt && days >= 0 && days < math.Pow10(s.digits-1):
 		return grid.Cell{Value: value.Text(fmt.Sprintf("%0*d", s.digits, number.Int())), Form: grid.String}
 	case !s.date && !s.clock:
-		return grid.Cell{Value: number, Form: grid.Native}
+		return grid.Cell{Value: number, Form: grid.Native, IsPercent: s.percent}
 	case s.isNoDate(days, from1904):
 		return grid.Cell{Value: value.Text("a date that can't be: " + number.String()), Form: grid.Broken}
 	case !s.date && (s.elapsed || days < daysInYear): // a clock on more days than that is a timestamp that hides its date
