@@ -132,6 +132,8 @@ type RemoteVerification struct {
 	Records, Files, Commits, Earlier int
 	// Damage names what is wrong, and Repaired what was wrong and has been put right.
 	Damage, Repaired []error
+	// Carrier is the name of the remote that was checked, if that is a carrier and not the survey's home.
+	Carrier string
 }
 
 // VerifyRemote rebuilds every commit from a host's files alone, and checks each against its hash. With repair, it
@@ -139,11 +141,27 @@ type RemoteVerification struct {
 func (db *DB) VerifyRemote(ctx context.Context, name string, repair bool) (*RemoteVerification, error) {
 	var found upkeep.Verified
 	err := db.onRemoteOrHome(ctx, name, func(client *remote.Client) (err error) {
+		name = client.Name
 		found, err = upkeep.Verify(ctx, client, repair)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return new(RemoteVerification(found)), nil
+	v := &RemoteVerification{
+		Records:  found.Records,
+		Files:    found.Files,
+		Commits:  found.Commits,
+		Earlier:  found.Earlier,
+		Damage:   found.Damage,
+		Repaired: found.Repaired,
+	}
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	if notes.Remotes[name].Role == repo.Carrier {
+		v.Carrier = name
+	}
+	return v, nil
 }

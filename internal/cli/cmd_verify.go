@@ -103,6 +103,9 @@ func (a *app) verifyHost(ctx context.Context, db *tabletrail.DB, name string, o 
 	if err != nil {
 		return err
 	}
+	if v.Carrier != "" {
+		a.tell("note: %s is a carrier, so this says nothing of the survey's home", v.Carrier)
+	}
 	found := findings{damage: v.Damage, repaired: v.Repaired}
 	found.advice = "run 'tabletrail verify --remote --repair' on a laptop that has those commits, or 'tabletrail remote recover' to go on without them"
 	files, err := db.VerifyRemoteFiles(ctx, name, o)

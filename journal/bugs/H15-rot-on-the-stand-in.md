@@ -14,4 +14,4 @@ A read checked nothing. A laptop finds rot by its own checksums, but another S3 
 
 The server now checks the whole object's MD5 before it answers any client but a laptop, and answers 500 if that fails. We first held back from this, since a laptop takes a lasting 500 for an outage, and `remote recover` could then neither replace a rotten manifest nor save the sound parts of a pack. So a laptop, which its `User-Agent` names, still gets the bytes as they are.
 
-`hosts/bucket-serve-answers-with-rotten-bytes` shows it. For other clients each read, even of a range, first reads the whole object. That was not timed.
+`hosts/bucket-serve-answers-with-rotten-bytes` shows it. For other clients each read, even of a range, first reads the whole object. A tester, a model, downloaded 200 MB in ranges of 8 MB in 21 s, against 2 s before, in one run on a busy machine.
