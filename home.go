@@ -1,7 +1,9 @@
 package tabletrail
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -26,6 +28,39 @@ type HomeOptions struct {
 // SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
 // one gets all that the old one has, and that becomes a carrier. The error may wrap ErrNotCurator.
 func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
+	err := db.nameHome(ctx, name, o)
+	if !o.Force || !errors.Is(err, remote.ErrHostReplaced) {
+		return err
+	}
+	notes, failure := db.repo.Metadata()
+	if failure != nil || notes.Remotes[name].Role != repo.Home {
+		return cmp.Or(failure, err)
+	}
+	if err := db.giveUpHome(ctx, notes, name); err != nil {
+		return err
+	}
+	return db.nameHome(ctx, name, o)
+}
+
+// giveUpHome takes the home for gone, and its remote for a new one. A laptop that didn't know the home's address may have
+// found it emptied, and made a carrier there.
+func (db *DB) giveUpHome(ctx context.Context, notes *repo.Metadata, name string) error {
+	branches, err := notes.RemoteBranches(name)
+	if err == nil {
+		err = db.mayMoveHome(ctx, branches)
+	}
+	if err != nil {
+		return err
+	}
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		old := n.Remotes[name]
+		err := n.RemoveRemote(name)
+		n.Remotes[name] = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key, Unchosen: old.Unchosen}
+		return err
+	})
+}
+
+func (db *DB) nameHome(ctx context.Context, name string, o HomeOptions) error {
 	w, err := db.repo.View()
 	if err != nil {
 		return err

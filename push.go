@@ -47,6 +47,9 @@ func (db *DB) Push(ctx context.Context, remoteName, name string) (PushResult, er
 		if result.Moved, err = push(ctx, result.Branch, tip); err == nil {
 			result.FilesSent, err = pushFiles(ctx, client, tip.Hash)
 		}
+		if err == nil && result.Moved && result.Branch == repo.MainBranch && !client.AtHome() {
+			_ = client.TellOfHome(ctx) // the push is done, and the next sync there tells it too
+		}
 		return err
 	})
 	return result, err

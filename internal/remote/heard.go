@@ -120,12 +120,12 @@ func (client *Client) keepAsHeard(n *repo.Metadata, was repo.Role, home *mirror)
 // lastKnown returns main and its review branches in a mirror of the home, or just a later main that is to be put back.
 func (m *mirror) lastKnown(g *history.Graph) (known history.Refs, err error) {
 	known = refsWhere(m.Refs, repo.IsMainOrItsReview)
-	for _, name := range m.Lost.Names() {
-		if ref, judged := ParseLost(name); ref == repo.MainBranch && judged && err == nil {
-			known, err = later(g, known, history.Refs{ref: m.Lost[name]})
+	for _, head := range m.lostMains() {
+		if known, err = later(g, known, history.Refs{repo.MainBranch: head}); err != nil {
+			return nil, err
 		}
 	}
-	return known, err
+	return known, nil
 }
 
 // hear notes a sight of home's main and its review branches, unless the laptop knows of a later one.
@@ -198,7 +198,11 @@ func (client *Client) LostAtHome(notes *repo.Metadata, refs history.Refs) (lost 
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(lost, func(l Load) bool { return !l.Tip.IsStamped() && !v.IsRecovered() }), nil
+	heard, err := history.LoadRefs(client.Repo.Store, notes.Heard) // it outlasts the carrier's remote
+	if err == nil {
+		lost, err = host.addLostMains(lost, &mirror{Refs: heard})
+	}
+	return slices.DeleteFunc(lost, func(l Load) bool { return !l.Tip.IsStamped() && !v.IsRecovered() }), err
 }
 
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.
@@ -233,7 +237,11 @@ func (client *Client) TellOfHome(ctx context.Context) error {
 // newsOfHome returns the moves that tell a carrier with these refs of home's branches. Whatever it reached stays reachable.
 func (client *Client) newsOfHome(refs, known history.Refs) (moves []format.Move, err error) {
 	told := heardIn(refs)
-	heard, err := later(client.Repo.Graph, told, known)
+	own := maps.Clone(told)
+	for _, m := range client.FirstHeard(refs) {
+		own[repo.MainBranch] = m.Head
+	}
+	heard, err := later(client.Repo.Graph, own, known)
 	if err != nil {
 		return nil, err
 	}

@@ -316,6 +316,9 @@ func (client *Client) rememberRole(n *repo.Metadata, stored *repo.Remote) error 
 		home = v.Home
 	}
 	noteHome(n, home)
+	if found.atHome && stored.Role != repo.Home { // so far the laptop has gone by others' word for the home's files
+		n.SearchAgain()
+	}
 	stored.Role = repo.Carrier
 	stored.Naming = home.Naming()
 	stored.Environment = client.Options.Environment

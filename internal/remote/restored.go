@@ -20,41 +20,84 @@ func (client *Client) requireMainPutBack(refs history.Refs) error {
 		return err
 	}
 	lost, err := client.LostAtHome(notes, refs)
-	host := newHoldings(client.Repo, refs)
-	for name, head := range client.Mirror.Lost {
-		if ref, judged := ParseLost(name); ref == repo.MainBranch && judged && err == nil {
-			lost, err = host.addIfLacking(lost, client.Name, repo.Tip{Branch: ref, Commit: head})
-		}
+	if len(lost) == 0 && err == nil {
+		lost, err = client.lostOfOtherSights(notes, refs)
+	}
+	if err == nil {
+		lost, err = newHoldings(client.Repo, refs).addLostMains(lost, &mirror{Lost: client.Mirror.Lost})
 	}
 	if len(lost) == 0 || err != nil {
 		return err
 	}
-	return remedy.SyncFirst.For(fmt.Errorf("%s lacks some of main, and so perhaps of its rules, which this laptop has yet to put back", client.Name), ": sync first")
+	return remedy.SyncFirst.For(fmt.Errorf("%s has lost some of main, and so perhaps of its rules, which this laptop has yet to put back", client.Name), ": sync first")
 }
 
-// LoseKnownMain is for a home that has been read to its end. If that has no main, the next sync puts back the one that the
-// laptop last knew there, by a carrier's word or through a remote that it has since removed.
+// LoseKnownMain is for a home that has been read to its end. The next sync puts back any main that it lacks, and that the
+// laptop knows it to have had by other ways than this remote.
 func (client *Client) LoseKnownMain() error {
 	m, v := client.Mirror, client.Current()
-	if v == nil || !client.AtHome() || v.Generation == 0 || m.Fetched.Generation < v.Generation || !m.Refs[repo.MainBranch].IsZero() {
+	if v == nil || !client.AtHome() || v.Generation == 0 || m.Fetched.Generation < v.Generation {
 		return nil
 	}
 	notes, err := client.Repo.Metadata()
 	if err != nil {
 		return err
 	}
-	last, err := notes.LastHome()
+	lost, err := client.lostOfOtherSights(notes, m.Refs)
+	for _, l := range lost {
+		m.loseJudged(repo.MainBranch, l.Tip.Hash)
+	}
+	return err
+}
+
+// lostOfOtherSights returns the heads of main that a home with these refs lacks, and that the laptop saw there through
+// another remote, which it may have removed. For a home with no main, a carrier's word counts too.
+func (client *Client) lostOfOtherSights(notes *repo.Metadata, refs history.Refs) (lost []Load, err error) {
+	if !client.AtHome() {
+		return nil, nil
+	}
+	others, err := notes.HomesBeside(client.Name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	seen, err := lastSeenOf(client.Repo, notes, last)
+	host := newHoldings(client.Repo, refs)
+	for _, stored := range others {
+		seen, err := loadMirror(client.Repo.Store, stored)
+		if v := client.Current(); err == nil && (v.Holds(seen.Identity) || v.Identity.IsAlike(seen.Identity)) {
+			lost, err = host.addLostMains(lost, seen)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if !refs[repo.MainBranch].IsZero() {
+		return lost, nil
+	}
+	heard, err := notes.HeardOfHome()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if main := seen.Refs[repo.MainBranch]; client.Repo.Store.Has(main) {
-		m.loseJudged(repo.MainBranch, main)
+	return host.addLostMains(lost, &mirror{Refs: heard})
+}
+
+// addLostMains adds those of the heads of main in a mirror of the home that the host lacks.
+func (h holdings) addLostMains(lost []Load, seen *mirror) (_ []Load, err error) {
+	for _, head := range append(seen.lostMains(), seen.Refs[repo.MainBranch]) {
+		if lost, err = h.addIfLacking(lost, "", repo.Tip{Branch: repo.MainBranch, Commit: head}); err != nil {
+			return nil, err
+		}
 	}
-	return nil
+	return lost, nil
+}
+
+// lostMains returns the heads of main that the home had judged, and that are to be put back.
+func (m *mirror) lostMains() (heads []chunk.Hash) {
+	for _, name := range m.Lost.Names() {
+		if ref, judged := ParseLost(name); ref == repo.MainBranch && judged {
+			heads = append(heads, m.Lost[name])
+		}
+	}
+	return heads
 }
 
 // RequireNoRulesLost refuses to give a tip to a recovered home with these refs, if it has no main, and the tip's history

@@ -150,10 +150,13 @@ func isOtherCarrier(m *format.Manifest, identity format.ID) bool {
 	return m.Home.IsNamed() && !m.NamesItself() && !m.Holds(identity)
 }
 
+// ErrHostReplaced is what the error of ErrOtherHost wraps.
+var ErrHostReplaced = fmt.Errorf("%w than it did before: another host of this survey", ErrOtherDatabase)
+
 // ErrOtherHost returns the error for another of the survey's hosts at this remote's address, as when two drives get one letter.
 func (client *Client) ErrOtherHost() error {
-	return fmt.Errorf("%w than it did before: another host of this survey is in the place of %s. Put the right one back, or add this one as a remote of its own",
-		ErrOtherDatabase, client.Name)
+	return fmt.Errorf("%w is in the place of %s. Put the right one back, or add this one as a remote of its own. If the home was emptied, a curator can name this one the home by force",
+		ErrHostReplaced, client.Name)
 }
 
 // IsOtherHost reports whether a recovery of a manifest would change a host's role, since it is not of this remote's host.

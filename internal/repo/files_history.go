@@ -27,8 +27,11 @@ func (n *Metadata) DepthDue() (Depth, error) {
 // NoteSearched records that a search of the whole history has ended.
 func (n *Metadata) NoteSearched() error { return n.Remember(searchedNote, true) }
 
-// TakeNamed removes the files whose cells are in the history of some heads, in a column of any type. It returns each with the
-// first commit that has it. It reads what the commits store, and builds no tables.
+// SearchAgain has the next search go through the whole history.
+func (n *Metadata) SearchAgain() { n.Forget(searchedNote) }
+
+// TakeNamed removes the files whose cells are in the history of some heads, in a column of any type. It returns each with every
+// commit that has it, since some of those may never be sent. It reads what the commits store, and builds no tables.
 func (files Unowed) TakeNamed(ctx context.Context, g *history.Graph, heads []*history.Commit) (debts []Debt, err error) {
 	commits, err := g.Ancestry().Missing(heads...)
 	for i := 0; i < len(commits) && len(files) > 0 && err == nil; i++ {
@@ -38,12 +41,14 @@ func (files Unowed) TakeNamed(ctx context.Context, g *history.Graph, heads []*hi
 				for _, named := range slices.Concat(value.FilesIn(stored.Key()), value.FilesIn(stored.Value())) {
 					if f, wanted := files[named.Sum]; wanted {
 						debts = append(debts, Debt{File: f, Commit: commits[i].Hash})
-						delete(files, f.Sum)
 					}
 				}
 			}
 			err = cmp.Or(err, stored.Err(), ctx.Err())
 		}
+	}
+	for _, d := range debts {
+		delete(files, d.Sum)
 	}
 	return debts, err
 }

@@ -208,9 +208,6 @@ func (r *Repo) OweAndHold(ctx context.Context, debts []Debt) error {
 // AbsentUncommitted returns the files that uncommitted cells bring in, and that the laptop lacks.
 func (w *Work) AbsentUncommitted(ctx context.Context) (Unowed, error) {
 	absent := Unowed{}
-	if !w.Merge.IsZero() { // the cells are others'
-		return absent, nil
-	}
 	_, err := w.newFiles(ctx, chunk.Hash{}, func(f value.File) (bool, error) {
 		place, err := w.Repo.Files.Find(f)
 		if place == filestore.Absent {

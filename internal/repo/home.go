@@ -124,6 +124,21 @@ func (n *Metadata) LastHome() (stored Remote, err error) {
 	return stored, err
 }
 
+// HomesBeside returns what is known of the home through other remotes than one, and through one that was removed.
+func (n *Metadata) HomesBeside(name string) (others []Remote, err error) {
+	for _, other := range n.RemotesThatAre(Home) {
+		if other != name {
+			others = append(others, n.Remotes[other])
+		}
+	}
+	var removed Remote
+	found, err := n.Recall(removedHome, &removed)
+	if found {
+		others = append(others, removed)
+	}
+	return others, err
+}
+
 // ReplaceRemovedHome is for a laptop that has a remote for the home again. That may have been restored meanwhile, so the
 // laptop has yet to look for files which the removed one had.
 func (n *Metadata) ReplaceRemovedHome(home *Remote) error {

@@ -191,6 +191,18 @@ func (w *Work) OpenMerge(ctx context.Context) (*conflict.Open, error) {
 	return open, open.Refresh(ctx, w.Data)
 }
 
+// MergeHeads returns the commits that an open merge joins, if there is one.
+func (w *Work) MergeHeads() ([]*history.Commit, error) {
+	if w.Merge.IsZero() {
+		return nil, nil
+	}
+	open, err := conflict.Load(w.Repo.Graph, w.Merge)
+	if err != nil {
+		return nil, err
+	}
+	return w.Repo.Graph.LoadAll(open.Parents)
+}
+
 // AbortMerge drops the open merge, and puts the working set back as it was before.
 func (w *Work) AbortMerge(ctx context.Context) error {
 	if w.Merge.IsZero() {

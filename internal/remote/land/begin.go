@@ -3,6 +3,7 @@ package land
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"tabletrail/internal/base/async"
 	"tabletrail/internal/bucket"
@@ -21,6 +22,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	known, base := mirror.Reachable(), mirror.Base()
 	identity := mirror.Identity
 	whole := len(mirror.Lost) == 0 // reading the manifest may reset the mirror
+	whole = whole && !s.mayKnowMore()
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
@@ -54,6 +56,14 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	return own, s.findRole(ctx)
+}
+
+// mayKnowMore reports whether the laptop may know more of this home than its remote does: through a second remote for it,
+// or from a carrier that has since been removed.
+func (s *syncer) mayKnowMore() bool {
+	homes := s.notes.RemotesThatAre(repo.Home)
+	hasHearsay := !s.notes.Heard.IsZero() && len(s.notes.RemotesThatAre(repo.Carrier)) == 0
+	return slices.Contains(homes, s.client.Name) && (len(homes) > 1 || hasHearsay)
 }
 
 // mayLackMain reports whether a host has been recovered, and had no main when the laptop last knew its refs.
@@ -117,7 +127,15 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 	if host, err = s.putBack(ctx, host, false); err != nil {
 		return nil, err
 	}
+	return s.submit(ctx, host)
+}
+
+// submit uploads the laptop's own work to a host that it has caught up with, unless that has it all.
+func (s *syncer) submit(ctx context.Context, host remote.Fetched) (*submission, error) {
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)
+	if own == nil && err == nil && !s.client.AtHome() { // work that was only pushed there would not be taken home
+		err = s.client.RecordTip(ctx, s.branch, s.tip)
+	}
 	if own == nil || err != nil {
 		return nil, err
 	}

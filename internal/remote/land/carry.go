@@ -208,10 +208,7 @@ func (s *syncer) tidyCarriers(ctx context.Context) {
 	var err error
 	switch {
 	case !s.client.AtHome():
-		if s.report.Outcome == NothingToSave {
-			err = s.client.RecordTip(ctx, s.branch, s.tip)
-		}
-		err = errors.Join(err, s.client.TellOfHome(ctx), s.client.Unload(nil))
+		err = errors.Join(s.client.TellOfHome(ctx), s.client.Unload(nil))
 	case s.notes.Remotes[s.client.Name].Role == repo.Carrier: // it has just become the home, and may not have had all
 		err = s.client.Unload(nil)
 	case len(s.notes.Remotes) > 1 || len(s.notes.Remotes[s.client.Name].Cargo) > 0:

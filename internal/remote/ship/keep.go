@@ -71,8 +71,12 @@ func leaveOut(files repo.Unowed, ledger remote.Ledger) error {
 // leaveOutCommitted drops the files that a commit of the branch, or of any host, has written.
 func leaveOutCommitted(ctx context.Context, w *repo.Work, files repo.Unowed) error {
 	heads, err := departedHeads(w.Repo, w.Metadata, w.Head.Hash)
+	if err != nil {
+		return err
+	}
+	merging, err := w.MergeHeads()
 	if err == nil {
-		_, err = files.TakeNamed(ctx, w.Repo.Graph, heads)
+		_, err = files.TakeNamed(ctx, w.Repo.Graph, slices.Concat(heads, merging))
 	}
 	return err
 }

@@ -167,7 +167,11 @@ func Drop(r *repo.Repo, files iter.Seq2[value.File, error]) (t Tally, err error)
 		return t, err
 	}
 	if name := n.RemoteWithLosses(); name != "" {
-		return t, errors.New(name + " has lost changes, and this laptop may have the only copy of some files: sync first")
+		doubt := " has not been checked for the files that it had"
+		if n.Remotes[name].Rewound {
+			doubt = " has lost changes"
+		}
+		return t, errors.New(name + doubt + ", and this laptop may have the only copy of some files: sync first")
 	}
 	for f, err := range files {
 		var place filestore.Place

@@ -146,7 +146,7 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 		return format.Verdict{}, err
 	}
 	waiting = slices.Concat(l.gained[gainedBefore:], waiting)
-	name := remote.ReviewBranch(b.refsBut(out.beside), l.name, waiting)
+	name := remote.ReviewBranch(b.refsBut(slices.Concat(out.beside, b.rescuedAmong(l.gained))), l.name, waiting)
 	if out.Follows != nil { // its name must sort after that one's
 		name = remote.ReviewBranch(b.refs, l.name, []*history.Commit{out.Follows})
 	}
@@ -188,6 +188,17 @@ func (b *Batch) waitAgain(ctx context.Context, l *lane, it item, commits []*hist
 	}
 	verdict.Branch, err = b.review(l, verdict.Branch, commits, beside)
 	return verdict, err
+}
+
+// rescuedAmong returns the heads of the rescued branches that are among some commits. Once such work has landed it is in
+// doubt no more, and a hold must not go on under its name.
+func (b *Batch) rescuedAmong(commits []*history.Commit) (heads []chunk.Hash) {
+	for name, head := range b.refs {
+		if remote.IsRescued(name) && remote.Among(commits, head) {
+			heads = append(heads, head)
+		}
+	}
+	return heads
 }
 
 // refsBut returns the batch's refs without those at some heads.

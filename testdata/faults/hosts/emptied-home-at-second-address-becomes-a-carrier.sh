@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Ana joined in camp, from the stick, and has never reached the home. She has its share under another path than the office does, as Z:\rivers is /srv/rivers.
+# The home is emptied, and her sync is the first to arrive. Right: the office can take the home back, by force if need be, and everybody's rows arrive. Control: she comes later.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id INTEGER PRIMARY KEY)" ben; save ben "INSERT INTO t VALUES (2)"
+must on office invite "$W/ana.invitation" --name "ana <ana@example.org>" --no-key
+must on office remote add stick "$W/stick"; must on office sync stick
+XDG_CONFIG_HOME=$W/settings/ana must "$T" join ana.invitation ana --from "$W/stick"
+must ln -s "$W" Z
+edit ana "INSERT INTO t VALUES (1)"; must on ana remote add home "$W/Z/host"
+
+rm -rf host; mkdir host
+triggered && runs ana sync home
+runs office sync; runs office remote recover
+triggered && works office remote home origin --force
+works office sync
+works ana sync home; works ben sync; works office sync
+want "the office's rows" "$(ask office "SELECT id FROM t")" "1 2"
