@@ -219,7 +219,7 @@ func (client *Client) requireNoneQueued(ctx context.Context, v *View, branch str
 	}
 	return client.ReadEntries(ctx, slices.Concat(host.Queue, v.Unread), func(_ format.Entry, work Work, bad error) error {
 		if bad != nil {
-			return fmt.Errorf("a saved sync can't be read, and may be for %s/%s; run 'tabletrail verify --remote' (%v)", client.Name, branch, bad) //nolint:errorlint // the cause must not pass for the outcome
+			return fmt.Errorf("%w: a saved sync can't be read, and may be for %s/%s; 'tabletrail verify --remote' says why", ErrNotFastForward, client.Name, branch)
 		}
 		if work.Branch != branch {
 			return nil
