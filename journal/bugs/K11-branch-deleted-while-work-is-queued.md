@@ -8,3 +8,5 @@
 - **Cost.** A deletion first fetches.
 
 A later tester, a model, showed that an entry which this laptop can't read was passed over. Nothing says which branch it is for, so every deletion now waits until it can be read, or a recovery has gone on without it. `branch-is-deleted-while-unread-work-waits` shows it.
+
+That refusal first exited 1 and quoted the damage, and the simulation failed it, since no command may report damage for a bad ticket. It is now a refusal like its neighbour's, with exit 4, and leaves the damage to `verify --remote`. The cost stays: one bad entry keeps every branch from being deleted until a recovery.
