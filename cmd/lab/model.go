@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -51,14 +52,16 @@ func searchCommand(use, about string, run func(ctx context.Context, s *play.Sear
 func sweepCommand() *cobra.Command {
 	var first uint64
 	var seeds int
-	var with, without []string
+	var with, without, intricacies []string
 	cmd := searchCommand("sweep", "Play random stories", func(ctx context.Context, s *play.Search, _ []string) error {
-		for _, name := range slices.Concat(with, without) {
-			if !slices.Contains(play.Features(), name) {
-				return fmt.Errorf("%q is not among the features: %s", name, strings.Join(play.Features(), ", "))
-			}
+		if err := cmp.Or(among(play.Features(), slices.Concat(with, without)), among(play.Intricacies(), intricacies)); err != nil {
+			return err
 		}
 		with = slices.DeleteFunc(with, func(name string) bool { return slices.Contains(without, name) })
+		if len(intricacies) > 0 {
+			s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.InventIntricate(seed, with, intricacies) })
+			return nil
+		}
 		s.Sweep(ctx, first, seeds, func(seed uint64) play.Story { return play.Invent(seed, with) })
 		if slices.Equal(with, play.Features()) {
 			s.Excesses = s.Shares.Excesses()
@@ -70,7 +73,18 @@ func sweepCommand() *cobra.Command {
 	cmd.Flags().IntVar(&seeds, "seeds", 1000, "how many stories")
 	cmd.Flags().StringSliceVar(&with, "features", play.Features(), "what the stories may use, besides edits, syncs and reviews")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "features to leave out")
+	cmd.Flags().StringSliceVar(&intricacies, "about", nil, "make each story about one or two of these: "+strings.Join(play.Intricacies(), ", "))
 	return cmd
+}
+
+// among returns an error for the first name that is not known.
+func among(known, names []string) error {
+	for _, name := range names {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("%q is not among these: %s", name, strings.Join(known, ", "))
+		}
+	}
+	return nil
 }
 
 func exhaustCommand() *cobra.Command {

@@ -1,6 +1,9 @@
 package model
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // An Answer is a conflict row, and what someone said to it.
 type Answer struct {
@@ -225,7 +228,7 @@ func (m *Model) Tangle(rows []string) map[string]bool {
 		case Parent:
 			holders[f] = []string{f.Row, f.Value}
 		case Key, Code:
-			value := Fact{f.Row[:1], f.Column, f.Value} // a name starts with its table's letter
+			value := Fact{f.Row[:1], f.Column, strings.ToLower(f.Value)} // a name starts with its table's letter
 			holders[value] = append(holders[value], f.Row)
 		}
 	}

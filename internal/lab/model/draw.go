@@ -15,7 +15,7 @@ func (m *Model) noteDraws(seen Events, got Version) {
 		if r.latest.yes == 0 || r.latest.no == 0 {
 			continue
 		}
-		d := draw{fact: f, seen: seen, lost: r.latest.of(!has[f]) & m.ofKind(Edit)}
+		d := draw{fact: f, seen: seen, lost: r.latest.of(!has[f]) & m.ofKind(Edit) &^ m.recounts(f)}
 		if m.overtaken(f.Row, r.decided.of(!has[f]), r.latest.of(has[f])) {
 			d.overtaken = r.decided.of(!has[f])
 		}

@@ -19,6 +19,7 @@ const (
 	Picked     Harm = "picked"     // one person emptied a cell and another wrote in it, and the value simply stands
 	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
 	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
+	Halved     Harm = "halved"     // a change to a parent waits, and what a foreign key's action made of it has landed
 )
 
 // A Fault is one thing that is wrong with a version.
@@ -112,6 +113,8 @@ func (m *Model) against(f Fact, r record, truth bool) (Harm, Events) {
 	switch {
 	case !truth && r.latest.yes != 0 && r.latest.no == 0:
 		return Lost, r.latest.yes
+	case !truth && r.latest.yes&m.recounts(f) != 0:
+		return Lost, r.latest.yes & m.recounts(f)
 	case truth && r.latest.no != 0 && r.latest.yes == 0:
 		return Back, r.latest.no
 	case r.decided.yes != 0 && r.decided.no != 0 && !m.overtaken(f.Row, r.decided.of(!truth), r.latest.of(truth)):
@@ -213,8 +216,11 @@ func (m *Model) follows(events Events, earlier event) bool {
 
 // empties reports whether an event has put nothing in the place of a value, though its row and its column stay.
 func (e event) empties(old Fact) bool {
-	if _, said := e.says[old]; !said || e.kind != Edit || passes(old.Column) || isDefinition(old) {
+	if _, said := e.says[old]; !said || e.kind != Edit || old.Column == Key || old.Column == Code || isDefinition(old) {
 		return false
+	}
+	if old.Column == Parent && !slices.Contains(e.Cleared, old) {
+		return false // the child may only have followed its parent
 	}
 	for f, truth := range e.says {
 		if f.Column == Definition+old.Column || f.Row == old.Row && (f.Column == Name || f.Column == old.Column && (truth || f.Column == Count)) {

@@ -44,6 +44,7 @@ type event struct {
 	waiting []Waiting
 	// says has the facts that it made true or false. rules has those on which a decision took a stand, also by leaving them.
 	says, rules map[Fact]bool
+	Traces
 }
 
 // A Model is everything that people have done in one story.

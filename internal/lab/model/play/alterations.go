@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"tabletrail"
 
 	"tabletrail/internal/lab/model"
@@ -12,15 +11,17 @@ import (
 
 // alterations are the edits that change a definition.
 var alterations = map[string]func(editor) string{
-	"widen":   editor.widen,   // widen TABLE [COLUMN]: a new column, x or one of the [defaults]
-	"narrow":  editor.narrow,  // narrow TABLE COLUMN
-	"rename":  editor.rename,  // rename TABLE [COLUMN]
-	"retype":  editor.retype,  // retype TABLE [id]: its count from COUNTER to INTEGER, or its id from INTEGER to TEXT, or back
-	"require": editor.require, // require TABLE COLUMN: NOT NULL
-	"rekey":   editor.rekey,   // rekey TABLE: the rows' names become its key or, if they are, it gets its first key back
-	"unkey":   editor.unkey,   // unkey TABLE: it has no key
-	"rebuild": editor.rebuild, // rebuild TABLE: a copy of it takes its place
-	"drop":    editor.drop,    // drop TABLE
+	"widen":    editor.widen,    // widen TABLE [COLUMN]: a new column, x or one of the [defaults]
+	"narrow":   editor.narrow,   // narrow TABLE COLUMN
+	"rename":   editor.rename,   // rename TABLE [COLUMN]
+	"retype":   editor.retype,   // retype TABLE [id]: its count from COUNTER to INTEGER, or its id from INTEGER to TEXT, or back
+	"require":  editor.require,  // require TABLE COLUMN: NOT NULL
+	"rekey":    editor.rekey,    // rekey TABLE: the rows' names become its key or, if they are, it gets its first key back
+	"unkey":    editor.unkey,    // unkey TABLE: it has no key
+	"rebuild":  editor.rebuild,  // rebuild TABLE [WAY]: a copy of it takes its place, made in one of the [copyings]
+	"renumber": editor.renumber, // renumber TABLE [WAY]: the same, with each id one higher
+	"reorder":  editor.reorder,  // reorder TABLE [WAY]: the same, with the ids 1 and 2 exchanged
+	"drop":     editor.drop,     // drop TABLE
 }
 
 // usual is the default of the column d.
@@ -94,43 +95,6 @@ func (e editor) unkey() string {
 		return ""
 	}
 	return e.alter("DROP PRIMARY KEY")
-}
-
-// rebuild follows SQLite's own recipe for changing a table.
-func (e editor) rebuild() string {
-	var parts []string
-	var key []string
-	for _, c := range e.t.columns {
-		parts = append(parts, c.Name+" "+c.Type+e.constraintOn(stem(c.Name)))
-	}
-	for _, first := range e.t.key {
-		key = append(key, e.t.column(first))
-	}
-	if len(key) > 0 {
-		parts = append(parts, "PRIMARY KEY ("+strings.Join(key, ", ")+")")
-	}
-	return fmt.Sprintf("PRAGMA foreign_keys = OFF; CREATE TABLE fresh (%s); INSERT INTO fresh SELECT * FROM %s; "+
-		"DROP TABLE %[2]s; ALTER TABLE fresh RENAME TO %[2]s; PRAGMA foreign_keys = ON;", strings.Join(parts, ", "), e.t.name)
-}
-
-func (e editor) constraintOn(column string) string {
-	parent := e.table(sites)
-	switch column {
-	case model.Code:
-		return " UNIQUE"
-	case model.Parent:
-		return e.references(parent.name, parent.column(e.referred))
-	default:
-		return defaults[column]
-	}
-}
-
-func (w *world) references(table, column string) string {
-	clause := fmt.Sprintf(" REFERENCES %s (%s)", table, column)
-	if w.story.has(cascade) {
-		clause += " ON UPDATE CASCADE ON DELETE CASCADE"
-	}
-	return clause
 }
 
 func (e editor) drop() string {

@@ -40,7 +40,13 @@ var edits = map[string]func(editor) string{
 	"replace": editor.replace, // replace SITE KEY: a move that deletes the site which has that key
 	"swap":    editor.swap,    // swap SITE KEY: two sites exchange keys
 	"recode":  editor.recode,  // recode SITE KEY: the code that goes with that key, exchanged with any site that has it
-	"rehome":  editor.rehome,  // rehome SAMPLE KEY: to the site with that key
+	"rehome":  editor.rehome,  // rehome SAMPLE KEY: to the site with that key, or rehome JAR NUMBER: to that sample
+
+	"respell": editor.respell, // respell SITE: its code in the other case
+	"zero":    editor.zero,    // zero ROW: n = 0
+	"upsert":  editor.upsert,  // upsert ROW: add, written as an INSERT that meets the row
+	"recount": editor.recount, // recount ROW [WAY]: its count is emptied in one of the [emptyings], and as many are added again
+	"reenter": editor.reenter, // reenter ROW: REPLACE, with a new value in v
 }
 
 func isEdit(verb string) bool { return edits[verb] != nil || alterations[verb] != nil }
@@ -197,7 +203,7 @@ func (e editor) sample() string {
 		key = 1
 		for _, row := range t.rows {
 			id, _ := strconv.Atoi(row[model.Key])
-			if row[model.Parent] == reference {
+			if strings.EqualFold(row[model.Parent], reference) {
 				key = max(key, id+1)
 			}
 		}
@@ -213,17 +219,15 @@ func (e editor) jar() string {
 	return e.insertRow(e.table(jars), cells)
 }
 
-// byHand reports whether the row may have children that no foreign key's action looks after.
-func (e editor) byHand() bool {
-	return stem(e.t.name) == sites && e.table(samples).name != "" && !e.story.has(cascade)
-}
+// hasSamples reports whether the row is a site, and the table of its children is there.
+func (e editor) hasSamples() bool { return stem(e.t.name) == sites && e.table(samples).name != "" }
 
 func (e editor) deleteChildren(site model.Row) string {
-	if !e.byHand() {
+	if !e.hasSamples() || e.onDelete() != "" {
 		return ""
 	}
 	t := e.table(samples)
-	return fmt.Sprintf("DELETE FROM %s WHERE %s = '%s';", t.name, t.column(model.Parent), site[e.referred])
+	return fmt.Sprintf("DELETE FROM %s WHERE %s = '%s'%s;", t.name, t.column(model.Parent), site[e.referred], e.collation())
 }
 
 func (e editor) delete() string {
@@ -234,18 +238,18 @@ func (e editor) delete() string {
 func (e editor) change(row model.Row, column, from, to string) string {
 	e.row = row
 	statement := e.set(column, "'"+to+"'")
-	if statement == "" || column != e.referred || !e.byHand() {
+	if statement == "" || column != e.referred || !e.hasSamples() || e.story.has(cascade) {
 		return statement
 	}
 	t := e.table(samples)
-	return statement + fmt.Sprintf("UPDATE %s SET %s = '%s' WHERE %[2]s = '%[4]s';", t.name, t.column(model.Parent), to, from)
+	return statement + fmt.Sprintf("UPDATE %s SET %s = '%s' WHERE %[2]s = '%[4]s'%[5]s;", t.name, t.column(model.Parent), to, from, e.collation())
 }
 
 // exchange gives the row a value, and its old one to any row that has that value.
 func (e editor) exchange(column, value string) string {
 	old, other := e.row[column], e.t.where(column, value)
 	switch {
-	case old == value:
+	case strings.EqualFold(old, value):
 		return ""
 	case other == nil:
 		return e.change(e.row, column, old, value)
@@ -275,6 +279,9 @@ func (e editor) swap() string {
 func (e editor) recode() string { return e.exchange(model.Code, codeOf(e.arg)) }
 
 func (e editor) rehome() string {
+	if stem(e.t.name) == jars {
+		return e.rehomeJar()
+	}
 	site := e.table(sites).where(model.Key, e.arg)
 	if site == nil {
 		return ""

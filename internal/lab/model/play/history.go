@@ -154,7 +154,9 @@ func (l *laptop) observeBranch(name string, head tabletrail.Hash, waiting []tabl
 	at := l.viewpointWith(head, slices.DeleteFunc(holds, func(h *hold) bool { return !h.open || !strings.HasPrefix(h.branch, home) }))
 	l.check(head, at, "on "+name)
 	if was != "" {
-		l.require(l.model.TakenBack(at.Seen, l.tablesAt(was).Version, l.tablesAt(head).Version), "on "+name, l.tablesAt(head))
+		before, after := l.branchAt(was), l.tablesAt(head)
+		l.require(l.model.TakenBack(at.Seen, before.Tables, after.Version), "on "+name, after)
+		l.require(l.model.Halved(at, before, after.Version), "on "+name, after)
 	}
 	if l.head() == head && l.state().Branch() == mainBranch {
 		l.checkListed(l.model.Held(at, l.tablesAt(head).Version))

@@ -61,14 +61,20 @@ type inventor struct {
 	cast []string
 	// rows are those that the story is mostly about, so that people meet.
 	rows, tables []string
+	// commits are the patterns of a step that edits.
+	commits []string
 }
 
 // Invent returns a seed's story. It uses a few of the named features, since a story with all would rarely repeat any.
-func Invent(seed uint64, names []string) Story {
+func Invent(seed uint64, names []string) Story { return invent(seed, names, nil) }
+
+// invent returns a story that may use some features, and is sure to use some [intricacies].
+func invent(seed uint64, names, sure []string) Story {
 	in := inventor{Rand: rand.New(rand.NewPCG(seed, 0)), tables: []string{sites, sites, samples}}
 	if slices.Contains(names, calm) && in.IntN(len(names)) == 0 {
 		return in.calmStory()
 	}
+	in.commits = []string{"EDIT", "EDIT", "EDIT", "EDIT", "EDIT, EDIT", "EDIT, EDIT, EDIT"}
 	in.cast = people[in.IntN(2) : 3+in.IntN(2)]
 	in.rows = [][]string{{"site1"}, {"site1", "site1", "site2", "site3"}, {"site#", "sample#"}, {"site1", "sample1"}}[in.IntN(4)]
 	var story Story
@@ -82,6 +88,9 @@ func Invent(seed uint64, names []string) Story {
 		if in.Float64() < max(share, 2.5/float64(len(names))) {
 			in.use(name, &story)
 		}
+	}
+	for _, name := range sure {
+		in.stress(name, &story)
 	}
 	if len(in.edits) < 5 {
 		in.edits = append(in.edits, "edit ROW", "add ROW")
@@ -121,7 +130,7 @@ func (in *inventor) steps() []Step {
 	case dice < 55 && len(in.deeds) > 0:
 		step.What = in.pick(in.deeds)
 	default:
-		step.What = in.pick([]string{"EDIT", "EDIT", "EDIT", "EDIT", "EDIT, EDIT", "EDIT, EDIT, EDIT"})
+		step.What = in.pick(in.commits)
 	}
 	step.What = in.fill(step.What)
 	if verb, _, _ := strings.Cut(step.What, " "); slices.Contains(merging, verb) {
@@ -145,6 +154,8 @@ func (in *inventor) fill(pattern string) string {
 		{"ROW", in.rows},
 		{"TABLE", in.tables},
 		{"PERSON", in.cast},
+		{"COPYING", slices.Sorted(maps.Keys(copyings))},
+		{"EMPTYING", slices.Sorted(maps.Keys(emptyings))},
 		{"#", []string{"1", "1", "2", "2", "3"}},
 	} {
 		for strings.Contains(pattern, blank.word) {

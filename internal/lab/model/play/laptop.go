@@ -66,7 +66,9 @@ func (l *laptop) run(edits string, now tables) tables {
 		}
 		l.say("%s", sql)
 		if _, err := l.db.Exec(l.ctx, "BEGIN; PRAGMA defer_foreign_keys = ON;"+sql+"COMMIT"); !l.refusedTo("edit", err) {
+			was := now
 			now = l.working()
+			l.trace(strings.Fields(edit)[0], was, now)
 			l.joinReplaced(first, now)
 		}
 	}
@@ -75,7 +77,16 @@ func (l *laptop) run(edits string, now tables) tables {
 
 func (l *laptop) edit(edits string) bool {
 	before := l.tablesAt(l.head())
-	return l.commitEdits(before, l.run(edits, before))
+	after := l.run(edits, before)
+	traces := l.tracesLeft(edits, before, after)
+	if !l.commitEdits(before, after) {
+		if len(traces.Recounted) > 0 {
+			l.fail(string(model.Lost), "there is nothing to commit, though %v was added", traces.Recounted)
+		}
+		return false
+	}
+	l.model.Trace(traces)
+	return true
 }
 
 func (l *laptop) commitEdits(before, after tables) bool {

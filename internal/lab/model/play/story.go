@@ -27,13 +27,17 @@ const (
 	cascade  = "cascade"   // samples follow their site by ON UPDATE CASCADE and ON DELETE CASCADE
 	byCode   = "by-code"   // they refer to a UNIQUE column, and not to the key
 	childKey = "child-key" // the reference is part of their key
+	deletes  = "deletes"   // they go with their site by ON DELETE CASCADE, whether or not they follow it
+	setNull  = "set-null"  // they lose their site by ON DELETE SET NULL, unless it is part of their key
+	noCase   = "nocase"    // the codes ignore case
+	plots    = "plots"     // each site has two samples, so that halves of two jars' references can name a third sample
 	locked   = "locked"    // a rule holds changes to the sites
 	mostRows = "most-rows" // a rule holds a sync that overwrites two rows of a table
 	backlog  = "backlog"   // work waits whole
 	offline  = "offline"   // there is no host: each person has a branch of one copy
 )
 
-var surveyWords = []string{cascade, byCode, childKey, locked, mostRows, backlog, offline}
+var surveyWords = []string{cascade, byCode, childKey, deletes, setNull, noCase, plots, locked, mostRows, backlog, offline}
 
 // A Story is what some people do.
 type Story struct {

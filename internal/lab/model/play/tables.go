@@ -56,10 +56,10 @@ func (t *table) column(first string) string {
 	return ""
 }
 
-// where returns the first row with a value in a column, or nil.
+// where returns the first row with a value in a column, or nil. Only codes can differ by case alone, and then they are equal.
 func (t *table) where(column, value string) model.Row {
 	for _, row := range t.rows {
-		if row[column] == value {
+		if strings.EqualFold(row[column], value) {
 			return row
 		}
 	}
@@ -71,7 +71,7 @@ func (t *table) keyOf(row model.Row) string {
 	for _, column := range t.key {
 		cells = append(cells, row[column])
 	}
-	return strings.Join(cells, ",")
+	return strings.ToLower(strings.Join(cells, ","))
 }
 
 // add appends a row, given as text for each column.
@@ -98,7 +98,7 @@ func (ts tables) table(first string) *table { return cmp.Or(ts.byStem[first], &t
 func (ts tables) namesAt(table string, key []tabletrail.Value) (names []string) {
 	t := ts.table(stem(table))
 	for _, row := range t.rows {
-		if len(key) > 0 && t.keyOf(row) == strings.Join(texts(key), ",") {
+		if len(key) > 0 && strings.EqualFold(t.keyOf(row), strings.Join(texts(key), ",")) {
 			names = append(names, row[model.Name])
 		}
 	}
@@ -167,7 +167,7 @@ func (ts tables) withParent(row model.Row, referred string) model.Row {
 	switch {
 	case row[ofSample] != "":
 		for _, sample := range ts.table(samples).rows {
-			if sample[model.Key] == row[ofSample] && (row[model.Parent] == "" || row[model.Parent] == sample[model.Parent]) {
+			if sample[model.Key] == row[ofSample] && (row[model.Parent] == "" || strings.EqualFold(row[model.Parent], sample[model.Parent])) {
 				parent = sample
 			}
 		}

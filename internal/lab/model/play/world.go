@@ -72,6 +72,8 @@ type world struct {
 	added       map[int64]bool
 	// subtracted has those that were.
 	subtracted []string
+	// traces are what the statements since the last commit have done, beyond their sum.
+	traces model.Traces
 
 	// answers are those of the present step, and used counts how many have been given.
 	answers []string
@@ -199,6 +201,7 @@ func (w *world) take(step Step) {
 	w.answers, w.used = step.Answers, 0
 	w.clashed = false
 	verb, rest, _ := strings.Cut(step.What, " ")
+	w.traces = model.Traces{}
 	taken := false
 	l := w.laptop(step.Who)
 	w.result.Shares.note(stepsDropped, w.model.Full(eventsForTheEnd))
@@ -267,11 +270,11 @@ func (s Story) mentions(start string) bool {
 // firstTables makes two sites, the first of which has a sample. The other tables are there if the story needs them.
 func (w *world) firstTables() string {
 	var code, first, second string
-	reference, site := "INTEGER", "1"
+	reference, site, otherSite := "INTEGER", "1", "2"
 	if w.story.has(byCode) {
-		code = ", code TEXT UNIQUE"
+		code = ", code TEXT" + w.collation() + " UNIQUE"
 		first, second = ", 'code1'", ", 'code2'"
-		reference, site = "TEXT", "'code1'"
+		reference, site, otherSite = "TEXT"+w.childCollation(), "'code1'", "'code2'"
 	}
 	key := "id"
 	if w.story.has(childKey) {
@@ -285,6 +288,11 @@ func (w *world) firstTables() string {
 	sql += fmt.Sprintf("INSERT INTO sites VALUES (1%s, %s), (2%s, %s);", first, row("S"), second, row("S"))
 	sql += fmt.Sprintf("CREATE TABLE samples (id INTEGER, site %s%s, %s, PRIMARY KEY (%s));", reference, w.references(sites, w.referred), cells, key)
 	sql += fmt.Sprintf("INSERT INTO samples VALUES (1, %s, %s);", site, row("C"))
+	if w.story.has(plots) && w.story.has(childKey) {
+		for _, place := range []string{"2, " + site, "1, " + otherSite, "2, " + otherSite} {
+			sql += fmt.Sprintf("INSERT INTO samples VALUES (%s, '%s', '%s', NULL, 0);", place, w.fresh("C"), w.fresh("v"))
+		}
+	}
 	if w.story.mentions("jar") {
 		var column, value string
 		jarKey := ofSample

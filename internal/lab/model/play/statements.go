@@ -1,0 +1,99 @@
+package play
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tabletrail"
+	"tabletrail/internal/lab/model"
+)
+
+// This file has the edits whose statements mean more than the difference that they make.
+
+// emptyings are the values by which a count N is emptied.
+var emptyings = map[string]string{"typed": "0", "taken": "N - AMOUNT"}
+
+func (e editor) zero() string { return e.set(model.Count, "0") }
+
+// recount leaves out a count that someone has subtracted from, and nobody subtracts from it later. Both would rightly count.
+func (e editor) recount() string {
+	amount, column := e.row[model.Count], e.t.column(model.Count)
+	sightings, _ := valuesIn(model.Count, amount)
+	isCounter := slices.ContainsFunc(e.t.columns, func(c tabletrail.Column) bool { return c.Name == column && c.Type == "COUNTER" })
+	isSubtracted := slices.ContainsFunc(sightings, func(s string) bool { return slices.Contains(e.subtracted, s) })
+	emptying := emptyings[cmp.Or(e.arg, "typed")]
+	if len(sightings) == 0 || !isCounter || isSubtracted || emptying == "" {
+		return ""
+	}
+	maps.DeleteFunc(e.added, func(added int64, _ bool) bool { return slices.Contains(sightings, fmt.Sprint(added)) })
+	e.subtracted = append(e.subtracted, sightings...)
+	for _, sighting := range sightings {
+		e.traces.Recounted = append(e.traces.Recounted, model.Fact{Row: e.row[model.Name], Column: model.Count, Value: sighting})
+	}
+	return e.set(model.Count, strings.NewReplacer("AMOUNT", amount, "N", column).Replace(emptying)) + e.set(model.Count, column+" + "+amount)
+}
+
+// rowWith returns the row as SQL, with some cells changed.
+func (e editor) rowWith(changed model.Row) string {
+	var cells []string
+	for _, c := range e.t.columns {
+		cell := "NULL"
+		if text := cmp.Or(changed[stem(c.Name)], e.row[stem(c.Name)]); text != "" {
+			cell = "'" + text + "'"
+		}
+		cells = append(cells, cell)
+	}
+	return strings.Join(cells, ", ")
+}
+
+func (e editor) upsert() string {
+	if len(e.t.key) == 0 || e.add() == "" {
+		return ""
+	}
+	values := e.rowWith(model.Row{model.Count: fmt.Sprint(model.Sighting(e.sightings - 1))})
+	return fmt.Sprintf("INSERT INTO %s VALUES (%s) ON CONFLICT DO UPDATE SET %s = %[3]s + excluded.%[3]s;", e.t.name, values, e.t.column(model.Count))
+}
+
+func (e editor) reenter() string {
+	if len(e.t.key) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("REPLACE INTO %s VALUES (%s);", e.t.name, e.rowWith(model.Row{"v": e.fresh("v")}))
+}
+
+// trace notes the parents that children have lost by one edit.
+func (w *world) trace(verb string, before, after tables) {
+	for f, truth := range model.Changes(before.Version, after.Version) {
+		if truth || f.Column != model.Parent {
+			continue
+		}
+		hasAction := strings.HasPrefix(f.Row, letters[jars]) || w.onDelete() != ""
+		parentIsGone := !w.model.Has(after.Version, model.Fact{Row: f.Value, Column: model.Name, Value: f.Value})
+		switch {
+		case verb == "clear":
+			w.traces.Cleared = append(w.traces.Cleared, f)
+		case hasAction && parentIsGone && (verb == "delete" || verb == "replace"):
+			w.traces.Cascaded = append(w.traces.Cascaded, f)
+		}
+	}
+}
+
+// besideAdditions are the edits after and before which an addition in the same commit is still one.
+var besideAdditions = []string{"recount", "add", "upsert", "edit", "insert", "sample", "jar", "respell"}
+
+// tracesLeft returns the traces that still hold after all the edits of a commit.
+func (w *world) tracesLeft(edits string, before, after tables) model.Traces {
+	traces := w.traces
+	traces.Recounted = slices.DeleteFunc(traces.Recounted, func(f model.Fact) bool {
+		return !w.model.Has(before.Version, f) || !w.model.Has(after.Version, f)
+	})
+	for edit := range strings.SplitSeq(edits, ",") {
+		if verb, _, _ := strings.Cut(strings.TrimSpace(edit), " "); !slices.Contains(besideAdditions, verb) {
+			traces.Recounted = nil
+		}
+	}
+	return traces
+}
