@@ -146,7 +146,7 @@ The exhaustive search failed in 155 of 190,997 stories at 29a3ae1, and in 6 of 2
 
 The first eleven sweeps of 100,000 left 37 shrunk stories that failed at 325ac2d. The last five of those sweeps hardly fell, though each failure was mended. The 37 were then mended by their classes, or found to be the model's.
 
-The last sweep and the last long storms came before one more mend, 8ea6ba6. The aim was three clean sweeps in a row, and it was missed. One of the 21 sweeps of 100,000 was clean. `play/testdata/open.txt` has the stories that still fail:
+The last sweep and the last long storms came before one more mend, 8ea6ba6. The aim was three clean sweeps in a row, and it was missed. One of the 21 sweeps of 100,000 was clean. These stories still failed then, and [all pass now](bugs/C3-model-fails-right-results.md):
 
 | story | judged to be |
 | --- | --- |

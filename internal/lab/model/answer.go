@@ -16,6 +16,8 @@ type Answer struct {
 	// the base, and Chosen those that the answer asked for.
 	Column        string
 	Shown, Chosen []string
+	// ShowedEmpty says that ours or theirs had NULL in that cell.
+	ShowedEmpty bool
 	// StillHeld has what ours lacked only because it waits on another branch of the same review, which may yet bring it.
 	StillHeld []string
 
@@ -69,11 +71,15 @@ func (m *Model) Decide(at Viewpoint, ours, got Version, answers []Answer) (decis
 		if m.takesAStand(all, f, r, had[f], has[f]) {
 			rules[f] = has[f]
 		}
-		if m.isAmong(all.Disputed, f) && had[f] && !has[f] {
+		onlyWaits := r.latest.no != 0 && r.latest.no&^m.PutBack(at, f.Row) == 0
+		if m.isAmong(all.Disputed, f) && (had[f] || onlyWaits) && !has[f] {
 			says[f] = false // work that still waits may have said so too, and may yet be turned down
 		}
 	}
-	return m.decision(Decision, at, says, rules), faults
+	m.settleRecounts(at.Seen, func(f Fact) bool { return m.isAboutCountOf(answers, f.Row) })
+	decision = m.decision(Decision, at, says, rules)
+	m.events[len(m.events)-1].answers = answers
+	return decision, faults
 }
 
 // takesAStand reports whether an answer has decided a fact, which was true or false before it and is so now.
@@ -92,6 +98,7 @@ func (m *Model) Reject(at Viewpoint, got Version, branch Waiting) (rejection Eve
 		}
 		return asked
 	})
+	m.settleRecounts(branch.Work, func(Fact) bool { return true })
 	return m.decision(Rejection, at, says, rules), faults
 }
 

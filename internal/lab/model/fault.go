@@ -19,7 +19,7 @@ const (
 	Picked     Harm = "picked"     // one person emptied a cell and another wrote in it, and the value simply stands
 	Overruled  Harm = "overruled"  // two decisions differ, and one of them was dropped
 	TakenBack  Harm = "taken back" // a rejection removed what the shared branch had
-	Halved     Harm = "halved"     // a change to a parent waits, and what a foreign key's action made of it has landed
+	Halved     Harm = "halved"     // the deletion of a parent waits, and what a foreign key's action made of it has landed
 )
 
 // A Fault is one thing that is wrong with a version.
@@ -57,7 +57,7 @@ func (m *Model) faults(seen Events, got Version) []Fault {
 		r := records[f]
 		r.decided = r.decided.without(m.overtakenIn(seen, f))
 		if harm, by := m.against(f, r, has[f]); harm != "" && !m.lostADraw(seen, f, by) && !m.isMoot(seen, f, by, got) {
-			faults = append(faults, Fault{harm, f, by})
+			faults = append(faults, Fault{Harm: harm, Fact: f, by: by})
 		}
 	}
 	return slices.Concat(faults, m.summed(seen, got), m.overwritten(seen, records, has))
@@ -172,13 +172,34 @@ func (m *Model) overwritten(seen Events, records map[Fact]record, has map[Fact]b
 			}
 			for f := range has {
 				writers := records[f].latest.yes
-				if f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^latest.no == 0 && m.passedEachOther(writers, e, old) {
-					faults = append(faults, Fault{Picked, old, e.bit})
+				replaces := f.Row == old.Row && f.Column == old.Column && writers != 0 && writers&^latest.no == 0
+				if replaces && m.passedEachOther(writers, e, old) && !m.wasWeighed(seen, old, f) && !m.wasRewritten(seen, f, records[f], e) {
+					faults = append(faults, Fault{Harm: Picked, Fact: old, by: e.bit})
 				}
 			}
 		}
 	}
 	return faults
+}
+
+// wasWeighed reports whether a person has chosen a value in a conflict row whose other side had emptied that cell of the
+// old one. A second emptying equals the first, and so is no new change.
+func (m *Model) wasWeighed(seen Events, old, stands Fact) bool {
+	weighs := func(a Answer) bool {
+		isAtCell := a.Column == old.Column && m.isOneOf(a.Rows, old.Row)
+		return isAtCell && a.ShowedEmpty && slices.Contains(a.Shown, old.Value) && slices.Contains(a.Chosen, stands.Value)
+	}
+	return slices.ContainsFunc(m.events, func(e event) bool { return e.bit&seen != 0 && slices.ContainsFunc(e.answers, weighs) })
+}
+
+// wasRewritten reports whether a value was written again by someone who saw its cell empty, and has since been removed
+// only by work that was held back.
+func (m *Model) wasRewritten(seen Events, stands Fact, r record, emptying event) bool {
+	if r.latest.no == 0 || r.latest.no&^m.heldBack[stands] != 0 {
+		return false
+	}
+	writers := m.records(seen &^ r.latest.no)[stands].latest.yes
+	return slices.ContainsFunc(m.events, func(e event) bool { return e.bit&writers != 0 && m.shownTo(e, stands.Row)&emptying.bit != 0 })
 }
 
 // leavesEmpty reports whether an event is the one that emptied a cell.
@@ -230,14 +251,18 @@ func (e event) empties(old Fact) bool {
 	return true
 }
 
-// TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection.
+// TakenBack returns what the shared branch has lost in one step, for no other reason than a rejection. An answer to a conflict
+// row about that very fact, given with the rejection in sight, is another reason.
 func (m *Model) TakenBack(seen Events, before, after Version) (faults []Fault) {
 	rejections := m.ofKind(Rejection)
 	records := m.records(seen)
 	changes := Changes(Version{facts: m.plainAll(before.facts)}, Version{facts: m.plainAll(after.facts)})
 	for _, f := range sortedFacts(changes) {
-		if by := records[f].latest.of(changes[f]); by != 0 && by&^rejections == 0 && records[f].latest.of(!changes[f]) == 0 {
-			faults = append(faults, Fault{TakenBack, f, by})
+		r, truth := records[f], changes[f]
+		by := r.latest.of(truth)
+		wasAsked := slices.ContainsFunc(m.events, func(e event) bool { return e.kind == Decision && e.bit&r.decided.of(truth) != 0 && by&^e.past == 0 })
+		if by != 0 && by&^rejections == 0 && r.latest.of(!truth) == 0 && !wasAsked {
+			faults = append(faults, Fault{Harm: TakenBack, Fact: f, by: by})
 		}
 	}
 	return faults

@@ -44,6 +44,8 @@ type event struct {
 	waiting []Waiting
 	// says has the facts that it made true or false. rules has those on which a decision took a stand, also by leaving them.
 	says, rules map[Fact]bool
+	// answers are those that a decision gave.
+	answers []Answer
 	Traces
 }
 
@@ -59,10 +61,14 @@ type Model struct {
 	draws     []draw
 	// reverted has the events that anybody has reverted.
 	reverted Events
+	// heldBack has for each fact the work that was ever kept from changing it on a shared branch.
+	heldBack map[Fact]Events
 }
 
 // New returns a model in which nothing has happened.
-func New() *Model { return &Model{joined: map[string]string{}, added: map[string]bool{}} }
+func New() *Model {
+	return &Model{joined: map[string]string{}, added: map[string]bool{}, heldBack: map[Fact]Events{}}
+}
 
 // Add notes that a sighting is added to a count, and not typed as part of its value.
 func (m *Model) Add(amount int64) { m.added[strconv.FormatInt(amount, 10)] = true }

@@ -170,3 +170,79 @@ func TestALaterAnswerLeavesARowThatCameBack(t *testing.T) {
 		}
 	}
 }
+
+// Both empty a count, and one of them adds as many again.
+func TestAnEmptyingLeavesSightingsThatWereAddedAgain(t *testing.T) {
+	empty := version(site("S1", "1", "a", "0"), marsh)
+	f := newFork(empty, version(weir, marsh))
+	f.Trace(model.Traces{Recounted: []model.Fact{{Row: "S1", Column: model.Count, Value: "1"}}})
+	if got := harms(f.Faults(model.Viewpoint{Seen: f.both}, empty)); !slices.Contains(got, model.Lost) {
+		t.Errorf("got %v", got)
+	}
+}
+
+// A tale is a model whose events are told one at a time.
+type tale struct{ *model.Model }
+
+func (m tale) edit(at model.Viewpoint, before, after model.Version) model.Events {
+	return m.Record(model.Edit, at, model.Changes(before, after))
+}
+
+func seeing(events model.Events) model.Viewpoint { return model.Viewpoint{Seen: events} }
+
+// The office edits a site. Ann deletes it, and its sample goes by cascade. Her deletion of the site waits.
+func TestACascadeWaitsWithItsCause(t *testing.T) {
+	child := sample("C1", "S1")
+	base, edited := version(weir, marsh, child), version(site("S1", "1", "x", "1"), marsh, child)
+	for shared, right := range map[*model.Version]bool{&edited: true, new(valued("x", "b")): false} {
+		m := tale{model.New()}
+		root := m.edit(seeing(0), version(), base)
+		office := root | m.edit(seeing(root), base, edited)
+		ann := m.edit(seeing(root), base, version(marsh))
+		m.Trace(model.Traces{Cascaded: []model.Fact{{Row: "C1", Column: model.Parent, Value: "S1"}}})
+		hold := m.Hold(ann, model.Branch{Seen: office | ann, Tables: *shared}, model.Branch{Seen: root | ann, Tables: version(marsh)})
+		at := model.Viewpoint{Seen: office | ann, Waiting: []model.Waiting{hold}}
+		if faults := m.Halved(at, model.Branch{Seen: office, Tables: edited}, *shared); right != (len(faults) == 0) {
+			t.Errorf("the faults are %v", faults)
+		}
+	}
+}
+
+var emptied = version(model.Row{model.Name: "S1", model.Key: "1", model.Count: "1"}, marsh)
+
+// The office deletes a row, and brings it back with an empty cell. Bob writes in that cell, and keeps his value in a
+// conflict row. Ann empties it too.
+func TestOnlyAnAnswerAgainstAnEmptyCellExcusesAPick(t *testing.T) {
+	for _, showedEmpty := range []bool{true, false} {
+		f := newFork(valued("y", "b"), version(marsh))
+		deletion := f.both &^ (f.both >> 1)
+		f.both |= tale{f.Model}.edit(seeing(f.root|deletion), version(marsh), emptied)
+		answer := model.Answer{Column: "v", Rows: []string{"S1"}, Shown: []string{"a", "y"}, Chosen: []string{"y"}, ShowedEmpty: showedEmpty}
+		decision, _ := f.Decide(seeing(f.both), valued("y", "b"), valued("y", "b"), []model.Answer{answer})
+		second := tale{f.Model}.edit(seeing(f.root), valued("a", "b"), emptied)
+		if faults := f.Faults(seeing(f.both|decision|second), valued("y", "b")); showedEmpty != (len(faults) == 0) {
+			t.Errorf("the faults are %v", faults)
+		}
+	}
+}
+
+// Ann's value is held, since Bob emptied that cell. She writes it again, and then deletes the row.
+func TestARewritingExcusesAPickOnlyWhileItStands(t *testing.T) {
+	full := valued("y", "b")
+	for _, removalIsHeld := range []bool{true, false} {
+		f := newFork(emptied, full)
+		anns := f.both &^ (f.both >> 1)
+		hold := f.Hold(anns, model.Branch{Seen: f.both, Tables: emptied}, model.Branch{Seen: f.root | anns, Tables: full})
+		hold.Heard = true
+		at := model.Viewpoint{Seen: f.both, Waiting: []model.Waiting{hold}}
+		at.Seen |= tale{f.Model}.edit(at, emptied, full)
+		removal := tale{f.Model}.edit(at, full, version(marsh))
+		at.Seen |= removal
+		if removalIsHeld {
+			f.Hold(removal, model.Branch{Seen: at.Seen, Tables: full}, model.Branch{Seen: at.Seen, Tables: version(marsh)})
+		}
+		if got := harms(f.Faults(seeing(at.Seen), full)); removalIsHeld == slices.Contains(got, model.Picked) {
+			t.Errorf("held: %v, and the harms are %v", removalIsHeld, got)
+		}
+	}
+}

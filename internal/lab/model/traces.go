@@ -32,6 +32,20 @@ func (m *Model) recounts(f Fact) (events Events) {
 	return events &^ m.reverted
 }
 
+// settleRecounts forgets those of some events' recounts that a decision was about. The number doesn't show if it kept them.
+func (m *Model) settleRecounts(events Events, isAbout func(Fact) bool) {
+	for i, e := range m.events {
+		if e.bit&events != 0 {
+			m.events[i].Recounted = slices.DeleteFunc(e.Recounted, isAbout)
+		}
+	}
+}
+
+// isAboutCountOf reports whether any answer was about a row's count, or about all of that row.
+func (m *Model) isAboutCountOf(answers []Answer, row string) bool {
+	return slices.ContainsFunc(answers, func(a Answer) bool { return (a.Column == "" || a.Column == Count) && m.isOneOf(a.Rows, row) })
+}
+
 // Halved returns the children that the shared branch has lost in one step, by a cascade whose cause waits for review.
 func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fault) {
 	held := m.Held(at, after)
@@ -43,12 +57,9 @@ func (m *Model) Halved(at Viewpoint, before Branch, after Version) (faults []Fau
 		others := m.records(news &^ e.bit)
 		for _, child := range e.Cascaded {
 			_, isShared := others[m.plain(child)]
-			causeWaits := slices.ContainsFunc(held, func(f Fact) bool {
-				_, said := e.says[f]
-				return said && m.Same(f.Row, child.Value)
-			})
+			causeWaits := m.isAmong(held, Fact{m.row(child.Value), Name, child.Value}) && m.hasRow(after, child.Value)
 			if causeWaits && !isShared && m.Has(before.Tables, child) && !m.Has(after, child) {
-				faults = append(faults, Fault{Halved, child, e.bit})
+				faults = append(faults, Fault{Harm: Halved, Fact: child, by: e.bit})
 			}
 		}
 	}

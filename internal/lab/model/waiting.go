@@ -46,6 +46,7 @@ func (m *Model) Hold(work Events, shared, branch Branch) Waiting {
 		lacks := truth != m.Has(shared.Tables, f)
 		if lacks {
 			w.putBack = append(w.putBack, f)
+			m.heldBack[f] |= r.latest.of(truth)
 		}
 		if lacks || all[f].latest.of(truth)&^work != 0 {
 			w.rows = append(w.rows, f.Row)
@@ -78,7 +79,8 @@ func (m *Model) PutBack(at Viewpoint, row string) Events { return m.putBack(at.W
 func (m *Model) waits(at Viewpoint, f Fault) bool {
 	return slices.ContainsFunc(at.Waiting, func(w Waiting) bool {
 		isRepeated := passes(f.Fact.Column) && m.isAmong(w.putBack, f.Fact) // a key that goes there and back is no new work
-		held := (w.Work&f.by != 0 || isRepeated) && m.isOneOf(w.rows, f.Fact.Row)
+		isRecount := w.Work&f.by&m.recounts(f.Fact) != 0                    // it changes no number, so nothing shows whether it has landed
+		held := isRecount || (w.Work&f.by != 0 || isRepeated) && m.isOneOf(w.rows, f.Fact.Row)
 		truth, has := m.plainAll(w.facts)[f.Fact]
 		return held && (f.Harm == Overruled || f.Harm == Picked || has && truth == (f.Harm == Lost))
 	})

@@ -40,6 +40,7 @@ func (l *laptop) conflicts() (all []tabletrail.Conflict) {
 
 // answerAll settles every conflict row with the step's answers, and returns what they asked for.
 func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) {
+	places := map[string][]string{}
 	for round := 0; ; round++ {
 		conflicts := l.conflicts()
 		if len(conflicts) == 0 {
@@ -49,9 +50,10 @@ func (l *laptop) answerAll(ours tables, sides ...side) (answers []model.Answer) 
 		if round == 0 {
 			l.noteClash(conflicts)
 		}
-		d := desk{laptop: l, ours: ours, now: l.working(), sides: sides, open: conflicts}
+		d := desk{laptop: l, ours: ours, now: l.working(), sides: sides, open: conflicts, places: places}
 		for _, c := range conflicts {
 			l.say("conflict: %s", describe(c))
+			places[question(c)] = d.rowsOf(c)
 		}
 		word := inBulk + "ours"
 		if len(l.answers) > 0 && round < mostAnswers {
@@ -94,6 +96,8 @@ type desk struct {
 	ours, now tables
 	sides     []side
 	open      []tabletrail.Conflict
+	// places has the rows that each [question] was last known to be about.
+	places map[string][]string
 }
 
 // answer gives one answer. If the product refuses it, the conflict row gets ours, and failing that all of them do.

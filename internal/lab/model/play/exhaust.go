@@ -93,6 +93,33 @@ var Spaces = []Space{
 		start: "office switch; office edit site1; office sync; office switch; bob switch; ann add site1",
 		moves: []string{"sync", "edit site1", "pull main: ANSWER", "pull lab: ANSWER", "review: ANSWER", "reject 1"},
 	},
+	{
+		Name: "pairs", Depth: 3, perPerson: 2, cast: pair, answers: mixedAnswers[:7], surveys: []string{"offline child-key plots"}, finish: "ann merge bob: ANSWER",
+		moves: []string{"rehome jar1 2", "rehome jar1 3", "rehome jar1 4", "edit jar1", "move sample1 3", "delete sample2", "swap site1 2"},
+	},
+	{
+		Name: "collations", Depth: 3, perPerson: 2, cast: pair, answers: sideAnswers, finish: "ann merge bob: ANSWER",
+		surveys: []string{"offline by-code nocase", "offline by-code nocase cascade", "offline by-code nocase cascade child-key"},
+		moves:   []string{"respell site1", "respell site2", "recode site1 2", "recode site1 3", "rehome sample1 2", "sample site1", "delete site1"},
+	},
+	{
+		Name: "actions", Depth: 3, perPerson: 2, cast: pair, answers: sideAnswers, surveys: []string{setNull, deletes}, finish: "end: ANSWER",
+		moves: []string{"delete site1", "replace site2 1", "reenter site1", "edit site1", "edit sample1", "sample site1", "rehome sample1 2", "clear sample1 site"},
+	},
+	{
+		Name: "rebuilds", Depth: 3, perPerson: 2, cast: pair, answers: sideAnswers, surveys: []string{"offline"}, finish: "ann merge bob: ANSWER",
+		moves: []string{
+			"renumber sites", "renumber sites worded", "renumber sites batches", "reorder sites join", "reorder sites staging", "reorder sites refill",
+			"edit site1", "add site2", "delete site1", "sample site1", "insert site3",
+		},
+	},
+	{
+		Name: "statements", Depth: 3, perPerson: 2, cast: pair, answers: countAnswers[:3], surveys: []string{"offline"}, finish: "ann merge bob: ANSWER",
+		moves: []string{
+			"recount site1", "recount site1, edit site1 w", "recount site1 taken, edit site2", "zero site1", "upsert site1", "delete site1",
+			"move site1 3, add site3, move site3 1", "delete site1, insert site1", "add site1, reenter site1",
+		},
+	},
 }
 
 // A path is the start of some stories of a space.

@@ -165,6 +165,7 @@ func isAboutADrop(c tabletrail.Conflict) bool {
 
 func (d desk) cellAnswer(c tabletrail.Conflict, take string) model.Answer {
 	answer := model.Answer{Column: stem(c.Column), Rows: d.rowsOf(c), Before: d.now.Version}
+	answer.ShowedEmpty = c.Sides[tabletrail.Ours].IsNull() || c.Sides[tabletrail.Theirs].IsNull()
 	shown := map[string][]string{}
 	for i, v := range c.Sides {
 		values, _ := valuesIn(answer.Column, v.Text())
@@ -217,7 +218,16 @@ func (d desk) rowsOf(c tabletrail.Conflict) []string {
 	for _, s := range d.sides {
 		rows = append(rows, s.tables.namesAt(c.Table, c.Key)...)
 	}
-	return append(rows, d.ours.namesAt(c.Table, c.Key)...)
+	rows = append(rows, d.ours.namesAt(c.Table, c.Key)...)
+	if len(rows) == 0 { // an answer for another branch has taken the row away, and its table's key too
+		return d.places[question(c)]
+	}
+	return rows
+}
+
+// question returns what a conflict row asks, without its key.
+func question(c tabletrail.Conflict) string {
+	return fmt.Sprint(c.Source, c.Table, c.Kind, c.Column, c.Sides)
 }
 
 // joinStrangers takes the two rows of a conflict about a new row's name for one.

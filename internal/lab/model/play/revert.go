@@ -1,6 +1,7 @@
 package play
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -59,6 +60,11 @@ func (l *laptop) revertOne(all []tabletrail.Hash, number string, mainline int) b
 	got := l.working()
 	l.save()
 	says := model.Changes(l.tablesAt(was).Version, got.Version)
+	// A withdrawal brings the rest of that held work back to the laptop, which doesn't make it new work.
+	maps.DeleteFunc(says, func(f model.Fact, truth bool) bool {
+		_, isUndone := undoing[f]
+		return !isUndone && l.model.Said(l.model.PutBack(l.viewpoint(was), f.Row)&^undone, f, truth)
+	})
 	// What waits is not in the tables, so its undoing need not show there.
 	for f, truth := range undoing {
 		switch {

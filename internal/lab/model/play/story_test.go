@@ -4,10 +4,11 @@ import "testing"
 
 func TestAStoryReadsBack(t *testing.T) {
 	for seed := range uint64(500) {
-		text := Invent(seed, Features()).String()
-		story, err := Parse(text)
-		if err != nil || story.String() != text {
-			t.Fatalf("%s\nreads as\n%s\n%v", text, story, err)
+		for _, text := range []string{Invent(seed, Features()).String(), InventIntricate(seed, Features(), Intricacies()).String()} {
+			story, err := Parse(text)
+			if err != nil || story.String() != text {
+				t.Fatalf("%s\nreads as\n%s\n%v", text, story, err)
+			}
 		}
 	}
 }

@@ -270,11 +270,13 @@ func (s Story) mentions(start string) bool {
 // firstTables makes two sites, the first of which has a sample. The other tables are there if the story needs them.
 func (w *world) firstTables() string {
 	var code, first, second string
-	reference, site, otherSite := "INTEGER", "1", "2"
+	reference := "INTEGER"
+	site, otherSite := "1", "2"
 	if w.story.has(byCode) {
 		code = ", code TEXT" + w.collation() + " UNIQUE"
 		first, second = ", 'code1'", ", 'code2'"
-		reference, site, otherSite = "TEXT"+w.childCollation(), "'code1'", "'code2'"
+		reference = "TEXT" + w.childCollation()
+		site, otherSite = "'code1'", "'code2'"
 	}
 	key := "id"
 	if w.story.has(childKey) {
