@@ -2,6 +2,7 @@ package remote
 
 import (
 	"fmt"
+	"slices"
 
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/history"
@@ -133,9 +134,12 @@ func (client *Client) requireNotEmptiedHome(v *View) error {
 	if v.Generation > 0 || client.isBeingNamed || client.Options.Address == "" {
 		return nil
 	}
-	_, known, err := client.knownHome()
+	notes, known, err := client.knownHome()
 	if !known.IsMarked() || known.Address != client.Options.Address || err != nil {
 		return err
+	}
+	if homes := notes.RemotesThatAre(repo.Home); len(homes) > 0 && !slices.Contains(homes, client.Name) {
+		return nil // this laptop has the home at another address, so this one means something else here
 	}
 	return fmt.Errorf("the survey's home was at %s, which is now empty. Ask a curator whether the survey has moved. If not, a laptop that has synced with it must recover it first, or a curator must name it the home by force",
 		known.Address)
