@@ -153,9 +153,9 @@ func (s *Session) settleAll(ctx context.Context, r Resolution) (settled int, err
 	for {
 		rows := without(passed, s.pickedRows(ctx, r, from, where))
 		if len(states) > 0 && table.Fold(r.Take) != merge.Ours.String() {
-			rows = s.followers(ctx, rows)
+			rows = s.except(ctx, (*conflict.Open).ComesFromEdit, s.followers(ctx, rows))
 		}
-		rows = s.notOverturned(ctx, rows)
+		rows = s.except(ctx, (*conflict.Open).WasOverturned, rows)
 		asked := sha256.New()
 		count, err := s.settleRound(ctx, r, rows, asked)
 		if err != nil {
@@ -256,8 +256,8 @@ func (s *Session) rowByID(ctx context.Context, r Resolution) iter.Seq2[conflict.
 	}
 }
 
-// notOverturned leaves out the rows that somebody had answered otherwise, and that ask again because of this call.
-func (s *Session) notOverturned(ctx context.Context, rows iter.Seq2[conflict.Row, error]) iter.Seq2[conflict.Row, error] {
+// except leaves out the rows whose IDs pass a test.
+func (s *Session) except(ctx context.Context, test func(*conflict.Open, []byte) (bool, error), rows iter.Seq2[conflict.Row, error]) iter.Seq2[conflict.Row, error] {
 	return func(yield func(conflict.Row, error) bool) {
 		open, err := openMerge(ctx, s.txn.state)
 		if err != nil {
@@ -265,11 +265,11 @@ func (s *Session) notOverturned(ctx context.Context, rows iter.Seq2[conflict.Row
 			return
 		}
 		for row, err := range rows {
-			overturned := false
+			leftOut := false
 			if err == nil {
-				overturned, err = open.WasOverturned(row.ID)
+				leftOut, err = test(open, row.ID)
 			}
-			if !overturned && !yield(row, err) {
+			if !leftOut && !yield(row, err) {
 				return
 			}
 		}

@@ -57,11 +57,11 @@ func (o *Open) Settle(ctx context.Context, e *table.Editor, id []byte, answer An
 	if _, adding := sumOf(c); answer.Adds() && adding != record.CanAdd {
 		return e, nil // LeftByAdd says why
 	}
-	if o.InTurn && c.Stamp != (record.Stamp{}) { // one that an edit by hand caused has no turn
+	if o.InTurn && hasTurn(c) { // one that an edit by hand caused has no turn
 		o.waiting = append(o.waiting, fit{storedAnswer{Answer: answer}, c})
 		return e, o.remember(ctx, c, answer)
 	}
-	if o.InTurn && !o.EditsUnlisted && mayFollow(c) && (answer.takes(Theirs) || answer.takes(Base)) {
+	if o.comesFromEdit(c) && (answer.takes(Theirs) || answer.takes(Base)) {
 		return e, fmt.Errorf("%s comes from what was edited by hand in this merge, and no branch has a side in it: "+
 			"change that edit with SQL, or take ours there, which undoes it", c)
 	}

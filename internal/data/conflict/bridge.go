@@ -66,6 +66,11 @@ func (o *Open) conflictBridge(ctx context.Context) (*bridge, error) {
 	return o.bridgeFrom(ctx, from)
 }
 
+// checkedBridge returns the bridge from the tables as they were at the last Refresh.
+func (o *Open) checkedBridge(ctx context.Context) (*bridge, error) {
+	return o.bridgeFrom(ctx, newReader(storedVersion{Moves: o.checked.Moves, Start: o.Ours.Commit}, o.checked))
+}
+
 func (b *bridge) trail(l *table.Layout) (t *moves.Trail, err error) {
 	t, known := b.trails[l]
 	if !known {
@@ -171,6 +176,11 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	}
 	if then == nil || err != nil {
 		return rowops.Row{}, err
+	}
+	if !bytes.Equal(then, key) { // the version's row may be there by itself, as when both were kept
+		if there, err := b.isUnlinked(l, then); there || err != nil {
+			return rowops.Row{}, err
+		}
 	}
 	if two, err := b.areTwoRows(l, then, key); two || err != nil {
 		return rowops.Row{}, err

@@ -26,7 +26,7 @@ import (
 func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, error) {
 	notes := o.log.Clone()
 	if o.Reaching && len(o.Parents) > 1 {
-		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, tables: map[*table.Layout]*tableOutcome{}}
+		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, kept: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -42,6 +42,8 @@ type consequenceFinder struct {
 	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
 	decided     map[string]bool
 	decidedKeys [][]byte
+	// kept has all the keys of each row that a decision kept under one of several, by the place of each.
+	kept map[string][][]byte
 	// route leads from the tables as the merge opened to the final ones.
 	route *moves.Route
 	// tables are by their layouts as the merge opened.
@@ -96,6 +98,7 @@ func (f *consequenceFinder) reviseResults() error {
 			continue
 		}
 		f.decided[string(r.RowPlace())] = true
+		f.noteIfKept(r)
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
 		if err != nil || r.Get("column_name").IsNull() {
@@ -119,6 +122,15 @@ func (f *consequenceFinder) reviseResults() error {
 		}
 	}
 	return log.Err()
+}
+
+func (f *consequenceFinder) noteIfKept(r record.Resolution) {
+	if len(r.Keys) < 2 || rowops.TextOf(r.Get("kind")) != record.Delete.String() || r.Get("result").IsNull() || keptBoth(r) {
+		return
+	}
+	for _, key := range r.Keys {
+		f.kept[string(record.RowPlace(rowops.TextOf(r.Get("table_name")), key))] = r.Keys
+	}
 }
 
 // workSinceBases returns the ordinary commits that ours and some source don't share, oldest first. It may leave out those
@@ -214,6 +226,11 @@ func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits 
 // readEdit notes what became of one row that an author edited.
 func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.Change) error {
 	opened, final, moved, err := t.versionsOf(edit)
+	keys := f.kept[string(record.RowPlace(t.Name, edit.Key))] // a side's key that lost has no move to follow
+	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
+		_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
+	}
+	moved = moved || keys != nil
 	if err != nil {
 		return err
 	}

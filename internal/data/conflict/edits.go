@@ -24,7 +24,16 @@ func refuseUndoing(place string) error {
 	return fmt.Errorf("%s was edited by hand in this merge, and the answer would undo that (take the edit back, and make it after the answer): %w", place, errInTheWay)
 }
 
-func describeRow(l *table.Layout, key []byte) string {
+// describeRow names a row by its key or, in a table without one, by the first of some versions of it that is there.
+func describeRow(l *table.Layout, key []byte, versions ...rowops.Row) string {
+	for i := 0; i < len(versions) && l.Keyless(); i++ {
+		if row, _ := rowops.Decode(l, versions[i].Key, versions[i].Data); row != nil {
+			return fmt.Sprintf("in %s, the row %s", l.Name, rowops.TextOf(record.Brief(value.TextBytes(rowops.RowAsJSON(l, row)))))
+		}
+	}
+	if l.Keyless() {
+		return fmt.Sprintf("in %s, a row", l.Name)
+	}
 	return fmt.Sprintf("in %s, the row with %s", l.Name, l.DescribeKey(key))
 }
 
@@ -57,7 +66,7 @@ func (o *Open) requireUnedited(ctx context.Context, l *table.Layout, c rowops.Ch
 	}
 	for _, i := range undone(rows[Base], rows[Ours], rows[Theirs]) {
 		if edited, err := o.mayBeByHand(row, i); edited || err != nil {
-			return cmp.Or(err, refuseUndoing(describeRow(l, key)))
+			return cmp.Or(err, refuseUndoing(describeRow(l, key, c.Was, merged)))
 		}
 	}
 	return nil
@@ -209,7 +218,7 @@ func differencesOf(was, now table.Column) (aspects record.Aspect) {
 
 // requireUneditedNamed refuses to put a view, an index or a constraint that was made again or dropped by hand.
 func (o *Open) requireUneditedNamed(ctx context.Context, c *record.Conflict) error {
-	if !o.Edited && !o.EditsUnlisted {
+	if !o.Edited {
 		return nil
 	}
 	b, err := o.conflictBridge(ctx)

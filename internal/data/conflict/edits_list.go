@@ -12,7 +12,8 @@ import (
 )
 
 // An open merge lists the tables, rows and cells that were written by hand, and the cells that answers have decided. Each
-// goes by what it was in the tables that the conflicts are given in, so a new key or name doesn't lose it.
+// goes by what it was in the tables that the conflicts are given in, so a new key or name doesn't lose it. A row that those
+// tables lack goes by its present key, apart from their rows, and its entries move with it.
 
 // A writer says how a place came by its value. The numbers are stored.
 type writer byte
@@ -39,7 +40,7 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 	if err != nil {
 		return listedRow{}, err
 	}
-	row := listedRow{idOf(l, key), l, b.from}
+	row := listedRow{idOfNew(l, key), l, b.from}
 	back := b.from.toVersion.From(l)
 	if back == nil {
 		return row, nil
@@ -61,6 +62,23 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 	return row, err
 }
 
+// idOfNew names a row that the conflicts' tables lack, though they may have another under its key.
+func idOfNew(l *table.Layout, key []byte) rowID {
+	return idOf(l, slices.Concat([]byte("\xffnew"), key))
+}
+
+// moveEntries gives such a row, under its new key, what an earlier state of the list has for it.
+func (o *Open) moveEntries(earlier *tree.Editor, l *table.Layout, move table.KeyChange) error {
+	from, to := idOfNew(l, move.From), idOfNew(l, move.To)
+	entries := earlier.Cursor()
+	for ok := entries.Seek(from[:]); ok && bytes.HasPrefix(entries.Key(), from[:]); ok = entries.Next() {
+		if err := o.edits.Put(slices.Concat(to[:], entries.Key()[len(from):]), bytes.Clone(entries.Value())); err != nil {
+			return err
+		}
+	}
+	return entries.Err()
+}
+
 // entry returns the key of a cell's entry or, for -1, of the row's.
 func (r listedRow) entry(i int) []byte {
 	if i < 0 {
@@ -76,10 +94,11 @@ func (r listedRow) entry(i int) []byte {
 // noteEdits enters what some plain SQL wrote.
 func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 	o.Edited = o.Edited || len(delta.ChangedViews()) > 0
-	before, err := o.bridgeFrom(ctx, newReader(storedVersion{Moves: o.checked.Moves, Start: o.Ours.Commit}, o.checked))
+	before, err := o.checkedBridge(ctx)
 	if err != nil {
 		return err
 	}
+	earlier := o.edits.Clone()
 	for _, t := range delta.Tables {
 		if t.To == nil {
 			continue
@@ -93,7 +112,7 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 		}
 		for change, err := range t.Rows {
 			if err == nil {
-				err = o.noteEditedRow(ctx, before, t.To, change)
+				err = o.noteEditedRow(ctx, before, earlier, t.To, change)
 			}
 			if err != nil {
 				return err
@@ -104,8 +123,11 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 }
 
 // noteEditedRow enters the cells in which a row differs from what it was before, under whichever key.
-func (o *Open) noteEditedRow(ctx context.Context, before *bridge, l *table.Layout, change tree.Change) error {
+func (o *Open) noteEditedRow(ctx context.Context, before *bridge, earlier *tree.Editor, l *table.Layout, change tree.Change) error {
 	old, err := before.earlierSelf(l, change)
+	if err == nil && old.Data != nil && !bytes.Equal(old.Key, change.Key) {
+		err = o.moveEntries(earlier, l, table.KeyChange{From: old.Key, To: change.Key})
+	}
 	if err != nil {
 		return err
 	}

@@ -110,6 +110,12 @@ func (o *Open) MayFollow(id []byte) (bool, error) {
 	return c != nil && mayFollow(c), err
 }
 
+// ComesFromEdit reports whether a conflict row is there because of an edit by hand, so that no source has a side in it.
+func (o *Open) ComesFromEdit(id []byte) (bool, error) {
+	c, err := o.byPublicID(id)
+	return c != nil && o.comesFromEdit(c), err
+}
+
 func mayFollow(c *record.Conflict) bool {
 	return c.Kind.IsConstraint() || c.Aspects&record.OfDependency != 0
 }

@@ -89,7 +89,7 @@ type header struct {
 	Reaching bool `json:"reaching,omitempty"`
 	// Counted says that a table with a COUNTER was changed by other means than a decision.
 	Counted bool `json:"counted,omitempty"`
-	// Edited says that plain SQL has changed something, and Edits lists what. EditsUnlisted says that any may have been edited, since format 3 kept no list.
+	// Edited says that plain SQL may have changed something, and Edits lists what. EditsUnlisted says that it may be anything, since format 3 kept no list.
 	Edits         chunk.Hash `json:"edits,omitzero"`
 	Edited        bool       `json:"edited,omitempty"`
 	EditsUnlisted bool       `json:"edits_unlisted,omitempty"`
@@ -247,6 +247,7 @@ func Load(g *history.Graph, h chunk.Hash) (*Open, error) {
 	o.log = trees.Open(o.Log).Edit()
 	o.edits = trees.Open(o.Edits).Edit()
 	o.EditsUnlisted = o.EditsUnlisted || o.Format < format && o.Checked != o.Opened
+	o.Edited = o.Edited || o.EditsUnlisted
 	if err != nil || len(o.Sources) == 0 {
 		return nil, fmt.Errorf("%w: the open merge %s can't be read", chunk.ErrCorrupt, h)
 	}

@@ -159,11 +159,16 @@ func (o *Open) rowAt(l *table.Layout, key []byte) (row rowops.Row, err error) {
 // vacate takes the rows out of their tables, and records where they will be.
 func (p *placer) vacate() error {
 	moves := map[*table.Layout][]table.KeyChange{}
+	listed := p.edits.Clone()
 	for _, row := range p.all {
 		switch {
 		case row.Now.Data == nil || bytes.Equal(row.Was.Key, row.Now.Key):
 		case row.Was.Key != nil:
-			moves[row.table] = append(moves[row.table], table.KeyChange{From: row.Was.Key, To: row.Now.Key})
+			move := table.KeyChange{From: row.Was.Key, To: row.Now.Key}
+			moves[row.table] = append(moves[row.table], move)
+			if err := p.moveEntries(listed, row.table, move); err != nil {
+				return err
+			}
 		default:
 			moves[row.table] = append(moves[row.table], table.Replacement(row.Now.Key))
 		}

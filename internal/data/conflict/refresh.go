@@ -47,6 +47,9 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 			return err
 		}
 	}
+	if err := o.followBrokenRows(ctx); err != nil {
+		return err
+	}
 	if o.conflicts.BrokenConstraints() > 0 || delta.From.Hash() != delta.To.Hash() {
 		if err := o.recheckAll(ctx); err != nil {
 			return err

@@ -86,7 +86,7 @@ func (o *Open) reconcileClash(ctx context.Context, c *record.Conflict, keepsOurs
 	case combined || err != nil:
 		return err
 	case !keepsOurs:
-		return refuseUndoing(placeOf(c))
+		return refuseUndoing(o.placeOf(c))
 	case c.Aspects&record.OfExistence != 0 && c.Sides[Theirs].Data == nil:
 		o.noteUndoneIn(c.TableName())
 		return o.put(ctx, c, choiceOf(c, Theirs))
@@ -189,6 +189,50 @@ func (o *Open) isDoubleDeletion(ctx context.Context, c *record.Conflict) (bool, 
 	return !c.OverTrackedRow(), nil
 }
 
+// followBrokenRows gives each turn's conflict over a constraint the key that its row has by now. Found anew under that
+// key it would have no turn, and only its turn can settle it.
+func (o *Open) followBrokenRows(ctx context.Context) error {
+	if !o.InTurn || o.conflicts.BrokenConstraints() == 0 {
+		return nil
+	}
+	b, err := o.checkedBridge(ctx)
+	if err != nil {
+		return err
+	}
+	var moved []*record.Conflict
+	for stored, err := range o.conflicts.All(nil) {
+		if err != nil {
+			return err
+		}
+		c, ok := stored.In(o.toCurrent)
+		if !ok || !c.Kind.IsConstraint() || !hasTurn(c) || c.Masked {
+			continue
+		}
+		now, err := b.rowNow(c.Table, c.Key)
+		if err == nil && now.Data != nil && !bytes.Equal(now.Key, c.Key) {
+			err = o.conflicts.Remove(c)
+			c.Key = now.Key
+			moved = append(moved, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, c := range moved { // only now, since rows may have taken each other's keys
+		if err := o.conflicts.Add(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasTurn(c *record.Conflict) bool { return c.Stamp != record.Stamp{} }
+
+// comesFromEdit reports whether a conflict has no turn, so that no source has a side in it.
+func (o *Open) comesFromEdit(c *record.Conflict) bool {
+	return o.InTurn && !o.EditsUnlisted && !hasTurn(c) && mayFollow(c)
+}
+
 // returnToTurns follows answers that had no turn. An edit that they took back may have been all that mended a turn's
 // conflict, which only that turn can settle. So if they have broken anything, the turns are played again.
 func (o *Open) returnToTurns(ctx context.Context) error {
@@ -212,9 +256,13 @@ func (o *Open) returnToTurns(ctx context.Context) error {
 }
 
 // placeOf names a conflict's row, or else its table or view.
-func placeOf(c *record.Conflict) string {
+func (o *Open) placeOf(c *record.Conflict) string {
 	if c.Key == nil {
 		return c.TableName()
 	}
-	return describeRow(c.Table, c.Key)
+	if c.Kind == record.Delete {
+		return describeRow(c.Table, c.Key, c.Sides[Ours], c.Sides[Base])
+	}
+	edited, _ := o.rowAt(c.Table, c.Key) // it can be named without its cells
+	return describeRow(c.Table, c.Key, edited)
 }

@@ -122,8 +122,11 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ourBreaches, theirBreaches := ours.breaches(), theirs.breaches()
 	return cmp.Or(
 		m.markPairs(ctx, ours, theirs),
+		m.markConstraints(ctx, ourBreaches, theirBreaches),
+		m.markConstraints(ctx, theirBreaches, ourBreaches),
 		m.markMoved(ctx, ours, theirs),
 		m.markUnderTables(ctx, ours, theirs),
 		m.markUnderTables(ctx, theirs, ours),

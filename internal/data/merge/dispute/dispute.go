@@ -4,7 +4,7 @@
 // work that the base has. So decisions count as writes, and [Merge.Mark] makes the base unknown wherever two of them
 // meet. The sides then clash there unless they are equal. There are four such places:
 //
-//   - Each side has answered a conflict row about one cell, row or definition (answers.go).
+//   - Each side has answered a conflict row about one cell, row or definition (answers.go), or about one constraint (constraints.go).
 //   - One side has turned work down, and the other has merged it, or decided about its rows or tables (rejections.go).
 //     A curator's revert of somebody else's held rows turns those down (reverts.go).
 //   - Theirs has taken out work that ours has, and the merge is guarded (rejections.go).

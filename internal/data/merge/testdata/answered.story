@@ -190,3 +190,29 @@ do: UPDATE trail_conflicts SET take = '{theirs}'
 done:
 do: INSERT INTO finds VALUES ('snail', 'a', 95)
 refuse: INSERT INTO finds VALUES ('leech', 'a', 1)
+
+== a constraint that one answer keeps and another drops is asked about, whichever rows they met
+main: CREATE TABLE birds (id INTEGER PRIMARY KEY, ring TEXT, age INT); INSERT INTO birds VALUES (1, 'a', 1), (2, 'b', 2)
+ana: ALTER TABLE birds ADD CONSTRAINT young CHECK (age < 10)
+ours: UPDATE birds SET age = 20 WHERE id = 1
+theirs: UPDATE birds SET age = 30 WHERE id = 2
+ours merges ana: UPDATE trail_conflicts SET take = 'ours'
+theirs merges ana: UPDATE birds SET age = 3 WHERE id = 2
+ours: UPDATE birds SET age = 4 WHERE id = 1
+conflicts: schema,birds,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+refuse: INSERT INTO birds VALUES (3, 'c', 40)
+
+== so is a NOT NULL
+main: CREATE TABLE birds (id INTEGER PRIMARY KEY, ring TEXT); INSERT INTO birds VALUES (1, 'a'), (2, 'b')
+ana: ALTER TABLE birds ALTER COLUMN ring SET NOT NULL
+ours: UPDATE birds SET ring = NULL WHERE id = 1
+theirs: UPDATE birds SET ring = NULL WHERE id = 2
+ours merges ana: UPDATE trail_conflicts SET take = 'ours'
+theirs merges ana: UPDATE trail_conflicts SET take = 'theirs'
+ours: UPDATE birds SET ring = 'z' WHERE id = 1
+conflicts: schema,birds,-,-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+done:
+refuse: INSERT INTO birds VALUES (3, NULL)

@@ -361,3 +361,29 @@ do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM sites => 3,weir / 4,old mill / 5,deep ford
 want: SELECT * FROM samples => 1,3,2 / 2,5,1
+
+== a turn's broken constraint follows its row to a new key, and still takes a side
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, note TEXT, top INT, foot INT, CHECK (top <= foot)); INSERT INTO t VALUES (1, NULL, 0, 9), (2, NULL, 0, 9)
+ours: UPDATE t SET note = 'dry' WHERE id = 1; UPDATE t SET top = 1, foot = 5 WHERE id = 2
+ana: UPDATE t SET note = 'wet' WHERE id = 1
+ben: UPDATE t SET top = 7 WHERE id = 2
+conflicts of ana ben: cell,t,[1],note / cell,t,[2],top
+do: UPDATE t SET id = 21 WHERE id = 2
+do: UPDATE trail_conflicts SET take = 'theirs' WHERE column_name = 'top'
+want: SELECT source, row_key FROM trail_conflicts WHERE kind = 'check' => ben,[21]
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => 1,wet,0,9 / 21,-,7,9
+
+== a new row under a renumbered row's key has edits of its own, which move with it
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO t VALUES (1, 'weir'), (2, 'ford')
+ours: ALTER TABLE t ADD depth INT DEFAULT 0
+ana: ALTER TABLE t ADD depth INT DEFAULT 5
+conflicts of ana: schema,t,-,depth
+do: UPDATE t SET id = 7 WHERE id = 1
+do: INSERT INTO t VALUES (1, 'marsh', 0)
+do: UPDATE t SET id = 8 WHERE id = 1
+do: UPDATE t SET id = 9 WHERE id = 8
+do: UPDATE trail_conflicts SET take = 'theirs'
+done:
+want: SELECT * FROM t => 2,ford,5 / 7,weir,5 / 9,marsh,0
