@@ -8,6 +8,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/split"
+	"tabletrail/internal/remote"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/repo/inspect"
 	"tabletrail/internal/storage/chunk"
@@ -128,7 +129,7 @@ func (s *State) countHeld(ctx context.Context, onlyOwn bool) (all, own int, err 
 		if onlyOwn && !coauthored && !self.Is(review.Head.Author) {
 			continue
 		}
-		rows, err := split.Count(ctx, s.work.Repo.Graph, review.Shared, review.Head)
+		rows, err := split.Count(ctx, s.work.Repo.Graph, review.Shared, review.Head, remote.IsUntried(review.Branch))
 		if err != nil {
 			return 0, 0, err
 		}

@@ -13,6 +13,14 @@ Every guess was either too wide or unsound, since the same statement refreshes a
 
 The last two use what the merge already had for a side whose old and new keys disagree. They still clash whole if a column is gone, since rows that differ only there would look unchanged.
 
+Five relatives came after that, and widened the record without changing the rule.
+
+- Field 64 is also written when a query copies rows of the table or of a relative into a table that isn't empty (M56). The group then takes the rows that the side removed, and not those that it only edited.
+- It is written when no key can find the old rows, since the table had none or another. The merge then doubts all that the side changed (M55).
+- Rows that are typed in beside a refill are compared as its own are (M61).
+- The commit's refilled table is found by the base's identity too (M57).
+- `Layout.MayRenumber` tells the split and the families that a table's keys may be other rows' (R56, M59).
+
 ## What was turned down
 
 - **The mark for refills too.** It is a change of definition, and puts all of a side's rows in doubt. One corrected day in a large table would have made edits of different cells clash for every stale laptop.

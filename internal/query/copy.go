@@ -321,6 +321,9 @@ func (s *Session) succeed(ctx context.Context, before table.Snapshot, outcome dd
 	if outcome.Data, err = ddl.MarkStrangers(committed, before.Catalog, outcome.Data); err != nil {
 		return outcome, err
 	}
+	if outcome, err = ddl.AdoptNamesakes(ctx, committed, outcome); err != nil {
+		return outcome, err
+	}
 	state := s.txn.state
 	if state.originals, err = state.originals.With(committed, before); err != nil {
 		return outcome, err

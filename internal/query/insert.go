@@ -34,7 +34,7 @@ func (m *modification) insert() error {
 	if m.copying.traces() {
 		query = m.copying.query
 	}
-	refill, err := m.planRefill()
+	refill, err := m.planRefill(query, sources)
 	if err != nil {
 		return err
 	}

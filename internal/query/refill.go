@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/write"
@@ -13,12 +15,16 @@ import (
 
 // A refilling is an INSERT ... SELECT that is no copying. Nothing tells where its keys come from, so a row that it puts
 // under a committed row's key is that row only if it is equal. Any other is a new row, in the place of one that is gone.
+// The same goes for rows that are typed in beside it, before the commit.
 type refilling struct {
-	// committed is the table at the last commit. edited is that with the edits made before a backup was, or else the same.
+	// of is the committed table.
+	of table.ID
+	// committed has its rows at the last commit, and edited those with the edits made before a backup was, or else the same.
+	// They are nil if no key finds a new row among those.
 	committed, edited *original
 	replaced          []table.KeyChange
-	// returns says that the table was emptied and reads a relative, from which its rows may come back under any keys.
-	returns bool
+	// mayReturn says that a new row may be any that the table has lost or will lose, and returned that there is such a row.
+	mayReturn, returned bool
 }
 
 // An original is a version of a table that a refilling's rows are compared with.
@@ -44,25 +50,73 @@ func (o *original) find(row write.Row) (found, equal bool, err error) {
 	return found, found && bytes.Equal(was, cells), err
 }
 
-// planRefill returns the refilling that an INSERT is, or nil.
-func (m *modification) planRefill() (*refilling, error) {
-	if !m.selectsRows() || m.copying != nil || m.table.Keyless() {
+// planRefill returns the refilling that an INSERT is, or nil. sources is as for planCopy.
+func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refilling, error) {
+	if !m.selectsRows() && !m.next.Work.Facts.Refilled(m.table.ID) || m.copying != nil {
 		return nil, nil
 	}
 	was, err := m.committedTable()
-	if was.Layout == nil || was.Keyless() {
+	if was.Layout == nil || was.ID != m.table.ID && (was.Keyless() || m.table.Keyless()) {
 		return nil, err
+	}
+	count, errCount := m.table.Count()
+	had, errHad := was.Rows.Count()
+	if err := errors.Join(errCount, errHad); err != nil {
+		return nil, err
+	}
+	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources)}
+	return r, m.findOriginals(r, was, count < had)
+}
+
+// findOriginals gives a refilling the rows to compare with. shrunk says that the table has fewer rows than it was committed with.
+func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool) error {
+	if was.Keyless() || !table.NewConverter(was.Layout, m.table.Layout).SameKeyColumns() {
+		r.mayReturn = r.mayReturn || was.ID == m.table.ID && (!m.table.Keyless() || shrunk)
+		return nil
 	}
 	edited, ok := m.next.originals[was.ID]
 	if !ok {
 		edited = was
 	}
-	count, err := m.table.Count()
-	return &refilling{
-		committed: newOriginal(was, m.table.Layout),
-		edited:    newOriginal(edited, m.table.Layout),
-		returns:   count == 0 && len(m.relativesRead()) > 0,
-	}, err
+	r.committed = newOriginal(was, m.table.Layout)
+	r.edited = newOriginal(edited, m.table.Layout)
+	if r.mayReturn && shrunk && !m.next.Work.Facts.Refilled(m.table.ID) {
+		return m.noteTypedRows(r)
+	}
+	return nil
+}
+
+// noteTypedRows is for a table that has lost rows. If none is left as it was, the table may have been emptied, and the rows
+// that it has count as inserted.
+func (m *modification) noteTypedRows(r *refilling) error {
+	rows, err := m.table.Tree(m.engine.ctx)
+	if err != nil {
+		return err
+	}
+	typed := *r
+	cursor := rows.Cursor()
+	for cursor.Next() {
+		row := write.Row{Key: cursor.Key(), Cells: cursor.Value()}
+		if _, equal, err := r.committed.find(row); equal || err != nil {
+			return err
+		}
+		if err := typed.inserted(row); err != nil {
+			return err
+		}
+	}
+	r.replaced = typed.replaced
+	return cursor.Err()
+}
+
+// copiesRowsOf reports whether an INSERT may copy the rows of a committed table, from a relative or from its own table. That
+// has count rows.
+func (m *modification) copiesRowsOf(committed table.ID, count int64, query *sqlite3.Stmt, sources []int) bool {
+	inPlace := committed == m.table.ID
+	if !m.selectsRows() || !inPlace && count > 0 {
+		return false
+	}
+	isOwn := func(origin int) bool { return origin >= 0 }
+	return len(m.relativesRead()) > 0 || inPlace && slices.ContainsFunc(origins(query, m.table.Layout, sources), isOwn)
 }
 
 // committedTable returns the committed table that the statement's table is, or may take the place of. It is zero if there
@@ -89,7 +143,12 @@ func (r *refilling) inserted(row write.Row) error {
 	if r == nil {
 		return nil
 	}
+	if r.committed == nil {
+		r.returned = r.mayReturn
+		return nil
+	}
 	found, equal, err := r.committed.find(row)
+	r.returned = r.returned || r.mayReturn && !equal
 	if !found || equal || err != nil {
 		return err
 	}
@@ -102,14 +161,15 @@ func (r *refilling) inserted(row write.Row) error {
 // finishRefill records the rows that a refilling has replaced, and that those may live on under other keys. A copy that
 // has yet to take its original's place can't keep such a record, so it is untraced instead.
 func (m *modification) finishRefill(r *refilling) error {
-	if r == nil || len(r.replaced) == 0 && !r.returns {
+	if r == nil || len(r.replaced) == 0 && !r.returned {
 		return nil
 	}
-	if r.committed.to.To.ID != m.table.ID {
+	if r.of != m.table.ID {
 		m.copying = &copying{to: m.table.Layout, untraced: true}
 		return nil
 	}
-	isNoted := func(f history.Field) bool { return f.Tag == history.TagRefilled && f.Table == m.table.ID }
-	m.next.Work.Facts = m.next.Work.Facts.Without(isNoted).With(history.Field{Tag: history.TagRefilled, Table: m.table.ID})
+	if !m.next.Work.Facts.Refilled(m.table.ID) {
+		m.next.Work.Facts = m.next.Work.Facts.With(history.Field{Tag: history.TagRefilled, Table: m.table.ID})
+	}
 	return m.next.Editor.RecordMoves(m.table.Layout, r.replaced...)
 }

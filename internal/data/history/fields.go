@@ -166,3 +166,8 @@ func (r *chunkReader) end(what string) error {
 	r.Require(r.refs.Len() == 0)
 	return r.End(what)
 }
+
+// Refilled reports whether a query refilled a table.
+func (fields Fields) Refilled(id table.ID) bool {
+	return slices.ContainsFunc(fields, func(f Field) bool { return f.Tag == TagRefilled && f.Table == id })
+}

@@ -177,3 +177,22 @@ func (s *step) changesFormerKey(ctx context.Context, p *tablePlan, side Side) (b
 	}
 	return false, nil
 }
+
+// refillsUnderFormerKey is for a table that was converted to a new key. It reports whether a side refilled it in a commit that
+// didn't find it with that key, and so couldn't record which rows it replaced.
+func (s *step) refillsUnderFormerKey(p *tablePlan, side Side) (bool, error) {
+	if !p.Rekeyed {
+		return false, nil
+	}
+	commits, err := s.reshapersOf(side)
+	if err != nil {
+		return false, err
+	}
+	for _, c := range commits {
+		was, now, err := s.layoutsAround(c, s.rekeyed[p.Sides[Base].ID])
+		if refilled := now != nil && c.Fields.Refilled(now.ID) && !hasKeyOf(was, p.Layout); refilled || err != nil {
+			return refilled, err
+		}
+	}
+	return false, nil
+}

@@ -108,7 +108,7 @@ func (h *host) held(review *history.Commit) (rows []split.Row) {
 		h.ok(err)
 		rows = append(rows, row)
 	}
-	count, err := split.Count(h.Context(), h.repo.Graph, h.shared, review)
+	count, err := split.Count(h.Context(), h.repo.Graph, h.shared, review, false)
 	h.ok(err)
 	if count != len(rows) {
 		h.Fatalf("%d rows are said to wait, and %d are listed", count, len(rows))

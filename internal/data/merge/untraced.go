@@ -19,6 +19,9 @@ func (s *step) isUntraced(ctx context.Context, p *tablePlan, side Side) (bool, e
 	if kept {
 		untraced, err = s.changesFormerKey(ctx, p, side)
 	}
+	if !untraced && err == nil {
+		untraced, err = s.refillsUnderFormerKey(p, side)
+	}
 	switch {
 	case err != nil:
 		return false, err

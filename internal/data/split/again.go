@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -120,7 +121,7 @@ func writeInverse(ctx context.Context, g *history.Graph, second history.Draft, t
 		if !ok {
 			return nil, err
 		}
-		edits[i] = inverses(back)
+		edits[i] = rowops.Inverses(back)
 	}
 	return g.WriteEdits(ctx, second, edits, tip.Snapshot)
 }

@@ -125,10 +125,12 @@ type rowFinder struct {
 	// named holds the reasons, by the conflicts' layout and key.
 	named   map[*table.Layout]map[string][]string
 	layouts []*table.Layout
+	// unknown has the reasons of the rows whose base the merge didn't know, by the backlog's layout and key.
+	unknown map[*table.Layout]map[string]string
 }
 
 func newRowFinder(s *selection) *rowFinder {
-	return &rowFinder{selection: s, named: map[*table.Layout]map[string][]string{}}
+	return &rowFinder{selection: s, named: map[*table.Layout]map[string][]string{}, unknown: map[*table.Layout]map[string]string{}}
 }
 
 // add notes the rows of one conflict, and the parent that an orphan lacks.
@@ -139,6 +141,10 @@ func (f *rowFinder) add(c *record.Conflict, tables *table.Editor) error {
 		f.name(m.Table, m.Sides[record.Base].Key, reason)
 		f.name(m.Table, m.Sides[record.Theirs].Key, reason)
 		f.name(m.Table, m.TheirKey, reason)
+		f.noteIfLevel(m.Table, m.Sides[record.Theirs].Key, m.Sides[record.Base].Data, reason)
+	}
+	if c.InCell() {
+		f.noteIfLevel(c.Table, c.Key, c.Sides[record.Base].Data, reason)
 	}
 	link := record.LinkOf(tables.Catalog(), c)
 	if c.Kind != record.ForeignKey || link == nil || link.Target == nil {
@@ -174,6 +180,9 @@ func (f *rowFinder) hold(ctx context.Context) error {
 				return err
 			}
 		}
+	}
+	if err := f.holdLevelRows(); err != nil {
+		return err
 	}
 	return f.addTiedRows(ctx)
 }

@@ -32,16 +32,25 @@ type Row struct {
 	Author, Reason string
 }
 
-// Count returns how many rows and definitions wait on a review branch.
-func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit) (int, error) {
+// Count returns how many rows and definitions wait on a review branch. untried is as for [Rows].
+func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit, untried bool) (int, error) {
 	if review.WaitsForReview() {
 		return review.Holding().Rows, nil
 	}
-	change, err := Changes(ctx, g, shared, review)
+	input, err := inputFor(ctx, g, shared, review)
 	if err != nil {
 		return 0, err
 	}
-	return countChanges(ctx, change)
+	change, err := input.Changes(ctx, g)
+	if err != nil {
+		return 0, err
+	}
+	rows, err := countChanges(ctx, change)
+	if untried || err != nil {
+		return rows, err
+	}
+	level, err := countLevelRows(ctx, g, shared, input, change)
+	return rows + level, err
 }
 
 // Changes returns what a review branch changes, as a review of it sees that. A decision that waits is a change, though
@@ -150,7 +159,10 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		l.reasons, err = l.reasonsOfWhole(ctx, shared)
 		l.otherwise = "it waits with the rest of its sync"
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.addLevelRows(ctx)
 }
 
 // reasonsOfWhole is for a branch that holds a whole backlog, and so doesn't say why. That is worked out as for a split.

@@ -28,7 +28,7 @@ func (l *listing) addRehomed(ctx context.Context, input merge.Input) error {
 			continue
 		}
 		var passed [][]value.Value
-		if passed, err = passedValues(link, change.Tables[at].Rows, moves[at]); len(passed) > 0 && err == nil {
+		if passed, err = passedValues(link, change.Tables[at], moves[at]); len(passed) > 0 && err == nil {
 			err = l.addChildren(ctx, link, passed)
 		}
 	}
@@ -36,7 +36,7 @@ func (l *listing) addRehomed(ctx context.Context, input merge.Input) error {
 }
 
 // passedValues returns the values of a link that one parent had, and that another has after some changes.
-func passedValues(link *table.Link, changes tree.Changes, moves []table.KeyChange) (passed [][]value.Value, err error) {
+func passedValues(link *table.Link, t table.TableDelta, moves []table.KeyChange) (passed [][]value.Value, err error) {
 	went := map[string][]byte{}
 	for _, move := range moves {
 		if !move.Replaced {
@@ -44,12 +44,13 @@ func passedValues(link *table.Link, changes tree.Changes, moves []table.KeyChang
 		}
 	}
 	moved := table.KeysOf(moves)
+	untraced := t.To.MayRenumber(t.From)
 	// heirs has, by each value that a parent lost, the key that this row has now.
 	heirs := map[string][]byte{}
-	err = eachTarget(link, changes, func(key []byte, was, now []value.Value) {
+	err = eachTarget(link, t.Rows, func(key []byte, was, now []value.Value) {
 		switch {
 		case was == nil:
-		case moved[string(key)]:
+		case moved[string(key)] || untraced:
 			heirs[link.AsParent(was)] = went[string(key)]
 		case !rowops.EqualValues(was, now):
 			heirs[link.AsParent(was)] = bytes.Clone(key)
@@ -58,7 +59,7 @@ func passedValues(link *table.Link, changes tree.Changes, moves []table.KeyChang
 	if len(heirs) == 0 || err != nil {
 		return nil, err
 	}
-	err = eachTarget(link, changes, func(key []byte, _, now []value.Value) {
+	err = eachTarget(link, t.Rows, func(key []byte, _, now []value.Value) {
 		if now == nil || rowops.HasNull(now) {
 			return
 		}
@@ -101,13 +102,18 @@ func (l *listing) addChildren(ctx context.Context, link *table.Link, passed [][]
 			}
 		}
 	}
-	at := slices.IndexFunc(l.change.Tables, func(t table.TableDelta) bool { return t.To == link.Child })
+	l.addUnchanged(link.Child, children)
+	return err
+}
+
+// addUnchanged adds some rows of a table to the listing's changes, unless they are there.
+func (l *listing) addUnchanged(layout *table.Layout, rows map[string][]byte) {
+	at := slices.IndexFunc(l.change.Tables, func(t table.TableDelta) bool { return t.To == layout })
 	if at < 0 {
 		at = len(l.change.Tables)
-		l.change.Tables = append(l.change.Tables, table.TableDelta{From: link.Child, To: link.Child, Rows: rowops.ListChanges()})
+		l.change.Tables = append(l.change.Tables, table.TableDelta{From: layout, To: layout, Rows: rowops.ListChanges()})
 	}
-	l.change.Tables[at].Rows = withUnchanged(l.change.Tables[at].Rows, children)
-	return err
+	l.change.Tables[at].Rows = withUnchanged(l.change.Tables[at].Rows, rows)
 }
 
 // withUnchanged yields some changes, and in their midst those of some rows that they lack.

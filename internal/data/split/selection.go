@@ -39,6 +39,8 @@ type part struct {
 	moves []table.KeyChange
 	// moved has the keys at both ends of those.
 	moved map[string]bool
+	// untraced says that any changed row may have moved, though no move says so.
+	untraced bool
 	// steps are the moves of single commits, once rows are to be picked.
 	steps []table.KeyChange
 	// byHand says of some changed rows whether no cascade can have reached them: see cascades.go.
@@ -47,6 +49,8 @@ type part struct {
 	whole string
 	// rows holds the reasons of the rows that wait, by key.
 	rows map[string]string
+	// level counts those among them that are as in the base: see level.go.
+	level int
 	// existing is the reason for which all changes to rows that the base has wait, if they do.
 	existing string
 	// returns says that the rows which it deleted come back under new keys, and those wait too.
@@ -61,7 +65,9 @@ func (b *backlog) newSelection(ctx context.Context) *selection {
 	s.baseTables = lazily(func() (table.Snapshot, error) { return b.input.BaseTables(ctx, b.graph) })
 	s.tipTables = lazily(func() (table.Snapshot, error) { return b.graph.Snapshot(ctx, b.tip()) })
 	for i, t := range b.change.Tables {
-		s.parts = append(s.parts, &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}})
+		p := &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}}
+		p.untraced = t.To.MayRenumber(t.From)
+		s.parts = append(s.parts, p)
 	}
 	return s
 }

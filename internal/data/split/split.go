@@ -124,6 +124,7 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 		out.Lands = nil
 		out.Waits = b.tip()
 		out.Rows, err = countChanges(ctx, b.change)
+		out.Rows += b.held.levelRows()
 		return out, err
 	}
 	if err != nil {

@@ -120,8 +120,16 @@ func (t tie) claimOf(column func(int) value.Value) claim {
 	return claim{columns: t.name, value: t.index.AsParent(values)}
 }
 
-// claimsIn yields the claims to what the changed rows of a table have, and had.
-func (t tie) claimsIn(changes table.TableDelta) iter.Seq2[claim, error] {
+// claimOfRow is claimOf for a row that may be nil.
+func (t tie) claimOfRow(row *table.Row) claim {
+	if row == nil {
+		return claim{}
+	}
+	return t.claimOf(row.Column)
+}
+
+// claimsIn yields the claims to what the changed rows of a table have, and had. withKept includes the rows that kept theirs.
+func (t tie) claimsIn(changes table.TableDelta, withKept bool) iter.Seq2[claim, error] {
 	return func(yield func(claim, error) bool) {
 		reader := rowops.NewChangeReader(changes.Layout())
 		for change, err := range changes.Rows {
@@ -130,11 +138,9 @@ func (t tie) claimsIn(changes table.TableDelta) iter.Seq2[claim, error] {
 				yield(claim{}, err)
 				return
 			}
-			for _, row := range []*table.Row{was, now} {
-				if row == nil {
-					continue
-				}
-				if c := t.claimOf(row.Column); c != (claim{}) && !yield(c, nil) {
+			lost, gained := t.claimOfRow(was), t.claimOfRow(now)
+			for _, c := range [...]claim{lost, gained} {
+				if c != (claim{}) && (withKept || lost != gained) && !yield(c, nil) {
 					return
 				}
 			}
@@ -143,16 +149,10 @@ func (t tie) claimsIn(changes table.TableDelta) iter.Seq2[claim, error] {
 }
 
 // claims returns the claims that a change yields to, and those that it lays if it waits. Some may have no value. If a
-// row moved from or to its key, the old and the new row are two, even where they hold one value.
+// row moved from or to its key, or may have, the old and the new row are two, even where they hold one value.
 func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []claim) {
-	moved := p.moved[string(key)]
-	var lost, gained claim
-	if was != nil {
-		lost = t.claimOf(was.Column)
-	}
-	if now != nil {
-		gained = t.claimOf(now.Column)
-	}
+	moved := p.moved[string(key)] || p.untraced
+	lost, gained := t.claimOfRow(was), t.claimOfRow(now)
 	switch {
 	case lost == gained && !moved && t.refers:
 		return nil, nil

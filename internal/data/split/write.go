@@ -92,7 +92,7 @@ func (b *backlog) writeAsEdits(ctx context.Context) (first, second *history.Comm
 		d.rows += int(held.Total())
 		at := b.change.To.Position(p.To.Name)
 		again[at] = p.heldChanges()
-		back[at] = inverses(again[at])
+		back[at] = rowops.Inverses(again[at])
 	}
 	drafts, err := b.drafts(ctx, d)
 	if err != nil {
@@ -129,22 +129,13 @@ func (p *part) heldChanges() tree.Changes {
 	}
 }
 
-func inverses(changes tree.Changes) tree.Changes {
-	return func(yield func(tree.Change, error) bool) {
-		for c, err := range changes {
-			if !yield(tree.Change{Key: c.Key, Old: c.New, New: c.Old}, err) {
-				return
-			}
-		}
-	}
-}
-
 // drafts returns the two commits, but for their parents.
 func (b *backlog) drafts(ctx context.Context, d *draft) (drafts [2]history.Draft, err error) {
 	work, err := b.graph.WorkIn(b.input.Brought)
 	if err != nil {
 		return drafts, err
 	}
+	d.rows += b.held.levelRows()
 	holding, err := b.holding(ctx, d)
 	if err != nil {
 		return drafts, err

@@ -37,3 +37,9 @@ func UntracedID() ID { return untracedMark + NewID() }
 
 // IsUntraced reports whether the table's Rekeyed came from UntracedID.
 func (l *Layout) IsUntraced() bool { return strings.HasPrefix(string(l.Rekeyed), untracedMark) }
+
+// MayRenumber reports whether a table may have the rows of an earlier version under other keys, with no record of the moves.
+// That is so if another table has taken that one's name, or if it has been marked since.
+func (l *Layout) MayRenumber(earlier *Layout) bool {
+	return l != nil && earlier != nil && (l.ID != earlier.ID || l.Rekeyed != earlier.Rekeyed && (l.IsUntraced() || l.KeyedLike(earlier)))
+}

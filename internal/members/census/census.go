@@ -163,7 +163,7 @@ func (t *tally) addWaiting(ctx context.Context, w *repo.Work) (held map[string]i
 			}
 		}
 		if h := review.Head.Holding(); h != nil && !h.Coauthored {
-			rows, err := split.Count(ctx, g, review.Shared, review.Head)
+			rows, err := split.Count(ctx, g, review.Shared, review.Head, false)
 			if err != nil {
 				return nil, err
 			}

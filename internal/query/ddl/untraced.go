@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -65,6 +66,31 @@ func MarkStrangers(committed, before *table.Catalog, data table.Snapshot) (_ tab
 	return data, nil
 }
 
+// AdoptNamesakes gives each marked table that has a dropped one's committed name the identities of that table and its columns.
+// Its name would say so too, but only until somebody changes that.
+func AdoptNamesakes(ctx context.Context, committed *table.Catalog, outcome Outcome) (Outcome, error) {
+	for _, old := range committed.Tables {
+		catalog := outcome.Data.Catalog
+		l := catalog.Table(old.Name)
+		if l == nil || catalog.Has(old.ID) || committed.Has(l.ID) || !isNewlyUntraced(committed, l) || l.Keyless() || old.Keyless() {
+			continue
+		}
+		heir := outcome.Data.At(catalog.Position(l.Name))
+		adopted, err := InheritColumns(l, old, table.MatchColumns(old, l))
+		if err != nil {
+			return outcome, err
+		}
+		heir.Layout = adopted
+		if outcome.Data, err = outcome.Data.With(heir); err != nil {
+			return outcome, err
+		}
+		if outcome, err = handOver(ctx, table.Table{Layout: old}, heir, outcome); err != nil {
+			return outcome, err
+		}
+	}
+	return outcome, nil
+}
+
 // Originals are committed tables, by their identities, with the edits that were made before a rebuild began.
 type Originals map[table.ID]table.Table
 
@@ -95,11 +121,18 @@ func (o Originals) holdRowsOf(copied, committed table.Table) (bool, error) {
 }
 
 // Retrace takes the mark off each copy that has taken a committed table's place, and has only rows which that has too.
-// head builds the committed tables.
+// One whose original has moves keeps it, since those may not lead to its rows. head builds the committed tables.
 func Retrace(committed *table.Catalog, originals Originals, data table.Snapshot, head func() (table.Snapshot, error)) (table.Snapshot, error) {
 	for i, source := range table.MatchTables(committed, data.Catalog) {
 		now := data.At(i)
 		if source < 0 || !isNewlyUntraced(committed, now.Layout) {
+			continue
+		}
+		moved, err := data.Env.MovedSpaces(data.Moves)
+		if err != nil {
+			return data, err
+		}
+		if slices.Contains(moved, committed.Tables[source].KeySpace()) || slices.Contains(moved, now.KeySpace()) {
 			continue
 		}
 		before, err := head()

@@ -113,8 +113,8 @@ func (m *merger) disturbs(ctx context.Context, parent *Table, side Side) (bool, 
 	if parent.Sides[Base] == nil || parent.Rekeyed || !table.NewConverter(parent.Sides[Base], l).SameKeyColumns() {
 		return true, nil
 	}
-	if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {
-		return err == nil, err
+	if moved, err := m.mayHaveMoved(ctx, parent, side); moved || err != nil {
+		return moved, err
 	}
 	return m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
 		if was == nil || now == nil || slices.Contains(m.Unmatched, parent.Sides[Base].ID) {
@@ -140,9 +140,7 @@ func (m *merger) hasNewReferences(ctx context.Context, p *Table, side Side) (fou
 				found = true
 			}
 		case link.Child == p.Sides[side]:
-			var moves []table.KeyChange
-			moves, err = m.Moves(ctx, parent, side)
-			found = len(moves) > 0
+			found, err = m.mayHaveMoved(ctx, parent, side)
 		}
 		if found || err != nil {
 			return found, err

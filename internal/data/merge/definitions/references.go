@@ -78,14 +78,23 @@ func widens(newer, older *table.Link, sources []int) bool {
 // passesValues reports whether a side may have changed the values by which a link of the other side refers to a parent, or
 // given them to another row.
 func (m *merger) passesValues(ctx context.Context, parent *Table, link *table.Link, side Side) (bool, error) {
-	if parent.Sides[side].Rekeyed != parent.Sides[Base].Rekeyed && parent.Sides[side].IsUntraced() {
-		return true, nil
-	}
-	if moves, err := m.Moves(ctx, parent, side); len(moves) > 0 || err != nil {
-		return err == nil, err
+	if moved, err := m.mayHaveMoved(ctx, parent, side); moved || err != nil {
+		return moved, err
 	}
 	columns := rowops.Pick(table.MatchColumns(parent.Sides[side], link.Target), link.TargetColumns)
 	return m.anyChange(ctx, parent, side, func(was, now *table.Row) bool {
 		return was != nil && slices.ContainsFunc(columns, func(i int) bool { return i >= 0 && rowops.Wrote(was, now, i) })
 	})
+}
+
+// mayHaveMoved reports whether a side may have given a row of a table another key, or its key to another row.
+func (in Input) mayHaveMoved(ctx context.Context, p *Table, side Side) (bool, error) {
+	if moves, err := in.Moves(ctx, p, side); len(moves) > 0 || !p.Sides[side].MayRenumber(p.Sides[Base]) || err != nil {
+		return len(moves) > 0, err
+	}
+	changes, err := in.Changes(ctx, p, side)
+	if changes.Replaced || err != nil {
+		return err == nil, err
+	}
+	return anyOf(changes.All(), p.Sides[side], func(was, _ *table.Row) bool { return was != nil })
 }

@@ -1,7 +1,6 @@
 package dispute
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -81,34 +80,56 @@ func (m Merge) takenOutBy(c *history.Commit) ([]*history.Commit, error) {
 	return m.Graph.Rejected(c)
 }
 
-// markIfChosen marks the work that a commit turns down, if one side chose some of it. That is all of the work if the side
-// still shows any. If a split has since taken it back, it is only what the side has decided about. A side that chose none
+// markIfChosen marks the work that a commit turns down, if one side chose some of it. That is the commits which the side
+// still shows. Of those that it never had, or that a split has since taken back, it is only what it has decided about. A side that chose none
 // of it may still have decided about all of a table or a row in which the work wrote.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
 	chose, err := m.chose(m.Commits[side], work)
+	var shown []*history.Commit
 	if chose {
-		whole, err = showsAny(m.Graph, m.Graph.Ancestry(m.Heads[side]), work)
+		shown, err = shownBy(m.Graph, m.Graph.Ancestry(m.Heads[side]), work)
 	}
-	if whole || err != nil {
-		return true, true, cmp.Or(err, m.markTakenOut(ctx, c, work, m.markAlways))
+	if whole = len(shown) > 0; whole && err == nil {
+		err = m.markTakenOut(ctx, c, shown, m.markAlways)
+	}
+	if len(shown) == len(work) && whole || err != nil {
+		return true, true, err
 	}
 	if !chose && m.isBeingTurnedDown(c) {
 		return false, false, nil
 	}
+	marked, err := m.markDecided(ctx, c, side, work, chose)
+	return whole || chose && marked, whole, err
+}
+
+// markDecided marks the places of some work about which a side has decided, and reports whether there are any. Unless
+// the side chose the work, only a decision about all of a table or a row counts.
+func (m Merge) markDecided(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit, chose bool) (some bool, err error) {
 	decided, errAnswers := m.answersIn(m.Commits[side])
 	catalog, errCatalog := m.Base.Catalog(m.Graph)
 	if err := errors.Join(errAnswers, errCatalog); len(decided) == 0 || err != nil {
-		return false, false, err
+		return false, err
 	}
 	toBase := rowops.NewConverters(catalog)
 	err = m.markTakenOut(ctx, c, work, func(ctx context.Context, w write) error {
 		if d, ok := w.In(toBase); !ok || !decided.cover(d) || !chose && !decided.coverWhole(d) {
 			return nil
 		}
-		some = chose
+		some = true
 		return m.markAlways(ctx, w)
 	})
-	return some, false, err
+	return some, err
+}
+
+// shownBy returns those of some commits that a side shows.
+func shownBy(g *history.Graph, own *history.Ancestry, work []*history.Commit) (shown []*history.Commit, err error) {
+	for i := 0; i < len(work) && err == nil; i++ {
+		var shows bool
+		if shows, err = showsAny(g, own, work[i:i+1]); shows {
+			shown = append(shown, work[i])
+		}
+	}
+	return shown, err
 }
 
 // isBeingTurnedDown reports whether a commit is the one by which this very review leaves a rule's rows out. Its curator

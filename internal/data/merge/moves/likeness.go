@@ -48,8 +48,7 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 	if err != nil {
 		return nil, err
 	}
-	work, err := g.merger.Graph.WorkIn(commits)
-	work = append(history.OpenSplits(commits), work...) // a hold removes the rows that its backlog added
+	work, err := g.deletersIn(ctx, commits)
 	if len(work) < 2 || err != nil {
 		return nil, err
 	}
@@ -65,7 +64,7 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 		sought[string(key)] = [][]byte{key, last}
 	}
 	for len(sought) > 0 {
-		found, err := g.findDeletions(ctx, work, sought)
+		found, err := g.findDeletions(work, sought)
 		if err != nil {
 			return nil, err
 		}
@@ -84,19 +83,47 @@ func (g *guesser) deletionsBy(ctx context.Context, side Side, batch []removal) (
 	return deleted, nil
 }
 
+// deletersIn returns the edits of each of the commits by which a side may have lost rows, or nil for one that removes none.
+// A hold removes the rows that its backlog added, and so does a rejection. Those come first, since work may overrule them.
+func (g *guesser) deletersIn(ctx context.Context, commits []*history.Commit) (edits []tree.Changes, err error) {
+	graph := g.merger.Graph
+	var holds []*history.Commit
+	for _, c := range commits {
+		if c.Holding() != nil && !c.WaitsForReview() {
+			holds = append(holds, c)
+		}
+		rejected, err := graph.Rejected(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, own := range rejected {
+			edits = append(edits, rowops.Inverses(editsOf(ctx, graph, own, g.Layout)))
+		}
+	}
+	work, err := graph.WorkIn(commits)
+	for _, c := range append(holds, work...) {
+		var own tree.Changes
+		if c.MayDelete() {
+			own = editsOf(ctx, graph, c, g.Layout)
+		}
+		edits = append(edits, own)
+	}
+	return edits, err
+}
+
 // findDeletions returns how some commits removed the keys in some lists.
-func (g *guesser) findDeletions(ctx context.Context, work []*history.Commit, sought map[string][][]byte) (map[string]*deletion, error) {
+func (g *guesser) findDeletions(work []tree.Changes, sought map[string][][]byte) (map[string]*deletion, error) {
 	found := map[string]*deletion{}
 	for _, keys := range sought {
 		for _, key := range keys {
 			found[string(key)] = nil
 		}
 	}
-	for _, c := range work {
-		if !c.MayDelete() {
+	for _, edits := range work {
+		if edits == nil {
 			continue
 		}
-		if err := g.noteDeletes(editsOf(ctx, g.merger.Graph, c, g.Layout), found); err != nil {
+		if err := g.noteDeletes(edits, found); err != nil {
 			return nil, err
 		}
 	}

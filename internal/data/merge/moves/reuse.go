@@ -206,6 +206,13 @@ func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.
 		if to == nil {
 			return nil, err
 		}
+		return convertedEdits(ctx, g, c, to), nil
+	})
+}
+
+// convertedEdits is editsOf for the table of the commit from which a converter leads.
+func convertedEdits(ctx context.Context, g *history.Graph, c *history.Commit, to *table.Converter) tree.Changes {
+	return rowops.Lazily(func() (tree.Changes, error) {
 		edits, err := ownEdits(ctx, g, c, to.From)
 		if edits == nil {
 			return nil, err

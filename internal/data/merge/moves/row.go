@@ -77,9 +77,11 @@ func (m *merger) findRows(ctx context.Context) error {
 // other row is new.
 func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 	first := len(t.rows)
+	twin := false
 	for _, at := range chain {
 		at.holders = [3]*row{}
 		if t.Twins[string(at.key)] {
+			twin = true
 			at.cells[Base] = nil
 		}
 	}
@@ -98,7 +100,7 @@ func (t *tracker) identify(ctx context.Context, chain []*slot) error {
 		r.giveLateDefaults()
 		join(t.rows[first], r)
 		r.passed = len(chain) > 1 || len(t.rows) > first+1
-		r.twin = slices.ContainsFunc(chain, func(at *slot) bool { return t.Twins[string(at.key)] })
+		r.twin = twin
 		r.doubtful = moved || len(chain) > 1 || t.rows[first].has(Base)
 	}
 	return err

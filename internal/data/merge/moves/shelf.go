@@ -20,6 +20,8 @@ const (
 	standIn = "\xfftabletrail: on the shelf\x00"
 	// largestTangle is the most bytes that the rows of one tangle may have, in all three versions together.
 	largestTangle = 128 << 20
+	// mostDoubted is the most keys that a refill or an untraced rebuild may bring into one.
+	mostDoubted = 50_000
 )
 
 // A place is where a value is on the shelf. The keys ascend, so that nothing is written twice.
@@ -112,9 +114,12 @@ func refuseLarge(rows []*row) error {
 	size := 0
 	for _, r := range rows {
 		size += r.size()
-		if size > largestTangle && r.table.MergeCells != nil && r.table.Layouts[Ours] != nil {
+		if size > largestTangle && r.table.canClashWhole() {
 			return &UnmatchedError{r.table.Table}
 		}
 	}
 	return nil
 }
+
+// canClashWhole reports whether the table is merged row by row, from a base.
+func (t *tracker) canClashWhole() bool { return t.MergeCells != nil && t.Layouts[Ours] != nil }

@@ -354,19 +354,33 @@ func (t *tracker) track(start []byte) error {
 			if err != nil {
 				return err
 			}
-			keys = append(keys, slices.Concat(next, t.knots[side].tiedTo(at.key), t.refills[side].tiedTo(at.key))...)
-			if t.untraced[side][string(at.key)] && !chained[side] {
-				chained[side] = true
-				for key := range t.untraced[side] {
-					keys = append(keys, []byte(key))
-				}
+			doubted, err := t.doubtedWith(side, at.key, &chained[side])
+			if err != nil {
+				return err
 			}
+			keys = append(keys, slices.Concat(next, t.knots[side].tiedTo(at.key), doubted)...)
 		}
 	}
 	slices.SortFunc(chain, func(a, b *slot) int { return bytes.Compare(a.key, b.key) })
 	t.chains = append(t.chains, chain)
 	t.merger.grew = true
 	return nil
+}
+
+// doubtedWith returns the keys that a side's refill or untraced rebuild ties to one. chained says that it has returned
+// those of the rebuild. If they are too many for a tangle, the error is an UnmatchedError.
+func (t *tracker) doubtedWith(side Side, key []byte, chained *bool) ([][]byte, error) {
+	doubted := t.refills[side].tiedTo(key)
+	if t.untraced[side][string(key)] && !*chained {
+		*chained = true
+		for other := range t.untraced[side] {
+			doubted = append(doubted, []byte(other))
+		}
+	}
+	if len(doubted) > mostDoubted && t.canClashWhole() {
+		return nil, &UnmatchedError{t.Table}
+	}
+	return doubted, nil
 }
 
 func (t *tracker) findTies() error {

@@ -101,3 +101,14 @@ func CheckTable(ctx context.Context, e *table.Editor, name string, report table.
 	}
 	return CheckChanges(ctx, e, name, tree.Diff(EmptyTree(e.Env()), rows), report)
 }
+
+// Inverses yields the changes that undo some.
+func Inverses(changes tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for c, err := range changes {
+			if !yield(tree.Change{Key: c.Key, Old: c.New, New: c.Old}, err) {
+				return
+			}
+		}
+	}
+}

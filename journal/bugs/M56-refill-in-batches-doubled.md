@@ -1,0 +1,13 @@
+# M56: an answer doubled the rows of a refill in batches
+
+The tester of the merge's fixes, a model, found it.
+
+**How it showed.** A table was refilled with new numbers in two commits. The tangle had only the first batch, so `theirs` left the others twice.
+
+**The cause.** A query counted as bringing rows back only if its table was empty.
+
+**The fix.** Any query that copies rows of the table or of a relative counts. Its rows are grouped with those that the side removed. See [refills](../refills.md).
+
+**Test.** `merges/refill-in-two-commits-is-doubled-by-an-answer` and `merges/rows-put-back-by-a-query-stay-once`. `merges/rows-added-by-a-query-merge-with-edits` has the ordinary work beside it.
+
+**The cost.** A side that copies a row by a query, and deletes another, clashes with a colleague's deletion of that one (as in M60). Time was not measured.
