@@ -43,7 +43,15 @@ Of the seeds 1 to 300 about all five, 42 failed at 62ddca3f.
 
 ## What it then found
 
-Of 13,600 stories about all five, 28 failed with the merge as it was after the fixes of those bugs. Three were the new rules' own mistakes, which are mended. The rest that were shrunk have five causes, each shown on the real program. 0.3.0 has them all.
+These sweeps had the merge as it was after the fixes of those bugs.
+
+| about | seeds | failed |
+| --- | --- | --- |
+| all five | 1 to 5,600, and 10,000 to 17,999 | 28 |
+| `actions`, `collations`, `pairs` | 1 to 6,000 | 2 |
+| `rebuilds`, `statements` | 30,000 to 34,999 | 18 |
+
+Five were the model's mistakes. The rest that were shrunk have seven causes, each shown on the real program. 0.3.0 has them all.
 
 | bug | what goes wrong |
 | --- | --- |
@@ -52,8 +60,13 @@ Of 13,600 stories about all five, 28 failed with the merge as it was after the f
 | M54 | A table that was rebuilt through a view and then renamed is taken for dropped. |
 | M61 | A row that is typed under a key which a refill has freed takes a colleague's edit. |
 | M62 | Moves that a rebuild has undone in the same commit still take a new child along. |
+| M65 | After a refill is restored or reverted, keeping a colleague's work leaves a row twice. |
+| R68 | A cascade lands before its cause, if another child has been moved to that key. |
 
 ## Wrong guesses
 
 - I first called a cascade `halved` if any of the parent's changes waited. Somebody else's held change of that site then got the blame. It must be the deletion that waits.
 - A count that is back at its old number looks the same whether that work has landed, waits or was turned down. So it may wait with any hold of its commit, and is forgotten once a decision is about its row.
+- A number that is typed, emptied and added again in one commit is an addition. The model went on calling it typed.
+
+The fifth mistake is not mended, and is the last story of `open.txt`. Two people insert one key, which makes one row. The model joins their names only when a conflict row shows both, and there an answer about the dropped table comes first.

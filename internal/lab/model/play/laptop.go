@@ -72,6 +72,7 @@ func (l *laptop) run(edits string, now tables) tables {
 			l.joinReplaced(first, now)
 		}
 	}
+	l.noteAddedAgain(first)
 	return now
 }
 

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tabletrail"
+	"tabletrail/internal/base/must"
 	"tabletrail/internal/lab/model"
 )
 
@@ -77,6 +79,15 @@ func (w *world) trace(verb string, before, after tables) {
 			w.traces.Cleared = append(w.traces.Cleared, f)
 		case hasAction && parentIsGone && (verb == "delete" || verb == "replace"):
 			w.traces.Cascaded = append(w.traces.Cascaded, f)
+		}
+	}
+}
+
+// noteAddedAgain is for a number that was typed and then recounted in one commit. All that is left of it is an addition.
+func (w *world) noteAddedAgain(before tables) {
+	for _, f := range w.traces.Recounted {
+		if !w.model.Has(before.Version, f) {
+			w.model.Add(must.Get(strconv.ParseInt(f.Value, 10, 64)))
 		}
 	}
 }
