@@ -185,7 +185,14 @@ func (b *bridge) rowThen(l *table.Layout, key []byte) (rowops.Row, error) {
 	if two, err := b.areTwoRows(l, then, key); two || err != nil {
 		return rowops.Row{}, err
 	}
-	return b.from.row(l, then)
+	if row, err := b.from.row(l, then); row.Data != nil || err != nil {
+		return row, err
+	}
+	own, err := b.open.rowAt(l, key)
+	if err != nil {
+		return rowops.Row{}, err
+	}
+	return b.from.rowByOldKey(l, rowops.Row{Key: then, Data: own.Data})
 }
 
 // counterpart is rowThen, but goes by the key alone for a row that the working set lacks.

@@ -139,7 +139,8 @@ func (o *Open) recheckAll(ctx context.Context) error {
 		case err != nil:
 			return err
 		case holds || stored.Masked:
-		case !o.stale && o.lostItsRow(stored):
+		case hasTurn(stored) && o.lostItsRow(stored): // its turn can still find the row
+		case !stored.Kind.IsConstraint() && !o.stale && o.lostItsRow(stored):
 			return fmt.Errorf("%s can't follow its row to the table's new key: settle it first", c)
 		case c.Key != nil || c.Aspects&record.OfDependency != 0:
 			if err := o.dismiss(ctx, c, record.ByEdit); err != nil {
@@ -170,7 +171,7 @@ func (o *Open) recheck(ctx context.Context, stored *record.Conflict, checkers ma
 // lostItsRow reports whether a conflict's table is still there, under a key that doesn't tell which row is meant.
 func (o *Open) lostItsRow(c *record.Conflict) bool {
 	to := o.toCurrent.From(c.Table)
-	if to == nil || c.Key == nil || c.Kind.IsConstraint() {
+	if to == nil || c.Key == nil {
 		return false
 	}
 	_, err := rowops.ConvertRow(to, rowops.Row{Key: c.Key, Data: []byte{}})

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -78,12 +79,29 @@ func (r *versionReader) table(l *table.Layout) (*table.Rows, *table.Converter) {
 }
 
 // row returns the version's row with a key of l, in that layout.
-func (r *versionReader) row(l *table.Layout, key []byte) (row rowops.Row, err error) {
+func (r *versionReader) row(l *table.Layout, key []byte) (rowops.Row, error) {
+	return r.find(l, rowops.Row{Key: key, Data: []byte{}})
+}
+
+// rowByOldKey is row for a table that has another key in the version. It goes by what a row's cells say of that key.
+func (r *versionReader) rowByOldKey(l *table.Layout, own rowops.Row) (rowops.Row, error) {
+	if there := r.toVersion.From(l); there == nil || there.SameKeys() {
+		return rowops.Row{}, nil
+	}
+	row, err := r.find(l, own)
+	if !l.Keyless() && !bytes.Equal(row.Key, own.Key) { // under a narrower key, another row may hold the place
+		return rowops.Row{}, err
+	}
+	return row, err
+}
+
+// find returns the row that is where the version would keep another.
+func (r *versionReader) find(l *table.Layout, sought rowops.Row) (row rowops.Row, err error) {
 	rows, back := r.table(l)
 	if rows == nil {
 		return rowops.Row{}, nil
 	}
-	if row, err = rowops.ConvertRow(r.toVersion.From(l), rowops.Row{Key: key, Data: []byte{}}); err == nil {
+	if row, err = rowops.ConvertRow(r.toVersion.From(l), sought); err == nil {
 		row.Data, err = rows.Get(row.Key)
 	}
 	if err == nil {

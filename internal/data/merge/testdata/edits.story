@@ -387,3 +387,35 @@ do: UPDATE t SET id = 9 WHERE id = 8
 do: UPDATE trail_conflicts SET take = 'theirs'
 done:
 want: SELECT * FROM t => 2,ford,5 / 7,weir,5 / 9,marsh,0
+
+== ours ends a review whose broken row has got another kind of key by hand
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag TEXT NOT NULL, top INT, foot INT, CHECK (top <= foot)); INSERT INTO t VALUES (1, 'a', 0, 9);
+  CREATE TABLE u (id INTEGER PRIMARY KEY)
+ours: UPDATE t SET foot = 5
+ana: INSERT INTO u VALUES (1)
+ben: UPDATE t SET top = 7
+conflicts of ana ben: check,t,[1],-
+do: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (tag)
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT tag, top, foot FROM t => a,0,5
+
+== ours finds a broken row that has got another kind of key by hand
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, tag TEXT NOT NULL, top INT, foot INT, CHECK (top <= foot)); INSERT INTO t VALUES (1, 'a', 0, 9)
+ours: UPDATE t SET foot = 5
+ben: UPDATE t SET top = 7
+conflicts of ben: check,t,[1],-
+do: ALTER TABLE t DROP PRIMARY KEY; ALTER TABLE t ADD PRIMARY KEY (tag)
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT tag, top, foot FROM t => a,0,5
+
+== and one that has no key any more
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, top INT, foot INT, CHECK (top <= foot)); INSERT INTO t VALUES (1, 0, 9)
+ours: UPDATE t SET foot = 5
+ben: UPDATE t SET top = 7
+conflicts of ben: check,t,[1],-
+do: ALTER TABLE t DROP PRIMARY KEY
+do: UPDATE trail_conflicts SET take = 'ours'
+done:
+want: SELECT id, top, foot FROM t => 1,0,5
