@@ -225,12 +225,7 @@ func (f *consequenceFinder) readEdits(author string, to *table.Converter, edits 
 
 // readEdit notes what became of one row that an author edited.
 func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.Change) error {
-	opened, final, moved, err := t.versionsOf(edit)
-	keys := f.kept[string(record.RowPlace(t.Name, edit.Key))] // a side's key that lost has no move to follow
-	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
-		_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
-	}
-	moved = moved || keys != nil
+	opened, final, moved, err := f.versionsOf(t, edit)
 	if err != nil {
 		return err
 	}
@@ -249,6 +244,16 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 		return nil
 	}
 	return f.readCells(author, t, edit, opened, final)
+}
+
+// versionsOf is that of the table, but also finds a row that an answer kept under another key, which makes no move to follow.
+func (f *consequenceFinder) versionsOf(t *tableOutcome, edit tree.Change) (opened, final []byte, moved bool, err error) {
+	opened, final, moved, err = t.versionsOf(edit)
+	keys := f.kept[string(record.RowPlace(t.Name, edit.Key))]
+	for i := 0; i < len(keys) && final == nil && err == nil; i++ {
+		_, final, _, err = t.versionsOf(tree.Change{Key: keys[i], New: edit.New})
+	}
+	return opened, final, moved || keys != nil, err
 }
 
 // versionsOf returns the cells of an edited row as the merge opened, and as it is committed. Nil is no row.

@@ -47,9 +47,6 @@ func (o *Open) catchUp(ctx context.Context, data table.Snapshot) error {
 			return err
 		}
 	}
-	if err := o.followBrokenRows(ctx); err != nil {
-		return err
-	}
 	if o.conflicts.BrokenConstraints() > 0 || delta.From.Hash() != delta.To.Hash() {
 		if err := o.recheckAll(ctx); err != nil {
 			return err
@@ -129,6 +126,9 @@ func (o *Open) addBroken(ctx context.Context, c *record.Conflict) error {
 // recheckAll drops the conflicts that no longer hold: the constraint is met, the definition works, or the cell is gone
 // with its column. They count as settled by an edit.
 func (o *Open) recheckAll(ctx context.Context) error {
+	if err := o.followBrokenRows(ctx); err != nil {
+		return err
+	}
 	checkers := map[*table.Layout]*table.Checker{}
 	for stored, err := range o.conflicts.All(nil) {
 		if err != nil {

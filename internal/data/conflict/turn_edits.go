@@ -205,7 +205,7 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 			return err
 		}
 		c, ok := stored.In(o.toCurrent)
-		if !ok || !c.Kind.IsConstraint() || !hasTurn(c) || c.Masked {
+		if !ok || !followsItsRow(c) {
 			continue
 		}
 		now, err := b.rowNow(c.Table, c.Key)
@@ -225,6 +225,8 @@ func (o *Open) followBrokenRows(ctx context.Context) error {
 	}
 	return nil
 }
+
+func followsItsRow(c *record.Conflict) bool { return c.Kind.IsConstraint() && hasTurn(c) && !c.Masked }
 
 func hasTurn(c *record.Conflict) bool { return c.Stamp != record.Stamp{} }
 
