@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -21,7 +22,7 @@ type Locks struct {
 }
 
 // Follow returns the rules that a branch has at some heads, with those tables locked.
-func (locks *Locks) Follow(g *history.Graph, r Rules, heads func() ([]*history.Commit, error)) (Rules, error) {
+func (locks *Locks) Follow(ctx context.Context, g *history.Graph, r Rules, heads func() ([]*history.Commit, error)) (Rules, error) {
 	if len(r.Locked) == 0 {
 		return r, nil
 	}
@@ -30,7 +31,7 @@ func (locks *Locks) Follow(g *history.Graph, r Rules, heads func() ([]*history.C
 		if err != nil {
 			return r, err
 		}
-		ids, err := lockedTables(g, r.Locked, shared)
+		ids, err := lockedTables(ctx, g, r.Locked, shared)
 		if err != nil {
 			return r, err
 		}
@@ -41,7 +42,7 @@ func (locks *Locks) Follow(g *history.Graph, r Rules, heads func() ([]*history.C
 }
 
 // lockedTables looks for the last commit that gave the rule its present names, and goes on past one that only followed renames.
-func lockedTables(g *history.Graph, names []string, heads []*history.Commit) (ids []table.ID, err error) {
+func lockedTables(ctx context.Context, g *history.Graph, names []string, heads []*history.Commit) (ids []table.ID, err error) {
 	l, err := Layout()
 	if err != nil {
 		return nil, err
@@ -50,10 +51,13 @@ func lockedTables(g *history.Graph, names []string, heads []*history.Commit) (id
 		if err != nil {
 			return nil, err
 		}
-		if len(c.Parents) != 1 || c.Holding() != nil {
-			continue
+		var was, now []string
+		switch {
+		case len(c.Parents) == 1 && c.Holding() == nil:
+			was, now, err = lockingBy(g, c, l)
+		case len(c.Parents) > 1 && !c.Resolutions.IsZero():
+			was, now, err = lockingByMerge(ctx, g, c)
 		}
-		was, now, err := lockingBy(g, c, l)
 		if err != nil {
 			return nil, err
 		}
@@ -100,6 +104,26 @@ func lockingBy(g *history.Graph, c *history.Commit, l *table.Layout) (was, now [
 		}
 	}
 	return nil, nil, nil
+}
+
+// lockingByMerge is lockingBy for a merge. It writes the rule if it has other names than each of its parents.
+func lockingByMerge(ctx context.Context, g *history.Graph, c *history.Commit) (was, now []string, err error) {
+	parents, err := g.LoadAll(c.Parents)
+	if err != nil {
+		return nil, nil, err
+	}
+	merged, err := At(ctx, g, c, c)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, parent := range slices.Backward(parents) {
+		had, err := At(ctx, g, parent, parent)
+		if err != nil || slices.Equal(had.Locked, merged.Locked) {
+			return nil, nil, err
+		}
+		was = had.Locked
+	}
+	return was, merged.Locked, nil
 }
 
 // wholeRules returns, as new rows, the rules that a commit holds whole.

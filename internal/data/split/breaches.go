@@ -31,7 +31,7 @@ func (s *Splitter) breaches(ctx context.Context, shared func() ([]*history.Commi
 	if s.Rules.Waived || len(commits) == 0 {
 		return nil, nil, nil
 	}
-	inForce, err := s.locks.Follow(s.Graph, s.Rules, shared)
+	inForce, err := s.locks.Follow(ctx, s.Graph, s.Rules, shared)
 	if err == nil {
 		standing, err = inForce.Judge(ctx, s.Graph, commits, change)
 	}
