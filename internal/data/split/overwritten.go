@@ -16,7 +16,7 @@ import (
 )
 
 // An edit writes over waiting work if it sets a cell in which it had somebody else's waiting write. Adding to a count
-// leaves that write in it, and so does an edit of another cell.
+// leaves that write in it, and so does an edit of another cell, or of a new row under the key that it freed.
 
 // overwrittenHolds returns the splits whose held rows some edits write over, which had not heard of them. The edits are
 // among the commits of a backlog.
@@ -66,7 +66,12 @@ func (s *Splitter) overwritesHold(ctx context.Context, edits, commits []*history
 		}
 		return held.RowsIn(ctx, table.TableDelta{From: t.Layout(), To: catalog.Tables[at], Rows: t.Rows}) // under its name then
 	}
-	over, err := writeReader{s.Graph, moves.Through(s.Graph, all), heldRows}.writtenOver(ctx, work, unheard)
+	waiting, err := held.Change(ctx)
+	if err != nil {
+		return false, err
+	}
+	reader := writeReader{graph: s.Graph, route: moves.Through(s.Graph, all), rowsOf: heldRows, definitions: changedDefinitions(waiting)}
+	over, err := reader.writtenOver(ctx, work, unheard)
 	return over != nil, err
 }
 
@@ -77,7 +82,7 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, edits, commits []*histo
 	if len(candidates) == 0 || err != nil {
 		return nil, err
 	}
-	reader := writeReader{s.Graph, moves.Through(s.Graph, commits), func(t table.TableDelta) tree.Changes { return t.Rows }}
+	reader := writeReader{graph: s.Graph, route: moves.Through(s.Graph, commits), rowsOf: func(t table.TableDelta) tree.Changes { return t.Rows }}
 	for _, head := range s.whole {
 		onBranch, err := among(s.Graph.Ancestry(head), candidates)
 		if err != nil {
@@ -100,12 +105,13 @@ func (s *Splitter) overwrittenWhole(ctx context.Context, edits, commits []*histo
 
 // writtenOver returns a commit of some waiting work, given oldest first, that any of some edits writes over, or nil.
 func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Commit) (*history.Commit, error) {
-	sets, err := r.setsOver(ctx, work, edits)
+	order := newDescent(r.graph)
+	sets, err := r.setsOver(ctx, order, work, edits)
 	if err != nil {
 		return nil, err
 	}
+	r = r.narrowedTo(sets)
 	later := map[cell][]*write{}
-	order := newDescent(r.graph)
 	for i := len(work) - 1; i >= 0 && len(sets) > 0; i-- {
 		c := work[i]
 		writes, err := r.writesOf(ctx, c)
@@ -114,7 +120,10 @@ func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Com
 		}
 		for at, w := range writes {
 			erases := func(other *write) bool { return order.erases(other, c) }
-			byAnother := func(other *write) bool { return !sameAuthor(other.commit, c) && erases(other) }
+			byAnother := func(other *write) bool {
+				inLaterRow := other.entry != nil && erases(other.entry)
+				return !sameAuthor(other.commit, c) && erases(other) && !inLaterRow
+			}
 			over := slices.Concat(sets[at], sets[at.wholeColumn()])
 			if len(w.keeps) == 0 && slices.ContainsFunc(over, byAnother) && !slices.ContainsFunc(later[at], erases) {
 				return c, order.err
@@ -127,9 +136,10 @@ func (r writeReader) writtenOver(ctx context.Context, work, edits []*history.Com
 	return nil, order.err
 }
 
-// setsOver returns, by cell, what some edits set, if some of the work is by others than their authors.
-func (r writeReader) setsOver(ctx context.Context, work, edits []*history.Commit) (map[cell][]*write, error) {
+// setsOver returns, by cell, what some edits set, if some of the work is by others than their authors. They are given oldest first.
+func (r writeReader) setsOver(ctx context.Context, order *descent, work, edits []*history.Commit) (map[cell][]*write, error) {
 	sets := map[cell][]*write{}
+	entries := map[cell]*write{}
 	for _, c := range edits {
 		if !slices.ContainsFunc(work, func(own *history.Commit) bool { return !sameAuthor(own, c) }) {
 			continue
@@ -139,8 +149,16 @@ func (r writeReader) setsOver(ctx context.Context, work, edits []*history.Commit
 			return nil, err
 		}
 		for at, w := range writes {
-			if !w.adds {
+			if entry := entries[w.row]; entry != nil && w.had && order.erases(w, entry.commit) {
+				w.entry = entry
+			}
+			if !w.adds && (w.had || !w.has || at == at.wholeRow()) { // a new row takes the place of a deletion alone
 				sets[at] = append(sets[at], w)
+			}
+		}
+		for at, w := range writes {
+			if at == at.wholeRow() && w.has {
+				entries[w.row] = w
 			}
 		}
 	}

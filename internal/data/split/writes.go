@@ -3,6 +3,7 @@ package split
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -19,7 +20,12 @@ type cell struct {
 	table, column table.ID
 	// key is the least of all that its row has had. It is empty for all of a column.
 	key string
+	// definition is set for a part of a definition, which is written over as a cell is.
+	definition string
 }
+
+// wholeRow returns the cell that stands for its row's being there.
+func (c cell) wholeRow() cell { return cell{table: c.table, key: c.key} }
 
 func (c cell) wholeColumn() cell { return cell{table: c.table, column: c.column} }
 
@@ -30,6 +36,29 @@ type write struct {
 	adds bool
 	// The commit has another value than the parents in replaces, and that of those in keeps.
 	replaces, keeps []*history.Commit
+	// row is its row, under the key that the commit found it by, or else gave it.
+	row cell
+	// had and has say whether that was there before the commit, and is after it.
+	had, has bool
+	// entry is the write that entered the row, if that is among the edits.
+	entry *write
+}
+
+// A cellChange is what one changed row does to a cell.
+type cellChange struct {
+	key            []byte
+	adds, had, has bool
+}
+
+// take adds a change since one parent. A row that moves has two.
+func (w *write) take(change cellChange, parent *history.Commit) {
+	if !w.had {
+		w.row.key = string(change.key)
+	}
+	w.had = w.had || change.had
+	w.has = w.has || change.has
+	w.replaces = append(w.replaces, parent)
+	w.keeps = slices.DeleteFunc(w.keeps, func(other *history.Commit) bool { return other == parent })
 }
 
 // A writeReader reads what commits wrote in some rows.
@@ -38,6 +67,29 @@ type writeReader struct {
 	route *moves.Route
 	// rowsOf returns those of a table's changes that are of interest.
 	rowsOf func(table.TableDelta) tree.Changes
+	// definitions, unless it is nil, has the only ones that are of interest.
+	definitions map[cell]bool
+	// within, unless it is nil, has the only tables, rows and whole columns that are of interest.
+	within map[cell]bool
+}
+
+func (r writeReader) wants(at cell) bool { return r.within == nil || r.within[at] }
+
+// narrowedTo returns a reader that passes over all rows but those with any of some cells.
+func (r writeReader) narrowedTo(cells map[cell][]*write) writeReader {
+	r.within = map[cell]bool{}
+	for at := range cells {
+		if at.definition != "" {
+			continue
+		}
+		r.within[cell{table: at.table}] = true
+		if at.key == "" {
+			r.within[at] = true
+		} else {
+			r.within[at.wholeRow()] = true
+		}
+	}
+	return r
 }
 
 // writesOf returns those of a commit's author. In a merge they are the answers, and what was edited while it was open.
@@ -58,21 +110,20 @@ func (r writeReader) writesOf(ctx context.Context, c *history.Commit) (map[cell]
 		if err != nil {
 			return nil, err
 		}
-		err = r.eachChanged(delta, c.Fields, func(at cell, adds bool) {
+		err = r.eachChanged(delta, c.Fields, func(at cell, change cellChange) {
 			if byHand != nil && !byHand[at] {
 				return
 			}
 			if writes[at] == nil {
-				writes[at] = &write{commit: c, adds: adds, keeps: slices.Clone(parents)}
+				writes[at] = &write{commit: c, adds: change.adds, keeps: slices.Clone(parents), row: at.wholeRow()}
 			}
-			w := writes[at]
-			w.replaces = append(w.replaces, parent)
-			w.keeps = slices.DeleteFunc(w.keeps, func(other *history.Commit) bool { return other == parent })
+			writes[at].take(change, parent)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
+	maps.DeleteFunc(writes, func(at cell, w *write) bool { return at == at.wholeRow() && w.had && w.has }) // it only moved
 	return writes, nil
 }
 
@@ -102,20 +153,29 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 		if err != nil {
 			return nil, err
 		}
+		cells[cell{table: l.ID, key: key}] = true
 		for i, column := range l.Columns {
 			if conflict.Column < 0 || conflict.Column == i {
-				cells[cell{l.ID, column.ID, key}] = true
+				cells[cell{table: l.ID, column: column.ID, key: key}] = true
 			}
 		}
 	}
-	return cells, r.eachChanged(edits, nil, func(at cell, _ bool) { cells[at] = true })
+	return cells, r.eachChanged(edits, nil, func(at cell, _ cellChange) { cells[at] = true })
 }
 
 // eachChanged calls found for the cells that a delta changes, and says whether some fields have only additions to each.
-func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found func(at cell, adds bool)) error {
+func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found func(cell, cellChange)) error {
+	for at := range changedDefinitions(delta) {
+		if r.definitions == nil || r.definitions[at] {
+			found(at, cellChange{})
+		}
+	}
 	for _, t := range delta.Tables {
 		for _, at := range droppedColumns(t) {
-			found(at, false)
+			found(at, cellChange{})
+		}
+		if !r.wants(cell{table: t.Layout().ID}) {
+			continue
 		}
 		if err := r.eachChangedIn(t, fields, found); err != nil {
 			return err
@@ -124,7 +184,7 @@ func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found
 	return nil
 }
 
-func (r writeReader) eachChangedIn(t table.TableDelta, fields history.Fields, found func(at cell, adds bool)) error {
+func (r writeReader) eachChangedIn(t table.TableDelta, fields history.Fields, found func(cell, cellChange)) error {
 	l := t.Layout()
 	trail, err := r.route.Trail(l, t.From)
 	if err != nil {
@@ -137,11 +197,17 @@ func (r writeReader) eachChangedIn(t table.TableDelta, fields history.Fields, fo
 			return err
 		}
 		key, err := leastKey(trail, change.Key)
+		row := cell{table: l.ID, key: key}
+		wanted := r.wants(row)
+		how := cellChange{key: change.Key, had: was != nil, has: now != nil}
+		if wanted && how.had != how.has {
+			found(row, how)
+		}
 		for i := 0; i < len(l.Columns) && err == nil; i++ {
-			if changesCell(was, now, i) {
-				var adds bool
-				adds, err = counts.OnlyAddedTo(r.graph.Env, fields, l, i, change.Key)
-				found(cell{l.ID, l.Columns[i].ID, key}, adds)
+			at := cell{table: l.ID, column: l.Columns[i].ID, key: key}
+			if (wanted || r.wants(at.wholeColumn())) && changesCell(was, now, i) {
+				how.adds, err = counts.OnlyAddedTo(r.graph.Env, fields, l, i, change.Key)
+				found(at, how)
 			}
 		}
 		if err != nil {
