@@ -45,7 +45,11 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 	doubted, err := l.doubtsFounding(ctx, commits)
 	switch {
 	case err != nil:
-	case doubted || len(out.beside) > 0:
+	case len(out.beside) > 0: // stillHeld has started the merger
+		out.Outcome, err = l.splitter.Whole(ctx, l.merger, tip)
+		out.Rows = rowsIn(commits)
+		out.ByRule = true
+	case doubted:
 		out.Outcome = split.Outcome{Waits: tip, Rows: rowsIn(commits), ByRule: true}
 	default:
 		out.Outcome, err = l.landOrSplit(ctx, commits)

@@ -1,0 +1,64 @@
+package split
+
+import (
+	"context"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/rules"
+)
+
+// Whole returns the outcome of a backlog that must wait whole. That too is joined with the reviews that it bears on, or
+// else its base would have additions that the branch has put back.
+func (s *Splitter) Whole(ctx context.Context, m *merge.Merger, tip *history.Commit) (Outcome, error) {
+	if unheard, err := s.unheard(m.Has, tip); len(unheard) == 0 || err != nil {
+		return Outcome{Waits: tip}, err
+	}
+	b, err := s.open(ctx, m, tip)
+	if err == nil {
+		b, err = s.rejoinOvertaken(ctx, b)
+	}
+	if err != nil {
+		return Outcome{}, err
+	}
+	out := Outcome{Waits: b.tip(), Made: b.made}
+	earlier, sent, err := s.joinedEarlier(tip)
+	if earlier == nil || err != nil {
+		return out, err
+	}
+	if sent.Hash == tip.Hash {
+		return Outcome{Waits: earlier}, nil
+	}
+	both, err := b.join(ctx, out.Waits, earlier) // so that its branch goes on
+	if both != nil && both != out.Waits {
+		out.Waits = both
+		out.Made = append(out.Made, both)
+	}
+	return out, err
+}
+
+// joinedEarlier returns the head of a review branch that is an earlier sync of a tip's author, as it was joined, or nil.
+// It also returns that sync as it was sent.
+func (s *Splitter) joinedEarlier(tip *history.Commit) (joined, sent *history.Commit, err error) {
+	own := s.Graph.Ancestry(tip)
+	for _, head := range s.whole {
+		sent, err := s.beforeJoins(head)
+		if err != nil {
+			return nil, nil, err
+		}
+		if sent == head || !sameAuthor(sent, tip) {
+			continue
+		}
+		if has, err := own.Contains(sent); has || err != nil {
+			return head, sent, err
+		}
+	}
+	return nil, nil, nil
+}
+
+func (s *Splitter) beforeJoins(c *history.Commit) (_ *history.Commit, err error) {
+	for err == nil && len(c.Parents) > 1 && rules.IsRejoining(c) {
+		c, err = s.Graph.Load(c.Parents[0])
+	}
+	return c, err
+}
