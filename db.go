@@ -50,7 +50,9 @@ func opened(r *repo.Repo, err error) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &DB{repo: r, pools: map[string]*sql.DB{}}, nil
+	db := &DB{repo: r, pools: map[string]*sql.DB{}}
+	r.Files.MayEvict = db.mayEvict
+	return db, nil
 }
 
 // Init makes an empty database in dir, which is made too if need be, and opens it.

@@ -182,6 +182,15 @@ func (db *DB) DropFiles(ctx context.Context, selection FileSelection) (dropped F
 	return dropped, err
 }
 
+// mayEvict reports whether a full cache may drop files. It may not while it may have the only copy of some.
+func (db *DB) mayEvict() bool {
+	if home, err := db.emptiedHome(); home != "" || err != nil {
+		return false
+	}
+	notes, err := db.repo.Metadata()
+	return err == nil && notes.RemoteWithLosses() == ""
+}
+
 // withFiles passes the selected files to use, each once. The sequence is kept outside memory, and may be read again.
 func (db *DB) withFiles(ctx context.Context, selection FileSelection, use func(iter.Seq2[value.File, error]) error) error {
 	const sortMemory = 16 << 20

@@ -34,6 +34,9 @@ func (db *DB) badFiles(ctx context.Context, v *Verification) (bad []repo.BadFile
 	if err != nil {
 		return nil, err
 	}
+	if bad, err = ship.WithoutTakenBack(w, bad); err != nil {
+		return nil, err
+	}
 	missing, err := ship.Missing(ctx, w)
 	for _, f := range missing {
 		if !slices.ContainsFunc(bad, func(b repo.BadFile) bool { return b.Sum == f.Sum }) {

@@ -40,7 +40,6 @@ func (d Debt) key() []byte { return slices.Concat(d.Sum[:], d.Commit[:]) }
 
 func (r *Repo) openFiles() {
 	r.Files = filestore.New(r.FS, r.Path("files"), r.Store.TempDir, r.cacheLimit)
-	r.Files.MayEvict = r.mayEvict
 	r.Env.KeepBlob = r.Files.AddBlob
 	r.Env.NeedsCell = r.needsCell
 }

@@ -32,7 +32,7 @@ func (w *Work) UnowedIn(places ...filestore.Place) (Unowed, error) {
 			files[f.Sum] = f
 		}
 	}
-	isKept := w.keptCommits()
+	isKept := w.KeptCommits()
 	for d, err := range r.Debts(w.Metadata) {
 		kept := false
 		if err == nil {
@@ -48,8 +48,8 @@ func (w *Work) UnowedIn(places ...filestore.Place) (Unowed, error) {
 	return files, nil
 }
 
-// keptCommits returns a function that reports whether a branch still has a debt's commit, or that is zero.
-func (w *Work) keptCommits() func(chunk.Hash) (bool, error) {
+// KeptCommits returns a function that reports whether a branch still has a debt's commit, or that is zero.
+func (w *Work) KeptCommits() func(chunk.Hash) (bool, error) {
 	g := w.Repo.Graph
 	branches := sync.OnceValues(func() (*history.Ancestry, error) {
 		heads, err := w.branchHeads()
@@ -238,7 +238,7 @@ func (r *Repo) needsCell(f value.File) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	isKept := w.keptCommits()
+	isKept := w.KeptCommits()
 	cursor := r.Env.Trees.Open(w.Metadata.Owed).Cursor()
 	for more := cursor.Seek(f.Sum[:]); more && bytes.HasPrefix(cursor.Key(), f.Sum[:]); more = cursor.Next() {
 		var commit chunk.Hash
@@ -265,8 +265,3 @@ func (n *Metadata) RemoteWithLosses() string {
 }
 
 func (r Remote) hasLosses() bool { return r.Rewound || len(r.LostShipments) > 0 }
-
-func (r *Repo) mayEvict() bool {
-	n, err := r.Metadata()
-	return err == nil && n.RemoteWithLosses() == ""
-}

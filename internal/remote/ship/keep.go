@@ -59,6 +59,33 @@ func Missing(ctx context.Context, w *repo.Work) ([]value.File, error) {
 	return slices.SortedFunc(maps.Values(files), func(a, b value.File) int { return slices.Compare(a.Sum[:], b.Sum[:]) }), nil
 }
 
+// WithoutTakenBack leaves out the missing files that are owed only for commits which no branch or host has any more.
+func WithoutTakenBack(w *repo.Work, bad []repo.BadFile) (wanted []repo.BadFile, err error) {
+	if len(bad) == 0 {
+		return nil, nil
+	}
+	hasLeft, err := leaving(w.Repo, w.Metadata, w.Head.Hash)
+	if err != nil {
+		return nil, err
+	}
+	isKept := w.KeptCommits()
+	for _, b := range bad {
+		counts := b.Place != filestore.Absent
+		for i := 0; i < len(b.Debts) && !counts && err == nil; i++ {
+			if counts, err = isKept(b.Debts[i].Commit); !counts && err == nil {
+				counts, err = hasLeft(b.Debts[i].Commit)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if counts {
+			wanted = append(wanted, b)
+		}
+	}
+	return wanted, nil
+}
+
 func leaveOut(files repo.Unowed, ledger remote.Ledger) error {
 	return sift(each(slices.Collect(maps.Values(files))), itself, ledger, func(f value.File, has bool) error {
 		if has {
