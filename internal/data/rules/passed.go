@@ -18,6 +18,7 @@ type Passed struct {
 // PassedIn looks for such commits among those with which main moved from one head to the next. One move may stand for
 // many syncs, as after a restore. So it names only a commit that is a breach by itself under all the rules that the move
 // has known, in a move with no hold or decision. The move must be such a breach without the rows that curators changed in it.
+// A commit answers only for the rows that the move changed, and that it was the last to write.
 func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Commit, commits []*history.Commit) (passed []Passed, err error) {
 	inForce, err := At(ctx, g, before, before)
 	if !inForce.Guarded() || err != nil {
@@ -32,7 +33,11 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if len(suspects) == 0 || err != nil {
 		return nil, err
 	}
-	breaches, err := breachesBetween(ctx, g, before, after, inForce)
+	move, err := g.Delta(ctx, before, after)
+	if err != nil {
+		return nil, err
+	}
+	breaches, err := breachesIn(ctx, move, inForce)
 	if len(breaches) == 0 || err != nil {
 		return nil, err
 	}
@@ -44,19 +49,19 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 		return nil, err
 	}
 	others := slices.DeleteFunc(slices.Clone(commits), func(c *history.Commit) bool { return slices.Contains(suspects, c) })
-	if breaches, err = inForce.breachesWithout(ctx, g, before, after, others); err != nil {
+	if breaches, err = inForce.breachesWithout(ctx, g, move, others); err != nil {
 		return nil, err
 	}
-	return whoMade(ctx, g, breaches, suspects, versions)
-}
-
-// breachesWithout is breachesBetween, without the rows that some commits changed, and the tables and views that they defined.
-func (r Rules) breachesWithout(ctx context.Context, g *history.Graph, from, to *history.Commit, commits []*history.Commit) ([]Breach, error) {
-	accounted, err := writtenBy(ctx, g, commits)
+	writers, err := writersOf(ctx, g, move, commits)
 	if err != nil {
 		return nil, err
 	}
-	delta, err := g.Delta(ctx, from, to)
+	return writers.whoMade(ctx, g, breaches, suspects, versions)
+}
+
+// breachesWithout is breachesIn, without the rows that some commits changed, and the tables and views that they defined.
+func (r Rules) breachesWithout(ctx context.Context, g *history.Graph, move table.Delta, commits []*history.Commit) ([]Breach, error) {
+	accounted, err := writtenBy(ctx, g, commits)
 	if err != nil {
 		return nil, err
 	}
@@ -64,24 +69,57 @@ func (r Rules) breachesWithout(ctx context.Context, g *history.Graph, from, to *
 	if err != nil {
 		return nil, err
 	}
+	breaches, err := r.Breaches(ctx, edited.rowsOf(nil, move))
+	return slices.DeleteFunc(breaches, accounted.haveDefined), err
+}
+
+// lastWriters has, by table and by the digest of a key, the last commit that changed a row.
+type lastWriters map[table.ID]map[uint64]*history.Commit
+
+// rowsOf returns a delta with only the rows whose last writer is c, or that have none if that is nil.
+func (w lastWriters) rowsOf(c *history.Commit, delta table.Delta) table.Delta {
 	delta.Tables = slices.Clone(delta.Tables)
 	for i, t := range delta.Tables {
-		keys := edited[t.Layout().ID]
+		writers := w[t.Layout().ID]
 		delta.Tables[i].Rows = func(yield func(tree.Change, error) bool) {
 			for change, err := range t.Rows {
-				if (err != nil || !keys[history.CellsDigest(change.Key)]) && !yield(change, err) {
+				if (err != nil || writers[history.CellsDigest(change.Key)] == c) && !yield(change, err) {
 					return
 				}
 			}
 		}
 	}
-	breaches, err := r.Breaches(ctx, delta)
-	return slices.DeleteFunc(breaches, accounted.haveDefined), err
+	return delta
 }
 
-// keysEditedBy returns the digests of the keys that those of some commits which are no merges have changed.
-func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (map[table.ID]map[uint64]bool, error) {
-	edited := map[table.ID]map[uint64]bool{}
+// writersOf is keysEditedBy for the rows that a move leaves changed.
+func writersOf(ctx context.Context, g *history.Graph, move table.Delta, commits []*history.Commit) (lastWriters, error) {
+	edited, err := keysEditedBy(ctx, g, commits)
+	if err != nil {
+		return nil, err
+	}
+	writers := lastWriters{}
+	for _, t := range move.Tables {
+		id := t.Layout().ID
+		if !table.SameSchema(t.From, t.To) { // its rows may have other keys by now
+			writers[id] = edited[id]
+			continue
+		}
+		writers[id] = map[uint64]*history.Commit{}
+		for change, err := range t.Rows {
+			if err != nil {
+				return nil, err
+			}
+			key := history.CellsDigest(change.Key)
+			writers[id][key] = edited[id][key]
+		}
+	}
+	return writers, nil
+}
+
+// keysEditedBy returns the rows that those of some commits which are no merges have changed. They are given oldest first.
+func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (lastWriters, error) {
+	edited := lastWriters{}
 	for _, c := range commits {
 		if len(c.Parents) > 1 {
 			continue
@@ -93,13 +131,13 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 		for _, t := range own.Tables {
 			id := t.Layout().ID
 			if edited[id] == nil {
-				edited[id] = map[uint64]bool{}
+				edited[id] = map[uint64]*history.Commit{}
 			}
 			for change, err := range t.Rows {
 				if err != nil {
 					return nil, err
 				}
-				edited[id][history.CellsDigest(change.Key)] = true
+				edited[id][history.CellsDigest(change.Key)] = c
 			}
 		}
 	}
@@ -107,7 +145,7 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 }
 
 // whoMade returns the suspects that are by themselves one of some breaches, under each version and their own rules.
-func whoMade(ctx context.Context, g *history.Graph, breaches []Breach, suspects []*history.Commit, versions []Rules) (passed []Passed, err error) {
+func (w lastWriters) whoMade(ctx context.Context, g *history.Graph, breaches []Breach, suspects []*history.Commit, versions []Rules) (passed []Passed, err error) {
 	for _, c := range suspects {
 		parent, err := g.Load(c.Parents[0])
 		if err != nil {
@@ -117,7 +155,11 @@ func whoMade(ctx context.Context, g *history.Graph, breaches []Breach, suspects 
 		if err != nil {
 			return nil, err
 		}
-		own, err := breachesBetween(ctx, g, parent, c, append([]Rules{had}, versions...)...)
+		delta, err := g.Delta(ctx, parent, c)
+		if err != nil {
+			return nil, err
+		}
+		own, err := breachesIn(ctx, w.rowsOf(c, delta), append([]Rules{had}, versions...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -141,13 +183,9 @@ func suspectUnderAll(g *history.Graph, versions []Rules, commits, suspects []*hi
 	return suspects, nil
 }
 
-// breachesBetween returns what each of some rules would hold of the changes between two commits. It leaves out the
+// breachesIn returns what each of some rules would hold of some changes. It leaves out the
 // rules and the members themselves, which every laptop checks.
-func breachesBetween(ctx context.Context, g *history.Graph, from, to *history.Commit, under ...Rules) (common []Breach, err error) {
-	delta, err := g.Delta(ctx, from, to)
-	if err != nil {
-		return nil, err
-	}
+func breachesIn(ctx context.Context, delta table.Delta, under ...Rules) (common []Breach, err error) {
 	delta.Tables = slices.DeleteFunc(slices.Clone(delta.Tables), func(t table.TableDelta) bool { return t.Layout().IsReserved() })
 	for i, inForce := range under {
 		breaches, err := inForce.Breaches(ctx, delta)
