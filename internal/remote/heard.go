@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
@@ -178,6 +179,23 @@ func (client *Client) NewsForCopy(notes *repo.Metadata, refs history.Refs, branc
 		}
 	}
 	return news, nil
+}
+
+// ClashesOn reports whether some work would clash with its branch on a host with these refs.
+func (client *Client) ClashesOn(ctx context.Context, refs history.Refs, work Work) (bool, error) {
+	if refs[work.Branch].IsZero() {
+		return false, nil
+	}
+	head, err := client.Repo.Graph.Load(refs[work.Branch])
+	if err != nil {
+		return false, err
+	}
+	m, err := merge.Start(ctx, client.Repo.Graph, head)
+	if err != nil {
+		return false, err
+	}
+	clashes, err := m.TryAdd(ctx, work.Tip)
+	return clashes > 0, err
 }
 
 // LostAtHome returns the heads of home's main that carriers have told of, and that a home with these refs lacks.

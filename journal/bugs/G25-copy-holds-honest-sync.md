@@ -20,4 +20,4 @@ The tester of the latest fixes of moves and recovery, a model, found four cases 
 
 All four met one coarse rule: a member who wrote rows in a table answered for a curator's change to its definition in the same backlog. She now answers only for her own. That alone would pass three of the scripts, so `copied-stick-holds-what-landed-in-many-syncs` reaches the rest through `most-rows`. Time was not measured.
 
-What has landed on another branch of the home, and clashes with that branch on a copy, still waits there until a curator settles it or it is taken home.
+What has landed on another branch of the home, and clashes with that branch on a copy, is judged again with the sync that brings it: see G39.

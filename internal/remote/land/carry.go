@@ -68,6 +68,12 @@ func (s *syncer) updateCopy(ctx context.Context, host remote.Fetched) (remote.Fe
 	}
 	waits := false
 	for i := 0; i < len(news) && err == nil; i++ {
+		if news[i].Branch != repo.MainBranch { // a copy hears of main alone, so a member could not settle that clash
+			var clashes bool
+			if clashes, err = s.client.ClashesOn(ctx, host.Refs, news[i]); clashes || err != nil {
+				continue
+			}
+		}
 		err = s.sendBranch(ctx, host, news[i], func(v format.Verdict) { waits = waits || v.Outcome == format.InReview })
 		if err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
