@@ -7,6 +7,6 @@
 - **Tests.** `additions-clash-in-a-sync-that-wrote-over-a-held-note`, `sync-over-a-held-note-goes-on-on-its-branch`.
 - **Cost.** One trial merge for such a sync, not measured. Her branch now includes Ben's, so it can be rejected only with his or after it.
 
-The first version lacked the second join, and gave each later sync a branch of its own.
+The first version lacked the second join, and gave each later sync a branch of its own. It also left an empty branch once all of her work had landed, as `revert-waits-after-its-row-was-rejected` showed. The lander now merges a branch that has nothing left but its own joins.
 
 If Ben's branch is rejected first, the count still clashes in Ana's review, since her value includes the addition that was turned down. The curator must then type the total.

@@ -57,6 +57,25 @@ func (l *lane) admit(ctx context.Context, commits []*history.Commit) (out outcom
 	return out, err
 }
 
+// takeSpentJoins ends the review branches that have nothing left but the lander's own joins. A laptop goes on from its
+// work as it sent it, and so never brings those.
+func (l *lane) takeSpentJoins(ctx context.Context) error {
+	isWork := func(c *history.Commit) bool { return len(c.Parents) < 2 || !rules.IsRejoining(c) }
+	for _, head := range l.waiting {
+		if isWork(head) {
+			continue
+		}
+		left, err := l.held.Missing(head)
+		if len(left) > 0 && !slices.ContainsFunc(left, isWork) && err == nil {
+			_, err = l.take(ctx, head, left)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // rowsIn adds up the rows that commits changed, and those of the splits that they take in. It is at least 1.
 func rowsIn(commits []*history.Commit) (rows int) {
 	for _, c := range commits {
@@ -142,6 +161,9 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 	gainedBefore := len(l.gained)
 	out, err := l.admit(ctx, commits)
 	b.fresh = append(b.fresh, out.Made...)
+	if out.Lands != nil && err == nil {
+		err = l.takeSpentJoins(ctx)
+	}
 	if out.Waits == nil || err != nil {
 		return format.Verdict{Request: it.request, Outcome: format.Landed}, err
 	}
