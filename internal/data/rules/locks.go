@@ -51,13 +51,7 @@ func lockedTables(ctx context.Context, g *history.Graph, names []string, heads [
 		if err != nil {
 			return nil, err
 		}
-		var was, now []string
-		switch {
-		case len(c.Parents) == 1 && c.Holding() == nil:
-			was, now, err = lockingBy(g, c, l)
-		case len(c.Parents) > 1 && !c.Resolutions.IsZero():
-			was, now, err = lockingByMerge(ctx, g, c)
-		}
+		was, now, err := lockingBy(ctx, g, c, l)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +76,13 @@ func lockedTables(ctx context.Context, g *history.Graph, names []string, heads [
 }
 
 // lockingBy returns the locked names before and after a commit, if it writes that rule.
-func lockingBy(g *history.Graph, c *history.Commit, l *table.Layout) (was, now []string, err error) {
+func lockingBy(ctx context.Context, g *history.Graph, c *history.Commit, l *table.Layout) (was, now []string, err error) {
+	if len(c.Parents) > 1 && !c.Resolutions.IsZero() {
+		return lockingByMerge(ctx, g, c)
+	}
+	if len(c.Parents) != 1 || c.Holding() != nil {
+		return nil, nil, nil
+	}
 	changes, ok, err := g.StoredEdits(c, l)
 	if !ok && err == nil {
 		changes, err = wholeRules(g, c)

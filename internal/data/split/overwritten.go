@@ -152,7 +152,7 @@ func (r writeReader) setsOver(ctx context.Context, order *descent, work, edits [
 			if entry := entries[w.row]; entry != nil && w.had && order.erases(w, entry.commit) {
 				w.entry = entry
 			}
-			if !w.adds && (w.had || !w.has || at == at.wholeRow()) { // a new row takes the place of a deletion alone
+			if w.sets(at) {
 				sets[at] = append(sets[at], w)
 			}
 		}

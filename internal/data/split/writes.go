@@ -44,6 +44,11 @@ type write struct {
 	entry *write
 }
 
+// sets reports whether it can take the place of another write to its cell. A new row takes that of a deletion alone.
+func (w *write) sets(at cell) bool {
+	return !w.adds && (w.had || !w.has || at == at.wholeRow())
+}
+
 // A cellChange is what one changed row does to a cell.
 type cellChange struct {
 	key            []byte

@@ -68,21 +68,26 @@ func (s *syncer) updateCopy(ctx context.Context, host remote.Fetched) (remote.Fe
 	}
 	waits := false
 	for i := 0; i < len(news) && err == nil; i++ {
-		if news[i].Branch != repo.MainBranch { // a copy hears of main alone, so a member could not settle that clash
-			var clashes bool
-			if clashes, err = s.client.ClashesOn(ctx, host.Refs, news[i]); clashes || err != nil {
-				continue
-			}
-		}
-		err = s.sendBranch(ctx, host, news[i], func(v format.Verdict) { waits = waits || v.Outcome == format.InReview })
-		if err == nil {
-			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
-		}
+		host, err = s.sendNews(ctx, host, news[i], func(v format.Verdict) { waits = waits || v.Outcome == format.InReview })
 	}
 	if !waits || err != nil {
 		return host, err
 	}
 	if err := s.client.TellOfHome(ctx); err != nil { // so that anybody may settle that clash
+		return host, err
+	}
+	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+}
+
+// sendNews gives a copy one of the home's branches, and returns the host as it is afterwards. It leaves out a side branch
+// that would clash. A copy hears of main alone, so it would let no member settle that.
+func (s *syncer) sendNews(ctx context.Context, host remote.Fetched, news remote.Work, decided func(format.Verdict)) (remote.Fetched, error) {
+	if news.Branch != repo.MainBranch {
+		if clashes, err := s.client.ClashesOn(ctx, host.Refs, news); clashes || err != nil {
+			return host, err
+		}
+	}
+	if err := s.sendBranch(ctx, host, news, decided); err != nil {
 		return host, err
 	}
 	return s.client.CatchUpUntil(ctx, s.client.Current(), nil)
