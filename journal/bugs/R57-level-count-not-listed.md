@@ -11,3 +11,9 @@ The merge's model found it.
 **Test.** `merges/refilled-count-holds-whole-sync-and-is-not-listed` and `merges/count-at-its-old-number-waits-alone`.
 
 **The cost.** Not measured.
+
+**Still open.** The model reports that a held deletion passes over such a count with no conflict row, if the tangle that held it has gone by the time of the review:
+
+    lab model play 'survey; bob recount site1; bob edit site2; bob sync; office swap site1 2; office delete site2; office move site1 3; office sync; ann move site2 3; ann review: all-ours'
+
+The cause is not known, and there is no script. In the one that was tried, the curator's `ours` for an earlier tangle had already dropped the new count, so its control failed too.

@@ -158,7 +158,7 @@ func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []cl
 		return nil, nil
 	case lost == gained && !moved:
 		return nil, []claim{lost.ofReplaced()}
-	case t.refers && !p.byHand[string(key)] && t.mayHaveCascaded(now, gained, moved):
+	case t.refers && !p.byHand[string(key)] && t.mayHaveCascaded(now, gained, moved, p.left[string(key)]):
 		return []claim{gained.unsettled(), lost.unsettled(), lost.ofReplaced()}, []claim{lost}
 	case t.refers:
 		return []claim{gained.unsettled(), lost.unsettled()}, []claim{lost}
@@ -170,10 +170,11 @@ func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []cl
 }
 
 // mayHaveCascaded reports whether a child, which now has this claim, is as the deletion of its parent would leave it.
-func (t tie) mayHaveCascaded(now *table.Row, gained claim, moved bool) bool {
+// left says that it went to another key. If it didn't, and its key is one of a move, another row has taken its place.
+func (t tie) mayHaveCascaded(now *table.Row, gained claim, moved, left bool) bool {
 	switch t.onDelete {
 	case "CASCADE":
-		return now == nil && !moved
+		return (now == nil || moved) && !left
 	case "SET NULL":
 		return now != nil && gained == claim{}
 	case "SET DEFAULT":
