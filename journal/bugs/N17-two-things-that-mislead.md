@@ -6,7 +6,7 @@
 
 **Cause.** The function gives text, as it does in SQLite.
 
-**Fix.** The guard gives its result SQLite's `decimal` collation, and casts it where it is compared with what may be a number. It follows the result through aliases, subqueries and views. Such a comparison is exact to 15 digits.
+**Fix.** The guard sorts its result by SQLite's `decimal` collation (see N33), and casts it where it is compared with what may be a number. It follows the result through aliases, subqueries and views. Such a comparison is exact to 15 digits.
 
 **The default.** A new row of a JSON Lines file that left a member out got NULL if another object had that member, and the default if none had. R's jsonlite leaves out a member that is `NA`, so the default would turn a missing count into 0. The first kind of file can be read in two ways, and is now refused if the column has a default. `--verbatim` takes NULL.
 

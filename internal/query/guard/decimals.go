@@ -2,6 +2,7 @@ package guard
 
 import (
 	"slices"
+	"strconv"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/syntax"
@@ -16,23 +17,84 @@ func givesExact(e *syntax.Expr) bool {
 	return e.Kind == syntax.Function && slices.Contains(exactFunctions, table.Fold(e.Name()))
 }
 
-// sortExact makes such a result sort by its value.
-func (p *guarding) sortExact(call *syntax.Expr) {
-	if givesExact(call) {
-		p.rewrite.Wrap(call.Span, "(", " COLLATE decimal)")
+// SQLite's decimal collation ignores letters, and passes up to every expression around it. So it is put only where such
+// results are sorted or compared, and goes no further.
+
+// sortExact makes those terms sort by value that are such results, and reports whether there are any.
+func (p *guarding) sortExact(terms []*syntax.Expr, scope *syntax.Scope) (found bool) {
+	for _, term := range terms {
+		if term.Kind != syntax.Collate && p.origin(term, scope).isExact {
+			p.collateExact(term)
+			found = true
+		}
+	}
+	return found
+}
+
+func (p *guarding) collateExact(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "(", ") COLLATE decimal") }
+
+func (p *guarding) endCollation(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "((", ") COLLATE BINARY)") }
+
+// sortExactInCall is for a call's own order, its window, and the arguments of min and max.
+func (p *guarding) sortExactInCall(e *syntax.Expr, scope *syntax.Scope) {
+	if e.Call != nil {
+		p.sortExact(slices.Concat(e.Call.OrderBy, e.Call.Window), scope)
+	}
+	if name := table.Fold(e.Name()); (name == "min" || name == "max") && p.sortExact(e.Args, scope) {
+		p.endCollation(e)
 	}
 }
 
-// compareExact makes numbers of such results in a comparison, unless they meet only each other and texts.
+// sortExactInCore is for a core's windows, and for its query's ORDER BY.
+func (p *guarding) sortExactInCore(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
+	inner := &syntax.Scope{Outer: scope, Core: c}
+	p.sortExact(c.Windows, inner)
+	if c != q.Cores[0] {
+		return
+	}
+	for _, term := range q.OrderBy {
+		if term.Kind != syntax.Collate && p.sortedOrigin(q, term, inner).isExact {
+			p.collateExact(term)
+		}
+	}
+}
+
+// sortedOrigin is origin for a term of ORDER BY, where a result's number or alias comes before any column.
+func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *syntax.Scope) origin {
+	if n, err := strconv.Atoi(term.Token.Text); err == nil && term.Kind == syntax.Literal {
+		if results := p.results(q, scope.Outer); 0 < n && n <= len(results) {
+			return results[n-1]
+		}
+	}
+	for _, r := range scope.Core.Results {
+		if r.Aliased && term.Kind == syntax.Column && term.Table == "" && syntax.SameName(r.Alias, term.Name()) {
+			return p.origin(r.Expr, scope)
+		}
+	}
+	return p.origin(term, scope)
+}
+
+// compareExact makes numbers of such results in a comparison. Among each other and numbers in quotes, they keep all their digits.
 func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
 	isExact := func(operand *syntax.Expr) bool { return p.origin(operand, scope).isExact }
 	mayBeNumber := func(operand *syntax.Expr) bool { return !isExact(operand) && !operand.IsString() }
-	if !slices.ContainsFunc(operands, isExact) || e.Query == nil && !slices.ContainsFunc(operands, mayBeNumber) {
-		return
-	}
-	for _, operand := range operands {
-		if isExact(operand) {
-			p.rewrite.Wrap(operand.Span, "CAST(", " AS NUMERIC)")
+	switch {
+	case !slices.ContainsFunc(operands, isExact):
+	case e.Query != nil || slices.ContainsFunc(operands, mayBeNumber):
+		for _, operand := range operands {
+			if isExact(operand) {
+				p.rewrite.Wrap(operand.Span, "CAST(", " AS NUMERIC)")
+			}
 		}
+	case !slices.ContainsFunc(operands, isWord) && p.sortExact(operands, scope):
+		p.endCollation(e)
 	}
+}
+
+func isWord(e *syntax.Expr) bool {
+	if !e.IsString() {
+		return false
+	}
+	_, err := strconv.ParseFloat(e.Token.Unquoted(), 64)
+	return err != nil
 }

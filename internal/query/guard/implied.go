@@ -14,6 +14,7 @@ import (
 // one is a date, a time or a UUID, the comparison is written out, so that it can be given that type's collation.
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
+	p.sortExactInCore(q, c, scope)
 	var collations []lite.Collation
 	if c == q.Cores[0] && q.Compares {
 		collations = p.compound(q, scope)
