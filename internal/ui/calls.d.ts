@@ -15,6 +15,8 @@ interface Row {
   gone?: boolean;
   /** What stood in this place when the typing came to it, if it has been read again since. Edits are meant for that row. */
   former?: Aim;
+  /** Is made anew whenever this tab adds the row, and has what it last saved. */
+  life?: { aim: Aim };
 }
 /** The row that an edit is meant for. */
 interface Aim { sighting: string; title?: string }
@@ -142,7 +144,8 @@ interface Calls {
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; title?: string }[] }[] }, EditOutcome[]];
+  known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
   commit: [{ message: string; seen: string }, { commit: string; would_be_held?: string[] }];
@@ -216,7 +219,7 @@ interface Edit {
   /** Whether a form shows its problem. */
   inForm?: boolean;
   /** What it did, once it is saved. */
-  saved?: { before: Cell[]; after: Cell[]; seen: string; key?: string; aim?: Aim };
+  saved?: { before: Cell[]; after: Cell[]; seen: string; key?: string; aim?: Aim; life?: Row["life"] };
   /** An undo has this, which completes it when its turn comes, and reports whether there is anything to save. */
   fill?: () => boolean;
   /** The refused edits that it took off the list of those, or put there. */

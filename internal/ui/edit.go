@@ -12,10 +12,12 @@ import (
 
 // A cellEdit gives a cell another Value. Was is what the person saw there, or its digest if that was cut short.
 // Pasted means that nobody chose its letters with the list of parents in view, so that they must be a whole name.
+// Title is that of the parent which the person saw for the Value, since its key may be another's by now.
 type cellEdit struct {
 	Column     string
 	Was, Value cell
 	Pasted     bool
+	Title      string
 }
 
 func (e cellEdit) saw(v tabletrail.Value) bool {
@@ -113,6 +115,27 @@ func strayedEdits(ctx context.Context, state *tabletrail.State, table string, ed
 		strayed[string(edit.Key)] = !known
 	}
 	return strayed, nil
+}
+
+// knownRows reports whether the row that has each key is surely the one that was seen.
+func knownRows(ctx context.Context, state *tabletrail.State, in struct {
+	Table string
+	Rows  []struct {
+		Key      tabletrail.RowID
+		Sighting tabletrail.Sighting
+	}
+}) ([]bool, error) {
+	witness, err := state.Witness(in.Table)
+	if err != nil {
+		return nil, err
+	}
+	known := make([]bool, len(in.Rows))
+	for i, row := range in.Rows {
+		if known[i], err = witness.Knows(ctx, row.Sighting, row.Key); err != nil {
+			return nil, err
+		}
+	}
+	return known, nil
 }
 
 // readyForTyping prepares a writer for edits that a person typed or pasted.
@@ -242,6 +265,9 @@ func (w rowWriter) read(ctx context.Context, data *tabletrail.Snapshot, t *table
 			cells[i], err = t.Columns[i].Parse(*edit.Value)
 		case parent != nil:
 			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, lookup{mayBeNew: parent.Name == t.Name, whole: edit.Pasted})
+			if err == nil {
+				err = requireTitle(t.Columns[i], parent, cells[i], edit.Title)
+			}
 		default:
 			if err = refuseDoubtful(t, i, edit); err == nil {
 				cells[i], err = parseCell(t.Columns[i], edit.Value)

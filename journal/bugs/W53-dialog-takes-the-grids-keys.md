@@ -4,8 +4,8 @@
 
 **Cause.** A commit's dialog gives the keys back at once. It took them again on a failure unless a key had been pressed meanwhile, and the questions that follow a commit always took them.
 
-**Fix.** Such a dialog stands aside while a grid has the keys. A click uses it, and Ctrl+S or Ctrl+Shift+S starts over.
+**Fix.** Such a dialog waits as a line at the top of the window while a grid has the keys (see W54). F9 or a click opens it, and Ctrl+S or Ctrl+Shift+S starts over.
 
 **Test.** `internal/ui/e2e/late-dialog.test.js`.
 
-**Cost.** Such a dialog needs a click, or its key again.
+**Cost.** Such a dialog needs F9 or a click.

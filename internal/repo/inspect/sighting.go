@@ -43,7 +43,11 @@ type past struct {
 	data   *table.Snapshot
 	reuses *moves.Reuses
 	next   []*history.Commit
+	sides  []sideline
 }
+
+// A sideline is work that was done without a past commit, and that the working set has. It parted from that commit's at base.
+type sideline struct{ base, tip *history.Commit }
 
 // WitnessOf returns the witness of a table.
 func WitnessOf(w *repo.Work, name string) (*Witness, error) {
@@ -115,7 +119,71 @@ func (w *Witness) Knows(ctx context.Context, seen Sighting, key []byte) (bool, e
 	case !bytes.Equal(went, key):
 		return false, nil
 	}
-	return w.outlasted(ctx, p, seen.Origin, now.Origin)
+	return w.outlasted(ctx, p, seen.Origin, now)
+}
+
+// addedApart reports whether work that was done without a past commit added a row that leads to a key. No move tells
+// that row from the one that the commit had there.
+func (w *Witness) addedApart(ctx context.Context, p *past, key []byte) (_ bool, err error) {
+	if p.sides == nil {
+		if p.sides, err = w.sidesOf(p.commit); err != nil {
+			return false, err
+		}
+	}
+	for _, s := range p.sides {
+		atTip, errTip := w.hadRow(ctx, s.tip, key)
+		atBase, errBase := w.hadRow(ctx, s.base, key)
+		if err := errors.Join(errTip, errBase); atTip && !atBase || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// sidesOf returns the work that was merged into a commit's descendants, or that has taken their place.
+func (w *Witness) sidesOf(commit *history.Commit) ([]sideline, error) {
+	known := w.graph.Ancestry(commit)
+	later, err := known.Missing(w.at.Commit)
+	if err != nil {
+		return nil, err
+	}
+	descends := map[chunk.Hash]bool{commit.Hash: true}
+	joined := map[chunk.Hash]bool{w.at.Commit.Hash: true}
+	for _, c := range later {
+		descends[c.Hash] = slices.ContainsFunc(c.Parents, func(parent chunk.Hash) bool { return descends[parent] })
+		for _, parent := range c.Parents {
+			joined[parent] = joined[parent] || descends[c.Hash]
+		}
+	}
+	sides := []sideline{}
+	for _, c := range later {
+		if descends[c.Hash] || !joined[c.Hash] {
+			continue
+		}
+		base, err := known.FirstBase(c)
+		if err != nil {
+			return nil, err
+		}
+		sides = append(sides, sideline{base, c})
+	}
+	return sides, nil
+}
+
+// hadRow reports whether a commit, which may be nil, has a row that leads to a key of the working set.
+func (w *Witness) hadRow(ctx context.Context, c *history.Commit, key []byte) (bool, error) {
+	if c == nil {
+		return false, nil
+	}
+	p, err := w.since(c.Hash)
+	if err != nil {
+		return false, err
+	}
+	came, err := p.trail.Came(key)
+	if err != nil {
+		return false, err
+	}
+	content, err := w.contentIn(ctx, p, came)
+	return !content.IsZero(), err
 }
 
 // knowsAdded is Knows for a row that was not committed. A commit drops the moves of such rows, so it is followed from
@@ -146,9 +214,12 @@ func (w *Witness) knowsAdded(ctx context.Context, p *past, seen, now Sighting) (
 	return now.Content == seen.Content, nil
 }
 
-// outlasted reports whether the row that had one key in a past commit is that of another in the last. The moves lead
-// from the one to the other, but say nothing of a key that was deleted and used again.
-func (w *Witness) outlasted(ctx context.Context, p *past, from, to []byte) (bool, error) {
+// outlasted reports whether the row that had one key in a past commit is the one that is seen now. The moves lead
+// from the one to the other, but say nothing of a key that was deleted and used again, or added twice.
+func (w *Witness) outlasted(ctx context.Context, p *past, from []byte, now Sighting) (bool, error) {
+	if apart, err := w.addedApart(ctx, p, now.Key); apart || err != nil {
+		return false, err
+	}
 	if p.reuses == nil {
 		reuses, err := moves.ReusesSince(ctx, w.graph, p.commit, []*history.Commit{w.at.Commit}, w.now.Layout)
 		if err != nil {
@@ -160,8 +231,8 @@ func (w *Witness) outlasted(ctx context.Context, p *past, from, to []byte) (bool
 	if err != nil {
 		return false, err
 	}
-	content, err := w.contentIn(ctx, last, to)
-	return !content.IsZero() && !p.reuses.Cuts(from, to), err
+	content, err := w.contentIn(ctx, last, now.Origin)
+	return !content.IsZero() && !p.reuses.Cuts(from, now.Origin), err
 }
 
 func (w *Witness) since(commit chunk.Hash) (*past, error) {

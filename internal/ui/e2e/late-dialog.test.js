@@ -6,7 +6,7 @@ import { comesToHold, numbered, query, rig, run } from "./rig.js";
 test("typing goes on in the grid after a commit has failed, and its dialog can still be used", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", numbered(3));
-  const { cell, type, see, hold, confirm } = await open(dir);
+  const { cell, type, see, hold, press, confirm } = await open(dir);
   const release = await hold("commit");
   await cell(0, 1).click();
   await type("11{Enter}{Control+s}");
@@ -15,6 +15,7 @@ test("typing goes on in the grid after a commit has failed, and its dialog can s
   run(dir, "sql", "UPDATE t SET b = 1 WHERE id = 3");
   release();
   await see("Something was changed while this was open");
+  await press("Open it (F9)");
   await confirm("Commit");
   await type("21{Enter}");
   await comesToHold(dir, "SELECT a FROM t WHERE a NOT NULL", ["11", "21"]);

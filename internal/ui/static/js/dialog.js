@@ -37,8 +37,35 @@ export function form(body, buttons, action) {
 const gridHasKeys = () => Boolean(document.activeElement?.closest(".table-view"));
 
 /**
- * Leaves a dialog in sight, and gives the keys back to the page. The result takes them again if the dialog is still
- * open, unless a grid has them.
+ * Asks a question that the person may not expect. While a grid has the keys, it waits as a line at the window's edge.
+ * That shows no box, since an answer that was typed for one would go into a cell.
+ * @param {HTMLDialogElement} dialog
+ * @param {Element | null} [focused] what is to have the keys in it
+ */
+function askLate(dialog, focused) {
+  const line = h("div", "row opener", button("Open it (F9)", open, "primary small"), button("Cancel", () => dialog.close(), "small"));
+  line.onmousedown = (event) => event.preventDefault(); // the grid keeps the keys, and gets them back afterwards
+
+  function open() {
+    line.remove();
+    dialog.open = false;
+    dialog.showModal();
+    if (focused instanceof HTMLElement) focused.focus();
+  }
+  if (!gridHasKeys()) return open();
+  dialog.append(line);
+  dialog.open = true;
+}
+
+addEventListener("keydown", (event) => {
+  const opener = event.key === "F9" && !document.querySelector("dialog:modal") && document.querySelector(".opener button");
+  if (!(opener instanceof HTMLElement)) return;
+  event.preventDefault();
+  opener.click();
+});
+
+/**
+ * Leaves a dialog in sight, and gives the keys back to the page. The result asks again if the dialog is still open.
  * @param {HTMLDialogElement} dialog
  * @param {Element | null} before what had the keys before the dialog
  */
@@ -47,12 +74,7 @@ function stepAside(dialog, before) {
   dialog.close();
   dialog.open = true;
   if (before instanceof HTMLElement) before.focus({ preventScroll: true });
-  return () => {
-    if (!dialog.open || gridHasKeys()) return;
-    dialog.open = false;
-    dialog.showModal();
-    if (focused instanceof HTMLElement) focused.focus();
-  };
+  return () => dialog.open && askLate(dialog, focused);
 }
 
 /** Cancels the dialogs that stand aside and wait for an answer. */
@@ -129,7 +151,7 @@ export function ask({ title, body, confirm, action, also, look, stop, behind, la
   const buttons = [main, also, cancel];
   fill(dialog, h("h2", {}, title), form([body, said], buttons, run));
   document.body.append(dialog);
-  if (late && gridHasKeys()) dialog.open = true;
+  if (late) askLate(dialog);
   else dialog.showModal();
   return new Promise((resolve) => {
     dialog.onclose = () => {

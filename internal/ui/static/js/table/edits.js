@@ -118,6 +118,18 @@ export const asSeen = (row, position) => row.clipped?.[position] ?? row.cells[po
  */
 export const aimAt = (row) => row.former ?? { sighting: row.sighting, title: row.title };
 
+/** @type {WeakMap<Edit, string>} For a refused edit, the sighting of what the person has since seen come into its row's place. */
+const seenSince = new WeakMap();
+
+/**
+ * Notes that the person has looked at a row, so that edits are meant for the one that stands there now.
+ * @param {Row} row
+ */
+export function lookAt(row) {
+  if (aimAt(row).sighting !== row.sighting) editsOf(row).forEach((edit) => seenSince.set(edit, row.sighting));
+  row.former = undefined;
+}
+
 /**
  * Returns what an edit puts in a cell, if it sets it.
  * @param {Edit} edit
@@ -257,7 +269,9 @@ export function enqueue(step) {
 
 /** @param {Edit[]} step */
 async function send(step) {
-  const due = step.filter(prepare);
+  const doubts = overlapped(step);
+  const others = doubts.length > 0 ? await meantForOthers(doubts) : [];
+  const due = step.filter((edit) => prepare(edit, others));
   const failure = step.some((edit) => edit.problem) || due.length === 0 ? "" : await request(due);
   const isRefused = Boolean(failure) || step.some((edit) => edit.problem);
   waiting.splice(0, step.length);
@@ -266,6 +280,26 @@ async function send(step) {
   if (waiting.length === 0) refreshStatus().finally(() => unreported--);
   else unreported--;
   return !isRefused;
+}
+
+/**
+ * Returns the refused edits of the rows in which a step has new typing, if the person has seen those rows change since.
+ * @param {Edit[]} step
+ */
+function overlapped(step) {
+  const rows = new Set(step.filter((edit) => !edit.fill && edit.aim === undefined).map((edit) => edit.row));
+  return /** @type {RowEdit[]} */ (refused.filter((edit) => edit.row?.key && rows.has(edit.row) && edit.aim && seenSince.has(edit)));
+}
+
+/**
+ * Returns those of some refused edits whose keys have gone to other rows, at which the person has looked since.
+ * @param {RowEdit[]} edits
+ */
+async function meantForOthers(edits) {
+  const rows = edits.flatMap((edit) => [edit.aim?.sighting, seenSince.get(edit)].map((sighting = "") => ({ key: edit.row.key, sighting })));
+  /** @type {boolean[]} */
+  const known = await call("known", { table: edits[0].table, rows }).catch(() => []);
+  return edits.filter((_, n) => !known[2 * n] && known[2 * n + 1]);
 }
 
 /**
@@ -307,12 +341,13 @@ function refuse(step, failure) {
 /**
  * Completes an edit now that its turn has come, and reports whether there is anything to send.
  * @param {Edit} edit
+ * @param {Edit[]} strayed refused edits that were for other rows than those which have their keys
  * @returns {edit is RowEdit}
  */
-function prepare(edit) {
+function prepare(edit, strayed) {
   const { row } = edit;
   if (edit.fill?.() === false || !row) return false;
-  if (!edit.fill && !edit.problem) takeOver(edit, row);
+  if (!edit.fill && !edit.problem) takeOver(edit, row, strayed);
   if (edit.kind === "add" && !edit.exact && edit.toggled && edit.cells.every((cell) => cell.value === null)) return false; // a refused row was cleared
   if (edit.kind !== "add" && (!row.key || row.gone)) edit.problem = "That row is no longer in the table.";
   if (edit.kind === "set" && !edit.exact) edit.called ??= row.title;
@@ -325,8 +360,9 @@ function prepare(edit) {
  * Makes an edit the correction of the refused ones that it overlaps. A refused row is refused whole, so its other cells come along.
  * @param {Edit} edit
  * @param {Row} row
+ * @param {Edit[]} strayed
  */
-function takeOver(edit, row) {
+function takeOver(edit, row, strayed) {
   /** @param {Edit} entry */
   function toggle(entry) {
     toggleRefused(entry);
@@ -336,11 +372,13 @@ function takeOver(edit, row) {
     const others = earlier.cells.filter((cell) => !cellOf(edit, cell.position));
     if (earlier.kind !== "add" && others.length === earlier.cells.length) continue;
     if (earlier.kind !== "add" && edit.cells.some((cell) => leavesAmount(edit, cell, earlier))) continue;
-    if (earlier.aim === null) {
+    if (earlier.aim === null || strayed.includes(earlier)) {
       // The person has seen which row this is now. The earlier value was for another, so it only makes room.
       edit.aim ??= { sighting: row.sighting, title: row.title };
       toggle(earlier);
-      toggle({ ...earlier, row: undefined, problem: earlier.problem.replace(/ Look at the row .*/s, " Type it again in its own row.") });
+      const homeless = { ...earlier, row: undefined };
+      if (homeless.aim) noteStrayed(homeless);
+      toggle({ ...homeless, problem: homeless.problem.replace(/ Look at the row .*/s, " Type it again in its own row.") });
       continue;
     }
     // The other columns of a picked parent go only with the value that was picked.
@@ -363,7 +401,7 @@ function takeOver(edit, row) {
 function asRequest({ kind, row, cells, columns, seen, exact, anyway, called, aim }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted }) => ({ column: columns[position].name, value, was, pasted })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, title }) => ({ column: columns[position].name, value, was, pasted, title })) };
 }
 
 /**
@@ -400,7 +438,9 @@ function keepOutcome(edit, { row: stored, before }) {
   const { row } = edit;
   const positions = edit.kind === "set" ? edit.cells.map((cell) => cell.position) : edit.columns.map((_, position) => position);
   edit.saved = { before: before ?? [], after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
-  if (stored) Object.assign(edit.saved, { key: stored.key, aim: aimAt(stored) });
+  if (stored && edit.kind === "add") row.life = { aim: aimAt(stored) };
+  else if (stored && row.life) row.life.aim = aimAt(stored);
+  if (stored) Object.assign(edit.saved, { key: stored.key, aim: aimAt(stored), life: row.life });
   row.key = stored?.key ?? "";
   if (!stored) return;
   // The person's own edit changes what a refused value knows this row by.

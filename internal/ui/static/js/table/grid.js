@@ -9,7 +9,7 @@ import { gridCommands } from "./commands.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
 import { commandKey, undoWay } from "./keys.js";
-import { aimAt, asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, onEdit, onFinish, tellTyping, watchTyping } from "./edits.js";
+import { aimAt, asSeen, editsOf, enqueue, inTurn, keysWait, latestCell, lookAt, onEdit, onFinish, tellTyping, watchTyping } from "./edits.js";
 import { gridMoves } from "./moves.js";
 import { previousRow } from "./previous.js";
 import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
@@ -49,7 +49,7 @@ const readAhead = 25;
  */
 export function grid(table, listing, signal, on) {
   const cells = sheet(table, listing, { sort: on.sort, shift: showSelection, open: (row) => openDetails({ row, column: selected.at.column }) });
-  const previous = previousRow(table, () => page.rows);
+  const previous = previousRow(table, () => page);
   const draft = draftRow(table, previous.get);
   /** @type {RowsPage} */
   let page;
@@ -363,9 +363,10 @@ export function grid(table, listing, signal, on) {
       return column < 0 ? { row: -1, column: 0 } : { row, column };
     }
     const [at, anchor, corner] = [selected.at, selected.anchor, selected.corner].map(find);
-    // The selected rows were found by their keys, which may be other rows' now.
-    for (const old of isSameTable ? before.rows.slice(Math.max(0, rangeOf(selected).top), rangeOf(selected).bottom + 1) : []) {
-      const row = page.rows.find((r) => r.key && r.key === old.key);
+    // The selected rows were found by their keys, which may be other rows' now. With other columns, no row has kept its object.
+    const byKey = new Map(page.rows.map((row) => [row.key, row]));
+    for (const old of isSameTable ? before.rows.slice(Math.max(0, rangeOf(selected).top), rangeOf(selected).bottom + 1) : aims.keys()) {
+      const row = old.key && byKey.get(old.key);
       if (row) row.former = aims.get(old);
     }
     // A block that has gained or lost rows is no longer the one that was selected.
@@ -385,7 +386,7 @@ export function grid(table, listing, signal, on) {
     if (event.detail === 2) return edit();
     act(() => {
       const to = { row: clicked ? page.rows.indexOf(clicked) : blankRow, column: place.isCell ? place.column : draft.start() };
-      if (clicked) clicked.former = undefined; // the person has looked at it
+      if (clicked) lookAt(clicked);
       if (event.shiftKey && clicked && page.rows[selected.at.row]) moves.stretchTo(to);
       else if (clicked) select(selectionOf(to));
       else goTo(selectionOf(to));
@@ -445,15 +446,15 @@ export function grid(table, listing, signal, on) {
     rows: () => page?.rows ?? [],
     isInBlank: () => selected.at.row === blankRow || selected.unfinished,
     isTyping: () => editor.isOpen() || draft.isBegun() || keysWait(),
-    /** Selects nothing if a search has found rows, so that the next arrow goes to the first. Otherwise typing adds a row. */
+    /** Selects nothing if a search has found rows or may yet, so that the next arrow goes to the first. Otherwise typing adds a row. */
     startAtFound() {
-      if (page?.rows.some((row) => row.key)) select(selectionOf({ row: -1, column: 0 }));
+      if (page?.resume || page?.rows.some((row) => row.key)) select(selectionOf({ row: -1, column: 0 }));
       else if (page) startRow();
     },
     /** Takes the focus. No stored cell is selected by that, so a stray key overwrites nothing. */
     focus() {
       editor.input.focus({ preventScroll: true });
-      if (page?.rows.length === 0) act(() => page.rows.length === 0 && startRow()); // a search may yet find some
+      if (page?.rows.length === 0) act(() => page.rows.length === 0 && !page.resume && startRow()); // a search may yet find some
     },
     /**
      * Acts on a key that was pressed outside the grid, as if it had been pressed in it.

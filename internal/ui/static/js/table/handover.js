@@ -1,10 +1,11 @@
 // Takes what was typed while the program was stopped to its next run. That has another port and token, which only the person can tell this tab.
 import { call, kindOf } from "../api.js";
 import { address, button, h, placeholder } from "../dom.js";
+import { sentence } from "../format.js";
 import { Refusal } from "../refusal.js";
 import { changing, now, onStatus, trouble } from "../state.js";
 import { onEdit } from "./edits.js";
-import { unkeptDrafts } from "./kept.js";
+import { settledDrafts, unkeptDrafts } from "./kept.js";
 
 /** The most characters of an address that every browser takes. */
 const longestAddress = 1_000_000;
@@ -13,7 +14,8 @@ const longestAddress = 1_000_000;
 function handOver(typed) {
   const run = /^http:\/\/(127\.0\.0\.1|localhost):\d+\/\w+\//.exec(typed.trim())?.[0];
   if (!run) throw new Refusal("Paste the whole address of the new tab. It starts with http://127.0.0.1.");
-  const url = run + address("handover", { folder: now.folder, drafts: JSON.stringify(unkeptDrafts()) });
+  const drafts = JSON.stringify(unkeptDrafts(), (name, value) => (name === "problem" ? value.replace(sentence(trouble), "This was typed while the program was stopped.") : value));
+  const url = run + address("handover", { folder: now.folder, drafts, settled: JSON.stringify(settledDrafts()) });
   if (url.length > longestAddress) throw new Refusal("That is too much to take along. Forget the pasted blocks here, and paste those again in the new tab.");
   open(url, "_blank", "noopener");
 }
@@ -21,9 +23,24 @@ function handOver(typed) {
 /** Returns the line that offers that, which shows only while it is needed. */
 export function handoverOffer() {
   const box = h("input", { "aria-label": "The new tab's address", placeholder: "The new tab's address" });
-  const element = h("header", "row", h("b", {}, "Only this tab has what you have typed since the program stopped."),
-    h("small", {}, "Start it again, and paste its address here."), box, button("Take them there", () => handOver(box.value), "small"));
-  const draw = () => void (element.hidden = kindOf(trouble) !== "gone" || Object.keys(unkeptDrafts()).length === 0);
+  const [stands, advice] = [h("b"), h("small")];
+  const element = h("header", "row", stands, advice, box, button("Take them there", take, "small"));
+  /** @type {string[]} */
+  let sent = [];
+
+  function take() {
+    handOver(box.value);
+    sent = Object.keys(unkeptDrafts());
+    draw();
+  }
+
+  function draw() {
+    const names = Object.keys(unkeptDrafts());
+    element.hidden = kindOf(trouble) !== "gone" || names.length === 0;
+    const isSent = names.every((name) => sent.includes(name));
+    stands.textContent = isSent ? "These were sent to a new tab." : "Only this tab has what you have typed since the program stopped.";
+    advice.textContent = isSent ? "If it lists them, save them there and close this one." : "Start it again, and paste its address here.";
+  }
   onEdit(draw);
   onStatus(draw);
   draw();
@@ -35,7 +52,11 @@ export function handoverView(params) {
   if (params.get("folder") !== now.folder) {
     return { element: placeholder("Those values were typed for another survey", h("p", {}, "Open that one, and paste its address in the old tab.")) };
   }
-  const keep = JSON.parse(params.get("drafts") ?? "{}");
-  changing(call("drafts", { keep, forget: [], known: [] })).then(() => location.replace("#"));
+  // One that was taken in before may have been saved since.
+  const fresh = Object.entries(JSON.parse(params.get("drafts") ?? "{}")).filter(([name]) => !localStorage.getItem(`taken in ${name}`));
+  changing(call("drafts", { keep: Object.fromEntries(fresh), forget: JSON.parse(params.get("settled") ?? "[]"), known: [] })).then(() => {
+    for (const [name] of fresh) localStorage.setItem(`taken in ${name}`, "yes");
+    location.replace("#");
+  });
   return { element: placeholder("Taking in what you typed…") };
 }

@@ -39,11 +39,14 @@ const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit))
 /** Returns, by name, the refused edits that only this tab has. */
 export const unkeptDrafts = () => Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)]));
 
+/** Returns the names of the edits that the program still has, and that this tab has corrected or forgotten. */
+export const settledDrafts = () => settled().map(nameOf);
+
 async function exchange() {
   const [added, gone] = [unkept(), settled()];
   const known = [...refused];
   const states = added.map(stateOf);
-  const answer = await call("drafts", { keep: unkeptDrafts(), forget: gone.map(nameOf), known: known.map(nameOf) });
+  const answer = await call("drafts", { keep: unkeptDrafts(), forget: settledDrafts(), known: known.map(nameOf) });
   gone.forEach((edit) => kept.delete(edit));
   added.forEach((edit, n) => kept.set(edit, states[n]));
   const settledElsewhere = known.filter((edit) => !answer.names.includes(nameOf(edit)));

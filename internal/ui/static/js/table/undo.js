@@ -96,7 +96,9 @@ function inverse(done) {
     edit.toggled = [...(done.toggled ?? []), ...(refused.includes(entry) ? [entry] : [])];
     edit.toggled.forEach(toggleRefused);
     if (!saved) return false;
-    if (done.kind === "set" && saved.key === done.row?.key) edit.aim = saved.aim; // a row without a key gets a new one when it comes back
+    // A row that a redo has added again is a new one to the program.
+    if (done.kind === "set" && saved.life !== done.row?.life) edit.aim = done.row?.life?.aim;
+    else if (done.kind === "set" && saved.key === done.row?.key) edit.aim = saved.aim;
     if (done.kind === "add") Object.assign(edit, { kind: "remove", seen: saved.seen });
     else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value }));
     else edit.cells = done.cells.map((cell, n) => ({ position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n] }));

@@ -33,7 +33,7 @@ export function tableView(params, signal) {
   let steady = false;
   /** Whether the rows may have changed while the person was typing. */
   let outdated = false;
-  /** Whether the rows are still those of an earlier search. */
+  /** Whether the rows are still those of an earlier search, or only the first that this one has found. */
   let superseded = false;
   const next = latest(signal);
   const findHeld = heldIn(table);
@@ -180,7 +180,7 @@ export function tableView(params, signal) {
   function draw(found, inPlace) {
     const shown = trim(found, spot, Math.min(size, mostFound));
     const isFirst = !page;
-    superseded = false;
+    superseded = Boolean(found.resume);
     if (!inPlace) listing.begin(shown);
     const differs = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
     page = { ...shown.page, rows: inPlace ?? shown.page.rows };

@@ -1,0 +1,13 @@
+# W59: a second handover listed saved values again
+
+**Found by** a tester of the page's fixes, a model. The old tab still said that only it had them, and the new one that the program was not answering.
+
+**Cause.** Neither tab noted what had been handed over.
+
+**Fix.** The old tab says that the values were sent, rewords their problem, and names the entries that it has corrected since. The new run takes each entry in once, and the browser remembers which.
+
+**Test.** `internal/ui/e2e/handover-repeats-saved-values.test.js`.
+
+**Cost.** None known.
+
+The test does not cover the corrected entries. A third run, which has another address, would take the entries in again.
