@@ -7,7 +7,8 @@ Every guess was either too wide or unsound, since the same statement refreshes a
 
 | what happened | the record | who is in doubt |
 | --- | --- | --- |
-| `INSERT … SELECT` put another row under a committed key | a replacement in the moves, and field 64 (`query/refill.go`) | the rows that this commit removed, added or replaced (`merge/moves/refills.go`) |
+| `INSERT … SELECT` put another row under a committed key | a replacement in the moves, and field 64 (`query/refill.go`) | the rows that such commits added or replaced, and all that the side has lost (`merge/moves/refills.go`) |
+| A revert or a restore took a refill back | field 64 | the same |
 | A copy was filled in an untraced way | the mark, as before | all rows that the side changed (`merge/rebuilt.go`) |
 | An older table took the name, and is no copy or was edited beside its original | none: the merge reads the commits | the same |
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
 	"tabletrail/internal/storage/tree"
 )
@@ -52,7 +52,7 @@ func (o *original) find(row write.Row) (found, equal bool, err error) {
 
 // planRefill returns the refilling that an INSERT is, or nil. sources is as for planCopy.
 func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refilling, error) {
-	if !m.selectsRows() && !m.next.Work.Facts.Refilled(m.table.ID) || m.copying != nil {
+	if !m.selectsRows() && !m.next.Work.Facts.Refilled(m.table.ID) || m.copying != nil || m.rewritesOwnRows(query, sources) {
 		return nil, nil
 	}
 	was, err := m.committedTable()
@@ -84,6 +84,20 @@ func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool)
 		return m.noteTypedRows(r)
 	}
 	return nil
+}
+
+// rewritesOwnRows reports whether an INSERT reads only its own table, and writes each row under the key that it has. It
+// then edits those rows, as an UPDATE would.
+func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool {
+	if !m.selectsRows() || m.table.Keyless() || len(m.Source.Cores) != 1 || !m.readsOnce(m.table.Layout) {
+		return false
+	}
+	read := m.Source.Cores[0].Sources
+	if len(read) != 1 || !syntax.SameName(read[0].Name, m.table.Name) {
+		return false
+	}
+	filledFrom := origins(query, m.table.Layout, sources)
+	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
 }
 
 // noteTypedRows is for a table that has lost rows. If none is left as it was, the table may have been emptied, and the rows
@@ -168,8 +182,6 @@ func (m *modification) finishRefill(r *refilling) error {
 		m.copying = &copying{to: m.table.Layout, untraced: true}
 		return nil
 	}
-	if !m.next.Work.Facts.Refilled(m.table.ID) {
-		m.next.Work.Facts = m.next.Work.Facts.With(history.Field{Tag: history.TagRefilled, Table: m.table.ID})
-	}
+	m.next.Work.Facts = m.next.Work.Facts.WithRefill(m.table.ID)
 	return m.next.Editor.RecordMoves(m.table.Layout, r.replaced...)
 }

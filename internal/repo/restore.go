@@ -36,7 +36,7 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 			return err
 		}
 		w.Facts = nil
-		return w.noteRestore(c)
+		return cmp.Or(w.noteRestore(c), w.takeBackRefills(w.Head, c, w.Data.Catalog.Tables))
 	}
 	tables, replaced, err := restored(w.Data, from, names)
 	if err != nil {
@@ -63,7 +63,17 @@ func (w *Work) Restore(ctx context.Context, c *history.Commit, names ...string) 
 		ids = append(ids, ref.ID)
 	}
 	w.Facts = w.Facts.Without(func(f history.Field) bool { return slices.Contains(ids, f.Table) })
-	return w.noteRestore(c, ids...)
+	put := slices.DeleteFunc(slices.Clone(w.Data.Catalog.Tables), func(l *table.Layout) bool { return !restoring(l) })
+	return cmp.Or(w.noteRestore(c, ids...), w.takeBackRefills(w.Head, c, put))
+}
+
+// takeBackRefills records which of some tables get their rows back from before a refill, on the way from one commit to another.
+func (w *Work) takeBackRefills(from, to *history.Commit, tables []*table.Layout) error {
+	facts, err := moves.WithRefillsBetween(w.Repo.Graph, w.Facts, from, to, tables)
+	if err == nil {
+		w.Facts = facts
+	}
+	return err
 }
 
 // withReserved returns a snapshot with the rules and the members of another.

@@ -1,13 +1,15 @@
-# M60: equal deletions clash beside a replaced row (open)
+# M60: equal deletions clashed beside a replaced row (partly open)
 
 The tester of the merge's fixes, a model, found it.
 
-**How it showed.** One commit corrects a row with `REPLACE … SELECT`, and deletes another by hand. A colleague's deletion of that other row waits.
+**How it showed.** One commit corrected a row with `REPLACE … SELECT`, and deleted another by hand. A colleague's deletion of that other row waited.
 
-**The cause.** A refill's group has all the rows that its commit added or deleted.
+**The cause.** The statement counted as a refill, whose group has all the rows that its side deleted.
 
-**Not mended.** The same two statements move the deleted row to the other's key. The colleague's deletion would then be lost, and nothing tells the two cases apart. docs/keys.md now says so.
+**The fix.** A statement that reads only its own table and copies each key as it is can't renumber a row. It is now an edit, as an `UPDATE` is.
 
-**Test.** `merges/equal-deletions-clash-beside-a-replaced-row`, which is expected to fail.
+**What remains.** If the `REPLACE … SELECT` reads another table, it may have moved the deleted row to the other's key. Nothing tells the two cases apart, so the colleague's deletion still waits. docs/keys.md says so.
 
-**The cost.** None.
+**Test.** `merges/equal-deletions-clash-beside-a-replaced-row`, and two stories of `REPLACE` in `merge/testdata/refills.story`.
+
+**The cost.** Not measured.

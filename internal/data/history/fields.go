@@ -84,6 +84,14 @@ func (fields Fields) Tagged(tag Tag) Fields {
 	return found
 }
 
+// WithRefill returns the fields with a record that a table was refilled.
+func (fields Fields) WithRefill(id table.ID) Fields {
+	if fields.Refilled(id) {
+		return fields
+	}
+	return fields.With(Field{Tag: TagRefilled, Table: id})
+}
+
 // trees returns the roots that the fields refer to, in order.
 func (fields Fields) trees() []chunk.Hash {
 	var roots []chunk.Hash

@@ -7,7 +7,7 @@
 //     along it.
 //   - A [Log] (reuse.go) finds the keys that were deleted in one commit and given to a new row in a later one.
 //   - A knot (knots.go) is the keys of a tangle that has been answered. No trail is believed among those.
-//   - The rows that one refill removed and added (refills.go) may be the same, and so stand or fall together.
+//   - The rows that a side lost and those that its refills added (refills.go) may be the same, and so stand or fall together.
 //   - retrace.go keeps the record right when a table is taken from another version, and prune.go before a commit.
 //   - revived.go ties a row that comes back to the keys that it has had.
 //

@@ -7,12 +7,13 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 )
 
-// A commit that refilled a table from a query may have given any row that it removed another key. So the rows that it
-// removed and added are one group. Otherwise an answer about one of them could leave a row there twice.
+// A refill from a query may have brought back, under another key, any row that its side has lost in any commit. So the
+// lost rows and the refills' are one group. Otherwise an answer could leave a row there twice, or not at all.
 
-// listRefills lists the keys of a side's refills, unless nothing can clash with those.
+// listRefills lists the keys of that group, unless nothing can clash with those.
 func (t *tracker) listRefills(ctx context.Context, side Side) error {
 	if t.Layouts[side] == nil || t.Keyless() || len(t.Contested)+len(t.referred)+len(t.links) == 0 {
 		return nil
@@ -21,49 +22,51 @@ func (t *tracker) listRefills(ctx context.Context, side Side) error {
 	if err != nil {
 		return err
 	}
+	var refilled [][]byte
 	for _, c := range commits {
-		keys, removed, err := t.refilledBy(ctx, c, side)
-		if len(keys) > 0 && !removed && err == nil { // another commit did
-			keys, err = t.withFormerKeys(ctx, side, keys)
-		}
+		keys, err := t.refilledBy(ctx, c, side)
 		if err != nil {
 			return err
 		}
-		if len(keys) > 0 {
-			slices.SortFunc(keys, bytes.Compare)
-			t.refills[side].add(slices.CompactFunc(keys, bytes.Equal))
-		}
+		refilled = append(refilled, keys...)
 	}
-	return nil
+	if len(refilled) == 0 {
+		return nil
+	}
+	lost, err := t.lostBy(ctx, side)
+	if len(lost) > 0 {
+		keys := append(refilled, lost...)
+		slices.SortFunc(keys, bytes.Compare)
+		t.refills[side].add(slices.CompactFunc(keys, bytes.Equal))
+	}
+	return err
 }
 
-// refilledBy returns the keys under which a commit removed or added a row, if it refilled the table, and whether it removed any.
-func (t *tracker) refilledBy(ctx context.Context, c *history.Commit, side Side) (keys [][]byte, removed bool, err error) {
+// refilledBy returns the keys under which a commit removed or added a row, if it refilled the table.
+func (t *tracker) refilledBy(ctx context.Context, c *history.Commit, side Side) (keys [][]byte, err error) {
 	to, err := t.converterFromRefilled(c, side)
 	if to == nil {
-		return nil, false, err
+		return nil, err
 	}
 	moves, err := respelled(t.merger.Graph.Env, c.Fields.Moves(), to)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	for move, err := range moves.All() {
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		keys = append(keys, move.Key)
-		removed = removed || move.Went == nil
 	}
 	for edit, err := range convertedEdits(ctx, t.merger.Graph, c, to) {
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		if edit.Old == nil || edit.New == nil {
 			keys = append(keys, bytes.Clone(edit.Key))
-			removed = removed || edit.New == nil
 		}
 	}
-	return keys, removed, nil
+	return keys, nil
 }
 
 // converterFromRefilled returns a converter from the version of the table that a commit refilled, or nil. The commit may
@@ -88,25 +91,66 @@ func (t *tracker) converterFromRefilled(c *history.Commit, side Side) (*table.Co
 	return nil, nil
 }
 
-// withFormerKeys returns some keys with those of the base's rows that a side has removed, or none if there are no such rows.
-func (t *tracker) withFormerKeys(ctx context.Context, side Side, keys [][]byte) ([][]byte, error) {
-	var former [][]byte
+// lostBy returns the keys of the base's rows that a side may no longer have there, and those of its new rows that have the
+// cells of such a row. Those may be a batch of the refill that left no record.
+func (t *tracker) lostBy(ctx context.Context, side Side) (keys [][]byte, err error) {
+	lost := map[chunk.Hash]bool{}
+	added := map[string]chunk.Hash{}
 	for c, err := range t.changesOf(side) {
-		removed := c.Old != nil && c.New == nil
-		if c.Old != nil && !removed && err == nil {
-			removed, err = t.disturbs(ctx, side, c.Key)
+		gone := c.Old != nil && c.New == nil
+		if c.Old != nil && !gone && err == nil {
+			gone, err = t.disturbs(ctx, side, c.Key)
 		}
+		switch {
+		case err != nil:
+			return nil, err
+		case gone:
+			keys = append(keys, bytes.Clone(c.Key))
+			lost[chunk.Sum(c.Old)] = true
+		case c.Old == nil:
+			added[string(c.Key)] = chunk.Sum(c.New)
+		}
+	}
+	for key, cells := range added {
+		if lost[cells] {
+			keys = append(keys, []byte(key))
+		}
+	}
+	for key, err := range t.trails[side].keys() { // rows that differ only in a dropped column show no change
 		if err != nil {
 			return nil, err
 		}
-		if removed {
-			former = append(former, bytes.Clone(c.Key))
-		}
+		keys = append(keys, key)
 	}
-	if len(former) == 0 {
-		return nil, nil
-	}
-	return append(keys, former...), nil
+	return keys, nil
 }
 
 func (t *tracker) isRefilled(side Side, key []byte) bool { return t.refills[side][string(key)] != nil }
+
+// WithRefillsBetween returns the facts of work that goes from one commit back to another, in some tables. To take a refill
+// back is a refill too, so they name those of the tables that were refilled on the way.
+func WithRefillsBetween(g *history.Graph, facts history.Fields, from, to *history.Commit, tables []*table.Layout) (history.Fields, error) {
+	shared, err := g.Common([]*history.Commit{from}, []*history.Commit{to})
+	if err != nil {
+		return nil, err
+	}
+	commits, err := shared.MissingOf(history.Tagged(history.TagRefilled, history.TagHolding), from, to)
+	if err == nil {
+		commits, err = g.WorkIn(commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range commits {
+		catalog, err := g.Catalog(c)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range tables {
+			if own := history.RefTo(l).In(catalog); own != nil && c.Fields.Refilled(own.ID) {
+				facts = facts.WithRefill(l.ID)
+			}
+		}
+	}
+	return facts, nil
+}

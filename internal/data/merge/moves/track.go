@@ -35,7 +35,7 @@ type tracker struct {
 	untraced [3]map[string]bool
 	// knots has each side's, by their keys.
 	knots [3]knots
-	// refills has the keys that each refill by a side changed. They are tracked together, but the trail holds among them.
+	// refills has the keys among which a side's refills may have moved rows. They are tracked together, but the trail holds among them.
 	refills [3]knots
 	// asked counts the keys whose uses were looked for one at a time.
 	asked [3]int

@@ -165,3 +165,114 @@ main: CREATE TABLE old AS SELECT * FROM t; DELETE FROM t
 ours: INSERT INTO t SELECT site, 0 FROM old
 theirs: INSERT INTO t VALUES ('ford', 1)
 conflicts: cell,t,["ford"],n
+
+== a refill is reverted, answered ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+main: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep
+ours reverts main
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT * FROM t => 1,weir,- / 2,ford,- / 3,marsh,-
+
+== a refill is reverted, answered theirs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+main: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep
+ours reverts main
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,marsh,- / 2,ford,- / 3,weir,deep
+
+== a table is restored from before a refill, answered ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+old marks main
+main: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep
+ours restores old t:
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT * FROM t => 1,weir,- / 2,ford,- / 3,marsh,-
+
+== a table is restored from before a refill, answered theirs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+old marks main
+main: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep
+ours restores old t:
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[3],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,marsh,- / 2,ford,- / 3,weir,deep
+
+== a table is emptied in two commits and refilled, answered ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t WHERE id = 2
+ours: DELETE FROM t; INSERT INTO t SELECT id + 100, name, note FROM keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT * FROM t => 101,weir,- / 102,ford,- / 103,marsh,-
+
+== a table is emptied in two commits and refilled, answered theirs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t WHERE id = 2
+ours: DELETE FROM t; INSERT INTO t SELECT id + 100, name, note FROM keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a later batch comes from a table that is no copy, answered ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (2, 'weir'), (3, 'ford'), (4, 'marsh')
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT * FROM s WHERE id < 4
+ours: INSERT INTO t (id, name) SELECT * FROM s WHERE id = 4; INSERT INTO t VALUES (9, 'bay', NULL)
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT * FROM t => 2,weir,- / 3,ford,- / 4,marsh,- / 9,bay,-
+
+== a later batch comes from a table that is no copy, answered theirs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL);
+  CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO s VALUES (2, 'weir'), (3, 'ford'), (4, 'marsh')
+ours: DELETE FROM t; INSERT INTO t (id, name) SELECT * FROM s WHERE id < 4
+ours: INSERT INTO t (id, name) SELECT * FROM s WHERE id = 4; INSERT INTO t VALUES (9, 'bay', NULL)
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,- / 9,bay,-
+
+== a refill is copied, and a later commit swaps the copy in, answered ours
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep;
+  CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM t
+ours: DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{ours}'
+want: SELECT * FROM t => 1,marsh,- / 2,ford,- / 3,weir,-
+
+== a refill is copied, and a later commit swaps the copy in, answered theirs
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep;
+  CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO new SELECT * FROM t
+ours: DROP TABLE t; ALTER TABLE new RENAME TO t
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== REPLACE writes the table's own rows under their keys, beside a deletion that both sides made
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: REPLACE INTO t SELECT id, upper(name), note FROM t WHERE id = 1; DELETE FROM t WHERE id = 3
+theirs: UPDATE t SET note = 'deep' WHERE id = 1; DELETE FROM t WHERE id = 3
+conflicts:
+want: SELECT * FROM t => 1,WEIR,deep / 2,ford,-
+
+== REPLACE takes its keys from the table, and its cells from other rows of that
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: REPLACE INTO t SELECT a.id, b.name, b.note FROM t a JOIN t b ON b.id = 4 - a.id
+theirs: UPDATE t SET note = 'deep' WHERE id = 1
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
