@@ -11,3 +11,6 @@ The tester of the merge's fixes, a model, found it.
 **Test.** `merges/sync-hangs-after-a-large-refill`.
 
 **The cost.** Past that limit an answer takes one side's whole table, and not only the refilled rows.
+
+**The answer was slow too**, if a foreign key referred to the table. `resolve --theirs` takes all the rows out, and looks each key up before it puts that row back. Each lookup moved a cursor over all the deleted rows after it.
+`Rows.Find` now gets a whole key directly. For 24,000 rows on a busy machine, the answer's processor time fell from 16.3 s to 0.5 s.

@@ -247,6 +247,12 @@ func (r *Rows) Find(ctx context.Context, columns []int, values []value.Value) it
 		if !ok {
 			return
 		}
+		if p.Primary() && len(columns) == len(r.KeyColumns) { // a cursor would step over every deleted row after that key
+			if cells, err := r.Get(prefix); cells != nil || err != nil {
+				yield(prefix, err)
+			}
+			return
+		}
 		n := slices.Index(r.Paths, p)
 		cursor := r.probes[n]
 		if cursor == nil {
