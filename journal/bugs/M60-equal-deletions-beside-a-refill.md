@@ -10,6 +10,6 @@ The tester of the merge's fixes, a model, found it.
 
 **What remains.** If the `REPLACE … SELECT` reads another table, it may have moved the deleted row to the other's key. Nothing tells the two cases apart, so the colleague's deletion still waits. docs/keys.md says so.
 
-**Test.** `merges/equal-deletions-clash-beside-a-replaced-row`, and two stories of `REPLACE` in `merge/testdata/refills.story`.
+**Test.** `merges/equal-deletions-clash-beside-a-replaced-row`, and two stories of `REPLACE` in `merge/testdata/refills.story`. `merges/equal-deletions-clash-beside-a-row-from-another-table` shows what remains, and is expected to fail.
 
 **The cost.** Not measured.
