@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -38,6 +39,16 @@ func (client *Client) Dismiss(ctx context.Context, heads history.Refs, rejection
 		return &format.Record{Packs: p.Files, Inline: p.Rest, Moves: moves}, err
 	})
 	return err
+}
+
+// closeDismissed returns the moves that remove the rescued branches which a rejection turned down.
+func closeDismissed(refs history.Refs, rejection *history.Commit) (moves []format.Move) {
+	for _, name := range refs.Names() {
+		if IsReview(name) && IsRescued(name) && slices.Contains(rejection.Parents, refs[name]) {
+			moves = append(moves, format.Move{Ref: name})
+		}
+	}
+	return moves
 }
 
 func isDismissal(ref string) bool { return strings.HasPrefix(ref, format.DismissedPrefix) }

@@ -29,12 +29,23 @@ func heardIn(refs history.Refs) history.Refs {
 
 // FirstHeard returns the move by which a copy of the home with these refs notes what it began with, unless it has done so.
 // Every swap that may change its main must make that: afterwards nothing tells the home's work from the copy's.
-func (client *Client) FirstHeard(refs history.Refs) []format.Move {
+// next is main after that swap. A copy that has lost its main begins again with only the survey's first commit.
+func (client *Client) FirstHeard(refs history.Refs, next chunk.Hash) ([]format.Move, error) {
 	heard := format.HeardPrefix + repo.MainBranch
-	if !client.IsCopyOfHome() || !refs[heard].IsZero() || refs[repo.MainBranch].IsZero() {
-		return nil
+	if !client.IsCopyOfHome() || !refs[heard].IsZero() || next.IsZero() {
+		return nil, nil
 	}
-	return []format.Move{{Ref: heard, Head: refs[repo.MainBranch]}}
+	if main := refs[repo.MainBranch]; !main.IsZero() {
+		return []format.Move{{Ref: heard, Head: main}}, nil
+	}
+	first, err := client.Repo.Graph.Load(next)
+	for err == nil && len(first.Parents) > 0 {
+		first, err = client.Repo.Graph.Load(first.Parents[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []format.Move{{Ref: heard, Head: first.Hash}}, nil
 }
 
 // later returns the later of two sights of home's main and its review branches. While main stands still, review
@@ -256,7 +267,11 @@ func (client *Client) TellOfHome(ctx context.Context) error {
 func (client *Client) newsOfHome(refs, known history.Refs) (moves []format.Move, err error) {
 	told := heardIn(refs)
 	own := maps.Clone(told)
-	for _, m := range client.FirstHeard(refs) {
+	first, err := client.FirstHeard(refs, refs[repo.MainBranch])
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range first {
 		own[repo.MainBranch] = m.Head
 	}
 	heard, err := later(client.Repo.Graph, own, known)

@@ -83,7 +83,8 @@ func (client *Client) movesOfPush(ctx context.Context, v *View, refs history.Ref
 		return moves, err
 	}
 	if !client.AtHome() {
-		return append(moves, client.FirstHeard(refs)...), nil
+		first, err := client.FirstHeard(refs, tip.Hash)
+		return append(moves, first...), err
 	}
 	restored, err := client.holdsOfPush(ctx, v, refs, moves, tip)
 	return append(moves, restored...), err
@@ -134,6 +135,8 @@ func (client *Client) holdsOfPush(ctx context.Context, v *View, refs history.Ref
 func (client *Client) advance(ctx context.Context, v *View, refs history.Refs, ref string, tip *history.Commit) ([]format.Move, error) {
 	g, moves := client.Repo.Graph, []format.Move{{Ref: ref, Head: tip.Hash}}
 	switch head, exists := refs[ref]; {
+	case !exists && isDismissal(ref): // the host had lost it
+		return append(moves, closeDismissed(refs, tip)...), nil
 	case !exists && len(Reviews(refs, ref)) == 0 && !slices.ContainsFunc(refs.Names(), IsStray):
 		return moves, nil
 	case !exists: // it was deleted or lost while work waited for review

@@ -154,7 +154,11 @@ func (b *Batch) seal(ctx context.Context, who repo.Authorship) error {
 			return err
 		}
 	}
-	for _, m := range b.client.FirstHeard(b.before) {
+	first, err := b.client.FirstHeard(b.before, b.refs[repo.MainBranch])
+	if err != nil {
+		return err
+	}
+	for _, m := range first {
 		b.refs[m.Ref] = m.Head
 	}
 	b.Record.Moves = remote.MovesBetween(b.before, b.refs)
