@@ -39,7 +39,10 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	if err := db.giveUpHome(ctx, notes, name); err != nil {
 		return err
 	}
-	return db.nameHome(ctx, name, o)
+	if err := db.nameHome(ctx, name, o); err != nil {
+		return errors.Join(err, db.takeBackHome(name))
+	}
+	return nil
 }
 
 // giveUpHome takes the home for gone, and its remote for a new one. A laptop that didn't know the home's address may have
@@ -57,6 +60,16 @@ func (db *DB) giveUpHome(ctx context.Context, notes *repo.Metadata, name string)
 		err := n.RemoveRemote(name)
 		n.Remotes[name] = repo.Remote{URL: old.URL, Endpoint: old.Endpoint, Key: old.Key, Unchosen: old.Unchosen}
 		return err
+	})
+}
+
+// takeBackHome undoes giveUpHome, unless the remote has become the home since.
+func (db *DB) takeBackHome(name string) error {
+	return db.repo.ChangeMetadata(func(n *repo.Metadata) error {
+		if n.Remotes[name].Role == repo.Home {
+			return nil
+		}
+		return n.RestoreHome(name)
 	})
 }
 

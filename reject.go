@@ -31,6 +31,8 @@ type Rejection struct {
 	Authors []string `json:"authors"`
 	// Commit turned it down, and its author is the curator.
 	Commit Commit `json:"commit"`
+	// MayReturn is set for rescued work that may belong on another branch. Its owner is not told, and can still put it back.
+	MayReturn bool `json:"may_return,omitempty"`
 }
 
 // rejectionPrefix starts the message of a rejection, before the reason.
@@ -87,6 +89,9 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	rejected, err := rejectionsIn(db.repo.Graph, c)
 	if err != nil {
 		return nil, err
+	}
+	for i := range rejected {
+		rejected[i].MayReturn = len(astray) > 0
 	}
 	err = db.onRemote(ctx, d.from, func(client *remote.Client) (err error) {
 		if len(astray) > 0 {

@@ -163,11 +163,11 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 	case err != nil || m.Holds(own) || m.Succeeds(own):
 		return err
 	}
-	return db.checkOtherHost(m, old, stored)
+	return db.checkOtherHost(ctx, m, old, stored)
 }
 
 // checkOtherHost is trySameSurvey for a host that is neither the remote's own nor its successor.
-func (db *DB) checkOtherHost(m *format.Manifest, old, stored repo.Remote) error {
+func (db *DB) checkOtherHost(ctx context.Context, m *format.Manifest, old, stored repo.Remote) error {
 	notes, err := db.repo.Metadata()
 	if err != nil {
 		return err
@@ -177,13 +177,26 @@ func (db *DB) checkOtherHost(m *format.Manifest, old, stored repo.Remote) error 
 	case err != nil:
 		return err
 	case old.Role == repo.Home && m.IsFromBefore(home): // a backup
-		return nil
+		return requireHomeGone(ctx, old, stored, home)
 	case !home.IsNamed() || !m.KnowsAsHome(home.Host):
 		return otherSurveyError(stored.URL + " holds another survey than this one")
 	case m.NamesItself():
 		return errHomeForCarrier
 	}
 	return fmt.Errorf("%s is a carrier of this survey, and not the host that was at %s: add it as a remote of its own", stored.URL, old.URL)
+}
+
+// requireHomeGone refuses a backup from before a move while the home still answers at a remote's old address.
+func requireHomeGone(ctx context.Context, old, backup repo.Remote, home format.Home) error {
+	var m *format.Manifest
+	key, err := dial.KeyOf(old)
+	if err == nil {
+		m, err = dial.PeekAgain(ctx, old, key)
+	}
+	if err == nil && m.Identity.IsAlike(home.Host) {
+		return fmt.Errorf("%s is a copy from before the home moved, and the home still answers at %s: keep that address, or take the home offline before you restore this copy", backup.URL, old.URL)
+	}
+	return ctx.Err()
 }
 
 // errHomeForCarrier is from trySameSurvey, if the host is the survey's home and the remote is a carrier.

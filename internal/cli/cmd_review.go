@@ -88,6 +88,9 @@ func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.Review
 	for _, r := range rejected {
 		p.line("rejected %s; commit %s still has its work", r.Branch, tabletrail.Hash(r.Head).Short())
 		p.line("  that was the work of %s", strings.Join(r.Authors, ", "))
+		if r.MayReturn {
+			p.line("  it was rescued, so this only ends its wait: nobody is told, and a laptop that has it can still put it back on the branch that it came from")
+		}
 	}
 	return errors.Join(p.Flush(), err)
 }

@@ -115,6 +115,17 @@ func (n *Metadata) RemoveRemote(name string) error {
 	return n.Remember(removedHome, stored, stored.chunks()...)
 }
 
+// RestoreHome undoes RemoveRemote for the home's remote.
+func (n *Metadata) RestoreHome(name string) error {
+	var removed Remote
+	if found, err := n.Recall(removedHome, &removed); !found {
+		return err
+	}
+	n.Remotes[name] = removed
+	n.Forget(removedHome)
+	return nil
+}
+
 // LastHome returns what is known of the remote that was last found to be the home, though it may have been removed.
 func (n *Metadata) LastHome() (stored Remote, err error) {
 	if stored := n.Remotes[n.HomeRemote()]; stored.Role == Home {

@@ -5,4 +5,4 @@
 - **Cause.** The tip was recorded among the tidying at a sync's end, whose errors count for nothing.
 - **Fix.** It is recorded before `saved`, and a failure fails the sync.
 - **Tests.** `pushed-branch-is-called-saved-before-carrier-records-it` and `pushed-branch-is-called-saved-though-carrier-refuses`.
-- **Cost.** With a key that can only read, a sync of a branch that was only pushed to a carrier fails. `pull` still works.
+- **Cost.** With a key that can only read, a sync of one's own work that was only pushed to a carrier fails (see H59). `pull` still works.

@@ -104,6 +104,14 @@ func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, e
 	return remote.Peek(ctx, b)
 }
 
+// PeekAgain is Peek at the address that a remote already has, whose endpoint an invitation may have named.
+func PeekAgain(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
+	if err := checkChosen(ctx, stored, key); err != nil {
+		return nil, err
+	}
+	return Peek(ctx, stored, key)
+}
+
 // checkChosen refuses to show the user's own token to an endpoint that somebody else has named.
 func checkChosen(ctx context.Context, stored repo.Remote, key Key) error {
 	if !stored.Unchosen || key != (Key{}) {

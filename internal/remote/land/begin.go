@@ -134,12 +134,29 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 func (s *syncer) submit(ctx context.Context, host remote.Fetched) (*submission, error) {
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)
 	if own == nil && err == nil && !s.client.AtHome() { // work that was only pushed there would not be taken home
-		err = s.client.RecordTip(ctx, s.branch, s.tip)
+		err = s.recordTip(ctx, host)
 	}
 	if own == nil || err != nil {
 		return nil, err
 	}
 	return own, s.upload(ctx, own)
+}
+
+// recordTip has a carrier record the laptop's branch. One who may only read leaves that to those whose work it is.
+func (s *syncer) recordTip(ctx context.Context, host remote.Fetched) error {
+	failure := s.client.RecordTip(ctx, s.branch, s.tip)
+	if !errors.Is(failure, bucket.ErrDenied) {
+		return failure
+	}
+	main, err := s.client.OnHost(history.Refs{repo.MainBranch: host.Refs[repo.MainBranch]})
+	if err != nil {
+		return err
+	}
+	work, err := main.Missing(s.tip)
+	if slices.ContainsFunc(work, func(c *history.Commit) bool { return s.self.Is(c.Author) }) {
+		return failure
+	}
+	return err
 }
 
 // putBackRules gives the home back what it had judged, so that its rules are there for all the rest. A former carrier's

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Ana has joined and syncs, but has made no commit yet. Tom's and Ben's rows land after the backup. It is restored, and the office, which has seen none of that, revokes Tom.
+# Ana recovers the host and syncs. Right: the rows that had landed are on main again. Control: Ana had saved a row before the backup.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id INTEGER PRIMARY KEY)"; curated; joins ana; joins tom; joins ben
+triggered || save ana "INSERT INTO t VALUES (0)"
+save tom "INSERT INTO t VALUES (1)"; save ben "INSERT INTO t VALUES (2)"; must on office sync
+backup
+save ben "INSERT INTO t VALUES (3)"; save tom "INSERT INTO t VALUES (4)"; must on ana sync
+restore
+must on office members revoke tom@example.org; must on office sync
+mend ana
+look; want "the rows on main" "$(ask new "SELECT id FROM t WHERE id > 0")" "1 2 3 4"
