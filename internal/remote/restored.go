@@ -138,7 +138,11 @@ func (client *Client) requireNotEmptiedHome(v *View) error {
 	if !known.IsMarked() || known.Address != client.Options.Address || err != nil {
 		return err
 	}
-	if homes := notes.RemotesThatAre(repo.Home); len(homes) > 0 && !slices.Contains(homes, client.Name) {
+	own := notes.Remotes[client.Name]
+	isHere := func(name string) bool {
+		return notes.Remotes[name].URL == own.URL && notes.Remotes[name].Endpoint == own.Endpoint
+	}
+	if homes := notes.RemotesThatAre(repo.Home); len(homes) > 0 && !slices.ContainsFunc(homes, isHere) {
 		return nil // this laptop has the home at another address, so this one means something else here
 	}
 	return fmt.Errorf("the survey's home was at %s, which is now empty. Ask a curator whether the survey has moved. If not, a laptop that has synced with it must recover it first, or a curator must name it the home by force",
