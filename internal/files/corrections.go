@@ -20,6 +20,8 @@ type correction struct {
 	// at is its place in the base. was and is name the rows that have its other cells, before and after.
 	at      int
 	was, is series
+	// near names the rows that differ from its new cells in one other column.
+	near []series
 }
 
 // findCorrections notes the rows that have lost a value, and are the old ones for certain.
@@ -38,7 +40,9 @@ func (o *order) findCorrections() error {
 	o.corrected = map[string]bool{}
 	for _, c := range found {
 		hasRival := before[c.was] > 1 || after[c.is] > 1 || c.was != c.is && before[c.is]+after[c.was] > 0
-		o.corrected[string(c.key)] = !hasRival
+		// The row itself has joined each of those, so one that is no larger for it has lost a row that fits as well.
+		hasLostRival := slices.ContainsFunc(c.near, func(s series) bool { return before[s] >= after[s] })
+		o.corrected[string(c.key)] = !hasRival && !hasLostRival
 	}
 	return errors.Join(beforeErr, afterErr)
 }
@@ -71,7 +75,9 @@ func (o *order) corrections(x *rowIndex) (found []correction, sure []int64, err 
 		}
 		if c := slices.Index(x.columns, lost[0]); c >= 0 {
 			seriesOfRow := func(row *table.Row) series { return series{c, sumWithout(x.hash(row.AppendValues(nil)), c)} }
-			found = append(found, correction{key: slices.Clone(change.Key), at: at, was: seriesOfRow(was), is: seriesOfRow(is)})
+			own := seriesOf(x.hash(was.AppendValues(nil)))
+			near := slices.DeleteFunc(seriesOf(x.hash(is.AppendValues(nil))), func(s series) bool { return s.column == c || s == own[s.column] })
+			found = append(found, correction{key: slices.Clone(change.Key), at: at, was: seriesOfRow(was), is: seriesOfRow(is), near: near})
 		}
 	}
 	return found, sure, nil
@@ -108,6 +114,9 @@ func (o *order) countAlike(x *rowIndex, rows tree.Tree, found []correction) (map
 	for _, c := range found {
 		counts[c.was] = 0
 		counts[c.is] = 0
+		for _, s := range c.near {
+			counts[s] = 0
+		}
 	}
 	cursor := rows.Cursor()
 	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {

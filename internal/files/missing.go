@@ -83,7 +83,7 @@ func (s *sheet) quotesAllText(ctx context.Context) (bool, error) {
 	return s.hasCell(ctx, func(cell *grid.Cell) bool { return cell.Form == grid.Quoted && plainWords.Match(cell.Bytes()) })
 }
 
-var plainWords = regexp.MustCompile(`^\pL+( \pL+)*$`)
+var plainWords = regexp.MustCompile(`^\pL[\pL\d_-]*( [\pL\d_-]+)*$`)
 
 func (s *sheet) hasCell(ctx context.Context, wanted func(*grid.Cell) bool) (bool, error) {
 	errFound := errors.New("such a cell")

@@ -167,6 +167,16 @@ func (d *draft) hasContent(row []value.Value) bool {
 	return found
 }
 
+// hasUnderKey reports whether the file has a row as it is, and gives its key.
+func (d *draft) hasUnderKey(key []byte, row []value.Value) bool {
+	if d.layout.Keyless() || !d.Holds(key) || d.hasContent(row) {
+		return false
+	}
+	held, err := origin.Row(d.layout, d.rows, key)
+	d.err = cmp.Or(d.err, err)
+	return held != nil && contentHash(held, d.content) == contentHash(row, d.content)
+}
+
 // compare fills in an import's overlap with the file. Any import might share rows with a file of unknown origin, so
 // then it looks only at some.
 func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) error {
@@ -181,7 +191,7 @@ func (im *importer) compare(d *draft, s *earlierSave, changes tree.Changes) erro
 		isMadeUp := before == nil && (s.Unkeyed || l.Keyless())
 		switch {
 		case im.base.record != nil:
-			if isMadeUp && s.compareUnkeyed(d, after, d.hasContent(after)) {
+			if isMadeUp && !d.hasUnderKey(change.Key, after) && s.compareUnkeyed(d, after, d.hasContent(after)) {
 				continue
 			}
 			if err := s.compareRow(d, change.Key, before, after, now); err != nil {

@@ -35,8 +35,8 @@ type reading struct {
 	missing  missingValues
 	// isGuarded says that its export is known to have guarded every formula, so that a lost apostrophe is an edit.
 	isGuarded bool
-	// keepsDecimals says that the file is JSON, and that no program has rounded all its reals to four decimals.
-	keepsDecimals bool
+	// keptDecimals says that the file is JSON, and that no program has rounded all its reals to fewer decimals than this.
+	keptDecimals int
 	// formerTypes has, by column, the types that have changed since the export.
 	formerTypes map[int]value.Type
 }
@@ -224,7 +224,7 @@ func (s *sheet) shows(was, is value.Value, column int, m marks) bool {
 
 // isRespelled is respell's Is. A program that divides fields with semicolons also writes numbers with decimal commas.
 func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool {
-	if s.missing.isEdit(was, is, column) || s.keepsDecimals && respell.HasLostDecimals(was, is) {
+	if s.missing.isEdit(was, is, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
 		return false
 	}
 	kind := s.layout.Columns[column].Type.Kind

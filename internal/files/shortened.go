@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
 	"tabletrail/internal/files/grid"
 	"tabletrail/internal/files/origin"
@@ -19,12 +20,34 @@ import (
 // A spreadsheet saves a CSV file as it shows it, so a column's format may round every number, or drop every time of day.
 // One such cell is an edit. A whole column may be either.
 
-// noteDecimals looks for a number in JSON that shows that the file has not been rounded as a whole.
-func (s *sheet) noteDecimals(ctx context.Context) (err error) {
-	if s.format == JSONL && s.respells {
-		s.keepsDecimals, err = s.hasCell(ctx, func(cell *grid.Cell) bool { return cell.Form == grid.Number && respell.HasManyDecimals(cell.Bytes()) })
+// noteDecimals looks for an exported real that a JSON file still has, and that jsonlite would have rounded.
+func (s *sheet) noteDecimals(ctx context.Context) error {
+	if s.format != JSONL || !s.respells {
+		return nil
 	}
-	return err
+	for _, decimals := range []int{respell.StreamDecimals, respell.JSONDecimals} {
+		long := map[float64]bool{}
+		_, baseErr := holds(table.Table{Layout: s.layout, Rows: s.exported}, s.given(), func(v value.Value) bool {
+			if v.Class() == value.ClassReal && respell.HasMoreDecimals(v.Real(), decimals) {
+				long[v.Real()] = true
+			}
+			return len(long) == mostShortened
+		})
+		isKept, fileErr := s.hasCell(ctx, func(cell *grid.Cell) bool {
+			if cell.Form != grid.Number {
+				return false
+			}
+			number, err := strconv.ParseFloat(string(cell.Bytes()), 64)
+			return err == nil && long[number]
+		})
+		if isKept {
+			s.keptDecimals = decimals + 1
+		}
+		if err := errors.Join(baseErr, fileErr); isKept || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A precision is the most that any value of a column shows.

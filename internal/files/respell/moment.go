@@ -152,7 +152,8 @@ func hasDateOf(after, before moment) bool {
 func mayAdd(number int, before moment) bool {
 	const firstYear, lastYear = 2020, 2068
 	isYear := firstYear <= number && number <= lastYear || firstYear%100 <= number && number <= lastYear%100
-	return number == 1 && slices.Max(before.date) > 12 || isYear && slices.Max(before.date) <= 31
+	mayHaveYear := slices.Max(before.date) > 12 || strings.Contains(before.shape, "M")
+	return number == 1 && mayHaveYear || isYear && slices.Max(before.date) <= 31
 }
 
 // isSameYear reports whether two numbers are equal, or one year with its century and without.

@@ -66,9 +66,16 @@ func unitOf(text string) string {
 	return ""
 }
 
+// percentage matches one that may have a decimal comma, and a space before its sign.
+var percentage = regexp.MustCompile(`^(-?\d+)(?:[.,](\d\d?))?\p{Zs}?%$`)
+
 func (m Medium) isSameNumber(was, is string) bool {
 	if unitOf(was) != unitOf(is) {
 		return false
+	}
+	if m == Delimited && unitOf(is) == "%" {
+		was = percentage.ReplaceAllString(was, "$1.$2%")
+		is = percentage.ReplaceAllString(is, "$1.$2%")
 	}
 	if unitOf(is) == "" && strings.Count(is, ",") == 1 && !strings.Contains(was, ".") { // a decimal comma
 		was = strings.Replace(was, ",", ".", 1)
@@ -191,9 +198,15 @@ func isShown(was, is float64) bool {
 	return false
 }
 
-// roundsInJSON knows that pandas writes 10 decimals, and jsonlite 4.
+// These are how many decimals jsonlite writes with toJSON, and with stream_out.
+const (
+	JSONDecimals   = 4
+	StreamDecimals = 5
+)
+
+// roundsInJSON knows how pandas and jsonlite round.
 func roundsInJSON(was, is float64) bool {
-	if isFromPandas(was, is) || is == rounded(was, 'f', 4) {
+	if isFromPandas(was, is) || is == rounded(was, 'f', JSONDecimals) || is == rounded(was, 'f', StreamDecimals) {
 		return true
 	}
 	return math.Abs(was) < 1 && (is == rounded(was, 'e', 4) || is == rounded(was, 'e', 5))
@@ -209,9 +222,13 @@ func HasLostDecimals(was, is value.Value) bool {
 	return areReals && !Typed.rounds(was.Real(), is.Real()) && !isFromPandas(was.Real(), is.Real())
 }
 
-// HasManyDecimals reports whether jsonlite would have rounded a number. It gives the very small and large ones an exponent.
-func HasManyDecimals(text []byte) bool {
-	number, err := strconv.ParseFloat(string(text), 64)
+// IsRoundedByHand reports whether a real has lost more than jsonlite can have taken from a file that has kept some decimals.
+func IsRoundedByHand(was, is value.Value, kept int) bool {
+	return kept > JSONDecimals && HasLostDecimals(was, is) && (kept > StreamDecimals || is.Real() != rounded(was.Real(), 'f', StreamDecimals))
+}
+
+// HasMoreDecimals reports whether jsonlite would have rounded a number. It gives the very small and large ones an exponent.
+func HasMoreDecimals(number float64, decimals int) bool {
 	size := math.Abs(number)
-	return err == nil && size > 1e-5 && size < math.MaxInt32 && number != rounded(number, 'f', 4)
+	return size > 1e-5 && size < math.MaxInt32 && number != rounded(number, 'f', decimals)
 }
