@@ -115,9 +115,6 @@ func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched
 		return host, err
 	}
 	cargo, err := s.cargo(host.Refs, s.client.AtHome())
-	if s.client.AtHome() && err == nil {
-		cargo, err = s.withoutMerged(ctx, host.Refs, cargo)
-	}
 	for len(cargo) > 0 && err == nil {
 		var next int
 		if next, err = s.nextOf(cargo, host.Refs); err != nil {

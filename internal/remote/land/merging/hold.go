@@ -161,6 +161,7 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 	gainedBefore := len(l.gained)
 	out, err := l.admit(ctx, commits)
 	b.fresh = append(b.fresh, out.Made...)
+	landed := l.gained[gainedBefore:] // without the spent joins, which are not among this work's ancestors
 	if out.Lands != nil && err == nil {
 		err = l.takeSpentJoins(ctx)
 	}
@@ -171,7 +172,7 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 	if err != nil {
 		return format.Verdict{}, err
 	}
-	waiting = slices.Concat(l.gained[gainedBefore:], waiting)
+	waiting = slices.Concat(landed, waiting)
 	name := remote.ReviewBranch(b.refsBut(slices.Concat(out.beside, b.rescuedAmong(l.gained))), l.name, waiting)
 	if out.Follows != nil { // its name must sort after that one's
 		name = remote.ReviewBranch(b.refs, l.name, []*history.Commit{out.Follows})
