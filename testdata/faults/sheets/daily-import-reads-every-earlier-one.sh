@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A logger's file has the same name each day, and no row of another day. Expected: importing it costs about as much as under
-# a new name, as in 0.3.0. The measure is the processor's time. CONTROL=1 has new names on both sides.
+# a new name, as in 0.3.0. The measure is the count of reads from files. CONTROL=1 has new names on both sides.
 . "$(dirname "$0")/lib.sh"
 alone "CREATE TABLE t (at INTEGER, day DATE, temp REAL)"
 day() { echo at,day,temp; seq -f "$1%05g,2026-05-$1,$1.5" 10000; }
@@ -9,9 +9,8 @@ for d in $(seq 10 30); do
   must on office import t "$W/logger.csv" --same-as none
   must on office commit -m "day $d"
 done
-TIMEFORMAT=%3U
-cost() { day 31 >"$1"; { time on office import t "$W/$1" --dry-run >/dev/null 2>&1 || exit 2; } 2>&1 | tr -d .; }
+cost() { day 31 >"$1"; strace -f -e trace=pread64 -o reads "$T" -C office import t "$W/$1" --dry-run >/dev/null 2>&1 && grep -c 'pread64(' reads; }
 same=$(cost "$(pick logger another).csv") other=$(cost other.csv)
 [ -n "$same" ] && [ -n "$other" ] || broke "an import failed"
-echo "$same ms under the same name, $other ms under another"
-((10#$same < 2 * 10#$other + 50)) || wrong "it takes over twice as long"
+echo "$same reads under the same name, $other under another"
+((same < 2 * other + 50)) || wrong "it reads over twice as much"
