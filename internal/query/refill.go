@@ -80,7 +80,7 @@ func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool)
 	}
 	r.committed = newOriginal(was, m.table.Layout)
 	r.edited = newOriginal(edited, m.table.Layout)
-	if r.mayReturn && shrunk && !m.next.Work.Facts.Refilled(m.table.ID) {
+	if r.mayReturn && shrunk && len(m.relativesRead()) > 0 && !m.next.Work.Facts.Refilled(m.table.ID) {
 		return m.noteTypedRows(r)
 	}
 	return nil
@@ -100,8 +100,8 @@ func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool 
 	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
 }
 
-// noteTypedRows is for a table that has lost rows. If none is left as it was, the table may have been emptied, and the rows
-// that it has count as inserted.
+// noteTypedRows is for a table that has lost rows, which a relative may bring back. If none is left as it was, the table may
+// have been emptied, and the rows that it has count as inserted.
 func (m *modification) noteTypedRows(r *refilling) error {
 	rows, err := m.table.Tree(m.engine.ctx)
 	if err != nil {
@@ -129,8 +129,18 @@ func (m *modification) copiesRowsOf(committed table.ID, count int64, query *sqli
 	if !m.selectsRows() || !inPlace && count > 0 {
 		return false
 	}
-	isOwn := func(origin int) bool { return origin >= 0 }
-	return len(m.relativesRead()) > 0 || inPlace && slices.ContainsFunc(origins(query, m.table.Layout, sources), isOwn)
+	return len(m.relativesRead()) > 0 || inPlace && m.copiesWholeRows(origins(query, m.table.Layout, sources))
+}
+
+// copiesWholeRows reports whether an INSERT copies rows of its own table with all their cells outside the key. Otherwise
+// they are only the pattern for new rows, as when a season starts with last year's sites and counts of 0.
+func (m *modification) copiesWholeRows(filledFrom []int) bool {
+	for i, origin := range filledFrom {
+		if origin != i && !slices.Contains(m.table.KeyColumns, i) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(filledFrom, func(origin int) bool { return origin >= 0 })
 }
 
 // committedTable returns the committed table that the statement's table is, or may take the place of. It is zero if there

@@ -10,6 +10,7 @@ The tester of the merge's fixes, a model, found it.
 
 That left two cases. If the table was emptied in two commits, an answer lost the rows that the first had deleted. If a later batch came from a table that is no copy, an answer doubled its rows. So a side now has one group: its refills' rows, all the rows that it lost, and its new rows that have a lost row's cells.
 A later batch that comes from such a table, under unused keys and with other values, is still taken for new rows. Putting all of a side's new rows in the group was turned down, since an answer would then remove everything that was typed in since the base.
+A query that reads the table itself now counts only if it copies whole rows. [M68](M68-new-season-tangled.md) says why, and which case that opened again.
 
 **Test.** `merge/testdata/refills.story` checks the rows after each answer, in both directions. See also `merges/refill-in-two-commits-is-doubled-by-an-answer` and `merges/rows-put-back-by-a-query-stay-once`. `merges/rows-added-by-a-query-merge-with-edits` has the ordinary work beside it.
 

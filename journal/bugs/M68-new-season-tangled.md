@@ -1,0 +1,15 @@
+# M68: a new season's rows were tangled with a deleted row
+
+A tester of the late fixes, a model, found it. The fix of M56 brought it in.
+
+**How it showed.** The office deleted an old row, and ran `INSERT INTO tallies SELECT site, 2027, 0 FROM tallies`. A colleague entered one of the new keys. That gave a tangle which `add` couldn't settle, and either answer lost a count.
+
+**The cause.** A query that copied any column of its own table counted as a refill, whose rows are grouped with all that the side has lost.
+
+**The fix.** It counts only if it copies every cell outside the key as it is (`copiesWholeRows`).
+
+**Test.** `merges/new-seasons-counts-cannot-be-added-up` and `merges/copied-rows-merge-beside-a-deletion`.
+
+**The cost.** It takes back a rarer part of M56. One commit copies the rows to unused keys and changes a cell on the way, deletes the originals, and renumbers the copies onto the old keys. A colleague's edit clashes, but `theirs` can leave one row twice and another not at all, as in 0.3.0. Time was not measured.
+
+**Still open.** A season that carries every cell over, as `SELECT site, 2027, n` does, is still tangled with its side's deleted rows. So is one that is read from an archive. Such rows look just like renumbered ones.
