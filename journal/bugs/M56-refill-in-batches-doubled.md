@@ -15,3 +15,5 @@ A query that reads the table itself now counts only if it copies whole rows. [M6
 **Test.** `merge/testdata/refills.story` checks the rows after each answer, in both directions. See also `merges/refill-in-two-commits-is-doubled-by-an-answer` and `merges/rows-put-back-by-a-query-stay-once`. `merges/rows-added-by-a-query-merge-with-edits` has the ordinary work beside it.
 
 **The cost.** A side that copies a row by a query, and deletes another, clashes with a colleague's deletion of that one (as in M60). Time was not measured.
+
+M68's fix brought one case back, which 0.3.0 has too: rows are copied to unused keys with a cell changed, the originals are deleted, and the copies are renumbered back. `merges/altered-copies-renumbered-back-are-doubled` shows it, and is expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** A hold is named by its own work's commits alone.
 
-**Test.** That seed, which `.ci/simulate` plays.
+**Test.** That seed, which `.ci/simulate` plays, and `guards/joined-sync-that-is-split-later-is-called-damage`.
 
 **Cost.** None.
