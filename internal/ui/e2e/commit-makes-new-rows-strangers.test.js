@@ -1,6 +1,7 @@
 // Rows whose keys nobody has touched take values after a commit. CONTROL=1 leaves the commit out.
+import assert from "node:assert/strict";
 import { test } from "node:test";
-import { comesToHold, rig, run } from "./rig.js";
+import { query, rig, run } from "./rig.js";
 
 const commitKeys = process.env.CONTROL ? "" : "{Control+s}First{Enter}";
 
@@ -18,7 +19,7 @@ test("new rows that a script has corrected, as the grid shows, take values after
   await cell(0, 2).click();
   await type("1{Enter}2{Enter}3{Enter}");
   await saved();
-  await comesToHold(dir, "SELECT n FROM t", ["1", "2", "3"]);
+  assert.deepEqual(query(dir, "SELECT n FROM t"), ["1", "2", "3"]);
 });
 
 test("a new row's corrected key can be redone after a commit", async (t) => {
@@ -31,5 +32,5 @@ test("a new row's corrected key can be redone after a commit", async (t) => {
     await saved();
     await caughtUp();
   }
-  await comesToHold(dir, "SELECT * FROM t", ["b,4"]);
+  assert.deepEqual(query(dir, "SELECT * FROM t"), ["b,4"]);
 });
