@@ -9,7 +9,7 @@ test("the address that a first sync asks for doesn't replace a note that its dia
   const { page, cell, type, see, safety, shot } = await open(dir);
   await cell(0, 1).click();
   await type("wet{Enter}{Control+Shift+s}First{Enter}");
-  await see("Share this survey");
+  await see("Share this survey", page.locator("dialog"));
   await shot("question-at-the-edge");
   assert.equal(await page.getByLabel("Shared address").isVisible(), false);
   const [line, grid] = [await page.locator("dialog").boundingBox(), await page.locator(".editable").boundingBox()];

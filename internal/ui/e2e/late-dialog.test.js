@@ -37,10 +37,10 @@ test("a value doesn't become part of the message of a commit that has failed", a
 test("a value doesn't become the address that a first sync asks for after its commit", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", numbered(3));
-  const { cell, type, see } = await open(dir);
+  const { page, cell, type, see } = await open(dir);
   await cell(0, 1).click();
   await type("11{Enter}{Control+Shift+s}First{Enter}");
-  await see("Share this survey");
+  await see("Share this survey", page.locator("dialog"));
   await type("21{Enter}");
   await comesToHold(dir, "SELECT a FROM t WHERE a NOT NULL", ["11", "21"]);
 });
