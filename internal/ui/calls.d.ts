@@ -8,9 +8,12 @@ type ChangeKind = "added" | "changed" | "deleted";
 interface Column { name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean }
 interface Link { columns: string[]; table: string; others: string[] }
 type ByPosition = Record<number, string | undefined>;
+/** The row that a cell was seen to refer to, and what that had in the column referred to. */
+interface Reference { key: string; sighting: string; value: Cell }
+type References = Record<number, Reference | undefined>;
 interface Row {
   key: string; place: string; seen: string; sighting: string; name: string; cells: Cell[];
-  clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition;
+  clipped?: ByPosition; changed?: number[]; new?: boolean; title?: string; titles?: ByPosition; references?: References;
   /** The page sets this on a row that keeps its place after it was deleted from elsewhere. */
   gone?: boolean;
   /** What stood in this place when the typing came to it, if it has been read again since. Edits are meant for that row. */
@@ -26,7 +29,7 @@ interface Spot { from?: string; back?: boolean; skip?: number }
 interface RowsPage {
   columns: Column[]; parents: Link[]; children: Link[]; rows: Row[];
   resume: string | null; searched: number; total: number; position: number; jump: boolean;
-  shortcuts: { column: string; value: string; title: string; rows: number }[] | null; more_shortcuts: boolean; filled: ByPosition;
+  shortcuts: { column: string; value: string; title: string; rows: number }[] | null; more_shortcuts: boolean; filled: ByPosition; references: References;
 }
 interface EditOutcome { problem: { error: string; kind?: string; columns?: string[] } | null; row: Row | null; before: Cell[] | null }
 interface RowRef { table: string; key: string }
@@ -139,12 +142,13 @@ interface Calls {
   rows: [{ table: string; limit: number } & Partial<Search> & Spot, RowsPage];
   "whole-rows": [{ table: string; left: number; right: number } & Search & Spot, { key: string; cells: Cell[] }[]];
   "parent-key": [{ table: string; column: string; text: string }, string];
+  "take-in": [{ keep: Record<string, Edit>; forget: string[] }, {}];
   drafts: [{ keep: Record<string, Edit>; forget: string[]; known: string[] }, { names: string[]; unknown: Record<string, Edit> }];
   row: [RowRef, Row];
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
   reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; title?: string }[] }[] }, EditOutcome[]];
+  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; title?: string; parent?: Reference }[] }[] }, EditOutcome[]];
   known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
@@ -191,12 +195,12 @@ interface Calls {
 }
 
 /** A cell as the grid has it. title is that of the row that it refers to. adds means that its value is an addition on its way, such as +3. */
-interface ShownCell { value: Cell; title?: string; clipped: boolean; adds?: boolean }
+interface ShownCell { value: Cell; title?: string; parent?: Reference; clipped: boolean; adds?: boolean }
 /**
  * A value for one cell. It replaces was, or if that is left out, what the row holds when the edit's turn comes.
  * picked means that it came along with a parent that was picked in another cell. correction is what has been typed for it in the list of refused edits.
  */
-interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; picked?: boolean; pasted?: boolean; correction?: Cell; amends?: Cell }
+interface EditedCell { position: number; value: Cell; was?: Cell; title?: string; parent?: Reference; picked?: boolean; pasted?: boolean; correction?: Cell; amends?: Cell }
 /** A change to one row, which is saved whole or not at all. */
 interface Edit {
   table: string; columns: Column[]; kind: "set" | "add" | "remove"; cells: EditedCell[];

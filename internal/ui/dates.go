@@ -64,7 +64,7 @@ func wholeDay(c tabletrail.Column, f tabletrail.Filter) ([]tabletrail.Filter, er
 	}
 	day := midnight.Text()[:len(time.DateOnly)]
 	from := tabletrail.Filter{Column: f.Column, Op: "at-least", Value: day}
-	until := tabletrail.Filter{Column: f.Column, Op: "at-most", Value: day + " 23:59:59.999999"}
+	until := tabletrail.Filter{Column: f.Column, Op: "at-most", Value: day + " 23:59:59.999999999"}
 	switch f.Op {
 	case "is":
 		return []tabletrail.Filter{from, until}, nil

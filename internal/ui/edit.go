@@ -12,12 +12,13 @@ import (
 
 // A cellEdit gives a cell another Value. Was is what the person saw there, or its digest if that was cut short.
 // Pasted means that nobody chose its letters with the list of parents in view, so that they must be a whole name.
-// Title is that of the parent which the person saw for the Value, since its key may be another's by now.
+// Parent is the row that the person saw the Value stand for, and Title that row's, since its key may be another's by now.
 type cellEdit struct {
 	Column     string
 	Was, Value cell
 	Pasted     bool
 	Title      string
+	Parent     *reference
 }
 
 func (e cellEdit) saw(v tabletrail.Value) bool {
@@ -150,6 +151,9 @@ func (s *Server) readyForTyping(ctx context.Context, w *rowWriter, edits []rowEd
 			settleDateOrder(c, edits)
 		}
 	}
+	if w.referees, err = refereesOf(state, t); err != nil {
+		return err
+	}
 	w.finder = newParentFinder()
 	if !state.Merging() {
 		w.ownHeld, err = s.ownHeld.get(ctx, state, t)
@@ -165,6 +169,8 @@ type rowWriter struct {
 	finder  *parentFinder
 	ownHeld ownHeldRows
 	strayed map[string]bool
+	// referees know the parents as they were before the call.
+	referees referees
 }
 
 // apply makes one edit. An error means that the whole call must save nothing.
@@ -198,6 +204,9 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 	}
 	cells, err := w.read(ctx, state.Working(), t, edit.Cells)
 	if err != nil {
+		return nil, nil, err
+	}
+	if err := w.referees.requireParents(ctx, t, edit.Cells); err != nil {
 		return nil, nil, err
 	}
 	if id, err = w.store(ctx, edit.Key, cells, amounts); err != nil {

@@ -29,6 +29,8 @@ type rowsPage struct {
 	MoreShortcuts bool `json:"more_shortcuts"`
 	// Filled has the titles of the rows that filters refer to, by the position of the filter's column.
 	Filled map[int]string `json:"filled"`
+	// References say which rows those are.
+	References map[int]reference `json:"references"`
 }
 
 // A link pairs columns of the table that is shown with the Others of another Table.
@@ -70,6 +72,8 @@ type shownRow struct {
 	Name   string         `json:"name"`
 	Title  string         `json:"title,omitempty"`
 	Titles map[int]string `json:"titles,omitempty"`
+	// References say which rows its cells refer to, by position.
+	References map[int]reference `json:"references,omitempty"`
 }
 
 func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
@@ -94,6 +98,13 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 		return nil, err
 	}
 	if page.Filled, err = parentsOf(data, t.Schema).titles(filtered); err != nil {
+		return nil, err
+	}
+	referees, err := refereesOf(state, t)
+	if err != nil {
+		return nil, err
+	}
+	if page.References, err = referees.see(ctx, filtered); err != nil {
 		return nil, err
 	}
 	if strings.TrimSpace(in.Text) != "" && in.From == nil {
@@ -217,6 +228,10 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 	if err != nil {
 		return nil, err
 	}
+	referees, err := refereesOf(state, t)
+	if err != nil {
+		return nil, err
+	}
 	parents := parentsOf(state.Working(), t.Schema)
 	referred := referredColumns(state.Working(), t.Name)
 	shown := make([]shownRow, len(rows))
@@ -230,6 +245,9 @@ func showRows(ctx context.Context, state *tabletrail.State, t *tabletrail.Table,
 			Changed: statuses[n].Changed, New: statuses[n].New, Name: nameOf(t.Schema, row.Values, titles), Title: titleOf(t.Schema, row), Titles: titles,
 		}
 		if shown[n].Sighting, err = witness.See(row.ID); err != nil {
+			return nil, err
+		}
+		if shown[n].References, err = referees.see(ctx, row.Values); err != nil {
 			return nil, err
 		}
 		for i, v := range row.Values {

@@ -149,6 +149,7 @@ func (s *Server) calls(lifetime context.Context, quit func()) map[string]http.Ha
 		"named":      viewing(s, namedRow),
 		"update":     inDB(s, s.editRows),
 		"drafts":     inDB(s, exchangeDrafts),
+		"take-in":    inDB(s, takeInDrafts),
 		"delete":     inDB(s, deleteRow),
 		"attach":     s.streaming(attachFile),
 		"fetch-file": inDB(s, fetchFile),

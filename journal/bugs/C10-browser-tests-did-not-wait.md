@@ -6,6 +6,20 @@
 
 **Fix.** Both wait for the words in a dialog.
 
+**The same mistake elsewhere.** All the browser tests were read, and run with the page's calls delayed and with the program paused now and then.
+
+| tests | what they took for done |
+| --- | --- |
+| All that wait for the bar | It says "Saved" before the sync has merged. `safety` now waits for the sync's end too. |
+| Two of the desk | The bar counts the clashes before the cards are drawn. |
+| The switch, and two of refused values | They reloaded before the program had heard of the change. |
+| Two that expect a question after a sync | A grid that came late had taken the keys, so the question waited at the window's edge. |
+| The stages of a sync | A slow reading shows a second button called Stop. |
+| Six of searches and corrections | Three statuses had come, but the value might not be saved yet. |
+| Those with MinIO | Its port was free a moment before. It now has a loopback address of its own. |
+
+Three causes were the page's own: [W66](W66-check-of-the-host-did-nothing.md), [W67](W67-late-grid-took-the-keys.md) and [W68](W68-click-lost-to-a-late-answer.md).
+
 **The log.** The failure's message was lost, since the expected failures filled the end of the step's log. `internal/ui/e2e/failures.js` now ends it with each failed test, its browser, its line and its message, in the form that `.ci/run` repeats.
 
 **A wrong guess.** Starving the test of processor time didn't show it, since that slows the driver as much as the program. Delaying the page's calls did.

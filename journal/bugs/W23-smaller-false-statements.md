@@ -10,4 +10,4 @@
 
 **Cost.** None was measured.
 
-**A withdrawn value.** A revert on a review branch showed in the cell's past as two more values, though neither ever stood. Those are left out, and the value is marked as withdrawn. `internal/ui/e2e/taken-back.test.js` shows that. The bar also leaves rows of `trail_keys` out of its count of one's own.
+**A withdrawn value.** A revert on a review branch showed in the cell's past as two more values, though neither ever stood. Those are left out, and the value is marked as withdrawn. `internal/ui/e2e/taken-back.test.js` shows that. The bar also leaves rows of `trail_keys` out of its count of one's own, which `whose-work.test.js` shows.

@@ -4,10 +4,8 @@
 
 **Cause.** Neither tab noted what had been handed over.
 
-**Fix.** The old tab says that the values were sent, rewords their problem, and names the entries that it has corrected since. The new run takes each entry in once, and the browser remembers which.
+**Fix.** The old tab says that the values were sent, rewords their problem, and names the entries that it has corrected since. The new run takes each entry in once, and a receipt among the drafts says which. The browser kept that at first, but it keeps nothing from one run's address for the next, so a third run took them in again.
 
 **Test.** `internal/ui/e2e/handover-repeats-saved-values.test.js`.
 
-**Cost.** None known.
-
-The test does not cover the corrected entries. A third run, which has another address, would take the entries in again.
+**Cost.** Each handover leaves a small file that is never removed.

@@ -1,13 +1,13 @@
-# W60: a new row went under the parent that had taken its own parent's key (partly open)
+# W60: a new row went under the parent that had taken its own parent's key
 
 **Found by** a tester of the page's fixes, a model. A sample for the weir was saved at the ford, after a sync had traded the sites' keys.
 
 **Cause.** A picked or copied reference was sent as its key alone.
 
-**Fix.** It is sent with the title that was shown, and refused if the key's row now has another.
+**Fix.** It is sent with a sighting of the parent that was seen, and refused unless that row still has its key and the value referred to. That holds for references of several columns, and to a column that is not the key.
 
-**Test.** `internal/ui/e2e/new-row-goes-under-the-keys-new-parent.test.js`.
+**Test.** `TestAReferenceStandsOnlyForTheParentThatWasSeen`, and in `internal/ui/e2e`, `new-row-goes-under-the-keys-new-parent.test.js` and `namesake-takes-the-parents-key.test.js`.
 
-**Cost.** A reference is refused if its parent is renamed while the row is typed.
+**Cost.** Each row that the page reads looks up and sights its parents. That was not measured. A reference is refused if its parent is renamed or renumbered while the row is typed.
 
-**Still open.** Parents with the same title or none are not told apart, and references of several columns, or to a column that is not the key, are not checked. That needs a sighting with each reference, which was not tried. `internal/ui/e2e/open.test.js` shows the first case.
+**A first try.** It compared only the parent's title, which doesn't tell two sites of one name apart.

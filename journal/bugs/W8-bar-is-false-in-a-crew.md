@@ -13,7 +13,7 @@
 | A stick has told of a row that waits | Review says so, and not "Nothing waits". |
 | A colleague has carried a photo home | The laptop can't know that, so the bar says that it hasn't heard so. |
 
-**Test.** `internal/ui/e2e/whose-work.test.js`. The sentence about the photo has none.
+**Test.** `internal/ui/e2e/whose-work.test.js`.
 
 **Cost.** The page's status walks the unsaved commits a second time. That was not measured.
 

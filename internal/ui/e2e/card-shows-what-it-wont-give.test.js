@@ -22,7 +22,7 @@ async function keptTheLast(t, ...scripts) {
   const { page, see, confirm } = await open(dir, "#/review");
   await page.getByRole("region", { name: "In review" }).filter({ hasText: "Dan" }).getByRole("button").click();
   if (scripts[1].startsWith("DELETE")) await confirm("Delete 1 row");
-  await see("1 clash to settle");
+  await see("1 clash to settle", page.locator("h1"));
   const middle = page.locator(".version.ours");
   const shown = /\b[1-4]0\b/.exec(await middle.innerText())?.slice(0, 1) ?? [];
   await middle.getByRole("button").click();

@@ -148,7 +148,8 @@ test("a survey with two places and no home asks which it is", async (t) => {
   const dir = database("Ana", numbered(2));
   run(dir, "remote", "add", "origin", folder("office"));
   run(dir, "remote", "add", "stick", folder("stick"));
-  const { page, press, confirm, see, safety } = await open(dir);
+  const { page, press, confirm, see, safety, inGrid } = await open(dir);
+  await inGrid(); // a grid that gets the keys later would make the question wait at the window's edge
   await press("Sync with stick");
   await page.getByRole("combobox", { name: "The survey's home" }).selectOption("origin");
   await confirm("Save");

@@ -31,7 +31,7 @@ test("a span of time is no moment with an offset", async (t) => {
 for (const [op, rows] of [["is", "2 rows"], ["at-most", "3 rows"]]) {
   test(`a filter that says "${op}" a day takes in all of its moments`, async (t) => {
     const { page } = await table(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, at TIMESTAMP);
-      INSERT INTO t VALUES (1, '2026-04-30 23:00'), (2, '2026-05-01 00:00'), (3, '2026-05-01 23:59:59.5'), (4, '2026-05-02 00:00')`,
+      INSERT INTO t VALUES (1, '2026-04-30 23:00'), (2, '2026-05-01 00:00'), (3, '2026-05-01 23:59:59.999999999'), (4, '2026-05-02 00:00')`,
     { filters: JSON.stringify([{ column: "at", op, value: "2026-05-01" }]) });
     await page.locator(".paging").getByText(rows, { exact: true }).waitFor();
   });

@@ -89,6 +89,7 @@ test("rows stay in place while they are typed out of their filter or their order
   await cell(1, 0).waitFor({ state: "detached" });
 
   await press("Remove this filter");
+  await cell(2, 0).waitFor();
   await press("a");
   await page.locator("[aria-sort=ascending]").waitFor();
   await cell(0, 1).click();

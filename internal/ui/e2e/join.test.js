@@ -172,7 +172,8 @@ test("a copy goes on through a reload, and can be stopped", async (t) => {
   const link = createServer(async (near) => {
     near.on("error", () => {});
     await opened;
-    const far = connect(Number(new URL(bucket.endpoint).port), "127.0.0.1").on("error", () => near.destroy());
+    const { port, hostname } = new URL(bucket.endpoint);
+    const far = connect(Number(port), hostname).on("error", () => near.destroy());
     near.on("close", () => far.destroy()).pipe(far).pipe(near);
   }).listen(0, "127.0.0.1");
   await once(link, "listening");

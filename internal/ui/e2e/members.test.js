@@ -104,6 +104,7 @@ test("a curator invites someone, sees her work arrive, revokes her and lets her 
 
   await carla.press("Sync");
   await carla.see("Active", lineOf(carla, "Ana Silva"));
+  await carla.safety("Saved");
   await carla.shot("members");
   await carla.press("Revoke…", lineOf(carla, "Ana Silva"));
   await carla.confirm("Revoke");
@@ -157,7 +158,7 @@ test("the switch sends commits once the host is back, and never what is only typ
   const [ben] = tools.share(dir, "Ben");
   const host = tools.folder("host");
   const ana = await tools.open(dir);
-  await ana.page.getByLabel("Sync by itself").check();
+  await Promise.all([ana.page.waitForResponse("**/api/watch"), ana.page.getByLabel("Sync by itself").check()]);
   await ana.page.reload();
   assert.ok(await ana.page.getByLabel("Sync by itself").isChecked());
 

@@ -86,7 +86,7 @@ test("a sync doesn't claim what was typed while it ran, and a host that hangs is
   const { page, cell, type, press, see, safety, saved, shot } = await tools.open(await behindGate("Ben"));
   const release = gate(/manifest/);
   await press("Sync");
-  await safety("No answer yet");
+  await safety("No answer yet", { syncing: true });
   await shot("hung");
   await cell(0, 1).click();
   await type("5{Enter}");

@@ -10,8 +10,11 @@ import { setTimeout } from "node:timers/promises";
 
 /** @typedef {{ id: string, secret: string }} Key */
 
+/** This process's own loopback address. On the usual one, another program could take the port while MinIO starts. */
+const host = [127, 1 + (process.pid >> 16), process.pid >> 8 & 255, process.pid & 255].join(".");
+
 async function freePort() {
-  const server = createServer().listen(0, "127.0.0.1");
+  const server = createServer().listen(0, host);
   await once(server, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   await once(server.close(), "close");
@@ -27,7 +30,7 @@ export async function minio(t, key) {
   const program = process.env.MINIO_BIN ?? assert.fail("set MINIO_BIN, or run .ci/browser");
   const home = mkdtempSync(join(tmpdir(), "tabletrail-minio-"));
   mkdirSync(join(home, "data", "surveys"), { recursive: true });
-  const address = `127.0.0.1:${await freePort()}`;
+  const address = `${host}:${await freePort()}`;
   const endpoint = `http://${address}`;
   /** @type {() => Promise<unknown>} */
   let stop = async () => {};

@@ -1,8 +1,7 @@
 // A name that the person has changed is not taken for another row's.
 // CONTROL=1 leaves the trigger out.
-import assert from "node:assert/strict";
 import { test } from "node:test";
-import { query, rig } from "./rig.js";
+import { comesToHold, rig } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
 
@@ -19,5 +18,5 @@ test("a corrected paste is saved after one of its rows was renamed in the grid",
   await page.locator(".refused").getByLabel("Value of n").click();
   await type("{Control+a}2{Enter}");
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT n FROM t"), ["1", "2", "3"]);
+  await comesToHold(dir, "SELECT n FROM t", ["1", "2", "3"]);
 });

@@ -1,8 +1,7 @@
 // After a search that finds nothing, typing adds a row, also while another new row is refused.
 // CONTROL=1 leaves the trigger out.
-import assert from "node:assert/strict";
 import { test } from "node:test";
-import { query, rig } from "./rig.js";
+import { comesToHold, rig } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
 
@@ -16,5 +15,5 @@ test("a row that was looked for in vain can be typed at once", async (t) => {
   await type("{Control+f}mill{Enter}Mill{Tab}2{Enter}");
   await saved();
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT name, n FROM t WHERE n = 2"), ["Mill,2"]);
+  await comesToHold(dir, "SELECT name, n FROM t WHERE n = 2", ["Mill,2"]);
 });

@@ -9,7 +9,7 @@ const sites = `CREATE TABLE sites (code TEXT PRIMARY KEY, river TEXT); INSERT IN
 test("fifty new rows of which two are bad add none, until both are corrected", async (t) => {
   const { database, open } = await rig(t);
   const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
-  const { page, type, paste, see, press, inGrid, shot } = await open(dir);
+  const { page, type, paste, see, press, inGrid, kept, shot } = await open(dir);
   await inGrid();
   await type("{Home}");
   await paste(Array.from({ length: 50 }, (_, n) => `${n + 1}\t${n === 9 || n === 30 ? "x" : 1}\n`).join(""));
@@ -21,6 +21,7 @@ test("fifty new rows of which two are bad add none, until both are corrected", a
   await press("Save all 50 rows");
   await see("1 row has a problem");
   assert.deepEqual(query(dir, "SELECT count(*) FROM t"), ["0"]);
+  await kept();
   await page.reload();
   await page.locator(".refused").getByLabel("Value of n").fill("3");
   await press("Save all 50 rows");
@@ -48,6 +49,7 @@ test("refused values outlast a reload and a restart, and go from every tab once 
   await first.type("1O{Enter}{Control+Enter}{Home}3{Tab}many{Enter}");
   const other = await open(dir);
   await other.see("new row: 3, many");
+  await first.kept();
   await first.page.reload();
   await first.see("1O", first.cell(0, 1));
   await first.stop();

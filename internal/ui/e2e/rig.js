@@ -205,15 +205,20 @@ function helpers(page) {
     see: (text, within = page) => within.getByText(text).filter({ visible: true }).first().waitFor(),
     /** @param {string} name */
     go: (name) => page.locator(".sidebar").getByRole("link", { name }).first().click(),
-    /** @param {string} answer */
-    safety: (answer) => page.locator(".safety").getByText(answer, { exact: true }).waitFor(),
+    /**
+     * Waits until the bar gives an answer while no sync runs, or while one does. A sync says Saved long before it ends.
+     * @param {string} answer
+     */
+    safety: (answer, { syncing = false } = {}) => page.locator(".topbar")
+      .filter({ [syncing ? "has" : "hasNot"]: page.getByRole("button", { name: "Stop", exact: true }) })
+      .locator(".safety").getByText(answer, { exact: true }).waitFor(),
     /**
      * Presses a button of the open dialog, and waits for that to close.
      * @param {string} name
      */
     async confirm(name) {
-      const dialog = await page.locator("dialog").last().elementHandle();
-      await press(name, page.locator("dialog").last());
+      const dialog = await page.locator("dialog[open]").last().elementHandle();
+      await press(name, page.locator("dialog[open]").last());
       await dialog?.waitForElementState("hidden");
     },
     /**

@@ -1,8 +1,7 @@
 // A value that is typed after a search goes to the row that it finds, also if the blank row was selected before.
 // CONTROL=1 leaves the trigger out.
-import assert from "node:assert/strict";
 import { test } from "node:test";
-import { query, rig } from "./rig.js";
+import { comesToHold, rig } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
 
@@ -22,7 +21,7 @@ test("a count goes to the mill when a slip in its search is corrected and the ro
   await type("{Enter}{ArrowDown}{End}9{Enter}", 100);
   release();
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT name, n FROM t"), ["Weir,", "Ford,", "Mill,9"]);
+  await comesToHold(dir, "SELECT name, n FROM t", ["Weir,", "Ford,", "Mill,9"]);
 });
 
 test("a count goes to the mill after a search that found nothing", async (t) => {
@@ -37,7 +36,7 @@ test("a count goes to the mill after a search that found nothing", async (t) => 
   await see("Mill");
   await type("{Enter}{ArrowDown}{End}9{Enter}", 100);
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT name, n FROM t"), ["Weir,", "Ford,", "Mill,9"]);
+  await comesToHold(dir, "SELECT name, n FROM t", ["Weir,", "Ford,", "Mill,9"]);
 });
 
 test("a count goes to the mill after a row was added", async (t) => {
@@ -49,5 +48,5 @@ test("a count goes to the mill after a row was added", async (t) => {
   await saved();
   await type("{Control+f}mill{Enter}{ArrowDown}{End}9{Enter}", 100);
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT name FROM t WHERE n = 9"), ["Mill"]);
+  await comesToHold(dir, "SELECT name FROM t WHERE n = 9", ["Mill"]);
 });

@@ -1,8 +1,7 @@
 // The same keys after a search reach the same row, whichever cell was selected before it.
 // CONTROL=1 leaves the trigger out.
-import assert from "node:assert/strict";
 import { test } from "node:test";
-import { query, rig } from "./rig.js";
+import { comesToHold, rig } from "./rig.js";
 
 const control = Boolean(process.env.CONTROL);
 
@@ -14,5 +13,5 @@ test("a count that is typed after a search goes to the row that was found", asyn
   await type("2{Enter}{Control+f}mill{Enter}{ArrowDown}{End}9{Enter}");
   await saved();
   await caughtUp();
-  assert.deepEqual(query(dir, "SELECT name, n FROM t WHERE n = 9"), ["Mill,9"]);
+  await comesToHold(dir, "SELECT name, n FROM t WHERE n = 9", ["Mill,9"]);
 });

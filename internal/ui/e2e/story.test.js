@@ -36,6 +36,7 @@ test("a survey goes from a spreadsheet to two laptops, through a clash, to a set
   assert.deepEqual(query(anaDir, "SELECT count(*) FROM sqlite_schema"), ["0"], "a preview saves nothing");
   await ana.press("Import");
   await ana.safety("Not committed");
+  await ana.inGrid();
   await commitAndSync(ana, "Spring samples", "Ana");
   await ana.safety("Only on this laptop");
   await ana.page.getByLabel("Shared address").fill(host);

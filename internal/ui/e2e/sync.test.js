@@ -23,12 +23,12 @@ test("a sync says saved before it has downloaded anything, and then merged and u
   const swap = gate(/^PUT .*manifest/);
   const download = gate(/^GET .*packs\//);
   await press("Sync");
-  await safety("Saving…");
+  await safety("Saving…", { syncing: true });
   swap();
-  await safety("Saved");
+  await safety("Saved", { syncing: true });
   await see("Merging…", bar);
   await shot("sync-saved");
-  await press("Stop");
+  await press("Stop", page.locator(".topbar"));
   await see("Anyone's next sync merges it");
   await see("It isn't merged yet", bar);
   assert.doesNotMatch(await page.locator("body").innerText(), /context|cancel/i);
@@ -37,7 +37,7 @@ test("a sync says saved before it has downloaded anything, and then merged and u
   await page.evaluate(() => new MutationObserver(() => (document.body.dataset.said += document.querySelector(".safety")?.textContent ?? ""))
     .observe(document.body, { childList: true, subtree: true }));
   await press("Sync");
-  await page.getByRole("button", { name: "Stop" }).waitFor();
+  await page.locator(".topbar").getByRole("button", { name: "Stop" }).waitFor();
   assert.equal(await page.locator(".toast").count(), 0);
   download();
   await see("This laptop is up to date");

@@ -96,7 +96,7 @@ async function keptTheLast(t, ...scripts) {
   run(dir, "review");
   const laptop = await open(dir, "#/review");
   await laptop.press("Keep this", laptop.page.getByRole("region", { name: "In review" }).filter({ hasText: "Dan" }));
-  await laptop.see("1 clash to settle");
+  await laptop.see("1 clash to settle", laptop.page.locator("h1"));
   return { ...laptop, dir, middle: laptop.page.locator(".version.ours") };
 }
 

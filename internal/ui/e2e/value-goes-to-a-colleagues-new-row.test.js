@@ -45,3 +45,20 @@ test("a value for a new row is saved, though the row has changed and Ben's work 
   await saved();
   assert.deepEqual(query(dir, "SELECT depth, n FROM t WHERE n NOT NULL"), ["11,3", "41,5"]);
 });
+
+test("a value for a new row doesn't go to the row of that key on another branch", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, depth INTEGER, n INTEGER); INSERT INTO t (id, depth) VALUES (1, 10)");
+  run(dir, "branch", "other");
+  run(dir, "switch", "other");
+  commit(dir, "INSERT INTO t (id, depth) VALUES (4, 999)");
+  run(dir, "switch", "main");
+  commit(dir, "INSERT INTO t (id, depth) VALUES (4, 40)");
+  const { cell, type, see } = await open(dir);
+  await cell(1, 2).click();
+  await type("5");
+  run(dir, "switch", "other");
+  await type("{Enter}");
+  await see("the key may belong to another row now");
+  assert.deepEqual(query(dir, "SELECT n FROM t WHERE n NOT NULL"), []);
+});

@@ -1,5 +1,6 @@
 // The bar and the cards call work only its author's.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { commit, numbered, query, rig, run } from "./rig.js";
@@ -70,4 +71,44 @@ test("Review doesn't say that nothing waits when a stick has told of a row that 
   }
   const { see } = await open(dan, "#/review");
   await see("1 row waits for review");
+});
+
+test("the bar says that it hasn't heard of a photo that a colleague has carried home", async (t) => {
+  const { root, database, share, folder, open } = await rig(t);
+  const ana = database("Ana", "CREATE TABLE t (id INTEGER PRIMARY KEY, photo FILE)");
+  const [ben] = share(ana, "Ben");
+  writeFileSync(join(root, "weir.jpg"), "a weir");
+  commit(ana, `INSERT INTO t VALUES (1, attach('${join(root, "weir.jpg")}'))`);
+  for (const laptop of [ana, ben]) {
+    run(laptop, "remote", "add", "stick", folder("stick"));
+    run(laptop, "sync", "stick");
+  }
+  run(ben, "sync");
+  run(ben, "sync", "stick");
+  run(ana, "sync", "stick");
+  const { page, see, press, safety } = await open(ana);
+  await see("Your rows are, but this laptop hasn't heard that its home has 1 file from a carrier", page.locator(".safety"));
+  await press("Sync");
+  await safety("Saved");
+});
+
+test("the bar doesn't count a laptop's key among the rows that wait", async (t) => {
+  const { root, database, share, folder, open } = await rig(t);
+  const office = database("Carla", numbered(2));
+  run(office, "config", "user.email", "carla@example.org");
+  run(office, "rule", "curators", "carla@example.org");
+  run(office, "commit", "-m", "Rules");
+  share(office);
+  run(office, "invite", join(root, "ana.invitation"), "--name", "Ana <ana@example.org>");
+  run(office, "remote", "add", "stick", folder("stick"));
+  run(office, "sync", "stick");
+  run(root, "join", join(root, "ana.invitation"), "Ana", "--from", folder("stick"));
+  run(office, "members", "revoke", "ana@example.org");
+  const ana = folder("Ana");
+  commit(ana, "UPDATE t SET a = 1 WHERE id = 1");
+  run(ana, "remote", "add", "home", folder("host"));
+  run(ana, "sync", "home");
+  assert.deepEqual(query(ana, "SELECT table_name FROM trail_held ORDER BY 1"), ["t", "trail_keys"]);
+  const { page, see } = await open(ana);
+  await see("1 row of yours waits", page.locator(".safety"));
 });

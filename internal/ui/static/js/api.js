@@ -46,6 +46,20 @@ export async function post(path, body, signal) {
   }
 }
 
+/** How long a press may hold up an answer, in milliseconds. A menu or a drag can hide its end. */
+const longestPress = 2000;
+
+/** @type {Promise<unknown>} Resolves once the last press has had its click, which is lost if an answer has its button drawn anew meanwhile. */
+let clicked = Promise.resolve();
+
+addEventListener("pointerdown", ({ target }) => {
+  if (!(target instanceof Element && target.closest("button, a, summary, [role=option], [type=checkbox], .switch"))) return;
+  clicked = new Promise((resolve) => {
+    addEventListener("pointerup", () => setTimeout(resolve), { once: true, capture: true });
+    setTimeout(resolve, longestPress);
+  });
+}, { capture: true });
+
 /**
  * @template {keyof Calls} N
  * @param {N} name
@@ -55,6 +69,7 @@ export async function post(path, body, signal) {
  */
 export async function call(name, input, signal) {
   const result = await (await post(name, JSON.stringify(input), signal)).json();
+  await clicked;
   signal?.throwIfAborted();
   return result;
 }

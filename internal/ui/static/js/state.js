@@ -29,19 +29,6 @@ export const isCarrier = (name) => name !== now.main_place || Boolean(mainPlace(
  */
 export const carrierName = (name) => (name === "origin" ? "your crew's carrier" : visible(name));
 
-/** How long a press may hold up a new status, in milliseconds. A menu or a drag can hide its end. */
-const longestPress = 2000;
-
-/** @type {Promise<unknown>} Resolves once the last press has had its click, which is lost if its button is drawn anew meanwhile. */
-let clicked = Promise.resolve();
-
-addEventListener("pointerdown", () => {
-  clicked = new Promise((resolve) => {
-    addEventListener("pointerup", () => setTimeout(resolve), { once: true, capture: true });
-    setTimeout(resolve, longestPress);
-  });
-}, { capture: true });
-
 let asked = 0;
 let answered = 0;
 let shown = "";
@@ -49,7 +36,6 @@ let shown = "";
 export async function refreshStatus() {
   const turn = ++asked;
   const [status, error] = await call("status", {}).then((s) => [s, null], (e) => [now, e]);
-  await clicked;
   if (turn < answered) return;
   [answered, now, trouble] = [turn, status, error];
   const latest = JSON.stringify([now, String(trouble)]);

@@ -96,7 +96,7 @@ function askValue(clash) {
   const { input, extra, set, value } = field(type, null);
   const hint = parent ? `One of ${visible(parent.table)}: type any word to find it` : hintFor(type);
   const body = labelled(visible(column), input, [h("span", {}, `${hint}. Leave it blank for no value.`), extra]);
-  if (parent) body.append(formPicker(input, parent, column, (values) => set(values[0])));
+  if (parent) body.append(formPicker(input, parent, column, ([picked]) => set(picked.value)));
   body.classList.add("roomy");
 
   async function action() {

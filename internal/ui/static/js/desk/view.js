@@ -103,11 +103,14 @@ export function deskView(_, signal) {
     return (values.length > 1 || chosen.has(facet)) && element;
   }
 
+  /** It goes on while the list is read again, and the status then brings what it has found. */
+  const check = () => changing(call("waiting", { fetch: true }, signal));
+
   /** @returns {Promise<unknown>} */
   async function refresh() {
     const signal = next();
     const { merging, shared } = now.status;
-    if (merging.length === 0) return showWaiting(element, signal);
+    if (merging.length === 0) return showWaiting(element, signal, check);
     const { skip } = kept;
     const filter = { facets: Object.fromEntries(chosen), text: text.value.trim() };
     const page = await call("clashes", { filter, skip }, signal);

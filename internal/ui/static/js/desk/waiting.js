@@ -122,14 +122,15 @@ function advice() {
 /**
  * @param {HTMLElement} into
  * @param {AbortSignal} signal
+ * @param {() => unknown} check fetches the work that waits
  */
-export async function showWaiting(into, signal, fetch = false) {
+export async function showWaiting(into, signal, check) {
   const { shared, home } = now.status;
-  const reviews = shared ? await call("waiting", { fetch }, signal) : [];
+  const reviews = shared ? await call("waiting", { fetch: false }, signal) : [];
   const clashing = reviews.filter((review) => !review.held_by_rule && !review.rescued && !review.reviewed);
   fill(into,
     h("div", "toolbar", h("h1", {}, "Review"), h("span", "spacer"),
-      home && button([icon("sync"), "Check the host"], () => changing(showWaiting(into, signal, true))),
+      home && button([icon("sync"), "Check the host"], check),
       now.rules.may_review && clashing.length > 1 &&
         button(`Review all ${clashing.length}${clashing.length < reviews.length ? " that clash" : ""}`, () => openReview(clashing), "primary")),
     reviews.length === 0 ? noneListed() : [h("p", "muted", advice()), reviews.map((review) => waitingCard(review, signal))],

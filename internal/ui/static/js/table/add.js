@@ -17,7 +17,7 @@ const choices = new Map();
  * @param {string} table
  * @param {Column} column
  * @param {Link[]} parents
- * @param {(link: Link, values: Cell[], title: string) => void} pick
+ * @param {(link: Link, references: Reference[], title: string) => void} pick
  */
 function control(table, column, parents, pick) {
   const { name, type } = column;
@@ -35,9 +35,11 @@ function control(table, column, parents, pick) {
   if (link) element.prepend(problem);
   else element.append(problem);
   element.append(h("label", { className: "inline keep", title: "Keep this value for the next row (Alt+K)" }, keep, "keep"));
-  if (link) element.firstChild?.after(formPicker(input, link, name, (values, title) => pick(link, values, title)));
+  if (link) element.firstChild?.after(formPicker(input, link, name, (references, title) => pick(link, references, title)));
   /** @type {string | undefined} */
   let title;
+  /** @type {Reference | undefined} */
+  let parent;
 
   /**
    * @param {string} [named] the row that the value refers to
@@ -50,7 +52,10 @@ function control(table, column, parents, pick) {
     fill(problem, visible(wrong));
     input.ariaInvalid = wrong ? "true" : null;
   }
-  input.addEventListener("input", () => say());
+  input.addEventListener("input", () => {
+    parent = undefined;
+    say();
+  });
   element.onkeydown = (event) => {
     if (!event.altKey || event.code !== "KeyK") return;
     event.preventDefault();
@@ -59,10 +64,11 @@ function control(table, column, parents, pick) {
   say();
   return {
     element, input, keep,
-    read: () => ({ value: value(), title }),
-    /** @param {{value: Cell, title?: string}} [cell] */
+    read: () => ({ value: value(), title, parent }),
+    /** @param {Omit<EditedCell, "position">} [cell] */
     show(cell) {
       set(cell?.value ?? null);
+      parent = cell?.parent;
       say(cell?.title);
     },
     /** @param {string} wrong */
@@ -110,11 +116,11 @@ export async function askNewRow(table, page, filters) {
 
   /**
    * @param {Link} link
-   * @param {Cell[]} values
+   * @param {Reference[]} references
    * @param {string} title
    */
-  function pick(link, values, title) {
-    link.columns.forEach((name, n) => fields[columns.findIndex((c) => c.name === name)].show({ value: values[n], title }));
+  function pick(link, references, title) {
+    link.columns.forEach((name, n) => fields[columns.findIndex((c) => c.name === name)].show({ value: references[n].value, title, parent: references[n] }));
     leftOver = undefined;
   }
 

@@ -135,8 +135,12 @@ export function gridCommands(table, draft, listing, g) {
     if (source < 0 || top === bottom && listing.hasMore(false) && source === listing.listed() - 1) return;
     const values = valuesOf(table, g.page().rows, { top: source, bottom: source, left, right });
     if (!Array.isArray(values)) throw new Refusal("A long value can't be filled down. Copy and paste it.");
-    if (at().row === blankRow) draft.put([{ position: left, value: values[0][0], title: latestCell(g.page().rows[source], left).title }]);
-    else save(...overwriting(table, g.page(), source + 1, repeat(values[0], { top: source + 1, bottom, left, right })));
+    const cells = values[0].map((value, n) => {
+      const { title, parent } = latestCell(g.page().rows[source], left + n);
+      return { position: left + n, value, title, parent };
+    });
+    if (at().row === blankRow) draft.put([cells[0]]);
+    else save(...overwriting(table, g.page(), source + 1, Array.from({ length: bottom - source }, () => structuredClone(cells))));
     showSelection();
   }
 

@@ -36,10 +36,10 @@ export const coversPasted = (block, cells) => cells.some((cell) => cell.pasted &
  * @param {Filter[]} filters
  * @returns {EditedCell[]}
  */
-export function filledCells({ columns, filled }, filters) {
+export function filledCells({ columns, filled, references }, filters) {
   return columns.flatMap(({ name }, position) => {
     const filter = filters.find((f) => f.column === name && f.op === "is");
-    return filter ? [{ position, value: filter.value, title: filled[position] }] : [];
+    return filter ? [{ position, value: filter.value, title: filled[position], parent: references[position] }] : [];
   });
 }
 
@@ -82,8 +82,8 @@ export function draftRow(table, previous) {
     if (!row) return filled;
     const edits = editsOf(row);
     const dittos = page.columns.slice(0, first).flatMap((column, position) => {
-      const { value, title, clipped } = latestCell(row, position, edits);
-      return isHeading(column, page.parents) && !clipped ? [{ position, value, title }] : [];
+      const { value, title, parent, clipped } = latestCell(row, position, edits);
+      return isHeading(column, page.parents) && !clipped ? [{ position, value, title, parent }] : [];
     });
     return [...dittos, ...filled];
   }

@@ -41,6 +41,8 @@ export function cellEditor(table, grid) {
   let picked = [];
   /** @type {string | undefined} That parent's. */
   let title;
+  /** @type {Reference | undefined} */
+  let parent;
   let touched = false;
   /** Whether typing opened it. The arrows then go on to the next cell, as in a spreadsheet, and don't move the caret. */
   let typedOver = false;
@@ -68,13 +70,13 @@ export function cellEditor(table, grid) {
     typedOver = typing;
     touched = typing;
     picked = [];
-    title = undefined;
+    title = parent = undefined;
     const { page, position, value, late } = target;
     blind = !typing && (late || target.clipped || Boolean(target.adds));
     amends = typing || page.columns[position].type !== "COUNTER" ? undefined : value;
     const column = page.columns[position];
     const link = late ? undefined : page.parents.find((l) => l.columns.includes(column.name));
-    parents = link && picker(input, link, column.name, (values, named) => pick(page, link, position, values, named));
+    parents = link && picker(input, link, column.name, (references, named) => pick(page, link, position, references, named));
     box.standFor(column.type, value);
     fill(hint, link ? `One of ${visible(link.table)}: type a few letters of its name` : [hintFor(column.type), column.type === "COUNTER" && ", or +3 to add 3"]);
     // Whoever types over cell after cell wants to see the rows, and not buttons.
@@ -104,14 +106,15 @@ export function cellEditor(table, grid) {
    * @param {RowsPage} page
    * @param {Link} link
    * @param {number} own the position of the cell
-   * @param {Cell[]} values
+   * @param {Reference[]} references
    * @param {string} named
    */
-  function pick({ columns }, link, own, values, named) {
-    const cells = link.columns.map((name, n) => ({ position: columns.findIndex((c) => c.name === name), value: values[n], picked: true }));
+  function pick({ columns }, link, own, references, named) {
+    const cells = link.columns.map((name, n) => ({ position: columns.findIndex((c) => c.name === name), value: references[n].value, parent: references[n], picked: true }));
     touched = true;
     title = named;
-    box.set(values[link.columns.indexOf(columns[own].name)]);
+    parent = references[link.columns.indexOf(columns[own].name)];
+    box.set(parent.value);
     picked = cells.filter((cell) => cell.position !== own);
     fill(hint, h("b", {}, visible(named)), picked.length > 0 && visible(` Also sets ${picked.map((cell) => `${columns[cell.position].name} to ${cell.value}`).join(", ")}`));
   }
@@ -123,7 +126,7 @@ export function cellEditor(table, grid) {
   function finish(move) {
     if (!target) return;
     const closing = target;
-    const cells = touched ? [{ position: closing.position, value: box.value(), title, amends }, ...picked] : [];
+    const cells = touched ? [{ position: closing.position, value: box.value(), title, parent, amends }, ...picked] : [];
     if (element.contains(document.activeElement)) input.focus({ preventScroll: true });
     target = undefined;
     parents?.close();
@@ -178,7 +181,7 @@ export function cellEditor(table, grid) {
     if (!target) open(true);
     touched = true;
     picked = [];
-    title = undefined;
+    title = parent = undefined;
     parents?.offer(input.value);
   }
 

@@ -219,8 +219,8 @@ export function stands(row) {
 export function latestCell(row, position, edits = editsOf(row)) {
   const latest = edits.findLast((edit) => cellOf(edit, position));
   const typed = latest && cellOf(latest, position);
-  if (typed) return { value: typed.value, title: typed.title, clipped: false, adds: addsToCount(typed, latest.columns) && !latest.problem };
-  return { value: row.cells[position], title: row.titles?.[position], clipped: Boolean(row.clipped?.[position]) };
+  if (typed) return { value: typed.value, title: typed.title, parent: typed.parent, clipped: false, adds: addsToCount(typed, latest.columns) && !latest.problem };
+  return { value: row.cells[position], title: row.titles?.[position], parent: row.references?.[position], clipped: Boolean(row.clipped?.[position]) };
 }
 
 /**
@@ -401,7 +401,7 @@ function takeOver(edit, row, strayed) {
 function asRequest({ kind, row, cells, columns, seen, exact, anyway, called, aim }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, title }) => ({ column: columns[position].name, value, was, pasted, title })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, title, parent }) => ({ column: columns[position].name, value, was, pasted, title, parent })) };
 }
 
 /**
@@ -453,6 +453,7 @@ function keepOutcome(edit, { row: stored, before }) {
     row.cells[position] = stored.cells[position];
     row.clipped = { ...row.clipped, [position]: stored.clipped?.[position] };
     row.titles = { ...row.titles, [position]: stored.titles?.[position] };
+    row.references = { ...row.references, [position]: stored.references?.[position] };
   }
 }
 

@@ -63,8 +63,8 @@ export function askFilter(table, page, selected, add) {
     fill(place, labelled("Value", value, hint));
     if (!link) return;
     place.firstElementChild?.classList.add("roomy");
-    place.firstChild?.appendChild(formPicker(value, link, column.value, (values, title) => {
-      value.value = values[link.columns.indexOf(column.value)] ?? "";
+    place.firstChild?.appendChild(formPicker(value, link, column.value, (parents, title) => {
+      value.value = parents[link.columns.indexOf(column.value)].value ?? "";
       fill(hint, h("b", {}, visible(title)));
     }));
   }

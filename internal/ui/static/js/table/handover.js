@@ -52,11 +52,7 @@ export function handoverView(params) {
   if (params.get("folder") !== now.folder) {
     return { element: placeholder("Those values were typed for another survey", h("p", {}, "Open that one, and paste its address in the old tab.")) };
   }
-  // One that was taken in before may have been saved since.
-  const fresh = Object.entries(JSON.parse(params.get("drafts") ?? "{}")).filter(([name]) => !localStorage.getItem(`taken in ${name}`));
-  changing(call("drafts", { keep: Object.fromEntries(fresh), forget: JSON.parse(params.get("settled") ?? "[]"), known: [] })).then(() => {
-    for (const [name] of fresh) localStorage.setItem(`taken in ${name}`, "yes");
-    location.replace("#");
-  });
+  const handed = { keep: JSON.parse(params.get("drafts") ?? "{}"), forget: JSON.parse(params.get("settled") ?? "[]") };
+  changing(call("take-in", handed)).then(() => location.replace("#"));
   return { element: placeholder("Taking in what you typed…") };
 }

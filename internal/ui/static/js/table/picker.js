@@ -12,7 +12,7 @@ const offered = 7;
  * @param {HTMLElement & {value: string}} input
  * @param {Link} link
  * @param {string} column the one that the input is for
- * @param {(values: Cell[], title: string) => void} pick is given a value for each of the link's columns
+ * @param {(parents: Reference[], title: string) => void} pick is given a reference for each of the link's columns
  */
 export function picker(input, link, column, pick) {
   const list = h("div", { className: "picker", role: "listbox", "aria-label": `Rows of ${link.table}` });
@@ -41,7 +41,7 @@ export function picker(input, link, column, pick) {
     const values = positions.map((i) => row.cells[i]);
     const onclick = () => {
       close();
-      pick(values, row.title || row.name);
+      pick(values.map((value) => ({ key: row.key, sighting: row.sighting, value })), row.title || row.name);
     };
     const rest = row.cells.map((cell, i) => row.titles?.[i] ?? cell).filter((cell, i) => cell && !positions.includes(i) && !row.title?.includes(cell));
     return h("div", { role: "option", onclick }, h("span", {}, visible(row.title ?? ""), " ", h("small", {}, visible(rest.join(" · ")))),

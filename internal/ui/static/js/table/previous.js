@@ -28,9 +28,9 @@ export function previousRow(table, page) {
    */
   function asNoted({ row, columns }) {
     const positions = page().columns.map(({ name }) => columns.indexOf(name));
-    /** @type {(values: ByPosition | undefined) => ByPosition} */
+    /** @type {<T>(values: Record<number, T> | undefined) => Record<number, T | undefined>} */
     const moved = (values) => Object.fromEntries(positions.map((from, to) => [to, values?.[from]]));
-    return { ...row, cells: positions.map((from) => row.cells[from] ?? null), titles: moved(row.titles), clipped: moved(row.clipped) };
+    return { ...row, cells: positions.map((from) => row.cells[from] ?? null), titles: moved(row.titles), references: moved(row.references), clipped: moved(row.clipped) };
   }
 
   function get() {

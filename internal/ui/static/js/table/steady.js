@@ -15,7 +15,7 @@ export const sameColumns = (a, b) => a === b || JSON.stringify(a) === JSON.strin
  * @param {Row} row
  * @param {Row} current
  */
-const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], titles: {}, title: undefined, new: false, gone: false }, current, { place: current.place ?? row.place });
+const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], titles: {}, references: {}, title: undefined, new: false, gone: false }, current, { place: current.place ?? row.place });
 
 /**
  * Returns the new rows that were refused, which stay in the grid to be corrected.

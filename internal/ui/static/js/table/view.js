@@ -185,7 +185,7 @@ export function tableView(params, signal) {
     const differs = shown.page.rows.length !== page?.rows.length || shown.page.rows.some((row, i) => row !== page?.rows[i]);
     page = { ...shown.page, rows: inPlace ?? shown.page.rows };
     if (isFirst || differs || !found.resume) rows.draw(page, search, held);
-    if (isFirst && !document.activeElement?.closest("main, dialog")) rows.focus();
+    if (isFirst && !document.activeElement?.closest("main, dialog, .refused, [type=search]")) rows.focus();
     drawChips(found);
     fetchFiles.hidden = !found.columns.some((column) => column.type === "FILE");
     fill(notice, !found.resume && rows.rows().length + held.absent.length === 0 && placeholder(search.text || search.filters.length > 0 ? "No rows match" : "No rows here yet",
