@@ -6,6 +6,7 @@
 //   - A [Route] (route.go) lists the records between two versions, and a [Trail] (trail.go) follows one table's rows
 //     along it.
 //   - A [Log] (reuse.go) finds the keys that were deleted in one commit and given to a new row in a later one.
+//     To hold such a row, or to turn it down, uses its key again (reuse_withheld.go).
 //   - A knot (knots.go) is the keys of a tangle that has been answered. No trail is believed among those.
 //   - The rows that a side lost and those that its refills added (refills.go) may be the same, and so stand or fall together.
 //   - retrace.go keeps the record right when a table is taken from another version, and prune.go before a commit.

@@ -25,7 +25,7 @@ import (
 type Log struct {
 	// floor is a commit below which nothing has been read. It is nil until Reach is called.
 	floor *history.Commit
-	// deleters are the commits that deleted rows, or whose decisions may have.
+	// deleters are the commits that deleted rows, or whose decisions may have, and those that withhold work.
 	deleters []*history.Commit
 	entered  map[chunk.Hash]bool
 	tables   map[table.ID]*deletedKeys
@@ -39,7 +39,7 @@ type deletedKeys struct {
 
 // MayDelete passes the commits that a Log needs.
 func MayDelete() history.Filter {
-	return history.Deleting().Or(history.Deciding(), history.Reshaping(), history.Tagged(history.TagWentBack))
+	return history.Deleting().Or(history.Deciding(), history.Reshaping(), history.Tagged(history.TagWentBack, history.TagHolding))
 }
 
 // LogOf returns the log of some commits.
@@ -74,11 +74,16 @@ func (log *Log) Add(commits []*history.Commit) {
 		log.entered = map[chunk.Hash]bool{}
 	}
 	for _, c := range commits {
-		if !log.entered[c.Hash] && (c.MayDelete() || mayReplace(c) && !putsBack(c) || putsBackInBulk(c)) {
+		if !log.entered[c.Hash] && (mayRemove(c) || withholds(c)) {
 			log.entered[c.Hash] = true
 			log.deleters = append(log.deleters, c)
 		}
 	}
+}
+
+// mayRemove reports whether a commit's own edits or moves may end a row.
+func mayRemove(c *history.Commit) bool {
+	return c.MayDelete() || mayReplace(c) && !putsBack(c) || putsBackInBulk(c)
 }
 
 // mayReplace reports whether a commit may have put one row in another's place, as a decision or a restore can.
@@ -146,6 +151,9 @@ func (log *Log) deletedFrom(ctx context.Context, g *history.Graph, l *table.Layo
 
 // add enters the keys that one commit deleted from its version of the table.
 func (t *deletedKeys) add(ctx context.Context, g *history.Graph, deleter *history.Commit, to *table.Converter) error {
+	if err := t.addWithheld(ctx, g, deleter, to.To); err != nil || !mayRemove(deleter) {
+		return err
+	}
 	digests, listed := deleter.DeletedKeys(to.From.ID)
 	for _, digest := range digests {
 		t.digests[digest] = true
@@ -280,6 +288,9 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 			err = uses.readEdits(ctx, c, l)
 			maps.Copy(uses.newcomers, uses.coming)
 		}
+		if err == nil {
+			err = uses.readWithheld(ctx, commits[i], l)
+		}
 	}
 	for i := 0; i < len(commits) && len(uses.deleters) > 0 && err == nil; i++ {
 		if !commits[i].Resolutions.IsZero() {
@@ -385,15 +396,18 @@ func (r *Route) Changes(ctx context.Context, g *history.Graph, commits []*histor
 	if err != nil {
 		return nil, err
 	}
+	reuses, err := reusesIn(ctx, g, commits, t.Layout())
+	return reuses.Correct(changes), err
+}
+
+// reusesIn returns those of some commits, which are given oldest first.
+func reusesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (Reuses, error) {
 	if len(commits) < 2 {
-		return changes, nil
+		return Reuses{}, nil
 	}
-	if deleted, err := LogOf(commits).deletedFrom(ctx, g, t.Layout()); len(deleted) == 0 {
-		return changes, err
+	if deleted, err := LogOf(commits).deletedFrom(ctx, g, l); len(deleted) == 0 {
+		return Reuses{}, err
 	}
-	uses, err := usesIn(ctx, g, commits, t.Layout())
-	if err != nil {
-		return nil, err
-	}
-	return uses.Correct(changes), nil
+	uses, err := usesIn(ctx, g, commits, l)
+	return uses.Reuses, err
 }
