@@ -134,13 +134,49 @@ func lazily(open func() (table.Snapshot, error)) func() (*table.Editor, error) {
 	})
 }
 
-// findEditsByHand fills in byHand for the tables that a cascade may have reached.
-func (b *backlog) findEditsByHand(ctx context.Context) error {
+// findCascades fills in left and byHand for the tables that a cascade may have reached.
+func (b *backlog) findCascades(ctx context.Context) error {
 	children := slices.DeleteFunc(slices.Clone(b.held.parts), func(p *part) bool {
-		keptKeys := !p.redefined() && len(p.moves)+len(p.steps) == 0
-		return !keptKeys || !slices.ContainsFunc(b.held.tiesOf(p), b.held.mayCascade)
+		return !slices.ContainsFunc(b.held.tiesOf(p), b.held.mayCascade)
 	})
+	for _, p := range children {
+		if err := p.findMovedRows(); err != nil {
+			return err
+		}
+	}
+	return b.findEditsByHand(ctx, children)
+}
+
+// findMovedRows fills in left.
+func (p *part) findMovedRows() error {
+	origins := map[string][]byte{}
+	for _, move := range p.moves {
+		if !move.Replaced {
+			origins[string(move.To)] = move.From
+		}
+	}
+	if len(origins) == 0 {
+		return nil
+	}
+	p.left = map[string]*table.Row{}
+	for change, err := range p.Rows {
+		if origin := origins[string(change.Key)]; origin != nil && change.New != nil && err == nil {
+			row := p.To.NewRow()
+			p.left[string(origin)] = row
+			err = row.Reset(bytes.Clone(change.Key), bytes.Clone(change.New))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *backlog) findEditsByHand(ctx context.Context, children []*part) error {
 	work, err := b.graph.WorkIn(b.input.Brought)
+	children = slices.DeleteFunc(children, func(p *part) bool {
+		return p.redefined() || len(p.moves)+len(p.steps) > 0 && slices.ContainsFunc(work, p.mayMoveUnrecorded)
+	})
 	work = slices.DeleteFunc(work, func(c *history.Commit) bool { return len(c.Parents) != 1 })
 	if len(children) == 0 || len(work) < 2 || err != nil {
 		return err
@@ -157,7 +193,34 @@ func (b *backlog) findEditsByHand(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, p := range children {
+		p.doubtAlongMoves()
+	}
 	return nil
+}
+
+// mayMoveUnrecorded reports whether a commit may have given the table's rows other keys than its moves say.
+func (p *part) mayMoveUnrecorded(c *history.Commit) bool {
+	return c.Fields.WentBack() || c.Fields.Refilled(p.To.ID) || !c.Resolutions.IsZero()
+}
+
+// doubtAlongMoves leaves a key in byHand only if all those are there that moves connect it with.
+func (p *part) doubtAlongMoves() {
+	neighbours := map[string][]string{}
+	for _, move := range slices.Concat(p.moves, p.steps) {
+		from, to := string(move.From), string(move.To)
+		neighbours[from] = append(neighbours[from], to)
+		neighbours[to] = append(neighbours[to], from)
+	}
+	doubted := slices.DeleteFunc(slices.Collect(maps.Keys(neighbours)), func(key string) bool { return p.byHand[key] })
+	for ; len(doubted) > 0; doubted = doubted[1:] {
+		for _, key := range neighbours[doubted[0]] {
+			if p.byHand[key] {
+				p.byHand[key] = false
+				doubted = append(doubted, key)
+			}
+		}
+	}
 }
 
 // mayCascade reports whether a tie acts on the deletion of a parent, and the backlog changed the parent's table or one above it.

@@ -27,7 +27,7 @@ type selection struct {
 	byRule bool
 	// wentBack says that it has a restore or a revert. That can't always record which row went to which key.
 	wentBack bool
-	// knowsCommits says that the parts have their steps and byHand.
+	// knowsCommits says that the parts have their steps, left and byHand.
 	knowsCommits bool
 	// baseTables and tipTables give those before and after the change.
 	baseTables, tipTables func() (*table.Editor, error)
@@ -39,8 +39,8 @@ type part struct {
 	moves []table.KeyChange
 	// moved has the keys at both ends of those.
 	moved map[string]bool
-	// left has the keys from which a row went to another.
-	left map[string]bool
+	// left has the rows that went to another key and are still there, by their first keys, if a cascade may have reached them.
+	left map[string]*table.Row
 	// untraced says that any changed row may have moved, though no move says so.
 	untraced bool
 	// steps are the moves of single commits, once rows are to be picked.
@@ -68,10 +68,6 @@ func (b *backlog) newSelection(ctx context.Context) *selection {
 	s.tipTables = lazily(func() (table.Snapshot, error) { return b.graph.Snapshot(ctx, b.tip()) })
 	for i, t := range b.change.Tables {
 		p := &part{TableDelta: t, moves: b.moves[i], moved: table.KeysOf(b.moves[i]), rows: map[string]string{}}
-		p.left = map[string]bool{}
-		for _, move := range p.moves {
-			p.left[string(move.From)] = p.left[string(move.From)] || !move.Replaced
-		}
 		p.untraced = t.To.MayRenumber(t.From)
 		s.parts = append(s.parts, p)
 	}

@@ -238,7 +238,7 @@ func (b *backlog) readCommits(ctx context.Context) error {
 	if err := b.held.findSteps(b.graph, b.input.Brought); err != nil {
 		return err
 	}
-	return b.findEditsByHand(ctx)
+	return b.findCascades(ctx)
 }
 
 // pickUntil picks the tied rows, and more and more, until an attempt with them passes. One that fails may itself pick

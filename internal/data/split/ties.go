@@ -158,7 +158,7 @@ func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []cl
 		return nil, nil
 	case lost == gained && !moved:
 		return nil, []claim{lost.ofReplaced()}
-	case t.refers && !p.byHand[string(key)] && t.mayHaveCascaded(now, gained, moved, p.left[string(key)]):
+	case t.refers && !p.byHand[string(key)] && t.mayHaveCascaded(now, p.left[string(key)], moved):
 		return []claim{gained.unsettled(), lost.unsettled(), lost.ofReplaced()}, []claim{lost}
 	case t.refers:
 		return []claim{gained.unsettled(), lost.unsettled()}, []claim{lost}
@@ -169,14 +169,15 @@ func (t tie) claims(p *part, key []byte, was, now *table.Row) (yields, lays []cl
 	}
 }
 
-// mayHaveCascaded reports whether a child, which now has this claim, is as the deletion of its parent would leave it.
-// left says that it went to another key. If it didn't, and its key is one of a move, another row has taken its place.
-func (t tie) mayHaveCascaded(now *table.Row, gained claim, moved, left bool) bool {
+// mayHaveCascaded reports whether a child is as the deletion of its parent would leave it. now is the row under its key,
+// and elsewhere the child under another. If there is none, and its key is one of a move, another row has taken its place.
+func (t tie) mayHaveCascaded(now, elsewhere *table.Row, moved bool) bool {
+	now = cmp.Or(elsewhere, now)
 	switch t.onDelete {
 	case "CASCADE":
-		return (now == nil || moved) && !left
+		return now == nil || moved && elsewhere == nil
 	case "SET NULL":
-		return now != nil && gained == claim{}
+		return now != nil && t.claimOfRow(now) == claim{}
 	case "SET DEFAULT":
 		return now != nil
 	default:
