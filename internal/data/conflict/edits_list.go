@@ -13,7 +13,8 @@ import (
 
 // An open merge lists the tables, rows and cells that were written by hand, and the cells that answers have decided. Each
 // goes by what it was in the tables that the conflicts are given in, so a new key or name doesn't lose it. A row that those
-// tables lack goes by its present key, apart from their rows, and its entries move with it.
+// tables lack goes by its present key, apart from their rows, and its entries move with it. They can't follow a table to another kind of
+// key, so any cell of an edited table may then be by hand.
 
 // A writer says how a place came by its value. The numbers are stored.
 type writer byte
@@ -32,6 +33,8 @@ type listedRow struct {
 	id     rowID
 	table  *table.Layout
 	merged *versionReader
+	// unlisted says that the list may lack edits of the row.
+	unlisted bool
 }
 
 // listed returns the entries of a row of the working set. A table is entered as the row without a key.
@@ -40,7 +43,7 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 	if err != nil {
 		return listedRow{}, err
 	}
-	row := listedRow{idOfNew(l, key), l, b.from}
+	row := listedRow{id: idOfNew(l, key), table: l, merged: b.from, unlisted: o.EditsUnlisted}
 	back := b.from.toVersion.From(l)
 	if back == nil {
 		return row, nil
@@ -48,6 +51,11 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 	if key == nil || bytes.Equal(key, definitionKey) {
 		row.id = idOf(back.To, key)
 		return row, nil
+	}
+	if back.To.KeySpace() != l.KeySpace() {
+		if row.unlisted, err = o.mayBeEdited(ctx, l, nil); err != nil {
+			return row, err
+		}
 	}
 	then, err := b.counterpart(l, key)
 	if then.Data == nil {
@@ -202,7 +210,7 @@ func (o *Open) noteDecided(ctx context.Context, l *table.Layout, key []byte, i i
 // mayBeByHand reports whether a cell or, for -1, anything in a row may have been written by hand.
 func (o *Open) mayBeByHand(row listedRow, i int) (bool, error) {
 	w, err := o.writerOf(row, i)
-	return w == byHand || w == byMerge && o.EditsUnlisted, err
+	return w == byHand || w == byMerge && row.unlisted, err
 }
 
 // mayBeEdited reports whether a row or, for a nil key, anything in a table may have been written by hand.
