@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
@@ -64,22 +65,36 @@ func (m Merge) markConstraints(ctx context.Context, own, other map[string][]Plac
 }
 
 // droppedAndKept returns the constraints that two answers may both be about, and that the first one's commit has lost,
-// while the second one's has them.
+// while the second one's has them. Either may have renamed things, so all is compared in the second one's names.
 func (m Merge) droppedAndKept(dropper, keeper Place) (parts []bases.Part, err error) {
 	if dropper.kind() != keeper.kind() {
 		return nil, nil
 	}
+	terms, errTerms := m.Graph.Catalog(keeper.Commit)
 	left, errLeft := layoutIn(m.Graph, dropper.Commit, dropper.tableName())
-	kept, errKept := layoutIn(m.Graph, keeper.Commit, keeper.tableName())
-	if err := errors.Join(errLeft, errKept); err != nil || left == nil || kept == nil {
+	if err := errors.Join(errTerms, errLeft); err != nil || left == nil {
 		return nil, err
 	}
-	stillThere, keptThere := dropper.constraintsIn(left), keeper.constraintsIn(kept)
+	kept := terms.Table(keeper.tableName())
+	if kept == nil {
+		return nil, nil
+	}
+	keptThere := keeper.constraintsOf(kept, schemaops.RulesOf(kept.Schema), kept, kept)
+	var stillThere map[string]bases.Part
 	for catalog, err := range catalogsOf(m.Graph, dropper.Commit) {
 		if err != nil {
 			return nil, err
 		}
-		for meaning, part := range dropper.constraintsIn(catalog.Table(left.Name)) {
+		l := history.RefTo(left).In(catalog)
+		if l == nil {
+			continue
+		}
+		renaming := schemaops.NewRenaming(catalog, schemaops.SchemasOf(terms))
+		found := dropper.constraintsOf(l, renaming.Rules(l), left, kept)
+		if stillThere == nil { // the commit's own catalog comes first
+			stillThere = found
+		}
+		for meaning, part := range found {
 			_, stays := stillThere[meaning]
 			if _, isKept := keptThere[meaning]; isKept && !stays {
 				parts = append(parts, part)
@@ -91,19 +106,22 @@ func (m Merge) droppedAndKept(dropper, keeper Place) (parts []bases.Part, err er
 
 func (p Place) tableName() string { return rowops.TextOf(p.Answer.Get("table_name")) }
 
-// constraintsIn returns those that an answer may be about in a version of its table, which may be nil, by what they say.
-func (p Place) constraintsIn(l *table.Layout) map[string]bases.Part {
-	if l == nil {
-		return nil
-	}
+// constraintsOf returns those that an answer may be about in a version of its table, by what they say in the names of
+// another. Its rules are given in those names, and the answer has the names of own.
+func (p Place) constraintsOf(l *table.Layout, rules []schemaops.Rule, own, names *table.Layout) map[string]bases.Part {
 	found := map[string]bases.Part{}
-	column := l.Position(rowops.TextOf(p.Answer.Get("column_name")))
-	if p.kind() == record.NotNull.String() && column >= 0 && l.Columns[column].NotNull {
-		found[table.Fold(l.Columns[column].Name)] = bases.Part{Aspects: record.OfConstraints}
+	column := own.Position(rowops.TextOf(p.Answer.Get("column_name")))
+	if column >= 0 {
+		column = table.MatchColumns(names, own)[column]
 	}
-	for _, r := range schemaops.RulesOf(l.Schema) {
+	if p.kind() == record.NotNull.String() && column >= 0 {
+		if i := table.MatchColumns(l, names)[column]; i >= 0 && l.Columns[i].NotNull {
+			found[table.Fold(names.Columns[column].Name)] = bases.Part{Aspects: record.OfConstraints}
+		}
+	}
+	for _, r := range rules {
 		switch {
-		case !isOfKind(r, p.kind()) || column >= 0 && !slices.Contains(r.Columns(l), column):
+		case !isOfKind(r, p.kind()) || column >= 0 && !slices.Contains(r.Columns(names), column):
 		case r.Name() == "":
 			found[r.Meaning()] = bases.Part{Aspects: record.OfConstraints}
 		default:
