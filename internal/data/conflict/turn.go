@@ -24,8 +24,8 @@ type turn struct {
 	open *Open
 	// carried are the rounds of answers that have been carried out.
 	carried []*round
-	// met are the conflicts that have arisen in it, before its answers or from them.
-	met []*record.Conflict
+	// met has the cell, row or table of each conflict that has arisen in it, before its answers or from them.
+	met map[location]bool
 }
 
 // A fit is an answer, and the open conflict that it is to.
@@ -125,14 +125,10 @@ func (t *turn) logVoidAnswers() error {
 		if err != nil {
 			return err
 		}
-		t.met = append(t.met, c)
+		t.meet(c)
 	}
 	asked := map[location]bool{}
-	for _, c := range t.met {
-		at := location{table: locationOf(c).table}
-		if standsAlone(c) {
-			at.key, at.column = string(c.Key), c.ColumnID()
-		}
+	for at := range t.met {
 		asked[t.series.first.at(at)] = true
 	}
 	for _, a := range t.answers {
@@ -148,6 +144,14 @@ func (t *turn) logVoidAnswers() error {
 		}
 	}
 	return nil
+}
+
+func (t *turn) meet(c *record.Conflict) {
+	at := location{table: locationOf(c).table}
+	if standsAlone(c) {
+		at.key, at.column = string(c.Key), c.ColumnID()
+	}
+	t.met[at] = true
 }
 
 // begin opens the source that was just merged, as the only one.
@@ -170,6 +174,7 @@ func (t *turn) begin(ctx context.Context) error {
 	t.open.Sources[0].Head = t.head.Hash
 	t.open.log = b.log
 	t.open.Logged = t.series.logged
+	t.met = map[location]bool{}
 	err = t.open.adopt(ctx, merged.Conflicts)
 	for i := 0; i < len(t.ruled) && err == nil; i++ {
 		err = t.open.conflicts.Add(t.ruled[i])
@@ -236,7 +241,7 @@ func (t *turn) match(answers []storedAnswer) (*round, error) {
 			continue
 		}
 		c.Stamp = stampOf(c, t.number)
-		t.met = append(t.met, c)
+		t.meet(c)
 		r.asked.toggle(c)
 		r.rows++
 		switch a, answered := byIdentity[c.Stamp.Identity]; {

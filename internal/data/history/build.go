@@ -21,6 +21,9 @@ func (g *Graph) Snapshot(ctx context.Context, c *Commit) (table.Snapshot, error)
 	if g.Built(c) {
 		return g.Env.Load(c.Snapshot)
 	}
+	if built, known := g.unnamed.Load(c.Hash); known && g.Env.Trees.Chunks().Has(built.(chunk.Hash)) {
+		return g.Env.Load(built.(chunk.Hash))
+	}
 	from, r, err := g.nearestBuilt(c)
 	if err != nil {
 		return table.Snapshot{}, err
@@ -37,6 +40,9 @@ func (g *Graph) Snapshot(ctx context.Context, c *Commit) (table.Snapshot, error)
 	}
 	if err != nil {
 		return table.Snapshot{}, fmt.Errorf("building commit %s: %w", c.Hash.Short(), err)
+	}
+	if c.namesNoTables() {
+		g.unnamed.Store(c.Hash, s.Hash())
 	}
 	g.Anchor(c.Hash)
 	return s, nil

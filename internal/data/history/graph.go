@@ -35,6 +35,8 @@ type Graph struct {
 	indexing   sync.Mutex
 	// rekeyings has what keysDiffer has found.
 	rekeyings sync.Map
+	// unnamed has the hash of the tables that were built for each commit which names none.
+	unnamed sync.Map
 	// catalog is the one that was asked for last.
 	catalog  atomic.Pointer[table.Catalog]
 	scanners sync.Pool

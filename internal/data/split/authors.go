@@ -6,14 +6,15 @@ import (
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/table"
 )
 
 // authors says who last changed, decided about or turned down each thing in one table or view of a review branch.
 type authors struct {
-	graph *history.Graph
-	name  string
+	*listing
+	name string
 	// layout is nil for a view.
 	layout *table.Layout
 	// byKey has the definition under the empty key.
@@ -27,7 +28,7 @@ func (a *authors) of(key []byte) string { return cmp.Or(a.byKey[string(key)], a.
 
 // authorsIn reads the work on the branch, unless that has only one author.
 func (l *listing) authorsIn(ctx context.Context, name string, layout *table.Layout) (a *authors, err error) {
-	a = &authors{graph: l.graph, name: name, layout: layout, byKey: map[string]string{}, ofTip: l.review.Author}
+	a = &authors{listing: l, name: name, layout: layout, byKey: map[string]string{}, ofTip: l.review.Author}
 	if !slices.ContainsFunc(l.work, func(c *history.Commit) bool { return c.Author != l.review.Author }) {
 		return a, nil
 	}
@@ -52,15 +53,31 @@ func (a *authors) add(ctx context.Context, c *history.Commit, author string) err
 	if err != nil {
 		return err
 	}
-	for p, err := range dispute.Places(a.graph, c) {
-		if err != nil {
-			return err
-		}
-		if !p.Answer.IsOverRule() && a.isAbout(p.Name, p.Table) {
+	places, err := a.decidedBy(c)
+	for _, p := range places {
+		if a.isAbout(p.Name, p.Table) {
 			a.enter(author, p.Table, p.Keys...)
 		}
 	}
-	return nil
+	return err
+}
+
+// decidedBy returns the places of a merge's answers, but for those about rules. It reads them once for all tables.
+func (l *listing) decidedBy(c *history.Commit) ([]bases.Doubt, error) {
+	places, known := l.decided[c.Hash]
+	if known {
+		return places, nil
+	}
+	for p, err := range dispute.Places(l.graph, c) {
+		if err != nil {
+			return nil, err
+		}
+		if !p.Answer.IsOverRule() {
+			places = append(places, p.Doubt)
+		}
+	}
+	l.decided[c.Hash] = places
+	return places, nil
 }
 
 func (a *authors) addEdits(ctx context.Context, c *history.Commit, author string) error {

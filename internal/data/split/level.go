@@ -83,11 +83,11 @@ func (s *selection) levelRows() (rows int) {
 }
 
 // countLevelRows counts those of a backlog that waits whole. It merges that on trial only if there may be any.
-func countLevelRows(ctx context.Context, g *history.Graph, shared *history.Commit, input merge.Input, change table.Delta) (int, error) {
+func countLevelRows(ctx context.Context, g *history.Graph, start starter, input merge.Input, change table.Delta) (int, error) {
 	if adds, err := addsToUnchangedRow(g, input, change); !adds {
 		return 0, err
 	}
-	m, err := merge.Start(ctx, g, shared)
+	m, err := start()
 	if err != nil {
 		return 0, err
 	}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge"
+	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
@@ -16,6 +18,7 @@ import (
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -37,7 +40,8 @@ func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit
 	if review.WaitsForReview() {
 		return review.Holding().Rows, nil
 	}
-	input, err := inputFor(ctx, g, shared, review)
+	start := startOnce(ctx, g, shared)
+	input, err := inputFor(ctx, g, start, shared, review)
 	if err != nil {
 		return 0, err
 	}
@@ -49,22 +53,36 @@ func Count(ctx context.Context, g *history.Graph, shared, review *history.Commit
 	if untried || err != nil {
 		return rows, err
 	}
-	level, err := countLevelRows(ctx, g, shared, input, change)
+	level, err := countLevelRows(ctx, g, start, input, change)
 	return rows + level, err
 }
 
 // Changes returns what a review branch changes, as a review of it sees that. A decision that waits is a change, though
 // it may leave a value as it was: its old row has cells that are rowops.Unknown.
 func Changes(ctx context.Context, g *history.Graph, shared, review *history.Commit) (table.Delta, error) {
-	input, err := inputFor(ctx, g, shared, review)
+	input, err := inputFor(ctx, g, startOnce(ctx, g, shared), shared, review)
 	if err != nil {
 		return table.Delta{}, err
 	}
 	return input.Changes(ctx, g)
 }
 
+// A starter returns a merger that starts from the shared head. All that it returns share what they read of history.
+type starter func() (*merge.Merger, error)
+
+func startOnce(ctx context.Context, g *history.Graph, shared *history.Commit) starter {
+	first := sync.OnceValues(func() (*merge.Merger, error) { return merge.Start(ctx, g, shared) })
+	return func() (*merge.Merger, error) {
+		m, err := first()
+		if err != nil {
+			return nil, err
+		}
+		return m.Fork(), nil
+	}
+}
+
 // inputFor returns what a review takes in for a branch. It seldom has to build the shared head's tables.
-func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Commit) (input merge.Input, err error) {
+func inputFor(ctx context.Context, g *history.Graph, start starter, shared, review *history.Commit) (input merge.Input, err error) {
 	landed := g.Ancestry(shared)
 	input.Theirs.Commit = review
 	if input.Bases, err = landed.Bases(review); err != nil {
@@ -78,7 +96,7 @@ func inputFor(ctx context.Context, g *history.Graph, shared, review *history.Com
 		input.Base.Commit = input.Bases[0]
 		return input, nil
 	}
-	m, err := merge.Start(ctx, g, shared)
+	m, err := start()
 	if err != nil {
 		return input, err
 	}
@@ -99,6 +117,8 @@ type listing struct {
 	otherwise string
 	// work are the commits that people made.
 	work []*history.Commit
+	// decided has what each merge among those has decided about, once that has been read.
+	decided map[chunk.Hash][]bases.Doubt
 }
 
 // UntriedReason says of a branch why it waits, if that is for Outcome.Untried.
@@ -111,7 +131,7 @@ var errEnough = errors.New("no more rows are wanted")
 // as for [rules.Rules.WithNamesAt].
 func Rows(ctx context.Context, g *history.Graph, main, shared, review *history.Commit, untried bool, name string) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		l := &listing{graph: g, main: main, review: review}
+		l := &listing{graph: g, main: main, review: review, decided: map[chunk.Hash][]bases.Doubt{}}
 		err := l.open(ctx, shared, untried)
 		if err == nil {
 			err = l.each(ctx, name, func(row Row) error {
@@ -131,7 +151,8 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 	if l.shared, err = l.graph.Snapshot(ctx, shared); err != nil {
 		return err
 	}
-	input, err := inputFor(ctx, l.graph, shared, l.review)
+	start := startOnce(ctx, l.graph, shared)
+	input, err := inputFor(ctx, l.graph, start, shared, l.review)
 	if err != nil {
 		return err
 	}
@@ -156,7 +177,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 		l.reasons = rowops.EmptyTree(l.graph.Env)
 		l.otherwise = "its sync " + UntriedReason
 	default:
-		l.reasons, err = l.reasonsOfWhole(ctx, shared)
+		l.reasons, err = l.reasonsOfWhole(ctx, start)
 		l.otherwise = "it waits with the rest of its sync"
 	}
 	if err != nil {
@@ -166,8 +187,8 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 }
 
 // reasonsOfWhole is for a branch that holds a whole backlog, and so doesn't say why. That is worked out as for a split.
-func (l *listing) reasonsOfWhole(ctx context.Context, shared *history.Commit) (none tree.Tree, err error) {
-	m, err := merge.Start(ctx, l.graph, shared)
+func (l *listing) reasonsOfWhole(ctx context.Context, start starter) (none tree.Tree, err error) {
+	m, err := start()
 	if err != nil {
 		return none, err
 	}

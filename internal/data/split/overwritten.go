@@ -20,12 +20,12 @@ import (
 
 // overwrittenHolds returns the splits whose held rows some edits write over, which had not heard of them. The edits are
 // among the commits of a backlog.
-func (s *Splitter) overwrittenHolds(ctx context.Context, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
+func (s *Splitter) overwrittenHolds(ctx context.Context, reader writeReader, edits, commits []*history.Commit) (reviews []chunk.Hash, err error) {
 	if near, err := s.behind.MayBeIn(s.Graph, s.reviews, commits[len(commits)-1]); !near {
 		return nil, err
 	}
 	for _, review := range s.reviews {
-		found, err := s.overwritesHold(ctx, edits, commits, review)
+		found, err := s.overwritesHold(ctx, reader, edits, commits, review)
 		if err != nil {
 			return nil, err
 		}
@@ -36,7 +36,7 @@ func (s *Splitter) overwrittenHolds(ctx context.Context, edits, commits []*histo
 	return reviews, nil
 }
 
-func (s *Splitter) overwritesHold(ctx context.Context, edits, commits []*history.Commit, review *history.Commit) (bool, error) {
+func (s *Splitter) overwritesHold(ctx context.Context, reader writeReader, edits, commits []*history.Commit, review *history.Commit) (bool, error) {
 	work, err := s.Graph.WorkBehind(review)
 	if err != nil {
 		return false, err
@@ -59,7 +59,8 @@ func (s *Splitter) overwritesHold(ctx context.Context, edits, commits []*history
 	}
 	all := history.Union(work, commits)
 	held.Follow(all)
-	heldRows := func(t table.TableDelta) tree.Changes {
+	reader.route = moves.Through(s.Graph, all)
+	reader.rowsOf = func(t table.TableDelta) tree.Changes {
 		at := slices.IndexFunc(catalog.Tables, func(l *table.Layout) bool { return l.ID == t.Layout().ID })
 		if at < 0 {
 			return rowops.ListChanges()
@@ -70,19 +71,20 @@ func (s *Splitter) overwritesHold(ctx context.Context, edits, commits []*history
 	if err != nil {
 		return false, err
 	}
-	reader := writeReader{graph: s.Graph, route: moves.Through(s.Graph, all), rowsOf: heldRows, definitions: changedDefinitions(waiting)}
+	reader.definitions = changedDefinitions(waiting)
 	over, err := reader.writtenOver(ctx, work, unheard)
 	return over != nil, err
 }
 
 // overwrittenWhole returns, for each sync that waits whole, a commit of its author's that some edits write over. It
 // returns the branch's head instead if that is in the backlog.
-func (s *Splitter) overwrittenWhole(ctx context.Context, edits, commits []*history.Commit) (waiting []chunk.Hash, err error) {
+func (s *Splitter) overwrittenWhole(ctx context.Context, reader writeReader, edits, commits []*history.Commit) (waiting []chunk.Hash, err error) {
 	candidates, err := s.waitingWhole(commits)
 	if len(candidates) == 0 || err != nil {
 		return nil, err
 	}
-	reader := writeReader{graph: s.Graph, route: moves.Through(s.Graph, commits), rowsOf: func(t table.TableDelta) tree.Changes { return t.Rows }}
+	reader.route = moves.Through(s.Graph, commits)
+	reader.rowsOf = func(t table.TableDelta) tree.Changes { return t.Rows }
 	for _, head := range s.whole {
 		onBranch, err := among(s.Graph.Ancestry(head), candidates)
 		if err != nil {

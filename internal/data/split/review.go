@@ -44,7 +44,7 @@ func OpenBranch(ctx context.Context, g *history.Graph, shared *history.Commit, i
 
 // BranchOf is OpenBranch for a merge into a shared head.
 func BranchOf(ctx context.Context, g *history.Graph, shared, head *history.Commit) (Branch, error) {
-	input, err := inputFor(ctx, g, shared, head)
+	input, err := inputFor(ctx, g, startOnce(ctx, g, shared), shared, head)
 	if err != nil {
 		return Branch{}, err
 	}

@@ -36,11 +36,12 @@ func (s *Splitter) Withdrawn(ctx context.Context, commits []*history.Commit) (re
 			}
 		}
 	}
-	holds, err := s.overwrittenHolds(ctx, edits, commits)
+	reader := writeReader{graph: s.Graph, reopened: reopenedMerges{}}
+	holds, err := s.overwrittenHolds(ctx, reader, edits, commits)
 	if err != nil {
 		return nil, err
 	}
-	whole, err := s.overwrittenWhole(ctx, edits, commits)
+	whole, err := s.overwrittenWhole(ctx, reader, edits, commits)
 	return slices.Concat(reviews, holds, whole), err
 }
 

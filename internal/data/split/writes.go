@@ -9,9 +9,11 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/moves"
+	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/rules"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
 
@@ -70,12 +72,33 @@ func (w *write) take(change cellChange, parent *history.Commit) {
 type writeReader struct {
 	graph *history.Graph
 	route *moves.Route
+	// reopened is shared by all readers of one backlog.
+	reopened reopenedMerges
 	// rowsOf returns those of a table's changes that are of interest.
 	rowsOf func(table.TableDelta) tree.Changes
 	// definitions, unless it is nil, has the only ones that are of interest.
 	definitions map[cell]bool
 	// within, unless it is nil, has the only tables, rows and whole columns that are of interest.
 	within map[cell]bool
+}
+
+// reopenedMerges has what rules.Reopen returned for some commits. A backlog's are read for each review that waits.
+type reopenedMerges map[chunk.Hash]reopenedMerge
+
+type reopenedMerge struct {
+	edits     table.Delta
+	conflicts *record.Ledger
+}
+
+func (known reopenedMerges) of(ctx context.Context, g *history.Graph, c *history.Commit) (m reopenedMerge, err error) {
+	m, found := known[c.Hash]
+	if found {
+		return m, nil
+	}
+	if m.edits, m.conflicts, err = rules.Reopen(ctx, g, c); err == nil {
+		known[c.Hash] = m
+	}
+	return m, err
 }
 
 func (r writeReader) wants(at cell) bool { return r.within == nil || r.within[at] }
@@ -97,6 +120,22 @@ func (r writeReader) narrowedTo(cells map[cell][]*write) writeReader {
 	return r
 }
 
+// inTablesOf returns a reader that reads no rows of a table which has none of some cells.
+func (r writeReader) inTablesOf(cells map[cell]bool) writeReader {
+	tables := map[table.ID]bool{}
+	for at := range cells {
+		tables[at.table] = true
+	}
+	rowsOf := r.rowsOf
+	r.rowsOf = func(t table.TableDelta) tree.Changes {
+		if !tables[t.Layout().ID] {
+			return rowops.ListChanges()
+		}
+		return rowsOf(t)
+	}
+	return r
+}
+
 // writesOf returns those of a commit's author. In a merge they are the answers, and what was edited while it was open.
 func (r writeReader) writesOf(ctx context.Context, c *history.Commit) (map[cell]*write, error) {
 	parents, err := r.graph.LoadAll(c.Parents)
@@ -108,6 +147,7 @@ func (r writeReader) writesOf(ctx context.Context, c *history.Commit) (map[cell]
 		if byHand, err = r.settledIn(ctx, c); len(byHand) == 0 || err != nil {
 			return nil, err
 		}
+		r = r.inTablesOf(byHand)
 	}
 	writes := map[cell]*write{}
 	for _, parent := range parents {
@@ -137,12 +177,12 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 	if c.Resolutions.IsZero() {
 		return nil, nil
 	}
-	edits, conflicts, err := rules.Reopen(ctx, r.graph, c)
+	reopened, err := r.reopened.of(ctx, r.graph, c)
 	if err != nil {
 		return nil, err
 	}
 	cells := map[cell]bool{}
-	for conflict, err := range conflicts.All(nil) {
+	for conflict, err := range reopened.conflicts.All(nil) {
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +205,7 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 			}
 		}
 	}
-	return cells, r.eachChanged(edits, nil, func(at cell, _ cellChange) { cells[at] = true })
+	return cells, r.eachChanged(reopened.edits, nil, func(at cell, _ cellChange) { cells[at] = true })
 }
 
 // eachChanged calls found for the cells that a delta changes, and says whether some fields have only additions to each.

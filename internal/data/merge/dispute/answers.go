@@ -114,11 +114,11 @@ func (m Merge) markAnswers(ctx context.Context) error {
 	if !slices.ContainsFunc(m.Commits[record.Ours], decides) {
 		return nil
 	}
-	theirs, err := m.answersIn(m.Commits[record.Theirs])
+	theirs, err := m.answersBy[record.Theirs]()
 	if len(theirs) == 0 || err != nil {
 		return err
 	}
-	ours, err := m.answersIn(m.Commits[record.Ours])
+	ours, err := m.answersBy[record.Ours]()
 	if err != nil {
 		return err
 	}
@@ -282,7 +282,11 @@ func (m Merge) answersIn(commits []*history.Commit) (answers, error) {
 			return nil, err
 		}
 		for at, list := range own {
-			all[at] = append(all[at], list...)
+			if all[at] == nil {
+				all[at] = slices.Clip(list)
+			} else {
+				all[at] = append(all[at], list...)
+			}
 		}
 	}
 	return all, nil

@@ -16,6 +16,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
+
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/record"
@@ -43,6 +45,9 @@ type Merge struct {
 	Guarded bool
 	// Moves returns the changes of key between two commits, for each table of their delta.
 	Moves func(from, to *history.Commit, delta table.Delta) ([][]table.KeyChange, error)
+
+	// answersBy returns what answersIn finds in a side's Commits. It looks only once.
+	answersBy [3]func() (answers, error)
 }
 
 // Deciders passes the commits that decide.
@@ -75,6 +80,7 @@ func (m Merge) Mark(ctx context.Context) (asked []chunk.Hash, err error) {
 		if m.Commits[side], err = m.Graph.Standing(commits, m.Tips[side]...); err != nil {
 			return nil, err
 		}
+		m.answersBy[side] = sync.OnceValues(func() (answers, error) { return m.answersIn(m.Commits[side]) })
 	}
 	if err := m.markAnswers(ctx); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package dispute
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -174,8 +175,12 @@ func (h *Holdings) HasAnyIn(ctx context.Context, t table.TableDelta) (bool, erro
 // RowsIn yields those of a table's changes that are to rows which wait.
 func (h *Holdings) RowsIn(ctx context.Context, t table.TableDelta) tree.Changes {
 	return func(yield func(tree.Change, error) bool) {
-		trail, err := h.route.Trail(t.Layout(), t.From)
-		if err != nil {
+		some, err := h.HasTable(t.Layout().Name)
+		if !some && err == nil {
+			return
+		}
+		trail, errTrail := h.route.Trail(t.Layout(), t.From)
+		if err := cmp.Or(err, errTrail); err != nil {
 			yield(tree.Change{}, err)
 			return
 		}

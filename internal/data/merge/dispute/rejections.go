@@ -7,6 +7,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
 	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/storage/chunk"
 )
 
 // Once both sides have some work, the base has it too, and a commit that takes it out looks like the only change since.
@@ -66,7 +67,7 @@ func (m Merge) markIfRepeated(ctx context.Context, refusal *history.Commit, side
 			unaware = append(unaware, c)
 		}
 	}
-	if chose, err := m.chose(unaware, work); !chose {
+	if chose, err := m.chose(unaware, refusal, work); !chose {
 		return err
 	}
 	return m.markTakenOut(ctx, refusal, work, m.markAlways)
@@ -84,7 +85,7 @@ func (m Merge) takenOutBy(c *history.Commit) ([]*history.Commit, error) {
 // still shows. Of those that it never had, or that a split has since taken back, it is only what it has decided about. A side that chose none
 // of it may still have decided about all of a table or a row in which the work wrote.
 func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit) (some, whole bool, err error) {
-	chose, err := m.chose(m.Commits[side], work)
+	chose, err := m.chose(m.Commits[side], c, work)
 	var shown []*history.Commit
 	if chose {
 		shown, err = shownBy(m.Graph, m.Graph.Ancestry(m.Heads[side]), work)
@@ -105,7 +106,7 @@ func (m Merge) markIfChosen(ctx context.Context, c *history.Commit, side record.
 // markDecided marks the places of some work about which a side has decided, and reports whether there are any. Unless
 // the side chose the work, only a decision about all of a table or a row counts.
 func (m Merge) markDecided(ctx context.Context, c *history.Commit, side record.Side, work []*history.Commit, chose bool) (some bool, err error) {
-	decided, errAnswers := m.answersIn(m.Commits[side])
+	decided, errAnswers := m.answersBy[side]()
 	catalog, errCatalog := m.Base.Catalog(m.Graph)
 	if err := errors.Join(errAnswers, errCatalog); len(decided) == 0 || err != nil {
 		return false, err
@@ -138,11 +139,15 @@ func (m Merge) isBeingTurnedDown(c *history.Commit) bool {
 	return m.Guarded && c.Hash == m.Heads[record.Theirs].Hash && c.Holding() != nil
 }
 
-// chose reports whether any of some commits is a merge that somebody asked for or settled, and ended with some of this work.
-func (m Merge) chose(commits, work []*history.Commit) (bool, error) {
+// chose reports whether any of some commits is a merge that somebody asked for or settled, and ended with some of the work
+// that another commit takes out or holds.
+func (m Merge) chose(commits []*history.Commit, about *history.Commit, work []*history.Commit) (bool, error) {
 	for _, c := range commits {
 		if len(c.Parents) > 1 && (c.IsChosen() || !c.Resolutions.IsZero()) && !c.TurnsDown() {
-			if shows, err := showsAny(m.Graph, m.Graph.Ancestry(c), work); shows || err != nil {
+			shows, err := remember(&m.Memory.shown, [2]chunk.Hash{c.Hash, about.Hash}, func() (bool, error) {
+				return showsAny(m.Graph, m.Graph.Ancestry(c), work)
+			})
+			if shows || err != nil {
 				return shows, err
 			}
 		}

@@ -67,7 +67,7 @@ func (m Merge) markIfWithdrawn(ctx context.Context, revert *history.Commit, side
 	if err != nil || history.AddressOf(reverted.Author) == history.AddressOf(revert.Author) {
 		return err
 	}
-	if chose, err := m.chose(m.Commits[side.Other()], []*history.Commit{review}); !chose {
+	if chose, err := m.chose(m.Commits[side.Other()], review, []*history.Commit{review}); !chose {
 		return err
 	}
 	held, err := HoldingsOf(m.Graph, review)

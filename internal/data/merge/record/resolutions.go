@@ -83,8 +83,10 @@ const hasObject = 1 << 4
 
 // Get returns the value in the named one of ResolutionColumns.
 func (r Resolution) Get(column string) value.Value {
-	return r.Values[slices.Index(ResolutionColumns(), column)]
+	return r.Values[slices.Index(resolutionColumns, column)]
 }
+
+var resolutionColumns = ResolutionColumns()
 
 // SerialSize is the length of the count that ends a resolution's key.
 const SerialSize = 4
@@ -227,6 +229,7 @@ func DecodeResolution(key, entry []byte) (r Resolution, ok bool) {
 	r.Place = key[:len(key)-SerialSize]
 	r.TheirCommit = chunk.Hash(entry)
 	entry = entry[chunk.HashSize:]
+	r.Values = make([]value.Value, 0, ResultColumn+1)
 	for range ResultColumn + 1 {
 		size := value.CellSize(entry)
 		if size == 0 {
