@@ -23,10 +23,15 @@ func givesExact(e *syntax.Expr) bool {
 // sortExact makes those terms sort by value that are such results, and reports whether there are any.
 func (p *guarding) sortExact(terms []*syntax.Expr, scope *syntax.Scope) (found bool) {
 	for _, term := range terms {
-		if term.Kind != syntax.Collate && p.origin(term, scope).isExact {
+		switch {
+		case term.Kind == syntax.Collate || !p.origin(term, scope).isExact:
+			continue
+		case term.IsRanged:
+			p.makeNumber(term)
+		default:
 			p.collateExact(term)
-			found = true
 		}
+		found = true
 	}
 	return found
 }
@@ -35,13 +40,24 @@ func (p *guarding) collateExact(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "(", ")
 
 func (p *guarding) endCollation(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "((", ") COLLATE BINARY)") }
 
-// sortExactInCall is for a call's own order, its window, and the arguments of min and max.
+func (p *guarding) makeNumber(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "CAST(", " AS NUMERIC)") }
+
+// sortExactInCall is for a call's own order, its window, and the arguments of min, max and nullif.
 func (p *guarding) sortExactInCall(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Call != nil {
 		p.sortExact(slices.Concat(e.Call.OrderBy, e.Call.Window), scope)
 	}
-	if name := table.Fold(e.Name()); (name == "min" || name == "max") && p.sortExact(e.Args, scope) {
-		p.endCollation(e)
+	switch table.Fold(e.Name()) {
+	case "min", "max":
+		if p.sortExact(e.Args, scope) {
+			p.endCollation(e)
+		}
+	case "nullif":
+		if origins := p.origins(e.Args, scope); areExact(origins) && origins[0].isExact {
+			p.sortExact(e.Args, scope)
+			p.endCollation(e)
+			p.spellNumbers(e.Args, scope)
+		}
 	}
 }
 
@@ -66,6 +82,13 @@ func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *synta
 			return results[n-1]
 		}
 	}
+	if len(q.Cores) > 1 && term.Kind == syntax.Column {
+		for _, o := range p.results(q, scope.Outer) {
+			if syntax.SameName(o.name, term.Name()) {
+				return o
+			}
+		}
+	}
 	for _, r := range scope.Core.Results {
 		if r.Aliased && term.Kind == syntax.Column && term.Table == "" && syntax.SameName(r.Alias, term.Name()) {
 			return p.origin(r.Expr, scope)
@@ -79,16 +102,31 @@ func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *
 	isExact := func(operand *syntax.Expr) bool { return p.origin(operand, scope).isExact }
 	mayBeNumber := func(operand *syntax.Expr) bool { return !isExact(operand) && !operand.IsString() }
 	switch {
-	case !slices.ContainsFunc(operands, isExact):
 	case e.Query != nil || slices.ContainsFunc(operands, mayBeNumber):
 		for _, operand := range operands {
-			if isExact(operand) {
-				p.rewrite.Wrap(operand.Span, "CAST(", " AS NUMERIC)")
+			for i, field := range operand.Fields() {
+				if isExact(field) || operand == operands[0] && p.meetsExact(e, i, field, scope) {
+					p.makeNumber(field)
+				}
 			}
 		}
 	case !slices.ContainsFunc(operands, isWord) && p.sortExact(operands, scope):
 		p.endCollation(e)
 	}
+}
+
+// meetsExact reports whether a field on the left may be a number, and is compared with such results in a query's rows.
+// SQLite makes numbers of those if the field is cast to one.
+func (p *guarding) meetsExact(e *syntax.Expr, i int, field *syntax.Expr, scope *syntax.Scope) bool {
+	q := e.Query
+	if last := e.Args[len(e.Args)-1]; q == nil && e.Args[0].Kind == syntax.Row {
+		q = last.Query
+	}
+	if q == nil {
+		return false
+	}
+	listed := p.results(q, scope)
+	return i < len(listed) && listed[i].isExact && !p.origin(field, scope).mayBeWord()
 }
 
 func isWord(e *syntax.Expr) bool {

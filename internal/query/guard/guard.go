@@ -18,11 +18,12 @@ type Guard struct {
 // New returns a guard. A name must keep the meaning that the schema first gives it.
 func New(schema Schema) *Guard {
 	return &Guard{resolver: resolver{
-		schema:   schema,
-		queries:  map[*syntax.Query][]origin{},
-		views:    map[string]*syntax.View{},
-		tables:   map[string][]origin{},
-		brackets: map[*syntax.Source][]origin{},
+		schema:    schema,
+		queries:   map[*syntax.Query][]origin{},
+		views:     map[string]*syntax.View{},
+		tables:    map[string][]origin{},
+		brackets:  map[*syntax.Source][]origin{},
+		madeExact: map[*syntax.Expr]bool{},
 	}}
 }
 
@@ -71,6 +72,7 @@ func isPlainValues(sql string) bool {
 func (g *Guard) apply(sql string, q *syntax.Query) (string, error) {
 	defer clear(g.queries)
 	defer clear(g.brackets)
+	defer clear(g.madeExact)
 	p := &guarding{resolver: &g.resolver, isCheck: g.isCheck}
 	syntax.Visitor{Core: p.core, Source: p.join, Expr: p.expr}.WalkQuery(q, nil)
 	p.rewrite.KeepNames(q)
@@ -84,6 +86,9 @@ func (p *guarding) fail(err error) {
 }
 
 func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
+	if e.Kind == syntax.Function || e.Kind == syntax.Case {
+		p.spellNumbers(passedThrough(e), scope)
+	}
 	if e.Kind == syntax.Function {
 		p.fail(lite.GuardZone(&p.rewrite, e))
 		p.sortExactInCall(e, scope)

@@ -15,6 +15,7 @@ import (
 
 func (p *guarding) core(q *syntax.Query, c *syntax.Core, scope *syntax.Scope) {
 	p.sortExactInCore(q, c, scope)
+	p.spellNumbersInCore(q, c, scope)
 	var collations []lite.Collation
 	if c == q.Cores[0] && q.Compares {
 		collations = p.compound(q, scope)

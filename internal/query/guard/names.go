@@ -29,6 +29,8 @@ type origin struct {
 	isNull bool
 	// isExact says that it is a number as text, from decimal_sum or its like.
 	isExact bool
+	// isWord says that it is text in quotes, and no number.
+	isWord bool
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
@@ -41,6 +43,8 @@ type resolver struct {
 	tables  map[string][]origin
 	// brackets has the columns of the joins in brackets.
 	brackets map[*syntax.Source][]origin
+	// madeExact has the results that are spelled as text, since another part of their compound query has exact ones.
+	madeExact map[*syntax.Expr]bool
 }
 
 func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
@@ -58,17 +62,28 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 			o = results[0]
 		}
 	case syntax.Literal:
-		return origin{isNull: e.Token.Is("NULL")}
+		return origin{isNull: e.Token.Is("NULL"), isWord: isWord(e)}
 	case syntax.Function, syntax.Case:
-		for _, arg := range passedThrough(e) {
+		origins := r.origins(passedThrough(e), scope)
+		if areExact(origins) {
+			return origin{isExact: true}
+		}
+		for _, passed := range origins {
 			if o.kind == 0 && !o.isExact {
-				o = r.origin(arg, scope)
+				o = passed
 			}
 		}
 	}
 	o.direct = false
 	o.isNull = false
 	return o
+}
+
+func (r *resolver) origins(exprs []*syntax.Expr, scope *syntax.Scope) (origins []origin) {
+	for _, e := range exprs {
+		origins = append(origins, r.origin(e, scope))
+	}
+	return origins
 }
 
 // passedThrough returns the arguments whose values a function or a CASE returns as they are.
@@ -117,6 +132,9 @@ func (r *resolver) column(e *syntax.Expr, scope *syntax.Scope) origin {
 			break
 		}
 		if aliased := alias(scope.Core, e); aliased != nil {
+			if r.madeExact[aliased] {
+				return origin{isExact: true}
+			}
 			return r.origin(aliased, scope)
 		}
 	}
@@ -257,6 +275,7 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 	r.queries[q] = nil
 	scope = scope.Enter(q)
 	columns := r.coreResults(q.Cores[0], scope)
+	all := slices.Collect(slices.Chunk(slices.Clone(columns), 1))
 	for _, c := range q.Cores[1:] {
 		others := r.coreResults(c, scope)
 		if len(others) != len(columns) {
@@ -264,6 +283,12 @@ func (r *resolver) results(q *syntax.Query, scope *syntax.Scope) []origin {
 		}
 		for i := range columns {
 			columns[i] = common([]origin{columns[i], others[i]})
+			all[i] = append(all[i], others[i])
+		}
+	}
+	for i := range columns {
+		if areExact(all[i]) {
+			columns[i] = origin{name: columns[i].name, isExact: true}
 		}
 	}
 	r.queries[q] = columns
