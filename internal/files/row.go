@@ -231,5 +231,13 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	if s.medium().Is(was, is, kind, retyped) || s.Separator != 0 && !s.isGuarded && respell.IsUnguarded(was, is) {
 		return true
 	}
-	return s.Separator == ';' && kind == value.KindText && !is.IsNull() && s.medium().Is(was, value.TextBytes(withPoint(is.Bytes())), kind, retyped)
+	if kind != value.KindText || was.IsNull() || is.IsNull() {
+		return false
+	}
+	if s.Separator == ';' && !bytes.ContainsRune(is.Bytes(), '.') {
+		is = value.TextBytes(withPoint(is.Bytes()))
+	} else if s.medium() != respell.Typed || !retyped {
+		return false
+	}
+	return s.medium().Is(was, is, kind, retyped) || s.medium().Is(respell.InEnglish(was), is, kind, retyped)
 }

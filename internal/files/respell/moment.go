@@ -113,11 +113,11 @@ func isSameMoment(was, is string) bool {
 	}
 	after, ok := readMoment(is)
 	switch {
-	case !ok, before.isForeign, after.isForeign && len(after.date) != 2:
+	case !ok, before.isForeign && strings.Contains(after.shape, "M"), after.isForeign && len(after.date) != 2:
 		return false
 	case after.clock != before.clock && after.clock != [3]int{before.clock[0], before.clock[1]}:
 		return false
-	case after.shape == before.shape: // only zeros may differ: 4-3 for 3-4 is an edit
+	case after.shape == before.shape && len(after.date) == len(before.date): // only zeros may differ: 4-3 for 3-4 is an edit
 		return len(after.date) != 2 && after.clock == before.clock && slices.EqualFunc(before.date, after.date, isSameYear)
 	case len(after.date) == 0:
 		return len(before.date) == 0

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 
 	"tabletrail/internal/data/value"
 )
@@ -70,6 +71,9 @@ func unitOf(text string) string {
 var percentage = regexp.MustCompile(`^(-?\d+)(?:[.,](\d\d?))?\p{Zs}?%$`)
 
 func (m Medium) isSameNumber(was, is string) bool {
+	if m == Typed && unitOf(was) != "" && unitOf(is) == "" {
+		return m.isWithoutUnit(was, is)
+	}
 	if unitOf(was) != unitOf(is) {
 		return false
 	}
@@ -82,6 +86,30 @@ func (m Medium) isSameNumber(was, is string) bool {
 		is = strings.Replace(is, ",", ".", 1)
 	}
 	return m.isSameAmount(was, is)
+}
+
+// isWithoutUnit reports whether a workbook has put an amount's unit in its cell's format. It keeps 5% as 0.05.
+func (m Medium) isWithoutUnit(was, is string) bool {
+	before, wasNumber := readNumber(was)
+	after, isNumber := readNumber(is)
+	if unitOf(was) == "%" {
+		before /= 100
+	}
+	return wasNumber && isNumber && m.rounds(before, after)
+}
+
+// continental matches an amount that may have points or spaces between its thousands, a decimal comma, and a unit after it.
+var continental = regexp.MustCompile(`^(-?(?:\d+|[1-9]\d{0,2}(?:[.\p{Zs}]\d{3})+))(,\d+)?\p{Zs}?([%€]?)$`)
+
+// InEnglish returns a text that a German or French spreadsheet takes for an amount, as an English one writes that.
+func InEnglish(text value.Value) value.Value {
+	parts := continental.FindStringSubmatch(string(text.Bytes()))
+	if parts == nil {
+		return text
+	}
+	isSeparator := func(r rune) bool { return r == '.' || unicode.IsSpace(r) }
+	whole := strings.Join(strings.FieldsFunc(parts[1], isSeparator), "")
+	return value.Text(whole + strings.Replace(parts[2], ",", ".", 1) + parts[3])
 }
 
 func (m Medium) isSameAmount(was, is string) bool {
@@ -204,12 +232,27 @@ const (
 	StreamDecimals = 5
 )
 
+// leastFixed is the size above which jsonlite writes a real without an exponent.
+const leastFixed = 1e-5
+
 // roundsInJSON knows how pandas and jsonlite round.
 func roundsInJSON(was, is float64) bool {
-	if isFromPandas(was, is) || is == rounded(was, 'f', JSONDecimals) || is == rounded(was, 'f', StreamDecimals) {
+	if isFromPandas(was, is) || isNearest(was, is, JSONDecimals) || isNearest(was, is, StreamDecimals) {
 		return true
 	}
 	return math.Abs(was) < 1 && (is == rounded(was, 'e', 4) || is == rounded(was, 'e', 5))
+}
+
+// isNearest reports whether a real is another with so many decimals. jsonlite rounds a half either way.
+func isNearest(was, is float64, decimals int) bool {
+	return is == rounded(was*HalfUp, 'f', decimals) || is == rounded(was/HalfUp, 'f', decimals)
+}
+
+func isFromStream(was, is float64) bool {
+	if math.Abs(was) <= leastFixed {
+		return is == rounded(was, 'e', StreamDecimals)
+	}
+	return isNearest(was, is, StreamDecimals)
 }
 
 func isFromPandas(was, is float64) bool {
@@ -224,11 +267,11 @@ func HasLostDecimals(was, is value.Value) bool {
 
 // IsRoundedByHand reports whether a real has lost more than jsonlite can have taken from a file that has kept some decimals.
 func IsRoundedByHand(was, is value.Value, kept int) bool {
-	return kept > JSONDecimals && HasLostDecimals(was, is) && (kept > StreamDecimals || is.Real() != rounded(was.Real(), 'f', StreamDecimals))
+	return kept > JSONDecimals && HasLostDecimals(was, is) && (kept > StreamDecimals || !isFromStream(was.Real(), is.Real()))
 }
 
 // HasMoreDecimals reports whether jsonlite would have rounded a number. It gives the very small and large ones an exponent.
 func HasMoreDecimals(number float64, decimals int) bool {
 	size := math.Abs(number)
-	return size > 1e-5 && size < math.MaxInt32 && number != rounded(number, 'f', decimals)
+	return size > leastFixed && size < math.MaxInt32 && number != rounded(number, 'f', decimals)
 }

@@ -115,6 +115,9 @@ func (m Medium) retypes(was, is string) bool {
 	if truth := truthOf(was); truth != "" {
 		return truth == truthOf(is) && (len(is) > 1 && is != strings.ToLower(is) || m != Delimited)
 	}
+	if slices.Contains(foreignTruths, strings.ToLower(was)) {
+		return is == strings.ToUpper(was)
+	}
 	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is) || isSameLap(was, is) || isImaginary(was, is)
 }
 
@@ -166,6 +169,9 @@ func isDecodedBy(encoding *charmap.Charmap, was string, is []rune) bool {
 	}
 	return true
 }
+
+// foreignTruths are what German and French spreadsheets take for truth values.
+var foreignTruths = []string{"wahr", "falsch", "vrai", "faux"}
 
 func truthOf(text string) string {
 	switch strings.ToLower(text) {

@@ -113,7 +113,7 @@ func (s style) cell(number value.Value, from1904 bool) grid.Cell {
 	case !s.date && (s.elapsed || days < daysInYear): // a clock on more days than that is a timestamp that hides its date
 		elapsed := int64(math.Round(days * day))
 		text := fmt.Sprintf("%02d%s", elapsed/(day/24), time.UnixMilli(elapsed).UTC().Format(clockLayout)[2:])
-		return grid.Cell{Value: value.Text(text), Form: grid.String}
+		return grid.Cell{Value: value.Text(text), Form: grid.Native}
 	case from1904:
 		days += daysTo1904
 	case days < firstTrueDay:
