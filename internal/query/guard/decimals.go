@@ -119,8 +119,8 @@ func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *
 // SQLite makes numbers of those if the field is cast to one.
 func (p *guarding) meetsExact(e *syntax.Expr, i int, field *syntax.Expr, scope *syntax.Scope) bool {
 	q := e.Query
-	if last := e.Args[len(e.Args)-1]; q == nil && e.Args[0].Kind == syntax.Row {
-		q = last.Query
+	if q == nil && e.Args[0].Kind == syntax.Row {
+		q = e.Args[len(e.Args)-1].Query
 	}
 	if q == nil {
 		return false
