@@ -87,6 +87,9 @@ func (s *Schema) Position(column string) (int, error) {
 	return i, nil
 }
 
+// ColumnID returns what tells the column at a position from any other that has its name later. It stays through renames.
+func (s *Schema) ColumnID(position int) string { return string(s.layout.Columns[position].ID) }
+
 // BaseType returns Type without its size, such as VARCHAR or DECIMAL.
 func (c Column) BaseType() string {
 	name, _, _ := strings.Cut(c.Type, "(")

@@ -5,11 +5,11 @@ type Cell = string | null;
 type Side = "base" | "ours" | "theirs";
 type ChangeKind = "added" | "changed" | "deleted";
 
-interface Column { name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean }
+interface Column { id?: string; name: string; type: string; key: boolean; required: boolean; default: string; indexed: boolean }
 interface Link { columns: string[]; table: string; others: string[] }
 type ByPosition = Record<number, string | undefined>;
 /** The row that a cell was seen to refer to, and what that had in the column referred to. */
-interface Reference { key: string; sighting: string; value: Cell }
+interface Reference { table: string; key: string; sighting: string; title: string; column: string; value: Cell }
 type References = Record<number, Reference | undefined>;
 interface Row {
   key: string; place: string; seen: string; sighting: string; name: string; cells: Cell[];
@@ -31,7 +31,7 @@ interface RowsPage {
   resume: string | null; searched: number; total: number; position: number; jump: boolean;
   shortcuts: { column: string; value: string; title: string; rows: number }[] | null; more_shortcuts: boolean; filled: ByPosition; references: References;
 }
-interface EditOutcome { problem: { error: string; kind?: string; columns?: string[] } | null; row: Row | null; before: Cell[] | null }
+interface EditOutcome { problem: { error: string; kind?: string; columns?: string[] } | null; row: Row | null; before: Cell[] | null; referred?: References }
 interface RowRef { table: string; key: string }
 
 interface Summary { table: string; change: ChangeKind; schema: string[] | null; added: number; changed: number; deleted: number; cells: number }
@@ -147,8 +147,8 @@ interface Calls {
   row: [RowRef, Row];
   past: [RowRef & { column: string }, CellEvent[]];
   named: [{ table: string; text: string }, Row | null];
-  reread: [{ table: string; keys: string[] }, (Row | null)[]];
-  update: [{ table: string; exact: boolean; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; title?: string; parent?: Reference }[] }[] }, EditOutcome[]];
+  reread: [{ table: string; keys: string[]; columns?: Column[] }, (Row | null)[]];
+  update: [{ table: string; exact: boolean; columns: Column[]; rows: { key?: string; remove?: string; anyway?: boolean; called?: string; sighting?: string; cells?: { column: string; was?: Cell; value: Cell; pasted?: boolean; parent?: Reference }[] }[] }, EditOutcome[]];
   known: [{ table: string; rows: { key: string; sighting: string }[] }, boolean[]];
   delete: [RowRef & { row: string; seen?: string }, Effects];
   sql: [{ sql: string; seen?: string }, SQLResult];
@@ -223,7 +223,7 @@ interface Edit {
   /** Whether a form shows its problem. */
   inForm?: boolean;
   /** What it did, once it is saved. */
-  saved?: { before: Cell[]; after: Cell[]; seen: string; key?: string; aim?: Aim; life?: Row["life"] };
+  saved?: { before: Cell[]; referred?: References; after: Cell[]; seen: string; key?: string; aim?: Aim; life?: Row["life"] };
   /** An undo has this, which completes it when its turn comes, and reports whether there is anything to save. */
   fill?: () => boolean;
   /** The refused edits that it took off the list of those, or put there. */

@@ -74,6 +74,8 @@ func sameCell(a, b cell) bool { return a == b || a != nil && b != nil && *a == *
 
 // A column is what the page knows of one.
 type column struct {
+	// ID stays through renames. Only a grid's columns have one.
+	ID   string `json:"id,omitempty"`
 	Name string `json:"name"`
 	Type string `json:"type"`
 	Key  bool   `json:"key"`

@@ -12,12 +12,11 @@ import (
 
 // A cellEdit gives a cell another Value. Was is what the person saw there, or its digest if that was cut short.
 // Pasted means that nobody chose its letters with the list of parents in view, so that they must be a whole name.
-// Parent is the row that the person saw the Value stand for, and Title that row's, since its key may be another's by now.
+// Parent is the row that the person saw the Value stand for, since its key may be another's by now.
 type cellEdit struct {
 	Column     string
 	Was, Value cell
 	Pasted     bool
-	Title      string
 	Parent     *reference
 }
 
@@ -49,6 +48,8 @@ type editOutcome struct {
 	Row *shownRow `json:"row"`
 	// Before has the whole of each value that was replaced, or of the row that was removed. It is what an undo needs.
 	Before []cell `json:"before"`
+	// Referred says, by position, which rows the row referred to before.
+	Referred map[int]reference `json:"referred,omitempty"`
 }
 
 // errRefused ends a call of which some edit has a problem.
@@ -57,12 +58,16 @@ var errRefused = errors.New("an edit was refused")
 // editRows saves all the edits in one durable step, or none. It says what is wrong with each one that stops them.
 // Exact means that the values came from the table, so that none stands for another.
 func (s *Server) editRows(ctx context.Context, db *tabletrail.DB, in struct {
-	Table string
-	Rows  []rowEdit
-	Exact bool
+	Table   string
+	Rows    []rowEdit
+	Exact   bool
+	Columns seenColumns
 }) (outcomes []editOutcome, err error) {
 	err = db.Edit(ctx, func(e *tabletrail.Editor) error {
-		w := rowWriter{editor: e, table: in.Table}
+		w, err := newRowWriter(e, in.Table, in.Columns, in.Exact)
+		if err != nil {
+			return err
+		}
 		if !in.Exact {
 			if err := s.readyForTyping(ctx, &w, in.Rows); err != nil {
 				return err
@@ -140,19 +145,13 @@ func knownRows(ctx context.Context, state *tabletrail.State, in struct {
 }
 
 // readyForTyping prepares a writer for edits that a person typed or pasted.
-func (s *Server) readyForTyping(ctx context.Context, w *rowWriter, edits []rowEdit) error {
+func (s *Server) readyForTyping(ctx context.Context, w *rowWriter, edits []rowEdit) (err error) {
 	state := w.editor.State()
-	t, err := state.Working().Table(w.table)
-	if err != nil {
-		return err
-	}
+	t := w.was
 	for _, c := range t.Columns {
 		if isDate(c) {
 			settleDateOrder(c, edits)
 		}
-	}
-	if w.referees, err = refereesOf(state, t); err != nil {
-		return err
 	}
 	w.finder = newParentFinder()
 	if !state.Merging() {
@@ -169,8 +168,21 @@ type rowWriter struct {
 	finder  *parentFinder
 	ownHeld ownHeldRows
 	strayed map[string]bool
-	// referees know the parents as they were before the call.
+	seen    seenColumns
+	// was is the table before the call, and referees and parents know the rows that it referred to then.
+	was      *tabletrail.Table
 	referees referees
+	parents  parentCheck
+}
+
+func newRowWriter(e *tabletrail.Editor, table string, seen seenColumns, exact bool) (w rowWriter, err error) {
+	state := e.State()
+	w = rowWriter{editor: e, table: table, seen: seen, parents: parentCheck{state, exact, map[string]tabletrail.Witness{}}}
+	if w.was, err = state.Working().Table(table); err != nil {
+		return w, err
+	}
+	w.referees, err = refereesOf(state, w.was)
+	return w, err
 }
 
 // apply makes one edit. An error means that the whole call must save nothing.
@@ -178,12 +190,35 @@ func (w rowWriter) apply(ctx context.Context, edit rowEdit) (editOutcome, error)
 	if edit.Remove != "" {
 		return w.remove(ctx, edit)
 	}
+	cells, err := w.seen.renamed(w.was, edit.Cells)
+	if err != nil {
+		return editOutcome{Problem: failureOf(err)}, nil
+	}
+	edit.Cells = cells
 	id, before, err := w.write(ctx, edit)
 	if err != nil {
 		return editOutcome{Problem: failureOf(err)}, ctx.Err()
 	}
 	shown, err := rowAt(ctx, w.editor.State(), rowRef{w.table, id}, gridBytes)
-	return editOutcome{Row: &shown, Before: before}, err
+	if err != nil {
+		return editOutcome{}, err
+	}
+	w.seen.arrange(w.was, &shown)
+	referred, err := w.referredBy(ctx, edit.Key)
+	return editOutcome{Row: &shown, Before: before, Referred: referred}, err
+}
+
+// referredBy returns the references that a row had before the call, if it was there.
+func (w rowWriter) referredBy(ctx context.Context, id tabletrail.RowID) (map[int]reference, error) {
+	if len(id) == 0 || len(w.referees) == 0 {
+		return nil, nil
+	}
+	old, err := w.was.Row(id)
+	if err != nil || old == nil {
+		return nil, err
+	}
+	references, err := w.referees.see(ctx, old.Values)
+	return rearranged(w.seen, w.was, references), err
 }
 
 // write adds or updates a row.
@@ -206,7 +241,7 @@ func (w rowWriter) write(ctx context.Context, edit rowEdit) (id tabletrail.RowID
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := w.referees.requireParents(ctx, t, edit.Cells); err != nil {
+	if err := w.parents.require(ctx, t, edit.Cells); err != nil {
 		return nil, nil, err
 	}
 	if id, err = w.store(ctx, edit.Key, cells, amounts); err != nil {
@@ -274,9 +309,6 @@ func (w rowWriter) read(ctx context.Context, data *tabletrail.Snapshot, t *table
 			cells[i], err = t.Columns[i].Parse(*edit.Value)
 		case parent != nil:
 			cells[i], err = w.finder.keyFor(ctx, t.Columns[i], parent, *edit.Value, lookup{mayBeNew: parent.Name == t.Name, whole: edit.Pasted})
-			if err == nil {
-				err = requireTitle(t.Columns[i], parent, cells[i], edit.Title)
-			}
 		default:
 			if err = refuseDoubtful(t, i, edit); err == nil {
 				cells[i], err = parseCell(t.Columns[i], edit.Value)
@@ -307,7 +339,8 @@ func (w rowWriter) remove(ctx context.Context, edit rowEdit) (editOutcome, error
 	if len(tables) != 1 || tables[0].Deleted != 1 || tables[0].Changed != 0 {
 		return editOutcome{}, errors.New("other rows have come to depend on what was added, so nothing was taken back")
 	}
-	return editOutcome{Before: clipAll(old.Values, tabletrail.MaxRowSize)}, nil
+	referred, err := w.referredBy(ctx, edit.Key)
+	return editOutcome{Before: w.seen.cells(w.was, clipAll(old.Values, tabletrail.MaxRowSize)), Referred: referred}, err
 }
 
 // deleteSeen deletes a row if it is as it was seen, and returns it.

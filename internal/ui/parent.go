@@ -71,18 +71,6 @@ func (f *parentFinder) keyFor(ctx context.Context, c tabletrail.Column, parent *
 	}
 }
 
-// requireTitle refuses a key whose row has another title than the one that was seen with it, if one was.
-func requireTitle(c tabletrail.Column, parent *tabletrail.Table, key tabletrail.Value, seen string) error {
-	if seen == "" {
-		return nil
-	}
-	title, err := titleByKey(parent, key)
-	if err != nil || title == "" || title == seen {
-		return err
-	}
-	return wrongValue(c, "This was meant for %s, but %s now stands for %s. Type the name of the one that you mean.", quoted(seen), key.Text(), quoted(title))
-}
-
 // suggestion names the first rows that have a text in another cell than their names. It is only a hint, so it looks briefly.
 func suggestion(ctx context.Context, t *tabletrail.Table, text string) string {
 	page, err := t.Find(ctx, tabletrail.Search{Text: text, Limit: namedMatches + 1}, searchTime)

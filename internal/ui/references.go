@@ -2,20 +2,24 @@ package ui
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail"
 )
 
-// A reference says which row a cell referred to when it was seen, since its Value may stand for another by now.
+// A reference says which row of a Table a cell referred to when it was seen, since its value may stand for another by now.
 type reference struct {
+	Table    string              `json:"table"`
 	Key      tabletrail.RowID    `json:"key"`
 	Sighting tabletrail.Sighting `json:"sighting"`
-	// Value is what that row had in the column that the cell refers to.
-	Value cell `json:"value"`
+	Title    string              `json:"title"`
+	// Value is what that row had in the Column that the cell refers to.
+	Column string `json:"column"`
+	Value  cell   `json:"value"`
 }
 
-// A referee makes and checks the references of one foreign key.
+// A referee makes the references of one foreign key.
 type referee struct {
 	parent  *tabletrail.Table
 	witness tabletrail.Witness
@@ -73,7 +77,11 @@ func (all referees) see(ctx context.Context, values []tabletrail.Value) (map[int
 		if err != nil {
 			return nil, err
 		}
-		seen[i] = reference{row.ID, sighting, r.referred(row, i)}
+		other := r.others[slices.Index(r.columns, i)]
+		seen[i] = reference{
+			Table: r.parent.Name, Key: row.ID, Sighting: sighting, Title: titleOf(r.parent.Schema, row),
+			Column: r.parent.Columns[other].Name, Value: cellOf(row.Values[other]),
+		}
 	}
 	return seen, nil
 }
@@ -101,38 +109,60 @@ func (r *referee) parentOf(ctx context.Context, values []tabletrail.Value) (*tab
 	return page.Rows[0], nil
 }
 
-// referred returns what a parent has in the column that the one at a position refers to.
-func (r *referee) referred(parent *tabletrail.Row, position int) cell {
-	return cellOf(parent.Values[r.others[slices.Index(r.columns, position)]])
+// A parentCheck knows the rows as they were before a call's edits. Exact means that a parent may have been renamed.
+type parentCheck struct {
+	state     *tabletrail.State
+	exact     bool
+	witnesses map[string]tabletrail.Witness
 }
 
-// requireParents refuses the cells of an edit unless each surely still stands for the parent that was seen, if one was.
-func (all referees) requireParents(ctx context.Context, t *tabletrail.Table, edits []cellEdit) error {
+// require refuses the cells of an edit unless each surely still stands for the parent that was seen, if one was.
+func (p parentCheck) require(ctx context.Context, t *tabletrail.Table, edits []cellEdit) error {
 	for _, edit := range edits {
+		if edit.Parent == nil || edit.Value == nil {
+			continue
+		}
+		stands, err := p.stands(ctx, t, *edit.Parent)
+		if err != nil {
+			return err
+		}
+		if stands {
+			continue
+		}
+		meant := "the row of " + edit.Parent.Table + " that you saw"
+		if edit.Parent.Title != "" {
+			meant = quoted(edit.Parent.Title)
+		}
 		i, err := t.Position(edit.Column)
 		if err != nil {
 			return err
 		}
-		r := all[i]
-		if r == nil || edit.Parent == nil || edit.Value == nil {
-			continue
-		}
-		stands, err := r.stands(ctx, i, *edit.Parent)
-		if err != nil {
-			return err
-		}
-		if !stands {
-			return wrongValue(t.Columns[i], "%s may no longer stand for the row of %s that you saw. Choose that row again.", quoted(*edit.Value), r.parent.Name)
-		}
+		return wrongValue(t.Columns[i], "%s may no longer stand for %s. Choose that row again.", quoted(*edit.Value), meant)
 	}
 	return nil
 }
 
-// stands reports whether the parent that was seen still has its key, and the value that the column at a position refers to.
-func (r *referee) stands(ctx context.Context, position int, seen reference) (bool, error) {
-	row, err := r.parent.Row(seen.Key)
-	if err != nil || row == nil || !sameCell(r.referred(row, position), seen.Value) {
+// stands reports whether the parent that was seen still has its key, its title and the value that is referred to.
+func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, seen reference) (bool, error) {
+	parent, err := p.state.Working().Table(seen.Table)
+	if errors.Is(err, tabletrail.ErrNoTable) {
+		return false, nil
+	}
+	if err != nil {
 		return false, err
 	}
-	return r.witness.Knows(ctx, seen.Sighting, seen.Key)
+	row, err := parent.Row(seen.Key)
+	if err != nil || row == nil {
+		return err == nil && parent.Name == child.Name, err // the same call may add it, and the foreign key has the last word
+	}
+	i := slices.IndexFunc(parent.Columns, func(c tabletrail.Column) bool { return c.Name == seen.Column })
+	if i < 0 || !sameCell(cellOf(row.Values[i]), seen.Value) || !p.exact && titleOf(parent.Schema, row) != seen.Title {
+		return false, nil
+	}
+	if _, ok := p.witnesses[parent.Name]; !ok {
+		if p.witnesses[parent.Name], err = p.state.Witness(parent.Name); err != nil {
+			return false, err
+		}
+	}
+	return p.witnesses[parent.Name].Knows(ctx, seen.Sighting, seen.Key)
 }

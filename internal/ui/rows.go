@@ -93,6 +93,9 @@ func (s *Server) rows(ctx context.Context, state *tabletrail.State, in struct {
 		Columns: columnsOf(t.Columns),
 		Resume:  found.Resume, Searched: found.Searched, Total: found.Total, Position: found.Position, Jump: found.Jump,
 	}
+	for i := range page.Columns {
+		page.Columns[i].ID = t.ColumnID(i)
+	}
 	page.Parents, page.Children = linksOf(data, t.Name)
 	if page.Rows, err = showRows(ctx, state, t, gridBytes, found.Rows...); err != nil {
 		return nil, err
@@ -179,8 +182,9 @@ func oneRow(ctx context.Context, state *tabletrail.State, in rowRef) (shownRow, 
 
 // reread returns the rows with some keys as they are now, and nil for each that is gone.
 func reread(ctx context.Context, state *tabletrail.State, in struct {
-	Table string
-	Keys  []tabletrail.RowID
+	Table   string
+	Keys    []tabletrail.RowID
+	Columns seenColumns
 }) ([]*shownRow, error) {
 	t, err := state.Working().Table(in.Table)
 	if err != nil {
@@ -201,6 +205,7 @@ func reread(ctx context.Context, state *tabletrail.State, in struct {
 	shown, err := showRows(ctx, state, t, gridBytes, found...)
 	rows := make([]*shownRow, len(in.Keys))
 	for n := range shown {
+		in.Columns.arrange(t, &shown[n])
 		rows[places[n]] = &shown[n]
 	}
 	return rows, err

@@ -16,6 +16,8 @@
 | Two that expect a question after a sync | A grid that came late had taken the keys, so the question waited at the window's edge. |
 | The stages of a sync | A slow reading shows a second button called Stop. |
 | Six of searches and corrections | Three statuses had come, but the value might not be saved yet. |
+| Empty text in a cell | The cell shows a value before it is saved. |
+| A press on a button | A status had replaced the button between finding it and pressing it. |
 | Those with MinIO | Its port was free a moment before. It now has a loopback address of its own. |
 
 Three causes were the page's own: [W66](W66-check-of-the-host-did-nothing.md), [W67](W67-late-grid-took-the-keys.md) and [W68](W68-click-lost-to-a-late-answer.md).

@@ -4,7 +4,7 @@
 
 **Cause.** A picked or copied reference was sent as its key alone.
 
-**Fix.** It is sent with a sighting of the parent that was seen, and refused unless that row still has its key and the value referred to. That holds for references of several columns, and to a column that is not the key.
+**Fix.** It is sent with a sighting of the parent that was seen, and refused unless that row still has its key, its title and the value referred to. That holds for references of several columns, and to a column that is not the key.
 
 **Test.** `TestAReferenceStandsOnlyForTheParentThatWasSeen`, and in `internal/ui/e2e`, `new-row-goes-under-the-keys-new-parent.test.js` and `namesake-takes-the-parents-key.test.js`.
 

@@ -291,12 +291,14 @@ test("a press on a button counts, though the tables change before it is let go",
   await go("Changes");
   await see("1 changed");
   run(dir, "sql", "UPDATE t SET n = 9 WHERE id = 2");
-  await page.getByRole("button", { name: "Commit…" }).evaluate(async (button) => {
+  await page.evaluate(async () => {
+    // It is found in the turn of the press, since a status may have it drawn anew at any moment before.
+    const [button] = [...document.querySelectorAll("button")].filter(({ textContent }) => textContent === "Commit…");
     button.dispatchEvent(new PointerEvent("pointerdown", { bubbles: true }));
     dispatchEvent(new Event("focus")); // which asks for the status
     await new Promise((resolve) => setTimeout(resolve, 500));
     button.dispatchEvent(new PointerEvent("pointerup", { bubbles: true }));
-    if (button.isConnected && button instanceof HTMLElement) button.click();
+    if (button.isConnected) button.click();
   });
   await see("2 changed", page.locator("dialog"));
 });

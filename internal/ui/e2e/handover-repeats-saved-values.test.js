@@ -73,3 +73,22 @@ test("a refused row that was corrected while the program was stopped is listed o
   await second.press("Save", entries);
   await comesToHold(dir, "SELECT a FROM t WHERE id > 1", ["50"]);
 });
+
+test("a value that is corrected in the old tab after one handover replaces itself with the next", async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", numbered(1));
+  const first = await open(dir);
+  await first.cell(0, 1).click();
+  await first.stop();
+  await first.type("5{Enter}");
+  await first.page.locator(".refused form").waitFor();
+  const second = await open(dir);
+  await handOver(first, second);
+  for (const value of ["55", "5"]) {
+    await first.see("These were sent to a new tab");
+    await first.page.locator(".refused form").getByLabel("Value of a").fill(value);
+    await first.see("Only this tab has");
+    await handOver(first, second);
+    assert.equal(await second.page.locator(".refused form").getByLabel("Value of a").inputValue(), value);
+  }
+});

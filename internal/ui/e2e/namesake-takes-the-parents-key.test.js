@@ -53,7 +53,7 @@ async function typedAcross(t, { filters = "[]", begin }, script) {
 for (const [how, way] of Object.entries(ways)) {
   test(`a site that is ${how} is refused once a namesake has its key`, async (t) => {
     const { dir, see } = await typedAcross(t, way, trade);
-    await see("may no longer stand for the row of sites that you saw");
+    await see("may no longer stand for “Weir”");
     assert.deepEqual(query(dir, whereIsS2), []);
   });
 

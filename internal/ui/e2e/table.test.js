@@ -6,7 +6,7 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   const { database, open } = await rig(t);
   const dir = database("ana", `CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, note TEXT);
     INSERT INTO t VALUES (9007199254740993, 1, 'a'), (9007199254740994, 2, 'b'), (9007199254740995, 3, 'two' || char(13, 10) || 'lines')`);
-  const { page, cell, edit, openCell, see, press, safety, stop } = await open(dir);
+  const { page, cell, edit, openCell, see, press, safety, saved, stop } = await open(dir);
   assert.equal(await cell(0, 0).textContent(), "9007199254740993");
 
   await edit(2, 2, "two\nlines"); // as the browser holds it
@@ -19,6 +19,7 @@ test("editing keeps every digit, tells NULL from empty text, and never overwrite
   await press("Save");
   await cell(1, 2).getByLabel("empty text").waitFor();
   await cell(0, 2).getByLabel("no value").waitFor();
+  await saved();
   assert.deepEqual(query(dir, "SELECT * FROM t LIMIT 2"), ["9007199254740993,9223372036854775807,", '9007199254740994,2,""']);
 
   await openCell(1, 1);

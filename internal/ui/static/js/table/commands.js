@@ -3,6 +3,7 @@ import { copyBlock } from "../clipboard.js";
 import { Refusal } from "../refusal.js";
 import { count, number } from "../format.js";
 import { layOut, mostRows, overwriting, refuseDoubtful, repeat, valuesOf } from "./blocks.js";
+import { noteCopied, withCopiedParents } from "./copied.js";
 import { coversPasted } from "./draft.js";
 import { latestCell, refused } from "./edits.js";
 import { blankRow, isBlock, isPastEnd, selectionOf } from "./selection.js";
@@ -81,7 +82,7 @@ export function gridCommands(table, draft, listing, g) {
     const { left, right } = range();
     const fills = block.length === 1 && [1, right - left + 1].includes(block[0].length) && at().row !== blankRow;
     const placed = fills ? repeat(block[0], changeable()) : layOut(block, g.page().columns, left);
-    const laid = placed.map((cells) => cells.map((cell) => ({ ...cell, pasted: true })));
+    const laid = withCopiedParents(g.page(), block, placed).map((cells) => cells.map((cell) => ({ ...cell, pasted: true })));
     refuseDoubtful(laid, g.page().columns);
     if (draft.isPastedOver(laid)) g.addDraft();
     else if (!seen && isUnfinishedPastedOver(laid)) goTo(selectionOf({ row: blankRow, column: left }));
@@ -119,6 +120,8 @@ export function gridCommands(table, draft, listing, g) {
     const { left, right } = range();
     const values = selectedValues();
     const copying = copyBlock(values, g.page().columns.slice(left, right + 1).map((c) => c.type), event);
+    const shown = at().row === blankRow ? [] : g.page().rows.slice(range().top, range().bottom + 1);
+    noteCopied(values, shown.flatMap((row) => g.page().columns.slice(left, right + 1).flatMap((_, n) => latestCell(row, left + n).parent ?? [])));
     const cutsNow = cuts && Array.isArray(values) && Boolean(event);
     if (cutsNow) clear();
     await copying;

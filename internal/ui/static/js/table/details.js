@@ -36,7 +36,7 @@ export async function askDelete(table, columns, row) {
   row.key = "";
   // A row without a key would come back as another row, and clash with colleagues' edits of it.
   const canReturn = alone && (row.new || columns.some((c) => c.key));
-  if (canReturn) remember([{ table, columns, row, kind: "remove", cells: [], problem: "", saved: { before: whole.cells, after: [], seen: "" } }]);
+  if (canReturn) remember([{ table, columns, row, kind: "remove", cells: [], problem: "", saved: { before: whole.cells, referred: whole.references, after: [], seen: "" } }]);
   else stopUndoAt("that deletion");
   toast("good", "The row was deleted.", canReturn && " Ctrl+Z brings it back.");
 }

@@ -220,7 +220,7 @@ export function latestCell(row, position, edits = editsOf(row)) {
   const latest = edits.findLast((edit) => cellOf(edit, position));
   const typed = latest && cellOf(latest, position);
   if (typed) return { value: typed.value, title: typed.title, parent: typed.parent, clipped: false, adds: addsToCount(typed, latest.columns) && !latest.problem };
-  return { value: row.cells[position], title: row.titles?.[position], parent: row.references?.[position], clipped: Boolean(row.clipped?.[position]) };
+  return { value: row.cells[position] ?? null, title: row.titles?.[position], parent: row.references?.[position], clipped: Boolean(row.clipped?.[position]) };
 }
 
 /**
@@ -308,7 +308,7 @@ async function meantForOthers(edits) {
  */
 async function request(edits) {
   try {
-    const outcomes = await call("update", { table: edits[0].table, exact: edits.every((edit) => edit.exact), rows: edits.map(asRequest) });
+    const outcomes = await call("update", { table: edits[0].table, columns: edits[0].columns, exact: edits.every((edit) => edit.exact), rows: edits.map(asRequest) });
     if (outcomes.every(({ problem }) => !problem)) edits.forEach((edit, n) => keepOutcome(edit, outcomes[n]));
     else edits.forEach((edit, n) => noteProblem(edit, outcomes[n].problem));
   } catch (error) {
@@ -401,7 +401,7 @@ function takeOver(edit, row, strayed) {
 function asRequest({ kind, row, cells, columns, seen, exact, anyway, called, aim }) {
   if (kind === "remove") return { key: row.key, remove: seen };
   const given = kind === "add" && !exact ? cells.filter((cell) => cell.value !== null) : cells; // a blank cell gets its default
-  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, title, parent }) => ({ column: columns[position].name, value, was, pasted, title, parent })) };
+  return { key: kind === "set" ? row.key : undefined, anyway, called, sighting: aim?.sighting, cells: given.map(({ position, value, was, pasted, parent }) => ({ column: columns[position].name, value, was, pasted, parent })) };
 }
 
 /**
@@ -434,10 +434,10 @@ function noteStrayed(edit) {
  * @param {RowEdit} edit
  * @param {EditOutcome} outcome
  */
-function keepOutcome(edit, { row: stored, before }) {
+function keepOutcome(edit, { row: stored, before, referred }) {
   const { row } = edit;
   const positions = edit.kind === "set" ? edit.cells.map((cell) => cell.position) : edit.columns.map((_, position) => position);
-  edit.saved = { before: before ?? [], after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
+  edit.saved = { before: before ?? [], referred, after: stored ? positions.map((position) => asSeen(stored, position)) : [], seen: stored?.seen ?? "" };
   if (stored && edit.kind === "add") row.life = { aim: aimAt(stored) };
   else if (stored && row.life) row.life.aim = aimAt(stored);
   if (stored) Object.assign(edit.saved, { key: stored.key, aim: aimAt(stored), life: row.life });
@@ -463,7 +463,7 @@ function keepOutcome(edit, { row: stored, before }) {
  */
 async function explainStale(edits) {
   if (edits.length === 0) return;
-  const rows = await call("reread", { table: edits[0].table, keys: edits.map((edit) => edit.row.key) }).catch(() => []);
+  const rows = await call("reread", { table: edits[0].table, columns: edits[0].columns, keys: edits.map((edit) => edit.row.key) }).catch(() => []);
   rows.forEach((current, n) => {
     const edit = edits[n];
     const changed = current ? edit.cells.filter((cell) => cell.was !== asSeen(current, cell.position)) : [];

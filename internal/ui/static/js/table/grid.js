@@ -6,6 +6,7 @@ import { openFile } from "../attached/open.js";
 import { Refusal } from "../refusal.js";
 import { refuseDoubtful } from "./blocks.js";
 import { gridCommands } from "./commands.js";
+import { withCopiedParents } from "./copied.js";
 import { draftRow } from "./draft.js";
 import { cellEditor } from "./editor.js";
 import { commandKey, undoWay } from "./keys.js";
@@ -14,8 +15,8 @@ import { gridMoves } from "./moves.js";
 import { previousRow } from "./previous.js";
 import { blankRow, isBlock, isOnward, isPastEnd, moveOf, rangeOf, selectionOf } from "./selection.js";
 import { sheet } from "./sheet.js";
-import { sameColumns, withEdited } from "./steady.js";
-import { save } from "./undo.js";
+import { keepsColumns, withEdited } from "./steady.js";
+import { rememberedEdits, save } from "./undo.js";
 
 /** @typedef {import("./selection.js").Place} Place */
 /** @typedef {import("./selection.js").Selected} Selected */
@@ -178,7 +179,7 @@ export function grid(table, listing, signal, on) {
     } else if (row) {
       save(edit);
     } else {
-      const why = isPastEnd(selected) ? "That was the last cell" : "No cell was selected";
+      const why = isPastEnd(selected) && selected.at.row >= 0 ? "That was the last cell" : "No cell was selected";
       enqueue([{ ...edit, problem: `${why}, so this has no place. Select a cell to go on, or press Ctrl+Enter for a new row.` }]);
     }
   }
@@ -268,7 +269,7 @@ export function grid(table, listing, signal, on) {
   function paste(block) {
     act(() => {
       if (isBlock(selected) || block.flat().length > 1) return commands.paste(block);
-      const cells = [{ position: selected.at.column, value: block[0][0], pasted: true }];
+      const [cells] = withCopiedParents(page, block, [[{ position: selected.at.column, value: block[0][0], pasted: true }]]);
       refuseDoubtful([cells], page.columns);
       on.say("");
       enter(cells, false);
@@ -351,14 +352,14 @@ export function grid(table, listing, signal, on) {
     const aims = new Map(before?.rows.map((row) => [row, aimAt(row)]));
     page = { ...next, rows: withEdited(table, next) };
     listing.setApart(page.rows.slice(next.rows.length));
-    const isSameTable = Boolean(before) && sameColumns(before.columns, page.columns);
+    const isSameTable = Boolean(before) && keepsColumns(before.columns, page.columns);
     if (!isSameTable) previous.forget();
     draft.follow(page, search.filters, isSameTable);
     cells.draw(page, search, held);
     /** @param {Place} place */
     function find(place) {
       const old = before?.rows[place.row];
-      const column = page.columns.findIndex((c) => c.name === before?.columns[place.column].name);
+      const column = page.columns.findIndex((c) => c.id === before?.columns[place.column].id);
       const row = place.row === blankRow ? blankRow : page.rows.findIndex((r) => r === old || Boolean(r.key) && r.key === old?.key);
       return column < 0 ? { row: -1, column: 0 } : { row, column };
     }
@@ -371,7 +372,12 @@ export function grid(table, listing, signal, on) {
     }
     // A block that has gained or lost rows is no longer the one that was selected.
     const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
-    select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
+    // Whoever types without looking would go on in other columns. In the blank row, Tab leads past the last to the next row.
+    const hasShifted = before && (!isSameTable || at.row === blankRow && page.columns.length > before.columns.length);
+    const stopsTyping = hasShifted && selected.at.row >= 0 && rememberedEdits(table).length > 0;
+    if (stopsTyping) on.say("The table's columns have changed. Select a cell to go on.");
+    if (stopsTyping || selected.stuck && at.row < 0) select({ ...selectionOf({ row: -1, column: 0 }), stuck: true });
+    else select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
     editor.element.hidden = false;
     editor.follow();
   }
@@ -430,9 +436,9 @@ export function grid(table, listing, signal, on) {
     for (const { row, kind, columns, refusedWith } of edits.filter((edit) => edit.table === table)) {
       const r = row && places.get(row);
       if (row && r !== undefined) cells.repaint(r);
-      else if (row && kind === "add" && !refusedWith && sameColumns(columns, page.columns)) added.push(row);
+      else if (row && kind === "add" && !refusedWith && keepsColumns(columns, page.columns)) added.push(row);
     }
-    previous.follow(edits.filter((edit) => edit.table === table && sameColumns(edit.columns, page.columns)));
+    previous.follow(edits.filter((edit) => edit.table === table && keepsColumns(edit.columns, page.columns)));
     listing.setApart(added);
     if (added.length > 0) insert(page.rows.length, added);
     showSelection();

@@ -5,7 +5,7 @@ import { sentence } from "../format.js";
 import { Refusal } from "../refusal.js";
 import { changing, now, onStatus, trouble } from "../state.js";
 import { onEdit } from "./edits.js";
-import { settledDrafts, unkeptDrafts } from "./kept.js";
+import { handDrafts, hasUnkept, isHandedOver } from "./kept.js";
 
 /** The most characters of an address that every browser takes. */
 const longestAddress = 1_000_000;
@@ -14,8 +14,9 @@ const longestAddress = 1_000_000;
 function handOver(typed) {
   const run = /^http:\/\/(127\.0\.0\.1|localhost):\d+\/\w+\//.exec(typed.trim())?.[0];
   if (!run) throw new Refusal("Paste the whole address of the new tab. It starts with http://127.0.0.1.");
-  const drafts = JSON.stringify(unkeptDrafts(), (name, value) => (name === "problem" ? value.replace(sentence(trouble), "This was typed while the program was stopped.") : value));
-  const url = run + address("handover", { folder: now.folder, drafts, settled: JSON.stringify(settledDrafts()) });
+  const { keep, forget } = handDrafts();
+  const drafts = JSON.stringify(keep, (name, value) => (name === "problem" ? value.replace(sentence(trouble), "This was typed while the program was stopped.") : value));
+  const url = run + address("handover", { folder: now.folder, drafts, settled: JSON.stringify(forget) });
   if (url.length > longestAddress) throw new Refusal("That is too much to take along. Forget the pasted blocks here, and paste those again in the new tab.");
   open(url, "_blank", "noopener");
 }
@@ -25,23 +26,24 @@ export function handoverOffer() {
   const box = h("input", { "aria-label": "The new tab's address", placeholder: "The new tab's address" });
   const [stands, advice] = [h("b"), h("small")];
   const element = h("header", "row", stands, advice, box, button("Take them there", take, "small"));
-  /** @type {string[]} */
-  let sent = [];
+  /** Whether the last try got as far as a new tab. */
+  let hasSent = false;
 
   function take() {
+    hasSent = false;
     handOver(box.value);
-    sent = Object.keys(unkeptDrafts());
+    hasSent = true;
     draw();
   }
 
   function draw() {
-    const names = Object.keys(unkeptDrafts());
-    element.hidden = kindOf(trouble) !== "gone" || names.length === 0;
-    const isSent = names.every((name) => sent.includes(name));
+    element.hidden = kindOf(trouble) !== "gone" || !hasUnkept();
+    const isSent = hasSent && isHandedOver();
     stands.textContent = isSent ? "These were sent to a new tab." : "Only this tab has what you have typed since the program stopped.";
     advice.textContent = isSent ? "If it lists them, save them there and close this one." : "Start it again, and paste its address here.";
   }
   onEdit(draw);
+  addEventListener("input", draw); // which may be a correction in the list
   onStatus(draw);
   draw();
   return element;

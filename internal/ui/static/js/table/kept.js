@@ -37,10 +37,33 @@ const unkept = () => refused.filter((edit) => kept.get(edit) !== stateOf(edit));
 const settled = () => [...kept.keys()].filter((edit) => !refused.includes(edit));
 
 /** Returns, by name, the refused edits that only this tab has. */
-export const unkeptDrafts = () => Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)]));
+const unkeptDrafts = () => Object.fromEntries(unkept().map((edit) => [nameOf(edit), plain(edit)]));
 
 /** Returns the names of the edits that the program still has, and that this tab has corrected or forgotten. */
-export const settledDrafts = () => settled().map(nameOf);
+const settledDrafts = () => settled().map(nameOf);
+
+/** @type {Map<Edit, string>} Each edit that was handed to a later run, with its state at that time. */
+const handed = new Map();
+
+/** @type {string[]} The names that those had before they were corrected. */
+const outdated = [];
+
+export const hasUnkept = () => unkept().length > 0;
+
+/** Reports whether all that only this tab has was handed over as it is now. */
+export const isHandedOver = () => unkept().every((edit) => handed.get(edit) === stateOf(edit));
+
+/** Returns what a later run is to keep and to forget. It takes in each name once, so an edit that has changed gets a new one. */
+export function handDrafts() {
+  for (const edit of unkept().filter((edit) => handed.get(edit) !== stateOf(edit))) {
+    outdated.push(nameOf(edit));
+    names.delete(edit);
+    handed.set(edit, stateOf(edit));
+    kept.delete(edit);
+  }
+  const dropped = [...handed.keys()].filter((edit) => !refused.includes(edit));
+  return { keep: unkeptDrafts(), forget: [...outdated, ...settledDrafts(), ...dropped.map(nameOf)] };
+}
 
 async function exchange() {
   const [added, gone] = [unkept(), settled()];
@@ -83,5 +106,5 @@ export function keepDrafts() {
 export function watchDrafts() {
   onEdit(keepDrafts);
   onStatus(keepDrafts);
-  addEventListener("beforeunload", (event) => unkept().length > 0 && event.preventDefault());
+  addEventListener("beforeunload", (event) => hasUnkept() && event.preventDefault());
 }

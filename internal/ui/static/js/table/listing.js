@@ -3,7 +3,7 @@
 import { call } from "../api.js";
 import { findRows } from "./find.js";
 import { pageRows } from "./pager.js";
-import { sameColumns } from "./steady.js";
+import { keepsColumns } from "./steady.js";
 
 /** The most rows that one search gives, besides the one that shows whether more follow. */
 export const mostFound = 999;
@@ -44,7 +44,7 @@ export function rowListing(table, search, view) {
     const asked = JSON.stringify(search);
     const found = await findRows({ table, ...search, from, back, limit: most + 1 }, undefined, () => {});
     if (from !== (back ? start : following) || asked !== JSON.stringify(search)) return; // other rows were drawn meanwhile
-    if (!sameColumns(found.columns, view.page().columns)) throw new Error("The table's columns have changed.");
+    if (!keepsColumns(view.page().columns, found.columns)) throw new Error("The table's columns have changed.");
     const isLast = found.rows.length <= most;
     const rows = isLast ? found.rows : back ? found.rows.slice(1) : found.rows.slice(0, most);
     const shown = new Set(view.page().rows.map((row) => row.key));

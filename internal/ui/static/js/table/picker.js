@@ -41,7 +41,7 @@ export function picker(input, link, column, pick) {
     const values = positions.map((i) => row.cells[i]);
     const onclick = () => {
       close();
-      pick(values.map((value) => ({ key: row.key, sighting: row.sighting, value })), row.title || row.name);
+      pick(values.map((value, n) => ({ table: link.table, key: row.key, sighting: row.sighting, title: row.title ?? "", column: link.others[n], value })), row.title || row.name);
     };
     const rest = row.cells.map((cell, i) => row.titles?.[i] ?? cell).filter((cell, i) => cell && !positions.includes(i) && !row.title?.includes(cell));
     return h("div", { role: "option", onclick }, h("span", {}, visible(row.title ?? ""), " ", h("small", {}, visible(rest.join(" · ")))),

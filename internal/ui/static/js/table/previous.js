@@ -3,7 +3,7 @@ import { call } from "../api.js";
 import { now } from "../state.js";
 import { stands } from "./edits.js";
 
-/** @typedef {{row: Row, columns: string[]}} Noted That row as this tab last saved it. */
+/** @typedef {{row: Row, columns: Column["id"][]}} Noted That row as this tab last saved it. */
 
 /**
  * @param {string} table
@@ -27,7 +27,7 @@ export function previousRow(table, page) {
    * @returns {Row}
    */
   function asNoted({ row, columns }) {
-    const positions = page().columns.map(({ name }) => columns.indexOf(name));
+    const positions = page().columns.map(({ id }) => columns.indexOf(id));
     /** @type {<T>(values: Record<number, T> | undefined) => Record<number, T | undefined>} */
     const moved = (values) => Object.fromEntries(positions.map((from, to) => [to, values?.[from]]));
     return { ...row, cells: positions.map((from) => row.cells[from] ?? null), titles: moved(row.titles), references: moved(row.references), clipped: moved(row.clipped) };
@@ -60,7 +60,7 @@ export function previousRow(table, page) {
     const last = [...added].findLast((row) => row.key) ?? edits.find(({ row }) => !hasStrayed && row?.key === noted?.row.key)?.row;
     const isSaved = edits.some((edit) => edit.row === last && edit.saved);
     if (!last || last.key === noted?.row.key && !isSaved) return;
-    noted = { row: structuredClone(last), columns: page().columns.map(({ name }) => name) };
+    noted = { row: structuredClone(last), columns: page().columns.map(({ id }) => id) };
     hasStrayed = false;
     sessionStorage.setItem(item, JSON.stringify(noted));
   }

@@ -5,10 +5,12 @@ import { aimAt, refused } from "./edits.js";
 import { rememberedEdits } from "./undo.js";
 
 /**
- * @param {Column[]} a
- * @param {Column[]} b
+ * Reports whether each of some columns still has its position and its type. They may be renamed, and have others after them.
+ * @param {Column[]} earlier
+ * @param {Column[]} later
  */
-export const sameColumns = (a, b) => a === b || JSON.stringify(a) === JSON.stringify(b);
+export const keepsColumns = (earlier, later) =>
+  earlier.every(({ id, name, type }, n) => type === later[n]?.type && (id ? id === later[n].id : name === later[n].name));
 
 /**
  * Brings a row up to date. It stays the same object, which edits refer to.
@@ -23,7 +25,7 @@ const renew = (row, current) => Object.assign(row, { clipped: {}, changed: [], t
  * @param {Column[]} columns
  */
 const refusedRows = (table, columns) =>
-  refused.flatMap((edit) => (edit.table === table && edit.kind === "add" && edit.row && sameColumns(edit.columns, columns) ? [edit.row] : []));
+  refused.flatMap((edit) => (edit.table === table && edit.kind === "add" && edit.row && keepsColumns(edit.columns, columns) ? [edit.row] : []));
 
 /**
  * Returns, for rows that were found, the objects that edits know them by.
@@ -35,7 +37,7 @@ export function asKnown(table, rows, columns) {
   const edits = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
   return rows.map((row) => {
     const edit = row.key ? edits.get(row.key) : undefined;
-    return edit?.row && edit.row !== row && sameColumns(edit.columns, columns) ? Object.assign(renew(edit.row, row), { former: undefined }) : row;
+    return edit?.row && edit.row !== row && keepsColumns(edit.columns, columns) ? Object.assign(renew(edit.row, row), { former: undefined }) : row;
   });
 }
 
@@ -48,7 +50,7 @@ export function shareRows(edits) {
     const known = new Map(rememberedEdits(table).map((edit) => [edit.row?.key, edit]));
     for (const edit of some.filter(({ row }) => row?.key)) {
       const other = known.get(edit.row?.key);
-      if (other && sameColumns(other.columns, edit.columns)) edit.row = other.row;
+      if (other && keepsColumns(other.columns, edit.columns)) edit.row = other.row;
       else known.set(edit.row?.key, edit);
     }
   }

@@ -100,8 +100,10 @@ function inverse(done) {
     if (done.kind === "set" && saved.life !== done.row?.life) edit.aim = done.row?.life?.aim;
     else if (done.kind === "set" && saved.key === done.row?.key) edit.aim = saved.aim;
     if (done.kind === "add") Object.assign(edit, { kind: "remove", seen: saved.seen });
-    else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value }));
-    else edit.cells = done.cells.map((cell, n) => ({ position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n] }));
+    else if (done.kind === "remove") edit.cells = saved.before.map((value, position) => ({ position, value, parent: saved.referred?.[position] }));
+    else edit.cells = done.cells.map((cell, n) => ({
+      position: cell.position, value: reversal(done, cell, saved.before[n], saved.after[n]), was: saved.after[n], parent: saved.referred?.[cell.position],
+    }));
     return true;
   }
   return edit;
