@@ -61,9 +61,10 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
-	isFirst := count == 0 && !committed.Has(c.to.ID)
+	isAdopted := m.isAdopted(committed)
+	isFirst := count == 0 && (isAdopted || !committed.Has(c.to.ID))
 	switch {
-	case !isFirst && !m.readsOriginal(committed):
+	case !isFirst && !isAdopted && !m.readsOriginal(committed):
 		return nil, nil
 	case c.from == nil:
 		c.untraced = true
@@ -71,15 +72,31 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 	}
 	filledFrom := origins(query, c.from, sources)
 	if isFirst {
-		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
+		if err := c.matchColumns(filledFrom, sources, isAdopted); err != nil {
 			return nil, err
 		}
-		c.derived = c.newUUIDColumns(sources)
 	}
 	c.isLater = count > 0
 	err = m.traceKeys(c, query.ColumnCount(), filledFrom)
 	c.untraced = c.untraced || ddl.IsSecondHand(committed, c.from, c.to)
 	return c, err
+}
+
+// matchColumns is for the first statement that fills a copy. An adopted one takes identities only from a relative.
+func (c *copying) matchColumns(filledFrom, sources []int, isAdopted bool) (err error) {
+	if !isAdopted || c.to.CopyOf(c.from) {
+		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
+			return err
+		}
+	}
+	c.derived = c.newUUIDColumns(sources)
+	return nil
+}
+
+// isAdopted is for a newly made table. It reports whether that has a committed one's name and identity, but not its rows.
+func (m *modification) isAdopted(committed *table.Catalog) bool {
+	namesake := committed.Table(m.table.Name)
+	return namesake != nil && namesake.ID == m.table.ID && m.next.wasEmptied(m.table.ID)
 }
 
 // selectsRows reports whether an INSERT takes its rows from anywhere but its own text.
@@ -116,10 +133,15 @@ func (m *modification) readsOriginal(committed *table.Catalog) bool {
 
 // relativesRead returns the other tables that the statement may read, and whose columns its own table shares.
 func (m *modification) relativesRead() []*table.Layout {
-	read := namedIn(m.engine.catalog, m.SourceQuery(), map[string]bool{})
+	read := m.namesRead()
 	return slices.DeleteFunc(slices.Clone(m.engine.catalog.Tables), func(l *table.Layout) bool {
 		return l.ID == m.table.ID || !read[table.Fold(l.Name)] || !m.table.CopyOf(l)
 	})
+}
+
+// namesRead returns the folded names of the tables that the statement may read.
+func (m *modification) namesRead() map[string]bool {
+	return namedIn(m.engine.catalog, m.SourceQuery(), map[string]bool{})
 }
 
 // traceKeys gives a copying a query that also returns each source row's key, after so many columns, if it needs one.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
@@ -65,14 +66,15 @@ func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refillin
 		return nil, err
 	}
 	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources)}
-	return r, m.findOriginals(r, was, count < had)
+	m.findOriginals(r, was, count < had)
+	return r, nil
 }
 
 // findOriginals gives a refilling the rows to compare with. shrunk says that the table has fewer rows than it was committed with.
-func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool) error {
+func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool) {
 	if was.Keyless() || !table.NewConverter(was.Layout, m.table.Layout).SameKeyColumns() {
 		r.mayReturn = r.mayReturn || was.ID == m.table.ID && (!m.table.Keyless() || shrunk)
-		return nil
+		return
 	}
 	edited, ok := m.next.originals[was.ID]
 	if !ok {
@@ -80,10 +82,6 @@ func (m *modification) findOriginals(r *refilling, was table.Table, shrunk bool)
 	}
 	r.committed = newOriginal(was, m.table.Layout)
 	r.edited = newOriginal(edited, m.table.Layout)
-	if r.mayReturn && shrunk && len(m.relativesRead()) > 0 && !m.next.Work.Facts.Refilled(m.table.ID) {
-		return m.noteTypedRows(r)
-	}
-	return nil
 }
 
 // rewritesOwnRows reports whether an INSERT reads only its own table, and writes each row under the key that it has. It
@@ -100,26 +98,41 @@ func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool 
 	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
 }
 
-// noteTypedRows is for a table that has lost rows, which a relative may bring back. If none is left as it was, the table may
-// have been emptied, and the rows that it has count as inserted.
+// noteTypedRows compares the rows that have been put under vacated keys, as if the refilling had inserted them.
 func (m *modification) noteTypedRows(r *refilling) error {
-	rows, err := m.table.Tree(m.engine.ctx)
+	keys, err := m.retypableKeys()
 	if err != nil {
 		return err
 	}
 	typed := *r
-	cursor := rows.Cursor()
-	for cursor.Next() {
-		row := write.Row{Key: cursor.Key(), Cells: cursor.Value()}
-		if _, equal, err := r.committed.find(row); equal || err != nil {
-			return err
+	noted := table.KeysOf(r.replaced)
+	for keys.Next() {
+		if noted[string(keys.Key())] {
+			continue
 		}
-		if err := typed.inserted(row); err != nil {
+		cells, err := m.table.Get(keys.Key())
+		if cells != nil {
+			err = typed.inserted(write.Row{Key: keys.Key(), Cells: cells})
+		}
+		if err != nil {
 			return err
 		}
 	}
 	r.replaced = typed.replaced
-	return cursor.Err()
+	m.next.forgetVacated(m.table.ID)
+	return keys.Err()
+}
+
+// retypableKeys returns a cursor over the keys under which the table may have rows that were typed in again.
+func (m *modification) retypableKeys() (*tree.Cursor, error) {
+	if !m.next.wasEmptied(m.table.ID) {
+		return m.next.vacatedIn(m.table.ID).Cursor(), nil
+	}
+	rows, err := m.table.Tree(m.engine.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return rows.Cursor(), nil
 }
 
 // copiesRowsOf reports whether an INSERT may copy the rows of a committed table, from a relative or from its own table. That
@@ -185,13 +198,30 @@ func (r *refilling) inserted(row write.Row) error {
 // finishRefill records the rows that a refilling has replaced, and that those may live on under other keys. A copy that
 // has yet to take its original's place can't keep such a record, so it is untraced instead.
 func (m *modification) finishRefill(r *refilling) error {
-	if r == nil || len(r.replaced) == 0 && !r.returned {
+	if r == nil || m.changed == 0 {
+		return nil
+	}
+	if r.committed != nil && (r.mayReturn || len(r.replaced) > 0) && !m.next.Work.Facts.Refilled(m.table.ID) {
+		if err := m.noteTypedRows(r); err != nil {
+			return err
+		}
+	}
+	if len(r.replaced) == 0 && !r.returned {
+		m.noteDerivedRows(r)
 		return nil
 	}
 	if r.of != m.table.ID {
 		m.copying = &copying{to: m.table.Layout, untraced: true}
 		return nil
 	}
-	m.next.Work.Facts = m.next.Work.Facts.WithRefill(m.table.ID)
+	m.next.Work.Facts = m.next.Work.Facts.WithMark(history.TagRefilled, m.table.ID)
 	return m.next.Editor.RecordMoves(m.table.Layout, r.replaced...)
+}
+
+// noteDerivedRows records that a statement which is no refill has made rows from the table's own. They are new ones, unless
+// they are later renumbered onto the keys of those.
+func (m *modification) noteDerivedRows(r *refilling) {
+	if r.committed != nil && r.of == m.table.ID && m.selectsRows() && m.namesRead()[table.Fold(m.table.Name)] {
+		m.next.Work.Facts = m.next.Work.Facts.WithMark(history.TagDerived, m.table.ID)
+	}
 }

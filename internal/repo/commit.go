@@ -126,7 +126,7 @@ func (w *Work) writeAlone(ctx context.Context, draft history.Draft, who Authorsh
 	if who.Refused {
 		return remedy.GiveName.For(fmt.Errorf("colleagues would see this commit as made by %q", who.Author), ": first give your name")
 	}
-	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack })
+	draft.Fields = w.Facts.Without(func(f history.Field) bool { return f.Tag == history.TagTakenBack || f.Tag == history.TagVacated })
 	if draft.Data, err = moves.Prune(ctx, w.Repo.Graph, w.Data, draft, !w.Merge.IsZero()); err != nil {
 		return err
 	}

@@ -12,4 +12,14 @@ The merge's model found it.
 
 **The cost.** Not measured.
 
-**Still open.** A table that is dropped, made again and filled by hand, one without a key, and one that was committed before it took the name, are still tied by their names alone. Passing the identity on at `CREATE TABLE` would hide a later copy from `planCopy`. `merges/table-typed-in-again-and-renamed-is-taken-for-dropped` shows the first, and is expected to fail.
+A table that is dropped, made again and filled by hand now gets the identities too, as [M67](M67-table-made-again-and-filled-later-loses.md) describes. See `merges/table-typed-in-again-and-renamed-is-taken-for-dropped`.
+
+**Still open.** Three kinds of table are still tied by their names alone. Each has a script that is expected to fail.
+
+| the table | why it gets no identity | script |
+| --- | --- | --- |
+| has no key | A different identity is how a merge knows that its hidden keys are unrelated. | `keyless-table-typed-in-again-and-renamed-is-taken-for-dropped` |
+| was committed before it took the name | Colleagues may know it by the identity that it has. | `swapped-in-table-that-is-renamed-is-taken-for-dropped` |
+| is made after the drop was committed | The last commit no longer has the identity. | `table-made-again-later-and-renamed-is-taken-for-dropped` |
+
+A schema could name its predecessor, for `table.Match` to follow. That was not built, since merges, answers and the index of history all assume that two versions of a table share an identity or a name.

@@ -16,4 +16,8 @@ A query that reads the table itself now counts only if it copies whole rows. [M6
 
 **The cost.** A side that copies a row by a query, and deletes another, clashes with a colleague's deletion of that one (as in M60). Time was not measured.
 
-M68's fix brought one case back, which 0.3.0 has too: rows are copied to unused keys with a cell changed, the originals are deleted, and the copies are renumbered back. `merges/altered-copies-renumbered-back-are-doubled` shows it, and is expected to fail.
+M68's fix brought one case back, which 0.3.0 has too: rows are copied to unused keys with a cell changed, the originals are deleted, and the copies are renumbered back.
+Such a query now leaves field 65. A merge counts that as a refill if the side has renumbered a new row onto a key of the base, which a new season doesn't do. See `merges/altered-copies-renumbered-back-are-doubled`.
+
+**Still open.** Altered rows that stay under unused keys are taken for new ones, whether they come from the table itself or from one that is no copy. They look just like a new season or a day's load.
+`merges/altered-rows-under-unused-keys-are-doubled` shows it, and is expected to fail.

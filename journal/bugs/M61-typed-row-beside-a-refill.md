@@ -6,10 +6,11 @@ The merge's model found it.
 
 **The cause.** Only a query's rows were compared with the committed ones, so the typed row read as an edit.
 
-**The fix.** After a refill, each `INSERT` of that commit is compared. So are the rows that a refill from a copy finds in the table, if some are gone and none is as it was.
+**The fix.** After a refill, each `INSERT` of that commit is compared. So are the rows that a refill finds under keys that SQL has deleted since the last commit, which the working set lists (`query/vacated.go`).
+The first fix guessed those instead: all rows, if some were gone and none was as it was. That missed a table that was only partly emptied, and caused [M66](M66-updated-rows-taken-for-replaced.md).
 
-**Test.** `merges/new-row-at-a-refills-old-key-takes-an-edit` and `merges/rows-put-back-by-a-query-stay-once`.
+**Test.** `merges/new-row-at-a-refills-old-key-takes-an-edit`, `merges/row-typed-before-a-partial-refill-takes-an-edit` and `merges/rows-put-back-by-a-query-stay-once`.
 
-**The cost.** Not measured.
+**The cost.** `DELETE` and `REPLACE` write each key that they vacate to one more tree, which the commit drops. Deleting half of a million rows took 1.5 s of processor time on a busy machine, where it took 0.9 s before.
 
-A row that is typed in before the refill, into a table that was only partly emptied, still reads as an edit, as it does with no refill. Doubting every changed row there would make ordinary edits clash.
+A row that was deleted on the page or by an import, or in a commit that `undo` took back, is not on the list. One that is typed in its place before the refill reads as an edit, as it does with no refill.

@@ -14,3 +14,4 @@ The tester of the merge's fixes, a model, found it.
 
 **The answer was slow too**, if a foreign key referred to the table. `resolve --theirs` takes all the rows out, and looks each key up before it puts that row back. Each lookup moved a cursor over all the deleted rows after it.
 `Rows.Find` now gets a whole key directly. For 24,000 rows on a busy machine, the answer's processor time fell from 16.3 s to 0.5 s.
+`TestFindingAKeyReadsNoneOfTheDeletedRowsAfterIt` counts the chunks that such a lookup reads.

@@ -10,6 +10,9 @@ A tester of the late fixes, a model, found it. The fix of M56 brought it in.
 
 **Test.** `merges/new-seasons-counts-cannot-be-added-up` and `merges/copied-rows-merge-beside-a-deletion`.
 
-**The cost.** It takes back a rarer part of M56. One commit copies the rows to unused keys and changes a cell on the way, deletes the originals, and renumbers the copies onto the old keys. A colleague's edit clashes, but `theirs` can leave one row twice and another not at all, as in 0.3.0. Time was not measured.
+**The cost.** It took back a rarer part of [M56](M56-refill-in-batches-doubled.md), which has since been mended in another way. Time was not measured.
 
 **Still open.** A season that carries every cell over, as `SELECT site, 2027, n` does, is still tangled with its side's deleted rows. So is one that is read from an archive. Such rows look just like renumbered ones.
+`merges/carried-over-counts-cannot-be-added-up` shows it, and is expected to fail.
+
+Letting only a lost row open the tangle would mend that, and was turned down. If a refill renumbers the weir to a key under which a colleague adds the bay, their clash would be one of cells. Taking his side would lose the weir, and give its children to the bay.

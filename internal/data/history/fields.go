@@ -46,6 +46,8 @@ const (
 	TagKnots Tag = 62 // its notes have the keys of tangles that it settled
 
 	TagRefilled Tag = 64 // a query refilled a table, so a row that it removed there may be any that it added
+	TagDerived  Tag = 65 // a query made rows of a table from that table's own
+	TagVacated  Tag = 66 // only in a working set: the keys that have been deleted from a table
 
 	TagRules Tag = 40 // the format under whose rules of merging it was made
 )
@@ -84,12 +86,17 @@ func (fields Fields) Tagged(tag Tag) Fields {
 	return found
 }
 
-// WithRefill returns the fields with a record that a table was refilled.
-func (fields Fields) WithRefill(id table.ID) Fields {
-	if fields.Refilled(id) {
+// WithMark returns the fields with one about a table that has nothing but its tag, unless they have that.
+func (fields Fields) WithMark(tag Tag, id table.ID) Fields {
+	if fields.Marks(tag, id) {
 		return fields
 	}
-	return fields.With(Field{Tag: TagRefilled, Table: id})
+	return fields.With(Field{Tag: tag, Table: id})
+}
+
+// Marks reports whether a field with this tag is about a table.
+func (fields Fields) Marks(tag Tag, id table.ID) bool {
+	return slices.ContainsFunc(fields, func(f Field) bool { return f.Tag == tag && f.Table == id })
 }
 
 // trees returns the roots that the fields refer to, in order.
@@ -176,6 +183,4 @@ func (r *chunkReader) end(what string) error {
 }
 
 // Refilled reports whether a query refilled a table.
-func (fields Fields) Refilled(id table.ID) bool {
-	return slices.ContainsFunc(fields, func(f Field) bool { return f.Tag == TagRefilled && f.Table == id })
-}
+func (fields Fields) Refilled(id table.ID) bool { return fields.Marks(TagRefilled, id) }

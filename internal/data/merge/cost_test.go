@@ -212,3 +212,24 @@ func TestStaleBacklogBuildsNoOldTree(t *testing.T) {
 	l.merge("away")
 	l.want("SELECT * FROM u", "1,1.0,2,net / 3,3.0,3,net")
 }
+
+// An answer to a tangle takes all its rows out, and then looks each key up before it puts that row back.
+func TestFindingAKeyReadsNoneOfTheDeletedRowsAfterIt(t *testing.T) {
+	const count = 20_000
+	b := newBench(t, count)
+	b.forget()
+	data, err := b.graph.Env.Load(b.base.Snapshot)
+	b.ok(err)
+	rows, err := data.Edit().Table("t")
+	b.ok(err)
+	for id := range count {
+		b.ok(rows.Set(keyOf(id), nil))
+	}
+	b.reads.Store(0)
+	for key, err := range rows.Find(t.Context(), rows.KeyColumns, []value.Value{value.Int(0)}) {
+		t.Fatalf("found the deleted row %x (%v)", key, err)
+	}
+	if reads := b.reads.Load(); reads > 3 {
+		t.Errorf("looking for one key read %d chunks", reads)
+	}
+}

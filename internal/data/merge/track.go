@@ -216,5 +216,5 @@ func (s *step) reshapersOf(side Side) (commits []*history.Commit, err error) {
 }
 
 func mayReshape() history.Filter {
-	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagTookWhole, history.TagRefilled))
+	return history.Reshaping().Or(history.Moving(), history.Tagged(history.TagTookWhole, history.TagRefilled, history.TagDerived))
 }

@@ -66,17 +66,20 @@ func MarkStrangers(committed, before *table.Catalog, data table.Snapshot) (_ tab
 	return data, nil
 }
 
-// AdoptNamesakes gives each marked table that has a dropped one's committed name the identities of that table and its columns.
-// Its name would say so too, but only until somebody changes that.
+// AdoptNamesakes gives each new table that has a dropped one's committed name the identities of that table and its columns.
+// Its name would say so too, but only until somebody changes that. It would not say that a backup has the table's rows.
 func AdoptNamesakes(ctx context.Context, committed *table.Catalog, outcome Outcome) (Outcome, error) {
 	for _, old := range committed.Tables {
 		catalog := outcome.Data.Catalog
 		l := catalog.Table(old.Name)
-		if l == nil || catalog.Has(old.ID) || committed.Has(l.ID) || !isNewlyUntraced(committed, l) || l.Keyless() || old.Keyless() {
+		if l == nil || catalog.Has(old.ID) || committed.Has(l.ID) || l.Keyless() || old.Keyless() {
 			continue
 		}
 		heir := outcome.Data.At(catalog.Position(l.Name))
 		adopted, err := InheritColumns(l, old, table.MatchColumns(old, l))
+		if err == nil && l.Rekeyed == "" {
+			adopted, err = WithRekeyed(adopted, rekeyedAfter(old, l))
+		}
 		if err != nil {
 			return outcome, err
 		}
@@ -89,6 +92,14 @@ func AdoptNamesakes(ctx context.Context, committed *table.Catalog, outcome Outco
 		}
 	}
 	return outcome, nil
+}
+
+// rekeyedAfter returns the Rekeyed of a table that takes another's place, and whose keys are believed.
+func rekeyedAfter(was, now *table.Layout) table.ID {
+	if table.NewConverter(was, now).SameKeyColumns() {
+		return was.Rekeyed
+	}
+	return table.NewID()
 }
 
 // Originals are committed tables, by their identities, with the edits that were made before a rebuild began.
@@ -145,11 +156,7 @@ func Retrace(committed *table.Catalog, originals Originals, data table.Snapshot,
 		} else if !faithful {
 			continue
 		}
-		id := was.Rekeyed
-		if !table.NewConverter(was.Layout, now.Layout).SameKeyColumns() {
-			id = table.NewID()
-		}
-		if now.Layout, err = WithRekeyed(now.Layout, id); err != nil {
+		if now.Layout, err = WithRekeyed(now.Layout, rekeyedAfter(was.Layout, now.Layout)); err != nil {
 			return data, err
 		}
 		if data, err = data.With(now); err != nil {

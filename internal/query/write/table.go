@@ -167,6 +167,11 @@ func (t *Table) remove(old Row) error {
 	if old.Cells == nil {
 		old.Cells = []byte{}
 	}
+	if t.writer.Vacated != nil {
+		if err := t.writer.Vacated(t.Layout, old.Key); err != nil {
+			return err
+		}
+	}
 	if err := t.Set(old.Key, nil); err != nil || len(t.referred) == 0 {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 // A refill from a query may have brought back, under another key, any row that its side has lost in any commit. So the
 // lost rows and the refills' are one group. Otherwise an answer could leave a row there twice, or not at all.
+// Rows that a query made from the table's own count as a refill's if the side has renumbered a new row onto an old key.
 
 // listRefills lists the keys of that group, unless nothing can clash with those.
 func (t *tracker) listRefills(ctx context.Context, side Side) error {
@@ -22,9 +23,13 @@ func (t *tracker) listRefills(ctx context.Context, side Side) error {
 	if err != nil {
 		return err
 	}
+	tags, err := t.refillTags(side, commits)
+	if err != nil {
+		return err
+	}
 	var refilled [][]byte
 	for _, c := range commits {
-		keys, err := t.refilledBy(ctx, c, side)
+		keys, err := t.refilledBy(ctx, c, side, tags)
 		if err != nil {
 			return err
 		}
@@ -42,9 +47,43 @@ func (t *tracker) listRefills(ctx context.Context, side Side) error {
 	return err
 }
 
+// refillTags returns the tags of the fields that mark a refill among a side's commits.
+func (t *tracker) refillTags(side Side, commits []*history.Commit) ([]history.Tag, error) {
+	derives := func(c *history.Commit) bool { return len(c.Fields.Tagged(history.TagDerived)) > 0 }
+	if t.trails[side] != nil && slices.ContainsFunc(commits, derives) {
+		if displaces, err := t.displacesARow(side); displaces || err != nil {
+			return []history.Tag{history.TagRefilled, history.TagDerived}, err
+		}
+	}
+	return []history.Tag{history.TagRefilled}, nil
+}
+
+// displacesARow reports whether a side's moves bring a row that the base lacks to a key that the base has.
+func (t *tracker) displacesARow(side Side) (bool, error) {
+	had := map[string]bool{}
+	var origins []string
+	for c, err := range t.changesOf(side) {
+		if err != nil {
+			return false, err
+		}
+		if c.Old == nil {
+			continue
+		}
+		had[string(c.Key)] = true
+		origin, err := t.trails[side].Came(c.Key)
+		if err != nil {
+			return false, err
+		}
+		if c.New != nil {
+			origins = append(origins, string(origin))
+		}
+	}
+	return slices.ContainsFunc(origins, func(origin string) bool { return !had[origin] }), nil
+}
+
 // refilledBy returns the keys under which a commit removed or added a row, if it refilled the table.
-func (t *tracker) refilledBy(ctx context.Context, c *history.Commit, side Side) (keys [][]byte, err error) {
-	to, err := t.converterFromRefilled(c, side)
+func (t *tracker) refilledBy(ctx context.Context, c *history.Commit, side Side, tags []history.Tag) (keys [][]byte, err error) {
+	to, err := t.converterFromRefilled(c, side, tags)
 	if to == nil {
 		return nil, err
 	}
@@ -71,8 +110,9 @@ func (t *tracker) refilledBy(ctx context.Context, c *history.Commit, side Side) 
 
 // converterFromRefilled returns a converter from the version of the table that a commit refilled, or nil. The commit may
 // also have a copy, which has since taken its place.
-func (t *tracker) converterFromRefilled(c *history.Commit, side Side) (*table.Converter, error) {
-	if len(c.Fields.Tagged(history.TagRefilled)) == 0 {
+func (t *tracker) converterFromRefilled(c *history.Commit, side Side, tags []history.Tag) (*table.Converter, error) {
+	marks := c.Fields.Without(func(f history.Field) bool { return !slices.Contains(tags, f.Tag) })
+	if len(marks) == 0 {
 		return nil, nil
 	}
 	catalog, err := t.merger.Graph.Catalog(c)
@@ -81,7 +121,7 @@ func (t *tracker) converterFromRefilled(c *history.Commit, side Side) (*table.Co
 	}
 	for _, l := range slices.Concat(t.Layouts[side], []*table.Layout{t.Layout}) {
 		own := history.RefTo(l).In(catalog)
-		if own == nil || !c.Fields.Refilled(own.ID) {
+		if own == nil || !slices.ContainsFunc(marks, func(f history.Field) bool { return f.Table == own.ID }) {
 			continue
 		}
 		if to := table.NewLenientConverter(own, t.Layout); to.SameKeyColumns() {
@@ -134,7 +174,7 @@ func WithRefillsBetween(g *history.Graph, facts history.Fields, from, to *histor
 	if err != nil {
 		return nil, err
 	}
-	commits, err := shared.MissingOf(history.Tagged(history.TagRefilled, history.TagHolding), from, to)
+	commits, err := shared.MissingOf(history.Tagged(history.TagRefilled, history.TagDerived, history.TagHolding), from, to)
 	if err == nil {
 		commits, err = g.WorkIn(commits)
 	}
@@ -147,8 +187,11 @@ func WithRefillsBetween(g *history.Graph, facts history.Fields, from, to *histor
 			return nil, err
 		}
 		for _, l := range tables {
-			if own := history.RefTo(l).In(catalog); own != nil && c.Fields.Refilled(own.ID) {
-				facts = facts.WithRefill(l.ID)
+			own := history.RefTo(l).In(catalog)
+			for _, tag := range [...]history.Tag{history.TagRefilled, history.TagDerived} {
+				if own != nil && c.Fields.Marks(tag, own.ID) {
+					facts = facts.WithMark(tag, l.ID)
+				}
 			}
 		}
 	}

@@ -276,3 +276,146 @@ theirs: UPDATE t SET note = 'deep' WHERE id = 1
 conflicts: tangle,t,[1],-
 do: UPDATE trail_conflicts SET take = '{theirs}'
 want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a table is made again, and a later commit fills it with exchanged keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
+ours: INSERT INTO t SELECT 4 - id, name, note FROM keep; DROP TABLE keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a table is made again, and a later commit fills it with unused keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT)
+ours: INSERT INTO t SELECT id + 10, upper(name), note FROM keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== an empty table is swapped in, and a later commit fills it with unused keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; CREATE TABLE new (id INTEGER PRIMARY KEY, name TEXT, note TEXT); DROP TABLE t; ALTER TABLE new RENAME TO t
+ours: INSERT INTO t SELECT id + 10, name, note FROM keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a table is made again, gets a typed row, and is filled from a table that is no copy
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE s (id INTEGER, name TEXT); INSERT INTO s VALUES (11, 'Weir'), (12, 'Ford')
+ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (3, 'marsh', NULL);
+  INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== altered copies are renumbered onto the old keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: INSERT INTO t SELECT 1004 - id, upper(name), note FROM t; DELETE FROM t WHERE id < 1000; UPDATE t SET id = id - 1000
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== altered copies are renumbered onto the next keys
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: INSERT INTO t SELECT 1001 + id, upper(name), note FROM t; DELETE FROM t WHERE id < 1000; UPDATE t SET id = id - 1000
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== altered copies are renumbered onto the next keys by a later commit
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: INSERT INTO t SELECT 1001 + id, upper(name), note FROM t
+ours: DELETE FROM t WHERE id < 1000
+ours: UPDATE t SET id = id - 1000
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a row is typed under a deleted key, and the old one then comes back under another
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'spring', NULL);
+  INSERT INTO t SELECT 4, name, note FROM keep WHERE id = 1
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a typed row replaces one that then comes back under another key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; REPLACE INTO t VALUES (1, 'spring', NULL); INSERT INTO t SELECT 4, name, note FROM keep WHERE id = 1
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a row is typed under a deleted key before a refill from a table that is no copy
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE s (id INTEGER, name TEXT); INSERT INTO s VALUES (2, 'weir'), (4, 'ford')
+ours: DELETE FROM t WHERE id < 3; INSERT INTO t VALUES (1, 'spring', NULL); INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a row is typed in again beside a load from another table
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE s (id INTEGER, name TEXT); INSERT INTO s VALUES (5, 'bay'); DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (1, 'Weir', NULL);
+  INSERT INTO t (id, name) SELECT * FROM s
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts:
+want: SELECT * FROM t => 1,Weir,deep / 2,ford,- / 3,marsh,- / 5,bay,-
+
+== every row is added to, one is deleted, and one comes from an archive, against an addition
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, n COUNTER); INSERT INTO t VALUES (1, 3), (2, 5), (3, 0)
+main: CREATE TABLE old AS SELECT * FROM t
+ours: UPDATE t SET n = n + 10; DELETE FROM t WHERE id = 2; INSERT INTO t SELECT 7, 0 FROM old WHERE id = 3
+theirs: UPDATE t SET n = n + 3 WHERE id = 1
+conflicts:
+want: SELECT * FROM t => 1,16 / 3,10 / 7,0
+
+== rows are made from the table's own, beside a swap and a deletion that both sides made
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: INSERT INTO t SELECT id + 20, name, 'new' FROM t WHERE id = 1; DELETE FROM t WHERE id = 3
+ours: UPDATE t SET id = id + 10 WHERE id < 3; UPDATE t SET id = 13 - id WHERE id IN (11, 12)
+theirs: DELETE FROM t WHERE id = 3
+conflicts:
+want: SELECT * FROM t => 1,ford,- / 2,weir,- / 21,weir,new
+
+== a table is typed in again, and a later commit renames it and a column
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL)
+ours: ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME note TO remark
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts:
+want: SELECT id, name, remark FROM u => 1,Weir,deep / 2,ford,-
+
+== a table is typed in again and renamed at once
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL);
+  ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME note TO remark
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts:
+want: SELECT id, name, remark FROM u => 1,Weir,deep / 2,ford,-
+
+== both sides type a table in again
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL)
+theirs: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', 'deep'), (2, 'ford', NULL)
+conflicts:
+want: SELECT * FROM t => 1,Weir,deep / 2,ford,-
+
+== a table is typed in again with another key
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: DROP TABLE t; CREATE TABLE t (id INTEGER, name TEXT PRIMARY KEY, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts:
+want: SELECT name FROM t WHERE note = 'deep' => weir

@@ -1,0 +1,89 @@
+package query
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/table"
+	"tabletrail/internal/storage/chunk"
+	"tabletrail/internal/storage/tree"
+)
+
+// The tables don't show whether a row was updated, or was deleted and typed in again. A refill must know, so the working
+// set lists the keys that have been vacated since the last commit. A table's field of history.TagVacated has a tree of
+// them, or no tree if the table was emptied or dropped.
+
+// vacatedKeys are a transaction's lists, by table. They join the working set's facts when that is saved.
+type vacatedKeys map[table.ID]*tree.Editor
+
+func (v vacatedKeys) clone() vacatedKeys {
+	clone := vacatedKeys{}
+	for id, keys := range v {
+		clone[id] = keys.Clone()
+	}
+	return clone
+}
+
+// addTo returns facts with the lists.
+func (v vacatedKeys) addTo(ctx context.Context, facts history.Fields) (history.Fields, error) {
+	for _, id := range slices.Sorted(maps.Keys(v)) {
+		keys, err := v[id].Flush(ctx)
+		if err != nil {
+			return nil, err
+		}
+		facts = facts.Without(listsVacated(id)).With(history.Field{Tag: history.TagVacated, Table: id, Trees: []chunk.Hash{keys.Root()}})
+	}
+	return facts, nil
+}
+
+func listsVacated(id table.ID) func(history.Field) bool {
+	return func(f history.Field) bool { return f.Tag == history.TagVacated && f.Table == id }
+}
+
+// wasEmptied reports whether all of a table's keys have been vacated.
+func (s *State) wasEmptied(id table.ID) bool {
+	at := slices.IndexFunc(s.Work.Facts, listsVacated(id))
+	return at >= 0 && len(s.Work.Facts[at].Trees) == 0
+}
+
+// vacatedIn returns the list of a table that was not emptied.
+func (s *State) vacatedIn(id table.ID) *tree.Editor {
+	if s.vacated[id] == nil {
+		var root chunk.Hash
+		if at := slices.IndexFunc(s.Work.Facts, listsVacated(id)); at >= 0 {
+			root = s.Work.Facts[at].Trees[0]
+		}
+		s.vacated[id] = s.Editor.Env().Trees.Open(root).Edit()
+	}
+	return s.vacated[id]
+}
+
+// noteVacated records that the row under a key has been deleted.
+func (s *State) noteVacated(l *table.Layout, key []byte) error {
+	if l.Keyless() || s.wasEmptied(l.ID) {
+		return nil
+	}
+	return s.vacatedIn(l.ID).Put(key, nil)
+}
+
+// noteEmptied records that all of a table's rows have been deleted.
+func (s *State) noteEmptied(id table.ID) {
+	s.forgetVacated(id)
+	s.Work.Facts = s.Work.Facts.With(history.Field{Tag: history.TagVacated, Table: id})
+}
+
+func (s *State) forgetVacated(id table.ID) {
+	delete(s.vacated, id)
+	s.Work.Facts = s.Work.Facts.Without(listsVacated(id))
+}
+
+// noteDropped calls noteEmptied for each of the tables that a catalog lacks.
+func (s *State) noteDropped(after *table.Catalog) {
+	for _, l := range s.Editor.Catalog().Tables {
+		if !after.Has(l.ID) {
+			s.noteEmptied(l.ID)
+		}
+	}
+}
