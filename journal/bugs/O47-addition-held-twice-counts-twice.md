@@ -7,4 +7,4 @@
 - **Tests.** `addition-held-twice-after-restore-counts-twice`, `TestWorkThatWasHeldTwiceCountsOnce` and `TestCountThatTwoHoldsDontExplainClashes`.
 - **Cost.** A count that both sides have split reads the work behind those splits. That was not timed.
 
-Two cases still ask, where a sum could be worked out. In one, others added to the accepted work before the restore. In the other, later additions bring a side back to the base's number. A first version clashed whenever only one side's number showed the repeated work, which would have held up an ordinary second review.
+The fix of O61 has since replaced that rule. A first version clashed whenever only one side's number showed the repeated work, which would have held up an ordinary second review.

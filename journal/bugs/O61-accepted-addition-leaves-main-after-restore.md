@@ -1,9 +1,12 @@
-# O61: an accepted addition leaves `main` after a restore (open)
+# O61: an accepted addition left `main` after a restore
 
-**Found by** the tester of the fixes of restores, a model. If a restore has made one addition wait twice and a curator accepts one hold, putting the other back takes the addition off `main` until she accepts that too.
+- **Found by** the tester of the fixes of restores, a model.
+- **How it showed.** A restore had made one addition wait twice. A curator accepted one hold, and putting the other back took the addition off `main`. A correction, a new row and a deletion went the same way.
+- **Cause.** The base of that merge had the work. The side that had held and accepted it looked unchanged, so the other's hold won. The tester's guess, that `mergeRepeated` subtracted it, was wrong: no count is asked about where one side has the base's number.
+- **Fix.** Rows that both sides have put back alike are put back in the base too (`merge/held_twice.go`). For a count, each addition is now looked at alone: it counts once if any of its holds has been accepted (`counts/held_twice.go`). That replaces O47's rule, and answers the two cases in which that one asked.
+- **Tests.** `accepted-addition-leaves-main-after-restore` and `TestOtherHoldOfAcceptedWorkTakesNothingBack`.
+- **Cost.** A merge that brings a hold reads its backlog once more. That was not timed.
 
-**Cause.** From reading, `mergeRepeated` in `counts/held_twice.go` takes a side that both held the work and wrote it again for unchanged, so the other side's bare hold subtracts it. It is a case that O47's fix misses.
+A first version let a count's sides be explained by either the real base or the changed one. Two equal corrections by just the held amount then passed for no change, so the merge now remembers the real number.
 
-No fix was tried.
-
-**Test.** `operator/accepted-addition-leaves-main-after-restore`, which is expected to fail.
+**Still open.** In a table in which the held work changed a key, the rows still leave `main` until the other hold is accepted. The keys are followed from the real base, so the changed one can't be used there. `accepted-new-key-leaves-main-after-restore` shows it.

@@ -1,9 +1,8 @@
-# O62: additions clash after a restore of two holds (open)
+# O62: additions clashed after a restore of two holds
 
-**Found by** the tester of the fixes of restores, a model. After a restore, two holds of overlapping work can make plain additions clash, and `add` is refused. Work the total out from `log --key`.
-
-**Cause.** It was not traced. The two holds share only some commits, and the merge ends in the rule for left-out work that was built on. 0.3.0 has it too.
-
-No fix was tried.
-
-**Test.** `operator/additions-clash-after-restore-of-two-holds`, which is expected to fail.
+- **Found by** the tester of the fixes of restores, a model.
+- **How it showed.** Two holds shared only some of their commits. Plain additions clashed, and `add` was refused.
+- **Cause.** O47's rule knew only of work that both sides hold, or that both write again. Here one side had accepted the shared addition, and the other held it.
+- **Fix.** It is [O61's](O61-accepted-addition-leaves-main-after-restore.md).
+- **Tests.** `additions-clash-after-restore-of-two-holds` and `TestWorkThatWasHeldTwiceCountsOnce`.
+- **Cost.** None was measured.

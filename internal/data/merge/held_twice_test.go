@@ -15,8 +15,8 @@ type twiceHeld struct {
 	name, work string
 	// lost lands after the first hold, restored after the second, and more is what Caz has added to her sync by then.
 	lost, restored, more string
-	// accepted says that the first hold was reviewed before the restore.
-	accepted bool
+	// accepted says that the first hold was reviewed before the restore, and acceptedAfter the second before the first is back.
+	accepted, acceptedAfter bool
 	// asks says that the lost branch clashes with the restored one.
 	asks bool
 	want string
@@ -50,6 +50,9 @@ func (s twiceHeld) play(l *lab) *host {
 		l.on("caz").exec(s.more).commit()
 	}
 	restored := hold("traps", "notes")
+	if s.acceptedAfter {
+		restored.land(restored.reviews[0])
+	}
 	then(restored, "ben", s.restored)
 	if out := restored.land(lost.shared); out.Waits != nil != s.asks {
 		l.Fatalf("the lost branch has %d clashes", out.Clashes)
@@ -66,6 +69,9 @@ func TestWorkThatWasHeldTwiceCountsOnce(t *testing.T) {
 		{name: "the sync has grown", work: add + "3", more: add + "20", want: "1,33"},
 		{name: "the first was accepted", work: add + "3", accepted: true, want: "1,13"},
 		{name: "it was accepted and added to", work: add + "3", accepted: true, restored: add + "1000", want: "1,1013"},
+		{name: "additions that hide the holds", work: add + "3", lost: add + "3", restored: add + "3", want: "1,19"},
+		{name: "an addition to the accepted work", work: add + "3", accepted: true, lost: add + "100", want: "1,113"},
+		{name: "both were accepted", work: add + "3", more: add + "20", accepted: true, acceptedAfter: true, lost: add + "100", want: "1,133"},
 		{name: "a correction", work: "UPDATE traps SET n = 15", want: "1,15"},
 		{name: "a new row", work: "INSERT INTO traps VALUES (2, 3)", want: "1,10 / 2,3"},
 		{name: "a new row beside another", work: "INSERT INTO traps VALUES (2, 3)", lost: "INSERT INTO traps VALUES (3, 3)", want: "1,10 / 2,3 / 3,3"},
@@ -87,11 +93,33 @@ func TestWorkThatWasHeldTwiceCountsOnce(t *testing.T) {
 	}
 }
 
+func TestOtherHoldOfAcceptedWorkTakesNothingBack(t *testing.T) {
+	const add = "UPDATE traps SET n = n + "
+	for _, s := range []twiceHeld{
+		{name: "an addition", work: add + "3", want: "1,13"},
+		{name: "others add too", work: add + "3", lost: add + "100", restored: add + "1000", want: "1,1113"},
+		{name: "one side adds", work: add + "3", lost: add + "100", want: "1,113"},
+		{name: "a correction", work: "UPDATE traps SET n = 15", want: "1,15"},
+		{name: "a new row", work: "INSERT INTO traps VALUES (2, 3)", want: "1,10 / 2,3"},
+		{name: "a deletion", work: "DELETE FROM traps", want: ""},
+	} {
+		for _, s.accepted = range []bool{false, true} {
+			s.acceptedAfter = !s.accepted
+			t.Run(fmt.Sprint(s.name, " before the restore=", s.accepted), func(t *testing.T) {
+				h := s.play(newLab(t))
+				h.at("curator", h.shared)
+				h.want("SELECT * FROM traps", s.want)
+				h.reviewAll(false)
+				h.want("SELECT * FROM traps", s.want)
+			})
+		}
+	}
+}
+
 func TestCountThatTwoHoldsDontExplainClashes(t *testing.T) {
 	const add = "UPDATE traps SET n = n + "
 	for _, s := range []twiceHeld{
-		{name: "additions that hide the holds", lost: add + "3", restored: add + "3"},
-		{name: "an addition to the accepted work", accepted: true, lost: add + "100"},
+		{name: "a correction of the accepted work", accepted: true, lost: "UPDATE traps SET n = 7", restored: add + "1"},
 		{name: "a correction", lost: "UPDATE traps SET n = 7", restored: add + "1"},
 		{name: "equal corrections", lost: "UPDATE traps SET n = 7", restored: "UPDATE traps SET n = 7"},
 	} {
@@ -107,7 +135,7 @@ func TestCountThatTwoHoldsDontExplainClashes(t *testing.T) {
 func (h *host) reviewAll(together bool) {
 	size := 1
 	if together {
-		size = len(h.reviews)
+		size = max(1, len(h.reviews))
 	}
 	h.at("curator", h.shared)
 	for some := range slices.Chunk(h.reviews, size) {

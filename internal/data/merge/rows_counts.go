@@ -91,7 +91,7 @@ func (s *step) exposeCancelledCounts(ctx context.Context) error {
 		return nil
 	}
 	versions := counts.Versions{Routes: s.routes, Ours: s.editor, Base: s.base, Theirs: s.theirs}
-	base, err := counts.Compare(s.book, s.catalogs[Theirs], s.stops, s.workOf).ExposeCancelled(ctx, versions, *s.deltas[Theirs])
+	base, err := counts.Compare(s.book, s.catalogs[Theirs], s.stops, s.trueCounts, s.workOf).ExposeCancelled(ctx, versions, *s.deltas[Theirs])
 	if base == nil || err != nil {
 		return err
 	}

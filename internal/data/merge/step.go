@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/definitions"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/data/merge/record"
@@ -39,6 +40,8 @@ type step struct {
 	logs   [3]*moves.Log
 	// stops lead from the base to any commit.
 	stops *moves.Stops
+	// trueCounts has the counts that were changed in the base, since both sides hold their work.
+	trueCounts counts.TrueCounts
 	// reshapers are the commits that may have lost track of a table on each side, once they are needed.
 	reshapers [3][]*history.Commit
 	// unmatched are the tables whose rows turned out not to be found on both sides: the base's, or ours if it lacks one.
@@ -52,6 +55,9 @@ type step struct {
 }
 
 func (s *step) run(ctx context.Context) error {
+	if err := s.takeOutTwiceHeld(ctx); err != nil {
+		return err
+	}
 	if err := s.compare(ctx); err != nil {
 		return err
 	}

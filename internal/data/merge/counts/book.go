@@ -23,10 +23,8 @@ type Book struct {
 	columns []*column
 	// omissions are by the place of their row or table, or by "" if they are about all tables.
 	omissions map[string][]omission
-	// backlogs holds, for each commit that writes held rows again, the work that those are of.
+	// backlogs holds what backlogOf has returned. It has each commit that was read and writes held rows again.
 	backlogs map[chunk.Hash][]*history.Commit
-	// behind holds what history.Graph.WorkBehind has returned.
-	behind map[chunk.Hash][]*history.Commit
 	// unread are the commits whose omissions are not among those yet.
 	unread []*history.Commit
 	finder history.Finder
@@ -66,7 +64,6 @@ func NewBook(g *history.Graph) *Book {
 		numbers:   map[chunk.Hash]int{},
 		omissions: map[string][]omission{},
 		backlogs:  map[chunk.Hash][]*history.Commit{},
-		behind:    map[chunk.Hash][]*history.Commit{},
 	}
 }
 
@@ -108,12 +105,22 @@ func (b *Book) readBacklog(c *history.Commit) error {
 	if !c.WaitsForReview() {
 		return nil
 	}
-	backlog, err := b.graph.BacklogOf(c.Holding())
+	backlog, err := b.backlogOf(c)
 	if err == nil {
-		b.backlogs[c.Hash] = backlog
 		_, err = b.span(backlog)
 	}
 	return err
+}
+
+// backlogOf returns the work that a commit of a split is about.
+func (b *Book) backlogOf(split *history.Commit) (backlog []*history.Commit, err error) {
+	backlog, known := b.backlogs[split.Hash]
+	if !known {
+		if backlog, err = b.graph.BacklogOf(split.Holding()); err == nil {
+			b.backlogs[split.Hash] = backlog
+		}
+	}
+	return backlog, err
 }
 
 // readAdditions enters the additions in some fields under a new number.

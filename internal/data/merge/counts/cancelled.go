@@ -47,6 +47,8 @@ type cancelledSearch struct {
 	// cell is the one that was last asked about.
 	cell  Cell
 	found []place
+	// rebased has the number that the base gets in some of those, where the others become unknown.
+	rebased map[place]value.Value
 }
 
 // ExposeCancelled returns the base's tables, unknown in each count that must clash although a side has the base's number.
@@ -61,7 +63,7 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 			return data.Edit(), nil
 		})
 	}
-	s := &cancelledSearch{Comparison: c}
+	s := &cancelledSearch{Comparison: c, rebased: map[place]value.Value{}}
 	s.tables[record.Base] = builder(in.Base)
 	s.tables[record.Ours] = func() (*table.Editor, error) { return in.Ours, nil }
 	s.tables[record.Theirs] = builder(in.Theirs)
@@ -257,10 +259,16 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 	if err := s.describe(at, keys, moved, values); err != nil {
 		return err
 	}
-	_, changes, err := s.changesTo(s.cell)
+	past, changes, err := s.changesTo(s.cell)
+	if err != nil {
+		return err
+	}
+	if settled, err := s.judgeTwiceHeld(at, past); settled || err != nil {
+		return err
+	}
 	for _, side := range bothSides {
-		if err != nil || values[side].Equal(base) && !changes[side].some {
-			return err
+		if values[side].Equal(base) && !changes[side].some {
+			return nil
 		}
 	}
 	for _, side := range bothSides {
@@ -270,6 +278,25 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 		}
 	}
 	return nil
+}
+
+// judgeTwiceHeld reports whether s.cell is a sum of additions that both sides have split. Where a side's number would be taken
+// for no change, it gives the base the number from which the plain sum is right.
+func (s *cancelledSearch) judgeTwiceHeld(at place, past cellHistory) (bool, error) {
+	splits, err := s.findTwiceHeld(past)
+	if len(splits) == 0 {
+		return false, err
+	}
+	merged, explained, err := s.sumTwiceHeld(s.cell, splits)
+	values := s.cell.Values
+	values[record.Base] = merged
+	base, fits := Sum(values)
+	if explained && fits && !base.Equal(s.cell.Values[record.Base]) {
+		s.found = append(s.found, at)
+		s.rebased[at] = base
+		s.trueCounts.Note(at.table.Columns[at.column].ID, []byte(at.key), s.cell.Values[record.Base])
+	}
+	return explained && fits, err
 }
 
 // describe makes s.cell the one in a place. Its rows have only their keys.
@@ -357,7 +384,9 @@ func (s *cancelledSearch) markedBase(ctx context.Context) (*table.Snapshot, erro
 			return nil, err
 		}
 		key, err := base.storedKey([]byte(at.key))
-		if key != nil {
+		if number, isRebased := s.rebased[at]; key != nil && isRebased {
+			err = setCell(base.rows, key, base.column, number)
+		} else if key != nil {
 			err = rowops.MarkUnknown(base.rows, key, []int{base.column})
 		}
 		if err != nil {
@@ -367,6 +396,15 @@ func (s *cancelledSearch) markedBase(ctx context.Context) (*table.Snapshot, erro
 	e, _ := s.tables[record.Base]() // it has been built
 	data, err := e.Snapshot(ctx)
 	return &data, err
+}
+
+func setCell(rows *table.Rows, key []byte, column int, v value.Value) error {
+	row, err := rowops.Read(rows, key)
+	if row == nil {
+		return err
+	}
+	row[column] = v
+	return rows.Set(key, rows.AppendCells(nil, row))
 }
 
 // findCopy reports whether a side has additions that a copy of a folder committed. It doesn't read all of a long side.

@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
 )
 
 // A Comparison merges the counts of two sides. It is safe for concurrent use.
@@ -27,12 +28,15 @@ type Comparison struct {
 	// stops and adders tell which keys a row that moved has had. adders is nil until a count needs it.
 	stops  *moves.Stops
 	adders map[*moves.Stop]map[int]bool
+	// since holds each split's part of what baseSince returns.
+	since      map[chunk.Hash]span
+	trueCounts TrueCounts
 }
 
 // Compare returns a comparison whose cells are given as a catalog declares them. It calls workOf only when it must.
 // The stops must start from the base.
-func Compare(book *Book, merged *table.Catalog, stops *moves.Stops, workOf func(record.Side) (Work, error)) *Comparison {
-	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), stops: stops, workOf: workOf}
+func Compare(book *Book, merged *table.Catalog, stops *moves.Stops, trueCounts TrueCounts, workOf func(record.Side) (Work, error)) *Comparison {
+	return &Comparison{book: book, toMerged: rowops.NewConverters(merged), stops: stops, workOf: workOf, since: map[chunk.Hash]span{}, trueCounts: trueCounts}
 }
 
 // A Cell is one that both sides changed.
@@ -94,12 +98,12 @@ func (c *Comparison) mergeCount(ctx context.Context, cell Cell, plain Outcome) (
 	if err != nil || !cell.Counter && !added {
 		return plain, err
 	}
-	repeated, err := c.findRepeated(changes)
+	splits, err := c.findTwiceHeld(past)
 	if err != nil {
 		return plain, err
 	}
-	if len(repeated.commits) > 0 {
-		return c.mergeRepeated(ctx, cell, repeated)
+	if len(splits) > 0 {
+		return c.mergeTwiceHeld(ctx, cell, splits)
 	}
 	if sum, ok := addUp(cell, changes); ok {
 		return Outcome{Value: sum}, nil

@@ -6,108 +6,227 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/merge/record"
+	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/chunk"
 )
 
-// A host that was restored may split a sync a second time, and in another way, before it gets the first split back. If
-// each side of a merge holds the same work, or each writes it again, that is one change and counts once.
+// A host that was restored may split a sync a second time, and in another way, before it gets the first split back. The
+// sides' changes then overlap, and can't be added up. So each addition is looked at alone: in any history, one that was held
+// counts once if any of its holds has been accepted, and otherwise not at all.
 
-// repeatedWork is the work that the splits of both sides are about, in one cell.
-type repeatedWork struct {
-	commits []*history.Commit
-	// again says that both sides write it again. Otherwise both hold it.
-	again bool
-}
-
-// findRepeated returns the work that both sides write again in a cell or, if there is none, that both hold there.
-func (c *Comparison) findRepeated(changes [3]change) (repeated repeatedWork, err error) {
-	ours, theirs := changes[record.Ours].omissions, changes[record.Theirs].omissions
-	if len(ours) == 0 || len(theirs) == 0 {
-		return repeated, nil
-	}
-	for _, again := range [...]bool{true, false} {
-		own, err := c.book.workBehind(ours, again)
-		if err != nil {
-			return repeated, err
+// findTwiceHeld returns the splits behind both sides' changes to a cell, if two of them hold the same commit there.
+func (c *Comparison) findTwiceHeld(cell cellHistory) (splits []*history.Commit, err error) {
+	var own [3][]*history.Commit
+	for _, s := range bothSides {
+		for _, o := range c.sides[s].gained.omissionsIn(cell) {
+			own[s] = c.book.withSplitsBehind(own[s], o.by)
 		}
-		other, err := c.book.workBehind(theirs, again)
-		if err != nil {
-			return repeated, err
-		}
-		both := slices.DeleteFunc(own, func(commit *history.Commit) bool {
-			return !slices.ContainsFunc(other, func(same *history.Commit) bool { return same.Hash == commit.Hash })
-		})
-		if len(both) > 0 {
-			return repeatedWork{both, again}, nil
+		if len(own[s]) == 0 {
+			return nil, nil
 		}
 	}
-	return repeated, nil
-}
-
-// workBehind returns the work behind the first commits of splits among some omissions, or behind the second ones.
-func (b *Book) workBehind(omissions []omission, again bool) (work []*history.Commit, err error) {
-	for _, o := range omissions {
-		if o.by.Holding() == nil || o.by.TurnsDown() || o.by.WaitsForReview() != again {
-			continue
+	holders := map[chunk.Hash]chunk.Hash{}
+	splits = slices.Concat(own[record.Ours], own[record.Theirs])
+	for _, split := range splits {
+		backlog, err := c.book.backlogOf(split)
+		if err != nil {
+			return nil, err
 		}
-		behind, known := b.behind[o.by.Hash]
-		if !known {
-			if behind, err = b.graph.WorkBehind(o.by); err != nil {
-				return nil, err
+		for _, held := range backlog {
+			if first, known := holders[held.Hash]; known && first != firstOf(split) {
+				return splits, nil
 			}
-			b.behind[o.by.Hash] = behind
+			holders[held.Hash] = firstOf(split)
 		}
-		work = append(work, behind...)
 	}
-	return work, nil
+	return nil, nil
 }
 
-// mergeRepeated decides a count in which both sides have repeated some work.
-func (c *Comparison) mergeRepeated(ctx context.Context, cell Cell, repeated repeatedWork) (Outcome, error) {
-	shared, err := c.book.span(repeated.commits)
-	if err == nil {
-		err = c.book.readOmissions()
+// withSplitsBehind adds a commit to a list if it is of a split, and likewise each whose held rows it holds again.
+func (b *Book) withSplitsBehind(splits []*history.Commit, c *history.Commit) []*history.Commit {
+	if c.Holding() == nil || c.TurnsDown() || slices.Contains(splits, c) {
+		return splits
 	}
+	splits = append(splits, c)
+	backlog, _ := b.backlogOf(c) // findTwiceHeld asks again, and meets any error
+	for _, earlier := range backlog {
+		if earlier.WaitsForReview() {
+			splits = b.withSplitsBehind(splits, earlier)
+		}
+	}
+	return splits
+}
+
+// firstOf returns the hash of the first commit of a split, given either.
+func firstOf(split *history.Commit) chunk.Hash {
+	if split.WaitsForReview() {
+		return split.Parents[0]
+	}
+	return split.Hash
+}
+
+// TrueCounts has what the base really has in the counts in which the merge has given it another number, by the ID of the
+// column and the key of the row.
+type TrueCounts map[trueCount]value.Value
+
+type trueCount struct {
+	column table.ID
+	key    string
+}
+
+// Note is told of a count that is about to be changed in the base.
+func (t TrueCounts) Note(column table.ID, key []byte, was value.Value) {
+	if _, known := t[trueCount{column, string(key)}]; !known {
+		t[trueCount{column, string(key)}] = was
+	}
+}
+
+// inBase returns what the base really has in a cell.
+func (t TrueCounts) inBase(cell Cell) value.Value {
+	if row := cell.Rows[record.Base]; row != nil && isNumber(cell.Values[record.Base]) {
+		if was, known := t[trueCount{cell.Table.Columns[cell.Column].ID, string(row.Key())}]; known {
+			return was
+		}
+	}
+	return cell.Values[record.Base]
+}
+
+// sumTwiceHeld merges a count for which findTwiceHeld has returned some splits. It reports whether additions explain it.
+func (c *Comparison) sumTwiceHeld(cell Cell, splits []*history.Commit) (_ value.Value, explained bool, err error) {
+	base, err := c.baseSince(splits)
 	if err != nil {
-		return Outcome{}, err
+		return value.Value{}, false, err
 	}
 	past, err := c.locate(cell)
-	if err != nil {
-		return Outcome{}, err
+	ours, theirs := base.with(c.sides[record.Ours].gained), base.with(c.sides[record.Theirs].gained)
+	const both = 3
+	spans := [...]span{record.Base: base, record.Ours: ours, record.Theirs: theirs, both: ours.with(theirs)}
+	var totals [len(spans)]tally
+	for i := 0; i < len(spans) && err == nil; i++ {
+		totals[i], err = spans[i].counted(past)
 	}
-	once, err := shared.added(past)
-	if err != nil {
-		return Outcome{}, err
-	}
-	if !repeated.again {
-		once.sum = -once.sum
-	}
-	repeaters := 0
+	was := c.trueCounts.inBase(cell)
 	for _, s := range bothSides {
-		added, err := c.sides[s].added(past.without(shared))
-		if err != nil {
-			return Outcome{}, err
+		change := tally{sum: totals[s].sum - totals[record.Base].sum, sets: totals[s].sets}
+		if err != nil || len(c.sides[s].Undone) > 0 || !change.explains(was, cell.Values[s]) {
+			return value.Value{}, false, err
 		}
-		if added.explains(cell.Values[record.Base], cell.Values[s]) { // it may have both held the work and written it again
-			continue
-		}
-		added.add(once)
-		if !added.explains(cell.Values[record.Base], cell.Values[s]) {
-			return c.agreeOrClash(ctx, cell)
-		}
-		repeaters++
 	}
-	values := cell.Values
-	if repeaters == len(bothSides) {
-		values[record.Base] = value.Int(values[record.Base].Int() + once.sum)
-	}
-	if sum, fits := Sum(values); fits {
-		return Outcome{Value: sum}, nil
-	}
-	return Outcome{Clashes: true, Adding: record.NoSum}, nil
+	sum, fits := Sum([3]value.Value{record.Base: value.Int(totals[record.Base].sum), record.Ours: was, record.Theirs: value.Int(totals[both].sum)})
+	return sum, fits, nil
 }
 
-// agreeOrClash is mergeRepeated for a count that additions don't explain, as when the repeated work set it.
+// mergeTwiceHeld decides such a count.
+func (c *Comparison) mergeTwiceHeld(ctx context.Context, cell Cell, splits []*history.Commit) (Outcome, error) {
+	if sum, explained, err := c.sumTwiceHeld(cell, splits); explained || err != nil {
+		return Outcome{Value: sum}, err
+	}
+	return c.agreeOrClash(ctx, cell)
+}
+
+// baseSince returns the part of the base that has the work of some splits, and whatever may have left that out.
+func (c *Comparison) baseSince(splits []*history.Commit) (span, error) {
+	all := c.book.newSpan()
+	for _, split := range splits {
+		part, known := c.since[split.Hash]
+		if !known {
+			before, err := c.book.graph.LoadAll(split.Holding().Bases)
+			if err != nil {
+				return all, err
+			}
+			commits, err := c.book.graph.Ancestry(before...).MissingOf(telling(), c.sides[record.Ours].Bases...)
+			if err != nil {
+				return all, err
+			}
+			if part, err = c.book.span(commits); err != nil {
+				return all, err
+			}
+			c.since[split.Hash] = part
+		}
+		all = all.with(part)
+	}
+	return all, c.book.readOmissions()
+}
+
+// with returns a span that has the commits of two.
+func (s span) with(other span) span {
+	s.has = slices.Clone(s.has)
+	for number, has := range other.has {
+		if has {
+			s.add(number)
+		}
+	}
+	return s
+}
+
+// counted returns the tally of those of a span's additions to a cell that stand.
+func (s span) counted(cell cellHistory) (total tally, err error) {
+	standing := s.with(s)
+	for _, o := range s.omissionsIn(cell) {
+		left, err := o.left()
+		for i := 0; i < len(left) && err == nil; i++ {
+			if standing.contains(left[i]) {
+				standing.has[s.book.numbers[left[i].Hash]], err = s.stands(left[i], cell)
+			}
+		}
+		if err != nil {
+			return total, err
+		}
+	}
+	for _, list := range append([][]addition{cell.single}, cell.lists...) {
+		standing.addUp(&total, list)
+	}
+	return total, nil
+}
+
+// stands reports whether a span has what a commit did to a cell.
+func (s span) stands(c *history.Commit, cell cellHistory) (bool, error) {
+	if !s.contains(c) {
+		return false, nil
+	}
+	isHeld, isAccepted := false, false
+	for _, o := range s.omissionsIn(cell) {
+		left, err := o.left()
+		if o.by.WaitsForReview() {
+			left, err = s.book.backlogOf(o.by)
+		}
+		if err != nil {
+			return false, err
+		}
+		switch {
+		case !slices.ContainsFunc(left, func(other *history.Commit) bool { return other.Hash == c.Hash }):
+		case o.by.WaitsForReview():
+			if !isAccepted {
+				isAccepted, err = s.writesAgain(o.by, c, cell)
+			}
+		case o.by.Holding() != nil && !o.by.TurnsDown():
+			isHeld = true
+		default:
+			if isOut, err := s.stands(o.by, cell); isOut || err != nil {
+				return false, err
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return isAccepted || !isHeld, nil
+}
+
+// writesAgain reports whether the second commit of a split stands, and brings back what one of its backlog did to a cell.
+func (s span) writesAgain(second, c *history.Commit, cell cellHistory) (bool, error) {
+	if stands, err := s.stands(second, cell); !stands || err != nil {
+		return false, err
+	}
+	backlog, err := s.book.span(s.book.backlogs[second.Hash])
+	if err != nil {
+		return false, err
+	}
+	return backlog.stands(c, cell)
+}
+
+// agreeOrClash is mergeTwiceHeld for a count that additions don't explain, as when the repeated work set it.
 func (c *Comparison) agreeOrClash(ctx context.Context, cell Cell) (_ Outcome, err error) {
 	clashes := !cell.Values[record.Ours].Equal(cell.Values[record.Theirs])
 	for i := 0; i < len(bothSides) && !clashes && err == nil; i++ {
@@ -117,11 +236,4 @@ func (c *Comparison) agreeOrClash(ctx context.Context, cell Cell) (_ Outcome, er
 		return Outcome{Clashes: true, Adding: record.TookSide}, err
 	}
 	return Outcome{Value: cell.Values[record.Ours]}, err
-}
-
-// without returns a cell's history without the additions of a span.
-func (h cellHistory) without(s span) cellHistory {
-	all := slices.Concat(slices.Concat(h.lists...), h.single)
-	rest := slices.DeleteFunc(all, func(a addition) bool { return a.by < len(s.has) && s.has[a.by] })
-	return cellHistory{single: rest, omissions: h.omissions}
 }
