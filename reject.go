@@ -31,7 +31,7 @@ type Rejection struct {
 	Authors []string `json:"authors"`
 	// Commit turned it down, and its author is the curator.
 	Commit Commit `json:"commit"`
-	// MayReturn is set for rescued work that may belong on another branch. Its owner is not told, and can still put it back.
+	// MayReturn is set for rescued work that may belong on another branch. Its owner can still put it back on that one.
 	MayReturn bool `json:"may_return,omitempty"`
 }
 
@@ -71,36 +71,46 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if err != nil {
 		return nil, err
 	}
-	astray := history.Refs{}
+	var astray []string
 	for i := range chosen {
 		chosen[i].Name = strings.TrimPrefix(chosen[i].Name, d.from+"/")
 		o.Heads[chosen[i].Name] = chosen[i].Commit.Hash.String()
 		if remote.MayBelongElsewhere(chosen[i].Name, chosen[i].Commit.Hash, d.Branch) {
-			astray[chosen[i].Name] = chosen[i].Commit.Hash
+			astray = append(astray, chosen[i].Name)
 		}
 	}
 	if 0 < len(astray) && len(astray) < len(chosen) {
-		return nil, fmt.Errorf("%s may belong on another branch, so reject it apart from the work that is meant for %s", astray.Names()[0], d.Branch)
+		return nil, fmt.Errorf("%s may belong on another branch, so reject it apart from the work that is meant for %s", astray[0], d.Branch)
 	}
-	c, err := db.repo.Reject(ctx, d.shared, chosen, who, rejectionPrefix+why)
-	if err != nil {
-		return nil, err
+	together := len(chosen)
+	if len(astray) > 0 { // each may belong somewhere else
+		together = 1
 	}
-	rejected, err := rejectionsIn(db.repo.Graph, c)
-	if err != nil {
-		return nil, err
+	var rejected []Rejection
+	var last *history.Commit
+	rejections := map[string]*history.Commit{}
+	for some := range slices.Chunk(chosen, together) {
+		if last, err = db.repo.Reject(ctx, d.shared, some, who, rejectionPrefix+why); err != nil {
+			return nil, err
+		}
+		rejections[some[0].Name] = last
+		more, err := rejectionsIn(db.repo.Graph, last)
+		if err != nil {
+			return nil, err
+		}
+		rejected = append(rejected, more...)
 	}
 	for i := range rejected {
 		rejected[i].MayReturn = len(astray) > 0
 	}
 	err = db.onRemote(ctx, d.from, func(client *remote.Client) (err error) {
 		if len(astray) > 0 {
-			err = client.Dismiss(ctx, astray, c)
+			err = client.Dismiss(ctx, rejections)
 		} else {
-			_, err = client.Push(ctx, d.Branch, c)
+			_, err = client.Push(ctx, d.Branch, last)
 		}
 		if err == nil {
-			_, err = pushFiles(ctx, client, c.Hash)
+			_, err = pushFiles(ctx, client, last.Hash)
 		}
 		return err
 	})

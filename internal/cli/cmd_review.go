@@ -89,7 +89,7 @@ func (a *app) reject(ctx context.Context, db *tabletrail.DB, o tabletrail.Review
 		p.line("rejected %s; commit %s still has its work", r.Branch, tabletrail.Hash(r.Head).Short())
 		p.line("  that was the work of %s", strings.Join(r.Authors, ", "))
 		if r.MayReturn {
-			p.line("  it was rescued, so this only ends its wait: nobody is told, and a laptop that has it can still put it back on the branch that it came from")
+			p.line("  it was rescued, so it may have come from another branch than main, and a laptop that has it can still put it back there")
 		}
 	}
 	return errors.Join(p.Flush(), err)

@@ -57,6 +57,11 @@ func (w *Work) MergeAll(ctx context.Context, sources []Source, who Authorship, m
 	if len(sources) == 1 && w.isUpstream(sources[0].Name) {
 		return w.mergeAs(ctx, sources, conflict.Plain, who, message, history.Field{Tag: history.TagPulled})
 	}
+	return w.mergeChosen(ctx, sources, who, message)
+}
+
+// mergeChosen is MergeAll for a merge that is no pull.
+func (w *Work) mergeChosen(ctx context.Context, sources []Source, who Authorship, message string) (MergeOutcome, error) {
 	mode := conflict.Plain
 	if w.Branch == MainBranch {
 		mode = conflict.Guarded

@@ -4,6 +4,6 @@
 
 **Cause.** G41's fix took all the ancestors of her merge's other parents as accepted.
 
-**Fix.** That fix is undone, so G41 is open again.
+**Fix.** Only what her merge brought, and its first parent lacked, counts as accepted.
 
 **Test.** `guards/curators-own-merge-holds-the-crews-syncs`.

@@ -14,4 +14,4 @@ The tester of the latest fixes of moves and recovery, a model, found two cases i
 - The owner put the branch back with `push`, which closed no rescued branch. A push and a lander now share one rule. The test is `pushed-side-branch-stays-rescued`.
 - The rejection came first, and entered `main`'s history. The rejection of rescued work that is not known to be meant for that branch is now kept under a hidden ref. It withdraws only the recovery's guess. The test is `early-rejection-voids-side-branch`.
 
-The owner hears nothing of such a rejection. If his laptop still has the commit on `main`, his next sync offers it as it would have with no recovery. Such a branch can't be rejected in one call with ordinary ones.
+If the commit comes back as a head of `main`, the rejection lands after all: see H54. Such a branch can't be rejected in one call with ordinary ones.

@@ -115,15 +115,23 @@ func (s *syncer) carry(ctx context.Context, host remote.Fetched) (remote.Fetched
 		return host, err
 	}
 	cargo, err := s.cargo(host.Refs, s.client.AtHome())
+	if s.client.AtHome() && err == nil {
+		cargo, err = s.withoutMerged(ctx, host.Refs, cargo)
+	}
 	for len(cargo) > 0 && err == nil {
 		var next int
 		if next, err = s.nextOf(cargo, host.Refs); err != nil {
 			break
 		}
-		if err = s.carryOne(ctx, host, cargo[next]); err == nil {
+		load := cargo[next]
+		cargo = slices.Delete(cargo, next, next+1)
+		var settled bool
+		if settled, err = s.isSettledLater(ctx, host.Refs, load, cargo); settled || err != nil {
+			continue
+		}
+		if err = s.carryOne(ctx, host, load); err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 		}
-		cargo = slices.Delete(cargo, next, next+1)
 	}
 	return host, err
 }

@@ -1,0 +1,76 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/rules"
+	"tabletrail/internal/remote"
+	"tabletrail/internal/repo"
+	"tabletrail/internal/storage/chunk"
+)
+
+// isSettledLater reports whether a load clashes with a host that has these refs, and a member has settled that in a later tip: one of the
+// cargo, or the laptop's own. The load then travels inside that tip. Sent before it, it would be held, and only a curator may
+// answer for what is held, so all that the crew has built on the answer would wait.
+func (s *syncer) isSettledLater(ctx context.Context, refs history.Refs, load remote.Load, cargo []remote.Load) (bool, error) {
+	if !s.client.AppliesRules() || refs[load.Branch].IsZero() || refs[repo.MainBranch].IsZero() {
+		return false, nil
+	}
+	later, err := s.tipsThatAnswer(ctx, refs, load, append(slices.Clone(cargo), remote.Load{Branch: s.branch, Tip: s.tip}))
+	if len(later) == 0 || err != nil {
+		return false, err
+	}
+	if clashes, err := s.client.ClashesOn(ctx, refs, remote.Work{Branch: load.Branch, Tip: load.Tip}); !clashes {
+		return false, err
+	}
+	for _, tip := range later {
+		if clashes, err := s.client.ClashesOn(ctx, refs, remote.Work{Branch: load.Branch, Tip: tip}); !clashes || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// tipsThatAnswer returns those of some tips in which somebody who is no curator has settled a merge of a load's work.
+func (s *syncer) tipsThatAnswer(ctx context.Context, refs history.Refs, load remote.Load, tips []remote.Load) (later []*history.Commit, err error) {
+	g := s.client.Repo.Graph
+	var heads []*history.Commit
+	for _, l := range tips {
+		if l.Branch == load.Branch {
+			heads = append(heads, l.Tip)
+		}
+	}
+	shared, err := g.LoadAll([]chunk.Hash{refs[load.Branch], refs[repo.MainBranch]})
+	if err != nil {
+		return nil, err
+	}
+	answers, err := g.Ancestry(shared[0], load.Tip).MissingOf(history.Deciding(), heads...)
+	if len(answers) == 0 || err != nil {
+		return nil, err
+	}
+	inForce, err := rules.At(ctx, g, shared[0], shared[1])
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range answers {
+		if answer.Resolutions.IsZero() || !inForce.Guarded() || inForce.Trusts(answer.Author) {
+			continue
+		}
+		if has, err := g.IsAncestor(load.Tip, answer); err != nil {
+			return nil, err
+		} else if !has {
+			continue
+		}
+		for _, head := range heads { // the first that has the answer is the first to be sent
+			if has, err := g.IsAncestor(answer, head); err != nil {
+				return nil, err
+			} else if has {
+				later = append(later, head)
+				break
+			}
+		}
+	}
+	return later, nil
+}
