@@ -3,7 +3,7 @@
 # commit. Both sync, and north is merged. Right: only Ben's rejected row stays out, and he is told. Control: she rejects them one by one.
 . "$(dirname "$0")/lib.sh"
 start "CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT)"; curated; joins ben; joins caz
-save ben "INSERT INTO t VALUES (-1, '')"; save caz "INSERT INTO t VALUES (-2, '')"; must on ben sync; must on office sync
+must on ben sync; must on office sync
 edit ben "INSERT INTO t VALUES (1, $BIG)"; must on ben push
 must on caz switch -c north; edit caz "INSERT INTO t VALUES (2, $BIG)"; must on caz push origin north
 rm host/manifest; must on office remote recover; must on office sync
@@ -16,4 +16,4 @@ fi
 edit ben "INSERT INTO t VALUES (3, 'later')"
 works ben sync; grep -q "wrong river" "$W/said" || wrong "Ben is not told"
 works caz sync; works office sync; works office merge origin/north; works office sync; works office verify --merges
-look; want "the rows on main" "$(ask new "SELECT id FROM t WHERE id > 0")" "2 3"
+look; want "the rows on main" "$(ask new "SELECT id FROM t")" "2 3"
