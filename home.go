@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
@@ -28,6 +29,9 @@ type HomeOptions struct {
 // SetHome makes a remote the survey's home. It answers ErrWhichHome, which needs no network, or moves the home: the new
 // one gets all that the old one has, and that becomes a carrier. The error may wrap ErrNotCurator.
 func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
+	if err := db.requireNotEmptied(name); err != nil && o.Force {
+		return err
+	}
 	err := db.nameHome(ctx, name, o)
 	if !o.Force || !errors.Is(err, remote.ErrHostReplaced) {
 		return err
@@ -41,6 +45,18 @@ func (db *DB) SetHome(ctx context.Context, name string, o HomeOptions) error {
 	}
 	if err := db.nameHome(ctx, name, o); err != nil {
 		return errors.Join(err, db.takeBackHome(name))
+	}
+	return nil
+}
+
+// requireNotEmptied refuses the home's own remote if its folder is empty. Naming it again would put nothing there.
+func (db *DB) requireNotEmptied(name string) error {
+	notes, err := db.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	if stored := notes.Remotes[name]; stored.Role == repo.Home && dial.LooksEmptied(stored) {
+		return fmt.Errorf("%s is the survey's home already, and its folder %s is empty: plug its drive in, or recover it", name, stored.URL)
 	}
 	return nil
 }

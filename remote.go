@@ -111,7 +111,7 @@ func (db *DB) storeRemote(name string, stored repo.Remote, mayReplace func(old r
 }
 
 // RemoveRemote forgets a host, which itself is left as it is. It refuses a carrier from which this copy still has others'
-// work to take home.
+// work to take home, and a host to which it has yet to give back lost work.
 func (db *DB) RemoveRemote(name string) error {
 	w, err := db.repo.View()
 	if err != nil {
@@ -124,6 +124,11 @@ func (db *DB) RemoveRemote(name string) error {
 	if len(stranded) > 0 {
 		left := fmt.Errorf("%s has work by %s that this laptop has yet to take home", name, stranded[0].Tip.Author)
 		return remedy.CarryFirst.For(left, ": sync with the survey's home first")
+	}
+	if lost, err := remote.HasLostWork(db.repo, w.Metadata.Remotes[name]); err != nil {
+		return err
+	} else if lost {
+		return fmt.Errorf("%s has lost work that this laptop has yet to put back: recover it and sync first, or remove it by force", name)
 	}
 	return db.DiscardRemote(name)
 }

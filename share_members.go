@@ -33,8 +33,14 @@ func (db *DB) ShareMembers(ctx context.Context) (shared bool, err error) {
 		return false, err
 	}
 	home := w.Metadata.HomeRemote()
+	who, err := db.sign(w)
+	if err != nil {
+		return false, err
+	}
+	self := w.Metadata.Self(who.Author)
+	isOwnChange := func(c *history.Commit) bool { return isAboutMembers(c) && self.Is(c.Author) } // others' may be lost, or from a stick
 	unsaved, _, err := inspect.Unsaved(w, repo.Survey)
-	if err != nil || !slices.ContainsFunc(unsaved, isAboutMembers) {
+	if err != nil || !slices.ContainsFunc(unsaved, isOwnChange) {
 		return err == nil, err
 	}
 	if slices.ContainsFunc(unsaved, func(c *history.Commit) bool { return !isAboutMembers(c) }) {

@@ -149,7 +149,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	var news []News
 	done, err := land.Sync(ctx, host, land.Options{
 		Who:        who,
-		KeepEdits:  o.KeepEdits,
+		KeepEdits:  o.KeepEdits || o.Message != "", // another writer may have gone on since that commit
 		Understudy: db.understudy(),
 		Hurried:    ship.MaySend(before.Metadata, host.Name),
 		Saved:      files.rowsSaved(o),

@@ -28,11 +28,15 @@ type console struct {
 	out   io.Writer
 	width func() int
 
+	// mu is held while the terminal is written to, which may block for as long as its user likes.
 	mu      sync.Mutex
+	drawn   int  // the length of the bar that is on the screen
+	midLine bool // other output has not ended its line
+
+	// listing guards the rest. It is never held during a write, so that no work waits for the terminal.
+	listing sync.Mutex
 	tasks   []*progress.Task
 	busy    time.Time // since when there have been tasks
-	drawn   int       // the length of the bar that is on the screen
-	midLine bool      // other output has not ended its line
 	timer   *time.Timer
 }
 
@@ -59,8 +63,8 @@ func isTerminal(stream any) bool {
 }
 
 func (c *console) watch(t *progress.Task) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.listing.Lock()
+	defer c.listing.Unlock()
 	c.tasks = append(slices.DeleteFunc(c.tasks, ended), t)
 	if c.timer == nil {
 		c.busy, c.timer = time.Now(), time.AfterFunc(quietFor, c.redraw)
@@ -72,12 +76,24 @@ func ended(t *progress.Task) bool {
 	return ended
 }
 
+// nextBar returns the bar to draw, and plans the one after it. It reports false if there is no task.
+func (c *console) nextBar() (string, bool) {
+	c.listing.Lock()
+	defer c.listing.Unlock()
+	if c.tasks = slices.DeleteFunc(c.tasks, ended); len(c.tasks) == 0 {
+		c.timer = nil
+		return "", false
+	}
+	c.timer.Reset(redrawEvery)
+	return bar(c.tasks[0], time.Since(c.busy)), true
+}
+
 func (c *console) redraw() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.tasks = slices.DeleteFunc(c.tasks, ended); len(c.tasks) == 0 {
+	text, busy := c.nextBar()
+	if !busy {
 		c.erase()
-		c.timer = nil
 		return
 	}
 	if !c.midLine {
@@ -85,12 +101,11 @@ func (c *console) redraw() {
 		if width <= 0 {
 			width = 80
 		}
-		line := []rune(bar(c.tasks[0], time.Since(c.busy)))
+		line := []rune(text)
 		line = line[:min(len(line), width-1)]
 		fmt.Fprintf(c.out, "\r%-*s", min(c.drawn, width-1), string(line))
 		c.drawn = len(line)
 	}
-	c.timer.Reset(redrawEvery)
 }
 
 func (c *console) erase() {
@@ -103,7 +118,9 @@ func (c *console) erase() {
 func (c *console) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.listing.Lock()
 	c.tasks = nil
+	c.listing.Unlock()
 	c.erase()
 }
 

@@ -118,3 +118,17 @@ func TestEveryCommandHasAnExampleAndIsInTheReference(t *testing.T) {
 	}
 	visit((&app{}).rootCommand())
 }
+
+func TestWorkDoesNotWaitForAStoppedTerminal(t *testing.T) {
+	screen, terminal := io.Pipe()
+	c := &console{out: terminal, width: func() int { return 60 }}
+	written := make(chan error)
+	go func() {
+		_, err := io.WriteString(&stream{console: c, to: terminal}, "saved\n")
+		written <- err
+	}()
+	must.Get(screen.Read(make([]byte, 1))) // the write is now stuck halfway
+	progress.Start(progress.Watch(t.Context(), c.watch), "merging", progress.Rows, 5).End()
+	screen.Close()
+	<-written
+}

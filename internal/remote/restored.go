@@ -91,6 +91,12 @@ func (h holdings) addLostMains(lost []Load, seen *mirror) (_ []Load, err error) 
 	return lost, nil
 }
 
+// HasLostWork reports whether the laptop knows a remote to have lost something, and has yet to put that back.
+func HasLostWork(r *repo.Repo, stored repo.Remote) (bool, error) {
+	m, err := loadMirror(r.Store, stored)
+	return err == nil && (stored.Rewound || len(m.Lost) > 0), err
+}
+
 // lostMains returns the heads of main that the home had judged, and that are to be put back.
 func (m *mirror) lostMains() (heads []chunk.Hash) {
 	for _, name := range m.Lost.Names() {

@@ -47,6 +47,14 @@ func (v *View) HasLander() bool {
 
 // ReadManifest reads the manifest, and returns a view that is at least as new as any swap that ended before the call.
 func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
+	v, err := client.readManifestOnce(ctx)
+	if format.IsDamage(err) { // one answer of a link or a proxy proves no damage
+		return client.readManifestOnce(ctx)
+	}
+	return v, err
+}
+
+func (client *Client) readManifestOnce(ctx context.Context) (*View, error) {
 	client.mu.Lock()
 	known := client.latest
 	least := client.newest

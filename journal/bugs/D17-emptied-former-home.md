@@ -12,3 +12,5 @@
 The tester of the fixes of moves and recovery, a model, found that one bad bit in a former home's manifest had the same effect. A former home now keeps each later naming in a file under `home/` too, and a recovery goes by the latest. The test is `former-home-is-recovered-as-second-home`. It costs one small file for each move, and one listing for each recovery.
 
 A home that 0.3.0 moved gets that file when somebody runs `remote home` with both hosts in reach.
+
+`emptied-former-home-becomes-a-second-home` shows what is left, and is expected to fail.

@@ -8,3 +8,5 @@
 - **Cost.** If a restore goes unnoticed, work that landed under 0.3.0 and comes back by stick is judged again, and may wait.
 
 One case is left. If 0.3.0 pushed to a copied stick, and that work first goes home after a recovery, it passes for work that the home had lost. Nothing on the stick tells the two apart.
+
+`old-push-to-copied-stick-lands-after-a-recovery` shows it, and is expected to fail.

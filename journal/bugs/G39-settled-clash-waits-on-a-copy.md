@@ -8,3 +8,5 @@
 - **Cost.** One trial merge when the home has news of that branch for a copy. Not measured.
 
 In that one case the copy's rules judge the home's work on the branch together with the sync, so `most-rows` may hold it there. Telling copies of every branch of the home would end that, but would change what each laptop takes for the survey's branches.
+
+`copied-stick-sums-a-settled-side-branch` shows that case, and is expected to fail.

@@ -18,3 +18,5 @@ These cures were weighed too.
 - Raising a landing's time to this laptop's last fetch keeps one laptop's answer, but then laptops disagree.
 - Refusing every date after the newest landing is sound, but refuses yesterday in a quiet week.
 - The manifest's own time on the host is the true one, and the next swap could record it. But a restore changes that time, and a folder's is set by the same slow clock.
+
+`late-asker-gets-another-answer-for-a-past-date` shows what is left, and is expected to fail.

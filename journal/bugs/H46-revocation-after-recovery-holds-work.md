@@ -6,3 +6,5 @@
 - **Fix.** A key that came only with its revocation is left out of that hearing, so his joining is judged by his invitation.
 - **Tests.** `curator-who-revokes-after-recovery-cannot-put-back`.
 - **Cost.** None.
+
+`members revoke` then said that a revocation which had landed had yet to. It had taken the lost join of another laptop for a change of its own, and now counts only its own. `landed-revocation-is-called-unlanded` shows it.

@@ -7,4 +7,4 @@
 - **Tests.** `rejected-rescued-work-waits-again-after-restore`.
 - **Cost.** None.
 
-The tester once saw a second lost log bring the branch back too. That has not been traced.
+The tester once saw a second lost log bring the branch back too. That has not been traced, and `rejected-rescued-work-waits-again-after-second-loss`, which plays it, passes.

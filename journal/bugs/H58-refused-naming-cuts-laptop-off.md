@@ -6,3 +6,5 @@
 - **Fix.** A failed naming puts the remote back as it was. A program that is killed between the two steps doesn't, and `remote set` with the same address then mends it.
 - **Tests.** `refused-forced-naming-cuts-laptop-off-from-home`.
 - **Cost.** None.
+
+`killed-forced-naming-cuts-laptop-off-from-home` shows the kill, and is expected to fail.

@@ -13,4 +13,10 @@ The tester of landing and format 4, a model, had such a sync end with "nothing w
 
 It now downloads its own entry first. If that is whole, the work still counts as saved, and a second try that fails leaves the laptop only behind. Otherwise the sync exits 6, since its work may be on this laptop alone. `set-aside-sync-exits-5-and-lands` shows it. The cost is one download of the work, which was not timed.
 
-A later tester, a model, showed the two cases in which sending again fails, which are open. `testdata/faults/open.txt` names the scripts.
+## When sending again fails
+
+A later tester, a model, showed two such cases.
+
+If the branch was deleted, the host keeps its commits, so the work is saved whatever the second try does. That sync now exits 0, and says that it is behind. `sync-of-branch-deleted-after-saved-exits-6` shows it.
+
+The other is open. If the host has lost the pack since `saved`, and the work can't be sent again, the sync still exits 6. Exit 0 would be easy, but the laptop then knows that it may have the only copy, and a script might wipe it on that word. `set-aside-sync-says-saved-and-exits-6` is expected to fail.

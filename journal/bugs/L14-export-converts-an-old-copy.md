@@ -2,6 +2,8 @@
 
 **Found by** the tester of the nodes' and the laptop's fixes, a model.
 
-So do `verify --remote` and `review --list`. L5's fix lets a reader skip its cache, but these save records that later commands need, so skipping them would be worse. They would have to save in the copy's own format. No fix was tried.
+So do `verify --remote` and `review --list`. L5's fix lets a reader skip its cache, but these save records that later commands need, so skipping them would be worse.
+
+We looked at leaving the copy's format number as it is. But all exports are in one record, and all that was fetched in another, and each is rewritten in the new form. The earlier release would then go on with records that it may misread, where now it refuses. Writing both forms would be code that serves only old programs. The guide now names these commands, which is no fix.
 
 **Test.** `laptop/export-converts-an-old-copy`, which is expected to fail.

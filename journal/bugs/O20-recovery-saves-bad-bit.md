@@ -12,3 +12,5 @@
 The tester of the fixes of moves and recovery, a model, found that a plain pack of an earlier format, which has no checksum, could still give a commit that nobody made. A recovery now passes over such a commit if the laptop saw its original on the host: one with the same parents and tables, and the same author or time, that no surviving pack has. The test is `recovery-invents-commit-from-old-pack`.
 
 Equal parents and tables alone would not do, since two people may each add 5 to one count. If the recovering laptop never fetched the original, the garbled commit is all that is left of that work, and it waits.
+
+We tried to show that case with a script, by turning bits of a sync that the recovering laptop had not fetched. No try gave such a commit, so it has no test.

@@ -9,4 +9,4 @@ This is partly open.
 - **Tests.** `remote-set-to-old-copy-makes-sound-home-look-restored`.
 - **Cost.** One more request in that case, which waits for a host that is gone. It was not measured.
 
-The mistake is still accepted while the home is out of reach. No script shows that. Nothing is lost, and recovering the home mends it.
+The mistake is still accepted while the home is out of reach. `remote-set-to-old-copy-while-home-is-away` shows that, and is expected to fail. Nothing is lost, and recovering the home mends it.

@@ -18,7 +18,8 @@ type Passed struct {
 // PassedIn looks for such commits among those with which main moved from one head to the next. One move may stand for
 // many syncs, as after a restore. So it names only a commit that is a breach by itself under all the rules that the move
 // has known, in a move with no hold or decision. The move must be such a breach without the rows that curators changed in it.
-// A commit answers only for the rows that the move changed, and that it was the last to write.
+// A commit answers only for the rows that the move changed, and that it was the last to write. Writing back what
+// a row had earlier in the move is no writing, and a row that the move added counts as added.
 func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Commit, commits []*history.Commit) (passed []Passed, err error) {
 	inForce, err := At(ctx, g, before, before)
 	if !inForce.Guarded() || err != nil {
@@ -56,7 +57,7 @@ func PassedIn(ctx context.Context, g *history.Graph, before, after *history.Comm
 	if err != nil {
 		return nil, err
 	}
-	return writers.whoMade(ctx, g, breaches, suspects, versions)
+	return writers.whoMade(ctx, g, move, breaches, suspects, versions)
 }
 
 // breachesWithout is breachesIn, without the rows that some commits changed, and the tables and views that they defined.
@@ -118,8 +119,15 @@ func writersOf(ctx context.Context, g *history.Graph, move table.Delta, commits 
 }
 
 // keysEditedBy returns the rows that those of some commits which are no merges have changed. They are given oldest first.
+// A row that is written back has the writer that it had then.
 func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (lastWriters, error) {
+	type state struct {
+		table      table.ID
+		key, cells uint64
+		exists     bool
+	}
 	edited := lastWriters{}
+	earlier := map[state]*history.Commit{}
 	for _, c := range commits {
 		if len(c.Parents) > 1 {
 			continue
@@ -137,7 +145,13 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 				if err != nil {
 					return nil, err
 				}
-				edited[id][history.CellsDigest(change.Key)] = c
+				key := history.CellsDigest(change.Key)
+				earlier[state{id, key, history.CellsDigest(change.Old), change.Old != nil}] = edited[id][key]
+				writer, isBack := earlier[state{id, key, history.CellsDigest(change.New), change.New != nil}]
+				if !isBack {
+					writer = c
+				}
+				edited[id][key] = writer
 			}
 		}
 	}
@@ -145,7 +159,7 @@ func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Comm
 }
 
 // whoMade returns the suspects that are by themselves one of some breaches, under each version and their own rules.
-func (w lastWriters) whoMade(ctx context.Context, g *history.Graph, breaches []Breach, suspects []*history.Commit, versions []Rules) (passed []Passed, err error) {
+func (w lastWriters) whoMade(ctx context.Context, g *history.Graph, move table.Delta, breaches []Breach, suspects []*history.Commit, versions []Rules) (passed []Passed, err error) {
 	for _, c := range suspects {
 		parent, err := g.Load(c.Parents[0])
 		if err != nil {
@@ -163,7 +177,14 @@ func (w lastWriters) whoMade(ctx context.Context, g *history.Graph, breaches []B
 		if err != nil {
 			return nil, err
 		}
-		if at := slices.IndexFunc(own, func(b Breach) bool { return slices.ContainsFunc(breaches, b.Is) }); at >= 0 {
+		if len(own) == 0 {
+			continue
+		}
+		net, err := breachesIn(ctx, w.rowsOf(c, move), versions...)
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(own, func(b Breach) bool { return slices.ContainsFunc(breaches, b.Is) && slices.ContainsFunc(net, b.Is) }); at >= 0 {
 			passed = append(passed, Passed{Commit: c, Breach: own[at]})
 		}
 	}

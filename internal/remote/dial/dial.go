@@ -51,7 +51,9 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 		return nil, err
 	}
 	options := placeOf(stored)
-	options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
+	if open.IsFolder(stored.URL) { // it has no clock but the laptop's
+		options.Date, _ = time.Parse(time.RFC3339, os.Getenv("TABLETRAIL_DATE")) // whoever signs refuses a wrong one
+	}
 	if os.Getenv("TABLETRAIL_TRACE") != "" {
 		began := time.Now()
 		options.Trace = func(format string, args ...any) {

@@ -33,7 +33,11 @@ func (s *syncer) attest(ctx context.Context, host remote.Fetched, lost *history.
 	if passes, err := passesOn(ctx, g, main, lost); passes || err != nil {
 		return lost, err
 	}
-	signed, err := s.landOn(ctx, base, lost)
+	joined, err := s.joinOn(ctx, lost)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := s.landOn(ctx, base, joined)
 	if signed == nil {
 		return lost, err
 	}
@@ -41,6 +45,15 @@ func (s *syncer) attest(ctx context.Context, host remote.Fetched, lost *history.
 		return lost, err
 	}
 	return signed, nil
+}
+
+// joinOn returns a commit that also lists this laptop's key. One that has only read, or not yet synced, is not listed, and so can't vouch.
+func (s *syncer) joinOn(ctx context.Context, c *history.Commit) (*history.Commit, error) {
+	w, err := s.client.Repo.View()
+	if err != nil {
+		return nil, err
+	}
+	return w.JoinElsewhere(ctx, c, s.sign())
 }
 
 // membersChanged reports whether names are proved at a commit, with other members or curators than an earlier one has.

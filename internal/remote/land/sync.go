@@ -146,6 +146,8 @@ func (s *syncer) runOrRepeat(ctx context.Context) error {
 		return err
 	}
 	isKept := errors.Is(err, errSetAside) && s.undecided != nil && s.isWholeOnHost(ctx, s.undecided.ID)
+	wasDeleted := errors.Is(err, errBranchGone) && s.stage > unsaved
+	saved := s.report
 	err = s.run(ctx)
 	if errors.Is(err, errSetAside) {
 		err = fmt.Errorf("%w twice: %s", err, s.report.SentAgain)
@@ -153,6 +155,10 @@ func (s *syncer) runOrRepeat(ctx context.Context) error {
 	switch {
 	case err == nil || s.stage > unsaved:
 		return err
+	case wasDeleted && !errors.Is(err, remote.ErrRewound): // a deleted branch's commits stay on the host
+		s.report = saved
+		s.stage = merged
+		return fmt.Errorf("%w, and the host keeps its commits. The next sync makes the branch again: %w", errBranchGone, err)
 	case isKept && !errors.Is(err, remote.ErrRewound):
 		s.report.Outcome = Queued
 		s.report.SentAgain = ""

@@ -22,6 +22,9 @@ const readAhead = 6
 func readList(ctx context.Context, b bucket.Bucket, s format.Shipment) ([]value.File, error) {
 	name := s.List.ListName()
 	got, err := b.Get(ctx, name, bucket.GetOptions{Length: s.List.Size})
+	if err == nil && format.Checksum(got.Data) != s.List.Sum { // one answer of a link or a proxy proves no damage
+		got, err = b.Get(ctx, name, bucket.GetOptions{Length: s.List.Size})
+	}
 	if err != nil {
 		return nil, asDamage(name, err)
 	}

@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# The office moves the home, and later empties the old folder. Ana was away throughout, and recovers that folder without asking anybody.
+# Expected: she is not told that her work is at home. CONTROL=1: the old folder is left as it is.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id INTEGER PRIMARY KEY)" ana; curated; must on ana sync
+must on office remote add second "$W/second"; must on office sync second; must on office remote home second
+if triggered; then rm -rf host; mkdir host; fi
+edit ana "INSERT INTO t VALUES (1)"
+refused 'moved|curator' ana remote recover && exit 0
+works ana sync --json; grep -q '"home":true' "$W/said" && wrong "the survey has two homes, and her work is on the one that nobody reads"
+exit 0

@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Ben's first work lands after a backup, which is then restored. The office recovers the host, and revokes Ben before it syncs.
+# Right: if a new clone has the revocation, she is not told that it has yet to land. Control: she syncs before she revokes.
+. "$(dirname "$0")/lib.sh"
+start "CREATE TABLE t (id TEXT PRIMARY KEY)"; curated
+joins ana; joins ben; save ana "INSERT INTO t VALUES ('ana monday')"; must on office sync
+backup; save ana "INSERT INTO t VALUES ('ana tuesday')"; must on ben sync; save ben "INSERT INTO t VALUES ('ben tuesday')"; must on ana sync; must on office sync; restore
+must on office remote recover
+triggered || must on office sync
+runs office members revoke ben@example.org; told=$(grep -c "once it has landed" "$W/said")
+look; [ "$(ask new "SELECT state FROM trail_members WHERE email = 'ben@example.org'")" = revoked ] || exit 0
+want "lines that say that it has not landed" "$told" 0
