@@ -56,12 +56,29 @@ func (j *judge) fetchShowsTheQueue(read *Call) {
 // keepsAsOfItsHead is keeps for the branches that a read saw, but for a sync with the head that it says the laptop has.
 // Work that waited whole is no part of that head, and may have left its review branch for a later one.
 func (j *judge) keepsAsOfItsHead(read, c *Call) bool {
-	if !read.Report.UpToDate || j.waitsWhole(c) {
+	if !read.Report.UpToDate || j.waitsWhole(c) || j.leftReviewAfter(read, c.offered()) {
 		return j.keeps(read.Seen, c)
 	}
 	seen := maps.Clone(read.Seen)
 	seen[read.Branch] = read.Report.Head
 	return j.keeps(seen, c)
+}
+
+// leftReviewAfter reports whether a review or a rejection brought a commit to the branch that a sync fetched, and is not in the
+// head that the sync reports. The commit then waited whole, though its own call may have ended before it heard so.
+func (j *judge) leftReviewAfter(read *Call, commit string) bool {
+	if j.has(read.Report.Head, commit) {
+		return false
+	}
+	for hash, merge := range j.Commits {
+		if len(merge.Parents) < 2 || !j.has(read.Seen[read.Branch], hash) || !j.has(hash, commit) || j.has(merge.Parents[0], commit) {
+			continue
+		}
+		if deed := j.deedOf(hash); deed.Reviews || deed.Rejects {
+			return true
+		}
+	}
+	return false
 }
 
 // savedStays checks acknowledged work for a shared branch, in review or not. Other branches may be deleted: order checks those.

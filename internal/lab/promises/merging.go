@@ -18,7 +18,7 @@ const placeRow = `CASE WHEN kind = 'rule' THEN '' WHEN row_key IS NULL THEN 'no 
 	ELSE coalesce(ours, theirs) ->> 'work' END`
 
 // aboutAKey picks the conflict rows about a member's laptop, which may be among work that was rejected, or have been revoked
-// twice. The ledger knows none.
+// twice. The ledger follows none.
 const aboutAKey = "table_name = 'trail_keys' AND (kind = 'delete' OR kind = 'cell' AND column_name = 'revoked')"
 
 // A question is the conflict rows that one source has at one place.
@@ -113,7 +113,7 @@ func (l *laptop) headOf(source string) string {
 func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answer) {
 	for range 20 * len(sources) {
 		if l.Proved {
-			l.ask(nil, "sql", "UPDATE trail_conflicts SET take = iif(ours IS NULL, 'theirs', 'ours') WHERE "+aboutAKey)
+			answers = append(answers, l.answerAboutKeys()...)
 		}
 		open := l.questions()
 		if len(open) == 0 {
@@ -128,6 +128,16 @@ func (l *laptop) answerAll(sources []string, name string) (answers []ledger.Answ
 	}
 	l.must(errors.New(l.machine.Name + "'s conflict rows keep coming back"))
 	return nil
+}
+
+// answerAboutKeys keeps the side that has a value, in each conflict row about a member's laptop.
+func (l *laptop) answerAboutKeys() (answers []ledger.Answer) {
+	const take = "iif(ours IS NULL, 'theirs', 'ours')"
+	for _, row := range query[struct{ Source, Take string }](l, "SELECT DISTINCT source, "+take+" AS take FROM trail_conflicts WHERE "+aboutAKey) {
+		answers = append(answers, ledger.Answer{Source: l.headOf(row.Source), Place: ledger.Place{Table: ledger.Keys, Row: "key"}, Take: ledger.Take(row.Take)})
+	}
+	l.ask(nil, "sql", "UPDATE trail_conflicts SET take = "+take+" WHERE "+aboutAKey)
+	return answers
 }
 
 // answer gives each question a statement of its own, as a person's script would.

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"tabletrail/internal/data/history"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -22,12 +24,15 @@ type carrying struct {
 	*process
 	// due is what the stick had been given when the sync began or, for a sync with the home, what the laptop had of that.
 	due []queued
+	// refs are the host's when the sync began.
+	refs history.Refs
 }
 
 func (p *process) beginCarrying() (c carrying) {
 	c.process = p
 	p.world.locked(func() {
 		c.due = slices.Clone(p.laptop.toCarry)
+		c.refs = maps.Clone(p.host.audit.refs)
 		if p.host == p.world.stick {
 			c.due = slices.Clone(p.world.onStick)
 		}
@@ -49,7 +54,7 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 		}
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
-			wasGone := a.refs[work.branch].IsZero() || a.deletedAt[work.branch] > 0
+			wasGone := c.refs[work.branch].IsZero() || a.deletedAt[work.branch] > 0
 			return a.holdsSaved(work.branch, work.tip) || wasGone && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}

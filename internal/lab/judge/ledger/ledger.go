@@ -128,6 +128,8 @@ type Ledger struct {
 	splits      []*split
 	rejections  []rejection
 	acceptances []acceptance
+	// laymenOnKeys are the nodes in which somebody who is no curator answered a conflict row in Keys.
+	laymenOnKeys set
 	// joins has, for a backlog, the commits that take rows that wait into it.
 	joins    map[string][]string
 	takesAll map[string]bool

@@ -13,6 +13,8 @@ var (
 	species = Place{Table: "species", Row: "new"}
 	block   = Place{Table: "stock", Row: "block"}
 	fresh   = Place{Table: "stock", Row: "new"}
+
+	laptopsKey = Place{Table: Keys, Row: "key"}
 )
 
 // A tale builds a graph whose commits have names for hashes. It starts at "base".
@@ -125,6 +127,12 @@ func (s tale) wantWhole(tip string, b Branch, shared string, want bool) {
 }
 
 var trueTales = map[string]func(tale){
+	"a rule holds a member's answer about a laptop's key": func(s tale) {
+		s.set("ann", "base", note)
+		s.set("bob", "base", far)
+		s.Add("cy", Commit{Parents: []string{"ann", "bob"}, Deed: Deed{Answers: []Answer{{Source: "bob", Place: laptopsKey, Take: Ours}}}})
+		s.review("done", "base", "cy", Theirs, Place{Table: Keys})
+	},
 	"a clash holds its row, and the rest lands": func(s tale) {
 		s.set("ann", "base", note)
 		s.work("bob", "base", writes{note: {Value: "bob"}, far: {Value: "bob"}, count: {Kind: Adds, Value: "5"}})
@@ -233,6 +241,12 @@ var wrongTales = []struct {
 	name, fault string
 	tell        func(tale)
 }{
+	{"a rule holds a curator's answer about a laptop's key", "holds nothing of trail_keys", func(s tale) {
+		s.set("ann", "base", note)
+		s.set("bob", "base", far)
+		s.review("ines", "ann", "bob", Ours, laptopsKey)
+		s.review("done", "base", "ines", Theirs, Place{Table: Keys})
+	}},
 	{"two writes merge cleanly", "picked a side", func(s tale) {
 		s.set("ann", "base", note)
 		s.set("bob", "base", note)

@@ -78,6 +78,9 @@ func (m *step) run() {
 		if s := m.stories[p]; s != nil && !slices.Contains(stories, s) {
 			stories = append(stories, s)
 		}
+		if p.Table == Keys && p.Row != "" && !m.deed.Curator {
+			m.laymenOnKeys = m.laymenOnKeys.with(m.node.number)
+		}
 		if p.Row == "" {
 			m.want(OnlyClashesWait, m.holdsAnyOf(p.Table), "%.12s had a conflict row for a rule, which holds nothing of %s", m.node.hash, p.Table)
 		}
@@ -91,6 +94,9 @@ func (m *step) run() {
 }
 
 func (m *step) holdsAnyOf(table string) bool {
+	if table == Keys {
+		return m.theirs.minus(m.ours).meets(m.laymenOnKeys)
+	}
 	for s := range m.held {
 		if s.Table == table {
 			return true

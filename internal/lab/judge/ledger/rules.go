@@ -2,6 +2,9 @@ package ledger
 
 import "slices"
 
+// Keys is the table of members' laptops. The ledger follows none of its rows, but only curators may decide about them.
+const Keys = "trail_keys"
+
 // Rules are those of a survey that names curators. Under the zero value no rule holds anything.
 type Rules struct {
 	// Locked is a table that only curators change.

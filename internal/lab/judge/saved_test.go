@@ -1,0 +1,26 @@
+package judge
+
+import (
+	"testing"
+
+	"tabletrail/internal/lab/judge/ledger"
+)
+
+// Ana's sync is killed once it is saved. Ben's later sync is up to date without her work, and then fetches a merge that has it.
+func TestASyncMayLackOnlyWorkThatWaitedForReview(t *testing.T) {
+	for message, mayLack := range map[string]bool{rejection + "no": true, cleanReview: true, "Merge 1 sync into main": false} {
+		r := &Record{
+			Commits: map[string]Commit{"root": {}, "ana": {Parents: []string{"root"}}, "merge": {Parents: []string{"root", "ana"}, Message: message}},
+			Works:   []*Work{{Name: "no", Deed: ledger.Deed{Rejects: true}}},
+			Calls: []*Call{
+				{Laptop: "ana", Verb: "sync", Branch: Main, Sent: "ana", Start: 1, Saved: 2, End: 3, Exit: Killed},
+				{Laptop: "ben", Verb: "sync", Branch: Main, Sent: "root", Start: 4, End: 5, Seen: map[string]string{Main: "merge"}},
+			},
+			Final: map[string]string{Main: "merge"},
+		}
+		r.Calls[1].Report = Report{UpToDate: true, Head: "root"}
+		if v := newJudge(r).apply(check{run: (*judge).savedStays}); (len(v.Broken) == 0) != mayLack {
+			t.Errorf("after %q: %q", message, v.Broken)
+		}
+	}
+}
