@@ -35,16 +35,16 @@ func (o *order) findCorrections() error {
 	if len(found) == 0 {
 		return nil
 	}
-	before, beforeErr := o.countAlike(x, o.base, found)
-	after, afterErr := o.countAlike(x, o.rows, found)
+	before, beforeErr := o.countAlike(x, o.base, found, nil)
+	after, afterErr := o.countAlike(x, o.rows, found, nil)
+	lost, lostErr := o.countAlike(x, o.base, found, sure)
 	o.corrected = map[string]bool{}
 	for _, c := range found {
 		hasRival := before[c.was] > 1 || after[c.is] > 1 || c.was != c.is && before[c.is]+after[c.was] > 0
-		// The row itself has joined each of those, so one that is no larger for it has lost a row that fits as well.
-		hasLostRival := slices.ContainsFunc(c.near, func(s series) bool { return before[s] >= after[s] })
+		hasLostRival := slices.ContainsFunc(c.near, func(s series) bool { return lost[s] > 0 })
 		o.corrected[string(c.key)] = !hasRival && !hasLostRival
 	}
-	return errors.Join(beforeErr, afterErr)
+	return errors.Join(beforeErr, afterErr, lostErr)
 }
 
 // corrections also returns the file's line for each row of the base that has kept its values, and zero for the rest.
@@ -108,8 +108,8 @@ func (o *order) inPlace(found []correction, sure []int64) (placed []correction) 
 	return placed
 }
 
-// countAlike counts some rows by the series of the corrections.
-func (o *order) countAlike(x *rowIndex, rows tree.Tree, found []correction) (map[series]int, error) {
+// countAlike counts some rows by the series of the corrections. It passes over those that have a line in sure.
+func (o *order) countAlike(x *rowIndex, rows tree.Tree, found []correction, sure []int64) (map[series]int, error) {
 	counts := map[series]int{}
 	for _, c := range found {
 		counts[c.was] = 0
@@ -119,7 +119,10 @@ func (o *order) countAlike(x *rowIndex, rows tree.Tree, found []correction) (map
 		}
 	}
 	cursor := rows.Cursor()
-	for ok := cursor.Seek(nil); ok; ok = cursor.Next() {
+	for at, ok := 0, cursor.Seek(nil); ok; at, ok = at+1, cursor.Next() {
+		if at < len(sure) && sure[at] > 0 {
+			continue
+		}
 		row, err := origin.Decode(o.layout, cursor.Key(), cursor.Value())
 		if err != nil {
 			return nil, err
