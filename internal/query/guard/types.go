@@ -31,6 +31,7 @@ func (p *guarding) collations(e, left *syntax.Expr, others []*syntax.Expr, scope
 			origins = append(origins, listed[i])
 		}
 		p.truths(operands, origins)
+		p.uuids(operands, origins)
 		// SQLite takes the collation of a column on the left. Any spelling of a date is to be equal whichever side it is on.
 		typed := slices.IndexFunc(origins, func(o origin) bool { return o.collation.OfType() })
 		if typed < 0 || typed == 0 && origins[0].direct || slices.ContainsFunc(operands, hasCollate) {
@@ -52,6 +53,19 @@ func (p *guarding) truths(operands []*syntax.Expr, origins []origin) {
 	}
 	for _, operand := range operands {
 		p.fail(lite.GuardTruth(&p.rewrite, operand, origins[boolean].name))
+	}
+}
+
+// uuids makes a UUID equal its 16 bytes.
+func (p *guarding) uuids(operands []*syntax.Expr, origins []origin) {
+	if !slices.ContainsFunc(origins, func(o origin) bool { return o.kind == value.KindUUID }) {
+		return
+	}
+	for i, operand := range operands {
+		mayBeBytes := origins[i].kind == value.KindBlob || origins[i].kind == 0 && operand.Kind != syntax.Column && !operand.IsString()
+		if mayBeBytes && !hasCollate(operand) {
+			lite.SpellUUID(&p.rewrite, operand)
+		}
 	}
 }
 
