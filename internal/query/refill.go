@@ -67,7 +67,7 @@ func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refillin
 	}
 	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources)}
 	m.findOriginals(r, was, count < had)
-	return r, nil
+	return r, m.noteUnlistedEmptying(r, had-count)
 }
 
 // findOriginals gives a refilling the rows to compare with. shrunk says that the table has fewer rows than it was committed with.
@@ -96,6 +96,31 @@ func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool 
 	}
 	filledFrom := origins(query, m.table.Layout, sources)
 	return !slices.ContainsFunc(m.table.KeyColumns, func(i int) bool { return filledFrom[i] != i })
+}
+
+// noteUnlistedEmptying is for a table that has shrunk by some rows, which a relative may bring back. The vacated keys lack
+// those that an import, the page or an undone commit deleted. If they are too few, and no row is left as it was, the table
+// counts as emptied.
+func (m *modification) noteUnlistedEmptying(r *refilling, shrunk int64) error {
+	id := m.table.ID
+	if r.committed == nil || !r.mayReturn || shrunk <= 0 || m.next.wasEmptied(id) || m.next.Work.Facts.Refilled(id) || len(m.relativesRead()) == 0 {
+		return nil
+	}
+	if listed, err := m.next.vacatedIn(id).Count(); listed >= shrunk || err != nil {
+		return err
+	}
+	rows, err := m.table.Tree(m.engine.ctx)
+	if err != nil {
+		return err
+	}
+	cursor := rows.Cursor()
+	for cursor.Next() {
+		if _, equal, err := r.committed.find(write.Row{Key: cursor.Key(), Cells: cursor.Value()}); equal || err != nil {
+			return err
+		}
+	}
+	m.next.noteEmptied(id)
+	return cursor.Err()
 }
 
 // noteTypedRows compares the rows that have been put under vacated keys, as if the refilling had inserted them.

@@ -13,4 +13,5 @@ The first fix guessed those instead: all rows, if some were gone and none was as
 
 **The cost.** `DELETE` and `REPLACE` write each key that they vacate to one more tree, which the commit drops. Deleting half of a million rows took 1.5 s of processor time on a busy machine, where it took 0.9 s before.
 
-A row that was deleted on the page or by an import, or in a commit that `undo` took back, is not on the list. One that is typed in its place before the refill reads as an edit, as it does with no refill.
+A row that was deleted on the page or by an import, or in a commit that `undo` took back, is not on the list. So the guess is still made where the list is too short for the rows that are gone (`merges/row-imported-before-a-refill-takes-an-edit`).
+If a table is only partly emptied in those ways, a row that is typed in before the refill still reads as an edit, as it does with no refill.

@@ -6,7 +6,7 @@ A tester of the late fixes, a model, found it. The fix of M61 brought it in.
 
 **The cause.** `noteTypedRows` took a table that had shrunk, and had no row left as it was, for one that was emptied.
 
-**The fix.** It no longer guesses. The working set lists the keys that were deleted, and only rows under those are compared, as [M61](M61-typed-row-beside-a-refill.md) describes.
+**The fix.** The working set lists the keys that SQL deleted, and only rows under those are compared. The guess is left for deletions that the list lacks, as [M61](M61-typed-row-beside-a-refill.md) describes.
 An earlier fix kept the guess for a query that read a copy, so that one which read an archive still gave the tangle.
 
 **Test.** `merges/additions-clash-beside-a-copied-row`, `merges/additions-clash-beside-a-row-from-an-archive` and `merges/copied-rows-merge-beside-a-deletion`.
