@@ -55,9 +55,28 @@ func (c carrying) checkSaved(tip chunk.Hash) {
 		c.expect(func(a *auditor) bool {
 			c.world.result.Counts["tips that were due at home"]++
 			wasGone := c.refs[work.branch].IsZero() || a.deletedAt[work.branch] > 0
-			return a.holdsSaved(work.branch, work.tip) || wasGone && a.reachable.Has(work.tip)
+			return a.holdsSaved(work.branch, work.tip) || c.isQueuedInAnswer(a, work) || wasGone && a.reachable.Has(work.tip)
 		}, "said saved, and the home lacks %s, which it had from the stick", work.tip.Short())
 	}
+}
+
+// isQueuedInAnswer reports whether a member has settled a merge of some work, in an entry of the queue. Where curators are
+// named, such work goes home inside that answer.
+func (c carrying) isQueuedInAnswer(a *auditor, work queued) bool {
+	g := c.repo.Graph
+	isAnswer := func(merge *history.Commit) bool {
+		deed := c.world.deeds[merge.Message]
+		found, _ := g.Ancestry(merge).Find(work.tip) // after an error the work is asked for by itself
+		return len(deed.Answers) > 0 && !deed.Curator && found != nil
+	}
+	for _, entry := range a.queue {
+		if tip, err := g.Load(entry.tip); err == nil && entry.branch == work.branch && c.world.Rules {
+			if commits, _ := g.Ancestry().Missing(tip); slices.ContainsFunc(commits, isAnswer) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // goesOnFrom reports whether a tip has earlier work of its own author's, which then needs no entry of its own.

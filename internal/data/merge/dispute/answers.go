@@ -233,7 +233,9 @@ func (m Merge) tookInLater(a, b Place) (bool, error) {
 		work, err := m.Common.Find(review.Answer.TheirCommit)
 		had := true
 		if work != nil {
-			had, err = m.Graph.IsAncestor(work, other.Commit)
+			had, err = remember(&m.Memory.descends, [2]chunk.Hash{other.Commit.Hash, work.Hash}, func() (bool, error) {
+				return m.Graph.IsAncestor(work, other.Commit)
+			})
 		}
 		if !had || err != nil {
 			return err == nil, err

@@ -14,6 +14,8 @@ type Memory struct {
 	accepted map[[3]chunk.Hash]sharedWork
 	// unheard says whether the first commit has work that the second writes again, and has not heard of that split.
 	unheard map[[2]chunk.Hash]bool
+	// descends says whether the first commit has the second.
+	descends map[[2]chunk.Hash]bool
 	// shown says whether the first commit shows any of the work that the second takes out or holds.
 	shown map[[2]chunk.Hash]bool
 	// movers has what moversBehind returns.
