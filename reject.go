@@ -82,35 +82,50 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 	if 0 < len(astray) && len(astray) < len(chosen) {
 		return nil, fmt.Errorf("%s may belong on another branch, so reject it apart from the work that is meant for %s", astray[0], d.Branch)
 	}
-	together := len(chosen)
-	if len(astray) > 0 { // each may belong somewhere else
-		together = 1
+	if len(astray) > 0 {
+		return db.dismiss(ctx, d, chosen, who, why)
 	}
-	var rejected []Rejection
-	var last *history.Commit
-	rejections := map[string]*history.Commit{}
-	for some := range slices.Chunk(chosen, together) {
-		if last, err = db.repo.Reject(ctx, d.shared, some, who, rejectionPrefix+why); err != nil {
-			return nil, err
-		}
-		rejections[some[0].Name] = last
-		more, err := rejectionsIn(db.repo.Graph, last)
+	c, rejected, err := db.writeRejection(ctx, d, chosen, who, why)
+	if err != nil {
+		return nil, err
+	}
+	return db.sendRejections(ctx, d, rejected, c, func(client *remote.Client) error {
+		_, err := client.Push(ctx, d.Branch, c)
+		return err
+	})
+}
+
+// dismiss rejects rescued branches, each by a commit of its own, since each may belong somewhere else.
+func (db *DB) dismiss(ctx context.Context, d *desk, chosen []repo.Source, who repo.Authorship, why string) (rejected []Rejection, err error) {
+	commits := map[string]*history.Commit{}
+	for _, src := range chosen {
+		c, more, err := db.writeRejection(ctx, d, []repo.Source{src}, who, why)
 		if err != nil {
 			return nil, err
 		}
+		commits[src.Name] = c
 		rejected = append(rejected, more...)
 	}
 	for i := range rejected {
-		rejected[i].MayReturn = len(astray) > 0
+		rejected[i].MayReturn = true
 	}
-	err = db.onRemote(ctx, d.from, func(client *remote.Client) (err error) {
-		if len(astray) > 0 {
-			err = client.Dismiss(ctx, rejections)
-		} else {
-			_, err = client.Push(ctx, d.Branch, last)
-		}
-		if err == nil {
-			_, err = pushFiles(ctx, client, last.Hash)
+	return db.sendRejections(ctx, d, rejected, commits[chosen[0].Name], func(client *remote.Client) error { return client.Dismiss(ctx, commits) })
+}
+
+func (db *DB) writeRejection(ctx context.Context, d *desk, chosen []repo.Source, who repo.Authorship, why string) (*history.Commit, []Rejection, error) {
+	c, err := db.repo.Reject(ctx, d.shared, chosen, who, rejectionPrefix+why)
+	if err != nil {
+		return nil, nil, err
+	}
+	rejected, err := rejectionsIn(db.repo.Graph, c)
+	return c, rejected, err
+}
+
+// sendRejections calls send, and then sends the files that are due with a commit. It returns the rejections if they are saved.
+func (db *DB) sendRejections(ctx context.Context, d *desk, rejected []Rejection, c *history.Commit, send func(*remote.Client) error) ([]Rejection, error) {
+	err := db.onRemote(ctx, d.from, func(client *remote.Client) (err error) {
+		if err = send(client); err == nil {
+			_, err = pushFiles(ctx, client, c.Hash)
 		}
 		return err
 	})

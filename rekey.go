@@ -160,6 +160,8 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 	switch {
 	case errors.Is(err, remote.ErrEmpty):
 		return fmt.Errorf("there is no survey at %s: check the address, or first copy the host's files there", stored.URL)
+	case err == nil && old.Role == repo.Carrier && old.URL != stored.URL && m.NamesItself() && m.Home.Address == dial.AddressOf(stored):
+		return errHomeForCarrier // though the carrier may be a copy of it
 	case err != nil || m.Holds(own) || m.Succeeds(own):
 		return err
 	}

@@ -129,7 +129,7 @@ func (f *fileSync) carry(ctx context.Context, report *SyncReport) {
 	if report.Home || report.Behind != nil || ctx.Err() != nil {
 		return
 	}
-	taken, err := ship.Carry(ctx, f.host)
+	taken, err := ship.Carry(ctx, f.host, f.before.Metadata)
 	report.FilesToCarry = FileCount(taken)
 	if err != nil {
 		report.Notes = append(report.Notes, fmt.Sprint("this laptop can't take all of the crew's files along: ", err))

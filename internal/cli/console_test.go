@@ -130,5 +130,7 @@ func TestWorkDoesNotWaitForAStoppedTerminal(t *testing.T) {
 	must.Get(screen.Read(make([]byte, 1))) // the write is now stuck halfway
 	progress.Start(progress.Watch(t.Context(), c.watch), "merging", progress.Rows, 5).End()
 	screen.Close()
-	<-written
+	if err := <-written; err == nil {
+		t.Error("the write was never stuck")
+	}
 }

@@ -209,6 +209,12 @@ func Undelivered(r *repo.Repo, n *repo.Metadata) ([]Load, error) {
 // so the others can't be counted on.
 func OnlyCarriedFrom(w *repo.Work, carrier string) (only []Load, err error) {
 	cargo, err := Undelivered(w.Repo, w.Metadata)
+	if stored := w.Metadata.Remotes[carrier]; stored.Role == repo.Carrier && stored.Branches != stored.Delivered && err == nil {
+		var home history.Refs
+		if home, err = w.Metadata.RemoteBranches(repo.Survey); err == nil {
+			cargo, err = newHoldings(w.Repo, home).addUnrecorded(cargo, w.Metadata, carrier)
+		}
+	}
 	own := newHoldings(w.Repo, history.Refs{repo.MainBranch: w.Branches[repo.MainBranch]})
 	for _, l := range cargo {
 		if l.Carrier == carrier && err == nil {
@@ -307,12 +313,36 @@ func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) 
 		return nil, err
 	}
 	lacking, err := set.Missing(heads...)
-	for _, c := range tipsAmong(lacking, heads) {
+	if err != nil {
+		return nil, err
+	}
+	tips, err := landedFirst(h.repo, branches, tipsAmong(lacking, heads))
+	for _, c := range tips {
 		if err == nil {
 			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: repo.MainBranch, Commit: c.Hash})
 		}
 	}
 	return cargo, err
+}
+
+// landedFirst puts the tips that a host's main has before those that wait there. Sent in the order of their making, a
+// waiting one might arrive before the work that it clashed with, or the revocation for which it was held.
+func landedFirst(r *repo.Repo, branches history.Refs, tips []*history.Commit) ([]*history.Commit, error) {
+	main := r.Graph.Ancestry()
+	if err := r.AddHeads(main, refsWhere(branches, func(name string) bool { return name == repo.MainBranch })); err != nil {
+		return nil, err
+	}
+	var landed, waiting []*history.Commit
+	for _, c := range tips {
+		if has, err := main.Contains(c); err != nil {
+			return nil, err
+		} else if has {
+			landed = append(landed, c)
+		} else {
+			waiting = append(waiting, c)
+		}
+	}
+	return append(landed, waiting...), nil
 }
 
 // tipsAmong returns those of some commits that are heads, or that were merged by a lander which recorded no tips. The

@@ -18,7 +18,7 @@ func (r Rules) MeddledWith(shared *history.Ancestry, commits, heads []*history.C
 	}
 	isEarlier := map[chunk.Hash]bool{}
 	if slices.ContainsFunc(commits, func(c *history.Commit) bool { return settles(c) && !r.Trusts(c.Author) }) {
-		if isEarlier, err = earlierWork(shared, commits, heads); err != nil {
+		if isEarlier, err = r.earlierWork(shared, commits, heads); err != nil {
 			return nil, err
 		}
 	}
@@ -35,7 +35,12 @@ func (r Rules) MeddledWith(shared *history.Ancestry, commits, heads []*history.C
 }
 
 // earlierWork returns, for each sync that waits whole, the last of its author's commits in it that is among some others.
-func earlierWork(shared *history.Ancestry, commits, heads []*history.Commit) (map[chunk.Hash]bool, error) {
+// What main has doesn't wait, though another branch may lack it.
+func (r Rules) earlierWork(shared *history.Ancestry, commits, heads []*history.Commit) (map[chunk.Hash]bool, error) {
+	if r.main != nil {
+		shared = shared.Clone()
+		shared.Add(r.main)
+	}
 	among := map[chunk.Hash]bool{}
 	for _, c := range commits {
 		among[c.Hash] = true

@@ -121,41 +121,49 @@ func writersOf(ctx context.Context, g *history.Graph, move table.Delta, commits 
 // keysEditedBy returns the rows that those of some commits which are no merges have changed. They are given oldest first.
 // A row that is written back has the writer that it had then.
 func keysEditedBy(ctx context.Context, g *history.Graph, commits []*history.Commit) (lastWriters, error) {
-	type state struct {
-		table      table.ID
-		key, cells uint64
-		exists     bool
-	}
 	edited := lastWriters{}
-	earlier := map[state]*history.Commit{}
+	earlier := map[rowState]*history.Commit{}
 	for _, c := range commits {
 		if len(c.Parents) > 1 {
 			continue
 		}
 		own, err := g.OwnDelta(ctx, c)
+		for i := 0; i < len(own.Tables) && err == nil; i++ {
+			err = edited.enter(c, own.Tables[i], earlier)
+		}
 		if err != nil {
 			return nil, err
 		}
-		for _, t := range own.Tables {
-			id := t.Layout().ID
-			if edited[id] == nil {
-				edited[id] = map[uint64]*history.Commit{}
-			}
-			for change, err := range t.Rows {
-				if err != nil {
-					return nil, err
-				}
-				key := history.CellsDigest(change.Key)
-				earlier[state{id, key, history.CellsDigest(change.Old), change.Old != nil}] = edited[id][key]
-				writer, isBack := earlier[state{id, key, history.CellsDigest(change.New), change.New != nil}]
-				if !isBack {
-					writer = c
-				}
-				edited[id][key] = writer
-			}
-		}
 	}
 	return edited, nil
+}
+
+// A rowState is one version of a row, by digests.
+type rowState struct {
+	table      table.ID
+	key, cells uint64
+	exists     bool
+}
+
+// enter takes in a commit's changes to a table. earlier has the writer of each version that has been replaced.
+func (w lastWriters) enter(c *history.Commit, t table.TableDelta, earlier map[rowState]*history.Commit) error {
+	id := t.Layout().ID
+	if w[id] == nil {
+		w[id] = map[uint64]*history.Commit{}
+	}
+	for change, err := range t.Rows {
+		if err != nil {
+			return err
+		}
+		key := history.CellsDigest(change.Key)
+		earlier[rowState{id, key, history.CellsDigest(change.Old), change.Old != nil}] = w[id][key]
+		writer, isBack := earlier[rowState{id, key, history.CellsDigest(change.New), change.New != nil}]
+		if !isBack {
+			writer = c
+		}
+		w[id][key] = writer
+	}
+	return nil
 }
 
 // whoMade returns the suspects that are by themselves one of some breaches, under each version and their own rules.

@@ -124,7 +124,11 @@ func (s shipping) carry(ctx context.Context, h *remote.Client) error {
 	if !s.world.Photos || s.host != s.world.stick {
 		return nil
 	}
-	taken, err := ship.Carry(ctx, h)
+	notes, err := s.repo.Metadata()
+	if err != nil {
+		return err
+	}
+	taken, err := ship.Carry(ctx, h, notes)
 	s.world.locked(func() {
 		s.world.result.Counts["photos: taken from the stick"] += taken.Files
 		if err == nil && !s.fs.Crashed() {

@@ -58,19 +58,26 @@ func (s *syncer) tipsThatAnswer(ctx context.Context, refs history.Refs, load rem
 		if answer.Resolutions.IsZero() || !inForce.Guarded() || inForce.Trusts(answer.Author) {
 			continue
 		}
-		if has, err := g.IsAncestor(load.Tip, answer); err != nil {
+		tip, err := firstWith(g, heads, load.Tip, answer)
+		if err != nil {
 			return nil, err
-		} else if !has {
-			continue
 		}
-		for _, head := range heads { // the first that has the answer is the first to be sent
-			if has, err := g.IsAncestor(answer, head); err != nil {
-				return nil, err
-			} else if has {
-				later = append(later, head)
-				break
-			}
+		if tip != nil {
+			later = append(later, tip)
 		}
 	}
 	return later, nil
+}
+
+// firstWith returns the first of some heads that has an answer, or nil if there is none or the answer doesn't follow some work.
+func firstWith(g *history.Graph, heads []*history.Commit, work, answer *history.Commit) (*history.Commit, error) {
+	if follows, err := g.IsAncestor(work, answer); !follows {
+		return nil, err
+	}
+	for _, head := range heads {
+		if has, err := g.IsAncestor(answer, head); has || err != nil {
+			return head, err
+		}
+	}
+	return nil, nil
 }

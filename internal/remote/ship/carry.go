@@ -20,8 +20,8 @@ import (
 // carrier downloads the files that were sent there and that home lacks, and owes them as if they were its own. A laptop
 // that knows home to have a shipment's files leaves a receipt, so that nobody carries them again unless home loses them.
 
-// Carry is for a laptop that has caught up with a carrier. It counts the files that it took on.
-func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) {
+// Carry is for a laptop that has caught up with a carrier. before is what it had noted until then. It counts the files that it took on.
+func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (taken Tally, err error) {
 	r := client.Repo
 	n, err := r.Metadata()
 	if err != nil || n.Remotes[client.Name].Shipments.IsZero() {
@@ -39,8 +39,14 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 	isLost := func(key format.FileKey) bool { return lost[key] }
 	// A former home's shipments are not marked for carrying. Only a laptop that knows the new one can tell which it lacks.
 	takesUnmarked := len(n.RemotesThatAre(repo.Home)) > 0 && !client.IsCopyOfHome()
+	older, err := olderThanHome(r, before, client.Name)
+	if err != nil {
+		return taken, err
+	}
+	isDue := map[format.FileName]bool{}
 	waiting := distinct(ledgerOf(r, n, client.Name), func(s format.Shipment, delivered bool) bool {
-		return (s.Kind == format.ForHome || takesUnmarked) && !delivered || slices.ContainsFunc(s.Keys, isLost)
+		isDue[s.List.FileName] = (s.Kind == format.ForHome || takesUnmarked) && !delivered || slices.ContainsFunc(s.Keys, isLost)
+		return isDue[s.List.FileName] || older[s.List.FileName]
 	})
 	task := progress.Start(ctx, "fetching the crew's files", progress.Bytes, 0)
 	defer task.End()
@@ -48,7 +54,9 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 	var damage error
 	err = eachWithLacking(waiting, atHome(r, n), func(s format.Shipment, lacking map[format.FileKey]bool) error {
 		if len(lacking) == 0 {
-			receipts = append(receipts, s.Receipt())
+			if isDue[s.List.FileName] {
+				receipts = append(receipts, s.Receipt())
+			}
 			return nil
 		}
 		err := takeOn(ctx, client, s, lacking, func(f value.File) {
@@ -64,6 +72,23 @@ func Carry(ctx context.Context, client *remote.Client) (taken Tally, err error) 
 		err = leaveReceipts(ctx, client, receipts)
 	}
 	return taken, cmp.Or(err, settle(ctx, r), damage)
+}
+
+// olderThanHome returns a carrier's shipments if the laptop has synced with the home since it saw them. What that lacks of
+// those it has lost, whatever a receipt or a copy of its files says.
+func olderThanHome(r *repo.Repo, n *repo.Metadata, carrier string) (map[format.FileName]bool, error) {
+	stored := n.Remotes[carrier]
+	if stored.Delivered.IsZero() || stored.Delivered != stored.Branches || len(n.RemotesThatAre(repo.Home)) == 0 {
+		return nil, nil
+	}
+	older := map[format.FileName]bool{}
+	for s, err := range distinct(ledgerOf(r, n, carrier), anyShipment) {
+		if err != nil {
+			return nil, err
+		}
+		older[s.List.FileName] = true
+	}
+	return older, nil
 }
 
 // eachWithLacking passes each of some shipments to use, with those of its keys that another ledger lacks.

@@ -134,7 +134,7 @@ func (m *Merger) noteHandedOver(b *Batch) {
 func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	began := time.Now()
 	onItsWay := m.last != nil && !m.last.spent.Load()
-	host, err := m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
+	host, err := m.catchUp(ctx)
 	if err == nil {
 		err = m.track(host.Refs)
 	}
@@ -165,6 +165,23 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 	}
 	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
 	return b, b.ship(ctx)
+}
+
+// catchUp downloads what the log has gained, which may be a large push. Once the merger has begun, it starves meanwhile, as it
+// does while it waits for entries.
+func (m *Merger) catchUp(ctx context.Context) (remote.Fetched, error) {
+	m.mu.Lock()
+	was := m.progress.StarvedSince
+	if was.IsZero() && m.progress.Generation > 0 {
+		m.progress.StarvedSince = time.Now()
+	}
+	m.mu.Unlock()
+	defer func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.progress.StarvedSince = was
+	}()
+	return m.Client.CatchUpUntil(ctx, m.Client.Current(), nil)
 }
 
 // sortOut returns the entries that have been downloaded, and notes those that are absent. It leaves out those of a
