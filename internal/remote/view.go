@@ -47,14 +47,11 @@ func (v *View) HasLander() bool {
 
 // ReadManifest reads the manifest, and returns a view that is at least as new as any swap that ended before the call.
 func (client *Client) ReadManifest(ctx context.Context) (*View, error) {
-	v, err := client.readManifestOnce(ctx)
-	if format.IsDamage(err) { // one answer of a link or a proxy proves no damage
-		return client.readManifestOnce(ctx)
-	}
-	return v, err
+	return client.readManifest(ctx, true)
 }
 
-func (client *Client) readManifestOnce(ctx context.Context) (*View, error) {
+// readManifest is ReadManifest. One answer of a link or a proxy proves no damage, so it may ask again.
+func (client *Client) readManifest(ctx context.Context, mayAskAgain bool) (*View, error) {
 	client.mu.Lock()
 	known := client.latest
 	least := client.newest
@@ -75,7 +72,11 @@ func (client *Client) readManifestOnce(ctx context.Context) (*View, error) {
 	case err != nil:
 		return nil, err
 	default:
-		if v.Manifest, err = format.DecodeManifest(got.Data); err != nil {
+		v.Manifest, err = format.DecodeManifest(got.Data)
+		if format.IsDamage(err) && mayAskAgain && len(got.Data) <= format.MaxManifest {
+			return client.readManifest(ctx, false)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
