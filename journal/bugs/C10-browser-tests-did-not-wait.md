@@ -24,6 +24,10 @@ Three causes were the page's own: [W66](W66-check-of-the-host-did-nothing.md), [
 
 **The log.** The failure's message was lost, since the expected failures filled the end of the step's log. `internal/ui/e2e/failures.js` now ends it with each failed test, its browser, its line and its message, in the form that `.ci/run` repeats.
 
-**A wrong guess.** Starving the test of processor time didn't show it, since that slows the driver as much as the program. Delaying the page's calls did.
+**Runs.** Before the fix, the test failed 2 of 40 plain runs on a busy machine, and 9 of 10 with delayed calls. After it, it failed none of as many.
+
+**Left as it is.** "A column is typed down through a filter…" in `whole.test.js` gives 150 saves, one after another, 20 seconds after the last key. It fails if every save is delayed or the program is paused for most of the time, and it failed in no other run.
+
+**A wrong guess.** Fourteen runs that were starved of processor time didn't show it, probably since that slows the driver as much as the program. Delaying the page's calls did.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Cost.** Each edit looks up its row's parents twice. That was not measured.
 
-**What is not checked.** A key that is typed before its list has come, pasted from elsewhere, or copied from a row that the grid had not loaded. No parent was shown for it, so it stands for the row that has it when it is saved.
+**What is not checked.** A key that is typed before its list has come, pasted from elsewhere, put back from a cell's past, or copied from a row that the grid had not loaded. No parent was shown for it, so it stands for the row that has it when it is saved.
