@@ -91,10 +91,21 @@ func (h holdings) addLostMains(lost []Load, seen *mirror) (_ []Load, err error) 
 	return lost, nil
 }
 
-// HasLostWork reports whether the laptop knows a remote to have lost something, and has yet to put that back.
+// HasLostWork reports whether the laptop knows a remote to have lost something, and has yet to put that back. Main doesn't count:
+// a home gets that back through any remote.
 func HasLostWork(r *repo.Repo, stored repo.Remote) (bool, error) {
 	m, err := loadMirror(r.Store, stored)
-	return err == nil && (stored.Rewound || len(m.Lost) > 0), err
+	if err != nil {
+		return false, err
+	}
+	lost := m.Lost.Names()
+	if stored.Rewound {
+		lost = append(lost, m.Refs.Names()...)
+	}
+	return slices.ContainsFunc(lost, func(name string) bool {
+		ref, _ := ParseLost(name)
+		return ref != repo.MainBranch
+	}), nil
 }
 
 // lostMains returns the heads of main that the home had judged, and that are to be put back.

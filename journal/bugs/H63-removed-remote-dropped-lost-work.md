@@ -3,7 +3,7 @@
 - **Found by** a model, as an untried lead that a script then confirmed.
 - **How it showed.** A laptop recovered a restored host, and removed and added its remote before it synced. A side branch that only it had never came back, and nothing said so.
 - **Cause.** Of a removed home's remote, only `main` is put back later.
-- **Fix.** `remote remove` refuses a host that the laptop knows to have lost something, until a sync has put that back. `--force` goes on.
+- **Fix.** `remote remove` refuses a host that the laptop knows to have lost something, if it had any other branch or tag than `main`, until a sync has put that back. `--force` goes on.
 - **Tests.** `remote-with-lost-work-is-removed`.
 - **Cost.** None.
 
