@@ -12,8 +12,16 @@ The merge's model found it.
 
 **The cost.** Not measured.
 
-**Still open.** The model reports that a held deletion passes over such a count with no conflict row, if the tangle that held it has gone by the time of the review:
+## A held deletion passed over such a count
+
+The model also reported that a held deletion took such a count with no conflict row, if the tangle that held it had gone by the time of the review:
 
     lab model play 'survey; bob recount site1; bob edit site2; bob sync; office swap site1 2; office delete site2; office move site1 3; office sync; ann move site2 3; ann review: all-ours'
 
-The cause is not known, and there is no script. In the one that was tried, the curator's `ours` for an earlier tangle had already dropped the new count, so its control failed too.
+**The cause.** The search for such counts looked for decisions under every key that the row has on any side. The held side had moved it to key 2, where our side had decided about another row. So our addition seemed to have been turned down.
+
+**The fix.** If a side seems to have added nothing to a row that has moved, it is asked again without the other side's key (`counts/cancelled.go`). That can only add conflict rows.
+
+**Test.** `merges/held-deletion-passes-over-a-count-at-its-old-number`. A control with another count fails for a good reason, since the earlier tangle then shows that count, and `ours` drops it.
+
+**The cost.** Not measured.

@@ -267,8 +267,12 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 		return err
 	}
 	for _, side := range bothSides {
-		if values[side].Equal(base) && !changes[side].some {
-			return nil
+		// What this side decided under the key that the other gave the row may have been about another row.
+		if moved && !changes[side].some {
+			changes[side], err = s.changeAlone(side, at, keys, values)
+		}
+		if err != nil || values[side].Equal(base) && !changes[side].some {
+			return err
 		}
 	}
 	for _, side := range bothSides {
@@ -297,6 +301,16 @@ func (s *cancelledSearch) judgeTwiceHeld(at place, past cellHistory) (bool, erro
 		s.trueCounts.Note(at.table.Columns[at.column].ID, []byte(at.key), s.cell.Values[record.Base])
 	}
 	return explained && fits, err
+}
+
+// changeAlone returns one side's change to the count of a row that has moved, and leaves the other side's key out.
+func (s *cancelledSearch) changeAlone(side record.Side, at place, keys [3][]byte, values [3]value.Value) (change, error) {
+	keys[side.Other()] = nil
+	if err := s.describe(at, keys, true, values); err != nil {
+		return change{}, err
+	}
+	_, changes, err := s.changesTo(s.cell)
+	return changes[side], err
 }
 
 // describe makes s.cell the one in a place. Its rows have only their keys.
