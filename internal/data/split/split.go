@@ -121,8 +121,13 @@ func (s *Splitter) Split(ctx context.Context, m *merge.Merger, tip *history.Comm
 	}
 	first, second, err := s.divide(ctx, b)
 	if errors.Is(err, errInseparable) {
+		whole, err := s.waitWhole(ctx, b, tip)
+		if err != nil {
+			return Outcome{}, err
+		}
 		out.Lands = nil
-		out.Waits = b.tip()
+		out.Waits = whole.Waits
+		out.Made = whole.Made
 		out.Rows, err = countChanges(ctx, b.change)
 		out.Rows += b.held.levelRows()
 		return out, err

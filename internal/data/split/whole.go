@@ -21,6 +21,11 @@ func (s *Splitter) Whole(ctx context.Context, m *merge.Merger, tip *history.Comm
 	if err != nil {
 		return Outcome{}, err
 	}
+	return s.waitWhole(ctx, b, tip)
+}
+
+// waitWhole returns the commits by which a backlog, which was sent as tip, goes on with its author's review branch.
+func (s *Splitter) waitWhole(ctx context.Context, b *backlog, tip *history.Commit) (Outcome, error) {
 	out := Outcome{Waits: b.tip(), Made: b.made}
 	earlier, sent, err := s.joinedEarlier(tip)
 	if earlier == nil || err != nil {
