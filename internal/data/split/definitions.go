@@ -4,16 +4,29 @@ import (
 	"fmt"
 	"slices"
 
+	"tabletrail/internal/data/merge/schemaops"
+	"tabletrail/internal/data/sqltext"
 	"tabletrail/internal/data/table"
 )
 
 // changedDefinitions returns the parts of tables' and views' definitions that a delta makes, alters or drops.
-func changedDefinitions(delta table.Delta) map[cell]bool {
+// A view that only follows a rename is not among them.
+func changedDefinitions(env *table.Env, delta table.Delta) (map[cell]bool, error) {
 	changed := map[cell]bool{}
 	if delta.From.Hash() == delta.To.Hash() {
-		return changed
+		return changed, nil
 	}
 	was, now := definitionsIn(delta.From), definitionsIn(delta.To)
+	renaming := schemaops.NewRenaming(delta.From, schemaops.SchemasOf(delta.To))
+	for _, view := range delta.From.Views {
+		followed, err := renaming.View(env, view)
+		if err != nil {
+			return nil, err
+		}
+		if at := viewCell(view); now[at] == followed.SQL {
+			was[at] = followed.SQL
+		}
+	}
 	for _, side := range []map[cell]string{was, now} {
 		for at := range side {
 			if was[at] != now[at] {
@@ -21,14 +34,16 @@ func changedDefinitions(delta table.Delta) map[cell]bool {
 			}
 		}
 	}
-	return changed
+	return changed, nil
 }
 
-// definitionsIn gives each part a text that is not empty. Keys and indexes go by their columns' IDs, which a rename leaves.
+func viewCell(view table.View) cell { return cell{definition: "view " + table.Fold(view.Name)} }
+
+// definitionsIn gives each part a text that is not empty. Keys and constraints go by their columns' IDs, which a rename leaves.
 func definitionsIn(catalog *table.Catalog) map[cell]string {
 	parts := map[cell]string{}
 	for _, view := range catalog.Views {
-		parts[cell{definition: "view " + table.Fold(view.Name)}] = view.SQL
+		parts[viewCell(view)] = view.SQL
 	}
 	for _, l := range catalog.Tables {
 		parts[cell{table: l.ID, definition: "name"}] = l.Name
@@ -60,8 +75,14 @@ func constraintsOf(l *table.Layout) (all []string) {
 	for _, key := range l.ForeignKeys {
 		all = append(all, fmt.Sprintln("reference", idsOf(key.Columns), key.OnDelete, key.OnUpdate))
 	}
+	idOf := func(name string) string {
+		if i := l.Position(name); i >= 0 {
+			return string(l.Columns[i].ID)
+		}
+		return name
+	}
 	for _, check := range l.Checks {
-		all = append(all, fmt.Sprintln("check", check.Expr))
+		all = append(all, fmt.Sprintln("check", sqltext.RenameIdentifiers(check.Expr, idOf)))
 	}
 	return all
 }

@@ -71,7 +71,9 @@ func (s *Splitter) overwritesHold(ctx context.Context, reader writeReader, edits
 	if err != nil {
 		return false, err
 	}
-	reader.definitions = changedDefinitions(waiting)
+	if reader.definitions, err = changedDefinitions(s.Graph.Env, waiting); err != nil {
+		return false, err
+	}
 	over, err := reader.writtenOver(ctx, work, unheard)
 	return over != nil, err
 }

@@ -210,7 +210,11 @@ func (r writeReader) settledIn(ctx context.Context, c *history.Commit) (map[cell
 
 // eachChanged calls found for the cells that a delta changes, and says whether some fields have only additions to each.
 func (r writeReader) eachChanged(delta table.Delta, fields history.Fields, found func(cell, cellChange)) error {
-	for at := range changedDefinitions(delta) {
+	definitions, err := changedDefinitions(r.graph.Env, delta)
+	if err != nil {
+		return err
+	}
+	for at := range definitions {
 		if r.definitions == nil || r.definitions[at] {
 			found(at, cellChange{})
 		}
