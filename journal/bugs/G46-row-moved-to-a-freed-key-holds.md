@@ -4,6 +4,6 @@
 
 **Cause.** From reading, `leastKey` in `split/writes.go` gives both rows one identity, and only a new row is excused. It came with G2's fix, and G37's misses it.
 
-No fix was tried.
+No fix was tried. It needs each row's identity to be followed commit by commit, and a mistake there would let a member withdraw held work in silence.
 
 **Test.** `guards/row-moved-to-a-freed-key-holds-whole-sync`, which is expected to fail.

@@ -31,3 +31,5 @@ Where two decisions differed on one constraint, the answer put all of a side's, 
 A dispute over a constraint without a name, or over `NOT NULL`, still asks about all of a table's constraints. Its conflict row shows them all, and the answer names each that goes.
 
 **Tests.** `two-answers-about-a-check-drop-an-unrelated-index`, and the last two stories of `merge/testdata/answered.story`.
+
+`two-answers-about-not-null-drop-an-unrelated-index` shows what remains, and is expected to fail.

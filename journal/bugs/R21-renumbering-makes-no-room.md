@@ -16,3 +16,5 @@ Other edits still come after the answers, so a row that is deleted by hand makes
 **Tests.** `review-of-one-held-branch-is-told-to-review-it-by-itself` and `renumbering-by-hand-is-ignored-in-a-review-of-many` now end with both rows. They also accept a refusal, which a story in `merge/testdata/edits.story` does not.
 
 **Cost.** Each stored answer has one more byte, and such an answer its keys. No time was measured.
+
+`deletion-by-hand-makes-no-room-in-a-review-of-many` shows what remains, and is expected to fail.

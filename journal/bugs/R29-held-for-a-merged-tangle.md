@@ -17,3 +17,5 @@ The later merge now asks whether any of a side's own commits has moved a row of 
 The tests are `reviews/sync-is-held-for-a-merged-tangle-beside-another-tangle`, and seed 1302 of `TestChosenMovesKeepEachRowOnce`. The tester's script for the batch passes too, but isn't kept, since its set-up depends on timing.
 
 The hold remains if that side has also moved another row of the same table, or has a split, or if the table's key holds a reference. Nothing is lost there: the row waits for a curator.
+
+`reviews/sync-is-held-for-a-merged-tangle-beside-a-tangle-in-its-table` shows that, and is expected to fail.

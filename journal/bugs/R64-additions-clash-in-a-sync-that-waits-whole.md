@@ -10,3 +10,5 @@
 The first version lacked the second join, and gave each later sync a branch of its own. It also left an empty branch once all of her work had landed, as `revert-waits-after-its-row-was-rejected` showed. The lander now merges a branch that has nothing left but its own joins.
 
 If Ben's branch is rejected first, the count still clashes in Ana's review, since her value includes the addition that was turned down. The curator must then type the total.
+
+`count-clashes-after-the-work-below-it-is-rejected` shows that, and is expected to fail.

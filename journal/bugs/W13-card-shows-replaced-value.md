@@ -23,3 +23,5 @@
 **Tests.** `resolve-ours-leaves-another-value-than-it-lists`, and the last story of `merge/testdata/reviews.story`.
 
 **Cost.** Each listing of a review reads its stored answers. That was not measured.
+
+`reviews/resolve-ours-leaves-a-later-sum-that-it-does-not-list` shows what remains, and is expected to fail.
