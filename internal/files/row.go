@@ -234,7 +234,7 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	if kind != value.KindText || was.IsNull() || is.IsNull() {
 		return false
 	}
-	if s.Separator == ';' && !bytes.ContainsRune(is.Bytes(), '.') {
+	if s.Separator != 0 && !bytes.ContainsRune(is.Bytes(), '.') {
 		is = value.TextBytes(withPoint(is.Bytes()))
 	} else if s.medium() != respell.Typed || !retyped {
 		return false

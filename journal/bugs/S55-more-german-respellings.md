@@ -4,7 +4,7 @@
 
 **Cause.** The exported text was read only as an English program reads it.
 
-**Fix.** In a workbook, or a file with semicolons, it is also read with points or spaces between thousands and a decimal comma. A date with a foreign month may come back in numbers, `31.12.` with a year, and `wahr` in capitals.
+**Fix.** It is also read with points or spaces between thousands and a decimal comma. A date with a foreign month may come back in numbers, `31.12.` with a year, and `wahr` in capitals.
 
 Our first try also read the file's own text that way. A typed `1.500` over `1500` would then have been dropped.
 
