@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/lite"
 	"tabletrail/internal/query/syntax"
 )
 
@@ -17,8 +18,8 @@ func givesExact(e *syntax.Expr) bool {
 	return e.Kind == syntax.Function && slices.Contains(exactFunctions, table.Fold(e.Name()))
 }
 
-// SQLite's decimal collation ignores letters, and passes up to every expression around it. So it is put only where such
-// results are sorted or compared, and goes no further.
+// A collation passes up to every expression around it. So theirs is put only where such results are sorted or compared,
+// and goes no further.
 
 // sortExact makes those terms sort by value that are such results, and reports whether there are any.
 func (p *guarding) sortExact(terms []*syntax.Expr, scope *syntax.Scope) (found bool) {
@@ -36,7 +37,9 @@ func (p *guarding) sortExact(terms []*syntax.Expr, scope *syntax.Scope) (found b
 	return found
 }
 
-func (p *guarding) collateExact(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "(", ") COLLATE decimal") }
+func (p *guarding) collateExact(e *syntax.Expr) {
+	p.rewrite.Wrap(e.Span, "(", ") COLLATE "+lite.ExactOrder)
+}
 
 func (p *guarding) endCollation(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "((", ") COLLATE BINARY)") }
 
@@ -105,19 +108,25 @@ func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *
 	case e.Query != nil || slices.ContainsFunc(operands, mayBeNumber):
 		for _, operand := range operands {
 			for i, field := range operand.Fields() {
-				if isExact(field) || operand == operands[0] && p.meetsExact(e, i, field, scope) {
+				switch o := p.origin(field, scope); {
+				case o.isExact && o.isWord:
+					p.rewrite.Wrap(field.Span, lite.NumberReader+"(", ")")
+				case o.isExact:
 					p.makeNumber(field)
+				case operand == operands[0] && p.meetsExact(e, i, scope):
+					p.endCollation(e)
+					p.collateExact(field)
+					p.spellNumber(field, scope)
 				}
 			}
 		}
-	case !slices.ContainsFunc(operands, isWord) && p.sortExact(operands, scope):
+	case p.sortExact(operands, scope):
 		p.endCollation(e)
 	}
 }
 
-// meetsExact reports whether a field on the left may be a number, and is compared with such results in a query's rows.
-// SQLite makes numbers of those if the field is cast to one.
-func (p *guarding) meetsExact(e *syntax.Expr, i int, field *syntax.Expr, scope *syntax.Scope) bool {
+// meetsExact reports whether a field on the left is compared with such results in a query's rows.
+func (p *guarding) meetsExact(e *syntax.Expr, i int, scope *syntax.Scope) bool {
 	q := e.Query
 	if q == nil && e.Args[0].Kind == syntax.Row {
 		q = e.Args[len(e.Args)-1].Query
@@ -126,7 +135,7 @@ func (p *guarding) meetsExact(e *syntax.Expr, i int, field *syntax.Expr, scope *
 		return false
 	}
 	listed := p.results(q, scope)
-	return i < len(listed) && listed[i].isExact && !p.origin(field, scope).mayBeWord()
+	return i < len(listed) && listed[i].isExact
 }
 
 func isWord(e *syntax.Expr) bool {

@@ -29,7 +29,7 @@ type origin struct {
 	isNull bool
 	// isExact says that it is a number as text, from decimal_sum or its like.
 	isExact bool
-	// isWord says that it is text in quotes, and no number.
+	// isWord says that it may be a text that is no number.
 	isWord bool
 }
 
@@ -73,6 +73,7 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 				o = passed
 			}
 		}
+		o.isWord = slices.ContainsFunc(origins, origin.mayBeWord)
 	}
 	o.direct = false
 	o.isNull = false
