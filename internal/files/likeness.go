@@ -18,6 +18,8 @@ type rowIndex struct {
 	cells  [][]uint32
 	sorted [][]int32
 	buffer []byte
+	// respell, if it is set, gives a row's hashes as they are beside the one that is sought.
+	respell func(at int) []uint32
 }
 
 // noValue is the hash of an empty cell.
@@ -115,7 +117,11 @@ func (x *rowIndex) nearest(cells []uint32, place int) (best resemblance) {
 
 func (x *rowIndex) compare(cells []uint32, at int) resemblance {
 	r := resemblance{row: x.rows[at], at: at}
-	for c, cell := range x.cells[at] {
+	hashes := x.cells[at]
+	if x.respell != nil {
+		hashes = x.respell(at)
+	}
+	for c, cell := range hashes {
 		if cell != cells[c] {
 			continue
 		}

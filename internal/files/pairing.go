@@ -51,8 +51,16 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 		}
 		l.hashes = x.hash(old)
 	}
+	if err := p.roundLacked(x, lacked); err != nil {
+		return err
+	}
 	if err := p.pairBest(x, slices.Clone(lacked)); err != nil {
 		return err
+	}
+	for _, l := range lacked {
+		if respell := p.respeller(x, l); respell != nil && l.hasPlace {
+			x.cells[l.best.at] = respell(l.best.at)
+		}
 	}
 	if p.order != nil {
 		p.doubtTwins(x, lacked)
@@ -67,7 +75,7 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 func (p *pairing) pairBest(x *rowIndex, lacked []*lackedRow) error {
 	const rounds = 3
 	for range rounds {
-		findNearest(x, lacked)
+		p.findNearest(x, lacked)
 		slices.SortStableFunc(lacked, func(a, b *lackedRow) int {
 			return cmp.Or(cmp.Compare(b.best.agree, a.best.agree), cmp.Compare(a.best.distance, b.best.distance))
 		})
@@ -85,9 +93,10 @@ func (p *pairing) pairBest(x *rowIndex, lacked []*lackedRow) error {
 }
 
 // findNearest finds each lacked row's likeliest pair, and notes where another has as good a claim to that.
-func findNearest(x *rowIndex, lacked []*lackedRow) {
+func (p *pairing) findNearest(x *rowIndex, lacked []*lackedRow) {
 	likeliest := make(map[*addedRow]*lackedRow, len(lacked))
 	for _, l := range lacked {
+		x.respell = p.respeller(x, l)
 		l.best = x.nearest(l.hashes, l.place)
 		switch other := likeliest[l.best.row]; {
 		case other == nil || other.best.agree < l.best.agree:
@@ -97,6 +106,7 @@ func findNearest(x *rowIndex, lacked []*lackedRow) {
 			l.contested = true
 		}
 	}
+	x.respell = nil
 }
 
 // refuseUnpaired refuses to delete a row with cells that the file doesn't give, if a new key may be its correction.
