@@ -30,6 +30,7 @@ func TestANewCellThatMayBeRespelledIsRefused(t *testing.T) {
 	for _, key := range []string{"", ", PRIMARY KEY (plot, day)"} {
 		d := exported(t, "CREATE TABLE t (plot TEXT, day INTEGER, n INTEGER"+key+")"+rows)
 		d.refuse("t", d.write("t.csv", lines("plot,day,n|7,1,12|8,1,30|7,2,5")), replace, "line 4", "007")
+		d.refuse("t", d.write("t.csv", lines("plot,day,n|7,1,12|8,1,30|123,1,4|19,1,5")), replace, "line 5", "019")
 		d.load("t", d.write("t.csv", lines("plot,day,n|7,1,13|8,1,30|007,2,5")), replace)
 		d.expect("SELECT sum(n) FROM t WHERE plot = '007'", "18")
 	}

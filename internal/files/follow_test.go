@@ -98,12 +98,12 @@ func (d *db) exportedBase(mode Mode) ImportOptions {
 func TestWhatASpreadsheetDropsIsNoEdit(t *testing.T) {
 	d := exported(t, `CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT, x REAL, at TIMESTAMP, note TEXT);
 		INSERT INTO t VALUES (1, '007', 1.0/3, '2024-01-31 10:00:30', ''), (2, '007', 1.0/3, '2024-01-31 10:00:30', 'a')`)
-	d.write("t.csv", "id,code,x,at,note\r\n1,7,0.333333333,1/31/2024 10:00,\r\n2,8,0.33,1/31/2024 10:01,\r\n")
+	d.write("t.csv", "id,code,x,at,note\r\n1,7,0.333333333,1/31/2024 10:00,\r\n2,800,0.33,1/31/2024 10:01,\r\n")
 	if done := d.load("t", "t.csv", ImportOptions{Mode: Update, DryRun: true}); !strings.Contains(strings.Join(done.Notes, " "), "kept 4 cells") {
 		t.Fatal(done.Notes)
 	}
 	d.load("t", "t.csv", update)
-	d.expect(sheetRows, "1,'007',0.3333333333333333,'2024-01-31 10:00:30','' 2,'8',0.33,'2024-01-31 10:01:00',NULL")
+	d.expect(sheetRows, "1,'007',0.3333333333333333,'2024-01-31 10:00:30','' 2,'800',0.33,'2024-01-31 10:01:00',NULL")
 	o := update
 	o.Verbatim = true
 	d.load("t", "t.csv", o)

@@ -29,6 +29,8 @@ type overlay struct {
 	sawRounded bool
 	// spellings has the texts that have come back as others, by those.
 	spellings map[word]value.Value
+	// widths has, by column, the length of the longest code that has lost its leading zeros.
+	widths map[int]int
 
 	old, new *table.Row
 	values   []value.Value
@@ -36,7 +38,7 @@ type overlay struct {
 }
 
 func newOverlay(s *sheet, keeps bool) *overlay {
-	o := &overlay{sheet: s, keeps: keeps, lost: map[word]int{}, spellings: map[word]value.Value{}, old: s.layout.NewRow(), new: s.layout.NewRow()}
+	o := &overlay{sheet: s, keeps: keeps, lost: map[word]int{}, spellings: map[word]value.Value{}, widths: map[int]int{}, old: s.layout.NewRow(), new: s.layout.NewRow()}
 	for i := range s.layout.Columns {
 		if !keeps || slices.Contains(s.places, i) {
 			o.columns = append(o.columns, i)

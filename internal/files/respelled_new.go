@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/data/value"
@@ -23,6 +25,22 @@ func (o *overlay) noteSpelling(column int, was, is value.Value) {
 	if isText && !isSpaced && !respell.IsWordForMissing(was) && len(o.spellings) < mostCompared {
 		o.spellings[word{column, string(is.Bytes())}] = was.Clone()
 	}
+	if isText && wholeNumber.Match(is.Bytes()) && bytes.Equal(bytes.TrimLeft(was.Bytes(), "0"), is.Bytes()) {
+		o.widths[column] = max(o.widths[column], len(was.Bytes()))
+	}
+}
+
+var wholeNumber = regexp.MustCompile(`^[1-9]\d*$`)
+
+// spelledFrom returns the text that a program may have made a word of, going by what it did to others in that column.
+func (o *overlay) spelledFrom(w word) (was []byte, found bool) {
+	if old, isSpelling := o.spellings[w]; isSpelling {
+		return old.Bytes(), true
+	}
+	if zeros := o.widths[w.column] - len(w.text); zeros > 0 && wholeNumber.MatchString(w.text) {
+		return []byte(strings.Repeat("0", zeros) + w.text), true
+	}
+	return nil, false
 }
 
 // refuseRespelledNew refuses a new cell that is what the file has made of an old one, unless its column has both.
@@ -33,7 +51,7 @@ func (im *importer) refuseRespelledNew(_ context.Context, d *draft) error {
 	lines := map[word]int64{}
 	err := d.eachCell(d.given(), func(column int, line int64, was *value.Value, is value.Value) {
 		w := word{column, string(is.Bytes())}
-		if _, isSpelling := d.overlay.spellings[w]; isSpelling && lines[w] == 0 && (was == nil || !d.Shows(*was, is, column)) {
+		if _, isSpelling := d.overlay.spelledFrom(w); isSpelling && lines[w] == 0 && (was == nil || !d.Shows(*was, is, column)) {
 			lines[w] = line
 		}
 	})
@@ -42,16 +60,26 @@ func (im *importer) refuseRespelledNew(_ context.Context, d *draft) error {
 	}
 	byPlace := func(a, b word) int { return cmp.Or(cmp.Compare(lines[a], lines[b]), cmp.Compare(a.column, b.column)) }
 	for _, w := range slices.SortedFunc(maps.Keys(lines), byPlace) {
-		isKnown, err := holds(table.Table{Layout: d.layout, Rows: d.base}, []int{w.column}, value.Text(w.text).Equal)
+		isKnown, err := holds(table.Table{Layout: d.layout, Rows: d.base}, []int{w.column}, d.overlay.vouchesFor(w))
 		if err != nil {
 			return err
 		}
 		if !isKnown {
-			was := grid.Show(d.overlay.spellings[w].Bytes())
-			return setting.Errorf("%s %d, column %s has a new %s, which is how a program saved %s in other rows: make the cell text and type %s again, "+
+			text, _ := d.overlay.spelledFrom(w)
+			was := grid.Show(text)
+			return setting.Errorf("%s %d, column %s has a new %s, which may stand for %s, going by how a program saved other rows: make the cell text and type %s again, "+
 				"or enter that row with SQL. If all those cells are meant as they stand, add %v",
 				d.Unit, lines[w], d.layout.Columns[w.column].Name, grid.Show([]byte(w.text)), was, was, setting.Verbatim)
 		}
 	}
 	return nil
+}
+
+// vouchesFor returns a test for an old value that shows a word to be meant as it stands. Any short number without zeros
+// shows that a column's codes are not all padded.
+func (o *overlay) vouchesFor(w word) func(value.Value) bool {
+	if _, isSpelling := o.spellings[w]; isSpelling {
+		return value.Text(w.text).Equal
+	}
+	return func(v value.Value) bool { return len(v.Bytes()) < o.widths[w.column] && wholeNumber.Match(v.Bytes()) }
 }

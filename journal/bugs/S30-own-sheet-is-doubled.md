@@ -8,7 +8,7 @@
 
 **What that missed.** A sheet with a value overwritten in most rows, a logger's files that overlap a little, and an import on another laptop. Under the same name, a row that differs in one cell other than a date is now a repeat too. Sixteen equal rows are enough if they have a date or the name is the same. Other laptops read 256 rows of the commit, and not only its sample.
 
-A sheet in which nearly every row differs in two cells, or in one under another name, is the same as next week's, and is added.
+A sheet in which nearly every row differs in two cells, or in one under another name, is the same as next week's, and is added. Only a guess could tell them apart. `sheets/own-sheet-is-doubled-after-two-columns-are-edited` shows it, and is expected to fail.
 
 **Test.** `TestASheetThatWasMuchEditedIsNotAddedAgain`, `sheets/own-sheet-is-doubled-after-its-first-rows-are-edited` and `sheets/own-sheet-is-doubled-after-its-first-rows-are-deleted`.
 

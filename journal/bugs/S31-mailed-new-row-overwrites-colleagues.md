@@ -6,7 +6,7 @@
 
 **Fix.** A row that overwrites any value but a count may be another thing, and the import asks. Counts were at first included, which refused the ordinary file of `TestAFileThatUndoesNothingIsTaken`.
 
-**What that missed.** An older file that was saved over a newer export was taken for that export. There the import now asks if the row differs in most of its values, and in two at least. Asking for one would stop every correction of a recent row, so a new row that is so like the colleague's is still taken for an edit.
+**What that missed.** An older file that was saved over a newer export was taken for that export. There the import now asks if the row differs in most of its values, and in two at least. Asking for one would stop every correction of a recent row, so a new row that is so like the colleague's is still taken for an edit. `sheets/older-file-overwrites-colleagues-like-row` shows it, and is expected to fail.
 
 **Test.** `TestAnOlderFileOverANewerExportKeepsAColleaguesRow` and `sheets/mailed-sheets-new-row-overwrites-colleagues`.
 

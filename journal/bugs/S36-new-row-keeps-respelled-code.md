@@ -8,4 +8,4 @@
 
 **Test.** `sheets/new-row-keeps-respelled-code` and `TestANewCellThatMayBeRespelledIsRefused`.
 
-**Cost.** Such a cell must be typed again as text. A code that no old row has, such as 009, still comes in as the file has it. Not timed.
+**Cost.** Such a cell must be typed again as text. So must a new 9 beside codes that have lost their zeros, since it may have been 009, unless the column has other short numbers. Not timed.

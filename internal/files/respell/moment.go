@@ -106,12 +106,12 @@ func monthOf(word string) int {
 }
 
 // isSameMoment reports whether two texts are one date or time, and the second is as a program writes it.
-func isSameMoment(was, is string) bool {
+func (m Medium) isSameMoment(was, is string) bool {
 	before, ok := readMoment(was)
 	if !ok {
 		return false
 	}
-	after, ok := readMoment(is)
+	after, ok := readMoment(fromJapanese(is))
 	switch {
 	case !ok, before.isForeign && strings.Contains(after.shape, "M"), after.isForeign && len(after.date) != 2:
 		return false
@@ -123,10 +123,22 @@ func isSameMoment(was, is string) bool {
 		return len(before.date) == 0
 	case len(after.date) == 2 && !slices.Contains([]string{"-M", "M-", "-M.", ". M"}, after.shape): // as in 4-Mar or 03. Apr
 		return false
-	case after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
+	case m != Typed && after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
 		return false
 	}
 	return hasDateOf(after, before)
+}
+
+var japaneseDay = regexp.MustCompile(`^(\d\d?)月(\d\d?)日$`)
+
+// fromJapanese returns a day such as 1月3日 as an English spreadsheet writes it, and any other text as it is.
+func fromJapanese(text string) string {
+	parts := japaneseDay.FindStringSubmatch(text)
+	if parts == nil {
+		return text
+	}
+	month, _ := strconv.Atoi(parts[1]) // which is digits
+	return parts[2] + "-" + time.Month(month).String()
 }
 
 // isWrittenFor reports whether a date has a shape that programs write. One that adds a number to another writes no spaces.

@@ -118,7 +118,7 @@ func (m Medium) retypes(was, is string) bool {
 	if slices.Contains(foreignTruths, strings.ToLower(was)) {
 		return is == strings.ToUpper(was)
 	}
-	return m.isSameNumber(was, is) || isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is) || isSameLap(was, is) || isImaginary(was, is)
+	return m.isSameNumber(was, is) || m.isSameMoment(was, is) || isSameInstant(was, is) || isPadded(was, is) || isSameLap(was, is) || isImaginary(was, is)
 }
 
 // isRespaced reports whether a text has only lost its carriage returns, or the spaces at its ends.

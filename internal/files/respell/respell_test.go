@@ -17,7 +17,7 @@ func TestTexts(t *testing.T) {
 		"1/2": {"01/02/27", "2-Jan"}, "MARCH1": {"1-Mar"}, "2024-01-31": {"1/31/2024", "31.01.2024"}, "2024/01/31": {"2024-01-31"},
 		"10:30": {"10:30:00", "10:30:00 AM"}, "09:30": {"9:30"}, "2024-01-31 14:00": {"2024-01-31T14:00:00Z", "1/31/24 2:00 PM"},
 		"3-": {"-3"}, "10 pm": {"10:00:00 PM", "22:00:00"}, "1:30.5": {"01:30.50", "01:30.5", "00:01:30.50", "01:30:00"}, "12.345%": {"12.35%"},
-		"12. Mai": {"12.05.27"}, "31.12.": {"31.12.27"}, "wahr": {"WAHR"},
+		"1/3": {"1月3日"}, "12. Mai": {"12.05.27"}, "31.12.": {"31.12.27"}, "wahr": {"WAHR"},
 		"1i": {"0+1i"}, "3-4": {"03. Apr", "03-avr"}, "5-10": {"05. Okt", "05-oct."},
 		"2026-05": {"5/1/2026", "2026-05-01"}, "50%": {"50.00%"}, "$5": {"$5.00"}, "Inf": {"inf"}, "0.1234567890123456789": {"0.123456789012346", "0.1234567890123456"},
 	}
@@ -28,7 +28,7 @@ func TestTexts(t *testing.T) {
 		"pad": {" pad", "Pad", "NA", ""}, "TRUE": {"FALSE", "T", "true"}, "": {"none", "0"}, "1.2.3": {"1.2.4", "1.3.2"},
 		"2026-05": {"2026-05-14", "2026-05-28"}, "3, 4": {"3, 4, 7", "3, 4, 27"}, "2-3": {"2.5-3", "2-3-4"}, "May 1998": {"14 May 1998"},
 		"3-": {"3", "-4"}, "10 pm": {"10:30 PM", "10:00 AM", "11 pm"}, "1:30.5": {"1:30.6", "1:30.55", "1:31.5"}, "12.345%": {"12.30%"},
-		"wahr": {"FALSCH", "TRUE"}, "31.12.": {"30.12.27", "31.12.1998"},
+		"1/3": {"1月4日", "13月3日"}, "wahr": {"FALSCH", "TRUE"}, "31.12.": {"30.12.27", "31.12.1998"},
 		"3 mai 2026": {"3 May 2026"}, "5-10": {"05. Dez", "5 out"},
 		"4 May": {"4 May 1998", "4 May 2026"}, "May, June": {"May, June, July"}, "Mar 3": {"Mar 3-5"}, "10-20": {"10-20.5"}, "1-2-3": {"3, 2, 1"},
 	}
@@ -107,5 +107,15 @@ func TestTextsThatWereReadInAnotherWay(t *testing.T) {
 		if Delimited.Is(value.Text(is), value.Text(was), value.KindText, true) {
 			t.Errorf("the repair of %q is no edit", is)
 		}
+	}
+}
+
+func TestADateInAWorkbookHasNoOrderOfItsOwn(t *testing.T) {
+	was, is := value.Text("1/2/2026"), value.Text("2026-01-02")
+	if !Typed.Is(was, is, value.KindText, true) {
+		t.Error("a cell that has become a date is an edit")
+	}
+	if Typed.Is(was, is, value.KindText, false) || Delimited.Is(was, is, value.KindText, true) {
+		t.Error("a text that was typed again is no edit")
 	}
 }
