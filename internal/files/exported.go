@@ -23,7 +23,7 @@ func (im *importer) askOtherTable() error {
 		return nil
 	}
 	r := im.base.record
-	if r != nil && r.Layout.ID != im.table.ID {
+	if r != nil && (r.Layout.ID != im.table.ID || im.table.IsUntraced() && im.table.Rekeyed != r.Layout.Rekeyed) {
 		why := fmt.Sprintf("it was exported before %s was dropped and made again, so its keys may stand for other rows now", im.table.Name)
 		return im.askBaseOrNow(why, Choice{Text: "The new table has the same rows under the same keys", Answer: Answer{Base: r.Name()}})
 	}

@@ -61,10 +61,9 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 		return nil, err
 	}
 	c := &copying{from: m.copiedTable(query, sources), to: m.table.Layout}
-	isAdopted := m.isAdopted(committed)
-	isFirst := count == 0 && (isAdopted || !committed.Has(c.to.ID))
+	isFirst := count == 0 && !committed.Has(c.to.ID)
 	switch {
-	case !isFirst && !isAdopted && !m.readsOriginal(committed):
+	case !isFirst && !m.readsOriginal(committed):
 		return nil, nil
 	case c.from == nil:
 		c.untraced = true
@@ -72,31 +71,15 @@ func (m *modification) planCopy(query *sqlite3.Stmt, sources []int) (*copying, e
 	}
 	filledFrom := origins(query, c.from, sources)
 	if isFirst {
-		if err := c.matchColumns(filledFrom, sources, isAdopted); err != nil {
+		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
 			return nil, err
 		}
+		c.derived = c.newUUIDColumns(sources)
 	}
 	c.isLater = count > 0
 	err = m.traceKeys(c, query.ColumnCount(), filledFrom)
 	c.untraced = c.untraced || ddl.IsSecondHand(committed, c.from, c.to)
 	return c, err
-}
-
-// matchColumns is for the first statement that fills a copy. An adopted one takes identities only from a relative.
-func (c *copying) matchColumns(filledFrom, sources []int, isAdopted bool) (err error) {
-	if !isAdopted || c.to.CopyOf(c.from) {
-		if c.to, err = ddl.InheritColumns(c.to, c.from, filledFrom); err != nil {
-			return err
-		}
-	}
-	c.derived = c.newUUIDColumns(sources)
-	return nil
-}
-
-// isAdopted is for a newly made table. It reports whether that has a committed one's name and identity, but not its rows.
-func (m *modification) isAdopted(committed *table.Catalog) bool {
-	namesake := committed.Table(m.table.Name)
-	return namesake != nil && namesake.ID == m.table.ID && m.next.wasEmptied(m.table.ID)
 }
 
 // selectsRows reports whether an INSERT takes its rows from anywhere but its own text.

@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/ddl"
 	"tabletrail/internal/query/syntax"
 	"tabletrail/internal/query/write"
 	"tabletrail/internal/storage/tree"
@@ -53,7 +54,11 @@ func (o *original) find(row write.Row) (found, equal bool, err error) {
 
 // planRefill returns the refilling that an INSERT is, or nil. sources is as for planCopy.
 func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refilling, error) {
-	if !m.selectsRows() && !m.next.Work.Facts.Refilled(m.table.ID) || m.copying != nil || m.rewritesOwnRows(query, sources) {
+	if !m.selectsRows() && !m.next.comparesRows(m.table.ID) || m.copying != nil {
+		return nil, nil
+	}
+	if m.rewritesOwnRows(query, sources) {
+		m.table.Rewrites = true
 		return nil, nil
 	}
 	was, err := m.committedTable()
@@ -65,7 +70,7 @@ func (m *modification) planRefill(query *sqlite3.Stmt, sources []int) (*refillin
 	if err := errors.Join(errCount, errHad); err != nil {
 		return nil, err
 	}
-	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources)}
+	r := &refilling{of: was.ID, mayReturn: m.copiesRowsOf(was.ID, count, query, sources) || was.ID == m.table.ID && m.readsFormerCopy(had == 0)}
 	m.findOriginals(r, was, count < had)
 	return r, m.noteUnlistedEmptying(r, had-count)
 }
@@ -103,7 +108,7 @@ func (m *modification) rewritesOwnRows(query *sqlite3.Stmt, sources []int) bool 
 // counts as emptied.
 func (m *modification) noteUnlistedEmptying(r *refilling, shrunk int64) error {
 	id := m.table.ID
-	if r.committed == nil || !r.mayReturn || shrunk <= 0 || m.next.wasEmptied(id) || m.next.Work.Facts.Refilled(id) || len(m.relativesRead()) == 0 {
+	if r.committed == nil || !r.mayReturn || shrunk <= 0 || m.next.wasEmptied(id) || m.next.comparesRows(id) || len(m.relativesRead()) == 0 {
 		return nil
 	}
 	if listed, err := m.next.vacatedIn(id).Count(); listed >= shrunk || err != nil {
@@ -144,7 +149,7 @@ func (m *modification) noteTypedRows(r *refilling) error {
 		}
 	}
 	r.replaced = typed.replaced
-	m.next.forgetVacated(m.table.ID)
+	m.next.startComparing(m.table.ID)
 	return keys.Err()
 }
 
@@ -168,6 +173,19 @@ func (m *modification) copiesRowsOf(committed table.ID, count int64, query *sqli
 		return false
 	}
 	return len(m.relativesRead()) > 0 || inPlace && m.copiesWholeRows(origins(query, m.table.Layout, sources))
+}
+
+// readsFormerCopy reports whether an INSERT may read a copy of a table that had the name of its own, and was dropped. The two
+// share no identities, so any copy will do that has the same columns, or from which a table that was committed empty is filled.
+func (m *modification) readsFormerCopy(wasEmpty bool) bool {
+	if !m.selectsRows() || m.table.Keyless() {
+		return false
+	}
+	read := m.namesRead()
+	return slices.ContainsFunc(m.engine.catalog.Tables, func(l *table.Layout) bool {
+		isCopy := l.ID != m.table.ID && read[table.Fold(l.Name)] && ddl.WasFilled(l)
+		return isCopy && (wasEmpty || len(l.Columns) == len(m.table.Columns) && !slices.Contains(table.MatchColumns(l, m.table.Layout), -1))
+	})
 }
 
 // copiesWholeRows reports whether an INSERT copies rows of its own table with all their cells outside the key. Otherwise
@@ -226,7 +244,7 @@ func (m *modification) finishRefill(r *refilling) error {
 	if r == nil || m.changed == 0 {
 		return nil
 	}
-	if r.committed != nil && (r.mayReturn || len(r.replaced) > 0) && !m.next.Work.Facts.Refilled(m.table.ID) {
+	if r.committed != nil && (r.mayReturn || len(r.replaced) > 0) && !m.next.comparesRows(m.table.ID) {
 		if err := m.noteTypedRows(r); err != nil {
 			return err
 		}

@@ -13,7 +13,11 @@ import (
 
 // The tables don't show whether a row was updated, or was deleted and typed in again. A refill must know, so the working
 // set lists the keys that have been vacated since the last commit. A table's field of history.TagVacated has a tree of
-// them, or no tree if the table was emptied or dropped.
+// them, or no tree if the table was emptied. Once a query has put rows back, the list has served: each later row is compared
+// as it is inserted, and the field only says so.
+
+// comparing is the bytes of such a field.
+const comparing = "comparing"
 
 // vacatedKeys are a transaction's lists, by table. They join the working set's facts when that is saved.
 type vacatedKeys map[table.ID]*tree.Editor
@@ -45,10 +49,16 @@ func listsVacated(id table.ID) func(history.Field) bool {
 // wasEmptied reports whether all of a table's keys have been vacated.
 func (s *State) wasEmptied(id table.ID) bool {
 	at := slices.IndexFunc(s.Work.Facts, listsVacated(id))
-	return at >= 0 && len(s.Work.Facts[at].Trees) == 0
+	return at >= 0 && len(s.Work.Facts[at].Trees) == 0 && !s.comparesRows(id)
 }
 
-// vacatedIn returns the list of a table that was not emptied.
+// comparesRows reports whether each row that is inserted into a table is compared with the committed one under its key.
+func (s *State) comparesRows(id table.ID) bool {
+	at := slices.IndexFunc(s.Work.Facts, listsVacated(id))
+	return at >= 0 && string(s.Work.Facts[at].Bytes) == comparing || s.Work.Facts.Refilled(id)
+}
+
+// vacatedIn returns the list of a table that was not emptied, and whose rows are not being compared.
 func (s *State) vacatedIn(id table.ID) *tree.Editor {
 	if s.vacated[id] == nil {
 		var root chunk.Hash
@@ -62,7 +72,7 @@ func (s *State) vacatedIn(id table.ID) *tree.Editor {
 
 // noteVacated records that the row under a key has been deleted.
 func (s *State) noteVacated(l *table.Layout, key []byte) error {
-	if l.Keyless() || s.wasEmptied(l.ID) {
+	if l.Keyless() || s.wasEmptied(l.ID) || s.comparesRows(l.ID) {
 		return nil
 	}
 	return s.vacatedIn(l.ID).Put(key, nil)
@@ -70,20 +80,16 @@ func (s *State) noteVacated(l *table.Layout, key []byte) error {
 
 // noteEmptied records that all of a table's rows have been deleted.
 func (s *State) noteEmptied(id table.ID) {
-	s.forgetVacated(id)
-	s.Work.Facts = s.Work.Facts.With(history.Field{Tag: history.TagVacated, Table: id})
-}
-
-func (s *State) forgetVacated(id table.ID) {
-	delete(s.vacated, id)
-	s.Work.Facts = s.Work.Facts.Without(listsVacated(id))
-}
-
-// noteDropped calls noteEmptied for each of the tables that a catalog lacks.
-func (s *State) noteDropped(after *table.Catalog) {
-	for _, l := range s.Editor.Catalog().Tables {
-		if !after.Has(l.ID) {
-			s.noteEmptied(l.ID)
-		}
+	if !s.comparesRows(id) {
+		s.endList(id, nil)
 	}
+}
+
+// startComparing records that a table's rows are compared from now on.
+func (s *State) startComparing(id table.ID) { s.endList(id, []byte(comparing)) }
+
+// endList puts a field without a tree in the place of a table's list.
+func (s *State) endList(id table.ID, why []byte) {
+	delete(s.vacated, id)
+	s.Work.Facts = s.Work.Facts.Without(listsVacated(id)).With(history.Field{Tag: history.TagVacated, Table: id, Bytes: why})
 }

@@ -12,12 +12,11 @@ The merge's model found it.
 
 **The cost.** Not measured.
 
-A table that is dropped, made again and filled by hand now gets the identities too, as [M67](M67-table-made-again-and-filled-later-loses.md) describes. See `merges/table-typed-in-again-and-renamed-is-taken-for-dropped`.
-
-**Still open.** Three kinds of table are still tied by their names alone. Each has a script that is expected to fail.
+**Still open.** Four kinds of table are still tied by their names alone. Each has a script that is expected to fail.
 
 | the table | why it gets no identity | script |
 | --- | --- | --- |
+| is typed in again | Giving it the identity was tried and undone, since that caused [S60](S60-import-missed-a-remade-table.md). | `table-typed-in-again-and-renamed-is-taken-for-dropped` |
 | has no key | A different identity is how a merge knows that its hidden keys are unrelated. | `keyless-table-typed-in-again-and-renamed-is-taken-for-dropped` |
 | was committed before it took the name | Colleagues may know it by the identity that it has. | `swapped-in-table-that-is-renamed-is-taken-for-dropped` |
 | is made after the drop was committed | The last commit no longer has the identity. | `table-made-again-later-and-renamed-is-taken-for-dropped` |

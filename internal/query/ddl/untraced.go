@@ -66,20 +66,18 @@ func MarkStrangers(committed, before *table.Catalog, data table.Snapshot) (_ tab
 	return data, nil
 }
 
-// AdoptNamesakes gives each new table that has a dropped one's committed name the identities of that table and its columns.
-// Its name would say so too, but only until somebody changes that. It would not say that a backup has the table's rows.
+// AdoptNamesakes gives each marked table that has a dropped one's committed name the identities of that table and its columns.
+// Its name would say so too, but only until somebody changes that. One that is typed in or left empty stays a new table, as
+// an import must know.
 func AdoptNamesakes(ctx context.Context, committed *table.Catalog, outcome Outcome) (Outcome, error) {
 	for _, old := range committed.Tables {
 		catalog := outcome.Data.Catalog
 		l := catalog.Table(old.Name)
-		if l == nil || catalog.Has(old.ID) || committed.Has(l.ID) || l.Keyless() || old.Keyless() {
+		if l == nil || catalog.Has(old.ID) || committed.Has(l.ID) || !isNewlyUntraced(committed, l) || l.Keyless() || old.Keyless() {
 			continue
 		}
 		heir := outcome.Data.At(catalog.Position(l.Name))
 		adopted, err := InheritColumns(l, old, table.MatchColumns(old, l))
-		if err == nil && l.Rekeyed == "" {
-			adopted, err = WithRekeyed(adopted, rekeyedAfter(old, l))
-		}
 		if err != nil {
 			return outcome, err
 		}

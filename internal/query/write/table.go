@@ -28,6 +28,8 @@ type Table struct {
 	*table.Rows
 	// HiddenKey, if it is set and free, is what the next row gets that is inserted in a table without a key.
 	HiddenKey []byte
+	// Rewrites says that a row which replaces the one under its key is that row, so the key is not vacated.
+	Rewrites bool
 
 	writer  *Writer
 	checker *table.Checker
@@ -159,15 +161,15 @@ func (t *Table) Delete(old Row) error {
 	if err := t.writer.editor.RecordDelete(t.Layout, old.Key); err != nil {
 		return err
 	}
-	return t.remove(old)
+	return t.remove(old, true)
 }
 
 // remove is Delete for a row whose place another takes.
-func (t *Table) remove(old Row) error {
+func (t *Table) remove(old Row, vacates bool) error {
 	if old.Cells == nil {
 		old.Cells = []byte{}
 	}
-	if t.writer.Vacated != nil {
+	if t.writer.Vacated != nil && vacates {
 		if err := t.writer.Vacated(t.Layout, old.Key); err != nil {
 			return err
 		}
@@ -229,7 +231,7 @@ func (t *Table) put(old Row, change tree.Change, columns []int, collisions []*ta
 	if len(collisions) > 0 || t.hasActions {
 		row = Row{bytes.Clone(row.Key), bytes.Clone(row.Cells)} // actions may use the table's buffers
 	}
-	if err := t.displace(collisions); err != nil {
+	if err := t.displace(row.Key, collisions); err != nil {
 		return Row{}, err
 	}
 	amended := columns
@@ -291,12 +293,12 @@ func (t *Table) collisions(change tree.Change) ([]*table.Violation, error) {
 	return t.broken, err
 }
 
-// displace deletes the rows that are in the way of a new one.
-func (t *Table) displace(collisions []*table.Violation) error {
+// displace deletes the rows that are in the way of a new one with this key.
+func (t *Table) displace(key []byte, collisions []*table.Violation) error {
 	for _, v := range collisions {
 		cells, err := t.Get(v.Other)
 		if cells != nil {
-			err = t.remove(Row{v.Other, cells})
+			err = t.remove(Row{v.Other, cells}, !t.Rewrites || !bytes.Equal(v.Other, key))
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package moves
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -58,27 +59,33 @@ func (t *tracker) refillTags(side Side, commits []*history.Commit) ([]history.Ta
 	return []history.Tag{history.TagRefilled}, nil
 }
 
-// displacesARow reports whether a side's moves bring a row that the base lacks to a key that the base has.
+// displacesARow reports whether a side's moves bring a row that the base lacks to a key that the base has. A row that comes
+// from no key may have been typed in, so it counts only if the base's row doesn't live on under another.
 func (t *tracker) displacesARow(side Side) (bool, error) {
-	had := map[string]bool{}
-	var origins []string
+	had, has := map[string]bool{}, map[string]bool{}
+	var origins, departures []string
 	for c, err := range t.changesOf(side) {
 		if err != nil {
 			return false, err
 		}
-		if c.Old == nil {
+		had[string(c.Key)] = c.Old != nil
+		has[string(c.Key)] = c.New != nil
+		if c.Old == nil || c.New == nil {
 			continue
 		}
-		had[string(c.Key)] = true
-		origin, err := t.trails[side].Came(c.Key)
-		if err != nil {
+		origin, errCame := t.trails[side].Came(c.Key)
+		went, errWent := t.trails[side].Went(c.Key)
+		switch err := errors.Join(errCame, errWent); {
+		case err != nil:
 			return false, err
-		}
-		if c.New != nil {
+		case origin == nil && went != nil && !bytes.Equal(went, c.Key):
+			departures = append(departures, string(went))
+		default:
 			origins = append(origins, string(origin))
 		}
 	}
-	return slices.ContainsFunc(origins, func(origin string) bool { return !had[origin] }), nil
+	return slices.ContainsFunc(origins, func(key string) bool { return !had[key] }) ||
+		slices.ContainsFunc(departures, func(key string) bool { return !has[key] }), nil
 }
 
 // refilledBy returns the keys under which a commit removed or added a row, if it refilled the table.

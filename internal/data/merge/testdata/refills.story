@@ -390,22 +390,6 @@ theirs: DELETE FROM t WHERE id = 3
 conflicts:
 want: SELECT * FROM t => 1,ford,- / 2,weir,- / 21,weir,new
 
-== a table is typed in again, and a later commit renames it and a column
-main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
-ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL)
-ours: ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME note TO remark
-theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
-conflicts:
-want: SELECT id, name, remark FROM u => 1,Weir,deep / 2,ford,-
-
-== a table is typed in again and renamed at once
-main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
-ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL);
-  ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME note TO remark
-theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
-conflicts:
-want: SELECT id, name, remark FROM u => 1,Weir,deep / 2,ford,-
-
 == both sides type a table in again
 main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
 ours: DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'Weir', NULL), (2, 'ford', NULL)
@@ -419,3 +403,37 @@ ours: DROP TABLE t; CREATE TABLE t (id INTEGER, name TEXT PRIMARY KEY, note TEXT
 theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
 conflicts:
 want: SELECT name FROM t WHERE note = 'deep' => weir
+
+== a table is made again with a typed row, and a later commit fills it from its backup
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (3, 'marsh', NULL)
+ours: INSERT INTO t SELECT id + 10, upper(name), note FROM keep WHERE id < 3
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a table is made again with one more column, and a later commit fills it from its backup
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DROP TABLE t; CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT, depth INT)
+ours: INSERT INTO t SELECT id + 10, upper(name), note, NULL FROM keep
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT id, name, note FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a row is typed under a deleted key after a query has put another back as it was
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t WHERE id < 3; INSERT INTO t SELECT * FROM keep WHERE id = 2; INSERT INTO t VALUES (1, 'spring', NULL)
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts: tangle,t,[1],-
+do: UPDATE trail_conflicts SET take = '{theirs}'
+want: SELECT * FROM t => 1,weir,deep / 2,ford,- / 3,marsh,-
+
+== a row is updated between two queries that put rows back as they were
+main: CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT); INSERT INTO t VALUES (1, 'weir', NULL), (2, 'ford', NULL), (3, 'marsh', NULL)
+ours: CREATE TABLE keep AS SELECT * FROM t; DELETE FROM t; INSERT INTO t SELECT * FROM keep WHERE id = 1; UPDATE t SET name = 'Weir';
+  INSERT INTO t SELECT * FROM keep WHERE id > 1
+theirs: UPDATE t SET note = 'deep' WHERE name = 'weir'
+conflicts:
+want: SELECT * FROM t => 1,Weir,deep / 2,ford,- / 3,marsh,-
