@@ -24,3 +24,15 @@ func TestASyncMayLackOnlyWorkThatWaitedForReview(t *testing.T) {
 		}
 	}
 }
+
+func TestWhoeverAnsweredInARowMayBeNamedAsItsAuthor(t *testing.T) {
+	answer := ledger.Answer{Source: "ana", Place: ledger.Place{Table: "cells", Row: "6", Column: "n"}, Take: ledger.Add}
+	j := newJudge(&Record{
+		Commits: map[string]Commit{"root": {}, "ana": {Parents: []string{"root"}}, "ben": {Parents: []string{"root", "ana"}, Author: "ben", Message: "settled"}},
+		Works:   []*Work{{Name: "settled", Deed: ledger.Deed{Answers: []ledger.Answer{answer}}}},
+	})
+	row := ledger.Place{Table: "cells", Row: "6"}
+	if !j.wrote("ben", row, "ben") || j.wrote("ana", row, "ben") || j.wrote("ben", ledger.Place{Table: "cells", Row: "5"}, "ben") {
+		t.Error("an answer must count for its own row and author, and no other")
+	}
+}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 
 	"tabletrail/internal/lab/judge/ledger"
@@ -78,17 +79,16 @@ func (j *judge) isDecidedOnItsBranch(read *Call, s ledger.Split, row ledger.Plac
 	return true
 }
 
-// wrote reports whether a head's history has a work of this author's that writes a row.
+// wrote reports whether a head's history has a work of this author's that writes a row, or answers a conflict in it.
 func (j *judge) wrote(author string, row ledger.Place, head string) bool {
 	return slices.ContainsFunc(j.works, func(w placed) bool {
 		if j.Commits[w.commit].Author != author || !w.in(j.history(head)) {
 			return false
 		}
-		for p := range w.Writes {
-			if p.Table == row.Table && p.Row == row.Row {
-				return true
-			}
+		places := slices.Collect(maps.Keys(w.Writes))
+		for _, a := range w.Answers {
+			places = append(places, a.Place)
 		}
-		return false
+		return slices.ContainsFunc(places, func(p ledger.Place) bool { return p.Table == row.Table && p.Row == row.Row })
 	})
 }
