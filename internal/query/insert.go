@@ -38,6 +38,10 @@ func (m *modification) insert() error {
 	if err != nil {
 		return err
 	}
+	retyped, err := m.planRetyping(refill)
+	if err != nil {
+		return err
+	}
 	lastID := m.engine.session.lastID
 	tallies := m.upsertedColumns()
 	err = m.eachSourceRow(query, func(given []value.Value) error {
@@ -53,7 +57,7 @@ func (m *modification) insert() error {
 		if i := m.table.MadeUpKey(); i >= 0 {
 			lastID = row[i].Int()
 		}
-		return m.wrote(written, errors.Join(m.noteStarts(tallies, written.Key), refill.inserted(written)))
+		return m.wrote(written, errors.Join(m.noteStarts(tallies, written.Key), refill.inserted(written), retyped(written)))
 	})
 	if err != nil {
 		return err

@@ -111,7 +111,7 @@ func (m *modification) noteUnlistedEmptying(r *refilling, shrunk int64) error {
 	if r.committed == nil || !r.mayReturn || shrunk <= 0 || m.next.wasEmptied(id) || m.next.comparesRows(id) || len(m.relativesRead()) == 0 {
 		return nil
 	}
-	if listed, err := m.next.vacatedIn(id).Count(); listed >= shrunk || err != nil {
+	if listed, err := m.countVacant(); listed >= shrunk || err != nil {
 		return err
 	}
 	rows, err := m.table.Tree(m.engine.ctx)

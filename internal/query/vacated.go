@@ -7,6 +7,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/query/write"
 	"tabletrail/internal/storage/chunk"
 	"tabletrail/internal/storage/tree"
 )
@@ -76,6 +77,41 @@ func (s *State) noteVacated(l *table.Layout, key []byte) error {
 		return nil
 	}
 	return s.vacatedIn(l.ID).Put(key, nil)
+}
+
+// planRetyping returns a function for each row that an INSERT adds. If that is typed in under a committed key, the key was
+// vacated, though perhaps by an import, on the page or in a commit that was undone.
+func (m *modification) planRetyping(refill *refilling) (func(write.Row) error, error) {
+	ignore := func(write.Row) error { return nil }
+	if refill != nil || m.selectsRows() || m.table.Keyless() {
+		return ignore, nil
+	}
+	was, err := m.committedTable()
+	if was.Layout == nil || was.KeySpace() != m.table.KeySpace() {
+		return ignore, err
+	}
+	committed := was.Rows.Edit().Finder()
+	return func(row write.Row) error {
+		if _, found, err := committed.Get(row.Key); !found {
+			return err
+		}
+		return m.next.noteVacated(m.table.Layout, row.Key)
+	}, nil
+}
+
+// countVacant returns how many of the table's listed keys have no row.
+func (m *modification) countVacant() (count int64, err error) {
+	keys := m.next.vacatedIn(m.table.ID).Cursor()
+	for keys.Next() {
+		cells, err := m.table.Get(keys.Key())
+		if err != nil {
+			return 0, err
+		}
+		if cells == nil {
+			count++
+		}
+	}
+	return count, keys.Err()
 }
 
 // noteEmptied records that all of a table's rows have been deleted.

@@ -1,4 +1,4 @@
-# M61: a row typed in beside a refill took an edit
+# M61: a row typed in beside a refill took an edit (partly open)
 
 The merge's model found it.
 
@@ -14,4 +14,8 @@ The first fix guessed those instead: all rows, if some were gone and none was as
 **The cost.** `DELETE` and `REPLACE` write each key that they vacate to one more tree, which the commit drops. Deleting half of a million rows took 1.5 s of processor time on a busy machine, where it took 0.9 s before.
 
 A row that was deleted on the page or by an import, or in a commit that `undo` took back, is not on the list. So the guess is still made where the list is too short for the rows that are gone (`merges/row-imported-before-a-refill-takes-an-edit`).
-If a table is only partly emptied in those ways, a row that is typed in before the refill still reads as an edit, as it does with no refill.
+An `INSERT` also lists each committed key under which it types a row, whoever deleted the old one (`merges/row-typed-under-a-key-that-an-import-freed-takes-an-edit`).
+That is one lookup a row: 50,000 single `INSERT` statements took 1.5 s of processor time on a busy machine, where they took 1.3 s before.
+
+**Still open.** If a table is only partly emptied, and both the deletion and the new row come from the page, an import or an undone commit, that row still reads as an edit, as it does with no refill.
+`merges/row-typed-in-an-undone-commit-takes-an-edit` shows it, and is expected to fail. Commits would have to keep the list, and the page and imports would have to write it.

@@ -1,4 +1,4 @@
-# M66: updated rows were taken for replaced ones
+# M66: updated rows were taken for replaced ones (partly open)
 
 A tester of the late fixes, a model, found it. The fix of M61 brought it in.
 
@@ -12,3 +12,6 @@ An earlier fix kept the guess for a query that read a copy, so that one which re
 **Test.** `merges/additions-clash-beside-a-copied-row`, `merges/additions-clash-beside-a-row-from-an-archive` and `merges/copied-rows-merge-beside-a-deletion`.
 
 **The cost.** As for M61.
+
+**Still open.** The guess still gives the tangle if the row was deleted on the page, by an import or in an undone commit. Dropping the guess would let an edit land on another row, which is worse.
+`merges/additions-clash-beside-an-imported-deletion-and-an-archive` shows it, and is expected to fail.
