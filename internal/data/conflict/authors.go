@@ -53,6 +53,11 @@ func (o *Open) findAuthors(ctx context.Context, merged merge.Result) error {
 			return err
 		}
 	}
+	if some, err := f.assignEarlier(ctx, merged); err != nil {
+		return err
+	} else if some {
+		sole = nil // a side's only author need not have written it
+	}
 	if _, err := o.conflicts.Flush(ctx); err != nil {
 		return err
 	}

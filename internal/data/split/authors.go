@@ -1,14 +1,19 @@
 package split
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
 
 	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/lineage"
 	"tabletrail/internal/data/merge/bases"
 	"tabletrail/internal/data/merge/dispute"
+	"tabletrail/internal/data/merge/rowops"
 	"tabletrail/internal/data/table"
+	"tabletrail/internal/data/value"
+	"tabletrail/internal/storage/tree"
 )
 
 // authors says who last changed, decided about or turned down each thing in one table or view of a review branch.
@@ -26,16 +31,62 @@ type authors struct {
 // of returns the author of a row or, for a nil key, of the definition.
 func (a *authors) of(key []byte) string { return cmp.Or(a.byKey[string(key)], a.ofTable, a.ofTip) }
 
-// authorsIn reads the work on the branch, unless that has only one author.
+// authorsIn reads the work on the branch, unless that has only one author and is all that can wait.
 func (l *listing) authorsIn(ctx context.Context, name string, layout *table.Layout) (a *authors, err error) {
 	a = &authors{listing: l, name: name, layout: layout, byKey: map[string]string{}, ofTip: l.review.Author}
-	if !slices.ContainsFunc(l.work, func(c *history.Commit) bool { return c.Author != l.review.Author }) {
+	if !l.virtualBase && !slices.ContainsFunc(l.work, func(c *history.Commit) bool { return c.Author != l.review.Author }) {
 		return a, nil
 	}
 	for i := 0; i < len(l.work) && err == nil; i++ {
 		err = a.add(ctx, l.work[i], l.work[i].Author)
 	}
 	return a, err
+}
+
+// addEarlierWriters is for rows whose base is unknown. Those are listed even if no work on the branch has touched them.
+func (a *authors) addEarlierWriters(ctx context.Context, t table.TableDelta) error {
+	var parts []lineage.Part
+	for change, err := range t.Rows {
+		if err != nil {
+			return err
+		}
+		if !rowops.HasUnknown(change.Old) || a.byKey[string(change.Key)] != "" {
+			continue
+		}
+		part, err := unknownPart(a.layout, change)
+		if err != nil {
+			return err
+		}
+		parts = append(parts, part)
+	}
+	writers, err := lineage.LastWriters(ctx, a.graph, a.review, a.layout, parts)
+	for i, c := range writers {
+		if c != nil {
+			a.byKey[string(parts[i].Key)] = c.Author
+		}
+	}
+	return err
+}
+
+// unknownPart returns what a change leaves in the cells that were unknown.
+func unknownPart(l *table.Layout, change tree.Change) (lineage.Part, error) {
+	part := lineage.Part{Key: bytes.Clone(change.Key)}
+	held, err := rowops.Decode(l, part.Key, bytes.Clone(change.New))
+	if held == nil {
+		return part, err
+	}
+	if len(rowops.CellColumns(l)) == 0 { // the row is all key
+		part.Cells = map[int]value.Value{0: held[0]}
+		return part, nil
+	}
+	old, err := rowops.Decode(l, change.Key, change.Old)
+	part.Cells = map[int]value.Value{}
+	for i, cell := range old {
+		if rowops.IsUnknown(cell) {
+			part.Cells[i] = held[i]
+		}
+	}
+	return part, err
 }
 
 // add enters what a commit did as an author's. A rejection does the reverse of all that it turns down.

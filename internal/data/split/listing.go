@@ -110,6 +110,8 @@ type listing struct {
 	main, review *history.Commit
 	shared       table.Snapshot
 	change       table.Delta
+	// virtualBase says that the change is from no commit's tables, so that parts of its base may be unknown.
+	virtualBase bool
 	// route leads from its base to the shared head.
 	route *moves.Route
 	// reasons are by record.RowPlace, and otherwise is for what they lack.
@@ -159,6 +161,7 @@ func (l *listing) open(ctx context.Context, shared *history.Commit, untried bool
 	if l.change, err = input.Changes(ctx, l.graph); err != nil {
 		return err
 	}
+	l.virtualBase = input.Base.Data != nil
 	if err := l.addRehomed(ctx, input); err != nil {
 		return err
 	}
@@ -243,6 +246,9 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.Layout, emit func(Row) error) error {
 	layout := t.Layout()
 	authors, err := l.authorsIn(ctx, layout.Name, layout)
+	if err == nil && l.virtualBase {
+		err = authors.addEarlierWriters(ctx, t)
+	}
 	if err != nil {
 		return err
 	}
