@@ -134,7 +134,7 @@ func lazily(open func() (table.Snapshot, error)) func() (*table.Editor, error) {
 	})
 }
 
-// findCascades fills in left and byHand for the tables that a cascade may have reached.
+// findCascades fills in left, passed and byHand for the tables that a cascade may have reached.
 func (b *backlog) findCascades(ctx context.Context) error {
 	children := slices.DeleteFunc(slices.Clone(b.held.parts), func(p *part) bool {
 		return !slices.ContainsFunc(b.held.tiesOf(p), b.held.mayCascade)
@@ -144,7 +144,18 @@ func (b *backlog) findCascades(ctx context.Context) error {
 			return err
 		}
 	}
-	return b.findEditsByHand(ctx, children)
+	work, err := b.graph.WorkIn(b.input.Brought)
+	plain := slices.DeleteFunc(slices.Clone(work), func(c *history.Commit) bool { return len(c.Parents) != 1 })
+	if len(children) == 0 || len(plain) < 2 || err != nil {
+		return err
+	}
+	if err := b.findPassedParents(ctx, children, plain); err != nil {
+		return err
+	}
+	children = slices.DeleteFunc(children, func(p *part) bool {
+		return p.redefined() || len(p.moves)+len(p.steps) > 0 && slices.ContainsFunc(work, p.mayMoveUnrecorded)
+	})
+	return b.findEditsByHand(ctx, children, plain)
 }
 
 // findMovedRows fills in left.
@@ -172,14 +183,9 @@ func (p *part) findMovedRows() error {
 	return nil
 }
 
-func (b *backlog) findEditsByHand(ctx context.Context, children []*part) error {
-	work, err := b.graph.WorkIn(b.input.Brought)
-	children = slices.DeleteFunc(children, func(p *part) bool {
-		return p.redefined() || len(p.moves)+len(p.steps) > 0 && slices.ContainsFunc(work, p.mayMoveUnrecorded)
-	})
-	work = slices.DeleteFunc(work, func(c *history.Commit) bool { return len(c.Parents) != 1 })
-	if len(children) == 0 || len(work) < 2 || err != nil {
-		return err
+func (b *backlog) findEditsByHand(ctx context.Context, children []*part, work []*history.Commit) error {
+	if len(children) == 0 {
+		return nil
 	}
 	for _, p := range children {
 		p.byHand = map[string]bool{}
@@ -228,20 +234,27 @@ func (s *selection) mayCascade(t tie) bool {
 	return slices.Contains([]string{"CASCADE", "SET NULL", "SET DEFAULT"}, t.onDelete) && s.changesAnyOf(tablesAbove(s.change.To.Links(), t.index.Target))
 }
 
+// placeIn returns the position of a table among those that a commit changed, or -1.
+func placeIn(own table.Delta, l *table.Layout) int {
+	return slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return t.Layout().ID == l.ID })
+}
+
+// changesParentOf reports whether a commit changed a table in which a cascade to a child may have begun.
+func changesParentOf(own table.Delta, child *table.Layout) bool {
+	links := slices.Concat(own.From.Links(), own.To.Links())
+	isChanged := func(l *table.Layout) bool { return placeIn(own, l) >= 0 }
+	return slices.ContainsFunc(links, func(link *table.Link) bool {
+		return link.Broken == nil && link.Child.ID == child.ID && slices.ContainsFunc(tablesAbove(links, link.Target), isChanged)
+	})
+}
+
 // noteEdits is given what one commit changed.
 func (p *part) noteEdits(own table.Delta) error {
-	placeOf := func(l *table.Layout) int {
-		return slices.IndexFunc(own.Tables, func(t table.TableDelta) bool { return t.Layout().ID == l.ID })
-	}
-	at := placeOf(p.To)
+	at := placeIn(own, p.To)
 	if at < 0 {
 		return nil
 	}
-	links := slices.Concat(own.From.Links(), own.To.Links())
-	isChanged := func(l *table.Layout) bool { return placeOf(l) >= 0 }
-	changesParent := slices.ContainsFunc(links, func(link *table.Link) bool {
-		return link.Broken == nil && link.Child.ID == p.To.ID && slices.ContainsFunc(tablesAbove(links, link.Target), isChanged)
-	})
+	changesParent := changesParentOf(own, p.To)
 	for change, err := range own.Tables[at].Rows {
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ type selection struct {
 	byRule bool
 	// wentBack says that it has a restore or a revert. That can't always record which row went to which key.
 	wentBack bool
-	// knowsCommits says that the parts have their steps, left and byHand.
+	// knowsCommits says that the parts have their steps, left, passed and byHand.
 	knowsCommits bool
 	// baseTables and tipTables give those before and after the change.
 	baseTables, tipTables func() (*table.Editor, error)
@@ -47,6 +47,8 @@ type part struct {
 	steps []table.KeyChange
 	// byHand says of some changed rows whether no cascade can have reached them: see cascades.go.
 	byHand map[string]bool
+	// passed has the claims that some rows yield to for parents which they had only between commits: see passed.go.
+	passed map[string][]claim
 	// whole is the reason for which the definition and all the changed rows wait, if they do.
 	whole string
 	// rows holds the reasons of the rows that wait, by key.

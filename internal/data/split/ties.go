@@ -247,6 +247,11 @@ func (s *selection) findWantedClaims(ctx context.Context) error {
 }
 
 func (s *selection) wantClaimsOf(ctx context.Context, p *part) error {
+	for _, claims := range p.passed {
+		for _, c := range claims {
+			s.wanted[c] = true
+		}
+	}
 	ties := s.tiesOf(p)
 	reader := rowops.NewChangeReader(p.Layout())
 	for change, err := range p.Rows {
@@ -272,6 +277,7 @@ func (s *selection) wantClaimsOf(ctx context.Context, p *part) error {
 
 // followTies goes through one table's changes once.
 func (s *selection) followTies(ctx context.Context, p *part) error {
+	s.followPassedParents(p)
 	s.followMoves(p, p.moves)
 	s.followMoves(p, p.steps)
 	if s.wentBack && len(p.moves)+len(p.steps) > 0 && p.whole == "" && p.holdsAny() {

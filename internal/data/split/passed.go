@@ -1,0 +1,128 @@
+package split
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"tabletrail/internal/data/history"
+	"tabletrail/internal/data/merge/rowops"
+	"tabletrail/internal/data/table"
+)
+
+// One commit may give a child a parent, and a later one delete that parent. The backlog's net change doesn't show that
+// the child ever had it, and yet the cascade must wait with its cause.
+
+// A passage follows the rows of one child table through a backlog's commits.
+type passage struct {
+	*selection
+	part *part
+	ties []tie
+	// changed has the keys that the commits so far have changed.
+	changed map[string]bool
+}
+
+// findPassedParents fills in passed, given the commits that have one parent.
+func (b *backlog) findPassedParents(ctx context.Context, children []*part, work []*history.Commit) error {
+	var passages []passage
+	for _, p := range children {
+		p.passed = map[string][]claim{}
+		ties := slices.DeleteFunc(b.held.tiesOf(p), func(t tie) bool { return !b.held.mayCascade(t) })
+		passages = append(passages, passage{b.held, p, ties, map[string]bool{}})
+	}
+	for _, c := range work {
+		own, err := b.graph.OwnDelta(ctx, c)
+		for i := 0; i < len(passages) && err == nil; i++ {
+			err = passages[i].read(ctx, own)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, p := range children {
+		if err := p.forgetVanished(); err != nil {
+			return err
+		}
+		if len(p.passed) > 0 {
+			b.held.wanted = nil // it lacks these
+		}
+	}
+	return nil
+}
+
+// read is given what one commit changed.
+func (w passage) read(ctx context.Context, own table.Delta) error {
+	l := w.part.Layout()
+	at := placeIn(own, l)
+	if at < 0 {
+		return nil
+	}
+	mayCascade := changesParentOf(own, l)
+	reader := rowops.NewChangeReader(l)
+	for change, err := range rowops.ConvertChanges(table.NewLenientConverter(own.Tables[at].Layout(), l), own.Tables[at].Rows) {
+		if errors.Is(err, table.ErrRekey) {
+			return nil
+		}
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return err
+		}
+		key := string(change.Key)
+		if mayCascade && w.changed[key] {
+			if err := w.noteLostParents(ctx, key, was, now); err != nil {
+				return err
+			}
+		}
+		w.changed[key] = true
+	}
+	return nil
+}
+
+func (w passage) noteLostParents(ctx context.Context, key string, was, now *table.Row) error {
+	claims := map[claim]bool{}
+	for _, t := range w.ties {
+		lost := t.claimOfRow(was)
+		if lost == (claim{}) || lost == t.claimOfRow(now) || !t.mayHaveCascaded(now, nil, w.part.moved[key]) {
+			continue
+		}
+		claims[lost.unsettled()] = true
+		claims[lost.ofReplaced()] = true
+		if err := w.addClaimsAbove(ctx, t.link, was, claims); err != nil {
+			return err
+		}
+	}
+	if len(claims) > 0 {
+		w.part.passed[key] = append(w.part.passed[key], slices.SortedFunc(maps.Keys(claims), compareClaims)...)
+	}
+	return nil
+}
+
+// forgetVanished takes out of passed the rows that are as in the base, or came and went. Nothing of those can wait.
+func (p *part) forgetVanished() error {
+	if len(p.passed) == 0 {
+		return nil
+	}
+	kept := table.KeysOf(p.steps)
+	for change, err := range p.Rows {
+		if err != nil {
+			return err
+		}
+		if p.passed[string(change.Key)] != nil {
+			kept[string(change.Key)] = true
+		}
+	}
+	maps.DeleteFunc(p.passed, func(key string, _ []claim) bool { return !kept[key] })
+	return nil
+}
+
+// followPassedParents picks the rows that may have gone with a parent which waits.
+func (s *selection) followPassedParents(p *part) {
+	for _, key := range slices.Sorted(maps.Keys(p.passed)) {
+		for _, c := range p.passed[key] {
+			if reason := s.claimed[c]; reason != "" && !p.holds([]byte(key)) {
+				s.holdRow(p, []byte(key), reason)
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# R79: the cascade of a child that had been given another parent landed without its cause
+
+A tester of the fixes of holds, a model, found it.
+
+**How it showed.** One commit moved a sample to the weir, and a later one deleted the weir. That deletion was held and then rejected, but the sample's deletion had landed.
+
+**The cause.** A split tied a child only to the parent that it had in the base. The parent that it had when the cascade ran is in no net change. So it was with a new child under `SET NULL`, which landed with its NULL.
+
+**The fix.** `split/passed.go` reads the backlog commit by commit. If a row that an earlier commit changed loses its parent as a cascade would leave it, it yields to that parent and to the rows above it.
+
+**What remains.** Nothing records a parent that a child had only within one commit, so such a child counts as deleted by hand. A parent that was itself renumbered in the backlog is known only by its first and last keys.
+
+**Tests.** `merges/cascade-of-a-reassigned-child-lands-without-its-cause` and `merges/cascade-waits-with-a-parent-between-commits`.
+
+**Cost.** A split of several commits reads the changes to cascading tables once more. That was not measured.
+
+**Rejected.** Holding such a child whenever any parent waits would cover the renumbered parent too, but holds plain work without need.
