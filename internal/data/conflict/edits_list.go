@@ -14,7 +14,7 @@ import (
 // An open merge lists the tables, rows and cells that were written by hand, and the cells that answers have decided. Each
 // goes by what it was in the tables that the conflicts are given in, so a new key or name doesn't lose it. A row that those
 // tables lack goes by its present key, apart from their rows, and its entries move with it. They can't follow a table to another kind of
-// key, so any cell of an edited table may then be by hand.
+// key, so any cell of a table that was edited under one may be by hand from then on.
 
 // A writer says how a place came by its value. The numbers are stored.
 type writer byte
@@ -27,6 +27,9 @@ const (
 
 // definitionKey stands for a table's definition among its edited rows.
 var definitionKey = []byte("\xffdefinition")
+
+// rekeyedKey is among a table's edited rows once it was edited under another kind of key.
+var rekeyedKey = []byte("\xffrekeyed")
 
 // A listedRow finds a row's entries in the list.
 type listedRow struct {
@@ -52,10 +55,8 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 		row.id = idOf(back.To, key)
 		return row, nil
 	}
-	if back.To.KeySpace() != l.KeySpace() {
-		if row.unlisted, err = o.mayBeEdited(ctx, l, nil); err != nil {
-			return row, err
-		}
+	if row.unlisted, err = o.mayLackEdits(ctx, back); err != nil {
+		return row, err
 	}
 	then, err := b.counterpart(l, key)
 	if then.Data == nil {
@@ -68,6 +69,29 @@ func (o *Open) listed(ctx context.Context, l *table.Layout, key []byte) (listedR
 		return row, nil
 	}
 	return row, err
+}
+
+// mayLackEdits reports whether the list may lack edits of a table. back leads from it to the conflicts' version.
+func (o *Open) mayLackEdits(ctx context.Context, back *table.Converter) (bool, error) {
+	if o.EditsUnlisted || back.To.KeySpace() != back.From.KeySpace() {
+		return o.mayBeEdited(ctx, back.From, nil)
+	}
+	id := idOf(back.To, rekeyedKey)
+	_, rekeyed, err := o.edits.Get(id[:])
+	return rekeyed, err
+}
+
+// noteIfRekeyed is for a table that was edited.
+func (o *Open) noteIfRekeyed(ctx context.Context, l *table.Layout) error {
+	b, err := o.conflictBridge(ctx)
+	if err != nil {
+		return err
+	}
+	back := b.from.toVersion.From(l)
+	if back == nil || back.To.KeySpace() == l.KeySpace() {
+		return nil
+	}
+	return o.note(listedRow{id: idOf(back.To, rekeyedKey)}, -1, byHand)
 }
 
 // idOfNew names a row that the conflicts' tables lack, though they may have another under its key.
@@ -111,7 +135,7 @@ func (o *Open) noteEdits(ctx context.Context, delta table.Delta) error {
 		if t.To == nil {
 			continue
 		}
-		err := o.noteEdit(ctx, t.To, nil)
+		err := errors.Join(o.noteEdit(ctx, t.To, nil), o.noteIfRekeyed(ctx, t.To))
 		if err == nil && !table.SameSchema(t.From, t.To) {
 			err = o.noteEdit(ctx, t.To, definitionKey)
 		}
