@@ -135,7 +135,7 @@ func (m *merger) planName(p *Table) {
 	var baseName *string
 	if base := p.Sides[Base]; base != nil {
 		was = base.Schema
-		if !m.isUnknown(base.ID) {
+		if m.Unknown[base.ID]&^(record.OfRule|record.OfConstraints) == 0 {
 			baseName = &base.Name
 		}
 	}
