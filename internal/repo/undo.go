@@ -9,7 +9,6 @@ import (
 	"tabletrail/internal/base/remedy"
 	"tabletrail/internal/data/conflict"
 	"tabletrail/internal/data/history"
-	"tabletrail/internal/data/merge"
 	"tabletrail/internal/data/merge/counts"
 	"tabletrail/internal/data/merge/moves"
 	"tabletrail/internal/storage/chunk"
@@ -114,17 +113,6 @@ func (w *Work) dropMerge(ctx context.Context, step undoStep) error {
 		return step.refuse("is a merge, and later changes rest on what it brought in")
 	}
 	return err
-}
-
-// lacksChangesOf reports whether the tables would be other than they were, if the merge came back. A change that only
-// took back what the merge brought leaves nothing to make again.
-func (w *Work) lacksChangesOf(ctx context.Context, before *Work) (bool, error) {
-	edited := merge.Version{Commit: w.Head, Data: &w.Data, Facts: w.Facts}
-	again, err := conflict.Apply(ctx, w.Repo.Graph, merge.Version{Commit: w.Head}, merge.Version{Commit: before.Head}, edited, "")
-	if err != nil {
-		return false, err
-	}
-	return again.Conflicts > 0 || again.Data.Hash() != before.Data.Hash(), nil
 }
 
 // noteTakenBack moves commits from the list of those that are unsent to the record of those that were taken back.
