@@ -9,4 +9,6 @@
 
 A first version let a count's sides be explained by either the real base or the changed one. Two equal corrections by just the held amount then passed for no change, so the merge now remembers the real number.
 
-**Still open.** In a table in which the held work changed a key, the rows still leave `main` until the other hold is accepted. The keys are followed from the real base, so the changed one can't be used there. `accepted-new-key-leaves-main-after-restore` shows it.
+The first fix left out any table in which the held work changed a key, since keys were followed from the real base. The changed base now records the moves that both holds made too. `accepted-new-key-leaves-main-after-restore` shows it. An edit of such a row on the other side clashes with the new key, as it does without a restore.
+
+The base's row is changed only if it is as the sync left it. A row that others had also edited before the backup was not tried.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"tabletrail/internal/data/history"
@@ -37,7 +38,13 @@ func isHold(c *history.Commit) bool {
 	return c.Holding() != nil && !c.WaitsForReview() && !c.TurnsDown()
 }
 
-// twinsOf returns our holds of any work that the base has and that one of their commits holds.
+// isReviewed reports whether some commits have the second commit of a hold's split.
+func isReviewed(hold *history.Commit, commits []*history.Commit) bool {
+	return slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.WaitsForReview() && c.Parents[0] == hold.Hash })
+}
+
+// twinsOf returns our holds of any work that the base has and that one of their commits holds. Two that have both been
+// reviewed take nothing out any more, so the real base is right for them.
 func (s *step) twinsOf(theirs *history.Commit) (twins []*history.Commit, err error) {
 	if !isHold(theirs) {
 		return nil, nil
@@ -55,7 +62,7 @@ func (s *step) twinsOf(theirs *history.Commit) (twins []*history.Commit, err err
 	}
 	own, err := s.since.Between(history.Tagged(history.TagHolding), s.graph.Ancestry(s.bases...), s.known)
 	for i := 0; i < len(own) && err == nil; i++ {
-		if !isHold(own[i]) {
+		if !isHold(own[i]) || isReviewed(own[i], own) && isReviewed(theirs, s.brought) {
 			continue
 		}
 		backlog, err = s.graph.BacklogOf(own[i].Holding())
@@ -75,15 +82,11 @@ func (s *step) takeOutHeldBy(ctx context.Context, ours, theirs *history.Commit) 
 	}
 	base := data.Edit()
 	for _, t := range other {
-		at := slices.IndexFunc(own, func(twin table.TableDelta) bool { return table.SameSchema(twin.To, t.To) })
+		at := slices.IndexFunc(own, func(twin putBack) bool { return table.SameSchema(twin.To, t.To) })
 		if at < 0 || !slices.ContainsFunc(data.Catalog.Tables, func(l *table.Layout) bool { return table.SameSchema(l, t.To) }) {
 			continue
 		}
-		rows, err := base.Table(t.To.Name)
-		if err == nil {
-			err = s.applyAlike(rows, own[at].Rows, t.Rows)
-		}
-		if err != nil {
+		if err := s.applyAlike(base, own[at], t); err != nil {
 			return err
 		}
 	}
@@ -92,8 +95,14 @@ func (s *step) takeOutHeldBy(ctx context.Context, ours, theirs *history.Commit) 
 	return err
 }
 
-// putBackBy returns a hold's changes to the tables in which it changes no definition and no key.
-func (s *step) putBackBy(ctx context.Context, hold *history.Commit) (tables []table.TableDelta, err error) {
+// A putBack is what a hold changes in one table.
+type putBack struct {
+	table.TableDelta
+	moves []table.KeyChange
+}
+
+// putBackBy returns a hold's changes to the tables in which it changes no definition.
+func (s *step) putBackBy(ctx context.Context, hold *history.Commit) (tables []putBack, err error) {
 	tip, err := s.graph.Load(hold.Parents[0])
 	if err != nil {
 		return nil, err
@@ -104,48 +113,107 @@ func (s *step) putBackBy(ctx context.Context, hold *history.Commit) (tables []ta
 	}
 	moves, err := s.movesBetween(ctx, tip, hold, delta)
 	for i := 0; i < len(delta.Tables) && err == nil; i++ {
-		if t := delta.Tables[i]; table.SameSchema(t.From, t.To) && len(moves[i]) == 0 {
-			tables = append(tables, t)
+		if t := delta.Tables[i]; table.SameSchema(t.From, t.To) {
+			tables = append(tables, putBack{TableDelta: t, moves: moves[i]})
 		}
 	}
 	return tables, err
 }
 
-// applyAlike makes each change that leaves a row the same in both lists, if one of them starts from the row as it is.
-func (s *step) applyAlike(rows *table.Rows, ours, theirs tree.Changes) error {
-	own := map[string]tree.Change{}
-	for change, err := range ours {
-		if err != nil {
+// applyAlike makes the changes that two holds make alike. A row moves only with all the changes at both of its keys, and
+// if one can't, the table is left as it is.
+func (s *step) applyAlike(base *table.Editor, ours, theirs putBack) error {
+	rows, err := base.Table(theirs.To.Name)
+	if err != nil {
+		return err
+	}
+	alike, unlike, err := sortChanges(rows, ours.Rows, theirs.Rows)
+	if err != nil {
+		return err
+	}
+	moves, lone := sortMoves(ours.moves, theirs.moves)
+	maps.Copy(unlike, table.KeysOf(lone))
+	if slices.ContainsFunc(moves, func(m table.KeyChange) bool { return unlike[string(m.From)] || unlike[string(m.To)] }) {
+		return nil
+	}
+	for _, m := range moves {
+		if err := s.noteTrueCounts(rows, m.From, m.To); err != nil {
 			return err
 		}
-		own[string(change.Key)] = tree.Change{Old: bytes.Clone(change.Old), New: bytes.Clone(change.New)}
+	}
+	for _, change := range alike {
+		if unlike[string(change.Key)] {
+			continue
+		}
+		if err := s.noteTrueCounts(rows, change.Key, change.Key); err != nil {
+			return err
+		}
+		if err := rows.Set(change.Key, change.New); err != nil {
+			return err
+		}
+	}
+	return base.RecordMoves(rows.Layout, moves...)
+}
+
+// sortChanges returns each change that leaves a row the same in both lists, if one of them starts from the row as it is.
+// It also returns the keys of all others.
+func sortChanges(rows *table.Rows, ours, theirs tree.Changes) (alike []tree.Change, unlike map[string]bool, err error) {
+	own := map[string]tree.Change{}
+	unlike = map[string]bool{}
+	for change, err := range ours {
+		if err != nil {
+			return nil, nil, err
+		}
+		own[string(change.Key)] = tree.Change{Key: bytes.Clone(change.Key), Old: bytes.Clone(change.Old), New: bytes.Clone(change.New)}
+		unlike[string(change.Key)] = true
 	}
 	for change, err := range theirs {
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
+		unlike[string(change.Key)] = true
 		twin, both := own[string(change.Key)]
 		if !both || !history.SameRow(twin.New, change.New) {
 			continue
 		}
 		now, err := rows.Get(change.Key)
-		if err == nil && (history.SameRow(now, twin.Old) || history.SameRow(now, change.Old)) {
-			err = s.rebaseRow(rows, change.Key, twin.New)
-		}
 		if err != nil {
-			return err
+			return nil, nil, err
+		}
+		if history.SameRow(now, twin.Old) || history.SameRow(now, change.Old) {
+			alike = append(alike, twin)
+			delete(unlike, string(change.Key))
 		}
 	}
-	return nil
+	return alike, unlike, nil
 }
 
-func (s *step) rebaseRow(rows *table.Rows, key, cells []byte) error {
-	was, err := rowops.Read(rows, key)
-	if err != nil {
-		return err
+// sortMoves returns the changes of key that both lists have, and those that only one has.
+func sortMoves(ours, theirs []table.KeyChange) (both, lone []table.KeyChange) {
+	type move struct {
+		from, to string
+		replaced bool
 	}
+	lists := map[move]int{}
+	all := slices.Concat(ours, theirs)
+	for _, m := range all {
+		lists[move{string(m.From), string(m.To), m.Replaced}]++
+	}
+	for i, m := range all {
+		if lists[move{string(m.From), string(m.To), m.Replaced}] == 1 {
+			lone = append(lone, m)
+		} else if i < len(ours) {
+			both = append(both, m)
+		}
+	}
+	return both, lone
+}
+
+// noteTrueCounts remembers what the base has in a row that is about to be changed, under the key that it will have.
+func (s *step) noteTrueCounts(rows *table.Rows, from, to []byte) error {
+	was, err := rowops.Read(rows, from)
 	for i, v := range was {
-		s.trueCounts.Note(rows.Layout.Columns[i].ID, key, v)
+		s.trueCounts.Note(rows.Layout.Columns[i].ID, to, v)
 	}
-	return rows.Set(key, cells)
+	return err
 }

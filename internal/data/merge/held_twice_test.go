@@ -102,6 +102,9 @@ func TestOtherHoldOfAcceptedWorkTakesNothingBack(t *testing.T) {
 		{name: "a correction", work: "UPDATE traps SET n = 15", want: "1,15"},
 		{name: "a new row", work: "INSERT INTO traps VALUES (2, 3)", want: "1,10 / 2,3"},
 		{name: "a deletion", work: "DELETE FROM traps", want: ""},
+		{name: "a new key", work: "UPDATE traps SET id = 2", want: "2,10"},
+		{name: "a new key and an addition", work: "UPDATE traps SET id = 2, n = n + 3", want: "2,13"},
+		{name: "a key that is used again", work: "UPDATE traps SET id = 2; INSERT INTO traps VALUES (1, 5)", want: "1,5 / 2,10"},
 	} {
 		for _, s.accepted = range []bool{false, true} {
 			s.acceptedAfter = !s.accepted
@@ -112,6 +115,28 @@ func TestOtherHoldOfAcceptedWorkTakesNothingBack(t *testing.T) {
 				h.reviewAll(false)
 				h.want("SELECT * FROM traps", s.want)
 			})
+		}
+	}
+}
+
+func TestChangeAfterBothHoldsWereAcceptedStands(t *testing.T) {
+	const insert = "INSERT INTO traps VALUES (2, 3)"
+	for _, s := range []twiceHeld{
+		{name: "a new row is deleted", work: insert, restored: "DELETE FROM traps WHERE id = 2", want: "1,10"},
+		{name: "a new row is added to", work: insert, restored: "UPDATE traps SET n = n + 5 WHERE id = 2", want: "1,10 / 2,8"},
+		{name: "a correction is taken back", work: "UPDATE traps SET n = 15", restored: "UPDATE traps SET n = 10", want: "1,10"},
+		{name: "a deleted row is entered again", work: "DELETE FROM traps", restored: "INSERT INTO traps VALUES (1, 10)", want: "1,10"},
+		{name: "a new key is taken back", work: "UPDATE traps SET id = 2", restored: "UPDATE traps SET id = 1", want: "1,10"},
+	} {
+		s.accepted = true
+		s.acceptedAfter = true
+		for _, side := range []string{"restored", "lost"} {
+			t.Run(s.name+" on the side that was "+side, func(t *testing.T) {
+				h := s.play(newLab(t))
+				h.at("curator", h.shared)
+				h.want("SELECT * FROM traps", s.want)
+			})
+			s.lost, s.restored = s.restored, s.lost
 		}
 	}
 }
