@@ -154,3 +154,35 @@ The failures at those last two commits, and what has become of them:
 The earlier failures are mended, apart from those of the kinds above.
 
 In 7002, 7022 and 7082 the check counted a photo as a laptop's if that could fetch it, perhaps from a stick. Once it asked rightly, the short storms showed a fault of the program in 8 of 11 runs: a laptop sent a lost photo again only from its cache (3e92f4b).
+
+## What became of those failures
+
+Their records are gone, and a seed doesn't fix how the actors interleave. So each is matched to a bug by its symptom alone.
+
+| storms | the bug that fits | state |
+| --- | --- | --- |
+| 8000, a picked side | [R7](bugs/R7-decision-counted-as-turned-down.md), [R8](bugs/R8-decision-left-out-of-the-comparison.md), or a false alarm of the ledger's | R7 and R8 are mended. Which it was can't be told. The false alarm is [open](bugs/C1-long-storms-fail.md). |
+| 8022, 8062, 8152, 9091, 7440, 7462 | [R22](bugs/R22-review-asked-about-rows-never-held.md), and for the news [L7](bugs/L7-news-false-or-missing.md) and R7 | Mended. |
+| 8182, 9074, 7482 | [R15](bugs/R15-kept-row-tangled-with-itself.md) | Mended. |
+| 8021, 9012, 9030 | [R9](bugs/R9-review-asks-for-ever.md), or a tangle that the check's people tried 20 times | Mended. A tangle now fails a storm at once, by name. |
+| 8030, 9061 | [R18](bugs/R18-merge-refused-as-review.md) | Mended. |
+| 8034 | The judge held an older head against a newer list of branches | Mended in the check. |
+| 8184, 9024, 9034, 9114 | The check's people could not answer about a revoked key | Mended in the check. |
+| 8061, 9100, and those that had not ended | [C2](bugs/C2-tangled-review-is-slow.md) | Open. |
+
+None of these symptoms came back in the next 20 storms, but for the last.
+
+## Twenty more
+
+They ran two at a time on a shared machine of 32 cores, at a load of 85 to 295. A seed's last digit gives its kind, in the order of `.ci/promises long`, and 5 begins again.
+None was run twice, and 21017 was never started. Those marked * had a profiler built into the program.
+
+| commit | passed | failed |
+| --- | --- | --- |
+| 41c0efc6 | 21001*, 21003*, 21004 | 21000 and 21005*: the syncs after the storm took over two minutes. In 21000 the lander needed 20 s for one of a crew's, which is mended. 21002*: a script of answers took over three minutes, with 43,000 conflict rows. |
+| most of 6daa2b25 | 21006, 21009 | 21007: the same as 21002, with 44,000. It used three minutes of CPU, so the load is no excuse. |
+| 6daa2b25 | 21008, 21010 | 21014: a crew's sync with the throttled home took over three minutes, at a load of about 200. It was advancing all the time, by one carried sync in about 7 s. All else was right. |
+| 0a4283bc | 21011, 21012, 21013, 21015, 21016, 21018 | 21019: a false alarm, since the judge took no answer for a write of its row. Its record passes the mended judge. |
+| c7eade85 | 21024 | |
+
+The four that could not be finished were not judged. None of the other 16 had a wrong value, a picked side or a needless conflict row.

@@ -1,11 +1,28 @@
 # C1. Long storms fail by the check's own mistakes
 
-This is open. Only the first of its five cases was changed, and no long storm was run afterwards.
+This is partly mended. [ledger.md](../ledger.md#what-became-of-those-failures) goes through each seed that failed, and has 20 more storms.
 
-**Found by** the first pass of testing, a model.
+**Found by** the first pass of testing, a model. The cases with a seed showed on fresh seeds of the storms and the simulation.
 
-**Changed.** The storm's people took any conflict row without a place for a rule's, and tried it 20 times. They now answer a `cell` conflict in `trail_keys`, keeping the side that has a value.
-Any other such row, as for a tangle, fails the storm at once and is named: no storm changes a key, so it is the product's fault. The three short storms pass.
+## Mended
 
-**Not tried.** The ledger knows no `trail_keys`. It takes a rejection for a decision about a cell's old writes, and misses that a curator had answered a row for another source.
-`judge/saved.go` mixes an older head with a newer list of branches. Each cure would excuse more, and I had no failing record to hold it against.
+| the check's mistake | fix | shown by |
+| --- | --- | --- |
+| The storm's people took any conflict row without a place for a rule's, and tried it 20 times. | They answer a `cell` conflict in `trail_keys`. Any other such row fails the storm at once. | |
+| The ledger knew no `trail_keys`. | A rule may ask about that table only if somebody who is no curator has answered a conflict row in it. | Seed 7000014 of the simulation at 41c0efc6, and two tales |
+| The judge held a sync's head against branches that it fetched later. | A sync may lack work that a review or a rejection brought in after that head. | `TestASyncMayLackOnlyWorkThatWaitedForReview` |
+| Whoever had only answered in a held row was not its author. | An answer counts as a write. | Storm 21019, `TestWhoeverAnsweredInARowMayBeNamedAsItsAuthor` |
+| The simulation took a sync's empty record, which dropped an unread entry, for its work. | Such a record lands nothing. | Seed 7001019 at 41c0efc6 |
+| It judged a carried tip by a branch that another laptop made during the sync. | It goes by the branches as the sync began. | Seed 7002861 at 41c0efc6 |
+| It missed a tip that goes home inside a member's answer. | It looks into the entries of the queue. | Seed 7110958, with all parts |
+
+Each of these excuses more than before. The mutations `carry`, `unknown` and `ticket-unknown` are still caught by their seeds.
+
+## Open
+
+The ledger may take a rejection for a decision about a cell's old writes, and so say falsely that a side was picked. It may also miss that a curator had answered a row for another source.
+Neither showed in 16 long storms that were judged, nor in 16,000 fresh seeds of the simulation. A cure would excuse a picked side, and I had no failing record to hold it against, so I changed nothing.
+
+Of those seeds, 6,000 were ordinary ones from 7000000, and 10,000 were about curating, from 7100000 and 7110000. Sixteen failed: the six false alarms of the kinds above, and ten in which a sync waited whole with no cause that the ledger knows.
+Each of the ten was held by the guard against settling somebody else's waiting work, and lost nothing. 7005993 became [G50](G50-merge-of-main-waited-beside-a-colleagues.md).
+With all parts, 7102708, 7103406, 7103409, 7104054, 7111133 and 7113277 still fail at c7eade85. In 7111133 the hold is needless: work that had landed on a side branch counts as waiting for `main`. The other five were not judged one by one.
