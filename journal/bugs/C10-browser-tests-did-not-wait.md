@@ -15,7 +15,7 @@
 | The switch, and two of refused values | They reloaded before the program had heard of the change. |
 | Two that expect a question after a sync | A grid that came late had taken the keys, so the question waited at the window's edge. |
 | The stages of a sync | A slow reading shows a second button called Stop. |
-| Six of searches and corrections | Three statuses had come, but the value might not be saved yet. |
+| Six of searches and corrections | Three statuses had come, but the value might not be saved yet. They now wait until the tab has nothing left to save, and then assert at once. |
 | Empty text in a cell | The cell shows a value before it is saved. |
 | A press on a button | A status had replaced the button between finding it and pressing it. |
 | Those with MinIO | Its port was free a moment before. It now has a loopback address of its own. |
@@ -26,7 +26,7 @@ Three causes were the page's own: [W66](W66-check-of-the-host-did-nothing.md), [
 
 **Runs.** Before the fix, the test failed 2 of 40 plain runs on a busy machine, and 9 of 10 with delayed calls. After it, it failed none of as many.
 
-**Left as it is.** "A column is typed down through a filter…" in `whole.test.js` gives 150 saves, one after another, 20 seconds after the last key. It fails if every save is delayed or the program is paused for most of the time, and it failed in no other run.
+**A test that timed the saves.** "A column is typed down through a filter…" in `whole.test.js` gave 150 saves 20 seconds after the last key. With a load of over 100 on 32 cores they needed at most 0.4 s, in three runs in each browser. With each call delayed by a further 200 ms they needed 29 s in Chromium. `comesToHold` now gives up only after 20 seconds without a new answer.
 
 **A wrong guess.** Fourteen runs that were starved of processor time didn't show it, probably since that slows the driver as much as the program. Delaying the page's calls did.
 
