@@ -267,11 +267,13 @@ export function enqueue(step) {
   return sent;
 }
 
+/** @typedef {Map<Edit, boolean>} Strayed Refused edits whose keys may be other rows', and whether the person has looked at those. */
+
 /** @param {Edit[]} step */
 async function send(step) {
   const doubts = overlapped(step);
-  const others = doubts.length > 0 ? await meantForOthers(doubts) : [];
-  const due = step.filter((edit) => prepare(edit, others));
+  const strayed = doubts.length > 0 ? await meantForOthers(doubts) : new Map();
+  const due = step.filter((edit) => prepare(edit, strayed));
   const failure = step.some((edit) => edit.problem) || due.length === 0 ? "" : await request(due);
   const isRefused = Boolean(failure) || step.some((edit) => edit.problem);
   waiting.splice(0, step.length);
@@ -283,23 +285,24 @@ async function send(step) {
 }
 
 /**
- * Returns the refused edits of the rows in which a step has new typing, if the person has seen those rows change since.
+ * Returns the refused edits of the rows in which a step has new typing, if those rows are no longer shown as they were.
  * @param {Edit[]} step
  */
 function overlapped(step) {
   const rows = new Set(step.filter((edit) => !edit.fill && edit.aim === undefined).map((edit) => edit.row));
-  return /** @type {RowEdit[]} */ (refused.filter((edit) => edit.row?.key && rows.has(edit.row) && edit.aim && seenSince.has(edit)));
+  return /** @type {RowEdit[]} */ (refused.filter((edit) => edit.row?.key && rows.has(edit.row) && edit.aim && edit.aim.sighting !== edit.row.sighting));
 }
 
 /**
- * Returns those of some refused edits whose keys have gone to other rows, at which the person has looked since.
+ * Returns those of some refused edits whose keys may have gone to other rows.
  * @param {RowEdit[]} edits
+ * @returns {Promise<Strayed>}
  */
 async function meantForOthers(edits) {
-  const rows = edits.flatMap((edit) => [edit.aim?.sighting, seenSince.get(edit)].map((sighting = "") => ({ key: edit.row.key, sighting })));
+  const rows = edits.flatMap((edit) => [edit.aim?.sighting, seenSince.get(edit) ?? edit.row.sighting].map((sighting = "") => ({ key: edit.row.key, sighting })));
   /** @type {boolean[]} */
   const known = await call("known", { table: edits[0].table, rows }).catch(() => []);
-  return edits.filter((_, n) => !known[2 * n] && known[2 * n + 1]);
+  return new Map(edits.flatMap((edit, n) => (known[2 * n] ? [] : [[edit, seenSince.has(edit) && known[2 * n + 1]]])));
 }
 
 /**
@@ -341,7 +344,7 @@ function refuse(step, failure) {
 /**
  * Completes an edit now that its turn has come, and reports whether there is anything to send.
  * @param {Edit} edit
- * @param {Edit[]} strayed refused edits that were for other rows than those which have their keys
+ * @param {Strayed} strayed
  * @returns {edit is RowEdit}
  */
 function prepare(edit, strayed) {
@@ -360,7 +363,7 @@ function prepare(edit, strayed) {
  * Makes an edit the correction of the refused ones that it overlaps. A refused row is refused whole, so its other cells come along.
  * @param {Edit} edit
  * @param {Row} row
- * @param {Edit[]} strayed
+ * @param {Strayed} strayed
  */
 function takeOver(edit, row, strayed) {
   /** @param {Edit} entry */
@@ -372,18 +375,20 @@ function takeOver(edit, row, strayed) {
     const others = earlier.cells.filter((cell) => !cellOf(edit, cell.position));
     if (earlier.kind !== "add" && others.length === earlier.cells.length) continue;
     if (earlier.kind !== "add" && edit.cells.some((cell) => leavesAmount(edit, cell, earlier))) continue;
-    if (earlier.aim === null || strayed.includes(earlier)) {
-      // The person has seen which row this is now. The earlier value was for another, so it only makes room.
-      edit.aim ??= { sighting: row.sighting, title: row.title };
-      toggle(earlier);
+    toggle(earlier);
+    if (earlier.aim === null || strayed.has(earlier)) {
+      // The earlier value was for another row, so it only makes room.
       const homeless = { ...earlier, row: undefined };
       if (homeless.aim) noteStrayed(homeless);
       toggle({ ...homeless, problem: homeless.problem.replace(/ Look at the row .*/s, " Type it again in its own row.") });
+    }
+    if (earlier.aim === null || strayed.get(earlier)) {
+      // The person has seen which row this is now.
+      edit.aim ??= { sighting: row.sighting, title: row.title };
       continue;
     }
     // The other columns of a picked parent go only with the value that was picked.
-    const kept = others.filter((cell) => !cell.picked || earlier.kind === "add");
-    toggle(earlier);
+    const kept = strayed.has(earlier) ? [] : others.filter((cell) => !cell.picked || earlier.kind === "add");
     edit.called ??= earlier.called;
     edit.aim ??= earlier.aim;
     if (earlier.kind === "add") {

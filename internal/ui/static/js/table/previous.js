@@ -3,7 +3,7 @@ import { call } from "../api.js";
 import { now } from "../state.js";
 import { stands } from "./edits.js";
 
-/** @typedef {{row: Row, columns: Column["id"][]}} Noted That row as this tab last saved it. */
+/** @typedef {{row: Row, columns: Column["id"][]}} Noted A row as this tab last saved it. */
 
 /**
  * @param {string} table
@@ -12,6 +12,8 @@ import { stands } from "./edits.js";
 export function previousRow(table, page) {
   /** @type {Set<Row>} */
   const added = new Set();
+  /** @type {WeakMap<Row, Noted>} The grid's objects go with their keys, so each may come to hold another row. */
+  const asSaved = new WeakMap();
   /** The name under which the tab keeps that row through a reload. */
   const item = JSON.stringify(["last added", now.folder, table]);
   /** @type {Noted | null} */
@@ -33,10 +35,13 @@ export function previousRow(table, page) {
     return { ...row, cells: positions.map((from) => row.cells[from] ?? null), titles: moved(row.titles), references: moved(row.references), clipped: moved(row.clipped) };
   }
 
+  /** @param {Row} row */
+  const noteOf = (row) => asSaved.get(row) ?? (row.key === noted?.row.key ? noted : undefined);
+
   function get() {
     const row = [...added].findLast(stands) ?? [...page().rows, ...unlisted].find((row) => row.key === noted?.row.key);
     if (!row || !stands(row)) return undefined;
-    return hasStrayed && row.key === noted?.row.key ? asNoted(noted) : row;
+    return hasStrayed && noteOf(row) === noted ? asNoted(noted) : row;
   }
 
   /** @param {AbortSignal} signal */
@@ -52,16 +57,29 @@ export function previousRow(table, page) {
     hasStrayed = !isKnown;
   }
 
+  /**
+   * Reports whether a saved edit was surely of a row that the person added.
+   * @param {RowEdit} edit
+   */
+  function isOfOwn({ row, kind, aim }) {
+    const note = noteOf(row);
+    if (kind === "add") return added.has(row);
+    return note && (aim?.sighting === note.row.sighting || note === noted && !hasStrayed);
+  }
+
   /** @param {Edit[]} edits some of this table, as its columns are now */
   function follow(edits) {
     for (const { row, kind, problem, exact } of edits) {
       if (row && kind === "add" && !problem && !exact) added.add(row);
     }
-    const last = [...added].findLast((row) => row.key) ?? edits.find(({ row }) => !hasStrayed && row?.key === noted?.row.key)?.row;
-    const isSaved = edits.some((edit) => edit.row === last && edit.saved);
-    if (!last || last.key === noted?.row.key && !isSaved) return;
-    noted = { row: structuredClone(last), columns: page().columns.map(({ id }) => id) };
-    hasStrayed = false;
+    const own = /** @type {RowEdit[]} */ (edits.filter((edit) => edit.saved && edit.row?.key)).filter(isOfOwn).map(({ row }) => row);
+    const columns = page().columns.map(({ id }) => id);
+    for (const row of own) asSaved.set(row, { row: structuredClone(row), columns });
+    const last = [...added].findLast((row) => row.key) ?? own[0];
+    const note = last && asSaved.get(last);
+    if (!note || note === noted) return;
+    noted = note;
+    hasStrayed = !own.includes(last); // an earlier row is in doubt until the next reading
     sessionStorage.setItem(item, JSON.stringify(noted));
   }
 
