@@ -32,9 +32,9 @@ type Work struct {
 	factsBeforeMerge history.Fields
 	// steppedFrom is the head that StepAside has just left, or nil.
 	steppedFrom *history.Commit
-	// saved is the head as it is on disk, and lag and litter are the State's.
-	saved       *history.Commit
-	lag, litter int64
+	// saved is the head as it is on disk, and lag, litter and departures are the State's.
+	saved                   *history.Commit
+	lag, litter, departures int64
 }
 
 // View returns the database as it is now. Later changes don't affect it, and it never waits for a writer.
@@ -43,7 +43,7 @@ func (r *Repo) View() (*Work, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, lag: s.Lag, litter: s.Litter}
+	w := &Work{Repo: r, Branch: s.Branch, Merge: s.Merge, Metadata: &s.Metadata, lag: s.Lag, litter: s.Litter, departures: s.Departures}
 	if w.Branches, err = history.LoadRefs(r.Store, s.Branches); err != nil {
 		return nil, err
 	}
@@ -124,9 +124,13 @@ func (w *Work) Save(ctx context.Context) error {
 	w.lag = w.tendIndexes(ctx, written)
 	w.saved = w.Head
 	defer r.activity.newlyWritten(r.Store) // what the indexes took doesn't put them behind
+	if w.mayDropRows() {
+		w.departures++
+	}
 	changed := false
 	err := r.update(func(s *State) error {
 		s.Lag = w.lag
+		s.Departures = w.departures
 		r.activity.saved(s, written)
 		before := *s
 		err := r.record(s, w)

@@ -15,6 +15,10 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"trade":    "UPDATE t SET id = 9 WHERE id = 1; UPDATE t SET id = 1 WHERE id = 2; UPDATE t SET id = 2 WHERE id = 9",
 		"renumber": "UPDATE t SET id = 3 WHERE id = 2",
 		"widen":    "ALTER TABLE t ADD COLUMN c TEXT",
+		"third":    "INSERT INTO t (id, a) VALUES (3, 30)",
+		"shorten":  "DELETE FROM t WHERE id > 1",
+		"behead":   "DELETE FROM t WHERE id = 1; INSERT INTO t (id) VALUES (4)",
+		"other":    "INSERT INTO t (id, a) VALUES (1, 99)",
 		"empty":    "DELETE FROM t",
 	}
 	// The edit is for the row that had the key 1 at the step see.
@@ -29,6 +33,15 @@ func TestAnEditGoesOnlyToTheRowThatWasSeen(t *testing.T) {
 		"add commit see trade commit trade change":      true,
 		"add commit see renumber commit":                true,
 		"add commit see widen commit change":            true,
+		"add see third change":                          true,
+		"add see shorten":                               true,
+		"add shorten see change":                        true,
+		"add commit third see shorten change":           true,
+		"add commit trade see shorten change":           true,
+		"add see discard other":                         false,
+		"add see empty other":                           false,
+		"add see behead other":                          false,
+		"add empty add see empty other":                 false,
 		"add see change commit":                         false, // a commit drops the moves of new rows, so nothing tells
 		"add commit see trade":                          false,
 		"add commit see trade commit":                   false,

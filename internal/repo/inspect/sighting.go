@@ -23,14 +23,17 @@ type Sighting struct {
 	// Origin is the key that the row had in Commit, or was added under since. It is nil if the row took another's place.
 	Commit chunk.Hash
 	Origin []byte
+	// Departures is the working set's. While it stays, no other row can have been added under Origin.
+	Departures int64
 }
 
 // A Witness makes and checks the sightings of one table of a working set.
 type Witness struct {
-	graph *history.Graph
-	now   table.Table
-	at    moves.Position
-	keys  chunk.Hash
+	graph      *history.Graph
+	now        table.Table
+	at         moves.Position
+	keys       chunk.Hash
+	departures int64
 	// uncommitted are the moves since at.Commit.
 	uncommitted *table.Moves
 	pasts       map[chunk.Hash]*past
@@ -59,7 +62,7 @@ func WitnessOf(w *repo.Work, name string) (*Witness, error) {
 	at, err := moves.At(g, w.Head, w.Data.Moves)
 	space := t.KeySpace()
 	return &Witness{
-		graph: g, now: t, at: at, keys: chunk.Sum(append(space[:], t.Rekeyed...)),
+		graph: g, now: t, at: at, keys: chunk.Sum(append(space[:], t.Rekeyed...)), departures: w.Departures(),
 		uncommitted: g.Env.OpenMoves(w.Data.Moves, space), pasts: map[chunk.Hash]*past{},
 	}, err
 }
@@ -68,7 +71,9 @@ func WitnessOf(w *repo.Work, name string) (*Witness, error) {
 func (w *Witness) See(key []byte) (Sighting, error) {
 	content, errContent := contentOf(w.now, key)
 	move, _, err := w.uncommitted.Get(key)
-	return Sighting{Keys: w.keys, Key: key, Content: content, Commit: w.at.Commit.Hash, Origin: bytes.Clone(move.Came)}, errors.Join(errContent, err)
+	return Sighting{
+		Keys: w.keys, Key: key, Content: content, Commit: w.at.Commit.Hash, Origin: bytes.Clone(move.Came), Departures: w.departures,
+	}, errors.Join(errContent, err)
 }
 
 // contentOf returns the hash of a row, or zero if there is none.
@@ -94,7 +99,7 @@ func (w *Witness) Knows(ctx context.Context, seen Sighting, key []byte) (bool, e
 	if seen.Keys != now.Keys {
 		return unchanged, nil
 	}
-	if seen.Commit == now.Commit && seen.Origin != nil && now.Origin != nil {
+	if seen.Commit == now.Commit && seen.Departures == now.Departures && seen.Origin != nil && now.Origin != nil {
 		return bytes.Equal(seen.Origin, now.Origin), nil
 	}
 	p, err := w.since(seen.Commit)
