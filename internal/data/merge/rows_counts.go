@@ -90,11 +90,22 @@ func (s *step) exposeCancelledCounts(ctx context.Context) error {
 	if !slices.ContainsFunc(s.catalogs[Base].Tables, (*table.Layout).HasCounter) && !slices.ContainsFunc(s.catalogs[Theirs].Tables, (*table.Layout).HasCounter) {
 		return nil
 	}
-	versions := counts.Versions{Routes: s.routes, Ours: s.editor, Base: s.base, Theirs: s.theirs}
+	versions := counts.Versions{Routes: s.routes, Ours: s.editor, Base: s.base, Theirs: s.theirs, Reused: s.reuseFinder(ctx)}
 	base, err := counts.Compare(s.book, s.catalogs[Theirs], s.stops, s.trueCounts, s.workOf).ExposeCancelled(ctx, versions, *s.deltas[Theirs])
 	if base == nil || err != nil {
 		return err
 	}
 	s.base.Data = base
 	return s.compare(ctx)
+}
+
+// reuseFinder returns a function that reports whether a side has used a key again. It reads each side's table once.
+func (s *step) reuseFinder(ctx context.Context) func(Side, *table.Layout, []byte) (bool, error) {
+	finders := [3]map[*table.Layout]func([]byte) (bool, error){Ours: {}, Theirs: {}}
+	return func(side Side, l *table.Layout, key []byte) (bool, error) {
+		if finders[side][l] == nil {
+			finders[side][l] = moves.FindReused(ctx, s.graph, l, func(f history.Filter) ([]*history.Commit, error) { return s.commitsOf(side, f) })
+		}
+		return finders[side][l](key)
+	}
 }

@@ -25,6 +25,8 @@ type Versions struct {
 	Base, Theirs bases.Version
 	Ours         *table.Editor
 	Routes       [3]*moves.Route
+	// Reused reports whether a side has deleted the row under a key, and put another there.
+	Reused func(side record.Side, l *table.Layout, key []byte) (bool, error)
 }
 
 // A place is a cell of a column as one version declares it, in the row that has a key in the base.
@@ -44,6 +46,7 @@ type cancelledSearch struct {
 	tips [3]*moves.Stop
 	// hasCopy is findCopy for each side, asked once.
 	hasCopy [3]func() (bool, error)
+	reused  func(record.Side, *table.Layout, []byte) (bool, error)
 	// cell is the one that was last asked about.
 	cell  Cell
 	found []place
@@ -63,7 +66,7 @@ func (c *Comparison) ExposeCancelled(ctx context.Context, in Versions, changes t
 			return data.Edit(), nil
 		})
 	}
-	s := &cancelledSearch{Comparison: c, rebased: map[place]value.Value{}}
+	s := &cancelledSearch{Comparison: c, reused: in.Reused, rebased: map[place]value.Value{}}
 	s.tables[record.Base] = builder(in.Base)
 	s.tables[record.Ours] = func() (*table.Editor, error) { return in.Ours, nil }
 	s.tables[record.Theirs] = builder(in.Theirs)
@@ -108,7 +111,10 @@ func (s *cancelledSearch) run(changes table.Delta) error {
 	}
 	changed := map[countColumn][]string{}
 	for _, t := range changes.Tables {
-		err := eachChangedCount(t, func(at place, was, now value.Value) error {
+		err := eachCount(t, func(at place, was, now value.Value) error {
+			if was.Equal(now) {
+				return s.checkEqual(at, was)
+			}
 			changed[at.countColumn] = append(changed[at.countColumn], at.key)
 			return s.checkChanged(at, was, now)
 		})
@@ -170,6 +176,17 @@ func (s *cancelledSearch) checkChanged(at place, was, now value.Value) error {
 		return err
 	}
 	return s.judge(at, keys, false, [3]value.Value{was, ours, now})
+}
+
+// checkEqual is for a key under which theirs has the base's count, and other cells. That may be a new row.
+func (s *cancelledSearch) checkEqual(at place, count value.Value) error {
+	if !isNumber(count) {
+		return nil
+	}
+	if reused, err := s.reused(record.Theirs, at.table, []byte(at.key)); !reused {
+		return err
+	}
+	return s.check(at)
 }
 
 // checkAddedTo checks the cells to which one commit added.
@@ -266,13 +283,23 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 	if settled, err := s.judgeTwiceHeld(at, past); settled || err != nil {
 		return err
 	}
+	return s.judgeChanges(at, keys, moved, values, changes)
+}
+
+// judgeChanges ends judge, given what each side did to the count.
+func (s *cancelledSearch) judgeChanges(at place, keys [3][]byte, moved bool, values [3]value.Value, changes [3]change) (err error) {
+	base := values[record.Base]
 	for _, side := range bothSides {
 		// What this side decided under the key that the other gave the row may have been about another row.
 		if moved && !changes[side].some {
 			changes[side], err = s.changeAlone(side, at, keys, values)
 		}
-		if err != nil || values[side].Equal(base) && !changes[side].some {
+		if err != nil {
 			return err
+		}
+		if values[side].Equal(base) && !changes[side].some {
+			other := side.Other()
+			return s.judgeUntouched(side, at, keys[side], values[other].Equal(base) && changes[other].some)
 		}
 	}
 	for _, side := range bothSides {
@@ -282,6 +309,19 @@ func (s *cancelledSearch) judge(at place, keys [3][]byte, moved bool, values [3]
 		}
 	}
 	return nil
+}
+
+// judgeUntouched is for a side that seems to have left a count alone. The number may be a new row's, which matters if the
+// other side's change is cancelled, since nothing else then shows that both have changed the row.
+func (s *cancelledSearch) judgeUntouched(side record.Side, at place, key []byte, isCancelled bool) error {
+	if !isCancelled {
+		return nil
+	}
+	reused, err := s.reused(side, at.table, key)
+	if reused {
+		s.found = append(s.found, at)
+	}
+	return err
 }
 
 // judgeTwiceHeld reports whether s.cell is a sum of additions that both sides have split. Where a side's number would be taken
@@ -435,8 +475,8 @@ func (c *Comparison) findCopy(s record.Side) (bool, error) {
 	return slices.ContainsFunc(commits, isCopy), err
 }
 
-// eachChangedCount visits the COUNTERs that differ in a table. In a row that isn't there, they are NULL.
-func eachChangedCount(t table.TableDelta, visit func(at place, was, now value.Value) error) error {
+// eachCount visits the COUNTERs of the rows that differ in a table. In a row that isn't there, they are NULL.
+func eachCount(t table.TableDelta, visit func(at place, was, now value.Value) error) error {
 	if t.To == nil || !t.To.HasCounter() {
 		return nil
 	}
@@ -444,7 +484,7 @@ func eachChangedCount(t table.TableDelta, visit func(at place, was, now value.Va
 	for change, err := range t.Rows {
 		was, now, err := reader.Read(change, err)
 		for i := 0; i < len(t.To.Columns) && err == nil; i++ {
-			if t.To.Columns[i].Type.Kind == value.KindCounter && !cellOf(was, i).Equal(cellOf(now, i)) {
+			if t.To.Columns[i].Type.Kind == value.KindCounter {
 				err = visit(place{countColumn{t.To, i}, string(change.Key)}, cellOf(was, i), cellOf(now, i))
 			}
 		}

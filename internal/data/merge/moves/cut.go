@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/storage/tree"
@@ -43,6 +44,32 @@ func ReusesSince(ctx context.Context, g *history.Graph, since *history.Commit, h
 		return Reuses{}, err
 	}
 	return uses.Reuses, nil
+}
+
+// FindReused returns a function that reports whether some commits used a table's key again. It reads their edits only once it
+// is asked about a key that they deleted. find returns those of the commits that pass a filter, oldest first.
+func FindReused(ctx context.Context, g *history.Graph, l *table.Layout, find func(history.Filter) ([]*history.Commit, error)) func([]byte) (bool, error) {
+	deleted := sync.OnceValues(func() (map[uint32]bool, error) {
+		commits, err := find(MayDelete())
+		if err != nil {
+			return nil, err
+		}
+		return LogOf(commits).deletedFrom(ctx, g, l)
+	})
+	reuses := sync.OnceValues(func() (Reuses, error) {
+		commits, err := find(mayUse(history.Editing(history.RefTo(l))))
+		if err != nil {
+			return Reuses{}, err
+		}
+		return reusesIn(ctx, g, commits, l)
+	})
+	return func(key []byte) (bool, error) {
+		if digests, err := deleted(); len(digests) == 0 || !digests[history.KeyDigest(key)] {
+			return false, err
+		}
+		found, err := reuses()
+		return found.reused[string(key)], err
+	}
 }
 
 // Cuts reports whether the rows at the two ends of a trail are two rows.
