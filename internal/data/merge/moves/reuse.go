@@ -220,19 +220,18 @@ func editsOf(ctx context.Context, g *history.Graph, c *history.Commit, l *table.
 
 // convertedEdits is editsOf for the table of the commit from which a converter leads.
 func convertedEdits(ctx context.Context, g *history.Graph, c *history.Commit, to *table.Converter) tree.Changes {
-	return rowops.Lazily(func() (tree.Changes, error) {
-		edits, err := ownEdits(ctx, g, c, to.From)
-		if edits == nil {
-			return nil, err
-		}
-		return func(yield func(tree.Change, error) bool) {
-			for edit, err := range rowops.ConvertChanges(to, edits) {
-				if !errors.Is(err, table.ErrRekey) && !yield(edit, err) {
-					return
-				}
+	return converted(to, rowops.Lazily(func() (tree.Changes, error) { return ownEdits(ctx, g, c, to.From) }))
+}
+
+// converted leaves out the edits whose keys a converter can't convert.
+func converted(to *table.Converter, edits tree.Changes) tree.Changes {
+	return func(yield func(tree.Change, error) bool) {
+		for edit, err := range rowops.ConvertChanges(to, edits) {
+			if !errors.Is(err, table.ErrRekey) && !yield(edit, err) {
+				return
 			}
-		}, err
-	})
+		}
+	}
 }
 
 func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *table.Layout) (tree.Changes, error) {
@@ -243,16 +242,20 @@ func ownEdits(ctx context.Context, g *history.Graph, c *history.Commit, own *tab
 		return edits, err
 	}
 	parent, err := g.Load(from)
-	if err != nil {
-		return nil, err
-	}
-	delta, err := g.Delta(ctx, parent, c)
-	for _, t := range delta.Tables {
-		if t.To != nil && t.To.ID == own.ID {
-			return t.Rows, nil
+	return changesBetween(ctx, g, parent, c, own), err
+}
+
+// changesBetween yields the changes to a table of the second commit.
+func changesBetween(ctx context.Context, g *history.Graph, from, to *history.Commit, own *table.Layout) tree.Changes {
+	return rowops.Lazily(func() (tree.Changes, error) {
+		delta, err := g.Delta(ctx, from, to)
+		for _, t := range delta.Tables {
+			if t.To != nil && t.To.ID == own.ID {
+				return t.Rows, nil
+			}
 		}
-	}
-	return nil, err
+		return nil, err
+	})
 }
 
 // keyUses is what some commits did with the keys of one table.
@@ -271,6 +274,10 @@ type keyUses struct {
 	left map[string][]chunk.Hash
 	// deleters has the commits that deleted a row under each key.
 	deleters map[string][]*history.Commit
+	// restored has the hash of each row that a hold brought back, though none of the commits behind it had deleted that.
+	restored map[string]chunk.Hash
+	// commits are all that are read. The base has any other that is behind one of them, and edits the keys.
+	commits []*history.Commit
 }
 
 // mayUse passes the commits that usesIn needs, given a filter of those that edit the keys.
@@ -278,9 +285,10 @@ func mayUse(editing history.Filter) history.Filter { return editing.Or(history.D
 
 // usesIn reads the edits and the answers of some commits, which are given oldest first.
 func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l *table.Layout) (_ *keyUses, err error) {
-	uses := &keyUses{graph: g, Reuses: newReuses(), inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
+	uses := &keyUses{graph: g, commits: commits, Reuses: newReuses(), inserted: map[string]*history.Commit{}, fresh: map[string]bool{}}
 	uses.left = map[string][]chunk.Hash{}
 	uses.deleters = map[string][]*history.Commit{}
+	uses.restored = map[string]chunk.Hash{}
 	uses.fillers = map[string][]*history.Commit{}
 	for i := 0; i < len(commits) && err == nil; i++ {
 		if c := commits[i]; len(c.Parents) == 1 || !c.Resolutions.IsZero() || putsBack(c) {
@@ -292,6 +300,7 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 			err = uses.readWithheld(ctx, commits[i], l)
 		}
 	}
+	uses.noteRestoredInPlaceOfOthers()
 	for i := 0; i < len(commits) && len(uses.deleters) > 0 && err == nil; i++ {
 		if !commits[i].Resolutions.IsZero() {
 			err = uses.readKept(ctx, commits[i], l)
@@ -366,12 +375,19 @@ func (u *keyUses) counts(c *history.Commit, edit tree.Change, move table.Move) (
 	if !putsBack(c) {
 		return true, nil
 	}
-	for _, filler := range u.fillers[string(edit.Key)] {
-		if behind, err := u.graph.IsAncestor(filler, c); behind || err != nil {
-			return false, err
-		}
+	if edit.Old == nil {
+		return false, u.noteRestored(c, edit)
 	}
-	return deletes(edit, move), nil
+	filled, err := u.follows(c, u.fillers[string(edit.Key)])
+	return !filled && deletes(edit, move), err
+}
+
+// follows reports whether any of some commits is behind another.
+func (u *keyUses) follows(c *history.Commit, others []*history.Commit) (behind bool, err error) {
+	for i := 0; i < len(others) && !behind && err == nil; i++ {
+		behind, err = u.graph.IsAncestor(others[i], c)
+	}
+	return behind, err
 }
 
 // noteUnseenInsert is for a key that a commit deletes. A row that was inserted there unknown to it is another row.
