@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"tabletrail/internal/data/history"
@@ -59,7 +60,24 @@ func (s *selection) claimsOf(ctx context.Context, t tie, p *part, key []byte, wa
 	}
 	above := map[claim]bool{}
 	err = s.addClaimsAbove(ctx, t.link, was, above)
-	return append(yields, slices.SortedFunc(maps.Keys(above), compareClaims)...), lays, err
+	return append(yields, claimsOutside(above, p.spared[string(key)])...), lays, err
+}
+
+// claimsOutside returns in order those of some claims that are not in any of some tables.
+func claimsOutside(claims map[claim]bool, tables []table.ID) []claim {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(claims), compareClaims), func(c claim) bool {
+		return slices.ContainsFunc(tables, func(id table.ID) bool { return strings.HasPrefix(c.columns, string(id)+" ") })
+	})
+}
+
+// sparedBy returns the tables that a commit left as they were. No cascade of it began in those.
+func sparedBy(own table.Delta) (tables []table.ID) {
+	for _, l := range own.To.Tables {
+		if placeIn(own, l) < 0 {
+			tables = append(tables, l.ID)
+		}
+	}
+	return tables
 }
 
 func compareClaims(a, b claim) int {
@@ -189,6 +207,7 @@ func (b *backlog) findEditsByHand(ctx context.Context, children []*part, work []
 	}
 	for _, p := range children {
 		p.byHand = map[string]bool{}
+		p.spared = map[string][]table.ID{}
 	}
 	for _, c := range work {
 		own, err := b.graph.OwnDelta(ctx, c)
@@ -217,6 +236,8 @@ func (p *part) doubtAlongMoves() {
 		from, to := string(move.From), string(move.To)
 		neighbours[from] = append(neighbours[from], to)
 		neighbours[to] = append(neighbours[to], from)
+		delete(p.spared, from)
+		delete(p.spared, to)
 	}
 	doubted := slices.DeleteFunc(slices.Collect(maps.Keys(neighbours)), func(key string) bool { return p.byHand[key] })
 	for ; len(doubted) > 0; doubted = doubted[1:] {
@@ -255,12 +276,20 @@ func (p *part) noteEdits(own table.Delta) error {
 		return nil
 	}
 	changesParent := changesParentOf(own, p.To)
+	spared := sparedBy(own)
 	for change, err := range own.Tables[at].Rows {
 		if err != nil {
 			return err
 		}
-		if _, seen := p.byHand[string(change.Key)]; !seen || changesParent {
-			p.byHand[string(change.Key)] = !changesParent
+		key := string(change.Key)
+		byHand, seen := p.byHand[key]
+		p.byHand[key] = !changesParent && (byHand || !seen)
+		switch {
+		case !changesParent:
+		case byHand || !seen:
+			p.spared[key] = spared
+		default: // another commit may have cascaded there too
+			delete(p.spared, key)
 		}
 	}
 	return nil

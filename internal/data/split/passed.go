@@ -59,6 +59,7 @@ func (w passage) read(ctx context.Context, own table.Delta) error {
 		return nil
 	}
 	mayCascade := changesParentOf(own, l)
+	spared := sparedBy(own)
 	reader := rowops.NewChangeReader(l)
 	for change, err := range rowops.ConvertChanges(table.NewLenientConverter(own.Tables[at].Layout(), l), own.Tables[at].Rows) {
 		if errors.Is(err, table.ErrRekey) {
@@ -70,7 +71,7 @@ func (w passage) read(ctx context.Context, own table.Delta) error {
 		}
 		key := string(change.Key)
 		if mayCascade && w.changed[key] {
-			if err := w.noteLostParents(ctx, key, was, now); err != nil {
+			if err := w.noteLostParents(ctx, key, was, now, spared); err != nil {
 				return err
 			}
 		}
@@ -79,21 +80,21 @@ func (w passage) read(ctx context.Context, own table.Delta) error {
 	return nil
 }
 
-func (w passage) noteLostParents(ctx context.Context, key string, was, now *table.Row) error {
-	claims := map[claim]bool{}
+func (w passage) noteLostParents(ctx context.Context, key string, was, now *table.Row, spared []table.ID) error {
+	var direct []claim
+	above := map[claim]bool{}
 	for _, t := range w.ties {
 		lost := t.claimOfRow(was)
 		if lost == (claim{}) || lost == t.claimOfRow(now) || !t.mayHaveCascaded(now, nil, w.part.moved[key]) {
 			continue
 		}
-		claims[lost.unsettled()] = true
-		claims[lost.ofReplaced()] = true
-		if err := w.addClaimsAbove(ctx, t.link, was, claims); err != nil {
+		direct = append(direct, lost.unsettled(), lost.ofReplaced())
+		if err := w.addClaimsAbove(ctx, t.link, was, above); err != nil {
 			return err
 		}
 	}
-	if len(claims) > 0 {
-		w.part.passed[key] = append(w.part.passed[key], slices.SortedFunc(maps.Keys(claims), compareClaims)...)
+	if direct != nil {
+		w.part.passed[key] = slices.Concat(w.part.passed[key], direct, claimsOutside(above, spared))
 	}
 	return nil
 }

@@ -47,6 +47,8 @@ type part struct {
 	steps []table.KeyChange
 	// byHand says of some changed rows whether no cascade can have reached them: see cascades.go.
 	byHand map[string]bool
+	// spared has, for some of the other rows, the tables in which such a cascade can't have begun.
+	spared map[string][]table.ID
 	// passed has the claims that some rows yield to for parents which they had only between commits: see passed.go.
 	passed map[string][]claim
 	// whole is the reason for which the definition and all the changed rows wait, if they do.
