@@ -27,6 +27,7 @@ func (o *Open) Notes(ctx context.Context, final table.Snapshot) (chunk.Hash, err
 	notes := o.log.Clone()
 	if o.Reaching && len(o.Parents) > 1 {
 		f := &consequenceFinder{Open: o, notes: notes, final: final, decided: map[string]bool{}, kept: map[string][][]byte{}, tables: map[*table.Layout]*tableOutcome{}}
+		f.inDoubt = map[string]bool{}
 		if err := f.find(ctx); err != nil {
 			return chunk.Hash{}, err
 		}
@@ -42,6 +43,8 @@ type consequenceFinder struct {
 	// decided holds the places of the rows that had a conflict, and decidedKeys their keys.
 	decided     map[string]bool
 	decidedKeys [][]byte
+	// inDoubt holds those of the rows that had one over more than a cell. Only there can an answer have overruled a deletion.
+	inDoubt map[string]bool
 	// kept has all the keys of each row that a decision kept under one of several, by the place of each.
 	kept map[string][][]byte
 	// route leads from the tables as the merge opened to the final ones.
@@ -98,6 +101,9 @@ func (f *consequenceFinder) reviseResults() error {
 			continue
 		}
 		f.decided[string(r.RowPlace())] = true
+		if rowops.TextOf(r.Get("kind")) != record.Cell.String() {
+			f.inDoubt[string(r.RowPlace())] = true
+		}
 		f.noteIfKept(r)
 		f.decidedKeys = append(f.decidedKeys, r.RowPlace()[len(record.RowPlace(rowops.TextOf(r.Get("table_name")), []byte{})):])
 		t, err := f.final.Table(rowops.TextOf(r.Get("table_name")))
@@ -230,11 +236,11 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 		return err
 	}
 	c := &record.Conflict{Kind: record.Delete, Table: t.Layout, Key: edit.Key, Column: -1}
-	decided := f.decided[string(record.RowPlace(t.Name, edit.Key))]
+	place := string(record.RowPlace(t.Name, edit.Key))
 	switch {
-	case final == nil && edit.New != nil && (opened != nil || decided):
+	case final == nil && edit.New != nil && (opened != nil || f.decided[place]):
 		return f.note(c, author, Deleted, value.Value{}, value.Value{})
-	case final != nil && !moved && (opened == nil || decided && edit.New == nil):
+	case final != nil && !moved && (opened == nil || f.inDoubt[place] && edit.New == nil):
 		return f.note(c, author, Revived, value.Value{}, value.Value{})
 	}
 	if err := f.notes.Delete(consequenceKey(c, author)); err != nil { // an earlier edit of theirs may have left one
