@@ -69,4 +69,6 @@ Five were the model's mistakes. The rest that were shrunk have seven causes, eac
 - A count that is back at its old number looks the same whether that work has landed, waits or was turned down. So it may wait with any hold of its commit, and is forgotten once a decision is about its row.
 - A number that is typed, emptied and added again in one commit is an addition. The model went on calling it typed.
 
-The fifth mistake is not mended, and is the last story of `open.txt`. Two people insert one key, which makes one row. The model joins their names only when a conflict row shows both, and there an answer about the dropped table comes first.
+That last one holds only if the count was empty before the commit. From 3, typing 16 and recounting it sets the count.
+
+The fifth mistake was about two people who insert one key, which makes one row. The model joined their names only when a conflict row showed both. If the table is dropped meanwhile, the answer that brings it back now joins them.

@@ -28,6 +28,7 @@ func (d desk) meaning(c tabletrail.Conflict, take string) model.Answer {
 		answer.Removes = removed(c, tabletrail.Ours)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Ours].Text())
 	case "theirs":
+		d.joinInDroppedTable(c)
 		answer.Took = theirs
 		answer.Removes = removed(c, tabletrail.Theirs)
 		answer.Chosen = valuesShown(c.Sides[tabletrail.Theirs].Text())
@@ -235,6 +236,21 @@ func (d desk) joinStrangers(c tabletrail.Conflict) {
 	ours, theirs := c.Sides[tabletrail.Ours].Text(), c.Sides[tabletrail.Theirs].Text()
 	if c.Kind == "cell" && c.Column == model.Name && c.Sides[tabletrail.Base].IsNull() && ours != "" && theirs != "" {
 		d.joinInserts(stem(c.Table), ours, theirs, append([]side{{head: d.head()}}, d.sides...))
+	}
+}
+
+// joinInDroppedTable is for an answer that brings a table back. If rows of it were held as the second insert of a key,
+// no conflict row has shown them beside the first.
+func (d desk) joinInDroppedTable(c tabletrail.Conflict) {
+	if !isAboutWholeTable(c) || !c.Absent[tabletrail.Ours] {
+		return
+	}
+	for _, s := range d.sides {
+		for _, h := range d.holds {
+			if h.head == s.head && strings.Contains(c.Source, s.source) {
+				d.joinNewRows(stem(c.Table), d.sideAt("", h.since), s, d.seen(h.since)&^h.Work)
+			}
+		}
 	}
 }
 

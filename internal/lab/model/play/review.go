@@ -143,15 +143,21 @@ func (l *laptop) reject(number string) bool {
 
 // joinRejected joins the rows that a rejected branch and the shared one have both inserted under one key.
 func (l *laptop) joinRejected(shared, rejected side) {
-	isNew := func(row model.Row, other side) bool {
-		return !l.model.Said(l.seen(other.head), model.Fact{Row: row[model.Name], Column: model.Name, Value: row[model.Name]}, true)
+	for first := range rejected.tables.byStem {
+		l.joinNewRows(first, shared, rejected, l.seen(shared.head))
 	}
-	for first, t := range rejected.tables.byStem {
-		for _, theirs := range t.rows {
-			for _, ours := range shared.tables.table(first).rows {
-				if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && isNew(ours, rejected) && isNew(theirs, shared) {
-					l.joinInserts(first, ours[model.Name], theirs[model.Name], []side{shared, rejected})
-				}
+}
+
+// joinNewRows joins the rows of a table that a branch which waits, and some events of the shared one, have inserted under one key.
+func (l *laptop) joinNewRows(first string, shared, waiting side, landed model.Events) {
+	lacks := func(events model.Events, row model.Row) bool {
+		return !l.model.Said(events, model.Fact{Row: row[model.Name], Column: model.Name, Value: row[model.Name]}, true)
+	}
+	t := waiting.tables.table(first)
+	for _, theirs := range t.rows {
+		for _, ours := range shared.tables.table(first).rows {
+			if first != tallies && len(t.key) > 0 && t.keyOf(ours) == t.keyOf(theirs) && lacks(l.seen(waiting.head), ours) && lacks(landed, theirs) {
+				l.joinInserts(first, ours[model.Name], theirs[model.Name], []side{shared, waiting})
 			}
 		}
 	}

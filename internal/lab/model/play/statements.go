@@ -83,13 +83,23 @@ func (w *world) trace(verb string, before, after tables) {
 	}
 }
 
-// noteAddedAgain is for a number that was typed and then recounted in one commit. All that is left of it is an addition.
+// noteAddedAgain is for a number that was typed and then recounted in one commit. If the count was empty before that,
+// all that is left of it is an addition.
 func (w *world) noteAddedAgain(before tables) {
 	for _, f := range w.traces.Recounted {
-		if !w.model.Has(before.Version, f) {
+		if before.hasNoSighting(f.Row) {
 			w.model.Add(must.Get(strconv.ParseInt(f.Value, 10, 64)))
 		}
 	}
+}
+
+func (ts tables) hasNoSighting(row string) bool {
+	for _, t := range ts.byStem {
+		if sightings, _ := valuesIn(model.Count, t.where(model.Name, row)[model.Count]); len(sightings) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // besideAdditions are the edits after and before which an addition in the same commit is still one.
