@@ -30,9 +30,11 @@ type mover struct {
 	*lab
 	random *rand.Rand
 	serial int
-	// states has the rows of each commit that was looked at.
 	// reset has, for each restore, the tags of the rows whose additions it took back.
-	reset  map[*history.Commit][]string
+	reset map[*history.Commit][]string
+	// untangled has, for each merge, the tags of the rows in the tangles that it settled.
+	untangled map[*history.Commit][]string
+	// states has the rows of each commit that was looked at.
 	states map[*history.Commit]tagged
 }
 
@@ -41,10 +43,10 @@ type tagged map[string][]string
 
 func TestRandomMovesKeepEachRowOnce(t *testing.T) { eachSeed(t, playMoves) }
 
-// In the first history a tangle's answer reaches a laptop in the middle of a batch. In the others a restore takes an
-// addition back.
+// In the first history a tangle's answer reaches a laptop in the middle of a batch. In the last a laptop deletes a
+// child of a tangle's row before it hears of the answer. In the others a restore takes an addition back.
 func TestChosenMovesKeepEachRowOnce(t *testing.T) {
-	for _, seed := range []uint64{1302, 1344, 1354, 1382} {
+	for _, seed := range []uint64{1302, 1344, 1354, 1382, 1479} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playMoves(newLab(t), rand.New(rand.NewPCG(seed, 0)))
@@ -54,6 +56,7 @@ func TestChosenMovesKeepEachRowOnce(t *testing.T) {
 
 func playMoves(l *lab, random *rand.Rand) {
 	m := &mover{lab: l, random: random, serial: 100, states: map[*history.Commit]tagged{}, reset: map[*history.Commit][]string{}}
+	m.untangled = map[*history.Commit][]string{}
 	l.exec(taggedBase).commit()
 	laptops := []string{"ana", "ben", "caz"}
 	for range 4 {
@@ -166,13 +169,7 @@ func recounted(was, now tagged) (tags []string) {
 func (m *mover) resetClashes(base *history.Commit, sides ...*history.Commit) (clashes []string) {
 	var reset [2][]string
 	for n, side := range sides {
-		commits, err := m.repo.Graph.Ancestry(base).Missing(side)
-		m.ok(err)
-		for restore, tags := range m.reset {
-			if slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == restore.Hash }) {
-				reset[n] = append(reset[n], tags...)
-			}
-		}
+		reset[n] = m.notedSince(m.reset, base, side)
 	}
 	for n, side := range sides {
 		for _, tag := range reset[n] {
@@ -183,6 +180,26 @@ func (m *mover) resetClashes(base *history.Commit, sides ...*history.Commit) (cl
 		}
 	}
 	return clashes
+}
+
+// notedSince returns the tags that are noted for the commits which some heads have, and a base lacks.
+func (m *mover) notedSince(notes map[*history.Commit][]string, base *history.Commit, heads ...*history.Commit) (all []string) {
+	commits, err := m.repo.Graph.Ancestry(base).Missing(heads...)
+	m.ok(err)
+	for noted, tags := range notes {
+		if slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.Hash == noted.Hash }) {
+			all = append(all, tags...)
+		}
+	}
+	return all
+}
+
+// tangledTags ends a query in which atom is each tag that an open tangle shows.
+const tangledTags = " FROM trail_conflicts, json_tree('[' || ours || ',' || theirs || ']') WHERE kind = 'tangle' AND key = 'tag'"
+
+// tanglesWith counts the open tangles that show any of some rows.
+func (m *mover) tanglesWith(tags []string) int {
+	return len(m.rows("SELECT DISTINCT table_name, row_key" + tangledTags + " AND atom IN (" + strings.Join(tags, ",") + ")"))
 }
 
 // state returns the working set's rows, and checks what holds for them in any history.
@@ -286,8 +303,13 @@ func (m *mover) pull(laptop, other string) {
 	conflicts := m.on(laptop).merge(other)
 	m.Logf("%s merges %s from %d bases, and takes %s in %s", laptop, other, len(bases), side, m.rows("SELECT kind, table_name, row_key, base, ours, theirs FROM trail_conflicts"))
 	shown := m.rows("SELECT ifnull(ours, theirs) ->> 'tag' FROM trail_conflicts WHERE kind = 'delete'")
-	shown = append(shown, m.rows("SELECT atom FROM trail_conflicts, json_tree('[' || ours || ',' || theirs || ']') WHERE kind = 'tangle' AND key = 'tag'")...)
+	tangled := m.rows("SELECT atom" + tangledTags)
+	shown = append(shown, tangled...)
+	askedAgain := m.tanglesWith(m.notedSince(m.untangled, bases[0], ours, theirs)) // the other side had not heard of the answer
 	finishWith(m.lab, side)
+	if len(tangled) > 0 {
+		m.untangled[m.view().Head] = tangled
+	}
 	got := m.state()
 	for tag := range m.stateAt(ours) {
 		if m.stateAt(theirs)[tag] != nil && got[tag] == nil {
@@ -297,7 +319,7 @@ func (m *mover) pull(laptop, other string) {
 	if len(bases) > 1 {
 		return
 	}
-	if (conflicts > 0) != (len(clashes) > 0) {
+	if conflicts == 0 && len(clashes) > 0 || conflicts > askedAgain && len(clashes) == 0 {
 		m.Fatalf("there were %d conflict rows, and rows %s clash", conflicts, clashes)
 	}
 	for _, tag := range append(clashes, shown...) {
