@@ -236,11 +236,11 @@ func (f *consequenceFinder) readEdit(author string, t *tableOutcome, edit tree.C
 		return err
 	}
 	c := &record.Conflict{Kind: record.Delete, Table: t.Layout, Key: edit.Key, Column: -1}
-	place := string(record.RowPlace(t.Name, edit.Key))
+	place := record.RowPlace(t.Name, edit.Key)
 	switch {
-	case final == nil && edit.New != nil && (opened != nil || f.decided[place]):
+	case final == nil && edit.New != nil && (opened != nil || f.decided[string(place)]):
 		return f.note(c, author, Deleted, value.Value{}, value.Value{})
-	case final != nil && !moved && (opened == nil || f.inDoubt[place] && edit.New == nil):
+	case final != nil && !moved && (opened == nil || f.inDoubt[string(place)] && edit.New == nil):
 		return f.note(c, author, Revived, value.Value{}, value.Value{})
 	}
 	if err := f.notes.Delete(consequenceKey(c, author)); err != nil { // an earlier edit of theirs may have left one

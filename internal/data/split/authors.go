@@ -43,6 +43,15 @@ func (l *listing) authorsIn(ctx context.Context, name string, layout *table.Layo
 	return a, err
 }
 
+// authorsOfChanges is authorsIn for a table.
+func (l *listing) authorsOfChanges(ctx context.Context, t table.TableDelta) (*authors, error) {
+	a, err := l.authorsIn(ctx, t.Layout().Name, t.Layout())
+	if err == nil && l.virtualBase {
+		err = a.addEarlierWriters(ctx, t)
+	}
+	return a, err
+}
+
 // addEarlierWriters is for rows whose base is unknown. Those are listed even if no work on the branch has touched them.
 func (a *authors) addEarlierWriters(ctx context.Context, t table.TableDelta) error {
 	var parts []lineage.Part

@@ -245,10 +245,7 @@ func (l *listing) each(ctx context.Context, only string, emit func(Row) error) e
 // eachIn lists one table, which the shared branch has in another layout, or not at all.
 func (l *listing) eachIn(ctx context.Context, t table.TableDelta, shared *table.Layout, emit func(Row) error) error {
 	layout := t.Layout()
-	authors, err := l.authorsIn(ctx, layout.Name, layout)
-	if err == nil && l.virtualBase {
-		err = authors.addEarlierWriters(ctx, t)
-	}
+	authors, err := l.authorsOfChanges(ctx, t)
 	if err != nil {
 		return err
 	}
