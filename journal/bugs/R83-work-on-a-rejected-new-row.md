@@ -13,7 +13,7 @@ A tester of the fixes of holds, a model, found all three. The fix of R71 was inc
 
 Both look at the base. Somebody who never had the spring can still work on the weir without a question.
 
-**Tests.** `reviews/edit-of-a-rejected-new-row-reaches-another-row`, `reviews/child-of-a-replacement-in-a-later-sync-lands-under-the-old-row` and `reviews/child-of-a-rejected-remade-table-lands-under-the-old-row`.
+**Tests.** `reviews/edit-of-a-rejected-new-row-reaches-another-row`, `reviews/child-of-a-replacement-in-a-later-sync-lands-under-the-old-row` and `reviews/child-of-a-rejected-remade-table-lands-under-the-old-row`. `reviews/rejected-new-row-leaves-work-on-its-namesake-alone` checks the work that must still land.
 
 **What remains** is [R89](R89-new-row-taken-for-a-restored-one.md), in which a curator is asked.
 
