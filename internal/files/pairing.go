@@ -44,24 +44,13 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 	}
 	p.columns = len(x.columns)
 	p.isSole = len(lacked) == 1 && len(x.rows) == 1
-	for _, l := range lacked {
-		old, err := origin.Decode(p.layout, l.key, l.cells)
-		if err != nil {
-			return err
-		}
-		l.hashes = x.hash(old)
-	}
-	if err := p.roundLacked(x, lacked); err != nil {
+	if err := p.hashLacked(x, lacked); err != nil {
 		return err
 	}
 	if err := p.pairBest(x, slices.Clone(lacked)); err != nil {
 		return err
 	}
-	for _, l := range lacked {
-		if respell := p.respeller(x, l); respell != nil && l.hasPlace {
-			x.cells[l.best.at] = respell(l.best.at)
-		}
-	}
+	p.respellPaired(x, lacked)
 	if p.order != nil {
 		p.doubtTwins(x, lacked)
 		if err := p.order.addPairs(x, lacked); err != nil {
@@ -69,6 +58,17 @@ func (p *pairing) pairAll(lacked []*lackedRow) error {
 		}
 	}
 	return p.refuseUnpaired(x, lacked)
+}
+
+func (p *pairing) hashLacked(x *rowIndex, lacked []*lackedRow) error {
+	for _, l := range lacked {
+		old, err := origin.Decode(p.layout, l.key, l.cells)
+		if err != nil {
+			return err
+		}
+		l.hashes = x.hash(old)
+	}
+	return p.roundLacked(x, lacked)
 }
 
 // pairBest pairs the most alike first.

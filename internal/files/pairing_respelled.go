@@ -78,3 +78,12 @@ func (p *pairing) respeller(x *rowIndex, l *lackedRow) func(at int) []uint32 {
 		return hashes
 	}
 }
+
+// respellPaired gives each added row that has taken an old one's place the hashes of the cells that it only respells.
+func (p *pairing) respellPaired(x *rowIndex, lacked []*lackedRow) {
+	for _, l := range lacked {
+		if respell := p.respeller(x, l); respell != nil && l.hasPlace {
+			x.cells[l.best.at] = respell(l.best.at)
+		}
+	}
+}

@@ -97,6 +97,11 @@ func (p *guarding) expr(e *syntax.Expr, scope *syntax.Scope) {
 	if e.Kind == syntax.Column && e.Table == "" && p.spelled != nil {
 		p.qualify(e, scope)
 	}
+	p.comparison(e, scope)
+}
+
+// comparison guards an expression if it compares some others.
+func (p *guarding) comparison(e *syntax.Expr, scope *syntax.Scope) {
 	left, others := compared(e)
 	if left == nil {
 		return
