@@ -13,7 +13,7 @@ Each of these read the same thing again and again. No change alters a result: th
 
 | cause | fix | before | after |
 | --- | --- | --- | --- |
-| To see whether a sync writes over held rows, the lander read all of its commits again for each review that waited, and made each of its merges again. This came with the fixes of this round. | A merge is made again once. Only the tables in which something is held, or was settled, are read. | 6.5 and 9.4 s for two syncs of a crew | 0.4 and 0.5 s |
+| To see whether a sync writes over held rows, the lander read all of its commits again for each review that waited, and made each of its merges again. This came with the fixes since 0.3.0. | A merge is made again once. Only the tables in which something is held, or was settled, are read. | 6.5 and 9.4 s for two syncs of a crew | 0.4 and 0.5 s |
 | `status` and each `sync` count the rows that wait. That merged a branch several times, and read its answers again for each table and each rejection. | Those merges share what they read, and answers are read once. | 10.2 s beside 53 branches | 5.8 s |
 | Each turn of a review built the tables of a split's commit again, and walked from each review to each rejection. | Both are remembered. | 35.8 s for 53 answers | 30.4 s |
 | A merge asked whether one review had the other's work, for each row that both had settled. | It asks once. | 7.7 s of 35 for four answers | 5.2 s, with no gain in the whole |

@@ -1,6 +1,6 @@
 # C9: a test of search failed by chance on Windows
 
-**Found by** the lead developer, a model, who repeated the tests under Wine. `TestASearchGivesWayAndCanBeCancelled` failed in one run of three.
+**Found by** a developer, a model, who repeated the tests under Wine. `TestASearchGivesWayAndCanBeCancelled` failed in one run of three.
 
 **Cause.** A search gave way only once the clock was past its deadline. Windows's clock moves in steps, so with no patience at all it could still show the deadline itself.
 
