@@ -56,7 +56,7 @@ func (j *judge) fetchShowsTheQueue(read *Call) {
 // keepsAsOfItsHead is keeps for the branches that a read saw, but for a sync with the head that it says the laptop has.
 // Work that waited whole is no part of that head, and may have left its review branch for a later one.
 func (j *judge) keepsAsOfItsHead(read, c *Call) bool {
-	if !read.Report.UpToDate || j.waitsWhole(c) || j.leftReviewAfter(read, c.offered()) {
+	if !read.Report.UpToDate || j.waitsWhole(c) || j.leftReviewAfter(read, c) {
 		return j.keeps(read.Seen, c)
 	}
 	seen := maps.Clone(read.Seen)
@@ -64,14 +64,24 @@ func (j *judge) keepsAsOfItsHead(read, c *Call) bool {
 	return j.keeps(seen, c)
 }
 
-// leftReviewAfter reports whether a review or a rejection brought a commit to the branch that a sync fetched, and is not in the
-// head that the sync reports. The commit then waited whole, though its own call may have ended before it heard so.
-func (j *judge) leftReviewAfter(read *Call, commit string) bool {
-	if j.has(read.Report.Head, commit) {
+// leftReviewAfter reports whether a call's work waited whole until after the head that a sync reports, and is on the branch that
+// the sync then fetched. The call may have ended before it heard so. Work that is known to have landed by itself didn't wait.
+func (j *judge) leftReviewAfter(read, c *Call) bool {
+	commit := c.offered()
+	if _, decided := c.decided(); decided && !j.mayWaitWhole(c) {
 		return false
 	}
+	showsItLanded := func(other *Call) bool {
+		head := other.Seen[read.Branch]
+		return j.has(head, commit) && !j.cameByReview(head, commit)
+	}
+	return !j.has(read.Report.Head, commit) && j.cameByReview(read.Seen[read.Branch], commit) && !slices.ContainsFunc(j.reads, showsItLanded)
+}
+
+// cameByReview reports whether a head's history has a review or a rejection that brought a commit in.
+func (j *judge) cameByReview(head, commit string) bool {
 	for hash, merge := range j.Commits {
-		if len(merge.Parents) < 2 || !j.has(read.Seen[read.Branch], hash) || !j.has(hash, commit) || j.has(merge.Parents[0], commit) {
+		if len(merge.Parents) < 2 || !j.has(head, hash) || !j.has(hash, commit) || j.has(merge.Parents[0], commit) {
 			continue
 		}
 		if deed := j.deedOf(hash); deed.Reviews || deed.Rejects {

@@ -61,7 +61,7 @@ func (j *judge) listsHeldRows(read *Call) {
 				continue
 			}
 			listed := slices.ContainsFunc(read.Held, func(h HeldRow) bool {
-				return h.Row == row && j.has(read.Seen[h.Branch], s.Second) && j.wrote(h.Author, row, read.Seen[h.Branch])
+				return h.Row == row && j.has(read.Seen[h.Branch], s.Second) && j.wrote(h.Author, row, read.Seen[h.Branch], j.onto[s.First]...)
 			})
 			j.want(listed, "after %v, trail_held lacks %v of %.12s, or has it under the name of another", read, row, s.Second)
 		}
@@ -80,14 +80,18 @@ func (j *judge) isDecidedOnItsBranch(read *Call, s ledger.Split, row ledger.Plac
 }
 
 // wrote reports whether a head's history has a work of this author's that writes a row, or answers a conflict in it.
-func (j *judge) wrote(author string, row ledger.Place, head string) bool {
+// An answer doesn't count if it had landed, in the commits that the row was held against.
+func (j *judge) wrote(author string, row ledger.Place, head string, landed ...string) bool {
+	settled := j.histories(landed...)
 	return slices.ContainsFunc(j.works, func(w placed) bool {
 		if j.Commits[w.commit].Author != author || !w.in(j.history(head)) {
 			return false
 		}
 		places := slices.Collect(maps.Keys(w.Writes))
 		for _, a := range w.Answers {
-			places = append(places, a.Place)
+			if !w.in(settled) {
+				places = append(places, a.Place)
+			}
 		}
 		return slices.ContainsFunc(places, func(p ledger.Place) bool { return p.Table == row.Table && p.Row == row.Row })
 	})
