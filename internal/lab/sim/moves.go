@@ -175,7 +175,7 @@ func (a *auditor) checkWaitsWhole(work queued) error {
 	if a.deletedAt[work.branch] > 0 { // it may have begun anew since
 		work.found = chunk.Hash{}
 	}
-	if atHome && a.world.Rules && a.takesInOthersReview(work) {
+	if atHome && a.world.Rules && (a.takesInOthersReview(work) || a.overrulesWaiting(work)) {
 		return nil
 	}
 	if !a.world.ledger.MayWaitWhole(work.tip.String(), branch, work.found.String(), a.refs[work.branch].String()) {
@@ -190,5 +190,17 @@ func (a *auditor) takesInOthersReview(work queued) bool {
 	author := must.Get(a.graph.Load(work.tip)).Author
 	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
 		return head.Author != author && a.descends(work.tip, head.Hash) && !a.descends(work.found, head.Hash)
+	})
+}
+
+// overrulesWaiting reports whether a member's answer drops part of a colleague's sync that waits whole. She may have had it
+// from the stick, without the head of its review branch.
+func (a *auditor) overrulesWaiting(work queued) bool {
+	other := north
+	if work.branch == north {
+		other = repo.MainBranch
+	}
+	return slices.ContainsFunc(a.waited, func(head *history.Commit) bool {
+		return a.world.ledger.OverrulesWaiting(work.tip.String(), head.Hash.String(), head.Author, work.found.String(), a.refs[other].String())
 	})
 }

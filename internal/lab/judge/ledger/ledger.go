@@ -147,7 +147,7 @@ type node struct {
 	number  int
 	history set // of nodes, with itself
 	stories []*story
-	// author and deed are set if it writes anything.
+	// author is set if it writes or merges anything, and deed if it writes.
 	author string
 	deed   Deed
 }

@@ -49,6 +49,7 @@ func (l *Ledger) merge(hash string, c Commit) (n *node) {
 	for _, source := range c.Parents[1:] {
 		m := l.meet(ours, l.history(source))
 		n = l.newNode(hash, m.both)
+		n.author = c.Author
 		turn := &step{meeting: m, node: n, deed: c.Deed, answers: answers[l.byHash[source]], held: m.heldByRules(c.Reviews)}
 		if l.takesAll[source] {
 			l.want(NoSideIsPicked, turn.wasWarned(), "%.12s drops all of a branch, and no conflict row said that it would", hash)

@@ -153,10 +153,43 @@ func (m meeting) writesOverHeld(sp *split) bool {
 		if edit.deed.Curator || edit.history.has(sp.first.number) {
 			continue
 		}
+		if edit.overrules(func(s *story, e *event) bool { return sp.rows[s.row()] && sp.behind.has(e.node.number) }) {
+			return true
+		}
 		for j := range sp.behind.and(edit.history).members() {
 			if held := m.nodes[j]; held.author != edit.author && sp.replaces(edit.deed, held.deed) {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// OverrulesWaiting reports whether a member's answer, in the history of tip, drops something that an author did in a sync
+// which waits whole. Nothing waits that the shared heads have.
+func (l *Ledger) OverrulesWaiting(tip, waiting, author string, shared ...string) bool {
+	landed := l.history(shared...)
+	work := l.history(waiting).minus(landed)
+	waits := func(_ *story, e *event) bool { return work.has(e.node.number) && e.node.author == author }
+	for i := range l.history(tip).minus(landed).members() {
+		if l.nodes[i].overrules(waits) {
+			return true
+		}
+	}
+	return false
+}
+
+// overrules reports whether it has a member's answer that drops a write or a decision of somebody else's, which waits.
+func (n *node) overrules(waits func(*story, *event) bool) bool {
+	for _, s := range n.stories {
+		answer := s.events[s.seenIn(n.history).last()]
+		dropped := answer.off
+		if answer.take == Value {
+			dropped = answer.knew
+		}
+		isOthersAndWaits := func(e *event) bool { return e.node.author != n.author && waits(s, e) }
+		if answer.isLayDecision() && slices.ContainsFunc(s.among(dropped), isOthersAndWaits) {
+			return true
 		}
 	}
 	return false
