@@ -122,7 +122,7 @@ func (p parentCheck) require(ctx context.Context, t *tabletrail.Table, edits []c
 		if edit.Parent == nil || edit.Value == nil {
 			continue
 		}
-		stands, err := p.stands(ctx, t, *edit.Parent)
+		stands, err := p.stands(ctx, t, edit.Column, *edit.Parent)
 		if err != nil {
 			return err
 		}
@@ -143,8 +143,8 @@ func (p parentCheck) require(ctx context.Context, t *tabletrail.Table, edits []c
 }
 
 // stands reports whether the parent that was seen still has its key, its title and the value that is referred to.
-func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, seen reference) (bool, error) {
-	parent, err := p.state.Working().Table(seen.Table)
+func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, column string, seen reference) (bool, error) {
+	parent, err := p.parentTable(child, column, seen)
 	if errors.Is(err, tabletrail.ErrNoTable) {
 		return false, nil
 	}
@@ -156,7 +156,7 @@ func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, seen r
 		return err == nil && parent.Name == child.Name, err // the same call may add it, and the foreign key has the last word
 	}
 	i := slices.IndexFunc(parent.Columns, func(c tabletrail.Column) bool { return c.Name == seen.Column })
-	if i < 0 || !sameCell(cellOf(row.Values[i]), seen.Value) || !p.exact && titleOf(parent.Schema, row) != seen.Title {
+	if i < 0 || !sameCell(cellOf(row.Values[i]), seen.Value) || !p.exact && !keepsTitle(parent.Schema, row, seen.Title) {
 		return false, nil
 	}
 	if _, ok := p.witnesses[parent.Name]; !ok {
@@ -165,4 +165,19 @@ func (p parentCheck) stands(ctx context.Context, child *tabletrail.Table, seen r
 		}
 	}
 	return p.witnesses[parent.Name].Knows(ctx, seen.Sighting, seen.Key)
+}
+
+// parentTable returns the table of a reference. If none has its name any more, that is the one to which its column refers.
+func (p parentCheck) parentTable(child *tabletrail.Table, column string, seen reference) (*tabletrail.Table, error) {
+	data := p.state.Working()
+	parent, err := data.Table(seen.Table)
+	if !errors.Is(err, tabletrail.ErrNoTable) {
+		return parent, err
+	}
+	links, _ := linksOf(data, child.Name)
+	i := slices.IndexFunc(links, func(l link) bool { return slices.Contains(l.Columns, column) })
+	if i < 0 {
+		return nil, err
+	}
+	return data.Table(links[i].Table)
 }

@@ -1,8 +1,10 @@
 // Faults that are known and not mended. Each test says what should happen, and is expected to fail.
+// CONTROL=1 leaves the trigger out of all but the first.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { numbered, rig } from "./rig.js";
+import { commit, numbered, query, rig, run } from "./rig.js";
 
+const control = Boolean(process.env.CONTROL);
 const known = { todo: true };
 
 test("rows that are typed while the program is stopped are listed once it is back", known, async (t) => {
@@ -16,4 +18,36 @@ test("rows that are typed while the program is stopped are listed once it is bac
   const second = await open(dir);
   await second.caughtUp();
   assert.equal(await second.page.locator(".refused form").count(), 1);
+});
+
+test("Ctrl+Z puts a site back after a new site gets its km and is committed", known, async (t) => {
+  const { database, open } = await rig(t);
+  const dir = database("ana", `CREATE TABLE sites (id INTEGER PRIMARY KEY, name TEXT, km INTEGER); INSERT INTO sites (id, name) VALUES (1, 'Weir');
+    CREATE TABLE samples (code TEXT PRIMARY KEY, site INTEGER REFERENCES sites)`);
+  run(dir, "sql", "INSERT INTO sites (id, name) VALUES (2, 'Pond'); INSERT INTO samples VALUES ('S1', 2)");
+  const { cell, type, kept, caughtUp } = await open(dir, "#/table?name=samples");
+  await cell(0, 1).click();
+  await type("Weir{Enter}");
+  await kept();
+  commit(dir, control ? "SELECT 1" : "UPDATE sites SET km = 3");
+  await caughtUp();
+  await type("{Control+z}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT site FROM samples"), ["2"]);
+});
+
+test("a row is saved that is typed across a sync which merges columns that two people added", known, async (t) => {
+  const { database, share, open } = await rig(t);
+  const digits = [..."0123456789"]; // chance decides whose ID a column keeps
+  const dir = database("ana", "CREATE TABLE t (code TEXT PRIMARY KEY)");
+  const [ben] = share(dir, "ben");
+  for (const laptop of control ? [dir] : [ben, dir]) commit(laptop, digits.map((n) => `ALTER TABLE t ADD COLUMN depth${n} INTEGER`).join(";"));
+  run(ben, "sync");
+  const { type, kept, inGrid } = await open(dir);
+  await inGrid();
+  await type(["S1", ...digits].join("{Tab}"));
+  run(dir, "sync");
+  await type("{Enter}");
+  await kept();
+  assert.deepEqual(query(dir, "SELECT * FROM t"), [`S1,${digits}`]);
 });

@@ -31,10 +31,13 @@ export function gridCommands(table, draft, listing, g) {
   }
 
   /**
-   * Gives all the selected rows the same values, and resolves to whether they were saved.
-   * @param {Cell[]} values
+   * Gives all the selected cells the same value.
+   * @param {Pick<EditedCell, "value" | "title" | "parent">} typed
    */
-  const fillRange = (values) => save(...overwriting(table, g.page(), changeable().top, repeat(values, range())));
+  function fillWith({ value, title, parent }) {
+    const { top } = changeable();
+    save(...overwriting(table, g.page(), top, repeat([value], range()).map((cells) => cells.map((cell) => ({ ...cell, title, parent })))));
+  }
 
   /**
    * Puts a block into the rows from the selected one on, and selects it.
@@ -149,7 +152,7 @@ export function gridCommands(table, draft, listing, g) {
 
   function clear() {
     if (!hasCell()) return;
-    if (at().row !== blankRow) fillRange([null]);
+    if (at().row !== blankRow) fillWith({ value: null });
     else if (draft.cells(at().column)[at().column].value !== null) draft.put([{ position: at().column, value: null }]);
     showSelection();
   }
@@ -188,5 +191,5 @@ export function gridCommands(table, draft, listing, g) {
     else /** @type {HTMLElement | null} */ (document.querySelector(".refused form :is(textarea, select)"))?.focus();
   }
 
-  return { paste, copy, fillDown, clear, undo, nextProblem, fillWith: (/** @type {Cell} */ value) => void fillRange([value]) };
+  return { paste, copy, fillDown, clear, undo, nextProblem, fillWith };
 }

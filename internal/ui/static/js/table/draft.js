@@ -66,8 +66,12 @@ export function addition(table, { columns, parents }, cells) {
 export function draftRow(table, previous) {
   /** @type {RowsPage} */
   let page;
+  /** @type {Filter[]} */
+  let filters = [];
   /** @type {EditedCell[]} */
   let filled = [];
+  /** @type {WeakMap<Filter, {column: Column["id"], cell: EditedCell}>} What each filter stood for when the person last looked. */
+  let meant = new WeakMap();
   /** @type {EditedCell[][]} What was typed, one cell after another. */
   let typed = [];
   /** Where the typing of the last row began. */
@@ -98,16 +102,34 @@ export function draftRow(table, previous) {
     return edit;
   }
 
+  /** Finds the cells that the filters fill in. A filter has only a column's name and a parent's key, and both may go to others. */
+  function fillIn() {
+    filled = filters.flatMap((filter) => filledCells(page, [filter]).map((cell) => {
+      const seen = meant.get(filter) ?? { column: page.columns[cell.position].id, cell };
+      if (!seen.cell.parent && page.columns[cell.position].id === seen.column) seen.cell = cell;
+      meant.set(filter, seen);
+      const position = page.columns.findIndex(({ id }) => id === seen.column);
+      return { ...seen.cell, position: position < 0 ? cell.position : position };
+    })).reverse(); // the first filter of a column counts
+  }
+
   return {
     /**
      * @param {RowsPage} next
-     * @param {Filter[]} filters
+     * @param {Filter[]} nextFilters
      * @param {boolean} sameTable whether the columns are as they were
      */
-    follow(next, filters, sameTable) {
+    follow(next, nextFilters, sameTable) {
       page = next;
-      filled = filledCells(page, filters);
+      filters = nextFilters;
+      fillIn();
       if (!sameTable) began = -1;
+    },
+    /** Takes the filters for what they stand for now, unless a row has been begun under them. */
+    look() {
+      if (typed.length > 0) return;
+      meant = new WeakMap();
+      fillIn();
     },
     isBegun: () => typed.length > 0,
     /** Returns the column in which to begin a row. */

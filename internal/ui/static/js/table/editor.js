@@ -4,6 +4,7 @@ import { call } from "../api.js";
 import { pastedBlock } from "../clipboard.js";
 import { button, fill, h } from "../dom.js";
 import { visible } from "../format.js";
+import { withCopiedParents } from "./copied.js";
 import { hintFor, isComposing, textBox } from "./field.js";
 import { undoWay } from "./keys.js";
 import { picker } from "./picker.js";
@@ -177,12 +178,17 @@ export function cellEditor(table, grid) {
     return true;
   }
 
-  function typed() {
-    if (!target) open(true);
+  /** @param {Event} event */
+  function typed(event) {
+    const { page, position } = target ?? open(true);
+    const value = input.value.trim();
+    const isPasted = event instanceof InputEvent && event.inputType === "insertFromPaste";
     touched = true;
     picked = [];
-    title = parent = undefined;
-    parents?.offer(input.value);
+    parent = isPasted ? withCopiedParents(page, [[value]], [[{ position, value }]])[0][0].parent : undefined;
+    title = parent?.title;
+    if (parent) parents?.close(); // it would take the row that has the key now
+    else parents?.offer(input.value);
   }
 
   /**

@@ -38,6 +38,8 @@ import { rememberedEdits, save } from "./undo.js";
 /** So near the end of the loaded rows, the next are asked for. */
 const readAhead = 25;
 
+const halted = "The table's columns have changed. Click a cell or press Esc to go on.";
+
 /**
  * @param {string} table
  * @param {import("./listing.js").Listing} listing
@@ -56,6 +58,8 @@ export function grid(table, listing, signal, on) {
   let page;
   let selected = selectionOf({ row: -1, column: 0 });
   let isAttaching = false;
+  /** Whether the columns have changed under the typing. No key then selects a cell, since it would be one that wasn't meant. */
+  let isHalted = false;
 
   /** @type {Parts} */
   const parts = { page: () => page, selected: () => selected, range: () => rangeOf(selected), select, goTo, addDraft, startRow, showSelection, say: on.say };
@@ -103,6 +107,7 @@ export function grid(table, listing, signal, on) {
 
   /** @param {Selected} next */
   function select(next) {
+    if (isHalted) return;
     selected = next;
     if (next.at.row !== blankRow) addDraft();
     showSelection();
@@ -111,6 +116,7 @@ export function grid(table, listing, signal, on) {
 
   /** @type {Parts["goTo"]} */
   function goTo(next, { row, column } = next.at) {
+    if (isHalted) return;
     if (next.at.row !== blankRow) addDraft();
     cells.reveal(row);
     select(next);
@@ -120,8 +126,15 @@ export function grid(table, listing, signal, on) {
     editor.follow();
   }
 
+  /** Notes that the person is looking at the grid, so that what they type is meant for what it shows now. */
+  function look() {
+    isHalted = false;
+    draft.look();
+  }
+
   /** @param {Place} place */
   function openDetails(place) {
+    look();
     select(selectionOf(place));
     on.select(page.rows[place.row], place.column, true);
   }
@@ -180,7 +193,8 @@ export function grid(table, listing, signal, on) {
       save(edit);
     } else {
       const why = isPastEnd(selected) && selected.at.row >= 0 ? "That was the last cell" : "No cell was selected";
-      enqueue([{ ...edit, problem: `${why}, so this has no place. Select a cell to go on, or press Ctrl+Enter for a new row.` }]);
+      const problem = isHalted ? halted : `${why}, so this has no place. Select a cell to go on, or press Ctrl+Enter for a new row.`;
+      enqueue([{ ...edit, problem }]);
     }
   }
 
@@ -192,7 +206,7 @@ export function grid(table, listing, signal, on) {
   function closed(typed, move, blind) {
     act(() => {
       on.say("");
-      if (move === "Ctrl+Enter" && isBlock(selected) && typed.length === 1 && !blind) return commands.fillWith(typed[0].value);
+      if (move === "Ctrl+Enter" && isBlock(selected) && typed.length === 1 && !blind) return commands.fillWith(typed[0]);
       if (typed.length > 0) enter(typed, blind);
       if (move === "Ctrl+Enter") return startRow();
       return move ? moves.step(move, typed.length > 0) : select(selected);
@@ -257,6 +271,7 @@ export function grid(table, listing, signal, on) {
     editor.input.focus({ preventScroll: true });
     act(() => {
       if (!place?.isCell) throw new Refusal("Drop the file on its cell.");
+      look();
       select(selectionOf({ row: row ? page.rows.indexOf(row) : blankRow, column: place.column }));
       return putFiles(files);
     });
@@ -296,7 +311,12 @@ export function grid(table, listing, signal, on) {
     if (move) return () => moves.step(move, false);
     if (key === " " && shiftKey) return moves.selectRow;
     if (key === " " && selected.at.row !== blankRow) return () => openDetails(selected.at);
-    return { F8: commands.nextProblem, Escape: () => select(selectionOf(selected.at)), Delete: commands.clear }[key];
+    return { F8: commands.nextProblem, Escape: escape, Delete: commands.clear }[key];
+  }
+
+  function escape() {
+    isHalted = false;
+    select(selectionOf(selected.at));
   }
 
   /**
@@ -373,11 +393,12 @@ export function grid(table, listing, signal, on) {
     // A block that has gained or lost rows is no longer the one that was selected.
     const isSame = at.row === blankRow || Math.min(at.row, anchor.row, corner.row) >= 0 && corner.row - anchor.row === selected.corner.row - selected.anchor.row;
     // Whoever types without looking would go on in other columns. In the blank row, Tab leads past the last to the next row.
-    const hasShifted = before && (!isSameTable || at.row === blankRow && page.columns.length > before.columns.length);
+    const hasShifted = before && (!isSameTable || (at.row === blankRow || selected.unfinished) && page.columns.length > before.columns.length);
     const stopsTyping = hasShifted && selected.at.row >= 0 && rememberedEdits(table).length > 0;
-    if (stopsTyping) on.say("The table's columns have changed. Select a cell to go on.");
+    if (stopsTyping) on.say(halted);
     if (stopsTyping || selected.stuck && at.row < 0) select({ ...selectionOf({ row: -1, column: 0 }), stuck: true });
     else select(isSame && isSameTable ? { ...selected, at, anchor, corner } : selectionOf(at));
+    isHalted ||= stopsTyping;
     editor.element.hidden = false;
     editor.follow();
   }
@@ -392,6 +413,7 @@ export function grid(table, listing, signal, on) {
     if (event.detail === 2) return edit();
     act(() => {
       const to = { row: clicked ? page.rows.indexOf(clicked) : blankRow, column: place.isCell ? place.column : draft.start() };
+      look();
       if (clicked) lookAt(clicked);
       if (event.shiftKey && clicked && page.rows[selected.at.row]) moves.stretchTo(to);
       else if (clicked) select(selectionOf(to));

@@ -45,7 +45,7 @@ const settledDrafts = () => settled().map(nameOf);
 /** @type {Map<Edit, string>} Each edit that was handed to a later run, with its state at that time. */
 const handed = new Map();
 
-/** @type {string[]} The names that those had before they were corrected. */
+/** @type {string[]} The names that those had before they were corrected or forgotten. */
 const outdated = [];
 
 export const hasUnkept = () => unkept().length > 0;
@@ -53,16 +53,18 @@ export const hasUnkept = () => unkept().length > 0;
 /** Reports whether all that only this tab has was handed over as it is now. */
 export const isHandedOver = () => unkept().every((edit) => handed.get(edit) === stateOf(edit));
 
-/** Returns what a later run is to keep and to forget. It takes in each name once, so an edit that has changed gets a new one. */
+/** Returns what a later run is to keep and to forget. It takes in each name once, so an edit that has changed or come back gets a new one. */
 export function handDrafts() {
-  for (const edit of unkept().filter((edit) => handed.get(edit) !== stateOf(edit))) {
+  const changed = unkept().filter((edit) => handed.get(edit) !== stateOf(edit));
+  const dropped = [...handed.keys(), ...kept.keys()].filter((edit) => !refused.includes(edit));
+  for (const edit of [...changed, ...dropped]) {
     outdated.push(nameOf(edit));
     names.delete(edit);
-    handed.set(edit, stateOf(edit));
+    handed.delete(edit);
     kept.delete(edit);
   }
-  const dropped = [...handed.keys()].filter((edit) => !refused.includes(edit));
-  return { keep: unkeptDrafts(), forget: [...outdated, ...settledDrafts(), ...dropped.map(nameOf)] };
+  for (const edit of changed) handed.set(edit, stateOf(edit));
+  return { keep: unkeptDrafts(), forget: outdated };
 }
 
 async function exchange() {
