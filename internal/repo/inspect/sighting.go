@@ -27,6 +27,11 @@ type Sighting struct {
 	Departures int64
 }
 
+// sharesOrigins reports whether two sightings are of one row just if they have the same Origin.
+func (s Sighting) sharesOrigins(other Sighting) bool {
+	return s.Commit == other.Commit && s.Departures == other.Departures && s.Origin != nil && other.Origin != nil
+}
+
 // A Witness makes and checks the sightings of one table of a working set.
 type Witness struct {
 	graph      *history.Graph
@@ -99,7 +104,7 @@ func (w *Witness) Knows(ctx context.Context, seen Sighting, key []byte) (bool, e
 	if seen.Keys != now.Keys {
 		return unchanged, nil
 	}
-	if seen.Commit == now.Commit && seen.Departures == now.Departures && seen.Origin != nil && now.Origin != nil {
+	if seen.sharesOrigins(now) {
 		return bytes.Equal(seen.Origin, now.Origin), nil
 	}
 	p, err := w.since(seen.Commit)
