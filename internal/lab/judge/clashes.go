@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tabletrail/internal/lab/judge/ledger"
 )
@@ -72,11 +73,39 @@ func (j *judge) reviewsClash() {
 		if c.Report.UpToDate && c.Report.HeldRows != nil && !c.Report.WaitsWhole && !isSplit {
 			j.want(j.wasSettledMeanwhile(c), "%v was sent to review and is up to date, but it was not split, or not by main at home", c)
 		}
-		from, to := j.headBefore(c), j.headAfterDeciding(c)
-		branch := ledger.Branch{Guarded: j.remote == "", Splits: j.splits(j.lane)}
-		hasCause := isSplit || j.hasForgery(c.offered(), from) || slices.ContainsFunc(tips, func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) })
-		j.want(hasCause, "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
+		to := j.headAfterDeciding(c)
+		j.want(isSplit || j.mayAllWait(c, tips, to), "all of %v waits, but it clashes with nothing in %.12s, or could have been split", c, to)
 	}
+}
+
+// mayAllWait reports whether any of a sync's tips had cause to wait whole, by the time that the lane reached a head.
+func (j *judge) mayAllWait(c *Call, tips []string, to string) bool {
+	from := j.headBefore(c)
+	branch := ledger.Branch{Guarded: j.remote == "", Splits: j.splits(j.lane)}
+	mayWait := func(tip string) bool { return j.ledger.MayWaitWhole(tip, branch, from, to) }
+	return j.hasForgery(c.offered(), from) || slices.ContainsFunc(tips, mayWait) || j.overrulesWaiting(c)
+}
+
+// overrulesWaiting reports whether a sync to the home has a member's answer that drops part of a colleague's sync which waits whole.
+func (j *judge) overrulesWaiting(c *Call) bool {
+	if j.remote != "" || j.Rules == (ledger.Rules{}) {
+		return false
+	}
+	var shared []string
+	for _, l := range j.lanes() {
+		if l.remote == "" {
+			shared = append(shared, j.onLane(l).headBefore(c))
+		}
+	}
+	return slices.ContainsFunc(j.reads, func(read *Call) bool {
+		for name, head := range read.Seen {
+			waits := strings.HasPrefix(name, ReviewPrefix) && read.Start < c.End
+			if waits && j.ledger.OverrulesWaiting(c.offered(), head, j.Commits[head].Author, shared...) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // wasSettledMeanwhile reports whether work that a sync had sent to review was merged, by somebody who settled it,
