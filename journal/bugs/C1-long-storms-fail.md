@@ -15,8 +15,14 @@ This is partly mended. [ledger.md](../ledger.md#what-became-of-those-failures) g
 | The simulation took a sync's empty record, which dropped an unread entry, for its work. | Such a record lands nothing. | Seed 7001019 at 41c0efc6 |
 | It judged a carried tip by a branch that another laptop made during the sync. | It goes by the branches as the sync began. | Seed 7002861 at 41c0efc6 |
 | It missed a tip that goes home inside a member's answer. | It looks into the entries of the queue. | Seed 7110958, with all parts |
+| The ledger knew that a member's edit of waiting work waits whole, but not that her answer does. | An answer is a cause if it drops a colleague's write or decision that waits, and that no shared branch has. | Seeds 7102708, 7103406 and 7113277 with all parts, `ledger/waiting_test.go` and `TestAnAnswerMayWaitWholeOnlyIfItDropsWorkThatWaits` |
 
 Each of these excuses more than before. The mutations `carry`, `unknown` and `ticket-unknown` are still caught by their seeds.
+
+A second reader, a model, tried to pass a wrong result through each of the first seven. Two let one through, and are narrower now:
+
+- A review that was made on an older `main` excused a sync that lacked landed work. Work that its own sync or any fetch saw land by itself is no longer excused (`TestAReviewExcusesNoLackOfWorkThatHadLanded`).
+- Whoever had ever answered in a row passed for the author of what was held there later. An answer that had landed before the hold no longer counts.
 
 ## Open
 
@@ -25,4 +31,4 @@ Neither showed in 16 long storms that were judged, nor in 16,000 fresh seeds of 
 
 Of those seeds, 6,000 were ordinary ones from 7000000, and 10,000 were about curating, from 7100000 and 7110000. Sixteen failed: the six false alarms of the kinds above, and ten in which a sync waited whole with no cause that the ledger knows.
 Each of the ten was held by the guard against settling somebody else's waiting work, and lost nothing. 7005993 became [G50](G50-merge-of-main-waited-beside-a-colleagues.md).
-With all parts, 7102708, 7103406, 7103409, 7104054, 7111133 and 7113277 still fail at c7eade85. In 7111133 the hold is needless: work that had landed on a side branch counts as waiting for `main`. The other five were not judged one by one.
+Six of them still failed at c7eade85, with `-only north,stick,rules,rejections,typed`. Three were the false alarm in the table's last row. The holds in 7103409, 7104054 and 7111133 are needless, and those seeds still fail: see [G60](G60-merge-of-a-side-branch-waits-beside-a-colleagues.md).
