@@ -28,7 +28,7 @@ func (p *guarding) sortExact(terms []*syntax.Expr, scope *syntax.Scope) (found b
 		case term.Kind == syntax.Collate || !p.origin(term, scope).isExact:
 			continue
 		case term.IsRanged:
-			p.makeNumber(term)
+			p.rewrite.Wrap(term.Span, lite.NumberReader+"(", ")")
 		default:
 			p.collateExact(term)
 		}
@@ -42,8 +42,6 @@ func (p *guarding) collateExact(e *syntax.Expr) {
 }
 
 func (p *guarding) endCollation(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "((", ") COLLATE BINARY)") }
-
-func (p *guarding) makeNumber(e *syntax.Expr) { p.rewrite.Wrap(e.Span, "CAST(", " AS NUMERIC)") }
 
 // sortExactInCall is for a call's own order, its window, and the arguments of min, max and nullif.
 func (p *guarding) sortExactInCall(e *syntax.Expr, scope *syntax.Scope) {
@@ -100,48 +98,19 @@ func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *synta
 	return p.origin(term, scope)
 }
 
-// compareExact makes numbers of such results in a comparison. Among each other and numbers in quotes, they keep all their digits.
+// compareExact makes numbers of such results in a comparison, and of what they are compared with. Among each other and
+// numbers in quotes, they keep all their digits.
 func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
-	isExact := func(operand *syntax.Expr) bool { return p.origin(operand, scope).isExact }
-	mayBeNumber := func(operand *syntax.Expr) bool { return !isExact(operand) && !operand.IsString() }
-	switch {
-	case e.Query != nil || slices.ContainsFunc(operands, mayBeNumber):
-		for _, operand := range operands {
-			for i, field := range operand.Fields() {
-				switch o := p.origin(field, scope); {
-				case o.isExact && o.isWord:
-					p.rewrite.Wrap(field.Span, lite.NumberReader+"(", ")")
-				case o.isExact:
-					p.makeNumber(field)
-				case operand == operands[0] && p.meetsExact(e, i, scope):
-					p.endCollation(e)
-					p.collateExact(field)
-					p.spellNumber(field, scope)
-				}
-			}
+	mayBeNumber := func(operand *syntax.Expr) bool { return !p.origin(operand, scope).isExact && !operand.IsString() }
+	if e.Query == nil && !slices.ContainsFunc(operands, mayBeNumber) {
+		if p.sortExact(operands, scope) {
+			p.endCollation(e)
 		}
-	case p.sortExact(operands, scope):
-		p.endCollation(e)
+		return
 	}
-}
-
-// meetsExact reports whether a field on the left is compared with such results in a query's rows.
-func (p *guarding) meetsExact(e *syntax.Expr, i int, scope *syntax.Scope) bool {
-	q := e.Query
-	if q == nil && e.Args[0].Kind == syntax.Row {
-		q = e.Args[len(e.Args)-1].Query
+	for i := range operands[0].Fields() {
+		if sides := p.sidesOf(e, operands, i, scope); areExact(sides.origins) {
+			p.passThrough(sides, lite.NumberReader, func(origin) bool { return true })
+		}
 	}
-	if q == nil {
-		return false
-	}
-	listed := p.results(q, scope)
-	return i < len(listed) && listed[i].isExact
-}
-
-func isWord(e *syntax.Expr) bool {
-	if !e.IsString() {
-		return false
-	}
-	_, err := strconv.ParseFloat(e.Token.Unquoted(), 64)
-	return err != nil
 }

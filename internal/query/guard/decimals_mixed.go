@@ -4,20 +4,15 @@ import (
 	"errors"
 	"slices"
 
-	"tabletrail/internal/data/value"
 	"tabletrail/internal/query/syntax"
 )
 
 // No collation orders a text and a number. So a number that stands in for an exact result, as the 0 of
 // coalesce(total, 0) does, is spelled as text too.
 
-func (o origin) mayBeWord() bool {
-	return o.isWord || o.kind != 0 && value.Type{Kind: o.kind}.Class() >= value.ClassText
-}
-
-// areExact reports whether some values are exact results, and the others may be numbers.
+// areExact reports whether any of some values are exact results.
 func areExact(origins []origin) bool {
-	return slices.ContainsFunc(origins, func(o origin) bool { return o.isExact }) && !slices.ContainsFunc(origins, origin.mayBeWord)
+	return slices.ContainsFunc(origins, func(o origin) bool { return o.isExact })
 }
 
 func (p *guarding) spellNumber(e *syntax.Expr, scope *syntax.Scope) {
@@ -56,7 +51,7 @@ func (p *guarding) spellNumbersInCore(q *syntax.Query, c *syntax.Core, scope *sy
 		case !slices.ContainsFunc(c.Results, isStar):
 			p.spellNumber(c.Results[i].Expr, inner)
 			p.madeExact[c.Results[i].Expr] = true
-		case !own[i].isExact && !own[i].isNull:
+		case !own[i].isExact && !own[i].isNull && !own[i].isText():
 			p.fail(errStarBesideExact)
 		}
 	}

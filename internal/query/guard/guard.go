@@ -106,7 +106,9 @@ func (p *guarding) comparison(e *syntax.Expr, scope *syntax.Scope) {
 	if left == nil {
 		return
 	}
-	p.compareExact(e, append([]*syntax.Expr{left}, others...), scope)
+	operands := append([]*syntax.Expr{left}, others...)
+	p.compareExact(e, operands, scope)
+	p.compareUUIDs(e, operands, scope)
 	collations := p.collations(e, left, others, scope)
 	if p.isCheck && collations != nil {
 		p.fail(p.refuseSpellings(e, collations, scope))

@@ -55,7 +55,7 @@ func (p *guarding) joinedAsText(sources []*syntax.Source, scope *syntax.Scope) s
 		}
 		left := p.known(sources[:at], scope)
 		for _, o := range p.known(sources[at:at+1], scope) {
-			if i := sharedWith(left, o.name, s); i >= 0 && missingCollation(left[i], o) != "" {
+			if i := sharedWith(left, o.name, s); i >= 0 && (missingCollation(left[i], o) != "" || areBytesOf(left[i], o) || areBytesOf(o, left[i])) {
 				return o.name
 			}
 		}
@@ -82,6 +82,19 @@ func missingCollation(left, right origin) lite.Collation {
 		return right.collation
 	}
 	return ""
+}
+
+func areBytesOf(bytes, id origin) bool { return bytes.kind == value.KindBlob && id.kind == value.KindUUID }
+
+// equality returns the condition that USING stands for.
+func equality(left, right string, ofLeft, ofRight origin) string {
+	switch {
+	case areBytesOf(ofLeft, ofRight):
+		left = lite.UUIDSpeller + "(" + left + ")"
+	case areBytesOf(ofRight, ofLeft):
+		right = lite.UUIDSpeller + "(" + right + ")"
+	}
+	return left + collate(missingCollation(ofLeft, ofRight)) + " = " + right
 }
 
 // compound returns the collations for the columns of text in the first of a query's cores, or nil if none needs one.

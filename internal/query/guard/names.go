@@ -29,8 +29,8 @@ type origin struct {
 	isNull bool
 	// isExact says that it is a number as text, from decimal_sum or its like.
 	isExact bool
-	// isWord says that it may be a text that is no number.
-	isWord bool
+	// isQuoted says that it is text in quotes.
+	isQuoted bool
 }
 
 func (o origin) isText() bool { return o.direct && value.Type{Kind: o.kind}.Class() == value.ClassText }
@@ -62,21 +62,21 @@ func (r *resolver) origin(e *syntax.Expr, scope *syntax.Scope) (o origin) {
 			o = results[0]
 		}
 	case syntax.Literal:
-		return origin{isNull: e.Token.Is("NULL"), isWord: isWord(e)}
+		return origin{isNull: e.Token.Is("NULL"), isQuoted: e.IsString()}
 	case syntax.Function, syntax.Case:
 		origins := r.origins(passedThrough(e), scope)
 		if areExact(origins) {
 			return origin{isExact: true}
 		}
 		for _, passed := range origins {
-			if o.kind == 0 && !o.isExact {
+			if o.kind == 0 {
 				o = passed
 			}
 		}
-		o.isWord = slices.ContainsFunc(origins, origin.mayBeWord)
 	}
 	o.direct = false
 	o.isNull = false
+	o.isQuoted = false
 	return o
 }
 
@@ -160,6 +160,7 @@ func common(origins []origin) origin {
 		}
 		first.direct = first.direct && o.direct
 		first.isExact = first.isExact && o.isExact
+		first.isQuoted = first.isQuoted && o.isQuoted
 	}
 	return first
 }

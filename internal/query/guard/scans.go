@@ -66,11 +66,7 @@ func (p *guarding) rowIn(e *syntax.Expr, scope *syntax.Scope) {
 // runOnce makes the query of a row value's IN yield one set of rows. Otherwise SQLite runs it with fewer columns for
 // the scan and again for the check, and with a LIMIT or random() those differ.
 func (p *guarding) runOnce(q *syntax.Query) {
-	before, after := "WITH trail_in AS MATERIALIZED (", ") SELECT * FROM trail_in"
-	if q.Implied {
-		before, after = "("+before+"SELECT * FROM ", after+")"
-	}
-	p.rewrite.Wrap(q.Span, before, after)
+	p.wrapQuery(q, "WITH trail_in AS MATERIALIZED (", ") SELECT * FROM trail_in")
 }
 
 // listsTexts reports whether the right side of an IN leaves both the affinity and the collation of a field to the left.

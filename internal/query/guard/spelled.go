@@ -72,7 +72,7 @@ func (f *spelledFrom) join(own spelledSource, s *syntax.Source) (ok bool) {
 			continue
 		}
 		left := f.values[at]
-		own.conditions = append(own.conditions, left+collate(missingCollation(f.origins[at], o))+" = "+right)
+		own.conditions = append(own.conditions, equality(left, right, f.origins[at], o))
 		f.shared[at] = true
 		if s.Join.Right && s.Join.Left {
 			f.values[at] = "coalesce(" + left + ", " + right + ")"

@@ -31,7 +31,6 @@ func (p *guarding) collations(e, left *syntax.Expr, others []*syntax.Expr, scope
 			origins = append(origins, listed[i])
 		}
 		p.truths(operands, origins)
-		p.uuids(operands, origins)
 		// SQLite takes the collation of a column on the left. Any spelling of a date is to be equal whichever side it is on.
 		typed := slices.IndexFunc(origins, func(o origin) bool { return o.collation.OfType() })
 		if typed < 0 || typed == 0 && origins[0].direct || slices.ContainsFunc(operands, hasCollate) {
@@ -56,15 +55,13 @@ func (p *guarding) truths(operands []*syntax.Expr, origins []origin) {
 	}
 }
 
-// uuids makes a UUID equal its 16 bytes.
-func (p *guarding) uuids(operands []*syntax.Expr, origins []origin) {
-	if !slices.ContainsFunc(origins, func(o origin) bool { return o.kind == value.KindUUID }) {
-		return
-	}
-	for i, operand := range operands {
-		mayBeBytes := origins[i].kind == value.KindBlob || origins[i].kind == 0 && operand.Kind != syntax.Column && !operand.IsString()
-		if mayBeBytes && !hasCollate(operand) {
-			lite.SpellUUID(&p.rewrite, operand)
+// compareUUIDs makes a UUID equal its 16 bytes.
+func (p *guarding) compareUUIDs(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
+	isUUID := func(o origin) bool { return o.kind == value.KindUUID }
+	mayBeBytes := func(o origin) bool { return o.kind == value.KindBlob || o.kind == 0 && !o.isQuoted || isUUID(o) && !o.direct }
+	for i := range operands[0].Fields() {
+		if sides := p.sidesOf(e, operands, i, scope); slices.ContainsFunc(sides.origins, isUUID) && !misleadsScan(e) {
+			p.passThrough(sides, lite.UUIDSpeller, mayBeBytes)
 		}
 	}
 }

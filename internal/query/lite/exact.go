@@ -54,9 +54,11 @@ func exactValue(number []byte) *big.Rat {
 }
 
 func readNumber(ctx sqlite3.Context, arg ...sqlite3.Value) {
-	if arg[0].Type() == sqlite3.TEXT && numeral.Match(arg[0].RawText()) {
+	if arg[0].Type() != sqlite3.TEXT || !numeral.Match(arg[0].RawText()) {
+		ctx.ResultValue(arg[0])
+	} else if whole, err := strconv.ParseInt(arg[0].Text(), 10, 64); err == nil {
+		ctx.ResultInt64(whole)
+	} else {
 		ctx.ResultFloat(nearestReal(arg[0].RawText()))
-		return
 	}
-	ctx.ResultValue(arg[0])
 }

@@ -4,14 +4,13 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"tabletrail/internal/data/value"
-	"tabletrail/internal/query/syntax"
 )
 
-// uuidSpeller is the SQL function that turns 16 bytes into a UUID's text, and returns any other value as it is.
-const uuidSpeller = "trail_uuid"
+// UUIDSpeller is the SQL function that turns 16 bytes into a UUID's text, and returns any other value as it is.
+const UUIDSpeller = "trail_uuid"
 
 func createUUIDSpeller(conn *sqlite3.Conn) error {
-	return conn.CreateFunction(uuidSpeller, 1, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS, func(ctx sqlite3.Context, arg ...sqlite3.Value) {
+	return conn.CreateFunction(UUIDSpeller, 1, sqlite3.DETERMINISTIC|sqlite3.INNOCUOUS, func(ctx sqlite3.Context, arg ...sqlite3.Value) {
 		if arg[0].Type() != sqlite3.BLOB {
 			ctx.ResultValue(arg[0])
 			return
@@ -22,9 +21,4 @@ func createUUIDSpeller(conn *sqlite3.Conn) error {
 		}
 		ctx.ResultValue(arg[0])
 	})
-}
-
-// SpellUUID is for an operand that is compared with a UUID column. That takes 16 bytes too, but holds their text.
-func SpellUUID(rewrite *syntax.Rewrite, operand *syntax.Expr) {
-	rewrite.Wrap(operand.Span, uuidSpeller+"(", ")")
 }
