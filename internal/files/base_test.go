@@ -165,7 +165,7 @@ func TestTheBaseThatARefusalNamesKeepsBothSides(t *testing.T) {
 
 func TestAFileThatUndoesNothingIsTaken(t *testing.T) {
 	for i, file := range []string{
-		"1,dam,5\n2,marsh,9\n3,ford,7\n4,pond,1\n5,bay,2\n6,new,1\n", // new values in cells that nobody has changed
+		"1,dam,5\n2,marsh,9\n3,ford,7\n4,pond,1\n5,bay,1\n6,new,1\n", // new values in cells that nobody has changed
 		"1,dam,5\n4,pond,1\n5,bay,1\n",                               // some of the first rows go
 	} {
 		d := sharedSites(t, "PRIMARY KEY")
@@ -175,6 +175,13 @@ func TestAFileThatUndoesNothingIsTaken(t *testing.T) {
 		d.load("sites", d.write(fmt.Sprint(i, ".csv"), "id,name,n\n"+file), replace)
 		d.expect("SELECT count(*) FROM sites", fmt.Sprint(strings.Count(file, "\n")))
 	}
+}
+
+func TestACountInARowThatTheFileMayNeverHaveHadIsAskedAbout(t *testing.T) {
+	d := sharedSites(t, "PRIMARY KEY")
+	d.share()
+	d.colleague("INSERT INTO sites VALUES (5,'bay',1)")
+	d.ask("sites", d.write("mailed.csv", sitesCSV+"5,bay,2\n"), update, AskBase, "new row")
 }
 
 func TestOwnWorkIsNotUndoneEither(t *testing.T) {

@@ -250,7 +250,7 @@ func (p *pairing) movedCells(l *lackedRow) ([]byte, error) {
 		isGiven := slices.Contains(p.overlay.columns, i) && !a.marks.has(i, omitted)
 		switch {
 		case p.layout.InKey(i), row[i].Equal(old[i]):
-		case isGiven && isCertain && p.shows(old[i], row[i], i, a.marks), !isGiven && isCertain:
+		case isGiven && (isCertain || p.layout.Keyless()) && p.shows(old[i], row[i], i, a.marks), !isGiven && isCertain:
 			row[i] = old[i]
 		case !isGiven && p.deletes && !old[i].IsNull():
 			return nil, p.uncertainPair(a, old, i)

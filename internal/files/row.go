@@ -239,5 +239,6 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	} else if s.medium() != respell.Typed || !retyped {
 		return false
 	}
-	return s.medium().Is(was, is, kind, retyped) || s.medium().Is(respell.InEnglish(was), is, kind, retyped)
+	english := respell.InEnglish(was)
+	return s.Separator == ';' && s.medium().Is(was, is, kind, retyped) || !english.Equal(was) && s.medium().Is(english, is, kind, retyped)
 }

@@ -369,12 +369,12 @@ func (s *search) agree(a, b []value.Value) bool {
 }
 
 // mayReplace reports whether the file's row may be another thing than one with its key. Cells in common are no proof if
-// it overwrites any value but a count, since two samples may well share a day and a site. At the path of an export that had
-// the row, it takes most of its values to suggest that an older file was saved there.
+// it overwrites any value, since two samples may well share a day and a site. At the path of an export that had
+// the row, it takes most of its values besides counts to suggest that an older file was saved there.
 func (s *search) mayReplace(row, other []value.Value) bool {
 	var values, overwritten int
 	for _, i := range s.file.Columns {
-		if s.isCounter(i) || s.now.InKey(i) || other[i].IsNull() {
+		if s.isCounter(i) && s.base != nil || s.now.InKey(i) || other[i].IsNull() {
 			continue
 		}
 		values++

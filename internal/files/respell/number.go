@@ -98,8 +98,8 @@ func (m Medium) isWithoutUnit(was, is string) bool {
 	return wasNumber && isNumber && m.rounds(before, after)
 }
 
-// continental matches an amount that may have points or spaces between its thousands, a decimal comma, and a unit after it.
-var continental = regexp.MustCompile(`^(-?(?:\d+|[1-9]\d{0,2}(?:[.\p{Zs}]\d{3})+))(,\d+)?\p{Zs}?([%€]?)$`)
+// continental matches an amount that may have points or unbreakable spaces between its thousands, a decimal comma, and a unit after it.
+var continental = regexp.MustCompile(`^(-?(?:\d+|[1-9]\d{0,2}(?:[.\x{a0}\x{202f}]\d{3})+))(,\d+)?\p{Zs}?([%€]?)$`)
 
 // InEnglish returns a text that a German or French spreadsheet takes for an amount, as an English one writes that.
 func InEnglish(text value.Value) value.Value {
