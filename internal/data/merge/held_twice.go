@@ -17,34 +17,34 @@ import (
 
 // A restored host may hold a sync a second time before it gets the first hold back. Both sides have then taken the same rows
 // out of the base, and that is one change. If it were left to the values, a side that has since accepted those rows would
-// look unchanged, and the other's hold would take them away again.
+// look unchanged, and the other's hold would take them away again. But where both sides have accepted a row, the base
+// has it just as they got it, and stays.
 
 // takeOutTwiceHeld puts back, in the base, the rows that a split on each side has put back alike.
 func (s *step) takeOutTwiceHeld(ctx context.Context) error {
 	s.trueCounts = counts.TrueCounts{}
+	var pairs [][3]*history.Commit
 	for _, theirs := range s.brought {
 		twins, err := s.twinsOf(theirs)
-		for i := 0; i < len(twins) && err == nil; i++ {
-			err = s.takeOutHeldBy(ctx, twins[i], theirs)
-		}
 		if err != nil {
 			return err
 		}
+		for _, ours := range twins {
+			pairs = append(pairs, [3]*history.Commit{Ours: ours, Theirs: theirs})
+		}
 	}
-	return nil
+	accepted, err := s.acceptedByBoth(ctx, pairs)
+	for i := 0; i < len(pairs) && err == nil; i++ {
+		err = s.takeOutHeldBy(ctx, pairs[i], accepted)
+	}
+	return err
 }
 
 func isHold(c *history.Commit) bool {
 	return c.Holding() != nil && !c.WaitsForReview() && !c.TurnsDown()
 }
 
-// isReviewed reports whether some commits have the second commit of a hold's split.
-func isReviewed(hold *history.Commit, commits []*history.Commit) bool {
-	return slices.ContainsFunc(commits, func(c *history.Commit) bool { return c.WaitsForReview() && c.Parents[0] == hold.Hash })
-}
-
-// twinsOf returns our holds of any work that the base has and that one of their commits holds. Two that have both been
-// reviewed take nothing out any more, so the real base is right for them.
+// twinsOf returns our holds of any work that the base has and that one of their commits holds.
 func (s *step) twinsOf(theirs *history.Commit) (twins []*history.Commit, err error) {
 	if !isHold(theirs) {
 		return nil, nil
@@ -62,7 +62,7 @@ func (s *step) twinsOf(theirs *history.Commit) (twins []*history.Commit, err err
 	}
 	own, err := s.since.Between(history.Tagged(history.TagHolding), s.graph.Ancestry(s.bases...), s.known)
 	for i := 0; i < len(own) && err == nil; i++ {
-		if !isHold(own[i]) || isReviewed(own[i], own) && isReviewed(theirs, s.brought) {
+		if !isHold(own[i]) {
 			continue
 		}
 		backlog, err = s.graph.BacklogOf(own[i].Holding())
@@ -73,9 +73,10 @@ func (s *step) twinsOf(theirs *history.Commit) (twins []*history.Commit, err err
 	return twins, err
 }
 
-func (s *step) takeOutHeldBy(ctx context.Context, ours, theirs *history.Commit) error {
-	own, errOwn := s.putBackBy(ctx, ours)
-	other, errOther := s.putBackBy(ctx, theirs)
+// takeOutHeldBy is takeOutTwiceHeld for one hold of each side. It leaves the accepted rows alone.
+func (s *step) takeOutHeldBy(ctx context.Context, holds [3]*history.Commit, accepted heldRows) error {
+	own, errOwn := s.putBackBy(ctx, holds[Ours])
+	other, errOther := s.putBackBy(ctx, holds[Theirs])
 	data, err := s.base.Snapshot(ctx, s.graph)
 	if err := errors.Join(errOwn, errOther, err); err != nil {
 		return err
@@ -86,7 +87,7 @@ func (s *step) takeOutHeldBy(ctx context.Context, ours, theirs *history.Commit) 
 		if at < 0 || !slices.ContainsFunc(data.Catalog.Tables, func(l *table.Layout) bool { return table.SameSchema(l, t.To) }) {
 			continue
 		}
-		if err := s.applyAlike(base, own[at], t); err != nil {
+		if err := s.applyAlike(base, own[at], t, accepted); err != nil {
 			return err
 		}
 	}
@@ -122,7 +123,7 @@ func (s *step) putBackBy(ctx context.Context, hold *history.Commit) (tables []pu
 
 // applyAlike makes the changes that two holds make alike. A row moves only with all the changes at both of its keys, and
 // if one can't, the table is left as it is.
-func (s *step) applyAlike(base *table.Editor, ours, theirs putBack) error {
+func (s *step) applyAlike(base *table.Editor, ours, theirs putBack, accepted heldRows) error {
 	rows, err := base.Table(theirs.To.Name)
 	if err != nil {
 		return err
@@ -130,6 +131,11 @@ func (s *step) applyAlike(base *table.Editor, ours, theirs putBack) error {
 	alike, unlike, err := sortChanges(rows, ours.Rows, theirs.Rows)
 	if err != nil {
 		return err
+	}
+	for row := range accepted {
+		if row.table == theirs.To.ID {
+			unlike[row.key] = true
+		}
 	}
 	moves, lone := sortMoves(ours.moves, theirs.moves)
 	maps.Copy(unlike, table.KeysOf(lone))

@@ -17,6 +17,8 @@ type twiceHeld struct {
 	lost, restored, more string
 	// accepted says that the first hold was reviewed before the restore, and acceptedAfter the second before the first is back.
 	accepted, acceptedAfter bool
+	// heldAgain says that Caz goes on from her first hold, and that a host which lacks its review holds all of that.
+	heldAgain bool
 	// asks says that the lost branch clashes with the restored one.
 	asks bool
 	want string
@@ -44,6 +46,12 @@ func (s twiceHeld) play(l *lab) *host {
 	lost := hold("traps")
 	if s.accepted {
 		lost.land(lost.reviews[0])
+	}
+	if s.heldAgain {
+		lost.rules = rules.Defaults()
+		lost.rules.Curators = []string{"office@example.org"}
+		lost.rules.Locked = []string{"traps"}
+		lost.land(lost.at("later", lost.reviews[0]).exec("INSERT INTO traps VALUES (9, 9)").commit().head("later"))
 	}
 	then(lost, "ana", s.lost)
 	if s.more != "" {
@@ -104,6 +112,7 @@ func TestOtherHoldOfAcceptedWorkTakesNothingBack(t *testing.T) {
 		{name: "a deletion", work: "DELETE FROM traps", want: ""},
 		{name: "a new key", work: "UPDATE traps SET id = 2", want: "2,10"},
 		{name: "a new key and an addition", work: "UPDATE traps SET id = 2, n = n + 3", want: "2,13"},
+		{name: "a replaced row", work: "DELETE FROM traps; INSERT INTO traps VALUES (1, 4)", want: "1,4"},
 		{name: "a key that is used again", work: "UPDATE traps SET id = 2; INSERT INTO traps VALUES (1, 5)", want: "1,5 / 2,10"},
 	} {
 		for _, s.accepted = range []bool{false, true} {
@@ -138,6 +147,24 @@ func TestChangeAfterBothHoldsWereAcceptedStands(t *testing.T) {
 			})
 			s.lost, s.restored = s.restored, s.lost
 		}
+	}
+}
+
+func TestWorkThatIsHeldOnceMoreTakesNothingBack(t *testing.T) {
+	for _, s := range []twiceHeld{
+		{name: "an addition", work: "UPDATE traps SET n = n + 3", want: "1,13"},
+		{name: "a correction", work: "UPDATE traps SET n = 15", want: "1,15"},
+		{name: "a new row", work: "INSERT INTO traps VALUES (2, 3)", want: "1,10 / 2,3"},
+		{name: "a deletion", work: "DELETE FROM traps", want: ""},
+		{name: "a new key", work: "UPDATE traps SET id = 2", want: "2,10"},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			s.heldAgain = true
+			s.acceptedAfter = true
+			h := s.play(newLab(t))
+			h.at("curator", h.shared)
+			h.want("SELECT * FROM traps", s.want)
+		})
 	}
 }
 
