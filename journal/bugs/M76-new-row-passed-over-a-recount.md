@@ -8,7 +8,8 @@
 
 **The fix.** Where one side's count is back at its number and the other seems untouched, the search asks whether that side has used the key again (`judgeUntouched`).
 That alone mended one direction of the merge. The search starts from their changed counts, so it now takes their equal counts under reused keys too.
+A row with an equal count that was moved to the key still passed, so it takes those under moved keys as well.
 
-**Test.** `merges/new-row-with-an-equal-count-passes-over-a-recount`, and `merge/testdata/recounts.story`.
+**Test.** `merges/new-row-with-an-equal-count-passes-over-a-recount`, `merge/testdata/recounts.story` and `TestRecountClashesWithAnotherRowOfAnEqualCount`.
 
 **The cost.** A merge of a table with counts may read once more which keys a side has deleted. It was not timed.

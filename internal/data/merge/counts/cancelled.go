@@ -178,12 +178,18 @@ func (s *cancelledSearch) checkChanged(at place, was, now value.Value) error {
 	return s.judge(at, keys, false, [3]value.Value{was, ours, now})
 }
 
-// checkEqual is for a key under which theirs has the base's count, and other cells. That may be a new row.
+// checkEqual is for a key under which theirs has the base's count, and other cells. That may be a new row, or one that moved there.
 func (s *cancelledSearch) checkEqual(at place, count value.Value) error {
 	if !isNumber(count) {
 		return nil
 	}
-	if reused, err := s.reused(record.Theirs, at.table, []byte(at.key)); !reused {
+	trail, err := s.tips[record.Theirs].Trail(at.table)
+	if err != nil {
+		return err
+	}
+	moved, errMoved := trail.Touches([]byte(at.key))
+	reused, err := s.reused(record.Theirs, at.table, []byte(at.key))
+	if err := errors.Join(errMoved, err); !moved && !reused || err != nil {
 		return err
 	}
 	return s.check(at)
