@@ -95,5 +95,7 @@ func cloneInto(ctx context.Context, r *repo.Repo, stored repo.Remote, settings m
 	if err != nil {
 		return err
 	}
-	return audit.Begin(context.WithoutCancel(ctx), r)
+	// The copy is finished, and can't be cloned again. If this check fails, main is taken as it is, as a long history is.
+	_ = audit.Begin(context.WithoutCancel(ctx), r)
+	return nil
 }

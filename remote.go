@@ -13,6 +13,7 @@ import (
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/dial"
+	"tabletrail/internal/remote/ship"
 	"tabletrail/internal/repo"
 )
 
@@ -111,7 +112,7 @@ func (db *DB) storeRemote(name string, stored repo.Remote, mayReplace func(old r
 }
 
 // RemoveRemote forgets a host, which itself is left as it is. It refuses a carrier from which this copy still has others'
-// work to take home, and a host to which it has yet to give back lost work.
+// work or files to take home, and a host to which it has yet to give back lost work.
 func (db *DB) RemoveRemote(name string) error {
 	w, err := db.repo.View()
 	if err != nil {
@@ -124,6 +125,11 @@ func (db *DB) RemoveRemote(name string) error {
 	if len(stranded) > 0 {
 		left := fmt.Errorf("%s has work by %s that this laptop has yet to take home", name, stranded[0].Tip.Author)
 		return remedy.CarryFirst.For(left, ": sync with the survey's home first")
+	}
+	if left, err := ship.AnyLeftOn(db.repo, w.Metadata, name); err != nil {
+		return err
+	} else if left {
+		return fmt.Errorf("%s has files that the survey's home lacks, and that this laptop has not taken along: sync with it first, or remove it by force", name)
 	}
 	if lost, err := remote.HasLostWork(db.repo, w.Metadata.Remotes[name]); err != nil {
 		return err

@@ -37,7 +37,7 @@ var remedyAdvice = map[tabletrail.Remedy]string{
 	tabletrail.RemedyNewKey:          ": run 'tabletrail join INVITATION FOLDER' for this folder",
 	tabletrail.RemedyGiveName:        ": first run 'tabletrail config user.name \"Your Name\"', or set TABLETRAIL_AUTHOR",
 	tabletrail.RemedyCarryFirst:      ": sync with the survey's home first, or add --force to leave that work on the carrier",
-	tabletrail.RemedyNameHome:        ". Name the one that everybody syncs with, as in 'tabletrail remote home origin'",
+	tabletrail.RemedyNameHome:        ". Name the one that everybody syncs with, with 'tabletrail remote home NAME'. 'tabletrail remote' lists them",
 	tabletrail.RemedyReachHome:       ": add that as a remote first. If it is gone for good, or SUBJECT is that very host, add --force",
 	tabletrail.RemedyRetry:           ": run the command again",
 	tabletrail.RemedyClean:           ": tabletrail gc gives space back",

@@ -209,31 +209,6 @@ func (client *Client) ClashesOn(ctx context.Context, refs history.Refs, work Wor
 	return clashes > 0, err
 }
 
-// LostAtHome returns the heads of home's main that carriers have told of, and that a home with these refs lacks.
-// If it was named in another's place, they may be that one's, so they count only once it is known to have lost changes.
-// The same goes for a head from an earlier release, whose push to a copy of the home passed for home's own work.
-func (client *Client) LostAtHome(notes *repo.Metadata, refs history.Refs) (lost []Load, err error) {
-	v := client.Current()
-	if !client.AtHome() || v.Home.Naming() > 1 && !v.IsRecovered() {
-		return nil, nil
-	}
-	host := newHoldings(client.Repo, refs)
-	for _, name := range otherThanHome(notes) {
-		carrier, err := loadMirror(client.Repo.Store, notes.Remotes[name])
-		if err == nil {
-			lost, err = host.addIfLacking(lost, name, repo.Tip{Branch: repo.MainBranch, Commit: heardIn(carrier.Refs)[repo.MainBranch]})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	heard, err := history.LoadRefs(client.Repo.Store, notes.Heard) // it outlasts the carrier's remote
-	if err == nil {
-		lost, err = host.addLostMains(lost, &mirror{Refs: heard})
-	}
-	return slices.DeleteFunc(lost, func(l Load) bool { return !l.Tip.IsStamped() && !v.IsRecovered() }), err
-}
-
 // TellOfHome brings a carrier's copy of home's branches up to what this laptop has heard.
 func (client *Client) TellOfHome(ctx context.Context) error {
 	notes, err := client.Repo.Metadata()

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -15,19 +16,20 @@ import (
 // building on that.
 
 // requireMainPutBack refuses a home with these refs, if the laptop knows it to have had more of main.
-func (client *Client) requireMainPutBack(refs history.Refs) error {
+func (client *Client) requireMainPutBack(ctx context.Context, refs history.Refs) error {
 	notes, err := client.Repo.Metadata()
 	if err != nil {
 		return err
 	}
-	lost, err := client.LostAtHome(notes, refs)
-	if len(lost) == 0 && err == nil {
-		lost, err = client.lostOfOtherSights(notes, refs)
+	heard, err := client.LostAtHome(ctx, notes, refs)
+	if err != nil {
+		return err
 	}
+	lost, err := client.lostOfOtherSights(notes, refs)
 	if err == nil {
 		lost, err = newHoldings(client.Repo, refs).addLostMains(lost, &mirror{Lost: client.Mirror.Lost})
 	}
-	if len(lost) == 0 || err != nil {
+	if len(heard)+len(lost) == 0 || err != nil {
 		return err
 	}
 	return remedy.SyncFirst.For(fmt.Errorf("%s has lost some of main, and so perhaps of its rules, which this laptop has yet to put back", client.Name), ": sync first")

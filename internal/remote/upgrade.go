@@ -23,7 +23,7 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		return nil
 	}
 	found, err := client.roleBy(ctx, v.Manifest)
-	if err != nil || !found.atHome { // a carrier applies no rules
+	if err != nil || client.isPlainlyCarrier(found) {
 		return err
 	}
 	refs, err := client.CatchUp(ctx, v)
@@ -31,6 +31,13 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 		return err
 	}
 	return client.requireUpgrader(ctx, refs)
+}
+
+// isPlainlyCarrier reports whether the host is a carrier, which anybody may convert. Until the home has recorded its
+// naming, that is only the word of whoever named it, who may have taken a stick for the home. A bucket is no stick.
+func (client *Client) isPlainlyCarrier(found *role) bool {
+	isFolderBesideBucket := bucketIn(client.Options.Address) == "" && bucketIn(found.home.Address) != ""
+	return !found.atHome && (found.shown.IsNamed() || found.home.IsMarked() || isFolderBesideBucket)
 }
 
 // CheckUpgradeByRecovery is CheckUpgrade for a host that has lost changes, perhaps all. It goes by what the laptop last saw there.

@@ -81,6 +81,13 @@ func (r *Repo) Carries(n *Metadata, prefix []byte) (bool, error) {
 	return found && bytes.HasSuffix(cursor.Key(), make([]byte, chunk.HashSize)), cursor.Err()
 }
 
+// Owes is Carries for any debt, also one that ends if its commit is undone.
+func (r *Repo) Owes(n *Metadata, prefix []byte) (bool, error) {
+	cursor := r.Env.Trees.Open(n.Owed).Cursor()
+	found := cursor.Seek(prefix) && bytes.HasPrefix(cursor.Key(), prefix)
+	return found, cursor.Err()
+}
+
 // Owe records debts, durably. The files must be held.
 func (r *Repo) Owe(ctx context.Context, debts []Debt) error { return r.changeDebts(ctx, debts, false) }
 

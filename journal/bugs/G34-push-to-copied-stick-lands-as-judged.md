@@ -7,6 +7,4 @@
 - **Tests.** `push-to-copied-stick-lands-as-judged`, `revoked-push-to-copied-stick-lands-as-judged` and `old-push-to-copied-stick-lands-as-judged`.
 - **Cost.** If a restore goes unnoticed, work that landed under 0.3.0 and comes back by stick is judged again, and may wait.
 
-One case is left. If 0.3.0 pushed to a copied stick, and that work first goes home after a recovery, it passes for work that the home had lost. Nothing on the stick tells the two apart.
-
-`old-push-to-copied-stick-lands-after-a-recovery` shows it, and is expected to fail.
+If 0.3.0 pushed to a copied stick, and that work first went home after a recovery, it still passed for work that the home had lost. Such a head now counts only as far as its last merge by a home's lander, which a push never makes. The rest is judged again, and may wait. `old-push-to-copied-stick-lands-after-a-recovery` shows it.

@@ -1,8 +1,10 @@
-# G51: later work on an old home is put back at the new one as judged (open)
+# G51: later work on an old home was put back at the new one as judged
 
 - **Found by** the tester of the operator's tools, a model.
 - **How it showed.** After a forced move and a revocation, the old home came back and took the revoked laptop's row. A colleague who had fetched it there put it on the new home's `main`.
-- **Cause.** Every head that a laptop saw on a host which it took for the home counts as judged, even if it landed after the forced naming.
-- **Tests.** `revoked-work-on-returned-home-is-put-back-as-judged`, which is expected to fail.
+- **Cause.** Every head that a laptop saw on a host which it took for the home counted as judged, even if it landed after the revocation.
+- **Fix.** If a home that has been moved has stricter rules than a lost `main` knew, only what had landed before the commit that made them stricter is put back as judged (`remote/former_home.go`). The rest follows as ordinary work.
+- **Tests.** `revoked-work-on-returned-home-is-put-back-as-judged` and `returned-home-is-believed-up-to-the-revocation`.
+- **Cost.** Work with no known time of landing, as from a stick, is then judged again, and may wait. So may work that landed in the same second.
 
-There was no time to try a fix. It must tell that work from what had landed before the move and is missing from the backup.
+The history alone can't tell that work from what had landed before the move, so this compares the old home's time of landing with the curator's clock. A commit's own time won't do: a thief may send an old commit. On a folder the lander's clock dates a landing, so one who sets it back can still pass, if a colleague then lands on top of that work or only a lock is at stake.

@@ -133,7 +133,7 @@ func doubtOf(ctx context.Context, g *history.Graph, gate *members.Gate, c *histo
 	if repeats, err := members.RepeatsItsWork(g, c); repeats || err != nil {
 		return "", err
 	}
-	if sound, err := isSoundSplit(ctx, g, c); sound || err != nil {
+	if sound, err := IsSoundSplit(ctx, g, c); sound || err != nil {
 		return "", err
 	}
 	doubt, err := gate.Doubt(c)

@@ -47,8 +47,8 @@ func OnlyPutsBack(ctx context.Context, g *history.Graph, m *merge.Merger, first 
 	return true, nil
 }
 
-// isSoundSplit is OnlyPutsBack by the bases that a split records. It is for one that comes again, after its host has lost it.
-func isSoundSplit(ctx context.Context, g *history.Graph, first *history.Commit) (bool, error) {
+// IsSoundSplit is OnlyPutsBack by the bases that a split records. It is for one that comes again, after its host has lost it.
+func IsSoundSplit(ctx context.Context, g *history.Graph, first *history.Commit) (bool, error) {
 	holding := first.Holding()
 	if holding == nil || len(holding.Bases) == 0 {
 		return false, nil

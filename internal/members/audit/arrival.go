@@ -216,6 +216,9 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 				delete(h.doubts, c.Hash)
 			}
 		}
+		if err := h.excuseCarriedSplit(ctx, c); err != nil {
+			return err
+		}
 		if (c.IsLanders() || isRejoining) && (h.remerges || h.doubts[c.Hash] != "") {
 			if err := h.remerge(ctx, c); err != nil {
 				return err
@@ -224,6 +227,30 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 	}
 	h.excuse(excusable)
 	return nil
+}
+
+// excuseCarriedSplit passes a split that a former home made, and that may have come without that home's merge. It must be
+// sound by the bases that it records. A forger could record older ones, so all the work that it holds must arrive with it.
+func (h *hearing) excuseCarriedSplit(ctx context.Context, c *history.Commit) error {
+	if h.doubts[c.Hash] == "" || c.Holding() == nil || !h.followsItsAuthor(c) {
+		return nil
+	}
+	backlog, err := h.graph.BacklogOf(c.Holding())
+	if err != nil {
+		return err
+	}
+	arrived := map[chunk.Hash]bool{}
+	for _, other := range h.Commits {
+		arrived[other.Hash] = true
+	}
+	if slices.ContainsFunc(backlog, func(held *history.Commit) bool { return !arrived[held.Hash] }) {
+		return nil
+	}
+	sound, err := rules.IsSoundSplit(ctx, h.graph, c)
+	if sound {
+		delete(h.doubts, c.Hash)
+	}
+	return err
 }
 
 // underMembersMerges returns, for each commit that is an ancestor of a lander's merge which has passed, the oldest such.

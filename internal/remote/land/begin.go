@@ -58,12 +58,10 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	return own, s.findRole(ctx)
 }
 
-// mayKnowMore reports whether the laptop may know more of this home than its remote does: through a second remote for it,
-// or from a carrier that has since been removed.
+// mayKnowMore reports whether the laptop may know more of this home than its remote does, through a second remote for it.
 func (s *syncer) mayKnowMore() bool {
 	homes := s.notes.RemotesThatAre(repo.Home)
-	hasHearsay := !s.notes.Heard.IsZero() && len(s.notes.RemotesThatAre(repo.Carrier)) == 0
-	return slices.Contains(homes, s.client.Name) && (len(homes) > 1 || hasHearsay)
+	return slices.Contains(homes, s.client.Name) && len(homes) > 1
 }
 
 // mayLackMain reports whether a host has been recovered, and had no main when the laptop last knew its refs.

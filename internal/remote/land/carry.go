@@ -37,9 +37,14 @@ func (s *syncer) cargo(refs history.Refs, atHome bool) ([]remote.Load, error) {
 	return cargo, err
 }
 
-// mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it.
+// mayCarry reports whether the host lacked any of the cargo when the laptop last fetched from it. For the home, the main
+// that carriers tell of counts too: it may have lost that in a restore.
 func (s *syncer) mayCarry(known history.Refs) (bool, error) {
-	cargo, err := s.cargo(known, s.notes.Remotes[s.client.Name].Role != repo.Carrier)
+	mayBeHome := s.notes.Remotes[s.client.Name].Role != repo.Carrier
+	cargo, err := s.cargo(known, mayBeHome)
+	if len(cargo) == 0 && mayBeHome && err == nil {
+		cargo, err = s.client.HeardBeyond(s.notes, known)
+	}
 	return len(cargo) > 0, err
 }
 
@@ -96,9 +101,9 @@ func (s *syncer) sendNews(ctx context.Context, host remote.Fetched, news remote.
 // putBackHeard gives a restored home what carriers show to have landed there. Their cargo builds on that, and would be
 // judged with it as one person's work. It returns the host as it is afterwards.
 func (s *syncer) putBackHeard(ctx context.Context, host remote.Fetched) (remote.Fetched, error) {
-	lost, err := s.client.LostAtHome(s.notes, host.Refs)
+	lost, err := s.client.LostAtHome(ctx, s.notes, host.Refs)
 	for i := 0; i < len(lost) && err == nil; i++ {
-		if err = s.putBackRef(ctx, host, repo.MainBranch, lost[i].Tip.Hash, true); err == nil {
+		if err = s.putBackRef(ctx, host, repo.MainBranch, lost[i].Tip.Hash, lost[i].Judged); err == nil {
 			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
 		}
 	}

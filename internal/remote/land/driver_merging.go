@@ -15,6 +15,10 @@ import (
 // so the laptop that first has the entries ends up merging them.
 const downloadPatience = 5 * time.Second
 
+// An upload gets as long at first. But it ends with the turn, so the next one of the same sync gets this many times
+// longer. Otherwise laptops with slow uplinks would hand the work round for ever.
+const uploadPatienceGrowth = 8
+
 // merges is the driver's hold on a merger.
 type merges struct {
 	merger *merging.Merger
@@ -24,6 +28,8 @@ type merges struct {
 	cancel func()
 	// stopped are earlier mergers that may not have ended yet.
 	stopped []*async.Task[struct{}]
+	// uploadPatience is zero until an upload has been given up.
+	uploadPatience time.Duration
 }
 
 func (d *driver) mergeOwn(ctx context.Context) {
@@ -57,10 +63,20 @@ func (d *driver) startMerger(ctx context.Context, run func(*merging.Merger, cont
 
 func (d *driver) stopMerging() {
 	d.dropBatch()
-	if d.merges.merger != nil {
-		d.merges.cancel()
-		d.merges = merges{stopped: append(d.merges.stopped, d.merges.task)}
+	if d.merges.merger == nil {
+		return
 	}
+	patience := d.merges.uploadPatience
+	if d.merges.isUploadOverdue() {
+		patience = max(patience, downloadPatience) * uploadPatienceGrowth
+	}
+	d.merges.cancel()
+	d.merges = merges{stopped: append(d.merges.stopped, d.merges.task), uploadPatience: patience}
+}
+
+func (m *merges) isUploadOverdue() bool {
+	since := m.merger.Progress().UploadingSince
+	return !since.IsZero() && time.Since(since) > max(m.uploadPatience, downloadPatience)
 }
 
 // ended returns the error of a merger that has ended. If the laptop's own work can't be merged, it is queued instead.
@@ -143,7 +159,7 @@ func (d *driver) noteMerging(ctx context.Context, seen *policy.WorkSeen) error {
 	seen.Backlog = progress.Generation < d.view.Generation || progress.Entries > decided
 	seen.Slow = progress.Slow
 	starved := !progress.StarvedSince.IsZero() && time.Since(progress.StarvedSince) > downloadPatience
-	seen.Stuck = d.checkpoint.isStuck(d.client) || starved
+	seen.Stuck = d.checkpoint.isStuck(d.client) || starved || d.merges.isUploadOverdue()
 	// A ticket's packs come down while its entry goes up.
 	for _, t := range d.tickets {
 		d.download(ctx, t.Entry)

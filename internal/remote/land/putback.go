@@ -89,6 +89,8 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 		return err
 	}
 	switch {
+	case ref == repo.MainBranch && judged:
+		return s.putBackMain(ctx, host, head)
 	case isBranch && !reviewed:
 		return s.putBackBranch(ctx, host, remote.Work{Branch: ref, Tip: head, Judged: judged})
 	case !isBranch && !exists:
@@ -99,12 +101,28 @@ func (s *syncer) putBackRef(ctx context.Context, host remote.Fetched, ref string
 	return err
 }
 
-func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) (err error) {
-	if work.Judged && work.Branch == repo.MainBranch {
-		if work.Tip, err = s.attest(ctx, host, work.Tip); err != nil {
+// putBackMain sends a main that a home had judged. Whatever of it this home must judge again goes second.
+func (s *syncer) putBackMain(ctx context.Context, host remote.Fetched, head *history.Commit) error {
+	judged, err := s.client.JudgedPart(ctx, host.Refs, head)
+	if err != nil {
+		return err
+	}
+	if judged != nil {
+		signed, err := s.attest(ctx, host, judged)
+		if err == nil {
+			err = s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: signed, Judged: true})
+		}
+		if judged.Hash == head.Hash || err != nil {
+			return err
+		}
+		if host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil); err != nil {
 			return err
 		}
 	}
+	return s.putBackBranch(ctx, host, remote.Work{Branch: repo.MainBranch, Tip: head})
+}
+
+func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work remote.Work) error {
 	return s.sendBranch(ctx, host, work, func(v format.Verdict) { s.notePutBack(work.Branch, work.Tip, v) })
 }
 

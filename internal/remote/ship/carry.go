@@ -74,6 +74,25 @@ func Carry(ctx context.Context, client *remote.Client, before *repo.Metadata) (t
 	return taken, cmp.Or(err, settle(ctx, r), damage)
 }
 
+// AnyLeftOn reports whether a carrier was sent a file that the home is not known to have, and that this laptop doesn't owe it.
+func AnyLeftOn(r *repo.Repo, n *repo.Metadata, carrier string) (left bool, err error) {
+	if n.Remotes[carrier].Role != repo.Carrier {
+		return false, nil
+	}
+	waiting := distinct(ledgerOf(r, n, carrier), func(s format.Shipment, delivered bool) bool { return s.Kind == format.ForHome && !delivered })
+	err = eachWithLacking(waiting, atHome(r, n), func(_ format.Shipment, lacking map[format.FileKey]bool) error {
+		for key := range lacking {
+			if owed, err := r.Owes(n, key[:]); err != nil {
+				return err
+			} else if !owed {
+				left = true
+			}
+		}
+		return nil
+	})
+	return left, err
+}
+
 // olderThanHome returns a carrier's shipments if the laptop has synced with the home since it saw them. What that lacks of
 // those it has lost, whatever a receipt or a copy of its files says.
 func olderThanHome(r *repo.Repo, n *repo.Metadata, carrier string) (map[format.FileName]bool, error) {

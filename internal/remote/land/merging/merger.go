@@ -77,6 +77,8 @@ type Progress struct {
 	Slow bool
 	// StarvedSince, unless it is zero, is since when it has done nothing but wait for downloads.
 	StarvedSince time.Time
+	// UploadingSince is the same for the upload of a batch's own commits, which is large if they hold many rows.
+	UploadingSince time.Time
 }
 
 // New returns a merger, for one call of Run or MergeOwn.
@@ -164,7 +166,15 @@ func (m *Merger) next(ctx context.Context) (*Batch, error) {
 		return nil, m.afterFailedSeal(ctx, b, err)
 	}
 	m.Client.Options.Trace("decided %d requests in %v", len(b.Record.Verdicts), time.Since(began))
+	m.noteUploading(time.Now())
+	defer m.noteUploading(time.Time{})
 	return b, b.ship(ctx)
+}
+
+func (m *Merger) noteUploading(since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.progress.UploadingSince = since
 }
 
 // catchUp downloads what the log has gained, which may be a large push. Once the merger has begun, it starves meanwhile, as it
