@@ -9,6 +9,7 @@ import (
 
 	"tabletrail/internal/data/history"
 	"tabletrail/internal/remote/format"
+	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -43,22 +44,34 @@ func (client *Client) Dismiss(ctx context.Context, rejections map[string]*histor
 	return err
 }
 
-// DismissalsFor returns the rejections of rescued work that some commits, given oldest first, show to have been made on main.
-// They are all that main lacks of a tip. Work that was merged in, or that is on another branch of the host, was made there.
-func (client *Client) DismissalsFor(refs history.Refs, commits []*history.Commit) (rejections []*history.Commit, err error) {
+// DismissalsFor returns the rejections of rescued work that a tip for main shows to have been made there, on a host with
+// these refs. Work that was merged in was made elsewhere. So was any that the laptop knows on another branch: a
+// fast-forward leaves no other sign of that.
+func (client *Client) DismissalsFor(refs history.Refs, tip *history.Commit) (rejections []*history.Commit, err error) {
 	dismissals := refsWhere(refs, isDismissal)
-	if len(dismissals) == 0 {
+	if len(dismissals) == 0 || refs[repo.MainBranch].IsZero() {
 		return nil, nil
 	}
+	main, err := client.OnHost(history.Refs{repo.MainBranch: refs[repo.MainBranch]})
+	if err != nil {
+		return nil, err
+	}
+	commits, err := main.Missing(tip)
+	if len(commits) == 0 || err != nil {
+		return nil, err
+	}
 	onLine := linesIn(commits)
-	others := refsWhere(refs, func(ref string) bool { return format.IsShared(ref) || isDeletedHead(ref) })
+	others, err := client.sideBranches(refs)
 	for _, ref := range dismissals.Names() {
-		rejection, err := client.Repo.Graph.Load(refs[ref])
+		var rejection *history.Commit
+		if err == nil {
+			rejection, err = client.Repo.Graph.Load(refs[ref])
+		}
 		if err != nil {
 			return nil, err
 		}
 		heads := rejection.RejectedHeads()
-		if len(heads) != 1 || !onLine[heads[0]] {
+		if len(heads) != 1 || !onLine[heads[0]] || !Among(commits, heads[0]) {
 			continue
 		}
 		if elsewhere, err := client.Reaches(others, heads[0]); err != nil {
@@ -68,6 +81,38 @@ func (client *Client) DismissalsFor(refs history.Refs, commits []*history.Commit
 		}
 	}
 	return rejections, nil
+}
+
+// sideBranches returns the heads of the other branches than main that a host with these refs has, has deleted or has
+// lost, and of those that the laptop's other remotes have. Their names mean nothing.
+func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
+	heads := history.Refs{}
+	add := func(ref string, head chunk.Hash) {
+		if ref != repo.MainBranch && format.IsShared(ref) || isDeletedHead(ref) {
+			heads[head.String()] = head
+		}
+	}
+	for ref, head := range refs {
+		add(ref, head)
+	}
+	for name, head := range client.Mirror.Lost {
+		ref, _ := ParseLost(name)
+		add(ref, head)
+	}
+	notes, err := client.Repo.Metadata()
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range otherThanHome(notes) {
+		branches, err := notes.RemoteBranches(name)
+		if err != nil {
+			return nil, err
+		}
+		for ref, head := range branches {
+			add(ref, head)
+		}
+	}
+	return heads, nil
 }
 
 // linesIn returns the commits that have been the head of a branch, on a laptop or on the host, among some that lead to its tip.

@@ -3,6 +3,8 @@ package remote
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"tabletrail/internal/data/history"
@@ -34,10 +36,21 @@ func (client *Client) CheckUpgrade(ctx context.Context, v *View) error {
 }
 
 // isPlainlyCarrier reports whether the host is a carrier, which anybody may convert. Until the home has recorded its
-// naming, that is only the word of whoever named it, who may have taken a stick for the home. A bucket is no stick.
+// naming, that is only the word of whoever named it, who may have taken a stick for the home. So it counts only for a
+// crew in the field: the host is a folder, and the home is a bucket or a folder that is not there.
 func (client *Client) isPlainlyCarrier(found *role) bool {
-	isFolderBesideBucket := bucketIn(client.Options.Address) == "" && bucketIn(found.home.Address) != ""
-	return !found.atHome && (found.shown.IsNamed() || found.home.IsMarked() || isFolderBesideBucket)
+	switch {
+	case found.atHome:
+		return false
+	case found.shown.IsNamed() || found.home.IsMarked():
+		return true
+	case bucketIn(client.Options.Address) != "":
+		return false
+	case bucketIn(found.home.Address) != "":
+		return true
+	}
+	_, err := os.Stat(filepath.Join(found.home.Address, format.ManifestName))
+	return err != nil
 }
 
 // CheckUpgradeByRecovery is CheckUpgrade for a host that has lost changes, perhaps all. It goes by what the laptop last saw there.

@@ -64,10 +64,7 @@ func (w *Work) MergeByHand(ctx context.Context, sources []Source, branches histo
 }
 
 func (w *Work) acceptsFromCarrier(ctx context.Context, sources []Source, who Authorship) (bool, error) {
-	if len(sources) != 1 || !w.isUpstream(sources[0].Name) {
-		return false, nil
-	}
-	if remote, _, _ := strings.Cut(sources[0].Name, "/"); w.Metadata.Remotes[remote].Role != Carrier {
+	if len(sources) != 1 || !w.isUpstream(sources[0].Name) || !w.isOnCarrier(sources[0].Name) {
 		return false, nil
 	}
 	shared, err := w.RemoteHead(Survey, w.Branch)

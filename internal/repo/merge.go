@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"tabletrail/internal/base/remedy"
@@ -66,12 +67,22 @@ func (w *Work) mergeChosen(ctx context.Context, sources []Source, who Authorship
 	if w.Branch == MainBranch {
 		mode = conflict.Guarded
 	}
+	var facts history.Fields
+	if !slices.ContainsFunc(sources, func(src Source) bool { return !w.isOnCarrier(src.Name) }) {
+		facts = history.Fields{{Tag: history.TagFromCarrier}}
+	}
 	if needed, err := w.needsCuratorsCommit(ctx, sources, who); err != nil {
 		return MergeOutcome{}, err
 	} else if needed {
-		return w.mergeAndCommit(ctx, sources, mode, who, message)
+		return w.mergeAndCommit(ctx, sources, mode, who, message, facts...)
 	}
-	return w.mergeAs(ctx, sources, mode, who, message)
+	return w.mergeAs(ctx, sources, mode, who, message, facts...)
+}
+
+// isOnCarrier reports whether a name is that of a carrier's branch.
+func (w *Work) isOnCarrier(name string) bool {
+	remote, _, found := strings.Cut(name, "/")
+	return found && w.Metadata.Remotes[remote].Role == Carrier
 }
 
 // needsCuratorsCommit reports whether a curator is taking in work that a rule would hold, where a fast-forward would leave

@@ -9,4 +9,4 @@
 
 Two other cures were weighed. Undoing the fix of O30 lets a merge drop a side branch's rows without a word. Landing the rejection whenever a lost `main` has that commit would take out rows that a merge of the side branch had rightly brought there.
 
-A rejection is still passed over once part of its work is back on `main`, since no rejection takes back what `main` has.
+The sender has since taken the lander's part in this. See [H64](H64-merge-of-side-branch-drops-rescued-rows.md) and [H65](H65-rejected-rescued-work-lands-after-part.md).

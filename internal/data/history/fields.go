@@ -34,6 +34,7 @@ const (
 	TagPulled      Tag = 29 // this merge brought the shared branch, its second parent, into a laptop's own
 	TagTakenBack   Tag = 30 // only in a working set: it holds something of commits that were taken back
 	TagSteppedFrom Tag = 33 // only in what an open review goes back to: the head that the branch left for it
+	TagFromCarrier Tag = 37 // this merge by hand named a carrier's branch
 
 	TagTookWhole Tag = 60 // this merge took one side's table, and none of the other's changes to it
 

@@ -130,6 +130,10 @@ func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission
 
 // submit uploads the laptop's own work to a host that it has caught up with, unless that has it all.
 func (s *syncer) submit(ctx context.Context, host remote.Fetched) (*submission, error) {
+	host, err := s.sendDismissals(ctx, host, remote.Work{Branch: s.branch, Tip: s.tip})
+	if err != nil {
+		return nil, err
+	}
 	own, err := newSubmission(s.client, host.Refs, host.Mark, s.branch, s.tip)
 	if own == nil && err == nil && !s.client.AtHome() { // work that was only pushed there would not be taken home
 		err = s.recordTip(ctx, host)

@@ -10,44 +10,61 @@ import (
 	"tabletrail/internal/repo"
 )
 
-// withoutMerged leaves out of the cargo what a curator has merged by hand on the laptop's branch. That travels inside
-// the merge. Sent before it, it would be judged alone, and the merge would not have heard of its hold.
+// withoutMerged leaves out of the cargo what a curator has merged by hand from a carrier. That travels inside the merge,
+// which takes its place. Sent before it, it would be judged alone, and the merge would not have heard of its hold.
 func (s *syncer) withoutMerged(ctx context.Context, refs history.Refs, cargo []remote.Load) ([]remote.Load, error) {
 	if len(cargo) == 0 || refs[s.branch].IsZero() || refs[repo.MainBranch].IsZero() {
 		return cargo, nil
 	}
-	g := s.client.Repo.Graph
-	merged, err := s.mergedByCurator(ctx, refs)
-	if len(merged) == 0 || err != nil {
-		return cargo, err
-	}
-	goesFirst := g.Ancestry()
-	for _, load := range cargo {
-		if !remote.Among(merged, load.Tip.Hash) || load.Branch != s.branch {
-			goesFirst.Add(load.Tip)
+	merges, err := s.curatorsMerges(ctx, refs, cargo)
+	for _, merge := range slices.Backward(merges) {
+		if err == nil {
+			cargo, err = s.withMerge(cargo, merge)
 		}
 	}
-	var kept []remote.Load
-	for _, load := range cargo { // one that another builds on stays, so that its rows wait under their author's name
-		if stays, err := goesFirst.Contains(load.Tip); err != nil {
-			return nil, err
-		} else if stays {
-			kept = append(kept, load)
-		}
-	}
-	return kept, nil
+	return cargo, err
 }
 
-// mergedByCurator returns the commits that this laptop, if it is a curator's, has brought in by the merges by hand that a host lacks.
+// withMerge is withoutMerged for one merge. That goes by itself only if another load would otherwise bring its work first.
 // What her branch already had, as from a sync with the carrier, she has not accepted.
-func (s *syncer) mergedByCurator(ctx context.Context, refs history.Refs) ([]*history.Commit, error) {
+func (s *syncer) withMerge(cargo []remote.Load, merge *history.Commit) ([]remote.Load, error) {
+	g := s.client.Repo.Graph
+	brought, err := g.BroughtBy(merge)
+	if err != nil {
+		return nil, err
+	}
+	isAccepted := func(l remote.Load) bool { return l.Branch == s.branch && remote.Among(brought, l.Tip.Hash) }
+	first := slices.IndexFunc(cargo, isAccepted)
+	if first < 0 {
+		return cargo, nil
+	}
+	own := remote.Load{Carrier: cargo[first].Carrier, Branch: s.branch, Tip: merge}
+	cargo = slices.DeleteFunc(cargo, isAccepted)
+	if !slices.ContainsFunc(cargo[first:], func(l remote.Load) bool { return l.Branch == s.branch }) {
+		return cargo, nil
+	}
+	cargo = slices.DeleteFunc(cargo, func(l remote.Load) bool { return l.Branch == s.branch && l.Tip.Hash == merge.Hash })
+	return slices.Insert(cargo, 0, own), nil
+}
+
+// curatorsMerges returns, oldest first, the merges from a carrier that curators have made by hand, that a host lacks, and
+// that the laptop's branch or its cargo has.
+func (s *syncer) curatorsMerges(ctx context.Context, refs history.Refs, cargo []remote.Load) ([]*history.Commit, error) {
 	g := s.client.Repo.Graph
 	shared, err := g.Load(refs[s.branch])
 	if err != nil {
 		return nil, err
 	}
-	commits, err := g.Ancestry(shared).Missing(s.tip)
-	merges := slices.DeleteFunc(commits, func(c *history.Commit) bool { return !c.IsChosen() || !s.isOwn(c) })
+	heads := []*history.Commit{s.tip}
+	for _, l := range cargo {
+		if l.Branch == s.branch {
+			heads = append(heads, l.Tip)
+		}
+	}
+	commits, err := g.Ancestry(shared).Missing(heads...)
+	merges := slices.DeleteFunc(commits, func(c *history.Commit) bool {
+		return !c.IsChosen() || len(c.Fields.Tagged(history.TagFromCarrier)) == 0
+	})
 	if len(merges) == 0 || err != nil {
 		return nil, err
 	}
@@ -56,16 +73,5 @@ func (s *syncer) mergedByCurator(ctx context.Context, refs history.Refs) ([]*his
 		return nil, err
 	}
 	inForce, err := rules.At(ctx, g, shared, main)
-	if !inForce.Guarded() || !inForce.Trusts(merges[0].Author) || err != nil {
-		return nil, err
-	}
-	var merged []*history.Commit
-	for _, c := range merges {
-		brought, err := g.BroughtBy(c)
-		if err != nil {
-			return nil, err
-		}
-		merged = append(merged, brought...)
-	}
-	return merged, nil
+	return slices.DeleteFunc(merges, func(c *history.Commit) bool { return !inForce.Guarded() || !inForce.Trusts(c.Author) }), err
 }

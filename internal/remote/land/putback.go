@@ -128,6 +128,29 @@ func (s *syncer) putBackBranch(ctx context.Context, host remote.Fetched, work re
 
 // sendBranch is a sync of one branch that tells only its verdict, and moves nothing on the laptop.
 func (s *syncer) sendBranch(ctx context.Context, host remote.Fetched, work remote.Work, decided func(format.Verdict)) error {
+	host, err := s.sendDismissals(ctx, host, work)
+	if err != nil {
+		return err
+	}
+	return s.sendWork(ctx, host, work, decided)
+}
+
+// sendDismissals gives main the rejections of the rescued work that is about to go back there. It returns the host as it
+// is afterwards.
+func (s *syncer) sendDismissals(ctx context.Context, host remote.Fetched, work remote.Work) (remote.Fetched, error) {
+	if work.Branch != repo.MainBranch {
+		return host, nil
+	}
+	rejections, err := s.client.DismissalsFor(host.Refs, work.Tip)
+	for i := 0; i < len(rejections) && err == nil; i++ {
+		if err = s.sendWork(ctx, host, remote.Work{Branch: work.Branch, Tip: rejections[i]}, func(format.Verdict) {}); err == nil {
+			host, err = s.client.CatchUpUntil(ctx, s.client.Current(), nil)
+		}
+	}
+	return host, err
+}
+
+func (s *syncer) sendWork(ctx context.Context, host remote.Fetched, work remote.Work, decided func(format.Verdict)) error {
 	branch, tip := work.Branch, work.Tip
 	own, err := newSubmission(s.client, host.Refs, host.Mark, branch, tip)
 	if own == nil || err != nil {

@@ -2,7 +2,6 @@ package merging
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -12,7 +11,6 @@ import (
 	"tabletrail/internal/data/table"
 	"tabletrail/internal/remote"
 	"tabletrail/internal/remote/format"
-	"tabletrail/internal/repo"
 	"tabletrail/internal/storage/chunk"
 )
 
@@ -156,10 +154,6 @@ func (l *lane) ownRules(ctx context.Context) (rules.Rules, error) {
 
 // decide lands what it can of an item, whose commits the branch lacks, and saves the rest for review.
 func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history.Commit) (format.Verdict, error) {
-	commits, err := b.landDismissals(ctx, l, commits)
-	if len(commits) == 0 || err != nil {
-		return format.Verdict{Request: it.request, Outcome: format.Landed}, err
-	}
 	if err := l.waiveRulesFor(ctx, it, commits); err != nil {
 		return format.Verdict{}, err
 	}
@@ -191,29 +185,6 @@ func (b *Batch) decide(ctx context.Context, l *lane, it item, commits []*history
 	verdict.ByRule = out.ByRule
 	verdict.Branch, err = b.review(l, name, waiting, out.beside)
 	return verdict, err
-}
-
-// landDismissals gives main the rejections of the rescued work that a backlog brings back there, and returns what main then lacks of
-// the backlog. It passes over one that would take back anything that main has, or bring anything else.
-func (b *Batch) landDismissals(ctx context.Context, l *lane, commits []*history.Commit) ([]*history.Commit, error) {
-	if l.name != repo.MainBranch || l.head == nil {
-		return commits, nil
-	}
-	rejections, err := b.client.DismissalsFor(b.refs, commits)
-	if len(rejections) == 0 || err != nil {
-		return commits, err
-	}
-	for _, rejection := range rejections {
-		work, errWork := l.graph.Rejected(rejection)
-		gained, err := l.held.Missing(rejection)
-		if err = errors.Join(errWork, err); err == nil && len(gained) == len(work)+1 && len(history.Union(gained, work)) == len(gained) {
-			_, err = l.take(ctx, rejection, gained)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return l.held.Missing(commits[len(commits)-1])
 }
 
 // waitAgain is decide for a review branch that the host had lost. Nothing of it lands, and it is merged with nothing.
