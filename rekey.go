@@ -157,10 +157,14 @@ func (db *DB) trySameSurvey(ctx context.Context, old, stored repo.Remote, key Ke
 		return err
 	}
 	m, err := dial.Peek(ctx, stored, key)
+	isHome := false
+	if err == nil && old.Role == repo.Carrier && old.URL != stored.URL {
+		isHome, err = dial.IsHome(ctx, stored, key, m)
+	}
 	switch {
 	case errors.Is(err, remote.ErrEmpty):
 		return fmt.Errorf("there is no survey at %s: check the address, or first copy the host's files there", stored.URL)
-	case err == nil && old.Role == repo.Carrier && old.URL != stored.URL && m.NamesItself() && m.Home.Address == dial.AddressOf(stored):
+	case isHome:
 		return errHomeForCarrier // though the carrier may be a copy of it
 	case err != nil || m.Holds(own) || m.Succeeds(own):
 		return err

@@ -182,6 +182,7 @@ func (db *DB) Sync(ctx context.Context, o SyncOptions) (SyncReport, error) {
 	unsent := files.send(ctx, o, done)
 	files.tellLosses(&report)
 	files.carry(ctx, &report)
+	db.fetchFilesLeft(ctx, files, &report)
 	watch.update(&report)
 	if unsent != nil {
 		report.Outcome = RowsSaved

@@ -136,6 +136,39 @@ func (f *fileSync) carry(ctx context.Context, report *SyncReport) {
 	}
 }
 
+// fetchFilesLeft gives the home the files that it turns out to lack, from the carriers whose news this sync has brought
+// there. On the carrier, the laptop could not tell a loss from its own old news of the home.
+func (db *DB) fetchFilesLeft(ctx context.Context, f *fileSync, report *SyncReport) {
+	notes, err := db.repo.Metadata()
+	if !report.Home || report.Behind != nil || f.watch.unsent.Files > 0 || ctx.Err() != nil || err != nil {
+		return
+	}
+	for _, name := range notes.RemotesThatAre(repo.Carrier) {
+		if was := f.before.Metadata.Remotes[name]; was.Branches == was.Delivered {
+			continue
+		}
+		left, err := ship.AnyLeftOn(db.repo, notes, name)
+		if left {
+			err = db.copyFiles(ctx, name, f.host.Name)
+		}
+		if err != nil {
+			report.Notes = append(report.Notes, fmt.Sprintf("%s has files that the survey's home may lack, so sync with it and with the home again: %v", name, err))
+		}
+	}
+}
+
+func (db *DB) copyFiles(ctx context.Context, from, to string) error {
+	source, err := db.dial(ctx, from, nil)
+	if err != nil {
+		return err
+	}
+	target, err := db.dial(ctx, to, nil)
+	if err != nil {
+		return err
+	}
+	return ship.Copy(ctx, source, target)
+}
+
 // pushFiles sends the files of a tip that has been pushed.
 func pushFiles(ctx context.Context, client *remote.Client, tip chunk.Hash) (int, error) {
 	sent, err := ship.Send(ctx, client, tip, nil)

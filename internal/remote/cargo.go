@@ -316,13 +316,42 @@ func (h holdings) addUnrecorded(cargo []Load, n *repo.Metadata, carrier string) 
 	if err != nil {
 		return nil, err
 	}
+	held, err := heldWholeOn(h.repo, n, carrier, branches)
+	if err != nil {
+		return nil, err
+	}
 	tips, err := landedFirst(h.repo, branches, tipsAmong(lacking, heads))
 	for _, c := range tips {
+		branch := repo.MainBranch
+		if review := held[c.Hash]; review != "" && !c.WaitsForReview() {
+			branch = review
+		}
 		if err == nil {
-			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: repo.MainBranch, Commit: c.Hash})
+			cargo, err = h.addIfLacking(cargo, carrier, repo.Tip{Branch: branch, Commit: c.Hash})
 		}
 	}
 	return cargo, err
+}
+
+// heldWholeOn returns, by their heads, the review branches that a carrier has from its time as the home. They go on
+// waiting: a sync that waits whole has no mark of the rule that held it, and that rule may have been relaxed since.
+func heldWholeOn(r *repo.Repo, n *repo.Metadata, carrier string, branches history.Refs) (map[chunk.Hash]string, error) {
+	home, err := format.DecodeHome(n.Home)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := KnownIdentity(r, n.Remotes[carrier])
+	if !slices.ContainsFunc(home.Earlier, identity.IsAlike) || err != nil {
+		return nil, err
+	}
+	held := map[chunk.Hash]string{}
+	for _, name := range Reviews(branches, repo.MainBranch) {
+		isRecorded := slices.ContainsFunc(n.Remotes[carrier].Cargo, func(tip repo.Tip) bool { return tip.Commit == branches[name] })
+		if !isRecorded {
+			held[branches[name]] = name
+		}
+	}
+	return held, nil
 }
 
 // landedFirst puts the tips that a host's main has before those that wait there. Sent in the order of their making, a

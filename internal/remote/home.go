@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tabletrail/internal/base/remedy"
+	"tabletrail/internal/bucket"
 	"tabletrail/internal/remote/format"
 	"tabletrail/internal/repo"
 )
@@ -206,6 +207,11 @@ func (client *Client) requireSameHost(ctx context.Context, m *format.Manifest) e
 func (client *Client) hasStamps(ctx context.Context, home format.Home) (bool, error) {
 	stamps, err := client.stamps(ctx, home.MarkerName())
 	return slices.ContainsFunc(stamps, func(stamp string) bool { return slices.Contains(home.Stamps, stamp) }), err
+}
+
+// IsHome reports whether a host is the home that its manifest names, and no copy, by its address or its marker.
+func IsHome(ctx context.Context, b bucket.Bucket, o Options, m *format.Manifest) (bool, error) {
+	return (&Client{Bucket: b, Options: o}).isHome(ctx, &repo.Metadata{}, m, m.Home)
 }
 
 // hasTwin reports whether another of the laptop's remotes has the identity of a manifest.

@@ -101,6 +101,11 @@ func (h *hearing) run(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, c := range h.Commits {
+		if err := h.excuseCarriedSplit(ctx, c); err != nil {
+			return err
+		}
+	}
 	if err := h.excuseLanders(ctx); err != nil {
 		return err
 	}
@@ -215,9 +220,6 @@ func (h *hearing) excuseLanders(ctx context.Context) error {
 			} else if follows {
 				delete(h.doubts, c.Hash)
 			}
-		}
-		if err := h.excuseCarriedSplit(ctx, c); err != nil {
-			return err
 		}
 		if (c.IsLanders() || isRejoining) && (h.remerges || h.doubts[c.Hash] != "") {
 			if err := h.remerge(ctx, c); err != nil {

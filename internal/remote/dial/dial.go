@@ -64,9 +64,6 @@ func host(ctx context.Context, r *repo.Repo, name string, stats *bucket.Stats, m
 	return remote.New(r, name, b, options)
 }
 
-// AddressOf returns a remote's address in the form in which a survey records its home's.
-func AddressOf(stored repo.Remote) string { return placeOf(stored).Address }
-
 // LooksEmptied reports whether a remote is a folder that had a survey, and is now there with nothing in it.
 func LooksEmptied(stored repo.Remote) bool {
 	if !open.IsFolder(stored.URL) || stored.Branches.IsZero() {

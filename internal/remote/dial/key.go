@@ -104,6 +104,15 @@ func Peek(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, e
 	return remote.Peek(ctx, b)
 }
 
+// IsHome reports whether a host, whose manifest Peek has returned, is its survey's home.
+func IsHome(ctx context.Context, stored repo.Remote, key Key, m *format.Manifest) (bool, error) {
+	b, err := open.Open(ctx, stored.URL, open.Options{Endpoint: stored.Endpoint, Key: key})
+	if !m.NamesItself() || err != nil {
+		return false, err
+	}
+	return remote.IsHome(ctx, b, placeOf(stored), m)
+}
+
 // PeekAgain is Peek at the address that a remote already has, whose endpoint an invitation may have named.
 func PeekAgain(ctx context.Context, stored repo.Remote, key Key) (*format.Manifest, error) {
 	if err := checkChosen(ctx, stored, key); err != nil {

@@ -79,7 +79,13 @@ func AnyLeftOn(r *repo.Repo, n *repo.Metadata, carrier string) (left bool, err e
 	if n.Remotes[carrier].Role != repo.Carrier {
 		return false, nil
 	}
-	waiting := distinct(ledgerOf(r, n, carrier), func(s format.Shipment, delivered bool) bool { return s.Kind == format.ForHome && !delivered })
+	older, err := olderThanHome(r, n, carrier)
+	if err != nil {
+		return false, err
+	}
+	waiting := distinct(ledgerOf(r, n, carrier), func(s format.Shipment, delivered bool) bool {
+		return s.Kind == format.ForHome && !delivered || older[s.List.FileName]
+	})
 	err = eachWithLacking(waiting, atHome(r, n), func(_ format.Shipment, lacking map[format.FileKey]bool) error {
 		for key := range lacking {
 			if owed, err := r.Owes(n, key[:]); err != nil {
