@@ -22,6 +22,7 @@ async function typeAroundSync(t, bens, before, after) {
   await cell(0, 1).click();
   await type(before);
   await saved();
+  await caughtUp();
   run(dir, "sync", "-m", "Counts");
   await caughtUp();
   await type(after);
@@ -37,6 +38,11 @@ test("Enter goes back to the column where the row's typing began", async (t) => 
 test("the value for a row that Ben has deleted doesn't go to the next row", async (t) => {
   const dir = await typeAroundSync(t, "DELETE FROM t WHERE id = 3", "1{Enter}", "2{Enter}3{Enter}4{Enter}");
   assert.deepEqual(query(dir, "SELECT id, males FROM t"), ["1,1", "2,2", "4,4"]);
+});
+
+test("after a sync in the middle of a new row, the next new row doesn't overwrite Ben's", async (t) => {
+  const dir = await typeAroundSync(t, "INSERT INTO t VALUES (999999999999999, 7, 8, 9)", "{Control+Enter}51{Tab}{Control+s}Half{Enter}", "52{Enter}61{Tab}62{Enter}");
+  assert.deepEqual(query(dir, "SELECT males, females, young FROM t WHERE id = 999999999999999"), ["7,8,9"]);
 });
 
 /** @type {Record<string, [script: string, before: string, after: string]>} */
