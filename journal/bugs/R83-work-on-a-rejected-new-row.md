@@ -9,11 +9,12 @@ A tester of the fixes of holds, a model, found all three. The fix of R71 was inc
 **The fix** is in `moves/reuse_withheld.go`.
 
 - A rejection uses a key again if the base has the rejected commit that inserted a row there, and the rejection has a row with other cells.
+- If the rejection has no row there, any later or concurrent insert uses the key again. The first fix missed that, as a second tester showed (R90).
 - A key is used again if one hold brings back a row that the base has lost, and any other row is deleted there.
 
-Both look at the base. Somebody who never had the spring can still work on the weir without a question.
+All look at the base. Somebody who never had the spring can still work on the weir without a question.
 
-**Tests.** `reviews/edit-of-a-rejected-new-row-reaches-another-row`, `reviews/child-of-a-replacement-in-a-later-sync-lands-under-the-old-row` and `reviews/child-of-a-rejected-remade-table-lands-under-the-old-row`. `reviews/rejected-new-row-leaves-work-on-its-namesake-alone` checks the work that must still land.
+**Tests.** `reviews/edit-of-a-rejected-new-row-reaches-a-row-entered-later`, `reviews/edit-of-a-rejected-new-row-reaches-another-row`, `reviews/child-of-a-replacement-in-a-later-sync-lands-under-the-old-row` and `reviews/child-of-a-rejected-remade-table-lands-under-the-old-row`. `reviews/rejected-new-row-leaves-work-on-its-namesake-alone` checks the work that must still land.
 
 **What remains** is [R89](R89-new-row-taken-for-a-restored-one.md), in which a curator is asked.
 

@@ -276,6 +276,8 @@ type keyUses struct {
 	deleters map[string][]*history.Commit
 	// restored has the hash of each row that a hold brought back, though none of the commits behind it had deleted that.
 	restored map[string]chunk.Hash
+	// dismissed has the keys of the base's rows that a rejection took out.
+	dismissed []string
 	// commits are all that are read. The base has any other that is behind one of them, and edits the keys.
 	commits []*history.Commit
 }
@@ -301,6 +303,7 @@ func usesIn(ctx context.Context, g *history.Graph, commits []*history.Commit, l 
 		}
 	}
 	uses.noteRestoredInPlaceOfOthers()
+	uses.noteInsertedInPlaceOfDismissed()
 	for i := 0; i < len(commits) && len(uses.deleters) > 0 && err == nil; i++ {
 		if !commits[i].Resolutions.IsZero() {
 			err = uses.readKept(ctx, commits[i], l)

@@ -14,7 +14,7 @@ import (
 
 // Work that put a new row under a used key may be held or turned down. The old row then takes that one's place, and the
 // second commit of a split does the reverse. No move between those commits and the work says so, so each uses the key again.
-// So does the rejection of any new row that the base has, if the shared branch has a row of its own under that key.
+// So does the rejection of any new row that the base has, if the shared branch has or gets a row of its own under that key.
 
 // withholds reports whether a commit is either of a split, or turns branches down whole.
 func withholds(c *history.Commit) bool { return c.Holding() != nil || len(c.RejectedHeads()) > 0 }
@@ -96,6 +96,7 @@ func rejectedInserts(ctx context.Context, g *history.Graph, c *history.Commit, l
 }
 
 // displacedKeys returns those under which the base has a row that a commit turns down, and that commit has another row.
+// Those under which it has none go into dismissed.
 func (u *keyUses) displacedKeys(ctx context.Context, c *history.Commit, l *table.Layout) (keys []string, err error) {
 	inserted, err := rejectedInserts(ctx, u.graph, c, l, u.commits)
 	if len(inserted) == 0 || err != nil {
@@ -111,8 +112,12 @@ func (u *keyUses) displacedKeys(ctx context.Context, c *history.Commit, l *table
 			if err != nil {
 				return nil, err
 			}
-			if edit.New != nil && inserted[string(edit.Key)] != nil {
-				keys = append(keys, string(edit.Key))
+			switch key := string(edit.Key); {
+			case inserted[key] == nil:
+			case edit.New == nil:
+				u.dismissed = append(u.dismissed, key)
+			default:
+				keys = append(keys, key)
 			}
 		}
 	}
@@ -132,6 +137,15 @@ func (u *keyUses) noteRestored(hold *history.Commit, edit tree.Change) error {
 func (u *keyUses) noteRestoredInPlaceOfOthers() {
 	for key, row := range u.restored {
 		if slices.ContainsFunc(u.left[key], func(deleted chunk.Hash) bool { return deleted != row }) {
+			u.reused[key] = true
+		}
+	}
+}
+
+// noteInsertedInPlaceOfDismissed takes the key of a row that a rejection took out for used again, if a commit inserts one there.
+func (u *keyUses) noteInsertedInPlaceOfDismissed() {
+	for _, key := range u.dismissed {
+		if u.inserted[key] != nil {
 			u.reused[key] = true
 		}
 	}
