@@ -8,10 +8,10 @@ A tester of the fixes of holds, a model, found it.
 
 **The fix.** `split/passed.go` reads the backlog commit by commit. If a row that an earlier commit changed loses its parent as a cascade would leave it, it yields to that parent and to the rows above it.
 
-**What remains.** Nothing records a parent that a child had only within one commit, so such a child counts as deleted by hand. A parent that was itself renumbered in the backlog is known only by its first and last keys.
+**What remains.** Nothing records a parent that a child had only within one commit, so such a child counts as deleted by hand.
 
 **Tests.** `merges/cascade-of-a-reassigned-child-lands-without-its-cause` and `merges/cascade-waits-with-a-parent-between-commits`.
 
 **Cost.** A split of several commits reads the changes to cascading tables once more. That was not measured.
 
-**Rejected.** Holding such a child whenever any parent waits would cover the renumbered parent too, but holds plain work without need.
+**R91.** A tester of this fix, a model, showed that it missed a parent which was new or renumbered in the same backlog. If an earlier commit has changed a table above, such a child now waits whenever anything waits in a table where its cascade may have begun. That can hold it without need. `merges/cascade-lands-though-its-passing-parent-was-new-or-renumbered` tests it.

@@ -21,15 +21,18 @@ type passage struct {
 	ties []tie
 	// changed has the keys that the commits so far have changed.
 	changed map[string]bool
+	// adopted has those to which they gave a parent, and stirred says that they changed a table above.
+	adopted map[string]bool
+	stirred bool
 }
 
 // findPassedParents fills in passed, given the commits that have one parent.
 func (b *backlog) findPassedParents(ctx context.Context, children []*part, work []*history.Commit) error {
-	var passages []passage
+	var passages []*passage
 	for _, p := range children {
 		p.passed = map[string][]claim{}
 		ties := slices.DeleteFunc(b.held.tiesOf(p), func(t tie) bool { return !b.held.mayCascade(t) })
-		passages = append(passages, passage{b.held, p, ties, map[string]bool{}})
+		passages = append(passages, &passage{selection: b.held, part: p, ties: ties, changed: map[string]bool{}, adopted: map[string]bool{}})
 	}
 	for _, c := range work {
 		own, err := b.graph.OwnDelta(ctx, c)
@@ -52,13 +55,19 @@ func (b *backlog) findPassedParents(ctx context.Context, children []*part, work 
 }
 
 // read is given what one commit changed.
-func (w passage) read(ctx context.Context, own table.Delta) error {
+func (w *passage) read(ctx context.Context, own table.Delta) error {
+	mayCascade := changesParentOf(own, w.part.Layout())
+	err := w.readRows(ctx, own, mayCascade)
+	w.stirred = w.stirred || mayCascade
+	return err
+}
+
+func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool) error {
 	l := w.part.Layout()
 	at := placeIn(own, l)
 	if at < 0 {
 		return nil
 	}
-	mayCascade := changesParentOf(own, l)
 	spared := sparedBy(own)
 	reader := rowops.NewChangeReader(l)
 	for change, err := range rowops.ConvertChanges(table.NewLenientConverter(own.Tables[at].Layout(), l), own.Tables[at].Rows) {
@@ -76,11 +85,14 @@ func (w passage) read(ctx context.Context, own table.Delta) error {
 			}
 		}
 		w.changed[key] = true
+		if now != nil && slices.ContainsFunc(w.ties, func(t tie) bool { return t.claimOfRow(was) != t.claimOfRow(now) }) {
+			w.adopted[key] = true
+		}
 	}
 	return nil
 }
 
-func (w passage) noteLostParents(ctx context.Context, key string, was, now *table.Row, spared []table.ID) error {
+func (w *passage) noteLostParents(ctx context.Context, key string, was, now *table.Row, spared []table.ID) error {
 	var direct []claim
 	above := map[claim]bool{}
 	for _, t := range w.ties {
@@ -89,6 +101,11 @@ func (w passage) noteLostParents(ctx context.Context, key string, was, now *tabl
 			continue
 		}
 		direct = append(direct, lost.unsettled(), lost.ofReplaced())
+		if w.stirred && w.adopted[key] { // that parent may be new, or have had another key or parent than in the base
+			for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
+				above[claimToAnyRow(l)] = true
+			}
+		}
 		if err := w.addClaimsAbove(ctx, t.link, was, above); err != nil {
 			return err
 		}
@@ -117,8 +134,16 @@ func (p *part) forgetVanished() error {
 	return nil
 }
 
+// claimToAnyRow returns the claim that a table lays if anything in it waits.
+func claimToAnyRow(l *table.Layout) claim { return claim{columns: string(l.ID) + " "} }
+
 // followPassedParents picks the rows that may have gone with a parent which waits.
 func (s *selection) followPassedParents(p *part) {
+	for _, parent := range s.parts {
+		if len(p.passed) > 0 && parent.holdsAny() {
+			s.lay(claimToAnyRow(parent.Layout()), func() string { return "it may have gone with a change to " + parent.Layout().Name + " that waits" })
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(p.passed)) {
 		for _, c := range p.passed[key] {
 			if reason := s.claimed[c]; reason != "" && !p.holds([]byte(key)) {
