@@ -157,3 +157,27 @@ The last sweep and the last long storms came before one more mend, 8ea6ba6. The 
 | Seven others, in which the tables are what a person last chose. | probably the model's |
 
 The model has one known blind spot. Where a copied folder makes one addition twice and one copy takes it off again, that is a draw, so either count passes. A story with a revert after it showed that the merge had dropped the subtraction there (5966020). That was a fault of the merge, and [is mended](bugs/M2-additions-lost-at-the-old-number.md).
+
+## The sweeps of the last round
+
+None was run twice.
+
+| commit | seeds | about | failed | |
+| --- | --- | --- | --- | --- |
+| 41c0efc6 | 100,000 from 70,000,000 | plain | 7 | One passes at fa5fdc36. The other six are below. |
+| dd9e7303 | 6,000 from 71,000,000 | all five hard things | 1 | [R88](bugs/R88-cell-answer-revived-a-row-again.md), which is mended |
+| fa5fdc36 | 5,000 from 72,000,000 | plain | 0 | |
+| with the fixes of R90 and R91 | 1,500 from 73,000,000 | `actions`, `statements` | 0 | |
+
+CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
+
+These six still fail at fa5fdc36, and are in `play/testdata/open.txt`. The sweep ended too late for a fix. Each was judged from its story alone, and none was traced in the code.
+
+| seed | what happens | judged to be |
+| --- | --- | --- |
+| 70048047 | A sample is deleted and its table dropped, in one commit. That waits under `most-rows`, and the cascade to its jar lands. | the split's fault |
+| 70058445 | A sample gets another site, and the two sites then swap codes, so its reference reads as before. A held drop of its table takes it with no conflict row. | the merge's fault |
+| 70082760 | Undoing a merge would give a sample back its old site, but its table has been dropped, and nobody is asked. | probably the same |
+| 70045116 | After three answers about a whole table's key, one key is lost with no conflict row. | not judged |
+| 70090540 | Three held additions meet a restore. One at a time, only the first clashes and all count. All at once, each clashes, and `theirs` leaves only the last. | the review's fault |
+| 70095120 | A review of three branches asks about `sites` whole for each. One at a time only the first does, so `theirs` keeps an addition that is otherwise dropped. | the review's fault |
