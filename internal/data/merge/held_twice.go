@@ -33,7 +33,7 @@ func (s *step) takeOutTwiceHeld(ctx context.Context) error {
 			pairs = append(pairs, [3]*history.Commit{Ours: ours, Theirs: theirs})
 		}
 	}
-	accepted, err := s.acceptedByBoth(ctx, pairs)
+	accepted, err := s.acceptedAsInBase(ctx, pairs)
 	for i := 0; i < len(pairs) && err == nil; i++ {
 		err = s.takeOutHeldBy(ctx, pairs[i], accepted)
 	}

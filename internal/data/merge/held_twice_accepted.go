@@ -18,8 +18,9 @@ type heldRow struct {
 	key   string
 }
 
-// acceptedByBoth returns the rows of which each side has accepted one of its holds.
-func (s *step) acceptedByBoth(ctx context.Context, pairs [][3]*history.Commit) (heldRows, error) {
+// acceptedAsInBase returns the rows of which each side has accepted one of its holds, and those that a side has accepted
+// and then corrected back.
+func (s *step) acceptedAsInBase(ctx context.Context, pairs [][3]*history.Commit) (heldRows, error) {
 	if len(pairs) == 0 {
 		return nil, nil
 	}
@@ -35,8 +36,13 @@ func (s *step) acceptedByBoth(ctx context.Context, pairs [][3]*history.Commit) (
 			return nil, err
 		}
 	}
-	maps.DeleteFunc(accepted[Ours], func(row heldRow, _ bool) bool { return !accepted[Theirs][row] })
-	return accepted[Ours], nil
+	kept, err := s.correctedBack(ctx, pairs, accepted)
+	for row := range accepted[Ours] {
+		if accepted[Theirs][row] {
+			kept[row] = true
+		}
+	}
+	return kept, err
 }
 
 // acceptedOf returns the rows of a hold that some commits have written again, and neither rejected nor held once more.
