@@ -113,7 +113,7 @@ func (m Medium) isSameMoment(was, is string) bool {
 	}
 	after, ok := readMoment(fromJapanese(is))
 	switch {
-	case !ok, before.isForeign && strings.Contains(after.shape, "M"), after.isForeign && len(after.date) != 2:
+	case !ok, isTranslated(before, after):
 		return false
 	case after.clock != before.clock && after.clock != [3]int{before.clock[0], before.clock[1]}:
 		return false
@@ -127,6 +127,11 @@ func (m Medium) isSameMoment(was, is string) bool {
 		return false
 	}
 	return hasDateOf(after, before)
+}
+
+// isTranslated reports whether a month's name has changed its language in a way that no program does.
+func isTranslated(before, after moment) bool {
+	return before.isForeign && strings.Contains(after.shape, "M") || after.isForeign && len(after.date) != 2
 }
 
 var japaneseDay = regexp.MustCompile(`^(\d\d?)月(\d\d?)日$`)
