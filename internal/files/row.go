@@ -222,7 +222,7 @@ func (s *sheet) shows(was, is value.Value, column int, m marks) bool {
 	return s.isRespelled(was, is, column, s.Separator != 0 || m.has(column, retyped))
 }
 
-// isRespelled is respell's Is. A program that divides fields with semicolons also writes numbers with decimal commas.
+// isRespelled is respell's Is.
 func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool {
 	if s.missing.isEdit(was, is, column) || respell.IsRoundedByHand(was, is, s.keptDecimals) {
 		return false
@@ -231,9 +231,12 @@ func (s *sheet) isRespelled(was, is value.Value, column int, retyped bool) bool 
 	if s.medium().Is(was, is, kind, retyped) || s.Separator != 0 && !s.isGuarded && respell.IsUnguarded(was, is) {
 		return true
 	}
-	if kind != value.KindText || was.IsNull() || is.IsNull() {
-		return false
-	}
+	return kind == value.KindText && !was.IsNull() && !is.IsNull() && s.isRespelledAbroad(was, is, retyped)
+}
+
+// isRespelledAbroad is for a program that reads and writes decimal commas, as one that divides fields with semicolons does.
+func (s *sheet) isRespelledAbroad(was, is value.Value, retyped bool) bool {
+	const kind = value.KindText
 	if s.Separator != 0 && !bytes.ContainsRune(is.Bytes(), '.') {
 		is = value.TextBytes(withPoint(is.Bytes()))
 	} else if s.medium() != respell.Typed || !retyped {

@@ -123,10 +123,14 @@ func (m Medium) isSameMoment(was, is string) bool {
 		return len(before.date) == 0
 	case len(after.date) == 2 && !slices.Contains([]string{"-M", "M-", "-M.", ". M"}, after.shape): // as in 4-Mar or 03. Apr
 		return false
-	case m != Typed && after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31: // someone has put it in ISO's order
+	case m != Typed && isPutInISOOrder(before, after): // which a workbook's dates always are
 		return false
 	}
 	return hasDateOf(after, before)
+}
+
+func isPutInISOOrder(before, after moment) bool {
+	return after.date[0] > 31 && len(before.date) == 3 && before.date[0] <= 31
 }
 
 // isTranslated reports whether a month's name has changed its language in a way that no program does.

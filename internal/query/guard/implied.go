@@ -84,7 +84,9 @@ func missingCollation(left, right origin) lite.Collation {
 	return ""
 }
 
-func areBytesOf(bytes, id origin) bool { return bytes.kind == value.KindBlob && id.kind == value.KindUUID }
+func areBytesOf(bytes, id origin) bool {
+	return bytes.kind == value.KindBlob && id.kind == value.KindUUID
+}
 
 // equality returns the condition that USING stands for.
 func equality(left, right string, ofLeft, ofRight origin) string {

@@ -58,7 +58,9 @@ func (p *guarding) truths(operands []*syntax.Expr, origins []origin) {
 // compareUUIDs makes a UUID equal its 16 bytes.
 func (p *guarding) compareUUIDs(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
 	isUUID := func(o origin) bool { return o.kind == value.KindUUID }
-	mayBeBytes := func(o origin) bool { return o.kind == value.KindBlob || o.kind == 0 && !o.isQuoted || isUUID(o) && !o.direct }
+	mayBeBytes := func(o origin) bool {
+		return o.kind == value.KindBlob || o.kind == 0 && !o.isQuoted || isUUID(o) && !o.direct
+	}
 	for i := range operands[0].Fields() {
 		if sides := p.sidesOf(e, operands, i, scope); slices.ContainsFunc(sides.origins, isUUID) && !misleadsScan(e) {
 			p.passThrough(sides, lite.UUIDSpeller, mayBeBytes)
