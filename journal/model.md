@@ -164,14 +164,14 @@ None was run twice.
 
 | commit | seeds | about | failed | |
 | --- | --- | --- | --- | --- |
-| 41c0efc6 | 100,000 from 70,000,000 | plain | 7 | One passes at fa5fdc36. The other six are below. |
+| 41c0efc6 | 100,000 from 70,000,000 | plain | 7 | They are below. |
 | dd9e7303 | 6,000 from 71,000,000 | all five hard things | 1 | [R88](bugs/R88-cell-answer-revived-a-row-again.md), which is mended |
 | fa5fdc36 | 5,000 from 72,000,000 | plain | 0 | |
 | with the fixes of R90 and R91 | 1,500 from 73,000,000 | `actions`, `statements` | 0 | |
 
 CI's own search and seeds were clean with the fixes of R79 to R88: 25,271 small stories, and 2,400 random ones.
 
-These six still fail at fa5fdc36, and are in `play/testdata/open.txt`. The sweep ended too late for a fix. Each was judged from its story alone, and none was traced in the code.
+These seven still fail at fa5fdc36, and are in `play/testdata/open.txt`. The sweep ended too late for a fix. Each was judged from its story alone, and none was traced in the code.
 
 | seed | what happens | judged to be |
 | --- | --- | --- |
@@ -180,4 +180,5 @@ These six still fail at fa5fdc36, and are in `play/testdata/open.txt`. The sweep
 | 70082760 | Undoing a merge would give a sample back its old site, but its table has been dropped, and nobody is asked. | probably the same |
 | 70045116 | After three answers about a whole table's key, one key is lost with no conflict row. | not judged |
 | 70090540 | Three held additions meet a restore. One at a time, only the first clashes and all count. All at once, each clashes, and `theirs` leaves only the last. | the review's fault |
+| 70016094 | Held additions under a lock give other tables at once than one at a time. It failed in 3 of 12 plays, probably by the order of the branches. I first took one pass for a mend. | not judged |
 | 70095120 | A review of three branches asks about `sites` whole for each. One at a time only the first does, so `theirs` keeps an addition that is otherwise dropped. | the review's fault |
