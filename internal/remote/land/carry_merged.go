@@ -48,7 +48,7 @@ func (s *syncer) withMerge(cargo []remote.Load, merge *history.Commit) ([]remote
 }
 
 // curatorsMerges returns, oldest first, the merges from a carrier that curators have made by hand, that a host lacks, and
-// that the laptop's branch or its cargo has.
+// that the laptop's branch or its cargo has. One that was rejected accepts nothing, and travels inside its rejection.
 func (s *syncer) curatorsMerges(ctx context.Context, refs history.Refs, cargo []remote.Load) ([]*history.Commit, error) {
 	g := s.client.Repo.Graph
 	shared, err := g.Load(refs[s.branch])
@@ -62,6 +62,9 @@ func (s *syncer) curatorsMerges(ctx context.Context, refs history.Refs, cargo []
 		}
 	}
 	commits, err := g.Ancestry(shared).Missing(heads...)
+	if err == nil {
+		commits, err = g.Standing(commits) // without heads, since its author's branch may still end in a rejected merge
+	}
 	merges := slices.DeleteFunc(commits, func(c *history.Commit) bool {
 		return !c.IsChosen() || len(c.Fields.Tagged(history.TagFromCarrier)) == 0
 	})
