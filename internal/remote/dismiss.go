@@ -61,18 +61,18 @@ func (client *Client) DismissalsFor(refs history.Refs, tip *history.Commit) (rej
 		return nil, err
 	}
 	onLine := linesIn(commits)
-	others, err := client.sideBranches(refs)
 	for _, ref := range dismissals.Names() {
-		var rejection *history.Commit
-		if err == nil {
-			rejection, err = client.Repo.Graph.Load(refs[ref])
-		}
+		rejection, err := client.Repo.Graph.Load(refs[ref])
 		if err != nil {
 			return nil, err
 		}
 		heads := rejection.RejectedHeads()
 		if len(heads) != 1 || !onLine[heads[0]] || !Among(commits, heads[0]) {
 			continue
+		}
+		others, err := client.sideBranches(refs, heads[0])
+		if err != nil {
+			return nil, err
 		}
 		if elsewhere, err := client.Reaches(others, heads[0]); err != nil {
 			return nil, err
@@ -83,9 +83,10 @@ func (client *Client) DismissalsFor(refs history.Refs, tip *history.Commit) (rej
 	return rejections, nil
 }
 
-// sideBranches returns the heads of the other branches than main that a host with these refs has, has deleted or has
-// lost, and of those that the laptop's other remotes have. Their names mean nothing.
-func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
+// sideBranches returns the heads of the other branches than main on which a commit may have been made. Their names mean
+// nothing. Those that a host with these refs has or has deleted always count. Those that it has lost, and those of the
+// laptop's other remotes, count unless the lost main had the commit, since they may have been started from there.
+func (client *Client) sideBranches(refs history.Refs, commit chunk.Hash) (history.Refs, error) {
 	heads := history.Refs{}
 	add := func(ref string, head chunk.Hash) {
 		if ref != repo.MainBranch && format.IsShared(ref) || isDeletedHead(ref) {
@@ -94,6 +95,13 @@ func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
 	}
 	for ref, head := range refs {
 		add(ref, head)
+	}
+	mains := history.Refs{}
+	for _, head := range client.Mirror.lostMains() {
+		mains[head.String()] = head
+	}
+	if wasOnMain, err := client.Reaches(mains, commit); wasOnMain || err != nil {
+		return heads, err
 	}
 	for name, head := range client.Mirror.Lost {
 		ref, _ := ParseLost(name)
