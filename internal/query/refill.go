@@ -27,6 +27,8 @@ type refilling struct {
 	replaced          []table.KeyChange
 	// mayReturn says that a new row may be any that the table has lost or will lose, and returned that there is such a row.
 	mayReturn, returned bool
+	// asEdited are the keys of the rows that it has brought back as this transaction had edited them.
+	asEdited []string
 }
 
 // An original is a version of a table that a refilling's rows are compared with.
@@ -135,7 +137,11 @@ func (m *modification) noteTypedRows(r *refilling) error {
 		return err
 	}
 	typed := *r
+	typed.edited = r.committed // the edited table may have been saved with those rows in it
 	noted := table.KeysOf(r.replaced)
+	for _, key := range r.asEdited {
+		noted[key] = true
+	}
 	for keys.Next() {
 		if noted[string(keys.Key())] {
 			continue
@@ -234,6 +240,8 @@ func (r *refilling) inserted(row write.Row) error {
 	}
 	if _, equal, err = r.edited.find(row); !equal {
 		r.replaced = append(r.replaced, table.Replacement(bytes.Clone(row.Key)))
+	} else {
+		r.asEdited = append(r.asEdited, string(row.Key))
 	}
 	return err
 }
