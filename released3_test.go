@@ -14,7 +14,14 @@ import (
 	"tabletrail"
 )
 
-// These are the tests of testdata/released/3.zip, which make3 wrote.
+// These are the tests of testdata/released/3.zip and 4.zip, which make3 had 0.3.0 and 0.4.0 write.
+
+func TestFormats3And4(t *testing.T) {
+	for _, archive := range []string{"3.zip", "4.zip"} {
+		t.Run(archive+" opens whole", func(t *testing.T) { wantAllToOpenWhole(t, unpackReleased(t, archive)) })
+		t.Run(archive+" is finished rightly", func(t *testing.T) { wantWorkToFinishRightly(t, unpackReleased(t, archive)) })
+	}
+}
 
 // openOfFormat3 opens one of the archive's laptops as its owner, with their key.
 func openOfFormat3(t *testing.T, dir, name string) (l laptop) {
@@ -27,8 +34,7 @@ func openOfFormat3(t *testing.T, dir, name string) (l laptop) {
 	return l
 }
 
-func TestAllOfFormat3OpensWhole(t *testing.T) {
-	dir := unpackReleased(t, "3.zip")
+func wantAllToOpenWhole(t *testing.T, dir string) {
 	for _, name := range []string{"ana2", "ben", "caz", "ida"} {
 		l := openOfFormat3(t, dir, name)
 		if v := must(l.db.Verify(t.Context())); len(v.Damage) > 0 {
@@ -49,8 +55,7 @@ func TestAllOfFormat3OpensWhole(t *testing.T) {
 	})
 }
 
-func TestWorkOfFormat3IsFinishedRightly(t *testing.T) {
-	dir := unpackReleased(t, "3.zip")
+func wantWorkToFinishRightly(t *testing.T, dir string) {
 	ana := openOfFormat3(t, dir, "ana2")
 	ben := openOfFormat3(t, dir, "ben")
 	caz := openOfFormat3(t, dir, "caz")
