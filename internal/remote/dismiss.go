@@ -44,6 +44,16 @@ func (client *Client) Dismiss(ctx context.Context, rejections map[string]*histor
 	return err
 }
 
+// MayHaveDismissals reports whether a host that had these refs has rejected rescued work, or may have done so since.
+func MayHaveDismissals(known history.Refs) bool {
+	for ref := range known {
+		if isDismissal(ref) || IsReview(ref) && IsRescued(ref) {
+			return true
+		}
+	}
+	return false
+}
+
 // DismissalsFor returns the rejections of rescued work that a tip for main shows to have been made there, on a host with
 // these refs. Work that was merged in was made elsewhere. So was any that the laptop knows on another branch: a
 // fast-forward leaves no other sign of that.

@@ -21,8 +21,7 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 	client, mirror := s.client, s.client.Mirror
 	known, base := mirror.Reachable(), mirror.Base()
 	identity := mirror.Identity
-	whole := len(mirror.Lost) == 0 // reading the manifest may reset the mirror
-	whole = whole && !s.mayKnowMore()
+	whole := !s.mayOweHost(known) // reading the manifest may reset the mirror
 	reading := async.Start(func() (*remote.View, error) { return client.ReadManifest(ctx) })
 	defer reading.Join()
 
@@ -56,6 +55,12 @@ func (s *syncer) begin(ctx context.Context) (*submission, error) {
 		return nil, err
 	}
 	return own, s.findRole(ctx)
+}
+
+// mayOweHost reports whether a host that had these refs may need something before the laptop's own work: what it has
+// lost, or a rejection of rescued work.
+func (s *syncer) mayOweHost(known history.Refs) bool {
+	return len(s.client.Mirror.Lost) > 0 || s.mayKnowMore() || remote.MayHaveDismissals(known)
 }
 
 // mayKnowMore reports whether the laptop may know more of this home than its remote does, through a second remote for it.
@@ -95,8 +100,8 @@ func (s *syncer) upload(ctx context.Context, own *submission) error {
 	return own.upload(ctx, s.client.Current().Epoch)
 }
 
-// beginCaughtUp is begin for a sync that must first catch up: a database's first, the first after a recovery, or one
-// that carries others' work.
+// beginCaughtUp is begin for a sync that must first catch up: a database's first, the first after a recovery, one
+// that carries others' work, or one that may have to bring a rejection of rescued work.
 func (s *syncer) beginCaughtUp(ctx context.Context, v *remote.View) (*submission, error) {
 	host, err := s.client.CatchUpUntil(ctx, v, nil)
 	if err != nil {
