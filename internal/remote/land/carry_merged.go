@@ -76,5 +76,20 @@ func (s *syncer) curatorsMerges(ctx context.Context, refs history.Refs, cargo []
 		return nil, err
 	}
 	inForce, err := rules.At(ctx, g, shared, main)
-	return slices.DeleteFunc(merges, func(c *history.Commit) bool { return !inForce.Guarded() || !inForce.Trusts(c.Author) }), err
+	if !inForce.Guarded() || err != nil {
+		return nil, err
+	}
+	return s.byCurators(ctx, merges, append(heads[1:], shared), main)
+}
+
+// byCurators returns the merges whose authors are curators at each of some tips. So none overtakes its author's demotion.
+func (s *syncer) byCurators(ctx context.Context, merges, tips []*history.Commit, main *history.Commit) ([]*history.Commit, error) {
+	for _, tip := range tips {
+		inForce, err := rules.At(ctx, s.client.Repo.Graph, tip, main)
+		if err != nil {
+			return nil, err
+		}
+		merges = slices.DeleteFunc(merges, func(c *history.Commit) bool { return !inForce.Trusts(c.Author) })
+	}
+	return merges, nil
 }
