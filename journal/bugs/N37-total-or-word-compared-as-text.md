@@ -8,4 +8,4 @@
 
 **Test.** `internal/query/testdata/exact_totals.txt` and `clients/total-or-word-is-not-among-totals`.
 
-**Cost.** A column that is compared with a total is no longer looked up in an index. It was not timed.
+**Cost.** A text column that is compared with a total is no longer looked up in an index. It was not timed.

@@ -101,6 +101,9 @@ func (p *guarding) sortedOrigin(q *syntax.Query, term *syntax.Expr, scope *synta
 // compareExact makes numbers of such results in a comparison, and of what they are compared with. Among each other and
 // numbers in quotes, they keep all their digits.
 func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *syntax.Scope) {
+	if (e.Op == "IS" || e.Op == "IS NOT") && operands[1].Kind == syntax.Column && operands[1].Token.Is("TRUE", "FALSE") {
+		return // which is a test of truth, and no comparison
+	}
 	mayBeNumber := func(operand *syntax.Expr) bool { return !p.origin(operand, scope).isExact && !operand.IsString() }
 	if e.Query == nil && !slices.ContainsFunc(operands, mayBeNumber) {
 		if p.sortExact(operands, scope) {
@@ -110,7 +113,10 @@ func (p *guarding) compareExact(e *syntax.Expr, operands []*syntax.Expr, scope *
 	}
 	for i := range operands[0].Fields() {
 		if sides := p.sidesOf(e, operands, i, scope); areExact(sides.origins) {
-			p.passThrough(sides, lite.NumberReader, func(origin) bool { return true })
+			p.passThrough(sides, lite.NumberReader, origin.mayBeText)
 		}
 	}
 }
+
+// mayBeText is false for a column of numbers, which can then still be looked up in an index.
+func (o origin) mayBeText() bool { return !o.direct || o.isText() }
