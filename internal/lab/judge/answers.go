@@ -80,7 +80,7 @@ func (j *judge) syncAnswer(c *Call) {
 	j.want(c.ReportFits(), "%v reports %q: %s", c, report.Outcome, c.Stderr)
 	j.want(j.namesItsCommit(c), "%v reports commit %.12s, not %.12s", c, report.Commit, c.Sent)
 	j.want(!report.WaitsWhole || c.ForReview && (!report.UpToDate || j.goesOn(c)), "%v says that all its work waits", c)
-	if report.CaughtUp() {
+	if c.ReadItsHost() {
 		j.want(j.namesItsHead(c), "%v reports head %.12s, but its host's is %.12s", c, report.Head, c.Seen[c.Branch])
 		j.want(j.waitsWhole(c) || j.has(c.After, report.Head), "%v says that it is up to date, but lacks %.12s", c, report.Head)
 	}

@@ -85,6 +85,12 @@ type Report struct {
 // CaughtUp reports whether a sync got all that it could: it is up to date, or only its own work in review keeps it from that.
 func (r Report) CaughtUp() bool { return r.UpToDate || r.WaitsWhole }
 
+// ReadItsHost reports whether a sync has fetched all that it could. One whose work waits whole may be cut short after
+// its verdict, and only its last line says so.
+func (c *Call) ReadItsHost() bool {
+	return c.Report.UpToDate || c.Report.WaitsWhole && !strings.Contains(c.Stderr, "not up to date yet: ")
+}
+
 func (c *Call) String() string {
 	if c == nil {
 		return "no call"

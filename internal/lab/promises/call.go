@@ -179,7 +179,7 @@ func (l *laptop) file(c *judge.Call) *judge.Call {
 	l.look()
 	c.After = l.head
 	fetches := slices.Contains([]string{"fetch", "pull", "review", "clone"}, c.Verb)
-	if fetches && c.Answered() || c.Report.CaughtUp() {
+	if fetches && c.Answered() || c.ReadItsHost() {
 		c.Seen = l.branches.Of(cmp.Or(c.Remote, "origin"))
 	}
 	l.note(func(r *judge.Record) { r.Calls = append(r.Calls, c) })
