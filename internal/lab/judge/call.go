@@ -86,7 +86,7 @@ type Report struct {
 func (r Report) CaughtUp() bool { return r.UpToDate || r.WaitsWhole }
 
 // ReadItsHost reports whether a sync has fetched all that it could. One whose work waits whole may be cut short after
-// its verdict, and only its last line says so.
+// its verdict, and only its messages say so.
 func (c *Call) ReadItsHost() bool {
 	return c.Report.UpToDate || c.Report.WaitsWhole && !strings.Contains(c.Stderr, "not up to date yet: ")
 }

@@ -18,7 +18,7 @@ func (r *run) settle(staff []*laptop) {
 	r.endCarriers(withRole(staff, crew))
 	r.onEach(staff, func(l *laptop) {
 		l.note(func(r *judge.Record) { r.Owed[l.branch] = append(r.Owed[l.branch], l.head) })
-		l.eventually("a sync without faults", func() bool { return l.sync().Report.CaughtUp() })
+		l.eventually("a sync without faults", func() bool { return l.sync().ReadItsHost() })
 	})
 	curators := withRole(staff, curator)
 	r.onEach(slices.CompactFunc(curators, func(a, b *laptop) bool { return a.branch == b.branch }), func(l *laptop) {
@@ -58,7 +58,7 @@ func (r *run) settle(staff []*laptop) {
 // endCarriers has each crew sync with its carrier once more, and then records what that holds.
 func (r *run) endCarriers(crews []*laptop) {
 	r.onEach(crews, func(l *laptop) {
-		l.eventually("a sync with a carrier without faults", func() bool { return l.syncWith(l.carrier).Report.CaughtUp() })
+		l.eventually("a sync with a carrier without faults", func() bool { return l.syncWith(l.carrier).ReadItsHost() })
 	})
 	final := map[string]map[string]string{}
 	for _, l := range crews {
