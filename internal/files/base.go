@@ -206,8 +206,13 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 	if err := im.askRenamed(ctx, d); err != nil {
 		return err
 	}
+	hasAllColumns, err := im.hasAllColumns(d)
+	if err != nil {
+		return err
+	}
 	file := &origin.File{Record: im.base.record, Base: d.base, Edited: d.rows, Columns: d.overlay.columns, Deletes: d.deletes,
-		Whole: d.lacking == 0, IsCopy: d.isCopy(), Saves: im.records.Lineage(d.earlier.ids()...), Content: d}
+		Whole: d.lacking == 0, IsCopy: d.isCopy() || hasAllColumns && d.repeatsRow(), HasAllColumns: hasAllColumns,
+		Saves: im.records.Lineage(d.earlier.ids()...), Content: d}
 	doubt, err := origin.Check(ctx, im.work, im.table, im.records, file)
 	switch err := errors.Join(err, d.err); {
 	case err != nil:
@@ -226,13 +231,45 @@ func (im *importer) askBase(ctx context.Context, d *draft) error {
 	return q
 }
 
+// hasAllColumns reports whether the file has all the columns that the table has now, or all that are left of an earlier layout.
+func (im *importer) hasAllColumns(d *draft) (bool, error) {
+	given := d.given()
+	hasAllOf := func(then *table.Layout) bool {
+		for i, source := range table.MatchColumns(then, d.layout) {
+			if source >= 0 && !d.layout.InKey(i) && !slices.Contains(given, i) {
+				return false
+			}
+		}
+		return true
+	}
+	if hasAllOf(d.layout) {
+		return true, nil
+	}
+	commits, err := im.work.Repo.Graph.Catalogs(im.work.Head)
+	for _, c := range commits {
+		catalog, err := im.work.Repo.Graph.Catalog(c)
+		if err != nil {
+			return false, err
+		}
+		if then := withID(catalog, im.table.ID); then != nil && hasAllOf(then) && !slices.ContainsFunc(given, isNewerThan(then, d.layout)) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// isNewerThan returns a test of whether an earlier layout lacks a column.
+func isNewerThan(then, now *table.Layout) func(column int) bool {
+	sources := table.MatchColumns(then, now)
+	return func(column int) bool { return sources[column] < 0 }
+}
+
 // hasNewerColumn reports whether the file has a column that its label's version lacks. Those cells came from somewhere else.
 func (im *importer) hasNewerColumn(d *draft) bool {
 	if im.Base != "" || im.base.record == nil {
 		return false
 	}
-	sources := table.MatchColumns(im.base.record.Layout, d.layout)
-	return slices.ContainsFunc(d.given(), func(i int) bool { return sources[i] < 0 })
+	return slices.ContainsFunc(d.given(), isNewerThan(im.base.record.Layout, d.layout))
 }
 
 // askLaterExport is for a file that has the edits of earlier imports. An export that was made since has them too, and

@@ -1,32 +1,39 @@
 package files
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"tabletrail/internal/data/value"
 )
 
 // Only the laptop that ran a query knows of its export. Elsewhere such a file shows itself at most by its cells: it repeats
-// some of the table's columns, and has another in a different unit.
+// some of the table's columns, and has another in a different unit, or with all its texts rewritten in one way.
 
-// convertedColumn returns the name of a column in which every number of the file is one function of the table's, or "".
+// convertedColumn returns the name of a column in which the file's cells are one function of the table's, or "".
 func (d *draft) convertedColumn() (string, error) {
 	columns := slices.DeleteFunc(d.given(), d.layout.InKey)
 	lines := make([]conversion, len(d.layout.Columns))
+	texts := make([]rewriting, len(d.layout.Columns))
 	repeats := false
 	err := d.eachCell(columns, func(column int, _ int64, was *value.Value, is value.Value) {
 		if was == nil {
 			return
 		}
 		repeats = repeats || !is.IsNull() && was.Equal(is)
+		if was.Class() == value.ClassText && is.Class() == value.ClassText {
+			texts[column].add(*was, is, d.Shows(*was, is, column))
+		}
 		x, wasNumber := numberIn(*was)
 		y, isNumber := numberIn(is)
 		if wasNumber && isNumber && isNumeric(d.layout.Columns[column].Type.Kind) {
 			lines[column].add(x, y)
 		}
 	})
-	at := slices.IndexFunc(lines, conversion.isFound)
+	at := max(slices.IndexFunc(lines, conversion.isFound), slices.IndexFunc(texts, rewriting.isFound))
 	if at < 0 || !repeats || err != nil {
 		return "", err
 	}
@@ -64,3 +71,54 @@ func (c conversion) isFound() bool {
 }
 
 func isAlmost(a, b float64) bool { return math.Abs(a-b) <= 1e-6*max(math.Abs(a), math.Abs(b), 1e-3) }
+
+// A rewriting counts the texts of a column by the formula that would give them.
+type rewriting struct {
+	texts    int
+	formulas map[string]int
+}
+
+func (r *rewriting) add(was, is value.Value, isKept bool) {
+	const mostFormulas = 1000
+	r.texts++
+	if isKept {
+		return
+	}
+	if r.formulas == nil {
+		r.formulas = map[string]int{}
+	}
+	for _, formula := range formulasOf(string(was.Bytes()), string(is.Bytes())) {
+		if r.formulas[formula] > 0 || len(r.formulas) < mostFormulas {
+			r.formulas[formula]++
+		}
+	}
+}
+
+// isFound takes most of the texts, since somebody may have edited the rest.
+func (r rewriting) isFound() bool {
+	for _, count := range r.formulas {
+		if count > 1 && 2*count > r.texts {
+			return true
+		}
+	}
+	return false
+}
+
+// formulasOf names the ways in which a query commonly makes one text of another.
+func formulasOf(was, is string) (formulas []string) {
+	if was == "" || is == "" {
+		return nil
+	}
+	if strings.EqualFold(was, is) {
+		formulas = append(formulas, "case")
+	}
+	if before, after, isWithin := strings.Cut(is, was); isWithin {
+		formulas = append(formulas, fmt.Sprintf("%q || text || %q", before, after))
+	}
+	if before, after, isPart := strings.Cut(was, is); isPart {
+		start := utf8.RuneCountInString(before)
+		formulas = append(formulas, fmt.Sprintf("%d from %d", utf8.RuneCountInString(is), start),
+			fmt.Sprintf("without %d and %d", start, utf8.RuneCountInString(after)))
+	}
+	return formulas
+}

@@ -22,3 +22,23 @@ func TestAFileWithAConvertedColumnIsAskedAbout(t *testing.T) {
 		d.load("t", "mailed.csv", update)
 	}
 }
+
+func TestAFileWithRewrittenTextsIsAskedAbout(t *testing.T) {
+	const sites = `CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, note TEXT);
+		INSERT INTO t VALUES (1, 'weir', 'a'), (2, 'marsh', 'b'), (3, 'ford', 'c'), (4, 'pool', 'd')`
+	for file, asks := range map[string]bool{
+		"1,WEIR,a|2,MARSH,x|3,FORD,c|4,lake,d":                 true,
+		"1,wei,a|2,mar,b|3,for,c|4,poo,d":                      true,
+		"1,site weir,a|2,site marsh,b":                         true,
+		"1,Weir,a|2,Marsh,b|3,ford,c|4,pool,d":                 false,
+		"1,old weir,a|2,salt marsh,b|3,fordham,c|4,pool two,d": false,
+		"1,WEIR,a": false,
+	} {
+		d := exported(t, sites)
+		if d.write("mailed.csv", lines("id,name,note|"+file)); asks {
+			d.answer("t", "mailed.csv", update, AskBase, "overwrites")
+			continue
+		}
+		d.load("t", "mailed.csv", update)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 // A row without a key that has lost one value is still the old row, if it stands where that stood and its other cells
 // tell it from every other row. People add new rows at the end, so there it may have replaced the old one.
+// So may a row with another date, which is just what the next visit to the same place looks like.
 
 // A correction is a row that has lost one value.
 type correction struct {
@@ -70,7 +71,7 @@ func (o *order) corrections(x *rowIndex) (found []correction, sure []int64, err 
 		if len(lost) > 0 {
 			sure[at] = 0
 		}
-		if len(lost) != 1 || !o.keepsName(x, was, lost[0]) {
+		if len(lost) != 1 || tellsWhen(&o.layout.Columns[lost[0]]) || !o.keepsName(x, was, lost[0]) {
 			continue
 		}
 		if c := slices.Index(x.columns, lost[0]); c >= 0 {

@@ -49,8 +49,69 @@ func TestAnOlderFileOverANewerExportKeepsAColleaguesRow(t *testing.T) {
 	d.colleague("INSERT INTO t VALUES (3, 8, 'mill', 'ana')")
 	d.export("t", "t.csv")
 	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ben")), ImportOptions{Mode: Update}, AskBase, "new row")
-	if done := d.load("t", d.write("t.csv", lines(samples+"3,8,pool,ana")), ImportOptions{Mode: Update}); done.Changed != 1 {
-		t.Errorf("%+v", done)
+	d.ask("t", d.write("t.csv", lines(samples+"3,8,pool,ana")), ImportOptions{Mode: Update}, AskBase, "new row")
+}
+
+func TestTheNewestRowIsCorrectedOnceTheOlderExportIsBack(t *testing.T) {
+	d := exported(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, day INTEGER, site TEXT, who TEXT); INSERT INTO t VALUES (1, 7, 'weir', 'ana')")
+	d.share()
+	d.load("t", d.save("t.csv", "t.csv", "weir", "ford"), update)
+	d.commit()
+	d.colleague("INSERT INTO t VALUES (3, 8, 'mill', 'ana')")
+	d.export("t", "t.csv")
+	d.load("t", d.save("t.csv", "t.csv", "mill", "pool"), update)
+	d.expect("SELECT site FROM t", "'ford' 'pool'")
+}
+
+func TestACopyInWhichEveryRowWasEditedKeepsAColleaguesRow(t *testing.T) {
+	const many = "; INSERT INTO t (id) SELECT value FROM generate_series(10, 30)"
+	for _, c := range []struct {
+		why, since, file string
+		asks             bool
+	}{
+		{"a copy", "", "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
+		{"a copy of a table that has grown", many, "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
+		{"a copy that lacks a new column", "; ALTER TABLE t ADD COLUMN note TEXT", "id,site,n|1,weir,5|2,ford,6|3,mill,9", true},
+		{"a part of a copy", many, "id,site,n|1,weir,1|3,mill,9", true},
+		{"one correction", "", "id,site,n|3,mill,9", false},
+		{"a few corrections", "", "id,site,n|1,weir,5|3,mill,9", false},
+		{"a new column of results", "", "id,n|1,5|2,6|3,9", false},
+	} {
+		t.Run(c.why, func(t *testing.T) {
+			d := newDB(t, "CREATE TABLE t (id INTEGER PRIMARY KEY, site TEXT, n COUNTER); INSERT INTO t VALUES (1, 'weir', 1), (2, 'ford', 2)")
+			d.commit()
+			d.share()
+			d.colleague("INSERT INTO t VALUES (3, 'mill', 20)" + c.since)
+			if d.write("mailed.csv", lines(c.file)); c.asks {
+				d.ask("t", "mailed.csv", update, AskBase, "new row")
+				return
+			}
+			d.load("t", "mailed.csv", update)
+			d.expect("SELECT n FROM t WHERE id = 3", "9")
+		})
+	}
+}
+
+func TestASheetThatKeepsOnlyItsLabelsIsNotAddedAgain(t *testing.T) {
+	for _, c := range []struct {
+		why, file string
+		asks      bool
+	}{
+		{"the same jars", "7,J1,11,done|7,J2,12,done|7,J3,13,done", true},
+		{"another day", "8,J1,11,done|8,J2,12,done|8,J3,13,done", false},
+		{"other jars", "7,J4,11,waits|7,J5,12,waits|7,J6,13,waits", false},
+	} {
+		t.Run(c.why, func(t *testing.T) {
+			d := newDB(t, "CREATE TABLE t (visit_day INTEGER, jar TEXT, n INTEGER, lab TEXT)")
+			d.load("t", d.write("own.csv", lines("visit_day,jar,n,lab|7,J1,1,waits|7,J2,2,waits|7,J3,3,waits")), ImportOptions{})
+			d.commit()
+			if d.write("own.csv", lines("visit_day,jar,n,lab|"+c.file)); c.asks {
+				d.ask("t", "own.csv", ImportOptions{}, AskRepeat)
+				return
+			}
+			d.load("t", "own.csv", ImportOptions{})
+			d.expect("SELECT count(*) FROM t", "6")
+		})
 	}
 }
 

@@ -56,10 +56,10 @@ func (im *importer) draft(ctx context.Context, earlier *earlierSave) (*draft, er
 	if err := s.noteDecimals(ctx); err != nil {
 		return nil, err
 	}
-	d, err := im.draftOnce(ctx, earlier)
+	d, err := im.draftKeepingDecimals(ctx, earlier)
 	if errors.Is(err, errFromR) {
 		if err = im.noteTypedNA(ctx); err == nil {
-			d, err = im.draftOnce(ctx, earlier)
+			d, err = im.draftKeepingDecimals(ctx, earlier)
 		}
 	}
 	if err != nil || !s.isExport || d.bad.any() {
@@ -179,10 +179,15 @@ func (d *draft) Likeness(row []value.Value) origin.Likeness {
 }
 
 func (d *draft) nearestUnkeyed(row []value.Value) resemblance {
+	x := d.indexUnkeyed()
+	return x.nearest(x.hash(row), 0)
+}
+
+func (d *draft) indexUnkeyed() *rowIndex {
 	if d.unkeyedIndex == nil {
 		d.unkeyedIndex = d.indexAdded(func(a *addedRow) bool { return a.madeUp && d.rekeyed[string(a.key)] == nil })
 	}
-	return d.unkeyedIndex.nearest(d.unkeyedIndex.hash(row), 0)
+	return d.unkeyedIndex
 }
 
 // blur returns what a row's values in some columns have in common with their respellings.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,7 +71,7 @@ func (im *importer) namesake() (*table.Layout, error) {
 }
 
 // askResult returns a Question if the file may hold a view's or a query's rows, and would overwrite cells with them.
-func (im *importer) askResult(ctx context.Context, d *draft) (err error) {
+func (im *importer) askResult(ctx context.Context, d *draft) error {
 	if im.Base != "" || d.Changed+d.Deleted == 0 || d.Origin.Export != "" {
 		return nil
 	}
@@ -87,17 +88,32 @@ func (im *importer) askResult(ctx context.Context, d *draft) (err error) {
 		choices = append(choices, Choice{Text: "It began as " + r.String() + ", and its columns showed the table's cells unchanged",
 			Answer: Answer{Base: r.Name()}, Who: r.Author, When: r.Time})
 	}
-	if result == "" && r == nil {
-		if result, err = im.resultByCells(ctx, d); err != nil {
-			return err
-		}
+	switch {
+	case result != "":
+		return im.askBaseOrNow(im.whyComputed(result), choices...)
+	case r == nil:
+		return im.askResultByCells(ctx, d)
 	}
-	if result == "" {
-		return nil
+	return nil
+}
+
+func (im *importer) whyComputed(result string) string {
+	return im.Spell.Text(setting.Messagef("it seems to be an export of %s, whose cells may have been computed. Those would overwrite the cells of %s, "+
+		"though nobody edited them: leave such columns out with %v, or edit an export of the table", result, im.table.Name, setting.Ignore))
+}
+
+// askResultByCells is askResult for a file that nothing else marks. It may also be a version from before the table's cells
+// were converted, so one Question has both doubts.
+func (im *importer) askResultByCells(ctx context.Context, d *draft) error {
+	result, err := im.resultByCells(ctx, d)
+	if result == "" || err != nil {
+		return err
 	}
-	why := setting.Messagef("it seems to be an export of %s, whose cells may have been computed. Those would overwrite the cells of %s, though nobody edited them: "+
-		"leave such columns out with %v, or edit an export of the table", result, im.table.Name, setting.Ignore)
-	return im.askBaseOrNow(im.Spell.Text(why), choices...)
+	var q *Question
+	if err = im.askBase(ctx, d); errors.As(err, &q) {
+		q.Why += ". Besides, " + im.whyComputed(result)
+	}
+	return cmp.Or(err, im.askBaseOrNow(im.whyComputed(result)))
 }
 
 // resultByCells describes the view or the query of which the file's cells show it to be an export, or returns "".

@@ -18,9 +18,11 @@ const mostShown = 5
 // isCopy reports whether a file of unknown origin looks like a copy of the table, and not like a list of changes: it
 // repeats rows as they are, and either has most of them or has one again under another key.
 func (d *draft) isCopy() bool {
-	held := d.Rows - d.Added
-	return held > d.Changed && (held >= d.lacking || d.twins > 0)
+	return d.repeatsRow() && (d.Rows-d.Added >= d.lacking || d.twins > 0)
 }
+
+// repeatsRow reports whether the file has some row just as its base does.
+func (d *draft) repeatsRow() bool { return d.Rows-d.Added > d.Changed }
 
 // askRemoved tells of the rows that were taken out of a copy of the table, which an Update leaves. If the file also has
 // new keys, any of those may be a correction, and to keep its old row would count it twice. That is a Question.

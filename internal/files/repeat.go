@@ -223,7 +223,7 @@ func (o *overlap) compareAdded(d *draft, row []value.Value, isNamesake bool) {
 		if isNamesake || d.hasDate(row) {
 			o.telling++
 		}
-	case o.dropped < mostHeldOfPlain && d.hasEditOf(row, isNamesake):
+	case o.dropped < mostHeldOfPlain && (d.hasEditOf(row, isNamesake) || isNamesake && d.hasLabelOf(row)):
 		o.repeated++
 	default:
 		o.dropped++
@@ -254,6 +254,31 @@ func (d *draft) hasEditOf(row []value.Value, isNamesake bool) bool {
 		return isNamesake || best.filled >= leastKept
 	}
 	return isNamesake && len(lost) == 1 && best.filled >= leastKept && !isDated(d.layout.Columns[lost[0]].Type.Kind)
+}
+
+// hasLabelOf reports whether just one of the rows that the file adds without a key has some text of another, and its dates.
+// That text may be the label of a jar, whose other cells have all been edited.
+func (d *draft) hasLabelOf(row []value.Value) bool {
+	x := d.indexUnkeyed()
+	hashes := x.hash(row)
+	hasOtherDate := func(at int32) bool {
+		for c, i := range x.columns {
+			if hashes[c] != noValue && hashes[c] != x.cells[at][c] && tellsWhen(&d.layout.Columns[i]) {
+				return true
+			}
+		}
+		return false
+	}
+	for c, i := range x.columns {
+		column := &d.layout.Columns[i]
+		if hashes[c] == noValue || column.Type.Kind != value.KindText || tellsWhen(column) {
+			continue
+		}
+		if sharing := x.sharing(c, hashes[c]); len(sharing) == 1 && !hasOtherDate(sharing[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 // compareUnkeyed counts what the file does with a row that was added without a key, and that it has again or not.

@@ -26,6 +26,8 @@ type File struct {
 	Deletes bool
 	// Whole says that the file has every row of Base, and IsCopy that it is a copy of the table and no list of changes.
 	Whole, IsCopy bool
+	// HasAllColumns says that it has every column of some version of the table, as an export does.
+	HasAllColumns bool
 	// Saves are the IDs of the edits of its earlier saves, which Base has too.
 	Saves map[string]bool
 	Content
@@ -176,7 +178,7 @@ func (s *search) mayBeAtStake(st *step, change tree.Change) bool {
 
 // mayLoseAdded reports whether the file may delete or replace a row that a step added, and none has been found yet.
 func (s *search) mayLoseAdded(st *step) bool {
-	mayReplace := s.file.IsCopy && st.rival && st.replacesAdded == ""
+	mayReplace := s.file.mayBeCopy() && st.rival && st.replacesAdded == ""
 	return s.file.Deletes && st.lacksAdded == "" || mayReplace
 }
 
@@ -231,7 +233,7 @@ func (s *search) examineEarlier(st *step, e edit, base, row []value.Value) {
 		st.holdsAdded = true
 		s.examineMoved(st, e, base, row)
 		st.witness = st.witness || s.agree(row, base) || s.agree(row, e.new)
-		if s.file.IsCopy && s.mayReplace(row, base) {
+		if s.file.mayBeCopy() && s.mayReplace(st, row, base) {
 			setOnce(&st.replacesAdded, "it has %s, which may be a new row with the key of one that was added", Describe(s.now.Layout, row))
 		}
 	default:
@@ -370,11 +372,13 @@ func (s *search) agree(a, b []value.Value) bool {
 
 // mayReplace reports whether the file's row may be another thing than one with its key. Cells in common are no proof if
 // it overwrites any value, since two samples may well share a day and a site. At the path of an export that had
-// the row, it takes most of its values besides counts to suggest that an older file was saved there.
-func (s *search) mayReplace(row, other []value.Value) bool {
+// the row, that holds if an export without it is still away. Otherwise it takes most of its values besides counts to
+// suggest that an older file was saved there.
+func (s *search) mayReplace(st *step, row, other []value.Value) bool {
+	isAnyEnough := s.base == nil || s.height(st) > s.lowestAway
 	var values, overwritten int
 	for _, i := range s.file.Columns {
-		if s.isCounter(i) && s.base != nil || s.now.InKey(i) || other[i].IsNull() {
+		if s.isCounter(i) && !isAnyEnough || s.now.InKey(i) || other[i].IsNull() {
 			continue
 		}
 		values++
@@ -382,10 +386,10 @@ func (s *search) mayReplace(row, other []value.Value) bool {
 			overwritten++
 		}
 	}
-	if s.base != nil {
+	if !isAnyEnough {
 		return overwritten > 1 && 2*overwritten > values
 	}
-	return overwritten > 0 || !s.agree(row, other) && !s.shareCell(row, other)
+	return overwritten > 0 || s.base == nil && !s.agree(row, other) && !s.shareCell(row, other)
 }
 
 // shareCell reports whether two rows have the same value in a column that is in no key. A unique code is no sign, since

@@ -212,7 +212,7 @@ func (s *search) lostOf(st *step, e edit, kept, row []value.Value) (lost []strin
 		return []string{fmt.Sprintf("deletes %s, written", s.nameRow(edit{key: e.key, new: kept}))}
 	case row == nil || e.new == nil:
 		return nil
-	case e.old == nil && s.mayReplace(row, kept):
+	case e.old == nil && s.mayReplace(st, row, kept):
 		return []string{fmt.Sprintf("replaces %s, written", Describe(s.now.Layout, kept))}
 	case e.old == nil:
 		return nil

@@ -23,6 +23,9 @@ func (s *search) judge(ctx context.Context) ([]doubtedStep, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := s.excuseList(ctx, steps, opposed); err != nil {
+		return nil, err
+	}
 	for _, st := range steps {
 		if err := s.weighAddedRows(ctx, st, opposed[st]); err != nil {
 			return nil, err
@@ -78,10 +81,7 @@ func (d doubtedStep) rank() int {
 
 // order puts the furthest step first among those with a sign, since the file is beyond them all, and otherwise the nearest.
 func (s *search) order(st *step) int64 {
-	height := int64(s.work.Head.Height) + 1
-	if st.commit != nil {
-		height = int64(st.commit.Height)
-	}
+	height := int64(s.height(st))
 	if st.later == (st.sign == "") {
 		return height
 	}

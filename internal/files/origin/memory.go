@@ -219,3 +219,8 @@ func (records Records) isInEffect(r *Record, w *repo.Work) (bool, error) {
 	}
 	return false, nil
 }
+
+// isAway reports whether an export of the table's own rows has yet to come back.
+func (records Records) isAway(export *Record) bool {
+	return export.Result == "" && !slices.ContainsFunc(records, func(r *Record) bool { return !r.IsExport() && r.Export == export.Export })
+}

@@ -49,6 +49,8 @@ type timeline struct {
 
 	// The exports of committed rows lie between two heights. lowest is above highest if there are none.
 	lowest, highest uint64
+	// lowestAway is lowest for those that have not been imported again.
+	lowestAway uint64
 	// loose are the steps that are no commits, with the rows on either side.
 	loose   []looseStep
 	commits map[chunk.Hash]*step
@@ -64,6 +66,7 @@ type looseStep struct {
 
 func newTimeline(ctx context.Context, w *repo.Work, now table.Table, base *Record, baseRows tree.Tree, records Records) (_ *timeline, err error) {
 	t := &timeline{work: w, now: now, base: base, baseRows: baseRows, baseCommit: w.Head, lowest: ^uint64(0), commits: map[chunk.Hash]*step{}}
+	t.lowestAway = t.lowest
 	if base != nil {
 		if t.baseCommit, err = w.Repo.Graph.Load(base.Commit); err != nil {
 			return nil, err
@@ -110,6 +113,9 @@ func (t *timeline) addExports(ctx context.Context, records Records) error {
 		if onBranch {
 			t.lowest = min(t.lowest, c.Height)
 			t.highest = max(t.highest, c.Height)
+		}
+		if onBranch && records.isAway(r) {
+			t.lowestAway = min(t.lowestAway, c.Height)
 		}
 		known := slices.ContainsFunc(t.loose, func(s looseStep) bool { return s.export.Rows == r.Rows })
 		if r.Committed && onBranch || known || len(t.loose) == mostLoose {
@@ -195,6 +201,14 @@ func (t *timeline) stepOf(c *history.Commit) (*step, error) {
 	exported := inBase && t.lowest < c.Height || !inBase && t.highest >= c.Height
 	t.commits[c.Hash] = &step{commit: c, later: !inBase, rival: t.isShared() || exported}
 	return t.commits[c.Hash], err
+}
+
+// height puts a step that is no commit above all commits.
+func (t *timeline) height(s *step) uint64 {
+	if s.commit == nil {
+		return t.work.Head.Height + 1
+	}
+	return s.commit.Height
 }
 
 // steps returns the steps that have been visited.

@@ -1,0 +1,13 @@
+package files
+
+import (
+	"regexp"
+
+	"tabletrail/internal/data/table"
+)
+
+// dateWord finds such a word in year, visit_day or eventDate.
+var dateWord = regexp.MustCompile(`(^|[^\pL])(?i:year|yr|month|week|day|date)($|[^\pL])|\p{Ll}(Year|Month|Week|Day|Date)($|[^\p{Ll}])`)
+
+// tellsWhen reports whether a column holds a date or a part of one, by its type or by its name.
+func tellsWhen(c *table.Column) bool { return isDated(c.Type.Kind) || dateWord.MatchString(c.Name) }
