@@ -4,7 +4,7 @@ Three passes of heuristics tried to say when an edited row is surely the old one
 
 ## The rule
 
-A row is the old one for certain if it keeps every value, besides counters. So is a row that has lost one value, stands between the same sure rows as before, and is told from every other row by its other cells (`internal/files/corrections.go`). A sure row must follow it, since people add rows at the end. Any other pair is recorded as a new row under the old hidden key, which the merge already knew as a replacement. `recordGuesses` in `internal/files/pairing_keyless.go` applies that to the finished draft, so it holds however the rows were paired, also on the quick way through large files.
+A row is the old one for certain if it keeps every value, besides counters. So is a row that has lost one value other than a date, stands between the same sure rows as before, and is told from every other row by its other cells (`internal/files/corrections.go`). A sure row must follow it, since people add rows at the end. Any other pair is recorded as a new row under the old hidden key, which the merge already knew as a replacement. `recordGuesses` in `internal/files/pairing_keyless.go` applies that to the finished draft, so it holds however the rows were paired, also on the quick way through large files.
 
 Rows that look untouched are judged by order alone, in `internal/files/order.go`. The permutation from the base to the file falls into rings. A ring in which each row is like the next may be a shift or a trade, and any other ring is a sort. A series of rows that differ in one number, and that has an edit in it, must be whole and in order. Doubted rows are moved into the file's order, and the merge now counts a moved hidden key as a change.
 
@@ -13,7 +13,7 @@ That replaced the search for shifts at guessed offsets, the test for equal steps
 ## What can't be mended
 
 - S2 and S24 ask for opposite results from files of one shape: the same place, the same texts, other numbers. One wants a colleague's change to land, and the other wants it to clash. We chose the clash, since a hold loses nothing. Letting only additions through would put a sighting on the wrong colony.
-- A row in the middle that is replaced by one which differs in a single cell is the same file as a correction. We take it for the correction, since different cells of one row must not clash.
+- A row in the middle that is replaced by one which differs in a single cell is the same file as a correction. We take it for the correction, since different cells of one row must not clash. Only another date makes it a guess.
 - Two rows that trade a value, in a sheet that is then sorted by it, give the exported file again. No program can see that.
 
 ## What was tried

@@ -167,14 +167,16 @@ func (d *draft) hasContent(row []value.Value) bool {
 	return found
 }
 
-// hasUnderKey reports whether the file has a row as it is, and gives its key.
+// hasUnderKey reports whether the file gives a row's key. One that the base has too may only have been paired with a row of
+// the file, so then that must be unchanged.
 func (d *draft) hasUnderKey(key []byte, row []value.Value) bool {
 	if d.layout.Keyless() || !d.Holds(key) || d.hasContent(row) {
 		return false
 	}
 	held, err := origin.Row(d.layout, d.rows, key)
-	d.err = cmp.Or(d.err, err)
-	return held != nil && contentHash(held, d.content) == contentHash(row, d.content)
+	_, isInBase, baseErr := d.base.Get(key)
+	d.err = cmp.Or(d.err, err, baseErr)
+	return held != nil && (!isInBase || contentHash(held, d.content) == contentHash(row, d.content))
 }
 
 // compare fills in an import's overlap with the file. Any import might share rows with a file of unknown origin, so

@@ -8,7 +8,7 @@ A tester of the fixes of holds, a model, found it.
 
 **The fix.** `split/passed.go` reads the backlog commit by commit. If a row that an earlier commit changed loses its parent as a cascade would leave it, it yields to that parent and to the rows above it.
 
-**What remains.** Nothing records a parent that a child had only within one commit, so such a child counts as deleted by hand.
+**What remains.** Nothing records a parent that a child had only within one commit, so such a child counts as deleted by hand. That is [R96](R96-child-reassigned-in-the-deleting-commit.md).
 
 **Tests.** `merges/cascade-of-a-reassigned-child-lands-without-its-cause` and `merges/cascade-waits-with-a-parent-between-commits`.
 

@@ -8,8 +8,10 @@
 
 **What that missed.** A sheet with a value overwritten in most rows, a logger's files that overlap a little, and an import on another laptop. Under the same name, a row that differs in one cell other than a date is now a repeat too. Sixteen equal rows are enough if they have a date or the name is the same. Other laptops read 256 rows of the commit, and not only its sample.
 
-A sheet in which nearly every row differs in two cells, or in one under another name, is the same as next week's, and is added. Only a guess could tell them apart. `sheets/own-sheet-is-doubled-after-two-columns-are-edited` shows it, and is expected to fail.
+That still missed a sheet with two columns edited. Under the same name, a row is now a repeat whatever else differs, if it keeps its dates and a text that just one row of the file has. A date is known by its type or its column's name.
 
-**Test.** `TestASheetThatWasMuchEditedIsNotAddedAgain`, `sheets/own-sheet-is-doubled-after-its-first-rows-are-edited` and `sheets/own-sheet-is-doubled-after-its-first-rows-are-deleted`.
+**Still open.** A sheet in which nearly every row is edited is added again if it has another name, or if two cells differ and no text labels its rows. It is then the same as a second observer's or next week's, which must go in unasked. `sheets/own-sheet-is-doubled-under-another-name` shows it, and is expected to fail.
 
-**Cost.** More rows of each earlier import are read, which was not measured. Next week's sheet asks for `--same-as none` if it has the same name, no date, and other values in just one column.
+**Test.** `TestASheetThatKeepsOnlyItsLabelsIsNotAddedAgain`, `sheets/own-sheet-is-doubled-after-two-columns-are-edited`, `TestASheetThatWasMuchEditedIsNotAddedAgain`, `sheets/own-sheet-is-doubled-after-its-first-rows-are-edited` and `sheets/own-sheet-is-doubled-after-its-first-rows-are-deleted`.
+
+**Cost.** More rows of each earlier import are read, which was not measured. Next week's sheet asks for `--same-as none` if it has the same name, no date, and either the same labels or other values in just one column.

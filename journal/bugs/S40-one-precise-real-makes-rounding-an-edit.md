@@ -6,8 +6,8 @@ A new row with six decimals, in a file that jsonlite had rounded, let the rounde
 
 **Cause.** The fix of S37 took any long number for proof that nothing was rounded.
 
-**Fix.** Only a number that the export had too is proof. A new row that copies such a number from the table still passes for one.
+**Fix.** Only a number that the export had in the same cell is proof. The first fix took it from any cell, and so from a new row that had been given a copy.
 
-**Test.** `sheets/one-precise-real-makes-rounding-an-edit`.
+**Test.** `sheets/one-precise-real-makes-rounding-an-edit` and `sheets/copied-real-makes-rounding-an-edit`.
 
-**Cost.** A JSON Lines file and its base are read up to twice more. Not timed.
+**Cost.** A JSON Lines file and its base are read up to four times more. Not timed.

@@ -6,6 +6,6 @@ The question says that it may be another row with the same key, though this file
 
 **Cause.** Since the fix of S31, `examineEarlier` doubts such a row even if this path's last import added it.
 
-**It is open.** No fix was tried, since there was no time to test one. The fix that caused it stays, because overwriting a colleague's row is worse than a question.
+**It is open.** Excusing the rows that this path's last import added is not safe, and was not built. An office that saves each mailed copy under one name would then overwrite Ana's row 3 with Ben's. The fix that caused it stays, because overwriting a colleague's row is worse than a question.
 
 **Test.** `sheets/own-new-row-corrected-in-a-copy-is-asked-about`.

@@ -24,6 +24,8 @@ type passage struct {
 	// adopted has those to which they gave a parent, and stirred says that they changed a table above.
 	adopted map[string]bool
 	stirred bool
+	// rerouted says that they gave a row above another parent, from which a cascade would reach its children too.
+	rerouted bool
 }
 
 // findPassedParents fills in passed, given the commits that have one parent.
@@ -59,7 +61,35 @@ func (w *passage) read(ctx context.Context, own table.Delta) error {
 	mayCascade := changesParentOf(own, w.part.Layout())
 	err := w.readRows(ctx, own, mayCascade)
 	w.stirred = w.stirred || mayCascade
+	for _, t := range w.ties {
+		for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
+			if err == nil && !w.rerouted {
+				w.rerouted, err = changesCascadingParent(own, l)
+			}
+		}
+	}
 	return err
+}
+
+// changesCascadingParent reports whether a commit gave one of a table's rows another parent, with which it would be deleted.
+func changesCascadingParent(own table.Delta, l *table.Layout) (bool, error) {
+	at := placeIn(own, l)
+	links := cascadesTo(own.To.Links(), l)
+	if at < 0 || len(links) == 0 {
+		return false, nil
+	}
+	reader := rowops.NewChangeReader(links[0].Child)
+	for change, err := range own.Tables[at].Rows {
+		was, now, err := reader.Read(change, err)
+		if err != nil {
+			return false, err
+		}
+		isChanged := func(i int) bool { return !was.Column(i).Equal(now.Column(i)) }
+		if was != nil && now != nil && slices.ContainsFunc(links, func(link *table.Link) bool { return slices.ContainsFunc(link.ChildColumns, isChanged) }) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool) error {
@@ -79,7 +109,7 @@ func (w *passage) readRows(ctx context.Context, own table.Delta, mayCascade bool
 			return err
 		}
 		key := string(change.Key)
-		if mayCascade && w.changed[key] {
+		if mayCascade && (w.changed[key] || w.rerouted) {
 			if err := w.noteLostParents(ctx, key, was, now, spared); err != nil {
 				return err
 			}
@@ -101,7 +131,7 @@ func (w *passage) noteLostParents(ctx context.Context, key string, was, now *tab
 			continue
 		}
 		direct = append(direct, lost.unsettled(), lost.ofReplaced())
-		if w.stirred && w.adopted[key] { // that parent may be new, or have had another key or parent than in the base
+		if w.stirred && w.adopted[key] || w.rerouted { // that parent may be new, or have had another key or parent than in the base
 			for _, l := range tablesAbove(w.change.To.Links(), t.link.Target) {
 				above[claimToAnyRow(l)] = true
 			}
