@@ -35,7 +35,8 @@ func TestAFileWithRewrittenTextsIsAskedAbout(t *testing.T) {
 		"1,WEIR,a": false,
 	} {
 		d := exported(t, sites)
-		if d.write("mailed.csv", lines("id,name,note|"+file)); asks {
+		d.write("mailed.csv", lines("id,name,note|"+file))
+		if asks {
 			d.answer("t", "mailed.csv", update, AskBase, "overwrites")
 			continue
 		}

@@ -82,7 +82,8 @@ func TestACopyInWhichEveryRowWasEditedKeepsAColleaguesRow(t *testing.T) {
 			d.commit()
 			d.share()
 			d.colleague("INSERT INTO t VALUES (3, 'mill', 20)" + c.since)
-			if d.write("mailed.csv", lines(c.file)); c.asks {
+			d.write("mailed.csv", lines(c.file))
+			if c.asks {
 				d.ask("t", "mailed.csv", update, AskBase, "new row")
 				return
 			}
@@ -105,7 +106,8 @@ func TestASheetThatKeepsOnlyItsLabelsIsNotAddedAgain(t *testing.T) {
 			d := newDB(t, "CREATE TABLE t (visit_day INTEGER, jar TEXT, n INTEGER, lab TEXT)")
 			d.load("t", d.write("own.csv", lines("visit_day,jar,n,lab|7,J1,1,waits|7,J2,2,waits|7,J3,3,waits")), ImportOptions{})
 			d.commit()
-			if d.write("own.csv", lines("visit_day,jar,n,lab|"+c.file)); c.asks {
+			d.write("own.csv", lines("visit_day,jar,n,lab|"+c.file))
+			if c.asks {
 				d.ask("t", "own.csv", ImportOptions{}, AskRepeat)
 				return
 			}
