@@ -97,19 +97,36 @@ func (db *DB) reject(ctx context.Context, o ReviewOptions, why string) ([]Reject
 
 // dismiss rejects rescued branches, each by a commit of its own, since each may belong somewhere else.
 func (db *DB) dismiss(ctx context.Context, d *desk, chosen []repo.Source, who repo.Authorship, why string) (rejected []Rejection, err error) {
-	commits := map[string]*history.Commit{}
+	dismissals := map[string]remote.Dismissal{}
 	for _, src := range chosen {
 		c, more, err := db.writeRejection(ctx, d, []repo.Source{src}, who, why)
 		if err != nil {
 			return nil, err
 		}
-		commits[src.Name] = c
+		rests, err := db.rejectRests(ctx, c, src, who)
+		if err != nil {
+			return nil, err
+		}
+		dismissals[src.Name] = remote.Dismissal{Whole: c, Rests: rests}
 		rejected = append(rejected, more...)
 	}
 	for i := range rejected {
 		rejected[i].MayReturn = true
 	}
-	return db.sendRejections(ctx, d, rejected, commits[chosen[0].Name], func(client *remote.Client) error { return client.Dismiss(ctx, commits) })
+	return db.sendRejections(ctx, d, rejected, dismissals[chosen[0].Name].Whole, func(client *remote.Client) error { return client.Dismiss(ctx, dismissals) })
+}
+
+// rejectRests returns the Rests of a remote.Dismissal.
+func (db *DB) rejectRests(ctx context.Context, whole *history.Commit, src repo.Source, who repo.Authorship) (rests []*history.Commit, err error) {
+	heads, err := remote.EarlierHeads(db.repo.Graph, whole)
+	for _, head := range heads {
+		rest, err := db.repo.Reject(ctx, head, []repo.Source{src}, who, whole.Message)
+		if err != nil {
+			return nil, err
+		}
+		rests = append(rests, rest)
+	}
+	return rests, err
 }
 
 func (db *DB) writeRejection(ctx context.Context, d *desk, chosen []repo.Source, who repo.Authorship, why string) (*history.Commit, []Rejection, error) {

@@ -24,19 +24,41 @@ func MayBelongElsewhere(review string, head chunk.Hash, shared string) bool {
 	return inDoubt && strings.Contains(review, head.Short())
 }
 
-// Dismiss closes such branches, each by a commit that turns down its head alone.
-func (client *Client) Dismiss(ctx context.Context, rejections map[string]*history.Commit) error {
+// A Dismissal is the commits that turn down the head of one such branch, and no other.
+type Dismissal struct {
+	// Whole follows the shared branch.
+	Whole *history.Commit
+	// Rests follow each of EarlierHeads, and turn down only what came after that. A colleague who has part of the work may
+	// put it back first, and no rejection takes back what main has.
+	Rests []*history.Commit
+}
+
+// EarlierHeads returns the commits of the work that a rejection turns down which may have been a branch's head before its last.
+func EarlierHeads(g *history.Graph, rejection *history.Commit) ([]*history.Commit, error) {
+	work, err := g.Rejected(rejection)
+	if len(work) == 0 || err != nil {
+		return nil, err
+	}
+	onLine := linesIn(work)
+	return slices.DeleteFunc(work[:len(work)-1], func(c *history.Commit) bool { return !onLine[c.Hash] || c.Holding() != nil }), nil
+}
+
+// Dismiss closes such branches.
+func (client *Client) Dismiss(ctx context.Context, dismissals map[string]Dismissal) error {
 	_, err := client.change(ctx, func(v *View, refs history.Refs) (*format.Record, error) {
 		var moves []format.Move
-		for _, review := range slices.Sorted(maps.Keys(rejections)) {
-			rejection := rejections[review]
+		for _, review := range slices.Sorted(maps.Keys(dismissals)) {
+			rejection := dismissals[review].Whole
 			if !slices.Contains(rejection.RejectedHeads(), refs[review]) {
 				return nil, fmt.Errorf("%w: %s has changed since it was fetched", ErrNotFastForward, review)
 			}
 			if err := client.admit(ctx, v, refs, []format.Move{{Ref: review, Head: rejection.Hash}}); err != nil {
 				return nil, err
 			}
-			moves = append(moves, format.Move{Ref: format.DismissedPrefix + rejection.Hash.String(), Head: rejection.Hash}, format.Move{Ref: review})
+			for _, c := range append([]*history.Commit{rejection}, dismissals[review].Rests...) {
+				moves = append(moves, format.Move{Ref: format.DismissedPrefix + c.Hash.String(), Head: c.Hash})
+			}
+			moves = append(moves, format.Move{Ref: review})
 		}
 		p, err := client.shipFor(ctx, client.Mirror.Refs, moves, v.Epoch)
 		return &format.Record{Packs: p.Files, Inline: p.Rest, Moves: moves}, err
@@ -71,32 +93,95 @@ func (client *Client) DismissalsFor(refs history.Refs, tip *history.Commit) (rej
 		return nil, err
 	}
 	onLine := linesIn(commits)
-	for _, ref := range dismissals.Names() {
-		rejection, err := client.Repo.Graph.Load(refs[ref])
-		if err != nil {
-			return nil, err
-		}
-		heads := rejection.RejectedHeads()
-		if len(heads) != 1 || !onLine[heads[0]] || !Among(commits, heads[0]) {
+	byHead, err := byRejectedHead(client.Repo.Graph, dismissals)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range commits {
+		if !onLine[c.Hash] || len(byHead[c.Hash]) == 0 {
 			continue
 		}
-		others, err := client.sideBranches(refs, heads[0])
+		if elsewhere, err := client.mayBeFromElsewhere(refs, c.Hash); err != nil {
+			return nil, err
+		} else if elsewhere {
+			continue
+		}
+		rejection, err := fitting(client.Repo.Graph, main, byHead[c.Hash])
 		if err != nil {
 			return nil, err
 		}
-		if elsewhere, err := client.Reaches(others, heads[0]); err != nil {
-			return nil, err
-		} else if !elsewhere {
-			rejections = append(rejections, rejection)
-		}
+		rejections = append(rejections, rejection)
 	}
 	return rejections, nil
 }
 
-// sideBranches returns the heads of the other branches than main on which a commit may have been made. Their names mean
-// nothing. Those that a host with these refs has or has deleted always count. Those that it has lost, and those of the
-// laptop's other remotes, count unless the lost main had the commit, since they may have been started from there.
-func (client *Client) sideBranches(refs history.Refs, commit chunk.Hash) (history.Refs, error) {
+// byRejectedHead returns the rejections at some refs, by the head that each turns down.
+func byRejectedHead(g *history.Graph, dismissals history.Refs) (map[chunk.Hash][]*history.Commit, error) {
+	byHead := map[chunk.Hash][]*history.Commit{}
+	for _, ref := range dismissals.Names() {
+		rejection, err := g.Load(dismissals[ref])
+		if err != nil {
+			return nil, err
+		}
+		if heads := rejection.RejectedHeads(); len(heads) == 1 {
+			byHead[heads[0]] = append(byHead[heads[0]], rejection)
+		}
+	}
+	return byHead, nil
+}
+
+// fitting returns the one of some rejections of a head that turns down most, among those that take nothing back from
+// main. If each does, it returns the one that turns down most of all, which will wait for a curator.
+func fitting(g *history.Graph, main *history.Ancestry, rejections []*history.Commit) (*history.Commit, error) {
+	sizes := map[*history.Commit]int{}
+	var harmless []*history.Commit
+	for _, rejection := range rejections {
+		work, err := g.Rejected(rejection)
+		if err != nil {
+			return nil, err
+		}
+		sizes[rejection] = len(work)
+		if takesBack, err := hasAny(main, work); err != nil {
+			return nil, err
+		} else if !takesBack {
+			harmless = append(harmless, rejection)
+		}
+	}
+	if len(harmless) > 0 {
+		rejections = harmless
+	}
+	return slices.MaxFunc(rejections, func(a, b *history.Commit) int { return sizes[a] - sizes[b] }), nil
+}
+
+func hasAny(set *history.Ancestry, commits []*history.Commit) (bool, error) {
+	for _, c := range commits {
+		if has, err := set.Contains(c); has || err != nil {
+			return has, err
+		}
+	}
+	return false, nil
+}
+
+// mayBeFromElsewhere reports whether a commit may have been made on another branch than main. If the home's lost main
+// had it, such a branch may just as well have been started from there, and doesn't count.
+func (client *Client) mayBeFromElsewhere(refs history.Refs, commit chunk.Hash) (bool, error) {
+	mains := history.Refs{}
+	for _, head := range client.Mirror.lostMains() {
+		mains[head.String()] = head
+	}
+	if wasOnMain, err := client.Reaches(mains, commit); wasOnMain || err != nil {
+		return false, err
+	}
+	others, err := client.sideBranches(refs)
+	if err != nil {
+		return false, err
+	}
+	return client.Reaches(others, commit)
+}
+
+// sideBranches returns the heads of the other branches than main that a host with these refs has, has deleted or has lost,
+// and those of the laptop's other remotes. Their names mean nothing.
+func (client *Client) sideBranches(refs history.Refs) (history.Refs, error) {
 	heads := history.Refs{}
 	add := func(ref string, head chunk.Hash) {
 		if ref != repo.MainBranch && format.IsShared(ref) || isDeletedHead(ref) {
@@ -105,13 +190,6 @@ func (client *Client) sideBranches(refs history.Refs, commit chunk.Hash) (histor
 	}
 	for ref, head := range refs {
 		add(ref, head)
-	}
-	mains := history.Refs{}
-	for _, head := range client.Mirror.lostMains() {
-		mains[head.String()] = head
-	}
-	if wasOnMain, err := client.Reaches(mains, commit); wasOnMain || err != nil {
-		return heads, err
 	}
 	for name, head := range client.Mirror.Lost {
 		ref, _ := ParseLost(name)
